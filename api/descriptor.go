@@ -1,0 +1,46 @@
+package api
+
+import (
+	"bytes"
+	"slices"
+)
+
+// IsBeforeEnd reports whether key is below end. An empty end is unbounded.
+func IsBeforeEnd(key, end []byte) bool {
+	return len(end) == 0 || bytes.Compare(key, end) < 0
+}
+
+// ContainsKey reports whether key is inside the partition's range.
+func (d *Descriptor) ContainsKey(key []byte) bool {
+	return bytes.Compare(d.Start, key) <= 0 && IsBeforeEnd(key, d.End)
+}
+
+// Overlaps reports whether [start, end) intersects the partition's range.
+func (d *Descriptor) Overlaps(start, end []byte) bool {
+	return IsBeforeEnd(d.Start, end) && IsBeforeEnd(start, d.End)
+}
+
+// ClampRange returns the part of [start, end) inside the partition's range.
+// The two must overlap.
+func (d *Descriptor) ClampRange(start, end []byte) (clampedStart, clampedEnd []byte) {
+	if bytes.Compare(start, d.Start) < 0 {
+		start = d.Start
+	}
+	if len(d.End) > 0 && IsBeforeEnd(d.End, end) {
+		end = d.End
+	}
+	return start, end
+}
+
+// ListReplicas returns the node IDs of the voters, then of the learners.
+func (d *Descriptor) ListReplicas() []uint64 {
+	return slices.Concat(d.GetVoters(), d.GetLearners())
+}
+
+// HasVoter reports whether nodeID is a voter.
+func (d *Descriptor) HasVoter(nodeID uint64) bool { return slices.Contains(d.GetVoters(), nodeID) }
+
+// HasReplica reports whether nodeID is a voter or a learner.
+func (d *Descriptor) HasReplica(nodeID uint64) bool {
+	return d.HasVoter(nodeID) || slices.Contains(d.GetLearners(), nodeID)
+}

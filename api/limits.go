@@ -1,0 +1,39 @@
+// Package api defines HandoffDB's wire and log formats and the limits that
+// clients and nodes both enforce. Applications use package client instead.
+package api
+
+import "time"
+
+//go:generate go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate .. --template ../buf.gen.yaml --output ..
+
+const (
+	// MaxKeyBytes bounds a key. A key is never empty.
+	MaxKeyBytes = 4 << 10
+	// MaxValueBytes bounds a value, so that one row delays a log only briefly.
+	MaxValueBytes = 1 << 20
+	// MaxRequestBytes bounds an encoded Request. A client divides a larger
+	// write set into several statements.
+	MaxRequestBytes = 4 << 20
+	// MaxResponseBytes bounds an encoded Response.
+	MaxResponseBytes = 16 << 20
+	// MaxPeerMessageBytes bounds an encoded PeerMessage. The largest holds one
+	// request together with its transaction's buffered writes and locks.
+	MaxPeerMessageBytes = 32 << 20
+	// MaxPageRows bounds the rows of one page, and the keys of one request.
+	MaxPageRows = 4096
+	// MaxPageBytes ends a page after the row that reaches it.
+	MaxPageBytes = 1 << 20
+	// MaxParticipants bounds the partitions of one transaction.
+	MaxParticipants = 1024
+	// MaxRoutesPerResponse bounds one answer to GetRoutes.
+	MaxRoutesPerResponse = 4096
+
+	// MaxTimeout bounds the lifetime of a transaction or snapshot.
+	MaxTimeout = 24 * time.Hour
+	// SessionTimeout is how long the locks of a vanished client remain.
+	SessionTimeout = 10 * time.Second
+
+	// MetadataPartitionID is the partition that stores membership and
+	// descriptors. Its keys are separate from the user's key space.
+	MetadataPartitionID = 1 << 32
+)

@@ -1,0 +1,167 @@
+package api
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// ValidateKey checks key against the key limits.
+func ValidateKey(key []byte) error {
+	if len(key) == 0 || len(key) > MaxKeyBytes {
+		return fmt.Errorf("key has %d bytes, expected 1 to %d", len(key), MaxKeyBytes)
+	}
+	return nil
+}
+
+// ValidateRow checks key and value against their limits.
+func ValidateRow(key, value []byte) error {
+	if len(value) > MaxValueBytes {
+		return fmt.Errorf("value has %d bytes, expected at most %d", len(value), MaxValueBytes)
+	}
+	return ValidateKey(key)
+}
+
+// ValidateRange checks [start, end). An empty end is unbounded. A bound may
+// exceed MaxKeyBytes by one byte, to name the successor of a key.
+func ValidateRange(start, end []byte) error {
+	if length := max(len(start), len(end)); length > MaxKeyBytes+1 {
+		return fmt.Errorf("range bound has %d bytes, expected at most %d", length, MaxKeyBytes+1)
+	}
+	if len(end) > 0 && bytes.Compare(start, end) > 0 {
+		return fmt.Errorf("range start %q is after end %q", start, end)
+	}
+	return nil
+}
+
+// IsRouted reports whether the request depends on the partition's key range.
+func (r *Request) IsRouted() bool {
+	switch r.Body.(type) {
+	case *Request_Statement, *Request_Commit, *Request_Read, *Request_Pin:
+		return true
+	}
+	return false
+}
+
+// Validate checks a request to partition. Keys are checked against the
+// partition's range only if the request was routed by that range.
+func (r *Request) Validate(partition *Descriptor) error {
+	check := requestCheck{partition: partition, isCurrent: r.RangeGeneration == partition.RangeGeneration}
+	switch body := r.Body.(type) {
+	case *Request_Statement:
+		check.checkStatement(body.Statement)
+	case *Request_Commit:
+		check.checkCommit(body.Commit)
+	case *Request_Finish:
+		check.checkID(body.Finish.TransactionId)
+		if !body.Finish.Outcome.IsFinal() {
+			check.record(fmt.Errorf("finish has state %s, expected committed or aborted", body.Finish.Outcome.GetState()))
+		}
+	case *Request_Status:
+		check.checkID(body.Status.TransactionId)
+	case *Request_Read:
+		check.checkReads(len(body.Read.Keys), body.Read.Range)
+		for _, key := range body.Read.Keys {
+			check.checkRow(key, nil)
+		}
+	case *Request_Pin:
+		check.checkTimeout(body.Pin.TimeoutMs)
+	case *Request_Split:
+		check.record(ValidateKey(body.Split.Key))
+	case nil:
+		check.record(errors.New("request has no known body"))
+	}
+	return check.err
+}
+
+// requestCheck keeps the first error found in a request.
+type requestCheck struct {
+	partition *Descriptor
+	isCurrent bool
+	err       error
+}
+
+func (c *requestCheck) record(err error) {
+	if c.err == nil {
+		c.err = err
+	}
+}
+
+func (c *requestCheck) checkID(id []byte) {
+	if len(id) != TransactionIDBytes {
+		c.record(fmt.Errorf("transaction ID has %d bytes, expected %d", len(id), TransactionIDBytes))
+	} else if TransactionID(id).StartTime() < 0 {
+		c.record(fmt.Errorf("transaction ID %s has a negative start time", TransactionID(id)))
+	}
+}
+
+func (c *requestCheck) checkTimeout(timeoutMs uint32) {
+	if timeoutMs == 0 || int64(timeoutMs) > MaxTimeout.Milliseconds() {
+		c.record(fmt.Errorf("timeout is %d ms, expected 1 to %d", timeoutMs, MaxTimeout.Milliseconds()))
+	}
+}
+
+func (c *requestCheck) checkRow(key, value []byte) {
+	c.record(ValidateRow(key, value))
+	if c.err == nil && c.isCurrent && !c.partition.ContainsKey(key) {
+		c.record(fmt.Errorf("key %q is outside partition %d", key, c.partition.Id))
+	}
+}
+
+func (c *requestCheck) checkReads(keyCount int, page *RangeRead) {
+	if keyCount > MaxPageRows {
+		c.record(fmt.Errorf("request reads %d keys, expected at most %d", keyCount, MaxPageRows))
+	}
+	if page == nil {
+		return
+	}
+	c.record(ValidateRange(page.Start, page.End))
+	start, end := c.partition.ClampRange(page.Start, page.End)
+	if c.isCurrent && (!bytes.Equal(start, page.Start) || !bytes.Equal(end, page.End)) {
+		c.record(fmt.Errorf("range [%q, %q) is outside partition %d", page.Start, page.End, c.partition.Id))
+	}
+}
+
+func (c *requestCheck) checkMutations(header *TransactionHeader, mutations []*Mutation, lastKind MutationKind) {
+	c.checkID(header.GetId())
+	c.checkTimeout(header.GetTimeoutMs())
+	for _, mutation := range mutations {
+		c.checkRow(mutation.Key, mutation.Value)
+		if mutation.Kind < 0 || mutation.Kind > lastKind {
+			c.record(fmt.Errorf("mutation kind %s is not allowed in this request", mutation.Kind))
+		}
+	}
+}
+
+func (c *requestCheck) checkStatement(statement *Statement) {
+	c.checkMutations(statement.Header, statement.Mutations, MutationKind_MUTATION_KIND_DELETE)
+	c.checkReads(len(statement.Keys), statement.Range)
+	for _, read := range statement.Keys {
+		c.checkRow(read.Key, nil)
+	}
+}
+
+func (c *requestCheck) checkCommit(commit *Commit) {
+	c.checkMutations(commit.Header, commit.Mutations, MutationKind_MUTATION_KIND_ADD)
+	for _, condition := range commit.Conditions {
+		c.checkRow(condition.Key, condition.Value)
+		if condition.Kind < 0 || condition.Kind > ConditionKind_CONDITION_KIND_EQUAL {
+			c.record(fmt.Errorf("condition kind %s is unknown", condition.Kind))
+		}
+	}
+	if c.err != nil {
+		return
+	}
+	home := TransactionID(commit.Header.Id).HomePartitionID()
+	switch {
+	case commit.ReadOnly:
+		if count := len(commit.Mutations) + len(commit.Conditions); count > 0 {
+			c.record(fmt.Errorf("read-only commit has %d mutations and conditions", count))
+		}
+	case len(commit.Participants) > MaxParticipants:
+		c.record(fmt.Errorf("commit has %d participants, expected at most %d", len(commit.Participants), MaxParticipants))
+	case !slices.Contains(commit.Participants, home) || !slices.Contains(commit.Participants, c.partition.Id):
+		c.record(fmt.Errorf("participants %v omit home partition %d or partition %d", commit.Participants, home, c.partition.Id))
+	}
+}

@@ -1,0 +1,73 @@
+// Package engine is the ordered key-value store under a node's replicas: Pebble
+// in production, and an in-memory tree in the simulator.
+//
+// Writes are atomic and ordered but not durable until Flush: after a crash the
+// engine holds a prefix of the committed batches. All methods of an Engine are
+// safe for concurrent use. Reads and writes return no errors, because a replica
+// cannot continue after one; they call the engine's fatal handler instead.
+package engine
+
+// Span is the key range [Start, End). Both bounds are set.
+type Span struct {
+	Start, End []byte
+}
+
+// Reader reads keys.
+type Reader interface {
+	// Get returns a copy of the value of key.
+	Get(key []byte) (value []byte, found bool)
+	// NewIterator iterates over span as of the call.
+	NewIterator(span Span) Iterator
+}
+
+// Iterator moves forward through a span. It starts before the first key.
+type Iterator interface {
+	// Next advances to the next key and reports whether there is one.
+	Next() bool
+	// Key and Value are valid until the next call of Next or Close.
+	Key() []byte
+	Value() []byte
+	Close()
+}
+
+// Batch collects writes, which apply in order. It copies its arguments.
+type Batch interface {
+	Set(key, value []byte)
+	Delete(key []byte)
+	DeleteRange(span Span)
+	// Commit applies the writes atomically and releases the batch.
+	Commit()
+}
+
+// Snapshot is a fixed view of the engine.
+type Snapshot interface {
+	Reader
+	Close()
+}
+
+// Ingestion stages the new content of some spans outside the engine.
+type Ingestion interface {
+	// Add stages a key. Keys must ascend and lie inside the spans.
+	Add(key, value []byte) error
+	// Commit replaces the content of the spans, atomically and durably. Batches
+	// committed earlier are durable first. It blocks on the disk.
+	Commit()
+	// Discard deletes the staged data.
+	Discard()
+}
+
+// Engine is the store of one node.
+type Engine interface {
+	Reader
+	NewBatch() Batch
+	NewSnapshot() Snapshot
+	// NewIngestion prepares to replace spans, which are ascending and disjoint.
+	NewIngestion(spans []Span) Ingestion
+	// Flush blocks until all committed batches are durable.
+	Flush()
+	// IsBacklogged reports whether flushes or compactions are behind, so that
+	// bulk writes should wait. It is cheap and does not block.
+	IsBacklogged() bool
+	// EstimateSize returns the approximate stored bytes in span.
+	EstimateSize(span Span) uint64
+}
