@@ -1,0 +1,136 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	frameHeaderBytes = 4
+	// idleReadBytes is the read buffer that every connection keeps. It holds a
+	// few payment requests.
+	idleReadBytes = 2 << 10
+	// pooledBytes is the size of the buffers that busy connections borrow.
+	pooledBytes = 64 << 10
+	// maxPooledBytes bounds a buffer that returns to the pool, so that one large
+	// message does not pin its memory.
+	maxPooledBytes = 1 << 20
+)
+
+// FrameSizeError reports a message above the limit of its connection.
+type FrameSizeError struct {
+	ByteCount, MaxBytes int64
+}
+
+func (e *FrameSizeError) Error() string {
+	return fmt.Sprintf("message has %d bytes, expected at most %d", e.ByteCount, e.MaxBytes)
+}
+
+// buffer is borrowed only while it holds data, which keeps idle connections small.
+type buffer struct{ data []byte }
+
+var bufferPool = sync.Pool{New: func() any { return &buffer{make([]byte, 0, pooledBytes)} }}
+
+func acquireBuffer() *buffer { return bufferPool.Get().(*buffer) }
+
+func (b *buffer) release() {
+	if cap(b.data) <= maxPooledBytes {
+		b.data = b.data[:0]
+		bufferPool.Put(b)
+	}
+}
+
+// appendFrame appends message as one frame. On error it returns data unchanged.
+func appendFrame(data []byte, message proto.Message, maxBytes int) ([]byte, error) {
+	size := proto.Size(message)
+	if size > maxBytes {
+		return data, &FrameSizeError{int64(size), int64(maxBytes)}
+	}
+	framed := binary.BigEndian.AppendUint32(data, uint32(size))
+	framed, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(framed, message)
+	if err != nil {
+		return data, fmt.Errorf("encode %T: %w", message, err)
+	}
+	return framed, nil
+}
+
+// frameReader splits a stream into frames. It reads into a small buffer of its
+// own, and borrows a larger one while reads fill the small one.
+type frameReader struct {
+	source   io.Reader
+	maxBytes int
+
+	idle     [idleReadBytes]byte
+	borrowed *buffer
+	// unread is the received part of idle or borrowed that was not returned yet.
+	unread []byte
+	// isBusy reports whether the last read would have filled idle.
+	isBusy bool
+}
+
+// readFrame returns the next payload, which is valid until the next call. It
+// returns io.EOF only at a frame boundary.
+func (r *frameReader) readFrame() ([]byte, error) {
+	if err := r.fill(frameHeaderBytes); err != nil {
+		return nil, err
+	}
+	declared := int64(binary.BigEndian.Uint32(r.unread))
+	if declared > int64(r.maxBytes) {
+		return nil, &FrameSizeError{declared, int64(r.maxBytes)}
+	}
+	end := frameHeaderBytes + int(declared)
+	if end > pooledBytes {
+		frame := make([]byte, end)
+		copied := copy(frame, r.unread)
+		r.unread = r.unread[copied:]
+		_, err := io.ReadFull(r.source, frame[copied:])
+		return frame[frameHeaderBytes:], markTruncation(err)
+	}
+	if err := r.fill(end); err != nil {
+		return nil, err
+	}
+	payload := r.unread[frameHeaderBytes:end]
+	r.unread = r.unread[end:]
+	return payload, nil
+}
+
+// fill reads until unread has byteCount bytes, at most pooledBytes.
+func (r *frameReader) fill(byteCount int) error {
+	if len(r.unread) >= byteCount {
+		return nil
+	}
+	storage := r.idle[:]
+	isLarge := r.isBusy || byteCount > idleReadBytes
+	if isLarge {
+		if r.borrowed == nil {
+			r.borrowed = acquireBuffer()
+		}
+		storage = r.borrowed.data[:pooledBytes]
+	}
+	kept := copy(storage, r.unread)
+	r.unread = storage[:kept]
+	if !isLarge && r.borrowed != nil {
+		r.borrowed.release()
+		r.borrowed = nil
+	}
+	readCount, err := io.ReadAtLeast(r.source, storage[kept:], byteCount-kept)
+	r.unread = storage[:kept+readCount]
+	r.isBusy = len(r.unread) >= idleReadBytes
+	if kept > 0 {
+		return markTruncation(err)
+	}
+	return err
+}
+
+// markTruncation converts the end of the stream inside a frame.
+func markTruncation(err error) error {
+	if errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}

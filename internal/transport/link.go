@@ -1,0 +1,227 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/env"
+)
+
+const (
+	// redialInterval is the least time between two dials of one link.
+	redialInterval = 50 * time.Millisecond
+	// peerConnectTimeout replaces a lost SYN sooner than the kernel's one second.
+	// It also bounds the round-trip time between nodes.
+	peerConnectTimeout = 700 * time.Millisecond
+	// peerUserTimeout ends a connection before its retransmissions back off to
+	// more than a second, so a healed network is in use again within one.
+	peerUserTimeout = time.Second
+)
+
+var errAddressChanged = errors.New("address changed")
+
+// link is the sender of one class to one peer. It dials when it has something to
+// send and buffers meanwhile. A failed dial or connection drops the buffer.
+type link struct {
+	network *Network
+	nodeID  uint64
+	class   env.Class
+	// loggedState is used by run only.
+	loggedState string
+
+	mutex   sync.Mutex
+	address string
+	// conn receives the messages. It is nil until there is one, and has no socket
+	// until its dial succeeds.
+	conn *Conn
+	// remote is the process at the other end of conn, once that is known.
+	remote Identity
+	// isRunning is set while a goroutine executes run.
+	isRunning bool
+	// isUsed is set by Send, and cleared by each idle check.
+	isUsed bool
+}
+
+// Send implements env.Sender.
+func (l *link) Send(message proto.Message) {
+	l.mutex.Lock()
+	if l.conn == nil {
+		l.conn = &Conn{maxSendBytes: api.MaxPeerMessageBytes}
+	}
+	conn := l.conn
+	l.isUsed = true
+	l.mutex.Unlock()
+	if err := conn.Enqueue(message); err != nil {
+		if _, isTooLarge := errors.AsType[*FrameSizeError](err); isTooLarge {
+			l.network.options.Logger.Error("dropped peer message", "peer", l.nodeID, "error", err)
+		}
+	}
+}
+
+// Flush implements env.Sender.
+func (l *link) Flush() {
+	l.mutex.Lock()
+	conn := l.conn
+	if conn != nil && !l.isRunning {
+		l.isRunning = true
+		go l.run()
+	}
+	l.mutex.Unlock()
+	if conn != nil {
+		conn.Flush()
+	}
+}
+
+func (l *link) setAddress(address string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.address != "" && l.address != address {
+		l.dropLocked(errAddressChanged)
+	}
+	l.address = address
+}
+
+// dropOtherProcess closes the connection unless it leads to current. One to a
+// machine that has restarted would otherwise lose messages until it is reset.
+func (l *link) dropOtherProcess(current Identity) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.remote != (Identity{}) && l.remote != current {
+		l.dropLocked(errSuperseded)
+	}
+}
+
+func (l *link) dropLocked(cause error) {
+	if l.conn != nil {
+		l.conn.abort(cause)
+	}
+	l.conn, l.remote = nil, Identity{}
+}
+
+// run keeps the link connected for as long as it has messages.
+func (l *link) run() {
+	select {
+	case <-l.network.started:
+	case <-l.network.ctx.Done():
+	}
+	for {
+		l.mutex.Lock()
+		conn, address := l.conn, l.address
+		l.isRunning = conn != nil
+		l.mutex.Unlock()
+		if conn == nil {
+			return
+		}
+		dialTime := time.Now()
+		err := l.connect(conn, address)
+		l.mutex.Lock()
+		isDropped := l.conn != conn
+		if !isDropped {
+			l.dropLocked(err)
+		}
+		l.mutex.Unlock()
+		if !isDropped && l.network.ctx.Err() == nil {
+			l.reportFailure(address, err)
+		}
+		time.Sleep(redialInterval - time.Since(dialTime))
+	}
+}
+
+// connect dials, attaches conn and returns why the connection ended.
+func (l *link) connect(conn *Conn, address string) error {
+	if address == "" {
+		return errors.New("address is unknown")
+	}
+	options := &l.network.options
+	var config *tls.Config
+	if options.GetTLS != nil {
+		config = options.GetTLS()
+	}
+	greeting := hello{Kind: kindPeer, Class: l.class, Source: options.Local, DestinationID: l.nodeID}
+	session, err := dialSession(l.network.ctx, newDialer(peerConnectTimeout, peerUserTimeout), address, config, greeting)
+	if err != nil {
+		return err
+	}
+	if err := conn.attach(session, 0); err != nil {
+		return err
+	}
+	defer context.AfterFunc(l.network.ctx, func() { conn.abort(net.ErrClosed) })()
+	l.mutex.Lock()
+	if l.conn == conn {
+		l.remote = session.remote
+	}
+	l.mutex.Unlock()
+	l.logState(address, nil)
+	conn.Flush()
+	return l.waitForEnd(conn)
+}
+
+// waitForEnd blocks until conn fails or is idle. The peer sends nothing on it.
+func (l *link) waitForEnd(conn *Conn) error {
+	for {
+		if l.class != env.ClassControl {
+			if err := conn.socket.SetReadDeadline(time.Now().Add(l.network.options.IdleTimeout)); err != nil {
+				return conn.socket.explainError(err)
+			}
+		}
+		if err := conn.Receive(&api.PeerMessage{}); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
+		l.mutex.Lock()
+		if !l.isUsed && l.conn == conn {
+			l.dropLocked(net.ErrClosed)
+		}
+		l.isUsed = false
+		l.mutex.Unlock()
+	}
+}
+
+func (l *link) reportFailure(address string, err error) {
+	if l.class == env.ClassControl && isClosedByPeer(err) {
+		l.network.handler.HandlePeerDisconnect(l.nodeID)
+	}
+	l.logState(address, err)
+}
+
+// logState logs a change between connected, unreachable and refused. The control
+// link speaks for its peer, so that an outage takes one line.
+func (l *link) logState(address string, err error) {
+	state, level := "peer connected", slog.LevelInfo
+	if _, isRefused := errors.AsType[*RefusedError](err); isRefused {
+		state, level = "peer handshake failed", slog.LevelError
+	} else if err != nil {
+		state, level = "peer unreachable", slog.LevelWarn
+	}
+	if state == l.loggedState || l.class != env.ClassControl {
+		return
+	}
+	l.loggedState = state
+	logger := l.network.options.Logger.With("peer", l.nodeID, "address", address)
+	if err != nil {
+		logger = logger.With("error", err)
+	}
+	logger.Log(l.network.ctx, level, state)
+}
+
+// isClosedByPeer distinguishes an answer of the peer's machine from a timeout,
+// which says nothing about the peer's process.
+func isClosedByPeer(err error) bool {
+	for _, cause := range []error{io.EOF, io.ErrUnexpectedEOF, syscall.ECONNREFUSED, syscall.ECONNRESET, syscall.EPIPE} {
+		if errors.Is(err, cause) {
+			return true
+		}
+	}
+	_, isRefused := errors.AsType[*RefusedError](err)
+	return isRefused
+}

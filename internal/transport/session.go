@@ -1,0 +1,215 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+const (
+	// handshakeTimeout frees the socket of a silent dialer. It allows for
+	// thousands of clients that begin TLS at once.
+	handshakeTimeout = 10 * time.Second
+	// clientUserTimeout is how long a client's data may stay unacknowledged. It
+	// exceeds the pauses in which an overloaded node does not read.
+	clientUserTimeout = 10 * time.Second
+)
+
+// session is the result of a handshake.
+type session struct {
+	socket *socket
+	stream net.Conn
+	hello  hello
+	remote Identity
+}
+
+// DialOptions are the optional parameters of Dial.
+type DialOptions struct {
+	// TLS enables TLS. Its ServerName defaults to the host of the address.
+	TLS *tls.Config
+	// ClusterID and NodeID, if set, make any other node refuse the connection.
+	ClusterID string
+	NodeID    uint64
+}
+
+// Dial opens a client connection, which sends *api.Request and receives
+// *api.Response. ctx bounds the dial and the handshake only.
+func Dial(ctx context.Context, address string, options DialOptions) (*Conn, error) {
+	greeting := hello{Kind: kindClient, Source: Identity{ClusterID: options.ClusterID}, DestinationID: options.NodeID}
+	session, err := dialSession(ctx, newDialer(handshakeTimeout, clientUserTimeout), address, options.TLS, greeting)
+	if err != nil {
+		return nil, err
+	}
+	conn := &Conn{maxSendBytes: api.MaxRequestBytes}
+	return conn, conn.attach(session, api.MaxResponseBytes)
+}
+
+func newDialer(connectTimeout, userTimeout time.Duration) *net.Dialer {
+	return &net.Dialer{Timeout: connectTimeout, Control: func(_, _ string, raw syscall.RawConn) error {
+		var optionErr error
+		err := raw.Control(func(descriptor uintptr) { optionErr = setUserTimeout(descriptor, userTimeout) })
+		return errors.Join(err, optionErr)
+	}}
+}
+
+func dialSession(ctx context.Context, dialer *net.Dialer, address string, config *tls.Config, greeting hello) (*session, error) {
+	tcp, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	greeting.MinVersion, greeting.MaxVersion = minWireVersion, maxWireVersion
+	s, err := runHandshake(ctx, tcp.(*net.TCPConn), func(s *session) error {
+		if config != nil {
+			config = config.Clone()
+			if config.ServerName == "" {
+				config.ServerName, _, _ = net.SplitHostPort(address)
+			}
+			s.stream = tls.Client(s.socket, config)
+		}
+		s.hello = greeting
+		return classifyTLSError(s.sendHello())
+	})
+	if err != nil {
+		return nil, fmt.Errorf("connect to %s: %w", address, err)
+	}
+	return s, nil
+}
+
+// runHandshake runs exchange on a new session, until ctx ends or for at most
+// handshakeTimeout. It closes tcp on error.
+func runHandshake(ctx context.Context, tcp *net.TCPConn, exchange func(*session) error) (*session, error) {
+	socket, err := newSocket(tcp)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	stop := context.AfterFunc(ctx, func() { socket.abort(ctx.Err()) })
+	s := &session{socket: socket, stream: socket}
+	err = exchange(s)
+	if !stop() {
+		err = fmt.Errorf("handshake: %w", ctx.Err())
+	}
+	if err != nil {
+		socket.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *session) sendHello() error {
+	if err := writeHandshake(s.stream, s.hello); err != nil {
+		return err
+	}
+	var answer reply
+	if err := readHandshake(s.stream, &answer); err != nil {
+		return err
+	}
+	if answer.Refusal != "" {
+		return &RefusedError{answer.Refusal}
+	}
+	if answer.Version < minWireVersion || answer.Version > maxWireVersion {
+		return newRefusedError("node chose wire version %d, expected %d to %d", answer.Version, minWireVersion, maxWireVersion)
+	}
+	s.remote = answer.Node
+	return nil
+}
+
+// classifyTLSError turns a dialer's permanent TLS failures into a RefusedError.
+func classifyTLSError(err error) error {
+	var header tls.RecordHeaderError
+	var verification *tls.CertificateVerificationError
+	var operation *net.OpError
+	switch {
+	case errors.As(err, &header):
+		return newRefusedError("dialer uses TLS, but the node does not")
+	case errors.As(err, &verification):
+		return newRefusedError("the node's certificate is not trusted: %v", verification.Err)
+	case errors.As(err, &operation) && operation.Op == "remote error":
+		return newRefusedError("the node rejects the dialer's TLS credentials: %v", operation.Err)
+	}
+	return err
+}
+
+// Acceptor performs a node's side of handshakes.
+type Acceptor struct {
+	Local Identity
+	// TLS, if set, is required of every connection.
+	TLS *tls.Config
+	// Authorize, if set, may refuse a TLS connection.
+	Authorize func(state *tls.ConnectionState, isPeer bool) error
+
+	handshakeCount atomic.Uint64
+}
+
+// Accept performs the handshake on tcp, and closes tcp on error. The connection
+// of a client receives *api.Request and sends *api.Response. That of a peer must
+// be passed to Network.Serve.
+func (a *Acceptor) Accept(ctx context.Context, tcp *net.TCPConn) (*Conn, error) {
+	conn := &Conn{maxSendBytes: api.MaxResponseBytes}
+	s, err := runHandshake(ctx, tcp, func(s *session) error {
+		if a.TLS != nil {
+			s.stream = tls.Server(s.socket, a.TLS)
+		}
+		version, err := a.receiveHello(s)
+		if err != nil {
+			s.refuse(err)
+			return err
+		}
+		conn.handshakeIndex = a.handshakeCount.Add(1)
+		return writeHandshake(s.stream, reply{Version: version, Node: a.Local})
+	})
+	if err != nil {
+		return nil, err
+	}
+	if s.hello.Kind == kindClient {
+		return conn, conn.attach(s, api.MaxRequestBytes)
+	}
+	s.remote = s.hello.Source
+	return conn, conn.attach(s, api.MaxPeerMessageBytes)
+}
+
+func (a *Acceptor) receiveHello(s *session) (version int, err error) {
+	if err := readHandshake(s.stream, &s.hello); err != nil {
+		if errors.As(err, new(tls.RecordHeaderError)) {
+			s.stream = s.socket
+			return 0, newRefusedError("the node requires TLS, but the dialer does not use it")
+		}
+		return 0, err
+	}
+	if state := getTLSState(s.stream); state != nil && a.Authorize != nil {
+		if err := a.Authorize(state, s.hello.Kind == kindPeer); err != nil {
+			return 0, &RefusedError{err.Error()}
+		}
+	}
+	return s.hello.negotiate(a.Local)
+}
+
+// refuse tells the dialer why its handshake failed, unless TLS has done so. It
+// then reads briefly, because closing with unread input would reset the
+// connection and could discard the explanation. Errors leave nothing to do.
+func (s *session) refuse(cause error) {
+	var refused *RefusedError
+	if errors.As(cause, &refused) {
+		_ = writeHandshake(s.stream, reply{Refusal: refused.Reason})
+	}
+	_ = s.socket.SetReadDeadline(time.Now().Add(closeTimeout))
+	_, _ = io.CopyN(io.Discard, s.socket, pooledBytes)
+}
+
+func getTLSState(stream net.Conn) *tls.ConnectionState {
+	secure, isSecure := stream.(*tls.Conn)
+	if !isSecure {
+		return nil
+	}
+	state := secure.ConnectionState()
+	return &state
+}

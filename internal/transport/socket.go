@@ -1,0 +1,168 @@
+package transport
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// socket is a TCP connection whose Write never blocks: what the kernel does not
+// take at once goes to a backlog, which a temporary goroutine transmits. It lies
+// beneath tls.Conn, which cannot resume a partial write.
+type socket struct {
+	net.Conn
+	raw syscall.RawConn
+	// reading and writing are reused, so that a system call allocates nothing.
+	reading, writing systemCall
+
+	backlogBytes atomic.Int64
+
+	mutex   sync.Mutex
+	backlog net.Buffers
+	// drained is set while a goroutine transmits the backlog, and closed after.
+	drained chan struct{}
+	// err is why the socket was closed.
+	err error
+}
+
+// systemCall holds the argument and the results of one read or write.
+type systemCall struct {
+	data      []byte
+	byteCount int
+	err       error
+	callback  func(descriptor uintptr) (isDone bool)
+}
+
+func newSocket(conn *net.TCPConn) (*socket, error) {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	s := &socket{Conn: conn, raw: raw}
+	s.reading.callback = func(descriptor uintptr) bool {
+		s.reading.byteCount, s.reading.err = readNonblocking(descriptor, s.reading.data)
+		return !errors.Is(s.reading.err, syscall.EAGAIN)
+	}
+	s.writing.callback = func(descriptor uintptr) bool {
+		s.writing.byteCount, s.writing.err = writeNonblocking(descriptor, s.writing.data)
+		return true
+	}
+	return s, nil
+}
+
+// Read blocks until data has arrived. It is not safe for concurrent use.
+func (s *socket) Read(data []byte) (int, error) {
+	if len(data) == 0 {
+		return 0, nil
+	}
+	s.reading.data = data
+	err := s.raw.Read(s.reading.callback)
+	s.reading.data = nil
+	switch {
+	case err != nil:
+		return 0, err
+	case s.reading.err != nil:
+		return 0, os.NewSyscallError("read", s.reading.err)
+	case s.reading.byteCount == 0:
+		return 0, io.EOF
+	}
+	return s.reading.byteCount, nil
+}
+
+// Write accepts all of data, unless the socket has failed.
+func (s *socket) Write(data []byte) (int, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.err != nil {
+		return 0, s.err
+	}
+	remainder := data
+	if s.drained == nil && len(data) > 0 {
+		byteCount, err := s.writeDirectly(data[:min(len(data), maxInlineBytes)])
+		if err != nil {
+			return 0, err
+		}
+		remainder = data[byteCount:]
+	}
+	if len(remainder) > 0 {
+		s.backlog = append(s.backlog, bytes.Clone(remainder))
+		s.backlogBytes.Add(int64(len(remainder)))
+		if s.drained == nil {
+			s.drained = make(chan struct{})
+			go s.transmitBacklog()
+		}
+	}
+	return len(data), nil
+}
+
+// writeDirectly returns how many bytes of data the kernel took.
+func (s *socket) writeDirectly(data []byte) (int, error) {
+	s.writing.data = data
+	err := s.raw.Write(s.writing.callback)
+	s.writing.data = nil
+	if err != nil || errors.Is(s.writing.err, syscall.EAGAIN) {
+		return 0, err
+	}
+	return s.writing.byteCount, os.NewSyscallError("write", s.writing.err)
+}
+
+func (s *socket) transmitBacklog() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for len(s.backlog) > 0 {
+		chunks := s.backlog
+		s.backlog = nil
+		s.mutex.Unlock()
+		byteCount, err := chunks.WriteTo(s.Conn)
+		s.backlogBytes.Add(-byteCount)
+		if err != nil {
+			s.abort(err)
+		}
+		s.mutex.Lock()
+	}
+	close(s.drained)
+	s.drained = nil
+}
+
+// Close waits at most closeTimeout for the backlog, and closes the socket.
+func (s *socket) Close() error {
+	s.mutex.Lock()
+	drained := s.drained
+	s.mutex.Unlock()
+	if drained != nil {
+		select {
+		case <-drained:
+		case <-time.After(closeTimeout):
+		}
+	}
+	s.abort(net.ErrClosed)
+	return nil
+}
+
+// abort closes the socket at once.
+func (s *socket) abort(cause error) {
+	s.mutex.Lock()
+	if s.err == nil {
+		s.err = cause
+	}
+	s.backlog = nil
+	s.mutex.Unlock()
+	s.Conn.Close()
+}
+
+// explainError replaces the error of a read that abort interrupted by its cause.
+func (s *socket) explainError(err error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.err != nil && errors.Is(err, net.ErrClosed) {
+		return s.err
+	}
+	return err
+}
