@@ -1,0 +1,117 @@
+package workload
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+const (
+	// DefaultTimeout bounds a payment with its retries. It is far above any
+	// failover time, so that a slow payment appears as latency, not as a failure.
+	DefaultTimeout = 30 * time.Second
+	// maxInFlight bounds the goroutines of an open loop, at about 1 GB. Arrivals
+	// beyond it start late, and the delay counts as latency.
+	maxInFlight = 1 << 16
+)
+
+// Sample is the result of one payment.
+type Sample struct {
+	Payment
+	// ArrivalTime is when the payment was scheduled to start.
+	ArrivalTime time.Time
+	// Latency runs from ArrivalTime to the final response, retries included.
+	Latency time.Duration
+	Err     error
+}
+
+// RunOptions configures Run.
+type RunOptions struct {
+	// Rate is the mean of the Poisson arrivals per second of an open loop. With 0,
+	// Concurrency workers run a closed loop.
+	Rate        float64
+	Concurrency int
+	// ProcessCount is the number of processes that apply this load to the layout.
+	// 0 means 1.
+	ProcessCount int
+	// Timeout bounds each payment. 0 means DefaultTimeout.
+	Timeout time.Duration
+	// RecordSample is called concurrently, once per payment.
+	RecordSample func(Sample)
+}
+
+// Run executes the stream's payments until ctx is done, then waits for those in
+// flight, which ctx does not cancel.
+func Run(ctx context.Context, store Store, stream *Stream, options RunOptions) {
+	r := &runner{RunOptions: options, store: store, stream: stream}
+	r.ProcessCount = max(r.ProcessCount, 1)
+	r.Timeout = cmp.Or(r.Timeout, DefaultTimeout)
+	if r.Rate > 0 {
+		r.runOpenLoop(ctx)
+	} else {
+		r.runClosedLoop(ctx)
+	}
+}
+
+type runner struct {
+	RunOptions
+	store  Store
+	stream *Stream
+}
+
+func (r *runner) runOpenLoop(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	inFlight := make(chan struct{}, maxInFlight)
+	for arrivalTime := time.Now(); SleepUntil(ctx, arrivalTime) == nil; arrivalTime = arrivalTime.Add(r.drawInterval()) {
+		inFlight <- struct{}{}
+		group.Go(func() {
+			r.executePayment(ctx, arrivalTime, r.Rate)
+			<-inFlight
+		})
+	}
+}
+
+func (r *runner) drawInterval() time.Duration {
+	return time.Duration(rand.ExpFloat64() / r.Rate * float64(time.Second))
+}
+
+// runClosedLoop has no configured rate, so it selects hot payees by the mean
+// rate since its start.
+func (r *runner) runClosedLoop(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	startTime, initialCount := time.Now(), r.stream.issuedCount.Load()
+	for range r.Concurrency {
+		group.Go(func() {
+			for ctx.Err() == nil {
+				now := time.Now()
+				r.executePayment(ctx, now, float64(r.stream.issuedCount.Load()-initialCount)/now.Sub(startTime).Seconds())
+			}
+		})
+	}
+}
+
+func (r *runner) executePayment(ctx context.Context, arrivalTime time.Time, rate float64) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), r.Timeout)
+	defer cancel()
+	request := r.stream.IssueRequest(rate * float64(r.ProcessCount))
+	err := r.store.ExecutePayment(ctx, request)
+	if err != nil {
+		r.stream.RecordFailure(request.Payment, err)
+	}
+	r.RecordSample(Sample{Payment: request.Payment, ArrivalTime: arrivalTime, Latency: time.Since(arrivalTime), Err: err})
+}
+
+// SleepUntil returns at wakeTime, or earlier with the error of ctx.
+func SleepUntil(ctx context.Context, wakeTime time.Time) error {
+	if delay := time.Until(wakeTime); delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,80 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// slowStore delays every payment and rejects every tenth.
+type slowStore struct {
+	*memoryStore
+	delay time.Duration
+}
+
+func (s slowStore) ExecutePayment(ctx context.Context, request Request) error {
+	if err := SleepUntil(ctx, time.Now().Add(s.delay)); err != nil {
+		return err
+	}
+	if request.Sequence%10 == 0 {
+		return errors.New("rejected")
+	}
+	return s.memoryStore.ExecutePayment(ctx, request)
+}
+
+func TestRunIssuesAndRecordsPayments(t *testing.T) {
+	testCases := []struct {
+		name          string
+		options       RunOptions
+		expectedCount float64
+	}{
+		{"open loop ignores latency", RunOptions{Rate: 1000}, 4000},
+		{"closed loop follows latency", RunOptions{Concurrency: 5}, 200},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				layout := newTestLayout(2, 100)
+				store := slowStore{loadMemoryStore(t, layout), 100 * time.Millisecond}
+				stream, latency := NewStream(layout, newTestSpecification(PatternZipf, 0.2)), NewHistogram()
+				testCase.options.RecordSample = func(sample Sample) {
+					if sample.Err == nil {
+						latency.RecordDuration(sample.Latency)
+					}
+				}
+				ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+				defer cancel()
+				Run(ctx, store, stream, testCase.options)
+
+				receipt, summary := stream.GetReceipt(), latency.GetSummary()
+				checkRatio(t, "issued payments", float64(receipt.IssuedCount), testCase.expectedCount, 0.15)
+				checkRatio(t, "maximum latency", summary.Max, 100, 0.01)
+				audit, err := Verify(t.Context(), store, layout, AllPartitions, []Receipt{receipt})
+				if err != nil || int64(audit.LedgerRowCount) != summary.Count {
+					t.Errorf("Verify = %+v, %v, expected %d ledger rows", audit, err, summary.Count)
+				}
+			})
+		})
+	}
+}
+
+func TestHistogramMergesEncodedSamples(t *testing.T) {
+	merged := NewHistogram()
+	for _, duration := range []time.Duration{time.Millisecond, time.Millisecond, 2 * time.Millisecond} {
+		histogram := NewHistogram()
+		histogram.RecordDuration(duration)
+		text, err := histogram.MarshalText()
+		if err := errors.Join(err, merged.MergeText(string(text))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	expected := LatencySummary{Count: 3, P50: 1, P99: 2, P999: 2, Max: 2}
+	if actual := merged.GetSummary(); actual != expected {
+		t.Errorf("GetSummary() = %+v, expected %+v", actual, expected)
+	}
+	if err := merged.MergeText("not a histogram"); err == nil {
+		t.Error("MergeText accepted malformed text, expected an error")
+	}
+}

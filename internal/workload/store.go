@@ -1,0 +1,75 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// loadBatchRows keeps a load transaction near 64 KB.
+	loadBatchRows = 500
+	// bulkConcurrency is the number of batches loaded, or partitions verified,
+	// at once: enough to overlap round trips and syncs.
+	bulkConcurrency = 32
+)
+
+// ErrOutcomeUnknown marks an error after which a payment may or may not have
+// taken effect.
+var ErrOutcomeUnknown = errors.New("payment outcome is unknown")
+
+// Row is a key with its value.
+type Row struct{ Key, Value []byte }
+
+// Request is a payment expressed in keys.
+type Request struct {
+	Payment
+	PayerKey, PayeeKey []byte
+	Ledger             Row
+	// IsHotPayee selects a credit by atomic add, without reading the payee.
+	IsHotPayee bool
+}
+
+// Store is a database under test. It must be safe for concurrent use.
+type Store interface {
+	// InsertRows stores new rows that all belong to one partition.
+	InsertRows(ctx context.Context, rows []Row) error
+	// ExecutePayment atomically checks that the ledger key is absent, debits the
+	// payer, credits the payee and inserts the ledger row. It retries conflicts.
+	// An error that does not wrap ErrOutcomeUnknown asserts that the payment has
+	// no effects.
+	ExecutePayment(ctx context.Context, request Request) error
+	// ScanRows returns the rows of [start, end) in key order.
+	ScanRows(ctx context.Context, start, end []byte) iter.Seq2[Row, error]
+}
+
+// Load creates the accounts of the shard's partitions with InitialBalance.
+func Load(ctx context.Context, store Store, layout Layout, shard Shard) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(bulkConcurrency)
+	// The inner loop is over partitions, so concurrent batches use different logs.
+	for firstSlot := 0; firstSlot < layout.AccountsPerPartition; firstSlot += loadBatchRows {
+		for partition := shard.Index; partition < len(layout.Prefixes) && groupCtx.Err() == nil; partition += shard.Count {
+			group.Go(func() error { return loadBatch(groupCtx, store, layout, partition, firstSlot) })
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+func loadBatch(ctx context.Context, store Store, layout Layout, partition, firstSlot int) error {
+	rows := make([]Row, min(loadBatchRows, layout.AccountsPerPartition-firstSlot))
+	for index := range rows {
+		account := layout.getAccount(partition, firstSlot+index)
+		rows[index] = Row{Key: layout.FormatAccountKey(account), Value: formatAccountValue(account, InitialBalance)}
+	}
+	if err := store.InsertRows(ctx, rows); err != nil {
+		return fmt.Errorf("load %d accounts from key %q: %w", len(rows), rows[0].Key, err)
+	}
+	return nil
+}
