@@ -1,0 +1,91 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+)
+
+// addition is an Add operation and its transaction.
+type addition struct {
+	transaction *Transaction
+	*Operation
+}
+
+// getTagBit returns the lowest set bit of the delta, which identifies the
+// addition within a sum.
+func (a addition) getTagBit() int64 { return a.Delta & -a.Delta }
+
+func (c *checker) orderAdds(history *keyHistory) {
+	slices.SortFunc(history.adds, func(a, b addition) int { return cmp.Compare(a.getTagBit(), b.getTagBit()) })
+}
+
+// checkCounterRead decomposes a sum into the additions that it includes. The
+// reader follows those and precedes all others.
+func (c *checker) checkCounterRead(observed observation) {
+	history, reader := observed.history, observed.reader
+	sum, err := strconv.ParseInt(cmp.Or(observed.value, "0"), 10, 64)
+	if err != nil {
+		c.addViolation(AnomalyUnwrittenValue, "%s, expected an integer", observed)
+		return
+	}
+	remainder, lowestFloor := sum, int64(0)
+	for _, add := range history.adds {
+		isIncluded := remainder&add.getTagBit() != 0
+		if isIncluded {
+			remainder -= add.Delta
+		}
+		if add.Floor != nil {
+			lowestFloor = min(lowestFloor, *add.Floor)
+		}
+		switch {
+		case add.transaction == reader:
+			isEarlier := slices.ContainsFunc(observed.earlier, func(operation Operation) bool {
+				return operation.Key == add.Key && operation.Delta == add.Delta
+			})
+			if isIncluded != isEarlier {
+				c.addViolation(AnomalyOwnWrite, "%s, which disagrees with its own add of %d", observed, add.Delta)
+			}
+		case isIncluded && !c.isCommitted(add.transaction):
+			c.addViolation(AnomalyAbortedRead, "%s, which includes the add of the aborted %s", observed, add.transaction)
+		case isIncluded && add.transaction.CommitStart > observed.returned:
+			c.addViolation(AnomalyUncommittedRead, "%s before %s could have committed", observed, add.transaction)
+		case !c.isCommitted(reader) || !c.isCommitted(add.transaction):
+		case isIncluded:
+			c.graph.addEdge(add.transaction, reader, edgeWriteRead, history)
+		case c.getAcknowledged(add.transaction) < reader.Start:
+			c.addViolation(AnomalyStaleRead, "%s, which lacks the add of %d by %s, acknowledged before it began",
+				observed, add.Delta, add.transaction)
+		default:
+			c.graph.addEdge(reader, add.transaction, edgeReadWrite, history)
+		}
+	}
+	if remainder != 0 {
+		c.addViolation(AnomalyCounter, "%s, which is not a sum of distinct deltas", observed)
+	} else if sum < lowestFloor {
+		c.addViolation(AnomalyCondition, "%s, which is below the floor %d", observed, lowestFloor)
+	}
+}
+
+// checkFloor compares a floor's result with the lowest and highest sums that
+// real-time order allows.
+func (c *checker) checkFloor(history *keyHistory, debit addition) {
+	lowest, highest := debit.Delta, debit.Delta
+	for _, add := range history.adds {
+		switch {
+		case add.transaction == debit.transaction || !c.isCommitted(add.transaction):
+		case c.getAcknowledged(add.transaction) < debit.transaction.Start:
+			lowest, highest = lowest+add.Delta, highest+add.Delta
+		case add.transaction.CommitStart < c.getAcknowledged(debit.transaction):
+			lowest, highest = lowest+min(add.Delta, 0), highest+max(add.Delta, 0)
+		}
+	}
+	if c.isCommitted(debit.transaction) && highest < *debit.Floor {
+		c.addViolation(AnomalyCondition, "%s passed the floor %d of %q with a sum of at most %d",
+			debit.transaction, *debit.Floor, debit.Key, highest)
+	}
+	if debit.transaction.FailedKey == debit.Key && lowest >= *debit.Floor {
+		c.addViolation(AnomalyCondition, "%s failed the floor %d of %q with a sum of at least %d",
+			debit.transaction, *debit.Floor, debit.Key, lowest)
+	}
+}

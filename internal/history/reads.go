@@ -1,0 +1,195 @@
+package history
+
+import "fmt"
+
+// observation is what a transaction learned about one key.
+type observation struct {
+	reader  *Transaction
+	history *keyHistory
+	value   string
+	// isNegated means that the key held anything but value.
+	isNegated bool
+	returned  Tick
+	// earlier holds the reader's operations before the observation.
+	earlier []Operation
+}
+
+func (o observation) matches(value string) bool { return (value == o.value) != o.isNegated }
+
+func (o observation) String() string {
+	state := fmt.Sprintf("%q", o.value)
+	if o.value == "" {
+		state = "absent"
+	}
+	if o.isNegated {
+		state = "not " + state
+	}
+	return fmt.Sprintf("%s found %q %s", o.reader, o.history.key, state)
+}
+
+func (c *checker) checkOperations(transaction *Transaction) {
+	for index := range transaction.Operations {
+		operation := &transaction.Operations[index]
+		observed := observation{
+			reader: transaction, history: c.keys[operation.Key], value: operation.Value,
+			returned: operation.Returned, earlier: transaction.Operations[:index],
+		}
+		switch operation.Kind {
+		case OperationGet:
+			c.checkObservation(observed)
+		case OperationScan:
+			c.checkScan(operation, observed)
+		case OperationRequire, OperationRequirePresent:
+			observed.returned = c.getAcknowledged(transaction)
+			observed.isNegated = operation.Kind == OperationRequirePresent
+			if c.isCommitted(transaction) {
+				c.checkObservation(observed)
+			} else if transaction.FailedKey == operation.Key {
+				c.checkFailedCondition(observed)
+			}
+		case OperationAdd:
+			if operation.Floor != nil {
+				c.checkFloor(observed.history, addition{transaction, operation})
+			}
+		}
+	}
+}
+
+// checkScan treats a scan as a read of every key in its range, absent ones too.
+func (c *checker) checkScan(scan *Operation, observed observation) {
+	rows := scan.Rows
+	for _, history := range c.listKeysInRange(scan.Key, scan.End) {
+		observed.history, observed.value = history, ""
+		if len(rows) > 0 && rows[0].Key == history.key {
+			observed.value, rows = rows[0].Value, rows[1:]
+		}
+		c.checkObservation(observed)
+	}
+	if len(rows) > 0 {
+		c.addViolation(AnomalyMalformedScan, "%s scanned [%q, %q) and received %q out of range, out of order or twice",
+			observed.reader, scan.Key, scan.End, rows[0].Key)
+	}
+}
+
+// findLastWrite returns the last write of key in operations, or nil.
+func findLastWrite(operations []Operation, key string) *Operation {
+	for index := len(operations) - 1; index >= 0; index-- {
+		if operation := &operations[index]; operation.Kind == OperationWrite && operation.Key == key {
+			return operation
+		}
+	}
+	return nil
+}
+
+func (c *checker) checkObservation(observed observation) {
+	if len(observed.history.adds) > 0 {
+		c.checkCounterRead(observed)
+		return
+	}
+	if write := findLastWrite(observed.earlier, observed.history.key); write != nil {
+		if !observed.matches(write.Value) {
+			c.addViolation(AnomalyOwnWrite, "%s after it wrote %q", observed, write.Value)
+		}
+		return
+	}
+	if c.isCommitted(observed.reader) {
+		c.checkCommittedRead(observed)
+		return
+	}
+	// An aborted transaction may read stale data, but only committed data.
+	_, limit := observed.history.findVisibleVersions(observed.reader.Start, observed.returned)
+	for index := limit - 1; index >= 0; index-- {
+		if observed.matches(observed.history.versions[index].value) {
+			return
+		}
+	}
+	c.explainImpossibleRead(observed)
+}
+
+// checkCommittedRead orders the reader after the first version that it may have
+// read, before the successor of the last, and outside each run of other
+// versions between them.
+func (c *checker) checkCommittedRead(observed observation) {
+	history, reader := observed.history, observed.reader
+	first, limit := history.findVisibleVersions(reader.Start, observed.returned)
+	if write := findLastWrite(reader.Operations, history.key); write != nil {
+		// The reader's own version directly follows the one that it read.
+		for index := first; index < limit; index++ {
+			if history.getWriter(index+1) == reader && observed.matches(history.versions[index].value) {
+				return
+			}
+		}
+	}
+	previous := -1
+	for index := first; index < limit; index++ {
+		if !observed.matches(history.versions[index].value) || history.getWriter(index) == reader {
+			continue
+		}
+		if previous < 0 {
+			c.graph.addEdge(history.getWriter(index), reader, edgeWriteRead, history)
+		} else if previous < index-1 {
+			c.graph.addExclusion(reader, history.getWriter(previous+1), history.getWriter(index), history)
+		}
+		previous = index
+	}
+	switch {
+	case previous < 0:
+		c.explainImpossibleRead(observed)
+	case findLastWrite(reader.Operations, history.key) != nil:
+		c.addViolation(AnomalyLostUpdate, "%s and overwrote a different version", observed)
+	default:
+		c.graph.addEdge(reader, history.getWriter(previous+1), edgeReadWrite, history)
+	}
+}
+
+func (c *checker) checkFailedCondition(required observation) {
+	if findLastWrite(required.earlier, required.history.key) != nil {
+		return
+	}
+	first, limit := required.history.findVisibleVersions(required.reader.Start, required.returned)
+	for index := first; index < limit; index++ {
+		if !required.matches(required.history.versions[index].value) {
+			return
+		}
+	}
+	c.addViolation(AnomalyCondition, "the condition of %s on %q was reported as failed, but held throughout",
+		required.reader, required.history.key)
+}
+
+// explainImpossibleRead classifies an observation that matches no visible
+// version. It takes time linear in the history.
+func (c *checker) explainImpossibleRead(observed observation) {
+	if c.isReportFull() {
+		return
+	}
+	history := observed.history
+	first, _ := history.findVisibleVersions(observed.reader.Start, observed.returned)
+	for index := first - 1; index >= 0; index-- {
+		if observed.matches(history.versions[index].value) {
+			c.addViolation(AnomalyStaleRead, "%s, but %s was acknowledged before it began and wrote %q",
+				observed, history.getWriter(first), history.versions[first].value)
+			return
+		}
+	}
+	if observed.isNegated {
+		c.addViolation(AnomalyCondition, "%s, but no such version was committed by then", observed)
+		return
+	}
+	for _, writer := range c.transactions {
+		for _, write := range writer.Operations {
+			if write.Kind != OperationWrite || write.Key != history.key || write.Value != observed.value {
+				continue
+			}
+			switch {
+			case !c.isCommitted(writer):
+				c.addViolation(AnomalyAbortedRead, "%s, written by the aborted %s", observed, writer)
+			case findLastWrite(writer.Operations, history.key).Value != write.Value:
+				c.addViolation(AnomalyIntermediateRead, "%s, which %s overwrote before it committed", observed, writer)
+			default:
+				c.addViolation(AnomalyUncommittedRead, "%s before %s could have committed", observed, writer)
+			}
+			return
+		}
+	}
+	c.addViolation(AnomalyUnwrittenValue, "%s, which no transaction wrote", observed)
+}
