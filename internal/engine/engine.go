@@ -30,7 +30,8 @@ type Iterator interface {
 	Close()
 }
 
-// Batch collects writes, which apply in order. It copies its arguments.
+// Batch collects writes, which apply in order. It copies its arguments. Keys
+// must not be empty.
 type Batch interface {
 	Set(key, value []byte)
 	Delete(key []byte)

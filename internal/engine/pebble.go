@@ -1,0 +1,192 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// stagingDirectoryName is the subdirectory for the files of open ingestions.
+const stagingDirectoryName = "staging"
+
+// Pebble is the Engine on disk.
+type Pebble struct {
+	pebbleReader
+	database *pebble.DB
+	backlog  *backlogMonitor
+	// backlogWatcher waits for backlog.watchLevels.
+	backlogWatcher sync.WaitGroup
+
+	stagingDirectory string
+	stagedFileCount  atomic.Uint64
+	writerOptions    sstable.WriterOptions
+}
+
+var _ Engine = (*Pebble)(nil)
+
+// OpenPebble opens or creates the engine in directory, and locks it against
+// other processes.
+func OpenPebble(directory string, options PebbleOptions) (*Pebble, error) {
+	options = options.applyDefaults()
+	backlog := newBacklogMonitor()
+	databaseOptions := options.buildDatabaseOptions()
+	databaseOptions.AddEventListener(backlog.buildListener())
+	database, err := pebble.Open(directory, databaseOptions)
+	if err != nil {
+		return nil, fmt.Errorf("open storage engine in %s: %w", directory, err)
+	}
+	fileSystem := options.fileSystem
+	stagingDirectory := fileSystem.PathJoin(directory, stagingDirectoryName)
+	if err := errors.Join(fileSystem.RemoveAll(stagingDirectory), fileSystem.MkdirAll(stagingDirectory, 0o755)); err != nil {
+		return nil, errors.Join(fmt.Errorf("reset %s: %w", stagingDirectory, err), database.Close())
+	}
+	engine := &Pebble{
+		pebbleReader:     pebbleReader{source: database, options: &options},
+		database:         database,
+		backlog:          backlog,
+		stagingDirectory: stagingDirectory,
+		writerOptions:    databaseOptions.MakeWriterOptions(0, database.TableFormat()),
+	}
+	engine.backlogWatcher.Go(func() { backlog.watchLevels(database) })
+	return engine, nil
+}
+
+// Close flushes and closes the engine. The caller must have closed its
+// iterators and snapshots, and must make no concurrent or later call.
+func (p *Pebble) Close() error {
+	close(p.backlog.stop)
+	p.backlogWatcher.Wait()
+	return errors.Join(p.database.Flush(), p.database.Close())
+}
+
+// NewBatch implements Engine.
+func (p *Pebble) NewBatch() Batch {
+	return &pebbleBatch{engine: p, batch: p.database.NewBatch()}
+}
+
+// NewSnapshot implements Engine.
+func (p *Pebble) NewSnapshot() Snapshot {
+	return &pebbleSnapshot{pebbleReader{source: p.database.NewSnapshot(), options: p.options}}
+}
+
+// Flush implements Engine.
+func (p *Pebble) Flush() {
+	p.options.checkError("flush", p.database.Flush())
+}
+
+// IsBacklogged implements Engine.
+func (p *Pebble) IsBacklogged() bool {
+	return p.backlog.isBacklogged()
+}
+
+// EstimateSize implements Engine. It counts flushed, compressed bytes, and may
+// read index blocks from the disk.
+func (p *Pebble) EstimateSize(span Span) uint64 {
+	if span.isEmpty() {
+		return 0
+	}
+	size, err := p.database.EstimateDiskUsage(span.Start, span.End)
+	p.options.checkError("estimate size", err)
+	return size
+}
+
+// pebbleReader reads the database or one of its snapshots.
+type pebbleReader struct {
+	source  pebble.Reader
+	options *PebbleOptions
+}
+
+// Get implements Reader.
+func (r *pebbleReader) Get(key []byte) ([]byte, bool) {
+	value, closer, err := r.source.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false
+	}
+	r.options.checkError("get", err)
+	value = append([]byte{}, value...)
+	r.options.checkError("get", closer.Close())
+	return value, true
+}
+
+// NewIterator implements Reader.
+func (r *pebbleReader) NewIterator(span Span) Iterator {
+	if span.isEmpty() {
+		// Pebble does not accept inverted bounds, and treats nil as unbounded.
+		span = Span{Start: []byte{0}, End: []byte{0}}
+	}
+	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+	r.options.checkError("create iterator", err)
+	return &pebbleIterator{iterator: iterator, options: r.options}
+}
+
+type pebbleSnapshot struct {
+	pebbleReader
+}
+
+func (s *pebbleSnapshot) Close() {
+	s.options.checkError("close snapshot", s.source.Close())
+}
+
+type pebbleIterator struct {
+	iterator     *pebble.Iterator
+	options      *PebbleOptions
+	isPositioned bool
+}
+
+func (i *pebbleIterator) Next() bool {
+	var found bool
+	if i.isPositioned {
+		found = i.iterator.Next()
+	} else {
+		found = i.iterator.First()
+		i.isPositioned = true
+	}
+	if !found {
+		i.options.checkError("iterate", i.iterator.Error())
+	}
+	return found
+}
+
+func (i *pebbleIterator) Key() []byte { return i.iterator.Key() }
+
+func (i *pebbleIterator) Value() []byte {
+	value, err := i.iterator.ValueAndErr()
+	i.options.checkError("read value", err)
+	return value
+}
+
+func (i *pebbleIterator) Close() {
+	i.options.checkError("close iterator", i.iterator.Close())
+}
+
+type pebbleBatch struct {
+	engine *Pebble
+	batch  *pebble.Batch
+}
+
+func (b *pebbleBatch) Set(key, value []byte) {
+	requireKey(key)
+	b.engine.options.checkError("set", b.batch.Set(key, value, nil))
+}
+
+func (b *pebbleBatch) Delete(key []byte) {
+	requireKey(key)
+	b.engine.options.checkError("delete", b.batch.Delete(key, nil))
+}
+
+func (b *pebbleBatch) DeleteRange(span Span) {
+	if !span.isEmpty() {
+		b.engine.options.checkError("delete range", b.batch.DeleteRange(span.Start, span.End, nil))
+	}
+}
+
+func (b *pebbleBatch) Commit() {
+	b.engine.backlog.bytesSinceFlushBegin.Add(int64(b.batch.Len()))
+	b.engine.options.checkError("commit batch", b.batch.Commit(pebble.NoSync))
+	b.engine.options.checkError("release batch", b.batch.Close())
+	b.batch = nil
+}

@@ -1,0 +1,131 @@
+package engine
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// The measurements behind these values are in journal/engine.md.
+const (
+	defaultCacheBytes = 256 << 20
+	// memtableBytes is small so that the memtables queued during a bulk write
+	// fit in that write's memory budget of 256 MB.
+	memtableBytes = 16 << 20
+	// Pebble blocks Batch.Commit, and with it an event loop, at these limits.
+	// They are far above those of IsBacklogged, so only a stalled disk reaches
+	// them.
+	stopWritesMemtableCount = 32
+	stopWritesSublevelCount = 1000
+	// separatedValueBytes is the size from which values live in blob files,
+	// which compactions do not rewrite.
+	separatedValueBytes = 2 << 10
+	// bloomBitsPerKey gives 1% false positives.
+	bloomBitsPerKey = 10
+	// defaultIngestionFileBytes bounds the index and filter that a table writer
+	// holds in memory, and the size of one later compaction.
+	defaultIngestionFileBytes = 64 << 20
+)
+
+// PebbleOptions configures OpenPebble. The zero value is valid.
+type PebbleOptions struct {
+	// CacheBytes is the size of the block cache, from which the memtables are
+	// also reserved. The default is 256 MiB.
+	CacheBytes int64
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+	// Fatal receives I/O errors and corruption, on any goroutine, and ends the
+	// process. If it is nil or returns, the engine panics.
+	Fatal func(error)
+
+	// Tests replace these.
+	fileSystem         vfs.FS
+	ingestionFileBytes uint64
+}
+
+func (o PebbleOptions) applyDefaults() PebbleOptions {
+	o.CacheBytes = cmp.Or(o.CacheBytes, defaultCacheBytes)
+	o.Logger = cmp.Or(o.Logger, slog.Default())
+	o.fileSystem = cmp.Or(o.fileSystem, vfs.Default)
+	o.ingestionFileBytes = cmp.Or(o.ingestionFileBytes, defaultIngestionFileBytes)
+	return o
+}
+
+// checkError does not return if err is set.
+func (o *PebbleOptions) checkError(operation string, err error) {
+	if err == nil {
+		return
+	}
+	err = fmt.Errorf("storage engine: %s: %w", operation, err)
+	if o.Fatal != nil {
+		o.Fatal(err)
+	}
+	panic(err)
+}
+
+// buildDatabaseOptions returns Pebble's own options.
+func (o *PebbleOptions) buildDatabaseOptions() *pebble.Options {
+	options := &pebble.Options{
+		FS:                          o.fileSystem,
+		Logger:                      pebbleLogger{o},
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		CacheSize:                   o.CacheBytes,
+		DisableWAL:                  true, // the Raft log is the write-ahead log
+		MemTableSize:                memtableBytes,
+		MemTableStopWritesThreshold: stopWritesMemtableCount,
+		L0StopWritesThreshold:       stopWritesSublevelCount,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		// Range deletions in a memtable slow down every read and free no space.
+		FlushDelayDeleteRange: 10 * time.Second,
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) {
+					o.checkError("flush or compact", err)
+				}
+			},
+			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
+				o.Logger.Warn("storage engine stalls writes", "reason", info.Reason)
+			},
+		},
+	}
+	// Without a WAL, an ingestion queued behind a memtable would return before
+	// it is durable.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled:               true,
+			MinimumSize:           separatedValueBytes,
+			MaxBlobReferenceDepth: 10,
+			RewriteMinimumAge:     5 * time.Minute,
+			TargetGarbageRatio:    0.2,
+		}
+	}
+	// The other levels inherit the filter policy.
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	options.EnsureDefaults()
+	return options
+}
+
+// pebbleLogger implements pebble.Logger.
+type pebbleLogger struct {
+	options *PebbleOptions
+}
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.options.Logger.Debug("storage engine event", "detail", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.options.Logger.Error("storage engine error", "detail", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.options.checkError("internal check", fmt.Errorf(format, arguments...))
+}
