@@ -76,8 +76,9 @@ type checker struct {
 }
 
 // Check verifies history in time about linear in its size. Every violation that
-// it reports is real. It may miss one that involves only reads of absent keys
-// for which neither real time nor dependencies determine the version read.
+// it reports is real. It may miss one that depends on a read of an absent key
+// for which neither real time nor dependencies determine the version read, and
+// it checks floors and failed conditions against real-time order only.
 func Check(history *History) Report {
 	c := &checker{transactions: history.Transactions, keys: map[string]*keyHistory{}}
 	c.resolutions = make([]resolution, len(c.transactions))

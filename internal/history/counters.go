@@ -67,25 +67,29 @@ func (c *checker) checkCounterRead(observed observation) {
 	}
 }
 
-// checkFloor compares a floor's result with the lowest and highest sums that
-// real-time order allows.
+// checkFloor compares a floor's result with the sums that real-time order allows.
+// All debits of a key have the same floor, so the sum is never below it.
 func (c *checker) checkFloor(history *keyHistory, debit addition) {
-	lowest, highest := debit.Delta, debit.Delta
+	start, end := debit.transaction.Start, c.getAcknowledged(debit.transaction)
+	var lowestSum, highestSumAtEnd int64
 	for _, add := range history.adds {
-		switch {
-		case add.transaction == debit.transaction || !c.isCommitted(add.transaction):
-		case c.getAcknowledged(add.transaction) < debit.transaction.Start:
-			lowest, highest = lowest+add.Delta, highest+add.Delta
-		case add.transaction.CommitStart < c.getAcknowledged(debit.transaction):
-			lowest, highest = lowest+min(add.Delta, 0), highest+max(add.Delta, 0)
+		if !c.isCommitted(add.transaction) || add.transaction.CommitStart > end {
+			continue
+		}
+		acknowledged := c.getAcknowledged(add.transaction)
+		if add.Delta < 0 || acknowledged < start {
+			lowestSum += add.Delta
+		}
+		if add.Delta > 0 || acknowledged <= end {
+			highestSumAtEnd += add.Delta
 		}
 	}
-	if c.isCommitted(debit.transaction) && highest < *debit.Floor {
-		c.addViolation(AnomalyCondition, "%s passed the floor %d of %q with a sum of at most %d",
-			debit.transaction, *debit.Floor, debit.Key, highest)
+	if c.isCommitted(debit.transaction) && highestSumAtEnd < *debit.Floor {
+		c.addViolation(AnomalyCondition, "%s passed the floor %d of %q, leaving a sum of at most %d",
+			debit.transaction, *debit.Floor, debit.Key, highestSumAtEnd)
 	}
-	if debit.transaction.FailedKey == debit.Key && lowest >= *debit.Floor {
-		c.addViolation(AnomalyCondition, "%s failed the floor %d of %q with a sum of at least %d",
-			debit.transaction, *debit.Floor, debit.Key, lowest)
+	if debit.transaction.FailedKey == debit.Key && lowestSum+debit.Delta >= *debit.Floor {
+		c.addViolation(AnomalyCondition, "%s failed the floor %d of %q, but would have left a sum of at least %d",
+			debit.transaction, *debit.Floor, debit.Key, lowestSum+debit.Delta)
 	}
 }

@@ -8,7 +8,7 @@
 //   - No two puts of a key have the same value.
 //   - Operation.Version orders the committed writes of a key.
 //   - A key that receives Add receives no other write, the deltas of a key differ
-//     in their lowest set bit, and every negative delta has a floor.
+//     in their lowest set bit, and its negative deltas all have the same floor.
 //
 // The package starts no goroutines and takes time from package platform, so it
 // is deterministic under the simulator.
