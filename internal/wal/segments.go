@@ -1,0 +1,89 @@
+package wal
+
+import "errors"
+
+const (
+	// Segments double in size from initialSegmentBytes, so that a new log opens
+	// quickly and a small one stays small.
+	initialSegmentBytes = 1 << 20
+	// defaultSegmentBytes is the largest capacity, and the granularity of
+	// truncation.
+	defaultSegmentBytes = 32 << 20
+	// maxSpareCount covers the segments that one truncation of 128 MB frees.
+	maxSpareCount = 5
+)
+
+func (l *Log) getSegmentCapacity(sequence uint64) int {
+	capacity := initialSegmentBytes
+	for ; sequence > firstSequence && capacity < l.options.segmentBytes; sequence-- {
+		capacity *= 2
+	}
+	return min(capacity, l.options.segmentBytes)
+}
+
+// prepareSegments keeps the next segment ready until the log is closed.
+func (l *Log) prepareSegments(sequence uint64) {
+	for ; ; sequence++ {
+		spareSequence := sequence
+		select {
+		case spareSequence = <-l.spares:
+		default:
+		}
+		next, err := l.directory.prepareSegment(spareSequence, sequence, l.getSegmentCapacity(sequence), l.stop)
+		if err != nil {
+			if !errors.Is(err, errClosed) {
+				l.options.Fatal(wrapError("prepare segment", err))
+			}
+			return
+		}
+		select {
+		case l.nextSegment <- next:
+		case <-l.stop:
+			_ = next.file.Close() // holds no records
+			return
+		}
+	}
+}
+
+// Truncate implements env.Log. It drops the segments that end at or before
+// position, except the one with the latest group.
+func (l *Log) Truncate(position uint64) {
+	l.truncateMutex.Lock()
+	defer l.truncateMutex.Unlock()
+	for {
+		oldest, found := l.takeSegmentBefore(position)
+		if !found {
+			return
+		}
+		// Each segment is gone durably before the next, or a power loss could
+		// leave a gap, which reads as corruption.
+		if err := l.dropSegment(oldest); err != nil {
+			l.options.Fatal(wrapError("truncate", err))
+			return
+		}
+	}
+}
+
+func (l *Log) takeSegmentBefore(position uint64) (segment, bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isClosed || len(l.fullSegments) == 0 || l.fullSegments[0].endPosition > position {
+		return segment{}, false
+	}
+	oldest := l.fullSegments[0]
+	l.fullSegments = l.fullSegments[1:]
+	return oldest, true
+}
+
+// dropSegment keeps a segment's file as a spare, unless there are enough or
+// large groups have extended it far beyond its capacity.
+func (l *Log) dropSegment(dropped segment) error {
+	if len(l.spares) == maxSpareCount || max(dropped.capacity, dropped.endOffset) > 2*l.options.segmentBytes {
+		return l.directory.removeFile(dropped.sequence, segmentSuffix)
+	}
+	err := l.directory.renameFile(l.directory.getPath(dropped.sequence, segmentSuffix), l.directory.getPath(dropped.sequence, spareSuffix))
+	if err == nil {
+		l.spares <- dropped.sequence
+	}
+	return err
+}
