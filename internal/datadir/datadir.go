@@ -1,0 +1,149 @@
+// Package datadir guards a node's data directory: one process at a time uses it,
+// and only as the node that created it.
+//
+// The lock is a POSIX record lock, for which the kernel reports the holder. It
+// belongs to the process, so a process must not call Open twice, or GetOwnerPID
+// after Open, on the same directory.
+package datadir
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/handoffdb/handoffdb/internal/atomicfile"
+)
+
+const (
+	// formatVersion is the layout of the directory and of everything in it.
+	formatVersion = 1
+
+	lockFile       = "LOCK"
+	identityFile   = "identity.json"
+	logDirectory   = "wal"
+	stateDirectory = "state"
+
+	// lockTimeout lets the kernel finish removing a process that was just killed.
+	lockTimeout      = 2 * time.Second
+	lockPollInterval = 10 * time.Millisecond
+)
+
+type identity struct {
+	FormatVersion int    `json:"format_version"`
+	ClusterID     string `json:"cluster_id"`
+	NodeID        uint64 `json:"node_id"`
+}
+
+// Directory is a locked data directory.
+type Directory struct {
+	path string
+	lock *os.File
+}
+
+// Open locks path, which it creates if necessary, for the given node.
+func Open(path, clusterID string, nodeID uint64) (*Directory, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, fmt.Errorf("create data directory: %w", err)
+	}
+	lock, err := os.OpenFile(filepath.Join(path, lockFile), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("lock data directory: %w", err)
+	}
+	directory := &Directory{path, lock}
+	if err = directory.acquireLock(); err == nil {
+		err = directory.checkIdentity(identity{formatVersion, clusterID, nodeID})
+	}
+	if err != nil {
+		lock.Close()
+		return nil, fmt.Errorf("data directory %s: %w", path, err)
+	}
+	return directory, nil
+}
+
+// GetLogPath returns the directory of the write-ahead log.
+func (d *Directory) GetLogPath() string { return filepath.Join(d.path, logDirectory) }
+
+// GetStatePath returns the directory of the storage engine.
+func (d *Directory) GetStatePath() string { return filepath.Join(d.path, stateDirectory) }
+
+// Close releases the lock.
+func (d *Directory) Close() error { return d.lock.Close() }
+
+func (d *Directory) acquireLock() error {
+	for deadline := time.Now().Add(lockTimeout); ; time.Sleep(lockPollInterval) {
+		err := unix.FcntlFlock(d.lock.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
+		if !errors.Is(err, unix.EAGAIN) {
+			return os.NewSyscallError("fcntl", err)
+		}
+		if time.Now().After(deadline) {
+			pid, err := getLockHolder(d.lock)
+			return errors.Join(fmt.Errorf("in use by process %d", pid), err)
+		}
+	}
+}
+
+func (d *Directory) checkIdentity(expected identity) error {
+	content, err := os.ReadFile(filepath.Join(d.path, identityFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return d.writeIdentity(expected)
+	} else if err != nil {
+		return err
+	}
+	var stored identity
+	if err := json.Unmarshal(content, &stored); err != nil {
+		return fmt.Errorf("%s is damaged: %w", identityFile, err)
+	}
+	if stored.FormatVersion != formatVersion {
+		return fmt.Errorf("format version is %d, but this build supports %d", stored.FormatVersion, formatVersion)
+	}
+	if stored != expected {
+		return fmt.Errorf("belongs to node %d of cluster %q, expected node %d of cluster %q",
+			stored.NodeID, stored.ClusterID, expected.NodeID, expected.ClusterID)
+	}
+	return nil
+}
+
+func (d *Directory) writeIdentity(expected identity) error {
+	for _, path := range []string{d.GetLogPath(), d.GetStatePath()} {
+		if entries, _ := os.ReadDir(path); len(entries) > 0 {
+			return fmt.Errorf("%s holds data, but %s is missing, so its owner is unknown", filepath.Base(path), identityFile)
+		}
+	}
+	content, err := json.Marshal(expected)
+	if err != nil {
+		return err
+	}
+	if err := atomicfile.Write(filepath.Join(d.path, identityFile), append(content, '\n'), 0o644); err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(filepath.Join(d.path, ".."))
+}
+
+// GetOwnerPID returns the process that has path open, or 0 if there is none.
+func GetOwnerPID(path string) (int, error) {
+	lock, err := os.Open(filepath.Join(path, lockFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	defer lock.Close()
+	return getLockHolder(lock)
+}
+
+func getLockHolder(lock *os.File) (int, error) {
+	query := unix.Flock_t{Type: unix.F_WRLCK}
+	if err := unix.FcntlFlock(lock.Fd(), unix.F_GETLK, &query); err != nil || query.Type == unix.F_UNLCK {
+		return 0, os.NewSyscallError("fcntl", err)
+	}
+	if query.Pid <= 0 {
+		return 0, fmt.Errorf("%s is held by a process outside this PID namespace", lock.Name())
+	}
+	return int(query.Pid), nil
+}

@@ -1,0 +1,116 @@
+// Package security creates and loads the certificates of mutual TLS, and decides
+// what each role may do.
+//
+// A certificate directory holds one identity: ca.crt (the trusted authorities),
+// tls.crt and tls.key. The role is the certificate's organizational unit.
+// Everything here is safe for concurrent use.
+package security
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	authorityFile    = "ca.crt"
+	authorityKeyFile = "ca.key"
+	certificateFile  = "tls.crt"
+	keyFile          = "tls.key"
+)
+
+// LoadConfig reads a certificate directory. The result serves both to dial and
+// to accept, and verifies the other end in either case.
+func LoadConfig(directory string) (*tls.Config, error) {
+	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, certificateFile), filepath.Join(directory, keyFile))
+	if err != nil {
+		return nil, fmt.Errorf("load certificate from %s: %w", directory, err)
+	}
+	authorityPath := filepath.Join(directory, authorityFile)
+	encoded, err := os.ReadFile(authorityPath)
+	if err != nil {
+		return nil, fmt.Errorf("load certificate authority: %w", err)
+	}
+	authorities := x509.NewCertPool()
+	if !authorities.AppendCertsFromPEM(encoded) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", authorityPath)
+	}
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{certificate},
+		RootCAs:      authorities,
+		ClientCAs:    authorities,
+		ClientAuth:   tls.RequireAndVerifyClientCert,
+		// Connections are long-lived, and each record costs a system call.
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}, nil
+}
+
+// NodeCredentials are the reloadable credentials of a node.
+type NodeCredentials struct {
+	directory, host string
+	config          atomic.Pointer[tls.Config]
+}
+
+// LoadNodeCredentials reads the certificate directory of the node that others
+// reach at host.
+func LoadNodeCredentials(directory, host string) (*NodeCredentials, error) {
+	credentials := &NodeCredentials{directory: directory, host: host}
+	return credentials, credentials.Reload()
+}
+
+// Reload reads the directory again, for use by new connections. If other nodes
+// would refuse its certificate, the previous credentials stay in use.
+func (c *NodeCredentials) Reload() error {
+	config, err := LoadConfig(c.directory)
+	if err != nil {
+		return err
+	}
+	if err := verifyNodeCertificate(config, c.host); err != nil {
+		return fmt.Errorf("%s: %w", filepath.Join(c.directory, certificateFile), err)
+	}
+	c.config.Store(config)
+	return nil
+}
+
+func verifyNodeCertificate(config *tls.Config, host string) error {
+	certificate := config.Certificates[0]
+	if role := getCertificateRole(certificate.Leaf); role != RoleNode {
+		return fmt.Errorf("certificate has role %q, expected %q", role, RoleNode)
+	}
+	intermediates := x509.NewCertPool()
+	for _, encoded := range certificate.Certificate[1:] {
+		intermediate, err := x509.ParseCertificate(encoded)
+		if err != nil {
+			return err
+		}
+		intermediates.AddCert(intermediate)
+	}
+	_, err := certificate.Leaf.Verify(x509.VerifyOptions{DNSName: host, Roots: config.RootCAs, Intermediates: intermediates})
+	return err
+}
+
+// GetConfig returns the current configuration, which must not be modified.
+func (c *NodeCredentials) GetConfig() *tls.Config { return c.config.Load() }
+
+// GetExpiry returns when the current certificate expires.
+func (c *NodeCredentials) GetExpiry() time.Time { return c.GetConfig().Certificates[0].Leaf.NotAfter }
+
+// NewListenerConfig returns a configuration that follows reloads.
+func (c *NodeCredentials) NewListenerConfig() *tls.Config {
+	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return c.GetConfig(), nil }}
+}
+
+// RequireLoopback fails unless only this machine can reach address.
+func RequireLoopback(address *net.TCPAddr) error {
+	if !address.IP.IsLoopback() {
+		return fmt.Errorf("%s is not a loopback address: pass --certs-dir to require TLS, or --insecure to serve anyone who can reach it", address)
+	}
+	return nil
+}
