@@ -262,7 +262,7 @@ const (
 	AbortCause_ABORT_CAUSE_UNSPECIFIED AbortCause = 0
 	// An older transaction waited for one of its locks.
 	AbortCause_ABORT_CAUSE_CONFLICT AbortCause = 1
-	// Its deadline passed, or its session expired.
+	// Its deadline passed, or its client vanished.
 	AbortCause_ABORT_CAUSE_TIMEOUT  AbortCause = 2
 	AbortCause_ABORT_CAUSE_ROLLBACK AbortCause = 3
 	// A status query or resolution refused it before it was prepared.
@@ -886,9 +886,9 @@ type TransactionHeader struct {
 	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Time until the transaction's deadline. Read when the context is created.
 	TimeoutMs uint32 `protobuf:"varint,5,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	// If not 0, the context also expires after SessionTimeout without a request
-	// or a KeepAlive for this session.
-	SessionId uint64 `protobuf:"fixed64,6,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	// If set, the context also expires after IdleTimeout without a request or a
+	// KeepAlive that names it.
+	ExpiresWhenIdle bool `protobuf:"varint,6,opt,name=expires_when_idle,json=expiresWhenIdle,proto3" json:"expires_when_idle,omitempty"`
 	// Set once any partition has answered the transaction, and on every request
 	// of a commit with several participants. An overloaded node sheds requests
 	// without it first.
@@ -965,11 +965,11 @@ func (x *TransactionHeader) GetTimeoutMs() uint32 {
 	return 0
 }
 
-func (x *TransactionHeader) GetSessionId() uint64 {
+func (x *TransactionHeader) GetExpiresWhenIdle() bool {
 	if x != nil {
-		return x.SessionId
+		return x.ExpiresWhenIdle
 	}
-	return 0
+	return false
 }
 
 func (x *TransactionHeader) GetStarted() bool {
@@ -1829,12 +1829,12 @@ func (x *Read) GetTimestamp() int64 {
 	return 0
 }
 
-// Renews the session's contexts on the partition.
+// Resets the idle time of open transactions on the partition.
 type KeepAlive struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SessionId     uint64                 `protobuf:"fixed64,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	TransactionIds [][]byte               `protobuf:"bytes,1,rep,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *KeepAlive) Reset() {
@@ -1867,11 +1867,11 @@ func (*KeepAlive) Descriptor() ([]byte, []int) {
 	return file_client_proto_rawDescGZIP(), []int{17}
 }
 
-func (x *KeepAlive) GetSessionId() uint64 {
+func (x *KeepAlive) GetTransactionIds() [][]byte {
 	if x != nil {
-		return x.SessionId
+		return x.TransactionIds
 	}
-	return 0
+	return nil
 }
 
 // Makes the partition retain overwritten rows for a snapshot. Answered with a
@@ -2532,16 +2532,15 @@ const file_client_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.handoffdb.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +
 	"\x05route\x18\x03 \x01(\v2\x10.handoffdb.RouteR\x05route\x12$\n" +
-	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\"\xe3\x01\n" +
+	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\"\xf0\x01\n" +
 	"\x11TransactionHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x05 \x01(\rR\ttimeoutMs\x12\x1d\n" +
-	"\n" +
-	"session_id\x18\x06 \x01(\x06R\tsessionId\x12\x18\n" +
+	"timeout_ms\x18\x05 \x01(\rR\ttimeoutMs\x12*\n" +
+	"\x11expires_when_idle\x18\x06 \x01(\bR\x0fexpiresWhenIdle\x12\x18\n" +
 	"\astarted\x18\a \x01(\bR\astarted\x12\x18\n" +
 	"\arebuild\x18\b \x01(\bR\arebuild\"\x9a\x01\n" +
 	"\bMutation\x12+\n" +
@@ -2605,10 +2604,9 @@ const file_client_proto_rawDesc = "" +
 	"\x05range\x18\x02 \x01(\v2\x14.handoffdb.RangeReadR\x05range\x12\x1f\n" +
 	"\vsnapshot_id\x18\x03 \x01(\x06R\n" +
 	"snapshotId\x12\x1c\n" +
-	"\ttimestamp\x18\x04 \x01(\x03R\ttimestamp\"*\n" +
-	"\tKeepAlive\x12\x1d\n" +
-	"\n" +
-	"session_id\x18\x01 \x01(\x06R\tsessionId\"E\n" +
+	"\ttimestamp\x18\x04 \x01(\x03R\ttimestamp\"4\n" +
+	"\tKeepAlive\x12'\n" +
+	"\x0ftransaction_ids\x18\x01 \x03(\fR\x0etransactionIds\"E\n" +
 	"\x03Pin\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\x06R\n" +
 	"snapshotId\x12\x1d\n" +

@@ -193,10 +193,12 @@ func (x *Route) GetTerm() uint64 {
 }
 
 type NodeInfo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Zone          string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Zone    string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	// Increases with every change.
+	Generation    uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +252,13 @@ func (x *NodeInfo) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *NodeInfo) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 type Routes struct {
@@ -515,11 +524,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05Route\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12\x1b\n" +
 	"\tleader_id\x18\x02 \x01(\x04R\bleaderId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"H\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"h\n" +
 	"\bNodeInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04zone\x18\x03 \x01(\tR\x04zone\"]\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\"]\n" +
 	"\x06Routes\x12(\n" +
 	"\x06routes\x18\x01 \x03(\v2\x10.handoffdb.RouteR\x06routes\x12)\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x13.handoffdb.NodeInfoR\x05nodes\"\xf9\x01\n" +

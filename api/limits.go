@@ -30,8 +30,8 @@ const (
 
 	// MaxTimeout bounds the lifetime of a transaction or snapshot.
 	MaxTimeout = 24 * time.Hour
-	// SessionTimeout is how long the locks of a vanished client remain.
-	SessionTimeout = 10 * time.Second
+	// IdleTimeout is how long the locks of a vanished client remain.
+	IdleTimeout = 10 * time.Second
 
 	// MetadataPartitionID is the partition that stores membership and
 	// descriptors. Its keys are separate from the user's key space.

@@ -33,7 +33,7 @@ type Command struct {
 	//	*Command_Prepare
 	//	*Command_Finish
 	//	*Command_Spill
-	//	*Command_Promote
+	//	*Command_PromoteBytes
 	//	*Command_Handoff
 	//	*Command_Split
 	//	*Command_Pin
@@ -41,7 +41,7 @@ type Command struct {
 	//	*Command_AdvanceClock
 	//	*Command_RetentionTick
 	//	*Command_PurgeOutcomes
-	//	*Command_TrimHistory
+	//	*Command_TrimUndoCount
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -120,13 +120,13 @@ func (x *Command) GetSpill() *TransactionRecord {
 	return nil
 }
 
-func (x *Command) GetPromote() []byte {
+func (x *Command) GetPromoteBytes() uint32 {
 	if x != nil {
-		if x, ok := x.Body.(*Command_Promote); ok {
-			return x.Promote
+		if x, ok := x.Body.(*Command_PromoteBytes); ok {
+			return x.PromoteBytes
 		}
 	}
-	return nil
+	return 0
 }
 
 func (x *Command) GetHandoff() *HandoffChunk {
@@ -192,13 +192,13 @@ func (x *Command) GetPurgeOutcomes() int64 {
 	return 0
 }
 
-func (x *Command) GetTrimHistory() bool {
+func (x *Command) GetTrimUndoCount() uint32 {
 	if x != nil {
-		if x, ok := x.Body.(*Command_TrimHistory); ok {
-			return x.TrimHistory
+		if x, ok := x.Body.(*Command_TrimUndoCount); ok {
+			return x.TrimUndoCount
 		}
 	}
-	return false
+	return 0
 }
 
 type isCommand_Body interface {
@@ -224,9 +224,9 @@ type Command_Spill struct {
 	Spill *TransactionRecord `protobuf:"bytes,4,opt,name=spill,proto3,oneof"`
 }
 
-type Command_Promote struct {
-	// Moves a batch of this committed transaction's provisional writes to rows.
-	Promote []byte `protobuf:"bytes,5,opt,name=promote,proto3,oneof"`
+type Command_PromoteBytes struct {
+	// Moves about this many bytes of committed provisional writes to rows.
+	PromoteBytes uint32 `protobuf:"varint,5,opt,name=promote_bytes,json=promoteBytes,proto3,oneof"`
 }
 
 type Command_Handoff struct {
@@ -258,9 +258,9 @@ type Command_PurgeOutcomes struct {
 	PurgeOutcomes int64 `protobuf:"varint,12,opt,name=purge_outcomes,json=purgeOutcomes,proto3,oneof"`
 }
 
-type Command_TrimHistory struct {
-	// Deletes a batch of undo records that no pin needs.
-	TrimHistory bool `protobuf:"varint,13,opt,name=trim_history,json=trimHistory,proto3,oneof"`
+type Command_TrimUndoCount struct {
+	// Visits this many undo records and deletes those that no pin needs.
+	TrimUndoCount uint32 `protobuf:"varint,13,opt,name=trim_undo_count,json=trimUndoCount,proto3,oneof"`
 }
 
 func (*Command_Commit) isCommand_Body() {}
@@ -271,7 +271,7 @@ func (*Command_Finish) isCommand_Body() {}
 
 func (*Command_Spill) isCommand_Body() {}
 
-func (*Command_Promote) isCommand_Body() {}
+func (*Command_PromoteBytes) isCommand_Body() {}
 
 func (*Command_Handoff) isCommand_Body() {}
 
@@ -287,7 +287,7 @@ func (*Command_RetentionTick) isCommand_Body() {}
 
 func (*Command_PurgeOutcomes) isCommand_Body() {}
 
-func (*Command_TrimHistory) isCommand_Body() {}
+func (*Command_TrimUndoCount) isCommand_Body() {}
 
 type Lock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -754,8 +754,7 @@ type ProvisionalOwner struct {
 	FirstKey []byte                 `protobuf:"bytes,2,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
 	LastKey  []byte                 `protobuf:"bytes,3,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
 	// 0 until the transaction commits.
-	CommitTimestamp int64  `protobuf:"varint,4,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
-	SizeBytes       uint64 `protobuf:"varint,5,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	CommitTimestamp int64 `protobuf:"varint,4,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -818,9 +817,64 @@ func (x *ProvisionalOwner) GetCommitTimestamp() int64 {
 	return 0
 }
 
-func (x *ProvisionalOwner) GetSizeBytes() uint64 {
+// What a write at timestamp replaced. Written only while a snapshot is pinned.
+type UndoRecord struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp int64                  `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Previous  *Value                 `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"`
+	// The amount, if the write was a credit.
+	Delta         int64 `protobuf:"zigzag64,3,opt,name=delta,proto3" json:"delta,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndoRecord) Reset() {
+	*x = UndoRecord{}
+	mi := &file_log_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndoRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndoRecord) ProtoMessage() {}
+
+func (x *UndoRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[9]
 	if x != nil {
-		return x.SizeBytes
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndoRecord.ProtoReflect.Descriptor instead.
+func (*UndoRecord) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *UndoRecord) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *UndoRecord) GetPrevious() *Value {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
+func (x *UndoRecord) GetDelta() int64 {
+	if x != nil {
+		return x.Delta
 	}
 	return 0
 }
@@ -836,7 +890,7 @@ type SnapshotPin struct {
 
 func (x *SnapshotPin) Reset() {
 	*x = SnapshotPin{}
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +902,7 @@ func (x *SnapshotPin) String() string {
 func (*SnapshotPin) ProtoMessage() {}
 
 func (x *SnapshotPin) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +915,7 @@ func (x *SnapshotPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPin.ProtoReflect.Descriptor instead.
 func (*SnapshotPin) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{9}
+	return file_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotPin) GetPin() *Pin {
@@ -890,12 +944,12 @@ type PartitionState struct {
 	HandoffChunkCount uint32 `protobuf:"varint,5,opt,name=handoff_chunk_count,json=handoffChunkCount,proto3" json:"handoff_chunk_count,omitempty"`
 	HandoffSealed     bool   `protobuf:"varint,6,opt,name=handoff_sealed,json=handoffSealed,proto3" json:"handoff_sealed,omitempty"`
 	// Committed owners are in commit order.
-	Owners          []*ProvisionalOwner `protobuf:"bytes,7,rep,name=owners,proto3" json:"owners,omitempty"`
-	Pins            []*SnapshotPin      `protobuf:"bytes,8,rep,name=pins,proto3" json:"pins,omitempty"`
-	HistorySequence uint64              `protobuf:"varint,9,opt,name=history_sequence,json=historySequence,proto3" json:"history_sequence,omitempty"`
-	// The undo key at which trimming continues, if history_trim_pending.
-	HistoryCursor      []byte `protobuf:"bytes,10,opt,name=history_cursor,json=historyCursor,proto3" json:"history_cursor,omitempty"`
-	HistoryTrimPending bool   `protobuf:"varint,11,opt,name=history_trim_pending,json=historyTrimPending,proto3" json:"history_trim_pending,omitempty"`
+	Owners []*ProvisionalOwner `protobuf:"bytes,7,rep,name=owners,proto3" json:"owners,omitempty"`
+	Pins   []*SnapshotPin      `protobuf:"bytes,8,rep,name=pins,proto3" json:"pins,omitempty"`
+	// Orders the undo records of a key.
+	UndoSequence uint64 `protobuf:"varint,9,opt,name=undo_sequence,json=undoSequence,proto3" json:"undo_sequence,omitempty"`
+	// The engine key at which trimming continues. Empty if nothing is to trim.
+	UndoCursor []byte `protobuf:"bytes,10,opt,name=undo_cursor,json=undoCursor,proto3" json:"undo_cursor,omitempty"`
 	// IDs with an earlier start time can no longer prepare or commit.
 	Watermark int64 `protobuf:"varint,12,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	// Outcomes with an earlier start time are deleted.
@@ -909,7 +963,7 @@ type PartitionState struct {
 
 func (x *PartitionState) Reset() {
 	*x = PartitionState{}
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +975,7 @@ func (x *PartitionState) String() string {
 func (*PartitionState) ProtoMessage() {}
 
 func (x *PartitionState) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +988,7 @@ func (x *PartitionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionState.ProtoReflect.Descriptor instead.
 func (*PartitionState) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{10}
+	return file_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PartitionState) GetPartition() *Descriptor {
@@ -993,25 +1047,18 @@ func (x *PartitionState) GetPins() []*SnapshotPin {
 	return nil
 }
 
-func (x *PartitionState) GetHistorySequence() uint64 {
+func (x *PartitionState) GetUndoSequence() uint64 {
 	if x != nil {
-		return x.HistorySequence
+		return x.UndoSequence
 	}
 	return 0
 }
 
-func (x *PartitionState) GetHistoryCursor() []byte {
+func (x *PartitionState) GetUndoCursor() []byte {
 	if x != nil {
-		return x.HistoryCursor
+		return x.UndoCursor
 	}
 	return nil
-}
-
-func (x *PartitionState) GetHistoryTrimPending() bool {
-	if x != nil {
-		return x.HistoryTrimPending
-	}
-	return false
 }
 
 func (x *PartitionState) GetWatermark() int64 {
@@ -1054,7 +1101,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1113,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1126,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{11}
+	return file_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -1121,7 +1168,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1180,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1193,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{12}
+	return file_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogRecord) GetPartitionId() uint64 {
@@ -1208,7 +1255,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1267,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1280,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13}
+	return file_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogBatch) GetRecords() []*LogRecord {
@@ -1247,13 +1294,13 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\"\xe7\x04\n" +
+	"\tlog.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\"\xf7\x04\n" +
 	"\aCommand\x126\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\x06commit\x128\n" +
 	"\aprepare\x18\x02 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\aprepare\x12+\n" +
 	"\x06finish\x18\x03 \x01(\v2\x11.handoffdb.FinishH\x00R\x06finish\x124\n" +
-	"\x05spill\x18\x04 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\x05spill\x12\x1a\n" +
-	"\apromote\x18\x05 \x01(\fH\x00R\apromote\x123\n" +
+	"\x05spill\x18\x04 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\x05spill\x12%\n" +
+	"\rpromote_bytes\x18\x05 \x01(\rH\x00R\fpromoteBytes\x123\n" +
 	"\ahandoff\x18\x06 \x01(\v2\x17.handoffdb.HandoffChunkH\x00R\ahandoff\x12(\n" +
 	"\x05split\x18\a \x01(\v2\x10.handoffdb.SplitH\x00R\x05split\x12\"\n" +
 	"\x03pin\x18\b \x01(\v2\x0e.handoffdb.PinH\x00R\x03pin\x12(\n" +
@@ -1261,8 +1308,8 @@ const file_log_proto_rawDesc = "" +
 	"\radvance_clock\x18\n" +
 	" \x01(\x03H\x00R\fadvanceClock\x12A\n" +
 	"\x0eretention_tick\x18\v \x01(\v2\x18.handoffdb.RetentionTickH\x00R\rretentionTick\x12'\n" +
-	"\x0epurge_outcomes\x18\f \x01(\x03H\x00R\rpurgeOutcomes\x12#\n" +
-	"\ftrim_history\x18\r \x01(\bH\x00R\vtrimHistoryB\x06\n" +
+	"\x0epurge_outcomes\x18\f \x01(\x03H\x00R\rpurgeOutcomes\x12(\n" +
+	"\x0ftrim_undo_count\x18\r \x01(\rH\x00R\rtrimUndoCountB\x06\n" +
 	"\x04body\"Y\n" +
 	"\x04Lock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
@@ -1296,17 +1343,20 @@ const file_log_proto_rawDesc = "" +
 	"\rRetentionMark\x12\x1d\n" +
 	"\n" +
 	"start_time\x18\x01 \x01(\x03R\tstartTime\x12\x10\n" +
-	"\x03age\x18\x02 \x01(\x03R\x03age\"\xa4\x01\n" +
+	"\x03age\x18\x02 \x01(\x03R\x03age\"\x85\x01\n" +
 	"\x10ProvisionalOwner\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
 	"\tfirst_key\x18\x02 \x01(\fR\bfirstKey\x12\x19\n" +
 	"\blast_key\x18\x03 \x01(\fR\alastKey\x12)\n" +
-	"\x10commit_timestamp\x18\x04 \x01(\x03R\x0fcommitTimestamp\x12\x1d\n" +
+	"\x10commit_timestamp\x18\x04 \x01(\x03R\x0fcommitTimestamp\"n\n" +
 	"\n" +
-	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\"M\n" +
+	"UndoRecord\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12,\n" +
+	"\bprevious\x18\x02 \x01(\v2\x10.handoffdb.ValueR\bprevious\x12\x14\n" +
+	"\x05delta\x18\x03 \x01(\x12R\x05delta\"M\n" +
 	"\vSnapshotPin\x12 \n" +
 	"\x03pin\x18\x01 \x01(\v2\x0e.handoffdb.PinR\x03pin\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"\xfe\x04\n" +
+	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"\xc0\x04\n" +
 	"\x0ePartitionState\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
@@ -1315,11 +1365,11 @@ const file_log_proto_rawDesc = "" +
 	"\x13handoff_chunk_count\x18\x05 \x01(\rR\x11handoffChunkCount\x12%\n" +
 	"\x0ehandoff_sealed\x18\x06 \x01(\bR\rhandoffSealed\x123\n" +
 	"\x06owners\x18\a \x03(\v2\x1b.handoffdb.ProvisionalOwnerR\x06owners\x12*\n" +
-	"\x04pins\x18\b \x03(\v2\x16.handoffdb.SnapshotPinR\x04pins\x12)\n" +
-	"\x10history_sequence\x18\t \x01(\x04R\x0fhistorySequence\x12%\n" +
-	"\x0ehistory_cursor\x18\n" +
-	" \x01(\fR\rhistoryCursor\x120\n" +
-	"\x14history_trim_pending\x18\v \x01(\bR\x12historyTrimPending\x12\x1c\n" +
+	"\x04pins\x18\b \x03(\v2\x16.handoffdb.SnapshotPinR\x04pins\x12#\n" +
+	"\rundo_sequence\x18\t \x01(\x04R\fundoSequence\x12\x1f\n" +
+	"\vundo_cursor\x18\n" +
+	" \x01(\fR\n" +
+	"undoCursor\x12\x1c\n" +
 	"\twatermark\x18\f \x01(\x03R\twatermark\x12#\n" +
 	"\rpurged_before\x18\r \x01(\x03R\fpurgedBefore\x12*\n" +
 	"\x11latest_start_time\x18\x0e \x01(\x03R\x0flatestStartTime\x12.\n" +
@@ -1352,7 +1402,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_log_proto_goTypes = []any{
 	(*Command)(nil),             // 0: handoffdb.Command
 	(*Lock)(nil),                // 1: handoffdb.Lock
@@ -1363,49 +1413,52 @@ var file_log_proto_goTypes = []any{
 	(*RetentionTick)(nil),       // 6: handoffdb.RetentionTick
 	(*RetentionMark)(nil),       // 7: handoffdb.RetentionMark
 	(*ProvisionalOwner)(nil),    // 8: handoffdb.ProvisionalOwner
-	(*SnapshotPin)(nil),         // 9: handoffdb.SnapshotPin
-	(*PartitionState)(nil),      // 10: handoffdb.PartitionState
-	(*LogEntry)(nil),            // 11: handoffdb.LogEntry
-	(*LogRecord)(nil),           // 12: handoffdb.LogRecord
-	(*LogBatch)(nil),            // 13: handoffdb.LogBatch
-	(*Finish)(nil),              // 14: handoffdb.Finish
-	(*Split)(nil),               // 15: handoffdb.Split
-	(*Pin)(nil),                 // 16: handoffdb.Pin
-	(*Unpin)(nil),               // 17: handoffdb.Unpin
-	(*Mutation)(nil),            // 18: handoffdb.Mutation
-	(*TransactionHeader)(nil),   // 19: handoffdb.TransactionHeader
-	(AbortCause)(0),             // 20: handoffdb.AbortCause
-	(*Descriptor)(nil),          // 21: handoffdb.Descriptor
+	(*UndoRecord)(nil),          // 9: handoffdb.UndoRecord
+	(*SnapshotPin)(nil),         // 10: handoffdb.SnapshotPin
+	(*PartitionState)(nil),      // 11: handoffdb.PartitionState
+	(*LogEntry)(nil),            // 12: handoffdb.LogEntry
+	(*LogRecord)(nil),           // 13: handoffdb.LogRecord
+	(*LogBatch)(nil),            // 14: handoffdb.LogBatch
+	(*Finish)(nil),              // 15: handoffdb.Finish
+	(*Split)(nil),               // 16: handoffdb.Split
+	(*Pin)(nil),                 // 17: handoffdb.Pin
+	(*Unpin)(nil),               // 18: handoffdb.Unpin
+	(*Mutation)(nil),            // 19: handoffdb.Mutation
+	(*TransactionHeader)(nil),   // 20: handoffdb.TransactionHeader
+	(AbortCause)(0),             // 21: handoffdb.AbortCause
+	(*Value)(nil),               // 22: handoffdb.Value
+	(*Descriptor)(nil),          // 23: handoffdb.Descriptor
 }
 var file_log_proto_depIdxs = []int32{
 	2,  // 0: handoffdb.Command.commit:type_name -> handoffdb.TransactionRecord
 	2,  // 1: handoffdb.Command.prepare:type_name -> handoffdb.TransactionRecord
-	14, // 2: handoffdb.Command.finish:type_name -> handoffdb.Finish
+	15, // 2: handoffdb.Command.finish:type_name -> handoffdb.Finish
 	2,  // 3: handoffdb.Command.spill:type_name -> handoffdb.TransactionRecord
 	5,  // 4: handoffdb.Command.handoff:type_name -> handoffdb.HandoffChunk
-	15, // 5: handoffdb.Command.split:type_name -> handoffdb.Split
-	16, // 6: handoffdb.Command.pin:type_name -> handoffdb.Pin
-	17, // 7: handoffdb.Command.unpin:type_name -> handoffdb.Unpin
+	16, // 5: handoffdb.Command.split:type_name -> handoffdb.Split
+	17, // 6: handoffdb.Command.pin:type_name -> handoffdb.Pin
+	18, // 7: handoffdb.Command.unpin:type_name -> handoffdb.Unpin
 	6,  // 8: handoffdb.Command.retention_tick:type_name -> handoffdb.RetentionTick
-	18, // 9: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
+	19, // 9: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
 	1,  // 10: handoffdb.TransactionRecord.locks:type_name -> handoffdb.Lock
-	19, // 11: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
-	18, // 12: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
+	20, // 11: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
+	19, // 12: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
 	1,  // 13: handoffdb.TransactionContext.locks:type_name -> handoffdb.Lock
-	20, // 14: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
+	21, // 14: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
 	3,  // 15: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
-	16, // 16: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
-	21, // 17: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
-	8,  // 18: handoffdb.PartitionState.owners:type_name -> handoffdb.ProvisionalOwner
-	9,  // 19: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
-	7,  // 20: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
-	11, // 21: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
-	12, // 22: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	22, // 16: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
+	17, // 17: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
+	23, // 18: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
+	8,  // 19: handoffdb.PartitionState.owners:type_name -> handoffdb.ProvisionalOwner
+	10, // 20: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
+	7,  // 21: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
+	12, // 22: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
+	13, // 23: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1420,7 +1473,7 @@ func file_log_proto_init() {
 		(*Command_Prepare)(nil),
 		(*Command_Finish)(nil),
 		(*Command_Spill)(nil),
-		(*Command_Promote)(nil),
+		(*Command_PromoteBytes)(nil),
 		(*Command_Handoff)(nil),
 		(*Command_Split)(nil),
 		(*Command_Pin)(nil),
@@ -1428,7 +1481,7 @@ func file_log_proto_init() {
 		(*Command_AdvanceClock)(nil),
 		(*Command_RetentionTick)(nil),
 		(*Command_PurgeOutcomes)(nil),
-		(*Command_TrimHistory)(nil),
+		(*Command_TrimUndoCount)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1436,7 +1489,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

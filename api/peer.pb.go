@@ -40,6 +40,8 @@ type PeerMessage struct {
 	//	*PeerMessage_SnapshotChunk
 	//	*PeerMessage_Call
 	//	*PeerMessage_Response
+	//	*PeerMessage_DirectoryPull
+	//	*PeerMessage_DirectoryUpdate
 	Body          isPeerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -188,6 +190,24 @@ func (x *PeerMessage) GetResponse() *Response {
 	return nil
 }
 
+func (x *PeerMessage) GetDirectoryPull() *DirectoryPull {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_DirectoryPull); ok {
+			return x.DirectoryPull
+		}
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetDirectoryUpdate() *DirectoryUpdate {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_DirectoryUpdate); ok {
+			return x.DirectoryUpdate
+		}
+	}
+	return nil
+}
+
 type isPeerMessage_Body interface {
 	isPeerMessage_Body()
 }
@@ -238,6 +258,14 @@ type PeerMessage_Response struct {
 	Response *Response `protobuf:"bytes,12,opt,name=response,proto3,oneof"`
 }
 
+type PeerMessage_DirectoryPull struct {
+	DirectoryPull *DirectoryPull `protobuf:"bytes,13,opt,name=directory_pull,json=directoryPull,proto3,oneof"`
+}
+
+type PeerMessage_DirectoryUpdate struct {
+	DirectoryUpdate *DirectoryUpdate `protobuf:"bytes,14,opt,name=directory_update,json=directoryUpdate,proto3,oneof"`
+}
+
 func (*PeerMessage_Raft) isPeerMessage_Body() {}
 
 func (*PeerMessage_Ping) isPeerMessage_Body() {}
@@ -259,6 +287,10 @@ func (*PeerMessage_SnapshotChunk) isPeerMessage_Body() {}
 func (*PeerMessage_Call) isPeerMessage_Body() {}
 
 func (*PeerMessage_Response) isPeerMessage_Body() {}
+
+func (*PeerMessage_DirectoryPull) isPeerMessage_Body() {}
+
+func (*PeerMessage_DirectoryUpdate) isPeerMessage_Body() {}
 
 type RaftMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -326,11 +358,16 @@ type Ping struct {
 	EchoIncarnation uint64 `protobuf:"fixed64,3,opt,name=echo_incarnation,json=echoIncarnation,proto3" json:"echo_incarnation,omitempty"`
 	EchoTime        int64  `protobuf:"varint,4,opt,name=echo_time,json=echoTime,proto3" json:"echo_time,omitempty"`
 	// The sender's disk or an event loop makes no progress.
-	Stalled       bool   `protobuf:"varint,5,opt,name=stalled,proto3" json:"stalled,omitempty"`
-	Draining      bool   `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
-	LeaderCount   uint32 `protobuf:"varint,7,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stalled     bool   `protobuf:"varint,5,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Draining    bool   `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
+	LeaderCount uint32 `protobuf:"varint,7,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
+	// The sender monitors the receiver, which must send pings in return.
+	Monitoring bool `protobuf:"varint,8,opt,name=monitoring,proto3" json:"monitoring,omitempty"`
+	// The sender's count of directory changes, and a hash of the content.
+	DirectoryVersion uint64 `protobuf:"varint,9,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	DirectoryDigest  uint64 `protobuf:"fixed64,10,opt,name=directory_digest,json=directoryDigest,proto3" json:"directory_digest,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Ping) Reset() {
@@ -412,6 +449,149 @@ func (x *Ping) GetLeaderCount() uint32 {
 	return 0
 }
 
+func (x *Ping) GetMonitoring() bool {
+	if x != nil {
+		return x.Monitoring
+	}
+	return false
+}
+
+func (x *Ping) GetDirectoryVersion() uint64 {
+	if x != nil {
+		return x.DirectoryVersion
+	}
+	return 0
+}
+
+func (x *Ping) GetDirectoryDigest() uint64 {
+	if x != nil {
+		return x.DirectoryDigest
+	}
+	return 0
+}
+
+// Requests the directory entries that changed after version.
+type DirectoryPull struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectoryPull) Reset() {
+	*x = DirectoryPull{}
+	mi := &file_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryPull) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryPull) ProtoMessage() {}
+
+func (x *DirectoryPull) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryPull.ProtoReflect.Descriptor instead.
+func (*DirectoryPull) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DirectoryPull) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+// The entries that changed in (first_version, last_version] of one incarnation.
+type DirectoryUpdate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	FirstVersion  uint64                 `protobuf:"varint,2,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
+	LastVersion   uint64                 `protobuf:"varint,3,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	Partitions    []*Descriptor          `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	Nodes         []*NodeInfo            `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectoryUpdate) Reset() {
+	*x = DirectoryUpdate{}
+	mi := &file_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryUpdate) ProtoMessage() {}
+
+func (x *DirectoryUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryUpdate.ProtoReflect.Descriptor instead.
+func (*DirectoryUpdate) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DirectoryUpdate) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *DirectoryUpdate) GetFirstVersion() uint64 {
+	if x != nil {
+		return x.FirstVersion
+	}
+	return 0
+}
+
+func (x *DirectoryUpdate) GetLastVersion() uint64 {
+	if x != nil {
+		return x.LastVersion
+	}
+	return 0
+}
+
+func (x *DirectoryUpdate) GetPartitions() []*Descriptor {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+func (x *DirectoryUpdate) GetNodes() []*NodeInfo {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 // Asks the target of a planned switch to campaign once it has the entry at
 // seal_index.
 type TakeOver struct {
@@ -424,7 +604,7 @@ type TakeOver struct {
 
 func (x *TakeOver) Reset() {
 	*x = TakeOver{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +616,7 @@ func (x *TakeOver) String() string {
 func (*TakeOver) ProtoMessage() {}
 
 func (x *TakeOver) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +629,7 @@ func (x *TakeOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOver.ProtoReflect.Descriptor instead.
 func (*TakeOver) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TakeOver) GetTerm() uint64 {
@@ -476,7 +656,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +668,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +681,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -530,7 +710,7 @@ type RecoveryProbe struct {
 
 func (x *RecoveryProbe) Reset() {
 	*x = RecoveryProbe{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +722,7 @@ func (x *RecoveryProbe) String() string {
 func (*RecoveryProbe) ProtoMessage() {}
 
 func (x *RecoveryProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +735,7 @@ func (x *RecoveryProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryProbe.ProtoReflect.Descriptor instead.
 func (*RecoveryProbe) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecoveryProbe) GetNonce() uint64 {
@@ -581,20 +761,23 @@ func (x *RecoveryProbe) GetAppliedIndex() uint64 {
 
 type RecoveryReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Last  *LogPosition           `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
+	// Echoes the probe.
+	Nonce uint64       `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Term  uint64       `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Last  *LogPosition `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
 	// The newest committed descriptor that the sender knows.
 	Partition *Descriptor `protobuf:"bytes,4,opt,name=partition,proto3" json:"partition,omitempty"`
 	// Descriptors in entries that the sender has not applied.
-	Pending       []*Descriptor `protobuf:"bytes,5,rep,name=pending,proto3" json:"pending,omitempty"`
+	Pending []*Descriptor `protobuf:"bytes,5,rep,name=pending,proto3" json:"pending,omitempty"`
+	// The nonce of the sender's own probes.
+	SenderNonce   uint64 `protobuf:"fixed64,6,opt,name=sender_nonce,json=senderNonce,proto3" json:"sender_nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryReply) Reset() {
 	*x = RecoveryReply{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +789,7 @@ func (x *RecoveryReply) String() string {
 func (*RecoveryReply) ProtoMessage() {}
 
 func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +802,7 @@ func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
 func (*RecoveryReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecoveryReply) GetNonce() uint64 {
@@ -657,6 +840,13 @@ func (x *RecoveryReply) GetPending() []*Descriptor {
 	return nil
 }
 
+func (x *RecoveryReply) GetSenderNonce() uint64 {
+	if x != nil {
+		return x.SenderNonce
+	}
+	return 0
+}
+
 type SnapshotOffer struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	TransferId uint64                 `protobuf:"fixed64,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
@@ -669,7 +859,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +871,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +884,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotOffer) GetTransferId() uint64 {
@@ -728,7 +918,7 @@ type SnapshotPull struct {
 
 func (x *SnapshotPull) Reset() {
 	*x = SnapshotPull{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +930,7 @@ func (x *SnapshotPull) String() string {
 func (*SnapshotPull) ProtoMessage() {}
 
 func (x *SnapshotPull) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +943,7 @@ func (x *SnapshotPull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPull.ProtoReflect.Descriptor instead.
 func (*SnapshotPull) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotPull) GetTransferId() uint64 {
@@ -783,7 +973,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +985,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +998,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotChunk) GetTransferId() uint64 {
@@ -850,7 +1040,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +1052,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +1065,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Call) GetRequest() *Request {
@@ -897,7 +1087,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\"\x9a\x05\n" +
+	"peer.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\"\xa6\x06\n" +
 	"\vPeerMessage\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12,\n" +
 	"\x04raft\x18\x02 \x01(\v2\x16.handoffdb.RaftMessageH\x00R\x04raft\x12%\n" +
@@ -911,11 +1101,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x0esnapshot_chunk\x18\n" +
 	" \x01(\v2\x18.handoffdb.SnapshotChunkH\x00R\rsnapshotChunk\x12%\n" +
 	"\x04call\x18\v \x01(\v2\x0f.handoffdb.CallH\x00R\x04call\x121\n" +
-	"\bresponse\x18\f \x01(\v2\x13.handoffdb.ResponseH\x00R\bresponseB\x06\n" +
+	"\bresponse\x18\f \x01(\v2\x13.handoffdb.ResponseH\x00R\bresponse\x12A\n" +
+	"\x0edirectory_pull\x18\r \x01(\v2\x18.handoffdb.DirectoryPullH\x00R\rdirectoryPull\x12G\n" +
+	"\x10directory_update\x18\x0e \x01(\v2\x1a.handoffdb.DirectoryUpdateH\x00R\x0fdirectoryUpdateB\x06\n" +
 	"\x04body\"N\n" +
 	"\vRaftMessage\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\fR\amessage\x12%\n" +
-	"\x0eprogress_index\x18\x02 \x01(\x04R\rprogressIndex\"\xe6\x01\n" +
+	"\x0eprogress_index\x18\x02 \x01(\x04R\rprogressIndex\"\xde\x02\n" +
 	"\x04Ping\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12)\n" +
@@ -923,7 +1115,23 @@ const file_peer_proto_rawDesc = "" +
 	"\techo_time\x18\x04 \x01(\x03R\bechoTime\x12\x18\n" +
 	"\astalled\x18\x05 \x01(\bR\astalled\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12!\n" +
-	"\fleader_count\x18\a \x01(\rR\vleaderCount\"=\n" +
+	"\fleader_count\x18\a \x01(\rR\vleaderCount\x12\x1e\n" +
+	"\n" +
+	"monitoring\x18\b \x01(\bR\n" +
+	"monitoring\x12+\n" +
+	"\x11directory_version\x18\t \x01(\x04R\x10directoryVersion\x12)\n" +
+	"\x10directory_digest\x18\n" +
+	" \x01(\x06R\x0fdirectoryDigest\")\n" +
+	"\rDirectoryPull\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\xdd\x01\n" +
+	"\x0fDirectoryUpdate\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12#\n" +
+	"\rfirst_version\x18\x02 \x01(\x04R\ffirstVersion\x12!\n" +
+	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\x125\n" +
+	"\n" +
+	"partitions\x18\x04 \x03(\v2\x15.handoffdb.DescriptorR\n" +
+	"partitions\x12)\n" +
+	"\x05nodes\x18\x05 \x03(\v2\x13.handoffdb.NodeInfoR\x05nodes\"=\n" +
 	"\bTakeOver\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
@@ -934,13 +1142,14 @@ const file_peer_proto_rawDesc = "" +
 	"\rRecoveryProbe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12*\n" +
 	"\x04last\x18\x02 \x01(\v2\x16.handoffdb.LogPositionR\x04last\x12#\n" +
-	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\"\xcb\x01\n" +
+	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\"\xee\x01\n" +
 	"\rRecoveryReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12*\n" +
 	"\x04last\x18\x03 \x01(\v2\x16.handoffdb.LogPositionR\x04last\x123\n" +
 	"\tpartition\x18\x04 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12/\n" +
-	"\apending\x18\x05 \x03(\v2\x15.handoffdb.DescriptorR\apending\"\x7f\n" +
+	"\apending\x18\x05 \x03(\v2\x15.handoffdb.DescriptorR\apending\x12!\n" +
+	"\fsender_nonce\x18\x06 \x01(\x06R\vsenderNonce\"\x7f\n" +
 	"\rSnapshotOffer\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x18\n" +
@@ -972,48 +1181,55 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_peer_proto_goTypes = []any{
-	(*PeerMessage)(nil),   // 0: handoffdb.PeerMessage
-	(*RaftMessage)(nil),   // 1: handoffdb.RaftMessage
-	(*Ping)(nil),          // 2: handoffdb.Ping
-	(*TakeOver)(nil),      // 3: handoffdb.TakeOver
-	(*LogPosition)(nil),   // 4: handoffdb.LogPosition
-	(*RecoveryProbe)(nil), // 5: handoffdb.RecoveryProbe
-	(*RecoveryReply)(nil), // 6: handoffdb.RecoveryReply
-	(*SnapshotOffer)(nil), // 7: handoffdb.SnapshotOffer
-	(*SnapshotPull)(nil),  // 8: handoffdb.SnapshotPull
-	(*SnapshotChunk)(nil), // 9: handoffdb.SnapshotChunk
-	(*Call)(nil),          // 10: handoffdb.Call
-	(*Descriptor)(nil),    // 11: handoffdb.Descriptor
-	(*Response)(nil),      // 12: handoffdb.Response
-	(*Row)(nil),           // 13: handoffdb.Row
-	(*Request)(nil),       // 14: handoffdb.Request
+	(*PeerMessage)(nil),     // 0: handoffdb.PeerMessage
+	(*RaftMessage)(nil),     // 1: handoffdb.RaftMessage
+	(*Ping)(nil),            // 2: handoffdb.Ping
+	(*DirectoryPull)(nil),   // 3: handoffdb.DirectoryPull
+	(*DirectoryUpdate)(nil), // 4: handoffdb.DirectoryUpdate
+	(*TakeOver)(nil),        // 5: handoffdb.TakeOver
+	(*LogPosition)(nil),     // 6: handoffdb.LogPosition
+	(*RecoveryProbe)(nil),   // 7: handoffdb.RecoveryProbe
+	(*RecoveryReply)(nil),   // 8: handoffdb.RecoveryReply
+	(*SnapshotOffer)(nil),   // 9: handoffdb.SnapshotOffer
+	(*SnapshotPull)(nil),    // 10: handoffdb.SnapshotPull
+	(*SnapshotChunk)(nil),   // 11: handoffdb.SnapshotChunk
+	(*Call)(nil),            // 12: handoffdb.Call
+	(*Descriptor)(nil),      // 13: handoffdb.Descriptor
+	(*Response)(nil),        // 14: handoffdb.Response
+	(*NodeInfo)(nil),        // 15: handoffdb.NodeInfo
+	(*Row)(nil),             // 16: handoffdb.Row
+	(*Request)(nil),         // 17: handoffdb.Request
 }
 var file_peer_proto_depIdxs = []int32{
 	1,  // 0: handoffdb.PeerMessage.raft:type_name -> handoffdb.RaftMessage
 	2,  // 1: handoffdb.PeerMessage.ping:type_name -> handoffdb.Ping
-	3,  // 2: handoffdb.PeerMessage.take_over:type_name -> handoffdb.TakeOver
-	5,  // 3: handoffdb.PeerMessage.recovery_probe:type_name -> handoffdb.RecoveryProbe
-	6,  // 4: handoffdb.PeerMessage.recovery_reply:type_name -> handoffdb.RecoveryReply
-	11, // 5: handoffdb.PeerMessage.removal:type_name -> handoffdb.Descriptor
-	7,  // 6: handoffdb.PeerMessage.snapshot_offer:type_name -> handoffdb.SnapshotOffer
-	8,  // 7: handoffdb.PeerMessage.snapshot_pull:type_name -> handoffdb.SnapshotPull
-	9,  // 8: handoffdb.PeerMessage.snapshot_chunk:type_name -> handoffdb.SnapshotChunk
-	10, // 9: handoffdb.PeerMessage.call:type_name -> handoffdb.Call
-	12, // 10: handoffdb.PeerMessage.response:type_name -> handoffdb.Response
-	4,  // 11: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
-	4,  // 12: handoffdb.RecoveryReply.last:type_name -> handoffdb.LogPosition
-	11, // 13: handoffdb.RecoveryReply.partition:type_name -> handoffdb.Descriptor
-	11, // 14: handoffdb.RecoveryReply.pending:type_name -> handoffdb.Descriptor
-	11, // 15: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
-	13, // 16: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
-	14, // 17: handoffdb.Call.request:type_name -> handoffdb.Request
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	5,  // 2: handoffdb.PeerMessage.take_over:type_name -> handoffdb.TakeOver
+	7,  // 3: handoffdb.PeerMessage.recovery_probe:type_name -> handoffdb.RecoveryProbe
+	8,  // 4: handoffdb.PeerMessage.recovery_reply:type_name -> handoffdb.RecoveryReply
+	13, // 5: handoffdb.PeerMessage.removal:type_name -> handoffdb.Descriptor
+	9,  // 6: handoffdb.PeerMessage.snapshot_offer:type_name -> handoffdb.SnapshotOffer
+	10, // 7: handoffdb.PeerMessage.snapshot_pull:type_name -> handoffdb.SnapshotPull
+	11, // 8: handoffdb.PeerMessage.snapshot_chunk:type_name -> handoffdb.SnapshotChunk
+	12, // 9: handoffdb.PeerMessage.call:type_name -> handoffdb.Call
+	14, // 10: handoffdb.PeerMessage.response:type_name -> handoffdb.Response
+	3,  // 11: handoffdb.PeerMessage.directory_pull:type_name -> handoffdb.DirectoryPull
+	4,  // 12: handoffdb.PeerMessage.directory_update:type_name -> handoffdb.DirectoryUpdate
+	13, // 13: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
+	15, // 14: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
+	6,  // 15: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
+	6,  // 16: handoffdb.RecoveryReply.last:type_name -> handoffdb.LogPosition
+	13, // 17: handoffdb.RecoveryReply.partition:type_name -> handoffdb.Descriptor
+	13, // 18: handoffdb.RecoveryReply.pending:type_name -> handoffdb.Descriptor
+	13, // 19: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
+	16, // 20: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
+	17, // 21: handoffdb.Call.request:type_name -> handoffdb.Request
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1035,6 +1251,8 @@ func file_peer_proto_init() {
 		(*PeerMessage_SnapshotChunk)(nil),
 		(*PeerMessage_Call)(nil),
 		(*PeerMessage_Response)(nil),
+		(*PeerMessage_DirectoryPull)(nil),
+		(*PeerMessage_DirectoryUpdate)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1042,7 +1260,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
