@@ -1,0 +1,157 @@
+// Package client is the Go client of HandoffDB, a partitioned, replicated
+// key-value store with serializable transactions.
+//
+// Create one Client per process with Connect, and run transactions with
+// Client.Run. The client follows leader switches, failovers and splits by itself.
+//
+// A transaction that returns nil has committed. One that returns an
+// *OutcomeUnknownError may have committed, and Client.GetStatus tells. After any
+// other error it has no effects.
+//
+// A Client and a Snapshot are safe for concurrent use. A Txn is not.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/platform"
+	"github.com/handoffdb/handoffdb/internal/router"
+)
+
+// DefaultTransactionTimeout applies if Config.TransactionTimeout is 0.
+const DefaultTransactionTimeout = 5 * time.Minute
+
+// Config describes how to reach a cluster.
+type Config struct {
+	// Endpoints holds the HOST:PORT of some nodes. The others are discovered.
+	Endpoints []string
+	// TLS enables TLS, and holds the client's certificate.
+	TLS *tls.Config
+	// DisableRebuild makes a failover abort open transactions. By default the client
+	// repeats their statements on the new leader, and aborts only if a result differs.
+	DisableRebuild bool
+	// TransactionTimeout bounds the lifetime of each transaction and snapshot, and
+	// is at most 24 hours.
+	TransactionTimeout time.Duration
+}
+
+// Client is a connection to a cluster.
+type Client struct {
+	config      Config
+	platform    platform.Platform
+	router      *router.Router
+	renewer     renewer
+	retryBudget retryBudget
+	counters    counters
+	// background bounds the client's background tasks, and ends in Close.
+	background     context.Context
+	stopBackground context.CancelFunc
+}
+
+// Connect contacts the cluster. It fails once every endpoint has failed, or when
+// ctx ends. ctx does not bound the lifetime of the Client.
+func Connect(ctx context.Context, config Config) (*Client, error) {
+	if config.TransactionTimeout == 0 {
+		config.TransactionTimeout = DefaultTransactionTimeout
+	}
+	if err := validateTimeout(config.TransactionTimeout); err != nil {
+		return nil, err
+	}
+	routes, err := router.Connect(ctx, config.Endpoints, config.TLS)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{config: config, platform: platform.FromContext(ctx), router: routes}
+	c.background, c.stopBackground = context.WithCancel(context.Background())
+	c.counters.aborts = map[string]uint64{}
+	c.renewer.client = c
+	return c, nil
+}
+
+func validateTimeout(timeout time.Duration) error {
+	if timeout <= 0 || timeout > api.MaxTimeout {
+		return newInvalidError("timeout is %v, expected a positive duration of at most %v", timeout, api.MaxTimeout)
+	}
+	return nil
+}
+
+// Close transmits buffered requests and closes the connections. Calls in progress
+// fail with ErrClosed. Transactions that are still open keep their locks for up
+// to 10 seconds.
+func (c *Client) Close() error {
+	c.router.Close()
+	c.stopBackground()
+	return nil
+}
+
+// Run calls body in a transaction, and commits it if body returns nil. Otherwise
+// it rolls back and returns body's error. body may itself call Commit, to pass
+// operations.
+//
+// If the transaction aborts retryably, Run calls body again, until ctx ends. body
+// must therefore have no other side effects. A rerun keeps the age of the first
+// attempt, so it eventually wins every lock conflict. Run never reruns a
+// transaction that may have committed. It returns an overload error once such
+// retries exceed a tenth of the client's commits.
+func (c *Client) Run(ctx context.Context, body func(*Txn) error, options ...TxnOption) error {
+	txn := c.Begin(options...)
+	for attemptCount := 1; ; attemptCount++ {
+		err := txn.runAttempt(ctx, body)
+		if err == nil {
+			c.retryBudget.deposit()
+			return nil
+		}
+		if !IsRetryable(txn.err) {
+			return err
+		}
+		delay := c.router.GetBackoff(attemptCount)
+		overloaded, isOverloaded := errors.AsType[*OverloadedError](txn.err)
+		if (isOverloaded || errors.Is(txn.err, ErrNoCapacity)) && !c.retryBudget.withdraw() {
+			return txn.err
+		}
+		if isOverloaded {
+			delay = max(delay, c.router.AddJitter(overloaded.RetryAfter))
+		}
+		if err := c.platform.Sleep(ctx, delay); err != nil {
+			if errors.Is(txn.err, err) {
+				return txn.err
+			}
+			return fmt.Errorf("%w after %d attempts: %w", err, attemptCount, txn.err)
+		}
+		priority := txn.priority
+		txn = c.Begin(options...)
+		txn.priority = priority
+	}
+}
+
+func (t *Txn) runAttempt(ctx context.Context, body func(*Txn) error) error {
+	defer t.Rollback()
+	err := body(t)
+	if _, isUnknown := errors.AsType[*OutcomeUnknownError](t.err); isUnknown && !errors.Is(err, t.err) {
+		return errors.Join(t.err, err)
+	}
+	if err != nil || t.isCommitted {
+		return err
+	}
+	return t.Commit(ctx)
+}
+
+// Apply commits operations atomically, in one round trip. It retries like Run.
+func (c *Client) Apply(ctx context.Context, operations ...Operation) error {
+	return c.Run(ctx, func(txn *Txn) error { return txn.Apply(ctx, operations...) })
+}
+
+// Put sets key to value in a transaction of its own.
+func (c *Client) Put(ctx context.Context, key, value []byte) error {
+	return c.Apply(ctx, Put(key, value))
+}
+
+// Delete removes key, if it exists, in a transaction of its own.
+func (c *Client) Delete(ctx context.Context, key []byte) error {
+	return c.Apply(ctx, Delete(key))
+}

@@ -1,0 +1,247 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/router"
+)
+
+type phase int
+
+const (
+	phaseOpen phase = iota
+	// phaseReadOnlyCommit releases the locks without a log entry.
+	phaseReadOnlyCommit
+	phaseLoggedCommit
+)
+
+var errReadOnlyContextLost = errors.New("context lost during a read-only commit")
+
+// commitState is the progress of a transaction's commit.
+type commitState struct {
+	phase phase
+	// isCommitSent is set once a participant may have received a logged Commit.
+	//
+	// Invariant: from then on, the transaction is reported aborted only if outcome
+	// says so. Otherwise the caller could rerun a transaction that has committed.
+	isCommitSent bool
+	// outcome is a durable, final answer to Commit or Status.
+	outcome *api.Outcome
+	// reportedAbort is the aborted outcome that a participant reported, if any.
+	reportedAbort   *api.Outcome
+	isCommitted     bool
+	commitTimestamp int64
+}
+
+// Commit applies operations as Apply does, and commits the transaction.
+//
+// It returns nil once the transaction is durable on a majority of the replicas of
+// each partition. While a partition is unavailable, it waits. If ctx ends after
+// the commit was sent, it returns an *OutcomeUnknownError. After any other error
+// the transaction has no effects.
+func (t *Txn) Commit(ctx context.Context, operations ...Operation) error {
+	if err := t.Apply(ctx, operations...); err != nil {
+		return err
+	}
+	if t.needsFlushBeforeCommit() {
+		if err := t.Flush(ctx); err != nil {
+			return err
+		}
+	}
+	reason := t.collectVotes(ctx)
+	switch {
+	case reason == nil:
+		t.finishCommitted()
+		return nil
+	case t.isCommitSent && t.outcome == nil:
+		return t.settle(ctx, reason)
+	}
+	return t.abort(reason)
+}
+
+// GetCommitTimestamp returns the timestamp that orders the transaction's writes.
+// It is meaningful only after a transaction with writes has committed.
+func (t *Txn) GetCommitTimestamp() int64 { return t.commitTimestamp }
+
+// needsFlushBeforeCommit reports whether the buffered writes cannot travel with
+// Commit: they do not fit, or a condition must see one of them.
+func (t *Txn) needsFlushBeforeCommit() bool {
+	for _, p := range t.participants {
+		for _, mutation := range p.buffer {
+			if _, hasOperation := t.operationKeys[string(mutation.Key)]; hasOperation {
+				return true
+			}
+		}
+	}
+	return t.bufferedBytes+t.operationBytes > maxOperationBytes
+}
+
+// collectVotes returns nil if the transaction has committed.
+func (t *Txn) collectVotes(ctx context.Context) error {
+	if !t.hasWrites && !t.isIDRequested {
+		t.phase = phaseReadOnlyCommit
+		if err := t.drive(ctx); !errors.Is(err, errReadOnlyContextLost) {
+			return err
+		}
+		// The other participants may have released their locks, so all reads must be
+		// validated again, and held by prepare records until they all are.
+		for _, p := range t.participants {
+			p.vote, p.children = nil, nil
+			if err := t.startRebuild(p); err != nil {
+				return err
+			}
+		}
+	}
+	t.phase = phaseLoggedCommit
+	return t.drive(ctx)
+}
+
+// assignCommitParticipants gives each of recipients the current participant list.
+// The requests of all other participants keep the list that they were sent with.
+func (t *Txn) assignCommitParticipants(recipients []*participant) {
+	ids := t.listParticipantIDs()
+	for _, p := range recipients {
+		p.commitParticipants = ids
+	}
+}
+
+func (t *Txn) listParticipantIDs() []uint64 {
+	ids := make([]uint64, len(t.participants))
+	for index, p := range t.participants {
+		ids[index] = p.span.Id
+	}
+	return ids
+}
+
+func (t *Txn) sendCommit(batch *router.Batch, p *participant) {
+	commit := &api.Commit{
+		Header:       t.newHeader(p),
+		Participants: p.commitParticipants,
+		Mutations:    p.buffer[:len(p.buffer):len(p.buffer)],
+		ReadOnly:     t.phase == phaseReadOnlyCommit,
+	}
+	for _, operation := range p.operations {
+		if operation.condition != nil {
+			commit.Conditions = append(commit.Conditions, operation.condition)
+		}
+		if operation.mutation != nil {
+			commit.Mutations = append(commit.Mutations, operation.mutation)
+		}
+	}
+	p.call = router.Call{Request: &api.Request{Body: &api.Request_Commit{Commit: commit}}}
+	if len(commit.Participants) > 1 {
+		commit.Header.Started = true
+	} else if t.sequence == 1 {
+		p.call.Shedding = router.ShedUnexecuted
+	}
+	if commit.ReadOnly {
+		p.call.Deadline = t.deadline
+	} else {
+		t.isCommitSent = true
+	}
+	t.startCall(batch, p)
+}
+
+// handleVote processes a participant's answer to Commit.
+func (t *Txn) handleVote(batch *router.Batch, p *participant, vote *api.Outcome) error {
+	if vote == nil {
+		return errMalformedResponse
+	}
+	p.vote = vote
+	if t.phase == phaseLoggedCommit && vote.IsFinal() {
+		t.outcome = vote
+	}
+	if !vote.IsCommitted() && vote.State != api.TransactionState_TRANSACTION_STATE_PREPARED {
+		return t.convertOutcome(vote)
+	}
+	if t.outcome == nil {
+		t.sendNextRequests(batch, p.children...)
+	}
+	return nil
+}
+
+// settle asks the home partition for the outcome, after the client gave up on the
+// commit for reason.
+func (t *Txn) settle(ctx context.Context, reason error) error {
+	outcome, err := t.client.queryOutcome(ctx, t.id, true)
+	switch {
+	case err != nil:
+		return t.abandon(err)
+	case !outcome.IsFinal():
+		return t.abandon(ErrOutcomeExpired)
+	}
+	t.outcome = outcome
+	if outcome.IsCommitted() {
+		t.finishCommitted()
+		return nil
+	}
+	if specific := convertAbortedOutcome(t.id, outcome); !IsRetryable(specific) {
+		reason = specific
+	}
+	t.reportedAbort = outcome
+	return t.abort(reason)
+}
+
+// finishCommitted ends a committed transaction, and tells the prepared participants.
+func (t *Txn) finishCommitted() {
+	t.isCommitted = true
+	t.client.counters.commits.Add(1)
+	t.commitTimestamp = t.outcome.GetTimestamp()
+	if t.outcome == nil {
+		for _, p := range t.participants {
+			t.commitTimestamp = max(t.commitTimestamp, p.vote.Timestamp)
+		}
+	}
+	var finish *api.Request
+	for _, p := range t.participants {
+		if p.vote.GetState() != api.TransactionState_TRANSACTION_STATE_PREPARED {
+			continue
+		}
+		if finish == nil {
+			finish = newFinishRequest(t.id, &api.Outcome{
+				State:        api.TransactionState_TRANSACTION_STATE_COMMITTED,
+				Timestamp:    t.commitTimestamp,
+				Participants: t.listParticipantIDs(),
+			})
+		}
+		t.client.router.SendOneWay(p.span.Id, finish)
+	}
+	_ = t.end(errEnded) // end returns its argument.
+}
+
+// abort ends a transaction that is certain not to commit, and returns err.
+func (t *Txn) abort(err error) error {
+	t.client.counters.countAbort(err)
+	finish := newFinishRequest(t.id, cmp.Or(t.reportedAbort, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_ROLLBACK)))
+	for _, p := range t.participants {
+		if p.mayHaveContext {
+			t.client.router.SendOneWayToRange(p.span.Start, p.span.End, finish)
+		}
+	}
+	return t.end(err)
+}
+
+// abandon ends a transaction whose outcome is unknown. Its prepared participants
+// resolve it among themselves, and its other contexts expire.
+func (t *Txn) abandon(cause error) error {
+	t.client.counters.unknownOutcomes.Add(1)
+	return t.end(&OutcomeUnknownError{t.id, cause})
+}
+
+// end makes err the result of all further calls, and returns it.
+func (t *Txn) end(err error) error {
+	for _, p := range t.participants {
+		if p.registration != nil {
+			t.client.renewer.unregister(p.registration)
+		}
+	}
+	t.participants, t.err = nil, err
+	return err
+}
+
+func newFinishRequest(id TransactionID, outcome *api.Outcome) *api.Request {
+	return &api.Request{Body: &api.Request_Finish{Finish: &api.Finish{TransactionId: id[:], Outcome: outcome}}}
+}

@@ -1,0 +1,216 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/router"
+)
+
+// maxReadKeyBytes bounds the keys that one statement reads, which leaves room in
+// the request for the buffered writes.
+const maxReadKeyBytes = 1 << 20
+
+// drive exchanges requests with all participants in parallel, until none has
+// anything to send or the outcome is certain. On the way it follows splits and
+// rebuilds lost contexts. Its error is why the transaction cannot continue; the
+// caller decides whether that makes it aborted.
+func (t *Txn) drive(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return t.convertRouterError(err)
+	}
+	if t.client.platform.GetMonotonicTime() >= t.deadline {
+		return &AbortedError{t.id, ErrTimeout}
+	}
+	for _, p := range t.participants {
+		if t.client.router.HasSplit(p.span) {
+			if _, err := t.splitParticipant(ctx, p); err != nil {
+				return err
+			}
+		}
+	}
+	if t.phase != phaseOpen {
+		t.assignCommitParticipants(t.participants)
+	}
+	batch := t.client.router.NewBatch()
+	defer batch.Close()
+	t.sendNextRequests(batch, t.participants...)
+	for !batch.IsEmpty() && t.outcome == nil {
+		call, err := batch.Wait(ctx)
+		if err != nil {
+			return t.convertRouterError(err)
+		}
+		if err := t.handleCall(ctx, batch, call.Owner.(*participant)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sendNextRequests starts the next request, if any, of each of participants.
+func (t *Txn) sendNextRequests(batch *router.Batch, participants ...*participant) {
+	for _, p := range participants {
+		switch {
+		case len(p.replay) > 0:
+			t.sendStatement(batch, p, newReplayStatement(p.replay))
+		case t.phase != phaseOpen:
+			t.sendCommit(batch, p)
+		case p.isFlushing || len(p.reads) > 0 || p.page != nil:
+			t.sendStatement(batch, p, p.newStatement())
+		}
+	}
+}
+
+func (p *participant) newStatement() *api.Statement {
+	statement := &api.Statement{Mutations: p.buffer, Keys: make([]*api.KeyRead, 0, min(len(p.reads), api.MaxPageRows))}
+	keyBytes := 0
+	for _, read := range p.reads {
+		if len(statement.Keys) == api.MaxPageRows || keyBytes > maxReadKeyBytes {
+			break
+		}
+		statement.Keys = append(statement.Keys, read.request)
+		keyBytes += len(read.request.Key)
+	}
+	if p.page != nil {
+		start, end := p.span.ClampRange(p.page.bounds.Start, p.page.bounds.End)
+		statement.Range = &api.RangeRead{Start: start, End: end, Limit: p.page.bounds.Limit}
+	}
+	return statement
+}
+
+func (t *Txn) sendStatement(batch *router.Batch, p *participant, statement *api.Statement) {
+	statement.Header = t.newHeader(p)
+	p.call = router.Call{Request: &api.Request{Body: &api.Request_Statement{Statement: statement}}, Deadline: t.deadline}
+	if !t.isStarted && !t.isCommitSent {
+		p.call.Shedding = router.ShedAlways
+	}
+	t.startCall(batch, p)
+}
+
+// newHeader returns the header of a new request. The number is new even if the
+// request repeats a part of an earlier one, whose recorded result would not fit.
+func (t *Txn) newHeader(p *participant) *api.TransactionHeader {
+	t.sequence++
+	return &api.TransactionHeader{
+		Id:              t.id[:],
+		Priority:        t.priority,
+		Epoch:           p.epoch,
+		Sequence:        t.sequence,
+		TimeoutMs:       convertToMilliseconds(t.deadline - t.client.platform.GetMonotonicTime()),
+		ExpiresWhenIdle: t.expiresWhenIdle,
+		Started:         t.isStarted,
+		Rebuild:         p.epoch == 0 && p.lossCount > 0,
+	}
+}
+
+// convertToMilliseconds rounds a timeout up to a positive number of milliseconds.
+func convertToMilliseconds(timeout time.Duration) uint32 {
+	return uint32(max((timeout + time.Millisecond - 1).Milliseconds(), 1))
+}
+
+func (t *Txn) startCall(batch *router.Batch, p *participant) {
+	if !p.mayHaveContext && t.expiresWhenIdle {
+		p.registration = t.client.renewer.register(t.id, p.span, t.deadline)
+	}
+	p.mayHaveContext = true
+	p.call.Owner, p.call.Request.PartitionId, p.call.Request.RangeGeneration = p, p.span.Id, p.span.RangeGeneration
+	batch.Start(&p.call)
+}
+
+// handleCall processes the completed call of p, and sends what follows from it.
+func (t *Txn) handleCall(ctx context.Context, batch *router.Batch, p *participant) error {
+	statement := p.call.Request.GetStatement()
+	var err error
+	switch code := router.GetErrorCode(p.call.Err); {
+	case code == api.ErrorCode_ERROR_CODE_RANGE_CHANGED:
+		return t.handleRangeChange(ctx, batch, p)
+	case code == api.ErrorCode_ERROR_CODE_CONTEXT_LOST && t.phase == phaseReadOnlyCommit:
+		return errReadOnlyContextLost
+	case code == api.ErrorCode_ERROR_CODE_CONTEXT_LOST:
+		err = t.startRebuild(p)
+	case code == api.ErrorCode_ERROR_CODE_OVERLOADED && statement == nil:
+		// The only copy of the transaction's only request was not executed.
+		t.isCommitSent, p.mayHaveContext = false, false
+		return t.convertRouterError(p.call.Err)
+	case p.call.Err != nil:
+		return t.convertRouterError(p.call.Err)
+	case statement == nil:
+		return t.handleVote(batch, p, p.call.Response.Outcome)
+	default:
+		err = t.handleStatementResponse(p, statement, p.call.Response)
+	}
+	if err == nil {
+		t.sendNextRequests(batch, p)
+	}
+	return err
+}
+
+func (t *Txn) handleRangeChange(ctx context.Context, batch *router.Batch, p *participant) error {
+	children, err := t.splitParticipant(ctx, p)
+	if err != nil {
+		return err
+	}
+	if t.phase == phaseOpen {
+		t.sendNextRequests(batch, children...)
+	} else {
+		// An earlier copy may have committed before the split. The children wait for
+		// the parent's vote, so that they cannot apply their writes a second time.
+		p.children = append(p.children, children...)
+		t.assignCommitParticipants(append(children, p))
+	}
+	t.sendNextRequests(batch, p)
+	return nil
+}
+
+func (t *Txn) handleStatementResponse(p *participant, statement *api.Statement, response *api.Response) error {
+	if response.Outcome != nil {
+		return t.convertOutcome(response.Outcome)
+	}
+	result := response.Result
+	if valueCount := len(result.GetValues()); response.Epoch == 0 || valueCount > len(statement.Keys) || valueCount == 0 && len(statement.Keys) > 0 {
+		return errMalformedResponse
+	}
+	p.epoch, t.isStarted = response.Epoch, true
+	if len(p.replay) > 0 {
+		return t.advanceReplay(p, statement, result)
+	}
+	t.logStatement(p, statement, result)
+	for _, mutation := range p.buffer {
+		t.bufferedBytes -= getRowSize(mutation.Key, mutation.Value)
+	}
+	for index, value := range result.GetValues() {
+		*p.reads[index].result = Value{value.Found, value.Value}
+	}
+	if p.page != nil {
+		p.page.result = newPage(statement.Range, result)
+	}
+	p.buffer, p.isFlushing, p.reads, p.page, p.lossCount = nil, false, p.reads[len(result.GetValues()):], nil, 0
+	return nil
+}
+
+// convertOutcome returns the reason to give up after a participant reported that
+// the transaction is not open there.
+func (t *Txn) convertOutcome(outcome *api.Outcome) error {
+	switch outcome.State {
+	case api.TransactionState_TRANSACTION_STATE_ABORTED:
+		t.reportedAbort = outcome
+		return convertAbortedOutcome(t.id, outcome)
+	case api.TransactionState_TRANSACTION_STATE_EXPIRED:
+		return &AbortedError{t.id, fmt.Errorf("%w: %w", ErrTimeout, ErrOutcomeExpired)}
+	}
+	return &AbortedError{t.id, ErrContextLost}
+}
+
+// convertRouterError returns the reason to give up after a call or lookup failed.
+func (t *Txn) convertRouterError(err error) error {
+	switch {
+	case errors.Is(err, router.ErrDeadline):
+		return &AbortedError{t.id, ErrTimeout}
+	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+		return &AbortedError{t.id, err}
+	}
+	return convertResponseError(err)
+}

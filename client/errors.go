@@ -1,0 +1,155 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/router"
+)
+
+// The causes of an AbortedError, besides the error of a context that ended.
+var (
+	// ErrConflict means that an older transaction needed one of the locks.
+	ErrConflict = errors.New("lock conflict with an older transaction")
+	// ErrTimeout means that the transaction's timeout passed, or that the cluster
+	// did not hear from the client for 10 seconds.
+	ErrTimeout = errors.New("transaction timeout passed")
+	// ErrRolledBack means that a partition had been told to roll back.
+	ErrRolledBack = errors.New("rolled back")
+	// ErrSettled means that a status query or a blocked partition refused the
+	// transaction before it was prepared everywhere.
+	ErrSettled = errors.New("settled before it was prepared")
+	// ErrContextLost means that a failover lost the transaction's locks and writes,
+	// and that the client could not rebuild them.
+	ErrContextLost = errors.New("transaction context lost in a failover")
+	// ErrNoCapacity means that a node had no memory or disk space for it.
+	ErrNoCapacity = errors.New("node has no memory or disk space for the transaction")
+)
+
+var (
+	// ErrClosed reports use of a closed Client.
+	ErrClosed = router.ErrClosed
+	// ErrPermissionDenied reports that the client's role forbids a request.
+	ErrPermissionDenied = errors.New("permission denied")
+	// ErrSnapshotExpired reports a read from a snapshot that has timed out or is
+	// closed.
+	ErrSnapshotExpired = errors.New("snapshot has expired")
+	// ErrOutcomeExpired is the cause of an OutcomeUnknownError for a transaction
+	// that, by its start time, is older than the cluster's retention.
+	ErrOutcomeExpired = errors.New("transaction is older than the outcome retention; check the client's clock")
+)
+
+// AbortedError reports that a transaction ended without effects. The caller may
+// rerun it. A commit whose outcome is unknown never yields an AbortedError.
+type AbortedError struct {
+	TransactionID TransactionID
+	// Cause matches, with errors.Is, ErrConflict, ErrTimeout, ErrRolledBack,
+	// ErrSettled, ErrContextLost, ErrNoCapacity or the error of a context.
+	Cause error
+}
+
+func (e *AbortedError) Error() string {
+	return fmt.Sprintf("transaction %s aborted: %v", e.TransactionID, e.Cause)
+}
+
+func (e *AbortedError) Unwrap() error { return e.Cause }
+
+// OutcomeUnknownError reports that a transaction may have committed. It is the
+// only error after which that is possible. Call Client.GetStatus before rerunning.
+type OutcomeUnknownError struct {
+	TransactionID TransactionID
+	Cause         error
+}
+
+func (e *OutcomeUnknownError) Error() string {
+	return fmt.Sprintf("outcome of transaction %s is unknown: %v", e.TransactionID, e.Cause)
+}
+
+func (e *OutcomeUnknownError) Unwrap() error { return e.Cause }
+
+// OverloadedError reports that a node refused to start a transaction. The caller
+// may rerun it after RetryAfter.
+type OverloadedError struct {
+	RetryAfter time.Duration
+}
+
+func (e *OverloadedError) Error() string {
+	return fmt.Sprintf("cluster is overloaded; retry after %v", e.RetryAfter)
+}
+
+// InvalidError reports input that no retry can make acceptable.
+type InvalidError struct {
+	Reason string
+}
+
+func (e *InvalidError) Error() string { return "invalid request: " + e.Reason }
+
+func newInvalidError(format string, arguments ...any) error {
+	return &InvalidError{fmt.Sprintf(format, arguments...)}
+}
+
+// ConditionError reports that a transaction ended without effects, because a
+// condition or floor on Key failed.
+type ConditionError struct {
+	Key []byte
+}
+
+func (e *ConditionError) Error() string { return fmt.Sprintf("condition on key %q failed", e.Key) }
+
+// IsRetryable reports whether err permits rerunning the whole transaction.
+func IsRetryable(err error) bool {
+	_, isAborted := errors.AsType[*AbortedError](err)
+	_, isOverloaded := errors.AsType[*OverloadedError](err)
+	return isAborted || isOverloaded
+}
+
+// convertAbortedOutcome returns the error that describes an aborted outcome.
+func convertAbortedOutcome(id TransactionID, outcome *api.Outcome) error {
+	cause := ErrSettled
+	switch outcome.Cause {
+	case api.AbortCause_ABORT_CAUSE_CONDITION_FAILED:
+		return &ConditionError{outcome.Key}
+	case api.AbortCause_ABORT_CAUSE_INVALID_ADD:
+		return newInvalidError("value of key %q is not an integer, or the sum overflows", outcome.Key)
+	case api.AbortCause_ABORT_CAUSE_CONFLICT:
+		cause = ErrConflict
+	case api.AbortCause_ABORT_CAUSE_TIMEOUT:
+		cause = ErrTimeout
+	case api.AbortCause_ABORT_CAUSE_ROLLBACK:
+		cause = ErrRolledBack
+	case api.AbortCause_ABORT_CAUSE_CONTEXT_LOST:
+		cause = ErrContextLost
+	case api.AbortCause_ABORT_CAUSE_OVERLOADED:
+		cause = ErrNoCapacity
+	}
+	return &AbortedError{id, cause}
+}
+
+// convertResponseError replaces an error that a node sent by its public type.
+func convertResponseError(err error) error {
+	responseErr, ok := errors.AsType[*router.ResponseError](err)
+	if !ok {
+		return err
+	}
+	switch responseErr.Code {
+	case api.ErrorCode_ERROR_CODE_OVERLOADED:
+		return &OverloadedError{responseErr.RetryAfter}
+	case api.ErrorCode_ERROR_CODE_SNAPSHOT_EXPIRED:
+		return ErrSnapshotExpired
+	case api.ErrorCode_ERROR_CODE_PERMISSION_DENIED:
+		return fmt.Errorf("%w: %s", ErrPermissionDenied, responseErr.Message)
+	}
+	return &InvalidError{responseErr.Error()}
+}
+
+// convertValidationError converts the result of one of api's Validate functions.
+func convertValidationError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return &InvalidError{err.Error()}
+}
+
+var errMalformedResponse = errors.New("node sent a response that does not match the request")

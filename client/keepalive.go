@@ -1,0 +1,151 @@
+package client
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/router"
+)
+
+const (
+	// renewalInterval lets three renewals in a row fail before a context expires.
+	renewalInterval = api.IdleTimeout / 5
+	// minRenewalAge exempts short transactions from renewal.
+	minRenewalAge = time.Second
+	// maxRenewalIDs bounds one KeepAlive to about 200 KB, so that it occupies the
+	// leader only briefly.
+	maxRenewalIDs = 8192
+	// childLookupTimeout bounds how long the lookup of a split partition's child
+	// delays the renewals on other partitions.
+	childLookupTimeout = 200 * time.Millisecond
+)
+
+// renewer keeps the contexts of a client's open transactions from expiring, with
+// one KeepAlive per partition and round. Its task runs only while it has work.
+type renewer struct {
+	client *Client
+
+	mutex         sync.Mutex
+	registrations []*registration
+	isRunning     bool
+}
+
+// registration stands for a transaction's contexts on the partitions that cover span.
+type registration struct {
+	id   TransactionID
+	span *api.Descriptor
+	// The contexts are renewed between these monotonic times.
+	startTime, deadline time.Duration
+	// index is the position in renewer.registrations, or -1 after removal.
+	index int
+}
+
+// register renews the transaction on span until unregister or deadline.
+func (r *renewer) register(id TransactionID, span *api.Descriptor, deadline time.Duration) *registration {
+	entry := &registration{id: id, span: span, startTime: r.client.platform.GetMonotonicTime() + minRenewalAge, deadline: deadline}
+	r.mutex.Lock()
+	entry.index = len(r.registrations)
+	r.registrations = append(r.registrations, entry)
+	wasRunning := r.isRunning
+	r.isRunning = true
+	r.mutex.Unlock()
+	if !wasRunning {
+		r.client.platform.Go(r.run)
+	}
+	return entry
+}
+
+func (r *renewer) unregister(entry *registration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if entry.index >= 0 {
+		r.remove(entry)
+	}
+}
+
+func (r *renewer) remove(entry *registration) {
+	lastIndex := len(r.registrations) - 1
+	last := r.registrations[lastIndex]
+	r.registrations[entry.index], last.index = last, entry.index
+	r.registrations, entry.index = slices.Delete(r.registrations, lastIndex, lastIndex+1), -1
+}
+
+func (r *renewer) run() {
+	clock := r.client.platform
+	for roundTime := clock.GetMonotonicTime() + renewalInterval; ; {
+		if clock.Sleep(r.client.background, max(roundTime-clock.GetMonotonicTime(), 0)) != nil {
+			return
+		}
+		now := clock.GetMonotonicTime()
+		renewals, isRunning := r.planRenewals(now)
+		if !isRunning {
+			return
+		}
+		roundTime = now + renewalInterval
+		r.sendRenewals(renewals, roundTime)
+	}
+}
+
+// renewal is the work of one round for the transactions of one span.
+type renewal struct {
+	span *api.Descriptor
+	ids  [][]byte
+}
+
+// planRenewals groups the registrations that are due. If none remains, it marks
+// the task as ended.
+func (r *renewer) planRenewals(now time.Duration) (renewals []*renewal, isRunning bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	bySpan := map[*api.Descriptor]*renewal{}
+	// Removing an entry moves the last one, so iterate backwards.
+	for index := len(r.registrations) - 1; index >= 0; index-- {
+		switch entry := r.registrations[index]; {
+		case now >= entry.deadline:
+			r.remove(entry)
+		case now >= entry.startTime:
+			work := bySpan[entry.span]
+			if work == nil {
+				work = &renewal{span: entry.span}
+				bySpan[entry.span], renewals = work, append(renewals, work)
+			}
+			work.ids = append(work.ids, entry.id[:])
+		}
+	}
+	r.isRunning = len(r.registrations) > 0
+	return renewals, r.isRunning
+}
+
+// sendRenewals locates each leader before it renews there. That reveals splits,
+// whose children hold contexts too, and keeps the routes of idle transactions current.
+func (r *renewer) sendRenewals(renewals []*renewal, deadline time.Duration) {
+	routes, ctx := r.client.router, r.client.background
+	batch := routes.NewBatch()
+	defer batch.Close()
+	for _, work := range renewals {
+		batch.Start(&router.Call{Request: router.NewLocateRequest(work.span.Id), Deadline: deadline, Owner: work})
+	}
+	for !batch.IsEmpty() {
+		call, err := batch.Wait(ctx)
+		if err != nil {
+			return
+		}
+		if call.Err != nil {
+			continue
+		}
+		work, partitionID := call.Owner.(*renewal), call.Request.PartitionId
+		for ids := range slices.Chunk(work.ids, maxRenewalIDs) {
+			routes.SendOneWay(partitionID, &api.Request{Body: &api.Request_KeepAlive{KeepAlive: &api.KeepAlive{TransactionIds: ids}}})
+		}
+		end := routes.GetRoute(partitionID).Partition.GetEnd()
+		if len(end) == 0 || !api.IsBeforeEnd(end, work.span.End) {
+			continue
+		}
+		if child, err := routes.Lookup(ctx, end, r.client.platform.GetMonotonicTime()+childLookupTimeout); err == nil {
+			call.Request = router.NewLocateRequest(child.Id)
+			batch.Start(call)
+		}
+	}
+}

@@ -1,0 +1,164 @@
+package client
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// maxOperationBytes bounds the operations of one transaction, so that they fit in
+// one request together with its header and participant list.
+const maxOperationBytes = api.MaxRequestBytes - 64<<10
+
+// Operation is a condition, a write or both, executed during the commit. All
+// conditions of a transaction are checked first, after its Put and Delete calls.
+// The writes follow in order. If a condition or floor fails, the commit returns a
+// *ConditionError.
+//
+// An Operation refers to the slices that it was built from. They must not change
+// until the commit has returned.
+type Operation struct {
+	condition *api.Condition
+	mutation  *api.Mutation
+}
+
+// Put sets key to value.
+func Put(key, value []byte) Operation {
+	return Operation{mutation: &api.Mutation{Kind: api.MutationKind_MUTATION_KIND_PUT, Key: key, Value: value}}
+}
+
+// Delete removes key if it exists.
+func Delete(key []byte) Operation {
+	return Operation{mutation: &api.Mutation{Kind: api.MutationKind_MUTATION_KIND_DELETE, Key: key}}
+}
+
+// Insert sets key to value on the condition that key is absent.
+func Insert(key, value []byte) Operation {
+	return Operation{condition: RequireAbsent(key).condition, mutation: Put(key, value).mutation}
+}
+
+// Add adds delta to the decimal integer that is the value of key, or that precedes
+// its first space. An absent key counts as 0. Concurrent transactions that only
+// add positive amounts to a key do not wait for each other.
+func Add(key []byte, delta int64) Operation {
+	return Operation{mutation: &api.Mutation{Kind: api.MutationKind_MUTATION_KIND_ADD, Key: key, Delta: delta}}
+}
+
+// AddWithFloor is like Add, on the condition that the sum is at least floor.
+func AddWithFloor(key []byte, delta, floor int64) Operation {
+	operation := Add(key, delta)
+	operation.mutation.Floor = &floor
+	return operation
+}
+
+// RequireAbsent is the condition that key does not exist.
+func RequireAbsent(key []byte) Operation {
+	return Operation{condition: &api.Condition{Kind: api.ConditionKind_CONDITION_KIND_ABSENT, Key: key}}
+}
+
+// RequirePresent is the condition that key exists.
+func RequirePresent(key []byte) Operation {
+	return Operation{condition: &api.Condition{Kind: api.ConditionKind_CONDITION_KIND_PRESENT, Key: key}}
+}
+
+// RequireEqual is the condition that key exists and has value.
+func RequireEqual(key, value []byte) Operation {
+	return Operation{condition: &api.Condition{Kind: api.ConditionKind_CONDITION_KIND_EQUAL, Key: key, Value: value}}
+}
+
+func (o Operation) getRow() (key, value []byte) {
+	if o.mutation != nil {
+		return o.mutation.Key, o.mutation.Value
+	}
+	return o.condition.GetKey(), o.condition.GetValue()
+}
+
+func (o Operation) getKey() []byte {
+	key, _ := o.getRow()
+	return key
+}
+
+func (o Operation) isAdd() bool { return o.mutation.GetKind() == api.MutationKind_MUTATION_KIND_ADD }
+
+// getSize returns an upper bound of the encoded size.
+func (o Operation) getSize() int {
+	return getRowSize(o.condition.GetKey(), o.condition.GetValue()) + getRowSize(o.mutation.GetKey(), o.mutation.GetValue())
+}
+
+// Add is short for Apply with the operation Add. It copies key.
+func (t *Txn) Add(ctx context.Context, key []byte, delta int64) error {
+	return t.Apply(ctx, Add(bytes.Clone(key), delta))
+}
+
+// Apply adds operations to the commit, or none of them if it fails. Afterwards,
+// Get, Scan, Put and Delete of their keys return an *InvalidError, as does an
+// operation that overwrites the result of an Add. The operations of a transaction
+// are limited to about 4 MB in total.
+func (t *Txn) Apply(ctx context.Context, operations ...Operation) error {
+	if t.err != nil {
+		return t.err
+	}
+	size, err := t.validateOperations(operations)
+	if err != nil {
+		return err
+	}
+	for _, operation := range operations {
+		if _, err := t.enlist(ctx, operation.getKey()); err != nil {
+			return err
+		}
+	}
+	for _, operation := range operations {
+		key := operation.getKey()
+		p := t.findParticipant(key)
+		p.operations = append(p.operations, operation)
+		if t.operationKeys == nil {
+			t.operationKeys = map[string]bool{}
+		}
+		t.operationKeys[string(key)] = t.operationKeys[string(key)] || operation.isAdd()
+		t.hasWrites = true
+	}
+	t.operationBytes += size
+	return nil
+}
+
+// validateOperations checks operations and returns their size.
+func (t *Txn) validateOperations(operations []Operation) (size int, err error) {
+	addedKeys := map[string]bool{}
+	for _, operation := range operations {
+		key, value := operation.getRow()
+		if err := api.ValidateRow(key, value); err != nil {
+			return 0, convertValidationError(err)
+		}
+		if operation.isAdd() {
+			addedKeys[string(key)] = true
+		} else if operation.mutation != nil && (addedKeys[string(key)] || t.operationKeys[string(key)]) {
+			return 0, newInvalidError("key %q is written after Add in the same transaction", key)
+		}
+		size += operation.getSize()
+	}
+	if total := t.operationBytes + size; total > maxOperationBytes {
+		return 0, newInvalidError("operations have %d bytes, expected at most %d; write more with Txn.Put", total, maxOperationBytes)
+	}
+	return size, nil
+}
+
+// validateAccess checks a row that a statement reads or writes.
+func (t *Txn) validateAccess(key, value []byte) error {
+	if _, hasOperation := t.operationKeys[string(key)]; hasOperation {
+		return newInvalidError("key %q is accessed after Add or another operation in the same transaction", key)
+	}
+	return convertValidationError(api.ValidateRow(key, value))
+}
+
+// validateRangeAccess checks a range that a statement reads.
+func (t *Txn) validateRangeAccess(start, end []byte) error {
+	for _, p := range t.participants {
+		for _, operation := range p.operations {
+			if key := operation.getKey(); bytes.Compare(start, key) <= 0 && api.IsBeforeEnd(key, end) {
+				return t.validateAccess(key, nil)
+			}
+		}
+	}
+	return convertValidationError(api.ValidateRange(start, end))
+}

@@ -1,0 +1,36 @@
+package client
+
+import "time"
+
+// TxnOption changes a setting of one transaction or snapshot.
+type TxnOption func(*txnSettings)
+
+type txnSettings struct {
+	timeout                     time.Duration
+	canRebuild, expiresWhenIdle bool
+}
+
+// WithTimeout overrides Config.TransactionTimeout.
+func WithTimeout(timeout time.Duration) TxnOption {
+	return func(settings *txnSettings) { settings.timeout = timeout }
+}
+
+// WithoutRebuild has the effect of Config.DisableRebuild.
+func WithoutRebuild() TxnOption {
+	return func(settings *txnSettings) { settings.canRebuild = false }
+}
+
+// WithoutIdleExpiry lets the transaction keep its locks until its timeout, even if
+// the client vanishes. By default they are released 10 seconds after the cluster
+// last heard from the client.
+func WithoutIdleExpiry() TxnOption {
+	return func(settings *txnSettings) { settings.expiresWhenIdle = false }
+}
+
+func (c *Client) applyOptions(options []TxnOption) txnSettings {
+	settings := txnSettings{timeout: c.config.TransactionTimeout, canRebuild: !c.config.DisableRebuild, expiresWhenIdle: true}
+	for _, option := range options {
+		option(&settings)
+	}
+	return settings
+}

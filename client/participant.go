@@ -1,0 +1,148 @@
+package client
+
+import (
+	"context"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/router"
+)
+
+// typicalRowCount is the initial capacity of a participant's lists. It holds the
+// rows of a payment.
+const typicalRowCount = 4
+
+// participant is a transaction's state for one partition.
+type participant struct {
+	// span is the range that the transaction routes to the partition. It changes
+	// only in splitParticipant, whatever the route cache learns.
+	span *api.Descriptor
+	// epoch identifies the context on the partition, or is 0 before it has answered.
+	epoch uint64
+	// mayHaveContext is set once a request was sent for some of span.
+	mayHaveContext bool
+	// registration keeps the context alive. A participant that was split from
+	// another has none, because that of its parent covers it.
+	registration *registration
+	// call is the participant's only request in flight.
+	call router.Call
+
+	// buffer holds the writes that the partition has not acknowledged.
+	buffer []*api.Mutation
+	// isFlushing, reads and page are the pending statement.
+	isFlushing bool
+	reads      []pendingRead
+	page       *pendingPage
+	// operations wait for the commit.
+	operations []Operation
+
+	// log holds the acknowledged reads and writes, in order.
+	log []logEntry
+	// replay is the part of log that a rebuilt context still lacks.
+	//
+	// Invariant: nothing else is sent until replay is empty. Otherwise a partial
+	// write set, or one based on changed reads, could commit.
+	replay []logEntry
+	// lossCount counts the lost contexts since the last ordinary statement.
+	lossCount int
+
+	// commitParticipants is the participant list of this participant's Commit.
+	commitParticipants []uint64
+	// children are the participants that split from this one during the commit.
+	children []*participant
+	// vote is the partition's answer to Commit.
+	vote *api.Outcome
+}
+
+type pendingRead struct {
+	request *api.KeyRead
+	result  *Value
+}
+
+type pendingPage struct {
+	// bounds starts inside the participant's span, and may end beyond it.
+	bounds *api.RangeRead
+	result page
+}
+
+func (t *Txn) findParticipant(key []byte) *participant {
+	for _, p := range t.participants {
+		if p.span.ContainsKey(key) {
+			return p
+		}
+	}
+	return nil
+}
+
+// enlist returns the participant of key, which it adds if necessary.
+//
+// An existing participant takes precedence over the route cache. If the cache
+// attributes key to a child of that participant, the child has inherited its
+// context, and must inherit its epoch through splitParticipant.
+func (t *Txn) enlist(ctx context.Context, key []byte) (*participant, error) {
+	if p := t.findParticipant(key); p != nil {
+		return p, nil
+	}
+	if len(t.participants) >= api.MaxParticipants {
+		return nil, newInvalidError("key %q exceeds the limit of %d partitions per transaction", key, api.MaxParticipants)
+	}
+	span, err := t.client.router.Lookup(ctx, key, t.deadline)
+	if err != nil {
+		return nil, t.abort(t.convertRouterError(err))
+	}
+	if len(t.participants) == 0 {
+		t.id = api.NewTransactionID(t.startTime, t.client.platform.GetRandom(), span.Id)
+	}
+	p := &participant{span: span}
+	t.participants = append(t.participants, p)
+	return p, nil
+}
+
+// splitParticipant divides the state of parent among the partitions that now cover
+// its span, as the cluster has divided its context. It returns the new participants.
+func (t *Txn) splitParticipant(ctx context.Context, parent *participant) ([]*participant, error) {
+	spans, err := t.client.router.LookupRange(ctx, parent.span.Start, parent.span.End, t.deadline)
+	if err != nil {
+		return nil, t.convertRouterError(err)
+	}
+	var children []*participant
+	for _, span := range spans[1:] {
+		children = append(children, parent.clonePart(span))
+	}
+	// A partition keeps its ID and start key, so the first span is the parent's.
+	remainder := parent.clonePart(spans[0])
+	remainder.registration, remainder.children = parent.registration, parent.children
+	*parent = *remainder
+	t.participants = append(t.participants, children...)
+	return children, nil
+}
+
+// clonePart returns the state of p that belongs to span.
+func (p *participant) clonePart(span *api.Descriptor) *participant {
+	part := &participant{
+		span:           span,
+		epoch:          p.epoch,
+		mayHaveContext: p.mayHaveContext,
+		lossCount:      p.lossCount,
+		buffer:         filterByKey(p.buffer, span, (*api.Mutation).GetKey),
+		reads:          filterByKey(p.reads, span, func(read pendingRead) []byte { return read.request.Key }),
+		operations:     filterByKey(p.operations, span, Operation.getKey),
+		log:            filterLog(p.log, span),
+		replay:         filterLog(p.replay, span),
+	}
+	// An unanswered statement may have executed before the split. Its writes are
+	// still in buffer, and repeating them later changes nothing.
+	part.isFlushing = p.isFlushing && len(part.buffer) > 0
+	if p.page != nil && span.ContainsKey(p.page.bounds.Start) {
+		part.page = p.page
+	}
+	return part
+}
+
+func filterByKey[T any](items []T, span *api.Descriptor, getKey func(T) []byte) (kept []T) {
+	for _, item := range items {
+		if span.ContainsKey(getKey(item)) {
+			kept = append(kept, item)
+		}
+	}
+	return kept
+}

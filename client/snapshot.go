@@ -1,0 +1,96 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"sync/atomic"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/router"
+)
+
+// Snapshot is a read-only view of a key range at one instant. It takes no locks
+// and survives leader changes.
+type Snapshot struct {
+	client   *Client
+	bounds   *api.Descriptor
+	view     readView
+	isClosed atomic.Bool
+}
+
+// OpenSnapshot returns a view of [start, end) that includes every commit
+// acknowledged before the call. An empty end is unbounded. The cluster retains
+// overwritten rows of the range until Close, or until the transaction timeout has
+// passed; reads then fail with ErrSnapshotExpired.
+func (c *Client) OpenSnapshot(ctx context.Context, start, end []byte, options ...TxnOption) (*Snapshot, error) {
+	timeout := c.applyOptions(options).timeout
+	if err := validateTimeout(timeout); err != nil {
+		return nil, err
+	}
+	if err := api.ValidateRange(start, end); err != nil {
+		return nil, convertValidationError(err)
+	}
+	s := &Snapshot{
+		client: c,
+		bounds: &api.Descriptor{Start: bytes.Clone(start), End: bytes.Clone(end)},
+		view:   readView{snapshotID: max(c.platform.GetRandom(), 1)},
+	}
+	if !api.IsBeforeEnd(start, end) {
+		return s, nil
+	}
+	pin := &api.Request{Body: &api.Request_Pin{Pin: &api.Pin{SnapshotId: s.view.snapshotID, TimeoutMs: convertToMilliseconds(timeout)}}}
+	err := c.router.VisitRange(ctx, start, end, pin, 0, func(call *router.Call) error {
+		s.view.timestamp = max(s.view.timestamp, call.Response.GetTimestamp())
+		return call.Err
+	})
+	if err != nil {
+		s.Close()
+		return nil, convertResponseError(err)
+	}
+	return s, nil
+}
+
+// GetTimestamp returns the instant of the snapshot, which is comparable with
+// Txn.GetCommitTimestamp.
+func (s *Snapshot) GetTimestamp() int64 { return s.view.timestamp }
+
+// Get reads key, which must be inside the snapshot's range.
+func (s *Snapshot) Get(ctx context.Context, key []byte) (value []byte, found bool, err error) {
+	if !s.bounds.ContainsKey(key) {
+		return nil, false, newInvalidError("key %q is outside the snapshot's range [%q, %q)", key, s.bounds.Start, s.bounds.End)
+	}
+	if s.isClosed.Load() {
+		return nil, false, ErrSnapshotExpired
+	}
+	return s.client.readKey(ctx, s.view, key)
+}
+
+// Scan yields the rows of [start, end), which must be inside the snapshot's range,
+// in key order. An error is yielded last.
+func (s *Snapshot) Scan(ctx context.Context, start, end []byte) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		err := convertValidationError(api.ValidateRange(start, end))
+		if clampedStart, clampedEnd := s.bounds.ClampRange(start, end); !bytes.Equal(clampedStart, start) || !bytes.Equal(clampedEnd, end) {
+			err = newInvalidError("range [%q, %q) is outside the snapshot's range [%q, %q)", start, end, s.bounds.Start, s.bounds.End)
+		}
+		if err != nil {
+			yield(Row{}, err)
+			return
+		}
+		yieldPages(start, end, yield, func(start []byte) (page, error) {
+			if s.isClosed.Load() {
+				return page{}, ErrSnapshotExpired
+			}
+			return s.client.readPage(ctx, s.view, start, end)
+		})
+	}
+}
+
+// Close releases the snapshot. It does not block.
+func (s *Snapshot) Close() {
+	if !s.isClosed.Swap(true) {
+		unpin := &api.Request{Body: &api.Request_Unpin{Unpin: &api.Unpin{SnapshotId: s.view.snapshotID}}}
+		s.client.router.SendOneWayToRange(s.bounds.Start, s.bounds.End, unpin)
+	}
+}

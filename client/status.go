@@ -1,0 +1,80 @@
+package client
+
+import (
+	"context"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// TransactionID identifies one attempt of a transaction. Its String method
+// returns 48 hexadecimal digits.
+type TransactionID = api.TransactionID
+
+// ParseTransactionID is the inverse of TransactionID.String.
+func ParseTransactionID(text string) (TransactionID, error) {
+	id, err := api.ParseTransactionID(text)
+	return id, convertValidationError(err)
+}
+
+// Status is the state of a transaction.
+type Status string
+
+const (
+	// StatusCommitted is final.
+	StatusCommitted Status = "committed"
+	// StatusAborted is final. The transaction has no effects.
+	StatusAborted Status = "aborted"
+	// StatusExpired means that the transaction is older than the cluster's
+	// retention, which is 24 hours by default. It may have committed.
+	StatusExpired Status = "expired"
+	// StatusUndecided means that the home partition has no record of a commit.
+	StatusUndecided Status = "undecided"
+	// StatusPrepared means that a commit on several partitions is in progress.
+	StatusPrepared Status = "prepared"
+)
+
+var statusByState = map[api.TransactionState]Status{
+	api.TransactionState_TRANSACTION_STATE_COMMITTED: StatusCommitted,
+	api.TransactionState_TRANSACTION_STATE_ABORTED:   StatusAborted,
+	api.TransactionState_TRANSACTION_STATE_EXPIRED:   StatusExpired,
+	api.TransactionState_TRANSACTION_STATE_UNDECIDED: StatusUndecided,
+	api.TransactionState_TRANSACTION_STATE_PREPARED:  StatusPrepared,
+}
+
+// GetStatus returns StatusCommitted, StatusAborted or StatusExpired. It aborts a
+// transaction that is still undecided, so a delayed commit cannot contradict it.
+func (c *Client) GetStatus(ctx context.Context, id TransactionID) (Status, error) {
+	return c.queryStatus(ctx, id, true)
+}
+
+// Inspect is like GetStatus, but leaves the transaction alone. It may also return
+// StatusUndecided or StatusPrepared.
+func (c *Client) Inspect(ctx context.Context, id TransactionID) (Status, error) {
+	return c.queryStatus(ctx, id, false)
+}
+
+func (c *Client) queryStatus(ctx context.Context, id TransactionID, settle bool) (Status, error) {
+	if id.HomePartitionID() == 0 {
+		return "", newInvalidError("transaction ID %s names no home partition", id)
+	}
+	outcome, err := c.queryOutcome(ctx, id, settle)
+	if err != nil {
+		return "", err
+	}
+	return statusByState[outcome.State], nil
+}
+
+// queryOutcome sends Status to the transaction's home partition.
+func (c *Client) queryOutcome(ctx context.Context, id TransactionID, settle bool) (*api.Outcome, error) {
+	response, err := c.router.Call(ctx, &api.Request{
+		PartitionId: id.HomePartitionID(),
+		Body:        &api.Request_Status{Status: &api.Status{TransactionId: id[:], Settle: settle}},
+	}, 0)
+	if err != nil {
+		return nil, convertResponseError(err)
+	}
+	if response.Outcome == nil {
+		return nil, errMalformedResponse
+	}
+	return response.Outcome, nil
+}

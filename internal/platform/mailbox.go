@@ -1,0 +1,122 @@
+package platform
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// mailbox is the Mailbox of a network.
+type mailbox struct {
+	network *network
+	timer   *time.Timer
+	// sent lists the requests that may be pending on a connection.
+	sent []sentRequest
+	// unansweredCount is the number of sends that Receive has not returned.
+	unansweredCount int
+	// signal is set after the fields below change. It may be set spuriously.
+	signal chan struct{}
+
+	mutex sync.Mutex
+	// deliveries[receivedCount:] wait for Receive.
+	deliveries    []Delivery
+	receivedCount int
+	isWoken       bool
+}
+
+type sentRequest struct {
+	connection *connection
+	id         uint64
+}
+
+var mailboxPool = sync.Pool{New: func() any {
+	timer := time.NewTimer(time.Hour)
+	timer.Stop()
+	return &mailbox{timer: timer, signal: make(chan struct{}, 1)}
+}}
+
+func (m *mailbox) Send(address string, tag uint64, request *api.Request) {
+	m.unansweredCount++
+	connection := m.network.getConnection(address)
+	if err := connection.send(request, recipient{m, tag}); err != nil {
+		m.deliver(Delivery{Tag: tag, Err: err})
+		return
+	}
+	m.sent = append(m.sent, sentRequest{connection, request.Id})
+}
+
+func (m *mailbox) Receive(ctx context.Context, timeout time.Duration) (Delivery, bool) {
+	if delivery, ok, isWoken := m.poll(); ok || isWoken {
+		return delivery, ok
+	}
+	m.timer.Reset(timeout)
+	defer m.timer.Stop()
+	for {
+		select {
+		case <-m.signal:
+			if delivery, ok, isWoken := m.poll(); ok || isWoken {
+				return delivery, ok
+			}
+		case <-m.timer.C:
+			return Delivery{}, false
+		case <-ctx.Done():
+			return Delivery{}, false
+		}
+	}
+}
+
+// poll consumes the next delivery or, if there is none, a call of Wake.
+func (m *mailbox) poll() (delivery Delivery, ok, isWoken bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.receivedCount == len(m.deliveries) {
+		m.discardDeliveries()
+		isWoken, m.isWoken = m.isWoken, false
+		return Delivery{}, false, isWoken
+	}
+	m.receivedCount++
+	m.unansweredCount--
+	return m.deliveries[m.receivedCount-1], true, false
+}
+
+func (m *mailbox) discardDeliveries() {
+	clear(m.deliveries)
+	m.deliveries, m.receivedCount = m.deliveries[:0], 0
+}
+
+func (m *mailbox) deliver(delivery Delivery) {
+	m.mutex.Lock()
+	m.deliveries = append(m.deliveries, delivery)
+	m.mutex.Unlock()
+	m.setSignal()
+}
+
+func (m *mailbox) Wake() {
+	m.mutex.Lock()
+	m.isWoken = true
+	m.mutex.Unlock()
+	m.setSignal()
+}
+
+func (m *mailbox) setSignal() {
+	select {
+	case m.signal <- struct{}{}:
+	default:
+	}
+}
+
+// Close recycles the mailbox. Connections deliver while they hold their mutex,
+// so nothing reaches the mailbox once its requests are cancelled.
+func (m *mailbox) Close() {
+	if m.unansweredCount > 0 {
+		for _, request := range m.sent {
+			request.connection.cancel(request.id)
+		}
+	}
+	clear(m.sent)
+	m.network, m.sent, m.unansweredCount, m.isWoken = nil, m.sent[:0], 0, false
+	m.discardDeliveries()
+	mailboxPool.Put(m)
+}

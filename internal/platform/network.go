@@ -1,0 +1,233 @@
+package platform
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/transport"
+)
+
+const (
+	// redialDelay is how long a failed connection answers in place of a new one,
+	// which bounds the dials to a dead node at 100 per second.
+	redialDelay = 10 * time.Millisecond
+	// maxQueuedBytes bounds the requests that wait for a dial.
+	maxQueuedBytes = 16 * api.MaxRequestBytes
+	// closeDialTimeout bounds how long Close waits for a dial on which one-way
+	// requests depend.
+	closeDialTimeout = 500 * time.Millisecond
+)
+
+// network multiplexes a client's requests over one connection per address.
+type network struct {
+	tlsConfig *tls.Config
+	// dialContext ends when the network is closed.
+	dialContext context.Context
+	cancelDials context.CancelFunc
+
+	mutex       sync.RWMutex
+	connections map[string]*connection
+	isClosed    bool
+}
+
+func newNetwork(tlsConfig *tls.Config) *network {
+	n := &network{tlsConfig: tlsConfig, connections: map[string]*connection{}}
+	n.dialContext, n.cancelDials = context.WithCancel(context.Background())
+	return n
+}
+
+func (n *network) NewMailbox() Mailbox {
+	m := mailboxPool.Get().(*mailbox)
+	m.network = n
+	return m
+}
+
+func (n *network) SendOneWay(address string, request *api.Request) {
+	_ = n.getConnection(address).send(request, recipient{}) // One-way requests may be lost.
+}
+
+// getConnection returns a connection that may still be dialing, or have failed.
+func (n *network) getConnection(address string) *connection {
+	n.mutex.RLock()
+	c := n.connections[address]
+	n.mutex.RUnlock()
+	if c != nil && !c.isReplaceable.Load() {
+		return c
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.isClosed {
+		return &connection{err: net.ErrClosed}
+	}
+	if c = n.connections[address]; c == nil || c.isReplaceable.Load() {
+		c = &connection{pending: map[uint64]recipient{}, dialEnded: make(chan struct{})}
+		n.connections[address] = c
+		go c.run(n.dialContext, address, n.tlsConfig)
+	}
+	return c
+}
+
+func (n *network) Close() {
+	n.mutex.Lock()
+	connections := n.connections
+	n.connections, n.isClosed = nil, true
+	n.mutex.Unlock()
+	var group sync.WaitGroup
+	for _, c := range connections {
+		group.Go(c.close)
+	}
+	group.Wait()
+	n.cancelDials()
+}
+
+// recipient is the destination of a response. It is zero for a one-way request.
+type recipient struct {
+	mailbox *mailbox
+	tag     uint64
+}
+
+// connection is one dial and the requests that are pending on its result.
+type connection struct {
+	dialEnded     chan struct{}
+	isReplaceable atomic.Bool
+
+	mutex sync.Mutex
+	// conn is nil during the dial, while requests wait in queue.
+	conn            *transport.Conn
+	queue           []*api.Request
+	queuedBytes     int
+	hasQueuedOneWay bool
+	lastID          uint64
+	pending         map[uint64]recipient
+	err             error
+}
+
+// send assigns request.Id. After an error, nothing is delivered to destination.
+func (c *connection) send(request *api.Request, destination recipient) error {
+	c.mutex.Lock()
+	err := c.enqueue(request, destination)
+	conn := c.conn
+	c.mutex.Unlock()
+	if err == nil && conn != nil {
+		conn.Flush()
+	}
+	return err
+}
+
+func (c *connection) enqueue(request *api.Request, destination recipient) error {
+	request.Id = 0
+	if destination.mailbox != nil {
+		c.lastID++
+		request.Id = c.lastID
+	}
+	switch {
+	case c.err != nil:
+		return c.err
+	case c.conn != nil:
+		if err := c.conn.Enqueue(request); err != nil {
+			return err
+		}
+	case c.queuedBytes >= maxQueuedBytes:
+		return transport.ErrOverflow
+	default:
+		c.queue = append(c.queue, proto.CloneOf(request))
+		c.queuedBytes += proto.Size(request)
+		c.hasQueuedOneWay = c.hasQueuedOneWay || request.Id == 0
+	}
+	if request.Id != 0 {
+		c.pending[request.Id] = destination
+	}
+	return nil
+}
+
+func (c *connection) cancel(id uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.pending, id)
+}
+
+// run dials, and delivers responses until the connection fails.
+func (c *connection) run(ctx context.Context, address string, tlsConfig *tls.Config) {
+	conn, err := transport.Dial(ctx, address, transport.DialOptions{TLS: tlsConfig})
+	if err == nil {
+		defer conn.Close()
+		err = c.attach(conn)
+	}
+	close(c.dialEnded)
+	if err != nil {
+		c.fail(err)
+		return
+	}
+	conn.Flush()
+	for {
+		response := &api.Response{}
+		if err := conn.Receive(response); err != nil {
+			c.fail(fmt.Errorf("connection to %s: %w", address, err))
+			return
+		}
+		c.deliver(response)
+	}
+}
+
+// attach moves the queued requests that were not cancelled to conn.
+func (c *connection) attach(conn *transport.Conn) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, request := range c.queue {
+		if _, isPending := c.pending[request.Id]; isPending || request.Id == 0 {
+			conn.Send(request)
+		}
+	}
+	c.conn, c.queue = conn, nil
+	return c.err
+}
+
+func (c *connection) deliver(response *api.Response) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if destination, isPending := c.pending[response.Id]; isPending {
+		delete(c.pending, response.Id)
+		destination.mailbox.deliver(Delivery{Tag: destination.tag, Response: response})
+	}
+}
+
+// fail reports err to all pending and future requests.
+func (c *connection) fail(err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.err != nil {
+		return
+	}
+	for _, destination := range c.pending {
+		destination.mailbox.deliver(Delivery{Tag: destination.tag, Err: err})
+	}
+	c.err, c.pending, c.queue = err, nil, nil
+	time.AfterFunc(redialDelay, func() { c.isReplaceable.Store(true) })
+}
+
+func (c *connection) close() {
+	c.mutex.Lock()
+	hasQueuedOneWay := c.hasQueuedOneWay
+	c.mutex.Unlock()
+	if hasQueuedOneWay {
+		select {
+		case <-c.dialEnded:
+		case <-time.After(closeDialTimeout):
+		}
+	}
+	c.fail(net.ErrClosed)
+	c.mutex.Lock()
+	conn := c.conn
+	c.mutex.Unlock()
+	if conn != nil {
+		conn.Close()
+	}
+}

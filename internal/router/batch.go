@@ -1,0 +1,387 @@
+package router
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/platform"
+)
+
+const (
+	// minResendInterval and maxResendInterval bound the time after which a request
+	// is repeated to a silent leader, in case the request or its response was lost.
+	minResendInterval = time.Second
+	maxResendInterval = 8 * time.Second
+	// refreshInterval bounds how often a partition's descriptor is fetched.
+	refreshInterval = 20 * time.Millisecond
+	// maxImmediateRedirects bounds the hints of one term that a call follows
+	// without backoff. Two replicas can name each other during a switch.
+	maxImmediateRedirects = 3
+)
+
+var errUnknownReplica = errors.New("no node has reported a replica of the partition")
+
+// Shedding selects when OVERLOADED completes a call instead of delaying it.
+type Shedding int
+
+const (
+	// ShedNever resends the request after the delay that the node asks for.
+	ShedNever Shedding = iota
+	// ShedUnexecuted completes the call only if no other copy was sent.
+	ShedUnexecuted
+	// ShedAlways completes the call although an earlier copy may take effect.
+	ShedAlways
+)
+
+// Call is one request to a partition's leader. It may be started again once it
+// has completed.
+type Call struct {
+	Request *api.Request
+	// Deadline completes the call with ErrDeadline.
+	Deadline time.Duration
+	Shedding Shedding
+	// Owner is for the caller's use.
+	Owner any
+
+	// A completed call has either Response or Err. RANGE_CHANGED is reported only
+	// once the cache has a later range generation than Request.
+	Response *api.Response
+	Err      error
+
+	callState
+}
+
+type callState struct {
+	// partition is nil unless the call is in progress.
+	partition *partition
+	// index is the call's position in Batch.calls.
+	index int
+	// firstTag and lastTag identify the first and the latest copy of the request.
+	firstTag, lastTag uint64
+	copyCount         int
+	// nodeID is the destination of the latest copy, and route what was cached then.
+	nodeID uint64
+	route  *api.Route
+	// isAwaiting is set while the latest copy is unanswered. Otherwise the call is
+	// backing off, and isOverloaded keeps it at the same node.
+	isAwaiting, isOverloaded bool
+	timerTime, resendTime    time.Duration
+	resendInterval           time.Duration
+	// failureCount counts the failed copies since the term last increased, and
+	// disconnectCount the consecutive ones whose connection failed.
+	failureCount, disconnectCount int
+	lastFailure                   error
+	// watcher is set once the call has had to wait.
+	watcher *list.Element
+}
+
+// hasNewLeader reports whether route names a leader that the call has not tried.
+func (c *Call) hasNewLeader(route *api.Route) bool {
+	return route.LeaderId != 0 && (route.LeaderId != c.route.GetLeaderId() || route.Term != c.route.GetTerm())
+}
+
+// hasLaterLeader is like hasNewLeader, but excludes conflicting hints of one term.
+func (c *Call) hasLaterLeader(route *api.Route) bool {
+	return route.LeaderId != 0 && (route.Term > c.route.GetTerm() || c.route.GetLeaderId() == 0)
+}
+
+// sentCopy describes one transmission. Its index in Batch.copies is its tag.
+type sentCopy struct {
+	// call is nil for a probe, whose response only updates the cache.
+	call   *Call
+	nodeID uint64
+}
+
+// Batch drives concurrent calls. It is not safe for concurrent use, and its calls
+// make progress only during Wait.
+type Batch struct {
+	router  *Router
+	mailbox platform.Mailbox
+	calls   []*Call
+	// completed holds the calls that Wait has yet to return.
+	completed []*Call
+	copies    []sentCopy
+	// timerTime is at or before the timer of every call.
+	timerTime time.Duration
+
+	// The slices start in these arrays, which hold a two-partition transaction.
+	callStorage, completedStorage [2]*Call
+	copyStorage                   [2]sentCopy
+}
+
+// NewBatch returns an empty batch, which the caller must close.
+func (r *Router) NewBatch() *Batch {
+	b := &Batch{router: r, mailbox: r.network.NewMailbox(), timerTime: math.MaxInt64}
+	b.calls, b.completed, b.copies = b.callStorage[:0], b.completedStorage[:0], b.copyStorage[:0]
+	return b
+}
+
+// Close abandons the calls in progress. Their requests may still take effect.
+func (b *Batch) Close() {
+	for len(b.calls) > 0 {
+		b.remove(b.calls[0])
+	}
+	b.mailbox.Close()
+}
+
+// IsEmpty reports whether Wait has returned every started call.
+func (b *Batch) IsEmpty() bool { return len(b.calls)+len(b.completed) == 0 }
+
+// Start sends the first copy of call.Request.
+func (b *Batch) Start(call *Call) {
+	call.Response, call.Err = nil, nil
+	call.callState = callState{
+		partition:      b.router.cache.getPartition(call.Request.PartitionId),
+		index:          len(b.calls),
+		firstTag:       uint64(len(b.copies)),
+		resendInterval: minResendInterval,
+	}
+	b.calls = append(b.calls, call)
+	b.sendToNextNode(call, b.router.platform.GetMonotonicTime())
+}
+
+// Wait returns the next completed call. It fails if ctx ends or the router is
+// closed. The batch must not be empty.
+func (b *Batch) Wait(ctx context.Context) (*Call, error) {
+	for len(b.completed) == 0 {
+		if err := b.router.checkUsable(ctx); err != nil {
+			return nil, b.calls[0].describeFailure(err)
+		}
+		now := b.router.platform.GetMonotonicTime()
+		if now >= b.timerTime {
+			b.reviewCalls(now)
+		} else if delivery, ok := b.mailbox.Receive(ctx, b.timerTime-now); ok {
+			b.handleDelivery(delivery)
+		} else {
+			b.timerTime = 0
+		}
+	}
+	call := b.completed[len(b.completed)-1]
+	b.completed = b.completed[:len(b.completed)-1]
+	return call, nil
+}
+
+func (c *Call) describeFailure(err error) error {
+	return describeFailure(fmt.Sprintf("partition %d", c.Request.PartitionId), err, c.lastFailure)
+}
+
+func (b *Batch) complete(call *Call, response *api.Response, err error) {
+	b.remove(call)
+	call.Response, call.Err = response, err
+	b.completed = append(b.completed, call)
+}
+
+func (b *Batch) remove(call *Call) {
+	if call.watcher != nil {
+		b.router.cache.removeWatcher(&call.partition.watchers, call.watcher)
+	}
+	last := b.calls[len(b.calls)-1]
+	b.calls[call.index], last.index = last, call.index
+	b.calls = b.calls[:len(b.calls)-1]
+	call.partition = nil
+}
+
+// sendToNextNode sends a copy to a new leader, or else to the next replica.
+func (b *Batch) sendToNextNode(call *Call, now time.Duration) {
+	route := call.partition.route.Load()
+	nodeID := route.LeaderId
+	if call.hasLaterLeader(route) {
+		call.failureCount = 0
+	} else if !call.hasNewLeader(route) {
+		nodeID = b.router.selectReplica(route, call.nodeID)
+	}
+	call.route = route
+	b.sendCopy(call, nodeID, now)
+}
+
+func (b *Batch) sendCopy(call *Call, nodeID uint64, now time.Duration) {
+	call.nodeID, call.isAwaiting, call.isOverloaded = nodeID, false, false
+	address := b.router.cache.getAddress(nodeID)
+	if address == "" {
+		call.lastFailure = errUnknownReplica
+		call.failureCount++
+		b.refreshDescriptor(call, now)
+		b.backOff(call, now+b.router.GetBackoff(call.failureCount))
+		return
+	}
+	call.lastTag = b.send(address, call.Request, sentCopy{call, nodeID})
+	call.copyCount++
+	call.isAwaiting, call.resendTime = true, now+call.resendInterval
+	b.setTimer(call, now+silenceInterval)
+}
+
+func (b *Batch) send(address string, request *api.Request, record sentCopy) (tag uint64) {
+	tag = uint64(len(b.copies))
+	b.copies = append(b.copies, record)
+	b.mailbox.Send(address, tag, request)
+	return tag
+}
+
+func (b *Batch) setTimer(call *Call, timerTime time.Duration) {
+	call.timerTime = limitToDeadline(timerTime, call.Deadline)
+	b.timerTime = min(b.timerTime, call.timerTime)
+}
+
+// backOff delays the next copy until retryTime, or until a leader is elected.
+func (b *Batch) backOff(call *Call, retryTime time.Duration) {
+	b.watchLeader(call)
+	b.setTimer(call, retryTime)
+}
+
+func (b *Batch) watchLeader(call *Call) {
+	if call.watcher == nil {
+		call.watcher = b.router.cache.addWatcher(&call.partition.watchers, b.mailbox)
+	}
+}
+
+// reviewCalls handles expired timers and leader changes.
+func (b *Batch) reviewCalls(now time.Duration) {
+	b.timerTime = math.MaxInt64
+	// Completing a call moves the last one, so iterate backwards.
+	for index := len(b.calls) - 1; index >= 0; index-- {
+		call := b.calls[index]
+		route := call.partition.route.Load()
+		switch {
+		case call.Deadline != 0 && now >= call.Deadline:
+			b.complete(call, nil, call.describeFailure(ErrDeadline))
+		case call.isAwaiting:
+			b.reviewSilentCall(call, route, now)
+		case call.hasLaterLeader(route), now >= call.timerTime && !call.isOverloaded:
+			b.sendToNextNode(call, now)
+		case now >= call.timerTime:
+			b.sendCopy(call, call.nodeID, now)
+		default:
+			b.setTimer(call, call.timerTime)
+		}
+	}
+}
+
+// reviewSilentCall handles a call whose latest copy is unanswered. The request
+// may be waiting for a lock, or its node may be paused or cut off.
+func (b *Batch) reviewSilentCall(call *Call, route *api.Route, now time.Duration) {
+	isAtLeader := call.nodeID == route.LeaderId
+	if isAtLeader {
+		call.route = route
+	}
+	switch {
+	case call.hasNewLeader(route):
+		b.sendToNextNode(call, now)
+	case now < call.timerTime:
+		b.setTimer(call, call.timerTime)
+	case !isAtLeader:
+		b.watchLeader(call)
+		b.recordFailure(call, route, now)
+		b.sendToNextNode(call, now)
+	case now >= call.resendTime:
+		call.resendInterval = min(2*call.resendInterval, maxResendInterval)
+		b.refreshDescriptor(call, now)
+		b.sendCopy(call, call.nodeID, now)
+	default:
+		b.watchLeader(call)
+		b.probeFollower(call, route, now)
+		b.setTimer(call, now+silenceInterval)
+	}
+}
+
+// probeFollower asks a replica other than the silent leader who leads. Successive
+// intervals probe successive replicas.
+func (b *Batch) probeFollower(call *Call, route *api.Route, now time.Duration) {
+	if !call.partition.probeLease.acquire(now, silenceInterval/2) {
+		return
+	}
+	nodeID := b.router.selectReplica(route, call.partition.probedID.Load())
+	if nodeID == call.nodeID {
+		nodeID = b.router.selectReplica(route, nodeID)
+	}
+	call.partition.probedID.Store(nodeID)
+	if address := b.router.cache.getAddress(nodeID); address != "" && nodeID != call.nodeID {
+		b.send(address, NewLocateRequest(call.Request.PartitionId), sentCopy{})
+	}
+}
+
+// refreshDescriptor asks any node for the partition's replicas and their addresses.
+func (b *Batch) refreshDescriptor(call *Call, now time.Duration) {
+	if call.partition.refreshLease.acquire(now, refreshInterval) {
+		address := b.router.cache.selectAddress(b.router.platform.GetRandom())
+		b.send(address, newRoutesRequest(&api.GetRoutes{PartitionId: call.Request.PartitionId}), sentCopy{})
+	}
+}
+
+// recordFailure counts a failed copy. Once every replica has failed, they may all
+// have moved.
+func (b *Batch) recordFailure(call *Call, route *api.Route, now time.Duration) {
+	call.failureCount++
+	if call.failureCount >= len(route.Partition.GetVoters()) {
+		b.refreshDescriptor(call, now)
+	}
+}
+
+func (b *Batch) handleDelivery(delivery platform.Delivery) {
+	b.router.cache.observeResponse(delivery.Response)
+	record := b.copies[delivery.Tag]
+	call := record.call
+	if call == nil || call.partition == nil || delivery.Tag < call.firstTag {
+		return
+	}
+	if err := getDeliveryError(delivery); err == nil {
+		if record.nodeID != call.route.LeaderId && (delivery.Tag == call.lastTag || call.route.LeaderId == 0) {
+			b.router.cache.confirmLeader(call.partition, call.route, record.nodeID)
+		}
+		b.complete(call, delivery.Response, nil)
+	} else if delivery.Tag == call.lastTag && call.isAwaiting {
+		b.handleFailure(call, err)
+	} else if call.hasNewLeader(call.partition.route.Load()) {
+		b.timerTime = 0
+	}
+}
+
+// handleFailure handles the failure of the latest copy. That of an earlier copy
+// says nothing about the request, which the latest copy may be executing.
+func (b *Batch) handleFailure(call *Call, err error) {
+	now := b.router.platform.GetMonotonicTime()
+	route := call.partition.route.Load()
+	call.isAwaiting, call.lastFailure = false, err
+	responseErr, isResponse := errors.AsType[*ResponseError](err)
+	if isResponse {
+		call.disconnectCount = 0
+	}
+	switch {
+	case !isResponse:
+		call.disconnectCount++
+	case responseErr.Code == api.ErrorCode_ERROR_CODE_NOT_LEADER:
+		b.router.redirectCount.Add(1)
+	case responseErr.Code == api.ErrorCode_ERROR_CODE_OVERLOADED:
+		b.handleOverload(call, responseErr, now)
+		return
+	case responseErr.Code == api.ErrorCode_ERROR_CODE_RANGE_CHANGED && route.Partition.GetRangeGeneration() <= call.Request.RangeGeneration:
+		b.refreshDescriptor(call, now)
+	default:
+		b.complete(call, nil, err)
+		return
+	}
+	b.recordFailure(call, route, now)
+	isImmediate := call.hasLaterLeader(route) ||
+		call.hasNewLeader(route) && call.failureCount <= maxImmediateRedirects ||
+		!isResponse && call.disconnectCount < len(route.Partition.GetVoters())
+	if isImmediate {
+		b.sendToNextNode(call, now)
+	} else {
+		b.backOff(call, now+b.router.GetBackoff(call.failureCount))
+	}
+}
+
+func (b *Batch) handleOverload(call *Call, err *ResponseError, now time.Duration) {
+	b.router.overloadCount.Add(1)
+	if call.Shedding == ShedAlways || call.Shedding == ShedUnexecuted && call.copyCount == 1 {
+		b.complete(call, nil, err)
+		return
+	}
+	call.failureCount++
+	call.isOverloaded = true
+	b.backOff(call, now+max(b.router.AddJitter(err.RetryAfter), b.router.GetBackoff(call.failureCount)))
+}

@@ -1,0 +1,275 @@
+package router
+
+import (
+	"bytes"
+	"cmp"
+	"container/list"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/btree"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/platform"
+)
+
+// partition is the cache entry of one partition. Entries are never evicted.
+type partition struct {
+	// route is never nil. It is replaced, not modified, under the cache's mutex.
+	route atomic.Pointer[api.Route]
+	// span is nil until the descriptor is known.
+	span *api.Descriptor
+	// watchers holds the mailboxes to wake when the leader changes.
+	watchers list.List
+	// probeLease and refreshLease coalesce the probes of all callers.
+	probeLease, refreshLease lease
+	// probedID is the replica that was probed last.
+	probedID atomic.Uint64
+}
+
+// lease grants an action to one caller at a time, until it expires.
+type lease struct{ endTime atomic.Int64 }
+
+func (l *lease) acquire(now, duration time.Duration) bool {
+	endTime := l.endTime.Load()
+	return int64(now) >= endTime && l.endTime.CompareAndSwap(endTime, int64(now+duration))
+}
+
+func (l *lease) release() { l.endTime.Store(0) }
+
+type indexItem struct {
+	start     []byte
+	partition *partition
+}
+
+// cache holds routes and node addresses.
+type cache struct {
+	// fetchLease coalesces the lookups of keys in gaps.
+	fetchLease lease
+
+	mutex      sync.RWMutex
+	partitions map[uint64]*partition
+	// index orders the user partitions by start key, which never changes.
+	//
+	// Invariant: a span ends at or before the start of the next. Otherwise a
+	// transaction could reach one key through a partition and its stale parent.
+	index *btree.BTreeG[indexItem]
+	nodes map[uint64]*api.NodeInfo
+	// addresses holds the endpoints and the address of every node.
+	addresses []string
+	// gapWatchers holds the mailboxes to wake when a fetch ends.
+	gapWatchers list.List
+}
+
+func newCache(endpoints []string) *cache {
+	const indexDegree = 32
+	return &cache{
+		partitions: map[uint64]*partition{},
+		index:      btree.NewG(indexDegree, func(a, b indexItem) bool { return bytes.Compare(a.start, b.start) < 0 }),
+		nodes:      map[uint64]*api.NodeInfo{},
+		addresses:  slices.Clone(endpoints),
+	}
+}
+
+// getPartition returns the entry of id, which it creates if necessary.
+func (c *cache) getPartition(id uint64) *partition {
+	c.mutex.RLock()
+	p := c.partitions[id]
+	c.mutex.RUnlock()
+	if p != nil {
+		return p
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.getPartitionLocked(id)
+}
+
+func (c *cache) getPartitionLocked(id uint64) *partition {
+	p := c.partitions[id]
+	if p == nil {
+		p = &partition{}
+		p.route.Store(&api.Route{})
+		c.partitions[id] = p
+	}
+	return p
+}
+
+// findPrevious returns the last partition that starts at or before key, or nil.
+func (c *cache) findPrevious(key []byte) (found *partition) {
+	c.index.DescendLessOrEqual(indexItem{start: key}, func(item indexItem) bool {
+		found = item.partition
+		return false
+	})
+	return found
+}
+
+// findNextStart returns the first start key after key, or nil.
+func (c *cache) findNextStart(key []byte) (start []byte) {
+	c.index.AscendGreaterOrEqual(indexItem{start: key}, func(item indexItem) bool {
+		if !bytes.Equal(item.start, key) {
+			start = item.start
+		}
+		return start == nil
+	})
+	return start
+}
+
+// findSpan returns the span that contains key, or nil.
+func (c *cache) findSpan(key []byte) *api.Descriptor {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if p := c.findPrevious(key); p != nil && p.span.ContainsKey(key) {
+		return p.span
+	}
+	return nil
+}
+
+// describeGap returns the end of the gap around key, and the leader of the
+// partition before it. If a split left the gap, that node knows the child.
+func (c *cache) describeGap(key []byte) (end []byte, previousLeaderID uint64) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if p := c.findPrevious(key); p != nil {
+		previousLeaderID = p.route.Load().LeaderId
+	}
+	return c.findNextStart(key), previousLeaderID
+}
+
+func (c *cache) listPartitionIDs(start, end []byte) (ids []uint64) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if p := c.findPrevious(start); p != nil && p.span.ContainsKey(start) {
+		start = p.span.Start
+	}
+	c.index.AscendGreaterOrEqual(indexItem{start: start}, func(item indexItem) bool {
+		isInside := api.IsBeforeEnd(item.start, end)
+		if isInside {
+			ids = append(ids, item.partition.span.Id)
+		}
+		return isInside
+	})
+	return ids
+}
+
+// observeResponse merges all routing information of response, which may be nil.
+func (c *cache) observeResponse(response *api.Response) {
+	route, routes := cmp.Or(response.GetRoute(), response.GetError().GetRoute()), response.GetRoutes()
+	if route == nil && routes == nil {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, node := range routes.GetNodes() {
+		if cached := c.nodes[node.Id]; cached == nil || node.Generation > cached.Generation {
+			c.nodes[node.Id] = node
+			if !slices.Contains(c.addresses, node.Address) {
+				c.addresses = append(c.addresses, node.Address)
+			}
+		}
+	}
+	c.mergeRoute(route)
+	for _, route := range routes.GetRoutes() {
+		c.mergeRoute(route)
+	}
+}
+
+// mergeRoute keeps the descriptor of the higher generation and the leader of the
+// higher term. Within a term the later hint wins, because a planned switch
+// announces a successor that can still lose the election.
+func (c *cache) mergeRoute(route *api.Route) {
+	if route.GetPartition() == nil {
+		return
+	}
+	p := c.getPartitionLocked(route.Partition.Id)
+	if cached := p.route.Load(); cached.Partition == nil || route.Partition.Generation > cached.Partition.Generation {
+		p.route.Store(&api.Route{Partition: route.Partition, LeaderId: cached.LeaderId, Term: cached.Term})
+		c.indexPartition(p, route.Partition)
+	}
+	if term := p.route.Load().Term; route.Term > term || route.Term == term && route.LeaderId != 0 {
+		p.setLeader(route.LeaderId, route.Term)
+	}
+}
+
+// indexPartition derives the span of p, and trims that of a stale parent.
+func (c *cache) indexPartition(p *partition, descriptor *api.Descriptor) {
+	if descriptor.Id == api.MetadataPartitionID || p.span.GetRangeGeneration() == descriptor.RangeGeneration {
+		return
+	}
+	if previous := c.findPrevious(descriptor.Start); previous != nil && previous != p && previous.span.ContainsKey(descriptor.Start) {
+		previous.span = newSpan(previous.span, descriptor.Start)
+	}
+	p.span = newSpan(descriptor, c.findNextStart(descriptor.Start))
+	c.index.ReplaceOrInsert(indexItem{descriptor.Start, p})
+}
+
+// newSpan returns the span of descriptor up to at most maxEnd.
+func newSpan(descriptor *api.Descriptor, maxEnd []byte) *api.Descriptor {
+	start, end := descriptor.ClampRange(descriptor.Start, maxEnd)
+	return &api.Descriptor{Id: descriptor.Id, RangeGeneration: descriptor.RangeGeneration, Start: start, End: end}
+}
+
+func (p *partition) setLeader(leaderID, term uint64) {
+	if cached := p.route.Load(); cached.LeaderId != leaderID || cached.Term != term {
+		p.route.Store(&api.Route{Partition: cached.Partition, LeaderId: leaderID, Term: term})
+		wakeAll(&p.watchers)
+	}
+}
+
+// confirmLeader records that nodeID served a request, unless the cached route is
+// no longer the one by which the request was sent.
+func (c *cache) confirmLeader(p *partition, route *api.Route, nodeID uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if p.route.Load() == route {
+		p.setLeader(nodeID, route.Term)
+	}
+}
+
+// endFetch lets the next lookup fetch routes.
+func (c *cache) endFetch() {
+	c.fetchLease.release()
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	wakeAll(&c.gapWatchers)
+}
+
+func wakeAll(watchers *list.List) {
+	for element := watchers.Front(); element != nil; element = element.Next() {
+		element.Value.(platform.Mailbox).Wake()
+	}
+}
+
+func (c *cache) addWatcher(watchers *list.List, mailbox platform.Mailbox) *list.Element {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return watchers.PushBack(mailbox)
+}
+
+func (c *cache) removeWatcher(watchers *list.List, element *list.Element) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	watchers.Remove(element)
+}
+
+// getAddress returns the address of a node, or "" if it is unknown.
+func (c *cache) getAddress(nodeID uint64) string {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.nodes[nodeID].GetAddress()
+}
+
+// selectAddress maps number to the address of some node.
+func (c *cache) selectAddress(number uint64) string {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.addresses[number%uint64(len(c.addresses))]
+}
+
+func (c *cache) listNodes() []*api.NodeInfo {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return slices.SortedFunc(maps.Values(c.nodes), func(a, b *api.NodeInfo) int { return cmp.Compare(a.Id, b.Id) })
+}

@@ -1,0 +1,264 @@
+// Package router finds partitions and delivers requests to their leaders.
+//
+// A Router caches routes and is safe for concurrent use. A Batch drives calls
+// on its caller's goroutine, and resends each until a leader answers, so every
+// request must be idempotent. All blocking goes through a platform.Platform.
+//
+// A span is an immutable api.Descriptor with only the ID, the range generation
+// and the range that the cache attributes to the partition. Cached spans never
+// overlap. A deadline is a monotonic time of the platform, or 0 for none.
+package router
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/platform"
+)
+
+const (
+	// silenceInterval is how long a request may be unanswered before other nodes
+	// are consulted. It is the most that a client adds to a silent failover.
+	silenceInterval = 100 * time.Millisecond
+	// minBackoff and maxBackoff bound the delay between attempts that make no
+	// progress. A failover after a kill has a budget of 300 ms.
+	minBackoff = time.Millisecond
+	maxBackoff = 40 * time.Millisecond
+)
+
+var (
+	// ErrClosed reports use of a closed Router.
+	ErrClosed = errors.New("client is closed")
+	// ErrDeadline reports that the deadline of a call or lookup passed.
+	ErrDeadline = errors.New("no response before the deadline")
+)
+
+// ResponseError is an error that a node sent.
+type ResponseError struct {
+	Code       api.ErrorCode
+	Message    string
+	RetryAfter time.Duration
+}
+
+func (e *ResponseError) Error() string {
+	if e.Message == "" {
+		return e.Code.String()
+	}
+	return e.Message
+}
+
+// GetErrorCode returns the code of a *ResponseError, and 0 for other errors.
+func GetErrorCode(err error) api.ErrorCode {
+	if responseErr, ok := errors.AsType[*ResponseError](err); ok {
+		return responseErr.Code
+	}
+	return api.ErrorCode_ERROR_CODE_UNSPECIFIED
+}
+
+// getDeliveryError returns the connection failure or the node's error, if any.
+func getDeliveryError(delivery platform.Delivery) error {
+	if failure := delivery.Response.GetError(); failure != nil {
+		return &ResponseError{failure.Code, failure.Message, time.Duration(failure.RetryAfterMs) * time.Millisecond}
+	}
+	return delivery.Err
+}
+
+// Router is one client's view of the cluster.
+type Router struct {
+	platform platform.Platform
+	network  platform.Network
+	cache    *cache
+	isClosed atomic.Bool
+
+	redirectCount, overloadCount atomic.Uint64
+}
+
+// Connect fetches the first page of routes from one of endpoints, with the
+// platform of ctx. It fails once every endpoint has failed.
+func Connect(ctx context.Context, endpoints []string, tlsConfig *tls.Config) (*Router, error) {
+	if len(endpoints) == 0 {
+		return nil, errors.New("no endpoints are configured")
+	}
+	for _, endpoint := range endpoints {
+		if _, _, err := net.SplitHostPort(endpoint); err != nil {
+			return nil, fmt.Errorf("endpoint %q is not HOST:PORT: %w", endpoint, err)
+		}
+	}
+	r := &Router{platform: platform.FromContext(ctx), cache: newCache(endpoints)}
+	r.network = r.platform.NewNetwork(tlsConfig)
+	if err := r.fetchFirstPage(ctx, endpoints); err != nil {
+		r.Close()
+		return nil, fmt.Errorf("connect to cluster: %w", err)
+	}
+	return r, nil
+}
+
+func (r *Router) fetchFirstPage(ctx context.Context, endpoints []string) error {
+	mailbox := r.network.NewMailbox()
+	defer mailbox.Close()
+	failures := make([]error, len(endpoints))
+	for attempt := uint64(uint32(r.platform.GetRandom())); slices.Contains(failures, nil); attempt++ {
+		index := attempt % uint64(len(endpoints))
+		if failures[index] != nil {
+			continue
+		}
+		if err := ctx.Err(); err != nil {
+			return errors.Join(fmt.Errorf("no response from %s: %w", endpoints[index], err), errors.Join(failures...))
+		}
+		mailbox.Send(endpoints[index], index, newRoutesRequest(&api.GetRoutes{}))
+		if delivery, ok := mailbox.Receive(ctx, silenceInterval); ok {
+			if failures[delivery.Tag] = getDeliveryError(delivery); failures[delivery.Tag] == nil {
+				r.cache.observeResponse(delivery.Response)
+				return nil
+			}
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// Close transmits buffered requests, and makes all calls fail with ErrClosed.
+func (r *Router) Close() {
+	if !r.isClosed.Swap(true) {
+		r.network.Close()
+	}
+}
+
+// GetRedirectCount returns how many requests were answered NOT_LEADER.
+func (r *Router) GetRedirectCount() uint64 { return r.redirectCount.Load() }
+
+// GetOverloadCount returns how many requests were answered OVERLOADED.
+func (r *Router) GetOverloadCount() uint64 { return r.overloadCount.Load() }
+
+// ListNodes returns the known nodes, ordered by ID.
+func (r *Router) ListNodes() []*api.NodeInfo { return r.cache.listNodes() }
+
+// GetRoute returns the cached route of a partition, which must not be modified.
+// Its descriptor is nil if the partition is unknown.
+func (r *Router) GetRoute(partitionID uint64) *api.Route {
+	return r.cache.getPartition(partitionID).route.Load()
+}
+
+// HasSplit reports whether the cache knows a later range generation than span's.
+func (r *Router) HasSplit(span *api.Descriptor) bool {
+	return r.GetRoute(span.Id).Partition.GetRangeGeneration() > span.RangeGeneration
+}
+
+// Call executes one request on a partition's leader.
+func (r *Router) Call(ctx context.Context, request *api.Request, deadline time.Duration) (*api.Response, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	batch := r.NewBatch()
+	defer batch.Close()
+	batch.Start(&Call{Request: request, Deadline: deadline})
+	call, err := batch.Wait(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return call.Response, call.Err
+}
+
+// CallNode sends request to a node once, and waits for at most timeout.
+func (r *Router) CallNode(ctx context.Context, nodeID uint64, request *api.Request, timeout time.Duration) (*api.Response, error) {
+	address := r.cache.getAddress(nodeID)
+	if address == "" {
+		return nil, fmt.Errorf("node %d is not a member of the cluster", nodeID)
+	}
+	mailbox := r.network.NewMailbox()
+	defer mailbox.Close()
+	mailbox.Send(address, 0, request)
+	delivery, ok := mailbox.Receive(ctx, timeout)
+	if !ok {
+		if delivery.Err = ctx.Err(); delivery.Err == nil {
+			delivery.Err = ErrDeadline
+		}
+	}
+	if err := getDeliveryError(delivery); err != nil {
+		return nil, fmt.Errorf("node %d: %w", nodeID, err)
+	}
+	return delivery.Response, nil
+}
+
+// SendOneWay sets request.PartitionId and sends request, without a response, to
+// the cached leader or else to a replica.
+func (r *Router) SendOneWay(partitionID uint64, request *api.Request) {
+	route := r.GetRoute(partitionID)
+	nodeID := route.LeaderId
+	if nodeID == 0 {
+		nodeID = r.selectReplica(route, 0)
+	}
+	if address := r.cache.getAddress(nodeID); address != "" {
+		request.PartitionId = partitionID
+		r.network.SendOneWay(address, request)
+	}
+}
+
+// SendOneWayToRange calls SendOneWay for each cached partition in [start, end).
+func (r *Router) SendOneWayToRange(start, end []byte, request *api.Request) {
+	for _, partitionID := range r.cache.listPartitionIDs(start, end) {
+		r.SendOneWay(partitionID, request)
+	}
+}
+
+// selectReplica returns the replica after previousID, a random one if previousID
+// is no replica, or 0 if none is known.
+func (r *Router) selectReplica(route *api.Route, previousID uint64) uint64 {
+	replicas := route.Partition.ListReplicas()
+	if len(replicas) == 0 {
+		return 0
+	}
+	if index := slices.Index(replicas, previousID); index >= 0 {
+		return replicas[(index+1)%len(replicas)]
+	}
+	return replicas[r.platform.GetRandom()%uint64(len(replicas))]
+}
+
+// GetBackoff returns the jittered delay after failureCount consecutive failures.
+func (r *Router) GetBackoff(failureCount int) time.Duration {
+	const maxShift = 16
+	return r.AddJitter(min(minBackoff<<min(max(failureCount-1, 0), maxShift), maxBackoff*2/3))
+}
+
+// AddJitter lengthens delay by a random amount of up to one half.
+func (r *Router) AddJitter(delay time.Duration) time.Duration {
+	return delay + time.Duration(r.platform.GetRandom()%uint64(delay/2+1))
+}
+
+// checkUsable returns why a blocking operation must end, if it must.
+func (r *Router) checkUsable(ctx context.Context) error {
+	if r.isClosed.Load() {
+		return ErrClosed
+	}
+	return ctx.Err()
+}
+
+// describeFailure adds the last failure, if any, to the message of err.
+func describeFailure(subject string, err, lastFailure error) error {
+	if lastFailure == nil {
+		return fmt.Errorf("%s: %w", subject, err)
+	}
+	return fmt.Errorf("%s: %w (last failure: %s)", subject, err, lastFailure.Error())
+}
+
+func limitToDeadline(wakeTime, deadline time.Duration) time.Duration {
+	if deadline == 0 {
+		return wakeTime
+	}
+	return min(wakeTime, deadline)
+}
+
+func newRoutesRequest(query *api.GetRoutes) *api.Request {
+	return &api.Request{Body: &api.Request_GetRoutes{GetRoutes: query}}
+}
+
+// NewLocateRequest returns a request that a serving leader answers with its route.
+func NewLocateRequest(partitionID uint64) *api.Request {
+	return &api.Request{PartitionId: partitionID, Body: &api.Request_Locate{Locate: &api.Locate{}}}
+}
