@@ -130,7 +130,7 @@ func (c *Conn) getBufferedBytesLocked() int {
 		byteCount = len(c.pending.data)
 	}
 	if c.socket != nil {
-		byteCount += int(c.socket.backlogBytes.Load())
+		byteCount += c.socket.getBacklogBytes()
 	}
 	return byteCount
 }

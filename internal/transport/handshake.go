@@ -72,9 +72,9 @@ func (h *hello) negotiate(local Identity) (version int, err error) {
 		err = newRefusedError("dialer supports wire versions %d to %d, node %d supports %d to %d",
 			h.MinVersion, h.MaxVersion, local.NodeID, minWireVersion, maxWireVersion)
 	case !isPeer && h.Kind != kindClient:
-		err = newRefusedError("connection kind is %q, expected %q or %q", h.Kind, kindClient, kindPeer)
+		err = newRefusedError("connection kind is %.32q, expected %q or %q", h.Kind, kindClient, kindPeer)
 	case h.Source.ClusterID != local.ClusterID && (isPeer || h.Source.ClusterID != ""):
-		err = newRefusedError("dialer expects cluster %q, but node %d belongs to cluster %q",
+		err = newRefusedError("dialer expects cluster %.80q, but node %d belongs to cluster %q",
 			h.Source.ClusterID, local.NodeID, local.ClusterID)
 	case h.DestinationID != local.NodeID && (isPeer || h.DestinationID != 0):
 		err = newRefusedError("dialer expects node %d, but this address belongs to node %d", h.DestinationID, local.NodeID)
@@ -116,7 +116,7 @@ func readHandshake(source io.Reader, message any) error {
 		return err
 	}
 	if err := json.Unmarshal(body, message); err != nil {
-		return newRefusedError("malformed handshake: %v", err)
+		return newRefusedError("malformed handshake: %.200v", err)
 	}
 	return nil
 }

@@ -21,6 +21,8 @@ type socket struct {
 	// reading and writing are reused, so that a system call allocates nothing.
 	reading, writing systemCall
 
+	// backlogBytes is read without the mutex, which is held during writes. It is
+	// negative once the socket is closed.
 	backlogBytes atomic.Int64
 
 	mutex   sync.Mutex
@@ -113,6 +115,8 @@ func (s *socket) writeDirectly(data []byte) (int, error) {
 	return s.writing.byteCount, os.NewSyscallError("write", s.writing.err)
 }
 
+func (s *socket) getBacklogBytes() int { return int(max(s.backlogBytes.Load(), 0)) }
+
 func (s *socket) transmitBacklog() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -153,6 +157,7 @@ func (s *socket) abort(cause error) {
 		s.err = cause
 	}
 	s.backlog = nil
+	s.backlogBytes.Store(-1)
 	s.mutex.Unlock()
 	s.Conn.Close()
 }

@@ -1,0 +1,74 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/handoffdb/handoffdb/internal/security"
+)
+
+func init() {
+	var authorityDirectory, role string
+	var hosts []string
+
+	authorityCommand := newCertificateCommand("ca", "Create a certificate authority: ca.crt and ca.key",
+		security.DefaultAuthorityLifetime, security.CreateAuthority)
+
+	nodeCommand := newCertificateCommand("node", "Create the certificate directory of a node",
+		security.DefaultLifetime, func(options security.Options) error {
+			return security.CreateCertificate(authorityDirectory, security.RoleNode, hosts, options)
+		})
+	nodeCommand.Flags().StringSliceVar(&hosts, "hosts", nil, "comma-separated DNS `names` and IP addresses by which the node is reached")
+	requireFlags(nodeCommand, "hosts")
+
+	clientCommand := newCertificateCommand("client", "Create the certificate directory of an application or administrator",
+		security.DefaultLifetime, func(options security.Options) error {
+			if role != string(security.RoleApplication) && role != string(security.RoleAdmin) {
+				return fmt.Errorf("--role is %q, expected %q or %q", role, security.RoleApplication, security.RoleAdmin)
+			}
+			return security.CreateCertificate(authorityDirectory, security.Role(role), nil, options)
+		})
+	clientCommand.Flags().StringVar(&role, "role", string(security.RoleApplication), "application or admin")
+
+	for _, signed := range []*cobra.Command{nodeCommand, clientCommand} {
+		signed.Flags().StringVar(&authorityDirectory, "ca-dir", "", "`directory` created by \"cert ca\"")
+		requireFlags(signed, "ca-dir")
+	}
+	command := &cobra.Command{
+		Use:   "cert",
+		Short: "Create certificates for mutual TLS",
+		Example: `  handoffdb cert ca --dir ca
+  handoffdb cert node --ca-dir ca --dir node1 --hosts db1.example.com
+  handoffdb cert client --ca-dir ca --dir operator --role admin`,
+	}
+	addOutputFlag(command)
+	command.AddCommand(authorityCommand, nodeCommand, clientCommand)
+	rootCommand.AddCommand(command)
+}
+
+func newCertificateCommand(name, summary string, lifetime time.Duration, create func(security.Options) error) *cobra.Command {
+	var options security.Options
+	command := &cobra.Command{
+		Use:   name + " --dir DIRECTORY",
+		Short: summary,
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := create(options); err != nil {
+				return err
+			}
+			return printResult(command, map[string]string{"dir": options.Directory}, func(output io.Writer) {
+				fmt.Fprintf(output, "Wrote a certificate and its key to %s.\n", options.Directory)
+			})
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.Directory, "dir", "", "output `directory`")
+	flags.StringVar(&options.Name, "name", "", "common name of the certificate")
+	flags.DurationVar(&options.Lifetime, "lifetime", lifetime, "time until the certificate expires")
+	flags.BoolVar(&options.Overwrite, "overwrite", false, "replace existing files")
+	requireFlags(command, "dir")
+	return command
+}

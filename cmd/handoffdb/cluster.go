@@ -1,0 +1,155 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/handoffdb/handoffdb/internal/localcluster"
+	"github.com/handoffdb/handoffdb/internal/splitkeys"
+)
+
+// stopPollInterval is how soon a foreground cluster notices "cluster stop".
+const stopPollInterval = 200 * time.Millisecond
+
+func init() {
+	command := &cobra.Command{Use: "cluster", Short: "Start and stop a cluster on this machine"}
+	addOutputFlag(command)
+	command.AddCommand(newClusterStartCommand(), newClusterStopCommand())
+	rootCommand.AddCommand(command)
+}
+
+// splitKeyFlags are the flags that divide the key space of a new cluster.
+type splitKeyFlags struct {
+	partitionCount int
+	keys           []string
+	path           string
+}
+
+func (f *splitKeyFlags) register(command *cobra.Command) {
+	flags := command.Flags()
+	flags.IntVar(&f.partitionCount, "partitions", localcluster.DefaultPartitionCount, "partition count of a new cluster, unless split keys are given")
+	flags.StringSliceVar(&f.keys, "split-keys", nil, "comma-separated `keys` at which the partitions of a new cluster begin")
+	flags.StringVar(&f.path, "split-keys-file", "", "`file` with one split key per line, plain or as a quoted Go string")
+	command.MarkFlagsMutuallyExclusive("split-keys", "split-keys-file")
+}
+
+// getKeys returns the split keys in order.
+func (f *splitKeyFlags) getKeys() (keys []string, err error) {
+	if keys = f.keys; f.path != "" {
+		if keys, err = splitkeys.ReadFile(f.path); err != nil {
+			return nil, err
+		}
+	} else if len(keys) == 0 {
+		return splitkeys.Generate(f.partitionCount)
+	}
+	return splitkeys.Sort(keys)
+}
+
+func newClusterStartCommand() *cobra.Command {
+	var options localcluster.Options
+	var splits splitKeyFlags
+	command := &cobra.Command{
+		Use:   "start --dir DIRECTORY [flags] [-- SERVER_FLAGS]",
+		Short: "Create or reopen a local cluster",
+		Long: `Start one server process per node on free loopback ports, and wait until every
+partition has a leader. DIRECTORY receives the data, the logs and cluster.json,
+whose argv restarts a node. An existing cluster is reopened as it was created.
+
+Without --detach, the command stays in the foreground and the nodes end with it.`,
+		Example: "  handoffdb cluster start --dir /tmp/wallet --detach\n  handoffdb cluster start --dir /tmp/small --nodes 1 -- --cache-size 32MiB",
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			if len(arguments) > 0 && command.ArgsLenAtDash() != 0 {
+				return fmt.Errorf("unexpected argument %q: server flags follow \"--\"", arguments[0])
+			}
+			if options.NodeCount < 1 {
+				return fmt.Errorf("--nodes is %d, expected at least 1", options.NodeCount)
+			}
+			if options.SplitKeys, err = splits.getKeys(); err != nil {
+				return err
+			}
+			options.PartitionCount, options.ServerArguments = len(options.SplitKeys)+1, arguments
+			return startCluster(command, options)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.Directory, "dir", "", "`directory` of the cluster")
+	flags.IntVar(&options.NodeCount, "nodes", localcluster.DefaultNodeCount, "node count of a new cluster")
+	flags.BoolVar(&options.TLS, "tls", false, "create certificates in DIRECTORY/certs and require mutual TLS")
+	flags.BoolVar(&options.Detach, "detach", false, "return once the cluster is ready, and leave it running")
+	splits.register(command)
+	requireFlags(command, "dir")
+	return command
+}
+
+func startCluster(command *cobra.Command, options localcluster.Options) error {
+	if _, err := localcluster.Load(options.Directory); err == nil && options.Directory != "" {
+		command.PrintErrf("Reopening the cluster in %s with its existing nodes, partitions and server flags.\n", options.Directory)
+	}
+	cluster, err := localcluster.Start(command.Context(), options)
+	if err != nil {
+		return err
+	}
+	err = printResult(command, cluster, func(output io.Writer) {
+		fmt.Fprintln(output, "NODE\tADDRESS\tHTTP\tPID\tLOG")
+		for _, node := range cluster.Nodes {
+			fmt.Fprintf(output, "%d\t%s\t%s\t%d\t%s\n", node.ID, node.Address, node.HTTPAddress, node.PID, cluster.GetLogPath(node.ID))
+		}
+		fmt.Fprintf(output, "The cluster is ready. Pass --cluster %s to use it.\n", options.Directory)
+	})
+	if options.Detach {
+		return err
+	}
+	if err == nil {
+		err = waitForStop(command.Context(), cluster)
+	}
+	return errors.Join(err, cluster.Stop())
+}
+
+// waitForStop returns when ctx ends or no node is running.
+func waitForStop(ctx context.Context, cluster *localcluster.Cluster) error {
+	for isRunning := true; isRunning; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(stopPollInterval):
+		}
+		isRunning = false
+		for _, node := range cluster.Nodes {
+			pid, err := cluster.GetPID(node.ID)
+			if err != nil {
+				return err
+			}
+			isRunning = isRunning || pid != 0
+		}
+	}
+	return nil
+}
+
+func newClusterStopCommand() *cobra.Command {
+	var directory string
+	command := &cobra.Command{
+		Use:   "stop --dir DIRECTORY",
+		Short: "Stop all nodes of a local cluster, and keep its data",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			cluster, err := localcluster.Load(directory)
+			if err != nil {
+				return err
+			}
+			if err := cluster.Stop(); err != nil {
+				return err
+			}
+			return printResult(command, map[string]bool{"ok": true}, func(output io.Writer) {
+				fmt.Fprintf(output, "The cluster in %s is stopped.\n", directory)
+			})
+		},
+	}
+	command.Flags().StringVar(&directory, "dir", "", "`directory` of the cluster")
+	requireFlags(command, "dir")
+	return command
+}
