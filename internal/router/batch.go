@@ -22,6 +22,9 @@ const (
 	// maxImmediateRedirects bounds the hints of one term that a call follows
 	// without backoff. Two replicas can name each other during a switch.
 	maxImmediateRedirects = 3
+	// maxUnknownAttempts ends a call to a partition that no node has reported after
+	// about 3 seconds, which is ample for the news of a split to spread.
+	maxUnknownAttempts = 100
 )
 
 var errUnknownReplica = errors.New("no node has reported a replica of the partition")
@@ -249,6 +252,8 @@ func (b *Batch) reviewCalls(now time.Duration) {
 		switch {
 		case call.Deadline != 0 && now >= call.Deadline:
 			b.complete(call, nil, call.describeFailure(ErrDeadline))
+		case route.Partition == nil && call.failureCount >= maxUnknownAttempts:
+			b.complete(call, nil, fmt.Errorf("partition %d: %w", call.Request.PartitionId, errUnknownReplica))
 		case call.isAwaiting:
 			b.reviewSilentCall(call, route, now)
 		case call.hasLaterLeader(route), now >= call.timerTime && !call.isOverloaded:

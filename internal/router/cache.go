@@ -268,6 +268,12 @@ func (c *cache) selectAddress(number uint64) string {
 	return c.addresses[number%uint64(len(c.addresses))]
 }
 
+func (c *cache) listAddresses() []string {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return slices.Clone(c.addresses)
+}
+
 func (c *cache) listNodes() []*api.NodeInfo {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()

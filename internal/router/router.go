@@ -93,14 +93,15 @@ func Connect(ctx context.Context, endpoints []string, tlsConfig *tls.Config) (*R
 	}
 	r := &Router{platform: platform.FromContext(ctx), cache: newCache(endpoints)}
 	r.network = r.platform.NewNetwork(tlsConfig)
-	if err := r.fetchFirstPage(ctx, endpoints); err != nil {
+	if err := r.fetchFromAny(ctx, endpoints, &api.GetRoutes{}); err != nil {
 		r.Close()
 		return nil, fmt.Errorf("connect to cluster: %w", err)
 	}
 	return r, nil
 }
 
-func (r *Router) fetchFirstPage(ctx context.Context, endpoints []string) error {
+// fetchFromAny merges the first answer to query into the cache.
+func (r *Router) fetchFromAny(ctx context.Context, endpoints []string, query *api.GetRoutes) error {
 	mailbox := r.network.NewMailbox()
 	defer mailbox.Close()
 	failures := make([]error, len(endpoints))
@@ -112,7 +113,7 @@ func (r *Router) fetchFirstPage(ctx context.Context, endpoints []string) error {
 		if err := ctx.Err(); err != nil {
 			return errors.Join(fmt.Errorf("no response from %s: %w", endpoints[index], err), errors.Join(failures...))
 		}
-		mailbox.Send(endpoints[index], index, newRoutesRequest(&api.GetRoutes{}))
+		mailbox.Send(endpoints[index], index, newRoutesRequest(query))
 		if delivery, ok := mailbox.Receive(ctx, silenceInterval); ok {
 			if failures[delivery.Tag] = getDeliveryError(delivery); failures[delivery.Tag] == nil {
 				r.cache.observeResponse(delivery.Response)
@@ -136,8 +137,14 @@ func (r *Router) GetRedirectCount() uint64 { return r.redirectCount.Load() }
 // GetOverloadCount returns how many requests were answered OVERLOADED.
 func (r *Router) GetOverloadCount() uint64 { return r.overloadCount.Load() }
 
-// ListNodes returns the known nodes, ordered by ID.
-func (r *Router) ListNodes() []*api.NodeInfo { return r.cache.listNodes() }
+// ListNodes fetches the cluster's nodes, and returns them ordered by ID.
+func (r *Router) ListNodes(ctx context.Context) ([]*api.NodeInfo, error) {
+	// Every answer lists the nodes, so ask for as few routes as possible.
+	if err := r.fetchFromAny(ctx, r.cache.listAddresses(), &api.GetRoutes{PartitionId: api.MetadataPartitionID}); err != nil {
+		return nil, fmt.Errorf("list nodes: %w", err)
+	}
+	return r.cache.listNodes(), nil
+}
 
 // GetRoute returns the cached route of a partition, which must not be modified.
 // Its descriptor is nil if the partition is unknown.
@@ -167,6 +174,11 @@ func (r *Router) Call(ctx context.Context, request *api.Request, deadline time.D
 
 // CallNode sends request to a node once, and waits for at most timeout.
 func (r *Router) CallNode(ctx context.Context, nodeID uint64, request *api.Request, timeout time.Duration) (*api.Response, error) {
+	if r.cache.getAddress(nodeID) == "" {
+		if _, err := r.ListNodes(ctx); err != nil {
+			return nil, err
+		}
+	}
 	address := r.cache.getAddress(nodeID)
 	if address == "" {
 		return nil, fmt.Errorf("node %d is not a member of the cluster", nodeID)

@@ -1,0 +1,196 @@
+// Package admin inspects a cluster and changes the placement of its partitions.
+//
+// An Admin is safe for concurrent use. Requests to a partition are retried until
+// their context ends. All blocking goes through the platform of Connect's context.
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/platform"
+	"github.com/handoffdb/handoffdb/internal/router"
+)
+
+const (
+	// leaderTimeout is how long a listing waits for one partition's leader. It
+	// exceeds a failover.
+	leaderTimeout = 2 * time.Second
+	// nodeTimeout is how long a node may take to answer a request to itself.
+	nodeTimeout = 5 * time.Second
+	// drainPollInterval is short against the duration of a drain.
+	drainPollInterval = 10 * time.Millisecond
+)
+
+// Admin is an administrative connection to a cluster.
+type Admin struct {
+	platform platform.Platform
+	router   *router.Router
+}
+
+// Connect contacts the cluster at config.Endpoints.
+func Connect(ctx context.Context, config client.Config) (*Admin, error) {
+	routes, err := router.Connect(ctx, config.Endpoints, config.TLS)
+	if err != nil {
+		return nil, err
+	}
+	return &Admin{platform.FromContext(ctx), routes}, nil
+}
+
+// Close closes the connections.
+func (a *Admin) Close() error {
+	a.router.Close()
+	return nil
+}
+
+// ListPartitions returns the route of each user partition, in key order, as its
+// serving leader reports it. LeaderId is 0 if no leader answered in 2 seconds.
+func (a *Admin) ListPartitions(ctx context.Context) ([]*api.Route, error) {
+	var routes []*api.Route
+	err := a.router.VisitRange(ctx, nil, nil, router.NewLocateRequest(0), leaderTimeout, func(call *router.Call) error {
+		if errors.Is(call.Err, router.ErrDeadline) {
+			routes = append(routes, &api.Route{Partition: a.router.GetRoute(call.Request.PartitionId).Partition})
+			return nil
+		}
+		routes = append(routes, call.Response.GetRoute())
+		return call.Err
+	})
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(routes, func(a, b *api.Route) int { return bytes.Compare(a.Partition.Start, b.Partition.Start) })
+	return routes, nil
+}
+
+// LocateKey returns the route of key's partition, as its serving leader reports it.
+func (a *Admin) LocateKey(ctx context.Context, key []byte) (*api.Route, error) {
+	for {
+		span, err := a.router.Lookup(ctx, key, 0)
+		if err != nil {
+			return nil, err
+		}
+		route, err := a.LocatePartition(ctx, span.Id)
+		if err != nil || route.Partition.ContainsKey(key) {
+			return route, err
+		}
+	}
+}
+
+// LocatePartition returns a partition's route, as its serving leader reports it.
+func (a *Admin) LocatePartition(ctx context.Context, partitionID uint64) (*api.Route, error) {
+	return a.callForRoute(ctx, router.NewLocateRequest(partitionID))
+}
+
+// TransferLeader returns once nodeID serves as the partition's leader.
+func (a *Admin) TransferLeader(ctx context.Context, partitionID, nodeID uint64) (*api.Route, error) {
+	return a.callForRoute(ctx, &api.Request{
+		PartitionId: partitionID,
+		Body:        &api.Request_TransferLeader{TransferLeader: &api.TransferLeader{NodeId: nodeID}},
+	})
+}
+
+// Split makes key the start of the new partition childID, which must be unused,
+// and returns the route of the partition that was split. If a partition already
+// starts at key, Split returns its route.
+func (a *Admin) Split(ctx context.Context, key []byte, childID uint64) (*api.Route, error) {
+	route, err := a.LocateKey(ctx, key)
+	if err != nil || bytes.Equal(route.Partition.Start, key) {
+		return route, err
+	}
+	return a.callForRoute(ctx, &api.Request{
+		PartitionId: route.Partition.Id,
+		Body:        &api.Request_Split{Split: &api.Split{Key: key, ChildId: childID}},
+	})
+}
+
+// MoveReplica starts to replace a replica. The partition's leader completes the move.
+func (a *Admin) MoveReplica(ctx context.Context, partitionID, fromNodeID, toNodeID uint64) (*api.Route, error) {
+	return a.callForRoute(ctx, &api.Request{
+		PartitionId: partitionID,
+		Body:        &api.Request_MoveReplica{MoveReplica: &api.MoveReplica{FromNodeId: fromNodeID, ToNodeId: toNodeID}},
+	})
+}
+
+func (a *Admin) callForRoute(ctx context.Context, request *api.Request) (*api.Route, error) {
+	if request.PartitionId == 0 {
+		return nil, errors.New("partition ID is 0, expected a positive number")
+	}
+	response, err := a.router.Call(ctx, request, 0)
+	return response.GetRoute(), err
+}
+
+// ListTransactions returns up to limit of the oldest transactions of each partition
+// that has a leader, ordered by age. A transaction appears once per participant.
+func (a *Admin) ListTransactions(ctx context.Context, limit uint32) ([]*api.TransactionInfo, error) {
+	// Only Locate reveals a split that the cache has missed.
+	if _, err := a.ListPartitions(ctx); err != nil {
+		return nil, err
+	}
+	var transactions []*api.TransactionInfo
+	request := &api.Request{Body: &api.Request_ListTransactions{ListTransactions: &api.ListTransactions{Limit: limit}}}
+	err := a.router.VisitRange(ctx, nil, nil, request, leaderTimeout, func(call *router.Call) error {
+		if errors.Is(call.Err, router.ErrDeadline) {
+			return nil
+		}
+		transactions = append(transactions, call.Response.GetTransactions()...)
+		return call.Err
+	})
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(transactions, func(a, b *api.TransactionInfo) int {
+		return cmp.Or(bytes.Compare(a.Id, b.Id), cmp.Compare(a.PartitionId, b.PartitionId))
+	})
+	return transactions, nil
+}
+
+// ListNodes returns the members of the cluster, ordered by ID.
+func (a *Admin) ListNodes(ctx context.Context) ([]*api.NodeInfo, error) {
+	return a.router.ListNodes(ctx)
+}
+
+// GetNodeStatus asks a node for its status. It fails if the node is unreachable.
+func (a *Admin) GetNodeStatus(ctx context.Context, nodeID uint64) (*api.NodeStatus, error) {
+	return a.callForStatus(ctx, nodeID, &api.Request{Body: &api.Request_GetNodeStatus{GetNodeStatus: &api.GetNodeStatus{}}})
+}
+
+// Drain returns once the node leads no partition. The node takes no leadership
+// until Undrain, even if Drain fails while it waits.
+func (a *Admin) Drain(ctx context.Context, nodeID uint64) error {
+	status, err := a.setDraining(ctx, nodeID, true)
+	for err == nil && status.LeaderCount > 0 {
+		if !status.Draining {
+			return fmt.Errorf("node %d was undrained while it led %d partitions", nodeID, status.LeaderCount)
+		}
+		leaderCount := status.LeaderCount
+		if err = a.platform.Sleep(ctx, drainPollInterval); err == nil {
+			status, err = a.GetNodeStatus(ctx, nodeID)
+		}
+		if err != nil {
+			return fmt.Errorf("node %d is draining, but still leads %d partitions: %w", nodeID, leaderCount, err)
+		}
+	}
+	return err
+}
+
+// Undrain lets the node lead partitions again.
+func (a *Admin) Undrain(ctx context.Context, nodeID uint64) error {
+	_, err := a.setDraining(ctx, nodeID, false)
+	return err
+}
+
+func (a *Admin) setDraining(ctx context.Context, nodeID uint64, isEnabled bool) (*api.NodeStatus, error) {
+	return a.callForStatus(ctx, nodeID, &api.Request{Body: &api.Request_Drain{Drain: &api.Drain{Enabled: isEnabled}}})
+}
+
+func (a *Admin) callForStatus(ctx context.Context, nodeID uint64, request *api.Request) (*api.NodeStatus, error) {
+	response, err := a.router.CallNode(ctx, nodeID, request, nodeTimeout)
+	return response.GetNodeStatus(), err
+}
