@@ -40,11 +40,8 @@ func (c *checker) checkCounterRead(observed observation) {
 		}
 		switch {
 		case add.transaction == reader:
-			isEarlier := slices.ContainsFunc(observed.earlier, func(operation Operation) bool {
-				return operation.Key == add.Key && operation.Delta == add.Delta
-			})
-			if isIncluded != isEarlier {
-				c.addViolation(AnomalyOwnWrite, "%s, which disagrees with its own add of %d", observed, add.Delta)
+			if isIncluded {
+				c.addViolation(AnomalyUncommittedRead, "%s, which includes its own later add", observed)
 			}
 		case isIncluded && !c.isCommitted(add.transaction):
 			c.addViolation(AnomalyAbortedRead, "%s, which includes the add of the aborted %s", observed, add.transaction)

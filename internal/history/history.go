@@ -10,7 +10,7 @@
 //   - A key that receives Add receives no other write, the deltas of a key differ
 //     in their lowest set bit, and its negative deltas all have the same floor.
 //
-// The package starts no goroutines and takes time from package platform, so it
+// The package takes time and background tasks only from package platform, so it
 // is deterministic under the simulator.
 package history
 

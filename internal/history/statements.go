@@ -1,0 +1,197 @@
+package history
+
+import (
+	"context"
+	"slices"
+
+	"github.com/handoffdb/handoffdb/client"
+)
+
+// creditUnit is the amount of every credit and debit, apart from the low bits that
+// identify it. A debit passes its floor exactly if an unspent credit precedes it.
+const creditUnit = 1 << 30
+
+// statement is a few related operations of an attempt.
+type statement func(*attempt, context.Context) error
+
+var (
+	snapshotStatements  = []statement{(*attempt).getRandomKey, (*attempt).scanRandomRange}
+	readStatements      = append([]statement{(*attempt).getRandomKeys}, snapshotStatements...)
+	readWriteStatements = append([]statement{
+		(*attempt).updateRegisters, (*attempt).updateRegisters, (*attempt).writeRandomSlot,
+		(*attempt).scanAndWriteSlot, (*attempt).insertTicket, (*attempt).flushWrites,
+	}, readStatements...)
+)
+
+func (a *attempt) runStatements(ctx context.Context, choices []statement) error {
+	for range 1 + a.random.IntN(4) {
+		if err := drawElement(a.random, choices)(a, ctx); err != nil {
+			return err
+		}
+		if err := a.think(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runReadWriteBody runs statements, and sometimes adds operations to the commit.
+func (a *attempt) runReadWriteBody(ctx context.Context) error {
+	if err := a.runStatements(ctx, readWriteStatements); err != nil || !a.drawChance(4) {
+		return err
+	}
+	return a.txn.Apply(ctx, a.appendRandomOperations(nil)...)
+}
+
+func (a *attempt) getRandomKey(ctx context.Context) error {
+	_, err := a.getKey(ctx, a.drawKey())
+	return err
+}
+
+func (a *attempt) getRandomKeys(ctx context.Context) error {
+	_, err := a.getKeys(ctx, []string{a.drawKey(), a.drawKey()}, a.drawChance(4))
+	return err
+}
+
+func (a *attempt) scanRandomRange(ctx context.Context) error {
+	start, end := a.drawRange()
+	return a.scanRange(ctx, start, end, a.drawRowLimit())
+}
+
+func (a *attempt) updateRegisters(ctx context.Context) error {
+	keys := []string{a.drawRegister(), a.drawRegister()}[:1+a.random.IntN(2)]
+	labels, err := a.getKeys(ctx, keys, a.drawChance(2))
+	if err != nil {
+		return err
+	}
+	for index, key := range keys {
+		if err := a.putKey(ctx, key, parseVersion(labels[index])+1, 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *attempt) writeOwnedKey(ctx context.Context, key string, isDelete bool, paddedLength int) error {
+	if !a.isWritable(key) {
+		return nil
+	}
+	a.ownedVersion++
+	if isDelete {
+		return a.deleteKey(ctx, key, a.ownedVersion)
+	}
+	return a.putKey(ctx, key, a.ownedVersion, paddedLength)
+}
+
+// writeSlot mostly deletes, so that scanned ranges are often empty.
+func (a *attempt) writeSlot(ctx context.Context, group string) error {
+	return a.writeOwnedKey(ctx, a.drawSlot(group, a.index), !a.drawChance(3), 0)
+}
+
+func (a *attempt) writeRandomSlot(ctx context.Context) error { return a.writeSlot(ctx, a.drawGroup()) }
+
+// scanAndWriteSlot causes write skew if range locks fail.
+func (a *attempt) scanAndWriteSlot(ctx context.Context) error {
+	group := a.drawGroup()
+	if err := a.scanRange(ctx, formatSlot(group, 0, 0), group+rangeEnd, noRowLimit); err != nil {
+		return err
+	}
+	return a.writeSlot(ctx, group)
+}
+
+func (a *attempt) insertTicket(ctx context.Context) error {
+	key := a.drawTicket()
+	if label, err := a.getKey(ctx, key); err != nil || label != "" {
+		return err
+	}
+	return a.putKey(ctx, key, 1, 0)
+}
+
+// flushWrites also exposes the open transaction to status queries.
+func (a *attempt) flushWrites(ctx context.Context) error {
+	if a.hasWrites() {
+		a.publishID(a.txn.ID())
+	}
+	return a.txn.Flush(ctx)
+}
+
+// buildCompareAndSwap overwrites key on the condition that it still has label.
+func (a *attempt) buildCompareAndSwap(key, label string) []client.Operation {
+	a.recordOperation(Operation{Kind: OperationRequire, Key: key, Value: label})
+	value := a.recordPut(key, parseVersion(label)+1, 0)
+	if label == "" {
+		return []client.Operation{client.Insert([]byte(key), value)}
+	}
+	return []client.Operation{client.RequireEqual([]byte(key), encodeValue(label)), client.Put([]byte(key), value)}
+}
+
+// appendRandomOperations adds commit operations on keys that the attempt has not
+// written or required.
+func (a *attempt) appendRandomOperations(operations []client.Operation) []client.Operation {
+	for range 1 + a.random.IntN(3) {
+		switch slot := a.drawSlot(a.drawGroup(), a.index); {
+		case a.drawChance(5):
+			operations = append(operations, a.buildTicketOperations()...)
+		case a.drawChance(8):
+			operations = append(operations, a.buildSlotCondition()...)
+		case a.drawChance(3) && a.isWritable(slot) && a.isUnused(slot):
+			operations = append(operations, a.buildSlotWrite(slot))
+		default:
+			operations = append(operations, a.buildAdd()...)
+		}
+	}
+	return operations
+}
+
+// isUnused reports whether the attempt has at most read key.
+func (a *attempt) isUnused(key string) bool {
+	return !slices.ContainsFunc(a.record.Operations, func(operation Operation) bool {
+		return operation.Key == key && operation.Kind != OperationGet && operation.Kind != OperationScan
+	})
+}
+
+func (a *attempt) buildTicketOperations() []client.Operation {
+	if key := a.drawTicket(); a.isUnused(key) {
+		return a.buildCompareAndSwap(key, "")
+	}
+	return nil
+}
+
+func (a *attempt) buildSlotCondition() []client.Operation {
+	key := a.drawAnySlot(a.drawGroup())
+	switch {
+	case !a.isUnused(key):
+		return nil
+	case a.drawChance(3):
+		a.recordOperation(Operation{Kind: OperationRequirePresent, Key: key})
+		return []client.Operation{client.RequirePresent([]byte(key))}
+	default:
+		a.recordOperation(Operation{Kind: OperationRequire, Key: key})
+		return []client.Operation{client.RequireAbsent([]byte(key))}
+	}
+}
+
+func (a *attempt) buildSlotWrite(key string) client.Operation {
+	a.ownedVersion++
+	if a.drawChance(3) {
+		return client.Put([]byte(key), a.recordPut(key, a.ownedVersion, 0))
+	}
+	a.recordDelete(key, a.ownedVersion)
+	return client.Delete([]byte(key))
+}
+
+func (a *attempt) buildAdd() []client.Operation {
+	prefix := a.drawPrefix()
+	number := a.allocate(a.addCounts, prefix)
+	key, amount := formatCounter(prefix, number/addsPerCounter), int64(creditUnit+1<<(2*(number%addsPerCounter)))
+	switch floor := int64(-creditUnit / 2); {
+	case !a.isUnused(key):
+		return nil
+	case a.drawChance(3):
+		a.recordOperation(Operation{Kind: OperationAdd, Key: key, Delta: -amount, Floor: &floor})
+		return []client.Operation{client.AddWithFloor([]byte(key), -amount, floor)}
+	default:
+		a.recordOperation(Operation{Kind: OperationAdd, Key: key, Delta: amount})
+		return []client.Operation{client.Add([]byte(key), amount)}
+	}
+}
