@@ -1,0 +1,93 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/admin"
+)
+
+// defaultRequestTimeout outlasts a failover and the locks of a vanished client.
+const defaultRequestTimeout = 30 * time.Second
+
+// requestTimeout is the value of --timeout.
+var requestTimeout time.Duration
+
+// addRequestCommand adds command to the root, with the client flags and --timeout.
+func addRequestCommand(command *cobra.Command) {
+	addClientFlags(command)
+	command.PersistentFlags().DurationVar(&requestTimeout, "timeout", defaultRequestTimeout, "how long to wait for the cluster; 0 is unlimited")
+	command.PersistentPreRunE = func(*cobra.Command, []string) error {
+		if requestTimeout < 0 {
+			return fmt.Errorf("--timeout is %v, expected at least 0", requestTimeout)
+		}
+		return nil
+	}
+	rootCommand.AddCommand(command)
+}
+
+// limitToRequestTimeout applies --timeout to ctx.
+func limitToRequestTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if requestTimeout == 0 {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, requestTimeout)
+}
+
+// runConnected connects to the cluster that the flags name and calls action, both
+// within --timeout.
+func runConnected[Connection io.Closer](command *cobra.Command, connect func(context.Context, client.Config) (Connection, error), action func(context.Context, Connection) error) error {
+	config, err := getClientConfig()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := limitToRequestTimeout(command.Context())
+	defer cancel()
+	connection, err := connect(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	return action(ctx, connection)
+}
+
+// runWithClient is runConnected for a data command, whose JSON output reports a
+// failure too.
+func runWithClient(command *cobra.Command, action func(context.Context, *client.Client) error) error {
+	err := runConnected(command, client.Connect, action)
+	if err != nil && outputFormat == formatJSON {
+		return errors.Join(err, printJSON(command, newFailedReply(err)))
+	}
+	return err
+}
+
+func runWithAdmin(command *cobra.Command, action func(context.Context, *admin.Admin) error) error {
+	return runConnected(command, admin.Connect, action)
+}
+
+// defaultToJSON makes command print JSON unless --output is given.
+func defaultToJSON(command *cobra.Command) *cobra.Command {
+	command.PreRun = func(command *cobra.Command, _ []string) {
+		if !command.Flags().Changed("output") {
+			outputFormat = formatJSON
+		}
+	}
+	command.Long += "\n\nThe output is JSON unless --output text is given."
+	return command
+}
+
+// parseID parses the ID of a node or partition, as kind says.
+func parseID(kind, text string) (uint64, error) {
+	id, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || id == 0 {
+		return 0, fmt.Errorf("%s ID is %q, expected a positive integer", kind, text)
+	}
+	return id, nil
+}

@@ -1,0 +1,128 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin"
+)
+
+const (
+	// maxParallelStatusRequests bounds the connections that "node list" opens at once.
+	maxParallelStatusRequests = 128
+	// nodeStatusTimeout is how long "node list" waits for a silent node.
+	nodeStatusTimeout = 2 * time.Second
+)
+
+var nodeCommand = &cobra.Command{Use: "node", Short: "Inspect and drain nodes"}
+
+func init() {
+	nodeCommand.AddCommand(newNodeListCommand(),
+		newNodeChangeCommand("drain", "Hand all of a node's leaderships to other nodes, and take none until undrain", (*admin.Admin).Drain),
+		newNodeChangeCommand("undrain", "Let a drained node lead partitions again", (*admin.Admin).Undrain))
+	addRequestCommand(nodeCommand)
+}
+
+func newNodeListCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "list",
+		Short: "List the nodes with their state and load",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return runWithAdmin(command, func(ctx context.Context, cluster *admin.Admin) error {
+				nodes, err := cluster.ListNodes(ctx)
+				if err != nil {
+					return err
+				}
+				summaries := make([]nodeSummary, len(nodes))
+				var group errgroup.Group
+				group.SetLimit(maxParallelStatusRequests)
+				for index, node := range nodes {
+					group.Go(func() error {
+						summaries[index] = fetchNodeSummary(ctx, cluster, node)
+						return ctx.Err()
+					})
+				}
+				if err := group.Wait(); err != nil {
+					return err
+				}
+				return printResult(command, map[string]any{"nodes": summaries}, func(output io.Writer) { printNodeTable(output, summaries) })
+			})
+		},
+	}
+}
+
+// newNodeChangeCommand returns a command that applies change to one node.
+func newNodeChangeCommand(name, summary string, change func(*admin.Admin, context.Context, uint64) error) *cobra.Command {
+	return &cobra.Command{
+		Use:   name + " NODE",
+		Short: summary,
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			nodeID, err := parseID("node", arguments[0])
+			if err != nil {
+				return err
+			}
+			return runWithAdmin(command, func(ctx context.Context, cluster *admin.Admin) error {
+				if err := change(cluster, ctx, nodeID); err != nil {
+					return err
+				}
+				return printResult(command, map[string]any{"ok": true, "id": nodeID}, func(output io.Writer) {
+					fmt.Fprintf(output, "node %d: %s complete\n", nodeID, name)
+				})
+			})
+		},
+	}
+}
+
+type nodeSummary struct {
+	ID      uint64 `json:"id"`
+	Address string `json:"address"`
+	Zone    string `json:"zone,omitempty"`
+	// State is up, draining, drained or unreachable.
+	State            string `json:"state"`
+	LeaderCount      uint32 `json:"leader_count"`
+	ReplicaCount     int    `json:"replica_count"`
+	RecoveringCount  int    `json:"recovering_count"`
+	OpenTransactions uint64 `json:"open_transactions"`
+	// Detail says why the node is unreachable, or why one of its replicas waits.
+	Detail string `json:"detail,omitempty"`
+}
+
+func fetchNodeSummary(ctx context.Context, cluster *admin.Admin, node *api.NodeInfo) nodeSummary {
+	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
+	defer cancel()
+	summary := nodeSummary{ID: node.Id, Address: node.Address, Zone: node.Zone, State: "up"}
+	status, err := cluster.GetNodeStatus(ctx, node.Id)
+	switch {
+	case err != nil:
+		summary.State, summary.Detail = "unreachable", err.Error()
+	case status.Draining && status.LeaderCount > 0:
+		summary.State = "draining"
+	case status.Draining:
+		summary.State = "drained"
+	}
+	summary.LeaderCount, summary.ReplicaCount = status.GetLeaderCount(), len(status.GetReplicas())
+	for _, replica := range status.GetReplicas() {
+		summary.OpenTransactions += replica.OpenTransactions
+		if replica.State == "recovering" {
+			summary.RecoveringCount++
+			summary.Detail = fmt.Sprintf("partition %d: %s", replica.Route.GetPartition().GetId(), replica.Detail)
+		}
+	}
+	return summary
+}
+
+func printNodeTable(output io.Writer, summaries []nodeSummary) {
+	fmt.Fprintln(output, "ID\tADDRESS\tZONE\tSTATE\tLEADERS\tREPLICAS\tRECOVERING\tTRANSACTIONS\tDETAIL")
+	for _, s := range summaries {
+		fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%d\t%d\t%d\t%d\t%s\n",
+			s.ID, s.Address, s.Zone, s.State, s.LeaderCount, s.ReplicaCount, s.RecoveringCount, s.OpenTransactions, s.Detail)
+	}
+}

@@ -1,0 +1,141 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin"
+)
+
+var partitionCommand = &cobra.Command{Use: "partition", Short: "Inspect partitions and move their leaders"}
+
+func init() {
+	partitionCommand.AddCommand(newPartitionListCommand(), newPartitionLocateCommand(), newTransferLeaderCommand())
+	addRequestCommand(partitionCommand)
+}
+
+func newPartitionListCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "list",
+		Short: "List the partitions in key order",
+		Long:  "List the partitions in key order. The leader is 0 if none answers within 2 seconds.",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return runWithAdmin(command, func(ctx context.Context, cluster *admin.Admin) error {
+				routes, err := cluster.ListPartitions(ctx)
+				if err != nil {
+					return err
+				}
+				var summaries []partitionSummary
+				for _, route := range routes {
+					summaries = append(summaries, newPartitionSummary(route))
+				}
+				return printResult(command, map[string]any{"partitions": summaries}, func(output io.Writer) { printRouteTable(output, routes...) })
+			})
+		},
+	}
+}
+
+func newPartitionLocateCommand() *cobra.Command {
+	return defaultToJSON(&cobra.Command{
+		Use:   "locate KEY",
+		Short: "Show the partition of a key",
+		Long:  "Show the partition of KEY, as its serving leader reports it.",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			key := []byte(arguments[0])
+			if err := api.ValidateRange(key, nil); err != nil {
+				return err
+			}
+			return runRouteRequest(command, func(ctx context.Context, cluster *admin.Admin) (*api.Route, error) {
+				return cluster.LocateKey(ctx, key)
+			})
+		},
+	})
+}
+
+func newTransferLeaderCommand() *cobra.Command {
+	var target string
+	command := &cobra.Command{
+		Use:   "transfer-leader ID --to NODE",
+		Short: "Move a partition's leadership, with its open transactions",
+		Long:  "Hand partition ID and its open transactions to the replica on NODE, and wait until it serves.",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			partitionID, err := parseID("partition", arguments[0])
+			if err != nil {
+				return err
+			}
+			nodeID, err := parseID("node", target)
+			if err != nil {
+				return err
+			}
+			return runRouteRequest(command, func(ctx context.Context, cluster *admin.Admin) (*api.Route, error) {
+				return cluster.TransferLeader(ctx, partitionID, nodeID)
+			})
+		},
+	}
+	command.Flags().StringVar(&target, "to", "", "ID of the `node` that takes over")
+	requireFlags(command, "to")
+	return command
+}
+
+// runRouteRequest prints the route that request returns.
+func runRouteRequest(command *cobra.Command, request func(context.Context, *admin.Admin) (*api.Route, error)) error {
+	return runWithAdmin(command, func(ctx context.Context, cluster *admin.Admin) error {
+		route, err := request(ctx, cluster)
+		if err != nil {
+			return err
+		}
+		return printResult(command, newPartitionSummary(route), func(output io.Writer) { printRouteTable(output, route) })
+	})
+}
+
+type partitionSummary struct {
+	ID       uint64   `json:"id"`
+	Leader   uint64   `json:"leader"`
+	Replicas []uint64 `json:"replicas"`
+	// Learners are the replicas that do not vote.
+	Learners    []uint64  `json:"learners,omitempty"`
+	Term        uint64    `json:"term"`
+	Start       *jsonText `json:"start,omitempty"`
+	StartBase64 []byte    `json:"start_base64,omitempty"`
+	End         *jsonText `json:"end,omitempty"`
+	EndBase64   []byte    `json:"end_base64,omitempty"`
+}
+
+func newPartitionSummary(route *api.Route) partitionSummary {
+	descriptor := route.GetPartition()
+	summary := partitionSummary{
+		ID: descriptor.GetId(), Leader: route.GetLeaderId(), Replicas: descriptor.ListReplicas(),
+		Learners: descriptor.GetLearners(), Term: route.GetTerm(),
+	}
+	slices.Sort(summary.Replicas)
+	summary.Start, summary.StartBase64 = encodeBytes(descriptor.GetStart())
+	summary.End, summary.EndBase64 = encodeBytes(descriptor.GetEnd())
+	return summary
+}
+
+func printRouteTable(output io.Writer, routes ...*api.Route) {
+	fmt.Fprintln(output, "ID\tSTART\tEND\tLEADER\tTERM\tVOTERS\tLEARNERS")
+	for _, route := range routes {
+		d := route.GetPartition()
+		fmt.Fprintf(output, "%d\t%s\t%s\t%d\t%d\t%s\t%s\n", d.GetId(), quoteIfNeeded(d.GetStart()), quoteIfNeeded(d.GetEnd()),
+			route.GetLeaderId(), route.GetTerm(), joinIDs(d.GetVoters()), joinIDs(d.GetLearners()))
+	}
+}
+
+func joinIDs(ids []uint64) string {
+	var texts []string
+	for _, id := range slices.Sorted(slices.Values(ids)) {
+		texts = append(texts, strconv.FormatUint(id, 10))
+	}
+	return strings.Join(texts, ",")
+}

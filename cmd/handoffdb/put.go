@@ -1,0 +1,72 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/client"
+)
+
+func init() {
+	var valuePath string
+	command := &cobra.Command{
+		Use:     "put KEY VALUE",
+		Short:   "Set the value of a key",
+		Example: "  handoffdb put --cluster D alice 100\n  handoffdb put --cluster D -- alice -5\n  handoffdb put --cluster D photo --value-file photo.png",
+		Args:    cobra.RangeArgs(1, 2),
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			var value []byte
+			switch hasValue := len(arguments) == 2; {
+			case hasValue == (valuePath != ""):
+				return errors.New("expected either VALUE or --value-file")
+			case hasValue:
+				value = []byte(arguments[1])
+			default:
+				if value, err = readValueFile(command, valuePath); err != nil {
+					return err
+				}
+			}
+			return commitOperation(command, client.Put([]byte(arguments[0]), value))
+		},
+	}
+	command.Flags().StringVar(&valuePath, "value-file", "", "`file` that holds the value, or - for standard input")
+	addRequestCommand(command)
+}
+
+func readValueFile(command *cobra.Command, path string) ([]byte, error) {
+	source := command.InOrStdin()
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		source = file
+	}
+	value, err := io.ReadAll(io.LimitReader(source, api.MaxValueBytes+1))
+	if len(value) > api.MaxValueBytes {
+		return nil, fmt.Errorf("--value-file %s exceeds the value limit of %d bytes", path, api.MaxValueBytes)
+	}
+	return value, err
+}
+
+// commitOperation commits operation in a transaction of its own, and prints the result.
+func commitOperation(command *cobra.Command, operation client.Operation) error {
+	return runWithClient(command, func(ctx context.Context, database *client.Client) error {
+		var id client.TransactionID
+		err := database.Run(ctx, func(txn *client.Txn) error {
+			defer func() { id = txn.ID() }()
+			return txn.Commit(ctx, operation)
+		})
+		if err != nil {
+			return err
+		}
+		return printResult(command, reply{OK: true, TransactionID: id.String()}, func(output io.Writer) { fmt.Fprintln(output, "OK") })
+	})
+}

@@ -1,0 +1,116 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+const (
+	// maxLineBytes holds a put of the largest value, with a key in which every byte
+	// is escaped.
+	maxLineBytes = api.MaxValueBytes + 8*api.MaxKeyBytes
+	blanks       = " \t"
+)
+
+var errLineTooLong = fmt.Errorf("statement exceeds %d bytes", maxLineBytes)
+
+// statementSyntax holds the form of each statement, by verb.
+var statementSyntax = map[string]string{
+	"get":      "get KEY [for update]",
+	"put":      "put KEY VALUE",
+	"delete":   "delete KEY",
+	"add":      "add KEY INTEGER",
+	"scan":     "scan START END",
+	"commit":   "commit",
+	"rollback": "rollback",
+}
+
+// statement is one parsed line of "txn".
+type statement struct {
+	verb string
+	// key is also the start of a scan.
+	key, end, value []byte
+	delta           int64
+	forUpdate       bool
+}
+
+// parseStatement parses a line that is not blank. A key is one word or a quoted Go
+// string. The value of a put is the rest of the line, taken literally.
+func parseStatement(line string) (statement, error) {
+	verb, rest := cutWord(line)
+	parsed := statement{verb: strings.ToLower(verb)}
+	syntax, isKnown := statementSyntax[parsed.verb]
+	if !isKnown {
+		return parsed, fmt.Errorf("unknown statement %.40q, expected get, put, delete, add, scan, commit or rollback", verb)
+	}
+	isValid := true
+	if parsed.verb != "commit" && parsed.verb != "rollback" {
+		parsed.key, rest, isValid = cutKey(rest)
+	}
+	switch {
+	case !isValid:
+	case parsed.verb == "get" && strings.EqualFold(strings.Join(strings.Fields(rest), " "), "for update"):
+		parsed.forUpdate, rest = true, ""
+	case parsed.verb == "put":
+		parsed.value, rest, isValid = []byte(strings.TrimLeft(rest, blanks)), "", rest != ""
+	case parsed.verb == "scan":
+		parsed.end, rest, isValid = cutKey(rest)
+	case parsed.verb == "add":
+		delta, err := strconv.ParseInt(strings.Trim(rest, blanks), 10, 64)
+		parsed.delta, rest, isValid = delta, "", err == nil
+	}
+	if !isValid || strings.Trim(rest, blanks) != "" {
+		return parsed, fmt.Errorf("malformed statement, expected %q", syntax)
+	}
+	return parsed, nil
+}
+
+// cutWord returns the first word of text, and the text from the blank after it.
+func cutWord(text string) (word, rest string) {
+	text = strings.TrimLeft(text, blanks)
+	if index := strings.IndexAny(text, blanks); index >= 0 {
+		return text[:index], text[index:]
+	}
+	return text, ""
+}
+
+// cutKey is like cutWord, but also accepts a quoted Go string.
+func cutKey(text string) (key []byte, rest string, isValid bool) {
+	word, rest := cutWord(text)
+	if !strings.HasPrefix(word, `"`) {
+		return []byte(word), rest, word != ""
+	}
+	text = strings.TrimLeft(text, blanks)
+	quoted, err := strconv.QuotedPrefix(text)
+	if err != nil {
+		return nil, "", false
+	}
+	word, err = strconv.Unquote(quoted)
+	rest = text[len(quoted):]
+	return []byte(word), rest, err == nil && (rest == "" || strings.ContainsAny(rest[:1], blanks))
+}
+
+// readLine returns the next line without its LF or CRLF. It skips a line that
+// exceeds the reader's buffer, and returns errLineTooLong for it.
+func readLine(reader *bufio.Reader) (string, error) {
+	line, err := reader.ReadSlice('\n')
+	isTooLong := false
+	for errors.Is(err, bufio.ErrBufferFull) {
+		isTooLong = true
+		_, err = reader.ReadSlice('\n')
+	}
+	switch {
+	case isTooLong:
+		return "", errLineTooLong
+	case err != nil && (!errors.Is(err, io.EOF) || len(line) == 0):
+		return "", err
+	}
+	return string(bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r"))), nil
+}
