@@ -63,16 +63,21 @@ func (h *Histogram) MarshalText() ([]byte, error) {
 	return h.counts.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
 }
 
-// MergeText adds the samples of a histogram that MarshalText encoded.
-func (h *Histogram) MergeText(text string) error {
-	other, err := hdrhistogram.Decode([]byte(text))
+// UnmarshalText replaces the samples by those that MarshalText encoded.
+func (h *Histogram) UnmarshalText(text []byte) error {
+	counts, err := hdrhistogram.Decode(text)
 	if err != nil {
 		return fmt.Errorf("decode histogram: %w", err)
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if droppedCount := h.counts.Merge(other); droppedCount > 0 {
-		return fmt.Errorf("histogram has %d samples above %v", droppedCount, maxLatency)
-	}
+	h.counts = counts
 	return nil
+}
+
+// MergeSamples adds the samples of other, which must not be in concurrent use.
+func (h *Histogram) MergeSamples(other *Histogram) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.counts.Merge(other.counts)
 }

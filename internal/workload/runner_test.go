@@ -66,15 +66,17 @@ func TestHistogramMergesEncodedSamples(t *testing.T) {
 		histogram := NewHistogram()
 		histogram.RecordDuration(duration)
 		text, err := histogram.MarshalText()
-		if err := errors.Join(err, merged.MergeText(string(text))); err != nil {
+		var decoded Histogram
+		if err := errors.Join(err, decoded.UnmarshalText(text)); err != nil {
 			t.Fatal(err)
 		}
+		merged.MergeSamples(&decoded)
 	}
 	expected := LatencySummary{Count: 3, P50: 1, P99: 2, P999: 2, Max: 2}
 	if actual := merged.GetSummary(); actual != expected {
 		t.Errorf("GetSummary() = %+v, expected %+v", actual, expected)
 	}
-	if err := merged.MergeText("not a histogram"); err == nil {
-		t.Error("MergeText accepted malformed text, expected an error")
+	if err := merged.UnmarshalText([]byte("not a histogram")); err == nil {
+		t.Error("UnmarshalText accepted malformed text, expected an error")
 	}
 }

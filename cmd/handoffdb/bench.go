@@ -1,0 +1,196 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/handoffdb/handoffdb/internal/bench"
+	"github.com/handoffdb/handoffdb/internal/localcluster"
+	"github.com/handoffdb/handoffdb/internal/splitkeys"
+)
+
+// zeroAllowedFlags are the numeric benchmark flags that need not be positive.
+var zeroAllowedFlags = []string{
+	"rate", "switch-interval", "cross-partition", "series-interval", "shard-index",
+	"no-backoff-fraction", "commit-spread", "cleanup-duration", "server-cores",
+}
+
+// temporaryClusterFlags have no effect on a running cluster.
+var temporaryClusterFlags = []string{"nodes", "partitions", "server-arg", "server-cores", "tls"}
+
+func init() {
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure a cluster and verify the resulting data",
+		Long: "Each benchmark prints one JSON object, and fails if the data is wrong. Without --cluster or\n" +
+			"--endpoints it runs on a temporary cluster. docs/benchmarks.md defines the figures.",
+	}
+	command.AddCommand(newBenchPaymentsCommand(), newBenchStormCommand(), newBenchLargeTxnCommand(), newBenchDoubleSwitchCommand(),
+		newBenchFailoverCommand(), newBenchHotAccountCommand(), newBenchOverloadCommand(), newBenchMergeCommand(), newBenchSplitKeysCommand())
+	rootCommand.AddCommand(command)
+}
+
+// benchmark is a subcommand of bench.
+type benchmark struct {
+	*cobra.Command
+	options bench.Options
+	// serverCoreCount is 0 for no limit.
+	serverCoreCount int
+	// prepareOptions, if not nil, checks the flags before a cluster is started.
+	prepareOptions func() error
+}
+
+// newBenchmark returns a command that passes options, once its flags have been
+// parsed, to run.
+func newBenchmark[Options any, Report bench.Report](name, description string, partitionCount int, options *Options,
+	run func(context.Context, *bench.Harness, Options) (Report, error),
+) *benchmark {
+	b := &benchmark{Command: &cobra.Command{Use: name, Short: description, Args: cobra.NoArgs}}
+	b.RunE = func(command *cobra.Command, _ []string) error {
+		if err := b.completeOptions(); err != nil {
+			return err
+		}
+		return runOnHarness(command.Context(), b.options, func(harness *bench.Harness) error {
+			report, err := run(command.Context(), harness, *options)
+			if err != nil {
+				return err
+			}
+			summary := report.GetSummary()
+			summary.Benchmark, summary.Settings = name, collectSettings(command.Flags())
+			return errors.Join(printJSON(command, report), getVerificationError(summary))
+		})
+	}
+	addClientFlags(b.Command)
+	flags, temporary := b.Flags(), &b.options.Temporary
+	flags.IntVar(&temporary.NodeCount, "nodes", localcluster.DefaultNodeCount, "node count of the temporary cluster")
+	flags.IntVar(&temporary.PartitionCount, "partitions", partitionCount, "partition count of the temporary cluster")
+	flags.StringArrayVar(&temporary.ServerArguments, "server-arg", nil, "`argument` for the temporary nodes, such as --server-arg=--no-handoff; repeatable")
+	flags.IntVar(&b.serverCoreCount, "server-cores", 0, "GOMAXPROCS of each temporary node; 0 sets no limit")
+	flags.BoolVar(&temporary.TLS, "tls", false, "use mutual TLS in the temporary cluster")
+	return b
+}
+
+func (b *benchmark) addAccountFlag(accountCount *int) {
+	// 40 million accounts on 600 machines are 200,000 on three.
+	b.Flags().IntVar(accountCount, "accounts", 200_000, "account count")
+}
+
+func (b *benchmark) addBackgroundFlags(options *bench.BackgroundOptions) {
+	b.addAccountFlag(&options.AccountCount)
+	// The production load is 250 payments per second on each of three machines.
+	b.Flags().Float64Var(&options.BackgroundRate, "background-rate", 750, "background payments per second")
+}
+
+func (b *benchmark) completeOptions() (err error) {
+	b.Flags().VisitAll(func(flag *pflag.Flag) { err = errors.Join(err, checkBenchmarkFlag(flag)) })
+	if err == nil && b.prepareOptions != nil {
+		err = b.prepareOptions()
+	}
+	if err != nil {
+		return err
+	}
+	b.options.Progress = b.ErrOrStderr()
+	if !hasClusterFlags() {
+		if b.serverCoreCount == 0 {
+			return nil
+		}
+		// The nodes inherit the variable. This process read it at its start.
+		return os.Setenv("GOMAXPROCS", strconv.Itoa(b.serverCoreCount))
+	}
+	if b.options.Client, err = getClientConfig(); err == nil && clusterDirectory != "" {
+		b.options.Processes, err = localcluster.Load(clusterDirectory)
+	}
+	return err
+}
+
+func checkBenchmarkFlag(flag *pflag.Flag) error {
+	if flag.Changed && hasClusterFlags() && slices.Contains(temporaryClusterFlags, flag.Name) {
+		return fmt.Errorf("--%s applies only to a temporary cluster, not with --cluster or --endpoints", flag.Name)
+	}
+	var number float64
+	// The flag package has parsed these values already.
+	switch flag.Value.Type() {
+	case "int", "float64":
+		number, _ = strconv.ParseFloat(flag.Value.String(), 64)
+	case "duration":
+		duration, _ := time.ParseDuration(flag.Value.String())
+		number = duration.Seconds()
+	default:
+		return nil
+	}
+	if math.IsNaN(number) || math.IsInf(number, 0) || number < 0 {
+		return fmt.Errorf("--%s is %s, expected a finite value that is not negative", flag.Name, flag.Value)
+	}
+	if number == 0 && !slices.Contains(zeroAllowedFlags, flag.Name) {
+		return fmt.Errorf("--%s is 0, expected a positive value", flag.Name)
+	}
+	return nil
+}
+
+// collectSettings returns the values of the flags that apply to the run.
+func collectSettings(flags *pflag.FlagSet) map[string]any {
+	settings := map[string]any{}
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if flag.Name == "help" || flag.Name == "output" || (hasClusterFlags() && slices.Contains(temporaryClusterFlags, flag.Name)) {
+			return
+		}
+		name := strings.ReplaceAll(flag.Name, "-", "_")
+		if list, isList := flag.Value.(pflag.SliceValue); isList {
+			settings[name] = append([]string{}, list.GetSlice()...)
+		} else if slices.Contains([]string{"int", "float64", "bool"}, flag.Value.Type()) {
+			settings[name] = json.RawMessage(flag.Value.String())
+		} else {
+			settings[name] = flag.Value.String()
+		}
+	})
+	return settings
+}
+
+// runOnHarness calls run with an open harness, and always closes it.
+func runOnHarness(ctx context.Context, options bench.Options, run func(*bench.Harness) error) (err error) {
+	harness, err := bench.Open(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, harness.Close()) }()
+	if err = run(harness); err != nil && ctx.Err() == nil {
+		harness.PrintNodeLogs()
+	}
+	return err
+}
+
+func getVerificationError(summary *bench.Summary) error {
+	if summary.VerificationError != "" {
+		return fmt.Errorf("verification failed: %s", summary.VerificationError)
+	}
+	return nil
+}
+
+func newBenchSplitKeysCommand() *cobra.Command {
+	var partitionCount int
+	command := &cobra.Command{
+		Use:   "split-keys",
+		Short: "Print the split keys of a benchmark cluster, for --split-keys-file",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			keys, err := splitkeys.Generate(partitionCount)
+			for _, key := range keys {
+				fmt.Fprintln(command.OutOrStdout(), key)
+			}
+			return err
+		},
+	}
+	command.Flags().IntVar(&partitionCount, "partitions", localcluster.DefaultPartitionCount, "partition count")
+	return command
+}

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/handoffdb/handoffdb/internal/bench"
+	"github.com/handoffdb/handoffdb/internal/localcluster"
+)
+
+func newBenchStormCommand() *cobra.Command {
+	// Ten partitions beyond the node's 50 do not move.
+	const partitionCount = 60
+	var options bench.StormOptions
+	b := newBenchmark("storm", "Drain and stop a node with many open transactions", partitionCount, &options, bench.RunStorm)
+	b.addBackgroundFlags(&options.BackgroundOptions)
+	flags := b.Flags()
+	flags.StringVar(&options.Mode, "mode", bench.StormRace, "race commits during the drain, after commits once the node has stopped, sigterm is race with a drain by SIGTERM")
+	flags.IntVar(&options.LeaderCount, "leaders", 50, "partitions that the node leads; at least one partition is left to other nodes")
+	flags.IntVar(&options.TransactionCount, "transactions", 60_000, "open transactions")
+	flags.IntVar(&options.WriteBytes, "write-bytes", 1000, "bytes that each open transaction has written")
+	flags.Float64Var(&options.CommitRate, "commit-rate", 3000, "commits of open transactions per second")
+	b.prepareOptions = func() error { return options.Validate() }
+	return b.Command
+}
+
+func newBenchLargeTxnCommand() *cobra.Command {
+	var options bench.LargeTxnOptions
+	b := newBenchmark("large-txn", "Carry a large transaction across leader switches", localcluster.DefaultPartitionCount, &options, bench.RunLargeTxn)
+	b.addBackgroundFlags(&options.BackgroundOptions)
+	flags := b.Flags()
+	flags.IntVar(&options.Megabytes, "size-mb", 500, "megabytes that each transaction writes")
+	flags.IntVar(&options.Concurrency, "concurrency", 1, "large transactions at once")
+	flags.DurationVar(&options.CleanupDuration, "cleanup-duration", 10*time.Second, "how long payments are observed after the commit and after the rollback")
+	return b.Command
+}
+
+func newBenchDoubleSwitchCommand() *cobra.Command {
+	var options bench.DoubleSwitchOptions
+	b := newBenchmark("double-switch", "Switch both partitions of payments whose clients have stale routes",
+		localcluster.DefaultPartitionCount, &options, bench.RunDoubleSwitch)
+	b.addBackgroundFlags(&options.BackgroundOptions)
+	flags := b.Flags()
+	gaps := []time.Duration{0, 5 * time.Millisecond, 50 * time.Millisecond, 200 * time.Millisecond, 500 * time.Millisecond}
+	flags.IntVar(&options.ClientCount, "clients", 3000, "clients, each with its own connections and route cache")
+	flags.Float64Var(&options.NoBackoffFraction, "no-backoff-fraction", 0.1, "`fraction` of clients that retry without delay")
+	flags.DurationSliceVar(&options.Gaps, "gaps", gaps, "comma-separated `durations` between the two switches, one per round")
+	flags.DurationVar(&options.CommitSpread, "commit-spread", 500*time.Millisecond, "how long commits keep arriving after the second switch starts")
+	flags.BoolVar(&options.KillsLeader, "kill", false, "kill the second leader instead of switching it")
+	b.prepareOptions = func() error { return options.Validate() }
+	return b.Command
+}
+
+func newBenchFailoverCommand() *cobra.Command {
+	var options bench.FailoverOptions
+	b := newBenchmark("failover", "Kill, pause and cut off leaders, and saturate the processors", localcluster.DefaultPartitionCount, &options, bench.RunFailover)
+	b.addBackgroundFlags(&options.BackgroundOptions)
+	flags := b.Flags()
+	flags.StringSliceVar(&options.Faults, "faults", []string{bench.FaultKill, bench.FaultPause, bench.FaultCut, bench.FaultCPU},
+		"comma-separated `faults`; with --cluster the default omits cut")
+	flags.IntVar(&options.RepeatCount, "repeats", 3, "rounds of each kill, pause and cut")
+	flags.IntVar(&options.TransactionCount, "transactions", 1000, "open transactions on the failing node in each round")
+	flags.DurationVar(&options.SaturationDuration, "saturation-duration", 10*time.Second, "length of the cpu fault")
+	b.prepareOptions = func() error {
+		if hasClusterFlags() && !flags.Changed("faults") {
+			options.Faults = slices.DeleteFunc(options.Faults, func(fault string) bool { return fault == bench.FaultCut })
+		}
+		b.options.UsesProxies = slices.Contains(options.Faults, bench.FaultCut)
+		return options.Validate()
+	}
+	return b.Command
+}
+
+func newBenchHotAccountCommand() *cobra.Command {
+	var options bench.HotAccountOptions
+	b := newBenchmark("hot-account", "Credit one account from other partitions while its leader moves",
+		localcluster.DefaultPartitionCount, &options, bench.RunHotAccount)
+	b.addBackgroundFlags(&options.BackgroundOptions)
+	flags := b.Flags()
+	flags.Float64Var(&options.Rate, "rate", 0, "credits per second; 0 saturates")
+	flags.IntVar(&options.Concurrency, "concurrency", 512, "credits in flight with --rate 0")
+	flags.DurationVar(&options.Duration, "duration", 20*time.Second, "length of the run")
+	flags.DurationVar(&options.SwitchInterval, "switch-interval", time.Second, "time between switches of the account's partition; 0 makes none")
+	flags.BoolVar(&options.IsOneShot, "one-shot", false, "send each credit as one request")
+	return b.Command
+}
+
+func newBenchOverloadCommand() *cobra.Command {
+	var options bench.OverloadOptions
+	b := newBenchmark("overload", "Offer more than the capacity, then flood the cluster with status queries",
+		localcluster.DefaultPartitionCount, &options, bench.RunOverload)
+	b.addAccountFlag(&options.AccountCount)
+	flags := b.Flags()
+	// One driver can offer several times the capacity only of small nodes.
+	b.serverCoreCount, flags.Lookup("server-cores").DefValue = 1, "1"
+	flags.IntVar(&options.Concurrency, "concurrency", 512, "payments in flight while capacity is measured")
+	flags.Float64Var(&options.Factor, "factor", 4, "offered load as a multiple of the capacity")
+	flags.DurationVar(&options.PhaseDuration, "duration", 10*time.Second, "length of each of the four phases")
+	flags.IntVar(&options.FloodConcurrency, "flood-concurrency", 4096, "status queries in flight during the flood")
+	return b.Command
+}

@@ -1,0 +1,210 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/handoffdb/handoffdb/internal/workload"
+)
+
+const (
+	// failoverProbeDelay is negligible against a failover, and bounds the load
+	// of the probers.
+	failoverProbeDelay = 2 * time.Millisecond
+	// failoverCommitRate, per second, is that of the drain target.
+	failoverCommitRate = 3000
+	// spinnersPerCPU leaves a node's thread about a third of a processor.
+	spinnersPerCPU = 2
+	// saturationConcurrency is the number of closed-loop payments beside the spinners.
+	saturationConcurrency = 512
+)
+
+// FailoverOptions configures RunFailover.
+type FailoverOptions struct {
+	BackgroundOptions
+	Faults []string
+	// RepeatCount is the number of rounds of each fault other than FaultCPU.
+	RepeatCount        int
+	TransactionCount   int
+	SaturationDuration time.Duration
+}
+
+// Validate reports contradictory options.
+func (o FailoverOptions) Validate() error {
+	return checkChoices("fault", o.Faults, []string{FaultKill, FaultPause, FaultCut, FaultCPU})
+}
+
+// FailoverRound describes one fault.
+type FailoverRound struct {
+	Fault                string  `json:"fault"`
+	NodeID               uint64  `json:"node"`
+	LeaderCount          int     `json:"leader_count"`
+	FailoverMilliseconds float64 `json:"failover_ms"`
+	OpenFigures
+	RecoveryMilliseconds float64 `json:"recovery_ms"`
+}
+
+// SaturationFigures describes the period of FaultCPU.
+type SaturationFigures struct {
+	ElectionCount uint64 `json:"elections"`
+	PaymentFigures
+}
+
+// FailoverReport is the result of RunFailover.
+type FailoverReport struct {
+	Summary
+	OpenFigures
+	FailoverMaxMilliseconds float64            `json:"failover_max_ms"`
+	FailoverMaxByFault      map[string]float64 `json:"failover_max_ms_by_fault"`
+	Rounds                  []FailoverRound    `json:"rounds"`
+	Saturation              *SaturationFigures `json:"saturation,omitempty"`
+	Background              PaymentFigures     `json:"background"`
+}
+
+// RunFailover makes the node with the most leaders fail, repeatedly, under load.
+// FaultCut requires a harness opened with UsesProxies.
+func RunFailover(ctx context.Context, h *Harness, options FailoverOptions) (*FailoverReport, error) {
+	if h.processes == nil {
+		return nil, fmt.Errorf("failover %w", errRemoteCluster)
+	}
+	if h.mesh == nil && slices.Contains(options.Faults, FaultCut) {
+		return nil, fmt.Errorf("fault %s requires a temporary cluster", FaultCut)
+	}
+	paymentStore, err := h.connectStore(ctx, rebuildEnabled)
+	if err != nil {
+		return nil, err
+	}
+	if err := h.waitForFullReplication(ctx); err != nil {
+		return nil, err
+	}
+	background, err := h.startBackground(ctx, h.partitions, options.BackgroundOptions, rebuildEnabled)
+	if err != nil {
+		return nil, err
+	}
+	report := &FailoverReport{FailoverMaxByFault: map[string]float64{}}
+	for _, fault := range options.Faults {
+		for index := 0; fault != FaultCPU && index < options.RepeatCount; index++ {
+			round, err := h.runFailoverRound(ctx, fault, paymentStore, options.TransactionCount)
+			if err != nil {
+				return nil, fmt.Errorf("fault %s on node %d: %w", fault, round.NodeID, err)
+			}
+			h.logProgress("%s of node %d: failover in %.0f ms, %d of %d survived",
+				fault, round.NodeID, round.FailoverMilliseconds, round.Survived, round.OpenTransactions)
+			report.Rounds = append(report.Rounds, round)
+			report.addFigures(round.OpenFigures)
+			report.FailoverMaxByFault[fault] = max(report.FailoverMaxByFault[fault], round.FailoverMilliseconds)
+			report.FailoverMaxMilliseconds = max(report.FailoverMaxMilliseconds, round.FailoverMilliseconds)
+		}
+	}
+	report.Background = background.stopPayments()
+	report.Summary, _ = h.finishMeasurement()
+	if slices.Contains(options.Faults, FaultCPU) {
+		if report.Saturation, err = h.saturateProcessors(ctx, paymentStore, options); err != nil {
+			return nil, err
+		}
+	}
+	h.verifyDataSets(ctx, &report.Summary)
+	return report, nil
+}
+
+func (h *Harness) runFailoverRound(ctx context.Context, fault string, paymentStore store, transactionCount int) (FailoverRound, error) {
+	nodeID, partitions, err := h.findBusiestLeader(ctx)
+	round := FailoverRound{Fault: fault, NodeID: nodeID, LeaderCount: len(partitions)}
+	if err != nil {
+		return round, err
+	}
+	data, err := h.loadDataSet(ctx, partitions, 2*(transactionCount+len(partitions)))
+	if err != nil {
+		return round, err
+	}
+	stream := data.addStream(workload.NewSpecification(workload.PatternDisjoint, StandardCrossPartitionFraction))
+	payments, err := openPayments(ctx, stream, []store{paymentStore}, transactionCount)
+	if err != nil {
+		return round, err
+	}
+	if err := h.checkLeader(ctx, partitions, nodeID); err != nil {
+		return round, fmt.Errorf("leaders moved before the fault: %w", err)
+	}
+
+	gaps, err := measureGaps(ctx, partitions, h.probeWithCommit, failoverProbeDelay, func() error {
+		if err := h.injectFault(fault, nodeID); err != nil {
+			return err
+		}
+		return h.waitForNewLeaders(ctx, partitions, nodeID)
+	})
+	if err != nil {
+		return round, err
+	}
+	round.FailoverMilliseconds = convertToMilliseconds(slices.Max(gaps))
+	round.OpenFigures = h.commitPayments(ctx, data, stream, payments, newCommitSchedule(len(payments), failoverCommitRate), newRecorder())
+
+	healTime := time.Now()
+	err = h.healFault(ctx)
+	round.RecoveryMilliseconds = convertToMilliseconds(time.Since(healTime))
+	return round, err
+}
+
+// findBusiestLeader returns the node that leads the most partitions, with those.
+func (h *Harness) findBusiestLeader(ctx context.Context) (nodeID uint64, partitions []partition, err error) {
+	byLeader := map[uint64][]partition{}
+	for _, target := range h.partitions {
+		route, err := h.locatePartition(ctx, target)
+		if err != nil {
+			return 0, nil, err
+		}
+		byLeader[route.LeaderId] = append(byLeader[route.LeaderId], target)
+		if len(byLeader[route.LeaderId]) > len(byLeader[nodeID]) {
+			nodeID = route.LeaderId
+		}
+	}
+	return nodeID, byLeader[nodeID], nil
+}
+
+// saturateProcessors counts elections under saturating payments and spinning threads.
+func (h *Harness) saturateProcessors(ctx context.Context, paymentStore store, options FailoverOptions) (*SaturationFigures, error) {
+	data, err := h.loadDataSet(ctx, h.partitions, options.AccountCount)
+	if err != nil {
+		return nil, err
+	}
+	before, err := h.fetchClusterStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	h.logProgress("saturating %d processors for %v", runtime.NumCPU(), options.SaturationDuration)
+	stopSpinners := startSpinners(spinnersPerCPU * runtime.NumCPU())
+	load := h.startStandardPayments(ctx, data, paymentStore, workload.RunOptions{Concurrency: saturationConcurrency})
+	sleepErr := workload.SleepUntil(ctx, time.Now().Add(options.SaturationDuration))
+	figures := &SaturationFigures{PaymentFigures: load.stopPayments()}
+	stopSpinners()
+	after, err := h.fetchClusterStatus(ctx)
+	if err := errors.Join(sleepErr, err); err != nil {
+		return nil, err
+	}
+	figures.ElectionCount = after.sumTerms() - before.sumTerms()
+	return figures, nil
+}
+
+// startSpinners keeps count additional threads busy until stop is called.
+func startSpinners(count int) (stop func()) {
+	previous := runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + count)
+	var isStopped atomic.Bool
+	var group sync.WaitGroup
+	for range count {
+		group.Go(func() {
+			for !isStopped.Load() {
+				continue
+			}
+		})
+	}
+	return func() {
+		isStopped.Store(true)
+		group.Wait()
+		runtime.GOMAXPROCS(previous)
+	}
+}

@@ -1,0 +1,162 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/workload"
+)
+
+// memorySampleInterval is short against the time a node needs to grow by 10 MB.
+const memorySampleInterval = 50 * time.Millisecond
+
+// clusterStatus holds the status of every node, parallel to Harness.nodeIDs.
+type clusterStatus []*api.NodeStatus
+
+func (h *Harness) fetchClusterStatus(ctx context.Context) (clusterStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	status := make(clusterStatus, len(h.nodeIDs))
+	var group errgroup.Group
+	for index, nodeID := range h.nodeIDs {
+		group.Go(func() (err error) {
+			if status[index], err = h.admin.GetNodeStatus(ctx, nodeID); err != nil {
+				return fmt.Errorf("get status of node %d: %w", nodeID, err)
+			}
+			return nil
+		})
+	}
+	return status, group.Wait()
+}
+
+func (s clusterStatus) getCPUSeconds() float64 {
+	var total time.Duration
+	for _, node := range s {
+		total += time.Duration(node.CpuNanoseconds)
+	}
+	return total.Seconds()
+}
+
+func (s clusterStatus) getMaxResidentBytes() (residentBytes uint64) {
+	for _, node := range s {
+		residentBytes = max(residentBytes, node.ResidentBytes)
+	}
+	return residentBytes
+}
+
+// getReplicaBytes returns the nodes' own estimate of the size of all replicas.
+func (s clusterStatus) getReplicaBytes() (byteCount uint64) {
+	for _, node := range s {
+		for _, replica := range node.Replicas {
+			byteCount += replica.SizeBytes
+		}
+	}
+	return byteCount
+}
+
+// sumTerms adds up each partition's highest term, so it grows by one with every
+// election that passes its pre-vote.
+func (s clusterStatus) sumTerms() (sum uint64) {
+	terms := map[uint64]uint64{}
+	for _, node := range s {
+		for _, replica := range node.Replicas {
+			id := replica.GetRoute().GetPartition().GetId()
+			terms[id] = max(terms[id], replica.GetRoute().GetTerm())
+		}
+	}
+	for _, term := range terms {
+		sum += term
+	}
+	return sum
+}
+
+// measureDirectoryBytes returns the size of the files of all local nodes, or 0
+// for a remote cluster.
+func (h *Harness) measureDirectoryBytes() (byteCount uint64) {
+	if h.processes == nil {
+		return 0
+	}
+	for _, node := range h.processes.Nodes {
+		// A running node deletes files during the walk. They count as 0 bytes.
+		_ = filepath.Walk(node.DataDirectory, func(_ string, info fs.FileInfo, err error) error {
+			if err == nil {
+				byteCount += uint64(info.Size())
+			}
+			return nil
+		})
+	}
+	return byteCount
+}
+
+// getClientBytes returns the memory that this process has mapped and not
+// returned to the operating system.
+func getClientBytes() uint64 {
+	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64() - samples[1].Value.Uint64()
+}
+
+// MemoryFigures holds peak growth above the start of a memoryMonitor.
+type MemoryFigures struct {
+	// ExtraMegabytes is the largest growth of any node's resident set.
+	ExtraMegabytes       float64 `json:"extra_memory_mb"`
+	ClientExtraMegabytes float64 `json:"client_extra_memory_mb"`
+}
+
+// memoryMonitor samples the memory of the nodes and of this process.
+type memoryMonitor struct {
+	baseline       clusterStatus
+	clientBaseline uint64
+	stopSampling   func()
+
+	mutex sync.Mutex
+	peak  MemoryFigures
+	err   error
+}
+
+func (h *Harness) startMemoryMonitor(ctx context.Context) (*memoryMonitor, error) {
+	baseline, err := h.fetchClusterStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	debug.FreeOSMemory()
+	monitor := &memoryMonitor{baseline: baseline, clientBaseline: getClientBytes()}
+	monitor.stopSampling = h.startTask(ctx, func(ctx context.Context) {
+		for workload.SleepUntil(ctx, time.Now().Add(memorySampleInterval)) == nil {
+			if status, err := h.fetchClusterStatus(ctx); ctx.Err() == nil {
+				monitor.recordStatus(status, err)
+			}
+		}
+	})
+	return monitor, nil
+}
+
+func (m *memoryMonitor) recordStatus(status clusterStatus, err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if err != nil {
+		m.err = err
+		return
+	}
+	getGrowth := func(current, baseline uint64) float64 { return convertToMegabytes(max(current, baseline) - baseline) }
+	for index, node := range status {
+		m.peak.ExtraMegabytes = max(m.peak.ExtraMegabytes, getGrowth(node.ResidentBytes, m.baseline[index].ResidentBytes))
+	}
+	m.peak.ClientExtraMegabytes = max(m.peak.ClientExtraMegabytes, getGrowth(getClientBytes(), m.clientBaseline))
+}
+
+// getPeak returns the peak so far, or an error if a sample is missing.
+func (m *memoryMonitor) getPeak() (MemoryFigures, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.peak, m.err
+}
