@@ -44,3 +44,6 @@ func (d *Descriptor) HasVoter(nodeID uint64) bool { return slices.Contains(d.Get
 func (d *Descriptor) HasReplica(nodeID uint64) bool {
 	return d.HasVoter(nodeID) || slices.Contains(d.GetLearners(), nodeID)
 }
+
+// GetKeySuccessor returns the smallest key above key.
+func GetKeySuccessor(key []byte) []byte { return slices.Concat(key, []byte{0}) }

@@ -7,6 +7,9 @@ import (
 	"slices"
 )
 
+// maxTimestamp leaves a partition's clock room to advance.
+const maxTimestamp = 3 << 61
+
 // ValidateKey checks key against the key limits.
 func ValidateKey(key []byte) error {
 	if len(key) == 0 || len(key) > MaxKeyBytes {
@@ -62,6 +65,9 @@ func (r *Request) Validate(partition *Descriptor) error {
 		check.checkID(body.Status.TransactionId)
 	case *Request_Read:
 		check.checkReads(len(body.Read.Keys), body.Read.Range)
+		if body.Read.Timestamp < 0 || body.Read.Timestamp > maxTimestamp {
+			check.record(fmt.Errorf("timestamp is %d, expected 0 to %d", body.Read.Timestamp, int64(maxTimestamp)))
+		}
 		for _, key := range body.Read.Keys {
 			check.checkRow(key, nil)
 		}

@@ -1,0 +1,201 @@
+// Package lock is the key and range lock table of one partition's leader.
+//
+// Waiters are served oldest first, so a transaction never waits behind a
+// younger waiter and every deadlock contains an older transaction that waits for
+// a younger holder. The caller breaks deadlocks by aborting such holders. A
+// Table never blocks and is not safe for concurrent use.
+package lock
+
+import (
+	"bytes"
+	"iter"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/indexset"
+)
+
+// Mode is a set of access rights. Holding Shared and Credit equals Exclusive.
+type Mode uint8
+
+const (
+	// Shared permits reading.
+	Shared Mode = 1
+	// Credit permits commutative additions, concurrently with other credits.
+	Credit Mode = 2
+	// Exclusive permits everything.
+	Exclusive = Shared | Credit
+)
+
+func (m Mode) conflictsWith(other Mode) bool { return m|other == Exclusive }
+
+func (m Mode) includes(other Mode) bool { return m|other == m }
+
+// Lock names a key, or the range [Key, End) if IsRange. An empty End is
+// unbounded. The table retains the slices.
+type Lock struct {
+	Key, End []byte
+	IsRange  bool
+	Mode     Mode
+}
+
+func (l Lock) containsKey(key []byte) bool {
+	if !l.IsRange {
+		return bytes.Equal(l.Key, key)
+	}
+	return bytes.Compare(l.Key, key) <= 0 && api.IsBeforeEnd(key, l.End)
+}
+
+func (l Lock) overlaps(other Lock) bool { return l.containsKey(other.Key) || other.containsKey(l.Key) }
+
+func (l Lock) conflictsWith(other Lock) bool {
+	return l.Mode.conflictsWith(other.Mode) && l.overlaps(other)
+}
+
+// covers reports whether the range lock l contains all keys of other.
+func (l Lock) covers(other Lock) bool {
+	if !other.IsRange || len(l.End) == 0 {
+		return l.containsKey(other.Key)
+	}
+	return l.containsKey(other.Key) && len(other.End) > 0 && bytes.Compare(other.End, l.End) <= 0
+}
+
+// getEnd returns the exclusive upper bound of the locked keys.
+func (l Lock) getEnd() []byte {
+	if l.IsRange {
+		return l.End
+	}
+	return api.GetKeySuccessor(l.Key)
+}
+
+// Owner holds locks and waits for at most one. T is the caller's data.
+type Owner[T any] struct {
+	Value T
+	// Priority and then ID order owners; lower is older. They must not change.
+	Priority int64
+	ID       api.TransactionID
+	// IsCommitting marks an owner whose commit may already be acknowledged.
+	IsCommitting bool
+
+	holds  []*hold[T]
+	ranges []*rangeHold[T]
+	waiter *waiter[T]
+}
+
+// IsOlderThan reports whether o wins a conflict with other.
+func (o *Owner[T]) IsOlderThan(other *Owner[T]) bool {
+	if o.Priority != other.Priority {
+		return o.Priority < other.Priority
+	}
+	return bytes.Compare(o.ID[:], other.ID[:]) < 0
+}
+
+// IsWaiting reports whether the owner is queued for a lock.
+func (o *Owner[T]) IsWaiting() bool { return o.waiter != nil }
+
+// GetLockCount returns the number of held locks.
+func (o *Owner[T]) GetLockCount() int { return len(o.holds) + len(o.ranges) }
+
+// ListLocks returns the held locks.
+func (o *Owner[T]) ListLocks() iter.Seq[Lock] {
+	return func(yield func(Lock) bool) {
+		for _, held := range o.holds {
+			if !yield(Lock{Key: held.entry.key, Mode: held.mode}) {
+				return
+			}
+		}
+		for _, held := range o.ranges {
+			if !yield(held.lock) {
+				return
+			}
+		}
+	}
+}
+
+// GetCover returns the smallest range lock that contains all held locks of
+// exactly the given mode. The owner must hold at least one.
+func (o *Owner[T]) GetCover(mode Mode) Lock {
+	cover := Lock{Mode: mode}
+	for held := range o.ListLocks() {
+		switch {
+		case held.Mode != mode:
+		case !cover.IsRange:
+			cover.Key, cover.End, cover.IsRange = held.Key, held.getEnd(), true
+		default:
+			if bytes.Compare(held.Key, cover.Key) < 0 {
+				cover.Key = held.Key
+			}
+			if !cover.covers(held) {
+				cover.End = held.getEnd()
+			}
+		}
+	}
+	return cover
+}
+
+// getRangeMode returns the rights that the owner's range locks give on lock.
+func (o *Owner[T]) getRangeMode(lock Lock) (mode Mode) {
+	for _, held := range o.ranges {
+		if held.lock.covers(lock) {
+			mode |= held.lock.Mode
+		}
+	}
+	return mode
+}
+
+// entry is a key with holders or waiters.
+type entry[T any] struct {
+	key []byte
+	// Invariant: the holders are compatible, so several holders have one mode.
+	holders indexset.Set[*hold[T]]
+	// waiters is ordered oldest first.
+	waiters []*waiter[T]
+}
+
+// findHold searches whichever list is shorter, because both a hot key and a
+// large transaction can have thousands of holds.
+func (e *entry[T]) findHold(owner *Owner[T]) *hold[T] {
+	holds := e.holders.Members()
+	if len(owner.holds) < len(holds) {
+		holds = owner.holds
+	}
+	for _, held := range holds {
+		if held.owner == owner && held.entry == e {
+			return held
+		}
+	}
+	return nil
+}
+
+type hold[T any] struct {
+	indexset.Link
+	owner *Owner[T]
+	entry *entry[T]
+	mode  Mode
+}
+
+type rangeHold[T any] struct {
+	indexset.Link
+	owner *Owner[T]
+	lock  Lock
+}
+
+// externalHold is a set of exclusive locks that is stored outside the table.
+type externalHold[T any] struct {
+	owner    *Owner[T]
+	overlaps func(Lock) bool
+}
+
+// waiter is a request for a lock, queued or about to be tested.
+type waiter[T any] struct {
+	indexset.Link
+	owner *Owner[T]
+	lock  Lock
+	// entry is nil for a range, and for an unqueued key without an entry.
+	entry *entry[T]
+	// isUpgrade marks an owner with weaker rights on the same keys. It bypasses
+	// the queue, whose members may be waiting for it.
+	isUpgrade bool
+	// isRead marks a request from CheckRead.
+	isRead  bool
+	isWoken bool
+}

@@ -1,0 +1,135 @@
+// Package metrics counts a node's events. Counters are safe for concurrent use.
+package metrics
+
+import "sync/atomic"
+
+// Event names a counter.
+type Event int
+
+// The counted events. eventNames holds their exported names.
+const (
+	Commits Event = iota
+	Prepares
+	ReadOnlyCommits
+	Reads
+	SnapshotReads
+	AbortsConflict
+	AbortsTimeout
+	AbortsRollback
+	AbortsSettled
+	AbortsContextLost
+	AbortsCondition
+	LockWaits
+	LockWaitMicroseconds
+	LockEscalations
+	DuplicateCommits
+	ContextsLost
+	ContextsRebuilt
+	ContextsHandedOff
+	Resolutions
+	ResolvedCommits
+	ResolvedAborts
+	Spills
+	Promotions
+	OutcomePurges
+	UndoTrims
+	RequestsShed
+	Redirects
+	SwitchesStarted
+	SwitchesAbandoned
+	SwitchesSealed
+	SwitchesTimedOut
+	SwitchCatchUpMicroseconds
+	SwitchDrainMicroseconds
+	SwitchTransferMicroseconds
+	HandoffBytes
+	TakeoversPlanned
+	TakeoversUnplanned
+	Campaigns
+	Recoveries
+	DiskRollbacksDetected
+	VotesWithheld
+	SnapshotsSent
+	SnapshotsInstalled
+	VotersDemoted
+	LearnersPromoted
+	ReplicasRemoved
+	Splits
+	LogEntries
+	LogWrites
+	Checkpoints
+	eventCount
+)
+
+var eventNames = [eventCount]string{
+	Commits:                    "commits",
+	Prepares:                   "prepares",
+	ReadOnlyCommits:            "read_only_commits",
+	Reads:                      "reads",
+	SnapshotReads:              "snapshot_reads",
+	AbortsConflict:             "aborts_conflict",
+	AbortsTimeout:              "aborts_timeout",
+	AbortsRollback:             "aborts_rollback",
+	AbortsSettled:              "aborts_settled",
+	AbortsContextLost:          "aborts_context_lost",
+	AbortsCondition:            "aborts_condition",
+	LockWaits:                  "lock_waits",
+	LockWaitMicroseconds:       "lock_wait_microseconds",
+	LockEscalations:            "lock_escalations",
+	DuplicateCommits:           "duplicate_commits",
+	ContextsLost:               "contexts_lost",
+	ContextsRebuilt:            "contexts_rebuilt",
+	ContextsHandedOff:          "contexts_handed_off",
+	Resolutions:                "resolutions",
+	ResolvedCommits:            "resolved_commits",
+	ResolvedAborts:             "resolved_aborts",
+	Spills:                     "spills",
+	Promotions:                 "promotions",
+	OutcomePurges:              "outcome_purges",
+	UndoTrims:                  "undo_trims",
+	RequestsShed:               "requests_shed",
+	Redirects:                  "redirects",
+	SwitchesStarted:            "switches_started",
+	SwitchesAbandoned:          "switches_abandoned",
+	SwitchesSealed:             "switches_sealed",
+	SwitchesTimedOut:           "switches_timed_out",
+	SwitchCatchUpMicroseconds:  "switch_catch_up_microseconds",
+	SwitchDrainMicroseconds:    "switch_drain_microseconds",
+	SwitchTransferMicroseconds: "switch_transfer_microseconds",
+	HandoffBytes:               "handoff_bytes",
+	TakeoversPlanned:           "takeovers_planned",
+	TakeoversUnplanned:         "takeovers_unplanned",
+	Campaigns:                  "campaigns",
+	Recoveries:                 "recoveries",
+	DiskRollbacksDetected:      "disk_rollbacks_detected",
+	VotesWithheld:              "votes_withheld",
+	SnapshotsSent:              "snapshots_sent",
+	SnapshotsInstalled:         "snapshots_installed",
+	VotersDemoted:              "voters_demoted",
+	LearnersPromoted:           "learners_promoted",
+	ReplicasRemoved:            "replicas_removed",
+	Splits:                     "splits",
+	LogEntries:                 "log_entries",
+	LogWrites:                  "log_writes",
+	Checkpoints:                "checkpoints",
+}
+
+// Counters holds one count per event. The zero value is ready for use.
+type Counters struct {
+	counts [eventCount]atomic.Uint64
+}
+
+// Increment counts one occurrence of event.
+func (c *Counters) Increment(event Event) { c.counts[event].Add(1) }
+
+// Add adds amount to the count of event.
+func (c *Counters) Add(event Event, amount int64) { c.counts[event].Add(uint64(amount)) }
+
+// Snapshot returns all counts by name.
+func (c *Counters) Snapshot() map[string]uint64 {
+	counts := make(map[string]uint64, eventCount)
+	for event, name := range eventNames {
+		counts[name] = c.counts[event].Load()
+	}
+	return counts
+}

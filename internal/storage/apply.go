@@ -1,0 +1,177 @@
+package storage
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// HandoffFormatVersion is the version of api.TransactionContexts.
+const HandoffFormatVersion = 1
+
+// Entry is a committed log entry. At most one of Command and Partition is set.
+type Entry struct {
+	Index, Term uint64
+	// Command belongs to the partition after Apply.
+	Command *api.Command
+	// Partition is the descriptor after a membership change.
+	Partition *api.Descriptor
+}
+
+// Effects describes what an applied entry means for the replica.
+type Effects struct {
+	// Handoff holds the encoded chunks of the sealed handoff that the entry
+	// consumed, if the caller asked for it.
+	Handoff [][]byte
+	// Child is the partition that the entry split off. It is in the engine.
+	Child *api.Descriptor
+	// Timestamp is that of a commit or prepare.
+	Timestamp int64
+}
+
+// Apply applies the entry after State.AppliedIndex. The result depends only on
+// the log; now is used for local deadlines.
+func (p *Partition) Apply(entry Entry, now time.Duration, needsHandoff bool) (effects Effects) {
+	// A handoff is valid for one takeover. After that the successor may have
+	// given its locks away.
+	if entry.Term > p.State.AppliedTerm {
+		effects.Handoff = p.consumeHandoff(needsHandoff)
+	}
+	if entry.Partition != nil {
+		p.State.Partition = entry.Partition
+	}
+	switch body := entry.Command.GetBody().(type) {
+	case nil:
+		if len(entry.Command.ProtoReflect().GetUnknown()) > 0 {
+			panic(fmt.Errorf("entry %d of partition %d holds a command of a later format version", entry.Index, p.id))
+		}
+	case *api.Command_Commit:
+		effects.Timestamp = p.assignTimestamp(body.Commit)
+		p.commitWrites(body.Commit, effects.Timestamp)
+		p.saveOutcome(body.Commit.Id, &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED, Timestamp: effects.Timestamp})
+	case *api.Command_Prepare:
+		effects.Timestamp = p.assignTimestamp(body.Prepare)
+		p.prepared[api.TransactionID(body.Prepare.Id)] = &Prepared{Record: body.Prepare, Time: now}
+	case *api.Command_Finish:
+		p.applyFinish(body.Finish)
+	case *api.Command_Spill:
+		p.applySpill(body.Spill)
+	case *api.Command_PromoteBytes:
+		p.promoteBatch(int(body.PromoteBytes))
+	case *api.Command_Handoff:
+		p.applyHandoffChunk(body.Handoff)
+	case *api.Command_Split:
+		effects.Child = p.applySplit(body.Split, now)
+		effects.Handoff = p.consumeHandoff(needsHandoff)
+	case *api.Command_Pin:
+		p.applyPin(body.Pin, now)
+	case *api.Command_Unpin:
+		p.applyUnpin(body.Unpin.SnapshotId)
+	case *api.Command_AdvanceClock:
+		p.State.Clock = max(p.State.Clock, body.AdvanceClock)
+	case *api.Command_RetentionTick:
+		p.applyRetentionTick(body.RetentionTick, now)
+	case *api.Command_PurgeOutcomes:
+		p.purgeOutcomes(body.PurgeOutcomes)
+	case *api.Command_TrimUndoCount:
+		p.trimUndoRecords(int(body.TrimUndoCount))
+	}
+	p.State.AppliedIndex, p.State.AppliedTerm = entry.Index, entry.Term
+	p.markModified()
+	p.store.endEntry()
+	if effects.Child != nil {
+		p.store.Flush()
+	}
+	return effects
+}
+
+// assignTimestamp orders record after everything applied so far, including the
+// reads of snapshots, whatever the clock of the leader that proposed it.
+func (p *Partition) assignTimestamp(record *api.TransactionRecord) int64 {
+	p.State.Clock = max(p.State.Clock+1, record.Timestamp)
+	record.Timestamp = p.State.Clock
+	return record.Timestamp
+}
+
+func (p *Partition) commitWrites(record *api.TransactionRecord, timestamp int64) {
+	p.commitProvisional(record.Id, timestamp)
+	for _, write := range record.Writes {
+		p.promoteKey(write.Key)
+		p.writeRow(write, timestamp)
+	}
+}
+
+func (p *Partition) applyFinish(finish *api.Finish) {
+	id, outcome := api.TransactionID(finish.TransactionId), finish.Outcome
+	prepared := p.prepared[id]
+	if outcome.IsCommitted() {
+		p.State.Clock = max(p.State.Clock, outcome.Timestamp)
+		p.commitWrites(prepared.Record, outcome.Timestamp)
+	} else {
+		p.discardProvisional(id[:])
+	}
+	if prepared != nil && prepared.isStored {
+		p.store.delete(p.makeKey(kindPrepared, id[:]))
+	}
+	delete(p.prepared, id)
+	p.saveOutcome(id[:], outcome)
+}
+
+func (p *Partition) saveOutcome(id []byte, outcome *api.Outcome) {
+	if startTime := api.TransactionID(id).StartTime(); startTime >= p.State.PurgedBefore {
+		p.State.LatestStartTime = max(p.State.LatestStartTime, startTime)
+		p.store.set(p.makeKey(kindOutcome, id), api.MustMarshal(outcome))
+	}
+}
+
+func (p *Partition) applyHandoffChunk(chunk *api.HandoffChunk) {
+	if chunk.FormatVersion != HandoffFormatVersion {
+		panic(fmt.Errorf("handoff of partition %d has format version %d, expected %d", p.id, chunk.FormatVersion, HandoffFormatVersion))
+	}
+	p.store.set(p.makeHandoffKey(p.State.HandoffChunkCount), chunk.Contexts)
+	p.State.HandoffChunkCount++
+	p.State.HandoffSealed = chunk.Seal
+}
+
+func (p *Partition) consumeHandoff(needsChunks bool) (chunks [][]byte) {
+	for index := range p.State.HandoffChunkCount {
+		key := p.makeHandoffKey(index)
+		if needsChunks && p.State.HandoffSealed {
+			chunk, _ := p.store.get(key)
+			chunks = append(chunks, chunk)
+		}
+		p.store.delete(key)
+	}
+	p.State.HandoffChunkCount, p.State.HandoffSealed = 0, false
+	return chunks
+}
+
+// applySplit creates the child. It inherits the clock, the pins and the handoff
+// that precedes the split. Outcomes stay with the parent.
+func (p *Partition) applySplit(split *api.Split, now time.Duration) *api.Descriptor {
+	parent := proto.CloneOf(p.State.Partition)
+	parent.Generation++
+	parent.RangeGeneration++
+	child := proto.CloneOf(parent)
+	child.Id, child.Start, parent.End = split.ChildId, split.Key, split.Key
+	p.State.Partition = parent
+
+	state := newState(child)
+	state.Clock, state.UndoSequence = p.State.Clock, p.State.UndoSequence
+	state.Watermark, state.PurgedBefore = p.State.Watermark, p.State.Watermark
+	state.Pins = append(state.Pins, p.State.Pins...)
+	childPartition := p.store.newPartition(state, now)
+	for index := range p.State.HandoffChunkCount {
+		chunk, _ := p.store.get(p.makeHandoffKey(index))
+		childPartition.applyHandoffChunk(&api.HandoffChunk{FormatVersion: HandoffFormatVersion, Contexts: chunk, Seal: true})
+	}
+	if len(p.State.UndoCursor) > 0 {
+		p.restartUndoTrim()
+		childPartition.restartUndoTrim()
+	}
+	childPartition.markModified()
+	return child
+}

@@ -1,0 +1,98 @@
+package storage
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/engine"
+)
+
+// The first byte of an engine key. Rows and undo records are keyed by user key
+// alone, so a split moves no data.
+const (
+	prefixDescriptor = 'd' // partition ID: cached api.Descriptor
+	prefixLocal      = 'l' // name: a setting of this node
+	prefixNode       = 'n' // node ID: cached api.NodeInfo
+	prefixPartition  = 'p' // partition ID, kind, suffix
+	prefixRow        = 'r' // table, key: the current value
+	prefixState      = 's' // partition ID: api.PartitionState
+	prefixTombstone  = 't' // partition ID: the api.Descriptor that removed the replica
+	prefixUndo       = 'u' // table, escaped key, sequence: api.UndoRecord
+)
+
+// The kinds of key under prefixPartition.
+const (
+	kindHandoff     = 'h' // chunk index: api.TransactionContexts
+	kindOutcome     = 'o' // transaction ID: api.Outcome
+	kindPrepared    = 'p' // transaction ID: api.TransactionRecord
+	kindProvisional = 'w' // transaction ID, key: api.MutationKind, value
+)
+
+const (
+	tableMetadata = 0
+	tableUser     = 1
+)
+
+func getTable(partitionID uint64) byte {
+	if partitionID == api.MetadataPartitionID {
+		return tableMetadata
+	}
+	return tableUser
+}
+
+func makeIDKey(prefix byte, id uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{prefix}, id)
+}
+
+func makePartitionKey(partitionID uint64, kind byte, suffix, userKey []byte) []byte {
+	key := append(make([]byte, 0, 10+len(suffix)+len(userKey)), prefixPartition)
+	key = append(binary.BigEndian.AppendUint64(key, partitionID), kind)
+	return append(append(key, suffix...), userKey...)
+}
+
+func makeRowKey(table byte, key []byte) []byte {
+	return append(append(make([]byte, 0, 2+len(key)), prefixRow, table), key...)
+}
+
+// makeUndoPrefix escapes key so that a suffix does not change the key order.
+func makeUndoPrefix(table byte, key []byte) []byte {
+	return slices.Concat([]byte{prefixUndo, table}, bytes.ReplaceAll(key, []byte{0}, []byte{0, 1}), []byte{0, 0})
+}
+
+// trimUndoSequence returns the prefix that all undo records of a key share.
+func trimUndoSequence(undoKey []byte) []byte { return undoKey[:len(undoKey)-8] }
+
+func decodeUndoPrefix(prefix []byte) []byte {
+	return bytes.ReplaceAll(prefix[2:len(prefix)-2], []byte{0, 1}, []byte{0})
+}
+
+// makePrefixSpan returns the keys that begin with prefix.
+func makePrefixSpan(prefix []byte) engine.Span {
+	end := bytes.Clone(prefix)
+	for end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return engine.Span{Start: prefix, End: end}
+}
+
+// makeTableSpan maps the user range [start, end) through makeKey.
+func makeTableSpan(makeKey func(byte, []byte) []byte, table byte, start, end []byte) engine.Span {
+	if len(end) == 0 {
+		return engine.Span{Start: makeKey(table, start), End: makeKey(table+1, nil)[:2]}
+	}
+	return engine.Span{Start: makeKey(table, start), End: makeKey(table, end)}
+}
+
+// ListSpans returns, in order, the engine keys that hold a replica of partition.
+func ListSpans(partition *api.Descriptor) []engine.Span {
+	table := getTable(partition.Id)
+	return []engine.Span{
+		makePrefixSpan(makeIDKey(prefixPartition, partition.Id)),
+		makeTableSpan(makeRowKey, table, partition.Start, partition.End),
+		makePrefixSpan(makeIDKey(prefixState, partition.Id)),
+		makeTableSpan(makeUndoPrefix, table, partition.Start, partition.End),
+	}
+}

@@ -1,0 +1,163 @@
+package storage
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/engine"
+)
+
+// A large transaction's writes are stored under its ID. Commit only marks their
+// owner; reads then see them in front of the rows until promotion has moved them.
+//
+// Invariant: a key's committed provisional writes are promoted, in commit order,
+// before any later write to the key. Otherwise they would hide that write.
+
+// promoteRowOverhead is charged per row, so that a batch of tiny rows is as quick
+// as a batch of large ones.
+const promoteRowOverhead = 128
+
+// GetOwner returns the provisional owner record of id, or nil.
+func (p *Partition) GetOwner(id []byte) *api.ProvisionalOwner {
+	for _, owner := range p.State.Owners {
+		if bytes.Equal(owner.Id, id) {
+			return owner
+		}
+	}
+	return nil
+}
+
+// HasUnpromotedWrites reports whether committed provisional writes exist.
+func (p *Partition) HasUnpromotedWrites() bool { return p.getOldestCommittedOwner() != nil }
+
+// HasProvisionalKey reports whether transaction id has a provisional write on key.
+func (p *Partition) HasProvisionalKey(id, key []byte) bool {
+	return p.getProvisional(p.GetOwner(id), key) != nil
+}
+
+// HasProvisionalRange reports whether transaction id has a provisional write in
+// [start, end).
+func (p *Partition) HasProvisionalRange(id, start, end []byte) bool {
+	span, ok := p.makeProvisionalSpan(p.GetOwner(id), start, end)
+	if !ok {
+		return false
+	}
+	iterator := p.store.newIterator(span)
+	defer iterator.Close()
+	return iterator.Next()
+}
+
+func (p *Partition) getOldestCommittedOwner() *api.ProvisionalOwner {
+	for _, owner := range p.State.Owners {
+		if owner.CommitTimestamp != 0 {
+			return owner
+		}
+	}
+	return nil
+}
+
+func (p *Partition) makeProvisionalKey(id, key []byte) []byte {
+	return makePartitionKey(p.id, kindProvisional, id, key)
+}
+
+// makeProvisionalSpan returns the engine keys of owner's writes in [start, end),
+// or false if there can be none.
+func (p *Partition) makeProvisionalSpan(owner *api.ProvisionalOwner, start, end []byte) (engine.Span, bool) {
+	if owner == nil {
+		return engine.Span{}, false
+	}
+	bounds := api.Descriptor{Start: owner.FirstKey, End: api.GetKeySuccessor(owner.LastKey)}
+	start, end = bounds.ClampRange(start, end)
+	span := engine.Span{Start: p.makeProvisionalKey(owner.Id, start), End: p.makeProvisionalKey(owner.Id, end)}
+	return span, bytes.Compare(start, end) < 0
+}
+
+func (p *Partition) getProvisional(owner *api.ProvisionalOwner, key []byte) *api.Mutation {
+	if owner == nil || bytes.Compare(key, owner.FirstKey) < 0 || bytes.Compare(key, owner.LastKey) > 0 {
+		return nil
+	}
+	encoded, found := p.store.get(p.makeProvisionalKey(owner.Id, key))
+	if !found {
+		return nil
+	}
+	return decodeProvisional(key, encoded)
+}
+
+func decodeProvisional(key, encoded []byte) *api.Mutation {
+	return &api.Mutation{Kind: api.MutationKind(encoded[0]), Key: key, Value: encoded[1:]}
+}
+
+const provisionalPrefixLength = 10 + api.TransactionIDBytes
+
+func (p *Partition) applySpill(record *api.TransactionRecord) {
+	owner := p.GetOwner(record.Id)
+	if owner == nil {
+		firstKey := record.Writes[0].Key
+		owner = &api.ProvisionalOwner{Id: record.Id, FirstKey: firstKey, LastKey: firstKey}
+		p.State.Owners = append(p.State.Owners, owner)
+	}
+	for _, write := range record.Writes {
+		if bytes.Compare(write.Key, owner.FirstKey) < 0 {
+			owner.FirstKey = write.Key
+		} else if bytes.Compare(write.Key, owner.LastKey) > 0 {
+			owner.LastKey = write.Key
+		}
+		p.store.set(p.makeProvisionalKey(record.Id, write.Key), slices.Concat([]byte{byte(write.Kind)}, write.Value))
+	}
+}
+
+func (p *Partition) removeOwner(owner *api.ProvisionalOwner) {
+	index := slices.Index(p.State.Owners, owner)
+	p.State.Owners = slices.Delete(p.State.Owners, index, index+1)
+}
+
+func (p *Partition) commitProvisional(id []byte, timestamp int64) {
+	if owner := p.GetOwner(id); owner != nil {
+		owner.CommitTimestamp = timestamp
+		p.removeOwner(owner)
+		p.State.Owners = append(p.State.Owners, owner)
+	}
+}
+
+func (p *Partition) discardProvisional(id []byte) {
+	if owner := p.GetOwner(id); owner != nil {
+		p.removeOwner(owner)
+		p.store.deleteSpan(makePrefixSpan(p.makeProvisionalKey(id, nil)))
+	}
+}
+
+func (p *Partition) promoteKey(key []byte) {
+	for _, owner := range p.State.Owners {
+		if owner.CommitTimestamp == 0 {
+			continue
+		}
+		if write := p.getProvisional(owner, key); write != nil {
+			p.writeRow(write, owner.CommitTimestamp)
+			p.store.delete(p.makeProvisionalKey(owner.Id, key))
+		}
+	}
+}
+
+// promoteBatch moves the first writes of the oldest committed owner. Advancing
+// FirstKey hides the copies, which are deleted together at the end.
+func (p *Partition) promoteBatch(maxBytes int) {
+	owner := p.getOldestCommittedOwner()
+	if owner == nil {
+		return
+	}
+	span, _ := p.makeProvisionalSpan(owner, nil, nil)
+	iterator := p.store.newIterator(span)
+	defer iterator.Close()
+	for movedBytes := 0; iterator.Next(); {
+		key := bytes.Clone(iterator.Key()[provisionalPrefixLength:])
+		if movedBytes >= maxBytes {
+			owner.FirstKey = key
+			return
+		}
+		write := decodeProvisional(key, bytes.Clone(iterator.Value()))
+		p.writeRow(write, owner.CommitTimestamp)
+		movedBytes += len(key) + len(write.Value) + promoteRowOverhead
+	}
+	p.discardProvisional(owner.Id)
+}

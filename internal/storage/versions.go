@@ -1,0 +1,154 @@
+package storage
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/engine"
+)
+
+// Rows are updated in place. While a snapshot is pinned, each write also saves
+// an undo record, so versions cost nothing while no snapshot needs them.
+
+func (p *Partition) writeRow(write *api.Mutation, timestamp int64) {
+	rowKey := makeRowKey(p.table, write.Key)
+	isCredit := write.Kind == api.MutationKind_MUTATION_KIND_ADD
+	var previous *api.Value
+	if isCredit || len(p.State.Pins) > 0 {
+		value, found := p.store.get(rowKey)
+		previous = &api.Value{Found: found, Value: value}
+	}
+	if len(p.State.Pins) > 0 {
+		p.State.UndoSequence++
+		undoKey := binary.BigEndian.AppendUint64(makeUndoPrefix(p.table, write.Key), p.State.UndoSequence)
+		p.store.set(undoKey, api.MustMarshal(&api.UndoRecord{Timestamp: timestamp, Previous: previous, Delta: write.Delta}))
+	}
+	switch {
+	case isCredit:
+		p.store.set(rowKey, addCredit(previous.Value, write.Delta))
+	case write.Kind == api.MutationKind_MUTATION_KIND_DELETE:
+		p.store.delete(rowKey)
+	default:
+		p.store.set(rowKey, write.Value)
+	}
+}
+
+// addCredit relies on the leader's check that value is absent or an integer with
+// room for delta.
+func addCredit(value []byte, delta int64) []byte {
+	number, suffix, _ := api.ParseInteger(value)
+	return api.FormatInteger(number+delta, suffix)
+}
+
+// GetPin returns the pin of snapshotID, or nil.
+func (p *Partition) GetPin(snapshotID uint64) *api.SnapshotPin {
+	for _, pin := range p.State.Pins {
+		if pin.Pin.SnapshotId == snapshotID {
+			return pin
+		}
+	}
+	return nil
+}
+
+// FindExpiredPin returns a pin whose timeout has passed, or nil.
+func (p *Partition) FindExpiredPin(now time.Duration) *api.SnapshotPin {
+	for _, pin := range p.State.Pins {
+		if now >= p.pinDeadlines[pin.Pin.SnapshotId] {
+			return pin
+		}
+	}
+	return nil
+}
+
+func (p *Partition) setPinDeadline(pin *api.Pin, now time.Duration) {
+	p.pinDeadlines[pin.SnapshotId] = now + time.Duration(pin.TimeoutMs)*time.Millisecond
+}
+
+func (p *Partition) applyPin(pin *api.Pin, now time.Duration) {
+	if p.GetPin(pin.SnapshotId) == nil {
+		p.State.Pins = append(p.State.Pins, &api.SnapshotPin{Pin: pin, Timestamp: p.State.Clock})
+	}
+	p.setPinDeadline(pin, now)
+}
+
+func (p *Partition) applyUnpin(snapshotID uint64) {
+	index := slices.Index(p.State.Pins, p.GetPin(snapshotID))
+	if index < 0 {
+		return
+	}
+	p.State.Pins = slices.Delete(p.State.Pins, index, index+1)
+	delete(p.pinDeadlines, snapshotID)
+	if index == 0 && len(p.State.UndoCursor) == 0 || len(p.State.Pins) == 0 {
+		p.restartUndoTrim()
+	}
+}
+
+func (p *Partition) makeUndoSpan(start, end []byte) engine.Span {
+	return makeTableSpan(makeUndoPrefix, p.table, start, end)
+}
+
+func (p *Partition) restartUndoTrim() {
+	p.State.UndoCursor = makeUndoPrefix(p.table, p.State.Partition.Start)
+}
+
+// trimUndoRecords deletes, for each key, the records before the first one that
+// the oldest pin needs.
+func (p *Partition) trimUndoRecords(maxCount int) {
+	span := p.makeUndoSpan(nil, p.State.Partition.End)
+	if span.Start = p.State.UndoCursor; len(span.Start) == 0 {
+		return
+	}
+	iterator := p.store.newIterator(span)
+	defer iterator.Close()
+	p.State.UndoCursor = nil
+	var neededPrefix []byte
+	for count := 0; iterator.Next(); count++ {
+		key := iterator.Key()
+		isNeeded := bytes.Equal(trimUndoSequence(key), neededPrefix)
+		switch {
+		case count >= maxCount && isNeeded:
+			p.State.UndoCursor = makePrefixSpan(neededPrefix).End
+			return
+		case count >= maxCount:
+			p.State.UndoCursor = bytes.Clone(key)
+			return
+		case isNeeded:
+		case len(p.State.Pins) > 0 && api.MustUnmarshal(iterator.Value(), &api.UndoRecord{}).Timestamp > p.State.Pins[0].Timestamp:
+			neededPrefix = bytes.Clone(trimUndoSequence(key))
+		default:
+			p.store.delete(key)
+		}
+	}
+}
+
+// newUndoSource yields the value as of timestamp of each key in [start, end)
+// that was written later.
+func (p *Partition) newUndoSource(start, end []byte, timestamp int64) *source {
+	iterator := p.store.newIterator(p.makeUndoSpan(start, end))
+	hasRecord := iterator.Next()
+	result := &source{close: iterator.Close}
+	result.advance = func() bool {
+		for hasRecord {
+			prefix := bytes.Clone(trimUndoSequence(iterator.Key()))
+			var value *api.Value
+			for ; hasRecord && bytes.Equal(trimUndoSequence(iterator.Key()), prefix); hasRecord = iterator.Next() {
+				record := api.MustUnmarshal(iterator.Value(), &api.UndoRecord{})
+				if value == nil && record.Timestamp > timestamp {
+					value = record.Previous
+				} else if value != nil && record.Timestamp <= timestamp {
+					// Only credits are applied out of timestamp order.
+					value = &api.Value{Found: true, Value: addCredit(value.Value, record.Delta)}
+				}
+			}
+			if value != nil {
+				result.key, result.value, result.isDeleted = decodeUndoPrefix(prefix), value.Value, !value.Found
+				return true
+			}
+		}
+		return false
+	}
+	return result
+}

@@ -1,0 +1,152 @@
+package storage
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/engine"
+)
+
+// maxVisitedKeys ends a page that skips many deleted keys, to bound its time.
+const maxVisitedKeys = 4 * api.MaxPageRows
+
+// View selects the data that a read sees. The zero value is the committed state.
+type View struct {
+	// TransactionID adds that transaction's provisional writes.
+	TransactionID []byte
+	// Timestamp, if not 0, hides later commits. A pin must cover it.
+	Timestamp int64
+}
+
+func (v View) includes(owner *api.ProvisionalOwner) bool {
+	return owner.CommitTimestamp != 0 && (v.Timestamp == 0 || owner.CommitTimestamp <= v.Timestamp)
+}
+
+// listLayers returns the provisional owners in view, highest precedence first.
+func (p *Partition) listLayers(view View) (layers []*api.ProvisionalOwner) {
+	if own := p.GetOwner(view.TransactionID); own != nil {
+		layers = append(layers, own)
+	}
+	for _, owner := range slices.Backward(p.State.Owners) {
+		if view.includes(owner) {
+			layers = append(layers, owner)
+		}
+	}
+	return layers
+}
+
+// Get returns the value of key. The caller must not modify its bytes.
+func (p *Partition) Get(view View, key []byte) *api.Value {
+	if view.Timestamp != 0 {
+		undo := p.newUndoSource(key, api.GetKeySuccessor(key), view.Timestamp)
+		defer undo.close()
+		if undo.advance() {
+			return &api.Value{Found: !undo.isDeleted, Value: undo.value}
+		}
+	}
+	for _, owner := range p.listLayers(view) {
+		if write := p.getProvisional(owner, key); write != nil {
+			return GetWrittenValue(write)
+		}
+	}
+	value, found := p.store.get(makeRowKey(p.table, key))
+	return &api.Value{Found: found, Value: value}
+}
+
+// GetWrittenValue returns what a read sees after a put or delete.
+func GetWrittenValue(write *api.Mutation) *api.Value {
+	if write.Kind == api.MutationKind_MUTATION_KIND_DELETE {
+		return &api.Value{}
+	}
+	return &api.Value{Found: true, Value: write.Value}
+}
+
+// Scan returns one page of rows. buffered holds the reader's own puts and deletes
+// inside the range, in key order.
+func (p *Partition) Scan(view View, page *api.RangeRead, buffered []*api.Mutation) (rows []*api.Row, resumeKey []byte) {
+	if !api.IsBeforeEnd(page.Start, page.End) {
+		return nil, nil
+	}
+	sources := p.openSources(view, page, buffered)
+	for _, opened := range sources {
+		defer opened.close()
+	}
+	sources = slices.DeleteFunc(sources, func(s *source) bool { return !s.advance() })
+
+	rowLimit := api.MaxPageRows
+	if page.Limit > 0 {
+		rowLimit = min(rowLimit, int(page.Limit))
+	}
+	var key []byte
+	for pageBytes, visitedCount := 0, 0; len(sources) > 0; visitedCount++ {
+		if len(rows) == rowLimit || pageBytes >= api.MaxPageBytes || visitedCount == maxVisitedKeys {
+			return rows, api.GetKeySuccessor(key)
+		}
+		first := slices.MinFunc(sources, func(a, b *source) int { return bytes.Compare(a.key, b.key) })
+		key = bytes.Clone(first.key)
+		if !first.isDeleted {
+			rows = append(rows, &api.Row{Key: key, Value: bytes.Clone(first.value)})
+			pageBytes += len(key) + len(first.value)
+		}
+		sources = slices.DeleteFunc(sources, func(s *source) bool { return bytes.Equal(s.key, key) && !s.advance() })
+	}
+	return rows, nil
+}
+
+// source is one input of a scan. advance sets the fields to the next key.
+type source struct {
+	key, value []byte
+	isDeleted  bool
+	advance    func() bool
+	close      func()
+}
+
+func (s *source) setWrite(write *api.Mutation) {
+	s.key, s.value, s.isDeleted = write.Key, write.Value, write.Kind == api.MutationKind_MUTATION_KIND_DELETE
+}
+
+// openSources returns the inputs of a scan, highest precedence first.
+func (p *Partition) openSources(view View, page *api.RangeRead, buffered []*api.Mutation) []*source {
+	sources := []*source{newBufferSource(buffered)}
+	if view.Timestamp != 0 {
+		sources = append(sources, p.newUndoSource(page.Start, page.End, view.Timestamp))
+	}
+	for _, owner := range p.listLayers(view) {
+		if span, ok := p.makeProvisionalSpan(owner, page.Start, page.End); ok {
+			sources = append(sources, p.newEngineSource(span, func(s *source, key, value []byte) {
+				s.setWrite(decodeProvisional(key[provisionalPrefixLength:], value))
+			}))
+		}
+	}
+	rowSpan := makeTableSpan(makeRowKey, p.table, page.Start, page.End)
+	return append(sources, p.newEngineSource(rowSpan, func(s *source, key, value []byte) {
+		s.key, s.value = key[2:], value
+	}))
+}
+
+func newBufferSource(writes []*api.Mutation) *source {
+	result := &source{close: func() {}}
+	result.advance = func() bool {
+		if len(writes) == 0 {
+			return false
+		}
+		result.setWrite(writes[0])
+		writes = writes[1:]
+		return true
+	}
+	return result
+}
+
+func (p *Partition) newEngineSource(span engine.Span, decode func(s *source, key, value []byte)) *source {
+	iterator := p.store.newIterator(span)
+	result := &source{close: iterator.Close}
+	result.advance = func() bool {
+		if !iterator.Next() {
+			return false
+		}
+		decode(result, iterator.Key(), iterator.Value())
+		return true
+	}
+	return result
+}

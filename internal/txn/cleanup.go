@@ -1,0 +1,94 @@
+package txn
+
+import (
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/storage"
+)
+
+const (
+	// RetentionTickCount is the number of retention ticks per retention period.
+	// An outcome outlives the retention by at most a few of them.
+	RetentionTickCount = 32
+	// purgeTimeout is how long a purge waits for other partitions before it asks again.
+	purgeTimeout = 5 * time.Second
+	// cleanupRecordBytes is the bulk budget charged for visiting one record.
+	cleanupRecordBytes = 128
+)
+
+// cleanupState tracks the background work of a partition, one entry at a time.
+// All progress is replicated state, so any leader continues it.
+type cleanupState struct {
+	isProposing bool
+	// purgeDeadline is the time until which a purge awaits other partitions.
+	purgeDeadline time.Duration
+}
+
+func (m *Manager) startCleanup() {
+	if m.isFrozen || m.cleanup.isProposing {
+		return
+	}
+	state, now := m.partition.State, m.Loop.Now()
+	expiredPin, sinceTick := m.partition.FindExpiredPin(now), now-m.partition.RetentionTickTime
+	switch {
+	case expiredPin != nil:
+		m.proposeCleanup(0, &api.Command{Body: &api.Command_Unpin{Unpin: &api.Unpin{SnapshotId: expiredPin.Pin.SnapshotId}}})
+	case sinceTick >= m.Settings.Retention/RetentionTickCount && state.Watermark <= state.LatestStartTime && state.LatestStartTime > 0:
+		tick := &api.RetentionTick{Elapsed: int64(sinceTick), WallTime: m.Runtime.GetWallTime(), Retention: int64(m.Settings.Retention)}
+		m.proposeCleanup(0, &api.Command{Body: &api.Command_RetentionTick{RetentionTick: tick}})
+	case m.partition.HasUnpromotedWrites():
+		m.Metrics.Increment(metrics.Promotions)
+		m.proposeCleanup(m.Settings.BulkBytes, &api.Command{Body: &api.Command_PromoteBytes{PromoteBytes: uint32(m.Settings.BulkBytes)}})
+	case len(state.UndoCursor) > 0:
+		m.Metrics.Increment(metrics.UndoTrims)
+		count := m.Settings.CleanupCount
+		m.proposeCleanup(count*cleanupRecordBytes, &api.Command{Body: &api.Command_TrimUndoCount{TrimUndoCount: uint32(count)}})
+	case state.PurgedBefore < state.Watermark && now >= m.cleanup.purgeDeadline:
+		m.startPurge()
+	}
+}
+
+func (m *Manager) proposeCleanup(byteCount int, command *api.Command) {
+	m.cleanup.isProposing = true
+	m.replica.ScheduleBulk(byteCount, m.unlessFrozen(func() {
+		m.propose(command, func(storage.Effects) {
+			m.cleanup.isProposing = false
+			m.startCleanup()
+		})
+	}))
+}
+
+// startPurge deletes a batch of expired outcomes, once every partition that
+// could still ask for one of them has confirmed that it will not.
+func (m *Manager) startPurge() {
+	state := m.partition.State
+	limit := state.Watermark
+	for _, c := range m.contexts.Members() {
+		if c.hasRecord() {
+			limit = min(limit, c.ID.StartTime())
+		}
+	}
+	if limit <= state.PurgedBefore {
+		return
+	}
+	const outcomesPerRecord = 8 // Outcomes are only read, which is cheaper than deleting records one by one.
+	endTime, peerIDs := m.partition.PlanPurge(limit, outcomesPerRecord*m.Settings.CleanupCount)
+	m.cleanup.purgeDeadline = m.Loop.Now() + purgeTimeout
+	pendingCount := len(peerIDs) + 1
+	confirm := func(*api.Response) {
+		if pendingCount--; pendingCount > 0 || m.isFrozen {
+			return
+		}
+		m.cleanup.purgeDeadline = 0
+		if !m.cleanup.isProposing {
+			m.Metrics.Increment(metrics.OutcomePurges)
+			m.proposeCleanup(m.Settings.BulkBytes, &api.Command{Body: &api.Command_PurgeOutcomes{PurgeOutcomes: endTime}})
+		}
+	}
+	for _, peerID := range peerIDs {
+		m.replica.CallPartition(peerID, &api.Request{Body: &api.Request_CheckFinished{CheckFinished: &api.CheckFinished{StartTime: endTime}}}, confirm)
+	}
+	confirm(nil)
+}

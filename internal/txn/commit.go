@@ -1,0 +1,222 @@
+package txn
+
+import (
+	"slices"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/storage"
+)
+
+// maxObserverCount bounds the resent requests that wait for one transaction.
+const maxObserverCount = 64
+
+var abortEvents = map[api.AbortCause]metrics.Event{
+	api.AbortCause_ABORT_CAUSE_UNSPECIFIED:      metrics.AbortsRollback,
+	api.AbortCause_ABORT_CAUSE_CONFLICT:         metrics.AbortsConflict,
+	api.AbortCause_ABORT_CAUSE_TIMEOUT:          metrics.AbortsTimeout,
+	api.AbortCause_ABORT_CAUSE_ROLLBACK:         metrics.AbortsRollback,
+	api.AbortCause_ABORT_CAUSE_SETTLED:          metrics.AbortsSettled,
+	api.AbortCause_ABORT_CAUSE_CONTEXT_LOST:     metrics.AbortsContextLost,
+	api.AbortCause_ABORT_CAUSE_CONDITION_FAILED: metrics.AbortsCondition,
+	api.AbortCause_ABORT_CAUSE_INVALID_ADD:      metrics.AbortsCondition,
+	api.AbortCause_ABORT_CAUSE_OVERLOADED:       metrics.RequestsShed,
+}
+
+func (m *Manager) countAbort(cause api.AbortCause) {
+	if event, isKnown := abortEvents[cause]; isKnown {
+		m.Metrics.Increment(event)
+	}
+}
+
+func (m *Manager) executeCommit(c *context, commit *api.Commit) {
+	if commit.ReadOnly {
+		m.commitReadOnly(c)
+		return
+	}
+	if c.ID.StartTime() < m.partition.State.Watermark {
+		m.abort(c, api.AbortCause_ABORT_CAUSE_TIMEOUT)
+		return
+	}
+	if m.Runtime.IsDiskFull() {
+		m.shed(m.takeCall(c), "the node's disk is full")
+		return
+	}
+	if !m.lockCommit(c, commit) {
+		return
+	}
+	if failure := m.evaluateCommit(c, commit); failure != nil {
+		m.finish(c, failure)
+		return
+	}
+	c.state, c.participants = stateCommitting, commit.Participants
+	c.observe(m.takeCall(c))
+	record := &api.TransactionRecord{Id: c.ID[:], Timestamp: m.Runtime.GetWallTime(), Writes: c.writes.writes}
+	if len(commit.Participants) == 1 {
+		m.proposeCommit(c, record)
+	} else {
+		m.proposePrepare(c, record)
+	}
+}
+
+func (m *Manager) proposeCommit(c *context, record *api.TransactionRecord) {
+	m.propose(&api.Command{Body: &api.Command_Commit{Commit: record}}, func(effects storage.Effects) {
+		m.Metrics.Increment(metrics.Commits)
+		m.end(c, &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED, Timestamp: effects.Timestamp})
+	})
+}
+
+// proposePrepare logs the read locks too. Without them, a later leader could
+// admit a conflicting write while another participant is still unprepared.
+func (m *Manager) proposePrepare(c *context, record *api.TransactionRecord) {
+	record.Locks, record.Participants, record.Priority = exportLocks(c), c.participants, c.Priority
+	m.propose(&api.Command{Body: &api.Command_Prepare{Prepare: record}}, func(storage.Effects) {
+		m.Metrics.Increment(metrics.Prepares)
+		if c.state != stateCommitting {
+			return
+		}
+		c.state, c.IsCommitting = statePrepared, true
+		observers := c.observers
+		c.observers = nil
+		for _, call := range observers {
+			m.reportRecord(call, c.ID, c)
+		}
+	})
+}
+
+// commitReadOnly keeps the context until the confirmation, so that a switch in
+// between hands it off.
+func (m *Manager) commitReadOnly(c *context) {
+	if len(c.writes.writes)+c.spilledBytes > 0 {
+		m.respond(c, api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "read-only commit of transaction %s, which has writes", c.ID))
+		return
+	}
+	call := c.call
+	m.replica.ConfirmLeadership(m.unlessFrozen(func() {
+		if c.call == call && c.state == stateOpen {
+			m.Metrics.Increment(metrics.ReadOnlyCommits)
+			m.respond(c, &api.Response{Outcome: &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED}})
+			m.forget(c)
+		}
+	}))
+}
+
+// observe makes call wait for the next record of c.
+func (c *context) observe(call Call) {
+	if len(c.observers) == maxObserverCount {
+		c.observers[0].Respond(nil)
+		c.observers = slices.Delete(c.observers, 0, 1)
+	}
+	c.observers = append(c.observers, call)
+}
+
+// reportRecord answers call, now or after a proposal is applied, if the log
+// determines the answer. c is the context of id, or nil.
+func (m *Manager) reportRecord(call Call, id api.TransactionID, c *context) (isAnswered bool) {
+	switch {
+	case c == nil:
+		outcome := m.partition.GetOutcome(id)
+		if outcome == nil && id.StartTime() >= m.partition.State.Watermark {
+			return false
+		} else if outcome == nil {
+			outcome = &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_EXPIRED}
+		}
+		call.Respond(&api.Response{Outcome: outcome})
+	case !c.hasRecord():
+		return false
+	case c.state != statePrepared:
+		c.observe(call)
+	case call.GetRequest().GetStatus() != nil && id.HomePartitionID() == m.id:
+		c.observe(call)
+		m.resolveForObservers(c)
+	default:
+		call.Respond(&api.Response{Outcome: m.getPreparedOutcome(c)})
+	}
+	return true
+}
+
+func (m *Manager) getPreparedOutcome(c *context) *api.Outcome {
+	return &api.Outcome{
+		State:     api.TransactionState_TRANSACTION_STATE_PREPARED,
+		Timestamp: m.partition.GetPrepared(c.ID).Record.Timestamp, Participants: c.participants,
+	}
+}
+
+// abort ends an open transaction and releases its locks.
+func (m *Manager) abort(c *context, cause api.AbortCause) {
+	if c.spilledBytes > 0 {
+		m.finish(c, api.NewAbortedOutcome(cause))
+		return
+	}
+	m.countAbort(cause)
+	m.locks.ReleaseAll(&c.Owner)
+	c.state, c.abortCause, c.writes, c.sharedBytes, c.exclusiveBytes = stateAborted, cause, writeSet{}, 0, 0
+	c.deadline = m.Loop.Now() + api.IdleTimeout
+	m.updateBytes(c)
+	if c.call != nil {
+		m.reportAbort(c)
+	}
+}
+
+// reportAbort answers the request of an aborted context. The answer to a commit
+// must be durable first, since a copy of that commit could reach a later leader.
+func (m *Manager) reportAbort(c *context) {
+	outcome := api.NewAbortedOutcome(c.abortCause)
+	if commit := c.call.GetRequest().GetCommit(); commit != nil && !commit.ReadOnly {
+		m.finish(c, outcome)
+	} else {
+		m.respond(c, &api.Response{Outcome: outcome})
+	}
+}
+
+// finish logs the outcome of c. A commit keeps its locks until the writes are applied.
+func (m *Manager) finish(c *context, outcome *api.Outcome) {
+	if !outcome.IsCommitted() {
+		if c.state != stateAborted {
+			m.countAbort(outcome.Cause)
+		}
+		m.locks.ReleaseAll(&c.Owner)
+	}
+	c.state = stateFinishing
+	if call := m.takeCall(c); call != nil {
+		c.observe(call)
+	}
+	command := &api.Command{Body: &api.Command_Finish{Finish: &api.Finish{TransactionId: c.ID[:], Outcome: outcome}}}
+	m.propose(command, func(storage.Effects) { m.end(c, outcome) })
+}
+
+// end removes c after its outcome is applied.
+func (m *Manager) end(c *context, outcome *api.Outcome) {
+	m.removeContext(c)
+	for _, call := range c.observers {
+		call.Respond(&api.Response{Outcome: outcome})
+	}
+	c.observers = nil
+	for _, callback := range c.endCallbacks {
+		callback()
+	}
+	if c.spilledBytes > 0 {
+		m.startCleanup()
+	}
+}
+
+func (m *Manager) handleFinish(finish *api.Finish) {
+	id, outcome := api.TransactionID(finish.TransactionId), finish.Outcome
+	c := m.contextsByID[id]
+	switch {
+	case c != nil && c.state == statePrepared:
+		m.finish(c, outcome)
+	case outcome.IsCommitted():
+	case c == nil:
+		m.markEnded(id)
+	case c.state == stateCommitting && len(c.participants) > 1:
+		m.finish(c, outcome)
+	case c.state == stateOpen || c.state == stateAborted:
+		if c.state == stateOpen {
+			m.abort(c, api.AbortCause_ABORT_CAUSE_ROLLBACK)
+		}
+		if c.state == stateAborted {
+			m.forget(c)
+		}
+	}
+}

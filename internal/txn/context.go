@@ -1,0 +1,237 @@
+package txn
+
+import (
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/indexset"
+	"github.com/handoffdb/handoffdb/internal/lock"
+	"github.com/handoffdb/handoffdb/internal/metrics"
+)
+
+type state uint8
+
+const (
+	// stateOpen accepts statements.
+	stateOpen state = iota
+	// stateAborted has no locks and no log entry, and keeps the cause for the client.
+	stateAborted
+	// stateCommitting has proposed its commit or prepare record.
+	stateCommitting
+	statePrepared
+	// stateFinishing has proposed its outcome.
+	stateFinishing
+)
+
+// The estimated memory of a context and of one lock or write, without keys and values.
+const (
+	contextOverheadBytes = 512
+	keyOverheadBytes     = 64
+)
+
+// context is a transaction's state on this leader. A read outside a transaction
+// uses one to wait for locks, without being registered.
+type context struct {
+	indexset.Link
+	lock.Owner[*context]
+
+	state      state
+	abortCause api.AbortCause
+	// epoch changes whenever the context starts empty. A client that presents it
+	// knows that all its answered statements are in effect.
+	epoch uint64
+	// sequence is that of the newest request, and bufferedSequence that of the
+	// newest statement whose mutations are in writes or spilled.
+	sequence, bufferedSequence uint64
+	creationTime, activityTime time.Duration
+	deadline                   time.Duration
+	expiresWhenIdle            bool
+
+	writes writeSet
+	// spilledBytes is not 0 once a spill has been proposed. From then on only a
+	// log entry ends the transaction.
+	spilledBytes int
+	// isSpilling suspends call until the writes are in provisional storage.
+	isSpilling bool
+	// sharedBytes and exclusiveBytes measure the read locks since the last escalation.
+	sharedBytes, exclusiveBytes int
+	accountedBytes              int
+
+	// call is the request that is executing or waiting for a lock.
+	call Call
+	// waitStartTime is when call first had to wait, or 0.
+	waitStartTime time.Duration
+	hasWoundTimer bool
+
+	// participants is the logged list, from stateCommitting on.
+	participants []uint64
+	// observers await the next record of the transaction.
+	observers []Call
+	// endCallbacks run after the outcome is applied.
+	endCallbacks []func()
+	resolution   *resolution
+}
+
+func (c *context) getStateName() string {
+	switch {
+	case c.state == statePrepared:
+		return "prepared"
+	case c.state != stateOpen:
+		return "committing"
+	case c.IsWaiting():
+		return "waiting"
+	}
+	return "open"
+}
+
+// hasRecord reports whether the context's fate is in the log or proposed to it.
+func (c *context) hasRecord() bool { return c.state >= stateCommitting }
+
+func newContext(id api.TransactionID, priority int64) *context {
+	c := &context{}
+	c.Value, c.ID, c.Priority = c, id, priority
+	return c
+}
+
+func (m *Manager) addContext(id api.TransactionID, priority int64) *context {
+	c := newContext(id, priority)
+	m.contextsByID[id] = c
+	m.contexts.Add(c)
+	m.updateBytes(c)
+	return c
+}
+
+// openContext registers a context with the deadlines of header.
+func (m *Manager) openContext(header *api.TransactionHeader, epoch uint64) *context {
+	c := m.addContext(api.TransactionID(header.Id), header.Priority)
+	now := m.Loop.Now()
+	c.epoch, c.creationTime, c.activityTime = epoch, now, now
+	c.deadline, c.expiresWhenIdle = now+time.Duration(header.TimeoutMs)*time.Millisecond, header.ExpiresWhenIdle
+	return c
+}
+
+// updateBytes brings the memory accounting up to date with c.
+func (m *Manager) updateBytes(c *context) {
+	byteCount := 0
+	if c.IsLinked() {
+		byteCount = contextOverheadBytes + c.writes.byteCount + c.sharedBytes + c.exclusiveBytes
+	}
+	m.ownBytes += byteCount - c.accountedBytes
+	m.contextBytes += byteCount - c.accountedBytes
+	c.accountedBytes = byteCount
+}
+
+// removeContext releases everything that c holds.
+func (m *Manager) removeContext(c *context) {
+	m.locks.ReleaseAll(&c.Owner)
+	delete(m.contextsByID, c.ID)
+	m.contexts.Remove(c)
+	m.updateBytes(c)
+	c.state = stateFinishing
+	m.respond(c, nil)
+}
+
+// forget removes a context that ends without a log entry.
+func (m *Manager) forget(c *context) {
+	m.removeContext(c)
+	m.markEnded(c.ID)
+}
+
+func (m *Manager) markEnded(id api.TransactionID) {
+	if m.ended[0] == nil {
+		m.ended[0] = make(map[api.TransactionID]struct{})
+	}
+	m.ended[0][id] = struct{}{}
+}
+
+func (m *Manager) hasEnded(id api.TransactionID) bool {
+	_, isRecent := m.ended[0][id]
+	_, isOlder := m.ended[1][id]
+	return isRecent || isOlder
+}
+
+// takeCall removes and returns the executing request of c, if any.
+func (m *Manager) takeCall(c *context) Call {
+	call := c.call
+	c.call = nil
+	m.locks.CancelWait(&c.Owner)
+	if c.waitStartTime != 0 {
+		m.Metrics.Add(metrics.LockWaitMicroseconds, (m.Loop.Now() - c.waitStartTime).Microseconds())
+		c.waitStartTime = 0
+	}
+	return call
+}
+
+func (m *Manager) respond(c *context, response *api.Response) {
+	if call := m.takeCall(c); call != nil {
+		call.Respond(response)
+	}
+}
+
+// runWoken retries the requests whose locks may have become free.
+func (m *Manager) runWoken() {
+	for !m.isFrozen {
+		owner := m.locks.PopWoken()
+		if owner == nil {
+			return
+		}
+		m.execute(owner.Value)
+	}
+}
+
+// execute runs c.call from its beginning. All steps before the first proposal
+// are idempotent, so a request that had to wait is simply run again.
+func (m *Manager) execute(c *context) {
+	if c.call == nil || c.isSpilling {
+		return
+	}
+	switch body := c.call.GetRequest().Body.(type) {
+	case *api.Request_Statement:
+		m.executeStatement(c, body.Statement)
+	case *api.Request_Commit:
+		m.executeCommit(c, body.Commit)
+	case *api.Request_Read:
+		m.executeRead(c, body.Read)
+	}
+	m.updateBytes(c)
+	if !c.IsWaiting() {
+		return
+	}
+	if c.waitStartTime == 0 {
+		c.waitStartTime = m.Loop.Now()
+		m.Metrics.Increment(metrics.LockWaits)
+	}
+	if !c.hasWoundTimer {
+		m.scheduleWound(c, woundDelay)
+	}
+}
+
+func (m *Manager) scheduleWound(c *context, delay time.Duration) {
+	c.hasWoundTimer = true
+	m.Loop.After(delay, m.unlessFrozen(func() {
+		c.hasWoundTimer = false
+		if !c.IsWaiting() {
+			return
+		}
+		if waitTime := m.Loop.Now() - c.waitStartTime; waitTime < woundDelay {
+			m.scheduleWound(c, woundDelay-waitTime)
+			return
+		}
+		m.scheduleWound(c, retryInterval)
+		m.woundBlockers(c)
+	}))
+}
+
+// woundBlockers aborts the younger holders that c waits for. A prepared holder
+// is resolved instead, which frees its locks at once if only its Finish was lost.
+func (m *Manager) woundBlockers(c *context) {
+	for _, holder := range m.locks.ListBlockers(&c.Owner) {
+		isYounger := c.IsOlderThan(holder)
+		switch blocker := holder.Value; {
+		case blocker.state == statePrepared:
+			m.resolve(blocker, isYounger)
+		case blocker.state == stateOpen && isYounger:
+			m.abort(blocker, api.AbortCause_ABORT_CAUSE_CONFLICT)
+		}
+	}
+}

@@ -1,0 +1,307 @@
+// Package txn runs transactions on the leader of one partition: locking,
+// commit, resolution, and the export and import of contexts for a handoff.
+//
+// A Manager exists for one stretch of leadership and performs no I/O. It starts
+// from the applied state of all earlier terms and knows its own proposals, so
+// it can decide every request before logging it. It must be used on one event
+// loop.
+package txn
+
+import (
+	"slices"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/eventloop"
+	"github.com/handoffdb/handoffdb/internal/indexset"
+	"github.com/handoffdb/handoffdb/internal/lock"
+	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/storage"
+)
+
+const (
+	// woundDelay is how long an older transaction waits before it aborts a
+	// younger holder. A holder that is not deadlocked usually ends sooner.
+	woundDelay = 25 * time.Millisecond
+	// retryInterval spaces repeated wounds and repeated resolution rounds.
+	retryInterval = 100 * time.Millisecond
+	// abandonedDelay is how long a transaction stays prepared before it is
+	// settled without cause. It exceeds a failover with a client-side rebuild.
+	abandonedDelay = 2 * time.Second
+	// sweepInterval spaces the checks of all contexts' deadlines.
+	sweepInterval = 500 * time.Millisecond
+)
+
+// Settings are the thresholds of a Manager.
+type Settings struct {
+	// SpillBytes is the size at which a transaction's buffered writes on one
+	// partition move through the log into provisional storage.
+	SpillBytes int
+	// EscalationBytes is the size at which a transaction's read locks of one mode
+	// on one partition become one range lock.
+	EscalationBytes int
+	// BulkBytes is the size of one handoff chunk and of one promotion batch.
+	BulkBytes int
+	// CleanupCount is the number of records that one cleanup entry visits.
+	CleanupCount int
+	// BufferBytes bounds the memory of all contexts on one event loop. Past half
+	// of it transactions spill earlier; past all of it new ones are refused.
+	BufferBytes int
+	// Retention is how long outcomes are kept.
+	Retention time.Duration
+}
+
+// Call is a client's request that awaits its response.
+type Call interface {
+	GetRequest() *api.Request
+	// Respond sends response, or nothing if it is nil. Later calls are ignored.
+	Respond(response *api.Response)
+}
+
+// Replica is the leader under a Manager. It never calls a callback before the
+// method returns, nor after the Manager is closed.
+type Replica interface {
+	// Propose logs command, and calls applied after the storage has applied it.
+	Propose(command *api.Command, applied func(storage.Effects))
+	// ConfirmLeadership calls confirmed after a quorum has answered a message
+	// that was sent after this call.
+	ConfirmLeadership(confirmed func())
+	// ScheduleBulk calls ready when byteCount bytes of bulk writes may be proposed.
+	ScheduleBulk(byteCount int, ready func())
+	// CallPartition sends request to the leader of another partition. answered,
+	// if not nil, is called with a successful response, at most once.
+	CallPartition(partitionID uint64, request *api.Request, answered func(*api.Response))
+	// GetLoad reports how far the node is behind with its work.
+	GetLoad() Load
+}
+
+// Load selects the requests that are shed.
+type Load int
+
+const (
+	// LoadNormal sheds nothing.
+	LoadNormal Load = iota
+	// LoadHigh sheds new transactions, reads and status queries.
+	LoadHigh
+	// LoadCritical also refuses new contexts of started transactions.
+	LoadCritical
+)
+
+// Resources are shared by the Managers of one event loop.
+type Resources struct {
+	Settings Settings
+	Loop     *eventloop.Loop
+	Runtime  env.Runtime
+	Metrics  *metrics.Counters
+
+	// contextBytes is the estimated memory of all contexts.
+	contextBytes int
+	// fenceCount is the number of refusals that status queries have in the log
+	// and that are not yet applied.
+	fenceCount int
+}
+
+// Manager holds the transactions of one partition's leader.
+type Manager struct {
+	*Resources
+	replica   Replica
+	partition *storage.Partition
+	id        uint64
+	locks     *lock.Table[*context]
+
+	contextsByID map[api.TransactionID]*context
+	contexts     indexset.Set[*context]
+	// ownBytes and ownFenceCount are this Manager's share of Resources.
+	ownBytes, ownFenceCount int
+	// lastEpoch starts at a random number, so no two contexts of a transaction
+	// have the same epoch, whichever leader or half of a split created them.
+	lastEpoch uint64
+	// ended holds two generations of transactions that ended without a log entry,
+	// so that a late first statement does not open them again.
+	ended [2]map[api.TransactionID]struct{}
+
+	sweepTime time.Duration
+	cleanup   cleanupState
+	// isFrozen is set once contexts are exported. Only proposals that are already
+	// in the log may still be answered.
+	isFrozen bool
+}
+
+// NewManager starts serving partition. handoff holds the chunks that the term's
+// first entry, or a split, consumed.
+func NewManager(resources *Resources, replica Replica, partition *storage.Partition, handoff [][]byte) *Manager {
+	m := &Manager{
+		Resources: resources, replica: replica, partition: partition, id: partition.State.Partition.Id,
+		locks: lock.NewTable[*context](), contextsByID: make(map[api.TransactionID]*context),
+		lastEpoch: resources.Runtime.GetRandom() >> 1, sweepTime: resources.Loop.Now(),
+	}
+	m.restorePrepared()
+	m.importHandoff(handoff)
+	m.restoreProvisional()
+	return m
+}
+
+// Close ends the Manager. Its unanswered calls return to the replica.
+func (m *Manager) Close() {
+	m.isFrozen = true
+	m.contextBytes -= m.ownBytes
+	m.fenceCount -= m.ownFenceCount
+}
+
+// Handle executes a valid request. It must not be called after Freeze.
+func (m *Manager) Handle(call Call) {
+	switch body := call.GetRequest().Body.(type) {
+	case *api.Request_Statement:
+		m.handleTransactional(call, body.Statement.Header)
+	case *api.Request_Commit:
+		m.handleTransactional(call, body.Commit.Header)
+	case *api.Request_Finish:
+		m.handleFinish(body.Finish)
+		call.Respond(&api.Response{})
+	case *api.Request_Status:
+		m.handleStatus(call, body.Status)
+	case *api.Request_Read:
+		m.handleRead(call, body.Read)
+	case *api.Request_KeepAlive:
+		m.handleKeepAlive(call, body.KeepAlive)
+	case *api.Request_Pin:
+		m.handlePin(call, body.Pin)
+	case *api.Request_Unpin:
+		m.handleUnpin(call, body.Unpin)
+	case *api.Request_CheckFinished:
+		m.handleCheckFinished(call, body.CheckFinished)
+	case *api.Request_ListTransactions:
+		m.handleListTransactions(call, body.ListTransactions)
+	default:
+		call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "request %T is not for a partition", body))
+	}
+	m.runWoken()
+}
+
+// Tick expires contexts and starts background work. It reports whether it should
+// be called again soon.
+func (m *Manager) Tick() (isBusy bool) {
+	if m.isFrozen {
+		return false
+	}
+	if now := m.Loop.Now(); now-m.sweepTime >= sweepInterval {
+		m.sweepTime = now
+		m.sweep()
+	}
+	m.startCleanup()
+	return m.contexts.Len()+len(m.ended[0])+len(m.ended[1])+len(m.partition.State.Pins) > 0
+}
+
+// GetOpenCount returns the number of transactions with a context.
+func (m *Manager) GetOpenCount() int { return m.contexts.Len() }
+
+func (m *Manager) sweep() {
+	m.ended[0], m.ended[1] = nil, m.ended[0]
+	now := m.Loop.Now()
+	var expired []*context
+	for _, c := range m.contexts.Members() {
+		switch c.state {
+		case stateOpen, stateAborted:
+			if now >= c.deadline || c.expiresWhenIdle && now-c.activityTime >= api.IdleTimeout {
+				expired = append(expired, c)
+			}
+		case statePrepared:
+			if age := now - m.partition.GetPrepared(c.ID).Time; age >= sweepInterval {
+				m.resolve(c, age >= abandonedDelay)
+			}
+		}
+	}
+	for _, c := range expired {
+		if c.state == stateAborted {
+			m.forget(c)
+		} else {
+			m.abort(c, api.AbortCause_ABORT_CAUSE_TIMEOUT)
+		}
+	}
+	m.runWoken()
+}
+
+func (m *Manager) handleKeepAlive(call Call, keepAlive *api.KeepAlive) {
+	for _, id := range keepAlive.TransactionIds {
+		if len(id) != api.TransactionIDBytes {
+			continue
+		}
+		if c := m.contextsByID[api.TransactionID(id)]; c != nil {
+			c.activityTime = m.Loop.Now()
+		}
+	}
+	call.Respond(&api.Response{})
+}
+
+func (m *Manager) handleListTransactions(call Call, list *api.ListTransactions) {
+	contexts := slices.DeleteFunc(slices.Clone(m.contexts.Members()), func(c *context) bool { return c.state == stateAborted })
+	slices.SortFunc(contexts, func(a, b *context) int { return slices.Compare(a.ID[:], b.ID[:]) })
+	limit := api.MaxPageRows
+	if list.Limit > 0 {
+		limit = min(limit, int(list.Limit))
+	}
+	response := &api.Response{}
+	for _, c := range contexts[:min(limit, len(contexts))] {
+		info := &api.TransactionInfo{
+			Id: c.ID[:], PartitionId: m.id, State: c.getStateName(),
+			LockCount: uint32(c.GetLockCount()), WriteBytes: uint64(c.writes.byteCount + c.spilledBytes),
+		}
+		const maxBlockerCount = 16
+		blockers := slices.Compact(m.locks.ListBlockers(&c.Owner))
+		for _, blocker := range blockers[:min(maxBlockerCount, len(blockers))] {
+			info.BlockerIds = append(info.BlockerIds, blocker.ID[:])
+		}
+		response.Transactions = append(response.Transactions, info)
+	}
+	call.Respond(response)
+}
+
+// propose logs command, and resumes the waiters that applying it releases.
+func (m *Manager) propose(command *api.Command, applied func(storage.Effects)) {
+	m.replica.Propose(command, func(effects storage.Effects) {
+		applied(effects)
+		m.runWoken()
+	})
+}
+
+// unlessFrozen wraps a callback that may change contexts or propose.
+func (m *Manager) unlessFrozen(callback func()) func() {
+	return func() {
+		if !m.isFrozen {
+			callback()
+			m.runWoken()
+		}
+	}
+}
+
+// shedIfLoaded answers call with an overload error if the load reaches threshold.
+func (m *Manager) shedIfLoaded(call Call, threshold Load) (isShed bool) {
+	if m.replica.GetLoad() < threshold {
+		return false
+	}
+	m.shed(call, "the node is overloaded")
+	return true
+}
+
+func (m *Manager) shed(call Call, reason string) {
+	const retryAfterMs = 50
+	m.Metrics.Increment(metrics.RequestsShed)
+	call.Respond(&api.Response{Error: &api.Error{Code: api.ErrorCode_ERROR_CODE_OVERLOADED, Message: reason, RetryAfterMs: retryAfterMs}})
+}
+
+// rejectIfSplit answers a call that was routed by an earlier range.
+func (m *Manager) rejectIfSplit(call Call) (isRejected bool) {
+	partition, generation := m.partition.State.Partition, call.GetRequest().RangeGeneration
+	switch {
+	case generation == partition.RangeGeneration:
+		return false
+	case generation < partition.RangeGeneration:
+		call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_RANGE_CHANGED,
+			"partition %d has range generation %d, not %d", m.id, partition.RangeGeneration, generation))
+	default:
+		// The client has seen a split that this leader has not, so it is deposed.
+		call.Respond(&api.Response{Error: &api.Error{Code: api.ErrorCode_ERROR_CODE_NOT_LEADER}})
+	}
+	return true
+}

@@ -1,0 +1,166 @@
+package txn
+
+import (
+	"slices"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/metrics"
+)
+
+// maxFenceCount bounds the log entries that status queries have in flight on one
+// event loop, so that a flood of them leaves the log to payments.
+const maxFenceCount = 64
+
+// resolution is one round of asking for the outcome of a prepared transaction.
+type resolution struct {
+	startTime  time.Duration
+	isSettling bool
+	// participants is the union of the lists in the prepare records seen so far.
+	participants []uint64
+	pendingCount int
+	timestamp    int64
+	hasTimer     bool
+}
+
+func (m *Manager) handleStatus(call Call, status *api.Status) {
+	id := api.TransactionID(status.TransactionId)
+	c := m.contextsByID[id]
+	switch {
+	case c == nil && m.shedIfLoaded(call, LoadCritical):
+	case m.reportRecord(call, id, c):
+	case !status.Settle:
+		m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{Outcome: &api.Outcome{}}) })
+	case c == nil && m.fenceCount >= maxFenceCount:
+		m.shed(call, "the node has too many status queries")
+	default:
+		m.fence(call, id, c)
+	}
+}
+
+// fence durably refuses a transaction that has no record, and then answers call.
+// A commit that is still in the network finds the refusal.
+func (m *Manager) fence(call Call, id api.TransactionID, c *context) {
+	cause := api.AbortCause_ABORT_CAUSE_SETTLED
+	if c == nil {
+		c = m.addContext(id, 0)
+		m.fenceCount++
+		m.ownFenceCount++
+		c.endCallbacks = append(c.endCallbacks, func() { m.fenceCount--; m.ownFenceCount-- })
+	} else if c.state == stateAborted {
+		cause = c.abortCause
+	} else if c.IsWaiting() {
+		cause = api.AbortCause_ABORT_CAUSE_CONFLICT
+	}
+	c.observe(call)
+	m.finish(c, api.NewAbortedOutcome(cause))
+}
+
+// resolveForObservers resolves c until its status queries are answered.
+func (m *Manager) resolveForObservers(c *context) {
+	if m.isFrozen || c.state != statePrepared || len(c.observers) == 0 {
+		return
+	}
+	m.resolve(c, slices.ContainsFunc(c.observers, isSettlingQuery))
+	if round := c.resolution; !round.hasTimer {
+		round.hasTimer = true
+		m.Loop.After(retryInterval, func() {
+			round.hasTimer = false
+			m.resolveForObservers(c)
+		})
+	}
+}
+
+func isSettlingQuery(call Call) bool { return call.GetRequest().GetStatus().GetSettle() }
+
+// resolve asks for the outcome of prepared transaction c. The home asks all
+// participants, and any other participant asks the home. With shouldSettle, a
+// participant that is not prepared refuses the transaction.
+func (m *Manager) resolve(c *context, shouldSettle bool) {
+	now := m.Loop.Now()
+	if last := c.resolution; last != nil && now-last.startTime < retryInterval && (last.isSettling || !shouldSettle) {
+		return
+	}
+	m.Metrics.Increment(metrics.Resolutions)
+	round := &resolution{startTime: now, isSettling: shouldSettle, participants: []uint64{m.id}}
+	c.resolution = round
+	if home := c.ID.HomePartitionID(); home != m.id {
+		m.askStatus(c, round, home)
+	} else {
+		m.countPrepared(c, round, m.getPreparedOutcome(c))
+	}
+}
+
+func (m *Manager) askStatus(c *context, round *resolution, partitionID uint64) {
+	request := &api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: c.ID[:], Settle: round.isSettling}}}
+	m.replica.CallPartition(partitionID, request, func(response *api.Response) {
+		if !m.isFrozen && c.state == statePrepared {
+			m.receiveStatus(c, round, response.Outcome)
+			m.runWoken()
+		}
+	})
+}
+
+func (m *Manager) receiveStatus(c *context, round *resolution, outcome *api.Outcome) {
+	isHome := c.ID.HomePartitionID() == m.id
+	switch state := outcome.GetState(); {
+	case state == api.TransactionState_TRANSACTION_STATE_EXPIRED:
+		// A commit's outcome is purged only after all participants have finished.
+		m.decide(c, round, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_TIMEOUT))
+	case outcome.IsFinal():
+		m.decide(c, round, outcome)
+	case state == api.TransactionState_TRANSACTION_STATE_PREPARED && isHome:
+		m.countPrepared(c, round, outcome)
+	default:
+		c.observers = slices.DeleteFunc(c.observers, func(call Call) bool {
+			if isSettlingQuery(call) {
+				return false
+			}
+			call.Respond(&api.Response{Outcome: &api.Outcome{}})
+			return true
+		})
+	}
+}
+
+// countPrepared records at the home that one participant is prepared, and
+// commits once all are.
+func (m *Manager) countPrepared(c *context, round *resolution, outcome *api.Outcome) {
+	round.timestamp = max(round.timestamp, outcome.Timestamp)
+	for _, partitionID := range outcome.Participants {
+		if !slices.Contains(round.participants, partitionID) {
+			round.participants = append(round.participants, partitionID)
+			round.pendingCount++
+			m.askStatus(c, round, partitionID)
+		}
+	}
+	if round.pendingCount > 0 {
+		round.pendingCount--
+		return
+	}
+	m.decide(c, round, &api.Outcome{
+		State: api.TransactionState_TRANSACTION_STATE_COMMITTED, Timestamp: round.timestamp, Participants: round.participants,
+	})
+}
+
+// decide logs a resolved outcome. The home also tells the other participants.
+func (m *Manager) decide(c *context, round *resolution, outcome *api.Outcome) {
+	if outcome.IsCommitted() {
+		m.Metrics.Increment(metrics.ResolvedCommits)
+	} else {
+		m.Metrics.Increment(metrics.ResolvedAborts)
+	}
+	for _, partitionID := range round.participants[1:] {
+		finish := &api.Finish{TransactionId: c.ID[:], Outcome: outcome}
+		m.replica.CallPartition(partitionID, &api.Request{Body: &api.Request_Finish{Finish: finish}}, nil)
+	}
+	m.finish(c, outcome)
+}
+
+func (m *Manager) handleCheckFinished(call Call, check *api.CheckFinished) {
+	if prepared := m.partition.ListPrepared(); len(prepared) > 0 && api.TransactionID(prepared[0].Record.Id).StartTime() < check.StartTime {
+		call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED,
+			"transaction %s is prepared on partition %d", api.TransactionID(prepared[0].Record.Id), m.id))
+		return
+	}
+	m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{}) })
+}

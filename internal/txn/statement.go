@@ -1,0 +1,232 @@
+package txn
+
+import (
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/lock"
+	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/storage"
+)
+
+// handleTransactional finds or creates the context of a statement or commit, and
+// runs the request in it.
+func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) {
+	id := api.TransactionID(header.Id)
+	c := m.contextsByID[id]
+	// A record takes precedence over RANGE_CHANGED and CONTEXT_LOST, which tell
+	// the client that this commit was not logged here.
+	if m.reportRecord(call, id, c) {
+		if call.GetRequest().GetCommit() != nil {
+			m.Metrics.Increment(metrics.DuplicateCommits)
+		}
+		return
+	}
+	if m.rejectIfSplit(call) {
+		return
+	}
+	if c != nil && header.Sequence < c.sequence {
+		call.Respond(nil)
+		return
+	}
+	if c != nil && c.state == stateOpen && header.Rebuild && header.Epoch == 0 && header.Sequence > c.sequence {
+		if c.spilledBytes > 0 {
+			m.abort(c, api.AbortCause_ABORT_CAUSE_CONTEXT_LOST)
+			c.observe(call)
+			return
+		}
+		m.removeContext(c)
+		c = nil
+	}
+	switch {
+	case c != nil && c.state == stateAborted:
+	case header.Epoch != 0 && (c == nil || c.epoch != header.Epoch):
+		m.Metrics.Increment(metrics.ContextsLost)
+		call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_CONTEXT_LOST,
+			"partition %d has no context with epoch %d for transaction %s", m.id, header.Epoch, id))
+		return
+	case c == nil:
+		if c = m.admit(call, header); c == nil {
+			return
+		}
+	}
+	if c.call != nil {
+		c.call.Respond(nil)
+	}
+	c.call, c.sequence, c.activityTime = call, header.Sequence, m.Loop.Now()
+	if c.state == stateAborted {
+		m.reportAbort(c)
+	} else {
+		m.execute(c)
+	}
+}
+
+// admit creates the context for a transaction's first request here, or answers
+// call and returns nil.
+func (m *Manager) admit(call Call, header *api.TransactionHeader) *context {
+	threshold := LoadHigh
+	if header.Started {
+		threshold = LoadCritical
+	}
+	if m.shedIfLoaded(call, threshold) {
+		return nil
+	}
+	if m.contextBytes >= m.Settings.BufferBytes {
+		m.shed(call, "the node has no memory for more open transactions")
+		return nil
+	}
+	m.lastEpoch++
+	c := m.openContext(header, m.lastEpoch)
+	if header.Rebuild {
+		m.Metrics.Increment(metrics.ContextsRebuilt)
+	} else if m.hasEnded(c.ID) {
+		c.state, c.abortCause, c.deadline = stateAborted, api.AbortCause_ABORT_CAUSE_ROLLBACK, m.Loop.Now()
+	}
+	return c
+}
+
+// executeStatement needs no recorded result for a repeated statement: its locks
+// are still held, so reading again returns the same rows.
+func (m *Manager) executeStatement(c *context, statement *api.Statement) {
+	if len(statement.Mutations) > 0 && c.bufferedSequence != c.sequence {
+		for _, mutation := range statement.Mutations {
+			if !m.locks.Acquire(&c.Owner, lock.Lock{Key: mutation.Key, Mode: lock.Exclusive}) {
+				return
+			}
+		}
+		for _, mutation := range statement.Mutations {
+			c.writes.put(mutation)
+		}
+		c.bufferedSequence = c.sequence
+	}
+	if m.shouldSpill(c) {
+		m.spill(c)
+		return
+	}
+	for _, read := range statement.Keys {
+		mode := lock.Shared
+		if read.ForUpdate {
+			mode = lock.Exclusive
+		}
+		if !m.acquireReadLock(c, lock.Lock{Key: read.Key, Mode: mode}) {
+			return
+		}
+	}
+	result := &api.ReadResult{}
+	if page := statement.Range; page != nil {
+		// The page's extent is known only after reading it. If the lock is not
+		// free, the rows are discarded and read again later.
+		view := storage.View{TransactionID: c.ID[:]}
+		result.Rows, result.ResumeKey = m.partition.Scan(view, page, c.writes.listRange(page.Start, page.End))
+		if covered, ok := getPageLock(page, result.ResumeKey); ok && !m.acquireReadLock(c, covered) {
+			return
+		}
+	}
+	result.Values = readValues(statement.Keys, func(read *api.KeyRead) *api.Value { return m.readKey(c, read.Key) })
+	m.respond(c, &api.Response{Result: result, Epoch: c.epoch})
+}
+
+// getPageLock returns the lock on the keys that a page covers, or false if it
+// covers none.
+func getPageLock(page *api.RangeRead, resumeKey []byte) (lock.Lock, bool) {
+	covered := lock.Lock{Key: page.Start, End: page.End, IsRange: true, Mode: lock.Shared}
+	if len(resumeKey) > 0 {
+		covered.End = resumeKey
+	}
+	return covered, api.IsBeforeEnd(covered.Key, covered.End)
+}
+
+// readValues reads keys until the response is full.
+func readValues[T any](keys []T, read func(T) *api.Value) []*api.Value {
+	values := make([]*api.Value, 0, len(keys))
+	for byteCount := 0; len(values) < len(keys) && byteCount < api.MaxPageBytes; {
+		value := read(keys[len(values)])
+		values = append(values, value)
+		byteCount += len(value.Value)
+	}
+	return values
+}
+
+// readKey returns the value of key as transaction c sees it.
+func (m *Manager) readKey(c *context, key []byte) *api.Value {
+	if write := c.writes.get(key); write != nil {
+		return storage.GetWrittenValue(write)
+	}
+	return m.partition.Get(storage.View{TransactionID: c.ID[:]}, key)
+}
+
+func (c *context) getReadLockBytes(mode lock.Mode) *int {
+	if mode == lock.Shared {
+		return &c.sharedBytes
+	}
+	return &c.exclusiveBytes
+}
+
+// acquireReadLock escalates first if c has too many read locks, which bounds its
+// prepare record and its part of a handoff.
+func (m *Manager) acquireReadLock(c *context, requested lock.Lock) bool {
+	lockBytes := c.getReadLockBytes(requested.Mode)
+	if *lockBytes >= m.Settings.EscalationBytes {
+		if !m.locks.Escalate(&c.Owner, requested.Mode) {
+			return false
+		}
+		m.Metrics.Increment(metrics.LockEscalations)
+		*lockBytes = 0
+	}
+	lockCount := c.GetLockCount()
+	if !m.locks.Acquire(&c.Owner, requested) {
+		return false
+	}
+	if c.GetLockCount() > lockCount {
+		*lockBytes += getLockBytes(requested)
+	}
+	return true
+}
+
+func getLockBytes(held lock.Lock) int { return len(held.Key) + len(held.End) + keyOverheadBytes }
+
+func (m *Manager) shouldSpill(c *context) bool {
+	const pressureDivisor = 16
+	threshold := m.Settings.SpillBytes
+	if m.contextBytes > m.Settings.BufferBytes/2 {
+		threshold /= pressureDivisor
+	}
+	return c.writes.byteCount > threshold
+}
+
+// spill moves the buffered writes of c into provisional storage, which also takes
+// over their locks, and then continues the statement. Delaying the response
+// until then bounds the memory of a transaction and paces its client.
+func (m *Manager) spill(c *context) {
+	if m.Runtime.IsDiskFull() {
+		m.abort(c, api.AbortCause_ABORT_CAUSE_OVERLOADED)
+		return
+	}
+	c.isSpilling = true
+	m.locks.CancelWait(&c.Owner)
+	m.replica.ScheduleBulk(c.writes.byteCount, m.unlessFrozen(func() {
+		if c.state != stateOpen {
+			return
+		}
+		spilled := c.writes
+		c.writes, c.spilledBytes = writeSet{}, c.spilledBytes+spilled.byteCount
+		m.Metrics.Increment(metrics.Spills)
+		record := &api.TransactionRecord{Id: c.ID[:], Writes: spilled.writes}
+		m.propose(&api.Command{Body: &api.Command_Spill{Spill: record}}, func(storage.Effects) {
+			if c.state != stateOpen || m.isFrozen {
+				return
+			}
+			m.registerProvisionalLocks(c)
+			m.locks.ReleaseRedundant(&c.Owner, spilled.implies)
+			c.isSpilling = false
+			m.execute(c)
+		})
+	}))
+}
+
+func (m *Manager) registerProvisionalLocks(c *context) {
+	m.locks.SetExternal(&c.Owner, func(requested lock.Lock) bool {
+		if requested.IsRange {
+			return m.partition.HasProvisionalRange(c.ID[:], requested.Key, requested.End)
+		}
+		return m.partition.HasProvisionalKey(c.ID[:], requested.Key)
+	})
+}

@@ -1,0 +1,88 @@
+package txn
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/lock"
+)
+
+// maxUnindexedWrites is the size up to which a linear search beats a map.
+const maxUnindexedWrites = 8
+
+// writeSet holds the last buffered write of each key.
+type writeSet struct {
+	writes     []*api.Mutation
+	indexByKey map[string]int
+	byteCount  int
+}
+
+func getWriteBytes(write *api.Mutation) int {
+	return len(write.Key) + len(write.Value) + keyOverheadBytes
+}
+
+// getWriteMode returns the lock that a logged write implies.
+func getWriteMode(write *api.Mutation) lock.Mode {
+	if write.Kind == api.MutationKind_MUTATION_KIND_ADD {
+		return lock.Credit
+	}
+	return lock.Exclusive
+}
+
+func (s *writeSet) findIndex(key []byte) int {
+	if s.indexByKey == nil {
+		return slices.IndexFunc(s.writes, func(write *api.Mutation) bool { return bytes.Equal(write.Key, key) })
+	}
+	if index, found := s.indexByKey[string(key)]; found {
+		return index
+	}
+	return -1
+}
+
+// get returns the write of key, or nil.
+func (s *writeSet) get(key []byte) *api.Mutation {
+	if index := s.findIndex(key); index >= 0 {
+		return s.writes[index]
+	}
+	return nil
+}
+
+func (s *writeSet) put(write *api.Mutation) {
+	s.byteCount += getWriteBytes(write)
+	if index := s.findIndex(write.Key); index >= 0 {
+		s.byteCount -= getWriteBytes(s.writes[index])
+		s.writes[index] = write
+		return
+	}
+	s.writes = append(s.writes, write)
+	if len(s.writes) <= maxUnindexedWrites {
+		return
+	}
+	if s.indexByKey == nil {
+		s.indexByKey = make(map[string]int)
+	}
+	for index := len(s.indexByKey); index < len(s.writes); index++ {
+		s.indexByKey[string(s.writes[index].Key)] = index
+	}
+}
+
+// listRange returns the writes in [start, end), in key order.
+func (s *writeSet) listRange(start, end []byte) (writes []*api.Mutation) {
+	for _, write := range s.writes {
+		if bytes.Compare(start, write.Key) <= 0 && api.IsBeforeEnd(write.Key, end) {
+			writes = append(writes, write)
+		}
+	}
+	slices.SortFunc(writes, func(a, b *api.Mutation) int { return bytes.Compare(a.Key, b.Key) })
+	return writes
+}
+
+// implies reports whether held follows from a write in the set.
+func (s *writeSet) implies(held lock.Lock) bool {
+	if held.IsRange {
+		return false
+	}
+	write := s.get(held.Key)
+	return write != nil && getWriteMode(write) == held.Mode
+}
