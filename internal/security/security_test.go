@@ -1,0 +1,120 @@
+package security
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func createAuthority(t *testing.T) string {
+	directory := t.TempDir()
+	requireNoError(t, CreateAuthority(Options{Directory: directory}))
+	return directory
+}
+
+func TestKeysArePrivateAndNeverOverwrittenSilently(t *testing.T) {
+	authority, directory := createAuthority(t), t.TempDir()
+	requireNoError(t, CreateCertificate(authority, RoleAdmin, nil, Options{Directory: directory}))
+	creators := map[string]func(overwrite bool) error{
+		filepath.Join(authority, authorityKeyFile): func(overwrite bool) error {
+			return CreateAuthority(Options{Directory: authority, Overwrite: overwrite})
+		},
+		filepath.Join(directory, keyFile): func(overwrite bool) error {
+			return CreateCertificate(authority, RoleAdmin, nil, Options{Directory: directory, Overwrite: overwrite})
+		},
+	}
+	for path, create := range creators {
+		original, err := os.ReadFile(path)
+		requireNoError(t, err)
+		for _, overwrite := range []bool{false, true} {
+			createErr := create(overwrite)
+			current, err := os.ReadFile(path)
+			requireNoError(t, err)
+			if isReplaced := !bytes.Equal(current, original); isReplaced != overwrite || (createErr == nil) != overwrite {
+				t.Errorf("%s with Overwrite %t: replaced = %t, error = %v", path, overwrite, isReplaced, createErr)
+			}
+			info, err := os.Stat(path)
+			requireNoError(t, err)
+			if info.Mode() != 0o600 {
+				t.Errorf("%s has mode %v, expected 0600", path, info.Mode())
+			}
+		}
+	}
+}
+
+func TestReloadKeepsCredentialsThatWork(t *testing.T) {
+	const host = "db1.test"
+	authority := createAuthority(t)
+	testCases := []struct {
+		name     string
+		role     Role
+		host     string
+		lifetime time.Duration
+		expected string
+	}{
+		{"client certificate", RoleAdmin, host, 0, `role "admin"`},
+		{"other host", RoleNode, "db2.test", 0, "not db1.test"},
+		{"expired", RoleNode, host, time.Nanosecond, "expired"},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			options := Options{Directory: t.TempDir(), Overwrite: true}
+			requireNoError(t, CreateCertificate(authority, RoleNode, []string{host}, options))
+			credentials, err := LoadNodeCredentials(options.Directory, host)
+			requireNoError(t, err)
+			original := credentials.GetConfig()
+
+			options.Lifetime = testCase.lifetime
+			requireNoError(t, CreateCertificate(authority, testCase.role, []string{testCase.host}, options))
+			if err := credentials.Reload(); err == nil || !strings.Contains(err.Error(), testCase.expected) {
+				t.Errorf("Reload = %v, expected an error with %q", err, testCase.expected)
+			}
+			if credentials.GetConfig() != original {
+				t.Error("a failed Reload replaced the configuration")
+			}
+		})
+	}
+}
+
+func TestAuthorizeRequestCoversEveryRequestType(t *testing.T) {
+	applicationTypes := []string{"statement", "commit", "finish", "status", "read", "keep_alive", "pin", "unpin", "locate", "get_routes"}
+	fields := (&api.Request{}).ProtoReflect().Descriptor().Oneofs().ByName("body").Fields()
+	for index := range fields.Len() {
+		field, request := fields.Get(index), &api.Request{PartitionId: 1}
+		request.ProtoReflect().Mutable(field)
+		expected := slices.Contains(applicationTypes, string(field.Name()))
+		if err := AuthorizeRequest(RoleApplication, request); (err == nil) != expected {
+			t.Errorf("application sends %s: error = %v, expected permission = %t", field.Name(), err, expected)
+		}
+		request.PartitionId = api.MetadataPartitionID
+		if AuthorizeRequest(RoleApplication, request) == nil {
+			t.Errorf("application may send %s to the metadata partition", field.Name())
+		}
+		requireNoError(t, AuthorizeRequest(RoleAdmin, request))
+	}
+}
+
+func TestApplicationCannotEnlistMetadataPartition(t *testing.T) {
+	participants := []uint64{1, api.MetadataPartitionID}
+	for _, request := range []*api.Request{
+		{PartitionId: 1, Body: &api.Request_Commit{Commit: &api.Commit{Participants: participants}}},
+		{PartitionId: 1, Body: &api.Request_Finish{Finish: &api.Finish{Outcome: &api.Outcome{Participants: participants}}}},
+	} {
+		if AuthorizeRequest(RoleApplication, request) == nil {
+			t.Errorf("application may send %v", request)
+		}
+	}
+}
