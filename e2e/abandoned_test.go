@@ -1,0 +1,86 @@
+package e2e
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/router"
+)
+
+func TestLocksOfVanishedClientAreReclaimed(t *testing.T) {
+	c := startCluster(t)
+	idle := c.begin(c.store, rows{"idle": "client is alive"})
+	vanished := c.connect(false)
+	small := c.begin(vanished, rows{"alice": "lost", "zoe": "lost"})
+	large := c.beginSpilled(vanished, generateRows("large/", largeWriteBytes))
+	c.requireSuccess(vanished.Close())
+	c.switchLeaders(2)
+
+	expected := rows{"alice": "1", "large/00000": "1", "zoe": "1"}
+	c.commitRows(expected)
+	c.requireStatus(small.ID(), client.StatusAborted)
+	c.requireStatus(large.ID(), client.StatusAborted)
+	c.requireSuccess(idle.Commit(c.ctx))
+	expected["idle"] = "client is alive"
+	c.requireRows(expected)
+}
+
+func TestTransactionTimeoutReleasesLocksAcrossSwitch(t *testing.T) {
+	c := startCluster(t)
+	txn := c.store.Begin(client.WithTimeout(2 * time.Second))
+	c.requireSuccess(errors.Join(txn.Put(c.ctx, []byte("key"), []byte("expired")), txn.Flush(c.ctx)))
+	c.switchLeaders(2)
+	c.commitRows(rows{"key": "later"})
+	if err := txn.Commit(c.ctx); !errors.Is(err, client.ErrTimeout) {
+		t.Errorf("Commit returned %v, expected %v", err, client.ErrTimeout)
+	}
+	c.requireRows(rows{"key": "later"})
+}
+
+// sendPrepare acts as a client that stops after one request of a commit on both
+// partitions. It returns the partition's answer.
+func (c *testCluster) sendPrepare(id client.TransactionID, partitionID uint64, key string) api.TransactionState {
+	c.t.Helper()
+	routes, err := router.Connect(c.ctx, c.GetEndpoints(), nil)
+	c.requireSuccess(err)
+	defer routes.Close()
+	commit := &api.Commit{
+		Header:       &api.TransactionHeader{Id: id[:], Priority: id.StartTime(), Sequence: 1, TimeoutMs: uint32(testTimeout.Milliseconds())},
+		Participants: partitionIDs,
+		Mutations:    []*api.Mutation{{Kind: api.MutationKind_MUTATION_KIND_ADD, Key: []byte(key), Delta: 1}},
+	}
+	response, err := routes.Call(c.ctx, &api.Request{PartitionId: partitionID, RangeGeneration: 1, Body: &api.Request_Commit{Commit: commit}}, 0)
+	c.requireSuccess(err)
+	return response.GetOutcome().GetState()
+}
+
+func TestCommitPreparedEverywhereCompletesWithoutItsClient(t *testing.T) {
+	c := startCluster(t)
+	id := api.NewTransactionID(time.Now().UnixNano(), 1, 1)
+	c.sendPrepare(id, 1, "alice")
+	c.sendPrepare(id, 2, "zoe")
+	c.requireSuccess(c.Kill(1))
+	c.requireRows(rows{"alice": "1", "zoe": "1"})
+	c.requireStatus(id, client.StatusCommitted)
+
+	if state := c.sendPrepare(id, 2, "zoe"); state != api.TransactionState_TRANSACTION_STATE_COMMITTED {
+		t.Errorf("repeated prepare returned %s, expected the original outcome", state)
+	}
+	c.requireRows(rows{"alice": "1", "zoe": "1"})
+}
+
+func TestPartlyPreparedCommitAbortsAndRefusesDelayedPrepare(t *testing.T) {
+	c := startCluster(t)
+	id := api.NewTransactionID(time.Now().UnixNano(), 1, 1)
+	c.sendPrepare(id, 2, "zoe")
+	c.commitRows(rows{"zoe": "10"})
+	c.switchLeaders(2)
+	if state := c.sendPrepare(id, 1, "alice"); state != api.TransactionState_TRANSACTION_STATE_ABORTED {
+		t.Errorf("delayed prepare returned %s, expected it to be refused", state)
+	}
+	c.requireStatus(id, client.StatusAborted)
+	c.requireRows(rows{"zoe": "10"})
+}

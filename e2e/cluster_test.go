@@ -1,0 +1,144 @@
+package e2e
+
+import (
+	"context"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/linkproxy"
+	"github.com/handoffdb/handoffdb/internal/localcluster"
+	"github.com/handoffdb/handoffdb/internal/testbinary"
+	"github.com/handoffdb/handoffdb/internal/verify"
+)
+
+const (
+	// testTimeout ends a test that is stuck. It is not a speed target.
+	testTimeout  = 90 * time.Second
+	pollInterval = 5 * time.Millisecond
+	// maxLogTailBytes bounds the output of each node after a failure.
+	maxLogTailBytes = 4 << 10
+)
+
+// partitionIDs are the partitions of a test cluster: the keys below "m", and the rest.
+var partitionIDs = []uint64{1, 2}
+
+func TestMain(m *testing.M) { testbinary.Main(m) }
+
+// testCluster is three nodes behind link proxies. Its methods fail the test on an
+// error, so they must run on the test's goroutine.
+type testCluster struct {
+	*localcluster.Cluster
+	t     *testing.T
+	ctx   context.Context
+	mesh  *linkproxy.Mesh
+	admin *admin.Admin
+	// store does not rebuild transactions.
+	store *client.Client
+}
+
+// startCluster marks t as parallel, and returns a cluster in which node 1 leads
+// both partitions.
+func startCluster(t *testing.T) *testCluster {
+	t.Parallel()
+	options := localcluster.Options{Directory: t.TempDir(), Binary: testbinary.GetPath(t), SplitKeys: []string{"m"}}
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	c := &testCluster{t: t, ctx: ctx}
+	var err error
+	c.Cluster, c.mesh, err = linkproxy.StartCluster(ctx, options)
+	c.requireSuccess(err)
+	t.Cleanup(c.stopAndCheckLogs)
+	c.admin, err = admin.Connect(ctx, c.GetClientConfig())
+	c.requireSuccess(err)
+	t.Cleanup(func() { c.admin.Close() })
+	c.store = c.connect(false)
+	c.switchLeaders(1)
+	return c
+}
+
+func (c *testCluster) stopAndCheckLogs() {
+	defer c.mesh.Close()
+	for _, err := range []error{c.Stop(), verify.CheckLogs(c.Cluster)} {
+		if err != nil {
+			c.t.Error(err)
+		}
+	}
+	for _, node := range c.Nodes {
+		if content, err := os.ReadFile(c.GetLogPath(node.ID)); err == nil && c.t.Failed() {
+			c.t.Logf("log of node %d ends with:\n%s", node.ID, content[max(0, len(content)-maxLogTailBytes):])
+		}
+	}
+}
+
+func (c *testCluster) connect(canRebuild bool) *client.Client {
+	c.t.Helper()
+	config := c.GetClientConfig()
+	config.DisableRebuild = !canRebuild
+	store, err := client.Connect(c.ctx, config)
+	c.requireSuccess(err)
+	c.t.Cleanup(func() { store.Close() })
+	return store
+}
+
+func (c *testCluster) requireSuccess(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *testCluster) waitUntil(description string, isSatisfied func() bool) {
+	c.t.Helper()
+	for !isSatisfied() {
+		if c.ctx.Err() != nil {
+			c.t.Fatalf("timeout while waiting until %s", description)
+		}
+		time.Sleep(pollInterval)
+	}
+}
+
+func (c *testCluster) waitUntilHealthy() {
+	c.t.Helper()
+	c.requireSuccess(verify.WaitUntilHealthy(c.ctx, c.Cluster, c.admin))
+}
+
+// switchLeaders makes nodeID the leader of both partitions.
+func (c *testCluster) switchLeaders(nodeID uint64) {
+	c.t.Helper()
+	for _, partitionID := range partitionIDs {
+		_, err := c.admin.TransferLeader(c.ctx, partitionID, nodeID)
+		c.requireSuccess(err)
+	}
+}
+
+func (c *testCluster) locatePartition(partitionID uint64) *api.Route {
+	c.t.Helper()
+	route, err := c.admin.LocatePartition(c.ctx, partitionID)
+	c.requireSuccess(err)
+	return route
+}
+
+func (c *testCluster) getNodeStatus(nodeID uint64) *api.NodeStatus {
+	c.t.Helper()
+	status, err := c.admin.GetNodeStatus(c.ctx, nodeID)
+	c.requireSuccess(err)
+	return status
+}
+
+func (c *testCluster) listTransactions() []*api.TransactionInfo {
+	c.t.Helper()
+	transactions, err := c.admin.ListTransactions(c.ctx, 0)
+	c.requireSuccess(err)
+	return transactions
+}
+
+// startTask runs task in the background, and returns a channel with its result.
+func startTask(task func() error) <-chan error {
+	result := make(chan error, 1)
+	go func() { result <- task() }()
+	return result
+}

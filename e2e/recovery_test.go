@@ -1,0 +1,103 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/handoffdb/handoffdb/client"
+)
+
+func (c *testCluster) getDataDirectory(nodeID uint64) string { return c.Nodes[nodeID-1].DataDirectory }
+
+// restartAllNodes kills every node before it starts any.
+func (c *testCluster) restartAllNodes() {
+	c.t.Helper()
+	c.requireSuccess(errors.Join(c.Pause(1), c.Pause(2), c.Pause(3), c.Kill(1), c.Kill(2), c.Kill(3)))
+	c.requireSuccess(errors.Join(c.Restart(1), c.Restart(2), c.Restart(3)))
+}
+
+func TestKillingAllNodesUnderLoadLosesNoAcknowledgedCommit(t *testing.T) {
+	c := startCluster(t)
+	l := c.startLoad(16, func(name string) error {
+		return c.store.Apply(c.ctx, client.Insert([]byte("ledger/"+name), nil), client.Add([]byte("total"), 1))
+	})
+	for range 3 {
+		l.waitForSteps(200)
+		c.restartAllNodes()
+	}
+	l.waitForSteps(200)
+	commitCount, actual := l.stop(), c.scanAll()
+	if ledgerCount := len(actual) - 1; ledgerCount != commitCount || actual["total"] != strconv.Itoa(commitCount) {
+		t.Errorf("store has %d ledger rows and total %q, expected %d", ledgerCount, actual["total"], commitCount)
+	}
+}
+
+func TestNodeWithWipedDiskRejoins(t *testing.T) {
+	c := startCluster(t)
+	expected := rows{"alice": "1", "zoe": "2"}
+	c.commitRows(expected)
+	c.requireSuccess(errors.Join(c.Kill(2), os.RemoveAll(c.getDataDirectory(2)), c.Restart(2)))
+	c.waitUntilHealthy()
+	c.switchLeaders(2)
+	c.requireSuccess(c.Kill(1))
+	c.requireRows(expected)
+}
+
+// Only nodes 1 and 2 have the commit when node 2 loses it. If node 2 voted for
+// node 3 while node 1 is down, the commit would be lost.
+func TestNodeWithOldOrEmptyDiskDoesNotVoteCommitAway(t *testing.T) {
+	for _, disk := range []string{"old", "empty"} {
+		t.Run(disk, func(t *testing.T) {
+			c := startCluster(t)
+			directory, replacement := c.getDataDirectory(2), filepath.Join(t.TempDir(), "replacement")
+			c.requireSuccess(os.Mkdir(replacement, 0o700))
+			if disk == "old" {
+				c.requireSuccess(errors.Join(c.Kill(2), os.CopyFS(replacement, os.DirFS(directory)), c.Restart(2)))
+				c.waitUntilHealthy()
+			}
+			c.requireSuccess(c.Kill(3))
+			c.commitRows(rows{"alice": "acknowledged"})
+			c.requireSuccess(errors.Join(c.Kill(1), c.Kill(2), os.RemoveAll(directory), os.Rename(replacement, directory)))
+			c.requireSuccess(errors.Join(c.Restart(2), c.Restart(3)))
+
+			routes, err := c.admin.ListPartitions(c.ctx)
+			c.requireSuccess(err)
+			if routes[0].LeaderId != 0 {
+				t.Errorf("node %d leads a partition whose last commit only node 1 has", routes[0].LeaderId)
+			}
+			if output := c.runCommand("node", "list"); !strings.Contains(output, "node 1") {
+				t.Errorf("node list printed %q, expected it to say that replicas wait for node 1", output)
+			}
+			c.requireSuccess(c.Restart(1))
+			c.requireRows(rows{"alice": "acknowledged"})
+		})
+	}
+}
+
+func TestCorruptLogIsRefusedWithClearMessage(t *testing.T) {
+	// corruptOffset is inside the first record, which later records follow.
+	const corruptOffset = 4096 + 40
+	c := startCluster(t)
+	expected := rows{"alice": "1", "zoe": "2"}
+	c.commitRows(expected)
+	c.waitUntilHealthy()
+	c.requireSuccess(c.Kill(3))
+	segments, err := filepath.Glob(filepath.Join(c.getDataDirectory(3), "wal", "*.log"))
+	if err != nil || len(segments) == 0 {
+		t.Fatalf("log segments are %v, %v, expected at least one", segments, err)
+	}
+	content, err := os.ReadFile(segments[0])
+	c.requireSuccess(err)
+	content[corruptOffset] ^= 1
+	c.requireSuccess(os.WriteFile(segments[0], content, 0o600))
+
+	err = c.Restart(3)
+	if err == nil || !strings.Contains(err.Error(), "corrupt") || !strings.Contains(err.Error(), segments[0]) {
+		t.Errorf("restart returned %v, expected a message that calls %s corrupt", err, segments[0])
+	}
+	c.requireRows(expected)
+}
