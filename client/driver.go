@@ -19,7 +19,7 @@ const maxReadKeyBytes = 1 << 20
 // rebuilds lost contexts. Its error is why the transaction cannot continue; the
 // caller decides whether that makes it aborted.
 func (t *Txn) drive(ctx context.Context) error {
-	if err := ctx.Err(); err != nil {
+	if err := t.client.router.CheckUsable(ctx); err != nil {
 		return t.convertRouterError(err)
 	}
 	if t.client.platform.GetMonotonicTime() >= t.deadline {

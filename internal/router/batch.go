@@ -152,7 +152,7 @@ func (b *Batch) Start(call *Call) {
 // closed. The batch must not be empty.
 func (b *Batch) Wait(ctx context.Context) (*Call, error) {
 	for len(b.completed) == 0 {
-		if err := b.router.checkUsable(ctx); err != nil {
+		if err := b.router.CheckUsable(ctx); err != nil {
 			return nil, b.calls[0].describeFailure(err)
 		}
 		now := b.router.platform.GetMonotonicTime()

@@ -187,6 +187,9 @@ func (c *cache) mergeRoute(route *api.Route) {
 	if cached := p.route.Load(); cached.Partition == nil || route.Partition.Generation > cached.Partition.Generation {
 		p.route.Store(&api.Route{Partition: route.Partition, LeaderId: cached.LeaderId, Term: cached.Term})
 		c.indexPartition(p, route.Partition)
+		if !route.Partition.HasReplica(cached.LeaderId) {
+			p.setLeader(0, cached.Term)
+		}
 	}
 	if term := p.route.Load().Term; route.Term > term || route.Term == term && route.LeaderId != 0 {
 		p.setLeader(route.LeaderId, route.Term)

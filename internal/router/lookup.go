@@ -35,7 +35,7 @@ func (r *Router) fetchSpan(ctx context.Context, key []byte, deadline time.Durati
 			return span, nil
 		}
 		now := r.platform.GetMonotonicTime()
-		err := r.checkUsable(ctx)
+		err := r.CheckUsable(ctx)
 		if err == nil && deadline != 0 && now >= deadline {
 			err = ErrDeadline
 		}

@@ -159,7 +159,7 @@ func (r *Router) HasSplit(span *api.Descriptor) bool {
 
 // Call executes one request on a partition's leader.
 func (r *Router) Call(ctx context.Context, request *api.Request, deadline time.Duration) (*api.Response, error) {
-	if err := ctx.Err(); err != nil {
+	if err := r.CheckUsable(ctx); err != nil {
 		return nil, err
 	}
 	batch := r.NewBatch()
@@ -243,8 +243,8 @@ func (r *Router) AddJitter(delay time.Duration) time.Duration {
 	return delay + time.Duration(r.platform.GetRandom()%uint64(delay/2+1))
 }
 
-// checkUsable returns why a blocking operation must end, if it must.
-func (r *Router) checkUsable(ctx context.Context) error {
+// CheckUsable returns ErrClosed, the error of ctx, or nil.
+func (r *Router) CheckUsable(ctx context.Context) error {
 	if r.isClosed.Load() {
 		return ErrClosed
 	}
