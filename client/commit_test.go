@@ -56,7 +56,7 @@ func TestCommitFinishesAtMaximumPrepareTimestamp(t *testing.T) {
 			s.Errorf("home partition is %d, expected 1", home)
 		}
 		txn.Rollback()
-		requireErrorType[*InvalidError](s, txn.Commit(s.ctx))
+		checkErrorType[*InvalidError](s, txn.Commit(s.ctx))
 	})
 }
 
@@ -139,7 +139,7 @@ func TestExpiredOutcomeIsUnknown(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.expect("p1 commit #1 [1] put(a=1)", expired)
 		s.expect("p1 status settle", expired)
-		requireErrorType[*OutcomeUnknownError](s, s.client.Put(s.ctx, []byte("a"), []byte("1")))
+		checkErrorType[*OutcomeUnknownError](s, s.client.Put(s.ctx, []byte("a"), []byte("1")))
 	})
 }
 
@@ -202,7 +202,7 @@ func TestOverloadShedsOnlyUnstartedTransactions(t *testing.T) {
 		s.expect("p1 statement #1 get(a)", overloaded)
 		s.expect("p1 finish aborted", nil)
 		_, _, err = s.client.Begin().Get(s.ctx, []byte("a"))
-		requireErrorType[*OverloadedError](s, err)
+		checkErrorType[*OverloadedError](s, err)
 
 		txn := s.beginPayment()
 		s.expect(payerCommit, newPrepared(20))
@@ -219,7 +219,7 @@ func TestRunLimitsRetriesAfterOverload(t *testing.T) {
 		s.SetFallback(func(string, *api.Request) *api.Response { return overloaded })
 		const retryCount = maxRetryDebt / retryCost
 		startTime := time.Now()
-		requireErrorType[*OverloadedError](s, s.client.Delete(s.ctx, []byte("a")))
+		checkErrorType[*OverloadedError](s, s.client.Delete(s.ctx, []byte("a")))
 		if count, duration := s.client.GetStatistics().Attempts, time.Since(startTime); count != retryCount+1 || duration != retryCount*50*time.Millisecond {
 			s.Errorf("Run made %d attempts in %v, expected %d that are 50ms apart", count, duration, retryCount+1)
 		}

@@ -71,6 +71,11 @@ func requireErrorType[E error](s *scenario, err error) E {
 	return typed
 }
 
+func checkErrorType[E error](s *scenario, err error) {
+	s.Helper()
+	_ = requireErrorType[E](s, err)
+}
+
 // lockKeys reads the space-separated keys for update, and checks their values.
 func (s *scenario) lockKeys(txn *Txn, keys, expected string) {
 	s.Helper()

@@ -164,9 +164,9 @@ func TestSnapshotPinsSplitPartsAndReadsAtMaximum(t *testing.T) {
 		s.expect("p3/2 read @30 scan(g,m)", newRows(0, "g=1", ""))
 		s.expect("p2 read @30 scan(m,y)", newRows(0, "x=2", ""))
 		s.checkRows(snapshot.Scan(s.ctx, []byte("g"), []byte("y")), "g=1 x=2")
-		requireErrorType[*InvalidError](s, getScanError(snapshot.Scan(s.ctx, []byte("g"), nil)))
+		checkErrorType[*InvalidError](s, getScanError(snapshot.Scan(s.ctx, []byte("g"), nil)))
 		_, _, err = snapshot.Get(s.ctx, []byte("a"))
-		requireErrorType[*InvalidError](s, err)
+		checkErrorType[*InvalidError](s, err)
 
 		s.expect("p1 unpin", nil)
 		s.expect("p3 unpin", nil)
