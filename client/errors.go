@@ -102,7 +102,8 @@ func (e *ConditionError) Error() string { return fmt.Sprintf("condition on key %
 func IsRetryable(err error) bool {
 	_, isAborted := errors.AsType[*AbortedError](err)
 	_, isOverloaded := errors.AsType[*OverloadedError](err)
-	return isAborted || isOverloaded
+	_, isUnknown := errors.AsType[*OutcomeUnknownError](err)
+	return (isAborted || isOverloaded) && !isUnknown
 }
 
 // convertAbortedOutcome returns the error that describes an aborted outcome.
