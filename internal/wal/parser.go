@@ -61,6 +61,10 @@ func (p *parser) parseSegment(sequence uint64, path string, data []byte) error {
 			continue
 		}
 		if offset != chainOffset || header.position != p.endPosition {
+			if offset != chainOffset && p.endPath != path {
+				// The first group of this segment is unreadable.
+				p.endPath, p.endOffset = path, chainOffset
+			}
 			return p.buildGapError(path, offset, header)
 		}
 		payload, isValid := header.decodePayload(data[offset:])
@@ -89,6 +93,6 @@ func (p *parser) parseSegment(sequence uint64, path string, data []byte) error {
 // buildGapError describes a group header that does not continue the chain.
 func (p *parser) buildGapError(path string, offset int, header groupHeader) error {
 	return &CorruptionError{Path: p.endPath, Offset: p.endOffset, Reason: fmt.Sprintf(
-		"the group after this offset is corrupt or missing: position %d is followed by position %d in %s at offset %d",
+		"the group at position %d is corrupt or missing, but position %d follows in %s at offset %d",
 		p.endPosition, header.position, path, offset)}
 }
