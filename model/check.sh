@@ -1,0 +1,58 @@
+#!/usr/bin/env bash
+# Verifies handoff.pml exhaustively for each workload, and requires each planted
+# bug to violate the property that should detect it. Needs spin and a C compiler.
+set -euo pipefail
+
+model_directory=$(cd "$(dirname "$0")" && pwd)
+build_directory=$(mktemp -d)
+trap 'rm -rf "$build_directory"' EXIT
+
+# run_verifier OPTIMIZATION MACRO... prints the verifier's report.
+run_verifier() (
+	optimization=$1
+	shift
+	cd "$(mktemp -d "$build_directory/XXXXXX")" &&
+		cp "$model_directory"/*.pml . &&
+		spin "${@/#/-D}" -a handoff.pml &&
+		cc "$optimization" -w -DSAFETY -DNOREDUCE -DMEMLIM=1500 -o pan pan.c &&
+		./pan -n -w22 -m1000000
+)
+
+fail() {
+	printf 'FAIL %s\n%s\n' "$1" "$2" >&2
+	exit 1
+}
+
+# verify_workload WORKLOAD
+verify_workload() {
+	local report
+	report=$(run_verifier -O1 "WORKLOAD_$1" 2>&1) || fail "$1: the verifier did not run" "$report"
+	# The verifier also reports no errors if it runs out of depth or memory.
+	if ! grep -q 'errors: 0$' <<<"$report" || grep -qE 'too small|not completed|MEMLIM' <<<"$report"; then
+		fail "$1: expected a complete search without errors" "$report"
+	fi
+	echo "ok   $1: $(awk '/states, stored/ { print $1 }' <<<"$report") states"
+}
+
+# detect_bug BUG WORKLOAD PROPERTY
+detect_bug() {
+	local report
+	report=$(run_verifier -O0 "BUG_$1" "WORKLOAD_$2" "PROPERTIES=$3" 2>&1) || fail "$1: the verifier did not run" "$report"
+	grep -q '^pan:1: assertion violated' <<<"$report" || fail "$1: expected a violation of $3" "$report"
+	echo "ok   $1 violates $3"
+}
+
+verify_workload TRANSFER
+verify_workload PAYMENT
+verify_workload WRITE_SKEW
+verify_workload SINGLE_PARTITION
+
+detect_bug READ_LOCKS_DROPPED WRITE_SKEW SERIALIZABILITY
+detect_bug HANDOFF_REUSED SINGLE_PARTITION NO_LOST_UPDATE
+detect_bug SERVING_AFTER_SEAL SINGLE_PARTITION NO_LOST_UPDATE
+detect_bug EPOCH_IGNORED SINGLE_PARTITION NO_LOST_UPDATE
+detect_bug TAKEOVER_BEFORE_SEAL PAYMENT CONTEXT_KEPT
+detect_bug STATUS_WITHOUT_FENCE PAYMENT AGREEMENT
+detect_bug RESOLUTION_WITHOUT_FENCE PAYMENT ATOMICITY
+detect_bug DUPLICATE_PREPARE PAYMENT EXACTLY_ONCE
+detect_bug PARTICIPANT_NEVER_ASKS PAYMENT RESOLUTION
