@@ -112,41 +112,26 @@ func (h *Harness) startTemporaryCluster(ctx context.Context, options Options) er
 	}
 	h.addCleanup(func(context.Context) error { return os.RemoveAll(directory) })
 	options.Temporary.Directory = directory
-	var meshErr error
-	if options.UsesProxies {
-		options.Temporary.GetNodeArguments = func(id uint64, nodes []localcluster.Node) []string {
-			if h.mesh == nil && meshErr == nil {
-				meshErr = h.startMesh(nodes)
-			}
-			if meshErr != nil {
-				return nil
-			}
-			return h.mesh.GetServerArguments(id)
-		}
-	}
 	h.logProgress("starting a temporary cluster of %d nodes and %d partitions", options.Temporary.NodeCount, options.Temporary.PartitionCount)
-	if h.processes, err = localcluster.Start(ctx, options.Temporary); err != nil {
+	if options.UsesProxies {
+		h.processes, h.mesh, err = linkproxy.StartCluster(ctx, options.Temporary)
+	} else {
+		h.processes, err = localcluster.Start(ctx, options.Temporary)
+	}
+	if err != nil {
 		return err
 	}
 	h.addCleanup(func(context.Context) (err error) {
+		if h.mesh != nil {
+			defer h.mesh.Close()
+		}
 		for _, node := range h.processes.Nodes {
 			err = errors.Join(err, h.processes.Kill(node.ID))
 		}
 		return err
 	})
 	h.config = h.processes.GetClientConfig()
-	return meshErr
-}
-
-func (h *Harness) startMesh(nodes []localcluster.Node) (err error) {
-	addresses := map[uint64]string{}
-	for _, node := range nodes {
-		addresses[node.ID] = node.Address
-	}
-	if h.mesh, err = linkproxy.Start(addresses); err == nil {
-		h.addCleanup(func(context.Context) error { h.mesh.Close(); return nil })
-	}
-	return err
+	return nil
 }
 
 func (h *Harness) connectCluster(ctx context.Context) (err error) {
