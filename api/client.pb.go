@@ -1493,10 +1493,10 @@ type Commit struct {
 	Participants []uint64     `protobuf:"varint,2,rep,packed,name=participants,proto3" json:"participants,omitempty"`
 	Conditions   []*Condition `protobuf:"bytes,3,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	Mutations    []*Mutation  `protobuf:"bytes,4,rep,name=mutations,proto3" json:"mutations,omitempty"`
-	// For a transaction without mutations or conditions on any partition:
-	// release the locks and confirm leadership, with no log entry. The outcome is
-	// not recorded. After CONTEXT_LOST the client rebuilds every participant and
-	// commits without this flag.
+	// For a transaction on one partition without mutations or conditions: confirm
+	// leadership and release the locks, with no log entry. The outcome is not
+	// recorded. A reader of several partitions must log its commit, which carries
+	// timestamps between them and so orders it against snapshots.
 	ReadOnly      bool `protobuf:"varint,5,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1,0 +1,187 @@
+// Package liveness detects failures per pair of nodes, so that idle partitions
+// need no heartbeats of their own. Its verdicts only time elections; no promise
+// depends on them.
+//
+// A Detector performs no I/O and is not safe for concurrent use.
+package liveness
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+const (
+	// PingInterval is how often the caller calls Tick.
+	PingInterval = 100 * time.Millisecond
+	// echoTimeout is the age at which a peer's last echo makes it unreachable. An
+	// echo is up to two intervals old in normal operation, so a peer is suspected
+	// after 450 to 650 ms of silence.
+	echoTimeout = 650 * time.Millisecond
+	// lateTickDelay is the gap between ticks that shows that this process was
+	// paused or starved. Silence during such a gap is not held against peers.
+	lateTickDelay = 250 * time.Millisecond
+	// replyDuration is how long pings go to a peer after it asked for them.
+	replyDuration = 2 * time.Second
+	// deadPingTicks spaces the pings to a dead peer.
+	deadPingTicks = 3
+)
+
+type peerState struct {
+	// last is the newest ping from the peer, or nil.
+	last *api.Ping
+	// echoTime is the send time of the newest of our pings that the peer echoed.
+	echoTime time.Duration
+	// disconnectTime makes echoes of earlier pings count for nothing.
+	disconnectTime time.Duration
+	isReachable    bool
+	healthyTime    time.Duration
+	isMonitored    bool
+	replyDeadline  time.Duration
+}
+
+// Detector tracks the peers of one node.
+type Detector struct {
+	// Self is this node's own state, which the caller keeps current.
+	Self Peer
+
+	nodeID      uint64
+	deadTimeout time.Duration
+	send        func(nodeID uint64, ping *api.Ping)
+	peers       map[uint64]*peerState
+	tickTime    time.Duration
+	tickCount   int
+	view        View
+}
+
+// NewDetector returns a detector that sends pings through send, which may fill
+// in further fields.
+func NewDetector(nodeID, incarnation uint64, deadTimeout time.Duration, send func(uint64, *api.Ping)) *Detector {
+	return &Detector{
+		Self:   Peer{Incarnation: incarnation, IsReachable: true},
+		nodeID: nodeID, deadTimeout: deadTimeout, send: send, peers: make(map[uint64]*peerState),
+	}
+}
+
+func (d *Detector) getPeer(nodeID uint64, now time.Duration) *peerState {
+	if d.peers[nodeID] == nil {
+		d.peers[nodeID] = &peerState{healthyTime: now, echoTime: -1, disconnectTime: -1}
+	}
+	return d.peers[nodeID]
+}
+
+// SetMonitored sets the peers whose state this node needs.
+func (d *Detector) SetMonitored(nodeIDs []uint64, now time.Duration) {
+	for _, peer := range d.peers {
+		peer.isMonitored = false
+	}
+	for _, id := range nodeIDs {
+		if id != d.nodeID {
+			d.getPeer(id, now).isMonitored = true
+		}
+	}
+}
+
+// Tick expires silent peers and pings all peers.
+func (d *Detector) Tick(now time.Duration) {
+	gap := now - d.tickTime
+	d.tickTime = now
+	d.tickCount++
+	for id, peer := range d.peers {
+		if gap > lateTickDelay {
+			peer.echoTime = min(peer.echoTime+gap, now)
+			peer.healthyTime = min(peer.healthyTime+gap, now)
+		}
+		if now-peer.echoTime >= echoTimeout {
+			peer.isReachable = false
+		}
+		if !peer.isMonitored && now >= peer.replyDeadline {
+			delete(d.peers, id)
+		}
+	}
+	d.PingPeers(now)
+}
+
+// PingPeers sends this node's state to all peers.
+func (d *Detector) PingPeers(now time.Duration) {
+	for _, id := range slices.Sorted(maps.Keys(d.peers)) {
+		if d.view[id].IsReachable || !d.view[id].IsDead || d.tickCount%deadPingTicks == 0 {
+			d.sendPing(id, now)
+		}
+	}
+}
+
+func (d *Detector) sendPing(nodeID uint64, now time.Duration) {
+	peer := d.peers[nodeID]
+	d.send(nodeID, &api.Ping{
+		Incarnation: d.Self.Incarnation, SendTime: int64(now), Monitoring: peer.isMonitored,
+		EchoIncarnation: peer.last.GetIncarnation(), EchoTime: peer.last.GetSendTime(),
+		Stalled: d.Self.IsStalled, Draining: d.Self.IsDraining,
+	})
+}
+
+// HandlePing processes a ping, and reports whether the view may have changed.
+func (d *Detector) HandlePing(nodeID uint64, ping *api.Ping, now time.Duration) (isChanged bool) {
+	peer := d.getPeer(nodeID, now)
+	isNewProcess := ping.Incarnation != peer.last.GetIncarnation()
+	if !isNewProcess && ping.SendTime < peer.last.GetSendTime() {
+		return false
+	}
+	isAfterSilence := isNewProcess || time.Duration(ping.SendTime-peer.last.GetSendTime()) > lateTickDelay
+	wasReachable := peer.isReachable && !isNewProcess
+	peer.last, peer.isReachable = ping, wasReachable
+	if ping.Monitoring {
+		peer.replyDeadline = now + replyDuration
+	}
+	echoTime := time.Duration(ping.EchoTime)
+	if ping.EchoIncarnation == d.Self.Incarnation && echoTime > peer.disconnectTime && now-echoTime < echoTimeout {
+		peer.echoTime, peer.isReachable = max(peer.echoTime, echoTime), true
+	}
+	// An early reply completes the exchange of echoes with a returning peer in two
+	// round trips instead of two intervals.
+	if isAfterSilence || peer.isReachable && !wasReachable {
+		d.sendPing(nodeID, now)
+	}
+	return d.evaluate(peer, now) != d.view[nodeID]
+}
+
+// HandleDisconnect makes a peer unreachable until it echoes a later ping.
+func (d *Detector) HandleDisconnect(nodeID uint64, now time.Duration) {
+	if peer := d.peers[nodeID]; peer != nil {
+		peer.isReachable, peer.disconnectTime = false, now
+	}
+}
+
+// GetLastPing returns the newest ping from nodeID, or nil.
+func (d *Detector) GetLastPing(nodeID uint64) *api.Ping {
+	if peer := d.peers[nodeID]; peer != nil {
+		return peer.last
+	}
+	return nil
+}
+
+func (d *Detector) evaluate(peer *peerState, now time.Duration) Peer {
+	result := Peer{
+		Incarnation: peer.last.GetIncarnation(), IsReachable: peer.isReachable,
+		IsStalled: peer.last.GetStalled(), IsDraining: peer.last.GetDraining(),
+	}
+	if result.IsHealthy() {
+		peer.healthyTime = now
+	}
+	result.IsDead = now-peer.healthyTime >= d.deadTimeout
+	return result
+}
+
+// UpdateView returns the current view, and whether it differs from the previous one.
+func (d *Detector) UpdateView(now time.Duration) (view View, isChanged bool) {
+	view = make(View, len(d.peers)+1)
+	view[d.nodeID] = d.Self
+	for id, peer := range d.peers {
+		view[id] = d.evaluate(peer, now)
+	}
+	isChanged = !maps.Equal(view, d.view)
+	d.view = view
+	return view, isChanged
+}

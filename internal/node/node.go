@@ -1,0 +1,204 @@
+// Package node assembles one HandoffDB node from its state machines: the
+// replicas, the failure detector and the directory. It performs no I/O of its
+// own, so the server and the simulator run the same code.
+//
+// The exported methods are safe for concurrent use. Node-wide state lives on a
+// control loop, apart from the replicas' loops, so that their load does not
+// delay pings.
+package node
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/directory"
+	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/eventloop"
+	"github.com/handoffdb/handoffdb/internal/liveness"
+	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/partition"
+	"github.com/handoffdb/handoffdb/internal/storage"
+)
+
+// stallTickCount is the number of ping intervals without progress after which a
+// node reports itself stalled and loses its leaders.
+const stallTickCount = 5
+
+// Config describes a node.
+type Config struct {
+	Node *api.NodeInfo
+	// InitialNodes and SplitKeys describe the cluster at its founding, and must be
+	// equal on all founding nodes. They are used only with an empty engine.
+	InitialNodes []*api.NodeInfo
+	SplitKeys    [][]byte
+	// LoopCount is the number of event loops for replicas.
+	LoopCount int
+	Settings  partition.Settings
+}
+
+// Node is one run of a node. It implements env.Handler.
+type Node struct {
+	env.Environment
+	id        uint64
+	loop      *eventloop.Loop
+	metrics   *metrics.Counters
+	directory *directory.Directory
+	replicas  *partition.Set
+
+	// The remaining fields belong to the control loop.
+	detector *liveness.Detector
+	view     liveness.View
+	gossip   gossip
+	// monitoredVersions are the versions of the replicas' descriptors and of the
+	// directory from which the monitored peers were derived.
+	monitoredVersions [2]uint64
+	// isDrained is the operator's persistent setting; isStopping lasts until exit.
+	isDrained, isStopping bool
+}
+
+// New loads a node from its engine and log, and starts it.
+func New(config Config, environment env.Environment) (*Node, error) {
+	isInitialized, err := storage.IsInitialized(environment.Engine)
+	if err != nil {
+		return nil, err
+	}
+	if !isInitialized {
+		founding, err := planCluster(config.InitialNodes, config.SplitKeys)
+		if err != nil {
+			return nil, err
+		}
+		storage.Initialize(environment.Engine, config.Node.Id, founding)
+	}
+	n := &Node{
+		Environment: environment, id: config.Node.Id, loop: environment.Runtime.NewLoop(),
+		metrics: &metrics.Counters{}, directory: directory.New(), isDrained: storage.LoadDraining(environment.Engine),
+	}
+	n.loadDirectory(config.Node)
+	n.replicas, err = partition.NewSet(partition.Config{
+		Environment: environment, NodeID: n.id, LoopCount: config.LoopCount, Settings: config.Settings,
+		Directory: n.directory, Metrics: n.metrics,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("load the replicas of node %d: %w", n.id, err)
+	}
+	n.detector = liveness.NewDetector(n.id, n.Runtime.GetRandom()|1, config.Settings.DeadTimeout, n.sendPing)
+	n.loop.Post(n.tick)
+	return n, nil
+}
+
+// HandleRequest implements env.Handler.
+func (n *Node) HandleRequest(request *api.Request, client env.Sender) {
+	if request.PartitionId != 0 {
+		n.replicas.HandleRequest(request, client)
+	} else {
+		n.handleNodeRequest(request, client)
+	}
+}
+
+// HandlePeerMessage implements env.Handler.
+func (n *Node) HandlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
+	if message.PartitionId != 0 {
+		n.replicas.HandlePeerMessage(fromNodeID, message)
+		return
+	}
+	n.loop.Post(func() {
+		switch body := message.Body.(type) {
+		case *api.PeerMessage_Ping:
+			if n.detector.HandlePing(fromNodeID, body.Ping, n.loop.Now()) {
+				n.publishView()
+			}
+			n.pullDirectory(fromNodeID, body.Ping)
+		case *api.PeerMessage_DirectoryPull:
+			n.handleDirectoryPull(fromNodeID, body.DirectoryPull)
+		case *api.PeerMessage_DirectoryUpdate:
+			n.handleDirectoryUpdate(fromNodeID, body.DirectoryUpdate)
+		}
+	})
+}
+
+// HandlePeerDisconnect implements env.Handler.
+func (n *Node) HandlePeerDisconnect(nodeID uint64) {
+	n.loop.Post(func() {
+		n.detector.HandleDisconnect(nodeID, n.loop.Now())
+		n.publishView()
+	})
+}
+
+// StartShutdownDrain moves all leaders away, until the process ends.
+func (n *Node) StartShutdownDrain() {
+	n.loop.Post(func() {
+		n.isStopping = true
+		n.announceDrain()
+	})
+}
+
+// GetLeaderCount returns the number of partitions that the node leads.
+func (n *Node) GetLeaderCount() int { return n.replicas.GetLeaderCount() }
+
+// GetBacklog returns the amount of input that the node has not yet processed.
+func (n *Node) GetBacklog() int { return n.replicas.GetBacklog() + n.loop.GetBacklog() }
+
+// GetMetrics returns the node's counters.
+func (n *Node) GetMetrics() *metrics.Counters { return n.metrics }
+
+func (n *Node) tick() {
+	n.loop.After(liveness.PingInterval, n.tick)
+	n.updateMonitoredPeers()
+	n.detector.Self.IsStalled = n.replicas.IsStalled(stallTickCount) || n.Runtime.IsDiskFull()
+	n.detector.Self.IsDraining = n.isDrained || n.isStopping
+	n.detector.Tick(n.loop.Now())
+	n.publishView()
+	n.saveDirectory()
+}
+
+func (n *Node) announceDrain() {
+	n.detector.Self.IsDraining = n.isDrained || n.isStopping
+	n.detector.PingPeers(n.loop.Now())
+	n.publishView()
+}
+
+func (n *Node) publishView() {
+	if view, isChanged := n.detector.UpdateView(n.loop.Now()); isChanged {
+		n.logViewChange(view)
+		n.view = view
+		n.replicas.SetView(view)
+	}
+}
+
+func (n *Node) logViewChange(view liveness.View) {
+	for id, peer := range view {
+		if previous := n.view[id]; peer.IsHealthy() != previous.IsHealthy() {
+			n.Logger.Info("node health changed", "peer_id", id, "reachable", peer.IsReachable, "stalled", peer.IsStalled)
+		}
+	}
+}
+
+// updateMonitoredPeers monitors the nodes that share a partition with this one,
+// and the gossip neighbours.
+func (n *Node) updateMonitoredPeers() {
+	directoryVersion, _ := n.directory.GetVersion()
+	if n.monitoredVersions == [2]uint64{n.replicas.GetDescriptorVersion(), directoryVersion} {
+		return
+	}
+	partitions, descriptorVersion := n.replicas.ListDescriptors()
+	n.monitoredVersions = [2]uint64{descriptorVersion, directoryVersion}
+	peerIDs := listGossipNeighbours(n.id, n.directory.ListNodes())
+	for _, descriptor := range partitions {
+		peerIDs = append(append(peerIDs, descriptor.Voters...), descriptor.Learners...)
+	}
+	slices.Sort(peerIDs)
+	n.detector.SetMonitored(slices.Compact(peerIDs), n.loop.Now())
+}
+
+func (n *Node) sendPing(nodeID uint64, ping *api.Ping) {
+	ping.LeaderCount = uint32(n.GetLeaderCount())
+	ping.DirectoryVersion, ping.DirectoryDigest = n.directory.GetVersion()
+	n.sendToPeer(nodeID, env.ClassControl, &api.PeerMessage{Body: &api.PeerMessage_Ping{Ping: ping}})
+}
+
+func (n *Node) sendToPeer(nodeID uint64, class env.Class, message *api.PeerMessage) {
+	sender := n.Network.GetSender(nodeID, class)
+	sender.Send(message)
+	sender.Flush()
+}

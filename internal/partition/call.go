@@ -1,0 +1,133 @@
+package partition
+
+import (
+	"slices"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/indexset"
+	"github.com/handoffdb/handoffdb/internal/metrics"
+)
+
+const (
+	// parkTimeout is how long a request waits for an election or a switch before
+	// its client is told to try elsewhere.
+	parkTimeout = time.Second
+	// maxParkedCount bounds the requests that wait at one replica.
+	maxParkedCount = 16384
+)
+
+// call is a request from a client, or from a partition if client is nil.
+type call struct {
+	indexset.Link
+	host    *host
+	request *api.Request
+	// replica is set while the call is in its set of unanswered calls.
+	replica *replica
+	// parkTime is when the call began to wait for a serving leader, or 0.
+	parkTime time.Duration
+
+	client                          env.Sender
+	callerNodeID, callerPartitionID uint64
+	isAnswered                      bool
+}
+
+func (c *call) GetRequest() *api.Request { return c.request }
+
+func (c *call) Respond(response *api.Response) {
+	if c.isAnswered {
+		return
+	}
+	c.isAnswered = true
+	if c.replica != nil {
+		c.replica.calls.Remove(c)
+	}
+	if response == nil || c.request.Id == 0 {
+		return
+	}
+	response.Id = c.request.Id
+	if c.client != nil {
+		c.host.send(c.client, response)
+	} else if response.Error == nil {
+		message := &api.PeerMessage{PartitionId: c.callerPartitionID, Body: &api.PeerMessage_Response{Response: response}}
+		c.host.sendToPeer(c.callerNodeID, env.ClassData, message)
+	}
+}
+
+func (h *host) handleCall(received *call) {
+	if r := h.replicasByID[received.request.PartitionId]; r != nil {
+		r.handleCall(received)
+		return
+	}
+	h.redirect(received, h.set.Directory.GetRoute(received.request.PartitionId))
+}
+
+// redirect answers a call that this node does not lead. It forwards a Finish,
+// whose sender does not wait for an answer.
+func (h *host) redirect(c *call, route *api.Route) {
+	h.Metrics.Increment(metrics.Redirects)
+	if leaderID := route.GetLeaderId(); c.request.GetFinish() != nil && leaderID != 0 && leaderID != h.set.NodeID {
+		forwarded := &api.Call{Request: &api.Request{Body: c.request.Body}}
+		h.sendToPeer(leaderID, env.ClassData, &api.PeerMessage{PartitionId: route.Partition.Id, Body: &api.PeerMessage_Call{Call: forwarded}})
+	}
+	c.Respond(&api.Response{Error: &api.Error{Code: api.ErrorCode_ERROR_CODE_NOT_LEADER, Route: route}})
+}
+
+func (r *replica) handleCall(c *call) {
+	c.replica = r
+	r.calls.Add(c)
+	r.dispatch(c)
+}
+
+// dispatch executes, parks or redirects an unanswered call.
+func (r *replica) dispatch(c *call) {
+	view := r.host.view
+	canElect := r.raft != nil && !r.isRemoved && r.isVoter() && view.CanReachMajority(r.descriptor.Voters)
+	switch {
+	case r.leader != nil && canElect && r.leader.admits(c.request):
+		c.parkTime = 0
+		r.leader.execute(c)
+	case !canElect || r.leader == nil && r.hasHealthyLeader():
+		r.host.redirect(c, r.getRoute())
+	case c.parkTime == 0 && r.calls.Len() > maxParkedCount:
+		r.host.redirect(c, r.getRoute())
+	case c.parkTime == 0:
+		c.parkTime = r.host.Loop.Now() + 1
+		r.host.activate(r)
+	}
+}
+
+// dispatchParked tries the parked calls again, oldest first.
+func (r *replica) dispatchParked() {
+	for _, c := range r.listParked() {
+		r.dispatch(c)
+	}
+}
+
+func (r *replica) listParked() []*call {
+	parked := slices.DeleteFunc(slices.Clone(r.calls.Members()), func(c *call) bool { return c.parkTime == 0 })
+	slices.SortStableFunc(parked, func(a, b *call) int { return int(a.parkTime - b.parkTime) })
+	return parked
+}
+
+// parkAll takes back the calls that a closed transaction manager held.
+func (r *replica) parkAll() {
+	for _, c := range r.calls.Members() {
+		if c.parkTime == 0 {
+			c.parkTime = r.host.Loop.Now() + 1
+		}
+	}
+	r.host.activate(r)
+}
+
+// expireParked redirects the calls that waited too long, and reports whether any remain.
+func (r *replica) expireParked() (hasParked bool) {
+	for _, c := range r.listParked() {
+		if r.host.Loop.Now()-c.parkTime < parkTimeout {
+			return true
+		}
+		r.host.redirect(c, r.getRoute())
+	}
+	return false
+}

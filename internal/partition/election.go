@@ -1,0 +1,165 @@
+package partition
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/metrics"
+)
+
+const (
+	// rankDelay separates the campaigns of a partition's voters. It exceeds a
+	// normal election, so the first voter usually wins alone.
+	rankDelay = 30 * time.Millisecond
+	// voteDelay is the time given to a healthy candidate that has this replica's vote.
+	voteDelay = 200 * time.Millisecond
+	// stalledLeaderDelay lets a leader with a stalled disk hand off by itself.
+	stalledLeaderDelay = 150 * time.Millisecond
+	// drainingDelay makes a draining node campaign only if no other voter can win.
+	drainingDelay = time.Second
+	// maxBackoffShift caps the doubling of delays after failed elections, which
+	// lets an election finish on a slow disk.
+	maxBackoffShift = 5
+)
+
+// election schedules a replica's campaigns.
+type election struct {
+	// deadline is the time of the next campaign, or 0.
+	deadline time.Duration
+	// failureCount counts campaigns and terms since a healthy leader was known.
+	failureCount int
+	campaignTime time.Duration
+}
+
+func (r *replica) shouldCampaign() bool {
+	view := r.host.view
+	return !r.isPaused() && r.leader == nil && r.isVoter() && !r.hasHealthyLeader() &&
+		!view[r.host.set.NodeID].IsStalled && view.CanReachMajority(r.descriptor.Voters)
+}
+
+func (r *replica) restartElectionTimer(isNewTerm bool) {
+	if isNewTerm {
+		r.election.deadline = 0
+	}
+	r.scheduleElection()
+}
+
+// scheduleElection plans a campaign if the partition has no healthy leader.
+func (r *replica) scheduleElection() {
+	if !r.shouldCampaign() {
+		r.election.deadline = 0
+		if r.leaderID != 0 {
+			r.election.failureCount = 0
+		}
+		return
+	}
+	delay := r.getElectionDelay()
+	deadline := r.host.Loop.Now() + delay + 1
+	if r.election.deadline != 0 && (r.election.deadline <= deadline || r.election.failureCount > 0) {
+		return
+	}
+	r.election.deadline = deadline
+	r.host.Loop.After(delay+1, func() {
+		if r.election.deadline == deadline {
+			r.campaign()
+		}
+	})
+}
+
+func (r *replica) getElectionDelay() time.Duration {
+	h := r.host
+	self, voters := h.set.NodeID, r.descriptor.Voters
+	rank := 0
+	// The order rotates with the partition, so a failed node's leaders spread out.
+	candidates := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return id != self && !h.view[id].AcceptsLeaders() })
+	for candidates[(r.id+uint64(rank))%uint64(len(candidates))] != self {
+		rank++
+	}
+	delay := time.Duration(rank) * rankDelay
+	isElecting := r.leaderID == 0 && r.log.vote != 0 && h.view[r.log.vote].IsHealthy() && (r.log.vote != self || r.role == raft.StateCandidate)
+	shift := min(r.election.failureCount, maxBackoffShift)
+	switch {
+	case isElecting:
+		delay += voteDelay << (shift * 2 / 3)
+	case h.view[r.leaderID].IsReachable:
+		delay += stalledLeaderDelay
+	}
+	if shift > 0 {
+		backoff := rankDelay << (shift - 1)
+		delay += backoff + time.Duration(h.Runtime.GetRandom()%uint64(backoff))
+	}
+	if h.view[self].IsDraining && len(candidates) > 1 {
+		delay += drainingDelay
+	}
+	return delay
+}
+
+func (r *replica) campaign() {
+	r.election.deadline = 0
+	if !r.shouldCampaign() {
+		return
+	}
+	r.election.failureCount++
+	if !r.isBelowFloor(r.log.getLastPosition()) {
+		r.election.campaignTime = r.host.Loop.Now()
+		r.host.Metrics.Increment(metrics.Campaigns)
+		_ = r.raft.Campaign()
+		r.markDirty()
+	}
+	r.scheduleElection()
+}
+
+// considerCandidate reports whether Raft may see a request for a vote or pre-vote.
+func (r *replica) considerCandidate(request *pb.Message) bool {
+	h, candidateID := r.host, request.GetFrom()
+	if newest := r.getRoute().Partition; !newest.HasReplica(candidateID) {
+		r.send(candidateID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_Removal{Removal: newest}})
+	}
+	// A candidate that only lacks a link or a heartbeat must not depose a healthy leader.
+	if request.GetType() == pb.MsgPreVote && request.GetTerm() <= r.log.term+1 && candidateID != r.leaderID && r.getRoute().LeaderId != 0 {
+		if r.leader != nil {
+			r.leader.getFollower(candidateID).needsHeartbeat = true
+			r.leader.sendHeartbeats()
+		}
+		return false
+	}
+	position := &api.LogPosition{Term: request.GetLogTerm(), Index: request.GetIndex()}
+	if r.isBelowFloor(position) {
+		h.Metrics.Increment(metrics.VotesWithheld)
+		return false
+	}
+	// The candidate cannot win this replica's vote, so waiting for it is pointless.
+	if r.election.failureCount == 0 && isOlder(position, r.log.getLastPosition()) && !h.view[h.set.NodeID].IsDraining {
+		r.campaign()
+	}
+	return true
+}
+
+// shouldIgnoreLeader reports whether to drop a leader's append or heartbeat.
+func (r *replica) shouldIgnoreLeader(message *pb.Message) bool {
+	h := r.host
+	// Appends from a leader with a stalled disk would end every pre-vote early.
+	if r.role == raft.StatePreCandidate && message.GetTerm() == r.log.term && !h.view[message.GetFrom()].IsHealthy() {
+		return h.Loop.Now()-r.election.campaignTime < rankDelay
+	}
+	// A learner counts in no quorum, so it can save its remaining disk space.
+	return len(message.Entries) > 0 && !r.isVoter() && h.Runtime.IsDiskFull()
+}
+
+// campaignIfAsked starts the election of a planned switch once the whole handoff
+// has arrived. It skips the pre-vote.
+func (r *replica) campaignIfAsked() {
+	request := r.takeOver
+	if request == nil || request.Term == r.log.term && r.log.getTerm(request.SealIndex) != request.Term {
+		return
+	}
+	r.takeOver = nil
+	if request.Term == r.log.term && r.role != raft.StateCandidate && !r.isBelowFloor(r.log.getLastPosition()) {
+		r.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(r.leaderID), Term: new(request.Term)})
+	}
+}

@@ -1,0 +1,204 @@
+package partition
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/indexset"
+	"github.com/handoffdb/handoffdb/internal/liveness"
+	"github.com/handoffdb/handoffdb/internal/storage"
+	"github.com/handoffdb/handoffdb/internal/txn"
+)
+
+const (
+	// tickInterval spaces the retries and timeouts of replicas that have work
+	// outstanding. An idle replica is not ticked.
+	tickInterval = 100 * time.Millisecond
+	// maxIdleInterval is the longest that an idle leader goes without checking for
+	// background work.
+	maxIdleInterval = time.Minute
+)
+
+// host runs the replicas of one event loop. During a turn they only queue their
+// output; endTurn then writes it with one log append and one flush per connection.
+type host struct {
+	txn.Resources
+	set   *Set
+	store *storage.Store
+	view  liveness.View
+
+	replicasByID map[uint64]*replica
+	replicas     indexset.Set[*replica]
+	// dirty holds the replicas that may have Raft output, and active those to tick.
+	dirty, active []*replica
+	hasTickTimer  bool
+
+	writer      logWriter
+	progress    progressMonitor
+	senders     []env.Sender
+	senderIndex map[env.Sender]struct{}
+	bulk        bulkScheduler
+
+	// logBytes is the memory of all replicas' entries.
+	logBytes int
+	// proposalCount is the number of proposals that are not yet applied.
+	proposalCount int
+	// switchBytes is the estimated size of the handoffs in flight, and
+	// switchQueue holds the leaders that wait for that budget.
+	switchBytes int
+	switchQueue []*leader
+	// switchCount rotates the targets of a drain.
+	switchCount int
+	lastCallID  uint64
+}
+
+func newHost(set *Set) *host {
+	h := &host{
+		Resources: txn.Resources{Settings: set.Settings.Settings, Loop: set.Runtime.NewLoop(), Runtime: set.Runtime, Metrics: set.Metrics},
+		set:       set, store: storage.NewStore(set.Engine, set.Settings.WriteBufferBytes),
+		replicasByID: make(map[uint64]*replica), senderIndex: make(map[env.Sender]struct{}),
+		lastCallID: set.Runtime.GetRandom() >> 1,
+	}
+	h.Loop.SetEndTurn(h.endTurn)
+	h.Loop.Post(h.wakeLeaders)
+	return h
+}
+
+func (h *host) endTurn() {
+	for index := 0; index < len(h.dirty); index++ {
+		r := h.dirty[index]
+		r.isDirty = false
+		r.processReady()
+	}
+	clear(h.dirty)
+	h.dirty = h.dirty[:0]
+	h.submitRecords()
+	for _, sender := range h.senders {
+		sender.Flush()
+	}
+	clear(h.senderIndex)
+	clear(h.senders)
+	h.senders = h.senders[:0]
+	h.progress.turnCount.Add(1)
+}
+
+// send queues message on sender until the end of the turn.
+func (h *host) send(sender env.Sender, message proto.Message) {
+	sender.Send(message)
+	if _, isQueued := h.senderIndex[sender]; !isQueued {
+		h.senderIndex[sender] = struct{}{}
+		h.senders = append(h.senders, sender)
+	}
+}
+
+func (h *host) sendToPeer(nodeID uint64, class env.Class, message *api.PeerMessage) {
+	if nodeID == h.set.NodeID {
+		h.set.HandlePeerMessage(nodeID, proto.CloneOf(message))
+	} else {
+		h.send(h.set.Network.GetSender(nodeID, class), message)
+	}
+}
+
+func (h *host) handlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
+	r := h.replicasByID[message.PartitionId]
+	if r == nil {
+		h.handleMessageWithoutReplica(fromNodeID, message)
+		return
+	}
+	switch body := message.Body.(type) {
+	case *api.PeerMessage_Raft:
+		r.handleRaftMessage(fromNodeID, body.Raft)
+	case *api.PeerMessage_TakeOver:
+		r.takeOver = body.TakeOver
+		r.markDirty()
+	case *api.PeerMessage_RecoveryProbe:
+		r.handleRecoveryProbe(fromNodeID, body.RecoveryProbe)
+	case *api.PeerMessage_RecoveryReply:
+		r.handleRecoveryReply(fromNodeID, body.RecoveryReply)
+	case *api.PeerMessage_Removal:
+		r.removeIfExcluded(body.Removal)
+	case *api.PeerMessage_SnapshotOffer:
+		r.handleSnapshotOffer(fromNodeID, body.SnapshotOffer)
+	case *api.PeerMessage_SnapshotPull:
+		r.handleSnapshotPull(fromNodeID, body.SnapshotPull)
+	case *api.PeerMessage_SnapshotChunk:
+		r.handleSnapshotChunk(body.SnapshotChunk)
+	case *api.PeerMessage_Call:
+		if body.Call.Request != nil {
+			r.handleCall(&call{host: h, request: body.Call.Request, callerNodeID: fromNodeID, callerPartitionID: body.Call.CallerPartitionId})
+		}
+	case *api.PeerMessage_Response:
+		if r.leader != nil {
+			r.leader.handleResponse(body.Response)
+		}
+	}
+}
+
+// setView wakes the replicas that share a partition with a peer whose state changed.
+func (h *host) setView(view liveness.View) {
+	previous := h.view
+	h.view = view
+	for _, r := range h.replicas.Members() {
+		isChanged := func(nodeID uint64) bool { return view[nodeID] != previous[nodeID] }
+		if slices.ContainsFunc(r.descriptor.Voters, isChanged) || slices.ContainsFunc(r.descriptor.Learners, isChanged) {
+			r.handleViewChange(previous)
+		}
+	}
+}
+
+// activate ticks r until it reports that it is idle.
+func (h *host) activate(r *replica) {
+	if !r.isActive {
+		r.isActive = true
+		h.active = append(h.active, r)
+	}
+	if !h.hasTickTimer {
+		h.hasTickTimer = true
+		h.Loop.After(tickInterval, h.tick)
+	}
+}
+
+func (h *host) tick() {
+	active := h.active
+	h.active, h.hasTickTimer = nil, false
+	for _, r := range active {
+		if r.isActive = false; !r.isRemoved && r.tick() {
+			h.activate(r)
+		}
+	}
+}
+
+func (h *host) wakeLeaders() {
+	for _, r := range h.replicas.Members() {
+		if r.leader != nil {
+			h.activate(r)
+		}
+	}
+	h.Loop.After(min(maxIdleInterval, max(tickInterval, h.Settings.Retention/txn.RetentionTickCount)), h.wakeLeaders)
+}
+
+// getLoad judges overload by how long input waits for the loop, and by how many
+// proposals wait for the log. A single slow turn leaves too short a backlog to count.
+func (h *host) getLoad() txn.Load {
+	const (
+		maxQueueDelay    = 50 * time.Millisecond
+		maxProposalCount = 8192
+		minBacklog       = 1024
+		criticalFactor   = 4
+	)
+	delay := h.Loop.GetQueueDelay()
+	if delay > maxQueueDelay && h.Loop.GetBacklog() < minBacklog {
+		delay = 0
+	}
+	switch {
+	case delay > criticalFactor*maxQueueDelay || h.proposalCount > criticalFactor*maxProposalCount:
+		return txn.LoadCritical
+	case delay > maxQueueDelay || h.proposalCount > maxProposalCount:
+		return txn.LoadHigh
+	}
+	return txn.LoadNormal
+}

@@ -1,0 +1,270 @@
+package partition
+
+import (
+	"encoding/binary"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/storage"
+	"github.com/handoffdb/handoffdb/internal/txn"
+)
+
+// callTimeout is how long the answer to a call to another partition is awaited.
+const callTimeout = 5 * time.Second
+
+// leader is a replica's state during one term of leadership.
+type leader struct {
+	*replica
+	// manager is nil until the term's first entry is applied.
+	manager *txn.Manager
+	// session identifies manager to callbacks, and is 0 once the leader is closed.
+	session int
+
+	// unsubmitted holds this turn's proposals, which reach Raft as one batch.
+	unsubmitted []*pb.Entry
+	// proposals holds all unapplied proposals, in log order.
+	proposals []proposal
+
+	// confirmations wait for a quorum round, in the order of their rounds.
+	confirmations []confirmation
+	lastRound     uint64
+	needsRound    bool
+	callbacks     map[uint64]func(*api.Response)
+
+	followers []*follower
+	// announcesCommit sends the commit index at once, not with the next entry.
+	announcesCommit bool
+
+	// change is the planned switch in progress, and split the split in progress.
+	change *leaderSwitch
+	split  *pendingSplit
+	// isChangingMembership is set while a configuration entry is unapplied.
+	isChangingMembership bool
+}
+
+type proposal struct {
+	// command is nil for a configuration change.
+	command *api.Command
+	applied func(storage.Effects)
+}
+
+type confirmation struct {
+	round     uint64
+	confirmed func()
+}
+
+func newLeader(r *replica) *leader {
+	r.host.activate(r)
+	r.takeOver = nil
+	return &leader{replica: r, session: 1, callbacks: make(map[uint64]func(*api.Response)), announcesCommit: true}
+}
+
+// takeOver starts serving, after the term's first entry has consumed any handoff.
+func (l *leader) takeOver(handoff [][]byte) {
+	if handoff != nil {
+		l.host.Metrics.Increment(metrics.TakeoversPlanned)
+	} else {
+		l.host.Metrics.Increment(metrics.TakeoversUnplanned)
+	}
+	l.startManager(handoff)
+}
+
+func (l *leader) startManager(handoff [][]byte) {
+	l.manager = txn.NewManager(&l.host.Resources, l, l.state, handoff)
+	l.dispatchParked()
+	l.switchIfDraining()
+}
+
+// closeManager ends the manager and its callbacks, and parks its calls.
+func (l *leader) closeManager() {
+	if l.manager != nil {
+		l.manager.Close()
+	}
+	l.manager, l.confirmations = nil, nil
+	l.session++
+	clear(l.callbacks)
+	l.parkAll()
+}
+
+func (r *replica) closeLeader() {
+	l := r.leader
+	if l == nil {
+		return
+	}
+	r.leader = nil
+	l.closeManager()
+	l.session = 0
+	r.host.proposalCount -= len(l.proposals)
+	l.endSwitch()
+	for _, f := range l.followers {
+		l.closeOutgoingSnapshot(f)
+	}
+}
+
+func (l *leader) isFrozen() bool {
+	return l.change != nil && l.change.phase == phaseSealed || l.split != nil && l.split.isProposed
+}
+
+func (l *leader) isServing() bool { return l.manager != nil && !l.isFrozen() }
+
+// admits reports whether request can execute now. Otherwise it is parked.
+func (l *leader) admits(request *api.Request) bool {
+	switch {
+	case !l.isServing():
+		return false
+	case l.change != nil && l.change.phase == phaseDraining:
+		header := request.GetStatement().GetHeader()
+		if header == nil {
+			header = request.GetCommit().GetHeader()
+		}
+		return header == nil || header.Epoch != 0 || header.Started
+	case l.split != nil && l.split.isHoldingPrepares:
+		return len(request.GetCommit().GetParticipants()) < 2
+	}
+	return true
+}
+
+func (l *leader) execute(c *call) {
+	if err := c.request.Validate(l.descriptor); err != nil {
+		c.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "%v", err))
+		return
+	}
+	switch body := c.request.Body.(type) {
+	case *api.Request_Locate:
+		l.respondWithRoute(c)
+	case *api.Request_TransferLeader:
+		l.handleTransferLeader(c, body.TransferLeader.NodeId)
+	case *api.Request_Split:
+		l.handleSplit(c, body.Split)
+	case *api.Request_MoveReplica:
+		l.handleMoveReplica(c, body.MoveReplica)
+	default:
+		l.manager.Handle(c)
+	}
+	l.host.activate(l.replica)
+}
+
+func (l *leader) respondWithRoute(c *call) { c.Respond(&api.Response{Route: l.getRoute()}) }
+
+func refuse(c *call, format string, arguments ...any) {
+	c.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, format, arguments...))
+}
+
+// Propose implements txn.Replica.
+func (l *leader) Propose(command *api.Command, applied func(storage.Effects)) {
+	l.proposeEntry(&pb.Entry{Data: api.MustMarshal(command)}, proposal{command, applied})
+}
+
+func (l *leader) proposeEntry(entry *pb.Entry, pending proposal) {
+	l.unsubmitted = append(l.unsubmitted, entry)
+	l.proposals = append(l.proposals, pending)
+	l.host.proposalCount++
+	l.markDirty()
+	l.host.activate(l.replica)
+}
+
+func (l *leader) popProposal() proposal {
+	first := l.proposals[0]
+	l.proposals[0], l.proposals = proposal{}, l.proposals[1:]
+	l.host.proposalCount--
+	return first
+}
+
+// submitProposals passes the turn's proposals and confirmation round to Raft. If
+// Raft has just stepped down it drops them, and its next output closes the leader.
+func (l *leader) submitProposals() {
+	if len(l.unsubmitted) > 0 {
+		_ = l.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(l.host.set.NodeID), Entries: l.unsubmitted})
+		l.unsubmitted = nil
+	}
+	if l.needsRound {
+		l.needsRound = false
+		l.lastRound++
+		l.requestHeartbeats()
+		l.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, l.lastRound))
+	}
+}
+
+// ConfirmLeadership implements txn.Replica. All callers of a turn share one round.
+func (l *leader) ConfirmLeadership(confirmed func()) {
+	l.confirmations = append(l.confirmations, confirmation{l.lastRound + 1, confirmed})
+	l.needsRound = true
+	l.markDirty()
+}
+
+func (l *leader) handleConfirmation(encodedRound []byte) {
+	for round := binary.BigEndian.Uint64(encodedRound); len(l.confirmations) > 0 && l.confirmations[0].round <= round; {
+		confirmed := l.confirmations[0].confirmed
+		l.confirmations[0], l.confirmations = confirmation{}, l.confirmations[1:]
+		confirmed()
+	}
+}
+
+// ScheduleBulk implements txn.Replica.
+func (l *leader) ScheduleBulk(byteCount int, ready func()) {
+	session := l.session
+	l.host.scheduleBulk(bulkJob{
+		byteCount: byteCount,
+		isBlocked: func() bool { return l.session == session && l.hasLaggingFollower() },
+		run: func() {
+			if l.session == session {
+				ready()
+			}
+		},
+	})
+}
+
+// CallPartition implements txn.Replica. Calls are rare, so one goes to all voters
+// instead of tracking the other partition's leader.
+func (l *leader) CallPartition(partitionID uint64, request *api.Request, answered func(*api.Response)) {
+	h := l.host
+	if answered != nil {
+		h.lastCallID++
+		id := h.lastCallID
+		request.Id, l.callbacks[id] = id, answered
+		h.Loop.After(callTimeout, func() { delete(l.callbacks, id) })
+	}
+	for _, nodeID := range h.set.Directory.GetRoute(partitionID).GetPartition().GetVoters() {
+		body := &api.PeerMessage_Call{Call: &api.Call{Request: request, CallerPartitionId: l.id}}
+		h.sendToPeer(nodeID, env.ClassData, &api.PeerMessage{PartitionId: partitionID, Body: body})
+	}
+}
+
+func (l *leader) handleResponse(response *api.Response) {
+	if answered := l.callbacks[response.Id]; answered != nil {
+		delete(l.callbacks, response.Id)
+		answered(response)
+	}
+}
+
+// GetLoad implements txn.Replica.
+func (l *leader) GetLoad() txn.Load { return l.host.getLoad() }
+
+// endTurn runs after all of Raft's output has been carried out.
+func (l *leader) endTurn() {
+	l.endReplicationTurn()
+	if l.change != nil {
+		l.advanceSwitch()
+	}
+	if l.split != nil {
+		l.advanceSplit()
+	}
+}
+
+func (l *leader) tick() (isBusy bool) {
+	isBusy = l.tickReplication()
+	if l.change != nil || l.split != nil {
+		l.tickSwitch()
+		l.markDirty()
+		isBusy = true
+	}
+	if l.isServing() {
+		isManagerBusy, isMembershipBusy := l.manager.Tick(), l.reconcileMembership()
+		isBusy = l.switchIfDraining() || isManagerBusy || isMembershipBusy || isBusy
+	}
+	return isBusy
+}

@@ -1,0 +1,106 @@
+package partition
+
+import (
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/metrics"
+)
+
+// maxBatchBytes ends a batch of log records early, to keep it far below the log's
+// record limit.
+const maxBatchBytes = 4 << 20
+
+// logWriter batches a host's records for the node's log.
+type logWriter struct {
+	batch      api.LogBatch
+	batchBytes int
+	buffer     []byte
+	// callbacks wait for batch, and submitted[i] for the i-th unsynced batch.
+	callbacks []func()
+	submitted [][]func()
+	// syncedCount is the number of batches that are durable.
+	syncedCount uint64
+}
+
+// writeRecord queues record, and returns the syncedCount at which it is durable.
+func (h *host) writeRecord(record *api.LogRecord) uint64 {
+	w := &h.writer
+	if w.batchBytes > maxBatchBytes {
+		h.submitRecords()
+	}
+	w.batch.Records = append(w.batch.Records, record)
+	for _, entry := range record.Entries {
+		w.batchBytes += len(entry.Data)
+	}
+	return w.syncedCount + uint64(len(w.submitted)) + 1
+}
+
+// callAfterSync runs callback once all queued records are durable.
+func (h *host) callAfterSync(callback func()) {
+	w := &h.writer
+	switch last := len(w.submitted) - 1; {
+	case len(w.batch.Records) > 0:
+		w.callbacks = append(w.callbacks, callback)
+	case last >= 0:
+		w.submitted[last] = append(w.submitted[last], callback)
+	default:
+		callback()
+	}
+}
+
+// submitRecords appends the queued records to the node's log.
+func (h *host) submitRecords() {
+	w := &h.writer
+	if len(w.batch.Records) == 0 {
+		return
+	}
+	w.buffer, _ = proto.MarshalOptions{}.MarshalAppend(w.buffer[:0], &w.batch)
+	w.submitted = append(w.submitted, w.callbacks)
+	clear(w.batch.Records)
+	w.batch.Records, w.batchBytes, w.callbacks = w.batch.Records[:0], 0, nil
+	h.Metrics.Increment(metrics.LogWrites)
+	h.progress.submitCount.Add(1)
+	h.set.Log.Append(w.buffer, func() {
+		h.progress.syncCount.Add(1)
+		h.Loop.Post(h.handleSync)
+	})
+	if cap(w.buffer) > maxBatchBytes {
+		w.buffer = nil
+	}
+	h.set.checkpointIfDue()
+}
+
+func (h *host) handleSync() {
+	w := &h.writer
+	callbacks := w.submitted[0]
+	w.submitted[0], w.submitted = nil, w.submitted[1:]
+	w.syncedCount++
+	for _, callback := range callbacks {
+		callback()
+	}
+}
+
+// progressMonitor lets another loop see whether a host or its log writes are stuck.
+type progressMonitor struct {
+	turnCount, submitCount, syncCount atomic.Uint64
+
+	// The remaining fields belong to the sampling loop.
+	lastTurnCount, lastSyncCount  uint64
+	loopStallCount, logStallCount int
+}
+
+// sample returns for how many consecutive samples work has waited without progress.
+func (m *progressMonitor) sample(hasBacklog bool) int {
+	turnCount, syncCount := m.turnCount.Load(), m.syncCount.Load()
+	if m.loopStallCount++; !hasBacklog || turnCount != m.lastTurnCount {
+		m.loopStallCount = 0
+	}
+	if m.logStallCount++; syncCount == m.submitCount.Load() || syncCount != m.lastSyncCount {
+		m.logStallCount = 0
+	}
+	m.lastTurnCount, m.lastSyncCount = turnCount, syncCount
+	return max(m.loopStallCount, m.logStallCount)
+}

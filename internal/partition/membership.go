@@ -1,0 +1,130 @@
+package partition
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/storage"
+)
+
+// canChangeMembership reports whether no other change of the descriptor or the
+// leader is under way. Each entry carries a whole descriptor, so they must not overlap.
+func (l *leader) canChangeMembership() bool {
+	isSwitching := l.change != nil && l.change.phase >= phaseDraining
+	return l.isServing() && !l.isChangingMembership && l.split == nil && !isSwitching
+}
+
+// reconcileMembership takes the next step toward healthy voters and a completed
+// move, and reports whether to check again.
+//
+// A dead voter becomes a learner. That costs no availability, since the others
+// are all needed either way, and lets them recover from a restart without it.
+func (l *leader) reconcileMembership() (isBusy bool) {
+	if !l.canChangeMembership() {
+		return true
+	}
+	h, partition := l.host, l.descriptor
+	isLeaving := func(id uint64) bool { return id == partition.Leaving }
+	for _, id := range partition.Learners {
+		if isLeaving(id) || !h.view[id].IsHealthy() {
+			continue
+		}
+		if isBusy = true; !l.isFarBehind(id) && l.getFollower(id).quietTickCount <= 1 || l.getFollower(id).matchIndex == l.log.getLastIndex() {
+			h.Metrics.Increment(metrics.LearnersPromoted)
+			l.proposeMembership(pb.ConfChangeAddNode, id, partition.Leaving, nil)
+			return true
+		}
+	}
+	for _, id := range partition.Voters {
+		if h.view[id].IsDead && len(partition.Voters) > 2 {
+			h.Metrics.Increment(metrics.VotersDemoted)
+			l.proposeMembership(pb.ConfChangeAddLearnerNode, id, partition.Leaving, nil)
+			return true
+		}
+	}
+	// A move is complete when the replicas that stay are all healthy voters.
+	staying := slices.DeleteFunc(partition.ListReplicas(), isLeaving)
+	if partition.Leaving == 0 || slices.ContainsFunc(staying, func(id uint64) bool { return !partition.HasVoter(id) || !h.view[id].IsHealthy() }) {
+		return isBusy
+	}
+	if isLeaving(h.set.NodeID) {
+		l.switchAway()
+	} else {
+		l.proposeMembership(pb.ConfChangeRemoveNode, partition.Leaving, 0, nil)
+	}
+	return true
+}
+
+// proposeMembership logs a change of one member, and answers c, if any, after it.
+func (l *leader) proposeMembership(kind pb.ConfChangeType, nodeID, leaving uint64, c *call) {
+	next := proto.CloneOf(l.descriptor)
+	next.Generation++
+	next.Leaving = leaving
+	if kind != pb.ConfChangeUpdateNode {
+		isChanged := func(id uint64) bool { return id == nodeID }
+		next.Voters, next.Learners = slices.DeleteFunc(next.Voters, isChanged), slices.DeleteFunc(next.Learners, isChanged)
+	}
+	switch kind {
+	case pb.ConfChangeAddNode:
+		next.Voters = append(next.Voters, nodeID)
+		slices.Sort(next.Voters)
+	case pb.ConfChangeAddLearnerNode:
+		next.Learners = append(next.Learners, nodeID)
+		slices.Sort(next.Learners)
+	}
+	change := &pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{{Type: kind.Enum(), NodeId: new(nodeID)}}, Context: api.MustMarshal(next)}
+	l.isChangingMembership, l.announcesCommit = true, true
+	l.proposeEntry(&pb.Entry{Type: pb.EntryConfChangeV2.Enum(), Data: api.MustMarshal(change)}, proposal{applied: func(storage.Effects) {
+		l.isChangingMembership = false
+		if kind == pb.ConfChangeRemoveNode {
+			l.dropFollower(nodeID)
+			l.send(nodeID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_Removal{Removal: l.descriptor}})
+		}
+		if c != nil {
+			l.respondWithRoute(c)
+		}
+	}})
+}
+
+func (r *replica) applyMembershipChange(change *pb.ConfChangeV2) {
+	r.raft.ApplyConfChange(change)
+	r.setDescriptor(r.state.State.Partition)
+}
+
+// setDescriptor adopts the applied descriptor. children are those of a split.
+func (r *replica) setDescriptor(partition *api.Descriptor, children ...*api.Descriptor) {
+	r.descriptor = partition
+	r.host.set.updateClaims(append(children, partition)...)
+	r.removeIfExcluded(partition)
+	r.scheduleElection()
+}
+
+func (l *leader) handleMoveReplica(c *call, move *api.MoveReplica) {
+	partition, from, to := l.descriptor, move.FromNodeId, move.ToNodeId
+	switch {
+	case from == to:
+		refuse(c, "the source and destination of the move are both node %d", from)
+	case partition.HasReplica(to) && (partition.Leaving == from || !partition.HasReplica(from)):
+		l.respondWithRoute(c)
+	case !partition.HasReplica(from):
+		refuse(c, "node %d has no replica of partition %d", from, l.id)
+	case !l.canChangeMembership():
+		refuse(c, "partition %d is changing its leader, range or replicas", l.id)
+	case partition.Leaving == to:
+		// This reverses a move, or lets another replica leave in its place.
+		l.proposeMembership(pb.ConfChangeUpdateNode, from, from, c)
+	case partition.Leaving != 0:
+		refuse(c, "partition %d is already moving its replica from node %d", l.id, partition.Leaving)
+	case partition.HasReplica(to):
+		refuse(c, "node %d already has a replica of partition %d", to, l.id)
+	case l.host.set.Directory.GetNode(to) == nil:
+		refuse(c, "node %d is not a member of the cluster", to)
+	default:
+		l.proposeMembership(pb.ConfChangeAddLearnerNode, to, from, c)
+	}
+}

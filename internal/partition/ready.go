@@ -1,0 +1,233 @@
+package partition
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/storage"
+)
+
+// isPaused reports whether the replica ignores Raft input and output.
+func (r *replica) isPaused() bool {
+	return r.raft == nil || r.isRemoved || r.incoming != nil && r.incoming.isInstalling
+}
+
+func (r *replica) step(message *pb.Message) {
+	// Raft rejects only messages from non-members, which are as good as lost.
+	_ = r.raft.Step(message)
+	r.markDirty()
+}
+
+func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *api.RaftMessage) {
+	message := &pb.Message{}
+	if r.isPaused() || proto.Unmarshal(envelope.Message, message) != nil {
+		return
+	}
+	switch message.GetType() {
+	case pb.MsgPreVote, pb.MsgVote:
+		if !r.considerCandidate(message) {
+			return
+		}
+	case pb.MsgApp, pb.MsgHeartbeat:
+		if r.shouldIgnoreLeader(message) {
+			return
+		}
+		r.replicatedIndex = envelope.ProgressIndex
+	case pb.MsgAppResp, pb.MsgHeartbeatResp:
+		if r.leader != nil && message.GetTerm() == r.log.term {
+			r.leader.observeResponse(fromNodeID, message, envelope.ProgressIndex)
+		}
+	}
+	r.step(message)
+}
+
+// processReady carries out all of Raft's output.
+func (r *replica) processReady() {
+	for !r.isPaused() {
+		if r.leader != nil {
+			r.leader.submitProposals()
+		}
+		if !r.raft.HasReady() {
+			break
+		}
+		r.handleReady(r.raft.Ready())
+	}
+	if r.isPaused() {
+		return
+	}
+	if r.leader != nil {
+		r.leader.endTurn()
+	} else {
+		r.campaignIfAsked()
+	}
+	r.compactLog()
+}
+
+func (r *replica) handleReady(ready raft.Ready) {
+	isNewTerm := false
+	if state := ready.HardState; state != nil {
+		isNewTerm = state.GetTerm() != r.log.term
+		r.log.term, r.log.vote, r.log.commit = state.GetTerm(), state.GetVote(), state.GetCommit()
+	}
+	if ready.SoftState != nil {
+		r.role, r.leaderID = ready.RaftState, ready.Lead
+	}
+	if ready.SoftState != nil || isNewTerm {
+		r.handleRoleChange(isNewTerm)
+	}
+	for _, message := range ready.Messages {
+		switch message.GetType() {
+		case pb.MsgStorageAppend:
+			r.appendEntries(message, ready.MustSync)
+		case pb.MsgStorageApply:
+			r.applyEntries(message)
+		default:
+			r.sendRaftMessage(message)
+		}
+	}
+	for _, readState := range ready.ReadStates {
+		if r.leader != nil {
+			r.leader.handleConfirmation(readState.RequestCtx)
+		}
+	}
+}
+
+func (r *replica) handleRoleChange(isNewTerm bool) {
+	if r.role != raft.StateLeader || isNewTerm {
+		r.closeLeader()
+	}
+	if r.role == raft.StateLeader && r.leader == nil {
+		r.leader = newLeader(r)
+	}
+	r.host.set.Directory.SetLeader(r.id, r.leaderID, r.log.term)
+	r.updateCounted()
+	r.restartElectionTimer(isNewTerm)
+	r.dispatchParked()
+}
+
+// appendEntries persists Raft's output. A change of the commit index alone is
+// written with the next record.
+func (r *replica) appendEntries(message *pb.Message, mustSync bool) {
+	if message.Snapshot != nil {
+		r.installSnapshot(message)
+		return
+	}
+	if mustSync {
+		r.log.append(message.Entries)
+		r.writeRecord(r.log.makeRecord(r.id, message.Entries))
+	}
+	if len(message.Responses) > 0 {
+		r.callAfterSync(func() { r.deliverResponses(message.Responses) })
+	}
+}
+
+func (r *replica) deliverResponses(responses []*pb.Message) {
+	for _, response := range responses {
+		switch {
+		case r.isRemoved:
+		case response.GetTo() == r.host.set.NodeID:
+			r.step(response)
+		default:
+			r.sendRaftMessage(response)
+		}
+	}
+}
+
+func (r *replica) sendRaftMessage(message *pb.Message) {
+	envelope := &api.RaftMessage{ProgressIndex: r.getAppliedIndex()}
+	switch message.GetType() {
+	case pb.MsgSnap:
+		if r.leader != nil {
+			r.leader.offerSnapshot(message)
+		}
+		return
+	case pb.MsgApp, pb.MsgHeartbeat:
+		if r.leader != nil && !r.leader.shouldSend(message) {
+			return
+		}
+		envelope.ProgressIndex = r.replicatedIndex
+	}
+	envelope.Message = api.MustMarshal(message)
+	r.send(message.GetTo(), env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_Raft{Raft: envelope}})
+}
+
+// decodeEntry returns entry for the storage, and its configuration change, if any.
+func decodeEntry(entry *pb.Entry) (decoded storage.Entry, change *pb.ConfChangeV2) {
+	decoded = storage.Entry{Index: entry.GetIndex(), Term: entry.GetTerm()}
+	if entry.GetType() == pb.EntryConfChangeV2 {
+		change = api.MustUnmarshal(entry.Data, &pb.ConfChangeV2{})
+		decoded.Partition = api.MustUnmarshal(change.Context, &api.Descriptor{})
+	} else {
+		decoded.Command = api.MustUnmarshal(entry.Data, &api.Command{})
+	}
+	return decoded, change
+}
+
+func (r *replica) applyEntries(message *pb.Message) {
+	r.host.Metrics.Add(metrics.LogEntries, int64(len(message.Entries)))
+	for _, entry := range message.Entries {
+		if r.isRemoved {
+			return
+		}
+		r.applyEntry(entry)
+	}
+	r.deliverResponses(message.Responses)
+}
+
+func (r *replica) applyEntry(entry *pb.Entry) {
+	// The entries of a leader's own term are an empty one and then its proposals.
+	isOwn := r.leader != nil && entry.GetTerm() == r.log.term
+	isFirst := entry.GetTerm() > r.state.State.AppliedTerm
+	var own proposal
+	if isOwn && !isFirst {
+		own = r.leader.popProposal()
+	}
+	decoded := storage.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Command: own.command}
+	var change *pb.ConfChangeV2
+	if own.command == nil {
+		decoded, change = decodeEntry(entry)
+	}
+	effects := r.state.Apply(decoded, r.host.Loop.Now(), isOwn)
+	if effects.Timestamp != 0 {
+		r.commitCount++
+	}
+	if change != nil {
+		r.applyMembershipChange(change)
+	} else if effects.Child != nil {
+		r.applySplit(effects.Child, entry.GetIndex())
+	}
+	if isOwn && isFirst {
+		r.leader.takeOver(effects.Handoff)
+	} else if own.applied != nil && r.leader != nil {
+		own.applied(effects)
+	}
+}
+
+// compactLog drops applied entries from memory once all replicas have them, or
+// once they exceed their budget.
+func (r *replica) compactLog() {
+	// Compacting copies the remaining entries, so it waits for a worthwhile prefix.
+	const minPrefixBytes = 16 << 10
+	// A leader keeps more while a follower catches up, or it would need another snapshot.
+	const catchUpFactor = 4
+	h, log := r.host, r.log
+	byteCount, budget := log.getBytesAfter(0), h.set.Settings.ReplicaLogBytes
+	if r.leader != nil && byteCount > budget/2 && r.leader.hasLaggingFollower() {
+		budget *= catchUpFactor
+	} else if h.logBytes > h.set.Settings.NodeLogBytes {
+		budget = min(budget, h.set.Settings.NodeLogBytes/h.replicas.Len())
+	}
+	index := min(r.replicatedIndex, r.getAppliedIndex())
+	if byteCount > budget {
+		log.compact(min(max(index, log.findIndexForSize(budget/2)), r.getAppliedIndex()))
+	} else if remaining := log.getBytesAfter(index); byteCount-remaining >= max(minPrefixBytes, remaining) {
+		log.compact(index)
+	}
+	byteCount = log.getBytesAfter(0)
+	h.logBytes += byteCount - r.logBytes
+	r.logBytes = byteCount
+}

@@ -1,0 +1,253 @@
+package partition
+
+import (
+	"fmt"
+	"math"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/indexset"
+	"github.com/handoffdb/handoffdb/internal/liveness"
+	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/storage"
+)
+
+// replica is one partition's state on this node. Its Raft ID is the node ID.
+type replica struct {
+	indexset.Link
+	host *host
+	id   uint64
+	// descriptor is that of state or, without state, the newest one known.
+	descriptor *api.Descriptor
+	// state is nil until the first snapshot is installed.
+	state *storage.Partition
+	log   *raftLog
+	// raft is nil until recovery has ended.
+	raft     *raft.RawNode
+	recovery recovery
+
+	// role and leaderID are Raft's as of the last processReady.
+	role     raft.StateType
+	leaderID uint64
+	// leader is set while role is raft.StateLeader.
+	leader *leader
+	// isCounted is set while the replica is part of the node's leader count.
+	isCounted bool
+	election  election
+	// takeOver is a request to campaign that awaits its entries.
+	takeOver *api.TakeOver
+	incoming *incomingSnapshot
+
+	// calls holds the unanswered requests, whether parked or executing.
+	calls indexset.Set[*call]
+	// syncCount is the host's syncedCount at which the last record is durable.
+	syncCount uint64
+	// replicatedIndex is an index that all replicas have.
+	replicatedIndex uint64
+	// logBytes is the replica's share of host.logBytes.
+	logBytes    int
+	commitCount uint64
+
+	isDirty, isActive, isRemoved bool
+}
+
+func (h *host) addReplica(descriptor *api.Descriptor, state *storage.Partition, log *raftLog) *replica {
+	r := &replica{host: h, id: descriptor.Id, descriptor: descriptor, state: state, log: log}
+	r.recovery.nonce = h.Runtime.GetRandom()
+	h.replicasByID[r.id] = r
+	h.replicas.Add(r)
+	return r
+}
+
+// loadReplica restores a replica at startup, and returns the IDs of the children
+// that replaying its committed entries created.
+func (h *host) loadReplica(partitionID uint64, log *raftLog) (childIDs []uint64) {
+	state := h.store.Load(partitionID, h.Loop.Now())
+	r := h.addReplica(state.State.Partition, state, log)
+	if log.alignWith(state.State) {
+		r.writeReset()
+	}
+	for _, entry := range log.listAfter(r.getAppliedIndex())[:log.commit-r.getAppliedIndex()] {
+		decoded, _ := decodeEntry(entry)
+		if child := state.Apply(decoded, h.Loop.Now(), false).Child; child != nil {
+			childIDs = append(childIDs, child.Id)
+		}
+	}
+	r.descriptor = state.State.Partition
+	r.compactLog()
+	h.set.updateClaims(r.descriptor)
+	h.Loop.Post(r.startRecovery)
+	return childIDs
+}
+
+// startRaft lets the replica take part in its partition.
+func (r *replica) startRaft() {
+	const maxMessageBytes = 1 << 20
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: r.host.set.NodeID, Storage: raftStorage{r}, Applied: r.getAppliedIndex(), Logger: raftLogger{r.id},
+		// Only leaders tick, to send heartbeats. Elections follow the liveness view.
+		ElectionTick: math.MaxInt32 / 2, HeartbeatTick: 1, PreVote: true,
+		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: 4 * maxMessageBytes,
+		MaxInflightMsgs: 1024, MaxInflightBytes: 8 * maxMessageBytes,
+	})
+	if err != nil {
+		panic(fmt.Errorf("start Raft for partition %d: %w", r.id, err))
+	}
+	r.raft = node
+	r.scheduleElection()
+}
+
+func (r *replica) getAppliedIndex() uint64 {
+	if r.state == nil {
+		return 0
+	}
+	return r.state.State.AppliedIndex
+}
+
+func (r *replica) isVoter() bool { return r.state != nil && r.descriptor.HasVoter(r.host.set.NodeID) }
+
+func (r *replica) hasHealthyLeader() bool {
+	return r.leaderID != 0 && r.host.view[r.leaderID].IsHealthy()
+}
+
+// getRoute names a leader only if this node believes that it can serve.
+func (r *replica) getRoute() *api.Route {
+	route := &api.Route{Partition: r.descriptor, Term: r.log.term}
+	if known := r.host.set.Directory.GetRoute(r.id).GetPartition(); known.GetGeneration() > r.descriptor.Generation {
+		route.Partition = known
+	}
+	isSelf := r.leaderID == r.host.set.NodeID
+	if r.hasHealthyLeader() && (!isSelf || r.host.view.CanReachMajority(r.descriptor.Voters)) {
+		route.LeaderId = r.leaderID
+	}
+	return route
+}
+
+func (r *replica) getStatus() *api.ReplicaStatus {
+	status := &api.ReplicaStatus{Route: r.getRoute(), AppliedIndex: r.getAppliedIndex(), CommitCount: r.commitCount, State: "follower"}
+	switch {
+	case r.raft == nil:
+		status.State, status.Detail = "recovering", fmt.Sprintf("waiting for nodes %v to confirm that the disk is current", r.listUnansweredVoters())
+	case r.state == nil || r.isBelowFloor(r.log.getLastPosition()):
+		status.State, status.Detail = "recovering", "catching up with the log"
+	case r.leader != nil && r.leader.isServing() && status.Route.LeaderId != 0:
+		status.State, status.OpenTransactions = "leader", uint64(r.leader.manager.GetOpenCount())
+	case r.leader != nil && r.leader.change != nil:
+		status.State = "switching"
+	case r.role != raft.StateFollower:
+		status.State = "candidate"
+	}
+	return status
+}
+
+// markDirty schedules processReady for the end of the turn.
+func (r *replica) markDirty() {
+	if !r.isDirty {
+		r.isDirty = true
+		r.host.dirty = append(r.host.dirty, r)
+	}
+}
+
+func (r *replica) send(nodeID uint64, class env.Class, message *api.PeerMessage) {
+	message.PartitionId = r.id
+	r.host.sendToPeer(nodeID, class, message)
+}
+
+func (r *replica) writeRecord(record *api.LogRecord) { r.syncCount = r.host.writeRecord(record) }
+
+// writeReset makes replay ignore all entries that were logged so far.
+func (r *replica) writeReset() {
+	record := r.log.makeRecord(r.id, nil)
+	record.ResetLog = true
+	r.writeRecord(record)
+}
+
+// callAfterSync runs callback once the replica's records are durable.
+func (r *replica) callAfterSync(callback func()) {
+	if r.syncCount <= r.host.writer.syncedCount {
+		callback()
+	} else {
+		r.host.callAfterSync(callback)
+	}
+}
+
+// tick runs retries and timeouts, and reports whether more are pending.
+func (r *replica) tick() (isBusy bool) {
+	isBusy = r.expireParked()
+	if r.raft == nil {
+		return r.tickRecovery() || isBusy
+	}
+	if r.incoming != nil {
+		r.tickIncomingSnapshot()
+		isBusy = true
+	}
+	if r.leader != nil && r.leader.tick() {
+		isBusy = true
+	}
+	return isBusy
+}
+
+func (r *replica) handleViewChange(previous liveness.View) {
+	view := r.host.view
+	switch {
+	case r.raft == nil:
+		r.sendRecoveryProbes()
+		return
+	case r.leader != nil:
+		r.leader.handleViewChange(previous)
+	case previous[r.leaderID].Incarnation != 0 && previous[r.leaderID].Incarnation != view[r.leaderID].Incarnation:
+		// The leader has restarted. If it has been elected again since, the campaign
+		// that follows makes it send a heartbeat.
+		_ = r.raft.ForgetLeader()
+		r.markDirty()
+	}
+	r.updateCounted()
+	r.scheduleElection()
+	r.dispatchParked()
+}
+
+// updateCounted keeps a former leader in the count until its successor is known,
+// so that a drain ends only when redirects can name the new leaders.
+func (r *replica) updateCounted() {
+	awaitsSuccessor := r.isCounted && r.leaderID == 0 && !r.isRemoved && r.host.view.CanReachMajority(r.descriptor.Voters)
+	if isCounted := r.leader != nil || awaitsSuccessor; isCounted != r.isCounted {
+		if r.isCounted = isCounted; isCounted {
+			r.host.set.leaderCount.Add(1)
+		} else {
+			r.host.set.leaderCount.Add(-1)
+		}
+	}
+}
+
+// removeIfExcluded deletes the replica if a newer committed descriptor omits it.
+func (r *replica) removeIfExcluded(successor *api.Descriptor) {
+	h := r.host
+	if r.isRemoved || successor.Generation < r.descriptor.Generation || successor.HasReplica(h.set.NodeID) {
+		return
+	}
+	if r.incoming != nil && r.incoming.isInstalling {
+		return // finishSnapshot checks the directory again.
+	}
+	r.isRemoved, r.leaderID = true, 0
+	h.set.Directory.AddPartition(successor)
+	h.set.Directory.SetLeader(r.id, 0, r.log.term)
+	r.closeLeader()
+	r.cancelIncomingSnapshot()
+	r.updateCounted()
+	r.dispatchParked()
+	h.store.Remove(r.state, successor)
+	h.logBytes -= r.logBytes
+	delete(h.replicasByID, r.id)
+	h.replicas.Remove(r)
+	h.set.releaseClaim(r.id)
+	h.Metrics.Increment(metrics.ReplicasRemoved)
+}
+
+func (r *replica) checkDirectory() {
+	if route := r.host.set.Directory.GetRoute(r.id); route != nil {
+		r.removeIfExcluded(route.Partition)
+	}
+}

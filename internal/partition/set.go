@@ -1,0 +1,254 @@
+// Package partition runs the replicas of one node: Raft, recovery after a
+// restart, elections, planned switches, membership changes and snapshots.
+//
+// The replicas are divided among hosts, one for each event loop. They are
+// deterministic state machines whose clock, randomness, network and disk come
+// from an env.Environment. The methods of Set are safe for concurrent use.
+package partition
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/directory"
+	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/liveness"
+	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/storage"
+)
+
+// Config describes the node around a Set.
+type Config struct {
+	env.Environment
+	NodeID    uint64
+	LoopCount int
+	Settings  Settings
+	Directory *directory.Directory
+	Metrics   *metrics.Counters
+}
+
+// Set is all replicas of a node.
+type Set struct {
+	Config
+	hosts []*host
+
+	leaderCount atomic.Int64
+	// checkpointPosition is the log position of the last checkpoint.
+	checkpointPosition atomic.Uint64
+	isCheckpointing    atomic.Bool
+	// outgoingCount and incomingCount are the snapshot transfers in progress.
+	outgoingCount, incomingCount atomic.Int32
+
+	mutex sync.Mutex
+	// claims holds the descriptor of each replica.
+	//
+	// Invariant: claimed ranges are disjoint, because replicas share the engine's
+	// key space. A child's replica waits until its parent's has split.
+	claims       map[uint64]*api.Descriptor
+	claimVersion uint64
+	// bulkTime is the time up to which the bulk budget is spent.
+	bulkTime time.Duration
+}
+
+// NewSet loads the replicas from the engine and the log.
+func NewSet(config Config) (*Set, error) {
+	s := &Set{Config: config, claims: make(map[uint64]*api.Descriptor)}
+	s.Settings.BufferBytes /= config.LoopCount
+	s.Settings.NodeLogBytes /= config.LoopCount
+	for range config.LoopCount {
+		s.hosts = append(s.hosts, newHost(s))
+	}
+	logs := make(map[uint64]*raftLog)
+	getLog := func(partitionID uint64) *raftLog {
+		if logs[partitionID] == nil {
+			logs[partitionID] = &raftLog{}
+		}
+		return logs[partitionID]
+	}
+	var replayedBytes uint64
+	err := s.Log.Replay(func(encoded []byte) error {
+		replayedBytes += uint64(len(encoded))
+		batch := &api.LogBatch{}
+		if err := proto.Unmarshal(encoded, batch); err != nil {
+			return fmt.Errorf("decode a record of %d bytes: %w", len(encoded), err)
+		}
+		for _, record := range batch.Records {
+			getLog(record.PartitionId).replay(record)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("replay the log: %w", err)
+	}
+	s.checkpointPosition.Store(s.Log.GetPosition() - replayedBytes)
+	// Replaying a split adds its child, whose own records are in the log already.
+	for ids := storage.ListPartitionIDs(s.Engine); len(ids) > 0; ids = ids[1:] {
+		ids = append(ids, s.getHost(ids[0]).loadReplica(ids[0], getLog(ids[0]))...)
+	}
+	return s, nil
+}
+
+func (s *Set) getHost(partitionID uint64) *host { return s.hosts[partitionID%uint64(len(s.hosts))] }
+
+// HandleRequest queues a client's request to a partition.
+func (s *Set) HandleRequest(request *api.Request, client env.Sender) {
+	h := s.getHost(request.PartitionId)
+	received := &call{host: h, request: request, client: client}
+	h.Loop.Post(func() { h.handleCall(received) })
+}
+
+// HandlePeerMessage queues a message to a replica.
+func (s *Set) HandlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
+	h := s.getHost(message.PartitionId)
+	h.Loop.Post(func() { h.handlePeerMessage(fromNodeID, message) })
+}
+
+// SetView distributes a changed view of the peers.
+func (s *Set) SetView(view liveness.View) {
+	for _, h := range s.hosts {
+		h.Loop.Post(func() { h.setView(view) })
+	}
+}
+
+// ObserveDescriptor removes the local replica if the committed descriptor
+// partition no longer lists this node.
+func (s *Set) ObserveDescriptor(partition *api.Descriptor) {
+	s.mutex.Lock()
+	isClaimed := s.claims[partition.Id] != nil
+	s.mutex.Unlock()
+	if isClaimed && !partition.HasReplica(s.NodeID) {
+		s.HandlePeerMessage(s.NodeID, &api.PeerMessage{PartitionId: partition.Id, Body: &api.PeerMessage_Removal{Removal: partition}})
+	}
+}
+
+// GetLeaderCount returns the number of partitions that this node leads, or has
+// led without knowing of a successor yet.
+func (s *Set) GetLeaderCount() int { return int(s.leaderCount.Load()) }
+
+// GetBacklog returns the number of callbacks queued on the hosts.
+func (s *Set) GetBacklog() (backlog int) {
+	for _, h := range s.hosts {
+		backlog += h.Loop.GetBacklog()
+	}
+	return backlog
+}
+
+// ListDescriptors returns the descriptors of the replicas in ID order, and a
+// number that changes whenever they do.
+func (s *Set) ListDescriptors() (partitions []*api.Descriptor, version uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(s.claims)) {
+		partitions = append(partitions, s.claims[id])
+	}
+	return partitions, s.claimVersion
+}
+
+// GetDescriptorVersion returns the version of ListDescriptors.
+func (s *Set) GetDescriptorVersion() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.claimVersion
+}
+
+// CollectStatus calls done, on some loop, with the status of all replicas.
+func (s *Set) CollectStatus(done func([]*api.ReplicaStatus)) {
+	results := make([][]*api.ReplicaStatus, len(s.hosts))
+	s.runOnHosts(func(index int, h *host, finished func()) {
+		for _, r := range h.replicas.Members() {
+			results[index] = append(results[index], r.getStatus())
+		}
+		finished()
+	}, func() { done(slices.Concat(results...)) })
+}
+
+// runOnHosts runs task on every host, and done after each has called finished.
+func (s *Set) runOnHosts(task func(index int, h *host, finished func()), done func()) {
+	var pendingCount atomic.Int32
+	pendingCount.Store(int32(len(s.hosts)))
+	finished := func() {
+		if pendingCount.Add(-1) == 0 {
+			done()
+		}
+	}
+	for index, h := range s.hosts {
+		h.Loop.Post(func() { task(index, h, finished) })
+	}
+}
+
+// IsStalled reports whether a loop or a log write has made no progress since
+// tickCount calls ago.
+func (s *Set) IsStalled(tickCount int) (isStalled bool) {
+	for _, h := range s.hosts {
+		if h.progress.sample(h.Loop.GetBacklog() > 0) >= tickCount {
+			isStalled = true
+		}
+	}
+	return isStalled
+}
+
+// claim registers the descriptor of a new replica or, if isUpdate, of an existing
+// one. It fails if the range overlaps that of another replica.
+func (s *Set) claim(partition *api.Descriptor, isUpdate bool) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for id, other := range s.claims {
+		isUser := id != api.MetadataPartitionID && partition.Id != api.MetadataPartitionID
+		if id == partition.Id && !isUpdate || id != partition.Id && isUser && other.Overlaps(partition.Start, partition.End) {
+			return false
+		}
+	}
+	s.claims[partition.Id] = partition
+	s.claimVersion++
+	return true
+}
+
+// updateClaims atomically stores descriptors whose ranges are claimed already,
+// and publishes them in the directory.
+func (s *Set) updateClaims(partitions ...*api.Descriptor) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, partition := range partitions {
+		s.claims[partition.Id] = partition
+		s.Directory.AddPartition(partition)
+	}
+	s.claimVersion++
+}
+
+func (s *Set) releaseClaim(partitionID uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.claims, partitionID)
+	s.claimVersion++
+}
+
+// checkpointIfDue truncates the node's log. Every replica first logs its hard
+// state and unapplied entries again, so an idle one pins no old segment.
+func (s *Set) checkpointIfDue() {
+	position := s.Log.GetPosition()
+	if position-s.checkpointPosition.Load() < s.Settings.CheckpointBytes || !s.isCheckpointing.CompareAndSwap(false, true) {
+		return
+	}
+	s.runOnHosts(func(_ int, h *host, finished func()) {
+		h.store.Flush()
+		for _, r := range h.replicas.Members() {
+			r.writeRecord(r.log.makeRecord(r.id, r.log.listAfter(r.getAppliedIndex())))
+		}
+		h.callAfterSync(finished)
+	}, func() {
+		s.Runtime.Go(func() {
+			s.Engine.Flush()
+			s.Log.Truncate(position)
+			s.Metrics.Increment(metrics.Checkpoints)
+			s.checkpointPosition.Store(s.Log.GetPosition())
+			s.isCheckpointing.Store(false)
+		})
+	})
+}

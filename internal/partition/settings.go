@@ -1,0 +1,59 @@
+package partition
+
+import (
+	"time"
+
+	"github.com/handoffdb/handoffdb/internal/txn"
+)
+
+// Settings are the tunable parameters of a node's replicas. Limits that are
+// stated per node are divided among its event loops.
+type Settings struct {
+	txn.Settings
+
+	// DrainWindow is how long a planned switch lets recently started transactions
+	// finish before it hands them off. New transactions wait meanwhile, so the
+	// window adds to the pause.
+	DrainWindow time.Duration
+	// DisableHandoff makes a planned switch drop open transactions. It saves the
+	// handoff's bytes but aborts those transactions, and exists to measure that
+	// alternative; see journal/handoff.md.
+	DisableHandoff bool
+	// TrustDisk skips the check for an old disk after a restart. It lets a
+	// majority resume while another voter is gone for good, but loses commits if
+	// the disk is not the node's latest; see journal/recovery.md.
+	TrustDisk bool
+	// DeadTimeout is how long a voter is unhealthy before it becomes a learner.
+	DeadTimeout time.Duration
+
+	// WriteBufferBytes is how much applied state one loop buffers for the engine.
+	WriteBufferBytes int
+	// ReplicaLogBytes and NodeLogBytes bound the applied entries kept in memory
+	// for lagging replicas, which otherwise need a snapshot.
+	ReplicaLogBytes, NodeLogBytes int
+	// CheckpointBytes is how much is logged between truncations of the node's log.
+	// It bounds the replay after a restart.
+	CheckpointBytes uint64
+	// BulkBytesPerSecond paces a node's spills, cleanup and outgoing snapshots.
+	BulkBytesPerSecond int
+	// SwitchBytes bounds the handoffs that one loop has in flight. A larger
+	// handoff runs alone.
+	SwitchBytes int
+}
+
+// DefaultSettings returns the settings for production.
+func DefaultSettings() Settings {
+	return Settings{
+		Settings: txn.Settings{
+			SpillBytes: 256 << 10, EscalationBytes: 1 << 20, BulkBytes: 256 << 10, CleanupCount: 1024,
+			BufferBytes: 4 << 30, Retention: 24 * time.Hour,
+		},
+		DrainWindow:      time.Millisecond,
+		DeadTimeout:      5 * time.Second,
+		WriteBufferBytes: 256 << 10,
+		ReplicaLogBytes:  16 << 20, NodeLogBytes: 96 << 20,
+		CheckpointBytes:    128 << 20,
+		BulkBytesPerSecond: 100 << 20,
+		SwitchBytes:        2 << 20,
+	}
+}

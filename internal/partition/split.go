@@ -1,0 +1,117 @@
+package partition
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/storage"
+)
+
+const (
+	// A split parks new prepares for at most holdDuration per splitRetryInterval,
+	// because a parked prepare may be what a prepared transaction is waiting for.
+	holdDuration       = 50 * time.Millisecond
+	splitRetryInterval = 250 * time.Millisecond
+	// splitTimeout is how long a split waits for prepared and provisional state.
+	splitTimeout = 5 * time.Second
+)
+
+// pendingSplit is a split at the leader.
+type pendingSplit struct {
+	split             *api.Split
+	call              *call
+	startTime         time.Duration
+	isHoldingPrepares bool
+	isProposed        bool
+}
+
+func (l *leader) handleSplit(c *call, split *api.Split) {
+	partition := l.descriptor
+	switch {
+	case bytes.Equal(split.Key, partition.End):
+		l.respondWithRoute(c)
+	case !partition.ContainsKey(split.Key) || bytes.Equal(split.Key, partition.Start) || l.id == api.MetadataPartitionID:
+		refuse(c, "key %q is not inside partition %d", split.Key, l.id)
+	case split.ChildId == 0 || l.host.set.Directory.GetRoute(split.ChildId) != nil:
+		refuse(c, "partition ID %d is not available", split.ChildId)
+	case l.split != nil && bytes.Equal(l.split.split.Key, split.Key):
+		l.split.call.Respond(nil)
+		l.split.call = c
+	case !l.canChangeMembership() || l.change != nil:
+		refuse(c, "partition %d is changing its leader, range or replicas", l.id)
+	default:
+		l.split = &pendingSplit{split: split, call: c, startTime: l.host.Loop.Now()}
+		l.markDirty()
+	}
+}
+
+// advanceSplit logs the split once nothing is prepared. Open transactions reach
+// both halves as a handoff, which the split entry consumes.
+func (l *leader) advanceSplit() {
+	pending := l.split
+	if l.isFrozen() {
+		return
+	}
+	if l.manager.CanSplit() {
+		pending.isProposed, l.announcesCommit = true, true
+		l.proposeHandoff(true)
+		l.Propose(&api.Command{Body: &api.Command_Split{Split: pending.split}}, func(effects storage.Effects) {
+			l.split = nil
+			l.closeManager()
+			l.startManager(effects.Handoff)
+		})
+		return
+	}
+	elapsed := l.host.Loop.Now() - pending.startTime
+	if elapsed > splitTimeout {
+		refuse(pending.call, "partition %d has had prepared or large transactions for %s", l.id, splitTimeout)
+		l.split = nil
+		l.dispatchParked()
+		return
+	}
+	shouldHold := elapsed%splitRetryInterval < holdDuration && len(l.state.State.Owners) == 0
+	if shouldHold == pending.isHoldingPrepares {
+		return
+	}
+	if pending.isHoldingPrepares = shouldHold; shouldHold {
+		l.host.Loop.After(holdDuration, l.markDirty)
+	} else {
+		l.dispatchParked()
+	}
+}
+
+// applySplit starts the child's replica on its own host.
+func (r *replica) applySplit(child *api.Descriptor, index uint64) {
+	h := r.host
+	h.Metrics.Increment(metrics.Splits)
+	// After a crash, the child's records are usable only if replay reaches the
+	// split, so its commit index must precede them in the log.
+	r.writeRecord(r.log.makeRecord(r.id, nil))
+	h.submitRecords()
+	r.setDescriptor(r.state.State.Partition, child)
+
+	// An earlier run of this node can have had the child only if the split is old.
+	isNew, wasLeader := index > r.recovery.lastIndex, r.leader != nil
+	childHost := h.set.getHost(child.Id)
+	childHost.Loop.Post(func() {
+		state, log := childHost.store.Load(child.Id, childHost.Loop.Now()), &raftLog{}
+		log.alignWith(state.State)
+		added := childHost.addReplica(child, state, log)
+		if !isNew {
+			added.writeReset()
+			added.startRecovery()
+			return
+		}
+		// The other replicas wait for the parent's leader, which campaigns at once.
+		if !wasLeader {
+			added.election.failureCount = 2
+		}
+		added.startRaft()
+		if wasLeader {
+			added.campaign()
+		}
+		added.checkDirectory()
+	})
+}
