@@ -100,16 +100,15 @@ type pebbleReader struct {
 	options *PebbleOptions
 }
 
-// Get implements Reader.
-func (r *pebbleReader) Get(key []byte) ([]byte, bool) {
-	value, closer, err := r.source.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
+// Get implements Reader. It seeks with an iterator because Pebble's own Get
+// ignores the filters of the bottom level, and reads a data block for each miss.
+func (r *pebbleReader) Get(key []byte) (value []byte, found bool) {
+	iterator := r.openIterator(&pebble.IterOptions{UseL6Filters: true})
+	defer iterator.Close()
+	if !iterator.iterator.SeekPrefixGE(key) {
 		return nil, false
 	}
-	r.options.checkError("get", err)
-	value = append([]byte{}, value...)
-	r.options.checkError("get", closer.Close())
-	return value, true
+	return append([]byte{}, iterator.Value()...), true
 }
 
 // NewIterator implements Reader.
@@ -118,9 +117,14 @@ func (r *pebbleReader) NewIterator(span Span) Iterator {
 		// Pebble does not accept inverted bounds, and treats nil as unbounded.
 		span = Span{Start: []byte{0}, End: []byte{0}}
 	}
-	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+	iterator := r.openIterator(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+	return &iterator
+}
+
+func (r *pebbleReader) openIterator(options *pebble.IterOptions) pebbleIterator {
+	iterator, err := r.source.NewIter(options)
 	r.options.checkError("create iterator", err)
-	return &pebbleIterator{iterator: iterator, options: r.options}
+	return pebbleIterator{iterator: iterator, options: r.options}
 }
 
 type pebbleSnapshot struct {
@@ -159,6 +163,7 @@ func (i *pebbleIterator) Value() []byte {
 	return value
 }
 
+// Close also reports the error of a failed seek.
 func (i *pebbleIterator) Close() {
 	i.options.checkError("close iterator", i.iterator.Close())
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,7 +15,9 @@ import (
 
 // The measurements behind these values are in journal/engine.md.
 const (
-	defaultCacheBytes = 256 << 20
+	// DefaultCacheBytes is small because one large transaction fills the cache,
+	// and may add only 256 MB to a node's memory.
+	DefaultCacheBytes = 64 << 20
 	// memtableBytes is small so that the memtables queued during a bulk write
 	// fit in that write's memory budget of 256 MB.
 	memtableBytes = 16 << 20
@@ -26,17 +29,21 @@ const (
 	// separatedValueBytes is the size from which values live in blob files,
 	// which compactions do not rewrite.
 	separatedValueBytes = 2 << 10
+	// maxCompactionCount bounds concurrent compactions, which also never take
+	// more than half of the cores from the event loops.
+	maxCompactionCount = 3
+	// maxTableBytes bounds a table's filter, which a point read loads whole, to
+	// about 150 KB. maxOpenFileCount then keeps 160 GB of tables open.
+	maxTableBytes    = 16 << 20
+	maxOpenFileCount = 10_000
 	// bloomBitsPerKey gives 1% false positives.
 	bloomBitsPerKey = 10
-	// defaultIngestionFileBytes bounds the index and filter that a table writer
-	// holds in memory, and the size of one later compaction.
-	defaultIngestionFileBytes = 64 << 20
 )
 
 // PebbleOptions configures OpenPebble. The zero value is valid.
 type PebbleOptions struct {
 	// CacheBytes is the size of the block cache, from which the memtables are
-	// also reserved. The default is 256 MiB.
+	// also reserved. The default is DefaultCacheBytes.
 	CacheBytes int64
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
@@ -50,10 +57,10 @@ type PebbleOptions struct {
 }
 
 func (o PebbleOptions) applyDefaults() PebbleOptions {
-	o.CacheBytes = cmp.Or(o.CacheBytes, defaultCacheBytes)
+	o.CacheBytes = cmp.Or(o.CacheBytes, DefaultCacheBytes)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.fileSystem = cmp.Or(o.fileSystem, vfs.Default)
-	o.ingestionFileBytes = cmp.Or(o.ingestionFileBytes, defaultIngestionFileBytes)
+	o.ingestionFileBytes = cmp.Or(o.ingestionFileBytes, maxTableBytes)
 	return o
 }
 
@@ -76,11 +83,12 @@ func (o *PebbleOptions) buildDatabaseOptions() *pebble.Options {
 		Logger:                      pebbleLogger{o},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   o.CacheBytes,
+		MaxOpenFiles:                maxOpenFileCount,
 		DisableWAL:                  true, // the Raft log is the write-ahead log
 		MemTableSize:                memtableBytes,
 		MemTableStopWritesThreshold: stopWritesMemtableCount,
 		L0StopWritesThreshold:       stopWritesSublevelCount,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), maxCompactionCount) },
 		// Range deletions in a memtable slow down every read and free no space.
 		FlushDelayDeleteRange: 10 * time.Second,
 		EventListener: &pebble.EventListener{
@@ -97,11 +105,13 @@ func (o *PebbleOptions) buildDatabaseOptions() *pebble.Options {
 	// Without a WAL, an ingestion queued behind a memtable would return before
 	// it is durable.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// Reads must not trigger compactions.
+	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
 			Enabled:               true,
 			MinimumSize:           separatedValueBytes,
-			MaxBlobReferenceDepth: 10,
+			MaxBlobReferenceDepth: 100, // a lower depth rewrites more values
 			RewriteMinimumAge:     5 * time.Minute,
 			TargetGarbageRatio:    0.2,
 		}
@@ -110,6 +120,9 @@ func (o *PebbleOptions) buildDatabaseOptions() *pebble.Options {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.EnsureDefaults()
+	for level, tableBytes := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = min(tableBytes, maxTableBytes)
+	}
 	return options
 }
 
