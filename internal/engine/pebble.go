@@ -100,15 +100,17 @@ type pebbleReader struct {
 	options *PebbleOptions
 }
 
-// Get implements Reader. It seeks with an iterator because Pebble's own Get
-// ignores the filters of the bottom level, and reads a data block for each miss.
-func (r *pebbleReader) Get(key []byte) (value []byte, found bool) {
-	iterator := r.openIterator(&pebble.IterOptions{UseL6Filters: true})
-	defer iterator.Close()
-	if !iterator.iterator.SeekPrefixGE(key) {
+// Get implements Reader. An iterator that uses the bottom level's filters has
+// cheaper misses, but triples the cost of recent keys: see journal/engine.md.
+func (r *pebbleReader) Get(key []byte) ([]byte, bool) {
+	value, closer, err := r.source.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, false
 	}
-	return append([]byte{}, iterator.Value()...), true
+	r.options.checkError("get", err)
+	value = append([]byte{}, value...)
+	r.options.checkError("get", closer.Close())
+	return value, true
 }
 
 // NewIterator implements Reader.
@@ -117,14 +119,9 @@ func (r *pebbleReader) NewIterator(span Span) Iterator {
 		// Pebble does not accept inverted bounds, and treats nil as unbounded.
 		span = Span{Start: []byte{0}, End: []byte{0}}
 	}
-	iterator := r.openIterator(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
-	return &iterator
-}
-
-func (r *pebbleReader) openIterator(options *pebble.IterOptions) pebbleIterator {
-	iterator, err := r.source.NewIter(options)
+	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
 	r.options.checkError("create iterator", err)
-	return pebbleIterator{iterator: iterator, options: r.options}
+	return &pebbleIterator{iterator: iterator, options: r.options}
 }
 
 type pebbleSnapshot struct {
@@ -163,7 +160,6 @@ func (i *pebbleIterator) Value() []byte {
 	return value
 }
 
-// Close also reports the error of a failed seek.
 func (i *pebbleIterator) Close() {
 	i.options.checkError("close iterator", i.iterator.Close())
 }
