@@ -1,0 +1,67 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/handoffdb/handoffdb/internal/server"
+)
+
+func init() {
+	var flags serverFlags
+	command := &cobra.Command{
+		Use:   "server --cluster-id NAME --node-id ID --data-dir DIRECTORY [flags]",
+		Short: "Run one node",
+		Long: `Run one node in the foreground, logging to standard error.
+
+The founding nodes of a cluster all get the same --cluster-id, --initial-nodes
+and split keys. A node restarts with the same flags, even on an empty disk.
+
+SIGTERM hands the node's leaders to other nodes and then exits, SIGINT exits at
+once, and SIGHUP reloads --certs-dir.`,
+		Example: `  handoffdb server --cluster-id wallet --node-id 1 --data-dir /var/lib/handoffdb \
+    --listen :7400 --certs-dir /etc/handoffdb/certs \
+    --initial-nodes 1=db1:7400@east,2=db2:7400@west,3=db3:7400@north`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			config, err := flags.buildConfig()
+			if err != nil {
+				return err
+			}
+			handler := slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: flags.logLevel})
+			config.Logger = slog.New(handler).With("node", config.Node.Node.Id)
+			return runServer(command.Context(), config)
+		},
+	}
+	flags.register(command)
+	rootCommand.AddCommand(command)
+}
+
+func runServer(ctx context.Context, config server.Config) error {
+	// A node outlives the reader of its log.
+	signal.Ignore(syscall.SIGPIPE)
+	reloads := make(chan os.Signal, 1)
+	signal.Notify(reloads, syscall.SIGHUP)
+	running, err := server.Start(config)
+	if err != nil {
+		return err
+	}
+	for {
+		select {
+		case <-reloads:
+			running.ReloadCredentials()
+		case <-ctx.Done():
+			if errors.Is(context.Cause(ctx), signalError{syscall.SIGTERM}) {
+				running.Drain()
+			}
+			config.Logger.Info("stopping", "cause", context.Cause(ctx))
+			return running.Close()
+		}
+	}
+}

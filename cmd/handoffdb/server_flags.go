@@ -1,0 +1,160 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/partition"
+	"github.com/handoffdb/handoffdb/internal/server"
+)
+
+// maxLoopCount rejects a mistyped --loops.
+const maxLoopCount = 256
+
+var clusterIDPattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,64}$`)
+
+// serverFlags are the flags of the server command.
+type serverFlags struct {
+	config           server.Config
+	nodeID           uint64
+	advertiseAddress string
+	zone             string
+	initialNodes     []string
+	peerAddresses    []string
+	cacheSize        string
+	splits           splitKeyFlags
+	logLevel         slog.Level
+}
+
+func (f *serverFlags) register(command *cobra.Command) {
+	flags, config := command.Flags(), &f.config
+	flags.SortFlags = false
+	flags.StringVar(&config.ClusterID, "cluster-id", "", "`name` of the cluster; nodes of other clusters are refused")
+	flags.Uint64Var(&f.nodeID, "node-id", 0, "`ID` of this node, at least 1 and unique in the cluster")
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` of the log and the rows")
+	flags.StringVar(&config.ListenAddress, "listen", "127.0.0.1:7400", "`address` for clients and peers")
+	flags.StringVar(&f.advertiseAddress, "advertise", "", "`address` at which others reach this node (default: its entry in --initial-nodes, or --listen)")
+	flags.StringVar(&f.zone, "zone", "", "failure domain of this node (default: its entry in --initial-nodes)")
+	flags.StringSliceVar(&f.initialNodes, "initial-nodes", nil, "founding nodes, as comma-separated `ID=HOST:PORT[@ZONE]` (default: only this node)")
+	f.splits.register(command)
+	flags.StringVar(&config.HTTPAddress, "http-address", "", "`address` of the HTTP port (default: none)")
+	flags.StringVar(&config.CertificateDirectory, "certs-dir", "", "`directory` created by \"cert node\"; requires mutual TLS on all ports")
+	flags.BoolVar(&config.Insecure, "insecure", false, "allow addresses other than loopback without TLS")
+	flags.StringVar(&f.cacheSize, "cache-size", "256MiB", "`size` of the block cache, in MiB or GiB")
+	flags.IntVar(&config.Node.LoopCount, "loops", server.GetDefaultLoopCount(), "`count` of event loops for partitions")
+
+	settings := &config.Node.Settings
+	*settings = partition.DefaultSettings()
+	flags.DurationVar(&settings.DrainWindow, "drain-window", settings.DrainWindow, "how long a planned switch lets short transactions finish")
+	flags.DurationVar(&settings.Retention, "retention", settings.Retention, "how long the outcome of a transaction can be queried")
+	flags.BoolVar(&settings.DisableHandoff, "no-handoff", false, "drop open transactions in a planned switch, as a baseline for measurements")
+	flags.BoolVar(&settings.TrustDisk, "trust-disk", false, "vote without consulting the other replicas; loses commits if the disk is old or empty")
+	flags.StringArrayVar(&f.peerAddresses, "peer-address", nil, "reach a peer at another address, such as a proxy, as `ID=HOST:PORT`; repeatable")
+	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
+	requireFlags(command, "cluster-id", "node-id", "data-dir")
+	command.MarkFlagsMutuallyExclusive("certs-dir", "insecure")
+}
+
+func (f *serverFlags) buildConfig() (config server.Config, err error) {
+	config = f.config
+	if err := f.checkValues(); err != nil {
+		return config, err
+	}
+	if config.CacheBytes, err = parseSize(f.cacheSize); err != nil {
+		return config, fmt.Errorf("--cache-size: %w", err)
+	}
+	if config.Node.Node, config.Node.InitialNodes, err = f.describeNodes(); err != nil {
+		return config, err
+	}
+	overrides, err := parseNodes(f.peerAddresses)
+	if err != nil {
+		return config, fmt.Errorf("--peer-address: %w", err)
+	}
+	config.PeerAddresses = map[uint64]string{}
+	for _, override := range overrides {
+		config.PeerAddresses[override.Id] = override.Address
+	}
+	keys, err := f.splits.getKeys()
+	for _, key := range keys {
+		config.Node.SplitKeys = append(config.Node.SplitKeys, []byte(key))
+	}
+	return config, err
+}
+
+func (f *serverFlags) checkValues() error {
+	switch config := &f.config; {
+	case !clusterIDPattern.MatchString(config.ClusterID):
+		return fmt.Errorf("--cluster-id is %q, expected 1 to 64 letters, digits, dots, hyphens or underscores", config.ClusterID)
+	case f.nodeID == 0 || f.nodeID > math.MaxUint32:
+		return fmt.Errorf("--node-id is %d, expected 1 to %d", f.nodeID, uint32(math.MaxUint32))
+	case config.DataDirectory == "":
+		return errors.New("--data-dir is empty")
+	case config.Node.LoopCount < 1 || config.Node.LoopCount > maxLoopCount:
+		return fmt.Errorf("--loops is %d, expected 1 to %d", config.Node.LoopCount, maxLoopCount)
+	case config.Node.Settings.DrainWindow < 0:
+		return fmt.Errorf("--drain-window is %v, expected at least 0", config.Node.Settings.DrainWindow)
+	case config.Node.Settings.Retention <= 0:
+		return fmt.Errorf("--retention is %v, expected more than 0", config.Node.Settings.Retention)
+	}
+	return nil
+}
+
+// describeNodes returns this node and the founding nodes.
+func (f *serverFlags) describeNodes() (self *api.NodeInfo, founders []*api.NodeInfo, err error) {
+	if founders, err = parseNodes(f.initialNodes); err != nil {
+		return nil, nil, fmt.Errorf("--initial-nodes: %w", err)
+	}
+	if len(founders) == 0 {
+		founders = []*api.NodeInfo{{Id: f.nodeID, Address: cmp.Or(f.advertiseAddress, f.config.ListenAddress), Zone: f.zone}}
+	}
+	index := slices.IndexFunc(founders, func(founder *api.NodeInfo) bool { return founder.Id == f.nodeID })
+	if index < 0 {
+		return nil, nil, fmt.Errorf("--initial-nodes omits this node's ID %d", f.nodeID)
+	}
+	self = &api.NodeInfo{Id: f.nodeID, Address: cmp.Or(f.advertiseAddress, founders[index].Address), Zone: cmp.Or(f.zone, founders[index].Zone)}
+	if host, _, _ := net.SplitHostPort(self.Address); checkAddress(self.Address) != nil || net.ParseIP(host).IsUnspecified() {
+		return nil, nil, fmt.Errorf("others cannot reach this node at %q: pass --advertise HOST:PORT", self.Address)
+	}
+	return self, founders, nil
+}
+
+// parseNodes parses entries of the form ID=HOST:PORT[@ZONE], and sorts them by ID.
+func parseNodes(entries []string) ([]*api.NodeInfo, error) {
+	var nodes []*api.NodeInfo
+	for _, entry := range entries {
+		idText, location, _ := strings.Cut(entry, "=")
+		address, zone, _ := strings.Cut(location, "@")
+		id, err := strconv.ParseUint(idText, 10, 32)
+		if err != nil || id == 0 || checkAddress(address) != nil {
+			return nil, fmt.Errorf("entry is %q, expected ID=HOST:PORT with an ID of at least 1", entry)
+		}
+		if slices.ContainsFunc(nodes, func(other *api.NodeInfo) bool { return other.Id == id || other.Address == address }) {
+			return nil, fmt.Errorf("entry %q repeats an ID or an address", entry)
+		}
+		nodes = append(nodes, &api.NodeInfo{Id: id, Address: address, Zone: zone})
+	}
+	slices.SortFunc(nodes, func(left, right *api.NodeInfo) int { return cmp.Compare(left.Id, right.Id) })
+	return nodes, nil
+}
+
+// parseSize parses a positive number of MiB or GiB into bytes.
+func parseSize(text string) (int64, error) {
+	for unit, unitBytes := range map[string]int64{"MiB": 1 << 20, "GiB": 1 << 30} {
+		digits, hasUnit := strings.CutSuffix(text, unit)
+		if count, err := strconv.ParseInt(digits, 10, 32); hasUnit && err == nil && count > 0 {
+			return count * unitBytes, nil
+		}
+	}
+	return 0, fmt.Errorf("size is %q, expected a positive integer and a unit, such as 512MiB or 4GiB", text)
+}

@@ -1,0 +1,164 @@
+package localcluster
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/testbinary"
+)
+
+func TestMain(m *testing.M) { testbinary.Main(m) }
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func startCluster(t *testing.T, options Options) *Cluster {
+	t.Helper()
+	options.Binary = testbinary.GetPath(t)
+	cluster, err := Start(t.Context(), options)
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, cluster.Stop()) })
+	return cluster
+}
+
+func connectClient(t *testing.T, cluster *Cluster) *client.Client {
+	t.Helper()
+	connection, err := client.Connect(t.Context(), cluster.GetClientConfig())
+	requireNoError(t, err)
+	t.Cleanup(func() { connection.Close() })
+	return connection
+}
+
+func waitForCondition(t *testing.T, check func(context.Context) error) {
+	t.Helper()
+	ctx, cancel := newStartContext(t.Context())
+	defer cancel(nil)
+	requireNoError(t, waitUntil(ctx, check))
+}
+
+func checkStopped(cluster *Cluster) error {
+	for _, node := range cluster.Nodes {
+		if pid, err := cluster.GetPID(node.ID); pid != 0 || err != nil {
+			return errors.Join(errors.New("a node is still running"), err)
+		}
+	}
+	return nil
+}
+
+func TestStartReopensCluster(t *testing.T) {
+	directory := t.TempDir()
+	created := startCluster(t, Options{Directory: directory, PartitionCount: 4})
+	requireNoError(t, connectClient(t, created).Put(t.Context(), []byte("key"), []byte("value")))
+
+	pid := created.Nodes[0].PID
+	requireNoError(t, created.Kill(2))
+	if running := startCluster(t, Options{Directory: directory}); running.Nodes[0].PID != pid {
+		t.Errorf("Start replaced the running process %d by %d", pid, running.Nodes[0].PID)
+	}
+	requireNoError(t, created.Stop())
+	requireNoError(t, checkStopped(created))
+
+	reopened := startCluster(t, Options{Directory: directory, NodeCount: 5})
+	if !slices.Equal(reopened.GetEndpoints(), created.GetEndpoints()) {
+		t.Errorf("endpoints are %v, expected %v", reopened.GetEndpoints(), created.GetEndpoints())
+	}
+	if value, _, err := connectClient(t, reopened).Get(t.Context(), []byte("key")); err != nil || string(value) != "value" {
+		t.Errorf("Get = %q, %v, expected the value written before the restart", value, err)
+	}
+}
+
+func TestStopEndsPausedAndExternallyRestartedNodes(t *testing.T) {
+	cluster := startCluster(t, Options{Directory: t.TempDir(), PartitionCount: 2})
+	node := &cluster.Nodes[0]
+	requireNoError(t, cluster.Kill(node.ID))
+	requireNoError(t, os.RemoveAll(node.DataDirectory))
+	command := exec.CommandContext(t.Context(), node.Arguments[0], node.Arguments[1:]...)
+	command.Dir = t.TempDir()
+	requireNoError(t, command.Start())
+	waitForCondition(t, cluster.checkLeaders)
+	requireNoError(t, cluster.Pause(2))
+
+	loaded, err := Load(cluster.Directory)
+	requireNoError(t, err)
+	requireNoError(t, loaded.Stop())
+	requireNoError(t, checkStopped(cluster))
+	requireNoError(t, command.Wait())
+}
+
+func TestNodesEndWithForegroundCommand(t *testing.T) {
+	directory := t.TempDir()
+	command := exec.CommandContext(t.Context(), testbinary.GetPath(t), "cluster", "start", "--dir", directory, "--nodes", "1", "--output", "json")
+	output, err := command.StdoutPipe()
+	requireNoError(t, err)
+	requireNoError(t, command.Start())
+	_, err = bufio.NewReader(output).ReadString('\n')
+	requireNoError(t, err)
+	cluster, err := Load(directory)
+	requireNoError(t, err)
+	defer func() { requireNoError(t, cluster.Stop()) }()
+	if checkStopped(cluster) == nil {
+		t.Fatal("no node is running after the command reported the cluster")
+	}
+	requireNoError(t, command.Process.Kill())
+	_ = command.Wait() // It reports the kill.
+	waitForCondition(t, func(context.Context) error { return checkStopped(cluster) })
+}
+
+func TestFailedCreationReportsOutputAndLeavesNoCluster(t *testing.T) {
+	options := Options{Directory: t.TempDir(), Binary: testbinary.GetPath(t), ServerArguments: []string{"--retention", "0s"}}
+	if _, err := Start(t.Context(), options); err == nil || !strings.Contains(err.Error(), "--retention is 0s") {
+		t.Errorf("Start = %v, expected the server's error", err)
+	}
+	if _, err := Load(options.Directory); !errors.Is(err, ErrNotFound) {
+		t.Errorf("Load = %v, expected ErrNotFound", err)
+	}
+}
+
+func TestLoadAcceptsCopiedManifestWithBOMAndCRLF(t *testing.T) {
+	original := &Cluster{Directory: t.TempDir()}
+	defer original.releasePorts()
+	node, err := original.defineNode(1, "/bin/handoffdb")
+	requireNoError(t, err)
+	original.Nodes = []Node{node}
+	requireNoError(t, original.saveLocked())
+	content, err := os.ReadFile(filepath.Join(original.Directory, manifestFile))
+	requireNoError(t, err)
+
+	directory := t.TempDir()
+	content = append([]byte("\uFEFF"), bytes.ReplaceAll(content, []byte("\n"), []byte("\r\n"))...)
+	requireNoError(t, os.WriteFile(filepath.Join(directory, manifestFile), content, 0o600))
+	copied, err := Load(directory)
+	requireNoError(t, err)
+	expected := filepath.Join(directory, "node-1")
+	if actual := copied.Nodes[0]; actual.DataDirectory != expected || !slices.Contains(actual.Arguments, expected) {
+		t.Errorf("node is %+v, expected data directory %s", actual, expected)
+	}
+}
+
+func TestReservedAddressesAreDistinctAcrossClusters(t *testing.T) {
+	// Without reservations, 600 random ports collide with probability 99.99%.
+	isTaken := map[string]bool{}
+	for range 600 {
+		cluster := &Cluster{}
+		defer cluster.releasePorts()
+		address, err := cluster.reserveAddress()
+		requireNoError(t, err)
+		if isTaken[address] {
+			t.Fatalf("%s was reserved twice", address)
+		}
+		isTaken[address] = true
+	}
+}

@@ -1,0 +1,68 @@
+package server
+
+import (
+	"crypto/tls"
+	"fmt"
+	"log"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+	"time"
+
+	"github.com/handoffdb/handoffdb/internal/security"
+)
+
+const (
+	// These timeouts free the sockets of silent clients.
+	httpHeaderTimeout = 10 * time.Second
+	httpIdleTimeout   = 2 * time.Minute
+)
+
+// newHTTPHandler returns the routes of the HTTP port. They are served from before
+// the node exists, so one that uses it must check isReady.
+func (s *Server) newHTTPHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/cmdline", pprof.Cmdline)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return mux
+}
+
+func (s *Server) listenHTTP(address *net.TCPAddr) error {
+	listener, err := net.Listen("tcp", address.String())
+	if err != nil {
+		return err
+	}
+	if s.credentials != nil {
+		listener = tls.NewListener(listener, s.credentials.NewListenerConfig())
+	}
+	server := &http.Server{
+		Handler:           requireAdmin(s.newHTTPHandler()),
+		ReadHeaderTimeout: httpHeaderTimeout,
+		IdleTimeout:       httpIdleTimeout,
+		ErrorLog:          log.New(warningWriter{s}, "", 0),
+	}
+	go func() { s.logger.Error("HTTP port closed", "error", server.Serve(listener)) }()
+	return nil
+}
+
+func requireAdmin(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if role := security.GetRole(request.TLS); role != security.RoleAdmin {
+			http.Error(writer, fmt.Sprintf("certificate has role %q, expected %q", role, security.RoleAdmin), http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
+// warningWriter logs each write as a rate-limited warning.
+type warningWriter struct{ server *Server }
+
+func (w warningWriter) Write(line []byte) (int, error) {
+	w.server.warn(strings.TrimSpace(string(line)))
+	return len(line), nil
+}

@@ -1,0 +1,54 @@
+package server
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxDefaultLoopCount reflects that more loops batch less.
+	maxDefaultLoopCount = 4
+	// ballastBytes is the least that the node allocates between two garbage
+	// collections. See journal/transport.md.
+	ballastBytes = 64 << 20
+)
+
+// ballast counts as live heap, so the collector lets a small heap grow by
+// ballastBytes rather than by a few megabytes. Its pages are never touched, and
+// take no memory. A higher GOGC would also multiply a large heap.
+var ballast []byte
+
+// GetDefaultLoopCount returns a number of data loops that leaves half of the
+// cores to connections, the log and compactions.
+func GetDefaultLoopCount() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), maxDefaultLoopCount) }
+
+func allocateBallast() {
+	ballast = make([]byte, ballastBytes)
+	runtime.KeepAlive(ballast)
+}
+
+// getCPUTime returns the user and system time of the process, or 0 if unknown.
+func getCPUTime() time.Duration {
+	var usage unix.Rusage
+	if unix.Getrusage(unix.RUSAGE_SELF, &usage) != nil {
+		return 0
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// getResidentBytes returns the physical memory of the process, or 0 if unknown.
+func getResidentBytes() uint64 {
+	content, err := os.ReadFile("/proc/self/statm")
+	if err != nil {
+		return 0
+	}
+	var virtualPageCount, residentPageCount uint64
+	if _, err := fmt.Sscan(string(content), &virtualPageCount, &residentPageCount); err != nil {
+		return 0
+	}
+	return residentPageCount * uint64(os.Getpagesize())
+}

@@ -1,0 +1,191 @@
+package server_test
+
+import (
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/localcluster"
+	"github.com/handoffdb/handoffdb/internal/security"
+	"github.com/handoffdb/handoffdb/internal/transport"
+)
+
+func loadConfig(t *testing.T, directory string) *tls.Config {
+	t.Helper()
+	config, err := security.LoadConfig(directory)
+	requireNoError(t, err)
+	return config
+}
+
+func createAuthority(t *testing.T) string {
+	directory := t.TempDir()
+	requireNoError(t, security.CreateAuthority(security.Options{Directory: directory}))
+	return directory
+}
+
+// issueCertificate writes the credentials of role to directory, and loads them.
+func issueCertificate(t *testing.T, authority string, role security.Role, directory string) *tls.Config {
+	options := security.Options{Directory: directory, Overwrite: true}
+	requireNoError(t, security.CreateCertificate(authority, role, []string{"127.0.0.1"}, options))
+	return loadConfig(t, directory)
+}
+
+// isClientAccepted also checks that a refusal is reported as one.
+func isClientAccepted(t *testing.T, node localcluster.Node, config *tls.Config) bool {
+	conn, err := transport.Dial(t.Context(), node.Address, transport.DialOptions{TLS: config})
+	if err == nil {
+		conn.Close()
+	} else if !errors.As(err, new(*transport.RefusedError)) {
+		t.Errorf("Dial = %v, expected a RefusedError", err)
+	}
+	return err == nil
+}
+
+func isHTTPAccepted(node localcluster.Node, config *tls.Config) bool {
+	scheme := "https://"
+	if config == nil {
+		scheme = "http://"
+	}
+	httpClient := http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}, Timeout: testTimeout}
+	response, err := httpClient.Get(scheme + node.HTTPAddress + "/debug/pprof/")
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}
+
+// handshakeObserver receives the log line with which a network reports the result
+// of its first handshake.
+type handshakeObserver chan string
+
+func (o handshakeObserver) Write(line []byte) (int, error) {
+	select {
+	case o <- string(line):
+	default:
+	}
+	return len(line), nil
+}
+
+func (handshakeObserver) HandlePeerMessage(uint64, *api.PeerMessage) {}
+
+func (handshakeObserver) HandlePeerDisconnect(uint64) {}
+
+func isPeerAccepted(t *testing.T, clusterID string, node localcluster.Node, config *tls.Config) bool {
+	observer := make(handshakeObserver, 1)
+	network := transport.NewNetwork(transport.NetworkOptions{
+		Local:  transport.Identity{ClusterID: clusterID, NodeID: 99},
+		GetTLS: func() *tls.Config { return config },
+		Logger: slog.New(slog.NewTextHandler(observer, nil)),
+	})
+	defer network.Close()
+	network.Start(observer)
+	network.SetAddress(node.ID, node.Address)
+	sender := network.GetSender(node.ID, env.ClassControl)
+	sender.Send(&api.PeerMessage{})
+	sender.Flush()
+	line := <-observer
+	isAccepted := strings.Contains(line, "peer connected")
+	if !isAccepted && !strings.Contains(line, "handshake refused") {
+		t.Errorf("network logged %q, expected a connection or a refusal", line)
+	}
+	return isAccepted
+}
+
+func TestEveryPortChecksCertificates(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{NodeCount: 1, TLS: true})
+	node, authority, foreignAuthority := cluster.Nodes[0], filepath.Join(cluster.Directory, "certs", "ca"), createAuthority(t)
+	trusted := cluster.GetClientConfig().TLS.RootCAs
+	// present trusts the node, and sends a certificate whichever issuers it asks for.
+	present := func(authority string, role security.Role) *tls.Config {
+		certificate := issueCertificate(t, authority, role, t.TempDir()).Certificates[0]
+		return &tls.Config{RootCAs: trusted, GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &certificate, nil
+		}}
+	}
+	type access struct{ client, peer, http bool }
+	testCases := []struct {
+		name     string
+		config   *tls.Config
+		expected access
+	}{
+		{"plaintext", nil, access{}},
+		{"no certificate", &tls.Config{RootCAs: trusted}, access{}},
+		{"foreign admin", present(foreignAuthority, security.RoleAdmin), access{}},
+		{"foreign node", present(foreignAuthority, security.RoleNode), access{}},
+		{"unknown role", present(authority, "auditor"), access{}},
+		{"application", present(authority, security.RoleApplication), access{client: true}},
+		{"admin", present(authority, security.RoleAdmin), access{client: true, http: true}},
+		{"node", present(authority, security.RoleNode), access{client: true, peer: true}},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			config := testCase.config
+			actual := access{isClientAccepted(t, node, config), isPeerAccepted(t, cluster.ID, node, config), isHTTPAccepted(node, config)}
+			if actual != testCase.expected {
+				t.Errorf("access is %+v, expected %+v", actual, testCase.expected)
+			}
+		})
+	}
+	t.Run("node of another cluster", func(t *testing.T) {
+		if isPeerAccepted(t, "other", node, present(authority, security.RoleNode)) {
+			t.Error("the node accepted the peer")
+		}
+		waitForLog(t, cluster, node.ID, `dialer expects cluster \"other\"`)
+	})
+}
+
+func TestApplicationWritesRowsButCannotAdminister(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{TLS: true})
+	config := loadConfig(t, cluster.GetCertificateDirectory(security.RoleApplication))
+	application, err := client.Connect(t.Context(), client.Config{Endpoints: cluster.GetEndpoints(), TLS: config})
+	requireNoError(t, err)
+	defer application.Close()
+	requireNoError(t, application.Apply(t.Context(), client.Put([]byte("a"), []byte("1")), client.Put([]byte("z"), []byte("2"))))
+
+	conn, err := transport.Dial(t.Context(), cluster.Nodes[0].Address, transport.DialOptions{TLS: config})
+	requireNoError(t, err)
+	defer conn.Close()
+	for _, request := range []*api.Request{
+		{Body: &api.Request_Drain{Drain: &api.Drain{Enabled: true}}},
+		{PartitionId: api.MetadataPartitionID, Body: &api.Request_Read{Read: &api.Read{Range: &api.RangeRead{}}}},
+	} {
+		if response := exchangeRequest(t, conn, request); response.GetError().GetCode() != api.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
+			t.Errorf("response to %v is %v, expected PERMISSION_DENIED", request, response)
+		}
+	}
+}
+
+func TestReloadAppliesToNewConnections(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{NodeCount: 1, TLS: true})
+	node, previous := cluster.Nodes[0], cluster.GetClientConfig().TLS
+	established, err := transport.Dial(t.Context(), node.Address, transport.DialOptions{TLS: previous})
+	requireNoError(t, err)
+	defer established.Close()
+
+	authority := createAuthority(t)
+	issueCertificate(t, authority, security.RoleNode, cluster.GetCertificateDirectory(security.RoleNode))
+	current := issueCertificate(t, authority, security.RoleAdmin, t.TempDir())
+	requireNoError(t, syscall.Kill(node.PID, syscall.SIGHUP))
+	waitForLog(t, cluster, node.ID, "reloaded certificates")
+
+	previous = previous.Clone()
+	previous.RootCAs = current.RootCAs
+	if !isClientAccepted(t, node, current) || !isHTTPAccepted(node, current) {
+		t.Error("a certificate of the new authority is refused")
+	}
+	if isClientAccepted(t, node, previous) || isHTTPAccepted(node, previous) {
+		t.Error("a certificate of the removed authority is accepted")
+	}
+	if response := exchangeRequest(t, established, newStatusRequest()); response.NodeStatus == nil {
+		t.Errorf("established connection received %v, expected a status", response)
+	}
+}

@@ -1,0 +1,180 @@
+// Package server runs one node as a process: it gives package node real clocks,
+// event loops, sockets and disks, and authorizes what arrives from the network.
+//
+// A process calls Start once, and exits after Close. The engine is not flushed, so
+// every start replays the log, as it does after a crash. A disk error ends the
+// process.
+package server
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
+
+	"github.com/handoffdb/handoffdb/internal/datadir"
+	"github.com/handoffdb/handoffdb/internal/engine"
+	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/node"
+	"github.com/handoffdb/handoffdb/internal/security"
+	"github.com/handoffdb/handoffdb/internal/transport"
+	"github.com/handoffdb/handoffdb/internal/wal"
+)
+
+// Config describes one server.
+type Config struct {
+	Node          node.Config
+	ClusterID     string
+	DataDirectory string
+	ListenAddress string
+	// HTTPAddress is optional.
+	HTTPAddress string
+	// PeerAddresses replace the advertised addresses of peers, by node ID.
+	PeerAddresses map[uint64]string
+	// CertificateDirectory enables mutual TLS on all ports.
+	CertificateDirectory string
+	// Insecure allows addresses other than loopback without TLS.
+	Insecure   bool
+	CacheBytes int64
+	Logger     *slog.Logger
+}
+
+// Server is a running node. Its methods are safe for concurrent use.
+type Server struct {
+	config Config
+	logger *slog.Logger
+	// directory must stay reachable, or the collector would release its lock.
+	directory *datadir.Directory
+	// credentials is nil without TLS.
+	credentials *security.NodeCredentials
+	acceptor    transport.Acceptor
+	log         *wal.Log
+	network     *transport.Network
+	successors  successorSet
+
+	// node and network may be used once isReady is set.
+	node    *node.Node
+	isReady atomic.Bool
+
+	// backlogMutex is held by the one client reader that polls the backlog.
+	backlogMutex sync.Mutex
+	// warnings limits the log lines that other machines can cause.
+	warnings *rate.Limiter
+}
+
+// Start opens the data directory and serves until the process exits. After an
+// error, the process must exit as well.
+func Start(config Config) (*Server, error) {
+	allocateBallast()
+	const warningsPerSecond, warningBurst = 1, 20
+	s := &Server{config: config, logger: config.Logger, warnings: rate.NewLimiter(warningsPerSecond, warningBurst)}
+	s.acceptor.Local = transport.Identity{ClusterID: config.ClusterID, NodeID: config.Node.Node.Id, Incarnation: rand.Uint64()}
+	if err := s.loadCredentials(); err != nil {
+		return nil, err
+	}
+	listenAddress, err := s.resolveAddress(config.ListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("listen address: %w", err)
+	}
+	var httpAddress *net.TCPAddr
+	if config.HTTPAddress != "" {
+		if httpAddress, err = s.resolveAddress(config.HTTPAddress); err != nil {
+			return nil, fmt.Errorf("HTTP address: %w", err)
+		}
+	}
+	if s.directory, err = datadir.Open(config.DataDirectory, config.ClusterID, config.Node.Node.Id); err != nil {
+		return nil, err
+	}
+	// Listening first keeps an unusable address out of a new node's state.
+	if err := s.listen(listenAddress); err != nil {
+		return nil, err
+	}
+	if httpAddress != nil {
+		if err := s.listenHTTP(httpAddress); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.startNode(); err != nil {
+		return nil, err
+	}
+	s.logger.Info("serving", "cluster", config.ClusterID, "address", listenAddress, "http_address", config.HTTPAddress,
+		"tls", s.credentials != nil, "loop_count", config.Node.LoopCount, "pid", os.Getpid())
+	return s, nil
+}
+
+func (s *Server) loadCredentials() error {
+	if s.config.CertificateDirectory == "" {
+		return nil
+	}
+	host, _, err := net.SplitHostPort(s.config.Node.Node.Address)
+	if err != nil {
+		return err
+	}
+	if s.credentials, err = security.LoadNodeCredentials(s.config.CertificateDirectory, host); err != nil {
+		return err
+	}
+	s.acceptor.TLS, s.acceptor.Authorize = s.credentials.NewListenerConfig(), security.AuthorizeConnection
+	s.logger.Info("loaded certificates", "expiry", s.credentials.GetExpiry())
+	return nil
+}
+
+// ReloadCredentials reads the certificate directory again, for new connections,
+// and logs the result.
+func (s *Server) ReloadCredentials() {
+	if s.credentials == nil {
+		s.logger.Warn("nothing to reload: the node runs without TLS")
+	} else if err := s.credentials.Reload(); err != nil {
+		s.logger.Error("reload failed; the previous certificates stay in use", "error", err)
+	} else {
+		s.logger.Info("reloaded certificates", "expiry", s.credentials.GetExpiry())
+	}
+}
+
+// resolveAddress resolves an address to listen on, if the node may do so.
+func (s *Server) resolveAddress(address string) (*net.TCPAddr, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil || s.credentials != nil || s.config.Insecure {
+		return resolved, err
+	}
+	return resolved, security.RequireLoopback(resolved)
+}
+
+func (s *Server) startNode() (err error) {
+	if s.log, err = wal.Open(s.directory.GetLogPath(), wal.Options{Fatal: s.exitOnError}); err != nil {
+		return err
+	}
+	store, err := engine.OpenPebble(s.directory.GetStatePath(),
+		engine.PebbleOptions{CacheBytes: s.config.CacheBytes, Logger: s.logger, Fatal: s.exitOnError})
+	if err != nil {
+		return err
+	}
+	options := transport.NetworkOptions{Local: s.acceptor.Local, AddressOverrides: s.config.PeerAddresses, Logger: s.logger}
+	if s.credentials != nil {
+		options.GetTLS = s.credentials.GetConfig
+	}
+	s.network = transport.NewNetwork(options)
+	runtime := newRuntime(s.config.DataDirectory, s.logger)
+	s.node, err = node.New(s.config.Node,
+		env.Environment{Runtime: runtime, Network: s.network, Log: s.log, Engine: store, Logger: s.logger})
+	if err != nil {
+		return err
+	}
+	s.network.Start(peerHandler{s.node, &s.successors})
+	runtime.start()
+	s.isReady.Store(true)
+	return nil
+}
+
+// Close ends the log cleanly, so that the next start can tell damage in its last
+// records from a torn write. The node acknowledges no write afterwards.
+func (s *Server) Close() error { return s.log.Close() }
+
+func (s *Server) exitOnError(err error) {
+	s.logger.Error("fatal error", "error", err)
+	os.Exit(1)
+}
