@@ -3,32 +3,20 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/router"
 )
 
-type phase int
-
-const (
-	phaseOpen phase = iota
-	// phaseReadOnlyCommit releases the locks without a log entry.
-	phaseReadOnlyCommit
-	phaseLoggedCommit
-)
-
-var errReadOnlyContextLost = errors.New("context lost during a read-only commit")
-
 // commitState is the progress of a transaction's commit.
 type commitState struct {
-	phase phase
+	isCommitting bool
 	// isCommitSent is set once a participant may have received a logged Commit.
 	//
 	// Invariant: from then on, the transaction is reported aborted only if outcome
 	// says so. Otherwise the caller could rerun a transaction that has committed.
 	isCommitSent bool
-	// outcome is a durable, final answer to Commit or Status.
+	// outcome is a final answer to Commit or Status.
 	outcome *api.Outcome
 	// reportedAbort is the aborted outcome that a participant reported, if any.
 	reportedAbort   *api.Outcome
@@ -51,7 +39,8 @@ func (t *Txn) Commit(ctx context.Context, operations ...Operation) error {
 			return err
 		}
 	}
-	reason := t.collectVotes(ctx)
+	t.isCommitting = true
+	reason := t.drive(ctx)
 	switch {
 	case reason == nil:
 		t.finishCommitted()
@@ -79,26 +68,6 @@ func (t *Txn) needsFlushBeforeCommit() bool {
 	return t.bufferedBytes+t.operationBytes > maxOperationBytes
 }
 
-// collectVotes returns nil if the transaction has committed.
-func (t *Txn) collectVotes(ctx context.Context) error {
-	if !t.hasWrites && !t.isIDRequested {
-		t.phase = phaseReadOnlyCommit
-		if err := t.drive(ctx); !errors.Is(err, errReadOnlyContextLost) {
-			return err
-		}
-		// The other participants may have released their locks, so all reads must be
-		// validated again, and held by prepare records until they all are.
-		for _, p := range t.participants {
-			p.vote, p.children = nil, nil
-			if err := t.startRebuild(p); err != nil {
-				return err
-			}
-		}
-	}
-	t.phase = phaseLoggedCommit
-	return t.drive(ctx)
-}
-
 // assignCommitParticipants gives each of recipients the current participant list.
 // The requests of all other participants keep the list that they were sent with.
 func (t *Txn) assignCommitParticipants(recipients []*participant) {
@@ -121,7 +90,9 @@ func (t *Txn) sendCommit(batch *router.Batch, p *participant) {
 		Header:       t.newHeader(p),
 		Participants: p.commitParticipants,
 		Mutations:    p.buffer[:len(p.buffer):len(p.buffer)],
-		ReadOnly:     t.phase == phaseReadOnlyCommit,
+		// A reader of several partitions logs its commit, which carries timestamps
+		// between them and so orders it against snapshots.
+		ReadOnly: !t.hasWrites && !t.isIDRequested && len(t.participants) == 1,
 	}
 	for _, operation := range p.operations {
 		if operation.condition != nil {
@@ -151,7 +122,7 @@ func (t *Txn) handleVote(batch *router.Batch, p *participant, vote *api.Outcome)
 		return errMalformedResponse
 	}
 	p.vote = vote
-	if t.phase == phaseLoggedCommit && vote.IsFinal() {
+	if vote.IsFinal() {
 		t.outcome = vote
 	}
 	if !vote.IsCommitted() && vote.State != api.TransactionState_TRANSACTION_STATE_PREPARED {

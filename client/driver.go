@@ -32,7 +32,7 @@ func (t *Txn) drive(ctx context.Context) error {
 			}
 		}
 	}
-	if t.phase != phaseOpen {
+	if t.isCommitting {
 		t.assignCommitParticipants(t.participants)
 	}
 	batch := t.client.router.NewBatch()
@@ -56,7 +56,7 @@ func (t *Txn) sendNextRequests(batch *router.Batch, participants ...*participant
 		switch {
 		case len(p.replay) > 0:
 			t.sendStatement(batch, p, newReplayStatement(p.replay))
-		case t.phase != phaseOpen:
+		case t.isCommitting:
 			t.sendCommit(batch, p)
 		case p.isFlushing || len(p.reads) > 0 || p.page != nil:
 			t.sendStatement(batch, p, p.newStatement())
@@ -127,8 +127,6 @@ func (t *Txn) handleCall(ctx context.Context, batch *router.Batch, p *participan
 	switch code := router.GetErrorCode(p.call.Err); {
 	case code == api.ErrorCode_ERROR_CODE_RANGE_CHANGED:
 		return t.handleRangeChange(ctx, batch, p)
-	case code == api.ErrorCode_ERROR_CODE_CONTEXT_LOST && t.phase == phaseReadOnlyCommit:
-		return errReadOnlyContextLost
 	case code == api.ErrorCode_ERROR_CODE_CONTEXT_LOST:
 		err = t.startRebuild(p)
 	case code == api.ErrorCode_ERROR_CODE_OVERLOADED && statement == nil:
@@ -153,7 +151,7 @@ func (t *Txn) handleRangeChange(ctx context.Context, batch *router.Batch, p *par
 	if err != nil {
 		return err
 	}
-	if t.phase == phaseOpen {
+	if !t.isCommitting {
 		t.sendNextRequests(batch, children...)
 	} else {
 		// An earlier copy may have committed before the split. The children wait for

@@ -105,20 +105,16 @@ func TestReplayDuringCommitCannotHideCommit(t *testing.T) {
 	}
 }
 
-func TestReadOnlyCommitRebuildsEveryParticipant(t *testing.T) {
+func TestReadOnlyCommitIsRebuiltAndLoggedAfterSplit(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		txn := s.client.Begin()
-		s.expect("p1 statement #1 lock(a)", newValues(11, "5"))
-		s.expect("p2 statement #2 lock(x)", newValues(21, "7"))
-		s.lockKeys(txn, "a x", "5 7")
-		s.expect("p1 commit #3 epoch=11 read_only [1 2]", newCommitted(0))
-		s.expect("p2 commit #4 epoch=21 read_only [1 2]", contextLost)
-		s.expect("p1 statement #5 rebuild lock(a)", newValues(12, "5"))
-		s.expect("p2 statement #6 rebuild lock(x)", newValues(22, "7"))
-		s.expect("p1 commit #7 epoch=12 [1 2]", newPrepared(20))
-		s.expect("p2 commit #8 epoch=22 [1 2]", newPrepared(30))
-		s.expect("p1 finish committed @30 [1 2]", nil)
-		s.expect("p2 finish committed @30 [1 2]", nil)
+		txn := s.beginAcrossSplitKey()
+		s.expect("p1 commit #2 epoch=11 read_only [1]", contextLost)
+		s.expect("p1 statement #3 rebuild lock(a) lock(g)", newValues(12, "5 7"))
+		s.expect("p1 commit #4 epoch=12 read_only [1]", s.splitFirstPartition())
+		s.expect("p1/2 commit #5 epoch=12 [1 3]", newPrepared(20))
+		s.expect("p3/2 commit #6 epoch=12 [1 3]", newPrepared(30))
+		s.expect("p1 finish committed @30 [1 3]", nil)
+		s.expect("p3 finish committed @30 [1 3]", nil)
 		s.requireSuccess(txn.Commit(s.ctx))
 	})
 }

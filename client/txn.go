@@ -88,7 +88,7 @@ func (c *Client) Begin(options ...TxnOption) *Txn {
 
 // ID returns the ID for Client.GetStatus. It is zero until a method has been given
 // a key. Calling ID before Commit makes the cluster record the outcome even if the
-// transaction only reads; otherwise such a transaction has the status aborted.
+// transaction only reads one partition; otherwise its status is aborted.
 func (t *Txn) ID() TransactionID {
 	t.isIDRequested = true
 	return t.id
