@@ -69,7 +69,7 @@ func TestNodeWithOldOrEmptyDiskDoesNotVoteCommitAway(t *testing.T) {
 			if routes[0].LeaderId != 0 {
 				t.Errorf("node %d leads a partition whose last commit only node 1 has", routes[0].LeaderId)
 			}
-			if output := c.runCommand("node", "list"); !strings.Contains(output, "node 1") {
+			if output := c.runCommand("node", "list"); !strings.Contains(output, "waiting for nodes [1]") {
 				t.Errorf("node list printed %q, expected it to say that replicas wait for node 1", output)
 			}
 			c.requireSuccess(c.Restart(1))
@@ -86,18 +86,51 @@ func TestCorruptLogIsRefusedWithClearMessage(t *testing.T) {
 	c.commitRows(expected)
 	c.waitUntilHealthy()
 	c.requireSuccess(c.Kill(3))
-	segments, err := filepath.Glob(filepath.Join(c.getDataDirectory(3), "wal", "*.log"))
-	if err != nil || len(segments) == 0 {
-		t.Fatalf("log segments are %v, %v, expected at least one", segments, err)
-	}
-	content, err := os.ReadFile(segments[0])
+	segment := c.listLogSegments(3)[0]
+	content, err := os.ReadFile(segment)
 	c.requireSuccess(err)
 	content[corruptOffset] ^= 1
-	c.requireSuccess(os.WriteFile(segments[0], content, 0o600))
+	c.requireSuccess(os.WriteFile(segment, content, 0o600))
 
 	err = c.Restart(3)
-	if err == nil || !strings.Contains(err.Error(), "corrupt") || !strings.Contains(err.Error(), segments[0]) {
-		t.Errorf("restart returned %v, expected a message that calls %s corrupt", err, segments[0])
+	if err == nil || !strings.Contains(err.Error(), "corrupt") || !strings.Contains(err.Error(), segment) {
+		t.Errorf("restart returned %v, expected a message that calls %s corrupt", err, segment)
 	}
 	c.requireRows(expected)
+}
+
+func TestLaggingNodeCatchesUpBySnapshotAfterLogTruncation(t *testing.T) {
+	c := startCluster(t)
+	c.commitRows(rows{"early": "logged before the truncation", "deleted": "1", "zoe": "idle partition"})
+	c.waitUntilHealthy()
+	c.requireSuccess(c.Kill(3))
+	c.requireSuccess(c.store.Delete(c.ctx, []byte("deleted")))
+	oldestSegment, expected := c.listLogSegments(1)[0], generateRows("large/", largeWriteBytes)
+	c.waitUntil("node 1 truncates its log", func() bool {
+		c.commitRows(expected)
+		return c.listLogSegments(1)[0] != oldestSegment
+	})
+	expected["early"], expected["zoe"] = "logged before the truncation", "idle partition"
+
+	c.requireSuccess(c.Restart(3))
+	c.waitUntilHealthy()
+	if c.getNodeStatus(3).Counters["snapshots_installed"] == 0 {
+		t.Error("node 3 caught up without a snapshot")
+	}
+	c.restartAllNodes()
+	c.waitUntilHealthy()
+	for _, node := range c.Nodes {
+		c.switchLeaders(node.ID)
+		c.requireRows(expected)
+	}
+}
+
+// listLogSegments returns the paths of a node's log segments, oldest first.
+func (c *testCluster) listLogSegments(nodeID uint64) []string {
+	c.t.Helper()
+	segments, err := filepath.Glob(filepath.Join(c.getDataDirectory(nodeID), "wal", "*.log"))
+	if err != nil || len(segments) == 0 {
+		c.t.Fatalf("node %d has log segments %v, %v, expected at least one", nodeID, segments, err)
+	}
+	return segments
 }
