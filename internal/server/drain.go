@@ -58,7 +58,7 @@ type peerHandler struct {
 }
 
 func (h peerHandler) HandlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
-	if ping := message.GetPing(); ping.GetDraining() {
+	if ping := message.GetPing(); ping.GetDraining() || ping.GetStalled() {
 		h.successors.pingTimes.Delete(fromNodeID)
 	} else if ping != nil {
 		h.successors.pingTimes.Store(fromNodeID, time.Now())
