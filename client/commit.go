@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/router"
@@ -138,7 +139,10 @@ func (t *Txn) handleVote(batch *router.Batch, p *participant, vote *api.Outcome)
 // commit for reason.
 func (t *Txn) settle(ctx context.Context, reason error) error {
 	outcome, err := t.client.queryOutcome(ctx, t.id, true)
-	switch {
+	switch cause := errors.Unwrap(reason); {
+	case err != nil && errors.Is(cause, err):
+		// ctx had already ended, and cause names the partition that did not answer.
+		return t.abandon(cause)
 	case err != nil:
 		return t.abandon(err)
 	case !outcome.IsFinal():

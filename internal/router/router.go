@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -49,7 +50,7 @@ type ResponseError struct {
 
 func (e *ResponseError) Error() string {
 	if e.Message == "" {
-		return e.Code.String()
+		return "node answered " + strings.TrimPrefix(e.Code.String(), "ERROR_CODE_")
 	}
 	return e.Message
 }
