@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/platform"
+)
+
+var (
+	errConnectionReset = errors.New("connection reset")
+	errNetworkClosed   = errors.New("network closed")
+)
+
+// clientNetwork implements platform.Network.
+type clientNetwork struct {
+	host          *host
+	lastRequestID uint64
+	// calls holds the unanswered requests of open mailboxes, in ID order.
+	calls    []call
+	isClosed bool
+}
+
+type call struct {
+	requestID uint64
+	nodeID    uint64
+	mailbox   *mailbox
+	tag       uint64
+}
+
+func (n *clientNetwork) NewMailbox() platform.Mailbox { return &mailbox{network: n} }
+
+func (n *clientNetwork) SendOneWay(address string, request *api.Request) {
+	if !n.isClosed {
+		request.Id = 0
+		n.sendRequest(n.host.machinesByAddress[address], request)
+	}
+}
+
+func (n *clientNetwork) Close() {
+	n.isClosed = true
+	n.completeCalls(platform.Delivery{Err: errNetworkClosed}, func(call) bool { return true })
+}
+
+func (n *clientNetwork) sendRequest(target *machine, request *api.Request) {
+	route, network := link{from: n.host.id, to: target.id}, n.host.network
+	network.transmitPacket(network.encodePacket(route, request, func(message proto.Message) {
+		target.receiveRequest(n, message.(*api.Request))
+	}))
+	n.host.observeMessage(route, request)
+}
+
+func (n *clientNetwork) receiveResponse(response *api.Response) {
+	n.completeCalls(platform.Delivery{Response: response}, func(c call) bool { return c.requestID == response.Id })
+}
+
+// resetConnection makes the requests that have been sent to nodeID fail.
+func (n *clientNetwork) resetConnection(nodeID uint64) {
+	lastRequestID, network := n.lastRequestID, n.host.network
+	network.transmitPacket(network.newPacket(link{from: nodeID, to: n.host.id}, nil, func() {
+		n.completeCalls(platform.Delivery{Err: errConnectionReset}, func(c call) bool {
+			return c.nodeID == nodeID && c.requestID <= lastRequestID
+		})
+	}))
+}
+
+// completeCalls passes delivery to the mailbox of each call that matches.
+func (n *clientNetwork) completeCalls(delivery platform.Delivery, matches func(call) bool) {
+	n.calls = slices.DeleteFunc(n.calls, func(c call) bool {
+		if !matches(c) {
+			return false
+		}
+		if n.host.trace != nil {
+			n.host.writeTrace("receive n%d->%s request %d, error %v", c.nodeID, formatEndpoint(n.host.id), c.requestID, delivery.Err)
+		}
+		delivery.Tag = c.tag
+		c.mailbox.deliveries = append(c.mailbox.deliveries, delivery)
+		n.host.endWait(c.mailbox.wait)
+		return true
+	})
+}
+
+// mailbox implements platform.Mailbox.
+type mailbox struct {
+	network    *clientNetwork
+	deliveries []platform.Delivery
+	// wait is the latest blocking call of Receive.
+	wait    *wait
+	isWoken bool
+}
+
+func (m *mailbox) Send(address string, tag uint64, request *api.Request) {
+	n := m.network
+	if n.isClosed {
+		m.deliveries = append(m.deliveries, platform.Delivery{Tag: tag, Err: errNetworkClosed})
+		return
+	}
+	target := n.host.machinesByAddress[address]
+	n.lastRequestID++
+	request.Id = n.lastRequestID
+	n.calls = append(n.calls, call{request.Id, target.id, m, tag})
+	n.sendRequest(target, request)
+}
+
+func (m *mailbox) Receive(ctx context.Context, timeout time.Duration) (platform.Delivery, bool) {
+	if len(m.deliveries) == 0 && !m.isWoken && ctx.Err() == nil {
+		m.wait = &wait{m.network.host.current, ctx}
+		m.network.host.blockTask(m.wait, timeout)
+	}
+	if len(m.deliveries) == 0 {
+		m.isWoken = false
+		return platform.Delivery{}, false
+	}
+	delivery := m.deliveries[0]
+	m.deliveries = m.deliveries[1:]
+	return delivery, true
+}
+
+func (m *mailbox) Wake() {
+	m.isWoken = true
+	m.network.host.endWait(m.wait)
+}
+
+func (m *mailbox) Close() {
+	m.network.calls = slices.DeleteFunc(m.network.calls, func(c call) bool { return c.mailbox == m })
+}

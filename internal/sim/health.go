@@ -1,0 +1,210 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/engine"
+	"github.com/handoffdb/handoffdb/internal/router"
+	"github.com/handoffdb/handoffdb/internal/storage"
+)
+
+// controlTimeout is how long the control host waits for one response.
+const controlTimeout = time.Second
+
+// callNode sends request once from the control host, and returns the response.
+func (c *cluster) callNode(nodeID uint64, request *api.Request) (*api.Response, error) {
+	responses, err := c.callNodes([]uint64{nodeID}, request)
+	return responses[nodeID], err
+}
+
+func (c *cluster) callNodes(nodeIDs []uint64, request *api.Request) (map[uint64]*api.Response, error) {
+	mailbox := c.controlNetwork.NewMailbox()
+	defer mailbox.Close()
+	for _, id := range nodeIDs {
+		mailbox.Send(formatAddress(id), id, request)
+	}
+	responses := map[uint64]*api.Response{}
+	for range nodeIDs {
+		delivery, ok := mailbox.Receive(c.control.ctx, controlTimeout)
+		if !ok || delivery.Err != nil {
+			return nil, fmt.Errorf("of nodes %v, only %v answered", nodeIDs, slices.Sorted(maps.Keys(responses)))
+		}
+		responses[delivery.Tag] = delivery.Response
+	}
+	return responses, nil
+}
+
+// partitionStatus holds the replicas of one partition, by node ID.
+type partitionStatus map[uint64]*api.ReplicaStatus
+
+// getLeader returns the replica that leads the highest term, or nil.
+func (s partitionStatus) getLeader() (leader *api.ReplicaStatus) {
+	for _, replica := range s {
+		if replica.State == "leader" && replica.Route.Term > leader.GetRoute().GetTerm() {
+			leader = replica
+		}
+	}
+	return leader
+}
+
+func (s partitionStatus) String() (text string) {
+	for _, nodeID := range slices.Sorted(maps.Keys(s)) {
+		text += fmt.Sprintf("\n\tn%d %s", nodeID, formatMessage(s[nodeID].ProtoReflect()))
+	}
+	return text
+}
+
+// getPartitionStatuses asks nodeIDs for their replicas, and groups them by partition ID.
+func (c *cluster) getPartitionStatuses(nodeIDs ...uint64) (map[uint64]partitionStatus, error) {
+	responses, err := c.callNodes(nodeIDs, &api.Request{Body: &api.Request_GetNodeStatus{GetNodeStatus: &api.GetNodeStatus{}}})
+	statuses := map[uint64]partitionStatus{}
+	for nodeID, response := range responses {
+		for _, replica := range response.GetNodeStatus().GetReplicas() {
+			partitionID := replica.Route.GetPartition().GetId()
+			if statuses[partitionID] == nil {
+				statuses[partitionID] = partitionStatus{}
+			}
+			statuses[partitionID][nodeID] = replica
+		}
+	}
+	return statuses, err
+}
+
+// listHealthyLeaders returns the leaders in the order of their partition IDs. It
+// fails unless every partition serves, and has only voters that have caught up.
+func (c *cluster) listHealthyLeaders() ([]*api.ReplicaStatus, error) {
+	const replicaCount = 3
+	before, err := c.getPartitionStatuses(c.listOtherNodes(0)...)
+	if err != nil {
+		return nil, err
+	}
+	var leaders []*api.ReplicaStatus
+	for _, id := range slices.Sorted(maps.Keys(before)) {
+		leader := before[id].getLeader()
+		if descriptor := leader.GetRoute().GetPartition(); len(descriptor.GetVoters()) != replicaCount || len(descriptor.Learners) > 0 {
+			return nil, fmt.Errorf("partition %d has no leader with exactly %d replicas, all voters:%s", id, replicaCount, before[id])
+		}
+		// The leader's answer shows that it has applied all entries of earlier terms.
+		if response, err := c.callNode(leader.Route.LeaderId, router.NewLocateRequest(id)); err != nil || response.Error != nil {
+			return nil, fmt.Errorf("partition %d does not serve:%s", id, before[id])
+		}
+		leaders = append(leaders, leader)
+	}
+	after, err := c.getPartitionStatuses(c.listOtherNodes(0)...)
+	if err != nil {
+		return nil, err
+	}
+	for _, leader := range leaders {
+		replicas := after[leader.Route.Partition.Id]
+		if len(replicas) != replicaCount {
+			return nil, fmt.Errorf("partition %d has %d replicas, expected %d:%s", leader.Route.Partition.Id, len(replicas), replicaCount, replicas)
+		}
+		for _, nodeID := range leader.Route.Partition.Voters {
+			replica := replicas[nodeID]
+			if replica.GetAppliedIndex() < leader.AppliedIndex || replica.State == "recovering" || replica.Route.Term != leader.Route.Term {
+				return nil, fmt.Errorf("node %d has not caught up with index %d:%s", nodeID, leader.AppliedIndex, replicas)
+			}
+		}
+	}
+	return leaders, checkCoverage(leaders)
+}
+
+// checkCoverage verifies that the user partitions tile the key space.
+func checkCoverage(leaders []*api.ReplicaStatus) error {
+	var descriptors []*api.Descriptor
+	for _, leader := range leaders {
+		if descriptor := leader.Route.Partition; descriptor.Id != api.MetadataPartitionID {
+			descriptors = append(descriptors, descriptor)
+		}
+	}
+	slices.SortFunc(descriptors, func(a, b *api.Descriptor) int { return cmp.Compare(string(a.Start), string(b.Start)) })
+	end := ""
+	for _, descriptor := range descriptors {
+		if string(descriptor.Start) != end {
+			return fmt.Errorf("partition %d starts at %q, expected %q", descriptor.Id, descriptor.Start, end)
+		}
+		end = string(descriptor.End)
+	}
+	if end != "" || len(descriptors) == 0 {
+		return fmt.Errorf("no partition starts at %q", end)
+	}
+	return nil
+}
+
+func (c *cluster) checkHealth() error {
+	_, err := c.listHealthyLeaders()
+	return err
+}
+
+func (c *cluster) waitUntilHealthy() { c.waitUntil("all partitions are healthy", c.checkHealth) }
+
+// waitUntilConverged waits until no transaction remains, and then until the
+// replicas of each partition have equal content.
+//
+// A node's engine lags by the content of its write buffer. In between, all nodes
+// therefore lose power and restart without a buffer.
+func (c *cluster) waitUntilConverged() {
+	c.waitForEachPartition("no transaction remains", c.checkNoTransactions)
+	for _, m := range c.machines {
+		m.endProcess(crashPowerLoss)
+		m.config.Settings.WriteBufferBytes = 0
+	}
+	for _, m := range c.machines {
+		m.startProcess()
+	}
+	c.waitForEachPartition("the replicas converge", c.checkEqualContent)
+}
+
+func (c *cluster) waitForEachPartition(expectation string, check func(*api.Route) error) {
+	c.waitUntil(expectation, func() error {
+		leaders, err := c.listHealthyLeaders()
+		for _, leader := range leaders {
+			err = cmp.Or(err, check(leader.Route))
+		}
+		return err
+	})
+}
+
+func (c *cluster) checkNoTransactions(route *api.Route) error {
+	response, err := c.callNode(route.LeaderId, &api.Request{
+		PartitionId: route.Partition.Id,
+		Body:        &api.Request_ListTransactions{ListTransactions: &api.ListTransactions{}},
+	})
+	if err == nil && (response.Error != nil || len(response.Transactions) > 0) {
+		return fmt.Errorf("partition %d answers %s", route.Partition.Id, formatMessage(response.ProtoReflect()))
+	}
+	return err
+}
+
+func (c *cluster) checkEqualContent(route *api.Route) error {
+	expected := listRows(c.getMachine(route.LeaderId).image.engine, route.Partition)
+	for _, nodeID := range route.Partition.Voters {
+		actual := listRows(c.getMachine(nodeID).image.engine, route.Partition)
+		index := 0
+		for index < min(len(actual), len(expected)) && actual[index] == expected[index] {
+			index++
+		}
+		if index < max(len(actual), len(expected)) {
+			return fmt.Errorf("partition %d continues with %.200q on node %d, expected %.200q as on node %d", route.Partition.Id,
+				actual[index:min(index+1, len(actual))], nodeID, expected[index:min(index+1, len(expected))], route.LeaderId)
+		}
+	}
+	return nil
+}
+
+// listRows returns the engine keys and values of a replica.
+func listRows(source engine.Reader, descriptor *api.Descriptor) (rows [][2]string) {
+	for _, span := range storage.ListSpans(descriptor) {
+		iterator := source.NewIterator(span)
+		for iterator.Next() {
+			rows = append(rows, [2]string{string(iterator.Key()), string(iterator.Value())})
+		}
+		iterator.Close()
+	}
+	return rows
+}

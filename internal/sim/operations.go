@@ -1,0 +1,123 @@
+package sim
+
+import (
+	"context"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin"
+)
+
+// operationTimeout bounds one administrative operation.
+const operationTimeout = 3 * time.Second
+
+// plannedSwitches must not abort any transaction.
+var plannedSwitches = []fault{
+	(*injector).switchLeader,
+	(*injector).switchTwoLeaders,
+	(*injector).drainNode,
+}
+
+var placementChanges = []fault{
+	(*injector).splitPartition,
+	(*injector).moveReplica,
+}
+
+// operator is the administrative client of a run.
+type operator struct {
+	host  *host
+	admin *admin.Admin
+	// splitKeys holds the keys at which partitions may split.
+	splitKeys       [][]byte
+	lastPartitionID uint64
+}
+
+// startOperation runs an operation in the background. It may fail, because
+// other faults and operations interfere with it.
+func (i *injector) startOperation(name string, run func(ctx context.Context, a *admin.Admin) error) {
+	i.pendingCount++
+	i.operator.host.Go(func() {
+		i.recordFault(name, "starts")
+		err := run(i.operator.host.newTimeoutContext(operationTimeout), i.operator.admin)
+		i.writeTrace("operation %s returns %v", name, err)
+		if err == nil {
+			i.counters["completed_"+name]++
+		}
+		i.pendingCount--
+	})
+}
+
+// locateRandomPartition prefers a partition that the node preferred leads.
+func (i *injector) locateRandomPartition(ctx context.Context, preferred *machine) (route *api.Route, err error) {
+	const attemptCount = 3
+	for range attemptCount {
+		route, err = i.operator.admin.LocateKey(ctx, drawElement(i.scheduler, i.operator.splitKeys...))
+		if err != nil || route.LeaderId == preferred.id {
+			break
+		}
+	}
+	return route, err
+}
+
+func (i *injector) switchLeader(victim *machine) {
+	i.startOperation("switch", func(ctx context.Context, a *admin.Admin) error {
+		route, err := i.locateRandomPartition(ctx, victim)
+		if err == nil {
+			_, err = a.TransferLeader(ctx, route.Partition.Id, i.drawFollower(route))
+		}
+		return err
+	})
+}
+
+// drawFollower returns a replica other than the leader.
+func (i *injector) drawFollower(route *api.Route) uint64 {
+	for {
+		if nodeID := drawElement(i.scheduler, route.Partition.ListReplicas()...); nodeID != route.LeaderId {
+			return nodeID
+		}
+	}
+}
+
+func (i *injector) switchTwoLeaders(victim *machine) {
+	i.counters["fault_double_switch"]++
+	i.switchLeader(victim)
+	i.switchLeader(i.drawMachine())
+}
+
+func (i *injector) drainNode(victim *machine) {
+	i.startOperation("drain", func(ctx context.Context, a *admin.Admin) error {
+		return a.Drain(ctx, victim.id)
+	})
+	i.schedulePending(i.drawDuration(0, 2*time.Second), func() {
+		i.startOperation("undrain", func(ctx context.Context, a *admin.Admin) error {
+			return a.Undrain(ctx, victim.id)
+		})
+	})
+}
+
+func (i *injector) splitPartition(*machine) {
+	i.operator.lastPartitionID++
+	key, childID := drawElement(i.scheduler, i.operator.splitKeys...), i.operator.lastPartitionID
+	i.startOperation("split", func(ctx context.Context, a *admin.Admin) error {
+		_, err := a.Split(ctx, key, childID)
+		return err
+	})
+}
+
+func (i *injector) moveReplica(victim *machine) {
+	i.startOperation("replica_move", func(ctx context.Context, a *admin.Admin) error {
+		route, err := i.locateRandomPartition(ctx, victim)
+		if err != nil {
+			return err
+		}
+		// With 3 nodes there is no free target, and the leader must refuse.
+		target := i.drawMachine()
+		for _, m := range i.machines {
+			if route.Partition.HasReplica(target.id) {
+				target = m
+			}
+		}
+		_, err = a.MoveReplica(ctx, route.Partition.Id, drawElement(i.scheduler, route.Partition.ListReplicas()...), target.id)
+		return err
+	})
+}

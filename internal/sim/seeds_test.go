@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// defaultSeedCount is the size of the fixed subset, which reaches every rare path.
+const defaultSeedCount = 400
+
+var (
+	firstSeed       = flag.Uint64("sim.first-seed", 1, "first seed of TestSeeds")
+	seedCount       = flag.Uint64("sim.seed-count", defaultSeedCount, "number of seeds of TestSeeds")
+	maxFailureCount = flag.Int("sim.max-failures", 10, "number of failed seeds that ends TestSeeds")
+	isTracing       = flag.Bool("sim.trace", false, "print the trace of each run, one run at a time")
+)
+
+// rarePaths holds the counters that the fixed subset must increase.
+var rarePaths = []string{}
+
+func getTraceWriter() io.Writer {
+	if *isTracing {
+		return os.Stdout
+	}
+	return nil
+}
+
+func TestSeeds(t *testing.T) {
+	// A run allocates much and retains little, so collecting less often is faster.
+	defer debug.SetGCPercent(debug.SetGCPercent(1000))
+	var (
+		group        errgroup.Group
+		mutex        sync.Mutex
+		totals       = map[string]uint64{}
+		failureCount int
+	)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	if *isTracing {
+		group.SetLimit(1)
+	}
+	for seed, isStopped := *firstSeed, false; seed < *firstSeed+*seedCount && !isStopped; seed++ {
+		group.Go(func() error {
+			actual := runSeed(seed, getTraceWriter())
+			mutex.Lock()
+			defer mutex.Unlock()
+			totals["seeds"]++
+			for name, count := range actual.counters {
+				totals[name] += count
+			}
+			if actual.failure != nil {
+				failureCount++
+				t.Errorf("seed %d failed %v", seed, actual.failure)
+			}
+			return nil
+		})
+		mutex.Lock()
+		isStopped = failureCount >= *maxFailureCount
+		mutex.Unlock()
+	}
+	_ = group.Wait() // No task returns an error.
+	t.Logf("totals:\n%s", formatCounters(totals))
+	if t.Failed() || *firstSeed != 1 || *seedCount < defaultSeedCount {
+		return
+	}
+	for _, name := range rarePaths {
+		if totals[name] == 0 {
+			t.Errorf("counter %s is 0 after %d seeds, expected the path to be reached", name, *seedCount)
+		}
+	}
+}
+
+func formatCounters(counters map[string]uint64) string {
+	var text strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(counters)) {
+		fmt.Fprintf(&text, "%12d %s\n", counters[name], name)
+	}
+	return text.String()
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	seedsByHash := map[uint32]uint64{}
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/20, 1); seed++ {
+		// Only one run is traced, which shows that tracing has no effect.
+		expected, actual := runSeed(seed, nil), runSeed(seed, io.Discard)
+		if actual.traceHash != expected.traceHash || !maps.Equal(actual.counters, expected.counters) {
+			t.Errorf("seed %d has trace hash %08x, then %08x; expected equal hashes and counters", seed, expected.traceHash, actual.traceHash)
+		}
+		if other, found := seedsByHash[actual.traceHash]; found {
+			t.Errorf("seeds %d and %d have the same trace hash, expected it to depend on the run", other, seed)
+		}
+		seedsByHash[actual.traceHash] = seed
+	}
+}
