@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -79,17 +80,17 @@ func TestNodeWithOldOrEmptyDiskDoesNotVoteCommitAway(t *testing.T) {
 }
 
 func TestCorruptLogIsRefusedWithClearMessage(t *testing.T) {
-	// corruptOffset is inside the first record, which later records follow.
-	const corruptOffset = 4096 + 40
 	c := startCluster(t)
-	expected := rows{"alice": "1", "zoe": "2"}
+	expected := rows{"alice": "value to corrupt"}
 	c.commitRows(expected)
 	c.waitUntilHealthy()
+	// Damage to the last record could be an interrupted write, so others must follow.
+	c.switchLeaders(3)
 	c.requireSuccess(c.Kill(3))
 	segment := c.listLogSegments(3)[0]
 	content, err := os.ReadFile(segment)
 	c.requireSuccess(err)
-	content[corruptOffset] ^= 1
+	content[bytes.Index(content, []byte(expected["alice"]))] ^= 1
 	c.requireSuccess(os.WriteFile(segment, content, 0o600))
 
 	err = c.Restart(3)

@@ -36,6 +36,7 @@ It prints one JSON object. After a failure, "directory" holds the history and lo
 	flags.DurationVar(&options.Duration, "duration", time.Minute, "how long to inject faults")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the faults and the transactions")
 	flags.IntVar(&options.WorkerCount, "workers", 12, "`count` of concurrent transactions")
+	flags.BoolVar(&options.ShouldKeep, "keep", false, "keep the history and logs even after a successful run")
 	flags.StringArrayVar(&options.ServerArguments, "server-arg", nil, "further `argument` for the nodes of the temporary cluster; repeatable")
 	rootCommand.AddCommand(command)
 }

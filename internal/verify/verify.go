@@ -44,6 +44,8 @@ type Options struct {
 	// running executable.
 	Binary          string
 	ServerArguments []string
+	// ShouldKeep keeps the history and the logs even after a successful run.
+	ShouldKeep bool
 	// Logger receives one line per fault.
 	Logger *slog.Logger
 }
@@ -59,7 +61,7 @@ type Result struct {
 	FaultCounts  map[string]int `json:"faults"`
 	// Error is a failure other than a violation, such as a node's exit.
 	Error string `json:"error,omitempty"`
-	// Directory holds the history and the nodes' logs and data after a failure.
+	// Directory holds the history and the nodes' logs and data, if they were kept.
 	Directory string `json:"directory,omitempty"`
 }
 
@@ -97,7 +99,8 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	if r.workload == nil {
 		return Result{}, errors.Join(err, os.RemoveAll(directory))
 	}
-	if r.result.Verified = err == nil && len(r.result.Violations) == 0; r.result.Verified {
+	r.result.Verified = err == nil && len(r.result.Violations) == 0
+	if r.result.Verified && !options.ShouldKeep {
 		return r.result, os.RemoveAll(directory)
 	}
 	r.result.Directory = directory
