@@ -89,7 +89,7 @@ func (p *Pebble) EstimateSize(span Span) uint64 {
 	if span.isEmpty() {
 		return 0
 	}
-	size, err := p.database.EstimateDiskUsage(span.Start, span.End)
+	size, err := p.database.EstimateDiskUsage(span.getStartKey(), span.End)
 	p.options.checkError("estimate size", err)
 	return size
 }
@@ -117,9 +117,9 @@ func (r *pebbleReader) Get(key []byte) ([]byte, bool) {
 func (r *pebbleReader) NewIterator(span Span) Iterator {
 	if span.isEmpty() {
 		// Pebble does not accept inverted bounds, and treats nil as unbounded.
-		span = Span{Start: []byte{0}, End: []byte{0}}
+		span = Span{Start: firstKey, End: firstKey}
 	}
-	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: span.getStartKey(), UpperBound: span.End})
 	r.options.checkError("create iterator", err)
 	return &pebbleIterator{iterator: iterator, options: r.options}
 }
@@ -181,7 +181,7 @@ func (b *pebbleBatch) Delete(key []byte) {
 
 func (b *pebbleBatch) DeleteRange(span Span) {
 	if !span.isEmpty() {
-		b.engine.options.checkError("delete range", b.batch.DeleteRange(span.Start, span.End, nil))
+		b.engine.options.checkError("delete range", b.batch.DeleteRange(span.getStartKey(), span.End, nil))
 	}
 }
 

@@ -6,13 +6,21 @@ import (
 	"fmt"
 )
 
-// isEmpty reports whether the span contains no key.
-func (s Span) isEmpty() bool {
-	return bytes.Compare(s.Start, s.End) >= 0
+// firstKey is the lowest key, since keys are not empty.
+var firstKey = []byte{0}
+
+// getStartKey returns the start of the span as a key. Pebble cannot seek to an
+// empty bound.
+func (s Span) getStartKey() []byte {
+	if len(s.Start) == 0 {
+		return firstKey
+	}
+	return s.Start
 }
 
-func (s Span) clone() Span {
-	return Span{Start: bytes.Clone(s.Start), End: bytes.Clone(s.End)}
+// isEmpty reports whether the span contains no key.
+func (s Span) isEmpty() bool {
+	return bytes.Compare(s.getStartKey(), s.End) >= 0
 }
 
 // cloneSpans returns a deep copy of spans, without the empty ones.
@@ -20,7 +28,7 @@ func cloneSpans(spans []Span) []Span {
 	var clones []Span
 	for _, span := range spans {
 		if !span.isEmpty() {
-			clones = append(clones, span.clone())
+			clones = append(clones, Span{Start: bytes.Clone(span.getStartKey()), End: bytes.Clone(span.End)})
 		}
 	}
 	return clones

@@ -19,7 +19,7 @@ type crashImage struct {
 	requiredStart, requiredEnd int
 }
 
-// crashRecorder simulates a power loss before every disk operation.
+// crashRecorder simulates a power loss before every write to the disk.
 type crashRecorder struct {
 	mutex sync.Mutex
 	// current has the live file system.
@@ -28,7 +28,10 @@ type crashRecorder struct {
 	images  []crashImage
 }
 
-func (r *crashRecorder) recordImage(errorfs.Op) error {
+func (r *crashRecorder) recordImage(operation errorfs.Op) error {
+	if operation.Kind.ReadOrWrite() == errorfs.OpIsRead {
+		return nil
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	image := r.current
