@@ -121,7 +121,9 @@ inline propose_entry(kind, t, p) {
 	tail[p] ! kind, t, NONE, participant(t, p).lock
 }
 
+/* An abort releases its locks at once, and a commit when its writes are applied. */
 inline propose_finish(outcome, t, p) {
+	participant(t, p).lock = (outcome == COMMITTED -> participant(t, p).lock : NONE);
 	propose_entry((outcome == COMMITTED -> FINISH_COMMITTED : FINISH_ABORTED), t, p)
 }
 

@@ -1,0 +1,89 @@
+# The storage engine
+
+Pebble v2.1.7, measured with `GOMAXPROCS=4` on a shared 32-core AMD EPYC virtual machine with ext4. All data
+was in the operating system's page cache. Figures without a range are from one run.
+
+## Problem
+
+Event loops call `Get` and `Batch.Commit`, so neither may stall, even during a snapshot ingestion or a 500 MB
+transaction. That transaction may add only 256 MB of memory. Half of the point reads are misses.
+
+## Point reads
+
+Pebble's `Get` ignores the bottom level's bloom filters. The alternative is a new iterator with
+`UseL6Filters` for each read; a reused iterator would not see later writes. CPU µs per read of 100-byte rows
+with scattered keys, over three alternating runs:
+
+| Rows, cache | Method | Random hit | Recent hit | Miss |
+|---|---|--:|--:|--:|
+| 1M, 256 MiB | `Get` | 8.9–16.9 | 2.0–2.7 | 9.0–10.1 |
+| | iterator | 9.0–11.4 | 6.2–7.7 | 5.4–7.1 |
+| 1M, 96 MiB | `Get` | 15.1–15.9 | 1.6–2.1 | 8.2–11.3 |
+| | iterator | 16.1–18.4 | 7.4–7.5 | 6.5–7.7 |
+| 3M, 128 MiB | `Get` | 14.1–21.9 | 2.3–3.3 | 15.1–21.1 |
+| | iterator | 18.0–21.9 | 6.3–7.3 | 5.2–7.3 |
+| 3M, 34 MiB (filters do not fit) | `Get` | 16.7–17.7 | 2.2–3.2 | 15.2–16.2 |
+| | iterator | 39.0–49.5 | 23.5–26.9 | 23.8–26.0 |
+
+The iterator (commit f9d0cbd) makes misses up to three times cheaper. But it triples the cost of recent keys,
+and is slower everywhere once filters are evicted, because each read then loads a whole filter. **`Get` stays.**
+Measure again with data larger than memory, where each avoided block is a disk read.
+
+## A 500 MB write
+
+Incompressible values with scattered keys, in 1 MiB batches at 100 MB/s, backing off on `IsBacklogged`.
+
+| Values | Value separation | CPU s | Write amplification | Peak resident MB |
+|---|---|--:|--:|--:|
+| 64 KiB | off | 9.2 | 5.5 | 90 |
+| 64 KiB | reference depth 10 | 6.6–7.3 | 4.4–4.5 | 89–92 |
+| 64 KiB | **reference depth 100** | 4.3–4.6 | 3.0 | 86–87 |
+| 1 KiB | below the threshold | 18–21 | 4.9–5.3 | 105–120 |
+
+With 1 KiB values the writer backed off for 1.4–2.2 s and took 5.4–6.5 s. Without pacing, 64 KiB values took
+2.6 s and 134 MB at depth 10.
+
+A concurrent small batch plus a read had a p99 of 0.7–1.1 ms beside 64 KiB values, and 2.7–3.3 ms beside
+1 KiB values. In the two profiled runs, its blocked time was spent waiting for the bulk batch ahead of it in
+Pebble's commit pipeline. The maximum was 3–24 ms in most runs, but 52–91 ms in five of fifteen. Those outliers
+did not recur under the profiler and are unexplained.
+
+**The wrong guess was that memtables decide the memory.** Reading the data back, as committing it does, fills
+the block cache, and Pebble's iterators cannot bypass it:
+
+| Cache | Peak resident MB after one scan |
+|---|--:|
+| 256 MiB | 354–470 |
+| 96 MiB | 241–289 |
+| **64 MiB** | 114–200 |
+
+So the default is 64 MiB, although a random hit that misses the cache costs about 15 µs instead of 9.
+
+## Ingestion
+
+An ingestion takes a sequence number, and all later batches wait until it is applied. If it overlaps a
+memtable, that wait includes the flush. Slowest concurrent small batch, over three alternating runs:
+
+| | Slowest batch |
+|---|--:|
+| Ingest directly | 105–125 ms |
+| **Flush, then ingest** | 0.27–0.38 ms |
+
+The flush is needed anyway, to make earlier batches durable first. A batch that writes inside the ingested
+spans between the flush and the ingestion brings the long wait back.
+
+## Backlog
+
+Pebble has no event for a queued memtable, and a stalled flush emits no events at all. So the engine counts the
+bytes committed since the running flush began. The depth of level 0 is read from the metrics after each flush,
+compaction and ingestion. Pebble's own stall limits are far above both thresholds.
+
+## Traps found by the conformance test
+
+- Pebble accepts an empty key and panics later, while flushing it. Both engines reject it at the write.
+- Under the race detector, Pebble panics on a seek to an empty bound. An empty start becomes the key `0x00`.
+
+## The in-memory engine
+
+A snapshot is a copy-on-write clone. The engine keeps the flushed tree and the list of later batches, and a
+crash replays a prefix of them, so a commit clones nothing. `NewMemory` takes 0.8 µs.
