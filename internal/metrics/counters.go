@@ -10,6 +10,7 @@ type Event int
 const (
 	Commits Event = iota
 	Prepares
+	CommitLatencyMicroseconds
 	ReadOnlyCommits
 	Reads
 	SnapshotReads
@@ -64,6 +65,7 @@ const (
 var eventNames = [eventCount]string{
 	Commits:                    "commits",
 	Prepares:                   "prepares",
+	CommitLatencyMicroseconds:  "commit_latency_microseconds",
 	ReadOnlyCommits:            "read_only_commits",
 	Reads:                      "reads",
 	SnapshotReads:              "snapshot_reads",
@@ -116,7 +118,8 @@ var eventNames = [eventCount]string{
 
 // Counters holds one count per event. The zero value is ready for use.
 type Counters struct {
-	counts [eventCount]atomic.Uint64
+	counts              [eventCount]atomic.Uint64
+	commitLatencyCounts [len(CommitLatencyBounds) + 1]atomic.Uint64
 }
 
 // Increment counts one occurrence of event.
@@ -130,6 +133,9 @@ func (c *Counters) Snapshot() map[string]uint64 {
 	counts := make(map[string]uint64, eventCount)
 	for event, name := range eventNames {
 		counts[name] = c.counts[event].Load()
+	}
+	for index := range c.commitLatencyCounts {
+		counts[GetCommitLatencyName(index)] = c.commitLatencyCounts[index].Load()
 	}
 	return counts
 }

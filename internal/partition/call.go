@@ -25,6 +25,8 @@ type call struct {
 	request *api.Request
 	// replica is set while the call is in its set of unanswered calls.
 	replica *replica
+	// arrivalTime is when the request was queued for the loop.
+	arrivalTime time.Duration
 	// parkTime is when the call began to wait for a serving leader, or 0.
 	parkTime time.Duration
 
@@ -47,6 +49,9 @@ func (c *call) Respond(response *api.Response) {
 		return
 	}
 	response.Id = c.request.Id
+	if response.Outcome != nil && c.request.GetCommit() != nil {
+		c.host.Metrics.ObserveCommitLatency(c.host.Loop.Now() - c.arrivalTime)
+	}
 	if c.client != nil {
 		c.host.send(c.client, response)
 	} else if response.Error == nil {
@@ -56,6 +61,7 @@ func (c *call) Respond(response *api.Response) {
 }
 
 func (h *host) handleCall(received *call) {
+	received.arrivalTime = h.Loop.Now() - h.Loop.GetQueueDelay()
 	if r := h.replicasByID[received.request.PartitionId]; r != nil {
 		r.handleCall(received)
 		return
