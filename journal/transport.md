@@ -44,3 +44,17 @@ The price is that nodes more than 700 ms apart cannot connect. A timeout is not 
 A node must receive nothing from a peer's old process after it has heard from the new one. Incarnations are random, since neither a clock nor a disk can be trusted to order them. Taking the last handshake as the newest is wrong: a dead process's connection can wait in the accept queue of a paused node, and would evict its successor. So a connection counts only from its first message. A dialer sends one only after the reply, which proves that it was alive at the reply, so the order of replies is the order of processes.
 
 Each connection carries messages in one direction. Sharing one between both would let acknowledgements travel with data; that was not measured. It would need a tie-break between simultaneous dials, and a proxy could no longer cut one direction.
+
+## In a whole cluster
+
+`handoffdb bench payments --duration 4s --accounts 50000 --server-cores 2`, three nodes, in payments per server core-second. Other jobs kept the load average between 6 and 35, so the saturated runs are noisy.
+
+| Variant | `--rate 750` | `--rate 0` |
+|---|--:|--:|
+| Default | 526, 523, 492 | 5148, 4767, 3827 |
+| `--tls` | 496, 498, 468 | 4477, 4061, 4102 |
+| No ballast | 519, 555, 491 | 4500, 3885, 4253 |
+
+TLS costs 5–6% at thin load. At saturation it lost 13% and 15% in two pairs of runs, and gained 7% in the third.
+
+The ballast is an untouched 64 MiB allocation. A node's live Go heap is under 10 MB, since the block cache lies outside it, so by default it collects very often. These runs cannot separate the ballast's gain from noise, but the runtime's counters can: over a 4 s run at 8,000 payments/s (six nodes each), a node collected 5–8 times with the ballast and 54–82 times without, and the collector's share of the available CPU was 0.1–0.3% against 1.3–2.4%. Resident memory rose from 63–101 MB to 130–181 MB under load, and stayed at 25 MB when idle. A higher `GOGC` was not measured; it would also multiply the heap of a node that holds 60,000 open transactions.

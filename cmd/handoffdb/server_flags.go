@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/engine"
 	"github.com/handoffdb/handoffdb/internal/partition"
 	"github.com/handoffdb/handoffdb/internal/server"
 )
@@ -51,7 +52,7 @@ func (f *serverFlags) register(command *cobra.Command) {
 	flags.StringVar(&config.HTTPAddress, "http-address", "", "`address` of the HTTP port (default: none)")
 	flags.StringVar(&config.CertificateDirectory, "certs-dir", "", "`directory` created by \"cert node\"; requires mutual TLS on all ports")
 	flags.BoolVar(&config.Insecure, "insecure", false, "allow addresses other than loopback without TLS")
-	flags.StringVar(&f.cacheSize, "cache-size", "256MiB", "`size` of the block cache, in MiB or GiB")
+	flags.StringVar(&f.cacheSize, "cache-size", fmt.Sprintf("%dMiB", engine.DefaultCacheBytes>>20), "`size` of the block cache, in MiB or GiB")
 	flags.IntVar(&config.Node.LoopCount, "loops", server.GetDefaultLoopCount(), "`count` of event loops for partitions")
 
 	settings := &config.Node.Settings
