@@ -28,12 +28,27 @@ func TestLocksOfVanishedClientAreReclaimed(t *testing.T) {
 	c.requireRows(expected)
 }
 
-func TestTransactionTimeoutReleasesLocksAcrossSwitch(t *testing.T) {
+// commitRowsWhileSwitching moves both leaders without pause until writes are committed.
+func (c *testCluster) commitRowsWhileSwitching(writes rows) {
+	c.t.Helper()
+	var operations []client.Operation
+	for key, value := range writes {
+		operations = append(operations, client.Put([]byte(key), []byte(value)))
+	}
+	result, switchCount := startTask(func() error { return c.store.Apply(c.ctx, operations...) }), uint64(0)
+	c.waitUntil("the blocked transaction commits", func() bool {
+		switchCount++
+		c.switchLeaders(1 + switchCount%3)
+		return len(result) > 0
+	})
+	c.requireSuccess(<-result)
+}
+
+func TestTransactionTimeoutReleasesLocksDespiteSwitches(t *testing.T) {
 	c := startCluster(t)
 	txn := c.store.Begin(client.WithTimeout(2 * time.Second))
 	c.requireSuccess(errors.Join(txn.Put(c.ctx, []byte("key"), []byte("expired")), txn.Flush(c.ctx)))
-	c.switchLeaders(2)
-	c.commitRows(rows{"key": "later"})
+	c.commitRowsWhileSwitching(rows{"key": "later"})
 	if err := txn.Commit(c.ctx); !errors.Is(err, client.ErrTimeout) {
 		t.Errorf("Commit returned %v, expected %v", err, client.ErrTimeout)
 	}
@@ -76,11 +91,24 @@ func TestPartlyPreparedCommitAbortsAndRefusesDelayedPrepare(t *testing.T) {
 	c := startCluster(t)
 	id := api.NewTransactionID(time.Now().UnixNano(), 1, 1)
 	c.sendPrepare(id, 2, "zoe")
-	c.commitRows(rows{"zoe": "10"})
-	c.switchLeaders(2)
+	c.commitRowsWhileSwitching(rows{"zoe": "10"})
 	if state := c.sendPrepare(id, 1, "alice"); state != api.TransactionState_TRANSACTION_STATE_ABORTED {
 		t.Errorf("delayed prepare returned %s, expected it to be refused", state)
 	}
 	c.requireStatus(id, client.StatusAborted)
 	c.requireRows(rows{"zoe": "10"})
+}
+
+func TestAbandonedCommitIsResolvedWhileItsLeadersCannotReachEachOther(t *testing.T) {
+	c := startCluster(t)
+	_, err := c.admin.TransferLeader(c.ctx, 2, 2)
+	c.requireSuccess(err)
+	c.waitUntilHealthy()
+	c.mesh.Cut(1, 2)
+	c.mesh.Cut(2, 1)
+	id := api.NewTransactionID(time.Now().UnixNano(), 1, 1)
+	c.sendPrepare(id, 1, "alice")
+	c.sendPrepare(id, 2, "zoe")
+	c.requireStatus(id, client.StatusCommitted)
+	c.requireRows(rows{"alice": "1", "zoe": "1"})
 }
