@@ -77,7 +77,24 @@ func (h *host) redirect(c *call, route *api.Route) {
 		forwarded := &api.Call{Request: &api.Request{Body: c.request.Body}}
 		h.sendToPeer(leaderID, env.ClassData, &api.PeerMessage{PartitionId: route.Partition.Id, Body: &api.PeerMessage_Call{Call: forwarded}})
 	}
+	h.relay(c, route)
 	c.Respond(&api.Response{Error: &api.Error{Code: api.ErrorCode_ERROR_CODE_NOT_LEADER, Route: route}})
+}
+
+// relay passes another partition's call to the leader, and its answer back, since
+// the link between the two leaders may be cut. A relayed call names the addressed
+// partition as its caller, and is not relayed again.
+func (h *host) relay(c *call, route *api.Route) {
+	leaderID, partitionID := route.GetLeaderId(), route.GetPartition().GetId()
+	if c.client != nil || c.request.Id == 0 || c.callerPartitionID == partitionID || leaderID == 0 || leaderID == h.set.NodeID || leaderID == c.callerNodeID {
+		return
+	}
+	h.lastCallID++
+	id := h.lastCallID
+	h.relays[id] = &call{host: h, request: c.request, callerNodeID: c.callerNodeID, callerPartitionID: c.callerPartitionID}
+	h.Loop.After(callTimeout, func() { delete(h.relays, id) })
+	relayed := &api.Call{Request: &api.Request{Id: id, Body: c.request.Body}, CallerPartitionId: partitionID}
+	h.sendToPeer(leaderID, env.ClassData, &api.PeerMessage{PartitionId: partitionID, Body: &api.PeerMessage_Call{Call: relayed}})
 }
 
 func (r *replica) handleCall(c *call) {

@@ -54,6 +54,8 @@ type host struct {
 	// switchCount rotates the targets of a drain.
 	switchCount int
 	lastCallID  uint64
+	// relays holds the calls passed on to a leader, by their new ID.
+	relays map[uint64]*call
 }
 
 func newHost(set *Set) *host {
@@ -61,7 +63,7 @@ func newHost(set *Set) *host {
 		Resources: txn.Resources{Settings: set.Settings.Settings, Loop: set.Runtime.NewLoop(), Runtime: set.Runtime, Metrics: set.Metrics},
 		set:       set, store: storage.NewStore(set.Engine, set.Settings.WriteBufferBytes),
 		replicasByID: make(map[uint64]*replica), senderIndex: make(map[env.Sender]struct{}),
-		lastCallID: set.Runtime.GetRandom() >> 1,
+		lastCallID: set.Runtime.GetRandom() >> 1, relays: make(map[uint64]*call),
 	}
 	h.Loop.SetEndTurn(h.endTurn)
 	h.Loop.Post(h.wakeLeaders)
@@ -132,7 +134,9 @@ func (h *host) handlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
 			r.handleCall(&call{host: h, request: body.Call.Request, callerNodeID: fromNodeID, callerPartitionID: body.Call.CallerPartitionId})
 		}
 	case *api.PeerMessage_Response:
-		if r.leader != nil {
+		if relayed := h.relays[body.Response.GetId()]; relayed != nil {
+			relayed.Respond(body.Response)
+		} else if r.leader != nil {
 			r.leader.handleResponse(body.Response)
 		}
 	}

@@ -84,6 +84,10 @@ func (c *context) getStateName() string {
 	return "open"
 }
 
+func (c *context) isExpired(now time.Duration) bool {
+	return now >= c.deadline || c.expiresWhenIdle && now-c.activityTime >= api.IdleTimeout
+}
+
 // hasRecord reports whether the context's fate is in the log or proposed to it.
 func (c *context) hasRecord() bool { return c.state >= stateCommitting }
 
@@ -230,6 +234,8 @@ func (m *Manager) woundBlockers(c *context) {
 		switch blocker := holder.Value; {
 		case blocker.state == statePrepared:
 			m.resolve(blocker, isYounger)
+		case blocker.state == stateOpen && blocker.isExpired(m.Loop.Now()):
+			m.abort(blocker, api.AbortCause_ABORT_CAUSE_TIMEOUT)
 		case blocker.state == stateOpen && isYounger:
 			m.abort(blocker, api.AbortCause_ABORT_CAUSE_CONFLICT)
 		}

@@ -134,7 +134,9 @@ func NewManager(resources *Resources, replica Replica, partition *storage.Partit
 	m := &Manager{
 		Resources: resources, replica: replica, partition: partition, id: partition.State.Partition.Id,
 		locks: lock.NewTable[*context](), contextsByID: make(map[api.TransactionID]*context),
-		lastEpoch: resources.Runtime.GetRandom() >> 1, sweepTime: resources.Loop.Now(),
+		lastEpoch: resources.Runtime.GetRandom() >> 1,
+		// The first Tick sweeps, or frequent switches would postpone every expiry.
+		sweepTime: resources.Loop.Now() - sweepInterval,
 	}
 	m.restorePrepared()
 	m.importHandoff(handoff)
@@ -203,7 +205,7 @@ func (m *Manager) sweep() {
 	for _, c := range m.contexts.Members() {
 		switch c.state {
 		case stateOpen, stateAborted:
-			if now >= c.deadline || c.expiresWhenIdle && now-c.activityTime >= api.IdleTimeout {
+			if c.isExpired(now) {
 				expired = append(expired, c)
 			}
 		case statePrepared:
