@@ -16,6 +16,9 @@ const (
 	// rankDelay separates the campaigns of a partition's voters. It exceeds a
 	// normal election, so the first voter usually wins alone.
 	rankDelay = 30 * time.Millisecond
+	// firstRankDelay replaces it in a partition's first election, when the voters
+	// become ready at different times, so that leaders start evenly spread.
+	firstRankDelay = 400 * time.Millisecond
 	// voteDelay is the time given to a healthy candidate that has this replica's vote.
 	voteDelay = 200 * time.Millisecond
 	// stalledLeaderDelay lets a leader with a stalled disk hand off by itself.
@@ -34,6 +37,8 @@ type election struct {
 	// failureCount counts campaigns and terms since a healthy leader was known.
 	failureCount int
 	campaignTime time.Duration
+	// isPreferred ranks the replica first until the partition has had a leader.
+	isPreferred bool
 }
 
 func (r *replica) shouldCampaign() bool {
@@ -76,11 +81,17 @@ func (r *replica) getElectionDelay() time.Duration {
 	self, voters := h.set.NodeID, r.descriptor.Voters
 	rank := 0
 	// The order rotates with the partition, so a failed node's leaders spread out.
-	candidates := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return id != self && !h.view[id].AcceptsLeaders() })
+	candidates, step := voters, firstRankDelay
+	if r.log.term > 1 {
+		candidates, step = slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return id != self && !h.view[id].AcceptsLeaders() }), rankDelay
+	}
 	for candidates[(r.id+uint64(rank))%uint64(len(candidates))] != self {
 		rank++
 	}
-	delay := time.Duration(rank) * rankDelay
+	delay := time.Duration(rank) * step
+	if r.election.isPreferred && r.log.term == 1 {
+		delay = 0
+	}
 	isElecting := r.leaderID == 0 && r.log.vote != 0 && h.view[r.log.vote].IsHealthy() && (r.log.vote != self || r.role == raft.StateCandidate)
 	shift := min(r.election.failureCount, maxBackoffShift)
 	switch {

@@ -110,6 +110,7 @@ func (r *replica) applySplit(child *api.Descriptor, index uint64) {
 		}
 		added.startRaft()
 		if wasLeader {
+			added.election.isPreferred = true
 			added.campaign()
 		}
 		added.checkDirectory()
