@@ -49,9 +49,15 @@ func (n *clientNetwork) Close() {
 
 func (n *clientNetwork) sendRequest(target *machine, request *api.Request) {
 	route, network := link{from: n.host.id, to: target.id}, n.host.network
-	network.transmitPacket(network.encodePacket(route, request, func(message proto.Message) {
+	sent := network.encodePacket(route, request, func(message proto.Message) {
 		target.receiveRequest(n, message.(*api.Request))
-	}))
+	})
+	// A client connection never duplicates a request. The client relies on that
+	// only when a node sheds the sole request of a transaction, so the simulator
+	// duplicates all others, as if the client had resent them.
+	commit := request.GetCommit()
+	sent.isSentOnce = commit.GetHeader().GetSequence() == 1 && len(commit.Participants) == 1
+	network.transmitPacket(sent)
 	n.host.observeMessage(route, request)
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/engine"
+	"github.com/handoffdb/handoffdb/internal/partition"
 	"github.com/handoffdb/handoffdb/internal/router"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
@@ -95,23 +96,36 @@ func (c *cluster) listHealthyLeaders() ([]*api.ReplicaStatus, error) {
 		}
 		leaders = append(leaders, leader)
 	}
-	after, err := c.getPartitionStatuses(c.listOtherNodes(0)...)
+	// A follower learns the commit index late, so the leader may always be ahead.
+	const catchUpTimeout, catchUpPollInterval = time.Second, 200 * time.Millisecond
+	deadline := c.now + catchUpTimeout
+	for err = c.checkFollowers(leaders); err != nil && c.now < deadline; err = c.checkFollowers(leaders) {
+		c.sleepFor(catchUpPollInterval)
+	}
+	return leaders, cmp.Or(err, checkCoverage(leaders))
+}
+
+// checkFollowers verifies that only the voters have a replica, and that they have
+// reached the applied index that their leader reported.
+func (c *cluster) checkFollowers(leaders []*api.ReplicaStatus) error {
+	statuses, err := c.getPartitionStatuses(c.listOtherNodes(0)...)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for _, leader := range leaders {
-		replicas := after[leader.Route.Partition.Id]
-		if len(replicas) != replicaCount {
-			return nil, fmt.Errorf("partition %d has %d replicas, expected %d:%s", leader.Route.Partition.Id, len(replicas), replicaCount, replicas)
+		descriptor := leader.Route.Partition
+		replicas := statuses[descriptor.Id]
+		if len(replicas) != len(descriptor.Voters) {
+			return fmt.Errorf("partition %d has %d replicas, expected %d:%s", descriptor.Id, len(replicas), len(descriptor.Voters), replicas)
 		}
-		for _, nodeID := range leader.Route.Partition.Voters {
+		for _, nodeID := range descriptor.Voters {
 			replica := replicas[nodeID]
 			if replica.GetAppliedIndex() < leader.AppliedIndex || replica.State == "recovering" || replica.Route.Term != leader.Route.Term {
-				return nil, fmt.Errorf("node %d has not caught up with index %d:%s", nodeID, leader.AppliedIndex, replicas)
+				return fmt.Errorf("node %d has not caught up with index %d:%s", nodeID, leader.AppliedIndex, replicas)
 			}
 		}
 	}
-	return leaders, checkCoverage(leaders)
+	return nil
 }
 
 // checkCoverage verifies that the user partitions tile the key space.
@@ -147,12 +161,13 @@ func (c *cluster) waitUntilHealthy() { c.waitUntil("all partitions are healthy",
 // replicas of each partition have equal content.
 //
 // A node's engine lags by the content of its write buffer. In between, all nodes
-// therefore lose power and restart without a buffer.
+// therefore lose power and restart without a buffer. They also return to the
+// default retention, because a short one keeps appending entries.
 func (c *cluster) waitUntilConverged() {
 	c.waitForEachPartition("no transaction remains", c.checkNoTransactions)
 	for _, m := range c.machines {
 		m.endProcess(crashPowerLoss)
-		m.config.Settings.WriteBufferBytes = 0
+		m.config.Settings.WriteBufferBytes, m.config.Settings.Retention = 0, partition.DefaultSettings().Retention
 	}
 	for _, m := range c.machines {
 		m.startProcess()

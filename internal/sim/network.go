@@ -48,6 +48,8 @@ type packet struct {
 	deliver func()
 	// blocker is the filter that matched the packet when it was sent, or nil.
 	blocker *filter
+	// isSentOnce exempts the packet from duplication.
+	isSentOnce bool
 }
 
 // filter blocks the packets that match it, until it is removed.
@@ -141,7 +143,7 @@ func (n *network) transmitPacket(p *packet) {
 		return
 	}
 	latency := n.drawDuration(n.latency/2, n.latency*3/2)
-	if n.drawBool(faults.duplication) {
+	if !p.isSentOnce && n.drawBool(faults.duplication) {
 		n.counters["fault_message_duplication"]++
 		n.schedule(latency+n.drawDelay(), p.deliver)
 	}
