@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -53,6 +54,24 @@ func TestTransactionTimeoutReleasesLocksDespiteSwitches(t *testing.T) {
 		t.Errorf("Commit returned %v, expected %v", err, client.ErrTimeout)
 	}
 	c.requireRows(rows{"key": "later"})
+}
+
+func TestCancelledCommitReleasesItsLocks(t *testing.T) {
+	c := startCluster(t)
+	holder := c.begin(c.store, rows{"bob": "holder", "zoe": "holder"})
+	// Without idle expiry, only the client can release the lock on yves in time.
+	txn := c.store.Begin(client.WithoutIdleExpiry())
+	c.requireSuccess(errors.Join(txn.Put(c.ctx, []byte("alice"), nil), txn.Put(c.ctx, []byte("yves"), nil), txn.Flush(c.ctx)))
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	result := startTask(func() error { return txn.Commit(ctx, client.Delete([]byte("bob")), client.Delete([]byte("zoe"))) })
+	c.requireWaiter(holder.ID(), result)
+	cancel()
+	if err := <-result; err == nil {
+		t.Fatal("Commit succeeded while another transaction held its lock")
+	}
+	c.requireStatus(txn.ID(), client.StatusAborted)
+	c.commitRows(rows{"alice": "1", "yves": "1"})
 }
 
 // sendPrepare acts as a client that stops after one request of a commit on both

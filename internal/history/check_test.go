@@ -45,6 +45,11 @@ func (t *Transaction) withOutcome(outcome Outcome, statuses ...StatusAnswer) *Tr
 	return t
 }
 
+func (t *Transaction) withCommitAt(tick Tick) *Transaction {
+	t.CommitStart, t.End = tick, tick+1
+	return t
+}
+
 func (t *Transaction) withFailedKey(key string) *Transaction {
 	t.Outcome, t.FailedKey = OutcomeAborted, key
 	return t
@@ -104,6 +109,12 @@ func TestCheckClassifiesHistories(t *testing.T) {
 		{"absent after delete", newHistory(
 			newCommit(2, 3, newWrite("x", 1, "x1"), newWrite("y", 1, "y1")), newCommit(4, 5, newWrite("x", 2, ""), newWrite("y", 2, "y2")),
 			newCommit(1, 6, newScan(Row{"y", "y2"}))), valid},
+		{"absent again when the reader commits", newHistory(
+			newCommit(1, 2, newGet("x", ""), newWrite("y", 2, "y2")).withCommitAt(9),
+			newCommit(3, 4, newWrite("x", 1, "x1"), newWrite("y", 1, "y1")), newCommit(5, 6, newWrite("x", 2, ""))), valid},
+		{"present when the reader commits", newHistory(
+			newCommit(1, 2, newGet("x", ""), newWrite("y", 2, "y2")).withCommitAt(9),
+			newCommit(3, 4, newWrite("x", 1, "x1"), newWrite("y", 1, "y1"))), AnomalyCycle},
 
 		{"credits out of order", newHistory(newCommit(1, 9, newAdd(1)), newCommit(2, 3, newAdd(4)), newCommit(4, 5, newGet("c", "4"))), valid},
 		{"credit applied twice", newHistory(newCommit(1, 2, newAdd(1)), newCommit(3, 4, newGet("c", "2"))), AnomalyStaleRead},

@@ -1,6 +1,9 @@
 package history
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // observation is what a transaction learned about one key.
 type observation struct {
@@ -92,27 +95,35 @@ func (c *checker) checkObservation(observed observation) {
 		}
 		return
 	}
-	if c.isCommitted(observed.reader) {
+	switch {
+	case !observed.matchesEarlierVersion():
+		c.explainImpossibleRead(observed)
+	case c.isCommitted(observed.reader):
 		c.checkCommittedRead(observed)
-		return
 	}
-	// An aborted transaction may read stale data, but only committed data.
-	_, limit := observed.history.findVisibleVersions(observed.reader.Start, observed.returned)
-	for index := limit - 1; index >= 0; index-- {
-		if observed.matches(observed.history.versions[index].value) {
-			return
+}
+
+// matchesEarlierVersion reports whether the observed state could have been
+// committed when the read returned. That much holds even if the reader aborts.
+func (o observation) matchesEarlierVersion() bool {
+	_, limit := o.history.findVisibleVersions(o.reader.Start, o.returned)
+	for _, candidate := range slices.Backward(o.history.versions[:limit]) {
+		if o.matches(candidate.value) {
+			return true
 		}
 	}
-	c.explainImpossibleRead(observed)
+	return false
 }
 
 // checkCommittedRead orders the reader after the first version that it may have
 // read, before the successor of the last, and outside each run of other
-// versions between them.
+// versions between them. The reader may serialize after its read has returned,
+// because a rebuild accepts a key that has become absent again.
 func (c *checker) checkCommittedRead(observed observation) {
 	history, reader := observed.history, observed.reader
-	first, limit := history.findVisibleVersions(reader.Start, observed.returned)
-	if write := findLastWrite(reader.Operations, history.key); write != nil {
+	first, limit := history.findVisibleVersions(reader.Start, c.getAcknowledged(reader))
+	isOverwritten := findLastWrite(reader.Operations, history.key) != nil
+	if isOverwritten {
 		// The reader's own version directly follows the one that it read.
 		for index := first; index < limit; index++ {
 			if history.getWriter(index+1) == reader && observed.matches(history.versions[index].value) {
@@ -135,7 +146,7 @@ func (c *checker) checkCommittedRead(observed observation) {
 	switch {
 	case previous < 0:
 		c.explainImpossibleRead(observed)
-	case findLastWrite(reader.Operations, history.key) != nil:
+	case isOverwritten:
 		c.addViolation(AnomalyLostUpdate, "%s and overwrote a different version", observed)
 	default:
 		c.graph.addEdge(reader, history.getWriter(previous+1), edgeReadWrite, history)
