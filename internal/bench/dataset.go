@@ -72,7 +72,7 @@ func (h *Harness) loadDataSet(ctx context.Context, partitions []partition, accou
 
 func (h *Harness) loadAccounts(ctx context.Context, data *dataSet, shard workload.Shard) error {
 	h.logProgress("loading %d accounts into %d partitions", data.layout.GetAccountCount()/shard.Count, len(data.partitions)/shard.Count)
-	return workload.Load(ctx, store{client: h.maintenanceClient}, data.layout, shard)
+	return workload.Load(ctx, NewStore(h.maintenanceClient), data.layout, shard)
 }
 
 func (d *dataSet) addStream(specification workload.Specification) *workload.Stream {

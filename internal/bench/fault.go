@@ -61,20 +61,22 @@ func (h *Harness) waitForFullReplication(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return status.checkFullReplication()
+		return CheckFullReplication(status)
 	})
 }
 
-func (s clusterStatus) checkFullReplication() error {
+// CheckFullReplication returns an error unless every replica on the nodes is a
+// voter that has caught up with a serving leader.
+func CheckFullReplication(nodes []*api.NodeStatus) error {
 	leaders := map[uint64]*api.ReplicaStatus{}
-	for _, node := range s {
+	for _, node := range nodes {
 		for _, replica := range node.Replicas {
 			if replica.State == "leader" {
 				leaders[replica.GetRoute().GetPartition().GetId()] = replica
 			}
 		}
 	}
-	for _, node := range s {
+	for _, node := range nodes {
 		for _, replica := range node.Replicas {
 			descriptor := replica.GetRoute().GetPartition()
 			leader := leaders[descriptor.GetId()]

@@ -45,7 +45,7 @@ func openPayments(ctx context.Context, stream *workload.Stream, stores []store, 
 
 func (p *openPayment) openTransaction(ctx context.Context) error {
 	p.txn = p.store.client.Begin()
-	if err := executeStatements(ctx, p.txn, p.request); err != nil {
+	if err := ExecuteStatements(ctx, p.txn, p.request); err != nil {
 		return err
 	}
 	return p.txn.Flush(ctx)

@@ -117,7 +117,7 @@ func (h *Harness) verifyDataSets(ctx context.Context, summary *Summary) {
 }
 
 func (h *Harness) verifyReceipts(ctx context.Context, summary *Summary, data *dataSet, shard workload.Shard, receipts []workload.Receipt) {
-	audit, err := workload.Verify(ctx, store{client: h.maintenanceClient}, data.layout, shard, receipts)
+	audit, err := workload.Verify(ctx, NewStore(h.maintenanceClient), data.layout, shard, receipts)
 	summary.AccountCount += audit.AccountCount
 	summary.LedgerRowCount += audit.LedgerRowCount
 	summary.recordVerification(err)

@@ -20,6 +20,9 @@ type store struct {
 	isOneShot bool
 }
 
+// NewStore returns a store that runs the standard interactive payment on database.
+func NewStore(database *client.Client) workload.Store { return store{client: database} }
+
 // InsertRows fails on an existing key, so that a benchmark never overwrites data.
 func (s store) InsertRows(ctx context.Context, rows []workload.Row) error {
 	operations := make([]client.Operation, len(rows))
@@ -40,11 +43,11 @@ func (s store) ExecutePayment(ctx context.Context, request workload.Request) err
 			client.AddWithFloor(request.PayerKey, -request.Amount, 0),
 			client.Add(request.PayeeKey, request.Amount)))
 	}
-	return settleOutcome(ctx, s.client, s.client.Run(ctx, func(txn *client.Txn) error { return executeStatements(ctx, txn, request) }))
+	return settleOutcome(ctx, s.client, s.client.Run(ctx, func(txn *client.Txn) error { return ExecuteStatements(ctx, txn, request) }))
 }
 
-// executeStatements runs the standard payment up to its commit.
-func executeStatements(ctx context.Context, txn *client.Txn, request workload.Request) error {
+// ExecuteStatements runs the standard payment up to its commit.
+func ExecuteStatements(ctx context.Context, txn *client.Txn, request workload.Request) error {
 	keys, deltas := [][]byte{request.Ledger.Key, request.PayerKey, request.PayeeKey}, []int64{-request.Amount, request.Amount}
 	if request.IsHotPayee {
 		keys = keys[:2]
