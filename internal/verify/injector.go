@@ -43,6 +43,11 @@ type injector struct {
 }
 
 func (r *run) verifyLocalCluster(ctx context.Context, config history.Config) (err error) {
+	// Few prefixes cause many conflicts, and many prefixes a high commit rate.
+	config.Prefixes = make([]string, 2<<(r.Seed%4))
+	for index := range config.Prefixes {
+		config.Prefixes[index] = fmt.Sprintf("history/%02d/", index)
+	}
 	options := localcluster.Options{
 		Directory: filepath.Join(r.directory, "cluster"), Binary: r.Binary, NodeCount: nodeCount, ServerArguments: r.ServerArguments,
 	}

@@ -1,7 +1,7 @@
 // Package verify runs the workload of package history on real processes, injects
 // faults, and checks the recorded history.
 //
-// The seed determines the sequence of faults and each worker's choices. Their
+// The seed determines the key count, the faults and each worker's choices. Their
 // interleaving depends on timing, so a run does not replay exactly.
 package verify
 
