@@ -525,9 +525,13 @@ func (x *TransactionContext) GetAbortCause() AbortCause {
 	return AbortCause_ABORT_CAUSE_UNSPECIFIED
 }
 
+// Changes the set of contexts that the handoff's earlier chunks describe.
 type TransactionContexts struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Contexts      []*TransactionContext  `protobuf:"bytes,1,rep,name=contexts,proto3" json:"contexts,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each replaces any context with the same ID.
+	Contexts []*TransactionContext `protobuf:"bytes,1,rep,name=contexts,proto3" json:"contexts,omitempty"`
+	// Removed before contexts are added.
+	EndedIds      [][]byte `protobuf:"bytes,2,rep,name=ended_ids,json=endedIds,proto3" json:"ended_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -569,15 +573,26 @@ func (x *TransactionContexts) GetContexts() []*TransactionContext {
 	return nil
 }
 
-// Part of a handoff. A leader logs at most one handoff at a time, with no other
-// entry between its chunks, so the term and index of the seal identify it.
+func (x *TransactionContexts) GetEndedIds() [][]byte {
+	if x != nil {
+		return x.EndedIds
+	}
+	return nil
+}
+
+// Part of a handoff. A partition has one handoff at a time, and no entry of the
+// same term follows the seal, so the term identifies a sealed handoff.
 type HandoffChunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// An encoded TransactionContexts. Only the successor decodes it.
 	Contexts []byte `protobuf:"bytes,2,opt,name=contexts,proto3" json:"contexts,omitempty"`
 	// Set on the last chunk.
-	Seal          bool `protobuf:"varint,3,opt,name=seal,proto3" json:"seal,omitempty"`
+	Seal bool `protobuf:"varint,3,opt,name=seal,proto3" json:"seal,omitempty"`
+	// Set on the first chunk, which discards those of an abandoned handoff.
+	First bool `protobuf:"varint,4,opt,name=first,proto3" json:"first,omitempty"`
+	// The node that should build the contexts as the chunks arrive, or 0.
+	TargetId      uint64 `protobuf:"varint,5,opt,name=target_id,json=targetId,proto3" json:"target_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -631,6 +646,20 @@ func (x *HandoffChunk) GetSeal() bool {
 		return x.Seal
 	}
 	return false
+}
+
+func (x *HandoffChunk) GetFirst() bool {
+	if x != nil {
+		return x.First
+	}
+	return false
+}
+
+func (x *HandoffChunk) GetTargetId() uint64 {
+	if x != nil {
+		return x.TargetId
+	}
+	return 0
 }
 
 type RetentionTick struct {
@@ -1329,13 +1358,16 @@ const file_log_proto_rawDesc = "" +
 	"\x05locks\x18\x03 \x03(\v2\x0f.handoffdb.LockR\x05locks\x12\x17\n" +
 	"\aidle_ms\x18\x04 \x01(\rR\x06idleMs\x126\n" +
 	"\vabort_cause\x18\x05 \x01(\x0e2\x15.handoffdb.AbortCauseR\n" +
-	"abortCause\"P\n" +
+	"abortCause\"m\n" +
 	"\x13TransactionContexts\x129\n" +
-	"\bcontexts\x18\x01 \x03(\v2\x1d.handoffdb.TransactionContextR\bcontexts\"e\n" +
+	"\bcontexts\x18\x01 \x03(\v2\x1d.handoffdb.TransactionContextR\bcontexts\x12\x1b\n" +
+	"\tended_ids\x18\x02 \x03(\fR\bendedIds\"\x98\x01\n" +
 	"\fHandoffChunk\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bcontexts\x18\x02 \x01(\fR\bcontexts\x12\x12\n" +
-	"\x04seal\x18\x03 \x01(\bR\x04seal\"d\n" +
+	"\x04seal\x18\x03 \x01(\bR\x04seal\x12\x14\n" +
+	"\x05first\x18\x04 \x01(\bR\x05first\x12\x1b\n" +
+	"\ttarget_id\x18\x05 \x01(\x04R\btargetId\"d\n" +
 	"\rRetentionTick\x12\x18\n" +
 	"\aelapsed\x18\x01 \x01(\x03R\aelapsed\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x03R\bwallTime\x12\x1c\n" +

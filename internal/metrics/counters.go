@@ -41,6 +41,7 @@ const (
 	SwitchesSealed
 	SwitchesTimedOut
 	SwitchCatchUpMicroseconds
+	SwitchCopyMicroseconds
 	SwitchDrainMicroseconds
 	SwitchTransferMicroseconds
 	HandoffBytes
@@ -96,6 +97,7 @@ var eventNames = [eventCount]string{
 	SwitchesSealed:             "switches_sealed",
 	SwitchesTimedOut:           "switches_timed_out",
 	SwitchCatchUpMicroseconds:  "switch_catch_up_microseconds",
+	SwitchCopyMicroseconds:     "switch_copy_microseconds",
 	SwitchDrainMicroseconds:    "switch_drain_microseconds",
 	SwitchTransferMicroseconds: "switch_transfer_microseconds",
 	HandoffBytes:               "handoff_bytes",

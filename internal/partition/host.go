@@ -47,9 +47,9 @@ type host struct {
 	logBytes int
 	// proposalCount is the number of proposals that are not yet applied.
 	proposalCount int
-	// switchBytes is the estimated size of the handoffs in flight, and
-	// switchQueue holds the leaders that wait for that budget.
-	switchBytes int
+	// copyCount is the number of switches that copy a large handoff, and
+	// switchQueue holds the leaders that wait to become one of them.
+	copyCount   int
 	switchQueue []*leader
 	// switchCount rotates the targets of a drain.
 	switchCount int

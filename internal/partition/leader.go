@@ -69,12 +69,16 @@ func (l *leader) takeOver(handoff [][]byte) {
 		l.host.Metrics.Increment(metrics.TakeoversPlanned)
 	} else {
 		l.host.Metrics.Increment(metrics.TakeoversUnplanned)
+		l.closeStandby()
 	}
 	l.startManager(handoff)
 }
 
 func (l *leader) startManager(handoff [][]byte) {
-	l.manager = txn.NewManager(&l.host.Resources, l, l.state, handoff)
+	if l.manager, l.standby = l.standby, nil; l.manager == nil {
+		l.manager = txn.NewManager(&l.host.Resources, l.state)
+	}
+	l.manager.Start(l, handoff)
 	l.dispatchParked()
 	l.switchIfDraining()
 }

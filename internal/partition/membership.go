@@ -15,7 +15,7 @@ import (
 // canChangeMembership reports whether no other change of the descriptor or the
 // leader is under way. Each entry carries a whole descriptor, so they must not overlap.
 func (l *leader) canChangeMembership() bool {
-	isSwitching := l.change != nil && l.change.phase >= phaseDraining
+	isSwitching := l.change != nil && l.change.phase != phaseCatchingUp
 	return l.isServing() && !l.isChangingMembership && l.split == nil && !isSwitching
 }
 

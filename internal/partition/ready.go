@@ -191,7 +191,8 @@ func (r *replica) applyEntry(entry *pb.Entry) {
 	if own.command == nil {
 		decoded, change = decodeEntry(entry)
 	}
-	effects := r.state.Apply(decoded, r.host.Loop.Now(), isOwn)
+	handoff := r.state.GetSealedHandoff()
+	effects := r.state.Apply(decoded, r.host.Loop.Now())
 	if effects.Timestamp != 0 {
 		r.commitCount++
 	}
@@ -201,8 +202,13 @@ func (r *replica) applyEntry(entry *pb.Entry) {
 		r.applySplit(effects.Child, entry.GetIndex())
 	}
 	if isOwn && isFirst {
-		r.leader.takeOver(effects.Handoff)
-	} else if own.applied != nil && r.leader != nil {
+		r.leader.takeOver(handoff)
+	} else if isFirst {
+		r.closeStandby()
+	} else if chunk := decoded.Command.GetHandoff(); chunk != nil {
+		r.updateStandby(chunk)
+	}
+	if own.applied != nil && r.leader != nil {
 		own.applied(effects)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/liveness"
 	"github.com/handoffdb/handoffdb/internal/metrics"
 	"github.com/handoffdb/handoffdb/internal/storage"
+	"github.com/handoffdb/handoffdb/internal/txn"
 )
 
 // replica is one partition's state on this node. Its Raft ID is the node ID.
@@ -38,6 +39,9 @@ type replica struct {
 	election  election
 	// takeOver is a request to campaign that awaits its entries.
 	takeOver *api.TakeOver
+	// standby holds the contexts of an unconsumed handoff that names this node as
+	// its target. It has imported all of the handoff's applied chunks.
+	standby  *txn.Manager
 	incoming *incomingSnapshot
 
 	// calls holds the unanswered requests, whether parked or executing.
@@ -71,7 +75,7 @@ func (h *host) loadReplica(partitionID uint64, log *raftLog) (childIDs []uint64)
 	}
 	for _, entry := range log.listAfter(r.getAppliedIndex())[:log.commit-r.getAppliedIndex()] {
 		decoded, _ := decodeEntry(entry)
-		if child := state.Apply(decoded, h.Loop.Now(), false).Child; child != nil {
+		if child := state.Apply(decoded, h.Loop.Now()).Child; child != nil {
 			childIDs = append(childIDs, child.Id)
 		}
 	}
@@ -236,6 +240,7 @@ func (r *replica) removeIfExcluded(successor *api.Descriptor) {
 	h.set.Directory.SetLeader(r.id, 0, r.log.term)
 	r.closeLeader()
 	r.cancelIncomingSnapshot()
+	r.closeStandby()
 	r.updateCounted()
 	r.dispatchParked()
 	h.store.Remove(r.state, successor)

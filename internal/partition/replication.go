@@ -111,7 +111,7 @@ func (l *leader) endReplicationTurn() {
 		replicatedIndex = min(replicatedIndex, f.matchIndex)
 	})
 	l.replicatedIndex = replicatedIndex
-	if l.manager != nil && l.split == nil && !l.isChangingMembership {
+	if l.manager != nil && l.split == nil && l.change == nil && !l.isChangingMembership {
 		l.announcesCommit = false
 	}
 }

@@ -36,9 +36,6 @@ type Settings struct {
 	CheckpointBytes uint64
 	// BulkBytesPerSecond paces a node's spills, cleanup and outgoing snapshots.
 	BulkBytesPerSecond int
-	// SwitchBytes bounds the handoffs that one loop has in flight. A larger
-	// handoff runs alone.
-	SwitchBytes int
 }
 
 // DefaultSettings returns the settings for production.
@@ -54,6 +51,5 @@ func DefaultSettings() Settings {
 		ReplicaLogBytes:  16 << 20, NodeLogBytes: 96 << 20,
 		CheckpointBytes:    128 << 20,
 		BulkBytesPerSecond: 100 << 20,
-		SwitchBytes:        2 << 20,
 	}
 }

@@ -252,6 +252,7 @@ func (r *replica) finishSnapshot(request *pb.Message) {
 	r.incoming = nil
 	h.set.incomingCount.Add(-1)
 	h.Metrics.Increment(metrics.SnapshotsInstalled)
+	r.closeStandby()
 	r.state = h.store.Load(r.id, h.Loop.Now())
 	r.log.reset(r.state.State.AppliedIndex, r.state.State.AppliedTerm)
 	r.writeReset()

@@ -56,11 +56,15 @@ func (l *leader) advanceSplit() {
 	}
 	if l.manager.CanSplit() {
 		pending.isProposed, l.announcesCommit = true, true
-		l.proposeHandoff(true)
-		l.Propose(&api.Command{Body: &api.Command_Split{Split: pending.split}}, func(effects storage.Effects) {
+		var handoff [][]byte
+		for _, chunk := range l.manager.Freeze() {
+			l.proposeChunk(chunk)
+			handoff = append(handoff, chunk.Contexts)
+		}
+		l.Propose(&api.Command{Body: &api.Command_Split{Split: pending.split}}, func(storage.Effects) {
 			l.split = nil
 			l.closeManager()
-			l.startManager(effects.Handoff)
+			l.startManager(handoff)
 		})
 		return
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/env"
 	"github.com/handoffdb/handoffdb/internal/metrics"
-	"github.com/handoffdb/handoffdb/internal/storage"
+	"github.com/handoffdb/handoffdb/internal/txn"
 )
 
 const (
@@ -18,19 +18,30 @@ const (
 	// maxTargetLag is the time within which the target must acknowledge the log's
 	// end, since the partition pauses for about that long.
 	maxTargetLag = 100 * time.Millisecond
+	// maxCopyCount bounds the switches on one loop that copy at the same time, and
+	// so how long their chunks delay its other work.
+	maxCopyCount = 3
+	// copyWindowChunks is how far copying runs ahead of the target's apply.
+	copyWindowChunks = 2
+	// pollInterval spaces the heartbeats that fetch the target's applied index.
+	pollInterval = time.Millisecond
 	// takeOverTimeout is how long a sealed leader waits for the target's campaign
-	// before it forces an election. takeOverBytesPerSecond extends it for a large handoff.
+	// before it forces an election. takeOverBytesPerSecond extends it by the log
+	// that the target has yet to receive.
 	takeOverTimeout        = 400 * time.Millisecond
-	takeOverBytesPerSecond = 50 << 20
+	takeOverBytesPerSecond = 20 << 20
 )
 
 type switchPhase int
 
 const (
-	// phaseQueued waits for the host's handoff budget.
-	phaseQueued switchPhase = iota
 	// phaseCatchingUp waits for proof that the target is live and current.
-	phaseCatchingUp
+	phaseCatchingUp switchPhase = iota
+	// phaseQueued waits for its turn to copy.
+	phaseQueued
+	// phaseCopying logs the open transactions while still serving, so that the pause
+	// does not grow with their number. A small handoff skips it.
+	phaseCopying
 	// phaseDraining parks new transactions and lets recent ones finish.
 	phaseDraining
 	// phaseSealed has proposed the handoff. It ends only with a new term, because a
@@ -46,8 +57,13 @@ type leaderSwitch struct {
 	phaseTime time.Duration
 	// calls are the TransferLeader requests. They succeed on the new leader.
 	calls []*call
-	// reservedBytes is the switch's share of host.switchBytes.
-	reservedBytes int
+	// isCopier is set while the switch is part of host.copyCount. copyBudget bounds
+	// the chunks of phaseCopying, in case contexts change as fast as they are copied.
+	isCopier   bool
+	copyBudget int
+	// chunkIndexes are the copied chunks that the target has not applied.
+	chunkIndexes []uint64
+	hasPollTimer bool
 
 	// The target must reach probeIndex, and answer more than probeResponseCount
 	// times, soon after probeTime.
@@ -113,6 +129,7 @@ func (l *leader) startSwitch(targetID uint64) {
 	l.change = &leaderSwitch{targetID: targetID}
 	l.host.Metrics.Increment(metrics.SwitchesStarted)
 	l.enterPhase(phaseCatchingUp)
+	l.announcesCommit = true
 	l.probeTarget()
 }
 
@@ -138,7 +155,7 @@ func (l *leader) enterPhase(phase switchPhase) {
 func (l *leader) recordPhaseTime() {
 	events := [...]metrics.Event{
 		phaseQueued: metrics.SwitchCatchUpMicroseconds, phaseCatchingUp: metrics.SwitchCatchUpMicroseconds,
-		phaseDraining: metrics.SwitchDrainMicroseconds, phaseSealed: metrics.SwitchTransferMicroseconds,
+		phaseCopying: metrics.SwitchCopyMicroseconds, phaseDraining: metrics.SwitchDrainMicroseconds, phaseSealed: metrics.SwitchTransferMicroseconds,
 	}
 	if l.change.phaseTime != 0 {
 		l.host.Metrics.Add(events[l.change.phase], (l.host.Loop.Now() - l.change.phaseTime).Microseconds())
@@ -156,25 +173,19 @@ func (l *leader) probeTarget() {
 
 func (l *leader) advanceSwitch() {
 	h, change := l.host, l.change
-	now, isTargetReady := h.Loop.Now(), l.descriptor.HasVoter(change.targetID) && h.view[change.targetID].AcceptsLeaders()
+	isTargetReady := l.descriptor.HasVoter(change.targetID) && h.view[change.targetID].AcceptsLeaders()
 	if change.phase == phaseCatchingUp {
-		target := l.getFollower(change.targetID)
-		isCurrent := target.responseCount > change.probeResponseCount && target.matchIndex >= change.probeIndex
-		switch {
-		case now-change.phaseTime > catchUpTimeout:
-			l.abandonSwitch()
-		case !isCurrent || !isTargetReady || l.isChangingMembership || l.split != nil:
-		case now-change.probeTime > maxTargetLag+(now-change.phaseTime)/4 || l.log.getBytesAfter(target.appliedIndex) > 2*maxFollowerLagBytes:
-			l.probeTarget()
-		default:
-			l.reserveHandoffBytes()
-		}
+		l.advanceCatchUp(isTargetReady)
+	} else if change.phase != phaseSealed && !isTargetReady {
+		l.abandonSwitch()
+		return
+	}
+	if change.phase == phaseCopying {
+		l.advanceCopy()
 	}
 	if change.phase == phaseDraining {
-		window := h.set.Settings.DrainWindow
-		if !isTargetReady {
-			l.abandonSwitch()
-		} else if now-change.phaseTime >= window || !l.manager.HasRecentContext(window+now-change.phaseTime) {
+		window, elapsed := h.set.Settings.DrainWindow, h.Loop.Now()-change.phaseTime
+		if elapsed >= window || !l.manager.HasRecentContext(window+elapsed) {
 			l.seal()
 		}
 	} else if change.phase == phaseSealed && change.targetID != h.set.NodeID && len(l.unsubmitted) == 0 {
@@ -182,36 +193,105 @@ func (l *leader) advanceSwitch() {
 	}
 }
 
-// reserveHandoffBytes starts the drain phase, or queues the switch so that
-// concurrent handoffs do not lengthen each other's pauses.
-func (l *leader) reserveHandoffBytes() {
-	h, byteCount := l.host, l.manager.GetHandoffBytes()
-	if h.switchBytes > 0 && h.switchBytes+byteCount > h.set.Settings.SwitchBytes {
+func (l *leader) advanceCatchUp(isTargetReady bool) {
+	h, change, target := l.host, l.change, l.getFollower(l.change.targetID)
+	now := h.Loop.Now()
+	isCurrent := target.responseCount > change.probeResponseCount && target.matchIndex >= change.probeIndex
+	switch {
+	case now-change.phaseTime > catchUpTimeout:
+		l.abandonSwitch()
+	case !isCurrent || !isTargetReady || l.isChangingMembership || l.split != nil:
+	case now-change.probeTime > maxTargetLag+(now-change.phaseTime)/4 || l.log.getBytesAfter(target.appliedIndex) > 2*maxFollowerLagBytes:
+		l.probeTarget()
+	case h.set.Settings.DisableHandoff || l.manager.GetUncopiedBytes() <= h.Settings.BulkBytes:
+		l.startDrainPhase()
+	default:
 		l.enterPhase(phaseQueued)
 		h.switchQueue = append(h.switchQueue, l)
-		return
-	}
-	l.change.reservedBytes = byteCount
-	h.switchBytes += byteCount
-	l.enterPhase(phaseDraining)
-	if window := h.set.Settings.DrainWindow; window > 0 {
-		h.Loop.After(window, l.markDirty)
+		h.startQueuedCopies()
 	}
 }
 
-// seal freezes the transactions and proposes their handoff.
+func (h *host) startQueuedCopies() {
+	for ; h.copyCount < maxCopyCount && len(h.switchQueue) > 0; h.switchQueue = h.switchQueue[1:] {
+		l := h.switchQueue[0]
+		h.copyCount++
+		l.change.isCopier, l.change.copyBudget = true, 2*(l.manager.GetUncopiedBytes()/h.Settings.BulkBytes+1)
+		l.enterPhase(phaseCopying)
+	}
+}
+
+// advanceCopy logs one chunk whenever the target has nearly applied the earlier
+// ones, and ends the phase when it has applied the last.
+func (l *leader) advanceCopy() {
+	h, change, target := l.host, l.change, l.getFollower(l.change.targetID)
+	change.chunkIndexes = slices.DeleteFunc(change.chunkIndexes, func(index uint64) bool { return index <= target.appliedIndex })
+	switch {
+	case change.copyBudget > 0 && len(change.chunkIndexes) < copyWindowChunks:
+		chunk, isComplete := l.manager.ExportChunk()
+		if change.copyBudget--; isComplete {
+			change.copyBudget = 0
+		}
+		l.proposeChunk(chunk)
+		change.chunkIndexes = append(change.chunkIndexes, l.log.getLastIndex()+uint64(len(l.unsubmitted)))
+		change.probeTime = h.Loop.Now()
+	case len(change.chunkIndexes) == 0:
+		l.startDrainPhase()
+	case h.Loop.Now()-change.probeTime > catchUpTimeout:
+		l.abandonSwitch()
+	case !change.hasPollTimer:
+		change.hasPollTimer = true
+		h.Loop.After(pollInterval, func() {
+			if change.hasPollTimer = false; l.change == change && change.phase == phaseCopying {
+				target.needsHeartbeat = true
+				l.sendHeartbeats()
+			}
+		})
+	}
+}
+
+func (l *leader) startDrainPhase() {
+	l.enterPhase(phaseDraining)
+	if window := l.host.set.Settings.DrainWindow; window > 0 {
+		l.host.Loop.After(window, l.markDirty)
+	}
+}
+
+// seal freezes the transactions and proposes the rest of their handoff.
 func (l *leader) seal() {
 	l.enterPhase(phaseSealed)
 	l.host.Metrics.Increment(metrics.SwitchesSealed)
-	l.proposeHandoff(!l.host.set.Settings.DisableHandoff)
+	for _, chunk := range l.manager.Freeze() {
+		if !l.host.set.Settings.DisableHandoff {
+			l.proposeChunk(chunk)
+		}
+	}
 }
 
-func (l *leader) proposeHandoff(isEnabled bool) {
-	for _, chunk := range l.manager.Freeze() {
-		if isEnabled {
-			l.host.Metrics.Add(metrics.HandoffBytes, int64(len(chunk.Contexts)))
-			l.Propose(&api.Command{Body: &api.Command_Handoff{Handoff: chunk}}, func(storage.Effects) {})
+func (l *leader) proposeChunk(chunk *api.HandoffChunk) {
+	if l.change != nil && l.change.phase >= phaseCopying {
+		chunk.TargetId = l.change.targetID
+	}
+	l.host.Metrics.Add(metrics.HandoffBytes, int64(len(chunk.Contexts)))
+	l.Propose(&api.Command{Body: &api.Command_Handoff{Handoff: chunk}}, nil)
+}
+
+// updateStandby builds a handoff's contexts on its target, one applied chunk at a time.
+func (r *replica) updateStandby(chunk *api.HandoffChunk) {
+	if chunk.First {
+		if r.closeStandby(); chunk.TargetId == r.host.set.NodeID {
+			r.standby = txn.NewManager(&r.host.Resources, r.state)
 		}
+	}
+	if r.standby != nil {
+		r.standby.ImportChunk(chunk.Contexts)
+	}
+}
+
+func (r *replica) closeStandby() {
+	if r.standby != nil {
+		r.standby.Close()
+		r.standby = nil
 	}
 }
 
@@ -219,7 +299,7 @@ func (l *leader) proposeHandoff(isEnabled bool) {
 // makes them and its own vote durable with one sync.
 func (l *leader) announceSeal() {
 	h, change := l.host, l.change
-	timeout := takeOverTimeout + time.Duration(change.reservedBytes)*time.Second/takeOverBytesPerSecond
+	timeout := takeOverTimeout + time.Duration(l.log.getBytesAfter(l.getFollower(change.targetID).matchIndex))*time.Second/takeOverBytesPerSecond
 	if h.Loop.Now()-change.phaseTime > timeout || !h.view[change.targetID].IsReachable {
 		h.Metrics.Increment(metrics.SwitchesTimedOut)
 		l.forceElection()
@@ -254,10 +334,13 @@ func (l *leader) abandonSwitch() {
 		refuse(c, "node %d %s partition %d", l.change.targetID, reason, l.id)
 	}
 	l.endSwitch()
+	if chunk := l.manager.CancelExport(); chunk != nil {
+		l.proposeChunk(chunk)
+	}
 	l.dispatchParked()
 }
 
-// endSwitch passes the switch's budget on to queued switches.
+// endSwitch lets a queued switch copy in this one's place.
 func (l *leader) endSwitch() {
 	h, change := l.host, l.change
 	if change == nil {
@@ -265,13 +348,9 @@ func (l *leader) endSwitch() {
 	}
 	l.recordPhaseTime()
 	l.change = nil
-	h.switchBytes -= change.reservedBytes
-	h.switchQueue = slices.DeleteFunc(h.switchQueue, func(queued *leader) bool { return queued == l })
-	for available := h.set.Settings.SwitchBytes - h.switchBytes; available > 0 && len(h.switchQueue) > 0; {
-		next := h.switchQueue[0]
-		h.switchQueue = h.switchQueue[1:]
-		available -= next.manager.GetHandoffBytes()
-		next.enterPhase(phaseCatchingUp)
-		next.probeTarget()
+	if change.isCopier {
+		h.copyCount--
 	}
+	h.switchQueue = slices.DeleteFunc(h.switchQueue, func(queued *leader) bool { return queued == l })
+	h.startQueuedCopies()
 }

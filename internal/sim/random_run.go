@@ -87,7 +87,6 @@ func (r *randomRun) drawSettings() partition.Settings {
 	lowerThreshold(&settings.CleanupCount, 1, 8)
 	lowerThreshold(&settings.WriteBufferBytes, 1, 2000)
 	lowerThreshold(&settings.ReplicaLogBytes, 200, 4000)
-	lowerThreshold(&settings.SwitchBytes, 1, 2000)
 	if r.drawBool(0.6) {
 		settings.CheckpointBytes = uint64(r.drawInt(500, 10000))
 	}

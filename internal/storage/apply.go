@@ -9,9 +9,6 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 )
 
-// HandoffFormatVersion is the version of api.TransactionContexts.
-const HandoffFormatVersion = 1
-
 // Entry is a committed log entry. At most one of Command and Partition is set.
 type Entry struct {
 	Index, Term uint64
@@ -23,9 +20,6 @@ type Entry struct {
 
 // Effects describes what an applied entry means for the replica.
 type Effects struct {
-	// Handoff holds the encoded chunks of the sealed handoff that the entry
-	// consumed, if the caller asked for it.
-	Handoff [][]byte
 	// Child is the partition that the entry split off. It is in the engine.
 	Child *api.Descriptor
 	// Timestamp is that of a commit or prepare.
@@ -34,11 +28,11 @@ type Effects struct {
 
 // Apply applies the entry after State.AppliedIndex. The result depends only on
 // the log; now is used for local deadlines.
-func (p *Partition) Apply(entry Entry, now time.Duration, needsHandoff bool) (effects Effects) {
+func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 	// A handoff is valid for one takeover. After that the successor may have
 	// given its locks away.
 	if entry.Term > p.State.AppliedTerm {
-		effects.Handoff = p.consumeHandoff(needsHandoff)
+		p.discardHandoff()
 	}
 	if entry.Partition != nil {
 		p.State.Partition = entry.Partition
@@ -65,7 +59,7 @@ func (p *Partition) Apply(entry Entry, now time.Duration, needsHandoff bool) (ef
 		p.applyHandoffChunk(body.Handoff)
 	case *api.Command_Split:
 		effects.Child = p.applySplit(body.Split, now)
-		effects.Handoff = p.consumeHandoff(needsHandoff)
+		p.discardHandoff()
 	case *api.Command_Pin:
 		p.applyPin(body.Pin, now)
 	case *api.Command_Unpin:
@@ -127,28 +121,6 @@ func (p *Partition) saveOutcome(id []byte, outcome *api.Outcome) {
 	}
 }
 
-func (p *Partition) applyHandoffChunk(chunk *api.HandoffChunk) {
-	if chunk.FormatVersion != HandoffFormatVersion {
-		panic(fmt.Errorf("handoff of partition %d has format version %d, expected %d", p.id, chunk.FormatVersion, HandoffFormatVersion))
-	}
-	p.store.set(p.makeHandoffKey(p.State.HandoffChunkCount), chunk.Contexts)
-	p.State.HandoffChunkCount++
-	p.State.HandoffSealed = chunk.Seal
-}
-
-func (p *Partition) consumeHandoff(needsChunks bool) (chunks [][]byte) {
-	for index := range p.State.HandoffChunkCount {
-		key := p.makeHandoffKey(index)
-		if needsChunks && p.State.HandoffSealed {
-			chunk, _ := p.store.get(key)
-			chunks = append(chunks, chunk)
-		}
-		p.store.delete(key)
-	}
-	p.State.HandoffChunkCount, p.State.HandoffSealed = 0, false
-	return chunks
-}
-
 // applySplit creates the child. It inherits the clock, the pins and the handoff
 // that precedes the split. Outcomes stay with the parent.
 func (p *Partition) applySplit(split *api.Split, now time.Duration) *api.Descriptor {
@@ -164,10 +136,8 @@ func (p *Partition) applySplit(split *api.Split, now time.Duration) *api.Descrip
 	state.Watermark, state.PurgedBefore = p.State.Watermark, p.State.Watermark
 	state.Pins = append(state.Pins, p.State.Pins...)
 	childPartition := p.store.newPartition(state, now)
-	for index := range p.State.HandoffChunkCount {
-		chunk, _ := p.store.get(p.makeHandoffKey(index))
-		childPartition.applyHandoffChunk(&api.HandoffChunk{FormatVersion: HandoffFormatVersion, Contexts: chunk, Seal: true})
-	}
+	childPartition.handoffChunks = p.handoffChunks
+	state.HandoffSealed = true
 	if len(p.State.UndoCursor) > 0 {
 		p.restartUndoTrim()
 		childPartition.restartUndoTrim()

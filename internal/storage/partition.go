@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"encoding/binary"
 	"maps"
 	"slices"
 	"time"
@@ -23,11 +22,13 @@ type Partition struct {
 	RetentionTickTime time.Duration
 	pinDeadlines      map[uint64]time.Duration
 
-	store      *Store
-	id         uint64
-	table      byte
-	prepared   map[api.TransactionID]*Prepared
-	isModified bool
+	store    *Store
+	id       uint64
+	table    byte
+	prepared map[api.TransactionID]*Prepared
+	// handoffChunks is the handoff. The engine has State.HandoffChunkCount of them.
+	handoffChunks [][]byte
+	isModified    bool
 }
 
 // Prepared is a transaction that has a prepare record and no outcome.
@@ -64,6 +65,9 @@ func (s *Store) Load(partitionID uint64, now time.Duration) *Partition {
 		record := api.MustUnmarshal(value, &api.TransactionRecord{})
 		p.prepared[api.TransactionID(record.Id)] = &Prepared{Record: record, Time: now, isStored: true}
 	})
+	visitValues(s.engine, p.makeKey(kindHandoff, nil), func(value []byte) {
+		p.handoffChunks = append(p.handoffChunks, bytes.Clone(value))
+	})
 	return p
 }
 
@@ -85,10 +89,6 @@ func (p *Partition) makeKey(kind byte, suffix []byte) []byte {
 	return makePartitionKey(p.id, kind, suffix, nil)
 }
 
-func (p *Partition) makeHandoffKey(chunkIndex uint32) []byte {
-	return p.makeKey(kindHandoff, binary.BigEndian.AppendUint32(nil, chunkIndex))
-}
-
 func (p *Partition) markModified() {
 	if !p.isModified {
 		p.isModified = true
@@ -98,6 +98,7 @@ func (p *Partition) markModified() {
 
 func (p *Partition) saveState() {
 	p.isModified = false
+	p.saveHandoff()
 	p.store.set(makeIDKey(prefixState, p.id), api.MustMarshal(p.State))
 	for _, prepared := range p.prepared {
 		if !prepared.isStored {

@@ -152,7 +152,7 @@ func (m *Manager) abort(c *context, cause api.AbortCause) {
 	m.locks.ReleaseAll(&c.Owner)
 	c.state, c.abortCause, c.writes, c.sharedBytes, c.exclusiveBytes = stateAborted, cause, writeSet{}, 0, 0
 	c.deadline = m.Loop.Now() + api.IdleTimeout
-	m.updateBytes(c)
+	m.recordChange(c)
 	if c.call != nil {
 		m.reportAbort(c)
 	}

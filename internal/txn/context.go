@@ -37,6 +37,7 @@ type context struct {
 
 	state      state
 	abortCause api.AbortCause
+	copyState  copyState
 	// epoch changes whenever the context starts empty. A client that presents it
 	// knows that all its answered statements are in effect.
 	epoch uint64
@@ -101,7 +102,7 @@ func (m *Manager) addContext(id api.TransactionID, priority int64) *context {
 	c := newContext(id, priority)
 	m.contextsByID[id] = c
 	m.contexts.Add(c)
-	m.updateBytes(c)
+	m.recordChange(c)
 	return c
 }
 
@@ -114,8 +115,12 @@ func (m *Manager) openContext(header *api.TransactionHeader, epoch uint64) *cont
 	return c
 }
 
-// updateBytes brings the memory accounting up to date with c.
-func (m *Manager) updateBytes(c *context) {
+// recordChange must follow every change to what a handoff would hold for c. It
+// also updates the memory accounting.
+func (m *Manager) recordChange(c *context) {
+	if c.copyState == copyCurrent {
+		c.copyState = copyStale
+	}
 	byteCount := 0
 	if c.IsLinked() {
 		byteCount = contextOverheadBytes + c.writes.byteCount + c.sharedBytes + c.exclusiveBytes
@@ -130,7 +135,8 @@ func (m *Manager) removeContext(c *context) {
 	m.locks.ReleaseAll(&c.Owner)
 	delete(m.contextsByID, c.ID)
 	m.contexts.Remove(c)
-	m.updateBytes(c)
+	m.export.revoke(c)
+	m.recordChange(c)
 	c.state = stateFinishing
 	m.respond(c, nil)
 }
@@ -186,6 +192,7 @@ func (m *Manager) runWoken() {
 // execute runs c.call from its beginning. All steps before the first proposal
 // are idempotent, so a request that had to wait is simply run again.
 func (m *Manager) execute(c *context) {
+	defer m.recordChange(c)
 	if c.call == nil || c.isSpilling {
 		return
 	}
@@ -197,7 +204,6 @@ func (m *Manager) execute(c *context) {
 	case *api.Request_Read:
 		m.executeRead(c, body.Read)
 	}
-	m.updateBytes(c)
 	if !c.IsWaiting() {
 		return
 	}

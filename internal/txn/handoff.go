@@ -6,12 +6,44 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/lock"
-	"github.com/handoffdb/handoffdb/internal/metrics"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
-// GetHandoffBytes estimates the size of the handoff that Freeze would return.
-func (m *Manager) GetHandoffBytes() int { return m.ownBytes }
+// copyState relates a context to the handoff chunks exported so far.
+type copyState uint8
+
+const (
+	copyAbsent copyState = iota
+	copyCurrent
+	copyStale
+)
+
+// handoffExport is the progress of a handoff at the old leader.
+type handoffExport struct {
+	chunkCount int
+	// endedIDs are copied transactions that the next chunk must remove.
+	endedIDs [][]byte
+}
+
+// revoke removes the copy of c, which has ended or has a record in the log.
+func (e *handoffExport) revoke(c *context) {
+	if c.copyState != copyAbsent {
+		c.copyState = copyAbsent
+		e.endedIDs = append(e.endedIDs, c.ID[:])
+	}
+}
+
+func (c *context) needsExport() bool { return !c.hasRecord() && c.copyState != copyCurrent }
+
+// GetUncopiedBytes estimates the size of the chunks that Freeze would return.
+func (m *Manager) GetUncopiedBytes() (byteCount int) {
+	for _, c := range m.contexts.Members() {
+		if c.needsExport() {
+			byteCount += c.accountedBytes
+		}
+	}
+	return byteCount
+}
 
 // HasRecentContext reports whether a transaction that began here within maxAge
 // is still open.
@@ -29,31 +61,59 @@ func (m *Manager) CanSplit() bool {
 	})
 }
 
-// Freeze stops the Manager at a statement boundary, and returns the chunks of
-// its handoff, which the caller logs after all earlier proposals. A transaction
-// is either in the handoff or has a record in those proposals, never both.
+// ExportChunk returns the next chunk of a handoff, and whether it leaves nothing
+// uncopied. The Manager keeps serving; a context that changes is exported again.
+func (m *Manager) ExportChunk() (chunk *api.HandoffChunk, isComplete bool) {
+	batch, batchBytes := &api.TransactionContexts{}, 0
+	isComplete = true
+	for _, c := range m.contexts.Members() {
+		if c.hasRecord() {
+			m.export.revoke(c)
+		}
+		if !c.needsExport() {
+			continue
+		}
+		if batchBytes >= m.Settings.BulkBytes {
+			isComplete = false
+			break
+		}
+		c.copyState = copyCurrent
+		batch.Contexts = append(batch.Contexts, m.exportContext(c))
+		batchBytes += c.accountedBytes
+	}
+	batch.EndedIds = m.export.endedIDs
+	m.export = handoffExport{chunkCount: m.export.chunkCount + 1}
+	return &api.HandoffChunk{FormatVersion: storage.HandoffFormatVersion, Contexts: api.MustMarshal(batch), First: m.export.chunkCount == 1}, isComplete
+}
+
+// CancelExport abandons the handoff. It returns a chunk that discards the exported
+// ones, or nil if there are none.
+func (m *Manager) CancelExport() *api.HandoffChunk {
+	if m.export.chunkCount == 0 {
+		return nil
+	}
+	m.export = handoffExport{}
+	for _, c := range m.contexts.Members() {
+		c.copyState = copyAbsent
+	}
+	return &api.HandoffChunk{FormatVersion: storage.HandoffFormatVersion, First: true}
+}
+
+// Freeze stops the Manager at a statement boundary, and returns the remaining
+// chunks of its handoff, which the caller logs after all earlier proposals. A
+// transaction is either in the handoff or has a record in those proposals.
 //
 // Waiting requests are not part of the handoff. Their clients resend them, and
 // the age order of the lock queues restores their positions.
 func (m *Manager) Freeze() (chunks []*api.HandoffChunk) {
 	m.isFrozen = true
-	batch, batchBytes := &api.TransactionContexts{}, 0
-	endChunk := func(isLast bool) {
-		chunks = append(chunks, &api.HandoffChunk{FormatVersion: storage.HandoffFormatVersion, Contexts: api.MustMarshal(batch), Seal: isLast})
-		batch.Contexts, batchBytes = batch.Contexts[:0], 0
-	}
-	for _, c := range m.contexts.Members() {
-		if c.hasRecord() {
-			continue
+	for {
+		chunk, isComplete := m.ExportChunk()
+		if chunks = append(chunks, chunk); isComplete {
+			chunk.Seal = true
+			return chunks
 		}
-		if batchBytes >= m.Settings.BulkBytes {
-			endChunk(false)
-		}
-		batch.Contexts = append(batch.Contexts, m.exportContext(c))
-		batchBytes += c.accountedBytes
 	}
-	endChunk(true)
-	return chunks
 }
 
 func (m *Manager) exportContext(c *context) *api.TransactionContext {
@@ -98,7 +158,7 @@ func (m *Manager) restoreLocks(c *context, writes []*api.Mutation, locks []*api.
 		m.locks.Restore(&c.Owner, held)
 		*c.getReadLockBytes(held.Mode) += getLockBytes(held)
 	}
-	m.updateBytes(c)
+	m.recordChange(c)
 }
 
 func (m *Manager) restorePrepared() {
@@ -110,20 +170,29 @@ func (m *Manager) restorePrepared() {
 	}
 }
 
-func (m *Manager) importHandoff(chunks [][]byte) {
-	for _, chunk := range chunks {
-		contexts := api.MustUnmarshal(chunk, &api.TransactionContexts{}).Contexts
-		m.Metrics.Add(metrics.ContextsHandedOff, int64(len(contexts)))
-		for _, exported := range contexts {
-			c := m.openContext(exported.Header, exported.Header.Epoch)
-			c.sequence = exported.Header.Sequence
-			c.activityTime -= time.Duration(exported.IdleMs) * time.Millisecond
-			c.creationTime = c.activityTime
-			if c.abortCause = exported.AbortCause; c.abortCause != api.AbortCause_ABORT_CAUSE_UNSPECIFIED {
-				c.state = stateAborted
-			}
-			m.restoreLocks(c, exported.Writes, exported.Locks)
+// ImportChunk applies the next chunk of a handoff, before Start. Chunks from
+// different times can hold conflicting locks, but a sealed handoff cannot.
+func (m *Manager) ImportChunk(chunk []byte) {
+	m.importedCount++
+	batch := api.MustUnmarshal(chunk, &api.TransactionContexts{})
+	removeCopy := func(id []byte) {
+		if c := m.contextsByID[api.TransactionID(id)]; c != nil {
+			m.removeContext(c)
 		}
+	}
+	for _, id := range batch.EndedIds {
+		removeCopy(id)
+	}
+	for _, exported := range batch.Contexts {
+		removeCopy(exported.Header.Id)
+		c := m.openContext(exported.Header, exported.Header.Epoch)
+		c.sequence = exported.Header.Sequence
+		c.activityTime -= time.Duration(exported.IdleMs) * time.Millisecond
+		c.creationTime = c.activityTime
+		if c.abortCause = exported.AbortCause; c.abortCause != api.AbortCause_ABORT_CAUSE_UNSPECIFIED {
+			c.state = stateAborted
+		}
+		m.restoreLocks(c, exported.Writes, exported.Locks)
 	}
 }
 

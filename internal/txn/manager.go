@@ -123,25 +123,37 @@ type Manager struct {
 
 	sweepTime time.Duration
 	cleanup   cleanupState
+	export    handoffExport
+	// importedCount is the number of handoff chunks that are imported.
+	importedCount int
 	// isFrozen is set once contexts are exported. Only proposals that are already
 	// in the log may still be answered.
 	isFrozen bool
 }
 
-// NewManager starts serving partition. handoff holds the chunks that the term's
-// first entry, or a split, consumed.
-func NewManager(resources *Resources, replica Replica, partition *storage.Partition, handoff [][]byte) *Manager {
-	m := &Manager{
-		Resources: resources, replica: replica, partition: partition, id: partition.State.Partition.Id,
+// NewManager returns a Manager for partition that does not serve yet. It can
+// import a handoff chunk by chunk, before its replica has become the leader.
+func NewManager(resources *Resources, partition *storage.Partition) *Manager {
+	return &Manager{
+		Resources: resources, partition: partition, id: partition.State.Partition.Id,
 		locks: lock.NewTable[*context](), contextsByID: make(map[api.TransactionID]*context),
 		lastEpoch: resources.Runtime.GetRandom() >> 1,
 		// The first Tick sweeps, or frequent switches would postpone every expiry.
 		sweepTime: resources.Loop.Now() - sweepInterval,
 	}
+}
+
+// Start begins serving. handoff holds all chunks of the sealed handoff that the
+// term's first entry, or a split, consumed. Those passed to ImportChunk must be
+// a prefix of them.
+func (m *Manager) Start(replica Replica, handoff [][]byte) {
+	m.replica = replica
+	for _, chunk := range handoff[m.importedCount:] {
+		m.ImportChunk(chunk)
+	}
+	m.Metrics.Add(metrics.ContextsHandedOff, int64(m.contexts.Len()))
 	m.restorePrepared()
-	m.importHandoff(handoff)
 	m.restoreProvisional()
-	return m
 }
 
 // Close ends the Manager. Its unanswered calls return to the replica.

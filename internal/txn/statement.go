@@ -208,6 +208,7 @@ func (m *Manager) spill(c *context) {
 		}
 		spilled := c.writes
 		c.writes, c.spilledBytes = writeSet{}, c.spilledBytes+spilled.byteCount
+		m.recordChange(c)
 		m.Metrics.Increment(metrics.Spills)
 		record := &api.TransactionRecord{Id: c.ID[:], Writes: spilled.writes}
 		m.propose(&api.Command{Body: &api.Command_Spill{Spill: record}}, func(storage.Effects) {

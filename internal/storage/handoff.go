@@ -1,0 +1,50 @@
+package storage
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// HandoffFormatVersion is the version of api.TransactionContexts.
+const HandoffFormatVersion = 1
+
+// GetSealedHandoff returns the encoded chunks of the handoff that the next term's
+// first entry, or a split, would consume. It returns nil unless one is sealed.
+func (p *Partition) GetSealedHandoff() [][]byte {
+	if !p.State.HandoffSealed {
+		return nil
+	}
+	return p.handoffChunks
+}
+
+func (p *Partition) makeHandoffKey(chunkIndex uint32) []byte {
+	return p.makeKey(kindHandoff, binary.BigEndian.AppendUint32(nil, chunkIndex))
+}
+
+func (p *Partition) applyHandoffChunk(chunk *api.HandoffChunk) {
+	if chunk.FormatVersion != HandoffFormatVersion {
+		panic(fmt.Errorf("handoff of partition %d has format version %d, expected %d", p.id, chunk.FormatVersion, HandoffFormatVersion))
+	}
+	if chunk.First {
+		p.discardHandoff()
+	}
+	p.handoffChunks = append(p.handoffChunks, chunk.Contexts)
+	p.State.HandoffSealed = chunk.Seal
+}
+
+func (p *Partition) discardHandoff() {
+	for index := range p.State.HandoffChunkCount {
+		p.store.delete(p.makeHandoffKey(index))
+	}
+	p.handoffChunks, p.State.HandoffChunkCount, p.State.HandoffSealed = nil, 0, false
+}
+
+// saveHandoff writes the chunks that the engine lacks. Most handoffs are consumed
+// before the next flush and never get there.
+func (p *Partition) saveHandoff() {
+	for ; int(p.State.HandoffChunkCount) < len(p.handoffChunks); p.State.HandoffChunkCount++ {
+		p.store.set(p.makeHandoffKey(p.State.HandoffChunkCount), p.handoffChunks[p.State.HandoffChunkCount])
+	}
+}
