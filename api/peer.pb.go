@@ -34,7 +34,7 @@ type PeerMessage struct {
 	//	*PeerMessage_TakeOver
 	//	*PeerMessage_RecoveryProbe
 	//	*PeerMessage_RecoveryReply
-	//	*PeerMessage_Removal
+	//	*PeerMessage_Partition
 	//	*PeerMessage_SnapshotOffer
 	//	*PeerMessage_SnapshotPull
 	//	*PeerMessage_SnapshotChunk
@@ -136,10 +136,10 @@ func (x *PeerMessage) GetRecoveryReply() *RecoveryReply {
 	return nil
 }
 
-func (x *PeerMessage) GetRemoval() *Descriptor {
+func (x *PeerMessage) GetPartition() *Descriptor {
 	if x != nil {
-		if x, ok := x.Body.(*PeerMessage_Removal); ok {
-			return x.Removal
+		if x, ok := x.Body.(*PeerMessage_Partition); ok {
+			return x.Partition
 		}
 	}
 	return nil
@@ -232,9 +232,9 @@ type PeerMessage_RecoveryReply struct {
 	RecoveryReply *RecoveryReply `protobuf:"bytes,6,opt,name=recovery_reply,json=recoveryReply,proto3,oneof"`
 }
 
-type PeerMessage_Removal struct {
-	// A newer descriptor, for a replica that was removed.
-	Removal *Descriptor `protobuf:"bytes,7,opt,name=removal,proto3,oneof"`
+type PeerMessage_Partition struct {
+	// A committed descriptor, for a replica that it may remove or leave leaderless.
+	Partition *Descriptor `protobuf:"bytes,7,opt,name=partition,proto3,oneof"`
 }
 
 type PeerMessage_SnapshotOffer struct {
@@ -276,7 +276,7 @@ func (*PeerMessage_RecoveryProbe) isPeerMessage_Body() {}
 
 func (*PeerMessage_RecoveryReply) isPeerMessage_Body() {}
 
-func (*PeerMessage_Removal) isPeerMessage_Body() {}
+func (*PeerMessage_Partition) isPeerMessage_Body() {}
 
 func (*PeerMessage_SnapshotOffer) isPeerMessage_Body() {}
 
@@ -1087,15 +1087,15 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\"\xa6\x06\n" +
+	"peer.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\"\xaa\x06\n" +
 	"\vPeerMessage\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12,\n" +
 	"\x04raft\x18\x02 \x01(\v2\x16.handoffdb.RaftMessageH\x00R\x04raft\x12%\n" +
 	"\x04ping\x18\x03 \x01(\v2\x0f.handoffdb.PingH\x00R\x04ping\x122\n" +
 	"\ttake_over\x18\x04 \x01(\v2\x13.handoffdb.TakeOverH\x00R\btakeOver\x12A\n" +
 	"\x0erecovery_probe\x18\x05 \x01(\v2\x18.handoffdb.RecoveryProbeH\x00R\rrecoveryProbe\x12A\n" +
-	"\x0erecovery_reply\x18\x06 \x01(\v2\x18.handoffdb.RecoveryReplyH\x00R\rrecoveryReply\x121\n" +
-	"\aremoval\x18\a \x01(\v2\x15.handoffdb.DescriptorH\x00R\aremoval\x12A\n" +
+	"\x0erecovery_reply\x18\x06 \x01(\v2\x18.handoffdb.RecoveryReplyH\x00R\rrecoveryReply\x125\n" +
+	"\tpartition\x18\a \x01(\v2\x15.handoffdb.DescriptorH\x00R\tpartition\x12A\n" +
 	"\x0esnapshot_offer\x18\b \x01(\v2\x18.handoffdb.SnapshotOfferH\x00R\rsnapshotOffer\x12>\n" +
 	"\rsnapshot_pull\x18\t \x01(\v2\x17.handoffdb.SnapshotPullH\x00R\fsnapshotPull\x12A\n" +
 	"\x0esnapshot_chunk\x18\n" +
@@ -1208,7 +1208,7 @@ var file_peer_proto_depIdxs = []int32{
 	5,  // 2: handoffdb.PeerMessage.take_over:type_name -> handoffdb.TakeOver
 	7,  // 3: handoffdb.PeerMessage.recovery_probe:type_name -> handoffdb.RecoveryProbe
 	8,  // 4: handoffdb.PeerMessage.recovery_reply:type_name -> handoffdb.RecoveryReply
-	13, // 5: handoffdb.PeerMessage.removal:type_name -> handoffdb.Descriptor
+	13, // 5: handoffdb.PeerMessage.partition:type_name -> handoffdb.Descriptor
 	9,  // 6: handoffdb.PeerMessage.snapshot_offer:type_name -> handoffdb.SnapshotOffer
 	10, // 7: handoffdb.PeerMessage.snapshot_pull:type_name -> handoffdb.SnapshotPull
 	11, // 8: handoffdb.PeerMessage.snapshot_chunk:type_name -> handoffdb.SnapshotChunk
@@ -1245,7 +1245,7 @@ func file_peer_proto_init() {
 		(*PeerMessage_TakeOver)(nil),
 		(*PeerMessage_RecoveryProbe)(nil),
 		(*PeerMessage_RecoveryReply)(nil),
-		(*PeerMessage_Removal)(nil),
+		(*PeerMessage_Partition)(nil),
 		(*PeerMessage_SnapshotOffer)(nil),
 		(*PeerMessage_SnapshotPull)(nil),
 		(*PeerMessage_SnapshotChunk)(nil),

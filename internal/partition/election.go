@@ -129,7 +129,7 @@ func (r *replica) campaign() {
 func (r *replica) considerCandidate(request *pb.Message) bool {
 	h, candidateID := r.host, request.GetFrom()
 	if newest := r.getRoute().Partition; !newest.HasReplica(candidateID) {
-		r.send(candidateID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_Removal{Removal: newest}})
+		r.send(candidateID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_Partition{Partition: newest}})
 	}
 	// A candidate that only lacks a link or a heartbeat must not depose a healthy leader.
 	if request.GetType() == pb.MsgPreVote && request.GetTerm() <= r.log.term+1 && candidateID != r.leaderID && r.getRoute().LeaderId != 0 {

@@ -121,8 +121,9 @@ func (h *host) handlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
 		r.handleRecoveryProbe(fromNodeID, body.RecoveryProbe)
 	case *api.PeerMessage_RecoveryReply:
 		r.handleRecoveryReply(fromNodeID, body.RecoveryReply)
-	case *api.PeerMessage_Removal:
-		r.removeIfExcluded(body.Removal)
+	case *api.PeerMessage_Partition:
+		r.removeIfExcluded(body.Partition)
+		r.scheduleElection()
 	case *api.PeerMessage_SnapshotOffer:
 		r.handleSnapshotOffer(fromNodeID, body.SnapshotOffer)
 	case *api.PeerMessage_SnapshotPull:

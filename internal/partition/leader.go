@@ -44,6 +44,11 @@ type leader struct {
 	split  *pendingSplit
 	// isChangingMembership is set while a configuration entry is unapplied.
 	isChangingMembership bool
+	// excludedID is the voter whose acknowledgements are ignored, or 0.
+	//
+	// Invariant: each committed entry is on two voters, so one may lose its disk.
+	// An entry that leaves only two voters must therefore reach both to commit.
+	excludedID uint64
 }
 
 type proposal struct {
@@ -60,7 +65,9 @@ type confirmation struct {
 func newLeader(r *replica) *leader {
 	r.host.activate(r)
 	r.takeOver = nil
-	return &leader{replica: r, session: 1, callbacks: make(map[uint64]func(*api.Response)), announcesCommit: true}
+	l := &leader{replica: r, session: 1, callbacks: make(map[uint64]func(*api.Response)), announcesCommit: true}
+	l.excludeDepartingVoter(r.listPendingDescriptors()...)
+	return l
 }
 
 // takeOver starts serving, after the term's first entry has consumed any handoff.

@@ -47,6 +47,12 @@ func (l *leader) reconcileMembership() (isBusy bool) {
 			return true
 		}
 	}
+	// A dead learner is of no use. Removing it ends the move even if another replica
+	// is dead too, so that the next move can begin.
+	if slices.Contains(partition.Learners, partition.Leaving) && h.view[partition.Leaving].IsDead {
+		l.proposeMembership(pb.ConfChangeRemoveNode, partition.Leaving, 0, nil)
+		return true
+	}
 	// A move is complete when the replicas that stay are all healthy voters.
 	staying := slices.DeleteFunc(partition.ListReplicas(), isLeaving)
 	if partition.Leaving == 0 || slices.ContainsFunc(staying, func(id uint64) bool { return !partition.HasVoter(id) || !h.view[id].IsHealthy() }) {
@@ -79,11 +85,12 @@ func (l *leader) proposeMembership(kind pb.ConfChangeType, nodeID, leaving uint6
 	}
 	change := &pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{{Type: kind.Enum(), NodeId: new(nodeID)}}, Context: api.MustMarshal(next)}
 	l.isChangingMembership, l.announcesCommit = true, true
+	l.excludeDepartingVoter(next)
 	l.proposeEntry(&pb.Entry{Type: pb.EntryConfChangeV2.Enum(), Data: api.MustMarshal(change)}, proposal{applied: func(storage.Effects) {
 		l.isChangingMembership = false
 		if kind == pb.ConfChangeRemoveNode {
 			l.dropFollower(nodeID)
-			l.send(nodeID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_Removal{Removal: l.descriptor}})
+			l.send(nodeID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_Partition{Partition: l.descriptor}})
 		}
 		if c != nil {
 			l.respondWithRoute(c)
@@ -91,9 +98,25 @@ func (l *leader) proposeMembership(kind pb.ConfChangeType, nodeID, leaving uint6
 	}})
 }
 
+// excludeDepartingVoter sets excludedID from the unapplied descriptors.
+func (l *leader) excludeDepartingVoter(pending ...*api.Descriptor) {
+	l.excludedID = 0
+	if len(pending) == 0 {
+		return
+	}
+	for _, id := range l.descriptor.Voters {
+		if next := pending[0]; len(next.Voters) == 2 && !next.HasVoter(id) {
+			l.excludedID = id
+		}
+	}
+}
+
 func (r *replica) applyMembershipChange(change *pb.ConfChangeV2) {
 	r.raft.ApplyConfChange(change)
 	r.setDescriptor(r.state.State.Partition)
+	if r.leader != nil {
+		r.leader.excludeDepartingVoter(r.listPendingDescriptors()...)
+	}
 }
 
 // setDescriptor adopts the applied descriptor. children are those of a split.

@@ -17,6 +17,9 @@ func (r *replica) isPaused() bool {
 }
 
 func (r *replica) step(message *pb.Message) {
+	if r.leader != nil && message.GetFrom() == r.leader.excludedID && message.GetType() == pb.MsgAppResp && message.GetTerm() == r.log.term {
+		return
+	}
 	// Raft rejects only messages from non-members, which are as good as lost.
 	_ = r.raft.Step(message)
 	r.markDirty()
@@ -34,6 +37,9 @@ func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *api.RaftMessage
 		}
 	case pb.MsgApp, pb.MsgHeartbeat:
 		if r.shouldIgnoreLeader(message) {
+			return
+		}
+		if message.GetType() == pb.MsgHeartbeat && !r.checkAcknowledgedIndex(fromNodeID, message.GetCommit()) {
 			return
 		}
 		r.replicatedIndex = envelope.ProgressIndex

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"maps"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -95,9 +96,24 @@ func (r *replica) sendRecoveryProbes() {
 		r.finishRecovery()
 	}
 	for _, id := range unanswered {
-		probe := &api.RecoveryProbe{Nonce: r.recovery.nonce, Last: r.log.getLastPosition(), AppliedIndex: r.getAppliedIndex()}
-		r.send(id, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_RecoveryProbe{RecoveryProbe: probe}})
+		r.sendRecoveryProbe(id)
 	}
+}
+
+func (r *replica) sendRecoveryProbe(nodeID uint64) {
+	probe := &api.RecoveryProbe{Nonce: r.recovery.nonce, Last: r.log.getLastPosition(), AppliedIndex: r.getAppliedIndex()}
+	r.send(nodeID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_RecoveryProbe{RecoveryProbe: probe}})
+}
+
+// checkAcknowledgedIndex reports whether the log reaches index, which the leader
+// believes that this replica has acknowledged. A removed replica on this node may
+// have done so instead; the probe then makes the leader start a new term.
+func (r *replica) checkAcknowledgedIndex(leaderID, index uint64) bool {
+	if index <= r.log.getLastIndex() {
+		return true
+	}
+	r.sendRecoveryProbe(leaderID)
+	return false
 }
 
 func (r *replica) tickRecovery() (isBusy bool) {
@@ -156,6 +172,7 @@ func (r *replica) finishRecovery() {
 		highestTerm = max(highestTerm, reply.Term)
 		r.recovery.lastIndex = max(r.recovery.lastIndex, reply.Last.GetIndex())
 	}
+	r.discardNonVoterReplies()
 	// A vote for itself blocks any other vote in that term.
 	if highestTerm > r.log.term || highestTerm == r.log.term && r.log.vote == 0 {
 		r.log.term, r.log.vote = highestTerm, r.host.set.NodeID
@@ -164,6 +181,22 @@ func (r *replica) finishRecovery() {
 	r.recovery.pending = nil
 	r.host.Metrics.Increment(metrics.Recoveries)
 	r.startRaft()
+}
+
+// discardNonVoterReplies keeps a learner's log out of the floor, which no
+// candidate could then reach. A promotion can have committed only if one of the
+// earlier voters has its entry.
+func (r *replica) discardNonVoterReplies() {
+	newest := r.recovery.newest
+	voters := slices.Clone(newest.Voters)
+	for _, id := range newest.Voters {
+		for _, pending := range r.recovery.replies[id].GetPending() {
+			if pending.Generation > newest.Generation {
+				voters = append(voters, pending.Voters...)
+			}
+		}
+	}
+	maps.DeleteFunc(r.recovery.replies, func(id uint64, _ *api.RecoveryReply) bool { return !slices.Contains(voters, id) })
 }
 
 func isOlder(a, b *api.LogPosition) bool {

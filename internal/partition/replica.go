@@ -113,16 +113,23 @@ func (r *replica) getAppliedIndex() uint64 {
 
 func (r *replica) isVoter() bool { return r.state != nil && r.descriptor.HasVoter(r.host.set.NodeID) }
 
+// hasHealthyLeader excludes a leader that is no longer a voter. It has stepped
+// down without a new term, so nothing else tells its followers.
 func (r *replica) hasHealthyLeader() bool {
-	return r.leaderID != 0 && r.host.view[r.leaderID].IsHealthy()
+	return r.leaderID != 0 && r.host.view[r.leaderID].IsHealthy() && r.getNewestDescriptor().HasVoter(r.leaderID)
+}
+
+// getNewestDescriptor returns the newest committed descriptor that the node knows.
+func (r *replica) getNewestDescriptor() *api.Descriptor {
+	if known := r.host.set.Directory.GetRoute(r.id).GetPartition(); known.GetGeneration() > r.descriptor.Generation {
+		return known
+	}
+	return r.descriptor
 }
 
 // getRoute names a leader only if this node believes that it can serve.
 func (r *replica) getRoute() *api.Route {
-	route := &api.Route{Partition: r.descriptor, Term: r.log.term}
-	if known := r.host.set.Directory.GetRoute(r.id).GetPartition(); known.GetGeneration() > r.descriptor.Generation {
-		route.Partition = known
-	}
+	route := &api.Route{Partition: r.getNewestDescriptor(), Term: r.log.term}
 	isSelf := r.leaderID == r.host.set.NodeID
 	if r.hasHealthyLeader() && (!isSelf || r.host.view.CanReachMajority(r.descriptor.Voters)) {
 		route.LeaderId = r.leaderID

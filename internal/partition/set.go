@@ -117,14 +117,14 @@ func (s *Set) SetView(view liveness.View) {
 	}
 }
 
-// ObserveDescriptor removes the local replica if the committed descriptor
-// partition no longer lists this node.
+// ObserveDescriptor shows a committed descriptor to the local replica, which may
+// have been removed or have lost its leader.
 func (s *Set) ObserveDescriptor(partition *api.Descriptor) {
 	s.mutex.Lock()
 	isClaimed := s.claims[partition.Id] != nil
 	s.mutex.Unlock()
-	if isClaimed && !partition.HasReplica(s.NodeID) {
-		s.HandlePeerMessage(s.NodeID, &api.PeerMessage{PartitionId: partition.Id, Body: &api.PeerMessage_Removal{Removal: partition}})
+	if isClaimed {
+		s.HandlePeerMessage(s.NodeID, &api.PeerMessage{PartitionId: partition.Id, Body: &api.PeerMessage_Partition{Partition: partition}})
 	}
 }
 
