@@ -116,6 +116,10 @@ func (s *sender) Send(message proto.Message) {
 	if s.process.hasExited {
 		return
 	}
+	// The simulator reads metrics directly, and their map is slow to encode.
+	if response, _ := message.(*api.Response); response.GetNodeStatus() != nil {
+		response.NodeStatus.Counters = nil
+	}
 	s.buffer = append(s.buffer, s.process.network.encodePacket(s.link, message, s.receive))
 	s.process.observeMessage(s.link, message)
 }

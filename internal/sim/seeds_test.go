@@ -17,7 +17,7 @@ import (
 )
 
 // defaultSeedCount is the size of the fixed subset, which reaches every rare path.
-const defaultSeedCount = 400
+const defaultSeedCount = 300
 
 var (
 	firstSeed       = flag.Uint64("sim.first-seed", 1, "first seed of TestSeeds")
@@ -26,8 +26,27 @@ var (
 	isTracing       = flag.Bool("sim.trace", false, "print the trace of each run, one run at a time")
 )
 
-// rarePaths holds the counters that the fixed subset must increase.
-var rarePaths = []string{}
+// listRarePaths returns the counters that the fixed subset must increase.
+func listRarePaths() []string {
+	names := strings.Fields(`
+		aborts_condition aborts_conflict aborts_context_lost aborts_settled aborts_timeout
+		checkpoints contexts_handed_off contexts_lost contexts_rebuilt disk_rollbacks_detected
+		duplicate_commits learners_promoted lock_escalations log_records_truncated outcome_purges
+		promotions read_only_commits replicas_removed requests_shed resolved_aborts resolved_commits
+		snapshot_reads snapshots_installed spills splits switches_abandoned switches_timed_out
+		takeovers_planned takeovers_unplanned undo_trims voters_demoted votes_withheld
+		completed_drain completed_replica_move completed_split completed_switch
+		expired_unknown_outcomes history_unknown_outcomes seeds_with_only_planned_switches
+		fault_client_cut fault_clock_jump fault_clock_skew fault_connection_reset fault_double_switch
+		fault_full_disk fault_kill fault_loss_of_all_nodes fault_message_delay fault_message_duplication
+		fault_message_loss fault_message_reordering fault_one_way_cut fault_pause fault_power_loss
+		fault_rolled_back_disk fault_slow_disk fault_stalled_disk fault_two_way_cut
+		fault_unsynced_record_loss fault_vanished_client fault_wiped_disk`)
+	for _, observed := range allSteps {
+		names = append(names, "fault_at_"+string(observed))
+	}
+	return names
+}
 
 func getTraceWriter() io.Writer {
 	if *isTracing {
@@ -73,7 +92,7 @@ func TestSeeds(t *testing.T) {
 	if t.Failed() || *firstSeed != 1 || *seedCount < defaultSeedCount {
 		return
 	}
-	for _, name := range rarePaths {
+	for _, name := range listRarePaths() {
 		if totals[name] == 0 {
 			t.Errorf("counter %s is 0 after %d seeds, expected the path to be reached", name, *seedCount)
 		}
