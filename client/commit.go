@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/router"
@@ -106,7 +107,7 @@ func (t *Txn) sendCommit(batch *router.Batch, p *participant) {
 	p.call = router.Call{Request: &api.Request{Body: &api.Request_Commit{Commit: commit}}}
 	if len(commit.Participants) > 1 {
 		commit.Header.Started = true
-	} else if t.sequence == 1 {
+	} else if t.sequence == 1 && !t.isDetached() {
 		p.call.Shedding = router.ShedUnexecuted
 	}
 	if commit.ReadOnly {
@@ -138,7 +139,7 @@ func (t *Txn) handleVote(batch *router.Batch, p *participant, vote *api.Outcome)
 // settle asks the home partition for the outcome, after the client gave up on the
 // commit for reason.
 func (t *Txn) settle(ctx context.Context, reason error) error {
-	outcome, err := t.client.queryOutcome(ctx, t.id, true)
+	outcome, err := t.client.queryOutcome(ctx, t.id, true, 0)
 	switch cause := errors.Unwrap(reason); {
 	case err != nil && errors.Is(cause, err):
 		// ctx had already ended, and cause names the partition that did not answer.
@@ -170,16 +171,20 @@ func (t *Txn) finishCommitted() {
 			t.commitTimestamp = max(t.commitTimestamp, p.vote.Timestamp)
 		}
 	}
+	participantIDs := t.outcome.GetParticipants()
 	var finish *api.Request
 	for _, p := range t.participants {
 		if p.vote.GetState() != api.TransactionState_TRANSACTION_STATE_PREPARED {
 			continue
 		}
 		if finish == nil {
+			if len(participantIDs) == 0 {
+				participantIDs = t.listParticipantIDs()
+			}
 			finish = newFinishRequest(t.id, &api.Outcome{
 				State:        api.TransactionState_TRANSACTION_STATE_COMMITTED,
 				Timestamp:    t.commitTimestamp,
-				Participants: t.listParticipantIDs(),
+				Participants: participantIDs,
 			})
 		}
 		t.client.router.SendOneWay(p.span.Id, finish)
@@ -190,20 +195,43 @@ func (t *Txn) finishCommitted() {
 // abort ends a transaction that is certain not to commit, and returns err.
 func (t *Txn) abort(err error) error {
 	t.client.counters.countAbort(err)
-	finish := newFinishRequest(t.id, cmp.Or(t.reportedAbort, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_ROLLBACK)))
-	for _, p := range t.participants {
-		if p.mayHaveContext {
-			t.client.router.SendOneWayToRange(p.span.Start, p.span.End, finish)
-		}
-	}
+	t.client.releaseContexts(t.id, t.participants, cmp.Or(t.reportedAbort, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_ROLLBACK)))
 	return t.end(err)
 }
 
-// abandon ends a transaction whose outcome is unknown. Its prepared participants
-// resolve it among themselves, and its other contexts expire.
+// releaseContexts tells participants that a transaction has aborted.
+func (c *Client) releaseContexts(id TransactionID, participants []*participant, outcome *api.Outcome) {
+	finish := newFinishRequest(id, outcome)
+	for _, p := range participants {
+		if p.mayHaveContext {
+			c.router.SendOneWayToRange(p.span.Start, p.span.End, finish)
+		}
+	}
+}
+
+// settleAndRelease asks for the final outcome, and releases the participants' locks
+// if it is an abort.
+func (c *Client) settleAndRelease(ctx context.Context, id TransactionID, participants []*participant, deadline time.Duration) (*api.Outcome, error) {
+	outcome, err := c.queryOutcome(ctx, id, true, deadline)
+	if outcome.GetState() == api.TransactionState_TRANSACTION_STATE_ABORTED {
+		c.releaseContexts(id, participants, outcome)
+	}
+	return outcome, err
+}
+
+// abandon ends a transaction whose outcome is unknown. A background task settles it,
+// because a participant that has not prepared would keep its locks until they expire.
+// A detached transaction stays as it is, for its caller to resend the call.
 func (t *Txn) abandon(cause error) error {
-	t.client.counters.unknownOutcomes.Add(1)
-	return t.end(&OutcomeUnknownError{t.id, cause})
+	c, id, participants := t.client, t.id, t.participants
+	c.counters.unknownOutcomes.Add(1)
+	if !t.isDetached() {
+		c.platform.Go(func() {
+			// After a failure, the contexts expire.
+			_, _ = c.settleAndRelease(c.background, id, participants, c.platform.GetMonotonicTime()+api.IdleTimeout)
+		})
+	}
+	return t.end(&OutcomeUnknownError{id, cause})
 }
 
 // end makes err the result of all further calls, and returns it.

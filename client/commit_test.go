@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -114,6 +115,7 @@ func TestUnknownOutcomeIsNeitherFinishedNorRerun(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				s.expect("p1 commit #1 [1] add(a+1)", nil)
+				s.expect("p1 status settle", newCommitted(9))
 				err := s.client.Run(s.ctx, func(txn *Txn) error {
 					ctx, cancel := context.WithTimeout(s.ctx, 50*time.Millisecond)
 					defer cancel()
@@ -126,6 +128,7 @@ func TestUnknownOutcomeIsNeitherFinishedNorRerun(t *testing.T) {
 				if IsRetryable(err) || !errors.Is(err, context.DeadlineExceeded) {
 					s.Errorf("error is %v, expected a deadline error that is not retryable", err)
 				}
+				synctest.Wait()
 				s.expect("p1 status settle", newCommitted(9))
 				if status, err := s.client.GetStatus(s.ctx, unknown.TransactionID); status != StatusCommitted {
 					s.Errorf("GetStatus = %q, %v, expected committed", status, err)

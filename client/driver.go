@@ -25,6 +25,14 @@ func (t *Txn) drive(ctx context.Context) error {
 	if t.client.platform.GetMonotonicTime() >= t.deadline {
 		return &AbortedError{t.id, ErrTimeout}
 	}
+	if err := t.followKnownSplits(ctx); err != nil {
+		return err
+	}
+	return t.exchangeRequests(ctx)
+}
+
+// followKnownSplits divides the participants whose splits the route cache knows.
+func (t *Txn) followKnownSplits(ctx context.Context) error {
 	for _, p := range t.participants {
 		if t.client.router.HasSplit(p.span) {
 			if _, err := t.splitParticipant(ctx, p); err != nil {
@@ -32,6 +40,10 @@ func (t *Txn) drive(ctx context.Context) error {
 			}
 		}
 	}
+	return nil
+}
+
+func (t *Txn) exchangeRequests(ctx context.Context) error {
 	if t.isCommitting {
 		t.assignCommitParticipants(t.participants)
 	}
@@ -58,7 +70,7 @@ func (t *Txn) sendNextRequests(batch *router.Batch, participants ...*participant
 			t.sendStatement(batch, p, newReplayStatement(p.replay))
 		case t.isCommitting:
 			t.sendCommit(batch, p)
-		case p.isFlushing || len(p.reads) > 0 || p.page != nil:
+		case p.isFlushing || p.mustReceiveStatement || len(p.reads) > 0 || p.page != nil:
 			t.sendStatement(batch, p, p.newStatement())
 		}
 	}
@@ -92,8 +104,11 @@ func (t *Txn) sendStatement(batch *router.Batch, p *participant, statement *api.
 
 // newHeader returns the header of a new request. The number is new even if the
 // request repeats a part of an earlier one, whose recorded result would not fit.
+// A detached transaction sets the number once per call.
 func (t *Txn) newHeader(p *participant) *api.TransactionHeader {
-	t.sequence++
+	if !t.isDetached() {
+		t.sequence++
+	}
 	return &api.TransactionHeader{
 		Id:              t.id[:],
 		Priority:        t.priority,
@@ -185,6 +200,7 @@ func (t *Txn) handleStatementResponse(p *participant, statement *api.Statement, 
 	if p.page != nil {
 		p.page.result = newPage(statement.Range, result)
 	}
+	p.mustReceiveStatement = false
 	p.buffer, p.isFlushing, p.reads, p.page, p.lossCount = nil, false, p.reads[len(result.GetValues()):], nil, 0
 	return nil
 }

@@ -32,6 +32,8 @@ type participant struct {
 	isFlushing bool
 	reads      []pendingRead
 	page       *pendingPage
+	// mustReceiveStatement sends the pending statement even if it is empty.
+	mustReceiveStatement bool
 	// operations wait for the commit.
 	operations []Operation
 
@@ -86,7 +88,9 @@ func (t *Txn) enlist(ctx context.Context, key []byte) (*participant, error) {
 		return nil, newInvalidError("key %q exceeds the limit of %d partitions per transaction", key, api.MaxParticipants)
 	}
 	span, err := t.client.router.Lookup(ctx, key, t.deadline)
-	if err != nil {
+	if err != nil && t.isDetached() {
+		return nil, t.convertRouterError(err)
+	} else if err != nil {
 		return nil, t.abort(t.convertRouterError(err))
 	}
 	if len(t.participants) == 0 {
@@ -111,6 +115,7 @@ func (t *Txn) splitParticipant(ctx context.Context, parent *participant) ([]*par
 	// A partition keeps its ID and start key, so the first span is the parent's.
 	remainder := parent.clonePart(spans[0])
 	remainder.registration, remainder.children = parent.registration, parent.children
+	remainder.mustReceiveStatement = parent.mustReceiveStatement
 	*parent = *remainder
 	t.participants = append(t.participants, children...)
 	return children, nil

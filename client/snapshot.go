@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 	"sync/atomic"
+	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/router"
@@ -16,6 +17,7 @@ type Snapshot struct {
 	client   *Client
 	bounds   *api.Descriptor
 	view     readView
+	timeout  time.Duration
 	isClosed atomic.Bool
 }
 
@@ -32,23 +34,41 @@ func (c *Client) OpenSnapshot(ctx context.Context, start, end []byte, options ..
 		return nil, convertValidationError(err)
 	}
 	s := &Snapshot{
-		client: c,
-		bounds: &api.Descriptor{Start: bytes.Clone(start), End: bytes.Clone(end)},
-		view:   readView{snapshotID: max(c.platform.GetRandom(), 1)},
+		client:  c,
+		bounds:  &api.Descriptor{Start: bytes.Clone(start), End: bytes.Clone(end)},
+		view:    readView{snapshotID: max(c.platform.GetRandom(), 1)},
+		timeout: timeout,
 	}
-	if !api.IsBeforeEnd(start, end) {
-		return s, nil
-	}
-	pin := &api.Request{Body: &api.Request_Pin{Pin: &api.Pin{SnapshotId: s.view.snapshotID, TimeoutMs: convertToMilliseconds(timeout)}}}
-	err := c.router.VisitRange(ctx, start, end, pin, 0, func(call *router.Call) error {
-		s.view.timestamp = max(s.view.timestamp, call.Response.GetTimestamp())
-		return call.Err
-	})
-	if err != nil {
+	var err error
+	if s.view.timestamp, err = s.pinPartitions(ctx); err != nil {
 		s.Close()
-		return nil, convertResponseError(err)
+		return nil, err
 	}
 	return s, nil
+}
+
+// pinPartitions returns the latest clock of the snapshot's partitions.
+func (s *Snapshot) pinPartitions(ctx context.Context) (timestamp int64, err error) {
+	if !api.IsBeforeEnd(s.bounds.Start, s.bounds.End) {
+		return 0, nil
+	}
+	pin := &api.Request{Body: &api.Request_Pin{Pin: &api.Pin{SnapshotId: s.view.snapshotID, TimeoutMs: convertToMilliseconds(s.timeout)}}}
+	err = s.client.router.VisitRange(ctx, s.bounds.Start, s.bounds.End, pin, 0, func(call *router.Call) error {
+		timestamp = max(timestamp, call.Response.GetTimestamp())
+		return call.Err
+	})
+	return timestamp, convertResponseError(err)
+}
+
+// Renew restarts the snapshot's timeout, so that a long reader can use a short
+// one. It does not recover rows that were discarded after the timeout had passed;
+// reading them still fails.
+func (s *Snapshot) Renew(ctx context.Context) error {
+	if s.isClosed.Load() {
+		return ErrSnapshotExpired
+	}
+	_, err := s.pinPartitions(ctx)
+	return err
 }
 
 // GetTimestamp returns the instant of the snapshot, which is comparable with

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 )
@@ -57,19 +58,20 @@ func (c *Client) queryStatus(ctx context.Context, id TransactionID, settle bool)
 	if id.HomePartitionID() == 0 {
 		return "", newInvalidError("transaction ID %s names no home partition", id)
 	}
-	outcome, err := c.queryOutcome(ctx, id, settle)
+	outcome, err := c.queryOutcome(ctx, id, settle, 0)
 	if err != nil {
 		return "", err
 	}
 	return statusByState[outcome.State], nil
 }
 
-// queryOutcome sends Status to the transaction's home partition.
-func (c *Client) queryOutcome(ctx context.Context, id TransactionID, settle bool) (*api.Outcome, error) {
+// queryOutcome sends Status to the transaction's home partition. deadline is a
+// monotonic time, or 0 for none.
+func (c *Client) queryOutcome(ctx context.Context, id TransactionID, settle bool, deadline time.Duration) (*api.Outcome, error) {
 	response, err := c.router.Call(ctx, &api.Request{
 		PartitionId: id.HomePartitionID(),
 		Body:        &api.Request_Status{Status: &api.Status{TransactionId: id[:], Settle: settle}},
-	}, 0)
+	}, deadline)
 	if err != nil {
 		return nil, convertResponseError(err)
 	}

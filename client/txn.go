@@ -48,6 +48,8 @@ type Txn struct {
 	startTime, priority int64
 	deadline            time.Duration
 	expiresWhenIdle     bool
+	// detachedTimeout is the timeout of a detached transaction, and otherwise 0.
+	detachedTimeout time.Duration
 	// sequence is the number of the latest request to any participant.
 	sequence uint64
 	// isStarted is set once a partition has answered a statement.
@@ -85,6 +87,8 @@ func (c *Client) Begin(options ...TxnOption) *Txn {
 		err:             validateTimeout(settings.timeout),
 	}
 }
+
+func (t *Txn) isDetached() bool { return t.detachedTimeout != 0 }
 
 // ID returns the ID for Client.GetStatus. It is zero until a method has been given
 // a key. Calling ID before Commit makes the cluster record the outcome even if the

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/router"
 )
 
 const (
@@ -44,9 +46,9 @@ func newNodeListCommand() *cobra.Command {
 				var group errgroup.Group
 				group.SetLimit(maxParallelStatusRequests)
 				for index, node := range nodes {
-					group.Go(func() error {
-						summaries[index] = fetchNodeSummary(ctx, cluster, node)
-						return ctx.Err()
+					group.Go(func() (err error) {
+						summaries[index], err = fetchNodeSummary(ctx, cluster, node)
+						return cmp.Or(err, ctx.Err())
 					})
 				}
 				if err := group.Wait(); err != nil {
@@ -95,12 +97,15 @@ type nodeSummary struct {
 	Detail string `json:"detail,omitempty"`
 }
 
-func fetchNodeSummary(ctx context.Context, cluster *admin.Admin, node *api.NodeInfo) nodeSummary {
+// fetchNodeSummary fails only if the node refuses the request.
+func fetchNodeSummary(ctx context.Context, cluster *admin.Admin, node *api.NodeInfo) (nodeSummary, error) {
 	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
 	defer cancel()
 	summary := nodeSummary{ID: node.Id, Address: node.Address, Zone: node.Zone, State: "up"}
 	status, err := cluster.GetNodeStatus(ctx, node.Id)
 	switch {
+	case router.GetErrorCode(err) == api.ErrorCode_ERROR_CODE_PERMISSION_DENIED:
+		return summary, err
 	case err != nil:
 		summary.State, summary.Detail = "unreachable", err.Error()
 	case status.Draining && status.LeaderCount > 0:
@@ -116,7 +121,7 @@ func fetchNodeSummary(ctx context.Context, cluster *admin.Admin, node *api.NodeI
 			summary.Detail = fmt.Sprintf("partition %d: %s", replica.Route.GetPartition().GetId(), replica.Detail)
 		}
 	}
-	return summary
+	return summary, nil
 }
 
 func printNodeTable(output io.Writer, summaries []nodeSummary) {

@@ -50,6 +50,7 @@ type Network interface {
 type Mailbox interface {
 	// Send overwrites Request.id and sends request. It does not block or retain
 	// request. At most one Delivery with tag follows; a silent node causes none.
+	// The node receives the request at most once, or ShedUnexecuted would be unsafe.
 	Send(address string, tag uint64, request *api.Request)
 	// Receive returns the next delivery. ok is false if timeout passed, ctx
 	// ended or Wake was called before one was available.

@@ -1,0 +1,3 @@
+// Package gateway is the generated code of the gRPC gateway's API, which
+// gateway.proto documents. Go applications use package client instead.
+package gateway

@@ -1,0 +1,225 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"hash/crc32"
+	"slices"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// A detached transaction has no state in a Client. Each call resumes it from a
+// Token, and an earlier or later call may be running in another process. So:
+//
+//   - No call knows that the commit has not been sent. Only the home partition
+//     decides an abort, and participants are told of it only afterwards.
+//   - All requests of one call have one sequence number, derived from the token and
+//     the statement. A resent call repeats it however it is divided into requests.
+//   - Every statement reaches the home partition, and a commit has a lower number
+//     than any statement from the same token. The home therefore ignores a commit
+//     whose token omits a statement.
+
+// statementNumberShift places the count of statements above the statement's digest
+// in a sequence number.
+const statementNumberShift = 32
+
+// ErrCommitted reports a statement of a detached transaction that has committed.
+var ErrCommitted = errors.New("transaction has already committed")
+
+// BeginDetached starts a transaction that any Client of the cluster can continue,
+// as the gRPC gateway does. The partition of key becomes its home. previous is nil,
+// or a token of an aborted attempt whose age it inherits.
+//
+// Calls must be sequential, and each must pass the latest token. After an
+// *OutcomeUnknownError or an error of ctx, the caller may only repeat the identical
+// call, call RollbackDetached or query the status. The transaction is never rebuilt
+// after a failover, and keeps its locks until its timeout, which starts with its
+// first statement.
+func (c *Client) BeginDetached(ctx context.Context, key []byte, previous Token, options ...TxnOption) (TransactionID, Token, error) {
+	t := c.Begin(options...)
+	if t.err != nil {
+		return TransactionID{}, nil, t.err
+	}
+	if err := t.validateAccess(key, nil); err != nil {
+		return TransactionID{}, nil, err
+	}
+	if len(previous) > 0 {
+		state, err := previous.decode()
+		if err != nil {
+			return TransactionID{}, nil, err
+		}
+		t.priority = state.Priority
+	}
+	t.detachedTimeout = c.applyOptions(options).timeout
+	if _, err := t.enlist(ctx, key); err != nil {
+		return TransactionID{}, nil, err
+	}
+	token, err := t.encodeToken()
+	return t.id, token, err
+}
+
+// ExecuteDetached runs the puts and deletes of statement, then its key reads, then
+// the first page of its range. It returns a value for each key, and the next token.
+// statement has no header.
+func (c *Client) ExecuteDetached(ctx context.Context, token Token, statement *api.Statement) (*api.ReadResult, Token, error) {
+	if err := validateDetachedStatement(statement); err != nil {
+		return nil, nil, err
+	}
+	t, err := c.resumeTransaction(ctx, token)
+	if err != nil {
+		return nil, nil, err
+	}
+	// The digest keeps a different statement from passing as a resent one, whose
+	// writes a partition would skip. The lowest bit is left to the commit.
+	digest := crc32.Checksum(api.MustMarshal(statement), tokenChecksumTable)
+	t.sequence = (t.sequence>>statementNumberShift+1)<<statementNumberShift | uint64(digest&^1)
+	result, err := t.executeDetached(ctx, statement)
+	if err == nil {
+		if token, err = t.encodeToken(); err == nil {
+			return result, token, nil
+		}
+	}
+	if _, isOverloaded := errors.AsType[*OverloadedError](err); !isOverloaded {
+		if err = t.settle(ctx, err); err == nil {
+			err = ErrCommitted
+		}
+	}
+	return nil, nil, err
+}
+
+// validateDetachedStatement also ensures that each partition receives all its writes
+// in one request, as their common sequence number requires.
+func validateDetachedStatement(statement *api.Statement) error {
+	size := 0
+	for _, mutation := range statement.Mutations {
+		if mutation.Kind != api.MutationKind_MUTATION_KIND_PUT && mutation.Kind != api.MutationKind_MUTATION_KIND_DELETE {
+			return newInvalidError("statement has a mutation of kind %s, expected put or delete", mutation.Kind)
+		}
+		if err := api.ValidateRow(mutation.Key, mutation.Value); err != nil {
+			return convertValidationError(err)
+		}
+		size += getRowSize(mutation.Key, mutation.Value)
+	}
+	for _, read := range statement.Keys {
+		if err := api.ValidateKey(read.Key); err != nil {
+			return convertValidationError(err)
+		}
+		size += getRowSize(read.Key, nil)
+	}
+	if len(statement.Keys) > api.MaxPageRows {
+		return newInvalidError("statement reads %d keys, expected at most %d", len(statement.Keys), api.MaxPageRows)
+	}
+	if size > maxOperationBytes {
+		return newInvalidError("statement has %d bytes, expected at most %d", size, maxOperationBytes)
+	}
+	return convertValidationError(api.ValidateRange(statement.Range.GetStart(), statement.Range.GetEnd()))
+}
+
+func (t *Txn) executeDetached(ctx context.Context, statement *api.Statement) (*api.ReadResult, error) {
+	if err := t.followKnownSplits(ctx); err != nil {
+		return nil, err
+	}
+	for _, mutation := range statement.Mutations {
+		p, err := t.enlist(ctx, mutation.Key)
+		if err != nil {
+			return nil, err
+		}
+		p.buffer, p.isFlushing = append(p.buffer, mutation), true
+	}
+	values := make([]Value, len(statement.Keys))
+	for index, read := range statement.Keys {
+		p, err := t.enlist(ctx, read.Key)
+		if err != nil {
+			return nil, err
+		}
+		p.reads = append(p.reads, pendingRead{read, &values[index]})
+	}
+	pending := &pendingPage{bounds: statement.Range}
+	if bounds := statement.Range; bounds != nil && api.IsBeforeEnd(bounds.Start, bounds.End) {
+		p, err := t.enlist(ctx, bounds.Start)
+		if err != nil {
+			return nil, err
+		}
+		p.page = pending
+	}
+	t.participants[0].mustReceiveStatement = true
+	if err := t.drive(ctx); err != nil {
+		return nil, err
+	}
+	result := &api.ReadResult{Rows: pending.result.rows}
+	if !pending.result.isLast(statement.Range.GetEnd()) {
+		result.ResumeKey = pending.result.end
+	}
+	for _, value := range values {
+		result.Values = append(result.Values, &api.Value{Found: value.Found, Value: value.Value})
+	}
+	return result, nil
+}
+
+// CommitDetached is Txn.Commit for a detached transaction. Repeating it with the
+// same arguments, on any Client, applies the transaction at most once.
+func (c *Client) CommitDetached(ctx context.Context, token Token, operations ...Operation) error {
+	t, err := c.resumeTransaction(ctx, token)
+	if err != nil {
+		return err
+	}
+	if _, err := t.validateOperations(operations); err != nil {
+		return err
+	}
+	t.sequence++
+	if err := t.commitDetached(ctx, operations); err != nil {
+		return t.settle(ctx, err)
+	}
+	t.finishCommitted()
+	return nil
+}
+
+// commitDetached returns nil if the transaction has committed, and otherwise the
+// reason to ask the home partition.
+func (t *Txn) commitDetached(ctx context.Context, operations []Operation) error {
+	if err := t.followKnownSplits(ctx); err != nil {
+		return err
+	}
+	if err := t.Apply(ctx, operations...); err != nil {
+		return err
+	}
+	// A partition without a context cannot tell that an earlier copy of this commit
+	// was applied by the partition that it has since split from. That is impossible
+	// if the transaction is undecided after the participants were chosen.
+	if slices.ContainsFunc(t.participants[1:], func(p *participant) bool { return p.epoch == 0 }) {
+		outcome, err := t.client.queryOutcome(ctx, t.id, false, 0)
+		if err != nil {
+			return t.convertRouterError(err)
+		}
+		if outcome.State != api.TransactionState_TRANSACTION_STATE_UNDECIDED {
+			return t.convertOutcome(outcome)
+		}
+	}
+	t.isCommitting = true
+	if err := t.exchangeRequests(ctx); err != nil || t.outcome != nil {
+		return err
+	}
+	// The votes decide only if they answer this copy's participant lists. Another
+	// copy may have seen other splits, and logged a participant that has not voted.
+	for _, p := range t.participants {
+		if !slices.Equal(slices.Sorted(slices.Values(p.vote.Participants)), slices.Sorted(slices.Values(p.commitParticipants))) {
+			return &AbortedError{t.id, ErrSettled}
+		}
+	}
+	return nil
+}
+
+// RollbackDetached is like GetStatus, and also releases the locks on the partitions
+// that token names. It returns StatusCommitted if a commit came first.
+func (c *Client) RollbackDetached(ctx context.Context, token Token) (Status, error) {
+	t, err := c.resumeTransaction(ctx, token)
+	if err != nil {
+		return "", err
+	}
+	outcome, err := c.settleAndRelease(ctx, t.id, t.participants, 0)
+	if err != nil {
+		return "", err
+	}
+	return statusByState[outcome.State], nil
+}

@@ -1,0 +1,139 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/router"
+)
+
+const (
+	// MaxTokenBytes bounds a Token. It holds MaxParticipants partitions with bounds
+	// of about 20 bytes, and at least 7 with bounds of any length.
+	MaxTokenBytes = 64 << 10
+	tokenVersion  = 1
+)
+
+var tokenChecksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// Token is the opaque state of a detached transaction: its ID, and the range and
+// context epoch of each partition that it has used. It holds no rows.
+type Token []byte
+
+func (t *Txn) encodeToken() (Token, error) {
+	state := &api.TransactionToken{Id: t.id[:], Priority: t.priority, TimeoutMs: convertToMilliseconds(t.detachedTimeout), Sequence: t.sequence}
+	for _, p := range t.participants {
+		state.Participants = append(state.Participants, &api.TokenParticipant{
+			PartitionId: p.span.Id, RangeGeneration: p.span.RangeGeneration, Start: p.span.Start, End: p.span.End, Epoch: p.epoch,
+		})
+	}
+	token := sealToken(state)
+	if len(token) > MaxTokenBytes {
+		return nil, newInvalidError("token for %d partitions has %d bytes, expected at most %d", len(t.participants), len(token), MaxTokenBytes)
+	}
+	return token, nil
+}
+
+func sealToken(state *api.TransactionToken) Token {
+	token := append([]byte{tokenVersion}, api.MustMarshal(state)...)
+	return binary.BigEndian.AppendUint32(token, crc32.Checksum(token, tokenChecksumTable))
+}
+
+// decode returns the state of a well-formed token.
+func (token Token) decode() (*api.TransactionToken, error) {
+	if len(token) <= crc32.Size || len(token) > MaxTokenBytes {
+		return nil, newInvalidError("token has %d bytes, expected %d to %d", len(token), crc32.Size+1, MaxTokenBytes)
+	}
+	content, checksum := token[:len(token)-crc32.Size], token[len(token)-crc32.Size:]
+	if crc32.Checksum(content, tokenChecksumTable) != binary.BigEndian.Uint32(checksum) {
+		return nil, newInvalidError("token has a wrong checksum")
+	}
+	if content[0] != tokenVersion {
+		return nil, newInvalidError("token has version %d, expected %d", content[0], tokenVersion)
+	}
+	state := &api.TransactionToken{}
+	err := proto.Unmarshal(content[1:], state)
+	if err == nil {
+		err = validateTokenState(state)
+	}
+	if err != nil {
+		return nil, newInvalidError("token is malformed: %v", err)
+	}
+	return state, nil
+}
+
+func validateTokenState(state *api.TransactionToken) error {
+	switch count := len(state.Participants); {
+	case len(state.Id) != api.TransactionIDBytes:
+		return fmt.Errorf("transaction ID has %d bytes, expected %d", len(state.Id), api.TransactionIDBytes)
+	case count == 0 || count > api.MaxParticipants:
+		return fmt.Errorf("participant count is %d, expected 1 to %d", count, api.MaxParticipants)
+	case state.Participants[0].PartitionId != TransactionID(state.Id).HomePartitionID():
+		return fmt.Errorf("first participant %d is not the home partition", state.Participants[0].PartitionId)
+	case state.TimeoutMs == 0 || int64(state.TimeoutMs) > api.MaxTimeout.Milliseconds():
+		return fmt.Errorf("timeout is %d ms, expected 1 to %d", state.TimeoutMs, api.MaxTimeout.Milliseconds())
+	}
+	sorted := slices.SortedFunc(slices.Values(state.Participants), func(a, b *api.TokenParticipant) int { return bytes.Compare(a.Start, b.Start) })
+	for index, p := range sorted {
+		switch {
+		case p.PartitionId == 0 || p.PartitionId == api.MetadataPartitionID:
+			return fmt.Errorf("partition %d is not a user partition", p.PartitionId)
+		case !api.IsBeforeEnd(p.Start, p.End), index > 0 && api.IsBeforeEnd(p.Start, sorted[index-1].End):
+			return fmt.Errorf("range of partition %d is empty or overlaps another", p.PartitionId)
+		}
+	}
+	return nil
+}
+
+// resumeTransaction returns the transaction of token, for one call.
+func (c *Client) resumeTransaction(ctx context.Context, token Token) (*Txn, error) {
+	state, err := token.decode()
+	if err != nil {
+		return nil, err
+	}
+	timeout := time.Duration(state.TimeoutMs) * time.Millisecond
+	t := &Txn{
+		client: c, id: TransactionID(state.Id), isIDRequested: true, priority: state.Priority, sequence: state.Sequence,
+		detachedTimeout: timeout, deadline: c.platform.GetMonotonicTime() + timeout, isStarted: state.Sequence > 0,
+	}
+	for _, p := range state.Participants {
+		span := &api.Descriptor{Id: p.PartitionId, RangeGeneration: p.RangeGeneration, Start: p.Start, End: p.End}
+		if err := c.confirmSpan(ctx, span); err != nil {
+			return nil, err
+		}
+		t.participants = append(t.participants, &participant{span: span, epoch: p.Epoch, mayHaveContext: true})
+	}
+	return t, nil
+}
+
+// confirmSpan makes the route cache at least as recent as a span from another
+// client's cache. Otherwise enlist could add a participant that overlaps it. The
+// span itself never enters the cache, which all transactions share.
+func (c *Client) confirmSpan(ctx context.Context, span *api.Descriptor) error {
+	isConfirmed := func() bool {
+		cached := c.router.GetRoute(span.Id).Partition
+		if cached == nil || cached.RangeGeneration < span.RangeGeneration || !bytes.Equal(cached.Start, span.Start) {
+			return false
+		}
+		_, commonEnd := span.ClampRange(cached.Start, cached.End)
+		return bytes.Equal(commonEnd, cached.End)
+	}
+	if isConfirmed() {
+		return nil
+	}
+	if _, err := c.router.Call(ctx, router.NewLocateRequest(span.Id), 0); err != nil {
+		return convertResponseError(err)
+	}
+	if !isConfirmed() {
+		return newInvalidError("token does not match the range of partition %d in this cluster", span.Id)
+	}
+	return nil
+}

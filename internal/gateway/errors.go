@@ -1,0 +1,70 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"strconv"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/handoffdb/handoffdb/client"
+)
+
+// Trailers carry the details of an error, because every gRPC library reads them
+// without further packages.
+const (
+	failedKeyTrailer  = "handoffdb-key-bin"
+	retryAfterTrailer = "handoffdb-retry-after-ms"
+)
+
+func convertUnaryError(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	response, err := handler(ctx, request)
+	return response, convertError(ctx, err)
+}
+
+func convertStreamError(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	return convertError(stream.Context(), handler(service, stream))
+}
+
+// convertError gives an error of the client its status code and trailers.
+func convertError(ctx context.Context, err error) error {
+	if _, isStatus := status.FromError(err); isStatus {
+		return err
+	}
+	code, trailer := classifyError(err)
+	_ = grpc.SetTrailer(ctx, trailer) // It fails only if the caller has left.
+	return status.Error(code, err.Error())
+}
+
+// classifyError falls back to UNAVAILABLE, which promises nothing about the outcome.
+func classifyError(err error) (codes.Code, metadata.MD) {
+	var (
+		unknown    *client.OutcomeUnknownError
+		failed     *client.ConditionError
+		overloaded *client.OverloadedError
+	)
+	switch {
+	case errors.Is(err, context.DeadlineExceeded):
+		return codes.DeadlineExceeded, nil
+	case errors.Is(err, context.Canceled):
+		return codes.Canceled, nil
+	case errors.As(err, &unknown) && errors.Is(err, client.ErrOutcomeExpired):
+		return codes.NotFound, nil
+	case unknown != nil:
+		return codes.Unavailable, nil
+	case errors.Is(err, client.ErrCommitted):
+		return codes.AlreadyExists, nil
+	case errors.As(err, new(*client.AbortedError)), errors.Is(err, client.ErrSnapshotExpired):
+		return codes.Aborted, nil
+	case errors.As(err, &failed):
+		return codes.FailedPrecondition, metadata.Pairs(failedKeyTrailer, string(failed.Key))
+	case errors.As(err, &overloaded):
+		return codes.ResourceExhausted, metadata.Pairs(retryAfterTrailer, strconv.FormatInt(overloaded.RetryAfter.Milliseconds(), 10))
+	case errors.As(err, new(*client.InvalidError)):
+		return codes.InvalidArgument, nil
+	}
+	return codes.Unavailable, nil
+}

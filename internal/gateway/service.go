@@ -1,0 +1,192 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/handoffdb/handoffdb/api"
+	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
+	"github.com/handoffdb/handoffdb/client"
+)
+
+// defaultTimeout frees the locks of a vanished caller as soon as idle expiry frees
+// those of a vanished Go client.
+const defaultTimeout = api.IdleTimeout
+
+var statuses = map[client.Status]gatewayapi.Status{
+	client.StatusCommitted: gatewayapi.Status_STATUS_COMMITTED,
+	client.StatusAborted:   gatewayapi.Status_STATUS_ABORTED,
+	client.StatusExpired:   gatewayapi.Status_STATUS_EXPIRED,
+	client.StatusUndecided: gatewayapi.Status_STATUS_UNDECIDED,
+	client.StatusPrepared:  gatewayapi.Status_STATUS_UNDECIDED,
+}
+
+type service struct {
+	gatewayapi.UnimplementedGatewayServer
+	getClient func(context.Context) (*client.Client, error)
+}
+
+func (s *service) Begin(ctx context.Context, request *gatewayapi.BeginRequest) (*gatewayapi.BeginResponse, error) {
+	database, err := s.getClient(ctx)
+	if err != nil {
+		return nil, err
+	}
+	timeout := cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, defaultTimeout)
+	id, token, err := database.BeginDetached(ctx, request.Key, request.PreviousToken, client.WithTimeout(timeout))
+	return &gatewayapi.BeginResponse{TransactionId: id.String(), Token: token}, err
+}
+
+func (s *service) Execute(ctx context.Context, request *gatewayapi.ExecuteRequest) (*gatewayapi.ExecuteResponse, error) {
+	statement, err := convertStatement(request)
+	if err != nil {
+		return nil, err
+	}
+	database, err := s.getClient(ctx)
+	if err != nil {
+		return nil, err
+	}
+	result, token, err := database.ExecuteDetached(ctx, request.Token, statement)
+	if err != nil {
+		return nil, err
+	}
+	response := &gatewayapi.ExecuteResponse{Token: token, ResumeKey: result.ResumeKey}
+	for _, value := range result.Values {
+		response.Values = append(response.Values, &gatewayapi.Value{Found: value.Found, Value: value.Value})
+	}
+	for _, row := range result.Rows {
+		response.Rows = append(response.Rows, &gatewayapi.Row{Key: row.Key, Value: row.Value})
+	}
+	return response, nil
+}
+
+func convertStatement(request *gatewayapi.ExecuteRequest) (*api.Statement, error) {
+	statement := &api.Statement{}
+	for index, write := range request.Writes {
+		mutation := &api.Mutation{Key: write.Key, Value: write.Value}
+		if write.Delete && len(write.Value) > 0 {
+			return nil, status.Errorf(codes.InvalidArgument, "writes[%d] has both delete and a value", index)
+		} else if write.Delete {
+			mutation.Kind = api.MutationKind_MUTATION_KIND_DELETE
+		}
+		statement.Mutations = append(statement.Mutations, mutation)
+	}
+	for _, read := range request.Reads {
+		statement.Keys = append(statement.Keys, &api.KeyRead{Key: read.Key, ForUpdate: read.ForUpdate})
+	}
+	if scan := request.Scan; scan != nil {
+		statement.Range = &api.RangeRead{Start: scan.Start, End: scan.End, Limit: scan.Limit}
+	}
+	return statement, nil
+}
+
+func (s *service) Commit(ctx context.Context, request *gatewayapi.CommitRequest) (*gatewayapi.CommitResponse, error) {
+	operations := make([]client.Operation, len(request.Operations))
+	for index, operation := range request.Operations {
+		var isKnown bool
+		if operations[index], isKnown = convertOperation(operation); !isKnown {
+			return nil, status.Errorf(codes.InvalidArgument, "operations[%d] has kind %s, expected one such as PUT", index, operation.Kind)
+		}
+	}
+	database, err := s.getClient(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &gatewayapi.CommitResponse{}, database.CommitDetached(ctx, request.Token, operations...)
+}
+
+func convertOperation(operation *gatewayapi.Operation) (converted client.Operation, isKnown bool) {
+	switch key := operation.Key; operation.Kind {
+	case gatewayapi.Operation_PUT:
+		return client.Put(key, operation.Value), true
+	case gatewayapi.Operation_DELETE:
+		return client.Delete(key), true
+	case gatewayapi.Operation_INSERT:
+		return client.Insert(key, operation.Value), true
+	case gatewayapi.Operation_ADD:
+		return client.Add(key, operation.Delta), true
+	case gatewayapi.Operation_ADD_WITH_FLOOR:
+		return client.AddWithFloor(key, operation.Delta, operation.Floor), true
+	case gatewayapi.Operation_REQUIRE_ABSENT:
+		return client.RequireAbsent(key), true
+	case gatewayapi.Operation_REQUIRE_PRESENT:
+		return client.RequirePresent(key), true
+	case gatewayapi.Operation_REQUIRE_EQUAL:
+		return client.RequireEqual(key, operation.Value), true
+	}
+	return client.Operation{}, false
+}
+
+func (s *service) Rollback(ctx context.Context, request *gatewayapi.RollbackRequest) (*gatewayapi.RollbackResponse, error) {
+	database, err := s.getClient(ctx)
+	if err != nil {
+		return nil, err
+	}
+	outcome, err := database.RollbackDetached(ctx, request.Token)
+	return &gatewayapi.RollbackResponse{Status: statuses[outcome]}, err
+}
+
+func (s *service) GetStatus(ctx context.Context, request *gatewayapi.GetStatusRequest) (*gatewayapi.GetStatusResponse, error) {
+	id, err := client.ParseTransactionID(request.TransactionId)
+	if err != nil {
+		return nil, err
+	}
+	if id.HomePartitionID() == api.MetadataPartitionID {
+		return nil, status.Errorf(codes.PermissionDenied, "transaction %s belongs to the metadata partition", id)
+	}
+	database, err := s.getClient(ctx)
+	if err != nil {
+		return nil, err
+	}
+	query := database.GetStatus
+	if request.Inspect {
+		query = database.Inspect
+	}
+	outcome, err := query(ctx, id)
+	return &gatewayapi.GetStatusResponse{Status: statuses[outcome]}, err
+}
+
+func (s *service) Get(ctx context.Context, request *gatewayapi.GetRequest) (*gatewayapi.GetResponse, error) {
+	database, err := s.getClient(ctx)
+	if err != nil {
+		return nil, err
+	}
+	value, found, err := database.Get(ctx, request.Key)
+	return &gatewayapi.GetResponse{Found: found, Value: value}, err
+}
+
+// Scan ends a message at the size of a page, which fits gRPC's default limit of 4 MB.
+func (s *service) Scan(request *gatewayapi.ScanRequest, stream grpc.ServerStreamingServer[gatewayapi.ScanResponse]) error {
+	database, err := s.getClient(stream.Context())
+	if err != nil {
+		return err
+	}
+	var (
+		page      = &gatewayapi.ScanResponse{}
+		pageBytes int
+		rowCount  uint64
+	)
+	for row, err := range database.Scan(stream.Context(), request.Range.GetStart(), request.Range.GetEnd()) {
+		if err != nil {
+			return err
+		}
+		page.Rows = append(page.Rows, &gatewayapi.Row{Key: row.Key, Value: row.Value})
+		if rowCount++; rowCount == uint64(request.Range.GetLimit()) {
+			break
+		}
+		if pageBytes += len(row.Key) + len(row.Value); pageBytes >= api.MaxPageBytes || len(page.Rows) == api.MaxPageRows {
+			if err := stream.Send(page); err != nil {
+				return err
+			}
+			page, pageBytes = &gatewayapi.ScanResponse{}, 0
+		}
+	}
+	if len(page.Rows) == 0 {
+		return nil
+	}
+	return stream.Send(page)
+}
