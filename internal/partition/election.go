@@ -116,7 +116,15 @@ func (r *replica) campaign() {
 		return
 	}
 	r.election.failureCount++
-	if !r.isBelowFloor(r.log.getLastPosition()) {
+	if r.isBelowFloor(r.log.getLastPosition()) {
+		// The voter with the newer log may have lost its whole replica since. A probe
+		// makes it create an empty one, whose own probe lowers the floor.
+		for _, id := range r.descriptor.Voters {
+			if id != r.host.set.NodeID {
+				r.sendRecoveryProbe(id)
+			}
+		}
+	} else {
 		r.election.campaignTime = r.host.Loop.Now()
 		r.host.Metrics.Increment(metrics.Campaigns)
 		_ = r.raft.Campaign()

@@ -32,8 +32,8 @@ type recovery struct {
 	tickCount int
 }
 
-// handleMessageWithoutReplica answers probes, and creates an empty replica when a
-// leader addresses one that the directory expects here.
+// handleMessageWithoutReplica answers probes, and creates an empty replica when
+// another replica addresses one that the directory expects here.
 func (h *host) handleMessageWithoutReplica(fromNodeID uint64, message *api.PeerMessage) {
 	partition := h.set.Directory.GetRoute(message.PartitionId).GetPartition()
 	switch body := message.Body.(type) {
@@ -41,9 +41,11 @@ func (h *host) handleMessageWithoutReplica(fromNodeID uint64, message *api.PeerM
 		reply := &api.RecoveryReply{Nonce: body.RecoveryProbe.Nonce, Partition: partition}
 		h.sendToPeer(fromNodeID, env.ClassData, &api.PeerMessage{PartitionId: message.PartitionId, Body: &api.PeerMessage_RecoveryReply{RecoveryReply: reply}})
 	case *api.PeerMessage_Raft, *api.PeerMessage_SnapshotOffer:
-		if partition.HasReplica(h.set.NodeID) && h.set.claim(partition, false) {
-			h.addReplica(partition, nil, &raftLog{}).startRecovery()
-		}
+	default:
+		return
+	}
+	if partition.HasReplica(h.set.NodeID) && h.set.claim(partition, false) {
+		h.addReplica(partition, nil, &raftLog{}).startRecovery()
 	}
 }
 
