@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/transport"
 )
 
 // failures holds the ways in which node 1 can lose its leaderships unplanned.
@@ -98,6 +100,26 @@ func TestDeposedLeaderAcknowledgesNoWriteAndServesNoStaleRead(t *testing.T) {
 	c.waitUntilHealthy()
 	c.switchLeaders(1)
 	c.requireRows(rows{"key": "new"})
+}
+
+// The client would avoid the old leader, so the test sends it the read directly.
+func TestResumedLeaderServesNoStaleRead(t *testing.T) {
+	c := startCluster(t)
+	c.commitRows(rows{"key": "old"})
+	conn, err := transport.Dial(c.ctx, c.Nodes[0].Address, transport.DialOptions{})
+	c.requireSuccess(err)
+	context.AfterFunc(c.ctx, func() { conn.Close() })
+	c.requireSuccess(c.Pause(1))
+	c.mesh.Isolate(1)
+	c.commitRows(rows{"key": "new"})
+
+	conn.Send(&api.Request{Id: 1, PartitionId: 1, RangeGeneration: 1, Body: &api.Request_Read{Read: &api.Read{Keys: [][]byte{[]byte("key")}}}})
+	conn.Flush()
+	response := &api.Response{}
+	c.requireSuccess(errors.Join(c.Resume(1), conn.Receive(response)))
+	if response.GetError().GetCode() != api.ErrorCode_ERROR_CODE_NOT_LEADER {
+		t.Errorf("deposed leader answered %v, expected NOT_LEADER", response)
+	}
 }
 
 func TestNodeWithOneWayLinksDoesNotDisruptLeaders(t *testing.T) {

@@ -85,6 +85,10 @@ func Check(history *History) Report {
 	for index, transaction := range c.transactions {
 		c.resolutions[index] = c.resolveOutcome(transaction)
 	}
+	// Reads cannot be judged without the outcomes of their writers.
+	if len(c.report.Violations) > 0 {
+		return c.report
+	}
 	c.graph = newGraph(c.transactions)
 	c.buildKeyHistories()
 	for _, transaction := range c.transactions {

@@ -13,6 +13,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/history"
 	"github.com/handoffdb/handoffdb/internal/linkproxy"
 	"github.com/handoffdb/handoffdb/internal/localcluster"
+	"github.com/handoffdb/handoffdb/internal/platform"
 )
 
 const (
@@ -64,7 +65,8 @@ func (r *run) verifyLocalCluster(ctx context.Context, config history.Config) (er
 		return err
 	}
 	defer r.admin.Close()
-	err = r.runWorkload(ctx, config, i.cluster.GetClientConfig(), func(deadline context.Context) error {
+	lossyContext := platform.NewContext(ctx, lossyPlatform{platform.FromContext(ctx)})
+	err = r.runWorkload(lossyContext, config, i.cluster.GetClientConfig(), func(deadline context.Context) error {
 		for i.deadline = deadline; deadline.Err() == nil; {
 			sleep(deadline, i.drawDuration(maxFaultInterval))
 			if err := i.injectFault(ctx, i.drawScheduledFault()); err != nil {
