@@ -882,7 +882,7 @@ type TransactionHeader struct {
 	// statement was answered there.
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Increases with each new request of the transaction; gaps are allowed. A
-	// resent request keeps its number. The leader ignores a lower number.
+	// resent request keeps its number. The leader refuses a lower number.
 	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Time until the transaction's deadline. Read when the context is created.
 	TimeoutMs uint32 `protobuf:"varint,5,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
