@@ -294,11 +294,13 @@ func (*PeerMessage_DirectoryUpdate) isPeerMessage_Body() {}
 
 type RaftMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An encoded Raft message.
+	// An encoded Raft message, without its entries.
 	Message []byte `protobuf:"bytes,1,opt,name=message,proto3" json:"message,omitempty"`
 	// From a leader: the index that all replicas have. From a follower: its
 	// applied index.
 	ProgressIndex uint64 `protobuf:"varint,2,opt,name=progress_index,json=progressIndex,proto3" json:"progress_index,omitempty"`
+	// The entries of an append. Outside message, they are copied once less.
+	Entries       []*LogEntry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,6 +347,13 @@ func (x *RaftMessage) GetProgressIndex() uint64 {
 		return x.ProgressIndex
 	}
 	return 0
+}
+
+func (x *RaftMessage) GetEntries() []*LogEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
 }
 
 type Ping struct {
@@ -1087,7 +1096,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\"\xaa\x06\n" +
+	"peer.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tlog.proto\"\xaa\x06\n" +
 	"\vPeerMessage\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12,\n" +
 	"\x04raft\x18\x02 \x01(\v2\x16.handoffdb.RaftMessageH\x00R\x04raft\x12%\n" +
@@ -1104,10 +1113,11 @@ const file_peer_proto_rawDesc = "" +
 	"\bresponse\x18\f \x01(\v2\x13.handoffdb.ResponseH\x00R\bresponse\x12A\n" +
 	"\x0edirectory_pull\x18\r \x01(\v2\x18.handoffdb.DirectoryPullH\x00R\rdirectoryPull\x12G\n" +
 	"\x10directory_update\x18\x0e \x01(\v2\x1a.handoffdb.DirectoryUpdateH\x00R\x0fdirectoryUpdateB\x06\n" +
-	"\x04body\"N\n" +
+	"\x04body\"}\n" +
 	"\vRaftMessage\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\fR\amessage\x12%\n" +
-	"\x0eprogress_index\x18\x02 \x01(\x04R\rprogressIndex\"\xde\x02\n" +
+	"\x0eprogress_index\x18\x02 \x01(\x04R\rprogressIndex\x12-\n" +
+	"\aentries\x18\x03 \x03(\v2\x13.handoffdb.LogEntryR\aentries\"\xde\x02\n" +
 	"\x04Ping\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12)\n" +
@@ -1198,9 +1208,10 @@ var file_peer_proto_goTypes = []any{
 	(*Call)(nil),            // 12: handoffdb.Call
 	(*Descriptor)(nil),      // 13: handoffdb.Descriptor
 	(*Response)(nil),        // 14: handoffdb.Response
-	(*NodeInfo)(nil),        // 15: handoffdb.NodeInfo
-	(*Row)(nil),             // 16: handoffdb.Row
-	(*Request)(nil),         // 17: handoffdb.Request
+	(*LogEntry)(nil),        // 15: handoffdb.LogEntry
+	(*NodeInfo)(nil),        // 16: handoffdb.NodeInfo
+	(*Row)(nil),             // 17: handoffdb.Row
+	(*Request)(nil),         // 18: handoffdb.Request
 }
 var file_peer_proto_depIdxs = []int32{
 	1,  // 0: handoffdb.PeerMessage.raft:type_name -> handoffdb.RaftMessage
@@ -1216,20 +1227,21 @@ var file_peer_proto_depIdxs = []int32{
 	14, // 10: handoffdb.PeerMessage.response:type_name -> handoffdb.Response
 	3,  // 11: handoffdb.PeerMessage.directory_pull:type_name -> handoffdb.DirectoryPull
 	4,  // 12: handoffdb.PeerMessage.directory_update:type_name -> handoffdb.DirectoryUpdate
-	13, // 13: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
-	15, // 14: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
-	6,  // 15: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
-	6,  // 16: handoffdb.RecoveryReply.last:type_name -> handoffdb.LogPosition
-	13, // 17: handoffdb.RecoveryReply.partition:type_name -> handoffdb.Descriptor
-	13, // 18: handoffdb.RecoveryReply.pending:type_name -> handoffdb.Descriptor
-	13, // 19: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
-	16, // 20: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
-	17, // 21: handoffdb.Call.request:type_name -> handoffdb.Request
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	15, // 13: handoffdb.RaftMessage.entries:type_name -> handoffdb.LogEntry
+	13, // 14: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
+	16, // 15: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
+	6,  // 16: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
+	6,  // 17: handoffdb.RecoveryReply.last:type_name -> handoffdb.LogPosition
+	13, // 18: handoffdb.RecoveryReply.partition:type_name -> handoffdb.Descriptor
+	13, // 19: handoffdb.RecoveryReply.pending:type_name -> handoffdb.Descriptor
+	13, // 20: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
+	17, // 21: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
+	18, // 22: handoffdb.Call.request:type_name -> handoffdb.Request
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1239,6 +1251,7 @@ func file_peer_proto_init() {
 	}
 	file_client_proto_init()
 	file_cluster_proto_init()
+	file_log_proto_init()
 	file_peer_proto_msgTypes[0].OneofWrappers = []any{
 		(*PeerMessage_Raft)(nil),
 		(*PeerMessage_Ping)(nil),

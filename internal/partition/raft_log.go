@@ -118,9 +118,16 @@ func encodeEntries(entries []*pb.Entry) []*api.LogEntry {
 }
 
 func decodeEntries(firstIndex uint64, encoded []*api.LogEntry) []*pb.Entry {
+	values := make([]struct {
+		entry       pb.Entry
+		index, term uint64
+	}, len(encoded))
 	entries := make([]*pb.Entry, len(encoded))
 	for offset, entry := range encoded {
-		entries[offset] = &pb.Entry{Index: new(firstIndex + uint64(offset)), Term: new(entry.Term), Data: entry.Data}
+		value := &values[offset]
+		value.index, value.term = firstIndex+uint64(offset), entry.Term
+		value.entry.Index, value.entry.Term, value.entry.Data = &value.index, &value.term, entry.Data
+		entries[offset] = &value.entry
 		if entry.Configuration {
 			entries[offset].Type = pb.EntryConfChangeV2.Enum()
 		}

@@ -36,6 +36,7 @@ func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *api.RaftMessage
 			return
 		}
 	case pb.MsgApp, pb.MsgHeartbeat:
+		message.Entries = decodeEntries(message.GetIndex()+1, envelope.Entries)
 		if r.shouldIgnoreLeader(message) {
 			return
 		}
@@ -155,7 +156,7 @@ func (r *replica) sendRaftMessage(message *pb.Message) {
 		if r.leader != nil && !r.leader.shouldSend(message) {
 			return
 		}
-		envelope.ProgressIndex = r.replicatedIndex
+		envelope.ProgressIndex, envelope.Entries, message.Entries = r.replicatedIndex, encodeEntries(message.Entries), nil
 	}
 	envelope.Message = api.MustMarshal(message)
 	r.send(message.GetTo(), env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_Raft{Raft: envelope}})

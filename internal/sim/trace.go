@@ -47,7 +47,7 @@ func formatMessage(message protoreflect.Message) string {
 		switch {
 		case field.IsMap():
 			text = fmt.Sprint(value.Map().Len())
-		case field.FullName() == "raftpb.Message.entries":
+		case field.FullName() == "handoffdb.RaftMessage.entries":
 			text = fmt.Sprint(value.List().Len())
 		case field.IsList():
 			var elements []string

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -19,7 +20,7 @@ const (
 	pooledBytes = 64 << 10
 	// maxPooledBytes bounds a buffer that returns to the pool, so that one large
 	// message does not pin its memory.
-	maxPooledBytes = 1 << 20
+	maxPooledBytes = 4 << 20
 )
 
 // FrameSizeError reports a message above the limit of its connection.
@@ -84,13 +85,6 @@ func (r *frameReader) readFrame() ([]byte, error) {
 		return nil, &FrameSizeError{declared, int64(r.maxBytes)}
 	}
 	end := frameHeaderBytes + int(declared)
-	if end > pooledBytes {
-		frame := make([]byte, end)
-		copied := copy(frame, r.unread)
-		r.unread = r.unread[copied:]
-		_, err := io.ReadFull(r.source, frame[copied:])
-		return frame[frameHeaderBytes:], markTruncation(err)
-	}
 	if err := r.fill(end); err != nil {
 		return nil, err
 	}
@@ -99,7 +93,7 @@ func (r *frameReader) readFrame() ([]byte, error) {
 	return payload, nil
 }
 
-// fill reads until unread has byteCount bytes, at most pooledBytes.
+// fill reads until unread has byteCount bytes.
 func (r *frameReader) fill(byteCount int) error {
 	if len(r.unread) >= byteCount {
 		return nil
@@ -110,7 +104,8 @@ func (r *frameReader) fill(byteCount int) error {
 		if r.borrowed == nil {
 			r.borrowed = acquireBuffer()
 		}
-		storage = r.borrowed.data[:pooledBytes]
+		r.borrowed.data = slices.Grow(r.borrowed.data, byteCount)
+		storage = r.borrowed.data[:max(pooledBytes, byteCount)]
 	}
 	kept := copy(storage, r.unread)
 	r.unread = storage[:kept]
