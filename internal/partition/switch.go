@@ -18,9 +18,9 @@ const (
 	// maxTargetLag is the time within which the target must acknowledge the log's
 	// end, since the partition pauses for about that long.
 	maxTargetLag = 100 * time.Millisecond
-	// maxCopyCount bounds the switches on one loop that copy at the same time, and
-	// so how long their chunks delay its other work.
-	maxCopyCount = 3
+	// maxCopyCount bounds the switches of a node that copy at the same time, and so
+	// how long their chunks delay its other work. Each loop has at least one.
+	maxCopyCount = 4
 	// copyWindowChunks is how far copying runs ahead of the target's apply.
 	copyWindowChunks = 2
 	// pollInterval spaces the heartbeats that fetch the target's applied index.
@@ -213,7 +213,7 @@ func (l *leader) advanceCatchUp(isTargetReady bool) {
 }
 
 func (h *host) startQueuedCopies() {
-	for ; h.copyCount < maxCopyCount && len(h.switchQueue) > 0; h.switchQueue = h.switchQueue[1:] {
+	for ; h.copyCount < max(1, maxCopyCount/len(h.set.hosts)) && len(h.switchQueue) > 0; h.switchQueue = h.switchQueue[1:] {
 		l := h.switchQueue[0]
 		h.copyCount++
 		l.change.isCopier, l.change.copyBudget = true, 2*(l.manager.GetUncopiedBytes()/h.Settings.BulkBytes+1)
