@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
@@ -104,6 +106,16 @@ func (c *testCluster) waitUntil(description string, isSatisfied func() bool) {
 func (c *testCluster) waitUntilHealthy() {
 	c.t.Helper()
 	c.requireSuccess(verify.WaitUntilHealthy(c.ctx, c.Cluster, c.admin))
+}
+
+// pauseNodes returns once the nodes have stopped, which can be after the signal.
+func (c *testCluster) pauseNodes(nodeIDs ...uint64) {
+	c.t.Helper()
+	for _, nodeID := range nodeIDs {
+		c.requireSuccess(c.Pause(nodeID))
+		var info unix.Siginfo
+		c.requireSuccess(unix.Waitid(unix.P_PID, c.Nodes[nodeID-1].PID, &info, unix.WSTOPPED, nil))
+	}
 }
 
 // switchLeaders makes nodeID the leader of both partitions.

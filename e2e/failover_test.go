@@ -15,7 +15,7 @@ import (
 // failures holds the ways in which node 1 can lose its leaderships unplanned.
 var failures = map[string]func(*testCluster){
 	"kill":         func(c *testCluster) { c.requireSuccess(c.Kill(1)) },
-	"pause":        func(c *testCluster) { c.requireSuccess(c.Pause(1)) },
+	"pause":        func(c *testCluster) { c.pauseNodes(1) },
 	"isolation":    func(c *testCluster) { c.mesh.Isolate(1) },
 	"incoming cut": func(c *testCluster) { c.mesh.CutIncoming(1) },
 	"outgoing cut": func(c *testCluster) { c.mesh.CutOutgoing(1) },
@@ -109,7 +109,7 @@ func TestResumedLeaderServesNoStaleRead(t *testing.T) {
 	conn, err := transport.Dial(c.ctx, c.Nodes[0].Address, transport.DialOptions{})
 	c.requireSuccess(err)
 	context.AfterFunc(c.ctx, func() { conn.Close() })
-	c.requireSuccess(c.Pause(1))
+	c.pauseNodes(1)
 	c.mesh.Isolate(1)
 	c.commitRows(rows{"key": "new"})
 
@@ -184,7 +184,7 @@ func TestStatusSettlesCommitThatTimedOut(t *testing.T) {
 	c := startCluster(t)
 	writes := rows{"alice": "90", "zoe": "110"}
 	txn := c.begin(c.store, writes)
-	c.requireSuccess(errors.Join(c.Pause(2), c.Pause(3)))
+	c.pauseNodes(2, 3)
 	ctx, cancel := context.WithTimeout(c.ctx, 200*time.Millisecond)
 	defer cancel()
 	err := txn.Commit(ctx)

@@ -183,7 +183,7 @@ func TestOpenTransactionSurvivesFailedSwitchTarget(t *testing.T) {
 				c.waitUntilHealthy()
 				getStartedCount := func() uint64 { return c.getNodeStatus(1).Counters["switches_started"] }
 				initialCount := getStartedCount()
-				c.requireSuccess(c.Pause(2))
+				c.pauseNodes(2)
 				ctx, cancel := context.WithCancel(c.ctx)
 				defer cancel()
 				result := startTask(func() error {

@@ -17,7 +17,8 @@ func (c *testCluster) getDataDirectory(nodeID uint64) string { return c.Nodes[no
 // restartAllNodes kills every node before it starts any.
 func (c *testCluster) restartAllNodes() {
 	c.t.Helper()
-	c.requireSuccess(errors.Join(c.Pause(1), c.Pause(2), c.Pause(3), c.Kill(1), c.Kill(2), c.Kill(3)))
+	c.pauseNodes(1, 2, 3)
+	c.requireSuccess(errors.Join(c.Kill(1), c.Kill(2), c.Kill(3)))
 	c.requireSuccess(errors.Join(c.Restart(1), c.Restart(2), c.Restart(3)))
 }
 
