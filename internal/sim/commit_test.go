@@ -137,3 +137,21 @@ func TestPausedLeaderServesNoStaleRead(t *testing.T) {
 		s.network.removeFilter(cut)
 	})
 }
+
+func TestBriefClockJumpsExpireNoNewTransaction(t *testing.T) {
+	config := newScriptConfig()
+	config.settings.Retention = 4 * time.Second
+	runScript(t, config, func(s *script) {
+		s.control.clockOffset = time.Hour
+		s.putValue(firstKey, "from the future")
+		s.control.clockOffset = 0
+		// The second jump spans the expiry of the marks that were taken in the first.
+		for _, jumpDuration := range []time.Duration{500 * time.Millisecond, 2 * time.Second} {
+			s.getMachine(1).clockOffset = time.Hour
+			s.sleepFor(jumpDuration)
+			s.getMachine(1).clockOffset = 0
+			s.sleepFor(3 * time.Second)
+		}
+		s.putValue(firstKey, "from the present")
+	})
+}

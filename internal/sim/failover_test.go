@@ -142,3 +142,32 @@ func TestClientsCoalesceLookupsAndBackOffDuringOutage(t *testing.T) {
 		})
 	})
 }
+
+func TestSplitDuringSnapshotKeepsRowsOfChild(t *testing.T) {
+	runScript(t, newShortLogConfig(), func(s *script) {
+		childKey := []byte("d")
+		s.putValue(childKey, "kept")
+		s.sleepFor(time.Second)
+
+		// Node 3 accepts a snapshot of the parent, then applies the split from delayed
+		// appends, and only then receives the chunks.
+		isDelaying := true
+		appends := s.network.addFilter(true, func(p *packet) bool { return isDelaying && p.link == link{1, 3, env.ClassData} })
+		chunks := s.network.addFilter(true, func(p *packet) bool { return classifyMessage(p.message) == stepSnapshotChunk })
+		_, err := s.admin.Split(s.newContext(), childKey, 3)
+		s.requireSuccess("split", err)
+		s.putValue(firstKey, "carries the commit index")
+		isDelaying = false
+		s.makeReplicaLag(3, "new")
+		s.waitForStep(stepSnapshotChunk)
+		s.network.removeFilter(appends)
+		s.sleepFor(50 * time.Millisecond)
+		splitCount := s.getMachine(3).process.node.GetMetrics().Snapshot()["splits"]
+		s.require(splitCount == 1, "node 3 has applied %d splits, expected 1", splitCount)
+		s.network.removeFilter(chunks)
+
+		s.waitUntilHealthy()
+		s.transferLeader(3, 3)
+		s.requireValue(s.store, childKey, "kept")
+	})
+}

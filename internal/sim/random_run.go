@@ -25,13 +25,19 @@ type randomRun struct {
 	// hasOnlyPlannedSwitches excludes everything that may lose a context.
 	hasOnlyPlannedSwitches bool
 	hasShortRetention      bool
+	hasSmallBuffer         bool
 	clients                []*client.Client
 }
 
 // runSeed runs the random scenario of seed. trace may be nil.
 func runSeed(seed uint64, trace io.Writer) result {
 	return runScenario(seed, trace, func(c *cluster) {
-		r := &randomRun{injector: &injector{cluster: c}, hasOnlyPlannedSwitches: c.drawBool(0.15), hasShortRetention: c.drawBool(0.15)}
+		r := &randomRun{
+			injector:               &injector{cluster: c},
+			hasOnlyPlannedSwitches: c.drawBool(0.15),
+			hasShortRetention:      c.drawBool(0.15),
+			hasSmallBuffer:         c.drawBool(0.1),
+		}
 		r.drawWorkload()
 		r.startNodes(r.drawClusterConfig())
 		r.connectClients()
@@ -54,7 +60,11 @@ func (r *randomRun) drawWorkload() {
 }
 
 func (r *randomRun) drawClusterConfig() clusterConfig {
-	const maxSplitKeyCount = 100
+	maxSplitKeyCount := 100
+	if r.hasSmallBuffer {
+		// The contexts of one transaction on all partitions must fit on one loop.
+		maxSplitKeyCount = 3
+	}
 	r.operator.splitKeys = r.workloadConfig.ListSplitKeys(maxSplitKeyCount)
 	var splitKeys []string
 	for range r.drawInt(0, 4) {
@@ -95,8 +105,8 @@ func (r *randomRun) drawSettings() partition.Settings {
 	}
 	settings.DrainWindow = drawElement(r.scheduler, 0, settings.DrainWindow, 20*time.Millisecond)
 	settings.DeadTimeout = drawElement(r.scheduler, 300*time.Millisecond, time.Second, settings.DeadTimeout)
-	if r.drawBool(0.1) {
-		settings.BufferBytes = r.drawInt(3000, 10000)
+	if r.hasSmallBuffer {
+		settings.BufferBytes = r.drawInt(7000, 12000)
 	}
 	if r.hasShortRetention {
 		settings.Retention = r.drawDuration(2*time.Second, 6*time.Second)
