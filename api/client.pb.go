@@ -358,6 +358,8 @@ type Request struct {
 	//	*Request_GetRoutes
 	//	*Request_GetNodeStatus
 	//	*Request_Drain
+	//	*Request_Announce
+	//	*Request_FindSplitKey
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -574,6 +576,24 @@ func (x *Request) GetDrain() *Drain {
 	return nil
 }
 
+func (x *Request) GetAnnounce() *Announce {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Announce); ok {
+			return x.Announce
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetFindSplitKey() *FindSplitKey {
+	if x != nil {
+		if x, ok := x.Body.(*Request_FindSplitKey); ok {
+			return x.FindSplitKey
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -648,6 +668,14 @@ type Request_Drain struct {
 	Drain *Drain `protobuf:"bytes,34,opt,name=drain,proto3,oneof"`
 }
 
+type Request_Announce struct {
+	Announce *Announce `protobuf:"bytes,35,opt,name=announce,proto3,oneof"`
+}
+
+type Request_FindSplitKey struct {
+	FindSplitKey *FindSplitKey `protobuf:"bytes,36,opt,name=find_split_key,json=findSplitKey,proto3,oneof"`
+}
+
 func (*Request_Statement) isRequest_Body() {}
 
 func (*Request_Commit) isRequest_Body() {}
@@ -682,6 +710,10 @@ func (*Request_GetNodeStatus) isRequest_Body() {}
 
 func (*Request_Drain) isRequest_Body() {}
 
+func (*Request_Announce) isRequest_Body() {}
+
+func (*Request_FindSplitKey) isRequest_Body() {}
+
 // A response holds an error, or the result field that its request names.
 type Response struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -697,6 +729,7 @@ type Response struct {
 	Routes        *Routes            `protobuf:"bytes,16,opt,name=routes,proto3" json:"routes,omitempty"`
 	NodeStatus    *NodeStatus        `protobuf:"bytes,17,opt,name=node_status,json=nodeStatus,proto3" json:"node_status,omitempty"`
 	Transactions  []*TransactionInfo `protobuf:"bytes,18,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	SplitKey      []byte             `protobuf:"bytes,19,opt,name=split_key,json=splitKey,proto3" json:"split_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -797,6 +830,13 @@ func (x *Response) GetNodeStatus() *NodeStatus {
 func (x *Response) GetTransactions() []*TransactionInfo {
 	if x != nil {
 		return x.Transactions
+	}
+	return nil
+}
+
+func (x *Response) GetSplitKey() []byte {
+	if x != nil {
+		return x.SplitKey
 	}
 	return nil
 }
@@ -2405,7 +2445,11 @@ func (x *GetRoutes) GetPartitionId() uint64 {
 
 // Answered with node_status.
 type GetNodeStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Fill in ReplicaStatus.size_bytes and row_bytes, which may read the disk.
+	WithSizes bool `protobuf:"varint,1,opt,name=with_sizes,json=withSizes,proto3" json:"with_sizes,omitempty"`
+	// Omit the counters, and the replicas that the node does not lead.
+	LeadersOnly   bool `protobuf:"varint,2,opt,name=leaders_only,json=leadersOnly,proto3" json:"leaders_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2440,6 +2484,119 @@ func (*GetNodeStatus) Descriptor() ([]byte, []int) {
 	return file_client_proto_rawDescGZIP(), []int{28}
 }
 
+func (x *GetNodeStatus) GetWithSizes() bool {
+	if x != nil {
+		return x.WithSizes
+	}
+	return false
+}
+
+func (x *GetNodeStatus) GetLeadersOnly() bool {
+	if x != nil {
+		return x.LeadersOnly
+	}
+	return false
+}
+
+// Tells a node decisions that are committed in the metadata partition, which it
+// then spreads. Answered once they are durable on the node.
+type Announce struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	RemovedNodeIds []uint64               `protobuf:"varint,1,rep,packed,name=removed_node_ids,json=removedNodeIds,proto3" json:"removed_node_ids,omitempty"`
+	FormatVersion  uint32                 `protobuf:"varint,2,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Announce) Reset() {
+	*x = Announce{}
+	mi := &file_client_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Announce) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Announce) ProtoMessage() {}
+
+func (x *Announce) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Announce.ProtoReflect.Descriptor instead.
+func (*Announce) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Announce) GetRemovedNodeIds() []uint64 {
+	if x != nil {
+		return x.RemovedNodeIds
+	}
+	return nil
+}
+
+func (x *Announce) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+// Answered with a split_key that about halves the node's replica.
+type FindSplitKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId   uint64                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindSplitKey) Reset() {
+	*x = FindSplitKey{}
+	mi := &file_client_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindSplitKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindSplitKey) ProtoMessage() {}
+
+func (x *FindSplitKey) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindSplitKey.ProtoReflect.Descriptor instead.
+func (*FindSplitKey) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *FindSplitKey) GetPartitionId() uint64 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
 // Starts or lifts a drain, and is answered with node_status at once. The drain
 // is complete when NodeStatus.leader_count is 0.
 type Drain struct {
@@ -2451,7 +2608,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_client_proto_msgTypes[29]
+	mi := &file_client_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2620,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[29]
+	mi := &file_client_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +2633,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{29}
+	return file_client_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Drain) GetEnabled() bool {
@@ -2490,7 +2647,7 @@ var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
-	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\"\xe6\a\n" +
+	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\"\xda\b\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12)\n" +
@@ -2514,8 +2671,10 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"get_routes\x18  \x01(\v2\x14.handoffdb.GetRoutesH\x00R\tgetRoutes\x12B\n" +
 	"\x0fget_node_status\x18! \x01(\v2\x18.handoffdb.GetNodeStatusH\x00R\rgetNodeStatus\x12(\n" +
-	"\x05drain\x18\" \x01(\v2\x10.handoffdb.DrainH\x00R\x05drainB\x06\n" +
-	"\x04body\"\x9e\x03\n" +
+	"\x05drain\x18\" \x01(\v2\x10.handoffdb.DrainH\x00R\x05drain\x121\n" +
+	"\bannounce\x18# \x01(\v2\x13.handoffdb.AnnounceH\x00R\bannounce\x12?\n" +
+	"\x0efind_split_key\x18$ \x01(\v2\x17.handoffdb.FindSplitKeyH\x00R\ffindSplitKeyB\x06\n" +
+	"\x04body\"\xbb\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.handoffdb.ErrorR\x05error\x12-\n" +
@@ -2527,7 +2686,8 @@ const file_client_proto_rawDesc = "" +
 	"\x06routes\x18\x10 \x01(\v2\x11.handoffdb.RoutesR\x06routes\x126\n" +
 	"\vnode_status\x18\x11 \x01(\v2\x15.handoffdb.NodeStatusR\n" +
 	"nodeStatus\x12>\n" +
-	"\ftransactions\x18\x12 \x03(\v2\x1a.handoffdb.TransactionInfoR\ftransactions\"\x99\x01\n" +
+	"\ftransactions\x18\x12 \x03(\v2\x1a.handoffdb.TransactionInfoR\ftransactions\x12\x1b\n" +
+	"\tsplit_key\x18\x13 \x01(\fR\bsplitKey\"\x99\x01\n" +
 	"\x05Error\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.handoffdb.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +
@@ -2644,8 +2804,16 @@ const file_client_proto_rawDesc = "" +
 	"\tGetRoutes\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12!\n" +
-	"\fpartition_id\x18\x03 \x01(\x04R\vpartitionId\"\x0f\n" +
-	"\rGetNodeStatus\"!\n" +
+	"\fpartition_id\x18\x03 \x01(\x04R\vpartitionId\"Q\n" +
+	"\rGetNodeStatus\x12\x1d\n" +
+	"\n" +
+	"with_sizes\x18\x01 \x01(\bR\twithSizes\x12!\n" +
+	"\fleaders_only\x18\x02 \x01(\bR\vleadersOnly\"[\n" +
+	"\bAnnounce\x12(\n" +
+	"\x10removed_node_ids\x18\x01 \x03(\x04R\x0eremovedNodeIds\x12%\n" +
+	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\"1\n" +
+	"\fFindSplitKey\x12!\n" +
+	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\"!\n" +
 	"\x05Drain\x12\x18\n" +
 	"\aenabled\x18\x01 \x01(\bR\aenabled*\x8b\x02\n" +
 	"\tErrorCode\x12\x1a\n" +
@@ -2697,7 +2865,7 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_client_proto_goTypes = []any{
 	(ErrorCode)(0),            // 0: handoffdb.ErrorCode
 	(MutationKind)(0),         // 1: handoffdb.MutationKind
@@ -2733,10 +2901,12 @@ var file_client_proto_goTypes = []any{
 	(*TransactionInfo)(nil),   // 31: handoffdb.TransactionInfo
 	(*GetRoutes)(nil),         // 32: handoffdb.GetRoutes
 	(*GetNodeStatus)(nil),     // 33: handoffdb.GetNodeStatus
-	(*Drain)(nil),             // 34: handoffdb.Drain
-	(*Route)(nil),             // 35: handoffdb.Route
-	(*Routes)(nil),            // 36: handoffdb.Routes
-	(*NodeStatus)(nil),        // 37: handoffdb.NodeStatus
+	(*Announce)(nil),          // 34: handoffdb.Announce
+	(*FindSplitKey)(nil),      // 35: handoffdb.FindSplitKey
+	(*Drain)(nil),             // 36: handoffdb.Drain
+	(*Route)(nil),             // 37: handoffdb.Route
+	(*Routes)(nil),            // 38: handoffdb.Routes
+	(*NodeStatus)(nil),        // 39: handoffdb.NodeStatus
 }
 var file_client_proto_depIdxs = []int32{
 	16, // 0: handoffdb.Request.statement:type_name -> handoffdb.Statement
@@ -2755,36 +2925,38 @@ var file_client_proto_depIdxs = []int32{
 	30, // 13: handoffdb.Request.list_transactions:type_name -> handoffdb.ListTransactions
 	32, // 14: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
 	33, // 15: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
-	34, // 16: handoffdb.Request.drain:type_name -> handoffdb.Drain
-	7,  // 17: handoffdb.Response.error:type_name -> handoffdb.Error
-	15, // 18: handoffdb.Response.result:type_name -> handoffdb.ReadResult
-	20, // 19: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
-	35, // 20: handoffdb.Response.route:type_name -> handoffdb.Route
-	36, // 21: handoffdb.Response.routes:type_name -> handoffdb.Routes
-	37, // 22: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
-	31, // 23: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
-	0,  // 24: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
-	35, // 25: handoffdb.Error.route:type_name -> handoffdb.Route
-	1,  // 26: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
-	2,  // 27: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
-	13, // 28: handoffdb.ReadResult.values:type_name -> handoffdb.Value
-	14, // 29: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
-	8,  // 30: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
-	9,  // 31: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
-	11, // 32: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
-	12, // 33: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
-	8,  // 34: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
-	10, // 35: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
-	9,  // 36: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
-	20, // 37: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
-	3,  // 38: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
-	4,  // 39: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
-	12, // 40: handoffdb.Read.range:type_name -> handoffdb.RangeRead
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	36, // 16: handoffdb.Request.drain:type_name -> handoffdb.Drain
+	34, // 17: handoffdb.Request.announce:type_name -> handoffdb.Announce
+	35, // 18: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
+	7,  // 19: handoffdb.Response.error:type_name -> handoffdb.Error
+	15, // 20: handoffdb.Response.result:type_name -> handoffdb.ReadResult
+	20, // 21: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
+	37, // 22: handoffdb.Response.route:type_name -> handoffdb.Route
+	38, // 23: handoffdb.Response.routes:type_name -> handoffdb.Routes
+	39, // 24: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
+	31, // 25: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
+	0,  // 26: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
+	37, // 27: handoffdb.Error.route:type_name -> handoffdb.Route
+	1,  // 28: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
+	2,  // 29: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
+	13, // 30: handoffdb.ReadResult.values:type_name -> handoffdb.Value
+	14, // 31: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
+	8,  // 32: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
+	9,  // 33: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
+	11, // 34: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
+	12, // 35: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
+	8,  // 36: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
+	10, // 37: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
+	9,  // 38: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
+	20, // 39: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
+	3,  // 40: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
+	4,  // 41: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
+	12, // 42: handoffdb.Read.range:type_name -> handoffdb.RangeRead
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -2811,6 +2983,8 @@ func file_client_proto_init() {
 		(*Request_GetRoutes)(nil),
 		(*Request_GetNodeStatus)(nil),
 		(*Request_Drain)(nil),
+		(*Request_Announce)(nil),
+		(*Request_FindSplitKey)(nil),
 	}
 	file_client_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
@@ -2819,7 +2993,7 @@ func file_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,6 +23,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type MemberState int32
+
+const (
+	MemberState_MEMBER_STATE_ACTIVE          MemberState = 0
+	MemberState_MEMBER_STATE_DECOMMISSIONING MemberState = 1
+	MemberState_MEMBER_STATE_REMOVED         MemberState = 2
+)
+
+// Enum value maps for MemberState.
+var (
+	MemberState_name = map[int32]string{
+		0: "MEMBER_STATE_ACTIVE",
+		1: "MEMBER_STATE_DECOMMISSIONING",
+		2: "MEMBER_STATE_REMOVED",
+	}
+	MemberState_value = map[string]int32{
+		"MEMBER_STATE_ACTIVE":          0,
+		"MEMBER_STATE_DECOMMISSIONING": 1,
+		"MEMBER_STATE_REMOVED":         2,
+	}
+)
+
+func (x MemberState) Enum() *MemberState {
+	p := new(MemberState)
+	*p = x
+	return p
+}
+
+func (x MemberState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MemberState) Descriptor() protoreflect.EnumDescriptor {
+	return file_cluster_proto_enumTypes[0].Descriptor()
+}
+
+func (MemberState) Type() protoreflect.EnumType {
+	return &file_cluster_proto_enumTypes[0]
+}
+
+func (x MemberState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MemberState.Descriptor instead.
+func (MemberState) EnumDescriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{0}
+}
+
 // A partition's key range [start, end) and replicas. It is replicated state of
 // the partition itself; every other copy is a cache. id and start never change.
 type Descriptor struct {
@@ -198,7 +247,11 @@ type NodeInfo struct {
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Zone    string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	// Increases with every change.
-	Generation    uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Set in the final entry of a decommissioned node, which has no address.
+	Removed bool `protobuf:"varint,5,opt,name=removed,proto3" json:"removed,omitempty"`
+	// The cluster's active format version as far as the node knows, or 0.
+	FormatVersion uint32 `protobuf:"varint,6,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,10 +314,195 @@ func (x *NodeInfo) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *NodeInfo) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
+}
+
+func (x *NodeInfo) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+// The cluster's members and format version, stored in the metadata partition.
+type Membership struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ordered by ID. A removed member stays, so that its ID is never reused.
+	Members []*Member `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	// Every member supports this version. It never decreases, and is 0 until the
+	// first negotiation.
+	FormatVersion uint32 `protobuf:"varint,2,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Membership) Reset() {
+	*x = Membership{}
+	mi := &file_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Membership) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Membership) ProtoMessage() {}
+
+func (x *Membership) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Membership.ProtoReflect.Descriptor instead.
+func (*Membership) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Membership) GetMembers() []*Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *Membership) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+type Member struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	State MemberState            `protobuf:"varint,2,opt,name=state,proto3,enum=handoffdb.MemberState" json:"state,omitempty"`
+	// The address with which the node became a member.
+	Address       string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Member) Reset() {
+	*x = Member{}
+	mi := &file_cluster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Member) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Member) ProtoMessage() {}
+
+func (x *Member) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Member.ProtoReflect.Descriptor instead.
+func (*Member) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Member) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Member) GetState() MemberState {
+	if x != nil {
+		return x.State
+	}
+	return MemberState_MEMBER_STATE_ACTIVE
+}
+
+func (x *Member) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+// The format versions that a node supports, both included.
+type FormatRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Min           uint32                 `protobuf:"varint,1,opt,name=min,proto3" json:"min,omitempty"`
+	Max           uint32                 `protobuf:"varint,2,opt,name=max,proto3" json:"max,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormatRange) Reset() {
+	*x = FormatRange{}
+	mi := &file_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormatRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormatRange) ProtoMessage() {}
+
+func (x *FormatRange) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormatRange.ProtoReflect.Descriptor instead.
+func (*FormatRange) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FormatRange) GetMin() uint32 {
+	if x != nil {
+		return x.Min
+	}
+	return 0
+}
+
+func (x *FormatRange) GetMax() uint32 {
+	if x != nil {
+		return x.Max
+	}
+	return 0
+}
+
 type Routes struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Routes []*Route               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
-	// All nodes of the cluster.
+	// All nodes, removed ones included. A request for one user partition is
+	// answered with the nodes of its replicas only.
 	Nodes         []*NodeInfo `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -272,7 +510,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -284,7 +522,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -297,7 +535,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{3}
+	return file_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Routes) GetRoutes() []*Route {
@@ -326,14 +564,18 @@ type ReplicaStatus struct {
 	// Commits and prepares applied since the process started.
 	CommitCount uint64 `protobuf:"varint,6,opt,name=commit_count,json=commitCount,proto3" json:"commit_count,omitempty"`
 	// Estimated bytes on disk.
-	SizeBytes     uint64 `protobuf:"varint,7,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	SizeBytes uint64 `protobuf:"varint,7,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// The part of size_bytes that a split divides.
+	RowBytes uint64 `protobuf:"varint,8,opt,name=row_bytes,json=rowBytes,proto3" json:"row_bytes,omitempty"`
+	// Time since the last TransferLeader request that named this node, if any.
+	TransferAgeMs *uint64 `protobuf:"varint,9,opt,name=transfer_age_ms,json=transferAgeMs,proto3,oneof" json:"transfer_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +587,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +600,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{4}
+	return file_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicaStatus) GetRoute() *Route {
@@ -410,6 +652,20 @@ func (x *ReplicaStatus) GetSizeBytes() uint64 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetRowBytes() uint64 {
+	if x != nil {
+		return x.RowBytes
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetTransferAgeMs() uint64 {
+	if x != nil && x.TransferAgeMs != nil {
+		return *x.TransferAgeMs
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Node        *NodeInfo              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -419,15 +675,18 @@ type NodeStatus struct {
 	// Event counts since the process started, by name.
 	Counters map[string]uint64 `protobuf:"bytes,5,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// User plus system time of the process.
-	CpuNanoseconds int64  `protobuf:"varint,6,opt,name=cpu_nanoseconds,json=cpuNanoseconds,proto3" json:"cpu_nanoseconds,omitempty"`
-	ResidentBytes  uint64 `protobuf:"varint,7,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	CpuNanoseconds int64        `protobuf:"varint,6,opt,name=cpu_nanoseconds,json=cpuNanoseconds,proto3" json:"cpu_nanoseconds,omitempty"`
+	ResidentBytes  uint64       `protobuf:"varint,7,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
+	Formats        *FormatRange `protobuf:"bytes,8,opt,name=formats,proto3" json:"formats,omitempty"`
+	// The disk is full or makes no progress.
+	Stalled       bool `protobuf:"varint,9,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +698,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +711,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{5}
+	return file_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeStatus) GetNode() *NodeInfo {
@@ -504,6 +763,20 @@ func (x *NodeStatus) GetResidentBytes() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetFormats() *FormatRange {
+	if x != nil {
+		return x.Formats
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
+}
+
 var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
@@ -524,17 +797,30 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05Route\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12\x1b\n" +
 	"\tleader_id\x18\x02 \x01(\x04R\bleaderId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"h\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xa9\x01\n" +
 	"\bNodeInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"]\n" +
+	"generation\x12\x18\n" +
+	"\aremoved\x18\x05 \x01(\bR\aremoved\x12%\n" +
+	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersion\"`\n" +
+	"\n" +
+	"Membership\x12+\n" +
+	"\amembers\x18\x01 \x03(\v2\x11.handoffdb.MemberR\amembers\x12%\n" +
+	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\"`\n" +
+	"\x06Member\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x16.handoffdb.MemberStateR\x05state\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"1\n" +
+	"\vFormatRange\x12\x10\n" +
+	"\x03min\x18\x01 \x01(\rR\x03min\x12\x10\n" +
+	"\x03max\x18\x02 \x01(\rR\x03max\"]\n" +
 	"\x06Routes\x12(\n" +
 	"\x06routes\x18\x01 \x03(\v2\x10.handoffdb.RouteR\x06routes\x12)\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x13.handoffdb.NodeInfoR\x05nodes\"\xf9\x01\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x13.handoffdb.NodeInfoR\x05nodes\"\xd7\x02\n" +
 	"\rReplicaStatus\x12&\n" +
 	"\x05route\x18\x01 \x01(\v2\x10.handoffdb.RouteR\x05route\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12#\n" +
@@ -543,7 +829,10 @@ const file_cluster_proto_rawDesc = "" +
 	"\x11open_transactions\x18\x05 \x01(\x04R\x10openTransactions\x12!\n" +
 	"\fcommit_count\x18\x06 \x01(\x04R\vcommitCount\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\a \x01(\x04R\tsizeBytes\"\xf8\x02\n" +
+	"size_bytes\x18\a \x01(\x04R\tsizeBytes\x12\x1b\n" +
+	"\trow_bytes\x18\b \x01(\x04R\browBytes\x12+\n" +
+	"\x0ftransfer_age_ms\x18\t \x01(\x04H\x00R\rtransferAgeMs\x88\x01\x01B\x12\n" +
+	"\x10_transfer_age_ms\"\xc4\x03\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.handoffdb.NodeInfoR\x04node\x12\x1a\n" +
@@ -552,10 +841,16 @@ const file_cluster_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\v2\x18.handoffdb.ReplicaStatusR\breplicas\x12?\n" +
 	"\bcounters\x18\x05 \x03(\v2#.handoffdb.NodeStatus.CountersEntryR\bcounters\x12'\n" +
 	"\x0fcpu_nanoseconds\x18\x06 \x01(\x03R\x0ecpuNanoseconds\x12%\n" +
-	"\x0eresident_bytes\x18\a \x01(\x04R\rresidentBytes\x1a;\n" +
+	"\x0eresident_bytes\x18\a \x01(\x04R\rresidentBytes\x120\n" +
+	"\aformats\x18\b \x01(\v2\x16.handoffdb.FormatRangeR\aformats\x12\x18\n" +
+	"\astalled\x18\t \x01(\bR\astalled\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01*b\n" +
+	"\vMemberState\x12\x17\n" +
+	"\x13MEMBER_STATE_ACTIVE\x10\x00\x12 \n" +
+	"\x1cMEMBER_STATE_DECOMMISSIONING\x10\x01\x12\x18\n" +
+	"\x14MEMBER_STATE_REMOVED\x10\x02B$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
 
 var (
 	file_cluster_proto_rawDescOnce sync.Once
@@ -569,29 +864,37 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_cluster_proto_goTypes = []any{
-	(*Descriptor)(nil),    // 0: handoffdb.Descriptor
-	(*Route)(nil),         // 1: handoffdb.Route
-	(*NodeInfo)(nil),      // 2: handoffdb.NodeInfo
-	(*Routes)(nil),        // 3: handoffdb.Routes
-	(*ReplicaStatus)(nil), // 4: handoffdb.ReplicaStatus
-	(*NodeStatus)(nil),    // 5: handoffdb.NodeStatus
-	nil,                   // 6: handoffdb.NodeStatus.CountersEntry
+	(MemberState)(0),      // 0: handoffdb.MemberState
+	(*Descriptor)(nil),    // 1: handoffdb.Descriptor
+	(*Route)(nil),         // 2: handoffdb.Route
+	(*NodeInfo)(nil),      // 3: handoffdb.NodeInfo
+	(*Membership)(nil),    // 4: handoffdb.Membership
+	(*Member)(nil),        // 5: handoffdb.Member
+	(*FormatRange)(nil),   // 6: handoffdb.FormatRange
+	(*Routes)(nil),        // 7: handoffdb.Routes
+	(*ReplicaStatus)(nil), // 8: handoffdb.ReplicaStatus
+	(*NodeStatus)(nil),    // 9: handoffdb.NodeStatus
+	nil,                   // 10: handoffdb.NodeStatus.CountersEntry
 }
 var file_cluster_proto_depIdxs = []int32{
-	0, // 0: handoffdb.Route.partition:type_name -> handoffdb.Descriptor
-	1, // 1: handoffdb.Routes.routes:type_name -> handoffdb.Route
-	2, // 2: handoffdb.Routes.nodes:type_name -> handoffdb.NodeInfo
-	1, // 3: handoffdb.ReplicaStatus.route:type_name -> handoffdb.Route
-	2, // 4: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
-	4, // 5: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
-	6, // 6: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	1,  // 0: handoffdb.Route.partition:type_name -> handoffdb.Descriptor
+	5,  // 1: handoffdb.Membership.members:type_name -> handoffdb.Member
+	0,  // 2: handoffdb.Member.state:type_name -> handoffdb.MemberState
+	2,  // 3: handoffdb.Routes.routes:type_name -> handoffdb.Route
+	3,  // 4: handoffdb.Routes.nodes:type_name -> handoffdb.NodeInfo
+	2,  // 5: handoffdb.ReplicaStatus.route:type_name -> handoffdb.Route
+	3,  // 6: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
+	8,  // 7: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
+	10, // 8: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
+	6,  // 9: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -599,18 +902,20 @@ func file_cluster_proto_init() {
 	if File_cluster_proto != nil {
 		return
 	}
+	file_cluster_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   7,
+			NumEnums:      1,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_cluster_proto_goTypes,
 		DependencyIndexes: file_cluster_proto_depIdxs,
+		EnumInfos:         file_cluster_proto_enumTypes,
 		MessageInfos:      file_cluster_proto_msgTypes,
 	}.Build()
 	File_cluster_proto = out.File

@@ -33,7 +33,10 @@ const (
 	// IdleTimeout is how long the locks of a vanished client remain.
 	IdleTimeout = 10 * time.Second
 
-	// MetadataPartitionID is the partition that stores membership and
-	// descriptors. Its keys are separate from the user's key space.
+	// MetadataPartitionID is the partition that stores membership and allocates
+	// partition IDs. Its keys are separate from the user's key space.
 	MetadataPartitionID = 1 << 32
+	// ReplicaCount is the number of replicas of a partition, in a cluster that was
+	// founded with at least that many nodes.
+	ReplicaCount = 3
 )

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,9 +18,9 @@ import (
 const stopPollInterval = 200 * time.Millisecond
 
 func init() {
-	command := &cobra.Command{Use: "cluster", Short: "Start and stop a cluster on this machine"}
+	command := &cobra.Command{Use: "cluster", Short: "Start, extend and stop a cluster on this machine"}
 	addOutputFlag(command)
-	command.AddCommand(newClusterStartCommand(), newClusterStopCommand())
+	command.AddCommand(newClusterStartCommand(), newClusterStopCommand(), newAddNodeCommand())
 	rootCommand.AddCommand(command)
 }
 
@@ -63,8 +64,8 @@ whose argv restarts a node. An existing cluster is reopened as it was created.
 Without --detach, the command stays in the foreground and the nodes end with it.`,
 		Example: "  handoffdb cluster start --dir /tmp/wallet --detach\n  handoffdb cluster start --dir /tmp/small --nodes 1 -- --cache-size 32MiB",
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
-			if len(arguments) > 0 && command.ArgsLenAtDash() != 0 {
-				return fmt.Errorf("unexpected argument %q: server flags follow \"--\"", arguments[0])
+			if err := checkServerArguments(command, arguments); err != nil {
+				return err
 			}
 			if options.NodeCount < 1 {
 				return fmt.Errorf("--nodes is %d, expected at least 1", options.NodeCount)
@@ -79,11 +80,26 @@ Without --detach, the command stays in the foreground and the nodes end with it.
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", "", "`directory` of the cluster")
 	flags.IntVar(&options.NodeCount, "nodes", localcluster.DefaultNodeCount, "node count of a new cluster")
+	flags.StringSliceVar(&options.Zones, "zones", nil, "comma-separated `zones`, assigned in turn to the nodes of a new cluster")
 	flags.BoolVar(&options.TLS, "tls", false, "create certificates in DIRECTORY/certs and require mutual TLS")
 	flags.BoolVar(&options.Detach, "detach", false, "return once the cluster is ready, and leave it running")
 	splits.register(command)
 	requireFlags(command, "dir")
 	return command
+}
+
+func checkServerArguments(command *cobra.Command, arguments []string) error {
+	if len(arguments) > 0 && command.ArgsLenAtDash() != 0 {
+		return fmt.Errorf("unexpected argument %q: server flags follow \"--\"", arguments[0])
+	}
+	return nil
+}
+
+func printLocalNodes(output io.Writer, cluster *localcluster.Cluster, nodes ...localcluster.Node) {
+	fmt.Fprintln(output, "NODE\tADDRESS\tHTTP\tPID\tLOG")
+	for _, node := range nodes {
+		fmt.Fprintf(output, "%d\t%s\t%s\t%d\t%s\n", node.ID, node.Address, node.HTTPAddress, node.PID, cluster.GetLogPath(node.ID))
+	}
 }
 
 func startCluster(command *cobra.Command, options localcluster.Options) error {
@@ -95,10 +111,7 @@ func startCluster(command *cobra.Command, options localcluster.Options) error {
 		return err
 	}
 	err = printResult(command, cluster, func(output io.Writer) {
-		fmt.Fprintln(output, "NODE\tADDRESS\tHTTP\tPID\tLOG")
-		for _, node := range cluster.Nodes {
-			fmt.Fprintf(output, "%d\t%s\t%s\t%d\t%s\n", node.ID, node.Address, node.HTTPAddress, node.PID, cluster.GetLogPath(node.ID))
-		}
+		printLocalNodes(output, cluster, cluster.ListMembers()...)
 		fmt.Fprintf(output, "The cluster is ready. Pass --cluster %s to use it.\n", options.Directory)
 	})
 	if options.Detach {
@@ -107,7 +120,9 @@ func startCluster(command *cobra.Command, options localcluster.Options) error {
 	if err == nil {
 		err = waitForStop(command.Context(), cluster)
 	}
-	return errors.Join(err, cluster.Stop())
+	// Nodes may have been added meanwhile.
+	current, loadErr := localcluster.Load(options.Directory)
+	return errors.Join(err, loadErr, cmp.Or(current, cluster).Stop())
 }
 
 // waitForStop returns when ctx ends or no node is running.

@@ -22,7 +22,7 @@ const (
 	nodeStatusTimeout = 2 * time.Second
 )
 
-var nodeCommand = &cobra.Command{Use: "node", Short: "Inspect and drain nodes"}
+var nodeCommand = &cobra.Command{Use: "node", Short: "Inspect, drain and remove nodes"}
 
 func init() {
 	nodeCommand.AddCommand(newNodeListCommand(),
@@ -93,6 +93,11 @@ type nodeSummary struct {
 	ReplicaCount     int    `json:"replica_count"`
 	RecoveringCount  int    `json:"recovering_count"`
 	OpenTransactions uint64 `json:"open_transactions"`
+	// MetadataState is that of the metadata partition's replica, which no count includes.
+	MetadataState string `json:"metadata,omitempty"`
+	// FormatVersion is the active version, and MaxFormatVersion the node's highest.
+	FormatVersion    uint32 `json:"format_version"`
+	MaxFormatVersion uint32 `json:"max_format_version"`
 	// Detail says why the node is unreachable, or why one of its replicas waits.
 	Detail string `json:"detail,omitempty"`
 }
@@ -113,8 +118,15 @@ func fetchNodeSummary(ctx context.Context, cluster *admin.Admin, node *api.NodeI
 	case status.Draining:
 		summary.State = "drained"
 	}
-	summary.LeaderCount, summary.ReplicaCount = status.GetLeaderCount(), len(status.GetReplicas())
+	summary.FormatVersion, summary.MaxFormatVersion = status.GetNode().GetFormatVersion(), status.GetFormats().GetMax()
 	for _, replica := range status.GetReplicas() {
+		if replica.Route.GetPartition().GetId() == api.MetadataPartitionID {
+			summary.MetadataState = replica.State
+			continue
+		}
+		if summary.ReplicaCount++; replica.Route.GetLeaderId() == node.Id {
+			summary.LeaderCount++
+		}
 		summary.OpenTransactions += replica.OpenTransactions
 		if replica.State == "recovering" {
 			summary.RecoveringCount++
@@ -125,9 +137,10 @@ func fetchNodeSummary(ctx context.Context, cluster *admin.Admin, node *api.NodeI
 }
 
 func printNodeTable(output io.Writer, summaries []nodeSummary) {
-	fmt.Fprintln(output, "ID\tADDRESS\tZONE\tSTATE\tLEADERS\tREPLICAS\tRECOVERING\tTRANSACTIONS\tDETAIL")
+	fmt.Fprintln(output, "ID\tADDRESS\tZONE\tSTATE\tLEADERS\tREPLICAS\tRECOVERING\tTRANSACTIONS\tMETADATA\tFORMAT\tDETAIL")
 	for _, s := range summaries {
-		fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%d\t%d\t%d\t%d\t%s\n",
-			s.ID, s.Address, s.Zone, s.State, s.LeaderCount, s.ReplicaCount, s.RecoveringCount, s.OpenTransactions, s.Detail)
+		fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%d\t%d\t%d\t%d\t%s\t%d of %d\t%s\n",
+			s.ID, s.Address, s.Zone, s.State, s.LeaderCount, s.ReplicaCount, s.RecoveringCount, s.OpenTransactions,
+			s.MetadataState, s.FormatVersion, s.MaxFormatVersion, s.Detail)
 	}
 }

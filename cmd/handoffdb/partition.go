@@ -14,7 +14,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/admin"
 )
 
-var partitionCommand = &cobra.Command{Use: "partition", Short: "Inspect partitions and move their leaders"}
+var partitionCommand = &cobra.Command{Use: "partition", Short: "Inspect and split partitions, and move their leaders and replicas"}
 
 func init() {
 	partitionCommand.AddCommand(newPartitionListCommand(), newPartitionLocateCommand(), newTransferLeaderCommand())

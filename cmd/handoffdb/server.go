@@ -21,7 +21,8 @@ func init() {
 		Long: `Run one node in the foreground, logging to standard error.
 
 The founding nodes of a cluster all get the same --cluster-id, --initial-nodes
-and split keys. A node restarts with the same flags, even on an empty disk.
+and split keys. A later node gets --join and an unused --node-id instead.
+A node restarts with the same flags, even on an empty disk.
 
 SIGTERM hands the node's leaders to other nodes and then exits, SIGINT exits at
 once, and SIGHUP reloads --certs-dir.`,

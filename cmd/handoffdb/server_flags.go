@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"net"
+	"os"
 	"regexp"
 	"slices"
 	"strconv"
@@ -16,7 +17,9 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/engine"
+	"github.com/handoffdb/handoffdb/internal/node"
 	"github.com/handoffdb/handoffdb/internal/partition"
+	"github.com/handoffdb/handoffdb/internal/placement"
 	"github.com/handoffdb/handoffdb/internal/server"
 )
 
@@ -32,6 +35,8 @@ type serverFlags struct {
 	advertiseAddress string
 	zone             string
 	initialNodes     []string
+	initialNodesPath string
+	splitSize        string
 	peerAddresses    []string
 	cacheSize        string
 	splits           splitKeyFlags
@@ -48,6 +53,8 @@ func (f *serverFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.advertiseAddress, "advertise", "", "`address` at which others reach this node (default: its entry in --initial-nodes, or --listen)")
 	flags.StringVar(&f.zone, "zone", "", "failure domain of this node (default: its entry in --initial-nodes)")
 	flags.StringSliceVar(&f.initialNodes, "initial-nodes", nil, "founding nodes, as comma-separated `ID=HOST:PORT[@ZONE]` (default: only this node)")
+	flags.StringVar(&f.initialNodesPath, "initial-nodes-file", "", "`file` with one entry of --initial-nodes per line")
+	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "comma-separated `addresses` of nodes of a running cluster, which this node joins if it has no data")
 	f.splits.register(command)
 	flags.StringVar(&config.HTTPAddress, "http-address", "", "`address` of the HTTP port (default: none)")
 	flags.StringVar(&config.CertificateDirectory, "certs-dir", "", "`directory` created by \"cert node\"; requires mutual TLS on all ports")
@@ -61,10 +68,24 @@ func (f *serverFlags) register(command *cobra.Command) {
 	flags.DurationVar(&settings.Retention, "retention", settings.Retention, "how long the outcome of a transaction can be queried")
 	flags.BoolVar(&settings.DisableHandoff, "no-handoff", false, "drop open transactions in a planned switch, as a baseline for measurements")
 	flags.BoolVar(&settings.TrustDisk, "trust-disk", false, "vote without consulting the other replicas; loses commits if the disk is old or empty")
+	f.registerPlacement(command)
 	flags.StringArrayVar(&f.peerAddresses, "peer-address", nil, "reach a peer at another address, such as a proxy, as `ID=HOST:PORT`; repeatable")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
 	requireFlags(command, "cluster-id", "node-id", "data-dir")
 	command.MarkFlagsMutuallyExclusive("certs-dir", "insecure")
+	command.MarkFlagsMutuallyExclusive("initial-nodes", "initial-nodes-file", "join")
+}
+
+func (f *serverFlags) registerPlacement(command *cobra.Command) {
+	flags, settings := command.Flags(), &f.config.Placement
+	*settings = placement.DefaultSettings()
+	flags.DurationVar(&settings.ReplaceAfter, "replace-after", settings.ReplaceAfter, "how long a node is unreachable before its replicas are rebuilt elsewhere")
+	flags.DurationVar(&settings.BalanceAfter, "balance-after", settings.BalanceAfter, "how long an imbalance of leaders or replicas persists before it is corrected")
+	flags.DurationVar(&settings.TransferCooldown, "transfer-cooldown", settings.TransferCooldown, "how long balancing leaves a leader in place after a transfer")
+	flags.StringVar(&f.splitSize, "split-size", fmt.Sprintf("%dMiB", settings.SplitBytes>>20), "`size` of rows above which a partition splits, in MiB or GiB")
+	flags.IntVar(&settings.MaxMovesPerNode, "max-moves", settings.MaxMovesPerNode, "`count` of automatic replica moves that a node sends or receives at once")
+	flags.DurationVar(&settings.Interval, "placement-interval", settings.Interval, "least time between two rounds of the placement controller")
+	flags.Uint32Var(&f.config.Node.MaxFormatVersion, "max-format-version", node.MaxFormatVersion, "highest format `version` to activate; hold it back to allow a downgrade")
 }
 
 func (f *serverFlags) buildConfig() (config server.Config, err error) {
@@ -75,6 +96,11 @@ func (f *serverFlags) buildConfig() (config server.Config, err error) {
 	if config.CacheBytes, err = parseSize(f.cacheSize); err != nil {
 		return config, fmt.Errorf("--cache-size: %w", err)
 	}
+	splitBytes, err := parseSize(f.splitSize)
+	if err != nil {
+		return config, fmt.Errorf("--split-size: %w", err)
+	}
+	config.Placement.SplitBytes = uint64(splitBytes)
 	if config.Node.Node, config.Node.InitialNodes, err = f.describeNodes(); err != nil {
 		return config, err
 	}
@@ -107,13 +133,36 @@ func (f *serverFlags) checkValues() error {
 		return fmt.Errorf("--drain-window is %v, expected at least 0", config.Node.Settings.DrainWindow)
 	case config.Node.Settings.Retention <= 0:
 		return fmt.Errorf("--retention is %v, expected more than 0", config.Node.Settings.Retention)
+	case config.Placement.ReplaceAfter <= 0 || config.Placement.Interval <= 0:
+		return fmt.Errorf("--replace-after is %v and --placement-interval is %v, expected more than 0", config.Placement.ReplaceAfter, config.Placement.Interval)
+	case config.Placement.BalanceAfter < 0 || config.Placement.TransferCooldown < 0:
+		return fmt.Errorf("--balance-after is %v and --transfer-cooldown is %v, expected at least 0", config.Placement.BalanceAfter, config.Placement.TransferCooldown)
+	case config.Placement.MaxMovesPerNode < 1:
+		return fmt.Errorf("--max-moves is %d, expected at least 1", config.Placement.MaxMovesPerNode)
+	case config.Node.MaxFormatVersion < node.MinFormatVersion || config.Node.MaxFormatVersion > node.MaxFormatVersion:
+		return fmt.Errorf("--max-format-version is %d, but this build supports %d to %d", config.Node.MaxFormatVersion, node.MinFormatVersion, node.MaxFormatVersion)
+	}
+	for _, address := range f.config.JoinAddresses {
+		if err := checkAddress(address); err != nil {
+			return fmt.Errorf("--join: %w", err)
+		}
 	}
 	return nil
 }
 
 // describeNodes returns this node and the founding nodes.
 func (f *serverFlags) describeNodes() (self *api.NodeInfo, founders []*api.NodeInfo, err error) {
-	if founders, err = parseNodes(f.initialNodes); err != nil {
+	entries := f.initialNodes
+	if f.initialNodesPath != "" {
+		content, err := os.ReadFile(f.initialNodesPath)
+		if err != nil {
+			return nil, nil, fmt.Errorf("--initial-nodes-file: %w", err)
+		}
+		if entries = strings.Fields(string(content)); len(entries) == 0 {
+			return nil, nil, fmt.Errorf("--initial-nodes-file: %s lists no nodes", f.initialNodesPath)
+		}
+	}
+	if founders, err = parseNodes(entries); err != nil {
 		return nil, nil, fmt.Errorf("--initial-nodes: %w", err)
 	}
 	if len(founders) == 0 {
@@ -145,7 +194,7 @@ func parseNodes(entries []string) ([]*api.NodeInfo, error) {
 		}
 		nodes = append(nodes, &api.NodeInfo{Id: id, Address: address, Zone: zone})
 	}
-	slices.SortFunc(nodes, func(left, right *api.NodeInfo) int { return cmp.Compare(left.Id, right.Id) })
+	slices.SortFunc(nodes, api.CompareNodes)
 	return nodes, nil
 }
 

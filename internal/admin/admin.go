@@ -27,6 +27,7 @@ const (
 	nodeTimeout = 5 * time.Second
 	// drainPollInterval is short against the duration of a drain.
 	drainPollInterval = 10 * time.Millisecond
+	movePollInterval  = 50 * time.Millisecond
 )
 
 // Admin is an administrative connection to a cluster.
@@ -96,9 +97,7 @@ func (a *Admin) TransferLeader(ctx context.Context, partitionID, nodeID uint64) 
 	})
 }
 
-// Split makes key the start of the new partition childID, which must be unused,
-// and returns the route of the partition that was split. If a partition already
-// starts at key, Split returns its route.
+// Split makes key the start of the new partition childID, which must be unused.
 func (a *Admin) Split(ctx context.Context, key []byte, childID uint64) (*api.Route, error) {
 	route, err := a.LocateKey(ctx, key)
 	if err != nil || bytes.Equal(route.Partition.Start, key) {
@@ -110,12 +109,56 @@ func (a *Admin) Split(ctx context.Context, key []byte, childID uint64) (*api.Rou
 	})
 }
 
+// SplitPartition makes key the start of a partition, if it is not already, and returns
+// that partition's route once it serves. It needs the metadata group.
+func (a *Admin) SplitPartition(ctx context.Context, key []byte) (*api.Route, error) {
+	route, err := a.LocateKey(ctx, key)
+	if err != nil || bytes.Equal(route.Partition.Start, key) {
+		return route, err
+	}
+	childID, err := a.allocatePartitionID(ctx)
+	if err != nil {
+		return nil, err
+	}
+	_, err = a.callForRoute(ctx, &api.Request{
+		PartitionId: route.Partition.Id,
+		Body:        &api.Request_Split{Split: &api.Split{Key: key, ChildId: childID}},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return a.LocateKey(ctx, key)
+}
+
+// FindSplitKey asks the replica on nodeID for a key that about halves the partition.
+func (a *Admin) FindSplitKey(ctx context.Context, partitionID, nodeID uint64) ([]byte, error) {
+	request := &api.Request{Body: &api.Request_FindSplitKey{FindSplitKey: &api.FindSplitKey{PartitionId: partitionID}}}
+	response, err := a.router.CallNode(ctx, nodeID, request, nodeTimeout)
+	return response.GetSplitKey(), err
+}
+
 // MoveReplica starts to replace a replica. The partition's leader completes the move.
 func (a *Admin) MoveReplica(ctx context.Context, partitionID, fromNodeID, toNodeID uint64) (*api.Route, error) {
 	return a.callForRoute(ctx, &api.Request{
 		PartitionId: partitionID,
 		Body:        &api.Request_MoveReplica{MoveReplica: &api.MoveReplica{FromNodeId: fromNodeID, ToNodeId: toNodeID}},
 	})
+}
+
+// WaitForMove returns once the partition has no replica on fromNodeID.
+func (a *Admin) WaitForMove(ctx context.Context, partitionID, fromNodeID uint64) (*api.Route, error) {
+	for {
+		route, err := a.LocatePartition(ctx, partitionID)
+		if err != nil || !route.Partition.HasReplica(fromNodeID) {
+			return route, err
+		}
+		if route.Partition.Leaving != fromNodeID {
+			return nil, fmt.Errorf("the move was reversed: partition %d keeps its replica on node %d", partitionID, fromNodeID)
+		}
+		if err := a.platform.Sleep(ctx, movePollInterval); err != nil {
+			return nil, fmt.Errorf("the move of partition %d continues, with nodes %v still catching up: %w", partitionID, route.Partition.Learners, err)
+		}
+	}
 }
 
 func (a *Admin) callForRoute(ctx context.Context, request *api.Request) (*api.Route, error) {
@@ -158,7 +201,7 @@ func (a *Admin) ListNodes(ctx context.Context) ([]*api.NodeInfo, error) {
 
 // GetNodeStatus asks a node for its status. It fails if the node is unreachable.
 func (a *Admin) GetNodeStatus(ctx context.Context, nodeID uint64) (*api.NodeStatus, error) {
-	return a.callForStatus(ctx, nodeID, &api.Request{Body: &api.Request_GetNodeStatus{GetNodeStatus: &api.GetNodeStatus{}}})
+	return a.callForStatus(ctx, nodeID, newStatusRequest(false))
 }
 
 // Drain returns once the node leads no partition. The node takes no leadership

@@ -1,10 +1,11 @@
 // Package directory is a node's cache of all partition descriptors and node
 // addresses. Entries merge by generation, so nodes can exchange them in any
-// order. A Directory is safe for concurrent use, and its messages are immutable.
+// order. A Directory is safe for concurrent use, and its results are immutable.
 package directory
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -14,22 +15,34 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 )
 
-// entry holds either a route or a node.
+// entry holds either a route without a leader, or a node. It is immutable.
 type entry struct {
-	// version is the directory's version after the entry's last change.
+	// version is the directory's version after the entry was added.
 	version uint64
 	route   *api.Route
 	node    *api.NodeInfo
 }
 
+// partitionItem holds its key, so that a lookup allocates no entry.
+type partitionItem struct {
+	id    uint64
+	entry *entry
+}
+
 // Directory is the cache.
 type Directory struct {
 	mutex      sync.RWMutex
-	partitions map[uint64]*entry
-	nodes      map[uint64]*entry
+	partitions *btree.BTreeG[partitionItem]
 	byStart    *btree.BTreeG[*entry]
 	byVersion  *btree.BTreeG[*entry]
-	version    uint64
+	// hints holds the routes that have a leader or a term, by partition ID.
+	hints map[uint64]*api.Route
+	nodes map[uint64]*entry
+	// nodeEntries holds the nodes in ID order. It is nil after a change.
+	nodeEntries []*api.NodeInfo
+	// formatVersion is the highest that any node entry has had.
+	formatVersion uint32
+	version       uint64
 	// digest is the sum of a hash of each entry's identity and generation.
 	digest uint64
 }
@@ -38,11 +51,23 @@ type Directory struct {
 func New() *Directory {
 	const degree = 16
 	return &Directory{
-		partitions: make(map[uint64]*entry), nodes: make(map[uint64]*entry),
+		partitions: btree.NewG(degree, func(a, b partitionItem) bool { return a.id < b.id }),
 		byStart: btree.NewG(degree, func(a, b *entry) bool {
 			return bytes.Compare(a.route.Partition.Start, b.route.Partition.Start) < 0
 		}),
 		byVersion: btree.NewG(degree, func(a, b *entry) bool { return a.version < b.version }),
+		hints:     make(map[uint64]*api.Route), nodes: make(map[uint64]*entry),
+	}
+}
+
+// Clone returns an independent directory that shares memory with d until either changes.
+func (d *Directory) Clone() *Directory {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return &Directory{
+		partitions: d.partitions.Clone(), byStart: d.byStart.Clone(), byVersion: d.byVersion.Clone(),
+		hints: maps.Clone(d.hints), nodes: maps.Clone(d.nodes), nodeEntries: d.nodeEntries,
+		formatVersion: d.formatVersion, version: d.version, digest: d.digest,
 	}
 }
 
@@ -58,32 +83,41 @@ func (e *entry) getHash() uint64 {
 	return hash ^ hash>>32
 }
 
-func (d *Directory) replace(entries map[uint64]*entry, id uint64, added *entry) {
-	if previous := entries[id]; previous != nil {
+// replace records a change. previous may be nil.
+func (d *Directory) replace(previous, added *entry) {
+	if previous != nil {
 		d.byVersion.Delete(previous)
 		d.digest -= previous.getHash()
 	}
 	d.version++
-	added.version, entries[id] = d.version, added
+	added.version = d.version
 	d.byVersion.ReplaceOrInsert(added)
 	d.digest += added.getHash()
+}
+
+func (d *Directory) findPartition(partitionID uint64) *entry {
+	item, _ := d.partitions.Get(partitionItem{id: partitionID})
+	return item.entry
 }
 
 // AddPartition stores a committed descriptor, and reports whether it is new.
 func (d *Directory) AddPartition(partition *api.Descriptor) (isNew bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	route := &api.Route{Partition: partition}
-	if previous := d.partitions[partition.Id]; previous != nil {
-		if previous.route.Partition.Generation >= partition.Generation {
-			return false
-		}
-		if route.Term = previous.route.Term; partition.HasVoter(previous.route.LeaderId) {
-			route.LeaderId = previous.route.LeaderId
-		}
+	previous := d.findPartition(partition.Id)
+	if previous != nil && previous.route.Partition.Generation >= partition.Generation {
+		return false
 	}
-	added := &entry{route: route}
-	d.replace(d.partitions, partition.Id, added)
+	if hint := d.hints[partition.Id]; hint != nil {
+		route := &api.Route{Partition: partition, Term: hint.Term}
+		if partition.HasVoter(hint.LeaderId) {
+			route.LeaderId = hint.LeaderId
+		}
+		d.hints[partition.Id] = route
+	}
+	added := &entry{route: &api.Route{Partition: partition}}
+	d.replace(previous, added)
+	d.partitions.ReplaceOrInsert(partitionItem{partition.Id, added})
 	if partition.Id != api.MetadataPartitionID {
 		d.byStart.ReplaceOrInsert(added)
 	}
@@ -94,10 +128,14 @@ func (d *Directory) AddPartition(partition *api.Descriptor) (isNew bool) {
 func (d *Directory) AddNode(node *api.NodeInfo) (isNew bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if previous := d.nodes[node.Id]; previous != nil && previous.node.Generation >= node.Generation {
+	previous := d.nodes[node.Id]
+	if previous != nil && previous.node.Generation >= node.Generation {
 		return false
 	}
-	d.replace(d.nodes, node.Id, &entry{node: node})
+	added := &entry{node: node}
+	d.replace(previous, added)
+	d.nodes[node.Id], d.nodeEntries = added, nil
+	d.formatVersion = max(d.formatVersion, node.FormatVersion)
 	return true
 }
 
@@ -105,8 +143,8 @@ func (d *Directory) AddNode(node *api.NodeInfo) (isNew bool) {
 func (d *Directory) SetLeader(partitionID, leaderID, term uint64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if known := d.partitions[partitionID]; known != nil && term >= known.route.Term {
-		known.route = &api.Route{Partition: known.route.Partition, LeaderId: leaderID, Term: term}
+	if known := d.findPartition(partitionID); known != nil && term >= d.hints[partitionID].GetTerm() {
+		d.hints[partitionID] = &api.Route{Partition: known.route.Partition, LeaderId: leaderID, Term: term}
 	}
 }
 
@@ -114,7 +152,10 @@ func (d *Directory) SetLeader(partitionID, leaderID, term uint64) {
 func (d *Directory) GetRoute(partitionID uint64) *api.Route {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	if known := d.partitions[partitionID]; known != nil {
+	if hint := d.hints[partitionID]; hint != nil {
+		return hint
+	}
+	if known := d.findPartition(partitionID); known != nil {
 		return known.route
 	}
 	return nil
@@ -132,15 +173,14 @@ func (d *Directory) ListRoutes(start, end []byte, limit int) (routes []*api.Rout
 	})
 	d.byStart.AscendGreaterOrEqual(first, func(e *entry) bool {
 		if e.route.Partition.Overlaps(start, end) {
-			routes = append(routes, e.route)
+			routes = append(routes, cmp.Or(d.hints[e.route.Partition.Id], e.route))
 		}
 		return len(routes) < limit && api.IsBeforeEnd(e.route.Partition.Start, end)
 	})
 	return routes
 }
 
-// GetNode returns the entry of nodeID, or nil.
-func (d *Directory) GetNode(nodeID uint64) *api.NodeInfo {
+func (d *Directory) findNode(nodeID uint64) *api.NodeInfo {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	if known := d.nodes[nodeID]; known != nil {
@@ -149,15 +189,40 @@ func (d *Directory) GetNode(nodeID uint64) *api.NodeInfo {
 	return nil
 }
 
-// ListNodes returns all nodes in ID order.
+// GetNode returns the entry of nodeID, or nil if the node is unknown or removed.
+func (d *Directory) GetNode(nodeID uint64) *api.NodeInfo {
+	if node := d.findNode(nodeID); !node.GetRemoved() {
+		return node
+	}
+	return nil
+}
+
+// IsRemoved reports whether nodeID has been decommissioned.
+func (d *Directory) IsRemoved(nodeID uint64) bool { return d.findNode(nodeID).GetRemoved() }
+
+// ListNodeEntries returns all nodes in ID order, removed ones included.
+func (d *Directory) ListNodeEntries() []*api.NodeInfo {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.nodeEntries == nil {
+		for _, known := range d.nodes {
+			d.nodeEntries = append(d.nodeEntries, known.node)
+		}
+		slices.SortFunc(d.nodeEntries, api.CompareNodes)
+	}
+	return d.nodeEntries
+}
+
+// ListNodes returns the nodes that are not removed, in ID order.
 func (d *Directory) ListNodes() []*api.NodeInfo {
+	return slices.DeleteFunc(slices.Clone(d.ListNodeEntries()), (*api.NodeInfo).GetRemoved)
+}
+
+// GetFormatVersion returns the highest format version that a node has published.
+func (d *Directory) GetFormatVersion() uint32 {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	nodes := make([]*api.NodeInfo, 0, len(d.nodes))
-	for _, id := range slices.Sorted(maps.Keys(d.nodes)) {
-		nodes = append(nodes, d.nodes[id].node)
-	}
-	return nodes
+	return d.formatVersion
 }
 
 // GetVersion returns the number of changes so far, and a hash of the content that

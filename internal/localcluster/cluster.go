@@ -46,6 +46,8 @@ type Node struct {
 	DataDirectory string `json:"data_dir"`
 	// Arguments start the node from any working directory. The first is the binary.
 	Arguments []string `json:"argv"`
+	// IsRemoved is set once the node is decommissioned.
+	IsRemoved bool `json:"removed,omitempty"`
 }
 
 // Cluster is a local cluster. Its exported fields are the content of cluster.json.
@@ -54,6 +56,8 @@ type Cluster struct {
 	Directory string `json:"dir"`
 	TLS       bool   `json:"tls"`
 	Nodes     []Node `json:"nodes"`
+	// ServerArguments are part of the argv of every node.
+	ServerArguments []string `json:"server_argv,omitempty"`
 
 	// isDetached lets the nodes started from here outlive this process.
 	isDetached bool
@@ -133,11 +137,12 @@ func (c *Cluster) saveLocked() error {
 	return atomicfile.Write(filepath.Join(c.Directory, manifestFile), append(content, '\n'), 0o644)
 }
 
-// GetEndpoints returns the addresses of all nodes.
-func (c *Cluster) GetEndpoints() []string {
-	endpoints := make([]string, len(c.Nodes))
+// GetEndpoints returns the addresses of the nodes that are not removed.
+func (c *Cluster) GetEndpoints() (endpoints []string) {
 	for index := range c.Nodes {
-		endpoints[index] = c.Nodes[index].Address
+		if !c.Nodes[index].IsRemoved {
+			endpoints = append(endpoints, c.Nodes[index].Address)
+		}
 	}
 	return endpoints
 }

@@ -118,7 +118,12 @@ func (c *Cluster) Restart(id uint64) error {
 	if err := c.Kill(id); err != nil {
 		return err
 	}
-	ctx, cancel := newStartContext(context.Background())
+	return c.startNode(context.Background(), node)
+}
+
+// startNode starts a node, records its process and waits until it answers.
+func (c *Cluster) startNode(ctx context.Context, node *Node) error {
+	ctx, cancel := newStartContext(ctx)
 	defer cancel(nil)
 	started, err := c.spawn(node, cancel)
 	if err != nil {

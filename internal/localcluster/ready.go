@@ -52,6 +52,9 @@ func waitUntil(ctx context.Context, check func(context.Context) error) error {
 func (c *Cluster) checkLeaders(ctx context.Context) error {
 	hasLeader := map[uint64]bool{1: false}
 	for index := range c.Nodes {
+		if c.Nodes[index].IsRemoved {
+			continue
+		}
 		status, err := c.getStatus(ctx, &c.Nodes[index])
 		if err != nil {
 			return err

@@ -35,6 +35,8 @@ type Options struct {
 	// SplitKeys, if not empty, take precedence over PartitionCount.
 	SplitKeys      []string
 	PartitionCount int
+	// Zones, if not empty, are assigned to the nodes in turn.
+	Zones []string
 	// ServerArguments are appended to the argv of every node.
 	ServerArguments []string
 	// GetNodeArguments, if set, returns further arguments for one node. All nodes
@@ -171,7 +173,11 @@ func (c *Cluster) defineFounders(options Options) error {
 		}
 		c.Nodes = append(c.Nodes, node)
 		founders = append(founders, fmt.Sprintf("%d=%s", node.ID, node.Address))
+		if len(options.Zones) > 0 {
+			founders[index] += "@" + options.Zones[index%len(options.Zones)]
+		}
 	}
+	c.ServerArguments = options.ServerArguments
 	for index := range c.Nodes {
 		node := &c.Nodes[index]
 		node.Arguments = append(node.Arguments, "--initial-nodes", strings.Join(founders, ","), "--split-keys-file", splitKeysPath)
@@ -238,7 +244,7 @@ func (c *Cluster) startNodes(ctx context.Context) (err error) {
 		node := &c.Nodes[index]
 		if node.PID, err = c.GetPID(node.ID); err != nil {
 			return err
-		} else if node.PID != 0 {
+		} else if node.PID != 0 || node.IsRemoved {
 			continue
 		}
 		started, err := c.spawn(node, cancel)

@@ -2,36 +2,155 @@ package node
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/engine"
+	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
-// replicaCount is the number of replicas of a partition, if there are that many nodes.
-const replicaCount = 3
+// copysetsPerNode is the number of distinct replica sets that a founding node is
+// in. Its 10 peers each take a tenth of its leaders in a failover, and each costs
+// 10 pings a second. See journal/placement.md.
+const copysetsPerNode = 5
 
-// planCluster returns the founding directory. Every founding node computes the
+// initializeEngine writes the first directory and replicas to an empty engine.
+func initializeEngine(config Config, target engine.Engine) error {
+	isInitialized, err := storage.IsInitialized(target)
+	if err != nil || isInitialized {
+		return err
+	}
+	initial := &api.DirectoryUpdate{Nodes: config.InitialNodes}
+	if !config.IsJoining {
+		if initial, err = PlanFounding(config.InitialNodes, config.SplitKeys); err != nil {
+			return err
+		}
+	}
+	storage.Initialize(target, config.Node.Id, initial)
+	return nil
+}
+
+// PlanFounding returns the founding directory. Every founding node computes the
 // same one, so no node has to create the cluster for the others.
-func planCluster(nodes []*api.NodeInfo, splitKeys [][]byte) (*api.DirectoryUpdate, error) {
-	nodes = slices.SortedFunc(slices.Values(nodes), func(a, b *api.NodeInfo) int { return cmp.Compare(a.Id, b.Id) })
-	founding := &api.DirectoryUpdate{Nodes: nodes}
+//
+// A founding node with a wiped disk computes it again, so the result for given
+// arguments must be the same in all builds.
+func PlanFounding(nodes []*api.NodeInfo, splitKeys [][]byte) (*api.DirectoryUpdate, error) {
 	if len(nodes) == 0 {
-		return founding, nil
+		return nil, fmt.Errorf("a cluster with %d split keys has no founding nodes", len(splitKeys))
+	}
+	plan := newFoundingPlan(slices.SortedFunc(slices.Values(nodes), api.CompareNodes))
+	copysetCount := (copysetsPerNode*len(nodes) + api.ReplicaCount - 1) / api.ReplicaCount
+	copysets := make([][]*founder, min(copysetCount, len(splitKeys)+1))
+	for index := range copysets {
+		copysets[index] = plan.addCopyset()
+	}
+	partitionCounts := make([]int, len(copysets))
+	founding := &api.DirectoryUpdate{}
+	for _, f := range plan.founders {
+		founding.Nodes = append(founding.Nodes, f.NodeInfo)
 	}
 	bounds := slices.Concat([][]byte{nil}, splitKeys, [][]byte{nil})
 	for index, start := range bounds[:len(bounds)-1] {
-		end := bounds[index+1]
+		id, end := uint64(index+1), bounds[index+1]
 		if index < len(splitKeys) && (api.ValidateKey(end) != nil || bytes.Compare(start, end) >= 0) {
 			return nil, fmt.Errorf("split key %q is not a valid key above the previous one, %q", end, start)
 		}
-		partition := &api.Descriptor{Id: uint64(index + 1), Start: start, End: end, Generation: 1, RangeGeneration: 1}
-		for offset := range min(replicaCount, len(nodes)) {
-			partition.Voters = append(partition.Voters, nodes[(index+offset)%len(nodes)].Id)
-		}
-		slices.Sort(partition.Voters)
-		founding.Partitions = append(founding.Partitions, partition)
+		founding.Partitions = append(founding.Partitions, newDescriptor(id, start, end, assignPartition(id, copysets, partitionCounts)))
 	}
+	founding.Partitions = append(founding.Partitions, newDescriptor(api.MetadataPartitionID, nil, nil, plan.addCopyset()))
 	return founding, nil
+}
+
+func newDescriptor(id uint64, start, end []byte, copyset []*founder) *api.Descriptor {
+	partition := &api.Descriptor{Id: id, Start: start, End: end, Generation: 1, RangeGeneration: 1}
+	for _, member := range copyset {
+		partition.Voters = append(partition.Voters, member.Id)
+	}
+	return partition
+}
+
+// founder is a founding node and what the plan has given it so far.
+type founder struct {
+	*api.NodeInfo
+	// peers holds the other members of each of its copysets.
+	peers                                   []*founder
+	copysetCount, replicaCount, leaderCount int
+}
+
+type foundingPlan struct {
+	founders []*founder
+	// random breaks ties. Its seed and algorithm are fixed.
+	random *rand.PCG
+}
+
+func newFoundingPlan(nodes []*api.NodeInfo) *foundingPlan {
+	plan := &foundingPlan{random: rand.NewPCG(1, 1)}
+	for _, node := range nodes {
+		plan.founders = append(plan.founders, &founder{NodeInfo: node})
+	}
+	return plan
+}
+
+// addCopyset returns a new replica set in ID order.
+func (p *foundingPlan) addCopyset() (copyset []*founder) {
+	for range min(api.ReplicaCount, len(p.founders)) {
+		copyset = append(copyset, p.selectMember(copyset))
+	}
+	for _, member := range copyset {
+		member.copysetCount++
+		member.peers = append(member.peers, copyset...)
+	}
+	slices.SortFunc(copyset, func(a, b *founder) int { return api.CompareNodes(a.NodeInfo, b.NodeInfo) })
+	return copyset
+}
+
+// selectMember prefers, in this order, a node in another zone than the members
+// of copyset, one in few copysets, and one that is not their peer yet.
+func (p *foundingPlan) selectMember(copyset []*founder) (selected *founder) {
+	lowestCost := [4]uint64{math.MaxUint64}
+	for _, candidate := range p.founders {
+		cost := [4]uint64{0, uint64(candidate.copysetCount), 0, 0}
+		// The first copysets follow the ID order. The later, random ones interlink them.
+		if candidate.copysetCount > 0 {
+			cost[3] = p.random.Uint64()
+		}
+		for _, member := range copyset {
+			if api.IsSameZone(member.Zone, candidate.Zone) {
+				cost[0]++
+			}
+			if slices.Contains(member.peers, candidate) {
+				cost[2]++
+			}
+		}
+		if slices.Compare(cost[:], lowestCost[:]) < 0 && !slices.Contains(copyset, candidate) {
+			selected, lowestCost = candidate, cost
+		}
+	}
+	return selected
+}
+
+// assignPartition returns the copyset that keeps the nodes' replica and leader
+// counts, and the copysets' partitionCounts, most even. The first voter to campaign
+// is the one at index partitionID modulo the number of voters.
+func assignPartition(partitionID uint64, copysets [][]*founder, partitionCounts []int) []*founder {
+	leaderIndex, lowestCost, selected := partitionID%uint64(len(copysets[0])), math.MaxInt, 0
+	for index, copyset := range copysets {
+		cost := partitionCounts[index] + api.ReplicaCount*copyset[leaderIndex].leaderCount
+		for _, member := range copyset {
+			cost += member.replicaCount
+		}
+		if cost < lowestCost {
+			selected, lowestCost = index, cost
+		}
+	}
+	partitionCounts[selected]++
+	copysets[selected][leaderIndex].leaderCount++
+	for _, member := range copysets[selected] {
+		member.replicaCount++
+	}
+	return copysets[selected]
 }

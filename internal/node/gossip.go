@@ -1,13 +1,13 @@
 package node
 
 import (
-	"cmp"
+	"maps"
 	"math"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
+	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/directory"
 	"github.com/handoffdb/handoffdb/internal/env"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
@@ -16,56 +16,101 @@ import (
 // directory differs, and the receiver pulls what changed. No node is in charge,
 // so routes keep spreading whichever nodes are down.
 
-// maxUpdateEntries bounds one directory update, and so the time that it occupies
-// the control loop.
-const maxUpdateEntries = 1024
+const (
+	// maxUpdateEntries bounds one directory update, and so the time that it occupies
+	// the control loop.
+	maxUpdateEntries = 1024
+	// catchUpDelay is how long a node waits for the directories to become equal by
+	// other means before it pages through a peer's, and how long it waits for a page.
+	catchUpDelay = time.Second
+	// introductionInterval spaces the messages that tell this node's address to a
+	// peer that does not answer.
+	introductionInterval = 500 * time.Millisecond
+)
 
 type gossip struct {
 	// cursors holds how much of each peer's directory has been merged.
-	cursors map[uint64]gossipCursor
+	cursors map[uint64]*gossipCursor
+	// catchUpPeerID is the one peer whose directory is being paged through, unless
+	// catchUpDeadline has passed. The others would mostly send the same entries.
+	catchUpPeerID   uint64
+	catchUpDeadline time.Duration
 	// savedVersion is the directory version that is in the engine.
-	savedVersion uint64
+	savedVersion     uint64
+	introductionTime time.Duration
 }
 
-type gossipCursor struct{ incarnation, version uint64 }
+type gossipCursor struct {
+	incarnation, version uint64
+	// peerVersion is the version in the peer's last ping.
+	peerVersion uint64
+	// catchUpTime is when paging may begin, or 0 while the cursor is within one
+	// update of peerVersion.
+	catchUpTime time.Duration
+}
 
-// listGossipNeighbours returns the nodes at distances 1, 8, 64 and so on in the
-// ring of all nodes. They connect groups of nodes that share no partition, with
-// paths of logarithmic length.
+func (c *gossipCursor) isFarBehind() bool { return c.version+maxUpdateEntries < c.peerVersion }
+
+// listGossipNeighbours returns the nodes at distances 1 and the square root of
+// the node count in the ring of all nodes. They connect groups of nodes that share
+// no partition, at a cost that does not grow with the cluster.
 func listGossipNeighbours(nodeID uint64, nodes []*api.NodeInfo) (neighbours []uint64) {
-	const distanceFactor = 8
-	index, _ := slices.BinarySearchFunc(nodes, nodeID, func(node *api.NodeInfo, id uint64) int { return cmp.Compare(node.Id, id) })
-	for distance := 1; distance < len(nodes); distance *= distanceFactor {
+	index, _ := slices.BinarySearchFunc(nodes, &api.NodeInfo{Id: nodeID}, api.CompareNodes)
+	for _, distance := range []int{1, int(math.Ceil(math.Sqrt(float64(len(nodes)))))} {
 		neighbours = append(neighbours, nodes[(index+distance)%len(nodes)].Id)
 	}
 	return neighbours
 }
 
-// loadDirectory restores the directory, and publishes a changed address or zone.
-func (n *Node) loadDirectory(self *api.NodeInfo) {
-	n.gossip.cursors = make(map[uint64]gossipCursor)
+func (n *Node) loadDirectory() {
+	n.gossip.cursors = make(map[uint64]*gossipCursor)
+	n.directory = directory.New()
+	if shared := n.config.SharedDirectory; shared != nil {
+		n.directory = shared.Clone()
+		for _, node := range shared.ListNodeEntries() {
+			n.setAddress(node)
+		}
+	}
 	n.mergeDirectory(storage.LoadDirectory(n.Engine))
 	n.gossip.savedVersion, _ = n.directory.GetVersion()
-	if known := n.directory.GetNode(n.id); known.GetAddress() != self.Address || self.Zone != "" && known.GetZone() != self.Zone {
-		updated := proto.CloneOf(self)
-		updated.Generation = known.GetGeneration() + 1
-		n.directory.AddNode(updated)
+	n.publishSelf(0)
+}
+
+func (n *Node) tickGossip() {
+	// Without the addresses of joined nodes, a restart would have to wait for their
+	// introductions. Descriptors are not worth a flush.
+	if update := n.saveDirectory(); len(update.GetNodes()) > 0 {
+		n.Runtime.Go(n.Engine.Flush)
+	}
+	if n.loop.Now() < n.gossip.introductionTime {
+		return
+	}
+	n.gossip.introductionTime = n.loop.Now() + introductionInterval
+	self := n.directory.GetNode(n.id)
+	for _, id := range slices.Sorted(maps.Keys(n.view)) {
+		// An entry of generation 0 is in the founding directory, which every node has.
+		if !n.view[id].IsReachable && self.GetGeneration() > 0 {
+			n.sendDirectoryUpdate(id, env.ClassControl, &api.DirectoryUpdate{Nodes: []*api.NodeInfo{self}})
+		}
 	}
 }
 
-func (n *Node) saveDirectory() {
-	if version, _ := n.directory.GetVersion(); version > n.gossip.savedVersion {
-		update := n.directory.ListChanges(n.gossip.savedVersion, math.MaxInt)
-		storage.SaveDirectory(n.Engine, update)
-		n.gossip.savedVersion = update.LastVersion
+// saveDirectory returns the entries that it wrote, or nil.
+func (n *Node) saveDirectory() *api.DirectoryUpdate {
+	if version, _ := n.directory.GetVersion(); version == n.gossip.savedVersion {
+		return nil
 	}
+	update := n.directory.ListChanges(n.gossip.savedVersion, math.MaxInt)
+	storage.SaveDirectory(n.Engine, update)
+	n.gossip.savedVersion = update.LastVersion
+	return update
 }
 
 // mergeDirectory returns the descriptors that were new.
 func (n *Node) mergeDirectory(update *api.DirectoryUpdate) (added []*api.Descriptor) {
 	for _, node := range update.Nodes {
-		if n.directory.AddNode(node) && node.Id != n.id {
-			n.Network.SetAddress(node.Id, node.Address)
+		if n.directory.AddNode(node) {
+			n.setAddress(node)
 		}
 	}
 	for _, partition := range update.Partitions {
@@ -76,32 +121,68 @@ func (n *Node) mergeDirectory(update *api.DirectoryUpdate) (added []*api.Descrip
 	return added
 }
 
+// setAddress keeps the last address of a removed node, to tell it of its removal.
+func (n *Node) setAddress(node *api.NodeInfo) {
+	if node.Id != n.id && !node.Removed {
+		n.Network.SetAddress(node.Id, node.Address)
+	}
+}
+
 func (n *Node) pullDirectory(nodeID uint64, ping *api.Ping) {
-	cursor := n.gossip.cursors[nodeID]
-	if cursor.incarnation != ping.Incarnation {
-		cursor = gossipCursor{incarnation: ping.Incarnation}
+	cursor, now := n.gossip.cursors[nodeID], n.loop.Now()
+	if cursor == nil || cursor.incarnation != ping.Incarnation {
+		cursor = &gossipCursor{incarnation: ping.Incarnation}
+		n.gossip.cursors[nodeID] = cursor
 	}
 	if _, digest := n.directory.GetVersion(); digest == ping.DirectoryDigest {
 		cursor.version = max(cursor.version, ping.DirectoryVersion)
 	}
-	n.gossip.cursors[nodeID] = cursor
-	if cursor.version < ping.DirectoryVersion {
-		n.sendToPeer(nodeID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_DirectoryPull{DirectoryPull: &api.DirectoryPull{Version: cursor.version}}})
+	cursor.peerVersion = ping.DirectoryVersion
+	switch {
+	case !cursor.isFarBehind():
+		if cursor.catchUpTime = 0; cursor.version < cursor.peerVersion {
+			n.sendDirectoryPull(nodeID, cursor.version)
+		}
+	case cursor.catchUpTime == 0:
+		// After a restart of either node, they usually differ only in recent changes.
+		cursor.catchUpTime = now + catchUpDelay
+		n.sendDirectoryPull(nodeID, cursor.peerVersion-maxUpdateEntries)
+	case now >= cursor.catchUpTime && now >= n.gossip.catchUpDeadline:
+		n.pullNextPage(nodeID, cursor)
 	}
+}
+
+func (n *Node) pullNextPage(nodeID uint64, cursor *gossipCursor) {
+	n.gossip.catchUpPeerID, n.gossip.catchUpDeadline = nodeID, n.loop.Now()+catchUpDelay
+	n.sendDirectoryPull(nodeID, cursor.version)
+}
+
+func (n *Node) sendDirectoryPull(nodeID, version uint64) {
+	n.sendToPeer(nodeID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_DirectoryPull{DirectoryPull: &api.DirectoryPull{Version: version}}})
+}
+
+func (n *Node) sendDirectoryUpdate(nodeID uint64, class env.Class, update *api.DirectoryUpdate) {
+	n.sendToPeer(nodeID, class, &api.PeerMessage{Body: &api.PeerMessage_DirectoryUpdate{DirectoryUpdate: update}})
 }
 
 func (n *Node) handleDirectoryPull(nodeID uint64, pull *api.DirectoryPull) {
 	update := n.directory.ListChanges(pull.Version, maxUpdateEntries)
 	update.Incarnation = n.detector.Self.Incarnation
-	n.sendToPeer(nodeID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_DirectoryUpdate{DirectoryUpdate: update}})
+	n.sendDirectoryUpdate(nodeID, env.ClassData, update)
 }
 
 func (n *Node) handleDirectoryUpdate(nodeID uint64, update *api.DirectoryUpdate) {
 	for _, partition := range n.mergeDirectory(update) {
 		n.replicas.ObserveDescriptor(partition)
 	}
-	if cursor := n.gossip.cursors[nodeID]; cursor.incarnation == update.Incarnation && cursor.version >= update.FirstVersion {
-		cursor.version = max(cursor.version, update.LastVersion)
-		n.gossip.cursors[nodeID] = cursor
+	if len(update.Nodes) > 0 {
+		n.reviewMembership(0)
+	}
+	cursor := n.gossip.cursors[nodeID]
+	if cursor == nil || cursor.incarnation != update.Incarnation || cursor.version < update.FirstVersion || cursor.version >= update.LastVersion {
+		return
+	}
+	if cursor.version = update.LastVersion; cursor.isFarBehind() && nodeID == n.gossip.catchUpPeerID {
+		n.pullNextPage(nodeID, cursor)
 	}
 }

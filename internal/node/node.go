@@ -10,6 +10,8 @@ package node
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/directory"
@@ -32,6 +34,17 @@ type Config struct {
 	// equal on all founding nodes. They are used only with an empty engine.
 	InitialNodes []*api.NodeInfo
 	SplitKeys    [][]byte
+	// IsJoining makes InitialNodes the current members of a running cluster, which
+	// has registered this node. The node starts without replicas.
+	IsJoining bool
+	// SharedDirectory, if set, holds entries that the engine need not store. It lets
+	// the nodes of a large simulation share the memory of their directories.
+	SharedDirectory *directory.Directory
+	// MaxFormatVersion, if not 0, replaces the build's maximum.
+	MaxFormatVersion uint32
+	// Fatal, if set, is called when the node learns that it does not support the
+	// cluster's format version. The node has then stopped serving.
+	Fatal func(error)
 	// LoopCount is the number of event loops for replicas.
 	LoopCount int
 	Settings  partition.Settings
@@ -45,6 +58,9 @@ type Node struct {
 	metrics   *metrics.Counters
 	directory *directory.Directory
 	replicas  *partition.Set
+	config    Config
+	// exclusion is the reason for which the node no longer takes part in the cluster.
+	exclusion atomic.Pointer[error]
 
 	// The remaining fields belong to the control loop.
 	detector *liveness.Detector
@@ -53,28 +69,27 @@ type Node struct {
 	// monitoredVersions are the versions of the replicas' descriptors and of the
 	// directory from which the monitored peers were derived.
 	monitoredVersions [2]uint64
+	// transferTimes holds, by partition ID, when a TransferLeader last named this node.
+	transferTimes map[uint64]time.Duration
 	// isDrained is the operator's persistent setting; isStopping lasts until exit.
 	isDrained, isStopping bool
 }
 
 // New loads a node from its engine and log, and starts it.
 func New(config Config, environment env.Environment) (*Node, error) {
-	isInitialized, err := storage.IsInitialized(environment.Engine)
+	if err := initializeEngine(config, environment.Engine); err != nil {
+		return nil, err
+	}
+	n := &Node{
+		Environment: environment, config: config, id: config.Node.Id, loop: environment.Runtime.NewLoop(),
+		metrics: &metrics.Counters{}, isDrained: storage.LoadDraining(environment.Engine),
+		transferTimes: make(map[uint64]time.Duration),
+	}
+	n.loadDirectory()
+	err := n.checkMembership()
 	if err != nil {
 		return nil, err
 	}
-	if !isInitialized {
-		founding, err := planCluster(config.InitialNodes, config.SplitKeys)
-		if err != nil {
-			return nil, err
-		}
-		storage.Initialize(environment.Engine, config.Node.Id, founding)
-	}
-	n := &Node{
-		Environment: environment, id: config.Node.Id, loop: environment.Runtime.NewLoop(),
-		metrics: &metrics.Counters{}, directory: directory.New(), isDrained: storage.LoadDraining(environment.Engine),
-	}
-	n.loadDirectory(config.Node)
 	n.replicas, err = partition.NewSet(partition.Config{
 		Environment: environment, NodeID: n.id, LoopCount: config.LoopCount, Settings: config.Settings,
 		Directory: n.directory, Metrics: n.metrics,
@@ -89,20 +104,30 @@ func New(config Config, environment env.Environment) (*Node, error) {
 
 // HandleRequest implements env.Handler.
 func (n *Node) HandleRequest(request *api.Request, client env.Sender) {
-	if request.PartitionId != 0 {
-		n.replicas.HandleRequest(request, client)
-	} else {
+	if request.PartitionId == 0 || n.isExcluded() {
 		n.handleNodeRequest(request, client)
+		return
 	}
+	if request.GetTransferLeader().GetNodeId() == n.id {
+		n.recordTransfer(request.PartitionId)
+	}
+	n.replicas.HandleRequest(request, client)
 }
 
 // HandlePeerMessage implements env.Handler.
 func (n *Node) HandlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
+	if n.isExcluded() {
+		return
+	}
 	if message.PartitionId != 0 {
 		n.replicas.HandlePeerMessage(fromNodeID, message)
 		return
 	}
 	n.loop.Post(func() {
+		if n.directory.IsRemoved(fromNodeID) {
+			n.handleRemovedPeer(fromNodeID, message)
+			return
+		}
 		switch body := message.Body.(type) {
 		case *api.PeerMessage_Ping:
 			if n.detector.HandlePing(fromNodeID, body.Ping, n.loop.Now()) {
@@ -136,6 +161,12 @@ func (n *Node) StartShutdownDrain() {
 // GetLeaderCount returns the number of partitions that the node leads.
 func (n *Node) GetLeaderCount() int { return n.replicas.GetLeaderCount() }
 
+// IsMetadataLeader reports whether the node believes that it leads the metadata
+// partition.
+func (n *Node) IsMetadataLeader() bool {
+	return !n.isExcluded() && n.directory.GetRoute(api.MetadataPartitionID).GetLeaderId() == n.id
+}
+
 // GetBacklog returns the amount of input that the node has not yet processed.
 func (n *Node) GetBacklog() int { return n.replicas.GetBacklog() + n.loop.GetBacklog() }
 
@@ -143,13 +174,16 @@ func (n *Node) GetBacklog() int { return n.replicas.GetBacklog() + n.loop.GetBac
 func (n *Node) GetMetrics() *metrics.Counters { return n.metrics }
 
 func (n *Node) tick() {
+	if n.isExcluded() {
+		return
+	}
 	n.loop.After(liveness.PingInterval, n.tick)
 	n.updateMonitoredPeers()
 	n.detector.Self.IsStalled = n.replicas.IsStalled(stallTickCount) || n.Runtime.IsDiskFull()
 	n.detector.Self.IsDraining = n.isDrained || n.isStopping
 	n.detector.Tick(n.loop.Now())
 	n.publishView()
-	n.saveDirectory()
+	n.tickGossip()
 }
 
 func (n *Node) announceDrain() {
@@ -188,7 +222,7 @@ func (n *Node) updateMonitoredPeers() {
 		peerIDs = append(append(peerIDs, descriptor.Voters...), descriptor.Learners...)
 	}
 	slices.Sort(peerIDs)
-	n.detector.SetMonitored(slices.Compact(peerIDs), n.loop.Now())
+	n.detector.SetMonitored(slices.DeleteFunc(slices.Compact(peerIDs), n.directory.IsRemoved), n.loop.Now())
 }
 
 func (n *Node) sendPing(nodeID uint64, ping *api.Ping) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -17,35 +18,94 @@ func (n *Node) handleNodeRequest(request *api.Request, client env.Sender) {
 			client.Flush()
 		}
 	}
+	if n.isExcluded() {
+		respond(n.newExclusionResponse(request))
+		return
+	}
 	switch body := request.Body.(type) {
 	case *api.Request_GetRoutes:
 		respond(&api.Response{Routes: n.getRoutes(body.GetRoutes)})
 	case *api.Request_GetNodeStatus:
-		n.loop.Post(func() { n.respondWithStatus(respond) })
+		n.loop.Post(func() { n.respondWithStatus(body.GetNodeStatus, respond) })
 	case *api.Request_Drain:
 		n.loop.Post(func() { n.handleDrain(body.Drain.Enabled, respond) })
+	case *api.Request_Announce:
+		n.loop.Post(func() { n.handleAnnounce(body.Announce, respond) })
+	case *api.Request_FindSplitKey:
+		n.Runtime.Go(func() { respond(n.handleFindSplitKey(body.FindSplitKey.PartitionId)) })
 	default:
 		respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "request %T needs a partition_id", body))
 	}
 }
 
+func newRefusal(format string, arguments ...any) *api.Response {
+	return api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, format, arguments...)
+}
+
 func (n *Node) getRoutes(request *api.GetRoutes) *api.Routes {
-	routes := &api.Routes{Nodes: n.directory.ListNodes()}
+	routes := &api.Routes{Nodes: n.directory.ListNodeEntries()}
 	if request.PartitionId == 0 {
 		routes.Routes = n.directory.ListRoutes(request.Start, request.End, api.MaxRoutesPerResponse)
-	} else if route := n.directory.GetRoute(request.PartitionId); route != nil {
+		return routes
+	}
+	route := n.directory.GetRoute(request.PartitionId)
+	if route != nil {
 		routes.Routes = []*api.Route{route}
+	}
+	if request.PartitionId != api.MetadataPartitionID {
+		routes.Nodes = nil
+		for _, id := range route.GetPartition().ListReplicas() {
+			if node := n.directory.GetNode(id); node != nil {
+				routes.Nodes = append(routes.Nodes, node)
+			}
+		}
 	}
 	return routes
 }
 
-func (n *Node) respondWithStatus(respond func(*api.Response)) {
-	status := &api.NodeStatus{Node: n.directory.GetNode(n.id), Draining: n.detector.Self.IsDraining}
+// recordTransfer lets the balancer respect a leader that was chosen by request.
+func (n *Node) recordTransfer(partitionID uint64) {
+	if n.directory.GetRoute(partitionID) != nil {
+		n.loop.Post(func() { n.transferTimes[partitionID] = n.loop.Now() })
+	}
+}
+
+func (n *Node) respondWithStatus(request *api.GetNodeStatus, respond func(*api.Response)) {
 	n.replicas.CollectStatus(func(replicas []*api.ReplicaStatus) {
-		slices.SortFunc(replicas, func(a, b *api.ReplicaStatus) int { return int(a.Route.Partition.Id - b.Route.Partition.Id) })
-		status.Replicas, status.LeaderCount, status.Counters = replicas, uint32(n.GetLeaderCount()), n.metrics.Snapshot()
-		respond(&api.Response{NodeStatus: status})
+		n.loop.Post(func() {
+			response := &api.Response{NodeStatus: n.buildStatus(replicas, request.GetLeadersOnly())}
+			if !request.GetWithSizes() {
+				respond(response)
+				return
+			}
+			n.Runtime.Go(func() {
+				for _, replica := range response.NodeStatus.Replicas {
+					estimateReplicaSize(n.Engine, replica)
+				}
+				respond(response)
+			})
+		})
 	})
+}
+
+func (n *Node) buildStatus(replicas []*api.ReplicaStatus, hasLeadersOnly bool) *api.NodeStatus {
+	status := &api.NodeStatus{
+		Node: n.directory.GetNode(n.id), Formats: n.config.GetFormats(), LeaderCount: uint32(n.GetLeaderCount()),
+		Draining: n.detector.Self.IsDraining, Stalled: n.detector.Self.IsStalled,
+	}
+	if hasLeadersOnly {
+		replicas = slices.DeleteFunc(replicas, func(replica *api.ReplicaStatus) bool { return replica.Route.LeaderId != n.id })
+	} else {
+		status.Counters = n.metrics.Snapshot()
+	}
+	for _, replica := range replicas {
+		if transferTime, found := n.transferTimes[replica.Route.Partition.Id]; found {
+			replica.TransferAgeMs = new(uint64((n.loop.Now() - transferTime).Milliseconds()))
+		}
+	}
+	slices.SortFunc(replicas, func(a, b *api.ReplicaStatus) int { return cmp.Compare(a.Route.Partition.Id, b.Route.Partition.Id) })
+	status.Replicas = replicas
+	return status
 }
 
 func (n *Node) handleDrain(isEnabled bool, respond func(*api.Response)) {
@@ -60,7 +120,7 @@ func (n *Node) handleDrain(isEnabled bool, respond func(*api.Response)) {
 	storage.SaveDraining(n.Engine, isEnabled)
 	n.Runtime.Go(func() {
 		n.Engine.Flush()
-		n.loop.Post(func() { n.respondWithStatus(respond) })
+		n.loop.Post(func() { n.respondWithStatus(nil, respond) })
 	})
 }
 
@@ -71,8 +131,7 @@ func (n *Node) checkDrain() (refusal *api.Response) {
 	for _, partition := range partitions {
 		remaining := slices.DeleteFunc(slices.Clone(partition.Voters), func(id uint64) bool { return id == n.id || !n.view[id].AcceptsLeaders() })
 		if partition.HasVoter(n.id) && len(remaining) <= len(partition.Voters)/2 {
-			return api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED,
-				"draining node %d would cost partition %d its majority: of voters %v, only %v would be healthy and undrained",
+			return newRefusal("draining node %d would cost partition %d its majority: of voters %v, only %v would be healthy and undrained",
 				n.id, partition.Id, partition.Voters, remaining)
 		}
 	}

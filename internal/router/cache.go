@@ -165,7 +165,9 @@ func (c *cache) observeResponse(response *api.Response) {
 	for _, node := range routes.GetNodes() {
 		if cached := c.nodes[node.Id]; cached == nil || node.Generation > cached.Generation {
 			c.nodes[node.Id] = node
-			if !slices.Contains(c.addresses, node.Address) {
+			if node.Removed {
+				c.forgetAddress(cached.GetAddress())
+			} else if !slices.Contains(c.addresses, node.Address) {
 				c.addresses = append(c.addresses, node.Address)
 			}
 		}
@@ -173,6 +175,19 @@ func (c *cache) observeResponse(response *api.Response) {
 	c.mergeRoute(route)
 	for _, route := range routes.GetRoutes() {
 		c.mergeRoute(route)
+	}
+}
+
+// forgetAddress stops lookups at the address of a removed node, unless another
+// node has taken the address over or no other one is known.
+func (c *cache) forgetAddress(address string) {
+	for _, node := range c.nodes {
+		if node.Address == address {
+			return
+		}
+	}
+	if len(c.addresses) > 1 {
+		c.addresses = slices.DeleteFunc(c.addresses, func(other string) bool { return other == address })
 	}
 }
 
@@ -280,5 +295,5 @@ func (c *cache) listAddresses() []string {
 func (c *cache) listNodes() []*api.NodeInfo {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	return slices.SortedFunc(maps.Values(c.nodes), func(a, b *api.NodeInfo) int { return cmp.Compare(a.Id, b.Id) })
+	return slices.DeleteFunc(slices.SortedFunc(maps.Values(c.nodes), api.CompareNodes), (*api.NodeInfo).GetRemoved)
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/engine"
 	"github.com/handoffdb/handoffdb/internal/env"
 	"github.com/handoffdb/handoffdb/internal/node"
+	"github.com/handoffdb/handoffdb/internal/placement"
 	"github.com/handoffdb/handoffdb/internal/security"
 	"github.com/handoffdb/handoffdb/internal/transport"
 	"github.com/handoffdb/handoffdb/internal/wal"
@@ -28,7 +29,10 @@ import (
 
 // Config describes one server.
 type Config struct {
-	Node          node.Config
+	Node      node.Config
+	Placement placement.Settings
+	// JoinAddresses are nodes of a running cluster, which a node without data joins.
+	JoinAddresses []string
 	ClusterID     string
 	DataDirectory string
 	ListenAddress string
@@ -153,6 +157,10 @@ func (s *Server) startNode() (err error) {
 	if err != nil {
 		return err
 	}
+	if err := s.joinIfEmpty(store); err != nil {
+		return fmt.Errorf("join: %w", err)
+	}
+	s.config.Node.Fatal = s.exitOnError
 	options := transport.NetworkOptions{Local: s.acceptor.Local, AddressOverrides: s.config.PeerAddresses, Logger: s.logger}
 	if s.credentials != nil {
 		options.GetTLS = s.credentials.GetConfig
@@ -167,6 +175,7 @@ func (s *Server) startNode() (err error) {
 	s.network.Start(peerHandler{s.node, &s.successors})
 	runtime.start()
 	s.isReady.Store(true)
+	go s.runController()
 	return nil
 }
 

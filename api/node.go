@@ -1,0 +1,52 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+)
+
+// CompareNodes orders nodes by ID.
+func CompareNodes(a, b *NodeInfo) int { return cmp.Compare(a.Id, b.Id) }
+
+// NewRemovedNode returns the entry that supersedes all others of nodeID.
+func NewRemovedNode(nodeID uint64) *NodeInfo {
+	return &NodeInfo{Id: nodeID, Generation: math.MaxUint64, Removed: true}
+}
+
+// IsSameZone reports whether two nodes can fail together. A node without a zone
+// is a failure domain of its own.
+func IsSameZone(a, b string) bool { return a != "" && a == b }
+
+// CheckVersion returns an error unless nodeID, which supports r, can be a member
+// of a cluster whose active format version is version.
+func (r *FormatRange) CheckVersion(nodeID uint64, version uint32) error {
+	if version != 0 && (version < r.GetMin() || version > r.GetMax()) {
+		return fmt.Errorf("the cluster's active format version is %d, but node %d supports only versions %d to %d: run a build that supports version %d",
+			version, nodeID, r.GetMin(), r.GetMax(), version)
+	}
+	return nil
+}
+
+// GetMember returns the member with nodeID, or nil.
+func (m *Membership) GetMember(nodeID uint64) *Member {
+	index, found := slices.BinarySearchFunc(m.GetMembers(), nodeID, func(member *Member, id uint64) int { return cmp.Compare(member.Id, id) })
+	if !found {
+		return nil
+	}
+	return m.Members[index]
+}
+
+// IsRemoved reports whether the member has been decommissioned.
+func (m *Member) IsRemoved() bool { return m.GetState() == MemberState_MEMBER_STATE_REMOVED }
+
+// IsDecommissioning reports whether the member's replicas are being moved away.
+func (m *Member) IsDecommissioning() bool {
+	return m.GetState() == MemberState_MEMBER_STATE_DECOMMISSIONING
+}
+
+// NewRemovedError explains why nodeID cannot be a member.
+func NewRemovedError(nodeID uint64) error {
+	return fmt.Errorf("node %d was decommissioned, and its ID cannot be used again: join with a new ID and an empty data directory", nodeID)
+}

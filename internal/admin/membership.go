@@ -1,0 +1,58 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// Join registers a node that has an empty disk, and returns the current nodes.
+// A member may join again at the same address, without the metadata group.
+func (a *Admin) Join(ctx context.Context, self *api.NodeInfo, formats *api.FormatRange) ([]*api.NodeInfo, error) {
+	nodes, err := a.ListNodes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, node := range nodes {
+		switch {
+		case node.Id == self.Id && node.Address == self.Address:
+			return nodes, formats.CheckVersion(self.Id, node.FormatVersion)
+		case node.Id == self.Id:
+			return nil, newIDInUseError(self.Id, node.Address)
+		}
+	}
+	return nodes, a.UpdateMembership(ctx, func(membership *api.Membership) error {
+		switch member := membership.GetMember(self.Id); {
+		case member.IsRemoved():
+			return api.NewRemovedError(self.Id)
+		case member == nil:
+			membership.Members = append(membership.Members, &api.Member{Id: self.Id, Address: self.Address})
+			slices.SortFunc(membership.Members, func(a, b *api.Member) int { return cmp.Compare(a.Id, b.Id) })
+		case member.Address != self.Address:
+			return newIDInUseError(self.Id, member.Address)
+		}
+		return formats.CheckVersion(self.Id, membership.FormatVersion)
+	})
+}
+
+func newIDInUseError(nodeID uint64, address string) error {
+	return fmt.Errorf("node ID %d belongs to the member at %s: join with a new ID, or at that address", nodeID, address)
+}
+
+// Announce tells a node decisions of the metadata group.
+func (a *Admin) Announce(ctx context.Context, nodeID uint64, announce *api.Announce) error {
+	_, err := a.router.CallNode(ctx, nodeID, &api.Request{Body: &api.Request_Announce{Announce: announce}}, nodeTimeout)
+	return err
+}
+
+// GetLeaderReport is like GetNodeStatus, with only the partitions that the node leads.
+func (a *Admin) GetLeaderReport(ctx context.Context, nodeID uint64) (*api.NodeStatus, error) {
+	return a.callForStatus(ctx, nodeID, newStatusRequest(true))
+}
+
+func newStatusRequest(hasLeadersOnly bool) *api.Request {
+	return &api.Request{Body: &api.Request_GetNodeStatus{GetNodeStatus: &api.GetNodeStatus{WithSizes: true, LeadersOnly: hasLeadersOnly}}}
+}

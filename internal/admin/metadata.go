@@ -1,0 +1,139 @@
+package admin
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/router"
+)
+
+// The rows of the metadata partition. Each is absent until its first update, which
+// derives it from the founding directory.
+const (
+	// membershipKey holds an api.Membership.
+	membershipKey = "membership"
+	// partitionIDKey holds the highest partition ID in use, as a varint.
+	partitionIDKey = "last-partition-id"
+)
+
+// metadataTimeout bounds one request to the metadata partition. It exceeds a
+// failover and the demotion of a dead voter.
+const metadataTimeout = 10 * time.Second
+
+// GetMembership returns the committed members and format version.
+func (a *Admin) GetMembership(ctx context.Context) (*api.Membership, error) {
+	stored, err := a.readMetadata(ctx, membershipKey)
+	if err != nil {
+		return nil, err
+	}
+	return a.decodeMembership(ctx, stored)
+}
+
+// UpdateMembership atomically applies change, unless that returns an error. It
+// calls change again after a conflict, so change must be idempotent.
+func (a *Admin) UpdateMembership(ctx context.Context, change func(*api.Membership) error) error {
+	return a.updateMetadata(ctx, membershipKey, func(stored *api.Value) ([]byte, error) {
+		membership, err := a.decodeMembership(ctx, stored)
+		if err == nil {
+			err = change(membership)
+		}
+		return api.MustMarshal(membership), err
+	})
+}
+
+func (a *Admin) decodeMembership(ctx context.Context, stored *api.Value) (*api.Membership, error) {
+	membership := &api.Membership{}
+	if stored.Found {
+		return membership, proto.Unmarshal(stored.Value, membership)
+	}
+	founders, err := a.ListNodes(ctx)
+	for _, founder := range founders {
+		membership.Members = append(membership.Members, &api.Member{Id: founder.Id, Address: founder.Address})
+	}
+	return membership, err
+}
+
+// allocatePartitionID returns an ID that no other call returns.
+func (a *Admin) allocatePartitionID(ctx context.Context) (id uint64, err error) {
+	err = a.updateMetadata(ctx, partitionIDKey, func(stored *api.Value) ([]byte, error) {
+		if id, _ = binary.Uvarint(stored.Value); !stored.Found {
+			spans, err := a.router.LookupRange(ctx, nil, nil, 0)
+			if err != nil {
+				return nil, err
+			}
+			for _, span := range spans {
+				id = max(id, span.Id)
+			}
+		}
+		id++
+		return binary.AppendUvarint(nil, id), nil
+	})
+	return id, err
+}
+
+func (a *Admin) readMetadata(ctx context.Context, key string) (*api.Value, error) {
+	response, err := a.callMetadata(ctx, &api.Request{Body: &api.Request_Read{Read: &api.Read{Keys: [][]byte{[]byte(key)}}}})
+	if err != nil {
+		return nil, err
+	}
+	values := response.GetResult().GetValues()
+	if len(values) != 1 {
+		return nil, fmt.Errorf("read of metadata key %q returned %d values, expected 1", key, len(values))
+	}
+	return values[0], nil
+}
+
+// updateMetadata replaces a row by compare-and-swap.
+func (a *Admin) updateMetadata(ctx context.Context, key string, change func(*api.Value) ([]byte, error)) error {
+	for attemptCount := 1; ; attemptCount++ {
+		stored, err := a.readMetadata(ctx, key)
+		if err != nil {
+			return err
+		}
+		value, err := change(stored)
+		if err != nil {
+			return err
+		}
+		response, err := a.callMetadata(ctx, a.newSwapRequest([]byte(key), stored, value))
+		if err != nil || response.Outcome.IsCommitted() {
+			return err
+		}
+		if !response.Outcome.IsFinal() {
+			return fmt.Errorf("update of metadata key %q has outcome %s; check this machine's clock", key, response.Outcome.GetState())
+		}
+		if err := a.platform.Sleep(ctx, a.router.GetBackoff(attemptCount)); err != nil {
+			return err
+		}
+	}
+}
+
+func (a *Admin) newSwapRequest(key []byte, stored *api.Value, value []byte) *api.Request {
+	condition := &api.Condition{Kind: api.ConditionKind_CONDITION_KIND_ABSENT, Key: key}
+	if stored.Found {
+		condition.Kind, condition.Value = api.ConditionKind_CONDITION_KIND_EQUAL, stored.Value
+	}
+	now := a.platform.GetWallTime()
+	id := api.NewTransactionID(now, a.platform.GetRandom(), api.MetadataPartitionID)
+	return &api.Request{Body: &api.Request_Commit{Commit: &api.Commit{
+		Header:       &api.TransactionHeader{Id: id[:], Priority: now, Sequence: 1, TimeoutMs: uint32(metadataTimeout.Milliseconds())},
+		Participants: []uint64{api.MetadataPartitionID},
+		Conditions:   []*api.Condition{condition},
+		Mutations:    []*api.Mutation{{Key: key, Value: value}},
+	}}}
+}
+
+func (a *Admin) callMetadata(ctx context.Context, request *api.Request) (*api.Response, error) {
+	// The metadata partition never splits.
+	request.PartitionId, request.RangeGeneration = api.MetadataPartitionID, 1
+	response, err := a.router.Call(ctx, request, a.platform.GetMonotonicTime()+metadataTimeout)
+	if err != nil && router.GetErrorCode(err) == api.ErrorCode_ERROR_CODE_UNSPECIFIED {
+		voters := a.router.GetRoute(api.MetadataPartitionID).Partition.GetVoters()
+		return nil, fmt.Errorf("the metadata group, which needs a majority of nodes %v, is unavailable: %w", voters, err)
+	}
+	return response, err
+}

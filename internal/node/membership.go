@@ -1,0 +1,94 @@
+package node
+
+import (
+	"cmp"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/env"
+)
+
+// GetFormats returns the format versions that the node supports.
+func (c Config) GetFormats() *api.FormatRange {
+	return &api.FormatRange{Min: MinFormatVersion, Max: cmp.Or(c.MaxFormatVersion, MaxFormatVersion)}
+}
+
+// publishSelf adds a new entry for this node if the directory's has another
+// address or zone, or a format version below formatVersion or another node's.
+func (n *Node) publishSelf(formatVersion uint32) {
+	known, self := n.directory.GetNode(n.id), n.config.Node
+	updated := &api.NodeInfo{
+		Id: n.id, Address: self.Address, Zone: cmp.Or(self.Zone, known.GetZone()),
+		FormatVersion: max(formatVersion, n.directory.GetFormatVersion()),
+	}
+	if known.GetAddress() != updated.Address || known.Zone != updated.Zone || known.FormatVersion != updated.FormatVersion {
+		// The wall time keeps a node with an old disk from reusing a generation.
+		updated.Generation = max(known.GetGeneration()+1, uint64(max(n.Runtime.GetWallTime(), 0)))
+		n.directory.AddNode(updated)
+	}
+}
+
+// checkMembership returns why this node cannot be a member, if it cannot.
+func (n *Node) checkMembership() error {
+	if n.directory.IsRemoved(n.id) {
+		return api.NewRemovedError(n.id)
+	}
+	return n.config.GetFormats().CheckVersion(n.id, n.directory.GetFormatVersion())
+}
+
+// reviewMembership acts on changed node entries.
+func (n *Node) reviewMembership(formatVersion uint32) {
+	n.publishSelf(formatVersion)
+	err := n.checkMembership()
+	if err == nil || !n.exclusion.CompareAndSwap(nil, &err) {
+		return
+	}
+	n.saveDirectory()
+	n.Runtime.Go(func() {
+		n.Engine.Flush()
+		if n.directory.IsRemoved(n.id) {
+			n.Logger.Warn("the node has left the cluster and can be stopped", "reason", err)
+		} else if n.config.Fatal != nil {
+			n.config.Fatal(err)
+		}
+	})
+}
+
+func (n *Node) isExcluded() bool { return n.exclusion.Load() != nil }
+
+// newExclusionResponse sends a client with stale routes to other replicas.
+func (n *Node) newExclusionResponse(request *api.Request) *api.Response {
+	response := newRefusal("%v", *n.exclusion.Load())
+	if request.PartitionId != 0 {
+		response.Error.Code, response.Error.Route = api.ErrorCode_ERROR_CODE_NOT_LEADER, n.directory.GetRoute(request.PartitionId)
+	}
+	return response
+}
+
+// handleRemovedPeer tells a node of its removal, which it may have missed.
+func (n *Node) handleRemovedPeer(nodeID uint64, message *api.PeerMessage) {
+	if message.GetPing() != nil {
+		n.sendDirectoryUpdate(nodeID, env.ClassControl, &api.DirectoryUpdate{Nodes: []*api.NodeInfo{api.NewRemovedNode(nodeID)}})
+	}
+	// An introduction supplies the address, if this node has restarted since.
+	for _, node := range message.GetDirectoryUpdate().GetNodes() {
+		if node.Id == nodeID {
+			n.setAddress(node)
+		}
+	}
+}
+
+func (n *Node) handleAnnounce(announce *api.Announce, respond func(*api.Response)) {
+	if err := n.config.GetFormats().CheckVersion(n.id, announce.FormatVersion); err != nil {
+		respond(newRefusal("%v", err))
+		return
+	}
+	for _, id := range announce.RemovedNodeIds {
+		n.directory.AddNode(api.NewRemovedNode(id))
+	}
+	n.reviewMembership(announce.FormatVersion)
+	n.saveDirectory()
+	n.Runtime.Go(func() {
+		n.Engine.Flush()
+		respond(&api.Response{})
+	})
+}

@@ -1,0 +1,71 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// idleLoad is the load of a leader without commits, in commits per second. It
+	// makes an idle cluster balance its leader counts.
+	idleLoad = 1
+	// leaderTolerance is the difference between two nodes' loads, as a fraction of
+	// the mean, that must remain after a transfer's own load is subtracted. Loads have
+	// to change by twice that before the reverse transfer qualifies.
+	leaderTolerance = 0.15
+	// maxTransfersPerNode bounds the leaders that a node gives or takes in one round.
+	maxTransfersPerNode = 8
+)
+
+func (p *partition) getLoad() float64 { return idleLoad + p.CommitRate }
+
+// planLeaderBalance moves leaders from loaded nodes to their less loaded peers.
+// Every transfer reduces the sum of the squared loads, so constant loads cause no cycle.
+func (p *planner) planLeaderBalance() {
+	totalLoad := 0.0
+	for _, part := range p.partitions {
+		if !part.isMetadata() {
+			part.leader.led = append(part.leader.led, part)
+			part.leader.leaderLoad += part.getLoad()
+			totalLoad += part.getLoad()
+		}
+	}
+	margin := leaderTolerance * totalLoad / float64(max(len(p.eligible), 1))
+	for hasProgress := true; hasProgress; {
+		hasProgress = false
+		for _, from := range slices.SortedStableFunc(slices.Values(p.eligible), func(a, b *node) int { return cmp.Compare(b.leaderLoad, a.leaderLoad) }) {
+			if from.transferCount < maxTransfersPerNode && p.hasCapacity(ActionTransferLeader) && p.planTransfer(from, margin) {
+				hasProgress = true
+			}
+		}
+	}
+}
+
+// planTransfer adds the transfer that evens the loads most, if any exceeds margin.
+func (p *planner) planTransfer(from *node, margin float64) (isPlanned bool) {
+	var (
+		selected *partition
+		target   *node
+		maxGain  float64
+	)
+	for _, part := range from.led {
+		if part.IsPinned || !part.isSettled() {
+			continue
+		}
+		for _, to := range part.replicas {
+			surplus := from.leaderLoad - to.leaderLoad - part.getLoad()
+			if gain := surplus * part.getLoad(); surplus > margin && gain > maxGain && to.isEligible() && to.transferCount < maxTransfersPerNode {
+				selected, target, maxGain = part, to, gain
+			}
+		}
+	}
+	if selected == nil {
+		return false
+	}
+	p.addAction(Action{Kind: ActionTransferLeader, PartitionID: selected.Id, FromID: from.ID, ToID: target.ID, IsBalancing: true})
+	selected.hasAction = true
+	from.leaderLoad, target.leaderLoad = from.leaderLoad-selected.getLoad(), target.leaderLoad+selected.getLoad()
+	from.transferCount++
+	target.transferCount++
+	return true
+}

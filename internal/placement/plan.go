@@ -1,0 +1,178 @@
+package placement
+
+import (
+	"math"
+	"slices"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// maxActionsPerKind bounds a round's requests, and the time to plan them.
+const maxActionsPerKind = 256
+
+// Plan returns the next actions. It does not modify state, and equal arguments
+// give equal results.
+func Plan(state State, settings Settings) []Action {
+	p := newPlanner(state, settings)
+	p.planDecommissions()
+	p.planEvacuations()
+	p.planSplits()
+	p.planZoneRepairs()
+	p.planReplicaBalance()
+	p.planLeaderBalance()
+	p.planFormat()
+	return p.actions
+}
+
+// planner holds the cluster as it will be after the moves in progress and the
+// actions planned so far.
+type planner struct {
+	Settings
+	state      State
+	nodes      []*node
+	eligible   []*node
+	partitions []*partition
+
+	actions      []Action
+	actionCounts map[ActionKind]int
+}
+
+type node struct {
+	Node
+	// replicaCount excludes the replicas that are leaving.
+	replicaCount int
+	// isListed is set if any descriptor lists the node.
+	isListed bool
+	// peers counts the user partitions shared with each other node.
+	peers map[*node]int
+	// moveCount counts the moves that the node sends or receives.
+	moveCount int
+
+	led           []*partition
+	leaderLoad    float64
+	transferCount int
+}
+
+type partition struct {
+	*Partition
+	leader *node
+	// replicas excludes leaving, which may be nil.
+	replicas []*node
+	leaving  *node
+	// hasAction keeps a round from changing a partition twice.
+	hasAction bool
+}
+
+func (p *partition) isMetadata() bool { return p.Id == api.MetadataPartitionID }
+
+// isSettled reports whether optional changes are safe.
+func (p *partition) isSettled() bool {
+	return !p.hasAction && p.leaving == nil && len(p.Learners) == 0 &&
+		!slices.ContainsFunc(p.replicas, func(n *node) bool { return !n.IsLive || n.IsStalled })
+}
+
+func newPlanner(state State, settings Settings) *planner {
+	p := &planner{Settings: settings, state: state, actionCounts: map[ActionKind]int{}}
+	nodesByID := make(map[uint64]*node, len(state.Nodes))
+	for _, member := range state.Nodes {
+		n := &node{Node: member, peers: map[*node]int{}}
+		p.nodes, nodesByID[n.ID] = append(p.nodes, n), n
+		if n.isEligible() {
+			p.eligible = append(p.eligible, n)
+		}
+	}
+	getNode := func(id uint64) *node {
+		// A node that joined during the observation is neither live nor dead.
+		if nodesByID[id] == nil {
+			nodesByID[id] = &node{Node: Node{ID: id}, peers: map[*node]int{}}
+		}
+		return nodesByID[id]
+	}
+	for index := range state.Partitions {
+		added := &partition{Partition: &state.Partitions[index], leader: getNode(state.Partitions[index].LeaderID)}
+		for _, id := range added.ListReplicas() {
+			n := getNode(id)
+			if n.isListed = true; id == added.Leaving {
+				added.leaving = n
+				added.leader.moveCount++
+				continue
+			}
+			added.replicas = append(added.replicas, n)
+			if added.Leaving != 0 && !added.HasVoter(id) {
+				n.moveCount++
+			}
+		}
+		added.countReplicas(1)
+		p.partitions = append(p.partitions, added)
+	}
+	return p
+}
+
+// countReplicas adds delta to the counts that the partition contributes to.
+func (p *partition) countReplicas(delta int) {
+	if p.isMetadata() {
+		return
+	}
+	for _, n := range p.replicas {
+		n.replicaCount += delta
+		for _, peer := range p.replicas {
+			if peer == n {
+				continue
+			}
+			if n.peers[peer] += delta; n.peers[peer] == 0 {
+				delete(n.peers, peer)
+			}
+		}
+	}
+}
+
+func (p *planner) hasCapacity(kind ActionKind) bool { return p.actionCounts[kind] < maxActionsPerKind }
+
+func (p *planner) addAction(action Action) {
+	if p.hasCapacity(action.Kind) {
+		p.actionCounts[action.Kind]++
+		p.actions = append(p.actions, action)
+	}
+}
+
+// planDecommissions drains the nodes that are to be removed, and removes the empty ones.
+func (p *planner) planDecommissions() {
+	for _, n := range p.nodes {
+		switch {
+		case n.isActive() || n.isRemoved():
+		case !n.isListed && p.state.IsComplete:
+			p.addAction(Action{Kind: ActionRemoveNode, FromID: n.ID})
+		case n.IsLive && !n.IsDraining:
+			p.addAction(Action{Kind: ActionDrain, FromID: n.ID})
+		}
+	}
+}
+
+// planSplits splits at most one partition per node, since each pauses briefly.
+func (p *planner) planSplits() {
+	isSplitting := map[*node]bool{}
+	for _, part := range p.partitions {
+		if part.RowBytes > p.SplitBytes && !part.HasFailedSplit && part.isSettled() && !isSplitting[part.leader] {
+			part.hasAction, isSplitting[part.leader] = true, true
+			p.addAction(Action{Kind: ActionSplit, PartitionID: part.Id, FromID: part.LeaderID})
+		}
+	}
+}
+
+// planFormat raises the format version to the highest that all members support.
+// An unreachable member could be running any build, so it blocks that.
+func (p *planner) planFormat() {
+	supported := uint32(math.MaxUint32)
+	for _, n := range p.nodes {
+		if n.isRemoved() {
+			continue
+		}
+		supported = min(supported, n.MaxFormatVersion)
+		if n.IsLive && n.FormatVersion < p.state.FormatVersion {
+			p.addAction(Action{Kind: ActionAnnounceFormat, ToID: n.ID, FormatVersion: p.state.FormatVersion})
+		}
+	}
+	if supported > p.state.FormatVersion && supported != math.MaxUint32 {
+		p.addAction(Action{Kind: ActionRaiseFormat, FormatVersion: supported})
+	}
+}

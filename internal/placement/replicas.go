@@ -1,0 +1,296 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+const (
+	// maxPeerCount bounds the replication peers that balancing gives a node. It leaves
+	// a founding node room for a few moves, each of which adds a peer until the
+	// whole copyset has followed.
+	maxPeerCount = 14
+	// replicaTolerance is the difference between two nodes' replica counts, as a
+	// fraction of the mean, that is not worth a move.
+	replicaTolerance = 0.1
+)
+
+// listOthers returns the replicas without excluded.
+func listOthers(replicas []*node, excluded *node) []*node {
+	return slices.DeleteFunc(slices.Clone(replicas), func(n *node) bool { return n == excluded })
+}
+
+// countZoneConflicts returns how many of others are in the zone of n.
+func countZoneConflicts(n *node, others []*node) (count int) {
+	for _, other := range others {
+		if other != n && api.IsSameZone(n.Zone, other.Zone) {
+			count++
+		}
+	}
+	return count
+}
+
+// countNewPeers returns how many of others share no partition with n yet.
+func countNewPeers(n *node, others []*node) (count int) {
+	for _, other := range others {
+		if n.peers[other] == 0 {
+			count++
+		}
+	}
+	return count
+}
+
+func (p *planner) getReplicaMargin() float64 {
+	total := 0
+	for _, n := range p.eligible {
+		total += n.replicaCount
+	}
+	return 1 + replicaTolerance*float64(total)/float64(max(len(p.eligible), 1))
+}
+
+// selectDestination returns the best node to join others, or nil. It prefers
+// another zone, then a node that is not much fuller than the emptiest one, then one
+// that is already their peer. It ignores how busy a node is: waiting for the best
+// one keeps a copyset together.
+func (p *planner) selectDestination(others []*node) (selected *node) {
+	var candidates []*node
+	minConflictCount, minReplicaCount := math.MaxInt, math.MaxInt
+	for _, n := range p.eligible {
+		conflictCount := countZoneConflicts(n, others)
+		if conflictCount > minConflictCount || slices.Contains(others, n) {
+			continue
+		}
+		if conflictCount < minConflictCount {
+			candidates, minConflictCount, minReplicaCount = candidates[:0], conflictCount, math.MaxInt
+		}
+		candidates, minReplicaCount = append(candidates, n), min(minReplicaCount, n.replicaCount)
+	}
+	// A fifth more is what a founding node gains by taking over one copyset.
+	fullCount := minReplicaCount + int(3*p.getReplicaMargin())
+	lowestCost := [4]int{math.MaxInt}
+	for _, n := range candidates {
+		cost := [4]int{max(n.replicaCount-fullCount, 0), countNewPeers(n, others), len(n.peers), n.replicaCount}
+		if slices.Compare(cost[:], lowestCost[:]) < 0 {
+			selected, lowestCost = n, cost
+		}
+	}
+	return selected
+}
+
+// canSend reports whether the partition's leader may start another move.
+func (p *planner) canSend(part *partition) bool {
+	return p.hasCapacity(ActionMoveReplica) && part.leader.moveCount < p.MaxMovesPerNode
+}
+
+func (p *planner) addMove(part *partition, from, to *node, isBalancing bool) {
+	p.addAction(Action{Kind: ActionMoveReplica, PartitionID: part.Id, FromID: from.ID, ToID: to.ID, IsBalancing: isBalancing})
+	part.countReplicas(-1)
+	part.replicas, part.hasAction = append(listOthers(part.replicas, from), to), true
+	part.countReplicas(1)
+	part.leader.moveCount++
+	to.moveCount++
+}
+
+// planEvacuations moves replicas off lost nodes, then off decommissioning ones.
+func (p *planner) planEvacuations() {
+	for _, part := range p.partitions {
+		if index := slices.IndexFunc(part.replicas, (*node).isLost); index >= 0 {
+			p.planReplacement(part, part.replicas[index])
+		}
+	}
+	for _, part := range p.partitions {
+		index := slices.IndexFunc(part.replicas, func(n *node) bool { return !n.isActive() })
+		if index >= 0 && !part.hasAction && part.leaving == nil {
+			from := part.replicas[index]
+			p.planMove(part, from, countZoneConflicts(from, part.replicas), false)
+		}
+	}
+}
+
+// planReplacement restores redundancy, even at the price of a shared zone.
+func (p *planner) planReplacement(part *partition, lost *node) {
+	switch {
+	case part.leaving == nil:
+		p.planMove(part, lost, math.MaxInt, false)
+	case part.leaving.IsLive:
+		// The move in progress cannot complete, so the lost replica leaves instead.
+		p.addMove(part, lost, part.leaving, false)
+	}
+}
+
+// planMove moves the replica on from if the best destination has at most
+// maxConflictCount other replicas in its zone, and is not busy.
+func (p *planner) planMove(part *partition, from *node, maxConflictCount int, isBalancing bool) {
+	if !p.canSend(part) {
+		return
+	}
+	others := listOthers(part.replicas, from)
+	to := p.selectDestination(others)
+	if to != nil && to != from && to.moveCount < p.MaxMovesPerNode && countZoneConflicts(to, others) <= maxConflictCount {
+		p.addMove(part, from, to, isBalancing)
+	}
+}
+
+// planZoneRepairs separates replicas that share a zone, once another is available.
+func (p *planner) planZoneRepairs() {
+	// Partitions on the same nodes fail alike, and each attempt visits all nodes.
+	hasFailed := map[copysetKey]bool{}
+	for _, part := range p.partitions {
+		var from *node
+		for _, n := range part.replicas {
+			if countZoneConflicts(n, part.replicas) > 0 && part.canMoveReplica(n) && (from == nil || n.replicaCount > from.replicaCount) {
+				from = n
+			}
+		}
+		if from == nil || !part.isSettled() || !p.canSend(part) || hasFailed[part.getCopysetKey()] {
+			continue
+		}
+		p.planMove(part, from, countZoneConflicts(from, part.replicas)-1, true)
+		hasFailed[part.getCopysetKey()] = !part.hasAction
+	}
+}
+
+func (p *partition) canMoveReplica(from *node) bool { return !p.IsPinned || from != p.leader }
+
+// copysetKey holds the voters of a settled partition.
+type copysetKey [api.ReplicaCount]uint64
+
+func (p *partition) getCopysetKey() (key copysetKey) {
+	copy(key[:], p.Voters)
+	return key
+}
+
+// copyset holds the settled user partitions that have the same replicas.
+type copyset struct {
+	members    []*node
+	partitions []*partition
+}
+
+func (p *planner) listCopysets() (copysets []*copyset) {
+	byKey := map[copysetKey]*copyset{}
+	for _, part := range p.partitions {
+		if !part.isSettled() || part.isMetadata() {
+			continue
+		}
+		key := part.getCopysetKey()
+		if byKey[key] == nil {
+			byKey[key] = &copyset{members: part.replicas}
+			copysets = append(copysets, byKey[key])
+		}
+		byKey[key].partitions = append(byKey[key].partitions, part)
+	}
+	return copysets
+}
+
+// planReplicaBalance fills the emptiest nodes. Every move reduces the sum of the
+// squared replica counts, so none is ever undone.
+func (p *planner) planReplicaBalance() {
+	if len(p.eligible) == 0 {
+		return
+	}
+	compareCounts := func(a, b *node) int { return cmp.Compare(a.replicaCount, b.replicaCount) }
+	destinations := slices.SortedStableFunc(slices.Values(p.eligible), compareCounts)
+	maxCount, margin := destinations[len(destinations)-1].replicaCount, p.getReplicaMargin()
+	copysets := p.listCopysets()
+	for _, to := range destinations {
+		for float64(maxCount-to.replicaCount) > margin && to.moveCount < p.MaxMovesPerNode && p.hasCapacity(ActionMoveReplica) {
+			part, from := p.selectSource(copysets, to, margin)
+			if part == nil {
+				break
+			}
+			p.addMove(part, from, to, true)
+		}
+	}
+}
+
+// selectSource returns a replica to move to the node to, or nil. It prefers a full
+// source, and counts each new peer as margin replicas fewer.
+func (p *planner) selectSource(copysets []*copyset, to *node, margin float64) (selected *partition, source *node) {
+	lowestCost := [2]int{math.MaxInt}
+	for _, set := range copysets {
+		for _, from := range set.members {
+			if float64(from.replicaCount-to.replicaCount) <= margin || !from.isEligible() || slices.Contains(set.members, to) {
+				continue
+			}
+			var storage [api.ReplicaCount]*node
+			others := slices.DeleteFunc(append(storage[:0], set.members...), func(n *node) bool { return n == from })
+			if countZoneConflicts(to, others) > countZoneConflicts(from, others) {
+				continue
+			}
+			// A node that would otherwise stay half empty may exceed the limit.
+			excess := getPeerExcess(to, others)
+			cost := [2]int{excess, countNewPeers(to, others)*int(margin) - from.replicaCount}
+			if excess > 0 && 2*to.replicaCount >= from.replicaCount || slices.Compare(cost[:], lowestCost[:]) >= 0 {
+				continue
+			}
+			if part := p.selectPartition(set, from); part != nil {
+				selected, source, lowestCost = part, from, cost
+			}
+		}
+	}
+	return selected, source
+}
+
+// getPeerExcess returns by how much a node that gains a peer would exceed
+// maxPeerCount, if to joined others.
+func getPeerExcess(to *node, others []*node) int {
+	peerCount := 0
+	for _, other := range others {
+		if to.peers[other] == 0 {
+			peerCount = max(peerCount, len(other.peers)+1, len(to.peers)+countNewPeers(to, others))
+		}
+	}
+	return max(peerCount-maxPeerCount, 0)
+}
+
+// selectPartition prefers a partition whose leader need not change.
+func (p *planner) selectPartition(set *copyset, from *node) (selected *partition) {
+	for _, part := range set.partitions {
+		if !part.hasAction && p.canSend(part) && part.canMoveReplica(from) {
+			if selected = part; part.leader != from {
+				break
+			}
+		}
+	}
+	return selected
+}
+
+// CheckDecommission returns an error unless every replica on nodeID, which state
+// marks as decommissioning, has a destination that keeps its partition's zones apart.
+func CheckDecommission(state State, nodeID uint64) error {
+	p := newPlanner(state, Settings{})
+	for _, part := range p.partitions {
+		if !slices.ContainsFunc(part.replicas, func(n *node) bool { return n.ID == nodeID }) {
+			continue
+		}
+		replicas := part.replicas
+		for _, from := range part.replicas {
+			if from.isActive() {
+				continue
+			}
+			others := listOthers(replicas, from)
+			to := p.selectDestination(others)
+			if to == nil {
+				return fmt.Errorf("its replica of %s has nowhere to go: every other node has a replica already, or is unreachable, drained, out of disk space or decommissioning; add a node first",
+					part.formatName())
+			}
+			if countZoneConflicts(to, others) > countZoneConflicts(from, others) {
+				return fmt.Errorf("its replica of %s has nowhere to go without sharing zone %q with another; add a node in zone %q first",
+					part.formatName(), to.Zone, from.Zone)
+			}
+			replicas = append(others, to)
+		}
+	}
+	return nil
+}
+
+func (p *partition) formatName() string {
+	if p.isMetadata() {
+		return "the metadata partition"
+	}
+	return fmt.Sprintf("partition %d", p.Id)
+}

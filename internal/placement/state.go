@@ -1,0 +1,125 @@
+// Package placement decides where replicas and leaders live, and carries that out.
+//
+// Plan is a pure function from a State to a bounded list of actions. RunController
+// is the loop around it: an ordinary administrative client that observes the
+// cluster, plans and acts. It keeps nothing durable, and every action is checked by
+// the partition that executes it, so a second or a restarted controller is harmless.
+// All blocking goes through the platform of the context.
+package placement
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// Settings are the tunable parameters of the controller.
+type Settings struct {
+	// Interval is the least time between two rounds.
+	Interval time.Duration
+	// ReplaceAfter is how long a node is unreachable before its replicas are
+	// rebuilt elsewhere. It should exceed a reboot.
+	ReplaceAfter time.Duration
+	// BalanceAfter is how long an imbalance persists before it is corrected.
+	BalanceAfter time.Duration
+	// TransferCooldown is how long balancing leaves a leader in place after a
+	// transfer by request, the controller's own included.
+	TransferCooldown time.Duration
+	// SplitBytes is the size of rows above which a partition is split.
+	SplitBytes uint64
+	// MaxMovesPerNode bounds the replica moves that a node sends or receives at once.
+	MaxMovesPerNode int
+}
+
+// DefaultSettings returns the settings for production.
+func DefaultSettings() Settings {
+	return Settings{
+		Interval: time.Second, ReplaceAfter: 5 * time.Minute, BalanceAfter: time.Minute,
+		TransferCooldown: 10 * time.Minute, SplitBytes: 1 << 30, MaxMovesPerNode: 4,
+	}
+}
+
+// State is one observation of the cluster.
+type State struct {
+	// Nodes holds all members that ever were, and Partitions those with a leader,
+	// both in ID order.
+	Nodes      []Node
+	Partitions []Partition
+	// IsComplete is set if Partitions holds every partition.
+	IsComplete bool
+	// FormatVersion is the committed active version.
+	FormatVersion uint32
+}
+
+// Node is a member.
+type Node struct {
+	ID    uint64
+	Zone  string
+	State api.MemberState
+	// IsLive is set if the node answered, and IsDead once it has not for ReplaceAfter.
+	IsLive, IsDead bool
+	// The remaining fields are set only if IsLive.
+	IsDraining, IsStalled bool
+	MaxFormatVersion      uint32
+	FormatVersion         uint32
+}
+
+func (n *Node) isActive() bool { return n.State == api.MemberState_MEMBER_STATE_ACTIVE }
+
+func (n *Node) isRemoved() bool { return n.State == api.MemberState_MEMBER_STATE_REMOVED }
+
+// isEligible reports whether the node may receive replicas and leaders.
+func (n *Node) isEligible() bool { return n.IsLive && n.isActive() && !n.IsDraining && !n.IsStalled }
+
+// isLost reports whether the node's replicas will not catch up again.
+func (n *Node) isLost() bool { return n.IsDead || !n.IsLive && !n.isActive() }
+
+// Partition is a partition as its leader reports it.
+type Partition struct {
+	*api.Descriptor
+	LeaderID uint64
+	// CommitRate is the smoothed number of commits and prepares per second.
+	CommitRate float64
+	RowBytes   uint64
+	// IsPinned is set during TransferCooldown.
+	IsPinned bool
+	// HasFailedSplit is set for a while after a split failed.
+	HasFailedSplit bool
+}
+
+// ActionKind is what an action does.
+type ActionKind string
+
+// The kinds of action, with the fields that each uses.
+const (
+	ActionDrain          ActionKind = "drain"           // FromID
+	ActionMoveReplica    ActionKind = "move_replica"    // PartitionID, FromID, ToID
+	ActionTransferLeader ActionKind = "transfer_leader" // PartitionID, FromID, ToID
+	ActionSplit          ActionKind = "split"           // PartitionID, and its leader FromID
+	ActionRemoveNode     ActionKind = "remove_node"     // FromID
+	ActionRaiseFormat    ActionKind = "raise_format"    // FormatVersion
+	ActionAnnounceFormat ActionKind = "announce_format" // ToID, FormatVersion
+)
+
+// Action is one step of a plan.
+type Action struct {
+	Kind                      ActionKind
+	PartitionID, FromID, ToID uint64
+	FormatVersion             uint32
+	// IsBalancing marks an action that waits until its cause has lasted for BalanceAfter.
+	IsBalancing bool
+}
+
+// LogValue implements slog.LogValuer, with the fields that the action uses.
+func (a Action) LogValue() slog.Value {
+	attributes := []slog.Attr{slog.String("kind", string(a.Kind))}
+	for _, field := range []slog.Attr{
+		slog.Uint64("partition", a.PartitionID), slog.Uint64("from", a.FromID), slog.Uint64("to", a.ToID), slog.Uint64("version", uint64(a.FormatVersion)),
+	} {
+		if field.Value.Uint64() != 0 {
+			attributes = append(attributes, field)
+		}
+	}
+	return slog.GroupValue(attributes...)
+}

@@ -1,0 +1,163 @@
+package placement
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+const (
+	// loadTimeConstant smooths commit rates over several rounds.
+	loadTimeConstant = 30 * time.Second
+	// splitRetryInterval spaces the attempts on one partition, each of which may
+	// delay its prepares.
+	splitRetryInterval = time.Minute
+)
+
+// observation is the input of one round.
+type observation struct {
+	time       time.Duration
+	membership *api.Membership
+	// nodes is the directory's list, and reports holds the answers by node ID.
+	nodes   []*api.NodeInfo
+	reports map[uint64]*api.NodeStatus
+}
+
+// tracker holds what takes more than one observation to know. A new tracker
+// starts all timers anew, which only delays actions.
+type tracker struct {
+	Settings
+	// liveTimes holds when each node last answered, or was first observed.
+	liveTimes map[uint64]time.Duration
+	rates     map[uint64]commitRate
+	// imbalanceTimes holds since when each imbalance has been in every plan.
+	imbalanceTimes map[imbalance]time.Duration
+	// splitFailureTimes holds the failures within splitRetryInterval, by partition ID.
+	splitFailureTimes map[uint64]time.Duration
+}
+
+type commitRate struct {
+	leaderID, commitCount uint64
+	time                  time.Duration
+	perSecond             float64
+}
+
+// imbalance is a node with too many, or too few, leaders or replicas.
+type imbalance struct {
+	kind     ActionKind
+	nodeID   uint64
+	isSource bool
+}
+
+func newTracker(settings Settings) *tracker {
+	return &tracker{Settings: settings, liveTimes: map[uint64]time.Duration{}, rates: map[uint64]commitRate{}, splitFailureTimes: map[uint64]time.Duration{}}
+}
+
+func (t *tracker) buildState(observed observation) State {
+	state := State{FormatVersion: observed.membership.FormatVersion}
+	zones := map[uint64]string{}
+	for _, info := range observed.nodes {
+		zones[info.Id] = info.Zone
+	}
+	maps.DeleteFunc(t.splitFailureTimes, func(_ uint64, failureTime time.Duration) bool { return observed.time-failureTime >= splitRetryInterval })
+	var leaders []*api.ReplicaStatus
+	for _, member := range observed.membership.Members {
+		report := observed.reports[member.Id]
+		if _, isKnown := t.liveTimes[member.Id]; report != nil || !isKnown {
+			t.liveTimes[member.Id] = observed.time
+		}
+		state.Nodes = append(state.Nodes, Node{
+			ID: member.Id, Zone: zones[member.Id], State: member.State,
+			IsLive: report != nil, IsDead: report == nil && observed.time-t.liveTimes[member.Id] >= t.ReplaceAfter,
+			IsDraining: report.GetDraining(), IsStalled: report.GetStalled(),
+			MaxFormatVersion: report.GetFormats().GetMax(), FormatVersion: report.GetNode().GetFormatVersion(),
+		})
+		leaders = append(leaders, report.GetReplicas()...)
+	}
+	// Around a switch, two nodes can report the same partition.
+	slices.SortFunc(leaders, func(a, b *api.ReplicaStatus) int {
+		return cmp.Or(cmp.Compare(a.Route.Partition.Id, b.Route.Partition.Id), cmp.Compare(b.Route.Term, a.Route.Term))
+	})
+	leaders = slices.CompactFunc(leaders, func(a, b *api.ReplicaStatus) bool { return a.Route.Partition.Id == b.Route.Partition.Id })
+	for _, leader := range leaders {
+		_, hasFailedSplit := t.splitFailureTimes[leader.Route.Partition.Id]
+		state.Partitions = append(state.Partitions, Partition{
+			Descriptor: leader.Route.Partition, LeaderID: leader.Route.LeaderId, RowBytes: leader.RowBytes,
+			CommitRate: t.updateRate(leader, observed.time), HasFailedSplit: hasFailedSplit,
+			IsPinned: leader.TransferAgeMs != nil && *leader.TransferAgeMs < uint64(t.TransferCooldown.Milliseconds()),
+		})
+	}
+	state.IsComplete = isComplete(state.Partitions)
+	return state
+}
+
+func (t *tracker) updateRate(leader *api.ReplicaStatus, now time.Duration) float64 {
+	id := leader.Route.Partition.Id
+	rate := t.rates[id]
+	if elapsed := (now - rate.time).Seconds(); rate.leaderID == leader.Route.LeaderId && leader.CommitCount >= rate.commitCount && elapsed > 0 {
+		weight := 1 - math.Exp(-elapsed/loadTimeConstant.Seconds())
+		rate.perSecond += weight * (float64(leader.CommitCount-rate.commitCount)/elapsed - rate.perSecond)
+	}
+	t.rates[id] = commitRate{leader.Route.LeaderId, leader.CommitCount, now, rate.perSecond}
+	return rate.perSecond
+}
+
+// isComplete reports whether partitions, which are in ID order, cover the key
+// space and include the metadata partition.
+func isComplete(partitions []Partition) bool {
+	if len(partitions) < 2 || partitions[len(partitions)-1].Id != api.MetadataPartitionID {
+		return false
+	}
+	ranges := slices.Clone(partitions[:len(partitions)-1])
+	slices.SortFunc(ranges, func(a, b Partition) int { return bytes.Compare(a.Start, b.Start) })
+	var end []byte
+	for _, partition := range ranges {
+		if !bytes.Equal(partition.Start, end) {
+			return false
+		}
+		end = partition.End
+	}
+	return len(end) == 0
+}
+
+// selectDue returns the actions to carry out now. A balancing action is due once
+// its source or its destination has had such actions planned for BalanceAfter.
+func (t *tracker) selectDue(actions []Action, state State, now time.Duration) (due []Action) {
+	previous := t.imbalanceTimes
+	t.imbalanceTimes = map[imbalance]time.Duration{}
+	// A node that is busy with moves gets no further ones planned.
+	for _, partition := range state.Partitions {
+		if partition.Leaving == 0 {
+			continue
+		}
+		for _, id := range partition.ListReplicas() {
+			key := imbalance{ActionMoveReplica, id, id == partition.Leaving}
+			if startTime, found := previous[key]; found {
+				t.imbalanceTimes[key] = startTime
+			}
+		}
+	}
+	hasPersisted := func(key imbalance) bool {
+		startTime, found := previous[key]
+		if !found {
+			startTime = now
+		}
+		t.imbalanceTimes[key] = startTime
+		return now-startTime >= t.BalanceAfter
+	}
+	for _, action := range actions {
+		if action.IsBalancing {
+			hasSurplus, hasDeficit := hasPersisted(imbalance{action.Kind, action.FromID, true}), hasPersisted(imbalance{action.Kind, action.ToID, false})
+			if !hasSurplus && !hasDeficit {
+				continue
+			}
+		}
+		due = append(due, action)
+	}
+	return due
+}
