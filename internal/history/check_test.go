@@ -129,6 +129,9 @@ func TestCheckClassifiesHistories(t *testing.T) {
 		{"condition fails without cause", newHistory(
 			newCommit(1, 2, Operation{Kind: OperationRequire, Key: "x"}).withFailedKey("x")), AnomalyCondition},
 		{"condition fails", newHistory(writeX(), newCommit(3, 4, Operation{Kind: OperationRequire, Key: "x"}).withFailedKey("x")), valid},
+		{"condition fails after an aborted status", newHistory(
+			newCommit(1, 9, Operation{Kind: OperationRequire, Key: "x"}).withFailedKey("x").withOutcome(OutcomeAborted, abortedAt(2)),
+			newCommit(3, 4, newWrite("x", 1, "x1"))), valid},
 		{"absent key passes as present", newHistory(newCommit(1, 2, Operation{Kind: OperationRequirePresent, Key: "x"})), AnomalyCondition},
 
 		{"unknown commit takes effect late", newHistory(

@@ -68,6 +68,9 @@ func (c *checker) checkCounterRead(observed observation) {
 // All debits of a key have the same floor, so the sum is never below it.
 func (c *checker) checkFloor(history *keyHistory, debit addition) {
 	start, end := debit.transaction.Start, c.getAcknowledged(debit.transaction)
+	if !c.isCommitted(debit.transaction) {
+		end = debit.transaction.End
+	}
 	var lowestSum, highestSumAtEnd int64
 	for _, add := range history.adds {
 		if !c.isCommitted(add.transaction) || add.transaction.CommitStart > end {

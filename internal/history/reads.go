@@ -153,11 +153,13 @@ func (c *checker) checkCommittedRead(observed observation) {
 	}
 }
 
+// checkFailedCondition ends the interval with the commit call. One participant may
+// evaluate a condition after a status query has already reported the abort.
 func (c *checker) checkFailedCondition(required observation) {
 	if findLastWrite(required.earlier, required.history.key) != nil {
 		return
 	}
-	first, limit := required.history.findVisibleVersions(required.reader.Start, required.returned)
+	first, limit := required.history.findVisibleVersions(required.reader.Start, required.reader.End)
 	for index := first; index < limit; index++ {
 		if !required.matches(required.history.versions[index].value) {
 			return
