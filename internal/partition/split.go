@@ -90,6 +90,9 @@ func (l *leader) advanceSplit() {
 func (r *replica) applySplit(child *api.Descriptor, index uint64) {
 	h := r.host
 	h.Metrics.Increment(metrics.Splits)
+	// A snapshot in transit would replace the range from before the split, and so
+	// delete the child's rows.
+	r.cancelIncomingSnapshot()
 	// After a crash, the child's records are usable only if replay reaches the
 	// split, so its commit index must precede them in the log.
 	r.writeRecord(r.log.makeRecord(r.id, nil))
