@@ -24,6 +24,9 @@ const (
 	Credit Mode = 2
 	// Exclusive permits everything.
 	Exclusive = Shared | Credit
+
+	// modeCount is the length of an array that is indexed by mode.
+	modeCount = Exclusive + 1
 )
 
 func (m Mode) conflictsWith(other Mode) bool { return m|other == Exclusive }
@@ -47,8 +50,8 @@ func (l Lock) containsKey(key []byte) bool {
 
 func (l Lock) overlaps(other Lock) bool { return l.containsKey(other.Key) || other.containsKey(l.Key) }
 
-func (l Lock) conflictsWith(other Lock) bool {
-	return l.Mode.conflictsWith(other.Mode) && l.overlaps(other)
+func (l Lock) equals(other Lock) bool {
+	return l.Mode == other.Mode && l.IsRange == other.IsRange && bytes.Equal(l.Key, other.Key) && bytes.Equal(l.End, other.End)
 }
 
 // covers reports whether the range lock l contains all keys of other.
@@ -77,8 +80,10 @@ type Owner[T any] struct {
 	IsCommitting bool
 
 	holds  []*hold[T]
-	ranges []*rangeHold[T]
+	ranges []*rangeNode[T]
 	waiter *waiter[T]
+	// dependents are the waiters that are tested again when the locks are released.
+	dependents indexset.Set[*waiter[T]]
 }
 
 // IsOlderThan reports whether o wins a conflict with other.
@@ -112,7 +117,7 @@ func (o *Owner[T]) ListLocks() iter.Seq[Lock] {
 }
 
 // GetCover returns the smallest range lock that contains all held locks of
-// exactly the given mode. The owner must hold at least one.
+// exactly the given mode. IsRange is false if there are none.
 func (o *Owner[T]) GetCover(mode Mode) Lock {
 	cover := Lock{Mode: mode}
 	for held := range o.ListLocks() {
@@ -147,8 +152,8 @@ type entry[T any] struct {
 	key []byte
 	// Invariant: the holders are compatible, so several holders have one mode.
 	holders indexset.Set[*hold[T]]
-	// waiters is ordered oldest first.
-	waiters []*waiter[T]
+	// queue is nil without waiters.
+	queue *keyQueue[T]
 }
 
 // findHold searches whichever list is shorter, because both a hot key and a
@@ -173,29 +178,8 @@ type hold[T any] struct {
 	mode  Mode
 }
 
-type rangeHold[T any] struct {
-	indexset.Link
-	owner *Owner[T]
-	lock  Lock
-}
-
 // externalHold is a set of exclusive locks that is stored outside the table.
 type externalHold[T any] struct {
 	owner    *Owner[T]
 	overlaps func(Lock) bool
-}
-
-// waiter is a request for a lock, queued or about to be tested.
-type waiter[T any] struct {
-	indexset.Link
-	owner *Owner[T]
-	lock  Lock
-	// entry is nil for a range, and for an unqueued key without an entry.
-	entry *entry[T]
-	// isUpgrade marks an owner with weaker rights on the same keys. It bypasses
-	// the queue, whose members may be waiting for it.
-	isUpgrade bool
-	// isRead marks a request from CheckRead.
-	isRead  bool
-	isWoken bool
 }

@@ -2,22 +2,23 @@ package lock
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 
 	"github.com/google/btree"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/indexset"
 )
 
 // Table holds the locks of one partition.
 type Table[T any] struct {
-	entries      *btree.BTreeG[*entry[T]]
-	searchKey    entry[T]
-	ranges       indexset.Set[*rangeHold[T]]
-	externals    []externalHold[T]
-	keyWaiters   indexset.Set[*waiter[T]]
-	rangeWaiters indexset.Set[*waiter[T]]
+	entries   *btree.BTreeG[*entry[T]]
+	searchKey entry[T]
+	ranges    rangeIndex[T]
+	externals []externalHold[T]
+
+	rangeWaiters rangeIndex[T]
+	waiterCount  int
 	woken        []*waiter[T]
 }
 
@@ -41,8 +42,7 @@ func (t *Table[T]) Acquire(owner *Owner[T], lock Lock) bool {
 	if !lock.IsRange {
 		request.lock.Mode |= heldMode
 	}
-	if t.isBlocked(&request) {
-		t.enqueue(request)
+	if t.enqueueIfBlocked(&request) {
 		return false
 	}
 	t.grant(owner, request.lock, request.entry)
@@ -54,12 +54,7 @@ func (t *Table[T]) Acquire(owner *Owner[T], lock Lock) bool {
 // transaction, and otherwise queues owner as Acquire does. Only committing
 // owners block it, because the read is ordered before all others.
 func (t *Table[T]) CheckRead(owner *Owner[T], lock Lock) bool {
-	request := waiter[T]{owner: owner, lock: lock, entry: t.findEntry(lock), isRead: true}
-	if t.isBlocked(&request) {
-		t.enqueue(request)
-		return false
-	}
-	return true
+	return !t.enqueueIfBlocked(&waiter[T]{owner: owner, lock: lock, entry: t.findEntry(lock), isRead: true})
 }
 
 // Restore grants a lock that owner held under a previous leader.
@@ -90,11 +85,11 @@ func (t *Table[T]) ReleaseRedundant(owner *Owner[T], isRedundant func(Lock) bool
 		t.deleteIfUnused(held.entry)
 		return true
 	})
-	owner.ranges = slices.DeleteFunc(owner.ranges, func(held *rangeHold[T]) bool {
+	owner.ranges = slices.DeleteFunc(owner.ranges, func(held *rangeNode[T]) bool {
 		if !isRedundant(held.lock) {
 			return false
 		}
-		t.ranges.Remove(held)
+		t.ranges.remove(held)
 		return true
 	})
 }
@@ -117,64 +112,26 @@ func (t *Table[T]) Escalate(owner *Owner[T], mode Mode) bool {
 // ReleaseAll drops the locks and the queued request of owner.
 func (t *Table[T]) ReleaseAll(owner *Owner[T]) {
 	t.CancelWait(owner)
-	holds, ranges, externalCount := owner.holds, owner.ranges, len(t.externals)
-	owner.holds, owner.ranges = nil, nil
 	t.externals = slices.DeleteFunc(t.externals, func(held externalHold[T]) bool { return held.owner == owner })
-	for _, held := range ranges {
-		t.ranges.Remove(held)
+	for _, held := range owner.ranges {
+		t.ranges.remove(held)
 	}
-	for _, held := range holds {
+	for _, held := range owner.holds {
 		held.entry.holders.Remove(held)
-		t.wakeEntry(held.entry)
+		t.deleteIfUnused(held.entry)
 	}
-	if len(ranges) > 0 || len(t.externals) < externalCount {
-		t.wakeUnblocked(t.keyWaiters.Members())
-	}
-	t.wakeUnblocked(t.rangeWaiters.Members())
+	owner.holds, owner.ranges = nil, nil
+	t.retestDependents(&owner.dependents)
 }
 
-// CancelWait removes the queued request of owner, if any.
-func (t *Table[T]) CancelWait(owner *Owner[T]) {
-	request := owner.waiter
-	if request == nil {
-		return
-	}
-	owner.waiter = nil
-	if request.lock.IsRange {
-		t.rangeWaiters.Remove(request)
-		t.wakeUnblocked(t.keyWaiters.Members())
-	} else {
-		t.keyWaiters.Remove(request)
-		index := slices.Index(request.entry.waiters, request)
-		request.entry.waiters = slices.Delete(request.entry.waiters, index, index+1)
-		t.wakeEntry(request.entry)
-	}
-	t.wakeUnblocked(t.rangeWaiters.Members())
-}
-
-// PopWoken returns a queued owner that should try again, or nil.
-func (t *Table[T]) PopWoken() *Owner[T] {
-	for len(t.woken) > 0 {
-		request := t.woken[0]
-		t.woken[0], t.woken = nil, t.woken[1:]
-		request.isWoken = false
-		if request.owner.waiter == request {
-			return request.owner
+// ListBlockers yields the holders that the queued request of owner conflicts
+// with. An owner can occur more than once. The table must not change meanwhile.
+func (t *Table[T]) ListBlockers(owner *Owner[T]) iter.Seq[*Owner[T]] {
+	return func(yield func(*Owner[T]) bool) {
+		if owner.waiter != nil {
+			t.findHolder(owner.waiter, func(holder *Owner[T]) bool { return !yield(holder) })
 		}
 	}
-	return nil
-}
-
-// ListBlockers returns the holders that the queued request of owner conflicts
-// with. An owner can occur more than once.
-func (t *Table[T]) ListBlockers(owner *Owner[T]) (holders []*Owner[T]) {
-	if owner.waiter != nil {
-		t.findHolder(owner.waiter, func(holder *Owner[T]) bool {
-			holders = append(holders, holder)
-			return false
-		})
-	}
-	return holders
 }
 
 func (t *Table[T]) findEntry(lock Lock) *entry[T] {
@@ -193,7 +150,7 @@ func (t *Table[T]) addEntry(key []byte) *entry[T] {
 }
 
 func (t *Table[T]) deleteIfUnused(e *entry[T]) {
-	if e.holders.Len() == 0 && len(e.waiters) == 0 {
+	if e.holders.Len() == 0 && e.queue == nil {
 		t.entries.Delete(e)
 	}
 }
@@ -210,17 +167,7 @@ func (t *Table[T]) getMode(owner *Owner[T], lock Lock, e *entry[T]) Mode {
 
 func (t *Table[T]) grant(owner *Owner[T], lock Lock, e *entry[T]) {
 	if lock.IsRange {
-		// Consecutive pages of a scan extend one lock.
-		if count := len(owner.ranges); count > 0 {
-			last := &owner.ranges[count-1].lock
-			if last.Mode == lock.Mode && len(last.End) > 0 && bytes.Equal(last.End, lock.Key) {
-				last.End = lock.End
-				return
-			}
-		}
-		held := &rangeHold[T]{owner: owner, lock: lock}
-		t.ranges.Add(held)
-		owner.ranges = append(owner.ranges, held)
+		t.grantRange(owner, lock)
 		return
 	}
 	if e == nil {
@@ -234,122 +181,62 @@ func (t *Table[T]) grant(owner *Owner[T], lock Lock, e *entry[T]) {
 	owner.holds = append(owner.holds, held)
 }
 
-func (t *Table[T]) enqueue(request waiter[T]) {
-	owner, lock := request.owner, request.lock
-	if queued := owner.waiter; queued != nil && queued.isRead == request.isRead && queued.lock.Mode == lock.Mode &&
-		queued.lock.IsRange == lock.IsRange && bytes.Equal(queued.lock.Key, lock.Key) && bytes.Equal(queued.lock.End, lock.End) {
-		return
-	}
-	t.CancelWait(owner)
-	owner.waiter = &request
-	if lock.IsRange {
-		t.rangeWaiters.Add(&request)
-	} else {
-		if request.entry = t.findEntry(lock); request.entry == nil {
-			request.entry = t.addEntry(lock.Key)
+func (t *Table[T]) grantRange(owner *Owner[T], lock Lock) {
+	// Consecutive pages of a scan extend one lock.
+	if count := len(owner.ranges); count > 0 {
+		if last := owner.ranges[count-1]; last.lock.Mode == lock.Mode && len(last.lock.End) > 0 && bytes.Equal(last.lock.End, lock.Key) {
+			t.ranges.remove(last)
+			lock.Key, owner.ranges = last.lock.Key, owner.ranges[:count-1]
 		}
-		waiters := request.entry.waiters
-		index := len(waiters)
-		for index > 0 && owner.IsOlderThan(waiters[index-1].owner) {
-			index--
-		}
-		request.entry.waiters = slices.Insert(waiters, index, &request)
-		t.keyWaiters.Add(&request)
 	}
+	held := &rangeNode[T]{owner: owner, lock: lock}
+	t.ranges.add(held)
+	owner.ranges = append(owner.ranges, held)
 }
 
-// wakeEntry wakes the waiters for a key whose holders or queue have changed.
-func (t *Table[T]) wakeEntry(e *entry[T]) {
-	var queuedMode Mode
-	for _, request := range e.waiters {
-		if request.isUpgrade || request.isRead || queuedMode == 0 || !queuedMode.conflictsWith(request.lock.Mode) {
-			t.wakeIfUnblocked(request)
-		}
-		queuedMode |= request.lock.Mode
-	}
-	t.deleteIfUnused(e)
-}
-
-func (t *Table[T]) wakeUnblocked(requests []*waiter[T]) {
-	for _, request := range requests {
-		t.wakeIfUnblocked(request)
-	}
-}
-
-func (t *Table[T]) wakeIfUnblocked(request *waiter[T]) {
-	if !request.isWoken && !t.isBlocked(request) {
-		request.isWoken = true
-		t.woken = append(t.woken, request)
-	}
-}
-
-func (t *Table[T]) isBlocked(request *waiter[T]) bool {
-	return t.findHolder(request, func(*Owner[T]) bool { return true }) || t.isBehindOlderWaiter(request)
-}
-
-// findHolder calls accept for conflicting holders until it returns true.
-func (t *Table[T]) findHolder(request *waiter[T], accept func(*Owner[T]) bool) bool {
+// findHolder returns the first conflicting holder that satisfies accept, or nil.
+func (t *Table[T]) findHolder(request *waiter[T], accept func(*Owner[T]) bool) *Owner[T] {
 	canBlock := func(holder *Owner[T]) bool {
 		return holder != request.owner && (holder.IsCommitting || !request.isRead)
 	}
-	for _, held := range t.ranges.Members() {
-		if canBlock(held.owner) && held.lock.conflictsWith(request.lock) && accept(held.owner) {
-			return true
-		}
+	if holder := t.ranges.findConflict(request.lock, func(holder *Owner[T]) bool { return canBlock(holder) && accept(holder) }); holder != nil {
+		return holder
 	}
 	for _, held := range t.externals {
 		if canBlock(held.owner) && held.overlaps(request.lock) && accept(held.owner) {
-			return true
+			return held.owner
 		}
 	}
-	return t.findOverlappingEntry(request, func(e *entry[T]) bool {
-		for _, held := range e.holders.Members() {
+	return t.searchEntries(request, func(e *entry[T]) *Owner[T] {
+		// Recent holders come first, because they are likely to release last.
+		for _, held := range slices.Backward(e.holders.Members()) {
 			if !held.mode.conflictsWith(request.lock.Mode) {
 				break
 			}
 			if canBlock(held.owner) && accept(held.owner) {
-				return true
+				return held.owner
 			}
 		}
-		return false
+		return nil
 	})
 }
 
-func (t *Table[T]) isBehindOlderWaiter(request *waiter[T]) bool {
-	if request.isUpgrade || request.isRead {
-		return false
+// searchEntries calls search for the requested keys' entries until it returns an owner.
+func (t *Table[T]) searchEntries(request *waiter[T], search func(*entry[T]) *Owner[T]) (found *Owner[T]) {
+	if request.entry != nil {
+		return search(request.entry)
 	}
-	for _, queued := range t.rangeWaiters.Members() {
-		if queued.owner.IsOlderThan(request.owner) && queued.lock.conflictsWith(request.lock) {
-			return true
-		}
-	}
-	return t.keyWaiters.Len() > 0 && t.findOverlappingEntry(request, func(e *entry[T]) bool {
-		for _, queued := range e.waiters {
-			if !queued.owner.IsOlderThan(request.owner) {
-				break
-			}
-			if queued.lock.Mode.conflictsWith(request.lock.Mode) {
-				return e.findHold(request.owner) == nil
-			}
-		}
-		return false
-	})
-}
-
-// findOverlappingEntry calls accept for the requested keys' entries until it
-// returns true.
-func (t *Table[T]) findOverlappingEntry(request *waiter[T], accept func(*entry[T]) bool) (found bool) {
 	if !request.lock.IsRange {
-		return request.entry != nil && accept(request.entry)
+		return nil
 	}
 	end := request.lock.End
-	t.entries.AscendGreaterOrEqual(&entry[T]{key: request.lock.Key}, func(e *entry[T]) bool {
+	t.searchKey.key = request.lock.Key
+	t.entries.AscendGreaterOrEqual(&t.searchKey, func(e *entry[T]) bool {
 		if !api.IsBeforeEnd(e.key, end) {
 			return false
 		}
-		found = accept(e)
-		return !found
+		found = search(e)
+		return found == nil
 	})
 	return found
 }

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"slices"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -234,8 +235,14 @@ func (m *Manager) scheduleWound(c *context, delay time.Duration) {
 
 // woundBlockers aborts the younger holders that c waits for. A prepared holder
 // is resolved instead, which frees its locks at once if only its Finish was lost.
+//
+// Only the head of a queue does so. That breaks every deadlock, and keeps the work
+// from growing with the product of waiters and holders.
 func (m *Manager) woundBlockers(c *context) {
-	for _, holder := range m.locks.ListBlockers(&c.Owner) {
+	if m.locks.IsBehindWaiter(&c.Owner) {
+		return
+	}
+	for _, holder := range slices.Collect(m.locks.ListBlockers(&c.Owner)) {
 		isYounger := c.IsOlderThan(holder)
 		switch blocker := holder.Value; {
 		case blocker.state == statePrepared:

@@ -8,6 +8,7 @@
 package txn
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -262,10 +263,12 @@ func (m *Manager) handleListTransactions(call Call, list *api.ListTransactions) 
 			LockCount: uint32(c.GetLockCount()), WriteBytes: uint64(c.writes.byteCount + c.spilledBytes),
 		}
 		const maxBlockerCount = 16
-		blockers := slices.Compact(m.locks.ListBlockers(&c.Owner))
-		for _, blocker := range blockers[:min(maxBlockerCount, len(blockers))] {
-			info.BlockerIds = append(info.BlockerIds, blocker.ID[:])
+		for blocker := range m.locks.ListBlockers(&c.Owner) {
+			if info.BlockerIds = append(info.BlockerIds, blocker.ID[:]); len(info.BlockerIds) == maxBlockerCount {
+				break
+			}
 		}
+		info.BlockerIds = slices.CompactFunc(info.BlockerIds, bytes.Equal)
 		response.Transactions = append(response.Transactions, info)
 	}
 	call.Respond(response)
