@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 )
 
-// maxTimestamp leaves a partition's clock room to advance.
-const maxTimestamp = 3 << 61
+// maxOperationCount bounds the mutations and conditions of one request, which
+// execute in one turn of an event loop.
+const maxOperationCount = 1 << 17
 
 // ValidateKey checks key against the key limits.
 func ValidateKey(key []byte) error {
@@ -57,24 +60,31 @@ func (r *Request) Validate(partition *Descriptor) error {
 	case *Request_Commit:
 		check.checkCommit(body.Commit)
 	case *Request_Finish:
-		check.checkID(body.Finish.TransactionId)
-		if !body.Finish.Outcome.IsFinal() {
-			check.record(fmt.Errorf("finish has state %s, expected committed or aborted", body.Finish.Outcome.GetState()))
-		}
+		check.checkFinish(body.Finish)
 	case *Request_Status:
 		check.checkID(body.Status.TransactionId)
 	case *Request_Read:
 		check.checkReads(len(body.Read.Keys), body.Read.Range)
-		if body.Read.Timestamp < 0 || body.Read.Timestamp > maxTimestamp {
-			check.record(fmt.Errorf("timestamp is %d, expected 0 to %d", body.Read.Timestamp, int64(maxTimestamp)))
+		if body.Read.Timestamp < 0 {
+			check.record(fmt.Errorf("timestamp is %d, expected at least 0", body.Read.Timestamp))
 		}
 		for _, key := range body.Read.Keys {
 			check.checkRow(key, nil)
 		}
 	case *Request_Pin:
+		check.checkKnownFields(body.Pin)
 		check.checkTimeout(body.Pin.TimeoutMs)
+		if body.Pin.SnapshotId == 0 {
+			check.record(errors.New("snapshot ID is 0"))
+		}
+	case *Request_Unpin:
+		check.checkKnownFields(body.Unpin)
 	case *Request_Split:
+		check.checkKnownFields(body.Split)
 		check.record(ValidateKey(body.Split.Key))
+		if body.Split.ChildId == MetadataPartitionID {
+			check.record(fmt.Errorf("partition ID %d is reserved for the metadata partition", body.Split.ChildId))
+		}
 	case nil:
 		check.record(errors.New("request has no known body"))
 	}
@@ -91,6 +101,20 @@ type requestCheck struct {
 func (c *requestCheck) record(err error) {
 	if c.err == nil {
 		c.err = err
+	}
+}
+
+// checkKnownFields guards a message that is logged as it is. No size limit counts
+// its unknown fields, and a later version could give them a meaning.
+func (c *requestCheck) checkKnownFields(message proto.Message) {
+	if reflected := message.ProtoReflect(); len(reflected.GetUnknown()) > 0 {
+		c.record(fmt.Errorf("%s has %d bytes of unknown fields", reflected.Descriptor().Name(), len(reflected.GetUnknown())))
+	}
+}
+
+func (c *requestCheck) checkCount(name string, count, limit int) {
+	if count > limit {
+		c.record(fmt.Errorf("request has %d %s, expected at most %d", count, name, limit))
 	}
 }
 
@@ -116,9 +140,7 @@ func (c *requestCheck) checkRow(key, value []byte) {
 }
 
 func (c *requestCheck) checkReads(keyCount int, page *RangeRead) {
-	if keyCount > MaxPageRows {
-		c.record(fmt.Errorf("request reads %d keys, expected at most %d", keyCount, MaxPageRows))
-	}
+	c.checkCount("keys to read", keyCount, MaxPageRows)
 	if page == nil {
 		return
 	}
@@ -133,6 +155,7 @@ func (c *requestCheck) checkMutations(header *TransactionHeader, mutations []*Mu
 	c.checkID(header.GetId())
 	c.checkTimeout(header.GetTimeoutMs())
 	for _, mutation := range mutations {
+		c.checkKnownFields(mutation)
 		c.checkRow(mutation.Key, mutation.Value)
 		if mutation.Kind < 0 || mutation.Kind > lastKind {
 			c.record(fmt.Errorf("mutation kind %s is not allowed in this request", mutation.Kind))
@@ -142,6 +165,10 @@ func (c *requestCheck) checkMutations(header *TransactionHeader, mutations []*Mu
 
 func (c *requestCheck) checkStatement(statement *Statement) {
 	c.checkMutations(statement.Header, statement.Mutations, MutationKind_MUTATION_KIND_DELETE)
+	c.checkCount("operations", len(statement.Mutations), maxOperationCount)
+	if statement.Header.GetSequence() == 0 {
+		c.record(errors.New("sequence is 0, expected at least 1"))
+	}
 	c.checkReads(len(statement.Keys), statement.Range)
 	for _, read := range statement.Keys {
 		c.checkRow(read.Key, nil)
@@ -150,6 +177,8 @@ func (c *requestCheck) checkStatement(statement *Statement) {
 
 func (c *requestCheck) checkCommit(commit *Commit) {
 	c.checkMutations(commit.Header, commit.Mutations, MutationKind_MUTATION_KIND_ADD)
+	c.checkCount("operations", len(commit.Mutations)+len(commit.Conditions), maxOperationCount)
+	c.checkCount("participants", len(commit.Participants), MaxParticipants)
 	for _, condition := range commit.Conditions {
 		c.checkRow(condition.Key, condition.Value)
 		if condition.Kind < 0 || condition.Kind > ConditionKind_CONDITION_KIND_EQUAL {
@@ -165,9 +194,32 @@ func (c *requestCheck) checkCommit(commit *Commit) {
 		if count := len(commit.Mutations) + len(commit.Conditions); count > 0 {
 			c.record(fmt.Errorf("read-only commit has %d mutations and conditions", count))
 		}
-	case len(commit.Participants) > MaxParticipants:
-		c.record(fmt.Errorf("commit has %d participants, expected at most %d", len(commit.Participants), MaxParticipants))
 	case !slices.Contains(commit.Participants, home) || !slices.Contains(commit.Participants, c.partition.Id):
 		c.record(fmt.Errorf("participants %v omit home partition %d or partition %d", commit.Participants, home, c.partition.Id))
+	case slices.Contains(commit.Participants, 0) || hasDuplicate(commit.Participants):
+		c.record(fmt.Errorf("participants %v contain a duplicate or partition 0", commit.Participants))
+	}
+}
+
+func hasDuplicate(ids []uint64) bool {
+	for index, id := range ids {
+		if slices.Contains(ids[:index], id) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *requestCheck) checkFinish(finish *Finish) {
+	c.checkID(finish.TransactionId)
+	outcome := finish.Outcome
+	if !outcome.IsFinal() {
+		c.record(fmt.Errorf("finish has state %s, expected committed or aborted", outcome.GetState()))
+		return
+	}
+	c.checkKnownFields(outcome)
+	c.checkCount("participants", len(outcome.Participants), MaxParticipants)
+	if len(outcome.Key) > 0 {
+		c.record(ValidateKey(outcome.Key))
 	}
 }
