@@ -48,7 +48,7 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 		p.saveOutcome(body.Commit.Id, &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED, Timestamp: effects.Timestamp})
 	case *api.Command_Prepare:
 		effects.Timestamp = p.assignTimestamp(body.Prepare)
-		p.prepared[api.TransactionID(body.Prepare.Id)] = &Prepared{Record: body.Prepare, Time: now}
+		p.addPrepared(&Prepared{Record: body.Prepare, Time: now})
 	case *api.Command_Finish:
 		p.applyFinish(body.Finish)
 	case *api.Command_Spill:
@@ -107,10 +107,9 @@ func (p *Partition) applyFinish(finish *api.Finish) {
 	} else {
 		p.discardProvisional(id[:])
 	}
-	if prepared != nil && prepared.isStored {
-		p.store.delete(p.makeKey(kindPrepared, id[:]))
+	if prepared != nil {
+		p.removePrepared(prepared)
 	}
-	delete(p.prepared, id)
 	p.saveOutcome(id[:], outcome)
 }
 

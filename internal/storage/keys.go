@@ -19,7 +19,7 @@ const (
 	prefixRow        = 'r' // table, key: the current value
 	prefixState      = 's' // partition ID: api.PartitionState
 	prefixTombstone  = 't' // partition ID: the api.Descriptor that removed the replica
-	prefixUndo       = 'u' // table, escaped key, sequence: api.UndoRecord
+	prefixUndo       = 'u' // table, escaped key, clock, closed timestamp, sequence: api.UndoRecord
 )
 
 // The kinds of key under prefixPartition.
@@ -61,8 +61,24 @@ func makeUndoPrefix(table byte, key []byte) []byte {
 	return slices.Concat([]byte{prefixUndo, table}, bytes.ReplaceAll(key, []byte{0}, []byte{0, 1}), []byte{0, 0})
 }
 
-// trimUndoSequence returns the prefix that all undo records of a key share.
-func trimUndoSequence(undoKey []byte) []byte { return undoKey[:len(undoKey)-8] }
+// makeUndoKey appends the partition's state at the time of a write. None of the
+// three numbers ever decreases, so the records of a key are in the order applied.
+func makeUndoKey(prefix []byte, clock, closedTimestamp int64, sequence uint64) []byte {
+	key := slices.Grow(slices.Clip(prefix), undoSuffixLength)
+	for _, number := range [...]uint64{uint64(clock), uint64(closedTimestamp), sequence} {
+		key = binary.BigEndian.AppendUint64(key, number)
+	}
+	return key
+}
+
+const undoSuffixLength = 3 * 8
+
+// getUndoPrefix returns the prefix that all undo records of a key share.
+func getUndoPrefix(undoKey []byte) []byte { return undoKey[:len(undoKey)-undoSuffixLength] }
+
+func getUndoClosedTimestamp(undoKey []byte) int64 {
+	return int64(binary.BigEndian.Uint64(undoKey[len(undoKey)-2*8:]))
+}
 
 func decodeUndoPrefix(prefix []byte) []byte {
 	return bytes.ReplaceAll(prefix[2:len(prefix)-2], []byte{0, 1}, []byte{0})

@@ -2,7 +2,9 @@ package storage
 
 import (
 	"bytes"
-	"maps"
+	"cmp"
+	"container/list"
+	"iter"
 	"slices"
 	"time"
 
@@ -26,6 +28,8 @@ type Partition struct {
 	id       uint64
 	table    byte
 	prepared map[api.TransactionID]*Prepared
+	// prepareOrder holds the values of prepared by ascending timestamp.
+	prepareOrder list.List
 	// handoffChunks is the handoff. The engine has State.HandoffChunkCount of them.
 	handoffChunks [][]byte
 	isModified    bool
@@ -37,6 +41,7 @@ type Prepared struct {
 	// Time is when this process applied or loaded the record.
 	Time     time.Duration
 	isStored bool
+	element  *list.Element
 }
 
 // newState returns the state of a new partition. It starts after entry 1, so a
@@ -61,10 +66,14 @@ func (s *Store) newPartition(state *api.PartitionState, now time.Duration) *Part
 func (s *Store) Load(partitionID uint64, now time.Duration) *Partition {
 	encoded, _ := s.engine.Get(makeIDKey(prefixState, partitionID))
 	p := s.newPartition(api.MustUnmarshal(encoded, &api.PartitionState{}), now)
+	var records []*api.TransactionRecord
 	visitValues(s.engine, p.makeKey(kindPrepared, nil), func(value []byte) {
-		record := api.MustUnmarshal(value, &api.TransactionRecord{})
-		p.prepared[api.TransactionID(record.Id)] = &Prepared{Record: record, Time: now, isStored: true}
+		records = append(records, api.MustUnmarshal(value, &api.TransactionRecord{}))
 	})
+	slices.SortFunc(records, func(a, b *api.TransactionRecord) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
+	for _, record := range records {
+		p.addPrepared(&Prepared{Record: record, Time: now, isStored: true})
+	}
 	visitValues(s.engine, p.makeKey(kindHandoff, nil), func(value []byte) {
 		p.handoffChunks = append(p.handoffChunks, bytes.Clone(value))
 	})
@@ -100,12 +109,25 @@ func (p *Partition) saveState() {
 	p.isModified = false
 	p.saveHandoff()
 	p.store.set(makeIDKey(prefixState, p.id), api.MustMarshal(p.State))
-	for _, prepared := range p.prepared {
+	for prepared := range p.ListPrepared() {
 		if !prepared.isStored {
 			prepared.isStored = true
 			p.store.set(p.makeKey(kindPrepared, prepared.Record.Id), api.MustMarshal(prepared.Record))
 		}
 	}
+}
+
+func (p *Partition) addPrepared(prepared *Prepared) {
+	p.prepared[api.TransactionID(prepared.Record.Id)] = prepared
+	prepared.element = p.prepareOrder.PushBack(prepared)
+}
+
+func (p *Partition) removePrepared(prepared *Prepared) {
+	if prepared.isStored {
+		p.store.delete(p.makeKey(kindPrepared, prepared.Record.Id))
+	}
+	delete(p.prepared, api.TransactionID(prepared.Record.Id))
+	p.prepareOrder.Remove(prepared.element)
 }
 
 // GetPrepared returns the prepare record of id, or nil.
@@ -114,11 +136,24 @@ func (p *Partition) GetPrepared(id api.TransactionID) *Prepared { return p.prepa
 // GetPreparedCount returns the number of prepared transactions.
 func (p *Partition) GetPreparedCount() int { return len(p.prepared) }
 
-// ListPrepared returns the prepared transactions, earliest start time first.
-func (p *Partition) ListPrepared() []*Prepared {
-	return slices.SortedFunc(maps.Values(p.prepared), func(a, b *Prepared) int {
-		return bytes.Compare(a.Record.Id, b.Record.Id)
-	})
+// ListPrepared yields the prepared transactions, lowest timestamp first.
+func (p *Partition) ListPrepared() iter.Seq[*Prepared] {
+	return func(yield func(*Prepared) bool) {
+		for element := p.prepareOrder.Front(); element != nil; element = element.Next() {
+			if !yield(element.Value.(*Prepared)) {
+				return
+			}
+		}
+	}
+}
+
+// GetClosedTimestamp returns the timestamp at and below which no further
+// transaction can commit. It never decreases.
+func (p *Partition) GetClosedTimestamp() int64 {
+	if first := p.prepareOrder.Front(); first != nil {
+		return first.Value.(*Prepared).Record.Timestamp - 1
+	}
+	return p.State.Clock
 }
 
 // GetOutcome returns the recorded outcome of id, or nil.

@@ -31,15 +31,14 @@ func (p *Partition) GetOwner(id []byte) *api.ProvisionalOwner {
 // HasUnpromotedWrites reports whether committed provisional writes exist.
 func (p *Partition) HasUnpromotedWrites() bool { return p.getOldestCommittedOwner() != nil }
 
-// HasProvisionalKey reports whether transaction id has a provisional write on key.
-func (p *Partition) HasProvisionalKey(id, key []byte) bool {
-	return p.getProvisional(p.GetOwner(id), key) != nil
+// HasProvisionalKey reports whether owner has a write on key.
+func (p *Partition) HasProvisionalKey(owner *api.ProvisionalOwner, key []byte) bool {
+	return p.getProvisional(owner, key) != nil
 }
 
-// HasProvisionalRange reports whether transaction id has a provisional write in
-// [start, end).
-func (p *Partition) HasProvisionalRange(id, start, end []byte) bool {
-	span, ok := p.makeProvisionalSpan(p.GetOwner(id), start, end)
+// HasProvisionalRange reports whether owner has a write in [start, end).
+func (p *Partition) HasProvisionalRange(owner *api.ProvisionalOwner, start, end []byte) bool {
+	span, ok := p.makeProvisionalSpan(owner, start, end)
 	if !ok {
 		return false
 	}
@@ -64,9 +63,6 @@ func (p *Partition) makeProvisionalKey(id, key []byte) []byte {
 // makeProvisionalSpan returns the engine keys of owner's writes in [start, end),
 // or false if there can be none.
 func (p *Partition) makeProvisionalSpan(owner *api.ProvisionalOwner, start, end []byte) (engine.Span, bool) {
-	if owner == nil {
-		return engine.Span{}, false
-	}
 	bounds := api.Descriptor{Start: owner.FirstKey, End: api.GetKeySuccessor(owner.LastKey)}
 	start, end = bounds.ClampRange(start, end)
 	span := engine.Span{Start: p.makeProvisionalKey(owner.Id, start), End: p.makeProvisionalKey(owner.Id, end)}
@@ -74,7 +70,7 @@ func (p *Partition) makeProvisionalSpan(owner *api.ProvisionalOwner, start, end 
 }
 
 func (p *Partition) getProvisional(owner *api.ProvisionalOwner, key []byte) *api.Mutation {
-	if owner == nil || bytes.Compare(key, owner.FirstKey) < 0 || bytes.Compare(key, owner.LastKey) > 0 {
+	if bytes.Compare(key, owner.FirstKey) < 0 || bytes.Compare(key, owner.LastKey) > 0 {
 		return nil
 	}
 	encoded, found := p.store.get(p.makeProvisionalKey(owner.Id, key))

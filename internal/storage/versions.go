@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -23,7 +22,7 @@ func (p *Partition) writeRow(write *api.Mutation, timestamp int64) {
 	}
 	if len(p.State.Pins) > 0 {
 		p.State.UndoSequence++
-		undoKey := binary.BigEndian.AppendUint64(makeUndoPrefix(p.table, write.Key), p.State.UndoSequence)
+		undoKey := makeUndoKey(makeUndoPrefix(p.table, write.Key), p.State.Clock, p.GetClosedTimestamp(), p.State.UndoSequence)
 		p.store.set(undoKey, api.MustMarshal(&api.UndoRecord{Timestamp: timestamp, Previous: previous, Delta: write.Delta}))
 	}
 	switch {
@@ -107,7 +106,7 @@ func (p *Partition) trimUndoRecords(maxCount int) {
 	var neededPrefix []byte
 	for count := 0; iterator.Next(); count++ {
 		key := iterator.Key()
-		isNeeded := bytes.Equal(trimUndoSequence(key), neededPrefix)
+		isNeeded := bytes.Equal(getUndoPrefix(key), neededPrefix)
 		switch {
 		case count >= maxCount && isNeeded:
 			p.State.UndoCursor = makePrefixSpan(neededPrefix).End
@@ -117,38 +116,69 @@ func (p *Partition) trimUndoRecords(maxCount int) {
 			return
 		case isNeeded:
 		case len(p.State.Pins) > 0 && api.MustUnmarshal(iterator.Value(), &api.UndoRecord{}).Timestamp > p.State.Pins[0].Timestamp:
-			neededPrefix = bytes.Clone(trimUndoSequence(key))
+			neededPrefix = bytes.Clone(getUndoPrefix(key))
 		default:
 			p.store.delete(key)
 		}
 	}
 }
 
-// newUndoSource yields the value as of timestamp of each key in [start, end)
-// that was written later.
-func (p *Partition) newUndoSource(start, end []byte, timestamp int64) *source {
-	iterator := p.store.newIterator(p.makeUndoSpan(start, end))
-	hasRecord := iterator.Next()
-	result := &source{close: iterator.Close}
-	result.advance = func() bool {
-		for hasRecord {
-			prefix := bytes.Clone(trimUndoSequence(iterator.Key()))
-			var value *api.Value
-			for ; hasRecord && bytes.Equal(trimUndoSequence(iterator.Key()), prefix); hasRecord = iterator.Next() {
-				record := api.MustUnmarshal(iterator.Value(), &api.UndoRecord{})
-				if value == nil && record.Timestamp > timestamp {
-					value = record.Previous
-				} else if value != nil && record.Timestamp <= timestamp {
-					// Only credits are applied out of timestamp order.
-					value = &api.Value{Found: true, Value: addCredit(value.Value, record.Delta)}
-				}
-			}
-			if value != nil {
-				result.key, result.value, result.isDeleted = decodeUndoPrefix(prefix), value.Value, !value.Found
-				return true
-			}
+// undoCursor moves forward through undo records.
+type undoCursor struct {
+	store     *Store
+	end       []byte
+	iterator  engine.Iterator
+	hasRecord bool
+}
+
+// seek moves to the first record at or after key. A hot row has very many records,
+// so beyond a few steps it opens a new iterator.
+func (c *undoCursor) seek(key []byte) {
+	const maxStepCount = 8
+	for stepCount := 0; c.hasRecord && bytes.Compare(c.iterator.Key(), key) < 0; stepCount++ {
+		if stepCount == maxStepCount {
+			c.iterator.Close()
+			c.iterator = c.store.newIterator(engine.Span{Start: key, End: c.end})
 		}
-		return false
+		c.hasRecord = c.iterator.Next()
+	}
+}
+
+// readValue returns the value as of timestamp of the key with prefix, or nil if it
+// was not written later. It moves to the next key.
+func (c *undoCursor) readValue(prefix []byte, timestamp int64) (value *api.Value) {
+	c.seek(makeUndoKey(prefix, timestamp, 0, 0))
+	for ; c.hasRecord && bytes.Equal(getUndoPrefix(c.iterator.Key()), prefix); c.hasRecord = c.iterator.Next() {
+		if value != nil && getUndoClosedTimestamp(c.iterator.Key()) > timestamp {
+			c.seek(makePrefixSpan(prefix).End)
+			break
+		}
+		record := api.MustUnmarshal(c.iterator.Value(), &api.UndoRecord{})
+		if value == nil && record.Timestamp > timestamp {
+			value = record.Previous
+		} else if value != nil && record.Timestamp <= timestamp {
+			// Only credits are applied out of timestamp order.
+			value = &api.Value{Found: true, Value: addCredit(value.Value, record.Delta)}
+		}
+	}
+	return value
+}
+
+// newUndoSource yields each key in [start, end) that has undo records, with its
+// value as of timestamp if it was written later.
+func (p *Partition) newUndoSource(start, end []byte, timestamp int64) *source {
+	span := p.makeUndoSpan(start, end)
+	cursor := &undoCursor{store: p.store, end: span.End, iterator: p.store.newIterator(span)}
+	cursor.hasRecord = cursor.iterator.Next()
+	result := &source{close: func() { cursor.iterator.Close() }}
+	result.advance = func() bool {
+		if !cursor.hasRecord {
+			return false
+		}
+		prefix := bytes.Clone(getUndoPrefix(cursor.iterator.Key()))
+		value := cursor.readValue(prefix, timestamp)
+		result.key, result.value, result.isDeleted, result.isUnchanged = decodeUndoPrefix(prefix), value.GetValue(), !value.GetFound(), value == nil
+		return true
 	}
 	return result
 }

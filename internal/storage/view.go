@@ -41,7 +41,7 @@ func (p *Partition) Get(view View, key []byte) *api.Value {
 	if view.Timestamp != 0 {
 		undo := p.newUndoSource(key, api.GetKeySuccessor(key), view.Timestamp)
 		defer undo.close()
-		if undo.advance() {
+		if undo.advance() && !undo.isUnchanged {
 			return &api.Value{Found: !undo.isDeleted, Value: undo.value}
 		}
 	}
@@ -83,7 +83,12 @@ func (p *Partition) Scan(view View, page *api.RangeRead, buffered []*api.Mutatio
 		if len(rows) == rowLimit || pageBytes >= api.MaxPageBytes || visitedCount == maxVisitedKeys {
 			return rows, api.GetKeySuccessor(key)
 		}
-		first := slices.MinFunc(sources, func(a, b *source) int { return bytes.Compare(a.key, b.key) })
+		first := sources[0]
+		for _, other := range sources[1:] {
+			if order := bytes.Compare(other.key, first.key); order < 0 || order == 0 && first.isUnchanged {
+				first = other
+			}
+		}
 		key = bytes.Clone(first.key)
 		if !first.isDeleted {
 			rows = append(rows, &api.Row{Key: key, Value: bytes.Clone(first.value)})
@@ -98,8 +103,10 @@ func (p *Partition) Scan(view View, page *api.RangeRead, buffered []*api.Mutatio
 type source struct {
 	key, value []byte
 	isDeleted  bool
-	advance    func() bool
-	close      func()
+	// isUnchanged leaves the key to the sources of lower precedence.
+	isUnchanged bool
+	advance     func() bool
+	close       func()
 }
 
 func (s *source) setWrite(write *api.Mutation) {

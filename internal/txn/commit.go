@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -192,19 +193,25 @@ func (m *Manager) end(c *context, outcome *api.Outcome) {
 		call.Respond(&api.Response{Outcome: outcome})
 	}
 	c.observers = nil
-	for _, callback := range c.endCallbacks {
-		callback()
+	if c.isFence {
+		m.fenceCount--
+		m.ownFenceCount--
 	}
+	m.resumeSnapshotWaiters()
 	if c.spilledBytes > 0 {
 		m.startCleanup()
 	}
 }
 
-func (m *Manager) handleFinish(finish *api.Finish) {
+func (m *Manager) handleFinish(call Call, finish *api.Finish) {
 	id, outcome := api.TransactionID(finish.TransactionId), finish.Outcome
 	c := m.contextsByID[id]
 	switch {
 	case c != nil && c.state == statePrepared:
+		if err := m.checkOutcome(c, outcome); err != nil {
+			call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "%v", err))
+			return
+		}
 		m.finish(c, outcome)
 	case outcome.IsCommitted():
 	case c == nil:
@@ -219,4 +226,22 @@ func (m *Manager) handleFinish(finish *api.Finish) {
 			m.forget(c)
 		}
 	}
+	call.Respond(&api.Response{})
+}
+
+// checkOutcome refuses a commit that cannot be that of prepared transaction c.
+// Resolution then finds the true one.
+func (m *Manager) checkOutcome(c *context, outcome *api.Outcome) error {
+	if !outcome.IsCommitted() {
+		return nil
+	}
+	if low, high := m.partition.GetPrepared(c.ID).Record.Timestamp, m.getMaxTimestamp(); outcome.Timestamp < low || outcome.Timestamp > high {
+		return fmt.Errorf("commit timestamp is %d, expected %d to %d", outcome.Timestamp, low, high)
+	}
+	// The home keeps the outcome for the listed participants only.
+	isOmitted := func(partitionID uint64) bool { return !slices.Contains(outcome.Participants, partitionID) }
+	if c.ID.HomePartitionID() == m.id && slices.ContainsFunc(c.participants, isOmitted) {
+		return fmt.Errorf("participants are %v, expected all of %v", outcome.Participants, c.participants)
+	}
+	return nil
 }

@@ -69,9 +69,9 @@ type context struct {
 	participants []uint64
 	// observers await the next record of the transaction.
 	observers []Call
-	// endCallbacks run after the outcome is applied.
-	endCallbacks []func()
-	resolution   *resolution
+	// isFence marks a context that only logs a refusal, and is part of fenceCount.
+	isFence    bool
+	resolution *resolution
 }
 
 func (c *context) getStateName() string {

@@ -56,7 +56,7 @@ func (m *Manager) HasRecentContext(maxAge time.Duration) bool {
 // CanSplit reports whether no transaction has prepared or provisional state,
 // which a split could not divide.
 func (m *Manager) CanSplit() bool {
-	return len(m.partition.State.Owners) == 0 && !slices.ContainsFunc(m.contexts.Members(), func(c *context) bool {
+	return len(m.partition.State.Owners)+m.partition.GetPreparedCount() == 0 && !slices.ContainsFunc(m.contexts.Members(), func(c *context) bool {
 		return c.spilledBytes > 0 || c.hasRecord() && len(c.participants) > 1
 	})
 }
@@ -162,7 +162,7 @@ func (m *Manager) restoreLocks(c *context, writes []*api.Mutation, locks []*api.
 }
 
 func (m *Manager) restorePrepared() {
-	for _, prepared := range m.partition.ListPrepared() {
+	for prepared := range m.partition.ListPrepared() {
 		record := prepared.Record
 		c := m.addContext(api.TransactionID(record.Id), record.Priority)
 		c.state, c.IsCommitting, c.participants = statePrepared, true, record.Participants

@@ -32,6 +32,9 @@ const (
 	abandonedDelay = 2 * time.Second
 	// sweepInterval spaces the checks of all contexts' deadlines.
 	sweepInterval = 500 * time.Millisecond
+	// maxClockLead is how far a client's timestamp may move a partition's clock past
+	// the wall clock. It exceeds any skew, and keeps the clock from overflowing.
+	maxClockLead = 100 * 365 * 24 * time.Hour
 )
 
 // Settings are the thresholds of a Manager.
@@ -122,6 +125,14 @@ type Manager struct {
 	// so that a late first statement does not open them again.
 	ended [2]map[api.TransactionID]struct{}
 
+	// waitingReadCount counts the reads and pins that wait for prepared transactions.
+	waitingReadCount int
+	// snapshotWaiters are those of them that wait for a timestamp to close, in
+	// ascending order of it.
+	snapshotWaiters []snapshotWaiter
+	// pendingPinCount counts the pins that are proposed and not yet applied.
+	pendingPinCount int
+
 	sweepTime time.Duration
 	cleanup   cleanupState
 	export    handoffExport
@@ -172,8 +183,7 @@ func (m *Manager) Handle(call Call) {
 	case *api.Request_Commit:
 		m.handleTransactional(call, body.Commit.Header)
 	case *api.Request_Finish:
-		m.handleFinish(body.Finish)
-		call.Respond(&api.Response{})
+		m.handleFinish(call, body.Finish)
 	case *api.Request_Status:
 		m.handleStatus(call, body.Status)
 	case *api.Request_Read:
@@ -290,6 +300,11 @@ func (m *Manager) unlessFrozen(callback func()) func() {
 			m.runWoken()
 		}
 	}
+}
+
+// getMaxTimestamp returns the highest timestamp that is accepted from a client.
+func (m *Manager) getMaxTimestamp() int64 {
+	return max(m.partition.State.Clock, m.Runtime.GetWallTime()+int64(maxClockLead))
 }
 
 // shedIfLoaded answers call with an overload error if the load reaches threshold.

@@ -14,6 +14,10 @@ const (
 	maxCreditBalance = 1 << 62
 )
 
+// maxAddedBytes bounds the values that one commit's additions rewrite. With its
+// other writes and locks, its log entry then fits in api.MaxPeerMessageBytes.
+const maxAddedBytes = 16 << 20
+
 // lockCommit acquires the locks of commit's conditions and mutations.
 func (m *Manager) lockCommit(c *context, commit *api.Commit) bool {
 	var written writeSet
@@ -56,6 +60,7 @@ func (m *Manager) evaluateCommit(c *context, commit *api.Commit) *api.Outcome {
 			return newKeyAbort(api.AbortCause_ABORT_CAUSE_CONDITION_FAILED, condition.Key)
 		}
 	}
+	addedBytes := 0
 	for _, mutation := range commit.Mutations {
 		if mutation.Kind != api.MutationKind_MUTATION_KIND_ADD {
 			c.writes.put(mutation)
@@ -67,7 +72,7 @@ func (m *Manager) evaluateCommit(c *context, commit *api.Commit) *api.Outcome {
 		}
 		balance, suffix, ok := parseBalance(m.readKey(c, mutation.Key))
 		sum := balance + mutation.Delta
-		if !ok || (sum < balance) != (mutation.Delta < 0) {
+		if addedBytes += len(suffix); !ok || (sum < balance) != (mutation.Delta < 0) || addedBytes > maxAddedBytes {
 			return newKeyAbort(api.AbortCause_ABORT_CAUSE_INVALID_ADD, mutation.Key)
 		}
 		if mutation.Floor != nil && sum < *mutation.Floor {

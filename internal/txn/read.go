@@ -1,14 +1,22 @@
 package txn
 
 import (
+	"slices"
+	"sort"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/lock"
 	"github.com/handoffdb/handoffdb/internal/metrics"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
-// maxPinCount bounds the pins of a partition, which are part of its state record.
-const maxPinCount = 1024
+const (
+	// maxPinCount bounds the pins of a partition, which are part of its state record.
+	maxPinCount = 1024
+	// maxWaitingReadCount bounds the reads and pins that wait on one partition. They
+	// are resent for as long as another participant is unavailable.
+	maxWaitingReadCount = 4096
+)
 
 func (m *Manager) handleRead(call Call, read *api.Read) {
 	switch {
@@ -18,8 +26,16 @@ func (m *Manager) handleRead(call Call, read *api.Read) {
 	default:
 		c := newContext(api.TransactionID{}, m.Runtime.GetWallTime())
 		c.call = call
-		m.execute(c)
+		m.waitingReadCount++
+		if m.execute(c); c.call != nil && m.waitingReadCount > maxWaitingReadCount {
+			m.waitingReadCount--
+			m.shedWaitingRead(m.takeCall(c))
+		}
 	}
+}
+
+func (m *Manager) shedWaitingRead(call Call) {
+	m.shed(call, "too many reads wait for the partition's prepared transactions")
 }
 
 // executeRead serves a read outside a transaction. It takes no locks: it reads at
@@ -37,6 +53,7 @@ func (m *Manager) executeRead(c *context, read *api.Read) {
 		}
 	}
 	m.Metrics.Increment(metrics.Reads)
+	m.waitingReadCount--
 	call := m.takeCall(c)
 	m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{Result: result}) })
 }
@@ -53,39 +70,52 @@ func (m *Manager) readView(view storage.View, read *api.Read) *api.ReadResult {
 // the timestamp and no earlier prepare is pending, those versions never change.
 func (m *Manager) readSnapshot(call Call, read *api.Read) {
 	retry := m.unlessFrozen(func() { m.readSnapshot(call, read) })
-	pin := m.partition.GetPin(read.SnapshotId)
+	pin, timestamp := m.partition.GetPin(read.SnapshotId), max(read.Timestamp, 1)
 	switch {
 	case pin == nil:
 		m.replica.ConfirmLeadership(func() {
 			call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_SNAPSHOT_EXPIRED, "partition %d has no pin for snapshot %x", m.id, read.SnapshotId))
 		})
-	case read.Timestamp < pin.Timestamp:
-		call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "timestamp %d is below the pin at %d", read.Timestamp, pin.Timestamp))
-	case m.partition.State.Clock < max(read.Timestamp, 1):
-		m.propose(&api.Command{Body: &api.Command_AdvanceClock{AdvanceClock: max(read.Timestamp, 1)}}, func(storage.Effects) { retry() })
-	case !m.waitForPrepared(read.Timestamp, retry):
+	case read.Timestamp < pin.Timestamp || read.Timestamp > m.getMaxTimestamp():
+		call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID,
+			"timestamp is %d, expected %d to %d", read.Timestamp, pin.Timestamp, m.getMaxTimestamp()))
+	case m.partition.State.Clock < timestamp:
+		m.propose(&api.Command{Body: &api.Command_AdvanceClock{AdvanceClock: timestamp}}, func(storage.Effects) { retry() })
+	case !m.waitUntilClosed(call, timestamp, retry):
 		m.Metrics.Increment(metrics.SnapshotReads)
-		call.Respond(&api.Response{Result: m.readView(storage.View{Timestamp: max(read.Timestamp, 1)}, read)})
+		call.Respond(&api.Response{Result: m.readView(storage.View{Timestamp: timestamp}, read)})
 	}
 }
 
-// waitForPrepared reports whether transactions are prepared at or before
-// timestamp and, if so, calls done after they have all ended.
-func (m *Manager) waitForPrepared(timestamp int64, done func()) (isWaiting bool) {
-	pendingCount := 0
-	for _, prepared := range m.partition.ListPrepared() {
-		if prepared.Record.Timestamp > timestamp {
-			continue
-		}
-		pendingCount++
-		c := m.contextsByID[api.TransactionID(prepared.Record.Id)]
-		c.endCallbacks = append(c.endCallbacks, func() {
-			if pendingCount--; pendingCount == 0 {
-				done()
-			}
-		})
+// snapshotWaiter is a snapshot read or a pin that waits for prepared transactions.
+type snapshotWaiter struct {
+	timestamp int64
+	resume    func()
+}
+
+// waitUntilClosed reports whether transactions are prepared at or before timestamp.
+// If so, it calls resume after they have all ended, or sheds call.
+func (m *Manager) waitUntilClosed(call Call, timestamp int64, resume func()) (isOpen bool) {
+	switch {
+	case timestamp <= m.partition.GetClosedTimestamp():
+		return false
+	case m.waitingReadCount >= maxWaitingReadCount:
+		m.shedWaitingRead(call)
+	default:
+		m.waitingReadCount++
+		index := sort.Search(len(m.snapshotWaiters), func(index int) bool { return m.snapshotWaiters[index].timestamp > timestamp })
+		m.snapshotWaiters = slices.Insert(m.snapshotWaiters, index, snapshotWaiter{timestamp, resume})
 	}
-	return pendingCount > 0
+	return true
+}
+
+func (m *Manager) resumeSnapshotWaiters() {
+	for len(m.snapshotWaiters) > 0 && m.snapshotWaiters[0].timestamp <= m.partition.GetClosedTimestamp() {
+		resume := m.snapshotWaiters[0].resume
+		m.snapshotWaiters[0], m.snapshotWaiters = snapshotWaiter{}, m.snapshotWaiters[1:]
+		m.waitingReadCount--
+		resume()
+	}
 }
 
 // handlePin waits for the prepared transactions, because one of them may be
@@ -94,19 +124,25 @@ func (m *Manager) handlePin(call Call, pin *api.Pin) {
 	if m.rejectIfSplit(call) || m.shedIfLoaded(call, LoadHigh) {
 		return
 	}
-	if len(m.partition.State.Pins) >= maxPinCount {
+	if len(m.partition.State.Pins)+m.pendingPinCount >= maxPinCount {
 		m.shed(call, "the partition has too many open snapshots")
 		return
 	}
+	m.pendingPinCount++
 	m.propose(&api.Command{Body: &api.Command_Pin{Pin: pin}}, func(storage.Effects) {
+		m.pendingPinCount--
 		respond := func() { call.Respond(&api.Response{Timestamp: m.partition.State.Clock}) }
-		if !m.waitForPrepared(m.partition.State.Clock, respond) {
+		if !m.waitUntilClosed(call, m.partition.State.Clock, respond) {
 			respond()
 		}
 	})
 }
 
 func (m *Manager) handleUnpin(call Call, unpin *api.Unpin) {
+	if m.partition.GetPin(unpin.SnapshotId) == nil && m.pendingPinCount == 0 {
+		call.Respond(&api.Response{})
+		return
+	}
 	m.propose(&api.Command{Body: &api.Command_Unpin{Unpin: unpin}}, func(storage.Effects) {
 		call.Respond(&api.Response{})
 		m.startCleanup()

@@ -18,6 +18,7 @@ type resolution struct {
 	isSettling bool
 	// participants is the union of the lists in the prepare records seen so far.
 	participants []uint64
+	isListed     map[uint64]bool
 	pendingCount int
 	timestamp    int64
 	hasTimer     bool
@@ -46,7 +47,7 @@ func (m *Manager) fence(call Call, id api.TransactionID, c *context) {
 		c = m.addContext(id, 0)
 		m.fenceCount++
 		m.ownFenceCount++
-		c.endCallbacks = append(c.endCallbacks, func() { m.fenceCount--; m.ownFenceCount-- })
+		c.isFence = true
 	} else if c.state == stateAborted {
 		cause = c.abortCause
 	} else if c.IsWaiting() {
@@ -82,7 +83,7 @@ func (m *Manager) resolve(c *context, shouldSettle bool) {
 		return
 	}
 	m.Metrics.Increment(metrics.Resolutions)
-	round := &resolution{startTime: now, isSettling: shouldSettle, participants: []uint64{m.id}}
+	round := &resolution{startTime: now, isSettling: shouldSettle, participants: []uint64{m.id}, isListed: map[uint64]bool{m.id: true}}
 	c.resolution = round
 	if home := c.ID.HomePartitionID(); home != m.id {
 		m.askStatus(c, round, home)
@@ -127,8 +128,8 @@ func (m *Manager) receiveStatus(c *context, round *resolution, outcome *api.Outc
 func (m *Manager) countPrepared(c *context, round *resolution, outcome *api.Outcome) {
 	round.timestamp = max(round.timestamp, outcome.Timestamp)
 	for _, partitionID := range outcome.Participants {
-		if !slices.Contains(round.participants, partitionID) {
-			round.participants = append(round.participants, partitionID)
+		if !round.isListed[partitionID] {
+			round.participants, round.isListed[partitionID] = append(round.participants, partitionID), true
 			round.pendingCount++
 			m.askStatus(c, round, partitionID)
 		}
@@ -157,10 +158,11 @@ func (m *Manager) decide(c *context, round *resolution, outcome *api.Outcome) {
 }
 
 func (m *Manager) handleCheckFinished(call Call, check *api.CheckFinished) {
-	if prepared := m.partition.ListPrepared(); len(prepared) > 0 && api.TransactionID(prepared[0].Record.Id).StartTime() < check.StartTime {
-		call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED,
-			"transaction %s is prepared on partition %d", api.TransactionID(prepared[0].Record.Id), m.id))
-		return
+	for prepared := range m.partition.ListPrepared() {
+		if id := api.TransactionID(prepared.Record.Id); id.StartTime() < check.StartTime {
+			call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "transaction %s is prepared on partition %d", id, m.id))
+			return
+		}
 	}
 	m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{}) })
 }

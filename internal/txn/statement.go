@@ -24,7 +24,8 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 		return
 	}
 	if c != nil && header.Sequence < c.sequence {
-		call.Respond(nil)
+		call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID,
+			"transaction %s is at sequence %d, so request %d is stale", id, c.sequence, header.Sequence))
 		return
 	}
 	if c != nil && c.state == stateOpen && header.Rebuild && header.Epoch == 0 && header.Sequence > c.sequence {
@@ -224,10 +225,11 @@ func (m *Manager) spill(c *context) {
 }
 
 func (m *Manager) registerProvisionalLocks(c *context) {
+	owner := m.partition.GetOwner(c.ID[:])
 	m.locks.SetExternal(&c.Owner, func(requested lock.Lock) bool {
 		if requested.IsRange {
-			return m.partition.HasProvisionalRange(c.ID[:], requested.Key, requested.End)
+			return m.partition.HasProvisionalRange(owner, requested.Key, requested.End)
 		}
-		return m.partition.HasProvisionalKey(c.ID[:], requested.Key)
+		return m.partition.HasProvisionalKey(owner, requested.Key)
 	})
 }

@@ -1,0 +1,61 @@
+package storage
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+func TestHandoffIsValidOnlyIfSealedAndForOneTerm(t *testing.T) {
+	_, store, p := newTestPartition(1 << 20)
+	logChunk := func(contexts string, isFirst, isSeal bool) {
+		chunk := &api.HandoffChunk{FormatVersion: HandoffFormatVersion, Contexts: []byte(contexts), First: isFirst, Seal: isSeal}
+		applyCommand(p, &api.Command{Body: &api.Command_Handoff{Handoff: chunk}})
+	}
+	checkAfterRestart := func(expected ...string) {
+		t.Helper()
+		store.Flush()
+		p = store.Load(1, 0)
+		if actual := p.GetSealedHandoff(); !slices.EqualFunc(actual, expected, func(a []byte, b string) bool { return string(a) == b }) {
+			t.Fatalf("sealed handoff is %q, expected %q", actual, expected)
+		}
+	}
+	for index := range 3 {
+		logChunk("abandoned", index == 0, false)
+	}
+	checkAfterRestart()
+	logChunk("first", true, false)
+	logChunk("last", false, true)
+	checkAfterRestart("first", "last")
+	p.Apply(Entry{Index: p.State.AppliedIndex + 1, Term: 2}, 0)
+	checkAfterRestart()
+}
+
+func TestWatermarkNeedsBothClocksToAdvance(t *testing.T) {
+	const startTime, retention = 1000, 100
+	testCases := []struct {
+		name                 string
+		elapsed, wallElapsed int64
+		expected             bool
+	}{
+		{"both advance", retention, retention, true},
+		{"wall clock jumps", retention - 1, 1000 * retention, false},
+		{"wall clock stops", 1000 * retention, 0, false},
+	}
+	for _, testCase := range testCases {
+		_, _, p := newTestPartition(1)
+		id := api.NewTransactionID(startTime, 1, 1)
+		applyCommand(p, &api.Command{Body: &api.Command_Commit{Commit: &api.TransactionRecord{Id: id[:]}}})
+		for _, tick := range []*api.RetentionTick{
+			{WallTime: startTime + 1, Retention: retention},
+			{WallTime: startTime + 1 + testCase.wallElapsed, Retention: retention, Elapsed: testCase.elapsed},
+		} {
+			applyCommand(p, &api.Command{Body: &api.Command_RetentionTick{RetentionTick: tick}})
+		}
+		applyCommand(p, &api.Command{Body: &api.Command_PurgeOutcomes{PurgeOutcomes: p.State.Watermark}})
+		if actual := p.GetOutcome(id) == nil; actual != testCase.expected {
+			t.Errorf("%s: the outcome is purged: %t, expected %t", testCase.name, actual, testCase.expected)
+		}
+	}
+}

@@ -1,0 +1,303 @@
+package txn
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/engine"
+	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/eventloop"
+	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/storage"
+)
+
+const (
+	prepared  = api.TransactionState_TRANSACTION_STATE_PREPARED
+	committed = api.TransactionState_TRANSACTION_STATE_COMMITTED
+	aborted   = api.TransactionState_TRANSACTION_STATE_ABORTED
+	expired   = api.TransactionState_TRANSACTION_STATE_EXPIRED
+
+	// startTime is the wall clock when a fixture starts.
+	startTime = int64(1e18)
+)
+
+// fixture is the leader of partition 1, as a Manager's Replica and Runtime. Its
+// log is applied only by runPending.
+type fixture struct {
+	testing.TB
+	env.Runtime
+	resources Resources
+	store     *storage.Store
+	partition *storage.Partition
+	manager   *Manager
+
+	now         time.Duration
+	term        uint64
+	randomCount uint64
+	// pending holds proposals, confirmations and bulk jobs.
+	pending []func()
+	// peerCalls holds the requests to other partitions.
+	peerCalls []peerCall
+}
+
+type peerCall struct {
+	request  *api.Request
+	answered func(*api.Response)
+}
+
+type testCall struct {
+	request    *api.Request
+	response   *api.Response
+	isAnswered bool
+}
+
+func (c *testCall) GetRequest() *api.Request { return c.request }
+
+func (c *testCall) Respond(response *api.Response) {
+	if !c.isAnswered {
+		c.response, c.isAnswered = response, true
+	}
+}
+
+func newFixture(t testing.TB) *fixture {
+	memory := engine.NewMemory()
+	descriptor := &api.Descriptor{Id: 1, RangeGeneration: 1, Voters: []uint64{1}}
+	storage.Initialize(memory, 1, &api.DirectoryUpdate{Partitions: []*api.Descriptor{descriptor}})
+	f := &fixture{TB: t, store: storage.NewStore(memory, 1<<10), now: time.Second, term: 1}
+	f.resources = Resources{
+		Settings: Settings{SpillBytes: 1 << 10, EscalationBytes: 1 << 10, BulkBytes: 1 << 10, CleanupCount: 4, BufferBytes: 1 << 30, Retention: time.Minute},
+		Loop:     eventloop.New(func() time.Duration { return f.now }, func() {}), Runtime: f, Metrics: &metrics.Counters{},
+	}
+	f.partition = f.store.Load(1, f.now)
+	f.startTerm()
+	return f
+}
+
+func (f *fixture) GetWallTime() int64 { return startTime + int64(f.now) }
+func (f *fixture) IsDiskFull() bool   { return false }
+func (f *fixture) GetLoad() Load      { return LoadNormal }
+
+func (f *fixture) GetRandom() uint64 {
+	f.randomCount++
+	return f.randomCount << 32
+}
+
+func (f *fixture) ConfirmLeadership(confirmed func()) { f.pending = append(f.pending, confirmed) }
+func (f *fixture) ScheduleBulk(_ int, ready func())   { f.pending = append(f.pending, ready) }
+
+func (f *fixture) CallPartition(_ uint64, request *api.Request, answered func(*api.Response)) {
+	f.peerCalls = append(f.peerCalls, peerCall{request, answered})
+}
+
+func (f *fixture) Propose(command *api.Command, applied func(storage.Effects)) {
+	encoded := api.MustMarshal(command)
+	if len(encoded) >= api.MaxPeerMessageBytes {
+		f.Fatalf("an entry has %d bytes, expected less than a peer message's %d", len(encoded), api.MaxPeerMessageBytes)
+	}
+	f.pending = append(f.pending, func() { applied(f.applyCommand(api.MustUnmarshal(encoded, &api.Command{}))) })
+}
+
+func (f *fixture) applyCommand(command *api.Command) storage.Effects {
+	clock := f.partition.State.Clock
+	effects := f.partition.Apply(storage.Entry{Index: f.partition.State.AppliedIndex + 1, Term: f.term, Command: command}, f.now)
+	if f.partition.State.Clock < clock {
+		f.Fatalf("the clock fell from %d to %d", clock, f.partition.State.Clock)
+	}
+	return effects
+}
+
+func (f *fixture) runPending() {
+	for len(f.pending) > 0 {
+		callback := f.pending[0]
+		f.pending = f.pending[1:]
+		callback()
+	}
+}
+
+func (f *fixture) advanceTime(duration time.Duration) {
+	for end := f.now + duration; f.now < end; {
+		f.now = min(end, f.now+retryInterval)
+		f.resources.Loop.RunTurn()
+		f.manager.Tick()
+		f.runPending()
+	}
+}
+
+// startTerm loses the pending proposals, and starts a leader from the engine.
+func (f *fixture) startTerm() {
+	if f.manager != nil {
+		f.manager.Close()
+	}
+	if f.resources.contextBytes != 0 || f.resources.fenceCount != 0 {
+		f.Fatalf("contextBytes is %d and fenceCount is %d without a Manager, expected 0", f.resources.contextBytes, f.resources.fenceCount)
+	}
+	f.store.Flush()
+	f.partition, f.pending, f.peerCalls = f.store.Load(1, f.now), nil, nil
+	f.term++
+	handoff := f.partition.GetSealedHandoff()
+	f.applyCommand(nil)
+	f.manager = NewManager(&f.resources, f.partition)
+	f.manager.Start(f, handoff)
+	f.runPending()
+}
+
+func (f *fixture) logChunk(chunk *api.HandoffChunk) {
+	f.Propose(&api.Command{Body: &api.Command_Handoff{Handoff: chunk}}, func(storage.Effects) {})
+}
+
+func (f *fixture) switchLeader() {
+	for _, chunk := range f.manager.Freeze() {
+		f.logChunk(chunk)
+	}
+	f.runPending()
+	f.startTerm()
+}
+
+// submit validates and handles a copy of request, without applying the log.
+func (f *fixture) submit(request *api.Request) *testCall {
+	call := &testCall{request: proto.CloneOf(request)}
+	call.request.RangeGeneration = 1
+	if err := call.request.Validate(f.partition.State.Partition); err != nil {
+		call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "%v", err))
+	} else {
+		f.manager.Handle(call)
+	}
+	return call
+}
+
+func (f *fixture) send(request *api.Request) *testCall {
+	call := f.submit(request)
+	f.runPending()
+	return call
+}
+
+func (f *fixture) requireState(call *testCall, expected api.TransactionState) *api.Outcome {
+	f.Helper()
+	outcome := call.response.GetOutcome()
+	if outcome == nil || outcome.State != expected {
+		f.Fatalf("response is {%v}, expected state %s", call.response, expected)
+	}
+	return outcome
+}
+
+func (f *fixture) requireAbort(call *testCall, expected api.AbortCause) {
+	f.Helper()
+	if actual := f.requireState(call, aborted).Cause; actual != expected {
+		f.Fatalf("abort cause is %s, expected %s", actual, expected)
+	}
+}
+
+func (f *fixture) requireError(call *testCall, expected api.ErrorCode) {
+	f.Helper()
+	if call.response.GetError().GetCode() != expected {
+		f.Fatalf("response is {%v}, expected error %s", call.response, expected)
+	}
+}
+
+func (f *fixture) requireWaiting(call *testCall) *testCall {
+	f.Helper()
+	if call.isAnswered {
+		f.Fatalf("response is {%v}, expected the request to wait", call.response)
+	}
+	return call
+}
+
+// requireResult checks the first value of a response. "" stands for an absent key.
+func (f *fixture) requireResult(call *testCall, expected string) {
+	f.Helper()
+	if values := call.response.GetResult().GetValues(); len(values) == 0 || string(values[0].Value) != expected {
+		f.Fatalf("response is {%v}, expected value %q", call.response, expected)
+	}
+}
+
+func (f *fixture) requireValue(key, expected string) {
+	f.Helper()
+	f.requireResult(f.send(newRead(key, 0, 0)), expected)
+}
+
+func newRead(key string, snapshotID uint64, timestamp int64) *api.Request {
+	return &api.Request{Body: &api.Request_Read{Read: &api.Read{Keys: [][]byte{[]byte(key)}, SnapshotId: snapshotID, Timestamp: timestamp}}}
+}
+
+func newPin(snapshotID uint64) *api.Request {
+	return &api.Request{Body: &api.Request_Pin{Pin: &api.Pin{SnapshotId: snapshotID, TimeoutMs: 5000}}}
+}
+
+func newPut(key, value string) *api.Mutation {
+	return &api.Mutation{Key: []byte(key), Value: []byte(value)}
+}
+
+func newAdd(key string, delta int64) *api.Mutation {
+	return &api.Mutation{Kind: api.MutationKind_MUTATION_KIND_ADD, Key: []byte(key), Delta: delta}
+}
+
+// transaction builds the requests of a client. A later one is younger.
+type transaction struct {
+	*fixture
+	header *api.TransactionHeader
+}
+
+func (f *fixture) begin() *transaction {
+	id := api.NewTransactionID(f.GetWallTime(), f.GetRandom(), 1)
+	return &transaction{f, &api.TransactionHeader{Id: id[:], Priority: id.StartTime(), TimeoutMs: 5000}}
+}
+
+func (t *transaction) execute(statement *api.Statement) *testCall {
+	t.header.Sequence++
+	statement.Header = t.header
+	call := t.send(&api.Request{Body: &api.Request_Statement{Statement: statement}})
+	if epoch := call.response.GetEpoch(); epoch != 0 {
+		t.header.Epoch = epoch
+	}
+	return call
+}
+
+func (t *transaction) readKey(key string) *testCall {
+	return t.execute(&api.Statement{Keys: []*api.KeyRead{{Key: []byte(key)}}})
+}
+
+func (t *transaction) putRow(key, value string) *testCall {
+	return t.execute(&api.Statement{Mutations: []*api.Mutation{newPut(key, value)}})
+}
+
+func (t *transaction) sendCommit(participants []uint64, mutations []*api.Mutation) *testCall {
+	t.header.Sequence++
+	return t.send(&api.Request{Body: &api.Request_Commit{Commit: &api.Commit{Header: t.header, Participants: participants, Mutations: mutations}}})
+}
+
+func (t *transaction) commit(mutations ...*api.Mutation) *testCall {
+	return t.sendCommit([]uint64{1}, mutations)
+}
+
+// prepare commits with partition 2, and returns the prepare timestamp.
+func (t *transaction) prepare(mutations ...*api.Mutation) int64 {
+	t.Helper()
+	return t.requireState(t.sendCommit([]uint64{1, 2}, mutations), prepared).Timestamp
+}
+
+func (t *transaction) sendFinish(outcome *api.Outcome) *testCall {
+	return t.send(&api.Request{Body: &api.Request_Finish{Finish: &api.Finish{TransactionId: t.header.Id, Outcome: outcome}}})
+}
+
+func (t *transaction) finishCommitted(timestamp int64) *testCall {
+	return t.sendFinish(&api.Outcome{State: committed, Timestamp: timestamp, Participants: []uint64{1, 2}})
+}
+
+func (t *transaction) settle() *testCall {
+	return t.send(&api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: t.header.Id, Settle: true}}})
+}
+
+// answerPeerCalls gives response to all calls to other partitions.
+func (f *fixture) answerPeerCalls(response *api.Response) {
+	calls := f.peerCalls
+	f.peerCalls = nil
+	for _, call := range calls {
+		if call.answered != nil {
+			call.answered(response)
+		}
+	}
+	f.runPending()
+}
