@@ -15,10 +15,14 @@ func (p *Partition) applyRetentionTick(tick *api.RetentionTick, now time.Duratio
 	state := p.State
 	p.RetentionTickTime = now
 	state.Marks = slices.DeleteFunc(state.Marks, func(mark *api.RetentionMark) bool {
-		if mark.Age += tick.Elapsed; mark.Age < tick.Retention {
+		// Every tick bounds the mark. A watermark in the future, which refuses all new
+		// transactions, thus needs a clock that is ahead for the whole retention.
+		mark.Age += tick.Elapsed
+		mark.StartTime = min(mark.StartTime, tick.WallTime-mark.Age)
+		if mark.Age < tick.Retention {
 			return false
 		}
-		state.Watermark = max(state.Watermark, min(mark.StartTime, tick.WallTime-tick.Retention))
+		state.Watermark = max(state.Watermark, mark.StartTime)
 		return true
 	})
 	state.Marks = append(state.Marks, &api.RetentionMark{StartTime: min(tick.WallTime-1, state.LatestStartTime) + 1})
