@@ -207,11 +207,11 @@ func TestOpenTransactionSurvivesFailedSwitchTarget(t *testing.T) {
 func TestOpenTransactionSurvivesSplit(t *testing.T) {
 	c := startCluster(t)
 	c.requireCommitAfter(c.store, func() {
-		for index, key := range []string{"b", "y"} {
-			_, err := c.admin.Split(c.ctx, []byte(key), uint64(10+index))
+		for _, key := range []string{"b", "y"} {
+			_, err := c.admin.SplitPartition(c.ctx, []byte(key))
 			c.requireSuccess(err)
 		}
-		_, err := c.admin.TransferLeader(c.ctx, 11, 2)
+		_, err := c.admin.TransferLeader(c.ctx, 4, 2)
 		c.requireSuccess(err)
 	})
 }

@@ -16,7 +16,7 @@ func TestSnapshotIsStableAcrossSwitchSplitAndFailover(t *testing.T) {
 	for _, disturb := range []func(){
 		func() { c.switchLeaders(2) },
 		func() {
-			_, err := c.admin.Split(c.ctx, []byte("b"), 3)
+			_, err := c.admin.SplitPartition(c.ctx, []byte("b"))
 			c.requireSuccess(err)
 		},
 		func() { c.requireSuccess(c.Kill(2)) },

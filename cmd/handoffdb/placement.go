@@ -66,7 +66,7 @@ func newMoveCommand() *cobra.Command {
 				if _, err := cluster.MoveReplica(ctx, partitionID, fromID, toID); err != nil {
 					return nil, err
 				}
-				return cluster.WaitForMove(getCopyContext(ctx, command), partitionID, fromID)
+				return cluster.WaitForMove(getCopyContext(ctx, command), partitionID, fromID, toID)
 			})
 		},
 	}

@@ -145,18 +145,20 @@ func (a *Admin) MoveReplica(ctx context.Context, partitionID, fromNodeID, toNode
 	})
 }
 
-// WaitForMove returns once the partition has no replica on fromNodeID.
-func (a *Admin) WaitForMove(ctx context.Context, partitionID, fromNodeID uint64) (*api.Route, error) {
+// WaitForMove returns once the partition has no replica on fromNodeID, and a voter
+// on toNodeID.
+func (a *Admin) WaitForMove(ctx context.Context, partitionID, fromNodeID, toNodeID uint64) (*api.Route, error) {
 	for {
 		route, err := a.LocatePartition(ctx, partitionID)
-		if err != nil || !route.Partition.HasReplica(fromNodeID) {
+		partition := route.GetPartition()
+		if err != nil || !partition.HasReplica(fromNodeID) && partition.HasVoter(toNodeID) {
 			return route, err
 		}
-		if route.Partition.Leaving != fromNodeID {
-			return nil, fmt.Errorf("the move was reversed: partition %d keeps its replica on node %d", partitionID, fromNodeID)
+		if !partition.HasReplica(toNodeID) || partition.HasReplica(fromNodeID) && partition.Leaving != fromNodeID {
+			return nil, fmt.Errorf("another move took over: partition %d has replicas on nodes %v", partitionID, partition.ListReplicas())
 		}
 		if err := a.platform.Sleep(ctx, movePollInterval); err != nil {
-			return nil, fmt.Errorf("the move of partition %d continues, with nodes %v still catching up: %w", partitionID, route.Partition.Learners, err)
+			return nil, fmt.Errorf("the move of partition %d continues, with nodes %v still catching up: %w", partitionID, partition.Learners, err)
 		}
 	}
 }

@@ -3,14 +3,18 @@ package localcluster
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
 )
 
 // AddNode joins a node with the next ID to the running cluster, and returns it once
-// it answers. It gets the cluster's ServerArguments, followed by arguments. Neither
-// AddNode nor MarkRemoved may run concurrently with other methods.
+// the others know it. It gets the cluster's ServerArguments, followed by arguments.
+// Neither AddNode nor MarkRemoved may run concurrently with other methods.
 func (c *Cluster) AddNode(ctx context.Context, arguments ...string) (Node, error) {
 	lock, err := c.lockAndReload()
 	if err != nil {
@@ -27,7 +31,27 @@ func (c *Cluster) AddNode(ctx context.Context, arguments ...string) (Node, error
 		return node, err
 	}
 	c.Nodes = append(c.Nodes, node)
-	return node, c.saveLocked()
+	if err := c.saveLocked(); err != nil {
+		return node, err
+	}
+	ctx, cancel := newStartContext(ctx)
+	defer cancel(nil)
+	return node, waitUntil(ctx, func(ctx context.Context) error { return c.checkKnown(ctx, node.ID) })
+}
+
+// checkKnown fails if a node answers without listing id.
+func (c *Cluster) checkKnown(ctx context.Context, id uint64) error {
+	const responseTimeout = time.Second
+	request := &api.Request{Id: 1, Body: &api.Request_GetRoutes{GetRoutes: &api.GetRoutes{PartitionId: api.MetadataPartitionID}}}
+	for _, member := range c.ListMembers() {
+		callContext, cancel := context.WithTimeout(ctx, responseTimeout)
+		response, err := c.callNode(callContext, &member, request)
+		cancel()
+		if err == nil && !slices.ContainsFunc(response.GetRoutes().GetNodes(), func(node *api.NodeInfo) bool { return node.Id == id }) {
+			return fmt.Errorf("node %d does not know node %d", member.ID, id)
+		}
+	}
+	return ctx.Err()
 }
 
 // MarkRemoved records that a node was decommissioned, so that Start skips it.

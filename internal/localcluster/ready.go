@@ -76,13 +76,18 @@ func (c *Cluster) checkLeaders(ctx context.Context) error {
 }
 
 func (c *Cluster) getStatus(ctx context.Context, node *Node) (*api.NodeStatus, error) {
+	response, err := c.callNode(ctx, node, &api.Request{Id: 1, Body: &api.Request_GetNodeStatus{GetNodeStatus: &api.GetNodeStatus{}}})
+	return response.GetNodeStatus(), err
+}
+
+func (c *Cluster) callNode(ctx context.Context, node *Node, request *api.Request) (*api.Response, error) {
 	conn, err := transport.Dial(ctx, node.Address, transport.DialOptions{TLS: c.adminTLS, ClusterID: c.ID, NodeID: node.ID})
 	if err != nil {
 		return nil, fmt.Errorf("node %d: %w", node.ID, err)
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	conn.Send(&api.Request{Id: 1, Body: &api.Request_GetNodeStatus{GetNodeStatus: &api.GetNodeStatus{}}})
+	conn.Send(request)
 	conn.Flush()
 	var response api.Response
 	if err := conn.Receive(&response); err != nil {
@@ -91,5 +96,5 @@ func (c *Cluster) getStatus(ctx context.Context, node *Node) (*api.NodeStatus, e
 	if response.Error != nil {
 		return nil, fmt.Errorf("node %d: %s", node.ID, response.Error.Message)
 	}
-	return response.NodeStatus, nil
+	return &response, nil
 }

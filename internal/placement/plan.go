@@ -45,7 +45,7 @@ type node struct {
 	isListed bool
 	// peers counts the user partitions shared with each other node.
 	peers map[*node]int
-	// moveCount counts the moves that the node sends or receives.
+	// moveCount counts the learners that the node feeds or holds.
 	moveCount int
 
 	led           []*partition
@@ -94,12 +94,13 @@ func newPlanner(state State, settings Settings) *planner {
 			n := getNode(id)
 			if n.isListed = true; id == added.Leaving {
 				added.leaving = n
-				added.leader.moveCount++
 				continue
 			}
 			added.replicas = append(added.replicas, n)
-			if added.Leaving != 0 && !added.HasVoter(id) {
+			// A move from a dead node has no leaving replica, only its learner.
+			if n.IsLive && !added.HasVoter(id) {
 				n.moveCount++
+				added.leader.moveCount++
 			}
 		}
 		added.countReplicas(1)

@@ -170,6 +170,12 @@ func TestPlanSingleCause(t *testing.T) {
 			startMove(m)
 			m.killNode(4)
 		}, []Action{{Kind: ActionMoveReplica, PartitionID: 1, FromID: 4, ToID: 1}}},
+		{"dead node while its replacement is busy", func(m *model) {
+			m.addNode("")
+			m.killNode(1)
+			m.settings.MaxMovesPerNode = 1
+			m.getPartition(1).Voters, m.getPartition(1).Learners = []uint64{2, 3}, []uint64{4}
+		}, nil},
 		{"large partition", func(m *model) { m.getPartition(1).RowBytes = 2 << 30 }, []Action{{Kind: ActionSplit, PartitionID: 1, FromID: 2}}},
 		{"large partition after a failed split", func(m *model) { m.getPartition(1).RowBytes, m.getPartition(1).HasFailedSplit = 2<<30, true }, nil},
 		{"empty decommissioning node", func(m *model) { m.addNode("").State = decommissioning }, []Action{{Kind: ActionRemoveNode, FromID: 4}}},

@@ -1,0 +1,154 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/bench"
+	"github.com/handoffdb/handoffdb/internal/linkproxy"
+	"github.com/handoffdb/handoffdb/internal/localcluster"
+	"github.com/handoffdb/handoffdb/internal/testbinary"
+	"github.com/handoffdb/handoffdb/internal/workload"
+)
+
+const (
+	// loadedPartitionCount is the number of partitions with accounts. Partition n
+	// starts with the keys that have the prefix "pn/".
+	loadedPartitionCount = 4
+	accountCount         = 400
+	// paymentRate is low enough for several clusters on two cores.
+	paymentRate = 200
+)
+
+// loadedCluster is a cluster without proxies under payment load. When the test
+// ends, no payment may have failed and all balances must be right.
+type loadedCluster struct {
+	*testCluster
+	paymentCount atomic.Int64
+}
+
+// startLoadedCluster marks t as parallel. The controller runs fast rounds.
+func startLoadedCluster(t *testing.T, options localcluster.Options) *loadedCluster {
+	t.Parallel()
+	options.Directory, options.Binary = t.TempDir(), testbinary.GetPath(t)
+	options.ServerArguments = append(options.ServerArguments, "--placement-interval=100ms", "--loops=1")
+	var prefixes [][]byte
+	for index := range loadedPartitionCount {
+		prefixes = append(prefixes, fmt.Appendf(nil, "p%d/", index+1))
+		options.SplitKeys = append(options.SplitKeys, string(prefixes[index]))
+	}
+	options.SplitKeys = options.SplitKeys[1:]
+	ctx, cancel := context.WithTimeout(context.Background(), testTimeout+getMoveTimeout())
+	t.Cleanup(cancel)
+	c := &loadedCluster{testCluster: &testCluster{t: t, ctx: ctx}}
+	var err error
+	c.mesh, err = linkproxy.Start(nil)
+	c.requireSuccess(err)
+	c.Cluster, err = localcluster.Start(ctx, options)
+	c.requireSuccess(err)
+	t.Cleanup(c.stopAndCheckLogs)
+	c.admin, err = admin.Connect(ctx, c.GetClientConfig())
+	c.requireSuccess(err)
+	t.Cleanup(func() { c.admin.Close() })
+	c.store = c.connect(false)
+	c.startPayments(workload.NewLayout(prefixes, accountCount))
+	return c
+}
+
+func (c *loadedCluster) startPayments(layout workload.Layout) {
+	const crossPartitionFraction = 0.2
+	store := bench.NewStore(c.connect(true))
+	c.requireSuccess(workload.Load(c.ctx, store, layout, workload.AllPartitions))
+	stream := workload.NewStream(layout, workload.NewSpecification(workload.PatternZipf, crossPartitionFraction))
+	ctx, stop := context.WithCancel(c.ctx)
+	var group sync.WaitGroup
+	group.Go(func() {
+		workload.Run(ctx, store, stream, workload.RunOptions{Rate: paymentRate, RecordSample: func(sample workload.Sample) {
+			if c.paymentCount.Add(1); sample.Err != nil {
+				c.t.Errorf("payment %d failed: %v", sample.Sequence, sample.Err)
+			}
+		}})
+	})
+	c.t.Cleanup(func() {
+		defer group.Wait()
+		defer stop()
+		if c.t.Failed() {
+			return
+		}
+		c.waitForPayments()
+		stop()
+		group.Wait()
+		_, err := workload.Verify(c.ctx, store, layout, workload.AllPartitions, []workload.Receipt{stream.GetReceipt()})
+		c.requireSuccess(err)
+	})
+	c.waitForPayments()
+}
+
+// waitForPayments returns after enough payments to have reached every partition.
+func (c *loadedCluster) waitForPayments() {
+	c.t.Helper()
+	expected := c.paymentCount.Load() + paymentRate/4
+	c.waitUntil("payments complete", func() bool { return c.paymentCount.Load() >= expected })
+}
+
+func (c *loadedCluster) addNode(arguments ...string) uint64 {
+	c.t.Helper()
+	node, err := c.AddNode(c.ctx, arguments...)
+	c.requireSuccess(err)
+	return node.ID
+}
+
+func (c *loadedCluster) listPartitions() []*api.Route {
+	c.t.Helper()
+	routes, err := c.admin.ListPartitions(c.ctx)
+	c.requireSuccess(err)
+	return routes
+}
+
+// waitForReplicas waits until every partition, that of the metadata included, has
+// three voters that have a current replica and are not among excludedIDs.
+func (c *loadedCluster) waitForReplicas(excludedIDs ...uint64) {
+	c.t.Helper()
+	c.waitUntil("all partitions are fully replicated", func() bool {
+		for _, route := range append(c.listPartitions(), c.locatePartition(api.MetadataPartitionID)) {
+			partition := route.Partition
+			if route.LeaderId == 0 || len(partition.Voters) != api.ReplicaCount || len(partition.Learners) > 0 || slices.ContainsFunc(excludedIDs, partition.HasReplica) {
+				return false
+			}
+			for _, nodeID := range partition.Voters {
+				if !slices.ContainsFunc(c.getNodeStatus(nodeID).Replicas, func(replica *api.ReplicaStatus) bool {
+					return replica.Route.Partition.Id == partition.Id && replica.State != "recovering"
+				}) {
+					return false
+				}
+			}
+		}
+		return true
+	})
+}
+
+// requireRefusal runs a command that must fail with a message that contains expected.
+func (c *loadedCluster) requireRefusal(expected string, arguments ...string) {
+	c.t.Helper()
+	command := c.newCommand(arguments...)
+	command.Stderr = nil
+	output, err := command.CombinedOutput()
+	c.requireErrorText(fmt.Errorf("%w: %s", err, output), expected)
+	if err == nil {
+		c.t.Fatalf("handoffdb %v succeeded, expected a refusal", arguments)
+	}
+}
+
+func (c *loadedCluster) requireErrorText(err error, expected string) {
+	c.t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		c.t.Fatalf("error is %v, expected one that contains %q", err, expected)
+	}
+}
