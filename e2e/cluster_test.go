@@ -46,6 +46,11 @@ type testCluster struct {
 // both partitions.
 func startCluster(t *testing.T) *testCluster {
 	t.Parallel()
+	return startOtherCluster(t)
+}
+
+// startOtherCluster is startCluster for a test that is already parallel.
+func startOtherCluster(t *testing.T) *testCluster {
 	options := localcluster.Options{Directory: t.TempDir(), Binary: testbinary.GetPath(t), SplitKeys: []string{"m"}}
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)

@@ -96,9 +96,9 @@ func checkServerArguments(command *cobra.Command, arguments []string) error {
 }
 
 func printLocalNodes(output io.Writer, cluster *localcluster.Cluster, nodes ...localcluster.Node) {
-	fmt.Fprintln(output, "NODE\tADDRESS\tHTTP\tPID\tLOG")
+	fmt.Fprintln(output, "NODE\tADDRESS\tCONSOLE (HTTP)\tGATEWAY\tPID\tLOG")
 	for _, node := range nodes {
-		fmt.Fprintf(output, "%d\t%s\t%s\t%d\t%s\n", node.ID, node.Address, node.HTTPAddress, node.PID, cluster.GetLogPath(node.ID))
+		fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%d\t%s\n", node.ID, node.Address, node.HTTPAddress, node.GatewayAddress, node.PID, cluster.GetLogPath(node.ID))
 	}
 }
 

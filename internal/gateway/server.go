@@ -14,7 +14,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/health"
 	healthapi "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
@@ -33,15 +32,21 @@ const (
 	minPingInterval = time.Second
 )
 
-// Server is a gRPC server with the gateway, health and reflection services.
-type Server struct {
-	grpc   *grpc.Server
-	health *health.Server
+// Config describes the node of a gateway.
+type Config struct {
+	// GetClient returns the node's connection to the cluster.
+	GetClient func(context.Context) (*client.Client, error)
+	// IsServing is what the health service reports. Calls are served regardless.
+	IsServing func() bool
+	// TLS is nil for plaintext.
+	TLS *tls.Config
 }
 
-// NewServer returns a server that reports NOT_SERVING until SetServing. getClient
-// returns the node's connection to the cluster. A nil tlsConfig selects plaintext.
-func NewServer(getClient func(context.Context) (*client.Client, error), tlsConfig *tls.Config) *Server {
+// Server is a gRPC server with the gateway, health and reflection services.
+type Server struct{ grpc *grpc.Server }
+
+// NewServer returns a server that is not yet listening.
+func NewServer(config Config) *Server {
 	options := []grpc.ServerOption{
 		grpc.MaxRecvMsgSize(api.MaxRequestBytes + client.MaxTokenBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
@@ -49,34 +54,22 @@ func NewServer(getClient func(context.Context) (*client.Client, error), tlsConfi
 		grpc.UnaryInterceptor(convertUnaryError),
 		grpc.StreamInterceptor(convertStreamError),
 	}
-	if tlsConfig != nil {
-		options = append(options, grpc.Creds(credentials.NewTLS(tlsConfig)))
+	if config.TLS != nil {
+		options = append(options, grpc.Creds(credentials.NewTLS(config.TLS)))
 	}
-	s := &Server{grpc: grpc.NewServer(options...), health: health.NewServer()}
-	gatewayapi.RegisterGatewayServer(s.grpc, &service{getClient: getClient})
-	healthapi.RegisterHealthServer(s.grpc, s.health)
-	reflection.Register(s.grpc)
-	s.SetServing(false)
-	return s
+	server := grpc.NewServer(options...)
+	gatewayapi.RegisterGatewayServer(server, &service{getClient: config.GetClient})
+	healthapi.RegisterHealthServer(server, &healthService{isServing: config.IsServing})
+	reflection.Register(server)
+	return &Server{server}
 }
 
 // Serve accepts connections until Stop.
 func (s *Server) Serve(listener net.Listener) error { return s.grpc.Serve(listener) }
 
-// SetServing sets what the health service reports. Calls are served regardless.
-func (s *Server) SetServing(isServing bool) {
-	status := healthapi.HealthCheckResponse_NOT_SERVING
-	if isServing {
-		status = healthapi.HealthCheckResponse_SERVING
-	}
-	s.health.SetServingStatus("", status)
-	s.health.SetServingStatus(gatewayapi.Gateway_ServiceDesc.ServiceName, status)
-}
-
 // Stop refuses new calls, and cancels those that are still running after grace.
 // That ends no transaction: the callers resend them to another gateway.
 func (s *Server) Stop(grace time.Duration) {
-	s.health.Shutdown()
 	defer time.AfterFunc(grace, s.grpc.Stop).Stop()
 	s.grpc.GracefulStop()
 }

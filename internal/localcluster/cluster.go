@@ -38,9 +38,10 @@ var ErrNotFound = errors.New("no cluster found")
 
 // Node describes one server process.
 type Node struct {
-	ID          uint64 `json:"id"`
-	Address     string `json:"address"`
-	HTTPAddress string `json:"http_address"`
+	ID             uint64 `json:"id"`
+	Address        string `json:"address"`
+	HTTPAddress    string `json:"http_address"`
+	GatewayAddress string `json:"gateway_address"`
 	// PID is the process that this package started last. It may have ended.
 	PID           int    `json:"pid"`
 	DataDirectory string `json:"data_dir"`

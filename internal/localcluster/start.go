@@ -193,15 +193,15 @@ func (c *Cluster) defineFounders(options Options) error {
 // depend on how it becomes a member.
 func (c *Cluster) defineNode(id uint64, binary string) (node Node, err error) {
 	node = Node{ID: id, DataDirectory: c.getDataDirectory(id)}
-	if node.Address, err = c.reserveAddress(); err != nil {
-		return node, err
-	}
-	if node.HTTPAddress, err = c.reserveAddress(); err != nil {
-		return node, err
+	for _, address := range []*string{&node.Address, &node.HTTPAddress, &node.GatewayAddress} {
+		if *address, err = c.reserveAddress(); err != nil {
+			return node, err
+		}
 	}
 	node.Arguments = []string{
 		binary, "server", "--cluster-id", c.ID, "--node-id", strconv.FormatUint(id, 10),
 		"--data-dir", node.DataDirectory, "--listen", node.Address, "--http-address", node.HTTPAddress,
+		"--gateway-address", node.GatewayAddress,
 	}
 	if c.TLS {
 		node.Arguments = append(node.Arguments, "--certs-dir", c.GetCertificateDirectory(security.RoleNode))

@@ -26,6 +26,11 @@ func (s *Server) Drain() {
 	startTime := time.Now()
 	s.logger.Info("draining", "leader_count", s.node.GetLeaderCount())
 	s.node.StartShutdownDrain()
+	if s.gateway != nil {
+		var stopping sync.WaitGroup
+		defer stopping.Wait()
+		stopping.Go(func() { s.gateway.Stop(gatewayGrace) })
+	}
 	for ; s.node.GetLeaderCount() > 0; time.Sleep(drainPollInterval) {
 		if hasSuccessor := !s.successors.isEmpty(); !hasSuccessor || time.Since(startTime) > drainTimeout {
 			s.logger.Warn("drain is incomplete", "leader_count", s.node.GetLeaderCount(), "has_successor", hasSuccessor)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"log"
@@ -10,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/handoffdb/handoffdb/internal/console"
+	"github.com/handoffdb/handoffdb/internal/exporter"
 	"github.com/handoffdb/handoffdb/internal/security"
 )
 
@@ -23,6 +26,10 @@ const (
 // the node exists, so one that uses it must check isReady.
 func (s *Server) newHTTPHandler() http.Handler {
 	mux := http.NewServeMux()
+	mux.HandleFunc("GET /healthz", s.serveHealth)
+	mux.HandleFunc("GET /readyz", s.serveReadiness)
+	mux.Handle("GET /metrics", exporter.NewHandler(s.getExporterState))
+	console.Register(mux, s.config.ClusterID, func(ctx context.Context) (console.Cluster, error) { return s.consoleAdmin.get(ctx) })
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/cmdline", pprof.Cmdline)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)

@@ -74,9 +74,8 @@ func (s *Server) listJoinEndpoints(ctx context.Context) (endpoints []string, err
 }
 
 func (s *Server) runController() {
-	self := s.config.Node.Node
 	placement.RunController(context.Background(), placement.ControllerConfig{
-		Settings: s.config.Placement, NodeID: self.Id, IsActive: s.node.IsMetadataLeader, Logger: s.logger,
-		GetClientConfig: func() client.Config { return client.Config{Endpoints: []string{self.Address}, TLS: s.getTLSConfig()} },
+		Settings: s.config.Placement, NodeID: s.config.Node.Node.Id, IsActive: s.node.IsMetadataLeader, Logger: s.logger,
+		GetClientConfig: s.getSelfConfig,
 	})
 }

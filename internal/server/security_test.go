@@ -10,7 +10,12 @@ import (
 	"syscall"
 	"testing"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/env"
 	"github.com/handoffdb/handoffdb/internal/localcluster"
@@ -55,12 +60,25 @@ func isHTTPAccepted(node localcluster.Node, config *tls.Config) bool {
 		scheme = "http://"
 	}
 	httpClient := http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}, Timeout: testTimeout}
-	response, err := httpClient.Get(scheme + node.HTTPAddress + "/debug/pprof/")
+	response, err := httpClient.Get(scheme + node.HTTPAddress + "/console/state")
 	if err != nil {
 		return false
 	}
 	defer response.Body.Close()
 	return response.StatusCode == http.StatusOK
+}
+
+// isGatewayAccepted reads a key, which needs the gateway's own connection too.
+func isGatewayAccepted(t *testing.T, node localcluster.Node, config *tls.Config) bool {
+	transportCredentials := insecure.NewCredentials()
+	if config != nil {
+		transportCredentials = credentials.NewTLS(config)
+	}
+	conn, err := grpc.NewClient(node.GatewayAddress, grpc.WithTransportCredentials(transportCredentials))
+	requireNoError(t, err)
+	defer conn.Close()
+	_, err = gateway.NewGatewayClient(conn).Get(t.Context(), &gateway.GetRequest{Key: []byte("a")})
+	return err == nil
 }
 
 // handshakeObserver receives the log line with which a network reports the result
@@ -111,7 +129,7 @@ func TestEveryPortChecksCertificates(t *testing.T) {
 			return &certificate, nil
 		}}
 	}
-	type access struct{ client, peer, http bool }
+	type access struct{ client, peer, http, gateway bool }
 	testCases := []struct {
 		name     string
 		config   *tls.Config
@@ -122,14 +140,14 @@ func TestEveryPortChecksCertificates(t *testing.T) {
 		{"foreign admin", present(foreignAuthority, security.RoleAdmin), access{}},
 		{"foreign node", present(foreignAuthority, security.RoleNode), access{}},
 		{"unknown role", present(authority, "auditor"), access{}},
-		{"application", present(authority, security.RoleApplication), access{client: true}},
-		{"admin", present(authority, security.RoleAdmin), access{client: true, http: true}},
-		{"node", present(authority, security.RoleNode), access{client: true, peer: true}},
+		{"application", present(authority, security.RoleApplication), access{client: true, gateway: true}},
+		{"admin", present(authority, security.RoleAdmin), access{client: true, http: true, gateway: true}},
+		{"node", present(authority, security.RoleNode), access{client: true, peer: true, gateway: true}},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			config := testCase.config
-			actual := access{isClientAccepted(t, node, config), isPeerAccepted(t, cluster.ID, node, config), isHTTPAccepted(node, config)}
+			actual := access{isClientAccepted(t, node, config), isPeerAccepted(t, cluster.ID, node, config), isHTTPAccepted(node, config), isGatewayAccepted(t, node, config)}
 			if actual != testCase.expected {
 				t.Errorf("access is %+v, expected %+v", actual, testCase.expected)
 			}
@@ -171,6 +189,10 @@ func TestReloadAppliesToNewConnections(t *testing.T) {
 	requireNoError(t, err)
 	defer established.Close()
 
+	if !isGatewayAccepted(t, node, previous) {
+		t.Error("the gateway refuses the first certificate")
+	}
+
 	authority := createAuthority(t)
 	issueCertificate(t, authority, security.RoleNode, cluster.GetCertificateDirectory(security.RoleNode))
 	current := issueCertificate(t, authority, security.RoleAdmin, t.TempDir())
@@ -179,10 +201,10 @@ func TestReloadAppliesToNewConnections(t *testing.T) {
 
 	previous = previous.Clone()
 	previous.RootCAs = current.RootCAs
-	if !isClientAccepted(t, node, current) || !isHTTPAccepted(node, current) {
+	if !isClientAccepted(t, node, current) || !isHTTPAccepted(node, current) || !isGatewayAccepted(t, node, current) {
 		t.Error("a certificate of the new authority is refused")
 	}
-	if isClientAccepted(t, node, previous) || isHTTPAccepted(node, previous) {
+	if isClientAccepted(t, node, previous) || isHTTPAccepted(node, previous) || isGatewayAccepted(t, node, previous) {
 		t.Error("a certificate of the removed authority is accepted")
 	}
 	if response := exchangeRequest(t, established, newStatusRequest()); response.NodeStatus == nil {

@@ -17,9 +17,12 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/datadir"
 	"github.com/handoffdb/handoffdb/internal/engine"
 	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/gateway"
 	"github.com/handoffdb/handoffdb/internal/node"
 	"github.com/handoffdb/handoffdb/internal/placement"
 	"github.com/handoffdb/handoffdb/internal/security"
@@ -36,8 +39,8 @@ type Config struct {
 	ClusterID     string
 	DataDirectory string
 	ListenAddress string
-	// HTTPAddress is optional.
-	HTTPAddress string
+	// HTTPAddress and GatewayAddress are optional.
+	HTTPAddress, GatewayAddress string
 	// PeerAddresses replace the advertised addresses of peers, by node ID.
 	PeerAddresses map[uint64]string
 	// CertificateDirectory enables mutual TLS on all ports.
@@ -60,6 +63,10 @@ type Server struct {
 	log         *wal.Log
 	network     *transport.Network
 	successors  successorSet
+	// gateway is nil without a GatewayAddress.
+	gateway       *gateway.Server
+	gatewayClient selfConnection[*client.Client]
+	consoleAdmin  selfConnection[*admin.Admin]
 
 	// node and network may be used once isReady is set.
 	node    *node.Node
@@ -78,6 +85,8 @@ func Start(config Config) (*Server, error) {
 	const warningsPerSecond, warningBurst = 1, 20
 	s := &Server{config: config, logger: config.Logger, warnings: rate.NewLimiter(warningsPerSecond, warningBurst)}
 	s.acceptor.Local = transport.Identity{ClusterID: config.ClusterID, NodeID: config.Node.Node.Id, Incarnation: rand.Uint64()}
+	s.gatewayClient.server, s.gatewayClient.connect = s, client.Connect
+	s.consoleAdmin.server, s.consoleAdmin.connect = s, admin.Connect
 	if err := s.loadCredentials(); err != nil {
 		return nil, err
 	}
@@ -85,10 +94,15 @@ func Start(config Config) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen address: %w", err)
 	}
-	var httpAddress *net.TCPAddr
+	var httpAddress, gatewayAddress *net.TCPAddr
 	if config.HTTPAddress != "" {
 		if httpAddress, err = s.resolveAddress(config.HTTPAddress); err != nil {
 			return nil, fmt.Errorf("HTTP address: %w", err)
+		}
+	}
+	if config.GatewayAddress != "" {
+		if gatewayAddress, err = s.resolveAddress(config.GatewayAddress); err != nil {
+			return nil, fmt.Errorf("gateway address: %w", err)
 		}
 	}
 	if s.directory, err = datadir.Open(config.DataDirectory, config.ClusterID, config.Node.Node.Id); err != nil {
@@ -103,11 +117,16 @@ func Start(config Config) (*Server, error) {
 			return nil, err
 		}
 	}
+	if gatewayAddress != nil {
+		if err := s.listenGateway(gatewayAddress); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.startNode(); err != nil {
 		return nil, err
 	}
 	s.logger.Info("serving", "cluster", config.ClusterID, "address", listenAddress, "http_address", config.HTTPAddress,
-		"tls", s.credentials != nil, "loop_count", config.Node.LoopCount, "pid", os.Getpid())
+		"gateway_address", config.GatewayAddress, "tls", s.credentials != nil, "loop_count", config.Node.LoopCount, "pid", os.Getpid())
 	return s, nil
 }
 
@@ -135,6 +154,8 @@ func (s *Server) ReloadCredentials() {
 	} else if err := s.credentials.Reload(); err != nil {
 		s.logger.Error("reload failed; the previous certificates stay in use", "error", err)
 	} else {
+		s.gatewayClient.retire()
+		s.consoleAdmin.retire()
 		s.logger.Info("reloaded certificates", "expiry", s.credentials.GetExpiry())
 	}
 }

@@ -100,6 +100,7 @@ func TestServerRefusesToStart(t *testing.T) {
 		{"occupied port", []string{"--data-dir", t.TempDir()}, "address already in use"},
 		{"public port without TLS", []string{"--listen", wildcard}, "listen address: " + wildcard + " is not a loopback"},
 		{"public HTTP port without TLS", []string{"--http-address", wildcard}, "HTTP address: " + wildcard + " is not a loopback"},
+		{"public gateway without TLS", []string{"--gateway-address", wildcard}, "gateway address: " + wildcard + " is not a loopback"},
 		{"missing certificates", []string{"--certs-dir", t.TempDir()}, "load certificate"},
 		{"not a founder", []string{"--node-id", "9"}, "omits this node's ID 9"},
 		{"repeated founder", []string{"--initial-nodes", "1=" + node.HTTPAddress}, "repeats an ID"},

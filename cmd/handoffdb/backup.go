@@ -1,0 +1,141 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/backup"
+)
+
+const (
+	defaultBackupParallelism = 16
+	// maxBackupParallelism bounds the open files, and the memory at a few GB.
+	maxBackupParallelism = 1000
+	progressInterval     = time.Second
+)
+
+type backupAction func(context.Context, backup.Options) (*backup.Manifest, error)
+
+func init() {
+	command := &cobra.Command{Use: "backup", Short: "Copy a running cluster to a directory, and restore it"}
+	addClientFlags(command)
+	command.AddCommand(
+		newBackupCommand("create", "Created", createBackup, "Write a consistent copy of all rows to an empty directory",
+			"It takes no locks, and includes every commit acknowledged before it began."),
+		newRestoreCommand(),
+		newBackupCommand("verify", "Verified", backup.Verify, "Check that a backup is complete and undamaged", "It needs no cluster."),
+	)
+	rootCommand.AddCommand(command)
+}
+
+func newBackupCommand(name, pastTense string, action backupAction, summary, details string) *cobra.Command {
+	options := backup.Options{Progress: &backup.Progress{}}
+	command := &cobra.Command{
+		Use:   name + " DIRECTORY",
+		Short: summary,
+		Long:  summary + ".\n" + details,
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if options.Parallelism < 1 || options.Parallelism > maxBackupParallelism {
+				return fmt.Errorf("--parallelism is %d, expected 1 to %d", options.Parallelism, maxBackupParallelism)
+			}
+			options.Directory = arguments[0]
+			startTime, stopReports := time.Now(), startProgressReports(command, options.Progress)
+			manifest, err := action(command.Context(), options)
+			if stopReports(); err != nil {
+				return err
+			}
+			rowCount, byteCount := manifest.GetTotals()
+			seconds := time.Since(startTime).Seconds()
+			result := map[string]any{
+				"ok": true, "checksum": manifest.Checksum, "creation_time": manifest.CreationTime,
+				"file_count": len(manifest.Files), "row_count": rowCount, "bytes": byteCount, "seconds": seconds,
+			}
+			return printResult(command, result, func(output io.Writer) {
+				fmt.Fprintf(output, "%s %s: %d rows as of %s, %.1f MB in %d files, in %.2f s.\n", pastTense, options.Directory,
+					rowCount, manifest.CreationTime.Format(time.RFC3339), float64(byteCount)/1e6, len(manifest.Files), seconds)
+			})
+		},
+	}
+	command.Flags().IntVar(&options.Parallelism, "parallelism", defaultBackupParallelism, "`count` of partitions in progress at once")
+	return command
+}
+
+// startProgressReports prints progress to standard error until stop is called.
+func startProgressReports(command *cobra.Command, progress fmt.Stringer) (stop func()) {
+	stops := make(chan struct{})
+	go func() {
+		for {
+			select {
+			case <-stops:
+				return
+			case <-time.After(progressInterval):
+				command.PrintErrln(progress)
+			}
+		}
+	}()
+	return func() { stops <- struct{}{} }
+}
+
+// connectWithinTimeout bounds only the connection, since a backup can take hours.
+func connectWithinTimeout[Connection any](ctx context.Context, connect func(context.Context, client.Config) (Connection, error)) (connection Connection, err error) {
+	config, err := getClientConfig()
+	if err != nil {
+		return connection, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, defaultRequestTimeout)
+	defer cancel()
+	return connect(ctx, config)
+}
+
+func listPartitions(ctx context.Context) ([]*api.Route, error) {
+	cluster, err := connectWithinTimeout(ctx, admin.Connect)
+	if err != nil {
+		return nil, err
+	}
+	defer cluster.Close()
+	return cluster.ListPartitions(ctx)
+}
+
+func createBackup(ctx context.Context, options backup.Options) (*backup.Manifest, error) {
+	routes, err := listPartitions(ctx)
+	if err != nil {
+		return nil, err
+	}
+	database, err := connectWithinTimeout(ctx, client.Connect)
+	if err != nil {
+		return nil, err
+	}
+	defer database.Close()
+	return backup.Create(ctx, database, routes, options)
+}
+
+func newRestoreCommand() *cobra.Command {
+	var keepsPartitions bool
+	restore := func(ctx context.Context, options backup.Options) (*backup.Manifest, error) {
+		database, err := connectWithinTimeout(ctx, client.Connect)
+		if err != nil {
+			return nil, err
+		}
+		defer database.Close()
+		if keepsPartitions {
+			return backup.Restore(ctx, database, nil, options)
+		}
+		cluster, err := connectWithinTimeout(ctx, admin.Connect)
+		if err != nil {
+			return nil, err
+		}
+		defer cluster.Close()
+		return backup.Restore(ctx, database, cluster, options)
+	}
+	command := newBackupCommand("restore", "Restored", restore, "Verify a backup, and write it into an empty cluster", "After an interruption, run it again.")
+	command.Flags().BoolVar(&keepsPartitions, "no-split", false, "do not split the cluster at the backup's split keys, which needs the admin role")
+	return command
+}

@@ -1,0 +1,68 @@
+# Example alerts, for a scrape job named handoffdb. docs/monitoring.md explains them.
+groups:
+  - name: handoffdb
+    rules:
+      - alert: HandoffDBNodeDown
+        expr: up{job="handoffdb"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Its partitions have one replica less."
+      - alert: HandoffDBNodeNotReady
+        expr: handoffdb_ready == 0 unless handoffdb_draining == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not ready. Its /readyz says why."
+      - alert: HandoffDBPartitionWithoutLeader
+        expr: handoffdb_leaderless_replicas > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} know no leader."
+      - alert: HandoffDBReducedRedundancy
+        expr: sum(handoffdb_partitions_with_learners) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} partitions have a replica that does not vote."
+      - alert: HandoffDBSlowCommits
+        expr: histogram_quantile(0.99, sum by (le) (rate(handoffdb_commit_duration_seconds_bucket[5m]))) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The 99th percentile of commits is {{ $value | humanizeDuration }}."
+      - alert: HandoffDBSwitchesTimeOut
+        expr: sum(increase(handoffdb_switch_events_total{event="timed_out"}[15m])) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: Targets of planned switches fail to take over, which pauses their partitions.
+      - alert: HandoffDBFrequentFailovers
+        expr: sum(increase(handoffdb_takeovers_total{kind="unplanned"}[5m])) > 0
+        for: 20m
+        labels: {severity: warning}
+        annotations:
+          summary: Leaders keep changing without a handoff. Look for a stalled disk or an unreliable link.
+      - alert: HandoffDBDrainStuck
+        expr: handoffdb_leaders > 0 and handoffdb_draining == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is draining, but still leads {{ $value }} partitions."
+      - alert: HandoffDBOverloaded
+        expr: rate(handoffdb_requests_shed_total[1m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses new transactions."
+      - alert: HandoffDBNodeStalled
+        expr: handoffdb_stalled == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full or makes no progress."
+      - alert: HandoffDBCertificateExpires
+        expr: handoffdb_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."

@@ -1,0 +1,95 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/atomicfile"
+	"github.com/handoffdb/handoffdb/internal/splitkeys"
+)
+
+const (
+	// snapshotTimeout is how long the cluster retains overwritten rows for a backup
+	// whose process has died.
+	snapshotTimeout = 5 * time.Minute
+	renewalInterval = snapshotTimeout / 5
+)
+
+// Create writes a snapshot of all rows to a directory that is absent or empty.
+// routes are the cluster's partitions in key order. They only divide the work, so
+// they may be stale.
+func Create(ctx context.Context, database *client.Client, routes []*api.Route, options Options) (*Manifest, error) {
+	m := &Manifest{Version: formatVersion, CreationTime: time.Now().UTC(), Files: make([]File, len(routes))}
+	var splitKeys []string
+	for index := 1; index < len(routes); index++ {
+		m.Files[index].StartKey = routes[index].Partition.Start
+		splitKeys = append(splitKeys, string(routes[index].Partition.Start))
+	}
+	snapshot, err := database.OpenSnapshot(ctx, nil, nil, client.WithTimeout(snapshotTimeout))
+	if err != nil {
+		return nil, fmt.Errorf("open snapshot: %w", err)
+	}
+	defer snapshot.Close()
+	defer startRenewal(ctx, snapshot)()
+	if _, isRestoring, err := snapshot.Get(ctx, markerKey); err != nil {
+		return nil, err
+	} else if isRestoring {
+		return nil, fmt.Errorf("cluster holds an incomplete restore: key %q exists", markerKey)
+	}
+	if err := createEmptyDirectory(options.Directory); err != nil {
+		return nil, err
+	}
+	err = options.processFiles(ctx, "copying", m, func(ctx context.Context, index int) error {
+		rows := snapshot.Scan(ctx, m.Files[index].StartKey, m.getEndKey(index))
+		return writeRows(getDataPath(options.Directory, index), rows, &m.Files[index], options.Progress)
+	})
+	if err == nil {
+		// This also syncs the directory, so the manifest cannot outlast a data file.
+		err = splitkeys.WriteFile(filepath.Join(options.Directory, SplitKeysFile), splitKeys)
+	}
+	if err == nil {
+		err = m.write(options.Directory)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("backup in %s is incomplete: %w", options.Directory, err)
+	}
+	return m, nil
+}
+
+func createEmptyDirectory(directory string) error {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(directory)
+	if len(entries) > 0 {
+		return fmt.Errorf("%s holds %s, expected an empty or absent directory", directory, entries[0].Name())
+	}
+	return errors.Join(err, atomicfile.SyncDirectory(filepath.Dir(filepath.Clean(directory))))
+}
+
+// startRenewal keeps snapshot from expiring until stop is called.
+func startRenewal(ctx context.Context, snapshot *client.Snapshot) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(renewalInterval):
+				_ = snapshot.Renew(ctx) // If the snapshot expires, its reads fail.
+			}
+		}
+	}()
+	return func() {
+		cancel()
+		<-stopped
+	}
+}

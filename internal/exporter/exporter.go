@@ -1,0 +1,131 @@
+// Package exporter presents a node's status as Prometheus metrics. Its handler is
+// safe for concurrent use, and does no work between scrapes.
+package exporter
+
+import (
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/metrics"
+)
+
+const (
+	// microsecondsSuffix ends the name of an event count that is exported in seconds.
+	microsecondsSuffix = "_microseconds"
+	commitLatencyEvent = "commit_latency_microseconds"
+)
+
+var replicaStates = []string{"recovering", "follower", "candidate", "leader", "switching"}
+
+var (
+	readyGauge        = newDescriptor("ready", "1 if /readyz succeeds.")
+	drainingGauge     = newDescriptor("draining", "1 if the node is drained or draining.")
+	leadersGauge      = newDescriptor("leaders", "Partitions that the node leads.")
+	replicasGauge     = newDescriptor("replicas", "Replicas on the node.", "state")
+	leaderlessGauge   = newDescriptor("leaderless_replicas", "Replicas that know no healthy leader.")
+	degradedGauge     = newDescriptor("partitions_with_learners", "Partitions led by the node in which a replica is down or catching up, and does not vote.")
+	transactionsGauge = newDescriptor("open_transactions", "Transaction contexts on the partitions that the node leads.")
+	stalledGauge      = newDescriptor("stalled", "1 if the node's disk is full or makes no progress.")
+	expiryGauge       = newDescriptor("certificate_expiry_timestamp_seconds", "When the node's certificate expires. Absent without TLS.")
+	commitHistogram   = newDescriptor("commit_duration_seconds", "Time from the arrival of a commit request at this node to its outcome or vote.")
+)
+
+func newDescriptor(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("handoffdb_"+name, help, labels, nil)
+}
+
+// State is the input of one scrape.
+type State struct {
+	// Status is nil while the node starts or does not answer.
+	Status  *api.NodeStatus
+	IsReady bool
+	// CertificateExpiry is zero without TLS.
+	CertificateExpiry time.Time
+}
+
+// NewHandler serves the metrics of getState, of the process and of the Go runtime.
+func NewHandler(getState func() State) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector(getState), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}
+
+type collector func() State
+
+// Describe sends nothing, which marks a collector whose set of metrics varies.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (getState collector) Collect(output chan<- prometheus.Metric) {
+	state := getState()
+	output <- newFlag(readyGauge, state.IsReady)
+	if !state.CertificateExpiry.IsZero() {
+		output <- newGauge(expiryGauge, state.CertificateExpiry.Unix())
+	}
+	if state.Status != nil {
+		collectGauges(output, state.Status)
+		collectCounters(output, state.Status.Counters)
+	}
+}
+
+func collectGauges(output chan<- prometheus.Metric, status *api.NodeStatus) {
+	var leaderlessCount, degradedCount, transactionCount int64
+	stateCounts := map[string]int64{}
+	for _, replica := range status.Replicas {
+		stateCounts[replica.State]++
+		transactionCount += int64(replica.OpenTransactions)
+		if replica.Route.GetLeaderId() == 0 {
+			leaderlessCount++
+		}
+		if replica.State == "leader" && len(replica.Route.GetPartition().GetLearners()) > 0 {
+			degradedCount++
+		}
+	}
+	for _, state := range replicaStates {
+		output <- newGauge(replicasGauge, stateCounts[state], state)
+	}
+	output <- newFlag(stalledGauge, status.Stalled)
+	output <- newFlag(drainingGauge, status.Draining)
+	output <- newGauge(leadersGauge, int64(status.LeaderCount))
+	output <- newGauge(leaderlessGauge, leaderlessCount)
+	output <- newGauge(degradedGauge, degradedCount)
+	output <- newGauge(transactionsGauge, transactionCount)
+}
+
+func collectCounters(output chan<- prometheus.Metric, counts map[string]uint64) {
+	for _, family := range counterFamilies {
+		for event, labelValues := range family.labelValues {
+			output <- prometheus.MustNewConstMetric(family.descriptor, prometheus.CounterValue, getBaseUnitValue(counts, event), labelValues...)
+		}
+	}
+	buckets, commitCount := map[float64]uint64{}, uint64(0)
+	for index, bound := range metrics.CommitLatencyBounds {
+		commitCount += counts[metrics.GetCommitLatencyName(index)]
+		buckets[bound.Seconds()] = commitCount
+	}
+	commitCount += counts[metrics.GetCommitLatencyName(len(metrics.CommitLatencyBounds))]
+	output <- prometheus.MustNewConstHistogram(commitHistogram, commitCount, getBaseUnitValue(counts, commitLatencyEvent), buckets)
+}
+
+func getBaseUnitValue(counts map[string]uint64, event string) float64 {
+	if strings.HasSuffix(event, microsecondsSuffix) {
+		return float64(counts[event]) / 1e6
+	}
+	return float64(counts[event])
+}
+
+func newGauge(descriptor *prometheus.Desc, value int64, labelValues ...string) prometheus.Metric {
+	return prometheus.MustNewConstMetric(descriptor, prometheus.GaugeValue, float64(value), labelValues...)
+}
+
+func newFlag(descriptor *prometheus.Desc, isSet bool) prometheus.Metric {
+	if isSet {
+		return newGauge(descriptor, 1)
+	}
+	return newGauge(descriptor, 0)
+}

@@ -1,0 +1,44 @@
+package server
+
+import (
+	"crypto/tls"
+	"net"
+	"time"
+
+	"github.com/handoffdb/handoffdb/internal/gateway"
+	"github.com/handoffdb/handoffdb/internal/security"
+)
+
+// gatewayGrace is how long a stopping node lets gateway calls finish.
+const gatewayGrace = time.Second
+
+func (s *Server) listenGateway(address *net.TCPAddr) error {
+	listener, err := net.ListenTCP("tcp", address)
+	if err != nil {
+		return err
+	}
+	config := gateway.Config{GetClient: s.gatewayClient.get, IsServing: s.isGatewayServing}
+	if s.credentials != nil {
+		config.TLS = &tls.Config{GetConfigForClient: s.getGatewayTLSConfig}
+	}
+	s.gateway = gateway.NewServer(config)
+	go func() {
+		if err := s.gateway.Serve(listener); err != nil {
+			s.logger.Error("gateway port closed", "error", err)
+		}
+	}()
+	return nil
+}
+
+// isGatewayServing ignores the node's replicas, which the gateway does not need.
+func (s *Server) isGatewayServing() bool {
+	status, err := s.getStatus()
+	return err == nil && !status.Draining
+}
+
+// getGatewayTLSConfig admits the roles that the node's own port admits as clients.
+func (s *Server) getGatewayTLSConfig(*tls.ClientHelloInfo) (*tls.Config, error) {
+	config := s.credentials.GetConfig().Clone()
+	config.VerifyConnection = func(state tls.ConnectionState) error { return security.AuthorizeConnection(&state, false) }
+	return config, nil
+}

@@ -1,0 +1,94 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/exporter"
+)
+
+// statusTimeout is how long the event loops may take to report before the node
+// counts as unhealthy.
+const statusTimeout = 5 * time.Second
+
+// statusReceiver is an env.Sender for one response to GetNodeStatus.
+type statusReceiver chan *api.NodeStatus
+
+func (r statusReceiver) Send(message proto.Message) { r <- message.(*api.Response).NodeStatus }
+
+func (statusReceiver) Flush() {}
+
+// getStatus collects the node's status from all its event loops.
+func (s *Server) getStatus() (*api.NodeStatus, error) {
+	if !s.isReady.Load() {
+		return nil, errStarting
+	}
+	receiver := make(statusReceiver, 1)
+	s.node.HandleRequest(&api.Request{Id: 1, Body: &api.Request_GetNodeStatus{GetNodeStatus: &api.GetNodeStatus{}}}, receiver)
+	select {
+	case status := <-receiver:
+		return status, nil
+	case <-time.After(statusTimeout):
+		return nil, fmt.Errorf("event loops did not answer within %v", statusTimeout)
+	}
+}
+
+// checkReadiness returns why a node cannot take over the leaders of another.
+func checkReadiness(status *api.NodeStatus) error {
+	switch {
+	case status.Draining:
+		return errors.New("node is draining")
+	case status.Stalled:
+		return errors.New("disk is full or makes no progress")
+	}
+	for _, replica := range status.Replicas {
+		// A learner that a move has added does not count: moves never end in a large cluster.
+		switch partition := replica.Route.GetPartition(); {
+		case replica.State == "recovering" && partition.GetLeaving() == 0:
+			return fmt.Errorf("partition %d is recovering: %s", partition.GetId(), replica.Detail)
+		case !partition.HasVoter(status.Node.GetId()) && partition.GetLeaving() == 0:
+			return fmt.Errorf("partition %d is catching up, and does not vote yet", partition.GetId())
+		}
+	}
+	return nil
+}
+
+// serveHealth succeeds during the replay of the log, which a restart would only repeat.
+func (s *Server) serveHealth(writer http.ResponseWriter, _ *http.Request) {
+	_, err := s.getStatus()
+	if errors.Is(err, errStarting) {
+		err = nil
+	}
+	writeCheckResult(writer, err)
+}
+
+func (s *Server) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
+	status, err := s.getStatus()
+	if err == nil {
+		err = checkReadiness(status)
+	}
+	writeCheckResult(writer, err)
+}
+
+func writeCheckResult(writer http.ResponseWriter, err error) {
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+	} else {
+		fmt.Fprintln(writer, "ok")
+	}
+}
+
+func (s *Server) getExporterState() (state exporter.State) {
+	if s.credentials != nil {
+		state.CertificateExpiry = s.credentials.GetExpiry()
+	}
+	if status, err := s.getStatus(); err == nil {
+		state.Status, state.IsReady = status, checkReadiness(status) == nil
+	}
+	return state
+}
