@@ -250,7 +250,8 @@ type NodeInfo struct {
 	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Set in the final entry of a decommissioned node, which has no address.
 	Removed bool `protobuf:"varint,5,opt,name=removed,proto3" json:"removed,omitempty"`
-	// The cluster's active format version as far as the node knows, or 0.
+	// A format version that was announced to the node, or 0. The highest in any
+	// entry is the cluster's active version.
 	FormatVersion uint32 `protobuf:"varint,6,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -679,7 +680,9 @@ type NodeStatus struct {
 	ResidentBytes  uint64       `protobuf:"varint,7,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
 	Formats        *FormatRange `protobuf:"bytes,8,opt,name=formats,proto3" json:"formats,omitempty"`
 	// The disk is full or makes no progress.
-	Stalled       bool `protobuf:"varint,9,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Stalled bool `protobuf:"varint,9,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// The cluster's active format version as far as the node knows.
+	FormatVersion uint32 `protobuf:"varint,10,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -777,6 +780,13 @@ func (x *NodeStatus) GetStalled() bool {
 	return false
 }
 
+func (x *NodeStatus) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
 var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
@@ -832,7 +842,7 @@ const file_cluster_proto_rawDesc = "" +
 	"size_bytes\x18\a \x01(\x04R\tsizeBytes\x12\x1b\n" +
 	"\trow_bytes\x18\b \x01(\x04R\browBytes\x12+\n" +
 	"\x0ftransfer_age_ms\x18\t \x01(\x04H\x00R\rtransferAgeMs\x88\x01\x01B\x12\n" +
-	"\x10_transfer_age_ms\"\xc4\x03\n" +
+	"\x10_transfer_age_ms\"\xeb\x03\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.handoffdb.NodeInfoR\x04node\x12\x1a\n" +
@@ -843,7 +853,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0fcpu_nanoseconds\x18\x06 \x01(\x03R\x0ecpuNanoseconds\x12%\n" +
 	"\x0eresident_bytes\x18\a \x01(\x04R\rresidentBytes\x120\n" +
 	"\aformats\x18\b \x01(\v2\x16.handoffdb.FormatRangeR\aformats\x12\x18\n" +
-	"\astalled\x18\t \x01(\bR\astalled\x1a;\n" +
+	"\astalled\x18\t \x01(\bR\astalled\x12%\n" +
+	"\x0eformat_version\x18\n" +
+	" \x01(\rR\rformatVersion\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01*b\n" +

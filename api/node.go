@@ -10,9 +10,10 @@ import (
 // CompareNodes orders nodes by ID.
 func CompareNodes(a, b *NodeInfo) int { return cmp.Compare(a.Id, b.Id) }
 
-// NewRemovedNode returns the entry that supersedes all others of nodeID.
-func NewRemovedNode(nodeID uint64) *NodeInfo {
-	return &NodeInfo{Id: nodeID, Generation: math.MaxUint64, Removed: true}
+// NewRemovedNode returns the entry that supersedes all others of nodeID. It
+// carries the active formatVersion, since the entry that it replaces may have.
+func NewRemovedNode(nodeID uint64, formatVersion uint32) *NodeInfo {
+	return &NodeInfo{Id: nodeID, Generation: math.MaxUint64, Removed: true, FormatVersion: formatVersion}
 }
 
 // IsSameZone reports whether two nodes can fail together. A node without a zone

@@ -26,10 +26,9 @@ func getMoveTimeout() time.Duration { return time.Duration(*moveMegabytes) * tim
 
 type nodeList struct {
 	Nodes []struct {
-		ID            uint64 `json:"id"`
-		LeaderCount   int    `json:"leader_count"`
-		ReplicaCount  int    `json:"replica_count"`
-		FormatVersion int    `json:"format_version"`
+		ID           uint64 `json:"id"`
+		LeaderCount  int    `json:"leader_count"`
+		ReplicaCount int    `json:"replica_count"`
 	}
 }
 
@@ -195,7 +194,7 @@ func TestRollingUpgradeRaisesFormatVersion(t *testing.T) {
 		c.waitForPayments()
 		for _, node := range c.Nodes {
 			c.waitUntil(fmt.Sprintf("node %d has format version %d", node.ID, expected), func() bool {
-				return c.getNodeStatus(node.ID).Node.FormatVersion == expected
+				return c.getNodeStatus(node.ID).FormatVersion == expected
 			})
 		}
 	}

@@ -118,7 +118,7 @@ func fetchNodeSummary(ctx context.Context, cluster *admin.Admin, node *api.NodeI
 	case status.Draining:
 		summary.State = "drained"
 	}
-	summary.FormatVersion, summary.MaxFormatVersion = status.GetNode().GetFormatVersion(), status.GetFormats().GetMax()
+	summary.FormatVersion, summary.MaxFormatVersion = status.GetFormatVersion(), status.GetFormats().GetMax()
 	for _, replica := range status.GetReplicas() {
 		if replica.Route.GetPartition().GetId() == api.MetadataPartitionID {
 			summary.MetadataState = replica.State

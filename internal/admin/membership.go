@@ -10,7 +10,8 @@ import (
 )
 
 // Join registers a node that has an empty disk, and returns the current nodes.
-// A member may join again at the same address, without the metadata group.
+// A member may join again at the same address, without the metadata group; it
+// then finds the active format version in the result.
 func (a *Admin) Join(ctx context.Context, self *api.NodeInfo, formats *api.FormatRange) ([]*api.NodeInfo, error) {
 	nodes, err := a.ListNodes(ctx)
 	if err != nil {
@@ -19,7 +20,7 @@ func (a *Admin) Join(ctx context.Context, self *api.NodeInfo, formats *api.Forma
 	for _, node := range nodes {
 		switch {
 		case node.Id == self.Id && node.Address == self.Address:
-			return nodes, formats.CheckVersion(self.Id, node.FormatVersion)
+			return nodes, nil
 		case node.Id == self.Id:
 			return nil, newIDInUseError(self.Id, node.Address)
 		}

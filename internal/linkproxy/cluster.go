@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/handoffdb/handoffdb/internal/localcluster"
 )
@@ -12,6 +13,12 @@ import (
 // Mesh. options.Directory must not hold a cluster. The caller stops the cluster
 // and closes the mesh.
 func StartCluster(ctx context.Context, options localcluster.Options) (*localcluster.Cluster, *Mesh, error) {
+	return StartExtensibleCluster(ctx, options, 0)
+}
+
+// StartExtensibleCluster is like StartCluster, with proxies for spareCount calls of
+// Mesh.AddNode. A running node cannot be given further proxies.
+func StartExtensibleCluster(ctx context.Context, options localcluster.Options, spareCount int) (*localcluster.Cluster, *Mesh, error) {
 	var mesh *Mesh
 	meshErr := fmt.Errorf("%s already holds a cluster, whose nodes do not use proxies", options.Directory)
 	options.GetNodeArguments = func(id uint64, nodes []localcluster.Node) []string {
@@ -19,6 +26,9 @@ func StartCluster(ctx context.Context, options localcluster.Options) (*localclus
 			addresses := map[uint64]string{}
 			for _, node := range nodes {
 				addresses[node.ID] = node.Address
+			}
+			for index := range spareCount {
+				addresses[uint64(len(nodes)+index+1)] = ""
 			}
 			mesh, meshErr = Start(addresses)
 		}
@@ -38,4 +48,17 @@ func StartCluster(ctx context.Context, options localcluster.Options) (*localclus
 		return nil, nil, errors.Join(meshErr, cluster.Stop())
 	}
 	return cluster, mesh, nil
+}
+
+// AddNode joins a node to a cluster from StartExtensibleCluster.
+func (m *Mesh) AddNode(ctx context.Context, cluster *localcluster.Cluster) error {
+	nodeID := uint64(len(cluster.Nodes) + 1)
+	if !slices.Contains(m.nodeIDs, nodeID) {
+		return fmt.Errorf("the mesh has no proxies for node %d", nodeID)
+	}
+	node, err := cluster.AddNode(ctx, m.GetServerArguments(nodeID)...)
+	for _, peerID := range m.listPeers(nodeID) {
+		m.proxies[link{peerID, nodeID}].setTarget(node.Address)
+	}
+	return err
 }

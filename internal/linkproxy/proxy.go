@@ -12,9 +12,10 @@ const bufferBytes = 64 << 10
 // proxy forwards the connections of one ordered pair of nodes.
 type proxy struct {
 	listener net.Listener
-	address  string
 
 	mutex sync.Mutex
+	// address is empty until the destination exists.
+	address string
 	// healed is closed while the proxy forwards.
 	healed chan struct{}
 	isCut  bool
@@ -24,6 +25,18 @@ func newProxy(listener net.Listener, address string) *proxy {
 	p := &proxy{listener: listener, address: address, healed: make(chan struct{})}
 	close(p.healed)
 	return p
+}
+
+func (p *proxy) setTarget(address string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.address = address
+}
+
+func (p *proxy) getTarget() string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.address
 }
 
 func (p *proxy) cut() {
@@ -75,7 +88,7 @@ func (p *proxy) forwardConnection(ctx context.Context, dialer net.Conn, tasks *s
 	if !p.waitUntilHealed(ctx) {
 		return
 	}
-	target, err := new(net.Dialer).DialContext(ctx, "tcp", p.address)
+	target, err := new(net.Dialer).DialContext(ctx, "tcp", p.getTarget())
 	if err != nil {
 		return
 	}

@@ -13,12 +13,12 @@ func (c Config) GetFormats() *api.FormatRange {
 }
 
 // publishSelf adds a new entry for this node if the directory's has another
-// address or zone, or a format version below formatVersion or another node's.
+// address or zone, or a format version below formatVersion.
 func (n *Node) publishSelf(formatVersion uint32) {
 	known, self := n.directory.GetNode(n.id), n.config.Node
 	updated := &api.NodeInfo{
 		Id: n.id, Address: self.Address, Zone: cmp.Or(self.Zone, known.GetZone()),
-		FormatVersion: max(formatVersion, n.directory.GetFormatVersion()),
+		FormatVersion: max(formatVersion, known.GetFormatVersion()),
 	}
 	if known.GetAddress() != updated.Address || known.Zone != updated.Zone || known.FormatVersion != updated.FormatVersion {
 		// The wall time keeps a node with an old disk from reusing a generation.
@@ -67,7 +67,8 @@ func (n *Node) newExclusionResponse(request *api.Request) *api.Response {
 // handleRemovedPeer tells a node of its removal, which it may have missed.
 func (n *Node) handleRemovedPeer(nodeID uint64, message *api.PeerMessage) {
 	if message.GetPing() != nil {
-		n.sendDirectoryUpdate(nodeID, env.ClassControl, &api.DirectoryUpdate{Nodes: []*api.NodeInfo{api.NewRemovedNode(nodeID)}})
+		removed := api.NewRemovedNode(nodeID, n.directory.GetFormatVersion())
+		n.sendDirectoryUpdate(nodeID, env.ClassControl, &api.DirectoryUpdate{Nodes: []*api.NodeInfo{removed}})
 	}
 	// An introduction supplies the address, if this node has restarted since.
 	for _, node := range message.GetDirectoryUpdate().GetNodes() {
@@ -83,7 +84,7 @@ func (n *Node) handleAnnounce(announce *api.Announce, respond func(*api.Response
 		return
 	}
 	for _, id := range announce.RemovedNodeIds {
-		n.directory.AddNode(api.NewRemovedNode(id))
+		n.directory.AddNode(api.NewRemovedNode(id, n.directory.GetFormatVersion()))
 	}
 	n.reviewMembership(announce.FormatVersion)
 	n.saveDirectory()

@@ -91,7 +91,7 @@ func (n *Node) respondWithStatus(request *api.GetNodeStatus, respond func(*api.R
 func (n *Node) buildStatus(replicas []*api.ReplicaStatus, hasLeadersOnly bool) *api.NodeStatus {
 	status := &api.NodeStatus{
 		Node: n.directory.GetNode(n.id), Formats: n.config.GetFormats(), LeaderCount: uint32(n.GetLeaderCount()),
-		Draining: n.detector.Self.IsDraining, Stalled: n.detector.Self.IsStalled,
+		Draining: n.detector.Self.IsDraining, Stalled: n.detector.Self.IsStalled, FormatVersion: n.directory.GetFormatVersion(),
 	}
 	if hasLeadersOnly {
 		replicas = slices.DeleteFunc(replicas, func(replica *api.ReplicaStatus) bool { return replica.Route.LeaderId != n.id })

@@ -169,7 +169,8 @@ func (p *planner) planFormat() {
 			continue
 		}
 		supported = min(supported, n.MaxFormatVersion)
-		if n.IsLive && n.FormatVersion < p.state.FormatVersion {
+		// One node spreads the version to the others.
+		if n.IsLive && n.FormatVersion < p.state.FormatVersion && n.MaxFormatVersion >= p.state.FormatVersion && p.actionCounts[ActionAnnounceFormat] == 0 {
 			p.addAction(Action{Kind: ActionAnnounceFormat, ToID: n.ID, FormatVersion: p.state.FormatVersion})
 		}
 	}

@@ -75,7 +75,7 @@ func (t *tracker) buildState(observed observation) State {
 			ID: member.Id, Zone: zones[member.Id], State: member.State,
 			IsLive: report != nil, IsDead: report == nil && observed.time-t.liveTimes[member.Id] >= t.ReplaceAfter,
 			IsDraining: report.GetDraining(), IsStalled: report.GetStalled(),
-			MaxFormatVersion: report.GetFormats().GetMax(), FormatVersion: report.GetNode().GetFormatVersion(),
+			MaxFormatVersion: report.GetFormats().GetMax(), FormatVersion: report.GetFormatVersion(),
 		})
 		leaders = append(leaders, report.GetReplicas()...)
 	}

@@ -13,11 +13,11 @@ import (
 func (m *model) buildObservation(now time.Duration) observation {
 	observed := observation{time: now, membership: &api.Membership{FormatVersion: m.FormatVersion}, reports: map[uint64]*api.NodeStatus{}}
 	for _, n := range m.Nodes {
-		info := &api.NodeInfo{Id: n.ID, Zone: n.Zone, FormatVersion: n.FormatVersion}
+		info := &api.NodeInfo{Id: n.ID, Zone: n.Zone}
 		observed.nodes = append(observed.nodes, info)
 		observed.membership.Members = append(observed.membership.Members, &api.Member{Id: n.ID, State: n.State})
 		if n.IsLive {
-			observed.reports[n.ID] = &api.NodeStatus{Node: info, Draining: n.IsDraining, Formats: &api.FormatRange{Max: n.MaxFormatVersion}}
+			observed.reports[n.ID] = &api.NodeStatus{Node: info, FormatVersion: n.FormatVersion, Draining: n.IsDraining, Formats: &api.FormatRange{Max: n.MaxFormatVersion}}
 		}
 	}
 	for _, partition := range m.Partitions {

@@ -34,6 +34,7 @@ func listFaults() []fault {
 		{"cut_link", (*injector).cutLink, true},
 		{"split", (*injector).splitPartition, true},
 		{"move_replica", (*injector).moveReplica, true},
+		{"replace_node", (*injector).replaceNode, false},
 		{"kill_all", (*injector).killAllNodes, false},
 		{"wipe_disk", (*injector).wipeDisk, false},
 		{"roll_back_disk", (*injector).rollBackDisk, false},
@@ -86,9 +87,8 @@ func (i *injector) drainNode(ctx context.Context, node localcluster.Node) error 
 func (i *injector) drawSplitKey() []byte { return i.splitKeys[i.random.IntN(len(i.splitKeys))] }
 
 func (i *injector) splitPartition(ctx context.Context, _ localcluster.Node) error {
-	i.splitCount++
 	i.tryRequest(ctx, func(ctx context.Context) error {
-		_, err := i.admin.Split(ctx, i.drawSplitKey(), initialPartitionCount+i.splitCount)
+		_, err := i.admin.SplitPartition(ctx, i.drawSplitKey())
 		return err
 	})
 	return nil
@@ -102,11 +102,12 @@ func (i *injector) moveReplica(ctx context.Context, _ localcluster.Node) error {
 			return err
 		}
 		partition := route.Partition
-		target := slices.IndexFunc(i.cluster.Nodes, func(node localcluster.Node) bool { return !partition.HasReplica(node.ID) })
+		members := i.cluster.ListMembers()
+		target := slices.IndexFunc(members, func(node localcluster.Node) bool { return !partition.HasReplica(node.ID) })
 		if target < 0 {
 			return errors.New("an earlier move is in progress")
 		}
-		_, err = i.admin.MoveReplica(ctx, partition.Id, partition.Voters[choice%len(partition.Voters)], i.cluster.Nodes[target].ID)
+		_, err = i.admin.MoveReplica(ctx, partition.Id, partition.Voters[choice%len(partition.Voters)], members[target].ID)
 		return err
 	})
 	return nil
@@ -115,8 +116,8 @@ func (i *injector) moveReplica(ctx context.Context, _ localcluster.Node) error {
 func (i *injector) killAllNodes(context.Context, localcluster.Node) error {
 	for _, action := range []func(uint64) error{i.cluster.Kill, i.cluster.Restart} {
 		var group errgroup.Group
-		for index := range i.cluster.Nodes {
-			group.Go(func() error { return action(i.cluster.Nodes[index].ID) })
+		for _, node := range i.cluster.ListMembers() {
+			group.Go(func() error { return action(node.ID) })
 		}
 		if err := group.Wait(); err != nil {
 			return err

@@ -23,7 +23,7 @@ func WaitUntilHealthy(ctx context.Context, cluster *localcluster.Cluster, operat
 	defer cancel(nil)
 	targetIndexes := map[uint64]uint64{}
 	return waitUntil(ctx, func() error {
-		if err := checkRunning(cluster, cluster.Nodes...); err != nil {
+		if err := checkRunning(cluster, cluster.ListMembers()...); err != nil {
 			cancel(err)
 			return err
 		}
@@ -36,7 +36,7 @@ func WaitUntilHealthy(ctx context.Context, cluster *localcluster.Cluster, operat
 func checkHealth(ctx context.Context, cluster *localcluster.Cluster, operator *admin.Admin, targetIndexes map[uint64]uint64) error {
 	// replicas is keyed by partition ID, then by node ID.
 	replicas := map[uint64]map[uint64]*api.ReplicaStatus{}
-	for _, node := range cluster.Nodes {
+	for _, node := range cluster.ListMembers() {
 		status, err := operator.GetNodeStatus(ctx, node.ID)
 		if err != nil {
 			return fmt.Errorf("node %d does not answer: %w", node.ID, err)

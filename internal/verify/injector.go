@@ -35,8 +35,6 @@ type injector struct {
 	// deadline ends when no more faults are due.
 	deadline  context.Context
 	splitKeys [][]byte
-	// splitCount makes the ID of each new partition unique.
-	splitCount uint64
 	// schedule holds the rest of a permutation of all faults.
 	schedule []fault
 	// faultyNodeIDs holds the targets of the faults in progress.
@@ -50,13 +48,14 @@ func (r *run) verifyLocalCluster(ctx context.Context, config history.Config) (er
 		config.Prefixes[index] = fmt.Sprintf("history/%02d/", index)
 	}
 	options := localcluster.Options{
-		Directory: filepath.Join(r.directory, "cluster"), Binary: r.Binary, NodeCount: nodeCount, ServerArguments: r.ServerArguments,
+		Directory: filepath.Join(r.directory, "cluster"), Binary: r.Binary, NodeCount: nodeCount,
+		ServerArguments: slices.Concat(listPlacementArguments(), r.ServerArguments),
 	}
 	for _, key := range config.ListSplitKeys(initialPartitionCount - 1) {
 		options.SplitKeys = append(options.SplitKeys, string(key))
 	}
 	i := &injector{run: r, random: rand.New(rand.NewPCG(r.Seed, faultStream)), splitKeys: config.ListSplitKeys(maxPartitionCount)}
-	if i.cluster, i.mesh, err = linkproxy.StartCluster(ctx, options); err != nil {
+	if i.cluster, i.mesh, err = linkproxy.StartExtensibleCluster(ctx, options, maxReplacementCount); err != nil {
 		return err
 	}
 	defer i.mesh.Close()
@@ -78,7 +77,7 @@ func (r *run) verifyLocalCluster(ctx context.Context, config history.Config) (er
 	if err != nil {
 		return err
 	}
-	return checkRunning(i.cluster, i.cluster.Nodes...)
+	return checkRunning(i.cluster, i.cluster.ListMembers()...)
 }
 
 // drawScheduledFault returns every fault once before it repeats any.
@@ -111,7 +110,7 @@ func (i *injector) injectFault(ctx context.Context, f fault) error {
 }
 
 func (i *injector) listNodesWithoutFault() []localcluster.Node {
-	return slices.DeleteFunc(slices.Clone(i.cluster.Nodes), func(node localcluster.Node) bool {
+	return slices.DeleteFunc(i.cluster.ListMembers(), func(node localcluster.Node) bool {
 		return slices.Contains(i.faultyNodeIDs, node.ID)
 	})
 }
