@@ -3,6 +3,8 @@ package node
 import (
 	"cmp"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/env"
 )
@@ -54,6 +56,24 @@ func (n *Node) reviewMembership(formatVersion uint32) {
 }
 
 func (n *Node) isExcluded() bool { return n.exclusion.Load() != nil }
+
+// gatedNetwork silences the replicas of an excluded node.
+type gatedNetwork struct {
+	env.Network
+	node *Node
+}
+
+func (g gatedNetwork) GetSender(nodeID uint64, class env.Class) env.Sender {
+	if g.node.isExcluded() {
+		return discardingSender{}
+	}
+	return g.Network.GetSender(nodeID, class)
+}
+
+type discardingSender struct{}
+
+func (discardingSender) Send(proto.Message) {}
+func (discardingSender) Flush()             {}
 
 // newExclusionResponse sends a client with stale routes to other replicas.
 func (n *Node) newExclusionResponse(request *api.Request) *api.Response {

@@ -90,6 +90,7 @@ func New(config Config, environment env.Environment) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	environment.Network = gatedNetwork{n.Network, n}
 	n.replicas, err = partition.NewSet(partition.Config{
 		Environment: environment, NodeID: n.id, LoopCount: config.LoopCount, Settings: config.Settings,
 		Directory: n.directory, Metrics: n.metrics,
