@@ -174,7 +174,9 @@ func (r *replica) finishRecovery() {
 		highestTerm = max(highestTerm, reply.Term)
 		r.recovery.lastIndex = max(r.recovery.lastIndex, reply.Last.GetIndex())
 	}
-	r.discardNonVoterReplies()
+	// A learner cannot campaign, so its log must not be the floor. It counted in no
+	// quorum: had it received its promotion, its reply would list it as a voter.
+	maps.DeleteFunc(r.recovery.replies, func(id uint64, _ *api.RecoveryReply) bool { return !r.recovery.newest.HasVoter(id) })
 	// A vote for itself blocks any other vote in that term.
 	if highestTerm > r.log.term || highestTerm == r.log.term && r.log.vote == 0 {
 		r.log.term, r.log.vote = highestTerm, r.host.set.NodeID
@@ -183,22 +185,6 @@ func (r *replica) finishRecovery() {
 	r.recovery.pending = nil
 	r.host.Metrics.Increment(metrics.Recoveries)
 	r.startRaft()
-}
-
-// discardNonVoterReplies keeps a learner's log out of the floor, which no
-// candidate could then reach. A promotion can have committed only if one of the
-// earlier voters has its entry.
-func (r *replica) discardNonVoterReplies() {
-	newest := r.recovery.newest
-	voters := slices.Clone(newest.Voters)
-	for _, id := range newest.Voters {
-		for _, pending := range r.recovery.replies[id].GetPending() {
-			if pending.Generation > newest.Generation {
-				voters = append(voters, pending.Voters...)
-			}
-		}
-	}
-	maps.DeleteFunc(r.recovery.replies, func(id uint64, _ *api.RecoveryReply) bool { return !slices.Contains(voters, id) })
 }
 
 func isOlder(a, b *api.LogPosition) bool {

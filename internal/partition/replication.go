@@ -100,6 +100,10 @@ func (l *leader) shouldSend(message *pb.Message) bool {
 	case l.host.view[f.nodeID].IsDead && !l.host.view[f.nodeID].IsReachable:
 		l.raft.ReportUnreachable(f.nodeID)
 		return false
+	case (l.isChangingMembership || l.manager == nil) && !l.descriptor.HasVoter(f.nodeID):
+		// Invariant: a learner receives its promotion only once that is committed.
+		// Otherwise it could hold committed entries without knowing that it may campaign.
+		return false
 	}
 	return len(message.Entries) > 0 || f.isProbing || l.announcesCommit
 }
