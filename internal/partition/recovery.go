@@ -136,6 +136,12 @@ func (r *replica) handleRecoveryProbe(fromNodeID uint64, probe *api.RecoveryProb
 		reply.Last = probe.Last
 		r.scheduleElection()
 	}
+	// A leader sends no probes. The view misses its restart if a delayed append
+	// arrives with, or without, the pings of its old process.
+	if fromNodeID == r.leaderID {
+		_ = r.raft.ForgetLeader()
+		r.markDirty()
+	}
 	if r.leader != nil && !r.leader.checkRestartedFollower(fromNodeID, probe) {
 		return
 	}
