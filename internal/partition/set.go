@@ -7,6 +7,7 @@
 package partition
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/google/btree"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -53,6 +55,8 @@ type Set struct {
 	// key space. A child's replica waits until its parent's has split.
 	claims       map[uint64]*api.Descriptor
 	claimVersion uint64
+	// claimsByStart holds the claims in the user's key space.
+	claimsByStart *btree.BTreeG[*api.Descriptor]
 	// bulkTime is the time up to which the bulk budget is spent.
 	bulkTime time.Duration
 }
@@ -60,6 +64,8 @@ type Set struct {
 // NewSet loads the replicas from the engine and the log.
 func NewSet(config Config) (*Set, error) {
 	s := &Set{Config: config, claims: make(map[uint64]*api.Descriptor)}
+	const degree = 16
+	s.claimsByStart = btree.NewG(degree, func(a, b *api.Descriptor) bool { return bytes.Compare(a.Start, b.Start) < 0 })
 	s.Settings.BufferBytes /= config.LoopCount
 	s.Settings.NodeLogBytes /= config.LoopCount
 	for range config.LoopCount {
@@ -199,15 +205,31 @@ func (s *Set) IsStalled(tickCount int) (isStalled bool) {
 func (s *Set) claim(partition *api.Descriptor, isUpdate bool) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for id, other := range s.claims {
-		isUser := id != api.MetadataPartitionID && partition.Id != api.MetadataPartitionID
-		if id == partition.Id && !isUpdate || id != partition.Id && isUser && other.Overlaps(partition.Start, partition.End) {
-			return false
-		}
+	if s.claims[partition.Id] != nil && !isUpdate || s.overlapsOtherClaim(partition) {
+		return false
 	}
-	s.claims[partition.Id] = partition
+	s.storeClaim(partition)
 	s.claimVersion++
 	return true
+}
+
+// overlapsOtherClaim checks the nearest claim on each side, since claims are disjoint.
+func (s *Set) overlapsOtherClaim(partition *api.Descriptor) (overlaps bool) {
+	check := func(other *api.Descriptor) bool {
+		overlaps = overlaps || other.Id != partition.Id && other.Overlaps(partition.Start, partition.End)
+		return other.Id == partition.Id
+	}
+	if partition.Id != api.MetadataPartitionID {
+		s.claimsByStart.DescendLessOrEqual(partition, check)
+		s.claimsByStart.AscendGreaterOrEqual(partition, check)
+	}
+	return overlaps
+}
+
+func (s *Set) storeClaim(partition *api.Descriptor) {
+	if s.claims[partition.Id] = partition; partition.Id != api.MetadataPartitionID {
+		s.claimsByStart.ReplaceOrInsert(partition)
+	}
 }
 
 // updateClaims atomically stores descriptors whose ranges are claimed already,
@@ -216,7 +238,7 @@ func (s *Set) updateClaims(partitions ...*api.Descriptor) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, partition := range partitions {
-		s.claims[partition.Id] = partition
+		s.storeClaim(partition)
 		s.Directory.AddPartition(partition)
 	}
 	s.claimVersion++
@@ -225,6 +247,9 @@ func (s *Set) updateClaims(partitions ...*api.Descriptor) {
 func (s *Set) releaseClaim(partitionID uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if partition := s.claims[partitionID]; partition != nil && partitionID != api.MetadataPartitionID {
+		s.claimsByStart.Delete(partition)
+	}
 	delete(s.claims, partitionID)
 	s.claimVersion++
 }
