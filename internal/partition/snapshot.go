@@ -240,6 +240,9 @@ func (r *replica) handleSnapshotChunk(chunk *api.SnapshotChunk) {
 func (r *replica) installSnapshot(request *pb.Message) {
 	h, transfer := r.host, r.incoming
 	transfer.isInstalling = true
+	// The snapshot's commit index says nothing about the old entries. A checkpoint
+	// must not log it with them, or replay would apply entries that never committed.
+	r.log.commit = r.getAppliedIndex()
 	h.store.Flush()
 	h.Runtime.Go(func() {
 		transfer.ingestion.Commit()
@@ -255,6 +258,7 @@ func (r *replica) finishSnapshot(request *pb.Message) {
 	r.closeStandby()
 	r.state = h.store.Load(r.id, h.Loop.Now())
 	r.log.reset(r.state.State.AppliedIndex, r.state.State.AppliedTerm)
+	r.log.commit = r.getAppliedIndex()
 	r.writeReset()
 	r.callAfterSync(func() { r.deliverResponses(request.Responses) })
 	r.setDescriptor(r.state.State.Partition)

@@ -1,0 +1,118 @@
+package partition
+
+import (
+	"bytes"
+	"log/slog"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/directory"
+	"github.com/handoffdb/handoffdb/internal/engine"
+	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/eventloop"
+	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/storage"
+)
+
+// testNode is the environment of node 1. Its log syncs at once, its messages are
+// lost, and its background jobs never finish.
+type testNode struct {
+	engine  *engine.Memory
+	records [][]byte
+	loop    *eventloop.Loop
+}
+
+func (n *testNode) NewLoop() *eventloop.Loop {
+	n.loop = eventloop.New(func() time.Duration { return time.Second }, func() {})
+	return n.loop
+}
+
+func (n *testNode) Go(func())                              {}
+func (n *testNode) GetWallTime() int64                     { return 1 }
+func (n *testNode) GetRandom() uint64                      { return 1 }
+func (n *testNode) IsDiskFull() bool                       { return false }
+func (n *testNode) SetAddress(uint64, string)              {}
+func (n *testNode) GetSender(uint64, env.Class) env.Sender { return n }
+func (n *testNode) Send(proto.Message)                     {}
+func (n *testNode) Flush()                                 {}
+func (n *testNode) GetPosition() uint64                    { return uint64(len(n.records)) }
+func (n *testNode) Truncate(uint64)                        {}
+
+func (n *testNode) Append(record []byte, done func()) {
+	n.records = append(n.records, bytes.Clone(record))
+	done()
+}
+
+func (n *testNode) Replay(visit func([]byte) error) error {
+	for _, record := range n.records {
+		if err := visit(record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *testNode) runUntilIdle() {
+	for n.loop.GetBacklog() > 0 {
+		n.loop.RunTurn()
+	}
+}
+
+func (n *testNode) start(t testing.TB) *Set {
+	settings := DefaultSettings()
+	settings.TrustDisk = true
+	set, err := NewSet(Config{
+		Environment: env.Environment{Runtime: n, Network: n, Log: n, Engine: n.engine, Logger: slog.New(slog.DiscardHandler)},
+		NodeID:      1, LoopCount: 1, Settings: settings, Directory: directory.New(), Metrics: &metrics.Counters{},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	n.runUntilIdle()
+	return set
+}
+
+func TestCrashWhileInstallingSnapshotAppliesNoUncommittedEntry(t *testing.T) {
+	descriptor := &api.Descriptor{Id: 1, RangeGeneration: 1, Voters: []uint64{1, 2, 3}}
+	node := &testNode{engine: engine.NewMemory()}
+	storage.Initialize(node.engine, 1, &api.DirectoryUpdate{Partitions: []*api.Descriptor{descriptor}})
+	set := node.start(t)
+	deliver := func(fromNodeID uint64, message *api.PeerMessage) {
+		message.PartitionId = 1
+		set.HandlePeerMessage(fromNodeID, message)
+		node.runUntilIdle()
+	}
+
+	// Node 2 appends entries 2 and 3 in term 2, which never commit.
+	appendRequest := &pb.Message{
+		Type: pb.MsgApp.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(uint64(2)), Index: new(uint64(1)), LogTerm: new(uint64(1)),
+	}
+	deliver(2, &api.PeerMessage{Body: &api.PeerMessage_Raft{Raft: &api.RaftMessage{
+		Message: api.MustMarshal(appendRequest), Entries: encodeEntries(newEntries(2, 2, 2)),
+	}}})
+	// Node 3 replaces them with a snapshot from term 3.
+	snapshotRequest := &pb.Message{
+		Type: pb.MsgSnap.Enum(), From: new(uint64(3)), To: new(uint64(1)), Term: new(uint64(3)),
+		Snapshot: &pb.Snapshot{Metadata: &pb.SnapshotMetadata{
+			Index: new(uint64(3)), Term: new(uint64(3)), ConfState: pb.EnsureConfState(&pb.ConfState{Voters: descriptor.Voters}),
+		}},
+	}
+	deliver(3, &api.PeerMessage{Body: &api.PeerMessage_SnapshotOffer{SnapshotOffer: &api.SnapshotOffer{
+		TransferId: 7, Message: api.MustMarshal(snapshotRequest), Partition: descriptor,
+	}}})
+	deliver(3, &api.PeerMessage{Body: &api.PeerMessage_SnapshotChunk{SnapshotChunk: &api.SnapshotChunk{TransferId: 7, Sequence: 1, Last: true}}})
+	if transfer := set.hosts[0].replicasByID[1].incoming; transfer == nil || !transfer.isInstalling {
+		t.Fatal("the replica is not installing the snapshot")
+	}
+	set.Settings.CheckpointBytes = 0
+	set.checkpointIfDue()
+	node.runUntilIdle()
+
+	if state := node.start(t).hosts[0].replicasByID[1].state.State; state.AppliedIndex != 1 {
+		t.Errorf("the restarted replica has applied entry %d of term %d, expected entry 1", state.AppliedIndex, state.AppliedTerm)
+	}
+}
