@@ -78,8 +78,13 @@ func (m *Manager) ExportChunk() (chunk *api.HandoffChunk, isComplete bool) {
 			break
 		}
 		c.copyState = copyCurrent
-		batch.Contexts = append(batch.Contexts, m.exportContext(c))
-		batchBytes += c.accountedBytes
+		exported := m.exportContext(c)
+		batch.Contexts = append(batch.Contexts, exported)
+		// accountedBytes omits the write locks of a request that is still waiting.
+		batchBytes += contextOverheadBytes + c.writes.byteCount
+		for _, held := range exported.Locks {
+			batchBytes += getLockBytes(lock.Lock{Key: held.Key, End: held.End})
+		}
 	}
 	batch.EndedIds = m.export.endedIDs
 	m.export = handoffExport{chunkCount: m.export.chunkCount + 1}

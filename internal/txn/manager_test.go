@@ -249,6 +249,21 @@ func TestHandoffReflectsChangesAfterCopy(t *testing.T) {
 	f.requireValue("b", "2")
 }
 
+func TestHandoffChunkCountsLocksOfBlockedStatements(t *testing.T) {
+	f := newFixture(t)
+	f.resources.Settings.BulkBytes = 2 * api.MaxKeyBytes
+	f.begin().readKey("blocked")
+	for index := range 10 {
+		mutations := []*api.Mutation{newPut(fmt.Sprintf("%*d", api.MaxKeyBytes, index), ""), newPut("blocked", "")}
+		f.requireWaiting(f.begin().execute(&api.Statement{Mutations: mutations}))
+	}
+	for _, chunk := range f.manager.Freeze() {
+		if limit := 2 * f.resources.Settings.BulkBytes; len(chunk.Contexts) > limit {
+			t.Errorf("a chunk has %d bytes, expected at most %d", len(chunk.Contexts), limit)
+		}
+	}
+}
+
 func BenchmarkExportOf100000Contexts(b *testing.B) {
 	f := newFixture(b)
 	f.resources.Settings.BulkBytes = 256 << 10
