@@ -137,16 +137,6 @@ func (o *Owner[T]) GetCover(mode Mode) Lock {
 	return cover
 }
 
-// getRangeMode returns the rights that the owner's range locks give on lock.
-func (o *Owner[T]) getRangeMode(lock Lock) (mode Mode) {
-	for _, held := range o.ranges {
-		if held.lock.covers(lock) {
-			mode |= held.lock.Mode
-		}
-	}
-	return mode
-}
-
 // entry is a key with holders or waiters.
 type entry[T any] struct {
 	key []byte

@@ -102,10 +102,19 @@ func (t *Table[T]) PopWoken() *Owner[T] {
 	return nil
 }
 
-// IsBehindWaiter reports whether the queued request of owner would stay queued
-// if all holders released their locks.
+// IsBehindWaiter reports whether an older request precedes the queued request of
+// owner, or waits for the same holders. Every deadlock contains an owner for which
+// neither is true, and that waits for a younger holder.
 func (t *Table[T]) IsBehindWaiter(owner *Owner[T]) bool {
-	return owner.waiter != nil && t.findOlderWaiter(owner.waiter) != nil
+	request := owner.waiter
+	if e, mode := request.entry, request.lock.Mode; e != nil {
+		for _, older := range slices.Backward(e.queue[mode][:e.queue.countOlder(mode, owner)]) {
+			if request.isRead || !older.waiter.isRead {
+				return true
+			}
+		}
+	}
+	return t.findOlderWaiter(request) != nil
 }
 
 func (t *Table[T]) enqueueIfBlocked(request *waiter[T]) (isBlocked bool) {

@@ -45,24 +45,46 @@ func (x *rangeIndex[T]) remove(node *rangeNode[T]) {
 func (x *rangeIndex[T]) findConflict(lock Lock, accept func(*Owner[T]) bool) *Owner[T] {
 	for mode, root := range x.roots {
 		if root != nil && Mode(mode).conflictsWith(lock.Mode) {
-			if owner := root.findOverlap(lock, accept); owner != nil {
-				return owner
+			if node := root.findOverlap(lock, func(n *rangeNode[T]) bool { return accept(n.owner) }); node != nil {
+				return node.owner
 			}
 		}
 	}
 	return nil
 }
 
-func (n *rangeNode[T]) findOverlap(lock Lock, accept func(*Owner[T]) bool) *Owner[T] {
+// getMode returns the rights that the ranges of owner give on all keys of lock.
+func (x *rangeIndex[T]) getMode(owner *Owner[T], lock Lock) (mode Mode) {
+	// Up to this many, the owner's list is quicker than a search among all owners.
+	const maxListedCount = 16
+	addRights := func(n *rangeNode[T]) bool {
+		if n.owner == owner && n.lock.covers(lock) {
+			mode |= n.lock.Mode
+		}
+		return false
+	}
+	if len(owner.ranges) <= maxListedCount {
+		for _, held := range owner.ranges {
+			addRights(held)
+		}
+		return mode
+	}
+	for _, root := range x.roots {
+		root.findOverlap(lock, addRights)
+	}
+	return mode
+}
+
+func (n *rangeNode[T]) findOverlap(lock Lock, accept func(*rangeNode[T]) bool) *rangeNode[T] {
 	if n == nil || !api.IsBeforeEnd(lock.Key, n.maxEnd) {
 		return nil
 	}
-	if owner := n.left.findOverlap(lock, accept); owner != nil {
-		return owner
+	if found := n.left.findOverlap(lock, accept); found != nil {
+		return found
 	}
 	if n.lock.overlaps(lock) {
-		if accept(n.owner) {
-			return n.owner
+		if accept(n) {
+			return n
 		}
 	} else if bytes.Compare(n.lock.Key, lock.Key) > 0 {
 		return nil

@@ -156,7 +156,7 @@ func (t *Table[T]) deleteIfUnused(e *entry[T]) {
 }
 
 func (t *Table[T]) getMode(owner *Owner[T], lock Lock, e *entry[T]) Mode {
-	mode := owner.getRangeMode(lock)
+	mode := t.ranges.getMode(owner, lock)
 	if e != nil {
 		if held := e.findHold(owner); held != nil {
 			mode |= held.mode

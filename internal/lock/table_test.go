@@ -152,6 +152,27 @@ func (m *model) moveLocksToExternal(owner *modelOwner) {
 	})
 }
 
+// checkProgress releases the owners that do not wait and, in a deadlock, those that
+// the head of a queue may abort. All waits must end that way.
+func (m *model) checkProgress() {
+	for running := m.owners; len(running) > 0; m.checkWaiters() {
+		index := slices.IndexFunc(running, func(owner *modelOwner) bool { return owner.request == nil })
+		if index < 0 {
+			index = slices.IndexFunc(running, func(holder *modelOwner) bool {
+				return slices.ContainsFunc(running, func(older *modelOwner) bool {
+					return older.IsOlderThan(&holder.Owner) && !m.table.IsBehindWaiter(&older.Owner) &&
+						slices.Contains(m.listHolders(older, older.request), holder)
+				})
+			})
+		}
+		if index < 0 {
+			m.Fatalf("%d owners are deadlocked, and none may abort another", len(running))
+		}
+		m.releaseAll(running[index])
+		running = slices.Concat(running[:index], running[index+1:])
+	}
+}
+
 func TestTableMatchesModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := &model{T: t, table: NewTable[*modelOwner]()}
@@ -179,9 +200,7 @@ func TestTableMatchesModel(t *testing.T) {
 			}
 			m.checkWaiters()
 		}
-		for _, owner := range m.owners {
-			m.releaseAll(owner)
-		}
+		m.checkProgress()
 		if count := m.table.entries.Len() + len(m.table.externals); count != 0 {
 			t.Fatalf("the table has %d entries without owners, expected 0", count)
 		}
@@ -217,6 +236,19 @@ func serveQueue(ownerCount int, mode Mode) (order []int) {
 func TestWaitersAreServedOldestFirst(t *testing.T) {
 	if actual, expected := serveQueue(6, Exclusive), []int{1, 2, 3, 4, 5}; !slices.Equal(actual, expected) {
 		t.Errorf("grant order is %v, expected %v", actual, expected)
+	}
+}
+
+func TestOwnerOfManyRangesKeepsItsRights(t *testing.T) {
+	table, owners := NewTable[int](), newOwners(2)
+	for index := range 100 {
+		start, end := fmt.Appendf(nil, "%02d/a", index), fmt.Appendf(nil, "%02d/c", index)
+		table.Acquire(&owners[index%2], Lock{Key: start, End: end, IsRange: true, Mode: Shared})
+	}
+	for key, expected := range map[string]Mode{"00/a": Shared, "50/b": Shared, "50/c": 0, "51/b": 0} {
+		if actual := table.GetMode(&owners[0], []byte(key)); actual != expected {
+			t.Errorf("GetMode(%q) = %d, expected %d", key, actual, expected)
+		}
 	}
 }
 
