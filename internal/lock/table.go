@@ -66,6 +66,16 @@ func (t *Table[T]) GetMode(owner *Owner[T], key []byte) Mode {
 	return t.getMode(owner, lock, t.findEntry(lock))
 }
 
+// GetWaiterCount returns the number of requests that are queued for key.
+func (t *Table[T]) GetWaiterCount(key []byte) int {
+	if t.waiterCount > 0 {
+		if e := t.findEntry(Lock{Key: key}); e != nil && e.queue != nil {
+			return len(e.queue[Shared]) + len(e.queue[Credit]) + len(e.queue[Exclusive])
+		}
+	}
+	return 0
+}
+
 // SetExternal registers exclusive locks that owner stores outside the table.
 // overlaps reports whether a lock includes one of their keys.
 func (t *Table[T]) SetExternal(owner *Owner[T], overlaps func(Lock) bool) {

@@ -42,6 +42,7 @@ type host struct {
 	senders     []env.Sender
 	senderIndex map[env.Sender]struct{}
 	bulk        bulkScheduler
+	load        loadMonitor
 
 	// logBytes is the memory of all replicas' entries.
 	logBytes int
@@ -184,26 +185,4 @@ func (h *host) wakeLeaders() {
 		}
 	}
 	h.Loop.After(min(maxIdleInterval, max(tickInterval, h.Settings.Retention/txn.RetentionTickCount)), h.wakeLeaders)
-}
-
-// getLoad judges overload by how long input waits for the loop, and by how many
-// proposals wait for the log. A single slow turn leaves too short a backlog to count.
-func (h *host) getLoad() txn.Load {
-	const (
-		maxQueueDelay    = 50 * time.Millisecond
-		maxProposalCount = 8192
-		minBacklog       = 1024
-		criticalFactor   = 4
-	)
-	delay := h.Loop.GetQueueDelay()
-	if delay > maxQueueDelay && h.Loop.GetBacklog() < minBacklog {
-		delay = 0
-	}
-	switch {
-	case delay > criticalFactor*maxQueueDelay || h.proposalCount > criticalFactor*maxProposalCount:
-		return txn.LoadCritical
-	case delay > maxQueueDelay || h.proposalCount > maxProposalCount:
-		return txn.LoadHigh
-	}
-	return txn.LoadNormal
 }

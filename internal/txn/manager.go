@@ -86,6 +86,9 @@ type Load int
 const (
 	// LoadNormal sheds nothing.
 	LoadNormal Load = iota
+	// LoadElevated follows recent overload. It sheds the new transactions that would
+	// join a long lock queue.
+	LoadElevated
 	// LoadHigh sheds new transactions, reads and status queries.
 	LoadHigh
 	// LoadCritical also refuses new contexts of started transactions.

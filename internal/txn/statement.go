@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"slices"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/lock"
 	"github.com/handoffdb/handoffdb/internal/metrics"
@@ -70,6 +72,9 @@ func (m *Manager) admit(call Call, header *api.TransactionHeader) *context {
 	if m.shedIfLoaded(call, threshold) {
 		return nil
 	}
+	if !header.Started && m.hasLongQueue(call.GetRequest().GetStatement()) && m.shedIfLoaded(call, LoadElevated) {
+		return nil
+	}
 	if m.contextBytes >= m.Settings.BufferBytes {
 		m.shed(call, "the node has no memory for more open transactions")
 		return nil
@@ -82,6 +87,14 @@ func (m *Manager) admit(call Call, header *api.TransactionHeader) *context {
 		c.state, c.abortCause, c.deadline = stateAborted, api.AbortCause_ABORT_CAUSE_ROLLBACK, m.Loop.Now()
 	}
 	return c
+}
+
+// hasLongQueue reports whether many transactions wait for a key that statement
+// reads. Overload lengthens the time that locks are held, so the queue of a busy
+// key would grow without bound, and its members hold locks of their own.
+func (m *Manager) hasLongQueue(statement *api.Statement) bool {
+	const maxWaiterCount = 4
+	return slices.ContainsFunc(statement.GetKeys(), func(read *api.KeyRead) bool { return m.locks.GetWaiterCount(read.Key) >= maxWaiterCount })
 }
 
 // executeStatement needs no recorded result for a repeated statement: its locks
