@@ -44,19 +44,19 @@ type injector struct {
 }
 
 // startInjection starts a fault about every meanInterval until endTime. Each
-// starts at once or, with triggerProbability, at a protocol step.
-func (i *injector) startInjection(meanInterval time.Duration, triggerProbability float64) {
+// starts at once or, with triggerProbability, at one of steps.
+func (i *injector) startInjection(meanInterval time.Duration, triggerProbability float64, steps []step) {
 	i.schedule(i.drawDuration(0, 2*meanInterval), func() {
 		if i.now >= i.endTime {
 			return
 		}
 		inject := drawElement(i.scheduler, i.faults...)
 		if i.drawBool(triggerProbability) {
-			i.injectAtStep(inject, drawElement(i.scheduler, allSteps...))
+			i.injectAtStep(inject, drawElement(i.scheduler, steps...))
 		} else {
 			inject(i, i.drawMachine())
 		}
-		i.startInjection(meanInterval, triggerProbability)
+		i.startInjection(meanInterval, triggerProbability, steps)
 	})
 }
 
@@ -239,7 +239,7 @@ func (i *injector) rollBackDisk(victim *machine) {
 // other holder is away. So half of the time one node is isolated before the
 // damage, and another one after it.
 func (i *injector) damageDisk(name string, victim *machine, image *diskImage) {
-	delay := i.drawDuration(0, 1500*time.Millisecond)
+	delay := i.drawDuration(0, drawElement(i.scheduler, 2*i.network.latency, 1500*time.Millisecond, 1500*time.Millisecond))
 	others := i.listOtherNodes(victim.id)
 	i.random.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
 	splitsMajority := i.drawBool(0.5)

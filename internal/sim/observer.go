@@ -47,13 +47,16 @@ const (
 	stepAfterIngestion  step = "after_ingestion"
 )
 
-var allSteps = []step{
-	stepCommitRequest, stepPreparedResponse, stepCommittedResponse, stepAbortedResponse, stepStatementResponse,
-	stepFinishRequest, stepStatusRequest, stepTakeOver, stepVoteRequest, stepVoteResponse, stepRecoveryReply,
-	stepSnapshotOffer, stepSnapshotChunk, stepCommitEntry, stepPrepareEntry, stepFinishEntry, stepSpillEntry,
-	stepPromoteEntry, stepHandoffChunkEntry, stepSealEntry, stepFirstEntryOfTerm, stepSplitEntry,
-	stepConfigurationEntry, stepLogReset, stepEngineFlush, stepBeforeIngestion, stepAfterIngestion,
+var membershipSteps = []step{
+	stepVoteRequest, stepVoteResponse, stepFirstEntryOfTerm, stepRecoveryReply, stepSplitEntry, stepConfigurationEntry,
+	stepSnapshotOffer, stepSnapshotChunk, stepBeforeIngestion, stepAfterIngestion, stepLogReset,
 }
+
+var allSteps = append([]step{
+	stepCommitRequest, stepPreparedResponse, stepCommittedResponse, stepAbortedResponse, stepStatementResponse,
+	stepFinishRequest, stepStatusRequest, stepTakeOver, stepCommitEntry, stepPrepareEntry, stepFinishEntry,
+	stepSpillEntry, stepPromoteEntry, stepHandoffChunkEntry, stepSealEntry, stepEngineFlush,
+}, membershipSteps...)
 
 // trigger acts on an occurrence of a step.
 type trigger struct {

@@ -24,9 +24,12 @@ type randomRun struct {
 	workload       *history.Workload
 	// hasOnlyPlannedSwitches excludes everything that may lose a context.
 	hasOnlyPlannedSwitches bool
-	hasShortRetention      bool
-	hasSmallBuffer         bool
-	clients                []*client.Client
+	// stressesMembership combines frequent demotions, moves, splits and snapshots
+	// with damaged disks, which a uniform draw seldom does.
+	stressesMembership bool
+	hasShortRetention  bool
+	hasSmallBuffer     bool
+	clients            []*client.Client
 }
 
 // runSeed runs the random scenario of seed. trace may be nil.
@@ -38,6 +41,7 @@ func runSeed(seed uint64, trace io.Writer) result {
 			hasShortRetention:      c.drawBool(0.15),
 			hasSmallBuffer:         c.drawBool(0.1),
 		}
+		r.stressesMembership = !r.hasOnlyPlannedSwitches && c.drawBool(0.25)
 		r.drawWorkload()
 		r.startNodes(r.drawClusterConfig())
 		r.connectClients()
@@ -105,6 +109,9 @@ func (r *randomRun) drawSettings() partition.Settings {
 	}
 	settings.DrainWindow = drawElement(r.scheduler, 0, settings.DrainWindow, 20*time.Millisecond)
 	settings.DeadTimeout = drawElement(r.scheduler, 300*time.Millisecond, time.Second, settings.DeadTimeout)
+	if r.stressesMembership {
+		settings.DeadTimeout, settings.ReplicaLogBytes = r.drawDuration(time.Millisecond, 200*time.Millisecond), r.drawInt(200, 4000)
+	}
 	if r.hasSmallBuffer {
 		settings.BufferBytes = r.drawInt(7000, 12000)
 	}
@@ -146,6 +153,10 @@ func (r *randomRun) drawFaults() {
 			}
 		}
 	}
+	if r.stressesMembership {
+		r.faults = slices.Concat(r.faults, placementChanges, placementChanges,
+			[]fault{(*injector).killNode, (*injector).isolateNode, (*injector).wipeDisk, (*injector).rollBackDisk})
+	}
 	drawProbability := func(probabilities ...float64) float64 {
 		if r.drawBool(0.35) {
 			return drawElement(r.scheduler, probabilities...)
@@ -176,7 +187,11 @@ func (r *randomRun) runWorkloadUnderFaults() {
 	duration := drawElement(r.scheduler, 500*time.Millisecond, 2*time.Second, 4*time.Second, 8*time.Second)
 	r.endTime = r.now + duration
 	r.drawFaults()
-	r.startInjection(duration/time.Duration(r.drawInt(3, 30)), drawElement(r.scheduler, 0.2, 0.5, 0.8))
+	faultCount, steps := r.drawInt(3, 30), allSteps
+	if r.stressesMembership {
+		faultCount, steps = 2*faultCount, membershipSteps
+	}
+	r.startInjection(duration/time.Duration(faultCount), drawElement(r.scheduler, 0.2, 0.5, 0.8), steps)
 	var workers []*future
 	for index := range r.workloadConfig.WorkerCount {
 		workers = append(workers, r.startWorker(index, duration))

@@ -6,10 +6,12 @@
 // real clock or let the order of a map affect its output. A simulation is not
 // safe for concurrent use, but separate simulations share nothing.
 //
-// To run many seeds, and to print the trace of one:
+// To run many seeds, to print the trace of one, and to test the simulator against
+// planted bugs:
 //
 //	go test ./internal/sim -run TestSeeds -sim.first-seed 1 -sim.seed-count 100000 -timeout 0 -v
 //	go test ./internal/sim -run TestSeeds -sim.first-seed 42 -sim.seed-count 1 -sim.trace -v
+//	go test ./internal/sim -run TestSimulatorFindsPlantedBugs -sim.planted-bugs -v
 package sim
 
 import (
@@ -22,8 +24,8 @@ import (
 	"time"
 )
 
-// maxEventCount ends a run that is in a livelock. It is about 100 times the
-// event count of a long run.
+// maxEventCount ends a run that is in a livelock. An average run has about
+// 15,000 events.
 const maxEventCount = 10_000_000
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
