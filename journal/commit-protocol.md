@@ -1,0 +1,49 @@
+# Commit protocol
+
+Problem: atomic commit across partitions in one replication round, with a definite answer
+after any timeout.
+
+A transaction is committed when all its prepare records are durable. The open questions
+were who tells the participants, and when an outcome may be deleted.
+
+## Who finishes
+
+| Option | Locks held after the prepares | Cost |
+|---|---|---|
+| The home logs the outcome, then tells the others | 2 hops and 2 rounds | An acknowledgement and a later entry per transaction; connections between any two nodes |
+| Participants tell each other | 1 hop and 1 round | Quadratic in participants; connections between any two nodes |
+| The client tells each participant (chosen) | 2 hops and 1 round | None; servers talk across partitions only when a message is lost |
+
+Only the third was built. Lock hold time decides how busy a read payee can be, and at 600
+nodes it keeps server connections inside the copysets.
+
+## Deleting outcomes
+
+Without per-transaction acknowledgements, a participant that was down for a day could ask
+for an outcome that has expired, and could not tell a commit from an abort. A purge therefore
+collects the partitions named by a batch of expired commits, and asks each once whether it
+still has anything prepared that old. After that, "expired" can safely mean "aborted" to a
+prepared participant.
+
+## Checks at the leader instead of at apply
+
+The starting design checked for duplicates at apply, which costs a storage miss on all three
+replicas. A serving leader has applied all earlier terms and knows its own proposals, so it
+checks once, when it creates the context. An ID newer than the partition's newest recorded
+one skips even that read.
+
+## Splits
+
+The starting design fixed the participant list at the first send, so a commit that met a
+split had to abort. Instead the parent stays a participant and its prepare record lists the
+children; the home follows the union of the lists. Outcomes stay with the parent, and nothing
+is inherited.
+
+## Failures found later
+
+- Keep-alive by client session kept a context alive whose rollback had been lost, for as long
+  as the client had any other transaction there. Keep-alive now names transactions.
+- A cut between the leaders of two participants blocked resolution, although both had a
+  quorum. Followers now relay such calls.
+- A new leader waited 500 ms before its first sweep, so a partition that switched every 100 ms
+  never expired or resolved anything.

@@ -1,0 +1,46 @@
+# Elections and recovery
+
+## Elections without Raft's timers
+
+etcd's Raft draws election timeouts from `crypto/rand`, and needs every group to tick. Here
+followers never tick. The node-pair failure detector decides when a partition is leaderless,
+and voters campaign in an order that rotates with the partition ID. Check-quorum is replaced
+by dropping pre-votes while the own leader is healthy. That gave a deterministic simulator
+and silent idle partitions at once.
+
+Half of Raft's messages only announce or acknowledge the commit index. The leader drops
+them, and sends the index with the next entry or after 500 ms. A switch, a split and a
+membership change turn that off, since someone is waiting for the follower to apply.
+
+Wrong guess: that rank order would spread a new cluster's leaders. Voters become ready some
+milliseconds apart, and six starts gave 3/6/7, 0/11/5, 2/0/14, 5/6/5, 3/6/7 and 0/4/12
+leaders per node. A partition's first election now waits 400 ms per rank.
+
+The cost of having no timeouts of last resort is that every way of losing a leader needs an
+explicit signal. The simulator found five in which a partition stayed leaderless for good;
+`simulator.md` lists them.
+
+## Old and empty disks
+
+The starting design gave a wiped node new replica IDs, and detected old disks separately.
+One mechanism covers both: after every restart a replica asks all other voters for their
+term and last position, votes for itself in the highest term, and treats the newest log as a
+floor for its votes. Replica IDs are then just node IDs.
+
+Raft never lowers a follower's match index, and a heartbeat would make a rolled-back follower
+commit the wrong entries. Three ways to reset it were considered:
+
+- Removing and adding the member locally in one change. The library makes that a joint
+  change, which keeps the progress.
+- Letting the follower raise the term. That aborts open transactions.
+- A planned switch of the leader to its own next term (chosen). It reuses the handoff.
+
+The price is availability: a replica that restarts while another voter is down waits for it.
+The leader demotes a voter after 5 s so that this window is short. A shorter delay would widen
+the opposite window, in which a returning node is still a learner when a second one fails.
+`--trust-disk` skips the check for an operator who knows that the disk is current and that the
+missing voter will not return. With it, `verify` fails as soon as it rolls a disk back.
+
+Demotion was the source of most simulator findings. With two voters, an entry committed by
+the leader and the departing voter is on one voter only, so the leader ignores that voter's
+acknowledgements while the demotion is pending.
