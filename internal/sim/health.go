@@ -128,11 +128,13 @@ func (c *cluster) checkFollowers(leaders []*api.ReplicaStatus) error {
 	return nil
 }
 
-// checkCoverage verifies that the partitions tile the key space.
+// checkCoverage verifies that the user partitions tile the key space.
 func checkCoverage(leaders []*api.ReplicaStatus) error {
 	var descriptors []*api.Descriptor
 	for _, leader := range leaders {
-		descriptors = append(descriptors, leader.Route.Partition)
+		if descriptor := leader.Route.Partition; descriptor.Id != api.MetadataPartitionID {
+			descriptors = append(descriptors, descriptor)
+		}
 	}
 	slices.SortFunc(descriptors, func(a, b *api.Descriptor) int { return cmp.Compare(string(a.Start), string(b.Start)) })
 	end := ""
