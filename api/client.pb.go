@@ -360,6 +360,7 @@ type Request struct {
 	//	*Request_Drain
 	//	*Request_Announce
 	//	*Request_FindSplitKey
+	//	*Request_Leave
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -594,6 +595,15 @@ func (x *Request) GetFindSplitKey() *FindSplitKey {
 	return nil
 }
 
+func (x *Request) GetLeave() *Leave {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Leave); ok {
+			return x.Leave
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -676,6 +686,10 @@ type Request_FindSplitKey struct {
 	FindSplitKey *FindSplitKey `protobuf:"bytes,36,opt,name=find_split_key,json=findSplitKey,proto3,oneof"`
 }
 
+type Request_Leave struct {
+	Leave *Leave `protobuf:"bytes,37,opt,name=leave,proto3,oneof"`
+}
+
 func (*Request_Statement) isRequest_Body() {}
 
 func (*Request_Commit) isRequest_Body() {}
@@ -713,6 +727,8 @@ func (*Request_Drain) isRequest_Body() {}
 func (*Request_Announce) isRequest_Body() {}
 
 func (*Request_FindSplitKey) isRequest_Body() {}
+
+func (*Request_Leave) isRequest_Body() {}
 
 // A response holds an error, or the result field that its request names.
 type Response struct {
@@ -2552,6 +2568,52 @@ func (x *Announce) GetFormatVersion() uint32 {
 	return 0
 }
 
+// Makes node_id, which must be the receiver and have no replica, leave the
+// cluster for good.
+type Leave struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leave) Reset() {
+	*x = Leave{}
+	mi := &file_client_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leave) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leave) ProtoMessage() {}
+
+func (x *Leave) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leave.ProtoReflect.Descriptor instead.
+func (*Leave) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Leave) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
 // Answered with a split_key that about halves the node's replica.
 type FindSplitKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2562,7 +2624,7 @@ type FindSplitKey struct {
 
 func (x *FindSplitKey) Reset() {
 	*x = FindSplitKey{}
-	mi := &file_client_proto_msgTypes[30]
+	mi := &file_client_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2636,7 @@ func (x *FindSplitKey) String() string {
 func (*FindSplitKey) ProtoMessage() {}
 
 func (x *FindSplitKey) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[30]
+	mi := &file_client_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2649,7 @@ func (x *FindSplitKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindSplitKey.ProtoReflect.Descriptor instead.
 func (*FindSplitKey) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{30}
+	return file_client_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FindSplitKey) GetPartitionId() uint64 {
@@ -2608,7 +2670,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_client_proto_msgTypes[31]
+	mi := &file_client_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2620,7 +2682,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[31]
+	mi := &file_client_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2633,7 +2695,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{31}
+	return file_client_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Drain) GetEnabled() bool {
@@ -2647,7 +2709,7 @@ var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
-	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\"\xda\b\n" +
+	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\"\x84\t\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12)\n" +
@@ -2673,7 +2735,8 @@ const file_client_proto_rawDesc = "" +
 	"\x0fget_node_status\x18! \x01(\v2\x18.handoffdb.GetNodeStatusH\x00R\rgetNodeStatus\x12(\n" +
 	"\x05drain\x18\" \x01(\v2\x10.handoffdb.DrainH\x00R\x05drain\x121\n" +
 	"\bannounce\x18# \x01(\v2\x13.handoffdb.AnnounceH\x00R\bannounce\x12?\n" +
-	"\x0efind_split_key\x18$ \x01(\v2\x17.handoffdb.FindSplitKeyH\x00R\ffindSplitKeyB\x06\n" +
+	"\x0efind_split_key\x18$ \x01(\v2\x17.handoffdb.FindSplitKeyH\x00R\ffindSplitKey\x12(\n" +
+	"\x05leave\x18% \x01(\v2\x10.handoffdb.LeaveH\x00R\x05leaveB\x06\n" +
 	"\x04body\"\xbb\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
@@ -2811,7 +2874,9 @@ const file_client_proto_rawDesc = "" +
 	"\fleaders_only\x18\x02 \x01(\bR\vleadersOnly\"[\n" +
 	"\bAnnounce\x12(\n" +
 	"\x10removed_node_ids\x18\x01 \x03(\x04R\x0eremovedNodeIds\x12%\n" +
-	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\"1\n" +
+	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\" \n" +
+	"\x05Leave\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"1\n" +
 	"\fFindSplitKey\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\"!\n" +
 	"\x05Drain\x12\x18\n" +
@@ -2865,7 +2930,7 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_client_proto_goTypes = []any{
 	(ErrorCode)(0),            // 0: handoffdb.ErrorCode
 	(MutationKind)(0),         // 1: handoffdb.MutationKind
@@ -2902,11 +2967,12 @@ var file_client_proto_goTypes = []any{
 	(*GetRoutes)(nil),         // 32: handoffdb.GetRoutes
 	(*GetNodeStatus)(nil),     // 33: handoffdb.GetNodeStatus
 	(*Announce)(nil),          // 34: handoffdb.Announce
-	(*FindSplitKey)(nil),      // 35: handoffdb.FindSplitKey
-	(*Drain)(nil),             // 36: handoffdb.Drain
-	(*Route)(nil),             // 37: handoffdb.Route
-	(*Routes)(nil),            // 38: handoffdb.Routes
-	(*NodeStatus)(nil),        // 39: handoffdb.NodeStatus
+	(*Leave)(nil),             // 35: handoffdb.Leave
+	(*FindSplitKey)(nil),      // 36: handoffdb.FindSplitKey
+	(*Drain)(nil),             // 37: handoffdb.Drain
+	(*Route)(nil),             // 38: handoffdb.Route
+	(*Routes)(nil),            // 39: handoffdb.Routes
+	(*NodeStatus)(nil),        // 40: handoffdb.NodeStatus
 }
 var file_client_proto_depIdxs = []int32{
 	16, // 0: handoffdb.Request.statement:type_name -> handoffdb.Statement
@@ -2925,38 +2991,39 @@ var file_client_proto_depIdxs = []int32{
 	30, // 13: handoffdb.Request.list_transactions:type_name -> handoffdb.ListTransactions
 	32, // 14: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
 	33, // 15: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
-	36, // 16: handoffdb.Request.drain:type_name -> handoffdb.Drain
+	37, // 16: handoffdb.Request.drain:type_name -> handoffdb.Drain
 	34, // 17: handoffdb.Request.announce:type_name -> handoffdb.Announce
-	35, // 18: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
-	7,  // 19: handoffdb.Response.error:type_name -> handoffdb.Error
-	15, // 20: handoffdb.Response.result:type_name -> handoffdb.ReadResult
-	20, // 21: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
-	37, // 22: handoffdb.Response.route:type_name -> handoffdb.Route
-	38, // 23: handoffdb.Response.routes:type_name -> handoffdb.Routes
-	39, // 24: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
-	31, // 25: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
-	0,  // 26: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
-	37, // 27: handoffdb.Error.route:type_name -> handoffdb.Route
-	1,  // 28: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
-	2,  // 29: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
-	13, // 30: handoffdb.ReadResult.values:type_name -> handoffdb.Value
-	14, // 31: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
-	8,  // 32: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
-	9,  // 33: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
-	11, // 34: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
-	12, // 35: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
-	8,  // 36: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
-	10, // 37: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
-	9,  // 38: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
-	20, // 39: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
-	3,  // 40: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
-	4,  // 41: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
-	12, // 42: handoffdb.Read.range:type_name -> handoffdb.RangeRead
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	36, // 18: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
+	35, // 19: handoffdb.Request.leave:type_name -> handoffdb.Leave
+	7,  // 20: handoffdb.Response.error:type_name -> handoffdb.Error
+	15, // 21: handoffdb.Response.result:type_name -> handoffdb.ReadResult
+	20, // 22: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
+	38, // 23: handoffdb.Response.route:type_name -> handoffdb.Route
+	39, // 24: handoffdb.Response.routes:type_name -> handoffdb.Routes
+	40, // 25: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
+	31, // 26: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
+	0,  // 27: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
+	38, // 28: handoffdb.Error.route:type_name -> handoffdb.Route
+	1,  // 29: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
+	2,  // 30: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
+	13, // 31: handoffdb.ReadResult.values:type_name -> handoffdb.Value
+	14, // 32: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
+	8,  // 33: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
+	9,  // 34: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
+	11, // 35: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
+	12, // 36: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
+	8,  // 37: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
+	10, // 38: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
+	9,  // 39: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
+	20, // 40: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
+	3,  // 41: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
+	4,  // 42: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
+	12, // 43: handoffdb.Read.range:type_name -> handoffdb.RangeRead
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -2985,6 +3052,7 @@ func file_client_proto_init() {
 		(*Request_Drain)(nil),
 		(*Request_Announce)(nil),
 		(*Request_FindSplitKey)(nil),
+		(*Request_Leave)(nil),
 	}
 	file_client_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
@@ -2993,7 +3061,7 @@ func file_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -60,8 +60,10 @@ func newMoveCommand() *cobra.Command {
 				return err
 			}
 			return runRouteRequest(command, func(ctx context.Context, cluster *admin.Admin) (*api.Route, error) {
-				if _, err := cluster.GetLeaderReport(ctx, toID); err != nil {
+				if status, err := cluster.GetLeaderReport(ctx, toID); err != nil {
 					return nil, fmt.Errorf("the destination is unavailable: %w", err)
+				} else if status.Draining {
+					return nil, fmt.Errorf("node %d is drained or being decommissioned", toID)
 				}
 				if _, err := cluster.MoveReplica(ctx, partitionID, fromID, toID); err != nil {
 					return nil, err

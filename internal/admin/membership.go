@@ -49,6 +49,12 @@ func (a *Admin) Announce(ctx context.Context, nodeID uint64, announce *api.Annou
 	return err
 }
 
+// RequestLeave makes a node without replicas leave the cluster for good.
+func (a *Admin) RequestLeave(ctx context.Context, nodeID uint64) error {
+	_, err := a.router.CallNode(ctx, nodeID, &api.Request{Body: &api.Request_Leave{Leave: &api.Leave{NodeId: nodeID}}}, nodeTimeout)
+	return err
+}
+
 // GetLeaderReport is like GetNodeStatus, with only the partitions that the node leads.
 func (a *Admin) GetLeaderReport(ctx context.Context, nodeID uint64) (*api.NodeStatus, error) {
 	return a.callForStatus(ctx, nodeID, newStatusRequest(true))

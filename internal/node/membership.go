@@ -113,3 +113,23 @@ func (n *Node) handleAnnounce(announce *api.Announce, respond func(*api.Response
 		respond(&api.Response{})
 	})
 }
+
+// handleLeave checks that the node is empty and removes it in one step. A report
+// from earlier would not do: a manual move may have made the node a voter since.
+func (n *Node) handleLeave(nodeID uint64, respond func(*api.Response)) {
+	if partitions, _ := n.replicas.ListDescriptors(); nodeID != n.id || len(partitions) > 0 || n.isFenced.Swap(true) {
+		respond(newRefusal("node %d, with %d replicas, cannot leave as node %d now", n.id, len(partitions), nodeID))
+		return
+	}
+	// The collection sees every replica that a message from before the fence created.
+	n.replicas.CollectStatus(func(replicas []*api.ReplicaStatus) {
+		n.loop.Post(func() {
+			defer n.isFenced.Store(false)
+			if len(replicas) > 0 {
+				respond(newRefusal("node %d has just received a replica", n.id))
+			} else {
+				n.handleAnnounce(&api.Announce{RemovedNodeIds: []uint64{n.id}}, respond)
+			}
+		})
+	})
+}

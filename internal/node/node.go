@@ -61,6 +61,8 @@ type Node struct {
 	config    Config
 	// exclusion is the reason for which the node no longer takes part in the cluster.
 	exclusion atomic.Pointer[error]
+	// isFenced keeps the node from receiving a replica while it is about to leave.
+	isFenced atomic.Bool
 
 	// The remaining fields belong to the control loop.
 	detector *liveness.Detector
@@ -71,6 +73,7 @@ type Node struct {
 	monitoredVersions [2]uint64
 	// transferTimes holds, by partition ID, when a TransferLeader last named this node.
 	transferTimes map[uint64]time.Duration
+	sizes         map[uint64]sizeEstimate
 	// isDrained is the operator's persistent setting; isStopping lasts until exit.
 	isDrained, isStopping bool
 }
@@ -83,7 +86,7 @@ func New(config Config, environment env.Environment) (*Node, error) {
 	n := &Node{
 		Environment: environment, config: config, id: config.Node.Id, loop: environment.Runtime.NewLoop(),
 		metrics: &metrics.Counters{}, isDrained: storage.LoadDraining(environment.Engine),
-		transferTimes: make(map[uint64]time.Duration),
+		transferTimes: make(map[uint64]time.Duration), sizes: make(map[uint64]sizeEstimate),
 	}
 	n.loadDirectory()
 	err := n.checkMembership()
@@ -117,7 +120,7 @@ func (n *Node) HandleRequest(request *api.Request, client env.Sender) {
 
 // HandlePeerMessage implements env.Handler.
 func (n *Node) HandlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
-	if n.isExcluded() {
+	if n.isExcluded() || n.isFenced.Load() && (message.GetRaft() != nil || message.GetSnapshotOffer() != nil) {
 		return
 	}
 	if message.PartitionId != 0 {
@@ -210,7 +213,8 @@ func (n *Node) logViewChange(view liveness.View) {
 }
 
 // updateMonitoredPeers monitors the nodes that share a partition with this one,
-// and the gossip neighbours.
+// and the gossip neighbours. A removed node that a descriptor still lists is
+// monitored too, so that it is found dead and demoted.
 func (n *Node) updateMonitoredPeers() {
 	directoryVersion, _ := n.directory.GetVersion()
 	if n.monitoredVersions == [2]uint64{n.replicas.GetDescriptorVersion(), directoryVersion} {
@@ -223,7 +227,7 @@ func (n *Node) updateMonitoredPeers() {
 		peerIDs = append(append(peerIDs, descriptor.Voters...), descriptor.Learners...)
 	}
 	slices.Sort(peerIDs)
-	n.detector.SetMonitored(slices.DeleteFunc(slices.Compact(peerIDs), n.directory.IsRemoved), n.loop.Now())
+	n.detector.SetMonitored(slices.Compact(peerIDs), n.loop.Now())
 }
 
 func (n *Node) sendPing(nodeID uint64, ping *api.Ping) {

@@ -31,6 +31,8 @@ func (n *Node) handleNodeRequest(request *api.Request, client env.Sender) {
 		n.loop.Post(func() { n.handleDrain(body.Drain.Enabled, respond) })
 	case *api.Request_Announce:
 		n.loop.Post(func() { n.handleAnnounce(body.Announce, respond) })
+	case *api.Request_Leave:
+		n.loop.Post(func() { n.handleLeave(body.Leave.NodeId, respond) })
 	case *api.Request_FindSplitKey:
 		n.Runtime.Go(func() { respond(n.handleFindSplitKey(body.FindSplitKey.PartitionId)) })
 	default:
@@ -74,16 +76,11 @@ func (n *Node) respondWithStatus(request *api.GetNodeStatus, respond func(*api.R
 	n.replicas.CollectStatus(func(replicas []*api.ReplicaStatus) {
 		n.loop.Post(func() {
 			response := &api.Response{NodeStatus: n.buildStatus(replicas, request.GetLeadersOnly())}
-			if !request.GetWithSizes() {
+			if request.GetWithSizes() {
+				n.fillSizes(response.NodeStatus.Replicas, func() { respond(response) })
+			} else {
 				respond(response)
-				return
 			}
-			n.Runtime.Go(func() {
-				for _, replica := range response.NodeStatus.Replicas {
-					estimateReplicaSize(n.Engine, replica)
-				}
-				respond(response)
-			})
 		})
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
@@ -17,6 +19,9 @@ const (
 	// intervalPerNode lengthens the rounds of a large cluster, so that the controller
 	// handles at most 100 reports a second.
 	intervalPerNode = 10 * time.Millisecond
+	// quietIntervalCount is the number of intervals between two observations of a
+	// cluster that needs nothing, unless its membership changes.
+	quietIntervalCount = 10
 	// actionTimeout exceeds a split's wait for prepared transactions.
 	actionTimeout = 8 * time.Second
 )
@@ -54,36 +59,48 @@ type controller struct {
 	ControllerConfig
 	cluster *admin.Admin
 	tracker *tracker
+	// nodeCount is that of the last observation.
+	nodeCount int
+	// While the membership equals quietMembership, the next observation is at quietDeadline.
+	quietMembership *api.Membership
+	quietDeadline   time.Duration
 }
 
 func (c *controller) runWhileActive(ctx context.Context) {
 	c.Logger.Info("placement controller started")
 	defer c.Logger.Info("placement controller stopped")
 	for c.IsActive() {
-		nodeCount, err := c.runRound(ctx)
-		if err != nil && ctx.Err() == nil {
+		if err := c.runRound(ctx); err != nil && ctx.Err() == nil {
 			// The silence of other nodes is no evidence while this one may be cut off.
 			c.tracker = newTracker(c.Settings)
 			c.Logger.Warn("placement round failed", "error", err)
 		}
-		if platform.FromContext(ctx).Sleep(ctx, max(c.Settings.Interval, time.Duration(nodeCount)*intervalPerNode)) != nil {
+		if platform.FromContext(ctx).Sleep(ctx, max(c.Settings.Interval, time.Duration(c.nodeCount)*intervalPerNode)) != nil {
 			return
 		}
 	}
 }
 
-func (c *controller) runRound(ctx context.Context) (nodeCount int, err error) {
+func (c *controller) runRound(ctx context.Context) error {
 	membership, err := c.cluster.GetMembership(ctx)
 	if err != nil {
-		return 0, err
+		return err
+	}
+	if platform.FromContext(ctx).GetMonotonicTime() < c.quietDeadline && proto.Equal(membership, c.quietMembership) {
+		return nil
 	}
 	observed, err := observeCluster(ctx, c.cluster, membership)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	state := c.tracker.buildState(observed)
+	planned := Plan(state, c.Settings)
+	c.nodeCount, c.quietMembership = len(observed.nodes), nil
+	if len(planned) == 0 && state.isQuiet() {
+		c.quietMembership, c.quietDeadline = membership, observed.time+quietIntervalCount*c.Settings.Interval
+	}
 	var drains, others []Action
-	for _, action := range c.tracker.selectDue(Plan(state, c.Settings), state, observed.time) {
+	for _, action := range c.tracker.selectDue(planned, state, observed.time) {
 		if action.Kind == ActionDrain {
 			drains = append(drains, action)
 		} else {
@@ -93,13 +110,13 @@ func (c *controller) runRound(ctx context.Context) (nodeCount int, err error) {
 	// A decommissioning node loses its leaders before its replicas.
 	c.executeActions(ctx, drains, observed)
 	c.executeActions(ctx, others, observed)
-	return len(observed.nodes), c.announceRemovals(ctx, observed)
+	return c.announceRemovals(ctx, observed)
 }
 
 // executeActions only logs a failure, since the next round plans anew.
 func (c *controller) executeActions(ctx context.Context, actions []Action, observed observation) {
 	errs := runTasks(ctx, actionTimeout, actions, func(ctx context.Context, index int) error {
-		return c.executeAction(ctx, actions[index], observed.membership)
+		return c.executeAction(ctx, actions[index], observed)
 	})
 	for index, action := range actions {
 		if errs[index] == nil {
@@ -113,7 +130,7 @@ func (c *controller) executeActions(ctx context.Context, actions []Action, obser
 	}
 }
 
-func (c *controller) executeAction(ctx context.Context, action Action, observed *api.Membership) (err error) {
+func (c *controller) executeAction(ctx context.Context, action Action, observed observation) (err error) {
 	switch action.Kind {
 	case ActionDrain:
 		err = c.cluster.Drain(ctx, action.FromID)
@@ -129,17 +146,10 @@ func (c *controller) executeAction(ctx context.Context, action Action, observed 
 	case ActionAnnounceFormat:
 		err = c.cluster.Announce(ctx, action.ToID, &api.Announce{FormatVersion: action.FormatVersion})
 	case ActionRemoveNode:
-		err = c.cluster.UpdateMembership(ctx, func(membership *api.Membership) error {
-			member := membership.GetMember(action.FromID)
-			if !member.IsDecommissioning() {
-				return fmt.Errorf("node %d has state %s", action.FromID, member.GetState())
-			}
-			member.State = api.MemberState_MEMBER_STATE_REMOVED
-			return nil
-		})
+		err = c.removeNode(ctx, action.FromID, observed.reports[action.FromID] != nil)
 	case ActionRaiseFormat:
 		err = c.cluster.UpdateMembership(ctx, func(membership *api.Membership) error {
-			if len(membership.Members) != len(observed.Members) {
+			if len(membership.Members) != len(observed.membership.Members) {
 				return errors.New("a node has joined since the format versions were collected")
 			}
 			membership.FormatVersion = max(membership.FormatVersion, action.FormatVersion)
@@ -147,6 +157,24 @@ func (c *controller) executeAction(ctx context.Context, action Action, observed 
 		})
 	}
 	return err
+}
+
+// removeNode lets a live node confirm that it is empty.
+func (c *controller) removeNode(ctx context.Context, nodeID uint64, isLive bool) error {
+	if isLive {
+		if err := c.cluster.RequestLeave(ctx, nodeID); err != nil {
+			return err
+		}
+	}
+	return c.cluster.UpdateMembership(ctx, func(membership *api.Membership) error {
+		// A cancellation comes too late for a node that has left.
+		member := membership.GetMember(nodeID)
+		if !isLive && !member.IsDecommissioning() {
+			return fmt.Errorf("node %d has state %s", nodeID, member.GetState())
+		}
+		member.State = api.MemberState_MEMBER_STATE_REMOVED
+		return nil
+	})
 }
 
 // announceRemovals puts the removals that the directory lacks into this node's.

@@ -9,6 +9,7 @@ package placement
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -50,6 +51,12 @@ type State struct {
 	IsComplete bool
 	// FormatVersion is the committed active version.
 	FormatVersion uint32
+}
+
+// isQuiet reports whether all members are up and no change is in progress.
+func (s *State) isQuiet() bool {
+	return s.IsComplete && !slices.ContainsFunc(s.Nodes, func(n Node) bool { return !n.isRemoved() && (!n.IsLive || !n.isActive()) }) &&
+		!slices.ContainsFunc(s.Partitions, func(p Partition) bool { return p.Leaving != 0 || len(p.Learners) > 0 })
 }
 
 // Node is a member.

@@ -32,9 +32,9 @@ type observation struct {
 // starts all timers anew, which only delays actions.
 type tracker struct {
 	Settings
-	// liveTimes holds when each node last answered, or was first observed.
-	liveTimes map[uint64]time.Duration
-	rates     map[uint64]commitRate
+	// silenceTimes holds when each silent node first failed to answer.
+	silenceTimes map[uint64]time.Duration
+	rates        map[uint64]commitRate
 	// imbalanceTimes holds since when each imbalance has been in every plan.
 	imbalanceTimes map[imbalance]time.Duration
 	// splitFailureTimes holds the failures within splitRetryInterval, by partition ID.
@@ -55,7 +55,7 @@ type imbalance struct {
 }
 
 func newTracker(settings Settings) *tracker {
-	return &tracker{Settings: settings, liveTimes: map[uint64]time.Duration{}, rates: map[uint64]commitRate{}, splitFailureTimes: map[uint64]time.Duration{}}
+	return &tracker{Settings: settings, silenceTimes: map[uint64]time.Duration{}, rates: map[uint64]commitRate{}, splitFailureTimes: map[uint64]time.Duration{}}
 }
 
 func (t *tracker) buildState(observed observation) State {
@@ -68,12 +68,14 @@ func (t *tracker) buildState(observed observation) State {
 	var leaders []*api.ReplicaStatus
 	for _, member := range observed.membership.Members {
 		report := observed.reports[member.Id]
-		if _, isKnown := t.liveTimes[member.Id]; report != nil || !isKnown {
-			t.liveTimes[member.Id] = observed.time
+		if _, isSilent := t.silenceTimes[member.Id]; report != nil {
+			delete(t.silenceTimes, member.Id)
+		} else if !isSilent {
+			t.silenceTimes[member.Id] = observed.time
 		}
 		state.Nodes = append(state.Nodes, Node{
 			ID: member.Id, Zone: zones[member.Id], State: member.State,
-			IsLive: report != nil, IsDead: report == nil && observed.time-t.liveTimes[member.Id] >= t.ReplaceAfter,
+			IsLive: report != nil, IsDead: report == nil && observed.time-t.silenceTimes[member.Id] >= t.ReplaceAfter,
 			IsDraining: report.GetDraining(), IsStalled: report.GetStalled(),
 			MaxFormatVersion: report.GetFormats().GetMax(), FormatVersion: report.GetFormatVersion(),
 		})

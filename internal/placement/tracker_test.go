@@ -55,8 +55,9 @@ func TestTrackerWaitsForPersistentImbalance(t *testing.T) {
 
 func TestTrackerReplacesNodeAfterTimeout(t *testing.T) {
 	m, history := newModel(t, 4, 0, 8), newTracker(DefaultSettings())
-	history.buildState(m.buildObservation(time.Hour))
+	history.buildState(m.buildObservation(0))
 	m.killNode(1)
+	history.buildState(m.buildObservation(time.Hour))
 	for elapsed, expected := range map[time.Duration]bool{history.ReplaceAfter - 1: false, history.ReplaceAfter: true} {
 		actions := history.listDueActions(m.buildObservation(time.Hour + elapsed))
 		if actual := slices.ContainsFunc(actions, func(a Action) bool { return a.Kind == ActionMoveReplica && a.FromID == 1 }); actual != expected {
