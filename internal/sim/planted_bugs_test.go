@@ -39,11 +39,10 @@ var plantedBugs = []plantedBug{
 		"Locks: slices.DeleteFunc(exportLocks(c), func(l *api.Lock) bool { return lock.Mode(l.Mode) == lock.Shared }),",
 	}}},
 	// The handoff stays in the state until the next one replaces it.
-	{"reusing a consumed handoff", "storage/apply.go", []replacement{
-		{"p.store.delete(key)", ""},
-		{"p.State.HandoffChunkCount, p.State.HandoffSealed = 0, false", ""},
-		{"p.store.set(p.makeHandoffKey(", "if p.State.HandoffSealed { p.State.HandoffChunkCount = 0 }; p.store.set(p.makeHandoffKey("},
-	}},
+	{"reusing a consumed handoff", "storage/apply.go", []replacement{{
+		"if entry.Term > p.State.AppliedTerm {",
+		"if false {",
+	}}},
 	{"a status answer without a fence", "txn/resolution.go", []replacement{{
 		"case c == nil && m.fenceCount >= maxFenceCount:",
 		`case c == nil:
