@@ -159,7 +159,9 @@ func TestInterruptedRestoreContinues(t *testing.T) {
 	result := startTask(restore.Wait)
 	target.requireWaiter(holder.ID(), result)
 	target.requireSuccess(restore.Process.Kill())
-	<-result
+	if <-result == nil {
+		t.Fatal("the killed restore reported success")
+	}
 	holder.Rollback()
 	if partial := target.scanAll(); partial[restoreMarker] == "" || partial["a00000"] == "" || partial["a00031"] != "" {
 		t.Fatalf("cluster has %d rows, expected the marker and a part of the first file", len(partial))

@@ -30,9 +30,8 @@ echo "== Go client in another module"
 mkdir application
 cp source/examples/go/main.go application
 go -C application mod init example.com/application
-go -C application mod edit -replace "$module=../source"
-go -C application get "$module/client"
-go -C application build -o ../bin/payment .
+go -C application mod edit -require "$module@v0.0.0" -replace "$module=../source"
+go -C application build -mod=mod -o ../bin/payment .
 
 bin/handoffdb cluster start --dir cluster --detach
 bin/handoffdb put alice/balance 100 --cluster cluster
