@@ -20,9 +20,14 @@ import (
 //     than any statement from the same token. The home therefore ignores a commit
 //     whose token omits a statement.
 
-// statementNumberShift places the count of statements above the statement's digest
-// in a sequence number.
-const statementNumberShift = 32
+const (
+	// statementNumberShift places the count of statements above the statement's
+	// digest in a sequence number.
+	statementNumberShift = 32
+	// maxDetachedResultBytes keeps a result and its token within the 4 MiB that gRPC
+	// clients accept by default.
+	maxDetachedResultBytes = 4<<20 - 2*MaxTokenBytes
+)
 
 // ErrCommitted reports a statement of a detached transaction that has committed.
 var ErrCommitted = errors.New("transaction has already committed")

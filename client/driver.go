@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/router"
 )
@@ -187,6 +189,11 @@ func (t *Txn) handleStatementResponse(p *participant, statement *api.Statement, 
 		return errMalformedResponse
 	}
 	p.epoch, t.isStarted = response.Epoch, true
+	if t.isDetached() {
+		if t.resultBytes += proto.Size(result); t.resultBytes > maxDetachedResultBytes {
+			return newInvalidError("statement reads more than %d bytes; divide its keys among several statements", maxDetachedResultBytes)
+		}
+	}
 	if len(p.replay) > 0 {
 		return t.advanceReplay(p, statement, result)
 	}

@@ -50,6 +50,8 @@ type Txn struct {
 	expiresWhenIdle     bool
 	// detachedTimeout is the timeout of a detached transaction, and otherwise 0.
 	detachedTimeout time.Duration
+	// resultBytes is what the call of a detached transaction has read.
+	resultBytes int
 	// sequence is the number of the latest request to any participant.
 	sequence uint64
 	// isStarted is set once a partition has answered a statement.

@@ -151,21 +151,22 @@ func TestInterruptedRestoreContinues(t *testing.T) {
 	source.commitRows(expected)
 	source.runCommand("backup", "create", directory)
 
-	// A lock stops the restore in the middle of the first file.
+	// A lock blocks one batch in the middle of the first file.
 	target := startOtherCluster(t)
 	holder := target.begin(target.store, rows{"a00020": "holder"})
 	restore := target.newCommand("backup", "restore", directory)
 	target.requireSuccess(restore.Start())
 	result := startTask(restore.Wait)
 	target.requireWaiter(holder.ID(), result)
+	target.waitUntil("the marker and other batches are written", func() bool {
+		partial := target.scanAll()
+		return partial[restoreMarker] != "" && partial["a00000"] != "" && partial["a00031"] != ""
+	})
 	target.requireSuccess(restore.Process.Kill())
 	if <-result == nil {
 		t.Fatal("the killed restore reported success")
 	}
 	holder.Rollback()
-	if partial := target.scanAll(); partial[restoreMarker] == "" || partial["a00000"] == "" || partial["a00031"] != "" {
-		t.Fatalf("cluster has %d rows, expected the marker and a part of the first file", len(partial))
-	}
 
 	target.requireCommandFailure("incomplete restore of backup", "backup", "restore", empty)
 	target.requireCommandFailure("incomplete restore", "backup", "create", t.TempDir())

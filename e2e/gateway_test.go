@@ -290,10 +290,17 @@ func TestGatewayReadsAndReportsFailures(t *testing.T) {
 	c.requireEqualRows(scanRows(nil), expected)
 	c.requireEqualRows(scanRows(&gateway.Range{Start: []byte("l00001"), Limit: 1}), rows{"l00001": expected["l00001"]})
 
+	oversized := &gateway.ExecuteRequest{Token: c.beginOnGateway(target, "alice").Token}
+	for key := range expected {
+		oversized.Reads = append(oversized.Reads, &gateway.Read{Key: []byte(key)})
+	}
+	_, err := target.Execute(c.ctx, oversized)
+	c.requireCode(err, codes.InvalidArgument)
+
 	var trailer metadata.MD
 	debit := &gateway.Operation{Kind: gateway.Operation_ADD_WITH_FLOOR, Key: []byte("zoe"), Delta: -6}
 	request := &gateway.CommitRequest{Token: c.beginOnGateway(target, "alice").Token, Operations: []*gateway.Operation{newCredit("alice"), debit}}
-	_, err := target.Commit(c.ctx, request, grpc.Trailer(&trailer))
+	_, err = target.Commit(c.ctx, request, grpc.Trailer(&trailer))
 	if c.requireCode(err, codes.FailedPrecondition); !slices.Equal(trailer.Get("handoffdb-key-bin"), []string{"zoe"}) {
 		t.Errorf("trailer is %v, expected the key zoe", trailer)
 	}

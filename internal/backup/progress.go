@@ -11,7 +11,7 @@ import (
 // Options are the settings of Create, Verify and Restore.
 type Options struct {
 	Directory string
-	// Parallelism is the number of files in progress at once, at least 1.
+	// Parallelism is the number of files, and of commits, in progress at once, at least 1.
 	Parallelism int
 	// Progress must not be nil.
 	Progress *Progress

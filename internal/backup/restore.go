@@ -2,12 +2,14 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
@@ -26,7 +28,7 @@ const (
 	splitRetryInterval = 50 * time.Millisecond
 )
 
-// markerKey exists while a restore is incomplete, and holds the backup's checksum.
+// markerKey exists while a restore is incomplete, and identifies its batches.
 var markerKey = []byte("\xff\xffhandoffdb/restore")
 
 // Verify reads a whole backup, and returns its manifest if it is intact.
@@ -55,8 +57,9 @@ func Restore(ctx context.Context, database *client.Client, cluster *admin.Admin,
 		err = splitPartitions(ctx, cluster, m.Files[1:], options.Progress.startPhase("splitting", len(m.Files)-1), options.Parallelism)
 	}
 	if err == nil {
+		permits := semaphore.NewWeighted(int64(options.Parallelism))
 		err = options.processFiles(ctx, "restoring", m, func(ctx context.Context, index int) error {
-			return restoreFile(ctx, database, getDataPath(options.Directory, index), m.Files[index], options.Progress)
+			return restoreFile(ctx, database, permits, getDataPath(options.Directory, index), m.Files[index], options.Progress)
 		})
 	}
 	if err == nil {
@@ -70,12 +73,14 @@ func Restore(ctx context.Context, database *client.Client, cluster *admin.Admin,
 
 // claimCluster makes markerKey name the backup.
 func claimCluster(ctx context.Context, database *client.Client, m *Manifest) error {
-	checksum, isRestoring, err := database.Get(ctx, markerKey)
+	// A rerun recognizes only batches with the same boundaries.
+	marker := fmt.Appendf(nil, "%s/%d/%d", m.Checksum, maxBatchRows, maxBatchBytes)
+	existing, isRestoring, err := database.Get(ctx, markerKey)
 	switch {
 	case err != nil:
 		return err
-	case isRestoring && string(checksum) != m.Checksum:
-		return fmt.Errorf("cluster holds an incomplete restore of backup %.64q, not of %s", checksum, m.Checksum)
+	case isRestoring && !bytes.Equal(existing, marker):
+		return fmt.Errorf("cluster holds an incomplete restore of backup %.100q, not of %q", existing, marker)
 	case isRestoring:
 		return nil
 	}
@@ -85,7 +90,7 @@ func claimCluster(ctx context.Context, database *client.Client, m *Manifest) err
 		}
 		return fmt.Errorf("cluster has key %.64q, expected an empty cluster", row.Key)
 	}
-	return database.Apply(ctx, client.Insert(markerKey, []byte(m.Checksum)))
+	return database.Apply(ctx, client.Insert(markerKey, marker))
 }
 
 // splitPartitions makes a partition start at each of files. It bisects them, so
@@ -127,28 +132,42 @@ func splitAtKey(ctx context.Context, cluster *admin.Admin, key []byte) error {
 	}
 }
 
-func restoreFile(ctx context.Context, database *client.Client, path string, description File, progress *Progress) error {
+// restoreFile commits a file's batches concurrently, each under a permit of
+// permits, which all files share. One large file thus uses the whole parallelism.
+func restoreFile(ctx context.Context, database *client.Client, permits *semaphore.Weighted, path string, description File, progress *Progress) error {
 	var (
 		batch      []client.Row
 		batchBytes int
 	)
+	group, ctx := errgroup.WithContext(ctx)
+	startBatch := func() error {
+		if err := permits.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		rows := batch
+		batch, batchBytes = nil, 0
+		group.Go(func() error {
+			defer permits.Release(1)
+			return writeBatch(ctx, database, rows)
+		})
+		return nil
+	}
 	err := readRows(ctx, path, description, progress, func(row client.Row) error {
 		batch, batchBytes = append(batch, row), batchBytes+len(row.Key)+len(row.Value)
 		if len(batch) < maxBatchRows && batchBytes < maxBatchBytes {
 			return nil
 		}
-		defer func() { batch, batchBytes = batch[:0], 0 }()
-		return writeBatch(ctx, database, batch)
+		return startBatch()
 	})
-	if err != nil || len(batch) == 0 {
-		return err
+	if err == nil && len(batch) > 0 {
+		err = startBatch()
 	}
-	return writeBatch(ctx, database, batch)
+	return cmp.Or(group.Wait(), err)
 }
 
-// writeBatch commits rows unless the last one exists. The batches of a file are
-// atomic and sequential, so an earlier run has then written them all. This also
-// keeps a delayed commit of that run from overwriting anything later.
+// writeBatch commits rows unless the last one exists, in which case an earlier run
+// has committed the same batch. This also keeps a delayed commit of that run from
+// overwriting anything later.
 func writeBatch(ctx context.Context, database *client.Client, rows []client.Row) error {
 	last := rows[len(rows)-1]
 	operations := append(make([]client.Operation, 0, len(rows)+1), client.RequireAbsent(last.Key))
