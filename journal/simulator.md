@@ -40,7 +40,7 @@ Seeds are not listed, since any change of the code gives a seed another run.
 | 7 | No leader, for good | A learner held its promotion and later entries without knowing of the commit, and the leader was wiped. The first fix of bug 3 had left this open | A learner receives its promotion only once that is committed | 2 of 10,000 |
 | 8 | No leader, for good | A delayed append of a wiped leader's old process hid its restart from the only current follower | A probe from the leader makes a follower forget it | 1 of 25,000 |
 
-Only the comparison of engines saw bug 5. Bugs 5 and 6 have scripted tests, which fail without
+The comparison of engines found bug 5. Bugs 5 and 6 have scripted tests, which fail without
 the fixes. The others rely on random seeds, and the fixed subset is too small to find them again.
 
 The simulator missed a bug that review found: a checkpoint during the installation of a
@@ -66,6 +66,26 @@ In these three cases we changed the simulation, not the product.
 
 With a short retention, an outcome can expire before its client learns it. The checker then
 gets the outcome that the replicas applied.
+
+## Measurements
+
+At commit d614fb3, on a shared 32-core machine with a load average of about 50:
+
+- Seeds 1 to 20,000 passed in 153 s on 12 threads. They covered 49 simulated hours, 1.6 million
+  committed transactions and reads, 86,411 sealed switches, 50,185 installed snapshots, 35,703
+  demotions, 9,161 damaged disks and 7,349 losses of all nodes. The rarest step had 972 faults.
+- The 300 default seeds took 7.1 s on 2 threads, or 47 ms of CPU each.
+- 200 seeds, each run twice, had equal trace hashes and counters.
+- The planted bugs took 33 s on 11 threads:
+
+| Planted bug | Failing seed | Reported as |
+|---|---|---|
+| Acknowledging before sync | 23 | Two leaders in one term |
+| Dropping read locks from a handoff | 6 | Dependency cycle |
+| Reusing a consumed handoff | 52 | Stale read or lost commit |
+| A status answer without a fence | 43 | Status disagreement |
+| A duplicate prepare | 102 | Aborted read |
+| Voting from an old disk | 324 | Lost update |
 
 ## Not covered
 

@@ -34,7 +34,7 @@ func listRarePaths() []string {
 		duplicate_commits learners_promoted lock_escalations log_records_truncated outcome_purges
 		promotions read_only_commits replicas_removed requests_shed resolved_aborts resolved_commits
 		snapshot_reads snapshots_installed spills splits switches_abandoned switches_timed_out
-		takeovers_planned takeovers_unplanned undo_trims voters_demoted votes_withheld
+		switch_copy_microseconds takeovers_planned takeovers_unplanned undo_trims voters_demoted votes_withheld
 		completed_drain completed_replica_move completed_split completed_switch
 		expired_unknown_outcomes history_unknown_outcomes seeds_with_only_planned_switches
 		fault_client_cut fault_clock_jump fault_clock_skew fault_connection_reset fault_double_switch
