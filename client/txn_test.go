@@ -168,6 +168,13 @@ func TestSnapshotPinsSplitPartsAndReadsAtMaximum(t *testing.T) {
 		_, _, err = snapshot.Get(s.ctx, []byte("a"))
 		checkErrorType[*InvalidError](s, err)
 
+		for _, partition := range []string{"p1/2", "p3/2", "p2"} {
+			s.expect(partition+" pin", &api.Response{Timestamp: 40})
+		}
+		if s.requireSuccess(snapshot.Renew(s.ctx)); snapshot.GetTimestamp() != 30 {
+			s.Errorf("timestamp after Renew is %d, expected 30", snapshot.GetTimestamp())
+		}
+
 		s.expect("p1 unpin", nil)
 		s.expect("p3 unpin", nil)
 		s.expect("p2 unpin", nil)

@@ -47,7 +47,7 @@ func checkReadiness(status *api.NodeStatus) error {
 		return errors.New("disk is full or makes no progress")
 	}
 	for _, replica := range status.Replicas {
-		// A learner that a move has added does not count: moves never end in a large cluster.
+		// Moves are ignored, or a node of a large cluster would rarely be ready.
 		switch partition := replica.Route.GetPartition(); {
 		case replica.State == "recovering" && partition.GetLeaving() == 0:
 			return fmt.Errorf("partition %d is recovering: %s", partition.GetId(), replica.Detail)

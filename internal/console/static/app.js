@@ -101,10 +101,11 @@ async function refreshPage() {
     const samples = state.samples ?? [];
     getElement("cluster").textContent = `cluster ${state.cluster_id}`;
     renderSummary(state, samples);
-    drawTimeline(getElement("timeline"), samples);
     renderNodes(state.nodes);
     renderPartitions(state);
     renderChanges(state.changes ?? []);
+    // The tables can add a scroll bar, which narrows the timeline.
+    drawTimeline(getElement("timeline"), samples);
     renderConnection(true, "live");
     delay = state.refresh_ms;
   } catch (error) {
