@@ -34,6 +34,8 @@ type eventResults struct {
 	// OpenCount is 0 if the servers hold no open transactions.
 	OpenCount    int `json:"open_transactions"`
 	AbortedCount int `json:"aborted_transactions"`
+	// CatchUpError explains why the kills ended early.
+	CatchUpError string `json:"catch_up_error,omitempty"`
 }
 
 func (r *run) measureEvents(ctx context.Context, replicated replicatedSystem) (*eventResults, error) {
@@ -54,8 +56,13 @@ func (r *run) measureEvents(ctx context.Context, replicated replicatedSystem) (*
 		if err := e.measureKill(ctx); err != nil {
 			return nil, fmt.Errorf("kill: %w", err)
 		}
+		// Another kill would remove the majority, but the data can still be verified.
+		if err := e.waitForReplicas(ctx); err != nil {
+			e.results.CatchUpError = err.Error()
+			break
+		}
 	}
-	return &e.results, nil
+	return &e.results, ctx.Err()
 }
 
 type eventRun struct {
@@ -110,10 +117,7 @@ func (e *eventRun) measureKill(ctx context.Context) error {
 		return err
 	}
 	e.results.KillGaps = append(e.results.KillGaps, gap)
-	if err := restart(); err != nil {
-		return err
-	}
-	return e.waitForReplicas(ctx)
+	return restart()
 }
 
 // openedPayment is a payment whose commit has not been sent.

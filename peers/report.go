@@ -42,6 +42,11 @@ func (r report) printTable(output io.Writer) error {
 	for _, result := range r.Systems {
 		fmt.Fprintln(table, strings.Join(result.formatCells(), "\t"))
 	}
+	for _, result := range r.Systems {
+		if events := result.Events; events != nil && events.CatchUpError != "" {
+			fmt.Fprintf(table, "%s did not recover from kill %d: %s\n", result.Name, len(events.KillGaps), events.CatchUpError)
+		}
+	}
 	return table.Flush()
 }
 

@@ -64,8 +64,8 @@ type systemDefinition struct {
 
 var systemDefinitions = []systemDefinition{
 	{"handoffdb", "handoffdb", startHandoffDB, []int{128, 256, 512}},
-	{"etcd", "etcd", startEtcd, []int{64, 128, 256}},
-	{"postgresql", "postgres", startPostgreSQL, []int{32, 48, 64}},
+	{"etcd", "etcd", startEtcd, []int{32, 64, 256}},
+	{"postgresql", "postgres", startPostgreSQL, []int{16, 32, 64}},
 	{"mongodb", "mongod", startMongoReplicaSet, []int{64, 128, 256}},
 	{"mongodb-sharded", "mongod", startMongoShards, []int{64, 128, 256}},
 }
