@@ -69,8 +69,9 @@ func (p *planner) selectDestination(others []*node) (selected *node) {
 		}
 		candidates, minReplicaCount = append(candidates, n), min(minReplicaCount, n.replicaCount)
 	}
-	// A fifth more is what a founding node gains by taking over one copyset.
-	fullCount := minReplicaCount + int(3*p.getReplicaMargin())
+	// The allowance exceeds the fifth that a founding node gains with a whole copyset.
+	const marginCount = 3
+	fullCount := minReplicaCount + int(marginCount*p.getReplicaMargin())
 	lowestCost := [4]int{math.MaxInt}
 	for _, n := range candidates {
 		cost := [4]int{max(n.replicaCount-fullCount, 0), countNewPeers(n, others), len(n.peers), n.replicaCount}
@@ -187,7 +188,7 @@ func (p *planner) listCopysets() (copysets []*copyset) {
 }
 
 // planReplicaBalance fills the emptiest nodes. Every move reduces the sum of the
-// squared replica counts, so none is ever undone.
+// squared replica counts, so the moves come to an end.
 func (p *planner) planReplicaBalance() {
 	if len(p.eligible) == 0 {
 		return
