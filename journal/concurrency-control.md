@@ -36,9 +36,20 @@ one blocker.
 A payee at 100 payments/s is stable only while its lock is held for less than 10 ms. In a
 saturating closed loop the workers pile up on such keys: p50 12 to 16 ms against p99 of 0.2
 to 1.1 s, and on an overloaded machine throughput fell from 22,900 to 8,300 payments/s.
-Releasing a decided transaction's locks before its outcome is applied would save one
-replication round for the cross-partition fifth. It needs an overlay for reads and was not
-built.
+
+A cross-partition holder keeps its lock for two replication rounds, although its commit is
+certain after the first. The next writer now gets the key when the outcome is proposed, and
+reads the value from the holder's write set. Shared reads, credits and scans still wait for
+the apply, so no scan needs an overlay. On three 2-core machines 2 ms apart, with
+`--rate 1200 --cross-partition 1 --accounts 20000`, alternating:
+
+| | p50 ms | p99 ms | Slowest ms |
+|---|---|---|---|
+| Before | 12.8, 12.5, 13.4 | 73, 64, 71 | 208, 234, 208 |
+| After | 12.1, 12.1, 12.3 | 37, 36, 38 | 75, 69, 77 |
+
+Releasing a single-partition commit's locks at proposal would return values that are not yet
+durable, and was not built.
 
 ## Versions
 

@@ -41,14 +41,15 @@ type Lock struct {
 	Mode     Mode
 }
 
-func (l Lock) containsKey(key []byte) bool {
+// ContainsKey reports whether the lock covers key.
+func (l Lock) ContainsKey(key []byte) bool {
 	if !l.IsRange {
 		return bytes.Equal(l.Key, key)
 	}
 	return bytes.Compare(l.Key, key) <= 0 && api.IsBeforeEnd(key, l.End)
 }
 
-func (l Lock) overlaps(other Lock) bool { return l.containsKey(other.Key) || other.containsKey(l.Key) }
+func (l Lock) overlaps(other Lock) bool { return l.ContainsKey(other.Key) || other.ContainsKey(l.Key) }
 
 func (l Lock) equals(other Lock) bool {
 	return l.Mode == other.Mode && l.IsRange == other.IsRange && bytes.Equal(l.Key, other.Key) && bytes.Equal(l.End, other.End)
@@ -57,9 +58,9 @@ func (l Lock) equals(other Lock) bool {
 // covers reports whether the range lock l contains all keys of other.
 func (l Lock) covers(other Lock) bool {
 	if !other.IsRange || len(l.End) == 0 {
-		return l.containsKey(other.Key)
+		return l.ContainsKey(other.Key)
 	}
-	return l.containsKey(other.Key) && len(other.End) > 0 && bytes.Compare(other.End, l.End) <= 0
+	return l.ContainsKey(other.Key) && len(other.End) > 0 && bytes.Compare(other.End, l.End) <= 0
 }
 
 // getEnd returns the exclusive upper bound of the locked keys.
@@ -96,6 +97,9 @@ func (o *Owner[T]) IsOlderThan(other *Owner[T]) bool {
 
 // IsWaiting reports whether the owner is queued for a lock.
 func (o *Owner[T]) IsWaiting() bool { return o.waiter != nil }
+
+// HasDependents reports whether requests are queued directly behind the owner.
+func (o *Owner[T]) HasDependents() bool { return o.dependents.Len() > 0 }
 
 // GetLockCount returns the number of held locks.
 func (o *Owner[T]) GetLockCount() int { return len(o.holds) + len(o.ranges) }

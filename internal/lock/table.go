@@ -121,8 +121,19 @@ func (t *Table[T]) Escalate(owner *Owner[T], mode Mode) bool {
 
 // ReleaseAll drops the locks and the queued request of owner.
 func (t *Table[T]) ReleaseAll(owner *Owner[T]) {
-	t.CancelWait(owner)
 	t.externals = slices.DeleteFunc(t.externals, func(held externalHold[T]) bool { return held.owner == owner })
+	t.releaseInternal(owner)
+}
+
+// ReplaceByExternal drops the locks of owner, which from now on blocks only the
+// requests that overlaps selects.
+func (t *Table[T]) ReplaceByExternal(owner *Owner[T], overlaps func(Lock) bool) {
+	t.SetExternal(owner, overlaps)
+	t.releaseInternal(owner)
+}
+
+func (t *Table[T]) releaseInternal(owner *Owner[T]) {
+	t.CancelWait(owner)
 	for _, held := range owner.ranges {
 		t.ranges.remove(held)
 	}

@@ -34,7 +34,7 @@ type model struct {
 }
 
 func listKeys(lock Lock) []string {
-	return slices.DeleteFunc(slices.Clone(modelKeys), func(key string) bool { return !lock.containsKey([]byte(key)) })
+	return slices.DeleteFunc(slices.Clone(modelKeys), func(key string) bool { return !lock.ContainsKey([]byte(key)) })
 }
 
 func (m *model) drawOwner() *modelOwner {
@@ -139,7 +139,7 @@ func (m *model) escalateLocks(owner *modelOwner, mode Mode) {
 // moveLocksToExternal does what a spill does with the exclusive key locks.
 func (m *model) moveLocksToExternal(owner *modelOwner) {
 	m.table.SetExternal(&owner.Owner, func(lock Lock) bool {
-		return slices.ContainsFunc(owner.externalKeys, func(key string) bool { return lock.containsKey([]byte(key)) })
+		return slices.ContainsFunc(owner.externalKeys, func(key string) bool { return lock.ContainsKey([]byte(key)) })
 	})
 	m.table.CancelWait(&owner.Owner)
 	owner.request = nil

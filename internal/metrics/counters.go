@@ -23,6 +23,7 @@ const (
 	LockWaits
 	LockWaitMicroseconds
 	LockEscalations
+	EarlyReleases
 	DuplicateCommits
 	ContextsLost
 	ContextsRebuilt
@@ -78,6 +79,7 @@ var eventNames = [eventCount]string{
 	AbortsCondition:            "aborts_condition",
 	LockWaits:                  "lock_waits",
 	LockWaitMicroseconds:       "lock_wait_microseconds",
+	EarlyReleases:              "early_lock_releases",
 	LockEscalations:            "lock_escalations",
 	DuplicateCommits:           "duplicate_commits",
 	ContextsLost:               "contexts_lost",

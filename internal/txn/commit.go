@@ -93,13 +93,20 @@ func (m *Manager) commitReadOnly(c *context) {
 		return
 	}
 	call := c.call
-	m.replica.ConfirmLeadership(m.unlessFrozen(func() {
+	confirm := m.unlessFrozen(func() {
 		if c.call == call && c.state == stateOpen {
 			m.Metrics.Increment(metrics.ReadOnlyCommits)
 			m.respond(c, &api.Response{Outcome: &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED}})
 			m.forget(c)
 		}
-	}))
+	})
+	if len(m.released) == 0 {
+		m.replica.ConfirmLeadership(confirm)
+		return
+	}
+	// The transaction may have read an unapplied commit, whose timestamp must reach
+	// the clock before a later writer gets its locks. An empty entry waits for that.
+	m.propose(&api.Command{}, func(storage.Effects) { confirm() })
 }
 
 // observe makes call wait for the next record of c.
@@ -170,13 +177,15 @@ func (m *Manager) reportAbort(c *context) {
 	}
 }
 
-// finish logs the outcome of c. A commit keeps its locks until the writes are applied.
+// finish logs the outcome of c.
 func (m *Manager) finish(c *context, outcome *api.Outcome) {
 	if !outcome.IsCommitted() {
 		if c.state != stateAborted {
 			m.countAbort(outcome.Cause)
 		}
 		m.locks.ReleaseAll(&c.Owner)
+	} else {
+		m.releaseEarly(c)
 	}
 	c.state = stateFinishing
 	if call := m.takeCall(c); call != nil {
@@ -188,6 +197,7 @@ func (m *Manager) finish(c *context, outcome *api.Outcome) {
 
 // end removes c after its outcome is applied.
 func (m *Manager) end(c *context, outcome *api.Outcome) {
+	m.released = slices.DeleteFunc(m.released, func(released *context) bool { return released == c })
 	m.removeContext(c)
 	for _, call := range c.observers {
 		call.Respond(&api.Response{Outcome: outcome})

@@ -119,6 +119,8 @@ type Manager struct {
 
 	contextsByID map[api.TransactionID]*context
 	contexts     indexset.Set[*context]
+	// released holds the committed transactions that gave up their locks early.
+	released []*context
 	// ownBytes and ownFenceCount are this Manager's share of Resources.
 	ownBytes, ownFenceCount int
 	// lastEpoch starts at a random number, so no two contexts of a transaction

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -161,7 +162,7 @@ func readValues[T any](keys []T, read func(T) *api.Value) []*api.Value {
 
 // readKey returns the value of key as transaction c sees it.
 func (m *Manager) readKey(c *context, key []byte) *api.Value {
-	if write := c.writes.get(key); write != nil {
+	if write := cmp.Or(c.writes.get(key), m.findReleasedWrite(key)); write != nil {
 		return storage.GetWrittenValue(write)
 	}
 	return m.partition.Get(storage.View{TransactionID: c.ID[:]}, key)

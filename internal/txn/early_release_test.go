@@ -1,0 +1,21 @@
+package txn
+
+import (
+	"testing"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+func TestNextWriterRunsBeforeCommitIsApplied(t *testing.T) {
+	f := newFixture(t)
+	holder := f.begin()
+	timestamp := holder.prepare(newPut("a", "1"))
+	writer := f.requireWaiting(f.begin().execute(&api.Statement{Keys: []*api.KeyRead{{Key: []byte("a"), ForUpdate: true}}}))
+
+	outcome := &api.Outcome{State: committed, Timestamp: timestamp, Participants: []uint64{1, 2}}
+	f.submit(&api.Request{Body: &api.Request_Finish{Finish: &api.Finish{TransactionId: holder.header.Id, Outcome: outcome}}})
+	f.requireResult(writer, "1")
+	read := f.requireWaiting(f.submit(newRead("a", 0, 0)))
+	f.runPending()
+	f.requireResult(read, "1")
+}
