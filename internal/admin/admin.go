@@ -97,18 +97,6 @@ func (a *Admin) TransferLeader(ctx context.Context, partitionID, nodeID uint64) 
 	})
 }
 
-// Split makes key the start of the new partition childID, which must be unused.
-func (a *Admin) Split(ctx context.Context, key []byte, childID uint64) (*api.Route, error) {
-	route, err := a.LocateKey(ctx, key)
-	if err != nil || bytes.Equal(route.Partition.Start, key) {
-		return route, err
-	}
-	return a.callForRoute(ctx, &api.Request{
-		PartitionId: route.Partition.Id,
-		Body:        &api.Request_Split{Split: &api.Split{Key: key, ChildId: childID}},
-	})
-}
-
 // SplitPartition makes key the start of a partition, if it is not already, and returns
 // that partition's route once it serves. It needs the metadata group.
 func (a *Admin) SplitPartition(ctx context.Context, key []byte) (*api.Route, error) {

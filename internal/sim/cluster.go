@@ -128,18 +128,9 @@ func (c *cluster) startNodes(config clusterConfig) {
 		splitKeys = append(splitKeys, []byte(key))
 	}
 	for _, info := range nodes {
-		m := &machine{
-			cluster: c,
-			id:      info.Id,
-			config: node.Config{
-				Node: info, InitialNodes: nodes, SplitKeys: splitKeys, LoopCount: config.loopCount, Settings: config.settings,
-			},
-			image:            newDiskImage(),
-			disk:             diskState{latency: config.diskLatency},
-			peerIncarnations: map[uint64]int{},
-		}
-		c.machines = append(c.machines, m)
-		c.machinesByAddress[info.Address] = m
+		c.addMachine(node.Config{
+			Node: info, InitialNodes: nodes, SplitKeys: splitKeys, LoopCount: config.loopCount, Settings: config.settings,
+		}, config.diskLatency)
 	}
 	const bootDuration = 100 * time.Millisecond
 	for _, m := range c.machines {
@@ -147,6 +138,17 @@ func (c *cluster) startNodes(config clusterConfig) {
 	}
 	c.sleepFor(bootDuration)
 	c.waitUntilHealthy()
+}
+
+// addMachine adds the machine with the next ID, without starting it.
+func (c *cluster) addMachine(config node.Config, diskLatency time.Duration) *machine {
+	m := &machine{
+		cluster: c, id: config.Node.Id, config: config, image: newDiskImage(),
+		disk: diskState{latency: diskLatency}, peerIncarnations: map[uint64]int{},
+	}
+	c.machines = append(c.machines, m)
+	c.machinesByAddress[config.Node.Address] = m
+	return m
 }
 
 func (c *cluster) getMachine(nodeID uint64) *machine { return c.machines[nodeID-1] }

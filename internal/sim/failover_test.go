@@ -154,7 +154,7 @@ func TestSplitDuringSnapshotKeepsRowsOfChild(t *testing.T) {
 		isDelaying := true
 		appends := s.network.addFilter(true, func(p *packet) bool { return isDelaying && p.link == link{1, 3, env.ClassData} })
 		chunks := s.network.addFilter(true, func(p *packet) bool { return classifyMessage(p.message) == stepSnapshotChunk })
-		_, err := s.admin.Split(s.newContext(), childKey, 3)
+		_, err := s.admin.SplitPartition(s.newContext(), childKey)
 		s.requireSuccess("split", err)
 		s.putValue(firstKey, "carries the commit index")
 		isDelaying = false

@@ -160,7 +160,7 @@ func (i *injector) cutLinks(sources, targets []uint64, duration time.Duration) {
 func (c *cluster) listOtherNodes(nodeID uint64) []uint64 {
 	var ids []uint64
 	for _, m := range c.machines {
-		if m.id != nodeID {
+		if m.id != nodeID && !m.isDecommissioned {
 			ids = append(ids, m.id)
 		}
 	}

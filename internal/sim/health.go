@@ -166,7 +166,9 @@ func (c *cluster) waitUntilHealthy() { c.waitUntil("all partitions are healthy",
 func (c *cluster) waitUntilConverged() {
 	c.waitForEachPartition("no transaction remains", c.checkNoTransactions)
 	for _, m := range c.machines {
-		m.endProcess(crashPowerLoss)
+		if m.process != nil {
+			m.endProcess(crashPowerLoss)
+		}
 		m.config.Settings.WriteBufferBytes, m.config.Settings.Retention = 0, partition.DefaultSettings().Retention
 	}
 	for _, m := range c.machines {

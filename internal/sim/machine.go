@@ -26,6 +26,8 @@ type machine struct {
 	image       *diskImage
 	disk        diskState
 	clockOffset time.Duration
+	// isDecommissioned exempts the node from health checks, and lets it refuse to start.
+	isDecommissioned bool
 
 	// process is nil while the node is down.
 	process    *process
@@ -57,6 +59,10 @@ func (m *machine) startProcess() {
 		Engine:  simulatedEngine{m.image.engine, p},
 		Logger:  m.newLogger(m.id),
 	})
+	if err != nil && m.isDecommissioned {
+		p.hasExited = true
+		return
+	}
 	if err != nil {
 		m.reportFailure("start node %d: %w", m.id, err)
 		return

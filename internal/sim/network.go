@@ -12,7 +12,7 @@ import (
 
 const (
 	// firstHostID is the endpoint ID of the first client host. Lower IDs are nodes.
-	firstHostID   = 100
+	firstHostID   = 10_000
 	controlHostID = firstHostID
 )
 

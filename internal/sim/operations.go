@@ -28,8 +28,7 @@ type operator struct {
 	host  *host
 	admin *admin.Admin
 	// splitKeys holds the keys at which partitions may split.
-	splitKeys       [][]byte
-	lastPartitionID uint64
+	splitKeys [][]byte
 }
 
 // startOperation runs an operation in the background. It may fail, because
@@ -96,10 +95,9 @@ func (i *injector) drainNode(victim *machine) {
 }
 
 func (i *injector) splitPartition(*machine) {
-	i.operator.lastPartitionID++
-	key, childID := drawElement(i.scheduler, i.operator.splitKeys...), i.operator.lastPartitionID
+	key := drawElement(i.scheduler, i.operator.splitKeys...)
 	i.startOperation("split", func(ctx context.Context, a *admin.Admin) error {
-		_, err := a.Split(ctx, key, childID)
+		_, err := a.SplitPartition(ctx, key)
 		return err
 	})
 }

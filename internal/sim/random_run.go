@@ -76,7 +76,6 @@ func (r *randomRun) drawClusterConfig() clusterConfig {
 	}
 	slices.Sort(splitKeys)
 	splitKeys = slices.Compact(splitKeys)
-	r.operator.lastPartitionID = uint64(len(splitKeys) + 1)
 	return clusterConfig{
 		nodeCount:      drawElement(r.scheduler, 3, 3, 4, 5),
 		loopCount:      r.drawInt(1, 2),

@@ -24,9 +24,9 @@ import (
 	"time"
 )
 
-// maxEventCount ends a run that is in a livelock. An average run has about
+// defaultMaxEventCount ends a run that is in a livelock. An average run has about
 // 15,000 events.
-const maxEventCount = 10_000_000
+const defaultMaxEventCount = 10_000_000
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -36,7 +36,7 @@ type scheduler struct {
 	random *rand.Rand
 	events eventHeap
 	// eventCount is the number of events ever scheduled.
-	eventCount uint64
+	eventCount, maxEventCount uint64
 
 	// trace receives a line for each observed action. It may be nil, and has no
 	// effect on the run.
@@ -50,15 +50,15 @@ type scheduler struct {
 }
 
 func newScheduler(seed uint64, trace io.Writer) *scheduler {
-	return &scheduler{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, counters: map[string]uint64{}}
+	return &scheduler{random: rand.New(rand.NewPCG(seed, 0)), maxEventCount: defaultMaxEventCount, trace: trace, counters: map[string]uint64{}}
 }
 
 // schedule runs callback after delay. Events of equal time run in the order of
 // the calls.
 func (s *scheduler) schedule(delay time.Duration, callback func()) {
 	s.eventCount++
-	if s.eventCount > maxEventCount {
-		s.reportFailure("livelock: more than %d events", maxEventCount)
+	if s.eventCount > s.maxEventCount {
+		s.reportFailure("livelock: more than %d events", s.maxEventCount)
 	}
 	heap.Push(&s.events, &event{s.now + max(delay, 0), s.eventCount, callback})
 }

@@ -55,7 +55,10 @@ func getTraceWriter() io.Writer {
 	return nil
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, runSeed, *seedCount, listRarePaths()) }
+
+// runSeeds runs count seeds of a scenario. The fixed subset must increase rarePaths.
+func runSeeds(t *testing.T, run func(uint64, io.Writer) result, count uint64, rarePaths []string) {
 	// A run allocates much and retains little, so collecting less often is faster.
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))
 	var (
@@ -68,9 +71,9 @@ func TestSeeds(t *testing.T) {
 	if *isTracing {
 		group.SetLimit(1)
 	}
-	for seed, isStopped := *firstSeed, false; seed < *firstSeed+*seedCount && !isStopped; seed++ {
+	for seed, isStopped := *firstSeed, false; seed < *firstSeed+count && !isStopped; seed++ {
 		group.Go(func() error {
-			actual := runSeed(seed, getTraceWriter())
+			actual := run(seed, getTraceWriter())
 			mutex.Lock()
 			defer mutex.Unlock()
 			totals["seeds"]++
@@ -92,9 +95,9 @@ func TestSeeds(t *testing.T) {
 	if t.Failed() || *firstSeed != 1 || *seedCount < defaultSeedCount {
 		return
 	}
-	for _, name := range listRarePaths() {
+	for _, name := range rarePaths {
 		if totals[name] == 0 {
-			t.Errorf("counter %s is 0 after %d seeds, expected the path to be reached", name, *seedCount)
+			t.Errorf("counter %s is 0 after %d seeds, expected the path to be reached", name, count)
 		}
 	}
 }

@@ -1,0 +1,106 @@
+# Placement
+
+## What needs agreement
+
+The starting design kept descriptors in the metadata group. They are replicated state of each
+partition already, and gossip spreads them, so the group keeps two rows only: the membership
+with the format version, and the last partition ID. Both are updated by compare-and-swap and
+are absent until the first update, which derives them from the founding directory. Nobody has
+to initialize a cluster.
+
+The controller is a client with no durable state. Timers (how long a node has been silent, how
+long an imbalance has lasted) live in its memory, and a new controller only waits again. "This
+leader was chosen by request" had to survive a change of controller without a metadata write,
+so the node that a `TransferLeader` names remembers the time and reports it. The controller's
+own transfers get the same cooldown, which is a second guard against oscillation.
+
+## Founding
+
+Copysets are built greedily (other zone, fewest copysets, not yet a peer), five per node.
+Partitions go to the copyset that keeps replica and leader counts most even.
+
+| Variant, 600 nodes and 30,000 partitions | Peers | Replicas | Leaders |
+|---|---|---|---|
+| Ties broken by copyset order | 2 | 150 | 50 |
+| The copyset's own partition count added to the cost | 10 | 149 to 151 | 49 to 51 |
+
+The first variant passed the first test, which bounded peers only from above: it used just the
+first 200 copysets, which are disjoint. With four zones the greedy choice ends less evenly:
+142 to 156 replicas and 8 to 12 peers at 1,000 nodes. Five copysets per node were not compared
+with other counts on running clusters.
+
+## Balancing
+
+A balancing action must reduce the sum of squared loads by a margin. To decide that an imbalance
+"has lasted a minute", I first planned to time each node's deviation from the mean, with a
+hysteresis band. I dropped that before building it: 16 leaders on 3 nodes never leave the band,
+so the timer would already be expired when a real imbalance arrived. The tracker instead times
+how long the planner has kept proposing actions from or to a node.
+
+Preferring the fewest new peers above all else overshot: a fourth node took 8 of one node's 17
+replicas, and 3 further moves refilled that node, 15 moves where 12 do. A new peer now counts as
+one margin of replicas. Results of the planner on a model, three zones, 50 partitions per node:
+
+| Change | Moves | Rounds | Replicas | Peers |
+|---|---|---|---|---|
+| 60 nodes, 3 added | 415 | 34 | 135 to 150 | 9 to 13 |
+| 30 nodes doubled | 2,166 | 23 | 70 to 79 | 6 to 14 |
+| 3 nodes grown to 12 | 331 | 18 | 36 to 40 | 4 to 8 |
+| 60 nodes, 1 dead | 194 | 8 | 149 to 169 | 9 to 12 |
+| 60 nodes, 1 dead and 1 added | 150 | 38 | 149 to 151 | 9 to 10 |
+
+Nothing merges thin copysets later, so years of changes could leave most nodes at the limit of 14.
+
+## Split keys
+
+A binary search over the engine's size estimates, one key byte at a time, reads no rows. With
+100 KB values and a 2 MiB limit it chose keys outside the large rows. The likely cause is that
+Pebble stores such values in blob files and attributes their bytes to a table as a whole. That
+should matter little at 1 GiB, but was not measured there. The test uses 1 KB rows.
+
+## Idle cost
+
+The first controller observed every second, and each observation estimated every leader's size.
+Three idle nodes with 1,000 partitions used 3.5 to 3.8% of a core each. Caching sizes, together
+with observing a quiet cluster every 10 s, gave 1.3 to 1.4% in a side-by-side run of 30 s. The
+two changes were not measured separately; size estimates were 52% of the profile before.
+
+## Gossip at scale
+
+These were changed by calculation before the first large run, so there is no "before" figure:
+
+- Neighbours at distances 1, 8, 64 and 512 were 8 extra ping peers at 600 nodes. Distances 1 and
+  the square root are 4 at any size.
+- After a restart, a node and each peer paged through each other's whole directory unless their
+  digests matched. Now each fetches the newest page first, and pages through one peer at a time
+  only if they still differ after a second.
+- Every node copied the active format version into its own entry, which is N entries to N nodes.
+  Now one entry carries it, and removal entries keep it.
+- A lookup of one partition returned all node addresses. It returns those of the replicas.
+
+One process cannot hold 1,000 copies of 50,000 descriptors, so the directory uses copy-on-write
+trees and the scale test's nodes share the founding one. The test therefore does not cover
+loading a large directory from disk. Each change still reaches a node from several peers: a dead
+node costs every other node about 50 KB of gossip before its first replica is replaced.
+
+## What the simulator found
+
+The placement scenario adds joins, decommissions and a controller with sub-second timers to the
+random faults. Each of these failures left a partition without a leader or a replica stuck for good.
+
+1. A manual move made an emptied node a voter between the controller's observation and the
+   node's removal (2 of 3,000 seeds). First fix: a drained, empty
+   node accepts no replica, and reports that. 3 of 6,000 seeds still failed, each with a move
+   onto that node, and an undrain could lift such a fence anyway. Now the controller asks the
+   node to leave, and the node checks that it is empty and stops in one step.
+2. Nodes stopped monitoring a removed node, so a leader never demoted it.
+3. A late acknowledgement of a removed replica counted for the next replica on that node, which
+   was promoted without existing.
+4. Applying a membership change did not log the commit index. After a power loss the remaining
+   voters forgot the change, and waited for the removed node.
+
+Before the last two fixes 10 of 6,422 seeds failed, and after them 0 of 8,000. Skipping removed
+nodes in recovery would also have hidden them, but lets a wiped voter recover from one lagging peer.
+
+A move whose source and destination both die could not end, since a descriptor has one leaving
+replica. The leader now removes a dead leaving learner at once.
