@@ -113,6 +113,9 @@ func (l *leader) excludeDepartingVoter(pending ...*api.Descriptor) {
 
 func (r *replica) applyMembershipChange(change *pb.ConfChangeV2) {
 	r.raft.ApplyConfChange(change)
+	// Without the commit index in the log, a restart would wait for a voter that this
+	// change has excluded.
+	r.writeRecord(r.log.makeRecord(r.id, nil))
 	r.setDescriptor(r.state.State.Partition)
 	if r.leader != nil {
 		r.leader.excludeDepartingVoter(r.listPendingDescriptors()...)

@@ -73,6 +73,11 @@ func (l *leader) getProgress(nodeID uint64) (progress tracker.Progress) {
 }
 
 func (l *leader) observeResponse(nodeID uint64, response *pb.Message, appliedIndex uint64) {
+	// The last acknowledgements of a removed replica must not count for a later,
+	// empty one on the same node.
+	if !l.descriptor.HasReplica(nodeID) {
+		return
+	}
 	f := l.getFollower(nodeID)
 	f.appliedIndex = appliedIndex
 	f.responseCount++
