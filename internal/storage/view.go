@@ -8,8 +8,13 @@ import (
 	"github.com/handoffdb/handoffdb/internal/engine"
 )
 
-// maxVisitedKeys ends a page that skips many deleted keys, to bound its time.
-const maxVisitedKeys = 4 * api.MaxPageRows
+const (
+	// maxVisitedKeys ends a page that skips many deleted keys, to bound its time.
+	maxVisitedKeys = 4 * api.MaxPageRows
+	// maxScanBytes ends a page after the row that reaches it. The event loop reads
+	// that much in about 1 ms, for which payments wait.
+	maxScanBytes = api.MaxPageBytes / 4
+)
 
 // View selects the data that a read sees. The zero value is the committed state.
 type View struct {
@@ -80,7 +85,7 @@ func (p *Partition) Scan(view View, page *api.RangeRead, buffered []*api.Mutatio
 	}
 	var key []byte
 	for pageBytes, visitedCount := 0, 0; len(sources) > 0; visitedCount++ {
-		if len(rows) == rowLimit || pageBytes >= api.MaxPageBytes || visitedCount == maxVisitedKeys {
+		if len(rows) == rowLimit || pageBytes >= maxScanBytes || visitedCount == maxVisitedKeys {
 			return rows, api.GetKeySuccessor(key)
 		}
 		first := sources[0]
