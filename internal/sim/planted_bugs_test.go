@@ -44,7 +44,7 @@ var plantedBugs = []plantedBug{
 		"if false {",
 	}}},
 	{"a status answer without a fence", "txn/resolution.go", []replacement{{
-		"case c == nil && m.fenceCount >= maxFenceCount:",
+		"case c == nil && !m.fencePacer.admit(m.Loop.Now()):",
 		`case c == nil:
 			aborted := api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED)
 			m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{Outcome: aborted}) })

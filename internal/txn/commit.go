@@ -203,10 +203,6 @@ func (m *Manager) end(c *context, outcome *api.Outcome) {
 		call.Respond(&api.Response{Outcome: outcome})
 	}
 	c.observers = nil
-	if c.isFence {
-		m.fenceCount--
-		m.ownFenceCount--
-	}
 	m.resumeSnapshotWaiters()
 	if c.spilledBytes > 0 {
 		m.startCleanup()

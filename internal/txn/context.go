@@ -61,16 +61,15 @@ type context struct {
 
 	// call is the request that is executing or waiting for a lock.
 	call Call
-	// waitStartTime is when call first had to wait, or 0.
+	// hasWaited is set, with waitStartTime, once call has had to wait.
+	hasWaited     bool
 	waitStartTime time.Duration
 	hasWoundTimer bool
 
 	// participants is the logged list, from stateCommitting on.
 	participants []uint64
 	// observers await the next record of the transaction.
-	observers []Call
-	// isFence marks a context that only logs a refusal, and is part of fenceCount.
-	isFence    bool
+	observers  []Call
 	resolution *resolution
 }
 
@@ -166,11 +165,17 @@ func (m *Manager) takeCall(c *context) Call {
 	call := c.call
 	c.call = nil
 	m.locks.CancelWait(&c.Owner)
-	if c.waitStartTime != 0 {
+	if c.hasWaited {
 		m.Metrics.Add(metrics.LockWaitMicroseconds, (m.Loop.Now() - c.waitStartTime).Microseconds())
-		c.waitStartTime = 0
+		c.hasWaited = false
+		m.addWaiters(-1)
 	}
 	return call
+}
+
+func (m *Manager) addWaiters(delta int) {
+	m.waiterCount += delta
+	m.ownWaiterCount += delta
 }
 
 func (m *Manager) respond(c *context, response *api.Response) {
@@ -208,8 +213,9 @@ func (m *Manager) execute(c *context) {
 	if !c.IsWaiting() {
 		return
 	}
-	if c.waitStartTime == 0 {
-		c.waitStartTime = m.Loop.Now()
+	if !c.hasWaited {
+		c.hasWaited, c.waitStartTime = true, m.Loop.Now()
+		m.addWaiters(1)
 		m.Metrics.Increment(metrics.LockWaits)
 	}
 	if !c.hasWoundTimer {

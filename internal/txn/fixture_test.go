@@ -37,6 +37,7 @@ type fixture struct {
 	now         time.Duration
 	term        uint64
 	randomCount uint64
+	load        Load
 	// pending holds proposals, confirmations and bulk jobs.
 	pending []func()
 	// peerCalls holds the requests to other partitions.
@@ -78,7 +79,7 @@ func newFixture(t testing.TB) *fixture {
 
 func (f *fixture) GetWallTime() int64 { return startTime + int64(f.now) }
 func (f *fixture) IsDiskFull() bool   { return false }
-func (f *fixture) GetLoad() Load      { return LoadNormal }
+func (f *fixture) GetLoad() Load      { return f.load }
 
 func (f *fixture) GetRandom() uint64 {
 	f.randomCount++
@@ -131,8 +132,8 @@ func (f *fixture) startTerm() {
 	if f.manager != nil {
 		f.manager.Close()
 	}
-	if f.resources.contextBytes != 0 || f.resources.fenceCount != 0 {
-		f.Fatalf("contextBytes is %d and fenceCount is %d without a Manager, expected 0", f.resources.contextBytes, f.resources.fenceCount)
+	if f.resources.contextBytes != 0 || f.resources.waiterCount != 0 {
+		f.Fatalf("contextBytes is %d and waiterCount is %d without a Manager, expected 0", f.resources.contextBytes, f.resources.waiterCount)
 	}
 	f.store.Flush()
 	f.partition, f.pending, f.peerCalls = f.store.Load(1, f.now), nil, nil

@@ -30,6 +30,9 @@ const (
 	// abandonedDelay is how long a transaction stays prepared before it is
 	// settled without cause. It exceeds a failover with a client-side rebuild.
 	abandonedDelay = 2 * time.Second
+	// minRetryDelay is the least that a refused client waits: a few queue delays of
+	// an overloaded node.
+	minRetryDelay = 50 * time.Millisecond
 	// sweepInterval spaces the checks of all contexts' deadlines.
 	sweepInterval = 500 * time.Millisecond
 	// maxClockLead is how far a client's timestamp may move a partition's clock past
@@ -89,9 +92,9 @@ const (
 	// LoadElevated follows recent overload. It sheds the new transactions that would
 	// join a long lock queue.
 	LoadElevated
-	// LoadHigh sheds new transactions, reads and status queries.
+	// LoadHigh sheds new transactions and reads.
 	LoadHigh
-	// LoadCritical also refuses new contexts of started transactions.
+	// LoadCritical also refuses new contexts of started transactions, and status queries.
 	LoadCritical
 )
 
@@ -104,10 +107,14 @@ type Resources struct {
 
 	// contextBytes is the estimated memory of all contexts.
 	contextBytes int
-	// fenceCount is the number of refusals that status queries have in the log
-	// and that are not yet applied.
-	fenceCount int
+	// waiterCount is the number of requests that have had to wait for a lock and
+	// are not yet answered.
+	waiterCount int
+	fencePacer  fencePacer
 }
+
+// GetWaiterCount returns the number of requests that wait for locks.
+func (r *Resources) GetWaiterCount() int { return r.waiterCount }
 
 // Manager holds the transactions of one partition's leader.
 type Manager struct {
@@ -121,8 +128,8 @@ type Manager struct {
 	contexts     indexset.Set[*context]
 	// released holds the committed transactions that gave up their locks early.
 	released []*context
-	// ownBytes and ownFenceCount are this Manager's share of Resources.
-	ownBytes, ownFenceCount int
+	// ownBytes and ownWaiterCount are this Manager's share of Resources.
+	ownBytes, ownWaiterCount int
 	// lastEpoch starts at a random number, so no two contexts of a transaction
 	// have the same epoch, whichever leader or half of a split created them.
 	lastEpoch uint64
@@ -177,7 +184,7 @@ func (m *Manager) Start(replica Replica, handoff [][]byte) {
 func (m *Manager) Close() {
 	m.isFrozen = true
 	m.contextBytes -= m.ownBytes
-	m.fenceCount -= m.ownFenceCount
+	m.waiterCount -= m.ownWaiterCount
 }
 
 // Handle executes a valid request. It must not be called after Freeze.
@@ -321,8 +328,10 @@ func (m *Manager) shedIfLoaded(call Call, threshold Load) (isShed bool) {
 	return true
 }
 
-func (m *Manager) shed(call Call, reason string) {
-	const retryAfterMs = 50
+func (m *Manager) shed(call Call, reason string) { m.shedWithDelay(call, reason, minRetryDelay) }
+
+func (m *Manager) shedWithDelay(call Call, reason string, retryDelay time.Duration) {
+	retryAfterMs := uint32(retryDelay.Milliseconds())
 	m.Metrics.Increment(metrics.RequestsShed)
 	call.Respond(&api.Response{Error: &api.Error{Code: api.ErrorCode_ERROR_CODE_OVERLOADED, Message: reason, RetryAfterMs: retryAfterMs}})
 }

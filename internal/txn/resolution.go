@@ -8,10 +8,6 @@ import (
 	"github.com/handoffdb/handoffdb/internal/metrics"
 )
 
-// maxFenceCount bounds the log entries that status queries have in flight on one
-// event loop, so that a flood of them leaves the log to payments.
-const maxFenceCount = 64
-
 // resolution is one round of asking for the outcome of a prepared transaction.
 type resolution struct {
 	startTime  time.Duration
@@ -32,8 +28,8 @@ func (m *Manager) handleStatus(call Call, status *api.Status) {
 	case m.reportRecord(call, id, c):
 	case !status.Settle:
 		m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{Outcome: &api.Outcome{}}) })
-	case c == nil && m.fenceCount >= maxFenceCount:
-		m.shed(call, "the node has too many status queries")
+	case c == nil && !m.fencePacer.admit(m.Loop.Now()):
+		m.shedWithDelay(call, "the node has too many status queries", m.fencePacer.reserveRetry(m.Loop.Now()))
 	default:
 		m.fence(call, id, c)
 	}
@@ -45,9 +41,6 @@ func (m *Manager) fence(call Call, id api.TransactionID, c *context) {
 	cause := api.AbortCause_ABORT_CAUSE_SETTLED
 	if c == nil {
 		c = m.addContext(id, 0)
-		m.fenceCount++
-		m.ownFenceCount++
-		c.isFence = true
 	} else if c.state == stateAborted {
 		cause = c.abortCause
 	} else if c.IsWaiting() {

@@ -73,7 +73,7 @@ func (m *Manager) admit(call Call, header *api.TransactionHeader) *context {
 	if m.shedIfLoaded(call, threshold) {
 		return nil
 	}
-	if !header.Started && m.hasLongQueue(call.GetRequest().GetStatement()) && m.shedIfLoaded(call, LoadElevated) {
+	if !header.Started && m.hasLongQueue(call.GetRequest()) && m.shedIfLoaded(call, LoadElevated) {
 		return nil
 	}
 	if m.contextBytes >= m.Settings.BufferBytes {
@@ -90,12 +90,16 @@ func (m *Manager) admit(call Call, header *api.TransactionHeader) *context {
 	return c
 }
 
-// hasLongQueue reports whether many transactions wait for a key that statement
-// reads. Overload lengthens the time that locks are held, so the queue of a busy
+// hasLongQueue reports whether many transactions wait for a key that request reads
+// or writes. Overload lengthens the time that locks are held, so the queue of a busy
 // key would grow without bound, and its members hold locks of their own.
-func (m *Manager) hasLongQueue(statement *api.Statement) bool {
+func (m *Manager) hasLongQueue(request *api.Request) bool {
 	const maxWaiterCount = 4
-	return slices.ContainsFunc(statement.GetKeys(), func(read *api.KeyRead) bool { return m.locks.GetWaiterCount(read.Key) >= maxWaiterCount })
+	isBusy := func(key []byte) bool { return m.locks.GetWaiterCount(key) >= maxWaiterCount }
+	writesBusyKey := func(write *api.Mutation) bool { return isBusy(write.Key) }
+	return slices.ContainsFunc(request.GetStatement().GetKeys(), func(read *api.KeyRead) bool { return isBusy(read.Key) }) ||
+		slices.ContainsFunc(request.GetStatement().GetMutations(), writesBusyKey) ||
+		slices.ContainsFunc(request.GetCommit().GetMutations(), writesBusyKey)
 }
 
 // executeStatement needs no recorded result for a repeated statement: its locks
