@@ -192,8 +192,8 @@ func (m *Manager) ImportChunk(chunk []byte) {
 		removeCopy(exported.Header.Id)
 		c := m.openContext(exported.Header, exported.Header.Epoch)
 		c.sequence = exported.Header.Sequence
-		c.activityTime -= time.Duration(exported.IdleMs) * time.Millisecond
-		c.creationTime = c.activityTime
+		// Start makes this absolute. Renewals do not reach a copy, so it must not age.
+		c.activityTime = -time.Duration(exported.IdleMs) * time.Millisecond
 		if c.abortCause = exported.AbortCause; c.abortCause != api.AbortCause_ABORT_CAUSE_UNSPECIFIED {
 			c.state = stateAborted
 		}

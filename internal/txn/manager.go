@@ -175,6 +175,10 @@ func (m *Manager) Start(replica Replica, handoff [][]byte) {
 	for _, chunk := range handoff[m.importedCount:] {
 		m.ImportChunk(chunk)
 	}
+	for _, c := range m.contexts.Members() {
+		c.activityTime += m.Loop.Now()
+		c.creationTime = c.activityTime
+	}
 	m.Metrics.Add(metrics.ContextsHandedOff, int64(m.contexts.Len()))
 	m.restorePrepared()
 	m.restoreProvisional()

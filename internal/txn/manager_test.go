@@ -249,6 +249,26 @@ func TestHandoffReflectsChangesAfterCopy(t *testing.T) {
 	f.requireValue("b", "2")
 }
 
+func TestCopiedContextDoesNotExpireDuringSlowSwitch(t *testing.T) {
+	f := newFixture(t)
+	txn := f.begin()
+	txn.header.TimeoutMs, txn.header.ExpiresWhenIdle = uint32(time.Hour.Milliseconds()), true
+	txn.putRow("a", "1")
+	chunk, _ := f.manager.ExportChunk()
+	successor := NewManager(&f.resources, f.partition)
+	successor.ImportChunk(chunk.Contexts)
+	for range 4 {
+		f.advanceTime(api.IdleTimeout / 2)
+		f.send(&api.Request{Body: &api.Request_KeepAlive{KeepAlive: &api.KeepAlive{TransactionIds: [][]byte{txn.header.Id}}}})
+	}
+	handoff := [][]byte{chunk.Contexts, f.manager.Freeze()[0].Contexts}
+	f.manager.Close()
+	f.manager = successor
+	successor.Start(f, handoff)
+	f.advanceTime(sweepInterval)
+	f.requireState(txn.commit(), committed)
+}
+
 func TestHandoffChunkCountsLocksOfBlockedStatements(t *testing.T) {
 	f := newFixture(t)
 	f.resources.Settings.BulkBytes = 2 * api.MaxKeyBytes
