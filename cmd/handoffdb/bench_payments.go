@@ -12,6 +12,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/internal/bench"
 	"github.com/handoffdb/handoffdb/internal/localcluster"
+	"github.com/handoffdb/handoffdb/internal/workload"
 )
 
 func newBenchPaymentsCommand() *cobra.Command {
@@ -26,6 +27,8 @@ func newBenchPaymentsCommand() *cobra.Command {
 	flags.DurationVar(&options.SwitchInterval, "switch-interval", 0, "time between planned leader switches; 0 makes none")
 	flags.Float64Var(&options.CrossPartitionFraction, "cross-partition", bench.StandardCrossPartitionFraction, "`fraction` of payees on another partition")
 	flags.BoolVar(&options.IsOneShot, "one-shot", false, "send each payment as one request")
+	flags.BoolVar(&options.HasUniformPayees, "uniform-payees", false, "draw payees uniformly instead of from a Zipf distribution")
+	flags.Float64Var(&options.HotPayeeRate, "hot-payee-rate", workload.StandardHotPayeeRate, "payments per second above which a payee is credited with Add")
 	flags.DurationVar(&options.SeriesInterval, "series-interval", 0, "period of the time series; 0 records none")
 	flags.StringVar(&options.DataSet, "data-set", "", "`name` of accounts that several processes or runs share")
 	flags.StringSliceVar(&options.Phases, "phases", []string{bench.PhaseLoad, bench.PhaseRun, bench.PhaseVerify}, "comma-separated `phases` to execute")

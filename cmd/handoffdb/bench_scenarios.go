@@ -22,6 +22,7 @@ func newBenchStormCommand() *cobra.Command {
 	flags.IntVar(&options.TransactionCount, "transactions", 60_000, "open transactions")
 	flags.IntVar(&options.WriteBytes, "write-bytes", 1000, "bytes that each open transaction has written")
 	flags.Float64Var(&options.CommitRate, "commit-rate", 3000, "commits of open transactions per second")
+	flags.DurationVar(&options.ProbeDelay, "probe-delay", 5*time.Millisecond, "time between the probes of one partition, which its pause includes")
 	b.prepareOptions = func() error { return options.Validate() }
 	return b.Command
 }

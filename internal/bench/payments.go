@@ -28,6 +28,9 @@ type PaymentsOptions struct {
 	SwitchInterval         time.Duration
 	CrossPartitionFraction float64
 	IsOneShot              bool
+	HasUniformPayees       bool
+	// HotPayeeRate replaces that of the standard payment, unless it is 0.
+	HotPayeeRate float64
 
 	// SeriesInterval is the period of the time series, or 0 for none.
 	SeriesInterval time.Duration
@@ -135,6 +138,10 @@ func (h *Harness) preparePaymentsDataSet(ctx context.Context, name string, optio
 // runSharedStream is measurePayments with the records that a named data set needs.
 func (h *Harness) runSharedStream(ctx context.Context, data *dataSet, options PaymentsOptions, report *PaymentsReport) error {
 	specification := workload.NewSpecification(workload.PatternZipf, options.CrossPartitionFraction)
+	specification.HotPayeeRate = options.HotPayeeRate
+	if options.HasUniformPayees {
+		specification.Pattern = workload.PatternUniform
+	}
 	if options.DataSet == "" {
 		return h.measurePayments(ctx, data, specification, options, report)
 	}

@@ -22,9 +22,6 @@ const (
 	StormSigterm = "sigterm"
 )
 
-// stormProbeDelay keeps the probers of all partitions from saturating the nodes.
-const stormProbeDelay = 5 * time.Millisecond
-
 // StormOptions configures RunStorm.
 type StormOptions struct {
 	BackgroundOptions
@@ -35,6 +32,8 @@ type StormOptions struct {
 	WriteBytes int
 	// CommitRate is in commits per second.
 	CommitRate float64
+	// ProbeDelay keeps the probers of all partitions from saturating the nodes.
+	ProbeDelay time.Duration
 }
 
 // Validate reports contradictory options.
@@ -164,7 +163,7 @@ func (s *storm) removeNode(ctx context.Context, startCommits func()) error {
 	if !s.isTemporary {
 		s.addCleanup(s.restoreNode)
 	}
-	gaps, err := measureGaps(ctx, slices.Concat(s.moved, s.unmoved), s.probeWithStatement, stormProbeDelay, func() error {
+	gaps, err := measureGaps(ctx, slices.Concat(s.moved, s.unmoved), s.probeWithStatement, s.options.ProbeDelay, func() error {
 		if s.options.Mode != StormAfter {
 			startCommits()
 		}

@@ -2,10 +2,13 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/router"
 	"github.com/handoffdb/handoffdb/internal/workload"
 )
 
@@ -75,6 +78,7 @@ func (h *Harness) switchLeader(ctx context.Context, target partition, onTransfer
 
 // switchPeriodically starts a switch every interval until endTime, taking the
 // partitions in turn. Switches do not overlap, so a slow one delays the next.
+// One that is refused, as for a drained or dead target, is not counted.
 // With interval 0 it only waits until endTime.
 func (h *Harness) switchPeriodically(ctx context.Context, partitions []partition, interval time.Duration, endTime time.Time) error {
 	switchTime := time.Now().Add(interval)
@@ -82,7 +86,10 @@ func (h *Harness) switchPeriodically(ctx context.Context, partitions []partition
 		if err := workload.SleepUntil(ctx, switchTime); err != nil {
 			return err
 		}
-		if err := h.switchLeader(ctx, partitions[index%len(partitions)], nil); err != nil {
+		err := h.switchLeader(ctx, partitions[index%len(partitions)], nil)
+		if refusal, ok := errors.AsType[*router.ResponseError](err); ok && refusal.Code == api.ErrorCode_ERROR_CODE_REFUSED {
+			h.logProgress("skipped a switch: %v", err)
+		} else if err != nil {
 			return err
 		}
 		switchTime = switchTime.Add(interval)

@@ -7,9 +7,8 @@ import (
 )
 
 const (
-	// HotPayeeRate is the number of payments per second above which a payee is
-	// credited with an atomic add instead of being read.
-	HotPayeeRate = 100
+	// StandardHotPayeeRate is the Specification.HotPayeeRate of the standard payment.
+	StandardHotPayeeRate = 100
 	// HotAccount receives every payment of PatternHotAccount.
 	HotAccount = 0
 
@@ -24,6 +23,8 @@ const (
 	// cross-partition payment is Zipf-distributed over all accounts outside the
 	// payer's partition, and any other payee over the payer's partition.
 	PatternZipf Pattern = "zipf"
+	// PatternUniform is PatternZipf with uniform payees, so no node is busier than another.
+	PatternUniform Pattern = "uniform"
 	// PatternHotAccount credits HotAccount from uniform payers in the other
 	// partitions.
 	PatternHotAccount Pattern = "hot-account"
@@ -42,6 +43,9 @@ type Specification struct {
 	// is in another partition. A layout with one partition has no such payment.
 	CrossPartitionFraction float64 `json:"cross_partition_fraction"`
 	LedgerBytes            int     `json:"ledger_bytes"`
+	// HotPayeeRate is the number of payments per second above which a payee is
+	// credited with an atomic add instead of being read. 0 means the standard rate.
+	HotPayeeRate float64 `json:"hot_payee_rate"`
 }
 
 // NewSpecification returns a specification with a random StreamID and the
@@ -90,20 +94,26 @@ func (g *generator) generatePayment(sequence uint64) Payment {
 		payment.Payer, payment.Payee = g.selectDisjointAccounts(int(sequence))
 	default:
 		payment.Payer = random.IntN(g.layout.GetAccountCount())
-		payment.Payee = g.drawZipfPayee(random, payment.Payer)
+		payment.Payee = g.drawPayee(random, payment.Payer)
 	}
 	return payment
 }
 
-func (g *generator) drawZipfPayee(random *rand.Rand, payer int) int {
+func (g *generator) drawPayee(random *rand.Rand, payer int) int {
 	partition := g.layout.GetPartition(payer)
 	isCrossPartition := random.Float64() < g.CrossPartitionFraction
+	drawRank := func(distribution zipf, rankCount int) int {
+		if g.Pattern == PatternUniform {
+			return random.IntN(rankCount)
+		}
+		return distribution.drawRank(random)
+	}
 	for {
 		if isCrossPartition {
-			if payee := g.globalZipf.drawRank(random); g.layout.GetPartition(payee) != partition {
+			if payee := drawRank(g.globalZipf, g.layout.GetAccountCount()); g.layout.GetPartition(payee) != partition {
 				return payee
 			}
-		} else if payee := g.layout.getAccount(partition, g.localZipf.drawRank(random)); payee != payer {
+		} else if payee := g.layout.getAccount(partition, drawRank(g.localZipf, g.layout.AccountsPerPartition)); payee != payer {
 			return payee
 		}
 	}
@@ -138,7 +148,7 @@ func (g *generator) getPayeeShare(payee int) float64 {
 	switch g.Pattern {
 	case PatternHotAccount:
 		return 1
-	case PatternDisjoint:
+	case PatternDisjoint, PatternUniform:
 		return 0
 	default:
 		localShare := g.localZipf.getProbability(g.layout.getSlot(payee)) / float64(len(g.layout.Prefixes))

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -42,7 +43,7 @@ func (s *Stream) IssueRequest(totalRate float64) Request {
 		PayerKey:   s.generator.layout.FormatAccountKey(payment.Payer),
 		PayeeKey:   s.generator.layout.FormatAccountKey(payment.Payee),
 		Ledger:     s.generator.formatLedgerRow(payment),
-		IsHotPayee: totalRate*s.generator.getPayeeShare(payment.Payee) > HotPayeeRate,
+		IsHotPayee: totalRate*s.generator.getPayeeShare(payment.Payee) > cmp.Or(s.generator.HotPayeeRate, StandardHotPayeeRate),
 	}
 }
 
