@@ -6,3 +6,7 @@ plugins:
   - local: [go, run, google.golang.org/grpc/cmd/protoc-gen-go-grpc@v1.6.2]
     out: api
     opt: paths=source_relative
+  - local: [go, run, github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto]
+    out: api
+    opt: [paths=source_relative, features=marshal+unmarshal+size]
+    exclude_types: [handoffdb.gateway.v1]

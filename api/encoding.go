@@ -2,13 +2,44 @@ package api
 
 import (
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 )
 
+// generatedCodec is implemented by this package's messages, but not by Raft's. It
+// is about twice as fast as package proto, and does not validate UTF-8.
+type generatedCodec interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+	UnmarshalVT(encoded []byte) error
+}
+
+// AppendMessage appends the encoding of message to buffer.
+func AppendMessage(buffer []byte, message proto.Message) ([]byte, error) {
+	codec, isGenerated := message.(generatedCodec)
+	if !isGenerated {
+		return proto.MarshalOptions{}.MarshalAppend(buffer, message)
+	}
+	start, size := len(buffer), codec.SizeVT()
+	buffer = slices.Grow(buffer, size)[:start+size]
+	_, err := codec.MarshalToSizedBufferVT(buffer[start:])
+	return buffer, err
+}
+
+// Unmarshal replaces the content of message by a copy of the encoded data.
+func Unmarshal(encoded []byte, message proto.Message) error {
+	codec, isGenerated := message.(generatedCodec)
+	if !isGenerated {
+		return proto.Unmarshal(encoded, message)
+	}
+	proto.Reset(message)
+	return codec.UnmarshalVT(encoded)
+}
+
 // MustMarshal encodes a message that this process built, which cannot fail.
 func MustMarshal(message proto.Message) []byte {
-	encoded, err := proto.Marshal(message)
+	encoded, err := AppendMessage([]byte{}, message)
 	if err != nil {
 		panic(fmt.Errorf("encode %T: %w", message, err))
 	}
@@ -18,7 +49,7 @@ func MustMarshal(message proto.Message) []byte {
 // MustUnmarshal decodes replicated or stored data into message and returns it.
 // Such data has passed a checksum, so a failure is a bug.
 func MustUnmarshal[T proto.Message](encoded []byte, message T) T {
-	if err := proto.Unmarshal(encoded, message); err != nil {
+	if err := Unmarshal(encoded, message); err != nil {
 		panic(fmt.Errorf("decode %T from %d bytes: %w", message, len(encoded), err))
 	}
 	return message

@@ -3,8 +3,6 @@ package partition
 import (
 	"sync/atomic"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/metrics"
 )
@@ -57,7 +55,7 @@ func (h *host) submitRecords() {
 	if len(w.batch.Records) == 0 {
 		return
 	}
-	w.buffer, _ = proto.MarshalOptions{}.MarshalAppend(w.buffer[:0], &w.batch)
+	w.buffer, _ = api.AppendMessage(w.buffer[:0], &w.batch)
 	w.submitted = append(w.submitted, w.callbacks)
 	clear(w.batch.Records)
 	w.batch.Records, w.batchBytes, w.callbacks = w.batch.Records[:0], 0, nil

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/google/btree"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/directory"
@@ -82,7 +81,7 @@ func NewSet(config Config) (*Set, error) {
 	err := s.Log.Replay(func(encoded []byte) error {
 		replayedBytes += uint64(len(encoded))
 		batch := &api.LogBatch{}
-		if err := proto.Unmarshal(encoded, batch); err != nil {
+		if err := api.Unmarshal(encoded, batch); err != nil {
 			return fmt.Errorf("decode a record of %d bytes: %w", len(encoded), err)
 		}
 		for _, record := range batch.Records {

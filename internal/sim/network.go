@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/env"
 )
 
@@ -120,7 +121,7 @@ func (n *network) encodePacket(route link, message proto.Message, receive func(p
 	messageType := message.ProtoReflect().Type()
 	return n.newPacket(route, message, func() {
 		decoded := messageType.New().Interface()
-		if err := proto.Unmarshal(data, decoded); err != nil {
+		if err := api.Unmarshal(data, decoded); err != nil {
 			n.reportFailure("decode %T: %w", decoded, err)
 		}
 		receive(decoded)

@@ -85,7 +85,7 @@ func (c *Conn) Receive(message proto.Message) error {
 	if err != nil {
 		return c.socket.explainError(err)
 	}
-	if err := proto.Unmarshal(payload, message); err != nil {
+	if err := api.Unmarshal(payload, message); err != nil {
 		return fmt.Errorf("decode frame of %d bytes: %w", len(payload), err)
 	}
 	return nil

@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/api"
 )
 
 const (
@@ -48,15 +50,15 @@ func (b *buffer) release() {
 
 // appendFrame appends message as one frame. On error it returns data unchanged.
 func appendFrame(data []byte, message proto.Message, maxBytes int) ([]byte, error) {
-	size := proto.Size(message)
-	if size > maxBytes {
-		return data, &FrameSizeError{int64(size), int64(maxBytes)}
-	}
-	framed := binary.BigEndian.AppendUint32(data, uint32(size))
-	framed, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(framed, message)
+	framed, err := api.AppendMessage(append(data, make([]byte, frameHeaderBytes)...), message)
 	if err != nil {
 		return data, fmt.Errorf("encode %T: %w", message, err)
 	}
+	size := len(framed) - len(data) - frameHeaderBytes
+	if size > maxBytes {
+		return data, &FrameSizeError{int64(size), int64(maxBytes)}
+	}
+	binary.BigEndian.PutUint32(framed[len(data):], uint32(size))
 	return framed, nil
 }
 
