@@ -203,7 +203,6 @@ func TestOverloadShedsOnlyUnstartedTransactions(t *testing.T) {
 		}
 
 		s.expect("p1 statement #1 get(a)", overloaded)
-		s.expect("p1 finish aborted", nil)
 		_, _, err = s.client.Begin().Get(s.ctx, []byte("a"))
 		checkErrorType[*OverloadedError](s, err)
 

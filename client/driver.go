@@ -132,7 +132,7 @@ func (t *Txn) startCall(batch *router.Batch, p *participant) {
 	if !p.mayHaveContext && t.expiresWhenIdle {
 		p.registration = t.client.renewer.register(t.id, p.span, t.deadline)
 	}
-	p.mayHaveContext = true
+	p.isFirstCall, p.mayHaveContext = !p.mayHaveContext, true
 	p.call.Owner, p.call.Request.PartitionId, p.call.Request.RangeGeneration = p, p.span.Id, p.span.RangeGeneration
 	batch.Start(&p.call)
 }
@@ -149,6 +149,10 @@ func (t *Txn) handleCall(ctx context.Context, batch *router.Batch, p *participan
 	case code == api.ErrorCode_ERROR_CODE_OVERLOADED && statement == nil:
 		// The only copy of the transaction's only request was not executed.
 		t.isCommitSent, p.mayHaveContext = false, false
+		return t.convertRouterError(p.call.Err)
+	case code == api.ErrorCode_ERROR_CODE_OVERLOADED:
+		// A refused first request needs no rollback, which would add to the overload.
+		p.mayHaveContext = !p.isFirstCall || p.call.IsResent() || t.isDetached()
 		return t.convertRouterError(p.call.Err)
 	case p.call.Err != nil:
 		return t.convertRouterError(p.call.Err)

@@ -20,6 +20,8 @@ type participant struct {
 	epoch uint64
 	// mayHaveContext is set once a request was sent for some of span.
 	mayHaveContext bool
+	// isFirstCall marks call as the request that set mayHaveContext.
+	isFirstCall bool
 	// registration keeps the context alive. A participant that was split from
 	// another has none, because that of its parent covers it.
 	registration *registration

@@ -21,7 +21,7 @@ type Statistics struct {
 	Rebuilds uint64
 	// Redirects counts the requests that reached a replica other than the leader.
 	Redirects uint64
-	// Overloads counts the requests that an overloaded node refused.
+	// Overloads counts the requests that were refused because a node was overloaded.
 	Overloads uint64
 }
 

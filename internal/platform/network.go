@@ -99,6 +99,10 @@ type connection struct {
 	dialEnded     chan struct{}
 	isReplaceable atomic.Bool
 
+	// sendMutex lets one sender at a time compete for mutex. Otherwise the reader
+	// would queue behind all senders for each response.
+	sendMutex sync.Mutex
+
 	mutex sync.Mutex
 	// conn is nil during the dial, while requests wait in queue.
 	conn            *transport.Conn
@@ -112,10 +116,12 @@ type connection struct {
 
 // send assigns request.Id. After an error, nothing is delivered to destination.
 func (c *connection) send(request *api.Request, destination recipient) error {
+	c.sendMutex.Lock()
 	c.mutex.Lock()
 	err := c.enqueue(request, destination)
 	conn := c.conn
 	c.mutex.Unlock()
+	c.sendMutex.Unlock()
 	if err == nil && conn != nil {
 		conn.Flush()
 	}

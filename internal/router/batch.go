@@ -83,6 +83,9 @@ type callState struct {
 	watcher *list.Element
 }
 
+// IsResent reports whether more than one copy of the request was sent.
+func (c *Call) IsResent() bool { return c.copyCount > 1 }
+
 // hasNewLeader reports whether route names a leader that the call has not tried.
 func (c *Call) hasNewLeader(route *api.Route) bool {
 	return route.LeaderId != 0 && (route.LeaderId != c.route.GetLeaderId() || route.Term != c.route.GetTerm())
@@ -135,7 +138,7 @@ func (b *Batch) Close() {
 // IsEmpty reports whether Wait has returned every started call.
 func (b *Batch) IsEmpty() bool { return len(b.calls)+len(b.completed) == 0 }
 
-// Start sends the first copy of call.Request.
+// Start sends the first copy of call.Request, or sheds the call.
 func (b *Batch) Start(call *Call) {
 	call.Response, call.Err = nil, nil
 	call.callState = callState{
@@ -145,7 +148,13 @@ func (b *Batch) Start(call *Call) {
 		resendInterval: minResendInterval,
 	}
 	b.calls = append(b.calls, call)
-	b.sendToNextNode(call, b.router.platform.GetMonotonicTime())
+	now := b.router.platform.GetMonotonicTime()
+	if call.Shedding != ShedNever && !call.partition.admission.acquire(now) {
+		b.router.overloadCount.Add(1)
+		b.complete(call, nil, errTooManyCalls)
+		return
+	}
+	b.sendToNextNode(call, now)
 }
 
 // Wait returns the next completed call. It fails if ctx ends or the router is
@@ -181,7 +190,10 @@ func (b *Batch) complete(call *Call, response *api.Response, err error) {
 
 func (b *Batch) remove(call *Call) {
 	if call.watcher != nil {
-		b.router.cache.removeWatcher(&call.partition.watchers, call.watcher)
+		call.partition.watchers.remove(call.watcher)
+	}
+	if call.Shedding != ShedNever {
+		call.partition.admission.release()
 	}
 	last := b.calls[len(b.calls)-1]
 	b.calls[call.index], last.index = last, call.index
@@ -238,7 +250,7 @@ func (b *Batch) backOff(call *Call, retryTime time.Duration) {
 
 func (b *Batch) watchLeader(call *Call) {
 	if call.watcher == nil {
-		call.watcher = b.router.cache.addWatcher(&call.partition.watchers, b.mailbox)
+		call.watcher = call.partition.watchers.add(b.mailbox)
 	}
 }
 
@@ -382,7 +394,8 @@ func (b *Batch) handleFailure(call *Call, err error) {
 
 func (b *Batch) handleOverload(call *Call, err *ResponseError, now time.Duration) {
 	b.router.overloadCount.Add(1)
-	if call.Shedding == ShedAlways || call.Shedding == ShedUnexecuted && call.copyCount == 1 {
+	if call.Shedding == ShedAlways || call.Shedding == ShedUnexecuted && !call.IsResent() {
+		call.partition.admission.recordOverload(now)
 		b.complete(call, nil, err)
 		return
 	}

@@ -3,7 +3,6 @@ package router
 import (
 	"bytes"
 	"cmp"
-	"container/list"
 	"maps"
 	"slices"
 	"sync"
@@ -13,7 +12,6 @@ import (
 	"github.com/google/btree"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/platform"
 )
 
 // partition is the cache entry of one partition. Entries are never evicted.
@@ -23,11 +21,12 @@ type partition struct {
 	// span is nil until the descriptor is known.
 	span *api.Descriptor
 	// watchers holds the mailboxes to wake when the leader changes.
-	watchers list.List
+	watchers watcherList
 	// probeLease and refreshLease coalesce the probes of all callers.
 	probeLease, refreshLease lease
 	// probedID is the replica that was probed last.
-	probedID atomic.Uint64
+	probedID  atomic.Uint64
+	admission admission
 }
 
 // lease grants an action to one caller at a time, until it expires.
@@ -61,7 +60,7 @@ type cache struct {
 	// addresses holds the endpoints and the address of every node.
 	addresses []string
 	// gapWatchers holds the mailboxes to wake when a fetch ends.
-	gapWatchers list.List
+	gapWatchers watcherList
 }
 
 func newCache(endpoints []string) *cache {
@@ -232,7 +231,7 @@ func newSpan(descriptor *api.Descriptor, maxEnd []byte) *api.Descriptor {
 func (p *partition) setLeader(leaderID, term uint64) {
 	if cached := p.route.Load(); cached.LeaderId != leaderID || cached.Term != term {
 		p.route.Store(&api.Route{Partition: cached.Partition, LeaderId: leaderID, Term: term})
-		wakeAll(&p.watchers)
+		p.watchers.wakeAll()
 	}
 }
 
@@ -249,27 +248,7 @@ func (c *cache) confirmLeader(p *partition, route *api.Route, nodeID uint64) {
 // endFetch lets the next lookup fetch routes.
 func (c *cache) endFetch() {
 	c.fetchLease.release()
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	wakeAll(&c.gapWatchers)
-}
-
-func wakeAll(watchers *list.List) {
-	for element := watchers.Front(); element != nil; element = element.Next() {
-		element.Value.(platform.Mailbox).Wake()
-	}
-}
-
-func (c *cache) addWatcher(watchers *list.List, mailbox platform.Mailbox) *list.Element {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return watchers.PushBack(mailbox)
-}
-
-func (c *cache) removeWatcher(watchers *list.List, element *list.Element) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	watchers.Remove(element)
+	c.gapWatchers.wakeAll()
 }
 
 // getAddress returns the address of a node, or "" if it is unknown.

@@ -24,7 +24,7 @@ func (r *Router) Lookup(ctx context.Context, key []byte, deadline time.Duration)
 func (r *Router) fetchSpan(ctx context.Context, key []byte, deadline time.Duration) (*api.Descriptor, error) {
 	mailbox := r.network.NewMailbox()
 	defer mailbox.Close()
-	defer r.cache.removeWatcher(&r.cache.gapWatchers, r.cache.addWatcher(&r.cache.gapWatchers, mailbox))
+	defer r.cache.gapWatchers.remove(r.cache.gapWatchers.add(mailbox))
 	var (
 		attemptCount int
 		retryTime    time.Duration

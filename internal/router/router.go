@@ -135,7 +135,7 @@ func (r *Router) Close() {
 // GetRedirectCount returns how many requests were answered NOT_LEADER.
 func (r *Router) GetRedirectCount() uint64 { return r.redirectCount.Load() }
 
-// GetOverloadCount returns how many requests were answered OVERLOADED.
+// GetOverloadCount returns how many requests were refused as OVERLOADED.
 func (r *Router) GetOverloadCount() uint64 { return r.overloadCount.Load() }
 
 // ListNodes fetches the cluster's nodes, and returns them ordered by ID.

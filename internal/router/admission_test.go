@@ -1,0 +1,45 @@
+package router
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+func TestClientLimitsCallsOnlyToOverloadedPartition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, script := connectScript(t, newWholeRoute())
+		sentCount := 0
+		script.SetFallback(func(string, *api.Request) *api.Response {
+			sentCount++
+			return nil
+		})
+		checkSentCount := func(shedding Shedding, expected int) {
+			t.Helper()
+			batch := r.NewBatch()
+			defer batch.Close()
+			sentCount = 0
+			for range 2 * maxOverloadedCalls {
+				batch.Start(&Call{Request: newReadRequest(), Shedding: shedding})
+			}
+			if sentCount != expected {
+				t.Errorf("%d calls were sent, expected %d", sentCount, expected)
+			}
+		}
+		checkSentCount(ShedAlways, 2*maxOverloadedCalls)
+
+		script.Expect(step{Request: "n1 p1 read", Response: &api.Response{Error: &api.Error{Code: api.ErrorCode_ERROR_CODE_OVERLOADED}}})
+		batch := r.NewBatch()
+		defer batch.Close()
+		batch.Start(&Call{Request: newReadRequest(), Shedding: ShedAlways})
+		if call, err := batch.Wait(t.Context()); err != nil || GetErrorCode(call.Err) != api.ErrorCode_ERROR_CODE_OVERLOADED {
+			t.Fatalf("Wait = %+v, %v, expected OVERLOADED", call, err)
+		}
+		checkSentCount(ShedAlways, maxOverloadedCalls)
+		checkSentCount(ShedNever, 2*maxOverloadedCalls)
+		time.Sleep(overloadDuration)
+		checkSentCount(ShedAlways, 2*maxOverloadedCalls)
+	})
+}
