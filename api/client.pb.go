@@ -271,7 +271,8 @@ const (
 	AbortCause_ABORT_CAUSE_CONTEXT_LOST AbortCause = 5
 	// A condition or floor on Outcome.key failed. Not retryable.
 	AbortCause_ABORT_CAUSE_CONDITION_FAILED AbortCause = 6
-	// The value of Outcome.key is no integer, or the sum overflows. Not retryable.
+	// The value of Outcome.key is no integer, the sum overflows, or the changed
+	// values exceed 16 MiB. Not retryable.
 	AbortCause_ABORT_CAUSE_INVALID_ADD AbortCause = 7
 	// The node had no memory or disk space for it.
 	AbortCause_ABORT_CAUSE_OVERLOADED AbortCause = 8

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// drainTimeout is ten times the target for a drain, and shorter than the time
-	// after which service managers kill a process.
+	// drainTimeout is how long a drain may go without moving a leader. Its total
+	// time grows with the open transactions, so that is not limited.
 	drainTimeout      = 10 * time.Second
 	drainPollInterval = 5 * time.Millisecond
 	// redirectGrace lets the redirects reach clients, and lets the new leaders
@@ -21,7 +21,8 @@ const (
 )
 
 // Drain hands the node's leaders to other nodes, before the process exits. It
-// returns once there are none, no peer could take them, or drainTimeout passes.
+// returns once there are none, no peer could take them, or none has moved for
+// drainTimeout.
 func (s *Server) Drain() {
 	startTime := time.Now()
 	s.logger.Info("draining", "leader_count", s.node.GetLeaderCount())
@@ -31,8 +32,12 @@ func (s *Server) Drain() {
 		defer stopping.Wait()
 		stopping.Go(func() { s.gateway.Stop(gatewayGrace) })
 	}
+	lowestCount, progressTime := s.node.GetLeaderCount(), startTime
 	for ; s.node.GetLeaderCount() > 0; time.Sleep(drainPollInterval) {
-		if hasSuccessor := !s.successors.isEmpty(); !hasSuccessor || time.Since(startTime) > drainTimeout {
+		if count := s.node.GetLeaderCount(); count < lowestCount {
+			lowestCount, progressTime = count, time.Now()
+		}
+		if hasSuccessor := !s.successors.isEmpty(); !hasSuccessor || time.Since(progressTime) > drainTimeout {
 			s.logger.Warn("drain is incomplete", "leader_count", s.node.GetLeaderCount(), "has_successor", hasSuccessor)
 			return
 		}
