@@ -9,16 +9,17 @@ import (
 
 // Histograms holds the distributions behind a report's percentiles.
 type Histograms struct {
-	Latency       *workload.Histogram `json:"latency"`
-	SwitchLatency *workload.Histogram `json:"switch_latency"`
-	SwitchPause   *workload.Histogram `json:"switch_pause"`
+	Latency          *workload.Histogram `json:"latency"`
+	SwitchLatency    *workload.Histogram `json:"switch_latency"`
+	SwitchPause      *workload.Histogram `json:"switch_pause"`
+	SuccessorLatency *workload.Histogram `json:"successor_latency"`
 }
 
 // MergePaymentsReports combines the reports of shards that ran at the same time.
 // The result has the settings of the first report and no time series. It is
 // verified only if every report is.
 func MergePaymentsReports(reports []PaymentsReport) (*PaymentsReport, error) {
-	histograms := &Histograms{workload.NewHistogram(), workload.NewHistogram(), workload.NewHistogram()}
+	histograms := &Histograms{workload.NewHistogram(), workload.NewHistogram(), workload.NewHistogram(), workload.NewHistogram()}
 	first := reports[0].Summary
 	merged := &PaymentsReport{Histograms: histograms, Summary: Summary{
 		Benchmark: first.Benchmark, Settings: first.Settings, NodeCount: first.NodeCount, PartitionCount: first.PartitionCount,
@@ -26,12 +27,13 @@ func MergePaymentsReports(reports []PaymentsReport) (*PaymentsReport, error) {
 	}}
 	for index, report := range reports {
 		source := report.Histograms
-		if source == nil || source.Latency == nil || source.SwitchLatency == nil || source.SwitchPause == nil {
+		if source == nil || source.Latency == nil || source.SwitchLatency == nil || source.SwitchPause == nil || source.SuccessorLatency == nil {
 			return nil, fmt.Errorf("report %d has no histograms, expected the output of a run phase", index+1)
 		}
 		histograms.Latency.MergeSamples(source.Latency)
 		histograms.SwitchLatency.MergeSamples(source.SwitchLatency)
 		histograms.SwitchPause.MergeSamples(source.SwitchPause)
+		histograms.SuccessorLatency.MergeSamples(source.SuccessorLatency)
 		merged.addSummary(report.Summary)
 		// Every shard measures the whole cluster.
 		merged.ServerCPUSeconds = max(merged.ServerCPUSeconds, report.ServerCPUSeconds)
@@ -39,7 +41,7 @@ func MergePaymentsReports(reports []PaymentsReport) (*PaymentsReport, error) {
 	}
 	merged.Latency = histograms.Latency.GetSummary()
 	merged.CommitMaxMilliseconds = merged.Latency.Max
-	merged.SwitchFigures = summarizeSwitches(histograms.SwitchPause, histograms.SwitchLatency, merged.ClientFigures)
+	merged.SwitchFigures = summarizeSwitches(histograms.SwitchPause, histograms.SwitchLatency, histograms.SuccessorLatency, merged.ClientFigures)
 	merged.computeEfficiency()
 	return merged, nil
 }

@@ -189,7 +189,7 @@ func (h *Harness) measurePayments(ctx context.Context, data *dataSet, specificat
 	if err != nil {
 		return err
 	}
-	report.Histograms = &Histograms{h.payments.latency, h.switches.paymentLatency, h.switches.pauses}
+	report.Histograms = &Histograms{h.payments.latency, h.switches.paymentLatency, h.switches.pauses, h.switches.successorLatency}
 
 	// A node that failed during the run costs the server figures, not the result.
 	after, err := h.fetchClusterStatus(ctx)

@@ -126,8 +126,13 @@ func (l *paymentLoad) stopPayments() PaymentFigures {
 // recordSample adds a payment on data to the figures of the whole benchmark.
 func (h *Harness) recordSample(data *dataSet, sample workload.Sample) {
 	h.payments.recordSample(sample)
-	if sample.Err == nil && h.switches.hasSwitchSince(sample.ArrivalTime, data.getPartitionID(sample.Payer), data.getPartitionID(sample.Payee)) {
+	payerID, payeeID := data.getPartitionID(sample.Payer), data.getPartitionID(sample.Payee)
+	switch {
+	case sample.Err != nil || !h.switches.hasSwitchSince(sample.ArrivalTime.Add(-successorPeriod), payerID, payeeID):
+	case h.switches.hasSwitchSince(sample.ArrivalTime, payerID, payeeID):
 		h.switches.paymentLatency.RecordDuration(sample.Latency)
+	default:
+		h.switches.successorLatency.RecordDuration(sample.Latency)
 	}
 }
 

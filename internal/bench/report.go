@@ -75,6 +75,8 @@ type SwitchFigures struct {
 	PauseMaxMilliseconds float64 `json:"switch_pause_max_ms"`
 	// SwitchLatency covers the payments that touched a switching partition.
 	SwitchLatency workload.LatencySummary `json:"switch_latency"`
+	// SuccessorLatency covers those that arrived just after a switch.
+	SuccessorLatency workload.LatencySummary `json:"successor_latency"`
 }
 
 // startMeasurement discards the time spent on setup. No payment may be running.
@@ -88,10 +90,10 @@ func (h *Harness) finishMeasurement() (Summary, SwitchFigures) {
 		counts := database.GetStatistics()
 		summary.addClientFigures(ClientFigures{Aborts: counts.Aborts, Rebuilds: counts.Rebuilds, Redirects: counts.Redirects, Overloads: counts.Overloads})
 	}
-	return summary, summarizeSwitches(h.switches.pauses, h.switches.paymentLatency, summary.ClientFigures)
+	return summary, summarizeSwitches(h.switches.pauses, h.switches.paymentLatency, h.switches.successorLatency, summary.ClientFigures)
 }
 
-func summarizeSwitches(pauses, paymentLatency *workload.Histogram, clients ClientFigures) SwitchFigures {
+func summarizeSwitches(pauses, paymentLatency, successorLatency *workload.Histogram, clients ClientFigures) SwitchFigures {
 	// The client counts a failed condition under no cause.
 	var abortCount uint64
 	for _, count := range clients.Aborts {
@@ -105,6 +107,7 @@ func summarizeSwitches(pauses, paymentLatency *workload.Histogram, clients Clien
 		PauseP99Milliseconds: pause.P99,
 		PauseMaxMilliseconds: pause.Max,
 		SwitchLatency:        paymentLatency.GetSummary(),
+		SuccessorLatency:     successorLatency.GetSummary(),
 	}
 }
 

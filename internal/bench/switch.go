@@ -12,12 +12,18 @@ import (
 	"github.com/handoffdb/handoffdb/internal/workload"
 )
 
+// successorPeriod is how long after a switch the new leader's caches count as cold.
+const successorPeriod = 100 * time.Millisecond
+
 // switchLog records planned switches. It is safe for concurrent use.
 type switchLog struct {
 	pauses *workload.Histogram
 	// paymentLatency covers the payments that overlapped a switch of one of their
 	// partitions.
 	paymentLatency *workload.Histogram
+	// successorLatency covers the payments that arrived within successorPeriod of
+	// the end of such a switch.
+	successorLatency *workload.Histogram
 
 	mutex sync.RWMutex
 	// endTimes holds the end of each partition's latest switch, or the zero time
@@ -26,7 +32,10 @@ type switchLog struct {
 }
 
 func newSwitchLog() *switchLog {
-	return &switchLog{pauses: workload.NewHistogram(), paymentLatency: workload.NewHistogram(), endTimes: map[uint64]time.Time{}}
+	return &switchLog{
+		pauses: workload.NewHistogram(), paymentLatency: workload.NewHistogram(), successorLatency: workload.NewHistogram(),
+		endTimes: map[uint64]time.Time{},
+	}
 }
 
 // trackSwitch marks the partitions as switching while action runs.
