@@ -69,6 +69,9 @@ type Engine interface {
 	// IsBacklogged reports whether flushes or compactions are behind, so that
 	// bulk writes should wait. It is cheap and does not block.
 	IsBacklogged() bool
+	// IsReadingFromDisk reports whether many recent calls of Get waited for the
+	// disk. It is cheap and does not block.
+	IsReadingFromDisk() bool
 	// EstimateSize returns the approximate stored bytes in span.
 	EstimateSize(span Span) uint64
 }

@@ -107,6 +107,9 @@ func (m *Memory) flushLocked() {
 	m.unflushed = nil
 }
 
+// IsReadingFromDisk implements Engine.
+func (m *Memory) IsReadingFromDisk() bool { return false }
+
 // IsBacklogged implements Engine. A Memory has no background work.
 func (m *Memory) IsBacklogged() bool { return false }
 

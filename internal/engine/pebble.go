@@ -18,6 +18,7 @@ type Pebble struct {
 	pebbleReader
 	database *pebble.DB
 	backlog  *backlogMonitor
+	reads    *readMonitor
 	// backlogWatcher waits for backlog.watchLevels.
 	backlogWatcher sync.WaitGroup
 
@@ -32,8 +33,9 @@ var _ Engine = (*Pebble)(nil)
 // other processes.
 func OpenPebble(directory string, options PebbleOptions) (*Pebble, error) {
 	options = options.applyDefaults()
-	backlog := newBacklogMonitor()
+	backlog, reads := newBacklogMonitor(), &readMonitor{}
 	databaseOptions := options.buildDatabaseOptions()
+	databaseOptions.FS = monitoredFileSystem{options.fileSystem, reads}
 	databaseOptions.AddEventListener(backlog.buildListener())
 	database, err := pebble.Open(directory, databaseOptions)
 	if err != nil {
@@ -48,6 +50,7 @@ func OpenPebble(directory string, options PebbleOptions) (*Pebble, error) {
 		pebbleReader:     pebbleReader{source: database, options: &options},
 		database:         database,
 		backlog:          backlog,
+		reads:            reads,
 		stagingDirectory: stagingDirectory,
 		writerOptions:    databaseOptions.MakeWriterOptions(0, database.TableFormat()),
 	}
@@ -62,6 +65,15 @@ func (p *Pebble) Close() error {
 	p.backlogWatcher.Wait()
 	return errors.Join(p.database.Flush(), p.database.Close())
 }
+
+// Get implements Engine.
+func (p *Pebble) Get(key []byte) ([]byte, bool) {
+	p.reads.recordGet()
+	return p.pebbleReader.Get(key)
+}
+
+// IsReadingFromDisk implements Engine.
+func (p *Pebble) IsReadingFromDisk() bool { return p.reads.isReadingFromDisk() }
 
 // NewBatch implements Engine.
 func (p *Pebble) NewBatch() Batch {
