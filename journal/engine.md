@@ -57,7 +57,39 @@ the block cache, and Pebble's iterators cannot bypass it:
 | 96 MiB | 241–289 |
 | **64 MiB** | 114–200 |
 
-So the default is 64 MiB, although a random hit that misses the cache costs about 15 µs instead of 9.
+So the default is 64 MiB, although a random hit that misses the cache costs about 15 µs instead of 9. Most of the
+excess over the cache's size was later traced to glibc: see [large-transactions.md](large-transactions.md).
+
+## Data ten times the cache
+
+`handoffdb bench payments` with 6 million accounts, 637 MiB per node, in runs of 6 s on a quiet 32-core machine.
+"Successor" is the p99 of the payments that arrive in the 100 ms after a switch, at 5,000 payments/s. For "on disk", a
+loop evicted the tables from the operating system's page cache every 200 ms.
+
+| Rows | Cache | Saturated payments/s | p99 ms | Successor p99 ms | Pause p99 ms |
+|---|--:|--:|--:|--:|--:|
+| 100,000 accounts, for comparison | 64 MiB | 43,000 | 4.7 | 4.5 | 4.1 |
+| In the page cache | 1 GiB | 31,300–35,500 | 6.8 | 7.3 | 6.4 |
+| In the page cache | 64 MiB | 24,800–30,100 | 5.7–5.8 | 5.4–5.8 | 5.7–6.9 |
+| On disk, read by the loop | 64 MiB | 11,200–12,000 | 14–20 | 20–34 | 15–19 |
+| **On disk, prefetched** | 64 MiB | 16,100–17,100 | 8.8–9.2 | 9.6–10.6 | 7.3–8.0 |
+
+A cold block cache does not matter: a successor has the recently written rows in its memtables, and the other rows are
+cold on the old leader too. The gap was the disk, because one read on an event loop delays all its partitions. While
+more than 3% of point reads wait for the disk, a request's rows are now read in the background before it reaches the
+loop. Each row is then read twice, which cost 5–18% of the payments per core-second.
+
+The first detector timed `Get`, and was used for the table. Reads from the page cache also exceeded its 100 µs, and the
+runs with it had 24,800–28,600 payments/s against 30,100 without. The engine now times the file reads. On a busy
+machine, rows in the page cache then gave 27,100–33,600/s against 32,500–33,200/s without prefetching, which is within
+the noise there. Rows on disk gave 10,100–11,800/s against 6,700–7,200/s, and a successor p99 of 23–30 ms against
+96–1,110 ms.
+
+**What operators should set.** While the page cache holds the rows, a cache that holds them too is worth about a fifth
+of the saturated throughput and no latency. What must fit are the filters and indexes, or each read loads a filter of
+up to 150 KB. By calculation, not measurement, they take about 0.5 GB for 33 GB of small rows, so such a node should
+have `--cache-size 2GiB` and leave its remaining memory to the page cache. A scan fills the cache, so plan for all of it
+to be resident, or twice that in a build without cgo.
 
 ## Ingestion
 

@@ -1,0 +1,72 @@
+# Overload
+
+Measured with `handoffdb bench overload --duration 5s` (or 4s) on a quiet 32-core AMD EPYC virtual machine: three
+one-core nodes, and `taskset` to limit the whole benchmark. Each figure is one run. The ratio is goodput at four
+times capacity divided by capacity. It can exceed 1, because the closed loop that measures capacity spends part of
+its time in lock queues.
+
+## Problem
+
+Refusing a transaction costs a node little, yet goodput fell to a twentieth and stayed there after the load ended.
+The result was bistable, so single good runs proved nothing.
+
+| Step | Ratio, 32 cores | 8 cores | 4 cores | Driver memory MB |
+|---|---|---|---|---|
+| Shed at 50 ms of queue delay (busy machine) | 0.42, 0.04, 0.046 | | | |
+| 1. Shed at 10 ms, and at long lock queues | 0.05 | 0.95; 0.053 elsewhere | | 366–1,375 |
+| 2. Remove the client's lock contention | 0.08, 1.33 | 1.01 | 0.13 | 249–1,305 |
+| 3. Bound the client's queue | 0.97, 1.15 | 1.23 | 0.71 | 212–379 |
+
+On 4 cores the driver competes with the nodes, so they have less CPU than in the capacity phase.
+
+## 1. Lock queues
+
+Overload lengthens the time that locks are held. A key that receives 100 payments/s then has an unbounded queue, whose
+members hold other locks. For 500 ms after overload, a node therefore refuses new transactions that would be the fifth
+waiter on a key. More than 1,024 waiters on one loop also count as overload, since a loop whose transactions are all
+blocked looks idle. That condition was added with step 2 and not measured alone.
+
+A limit that always applies was rejected, because hundreds of clients may contend for one key. On 2 cores, 512
+closed-loop clients had no request refused, with 200,000 accounts and with 2.
+
+## 2. The collapse was in the client
+
+The wrong guesses were quadratic wake-ups behind a hot account, and an invisible queue in the nodes' sockets. A node's
+profile showed neither. It held 12,000 open transactions, many of them not waiting for a lock, while the driver used 4
+of 32 cores. Goroutine dumps of the driver explained it: up to 58,000 goroutines waited for the route cache's write
+lock. Each call that is silent for 100 ms registers for leader changes, and did so under that lock, which blocked every
+lookup and so made more calls silent.
+
+The watchers now have a mutex per partition. A connection's reader was also queued behind all its senders, and now
+competes with one. On a busy machine these two changes moved throughput under overload from 3,400–5,800/s to 9,000/s,
+but the ratio only from 0.34 to 0.45. Step 2 also omits the rollback after a refused first request.
+
+## 3. The client's queue
+
+The contention then moved to the connections' send mutexes, with commits waiting behind tens of thousands of first
+requests. Faster mutexes would only move it again: the queue was unbounded, and the nodes could not see it.
+
+For 1 s after a refusal, the client now refuses new transactions for that partition itself while 128 are unanswered.
+An unconditional limit would fail a harmless burst, and a limit per client would let one partition stop all others.
+
+## The status flood
+
+A query for an unknown transaction logs a refusal. A limit of 64 such entries in flight still admitted 14,000/s, and
+4,096 clients repeated their refused queries every 50 ms. Payments at half the capacity were shed.
+
+A loop now admits 1,000/s with a burst of 512, and spreads the retries at the same rate, over at most 1 s.
+
+| | Queries/s | Payments shed in the phase | Payment p50 ms |
+|---|--:|--:|--:|
+| 64 in flight, the run that had recovered | 14,392 | 374 | 24 |
+| **Paced**, six runs on 8 or 32 cores | 3,300 | 0 | 5–8 |
+
+One paced run on 4 cores shed 444. A client that ignores the retry delay is ordinary overload, and causes shedding.
+
+## Remaining
+
+- A payment that reads a busy account waits in its queue, so p99 is 0.2–0.8 s at half the capacity of one-core nodes.
+- 512 clients that pay between the same 2 accounts commit only 13 payments/s, and some time out. Each holds its payer
+  and credits the other account, so most pairs deadlock, and a deadlock lasts 25–100 ms.
+  Locking a statement's keys in key order changed neither that nor the throughput with 20,000 accounts (20,100–21,000/s
+  against 19,700–20,700/s), and was dropped.
