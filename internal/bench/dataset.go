@@ -16,6 +16,8 @@ type partition struct {
 	id uint64
 	// base is a key such that every key that begins with it is in the partition.
 	base []byte
+	// replicas are the node IDs at the start of the run.
+	replicas []uint64
 }
 
 // findBaseKey returns a value for partition.base. It fails only for a range

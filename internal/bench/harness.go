@@ -160,7 +160,7 @@ func (h *Harness) discoverTopology(ctx context.Context) error {
 	for _, route := range routes {
 		h.nodeIDs = append(h.nodeIDs, route.Partition.ListReplicas()...)
 		if base, ok := findBaseKey(route.Partition); ok {
-			h.partitions = append(h.partitions, partition{id: route.Partition.Id, base: base})
+			h.partitions = append(h.partitions, partition{id: route.Partition.Id, base: base, replicas: route.Partition.ListReplicas()})
 		}
 	}
 	slices.Sort(h.nodeIDs)

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -127,31 +128,42 @@ func (s *storm) concentrateLeaders(ctx context.Context) error {
 	if err := s.requirePartitions(2); err != nil {
 		return err
 	}
-	for _, target := range s.partitions {
-		route, err := s.locatePartition(ctx, target)
+	// The busiest payees and the first periodic switches of a concurrent payments
+	// run are in the first partitions, so the storm takes the last.
+	for _, target := range slices.Backward(s.partitions) {
+		isMoved, err := s.placeLeader(ctx, target)
 		if err != nil {
 			return err
 		}
-		if s.nodeID == 0 {
-			s.nodeID = route.LeaderId
-		}
-		if route.Partition.HasVoter(s.nodeID) && len(s.moved) < min(s.options.LeaderCount, len(s.partitions)-1) {
+		if isMoved {
 			s.moved = append(s.moved, target)
-			err = s.transferLeader(ctx, target, s.nodeID)
-		} else {
+		} else if len(s.unmoved) < s.options.LeaderCount {
 			// As many controls as moved partitions suffice, on any cluster size.
-			if len(s.unmoved) < s.options.LeaderCount {
-				s.unmoved = append(s.unmoved, target)
-			}
-			if route.LeaderId == s.nodeID {
-				err = s.transferToNextVoter(ctx, target, route)
-			}
-		}
-		if err != nil {
-			return err
+			s.unmoved = append(s.unmoved, target)
 		}
 	}
+	slices.Reverse(s.moved)
 	return nil
+}
+
+// placeLeader moves the partition's leader to the storm's node, or away from it
+// once that node leads enough partitions.
+func (s *storm) placeLeader(ctx context.Context, target partition) (isOnNode bool, err error) {
+	if s.nodeID != 0 && !slices.Contains(target.replicas, s.nodeID) {
+		return false, nil
+	}
+	route, err := s.locatePartition(ctx, target)
+	if err != nil {
+		return false, err
+	}
+	s.nodeID = cmp.Or(s.nodeID, route.LeaderId)
+	switch {
+	case route.Partition.HasVoter(s.nodeID) && len(s.moved) < min(s.options.LeaderCount, len(s.partitions)-1):
+		return true, s.transferLeader(ctx, target, s.nodeID)
+	case route.LeaderId == s.nodeID:
+		return false, s.transferToNextVoter(ctx, target, route)
+	}
+	return false, nil
 }
 
 // removeNode drains and stops the node under probes, and calls startCommits at
