@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/handoffdb/handoffdb/internal/localcluster"
-	"github.com/handoffdb/handoffdb/internal/splitkeys"
 )
 
 // stopPollInterval is how soon a foreground cluster notices "cluster stop".
@@ -22,33 +21,6 @@ func init() {
 	addOutputFlag(command)
 	command.AddCommand(newClusterStartCommand(), newClusterStopCommand(), newAddNodeCommand())
 	rootCommand.AddCommand(command)
-}
-
-// splitKeyFlags are the flags that divide the key space of a new cluster.
-type splitKeyFlags struct {
-	partitionCount int
-	keys           []string
-	path           string
-}
-
-func (f *splitKeyFlags) register(command *cobra.Command) {
-	flags := command.Flags()
-	flags.IntVar(&f.partitionCount, "partitions", localcluster.DefaultPartitionCount, "partition count of a new cluster, unless split keys are given")
-	flags.StringSliceVar(&f.keys, "split-keys", nil, "comma-separated `keys` at which the partitions of a new cluster begin")
-	flags.StringVar(&f.path, "split-keys-file", "", "`file` with one split key per line, plain or as a quoted Go string")
-	command.MarkFlagsMutuallyExclusive("split-keys", "split-keys-file")
-}
-
-// getKeys returns the split keys in order.
-func (f *splitKeyFlags) getKeys() (keys []string, err error) {
-	if keys = f.keys; f.path != "" {
-		if keys, err = splitkeys.ReadFile(f.path); err != nil {
-			return nil, err
-		}
-	} else if len(keys) == 0 {
-		return splitkeys.Generate(f.partitionCount)
-	}
-	return splitkeys.Sort(keys)
 }
 
 func newClusterStartCommand() *cobra.Command {
@@ -62,7 +34,7 @@ partition has a leader. DIRECTORY receives the data, the logs and cluster.json,
 whose argv restarts a node. An existing cluster is reopened as it was created.
 
 Without --detach, the command stays in the foreground and the nodes end with it.`,
-		Example: "  handoffdb cluster start --dir /tmp/wallet --detach\n  handoffdb cluster start --dir /tmp/small --nodes 1 -- --cache-size 32MiB",
+		Example: "  handoffdb cluster start --dir wallet --detach\n  handoffdb cluster start --dir small --nodes 1 -- --cache-size 32MiB",
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			if err := checkServerArguments(command, arguments); err != nil {
 				return err

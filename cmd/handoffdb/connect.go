@@ -41,6 +41,17 @@ func limitToRequestTimeout(ctx context.Context) (context.Context, context.Cancel
 	return context.WithTimeout(ctx, requestTimeout)
 }
 
+const copyTimeoutHelp = "\n\nCopying replicas takes time, so only an explicit --timeout limits the wait.\nThe change continues if the command ends early."
+
+// getCopyContext returns the context in which to wait for replicas to be copied.
+// ctx has the request timeout.
+func getCopyContext(ctx context.Context, command *cobra.Command) context.Context {
+	if command.Flags().Changed("timeout") {
+		return ctx
+	}
+	return command.Context()
+}
+
 // runConnected connects to the cluster that the flags name and calls action, both
 // within --timeout.
 func runConnected[Connection io.Closer](command *cobra.Command, connect func(context.Context, client.Config) (Connection, error), action func(context.Context, Connection) error) error {

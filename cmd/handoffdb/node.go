@@ -1,63 +1,21 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/admin"
-	"github.com/handoffdb/handoffdb/internal/router"
 )
-
-const (
-	// maxParallelStatusRequests bounds the connections that "node list" opens at once.
-	maxParallelStatusRequests = 128
-	// nodeStatusTimeout is how long "node list" waits for a silent node.
-	nodeStatusTimeout = 2 * time.Second
-)
-
-var nodeCommand = &cobra.Command{Use: "node", Short: "Inspect, drain and remove nodes"}
 
 func init() {
-	nodeCommand.AddCommand(newNodeListCommand(),
+	command := &cobra.Command{Use: "node", Short: "Inspect, drain and remove nodes"}
+	command.AddCommand(newNodeListCommand(), newDecommissionCommand(),
 		newNodeChangeCommand("drain", "Hand all of a node's leaderships to other nodes, and take none until undrain", (*admin.Admin).Drain),
 		newNodeChangeCommand("undrain", "Let a drained node lead partitions again", (*admin.Admin).Undrain))
-	addRequestCommand(nodeCommand)
-}
-
-func newNodeListCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "list",
-		Short: "List the nodes with their state and load",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			return runWithAdmin(command, func(ctx context.Context, cluster *admin.Admin) error {
-				nodes, err := cluster.ListNodes(ctx)
-				if err != nil {
-					return err
-				}
-				summaries := make([]nodeSummary, len(nodes))
-				var group errgroup.Group
-				group.SetLimit(maxParallelStatusRequests)
-				for index, node := range nodes {
-					group.Go(func() (err error) {
-						summaries[index], err = fetchNodeSummary(ctx, cluster, node)
-						return cmp.Or(err, ctx.Err())
-					})
-				}
-				if err := group.Wait(); err != nil {
-					return err
-				}
-				return printResult(command, map[string]any{"nodes": summaries}, func(output io.Writer) { printNodeTable(output, summaries) })
-			})
-		},
-	}
+	addRequestCommand(command)
 }
 
 // newNodeChangeCommand returns a command that applies change to one node.
@@ -75,72 +33,14 @@ func newNodeChangeCommand(name, summary string, change func(*admin.Admin, contex
 				if err := change(cluster, ctx, nodeID); err != nil {
 					return err
 				}
-				return printResult(command, map[string]any{"ok": true, "id": nodeID}, func(output io.Writer) {
-					fmt.Fprintf(output, "node %d: %s complete\n", nodeID, name)
-				})
+				return printNodeChange(command, nodeID, name+" complete")
 			})
 		},
 	}
 }
 
-type nodeSummary struct {
-	ID      uint64 `json:"id"`
-	Address string `json:"address"`
-	Zone    string `json:"zone,omitempty"`
-	// State is up, draining, drained or unreachable.
-	State            string `json:"state"`
-	LeaderCount      uint32 `json:"leader_count"`
-	ReplicaCount     int    `json:"replica_count"`
-	RecoveringCount  int    `json:"recovering_count"`
-	OpenTransactions uint64 `json:"open_transactions"`
-	// MetadataState is that of the metadata partition's replica, which no count includes.
-	MetadataState string `json:"metadata,omitempty"`
-	// FormatVersion is the active version, and MaxFormatVersion the node's highest.
-	FormatVersion    uint32 `json:"format_version"`
-	MaxFormatVersion uint32 `json:"max_format_version"`
-	// Detail says why the node is unreachable, or why one of its replicas waits.
-	Detail string `json:"detail,omitempty"`
-}
-
-// fetchNodeSummary fails only if the node refuses the request.
-func fetchNodeSummary(ctx context.Context, cluster *admin.Admin, node *api.NodeInfo) (nodeSummary, error) {
-	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
-	defer cancel()
-	summary := nodeSummary{ID: node.Id, Address: node.Address, Zone: node.Zone, State: "up"}
-	status, err := cluster.GetNodeStatus(ctx, node.Id)
-	switch {
-	case router.GetErrorCode(err) == api.ErrorCode_ERROR_CODE_PERMISSION_DENIED:
-		return summary, err
-	case err != nil:
-		summary.State, summary.Detail = "unreachable", err.Error()
-	case status.Draining && status.LeaderCount > 0:
-		summary.State = "draining"
-	case status.Draining:
-		summary.State = "drained"
-	}
-	summary.FormatVersion, summary.MaxFormatVersion = status.GetFormatVersion(), status.GetFormats().GetMax()
-	for _, replica := range status.GetReplicas() {
-		if replica.Route.GetPartition().GetId() == api.MetadataPartitionID {
-			summary.MetadataState = replica.State
-			continue
-		}
-		if summary.ReplicaCount++; replica.Route.GetLeaderId() == node.Id {
-			summary.LeaderCount++
-		}
-		summary.OpenTransactions += replica.OpenTransactions
-		if replica.State == "recovering" {
-			summary.RecoveringCount++
-			summary.Detail = fmt.Sprintf("partition %d: %s", replica.Route.GetPartition().GetId(), replica.Detail)
-		}
-	}
-	return summary, nil
-}
-
-func printNodeTable(output io.Writer, summaries []nodeSummary) {
-	fmt.Fprintln(output, "ID\tADDRESS\tZONE\tSTATE\tLEADERS\tREPLICAS\tRECOVERING\tTRANSACTIONS\tMETADATA\tFORMAT\tDETAIL")
-	for _, s := range summaries {
-		fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%d\t%d\t%d\t%d\t%s\t%d of %d\t%s\n",
-			s.ID, s.Address, s.Zone, s.State, s.LeaderCount, s.ReplicaCount, s.RecoveringCount, s.OpenTransactions,
-			s.MetadataState, s.FormatVersion, s.MaxFormatVersion, s.Detail)
-	}
+func printNodeChange(command *cobra.Command, nodeID uint64, result string) error {
+	return printResult(command, map[string]any{"ok": true, "id": nodeID}, func(output io.Writer) {
+		fmt.Fprintf(output, "node %d: %s\n", nodeID, result)
+	})
 }

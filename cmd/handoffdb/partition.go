@@ -14,11 +14,10 @@ import (
 	"github.com/handoffdb/handoffdb/internal/admin"
 )
 
-var partitionCommand = &cobra.Command{Use: "partition", Short: "Inspect and split partitions, and move their leaders and replicas"}
-
 func init() {
-	partitionCommand.AddCommand(newPartitionListCommand(), newPartitionLocateCommand(), newTransferLeaderCommand())
-	addRequestCommand(partitionCommand)
+	command := &cobra.Command{Use: "partition", Short: "Inspect and split partitions, and move their leaders and replicas"}
+	command.AddCommand(newPartitionListCommand(), newPartitionLocateCommand(), newTransferLeaderCommand(), newSplitCommand(), newMoveCommand())
+	addRequestCommand(command)
 }
 
 func newPartitionListCommand() *cobra.Command {
@@ -85,6 +84,24 @@ func newTransferLeaderCommand() *cobra.Command {
 	command.Flags().StringVar(&target, "to", "", "ID of the `node` that takes over")
 	requireFlags(command, "to")
 	return command
+}
+
+func newSplitCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "split KEY",
+		Short: "Start a new partition at a key",
+		Long:  "Split the partition of KEY, keeping its open transactions, and show the partition that starts at KEY once it serves.",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			key := []byte(arguments[0])
+			if err := api.ValidateKey(key); err != nil {
+				return err
+			}
+			return runRouteRequest(command, func(ctx context.Context, cluster *admin.Admin) (*api.Route, error) {
+				return cluster.SplitPartition(ctx, key)
+			})
+		},
+	}
 }
 
 // runRouteRequest prints the route that request returns.

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin"
+)
+
+func newMoveCommand() *cobra.Command {
+	var fromID, toID uint64
+	command := &cobra.Command{
+		Use:   "move ID --from NODE --to NODE",
+		Short: "Move a replica to another node",
+		Long:  "Copy partition ID to one node, and then remove its replica from another." + copyTimeoutHelp,
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			partitionID, err := parseID("partition", arguments[0])
+			if err != nil {
+				return err
+			}
+			return runRouteRequest(command, func(ctx context.Context, cluster *admin.Admin) (*api.Route, error) {
+				if status, err := cluster.GetLeaderReport(ctx, toID); err != nil {
+					return nil, fmt.Errorf("the destination is unavailable: %w", err)
+				} else if status.Draining {
+					return nil, fmt.Errorf("node %d is drained or being decommissioned", toID)
+				}
+				if _, err := cluster.MoveReplica(ctx, partitionID, fromID, toID); err != nil {
+					return nil, err
+				}
+				return cluster.WaitForMove(getCopyContext(ctx, command), partitionID, fromID, toID)
+			})
+		},
+	}
+	command.Flags().Uint64Var(&fromID, "from", 0, "ID of the `node` that gives up its replica")
+	command.Flags().Uint64Var(&toID, "to", 0, "ID of the `node` that receives a replica")
+	requireFlags(command, "from", "to")
+	return command
+}
