@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -66,7 +68,7 @@ type nodeSummary struct {
 	// FormatVersion is the active version, and MaxFormatVersion the node's highest.
 	FormatVersion    uint32 `json:"format_version"`
 	MaxFormatVersion uint32 `json:"max_format_version"`
-	// Detail says why the node is unreachable, or why one of its replicas waits.
+	// Detail says why the node is unreachable, or what its recovering replicas wait for.
 	Detail string `json:"detail,omitempty"`
 }
 
@@ -87,21 +89,33 @@ func fetchNodeSummary(ctx context.Context, cluster *admin.Admin, node *api.NodeI
 		summary.State = "drained"
 	}
 	summary.FormatVersion, summary.MaxFormatVersion = status.GetFormatVersion(), status.GetFormats().GetMax()
-	for _, replica := range status.GetReplicas() {
-		if replica.Route.GetPartition().GetId() == api.MetadataPartitionID {
-			summary.MetadataState = replica.State
-			continue
+	summary.addReplicas(status.GetReplicas())
+	return summary, nil
+}
+
+func (s *nodeSummary) addReplicas(replicas []*api.ReplicaStatus) {
+	// details holds each distinct reason once, with its first partition.
+	var reasons, details []string
+	for _, replica := range replicas {
+		partitionID, isRecovering := replica.Route.GetPartition().GetId(), replica.State == "recovering"
+		name := fmt.Sprintf("partition %d", partitionID)
+		if partitionID == api.MetadataPartitionID {
+			name, s.MetadataState = "metadata partition", replica.State
+		} else {
+			s.ReplicaCount++
+			s.OpenTransactions += replica.OpenTransactions
+			if replica.Route.GetLeaderId() == s.ID {
+				s.LeaderCount++
+			}
+			if isRecovering {
+				s.RecoveringCount++
+			}
 		}
-		if summary.ReplicaCount++; replica.Route.GetLeaderId() == node.Id {
-			summary.LeaderCount++
-		}
-		summary.OpenTransactions += replica.OpenTransactions
-		if replica.State == "recovering" {
-			summary.RecoveringCount++
-			summary.Detail = fmt.Sprintf("partition %d: %s", replica.Route.GetPartition().GetId(), replica.Detail)
+		if isRecovering && !slices.Contains(reasons, replica.Detail) {
+			reasons, details = append(reasons, replica.Detail), append(details, name+": "+replica.Detail)
 		}
 	}
-	return summary, nil
+	s.Detail = cmp.Or(s.Detail, strings.Join(details, "; "))
 }
 
 func printNodeTable(output io.Writer, summaries []nodeSummary) {
