@@ -20,7 +20,7 @@ func (f *serverFlags) describeNodes() (self *api.NodeInfo, founders []*api.NodeI
 		if err != nil {
 			return nil, nil, fmt.Errorf("--initial-nodes-file: %w", err)
 		}
-		if entries = strings.Fields(string(content)); len(entries) == 0 {
+		if entries = strings.Fields(strings.TrimPrefix(string(content), "\uFEFF")); len(entries) == 0 {
 			return nil, nil, fmt.Errorf("--initial-nodes-file: %s lists no nodes", f.initialNodesPath)
 		}
 	}
@@ -48,8 +48,8 @@ func parseNodes(entries []string) ([]*api.NodeInfo, error) {
 		idText, location, _ := strings.Cut(entry, "=")
 		address, zone, _ := strings.Cut(location, "@")
 		id, err := strconv.ParseUint(idText, 10, 32)
-		if err != nil || id == 0 || checkAddress(address) != nil {
-			return nil, fmt.Errorf("entry is %q, expected ID=HOST:PORT with an ID of at least 1", entry)
+		if err != nil || id == 0 || checkAddress(address) != nil || strings.ContainsAny(location, ",= ") {
+			return nil, fmt.Errorf("entry is %q, expected ID=HOST:PORT[@ZONE] with an ID of at least 1", entry)
 		}
 		if slices.ContainsFunc(nodes, func(other *api.NodeInfo) bool { return other.Id == id || other.Address == address }) {
 			return nil, fmt.Errorf("entry %q repeats an ID or an address", entry)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/atomicfile"
@@ -51,7 +52,8 @@ func Sort(keys []string) ([]string, error) {
 }
 
 // ReadFile reads one key from each non-empty line. A line that begins with a
-// double quote is a Go string literal, which can hold any bytes.
+// double quote is a Go string literal, which can hold any bytes. Other lines must
+// have no control characters or outer white space, which an editor does not show.
 func ReadFile(path string) ([]string, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
@@ -67,6 +69,8 @@ func ReadFile(path string) ([]string, error) {
 			if key, err = strconv.Unquote(key); err != nil {
 				return nil, fmt.Errorf("%s:%d: quoted split key: %w", path, index+1, err)
 			}
+		} else if key != strings.TrimSpace(key) || strings.ContainsFunc(key, unicode.IsControl) {
+			return nil, fmt.Errorf("%s:%d: split key %.80q has outer white space or a control character: remove it, or quote the key", path, index+1, key)
 		}
 		keys = append(keys, key)
 	}

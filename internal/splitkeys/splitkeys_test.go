@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -56,5 +57,17 @@ func TestReadFileAcceptsBOMAndCRLF(t *testing.T) {
 	}
 	if actual, err := ReadFile(path); err != nil || !slices.Equal(actual, expected) {
 		t.Errorf("ReadFile = %q, %v, expected %q", actual, err, expected)
+	}
+}
+
+func TestReadFileRejectsInvisibleCharacters(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "keys")
+	for _, content := range []string{"a\nb \n", "a\n   \n", "a\n \"b\"\n", "a\nb\rc\r"} {
+		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if keys, err := ReadFile(path); err == nil || !strings.Contains(err.Error(), "keys:2: ") {
+			t.Errorf("ReadFile of %q = %q, %v, expected an error for line 2", content, keys, err)
+		}
 	}
 }
