@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/handoffdb/handoffdb/internal/wait"
 	"github.com/handoffdb/handoffdb/internal/workload"
 )
 
@@ -44,7 +45,7 @@ func (r *run) measureEvents(ctx context.Context, replicated replicatedSystem) (*
 		return nil, err
 	}
 	e := &eventRun{run: r, replicated: replicated, probes: probeAccounts.addStream(workload.PatternDisjoint)}
-	if e.results.ControlGap, err = e.measureGap(ctx, "control", func(ctx context.Context) error { return sleepFor(ctx, controlDuration) }); err != nil {
+	if e.results.ControlGap, err = e.measureGap(ctx, "control", func(ctx context.Context) error { return wait.Sleep(ctx, controlDuration) }); err != nil {
 		return nil, err
 	}
 	for range r.SwitchCount {
@@ -90,7 +91,7 @@ func (e *eventRun) measureGap(ctx context.Context, name string, event func(conte
 		Concurrency:  proberCount,
 		RecordSample: func(sample workload.Sample) { recorder.recordCommit(sample.ArrivalTime, time.Now()) },
 	})()
-	if err := sleepFor(ctx, eventDelay); err != nil {
+	if err := wait.Sleep(ctx, eventDelay); err != nil {
 		return 0, err
 	}
 	recorder.recordEventStart(time.Now())

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/wait"
 	"github.com/handoffdb/handoffdb/internal/workload"
 )
 
@@ -42,7 +43,7 @@ func retryPayment(ctx context.Context, attempt func() error) error {
 		if errors.Is(err, errConflict) {
 			backoff, conflictBackoff = conflictBackoff, min(2*conflictBackoff, maxConflictBackoff)
 		}
-		if sleepFor(ctx, rand.N(backoff)) != nil {
+		if wait.Sleep(ctx, rand.N(backoff)) != nil {
 			return fmt.Errorf("%w: %w", workload.ErrOutcomeUnknown, err)
 		}
 	}

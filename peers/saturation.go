@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/handoffdb/handoffdb/internal/wait"
 	"github.com/handoffdb/handoffdb/internal/workload"
 )
 
@@ -47,7 +48,7 @@ func (r *run) measureSaturation(ctx context.Context, concurrency int) (saturatio
 			}
 		},
 	})()
-	if err := sleepFor(ctx, r.Duration/warmUpDivisor); err != nil {
+	if err := wait.Sleep(ctx, r.Duration/warmUpDivisor); err != nil {
 		return saturationResult{}, err
 	}
 	serverStart, driverStart, err := measureCPUSeconds(r.system.listPIDs())
@@ -56,7 +57,7 @@ func (r *run) measureSaturation(ctx context.Context, concurrency int) (saturatio
 	}
 	startTime := time.Now()
 	isMeasuring.Store(true)
-	if err := sleepFor(ctx, r.Duration); err != nil {
+	if err := wait.Sleep(ctx, r.Duration); err != nil {
 		return saturationResult{}, err
 	}
 	serverEnd, driverEnd, err := measureCPUSeconds(r.system.listPIDs())

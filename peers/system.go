@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/internal/localcluster"
+	"github.com/handoffdb/handoffdb/internal/wait"
 	"github.com/handoffdb/handoffdb/internal/workload"
 )
 
@@ -77,17 +78,8 @@ func formatPartitionKey(partition int) string { return fmt.Sprintf("p%02d/", par
 func waitUntil(ctx context.Context, condition string, check func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
 	defer cancel()
-	for {
-		err := check(ctx)
-		if err == nil {
-			return nil
-		}
-		if waitErr := sleepFor(ctx, pollInterval); waitErr != nil {
-			return fmt.Errorf("wait until %s: %w: %w", condition, waitErr, err)
-		}
+	if err := wait.Until(ctx, pollInterval, func() error { return check(ctx) }); err != nil {
+		return fmt.Errorf("wait until %s: %w", condition, err)
 	}
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	return workload.SleepUntil(ctx, time.Now().Add(duration))
+	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/handoffdb/handoffdb/internal/localcluster"
+	"github.com/handoffdb/handoffdb/internal/wait"
 )
 
 // stopPollInterval is how soon a foreground cluster notices "cluster stop".
@@ -99,12 +100,7 @@ func startCluster(command *cobra.Command, options localcluster.Options) error {
 
 // waitForStop returns when ctx ends or no node is running.
 func waitForStop(ctx context.Context, cluster *localcluster.Cluster) error {
-	for isRunning := true; isRunning; {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(stopPollInterval):
-		}
+	for isRunning := true; isRunning && wait.Sleep(ctx, stopPollInterval) == nil; {
 		isRunning = false
 		for _, node := range cluster.Nodes {
 			pid, err := cluster.GetPID(node.ID)

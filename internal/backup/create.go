@@ -12,6 +12,7 @@ import (
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/atomicfile"
 	"github.com/handoffdb/handoffdb/internal/splitkeys"
+	"github.com/handoffdb/handoffdb/internal/wait"
 )
 
 const (
@@ -79,13 +80,8 @@ func startRenewal(ctx context.Context, snapshot *client.Snapshot) (stop func()) 
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-time.After(renewalInterval):
-				_ = snapshot.Renew(ctx) // If the snapshot expires, its reads fail.
-			}
+		for wait.Sleep(ctx, renewalInterval) == nil {
+			_ = snapshot.Renew(ctx) // If the snapshot expires, its reads fail.
 		}
 	}()
 	return func() {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
+	"github.com/handoffdb/handoffdb/internal/wait"
 )
 
 // watchInterval is how far a Watch lags the node's state.
@@ -47,10 +48,8 @@ func (h *healthService) Watch(request *healthapi.HealthCheckRequest, stream grpc
 			}
 			previous = current
 		}
-		select {
-		case <-stream.Context().Done():
-			return stream.Context().Err()
-		case <-time.After(watchInterval):
+		if err := wait.Sleep(stream.Context(), watchInterval); err != nil {
+			return err
 		}
 	}
 }

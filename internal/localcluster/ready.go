@@ -8,6 +8,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/transport"
+	"github.com/handoffdb/handoffdb/internal/wait"
 )
 
 const (
@@ -39,10 +40,8 @@ func waitUntil(ctx context.Context, check func(context.Context) error) error {
 		if ctx.Err() == nil {
 			lastErr = err
 		}
-		select {
-		case <-ctx.Done():
+		if wait.Sleep(ctx, min(minPollInterval+time.Since(startTime)/20, maxPollInterval)) != nil {
 			return errors.Join(context.Cause(ctx), lastErr)
-		case <-time.After(min(minPollInterval+time.Since(startTime)/20, maxPollInterval)):
 		}
 	}
 }

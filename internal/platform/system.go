@@ -5,6 +5,8 @@ import (
 	"crypto/tls"
 	"math/rand/v2"
 	"time"
+
+	"github.com/handoffdb/handoffdb/internal/wait"
 )
 
 // FromContext returns the platform that NewContext stored in ctx or, without
@@ -28,11 +30,7 @@ func (system) GetWallTime() int64 { return time.Now().UnixNano() }
 func (system) GetRandom() uint64 { return rand.Uint64() }
 
 func (system) Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
+	return wait.Sleep(ctx, duration)
 }
 
 func (system) Go(task func()) { go task() }

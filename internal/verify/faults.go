@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/linkproxy"
 	"github.com/handoffdb/handoffdb/internal/localcluster"
 )
@@ -95,7 +96,7 @@ func (i *injector) splitPartition(ctx context.Context, _ localcluster.Node) erro
 }
 
 func (i *injector) moveReplica(ctx context.Context, _ localcluster.Node) error {
-	key, choice := i.drawSplitKey(), i.random.IntN(replicaCount)
+	key, choice := i.drawSplitKey(), i.random.IntN(api.ReplicaCount)
 	i.tryRequest(ctx, func(ctx context.Context) error {
 		route, err := i.admin.LocateKey(ctx, key)
 		if err != nil {

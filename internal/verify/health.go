@@ -12,9 +12,6 @@ import (
 	"github.com/handoffdb/handoffdb/internal/localcluster"
 )
 
-// replicaCount is the number of voters of a healthy partition.
-const replicaCount = 3
-
 // WaitUntilHealthy waits until every partition has a leader and all its voters,
 // and each voter has applied what the leader had applied at some time during the
 // call. It fails at once if a node is not running.
@@ -72,7 +69,7 @@ func checkPartition(partitionID uint64, byNode map[uint64]*api.ReplicaStatus, ta
 		targetIndexes[partitionID] = leader.AppliedIndex
 	}
 	descriptor := leader.Route.Partition
-	if len(descriptor.Voters) != replicaCount || len(descriptor.Learners) > 0 {
+	if len(descriptor.Voters) != api.ReplicaCount || len(descriptor.Learners) > 0 {
 		return fmt.Errorf("has voters %v and learners %v: %v", descriptor.Voters, descriptor.Learners, byNode)
 	}
 	for _, nodeID := range descriptor.Voters {

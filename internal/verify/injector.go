@@ -9,16 +9,18 @@ import (
 	"slices"
 	"time"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/history"
 	"github.com/handoffdb/handoffdb/internal/linkproxy"
 	"github.com/handoffdb/handoffdb/internal/localcluster"
 	"github.com/handoffdb/handoffdb/internal/platform"
+	"github.com/handoffdb/handoffdb/internal/wait"
 )
 
 const (
 	// nodeCount leaves one node without a replica of each partition, to move one to.
-	nodeCount             = replicaCount + 1
+	nodeCount             = api.ReplicaCount + 1
 	initialPartitionCount = 5
 	maxPartitionCount     = 64
 	// maxFaultDuration exceeds the time after which a dead voter is demoted.
@@ -67,7 +69,7 @@ func (r *run) verifyLocalCluster(ctx context.Context, config history.Config) (er
 	lossyContext := platform.NewContext(ctx, lossyPlatform{platform.FromContext(ctx)})
 	err = r.runWorkload(lossyContext, config, i.cluster.GetClientConfig(), func(deadline context.Context) error {
 		for i.deadline = deadline; deadline.Err() == nil; {
-			sleep(deadline, i.drawDuration(maxFaultInterval))
+			_ = wait.Sleep(deadline, i.drawDuration(maxFaultInterval))
 			if err := i.injectFault(ctx, i.drawScheduledFault()); err != nil {
 				return err
 			}
@@ -117,7 +119,7 @@ func (i *injector) listNodesWithoutFault() []localcluster.Node {
 
 // holdFault lets the current fault last, and sometimes overlaps it with a second.
 func (i *injector) holdFault(ctx context.Context) error {
-	sleep(i.deadline, i.drawDuration(maxFaultDuration))
+	_ = wait.Sleep(i.deadline, i.drawDuration(maxFaultDuration))
 	if len(i.faultyNodeIDs) > 1 || i.random.IntN(3) > 0 {
 		return nil
 	}

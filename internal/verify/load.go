@@ -10,6 +10,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/history"
+	"github.com/handoffdb/handoffdb/internal/wait"
 )
 
 const (
@@ -85,7 +86,7 @@ func (r *run) switchLeaders(ctx context.Context, config history.Config) {
 		if r.switchLeader(ctx, keys[random.IntN(len(keys))], random.Uint64()) {
 			r.result.SwitchCount++
 		}
-		sleep(ctx, time.Duration(random.Int64N(int64(maxSwitchInterval))))
+		_ = wait.Sleep(ctx, time.Duration(random.Int64N(int64(maxSwitchInterval))))
 	}
 }
 

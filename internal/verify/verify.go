@@ -18,6 +18,7 @@ import (
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/history"
+	"github.com/handoffdb/handoffdb/internal/wait"
 )
 
 const (
@@ -164,24 +165,7 @@ func deleteKeys(ctx context.Context, config client.Config, prefixes []string) er
 
 // waitUntil repeats check until it succeeds, for at most recoveryTimeout.
 func waitUntil(ctx context.Context, check func() error) error {
-	for deadline := time.Now().Add(recoveryTimeout); ; {
-		err := check()
-		switch {
-		case err == nil:
-			return nil
-		case ctx.Err() != nil:
-			return context.Cause(ctx)
-		case time.Now().After(deadline):
-			return fmt.Errorf("after %v without faults, %w", recoveryTimeout, err)
-		}
-		sleep(ctx, pollInterval)
-	}
-}
-
-// sleep returns early if ctx ends.
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
+	ctx, cancel := context.WithTimeoutCause(ctx, recoveryTimeout, fmt.Errorf("after %v without faults", recoveryTimeout))
+	defer cancel()
+	return wait.Until(ctx, pollInterval, check)
 }
