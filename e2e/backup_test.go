@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	bookAccountCount = 5000
-	openingBalance   = 100
+	backupAccountCount = 5000
+	openingBalance     = 100
 	// restoreMarker is the key that exists during a restore.
 	restoreMarker = "\xff\xffhandoffdb/restore"
 )
@@ -23,31 +23,31 @@ const (
 // getAccountKey alternates between the two partitions.
 func getAccountKey(index int) string { return fmt.Sprintf("%c/%05d", "az"[index%2], index) }
 
-// requireBalancedBook checks the total, and that each payment has its ledger row.
-func (c *testCluster) requireBalancedBook(book rows) (paymentCount int) {
+// requireBalancedAccounts checks the total, and that each payment has its ledger row.
+func (c *testCluster) requireBalancedAccounts(data rows) (paymentCount int) {
 	c.t.Helper()
 	total, paidTotal := 0, 0
-	for index := range bookAccountCount {
-		balance, err := strconv.Atoi(book[getAccountKey(index)])
+	for index := range backupAccountCount {
+		balance, err := strconv.Atoi(data[getAccountKey(index)])
 		c.requireSuccess(err)
 		total, paidTotal = total+balance, paidTotal+max(openingBalance-balance, 0)
 	}
-	paymentCount = len(book) - bookAccountCount
-	if total != bookAccountCount*openingBalance || paidTotal != paymentCount {
-		c.t.Fatalf("balances sum to %d after debits of %d, expected %d after %d", total, paidTotal, bookAccountCount*openingBalance, paymentCount)
+	paymentCount = len(data) - backupAccountCount
+	if total != backupAccountCount*openingBalance || paidTotal != paymentCount {
+		c.t.Fatalf("balances sum to %d after debits of %d, expected %d after %d", total, paidTotal, backupAccountCount*openingBalance, paymentCount)
 	}
 	return paymentCount
 }
 
-// startPayments opens the book, and pays 1 from a-accounts to z-accounts. Each worker
+// startPayments creates the accounts, and pays 1 from a-accounts to z-accounts. Each worker
 // has its own accounts and never reruns, so any abort fails the test.
 func (c *testCluster) startPayments() *load {
 	const workerCount = 8
-	book := rows{}
-	for index := range bookAccountCount {
-		book[getAccountKey(index)] = strconv.Itoa(openingBalance)
+	data := rows{}
+	for index := range backupAccountCount {
+		data[getAccountKey(index)] = strconv.Itoa(openingBalance)
 	}
-	c.commitRows(book)
+	c.commitRows(data)
 	var sequence atomic.Int64
 	return c.startLoad(workerCount, func(name string) error {
 		worker, _, _ := strings.Cut(name, ".")
@@ -55,7 +55,7 @@ func (c *testCluster) startPayments() *load {
 		if err != nil {
 			return err
 		}
-		index := 2 * (workerIndex + workerCount*(int(sequence.Add(1))%(bookAccountCount/2/workerCount)))
+		index := 2 * (workerIndex + workerCount*(int(sequence.Add(1))%(backupAccountCount/2/workerCount)))
 		payer, payee := []byte(getAccountKey(index)), []byte(getAccountKey(index+1))
 		txn := c.store.Begin()
 		defer txn.Rollback()
@@ -64,15 +64,6 @@ func (c *testCluster) startPayments() *load {
 		}
 		return txn.Commit(c.ctx, client.Add(payer, -1), client.Add(payee, 1), client.Insert([]byte("ledger/"+name), payee))
 	})
-}
-
-func (c *testCluster) requireCommandFailure(expected string, arguments ...string) {
-	c.t.Helper()
-	command := c.newCommand(arguments...)
-	command.Stderr = nil
-	if output, err := command.CombinedOutput(); err == nil || !strings.Contains(string(output), expected) {
-		c.t.Fatalf("handoffdb %q printed %q and ended with %v, expected a failure with %q", arguments, output, err, expected)
-	}
 }
 
 func TestSnapshotsAndBackupSumExactlyUnderPaymentsAndSwitches(t *testing.T) {
@@ -88,7 +79,7 @@ func TestSnapshotsAndBackupSumExactlyUnderPaymentsAndSwitches(t *testing.T) {
 	for range 5 {
 		payments.waitForSteps(20)
 		switches.waitForSteps(2)
-		source.requireBalancedBook(source.scanAll())
+		source.requireBalancedAccounts(source.scanAll())
 	}
 	directory := filepath.Join(t.TempDir(), "backup")
 	acknowledgedCount := int(payments.successCount.Load())
@@ -98,7 +89,7 @@ func TestSnapshotsAndBackupSumExactlyUnderPaymentsAndSwitches(t *testing.T) {
 
 	target := startOtherCluster(t)
 	target.runCommand("backup", "restore", directory)
-	if paymentCount := target.requireBalancedBook(target.scanAll()); paymentCount < acknowledgedCount {
+	if paymentCount := target.requireBalancedAccounts(target.scanAll()); paymentCount < acknowledgedCount {
 		t.Errorf("backup has %d payments, expected at least the %d acknowledged before it", paymentCount, acknowledgedCount)
 	}
 	if route, err := target.admin.LocateKey(target.ctx, []byte("zoe")); string(route.GetPartition().GetStart()) != "z/02500" {

@@ -58,17 +58,23 @@ func startOtherCluster(t *testing.T) *testCluster {
 	var err error
 	c.Cluster, c.mesh, err = linkproxy.StartCluster(ctx, options)
 	c.requireSuccess(err)
-	t.Cleanup(c.stopAndCheckLogs)
-	c.admin, err = admin.Connect(ctx, c.GetClientConfig())
-	c.requireSuccess(err)
-	t.Cleanup(func() { c.admin.Close() })
-	c.store = c.connect(false)
+	t.Cleanup(func() { c.mesh.Close() })
+	c.attachToCluster()
 	c.switchLeaders(1)
 	return c
 }
 
+// attachToCluster connects to the started cluster, and stops it when the test ends.
+func (c *testCluster) attachToCluster() {
+	c.t.Cleanup(c.stopAndCheckLogs)
+	var err error
+	c.admin, err = admin.Connect(c.ctx, c.GetClientConfig())
+	c.requireSuccess(err)
+	c.t.Cleanup(func() { c.admin.Close() })
+	c.store = c.connect(false)
+}
+
 func (c *testCluster) stopAndCheckLogs() {
-	defer c.mesh.Close()
 	for _, err := range []error{c.Stop(), verify.CheckLogs(c.Cluster)} {
 		if err != nil {
 			c.t.Error(err)

@@ -39,6 +39,16 @@ func (c *testCluster) runCommand(arguments ...string) string {
 	return string(output)
 }
 
+// requireCommandFailure runs a command that must fail with a message that contains expected.
+func (c *testCluster) requireCommandFailure(expected string, arguments ...string) {
+	c.t.Helper()
+	command := c.newCommand(arguments...)
+	command.Stderr = nil
+	if output, err := command.CombinedOutput(); err == nil || !strings.Contains(string(output), expected) {
+		c.t.Fatalf("handoffdb %q printed %q and ended with %v, expected a failure with %q", arguments, output, err, expected)
+	}
+}
+
 func runJSONCommand[T any](c *testCluster, arguments ...string) (result T) {
 	c.t.Helper()
 	c.requireSuccess(json.Unmarshal([]byte(c.runCommand(append(arguments, "--output", "json")...)), &result))

@@ -10,9 +10,7 @@ import (
 	"testing"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/bench"
-	"github.com/handoffdb/handoffdb/internal/linkproxy"
 	"github.com/handoffdb/handoffdb/internal/localcluster"
 	"github.com/handoffdb/handoffdb/internal/testbinary"
 	"github.com/handoffdb/handoffdb/internal/workload"
@@ -49,15 +47,9 @@ func startLoadedCluster(t *testing.T, options localcluster.Options) *loadedClust
 	t.Cleanup(cancel)
 	c := &loadedCluster{testCluster: &testCluster{t: t, ctx: ctx}}
 	var err error
-	c.mesh, err = linkproxy.Start(nil)
-	c.requireSuccess(err)
 	c.Cluster, err = localcluster.Start(ctx, options)
 	c.requireSuccess(err)
-	t.Cleanup(c.stopAndCheckLogs)
-	c.admin, err = admin.Connect(ctx, c.GetClientConfig())
-	c.requireSuccess(err)
-	t.Cleanup(func() { c.admin.Close() })
-	c.store = c.connect(false)
+	c.attachToCluster()
 	c.startPayments(workload.NewLayout(prefixes, accountCount))
 	return c
 }
@@ -132,18 +124,6 @@ func (c *loadedCluster) waitForReplicas(excludedIDs ...uint64) {
 		}
 		return true
 	})
-}
-
-// requireRefusal runs a command that must fail with a message that contains expected.
-func (c *loadedCluster) requireRefusal(expected string, arguments ...string) {
-	c.t.Helper()
-	command := c.newCommand(arguments...)
-	command.Stderr = nil
-	output, err := command.CombinedOutput()
-	c.requireErrorText(fmt.Errorf("%w: %s", err, output), expected)
-	if err == nil {
-		c.t.Fatalf("handoffdb %v succeeded, expected a refusal", arguments)
-	}
 }
 
 func (c *loadedCluster) requireErrorText(err error, expected string) {

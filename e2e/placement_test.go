@@ -70,8 +70,8 @@ func TestOpenTransactionSurvivesSplitAndDecommissionOfItsLeader(t *testing.T) {
 	c := startLoadedCluster(t, localcluster.Options{})
 	leaderID := c.locatePartition(2).LeaderId
 	leader := fmt.Sprint(leaderID)
-	c.requireRefusal("nowhere to go", "node", "decommission", leader)
-	c.requireRefusal("not a member", "node", "decommission", "9")
+	c.requireCommandFailure("nowhere to go", "node", "decommission", leader)
+	c.requireCommandFailure("not a member", "node", "decommission", "9")
 	c.addNode()
 	txn := c.startTxnProcess()
 	txn.requireStatements("put p2/!before 1", "put p2/~after 2")
@@ -124,7 +124,7 @@ func TestWipedNodesRejoinWithSameArguments(t *testing.T) {
 func TestDeadNodeIsReplacedWithinItsZone(t *testing.T) {
 	c := startLoadedCluster(t, localcluster.Options{Zones: []string{"east", "west", "north"}, ServerArguments: []string{"--replace-after=2s"}})
 	otherZoneID := c.addNode("--zone=west")
-	c.requireRefusal(`add a node in zone "east"`, "node", "decommission", "1")
+	c.requireCommandFailure(`add a node in zone "east"`, "node", "decommission", "1")
 	c.addNode("--zone=east")
 	c.requireSuccess(c.Kill(1))
 	c.waitForReplicas(1, otherZoneID)
@@ -135,7 +135,7 @@ func TestMoveLargePartition(t *testing.T) {
 	c := startLoadedCluster(t, localcluster.Options{})
 	c.putRandomRows("p1/large/", *moveMegabytes)
 	leader, destination := fmt.Sprint(c.locatePartition(1).LeaderId), fmt.Sprint(c.addNode())
-	c.requireRefusal("not a member", "partition", "move", "1", "--from", leader, "--to", "9")
+	c.requireCommandFailure("not a member", "partition", "move", "1", "--from", leader, "--to", "9")
 	startTime := time.Now()
 	c.runCommand("partition", "move", "1", "--from", leader, "--to", destination)
 	t.Logf("moved %d MB in %v", *moveMegabytes, time.Since(startTime))
@@ -228,7 +228,7 @@ func TestPaymentsSwitchesAndFailoversNeedNoMetadataGroup(t *testing.T) {
 	}
 	c.requireSuccess(c.Kill(1))
 	c.requireSuccess(c.Kill(2))
-	c.requireRefusal("metadata group", "partition", "split", "p3/5", "--timeout", "500ms")
+	c.requireCommandFailure("metadata group", "partition", "split", "p3/5", "--timeout", "500ms")
 
 	txn := c.startTxnProcess()
 	txn.requireStatements("put p1/~open 1")
