@@ -52,7 +52,7 @@ func Create(ctx context.Context, database *client.Client, routes []*api.Route, o
 	})
 	if err == nil {
 		// This also syncs the directory, so the manifest cannot outlast a data file.
-		err = splitkeys.WriteFile(filepath.Join(options.Directory, SplitKeysFile), splitKeys)
+		err = splitkeys.WriteFile(filepath.Join(options.Directory, splitKeysFile), splitKeys)
 	}
 	if err == nil {
 		err = m.write(options.Directory)

@@ -22,8 +22,8 @@ import (
 const (
 	formatVersion = 1
 	manifestFile  = "manifest.json"
-	// SplitKeysFile repeats the manifest's split keys for --split-keys-file.
-	SplitKeysFile = "split-keys.txt"
+	// splitKeysFile repeats the manifest's split keys for --split-keys-file.
+	splitKeysFile = "split-keys.txt"
 )
 
 // ErrDamaged reports a backup whose files differ from what was written.

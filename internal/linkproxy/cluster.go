@@ -35,7 +35,7 @@ func StartExtensibleCluster(ctx context.Context, options localcluster.Options, s
 		if meshErr != nil {
 			return nil
 		}
-		return mesh.GetServerArguments(id)
+		return mesh.getServerArguments(id)
 	}
 	cluster, err := localcluster.Start(ctx, options)
 	if err != nil {
@@ -56,7 +56,7 @@ func (m *Mesh) AddNode(ctx context.Context, cluster *localcluster.Cluster) error
 	if !slices.Contains(m.nodeIDs, nodeID) {
 		return fmt.Errorf("the mesh has no proxies for node %d", nodeID)
 	}
-	node, err := cluster.AddNode(ctx, m.GetServerArguments(nodeID)...)
+	node, err := cluster.AddNode(ctx, m.getServerArguments(nodeID)...)
 	for _, peerID := range m.listPeers(nodeID) {
 		m.proxies[link{peerID, nodeID}].setTarget(node.Address)
 	}

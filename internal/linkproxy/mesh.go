@@ -49,8 +49,8 @@ func (m *Mesh) listPeers(nodeID uint64) []uint64 {
 	return slices.DeleteFunc(slices.Clone(m.nodeIDs), func(id uint64) bool { return id == nodeID })
 }
 
-// GetServerArguments returns the flags that make a node dial through the mesh.
-func (m *Mesh) GetServerArguments(nodeID uint64) []string {
+// getServerArguments returns the flags that make a node dial through the mesh.
+func (m *Mesh) getServerArguments(nodeID uint64) []string {
 	var arguments []string
 	for _, peerID := range m.listPeers(nodeID) {
 		arguments = append(arguments, fmt.Sprintf("--peer-address=%d=%s", peerID, m.proxies[link{nodeID, peerID}].listener.Addr()))

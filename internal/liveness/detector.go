@@ -154,14 +154,6 @@ func (d *Detector) HandleDisconnect(nodeID uint64, now time.Duration) {
 	}
 }
 
-// GetLastPing returns the newest ping from nodeID, or nil.
-func (d *Detector) GetLastPing(nodeID uint64) *api.Ping {
-	if peer := d.peers[nodeID]; peer != nil {
-		return peer.last
-	}
-	return nil
-}
-
 func (d *Detector) evaluate(peer *peerState, now time.Duration) Peer {
 	result := Peer{
 		Incarnation: peer.last.GetIncarnation(), IsReachable: peer.isReachable,

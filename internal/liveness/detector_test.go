@@ -83,7 +83,7 @@ func TestOwnPauseIsNotCountedAsPeerSilence(t *testing.T) {
 func TestDisconnectIgnoresEchoesOfEarlierPings(t *testing.T) {
 	p := newPair(t)
 	p.detectors[1].HandleDisconnect(2, p.now)
-	p.detectors[1].HandlePing(2, p.detectors[1].GetLastPing(2), p.now)
+	p.detectors[1].HandlePing(2, p.detectors[1].peers[2].last, p.now)
 	p.requirePeer(1, Peer{Incarnation: 200})
 	p.startNode(2, 201)
 	p.advanceTime(PingInterval)

@@ -23,8 +23,8 @@ func (p Peer) AcceptsLeaders() bool { return p.IsHealthy() && !p.IsDraining }
 // View maps node IDs, this node's included, to their state. It is immutable.
 type View map[uint64]Peer
 
-// HasMajority reports whether more than half of nodeIDs satisfy predicate.
-func (v View) HasMajority(nodeIDs []uint64, predicate func(Peer) bool) bool {
+// hasMajority reports whether more than half of nodeIDs satisfy predicate.
+func (v View) hasMajority(nodeIDs []uint64, predicate func(Peer) bool) bool {
 	count := 0
 	for _, id := range nodeIDs {
 		if predicate(v[id]) {
@@ -36,5 +36,5 @@ func (v View) HasMajority(nodeIDs []uint64, predicate func(Peer) bool) bool {
 
 // CanReachMajority reports whether more than half of nodeIDs are reachable.
 func (v View) CanReachMajority(nodeIDs []uint64) bool {
-	return v.HasMajority(nodeIDs, func(peer Peer) bool { return peer.IsReachable })
+	return v.hasMajority(nodeIDs, func(peer Peer) bool { return peer.IsReachable })
 }

@@ -29,7 +29,7 @@ func StartDecommission(ctx context.Context, cluster *admin.Admin, nodeID uint64)
 		if err != nil {
 			return err
 		}
-		if err := CheckDecommission(newTracker(DefaultSettings()).buildState(observed), nodeID); err != nil {
+		if err := checkDecommission(newTracker(DefaultSettings()).buildState(observed), nodeID); err != nil {
 			return fmt.Errorf("node %d cannot be decommissioned: %w", nodeID, err)
 		}
 		return nil

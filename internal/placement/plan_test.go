@@ -36,7 +36,7 @@ func TestPlanReachesStableStateWithinConstraints(t *testing.T) {
 			case "decommission":
 				if n.isActive() {
 					n.State = decommissioning
-					if isDecommissioned = CheckDecommission(m.State, n.ID) == nil; !isDecommissioned {
+					if isDecommissioned = checkDecommission(m.State, n.ID) == nil; !isDecommissioned {
 						n.State = api.MemberState_MEMBER_STATE_ACTIVE
 					}
 				}
@@ -222,7 +222,7 @@ func TestCheckDecommissionNamesReason(t *testing.T) {
 			m := newModel(t, 3, 3, 2)
 			m.getNode(1).State = decommissioning
 			testCase.change(m)
-			if actual := fmt.Sprint(CheckDecommission(m.State, 1)); !strings.Contains(actual, testCase.expected) {
+			if actual := fmt.Sprint(checkDecommission(m.State, 1)); !strings.Contains(actual, testCase.expected) {
 				t.Errorf("result is %q, expected it to contain %q", actual, testCase.expected)
 			}
 		})

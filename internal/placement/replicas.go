@@ -260,9 +260,9 @@ func (p *planner) selectPartition(set *copyset, from *node) (selected *partition
 	return selected
 }
 
-// CheckDecommission returns an error unless every replica on nodeID, which state
+// checkDecommission returns an error unless every replica on nodeID, which state
 // marks as decommissioning, has a destination that keeps its partition's zones apart.
-func CheckDecommission(state State, nodeID uint64) error {
+func checkDecommission(state State, nodeID uint64) error {
 	p := newPlanner(state, Settings{})
 	for _, part := range p.partitions {
 		if !slices.ContainsFunc(part.replicas, func(n *node) bool { return n.ID == nodeID }) {

@@ -7,10 +7,10 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 )
 
-// FormatRequest describes a request in one line, such as
+// formatRequest describes a request in one line, such as
 // "p1/2 statement #3 epoch=7 put(a=1) get(b)": partition 1, range generation 2,
 // sequence number 3. Generation 1 and epoch 0 are omitted.
-func FormatRequest(request *api.Request) string {
+func formatRequest(request *api.Request) string {
 	var line requestLine
 	if request.RangeGeneration > 1 {
 		line.addf("p%d/%d", request.PartitionId, request.RangeGeneration)

@@ -33,7 +33,7 @@ var Endpoints = []string{"n1:1"}
 // Step is one expected request and the node's reaction. Without Response and
 // IsDisconnected, the node is silent.
 type Step struct {
-	// Request is the node, such as "n1", a space and the result of FormatRequest.
+	// Request is the node, such as "n1", a space and the result of formatRequest.
 	Request        string
 	Response       *api.Response
 	IsDisconnected bool
@@ -133,7 +133,7 @@ func (s *Script) takeStep(address string, request *api.Request) Step {
 		s.routeRequestCount++
 		return Step{Response: s.answerRoutes(query), Delay: time.Microsecond}
 	}
-	text := strings.TrimSuffix(address, ":1") + " " + FormatRequest(request)
+	text := strings.TrimSuffix(address, ":1") + " " + formatRequest(request)
 	switch {
 	case len(s.steps) == 0 && s.fallback != nil:
 		return Step{Response: s.fallback(text, request)}
