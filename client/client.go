@@ -103,7 +103,7 @@ func (c *Client) Run(ctx context.Context, body func(*Txn) error, options ...TxnO
 	for attemptCount := 1; ; attemptCount++ {
 		err := txn.runAttempt(ctx, body)
 		if err == nil {
-			c.retryBudget.deposit()
+			c.retryBudget.recordCommit()
 			return nil
 		}
 		if !IsRetryable(txn.err) {
@@ -111,7 +111,7 @@ func (c *Client) Run(ctx context.Context, body func(*Txn) error, options ...TxnO
 		}
 		delay := c.router.GetBackoff(attemptCount)
 		overloaded, isOverloaded := errors.AsType[*OverloadedError](txn.err)
-		if (isOverloaded || errors.Is(txn.err, ErrNoCapacity)) && !c.retryBudget.withdraw() {
+		if (isOverloaded || errors.Is(txn.err, ErrNoCapacity)) && !c.retryBudget.reserveRetry() {
 			return txn.err
 		}
 		if isOverloaded {

@@ -42,13 +42,13 @@ func (t *Txn) Commit(ctx context.Context, operations ...Operation) error {
 		}
 	}
 	t.isCommitting = true
-	reason := t.drive(ctx)
+	reason := t.exchangeWithParticipants(ctx)
 	switch {
 	case reason == nil:
 		t.finishCommitted()
 		return nil
 	case t.isCommitSent && t.outcome == nil:
-		return t.settle(ctx, reason)
+		return t.settleOutcome(ctx, reason)
 	}
 	return t.abort(reason)
 }
@@ -136,18 +136,18 @@ func (t *Txn) handleVote(batch *router.Batch, p *participant, vote *api.Outcome)
 	return nil
 }
 
-// settle asks the home partition for the outcome, after the client gave up on the
+// settleOutcome asks the home partition for the outcome, after the client gave up on the
 // commit for reason.
-func (t *Txn) settle(ctx context.Context, reason error) error {
+func (t *Txn) settleOutcome(ctx context.Context, reason error) error {
 	outcome, err := t.client.queryOutcome(ctx, t.id, true, 0)
 	switch cause := errors.Unwrap(reason); {
 	case err != nil && errors.Is(cause, err):
 		// ctx had already ended, and cause names the partition that did not answer.
-		return t.abandon(cause)
+		return t.endWithUnknownOutcome(cause)
 	case err != nil:
-		return t.abandon(err)
+		return t.endWithUnknownOutcome(err)
 	case !outcome.IsFinal():
-		return t.abandon(ErrOutcomeExpired)
+		return t.endWithUnknownOutcome(ErrOutcomeExpired)
 	}
 	t.outcome = outcome
 	if outcome.IsCommitted() {
@@ -219,10 +219,10 @@ func (c *Client) settleAndRelease(ctx context.Context, id TransactionID, partici
 	return outcome, err
 }
 
-// abandon ends a transaction whose outcome is unknown. A background task settles it,
+// endWithUnknownOutcome ends a transaction whose outcome is unknown. A background task settles it,
 // because a participant that has not prepared would keep its locks until they expire.
 // A detached transaction stays as it is, for its caller to resend the call.
-func (t *Txn) abandon(cause error) error {
+func (t *Txn) endWithUnknownOutcome(cause error) error {
 	c, id, participants := t.client, t.id, t.participants
 	c.counters.unknownOutcomes.Add(1)
 	if !t.isDetached() {

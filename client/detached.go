@@ -57,7 +57,7 @@ func (c *Client) BeginDetached(ctx context.Context, key []byte, previous Token, 
 		t.priority = state.Priority
 	}
 	t.detachedTimeout = c.applyOptions(options).timeout
-	if _, err := t.enlist(ctx, key); err != nil {
+	if _, err := t.ensureParticipant(ctx, key); err != nil {
 		return TransactionID{}, nil, err
 	}
 	token, err := t.encodeToken()
@@ -86,7 +86,7 @@ func (c *Client) ExecuteDetached(ctx context.Context, token Token, statement *ap
 		}
 	}
 	if _, isOverloaded := errors.AsType[*OverloadedError](err); !isOverloaded {
-		if err = t.settle(ctx, err); err == nil {
+		if err = t.settleOutcome(ctx, err); err == nil {
 			err = ErrCommitted
 		}
 	}
@@ -126,7 +126,7 @@ func (t *Txn) executeDetached(ctx context.Context, statement *api.Statement) (*a
 		return nil, err
 	}
 	for _, mutation := range statement.Mutations {
-		p, err := t.enlist(ctx, mutation.Key)
+		p, err := t.ensureParticipant(ctx, mutation.Key)
 		if err != nil {
 			return nil, err
 		}
@@ -134,7 +134,7 @@ func (t *Txn) executeDetached(ctx context.Context, statement *api.Statement) (*a
 	}
 	values := make([]Value, len(statement.Keys))
 	for index, read := range statement.Keys {
-		p, err := t.enlist(ctx, read.Key)
+		p, err := t.ensureParticipant(ctx, read.Key)
 		if err != nil {
 			return nil, err
 		}
@@ -142,14 +142,14 @@ func (t *Txn) executeDetached(ctx context.Context, statement *api.Statement) (*a
 	}
 	pending := &pendingPage{bounds: statement.Range}
 	if bounds := statement.Range; bounds != nil && api.IsBeforeEnd(bounds.Start, bounds.End) {
-		p, err := t.enlist(ctx, bounds.Start)
+		p, err := t.ensureParticipant(ctx, bounds.Start)
 		if err != nil {
 			return nil, err
 		}
 		p.page = pending
 	}
 	t.participants[0].mustReceiveStatement = true
-	if err := t.drive(ctx); err != nil {
+	if err := t.exchangeWithParticipants(ctx); err != nil {
 		return nil, err
 	}
 	result := &api.ReadResult{Rows: pending.result.rows}
@@ -174,7 +174,7 @@ func (c *Client) CommitDetached(ctx context.Context, token Token, operations ...
 	}
 	t.sequence++
 	if err := t.commitDetached(ctx, operations); err != nil {
-		return t.settle(ctx, err)
+		return t.settleOutcome(ctx, err)
 	}
 	t.finishCommitted()
 	return nil

@@ -16,11 +16,11 @@ import (
 // the request for the buffered writes.
 const maxReadKeyBytes = 1 << 20
 
-// drive exchanges requests with all participants in parallel, until none has
+// exchangeWithParticipants exchanges requests with all participants in parallel, until none has
 // anything to send or the outcome is certain. On the way it follows splits and
 // rebuilds lost contexts. Its error is why the transaction cannot continue; the
 // caller decides whether that makes it aborted.
-func (t *Txn) drive(ctx context.Context) error {
+func (t *Txn) exchangeWithParticipants(ctx context.Context) error {
 	if err := t.client.router.CheckUsable(ctx); err != nil {
 		return t.convertRouterError(err)
 	}

@@ -104,7 +104,7 @@ func (t *Txn) Apply(ctx context.Context, operations ...Operation) error {
 		return err
 	}
 	for _, operation := range operations {
-		if _, err := t.enlist(ctx, operation.getKey()); err != nil {
+		if _, err := t.ensureParticipant(ctx, operation.getKey()); err != nil {
 			return err
 		}
 	}

@@ -77,12 +77,12 @@ func (t *Txn) findParticipant(key []byte) *participant {
 	return nil
 }
 
-// enlist returns the participant of key, which it adds if necessary.
+// ensureParticipant returns the participant of key, which it adds if necessary.
 //
 // An existing participant takes precedence over the route cache. If the cache
 // attributes key to a child of that participant, the child has inherited its
 // context, and must inherit its epoch through splitParticipant.
-func (t *Txn) enlist(ctx context.Context, key []byte) (*participant, error) {
+func (t *Txn) ensureParticipant(ctx context.Context, key []byte) (*participant, error) {
 	if p := t.findParticipant(key); p != nil {
 		return p, nil
 	}

@@ -16,14 +16,14 @@ type retryBudget struct {
 	debt  int
 }
 
-func (b *retryBudget) deposit() {
+func (b *retryBudget) recordCommit() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.debt = max(b.debt-1, 0)
 }
 
-// withdraw reports whether a retry is permitted, and charges for it.
-func (b *retryBudget) withdraw() bool {
+// reserveRetry reports whether a retry is permitted, and charges for it.
+func (b *retryBudget) reserveRetry() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.debt+retryCost > maxRetryDebt {

@@ -17,8 +17,8 @@ func (s *scenario) beginAcrossSplitKey() *Txn {
 	return txn
 }
 
-// teachRoute puts route into the client's cache.
-func (s *scenario) teachRoute(route *api.Route) {
+// cacheRoute puts route into the client's cache.
+func (s *scenario) cacheRoute(route *api.Route) {
 	s.Helper()
 	s.expect("p2 locate", &api.Response{Route: route})
 	_, err := s.client.router.Call(s.ctx, router.NewLocateRequest(2), 0)
@@ -43,7 +43,7 @@ func TestKnownSplitIsFollowedBeforeCommit(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		txn := s.beginAcrossSplitKey()
 		s.putRow(txn, "a", "4")
-		s.teachRoute(s.splitFirstPartition().Error.Route)
+		s.cacheRoute(s.splitFirstPartition().Error.Route)
 		s.expect("p1/2 commit #2 epoch=11 [1 3] put(a=4)", newPrepared(20))
 		s.expect("p3/2 commit #3 epoch=11 [1 3]", newPrepared(30))
 		s.expect("p1 finish committed @30 [1 3]", nil)
@@ -55,16 +55,16 @@ func TestKnownSplitIsFollowedBeforeCommit(t *testing.T) {
 func TestCachedChildOfStaleParticipantInheritsEpoch(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		txn := s.beginAcrossSplitKey()
-		s.teachRoute(platformtest.NewRoute(3, 2, "f", "m"))
+		s.cacheRoute(platformtest.NewRoute(3, 2, "f", "m"))
 		s.expect("p1 statement #2 epoch=11 lock(h)", s.splitFirstPartition())
 		s.expect("p3/2 statement #3 epoch=11 lock(h)", newValues(11, "1"))
 		s.lockKeys(txn, "h", "1")
 	})
 }
 
-func TestStaleParentDoesNotReplaceEnlistedChild(t *testing.T) {
+func TestStaleParentDoesNotReplaceChildParticipant(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.teachRoute(platformtest.NewRoute(3, 2, "f", "m"))
+		s.cacheRoute(platformtest.NewRoute(3, 2, "f", "m"))
 		txn := s.client.Begin()
 		s.expect("p3/2 statement #1 lock(g)", newValues(31, "7"))
 		s.lockKeys(txn, "g", "7")

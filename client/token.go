@@ -115,7 +115,7 @@ func (c *Client) resumeTransaction(ctx context.Context, token Token) (*Txn, erro
 }
 
 // confirmSpan makes the route cache at least as recent as a span from another
-// client's cache. Otherwise enlist could add a participant that overlaps it. The
+// client's cache. Otherwise ensureParticipant could add a participant that overlaps it. The
 // span itself never enters the cache, which all transactions share.
 func (c *Client) confirmSpan(ctx context.Context, span *api.Descriptor) error {
 	isConfirmed := func() bool {

@@ -138,7 +138,7 @@ func (t *Txn) readKeys(ctx context.Context, keys [][]byte, forUpdate bool) ([]Va
 		}
 	}
 	for _, key := range keys {
-		if _, err := t.enlist(ctx, key); err != nil {
+		if _, err := t.ensureParticipant(ctx, key); err != nil {
 			return nil, err
 		}
 	}
@@ -183,7 +183,7 @@ func (t *Txn) readPage(ctx context.Context, bounds *api.RangeRead) (page, error)
 	if t.err != nil {
 		return page{}, t.err
 	}
-	p, err := t.enlist(ctx, bounds.Start)
+	p, err := t.ensureParticipant(ctx, bounds.Start)
 	if err != nil {
 		return page{}, err
 	}
@@ -211,7 +211,7 @@ func (t *Txn) bufferMutation(ctx context.Context, kind api.MutationKind, key, va
 	if err := t.validateAccess(key, value); err != nil {
 		return err
 	}
-	p, err := t.enlist(ctx, key)
+	p, err := t.ensureParticipant(ctx, key)
 	if err != nil {
 		return err
 	}
@@ -241,7 +241,7 @@ func (t *Txn) Flush(ctx context.Context) error {
 // executeStatements completes the participants' pending statements. A failure
 // ends the transaction, because the effect of a statement is then unknown.
 func (t *Txn) executeStatements(ctx context.Context) error {
-	if err := t.drive(ctx); err != nil {
+	if err := t.exchangeWithParticipants(ctx); err != nil {
 		return t.abort(err)
 	}
 	return nil

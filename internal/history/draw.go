@@ -36,7 +36,7 @@ func (w *worker) drawAnySlot(group string) string {
 
 func (w *worker) drawTicket() string {
 	prefix := w.drawPrefix()
-	return formatTicket(prefix, w.allocate(w.ticketCounts, prefix)/attemptsPerTicket)
+	return formatTicket(prefix, w.allocateIndex(w.ticketCounts, prefix)/attemptsPerTicket)
 }
 
 func (w *worker) getCounterNumber(prefix string) int {

@@ -28,7 +28,7 @@ func (a *attempt) runStatements(ctx context.Context, choices []statement) error 
 		if err := drawElement(a.random, choices)(a, ctx); err != nil {
 			return err
 		}
-		if err := a.think(ctx); err != nil {
+		if err := a.simulateThinkTime(ctx); err != nil {
 			return err
 		}
 	}
@@ -182,7 +182,7 @@ func (a *attempt) buildSlotWrite(key string) client.Operation {
 
 func (a *attempt) buildAdd() []client.Operation {
 	prefix := a.drawPrefix()
-	number := a.allocate(a.addCounts, prefix)
+	number := a.allocateIndex(a.addCounts, prefix)
 	key, amount := formatCounter(prefix, number/addsPerCounter), int64(creditUnit+1<<(2*(number%addsPerCounter)))
 	switch floor := int64(-creditUnit / 2); {
 	case !a.isUnused(key):

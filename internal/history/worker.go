@@ -224,8 +224,8 @@ func (w *worker) scanAllWithLocks(ctx context.Context) error {
 	return a.end(a.txn.Commit(ctx))
 }
 
-// think sometimes pauses, so that the transaction spans a switch or a fault.
-func (w *worker) think(ctx context.Context) error {
+// simulateThinkTime sometimes pauses, so that the transaction spans a switch or a fault.
+func (w *worker) simulateThinkTime(ctx context.Context) error {
 	if !w.drawChance(30) {
 		return nil
 	}

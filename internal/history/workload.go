@@ -70,18 +70,18 @@ func (w *Workload) Finish(ctx context.Context, store *client.Client) error {
 	for _, worker := range w.workers {
 		worker.store = store
 		for len(worker.unsettled) > 0 {
-			if err := retry(ctx, func() error { return worker.settleOldest(ctx) }); err != nil {
+			if err := retryStep(ctx, func() error { return worker.settleOldest(ctx) }); err != nil {
 				return fmt.Errorf("settle %s: %w", worker.unsettled[0].record, err)
 			}
 		}
 	}
 	worker := w.workers[0]
 	for _, prefix := range w.config.Prefixes {
-		if err := retry(ctx, func() error { return worker.runScan(ctx, prefix, prefix+rangeEnd, noRowLimit) }); err != nil {
+		if err := retryStep(ctx, func() error { return worker.runScan(ctx, prefix, prefix+rangeEnd, noRowLimit) }); err != nil {
 			return fmt.Errorf("final scan of %q: %w", prefix, err)
 		}
 	}
-	if err := retry(ctx, func() error { return worker.scanAllWithLocks(ctx) }); err != nil {
+	if err := retryStep(ctx, func() error { return worker.scanAllWithLocks(ctx) }); err != nil {
 		return fmt.Errorf("final transaction: %w", err)
 	}
 	return nil
@@ -92,8 +92,8 @@ func (w *Workload) GetHistory() *History { return &w.history }
 
 func (w *Workload) getTick() Tick { return Tick(w.tick.Add(1)) }
 
-// allocate returns the next number of prefix in counts.
-func (w *Workload) allocate(counts map[string]int, prefix string) int {
+// allocateIndex returns the next number of prefix in counts.
+func (w *Workload) allocateIndex(counts map[string]int, prefix string) int {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	counts[prefix]++
@@ -118,8 +118,8 @@ func withTimeout(parent context.Context, timeout time.Duration) (context.Context
 	return ctx, cancel
 }
 
-// retry repeats step until it succeeds or ctx ends, and returns its last result.
-func retry(ctx context.Context, step func() error) error {
+// retryStep repeats step until it succeeds or ctx ends, and returns its last result.
+func retryStep(ctx context.Context, step func() error) error {
 	for {
 		if err := step(); err == nil || platform.FromContext(ctx).Sleep(ctx, retryInterval) != nil {
 			return err

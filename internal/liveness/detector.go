@@ -144,7 +144,7 @@ func (d *Detector) HandlePing(nodeID uint64, ping *api.Ping, now time.Duration) 
 	if isAfterSilence || peer.isReachable && !wasReachable {
 		d.sendPing(nodeID, now)
 	}
-	return d.evaluate(peer, now) != d.view[nodeID]
+	return d.evaluatePeer(peer, now) != d.view[nodeID]
 }
 
 // HandleDisconnect makes a peer unreachable until it echoes a later ping.
@@ -154,7 +154,7 @@ func (d *Detector) HandleDisconnect(nodeID uint64, now time.Duration) {
 	}
 }
 
-func (d *Detector) evaluate(peer *peerState, now time.Duration) Peer {
+func (d *Detector) evaluatePeer(peer *peerState, now time.Duration) Peer {
 	result := Peer{
 		Incarnation: peer.last.GetIncarnation(), IsReachable: peer.isReachable,
 		IsStalled: peer.last.GetStalled(), IsDraining: peer.last.GetDraining(),
@@ -171,7 +171,7 @@ func (d *Detector) UpdateView(now time.Duration) (view View, isChanged bool) {
 	view = make(View, len(d.peers)+1)
 	view[d.nodeID] = d.Self
 	for id, peer := range d.peers {
-		view[id] = d.evaluate(peer, now)
+		view[id] = d.evaluatePeer(peer, now)
 	}
 	isChanged = !maps.Equal(view, d.view)
 	d.view = view

@@ -96,13 +96,13 @@ func Load(directory string) (*Cluster, error) {
 			return nil, fmt.Errorf("%s: nodes[%d] lacks one of id, address, data_dir and argv", path, index)
 		}
 	}
-	c.relocate(directory)
+	c.relocatePaths(directory)
 	return c, c.loadCredentials()
 }
 
-// relocate adapts the paths of a cluster that was moved or copied, which would
+// relocatePaths adapts the paths of a cluster that was moved or copied, which would
 // otherwise act on the original's nodes.
-func (c *Cluster) relocate(directory string) {
+func (c *Cluster) relocatePaths(directory string) {
 	previous := c.Directory
 	c.Directory = directory
 	if previous == "" {

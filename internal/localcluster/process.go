@@ -39,8 +39,8 @@ func (c *child) kill() {
 	<-c.exited
 }
 
-// spawn starts a node, and calls onExit with its last output when it ends.
-func (c *Cluster) spawn(node *Node, onExit func(error)) (*child, error) {
+// spawnNode starts a node, and calls onExit with its last output when it ends.
+func (c *Cluster) spawnNode(node *Node, onExit func(error)) (*child, error) {
 	logPath := c.GetLogPath(node.ID)
 	output, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
@@ -125,7 +125,7 @@ func (c *Cluster) Restart(id uint64) error {
 func (c *Cluster) startNode(ctx context.Context, node *Node) error {
 	ctx, cancel := newStartContext(ctx)
 	defer cancel(nil)
-	started, err := c.spawn(node, cancel)
+	started, err := c.spawnNode(node, cancel)
 	if err != nil {
 		return err
 	}

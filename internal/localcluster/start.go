@@ -52,7 +52,7 @@ type Options struct {
 // the nodes that are not running, and returns once every partition has a leader.
 // ctx bounds only the start.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
-	if err := options.complete(); err != nil {
+	if err := options.applyDefaults(); err != nil {
 		return nil, err
 	}
 	lock, err := lockDirectory(options.Directory)
@@ -63,7 +63,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 
 	c, err := Load(options.Directory)
 	if errors.Is(err, ErrNotFound) {
-		return create(ctx, options)
+		return createCluster(ctx, options)
 	} else if err != nil {
 		return nil, err
 	}
@@ -80,8 +80,8 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	return c, nil
 }
 
-// complete checks the options and fills in defaults.
-func (o *Options) complete() (err error) {
+// applyDefaults checks the options and fills in defaults.
+func (o *Options) applyDefaults() (err error) {
 	if o.Directory == "" {
 		return errors.New("cluster directory is empty")
 	}
@@ -124,9 +124,9 @@ func lockDirectory(directory string) (*os.File, error) {
 	return lock, nil
 }
 
-// create founds a cluster. After a failure it leaves only the logs, so that the
+// createCluster founds a cluster. After a failure it leaves only the logs, so that the
 // next Start does not reopen a cluster with the arguments that failed.
-func create(ctx context.Context, options Options) (*Cluster, error) {
+func createCluster(ctx context.Context, options Options) (*Cluster, error) {
 	c := &Cluster{ID: strings.ToLower(rand.Text()), Directory: options.Directory, TLS: options.TLS, isDetached: options.Detach}
 	paths := []string{filepath.Join(c.Directory, manifestFile), filepath.Join(c.Directory, splitKeysFile)}
 	if c.TLS {
@@ -247,7 +247,7 @@ func (c *Cluster) startNodes(ctx context.Context) (err error) {
 		} else if node.PID != 0 || node.IsRemoved {
 			continue
 		}
-		started, err := c.spawn(node, cancel)
+		started, err := c.spawnNode(node, cancel)
 		if err != nil {
 			return err
 		}

@@ -176,7 +176,7 @@ func (n *Node) handleDirectoryUpdate(nodeID uint64, update *api.DirectoryUpdate)
 		n.replicas.ObserveDescriptor(partition)
 	}
 	if len(update.Nodes) > 0 {
-		n.reviewMembership(0)
+		n.applyMembership(0)
 	}
 	cursor := n.gossip.cursors[nodeID]
 	if cursor == nil || cursor.incarnation != update.Incarnation || cursor.version < update.FirstVersion || cursor.version >= update.LastVersion {

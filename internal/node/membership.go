@@ -37,8 +37,8 @@ func (n *Node) checkMembership() error {
 	return n.config.GetFormats().CheckVersion(n.id, n.directory.GetFormatVersion())
 }
 
-// reviewMembership acts on changed node entries.
-func (n *Node) reviewMembership(formatVersion uint32) {
+// applyMembership acts on changed node entries.
+func (n *Node) applyMembership(formatVersion uint32) {
 	n.publishSelf(formatVersion)
 	err := n.checkMembership()
 	if err == nil || !n.exclusion.CompareAndSwap(nil, &err) {
@@ -106,7 +106,7 @@ func (n *Node) handleAnnounce(announce *api.Announce, respond func(*api.Response
 	for _, id := range announce.RemovedNodeIds {
 		n.directory.AddNode(api.NewRemovedNode(id, n.directory.GetFormatVersion()))
 	}
-	n.reviewMembership(announce.FormatVersion)
+	n.applyMembership(announce.FormatVersion)
 	n.saveDirectory()
 	n.Runtime.Go(func() {
 		n.Engine.Flush()

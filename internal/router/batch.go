@@ -151,7 +151,7 @@ func (b *Batch) Start(call *Call) {
 	now := b.router.platform.GetMonotonicTime()
 	if call.Shedding != ShedNever && !call.partition.admission.acquire(now) {
 		b.router.overloadCount.Add(1)
-		b.complete(call, nil, errTooManyCalls)
+		b.completeCall(call, nil, errTooManyCalls)
 		return
 	}
 	b.sendToNextNode(call, now)
@@ -166,7 +166,7 @@ func (b *Batch) Wait(ctx context.Context) (*Call, error) {
 		}
 		now := b.router.platform.GetMonotonicTime()
 		if now >= b.timerTime {
-			b.reviewCalls(now)
+			b.checkCalls(now)
 		} else if delivery, ok := b.mailbox.Receive(ctx, b.timerTime-now); ok {
 			b.handleDelivery(delivery)
 		} else {
@@ -182,7 +182,7 @@ func (c *Call) describeFailure(err error) error {
 	return describeFailure(fmt.Sprintf("partition %d", c.Request.PartitionId), err, c.lastFailure)
 }
 
-func (b *Batch) complete(call *Call, response *api.Response, err error) {
+func (b *Batch) completeCall(call *Call, response *api.Response, err error) {
 	b.remove(call)
 	call.Response, call.Err = response, err
 	b.completed = append(b.completed, call)
@@ -254,8 +254,8 @@ func (b *Batch) watchLeader(call *Call) {
 	}
 }
 
-// reviewCalls handles expired timers and leader changes.
-func (b *Batch) reviewCalls(now time.Duration) {
+// checkCalls handles expired timers and leader changes.
+func (b *Batch) checkCalls(now time.Duration) {
 	b.timerTime = math.MaxInt64
 	// Completing a call moves the last one, so iterate backwards.
 	for index := len(b.calls) - 1; index >= 0; index-- {
@@ -263,11 +263,11 @@ func (b *Batch) reviewCalls(now time.Duration) {
 		route := call.partition.route.Load()
 		switch {
 		case call.Deadline != 0 && now >= call.Deadline:
-			b.complete(call, nil, call.describeFailure(ErrDeadline))
+			b.completeCall(call, nil, call.describeFailure(ErrDeadline))
 		case route.Partition == nil && call.failureCount >= maxUnknownAttempts:
-			b.complete(call, nil, fmt.Errorf("partition %d: %w", call.Request.PartitionId, errUnknownReplica))
+			b.completeCall(call, nil, fmt.Errorf("partition %d: %w", call.Request.PartitionId, errUnknownReplica))
 		case call.isAwaiting:
-			b.reviewSilentCall(call, route, now)
+			b.checkUnansweredCall(call, route, now)
 		case call.hasLaterLeader(route), now >= call.timerTime && !call.isOverloaded:
 			b.sendToNextNode(call, now)
 		case now >= call.timerTime:
@@ -278,9 +278,9 @@ func (b *Batch) reviewCalls(now time.Duration) {
 	}
 }
 
-// reviewSilentCall handles a call whose latest copy is unanswered. The request
+// checkUnansweredCall handles a call whose latest copy is unanswered. The request
 // may be waiting for a lock, or its node may be paused or cut off.
-func (b *Batch) reviewSilentCall(call *Call, route *api.Route, now time.Duration) {
+func (b *Batch) checkUnansweredCall(call *Call, route *api.Route, now time.Duration) {
 	isAtLeader := call.nodeID == route.LeaderId
 	if isAtLeader {
 		call.route = route
@@ -349,7 +349,7 @@ func (b *Batch) handleDelivery(delivery platform.Delivery) {
 		if record.nodeID != call.route.LeaderId && (delivery.Tag == call.lastTag || call.route.LeaderId == 0) {
 			b.router.cache.confirmLeader(call.partition, call.route, record.nodeID)
 		}
-		b.complete(call, delivery.Response, nil)
+		b.completeCall(call, delivery.Response, nil)
 	} else if delivery.Tag == call.lastTag && call.isAwaiting {
 		b.handleFailure(call, err)
 	} else if call.hasNewLeader(call.partition.route.Load()) {
@@ -378,7 +378,7 @@ func (b *Batch) handleFailure(call *Call, err error) {
 	case responseErr.Code == api.ErrorCode_ERROR_CODE_RANGE_CHANGED && route.Partition.GetRangeGeneration() <= call.Request.RangeGeneration:
 		b.refreshDescriptor(call, now)
 	default:
-		b.complete(call, nil, err)
+		b.completeCall(call, nil, err)
 		return
 	}
 	b.recordFailure(call, route, now)
@@ -396,7 +396,7 @@ func (b *Batch) handleOverload(call *Call, err *ResponseError, now time.Duration
 	b.router.overloadCount.Add(1)
 	if call.Shedding == ShedAlways || call.Shedding == ShedUnexecuted && !call.IsResent() {
 		call.partition.admission.recordOverload(now)
-		b.complete(call, nil, err)
+		b.completeCall(call, nil, err)
 		return
 	}
 	call.failureCount++

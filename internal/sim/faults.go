@@ -4,9 +4,9 @@ import (
 	"time"
 )
 
-// fault disturbs the cluster at or around the node victim, and schedules its
+// fault disturbs the cluster at or around the node target, and schedules its
 // own recovery. It may be called inside a turn, so it must not block.
-type fault func(i *injector, victim *machine)
+type fault func(i *injector, target *machine)
 
 // unplannedFaults are the faults from which a seed draws its subset.
 var unplannedFaults = []fault{
@@ -19,7 +19,7 @@ var unplannedFaults = []fault{
 	(*injector).cutClientLinks,
 	(*injector).resetConnection,
 	(*injector).stallDisk,
-	(*injector).slowDisk,
+	(*injector).addDiskLatency,
 	(*injector).fillDisk,
 	(*injector).wipeDisk,
 	(*injector).rollBackDisk,
@@ -70,17 +70,17 @@ func (i *injector) injectAtStep(inject fault, observed step) {
 		if i.drawBool(0.5) {
 			return false
 		}
-		victimID := drawElement(i.scheduler, route.from, route.to)
-		if victimID >= firstHostID {
-			victimID = min(route.from, route.to)
+		targetID := drawElement(i.scheduler, route.from, route.to)
+		if targetID >= firstHostID {
+			targetID = min(route.from, route.to)
 		}
-		victim := i.getMachine(victimID)
-		i.recordFault("at_"+string(observed), "n%d", victimID)
+		target := i.getMachine(targetID)
+		i.recordFault("at_"+string(observed), "n%d", targetID)
 		if i.drawBool(0.3) {
-			inject(i, victim)
+			inject(i, target)
 		} else {
-			roundDuration := 3*i.network.latency + 2*victim.disk.latency
-			i.schedulePending(i.drawDuration(0, roundDuration>>i.drawInt(0, 3)), func() { inject(i, victim) })
+			roundDuration := 3*i.network.latency + 2*target.disk.latency
+			i.schedulePending(i.drawDuration(0, roundDuration>>i.drawInt(0, 3)), func() { inject(i, target) })
 		}
 		return true
 	})
@@ -104,19 +104,19 @@ func (i *injector) drawFaultDuration() time.Duration {
 		20*time.Millisecond, 300*time.Millisecond, 1500*time.Millisecond, 1500*time.Millisecond, 8*time.Second))
 }
 
-func (i *injector) crashNode(victim *machine, kind crashKind, duration time.Duration) {
-	victim.crashProcess(kind)
-	i.schedulePending(duration, victim.startProcess)
+func (i *injector) crashNode(target *machine, kind crashKind, duration time.Duration) {
+	target.crashProcess(kind)
+	i.schedulePending(duration, target.startProcess)
 }
 
 func (i *injector) drawCrashKind() crashKind {
 	return drawElement(i.scheduler, crashKill, crashPowerLoss)
 }
 
-func (i *injector) killNode(victim *machine) { i.crashNode(victim, crashKill, i.drawFaultDuration()) }
+func (i *injector) killNode(target *machine) { i.crashNode(target, crashKill, i.drawFaultDuration()) }
 
-func (i *injector) cutPower(victim *machine) {
-	i.crashNode(victim, crashPowerLoss, i.drawFaultDuration())
+func (i *injector) cutPower(target *machine) {
+	i.crashNode(target, crashPowerLoss, i.drawFaultDuration())
 }
 
 func (i *injector) crashAllNodes(*machine) {
@@ -127,10 +127,10 @@ func (i *injector) crashAllNodes(*machine) {
 	}
 }
 
-func (i *injector) pauseNode(victim *machine) {
-	if p := victim.process; p != nil && !p.isPaused {
+func (i *injector) pauseNode(target *machine) {
+	if p := target.process; p != nil && !p.isPaused {
 		duration := i.drawFaultDuration()
-		i.recordFault("pause", "n%d for %v", victim.id, duration)
+		i.recordFault("pause", "n%d for %v", target.id, duration)
 		p.isPaused = true
 		i.schedulePending(duration, p.resumeExecution)
 	}
@@ -167,80 +167,80 @@ func (c *cluster) listOtherNodes(nodeID uint64) []uint64 {
 	return ids
 }
 
-func (i *injector) isolateNode(victim *machine) {
-	i.cutLinks([]uint64{victim.id}, i.listOtherNodes(victim.id), i.drawFaultDuration())
+func (i *injector) isolateNode(target *machine) {
+	i.cutLinks([]uint64{target.id}, i.listOtherNodes(target.id), i.drawFaultDuration())
 }
 
 // cutRandomLinks separates two groups of nodes. The remaining nodes reach both.
-func (i *injector) cutRandomLinks(victim *machine) {
-	others := i.listOtherNodes(victim.id)
+func (i *injector) cutRandomLinks(target *machine) {
+	others := i.listOtherNodes(target.id)
 	i.random.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
 	targetCount := i.drawInt(1, len(others))
 	sourceEnd := i.drawInt(targetCount, len(others))
-	i.cutLinks(append([]uint64{victim.id}, others[targetCount:sourceEnd]...), others[:targetCount], i.drawFaultDuration())
+	i.cutLinks(append([]uint64{target.id}, others[targetCount:sourceEnd]...), others[:targetCount], i.drawFaultDuration())
 }
 
-// cutClientLinks separates victim from all clients, or one client from all nodes.
-func (i *injector) cutClientLinks(victim *machine) {
+// cutClientLinks separates target from all clients, or one client from all nodes.
+func (i *injector) cutClientLinks(target *machine) {
 	i.counters["fault_client_cut"]++
 	var hostIDs []uint64
 	for _, h := range i.workloadHosts {
 		hostIDs = append(hostIDs, h.id)
 	}
 	if i.drawBool(0.5) {
-		i.cutLinks([]uint64{victim.id}, hostIDs, i.drawFaultDuration())
+		i.cutLinks([]uint64{target.id}, hostIDs, i.drawFaultDuration())
 	} else {
 		i.cutLinks([]uint64{drawElement(i.scheduler, hostIDs...)}, i.listOtherNodes(0), i.drawFaultDuration())
 	}
 }
 
 // resetConnection makes a peer and the clients see a disconnect of a live node.
-func (i *injector) resetConnection(victim *machine) {
-	peer := i.getMachine(drawElement(i.scheduler, i.listOtherNodes(victim.id)...))
-	i.recordFault("connection_reset", "n%d to n%d and the clients", victim.id, peer.id)
+func (i *injector) resetConnection(target *machine) {
+	peer := i.getMachine(drawElement(i.scheduler, i.listOtherNodes(target.id)...))
+	i.recordFault("connection_reset", "n%d to n%d and the clients", target.id, peer.id)
 	if peer.process != nil {
-		victim.resetPeerConnection(peer.process)
+		target.resetPeerConnection(peer.process)
 	}
-	victim.resetClientConnections()
+	target.resetClientConnections()
 }
 
-func (i *injector) stallDisk(victim *machine) {
+func (i *injector) stallDisk(target *machine) {
 	duration := i.drawFaultDuration()
-	i.recordFault("stalled_disk", "n%d for %v", victim.id, duration)
-	victim.disk.stallEnd = max(victim.disk.stallEnd, i.now+duration)
+	i.recordFault("stalled_disk", "n%d for %v", target.id, duration)
+	target.disk.stallEnd = max(target.disk.stallEnd, i.now+duration)
 	i.schedulePending(duration, func() {})
 }
 
-func (i *injector) slowDisk(victim *machine) {
+func (i *injector) addDiskLatency(target *machine) {
 	duration, slowdown := i.drawFaultDuration(), i.drawDuration(0, 400*time.Millisecond>>i.drawInt(0, 4))
-	i.recordFault("slow_disk", "n%d by %v for %v", victim.id, slowdown, duration)
-	victim.disk.slowdown += slowdown
-	i.schedulePending(duration, func() { victim.disk.slowdown -= slowdown })
+	i.recordFault("slow_disk", "n%d by %v for %v", target.id, slowdown, duration)
+	target.disk.slowdown += slowdown
+	i.schedulePending(duration, func() { target.disk.slowdown -= slowdown })
 }
 
-func (i *injector) fillDisk(victim *machine) {
+func (i *injector) fillDisk(target *machine) {
 	duration := i.drawFaultDuration()
-	i.recordFault("full_disk", "n%d for %v", victim.id, duration)
-	victim.disk.isFull = true
-	i.schedulePending(duration, func() { victim.disk.isFull = false })
+	i.recordFault("full_disk", "n%d for %v", target.id, duration)
+	target.disk.isFull = true
+	i.schedulePending(duration, func() { target.disk.isFull = false })
 }
 
-func (i *injector) wipeDisk(victim *machine) { i.damageDisk("wiped_disk", victim, newDiskImage()) }
+func (i *injector) wipeDisk(target *machine) { i.damageDisk("wiped_disk", target, newDiskImage()) }
 
-func (i *injector) rollBackDisk(victim *machine) {
-	i.writeTrace("the disk of n%d is copied", victim.id)
-	i.damageDisk("rolled_back_disk", victim, victim.image.drawCrashImage(i.scheduler))
+func (i *injector) rollBackDisk(target *machine) {
+	i.writeTrace("the disk of n%d is copied", target.id)
+	i.damageDisk("rolled_back_disk", target, target.image.drawCrashImage(i.scheduler))
 }
 
-// damageDisk later restarts victim from image, unless another disk is damaged
+// damageDisk later restarts target from image, unless another disk is damaged
 // at that time.
 //
-// Damage endangers a write only if victim was needed for its majority and the
+// Damage endangers a write only if target was needed for its majority and the
 // other holder is away. So half of the time one node is isolated before the
 // damage, and another one after it.
-func (i *injector) damageDisk(name string, victim *machine, image *diskImage) {
+func (i *injector) damageDisk(name string, target *machine, image *diskImage) {
 	delay := i.drawDuration(0, drawElement(i.scheduler, 2*i.network.latency, 1500*time.Millisecond, 1500*time.Millisecond))
-	others := i.listOtherNodes(victim.id)
+	others := i.listOtherNodes(target.id)
 	i.random.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
 	splitsMajority := i.drawBool(0.5)
 	if splitsMajority {
@@ -251,9 +251,9 @@ func (i *injector) damageDisk(name string, victim *machine, image *diskImage) {
 			return
 		}
 		i.isDiskDamaged = true
-		i.recordFault(name, "n%d", victim.id)
-		i.crashNode(victim, i.drawCrashKind(), i.drawFaultDuration()>>i.drawInt(0, 4))
-		victim.image = image
+		i.recordFault(name, "n%d", target.id)
+		i.crashNode(target, i.drawCrashKind(), i.drawFaultDuration()>>i.drawInt(0, 4))
+		target.image = image
 		if splitsMajority {
 			i.isolateNode(i.getMachine(others[1]))
 		}
@@ -281,8 +281,8 @@ func (i *injector) jumpClock(name string, offset *time.Duration) {
 	i.schedulePending(duration, func() { *offset -= jump })
 }
 
-func (i *injector) jumpNodeClock(victim *machine) {
-	i.jumpClock(formatEndpoint(victim.id), &victim.clockOffset)
+func (i *injector) jumpNodeClock(target *machine) {
+	i.jumpClock(formatEndpoint(target.id), &target.clockOffset)
 }
 
 func (i *injector) jumpClientClock(*machine) {

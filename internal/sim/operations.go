@@ -58,9 +58,9 @@ func (i *injector) locateRandomPartition(ctx context.Context, preferred *machine
 	return route, err
 }
 
-func (i *injector) switchLeader(victim *machine) {
+func (i *injector) switchLeader(target *machine) {
 	i.startOperation("switch", func(ctx context.Context, a *admin.Admin) error {
-		route, err := i.locateRandomPartition(ctx, victim)
+		route, err := i.locateRandomPartition(ctx, target)
 		if err == nil {
 			_, err = a.TransferLeader(ctx, route.Partition.Id, i.drawFollower(route))
 		}
@@ -77,19 +77,19 @@ func (i *injector) drawFollower(route *api.Route) uint64 {
 	}
 }
 
-func (i *injector) switchTwoLeaders(victim *machine) {
+func (i *injector) switchTwoLeaders(target *machine) {
 	i.counters["fault_double_switch"]++
-	i.switchLeader(victim)
+	i.switchLeader(target)
 	i.switchLeader(i.drawMachine())
 }
 
-func (i *injector) drainNode(victim *machine) {
+func (i *injector) drainNode(target *machine) {
 	i.startOperation("drain", func(ctx context.Context, a *admin.Admin) error {
-		return a.Drain(ctx, victim.id)
+		return a.Drain(ctx, target.id)
 	})
 	i.schedulePending(i.drawDuration(0, 2*time.Second), func() {
 		i.startOperation("undrain", func(ctx context.Context, a *admin.Admin) error {
-			return a.Undrain(ctx, victim.id)
+			return a.Undrain(ctx, target.id)
 		})
 	})
 }
@@ -102,20 +102,20 @@ func (i *injector) splitPartition(*machine) {
 	})
 }
 
-func (i *injector) moveReplica(victim *machine) {
+func (i *injector) moveReplica(target *machine) {
 	i.startOperation("replica_move", func(ctx context.Context, a *admin.Admin) error {
-		route, err := i.locateRandomPartition(ctx, victim)
+		route, err := i.locateRandomPartition(ctx, target)
 		if err != nil {
 			return err
 		}
-		// With 3 nodes there is no free target, and the leader must refuse.
-		target := i.drawMachine()
+		// With 3 nodes there is no free destination, and the leader must refuse.
+		destination := i.drawMachine()
 		for _, m := range i.machines {
-			if route.Partition.HasReplica(target.id) {
-				target = m
+			if route.Partition.HasReplica(destination.id) {
+				destination = m
 			}
 		}
-		_, err = a.MoveReplica(ctx, route.Partition.Id, drawElement(i.scheduler, route.Partition.ListReplicas()...), target.id)
+		_, err = a.MoveReplica(ctx, route.Partition.Id, drawElement(i.scheduler, route.Partition.ListReplicas()...), destination.id)
 		return err
 	})
 }

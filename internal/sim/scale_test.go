@@ -209,22 +209,22 @@ func measureCluster(t *testing.T, nodeCount int) (idle cost) {
 			r.partitionCount++
 			r.waitForRoute(child.Partition.Id, func(*api.Descriptor) bool { return true })
 		})
-		victim := c.getMachine(2)
+		target := c.getMachine(2)
 		r.measurePhase("restart of a node", func() {
-			victim.crashProcess(crashKill)
-			victim.startProcess()
+			target.crashProcess(crashKill)
+			target.startProcess()
 			c.sleepFor(3 * time.Second)
 		})
 		r.measurePhase("join until the last route arrives", func() {
-			joined, err := c.joinMachine(c.control.ctx, operator, victim.config.Node.Zone)
+			joined, err := c.joinMachine(c.control.ctx, operator, target.config.Node.Zone)
 			c.requireSuccess("join", err)
 			c.waitUntil("the new node has all routes", func() error { return r.checkRoutes(joined.id) })
 		})
 		r.measurePhase("dead node until its first replacement is known everywhere", func() {
-			victim.crashProcess(crashPowerLoss)
+			target.crashProcess(crashPowerLoss)
 			r.waitForLeaders()
 			r.waitForRoute(1, func(descriptor *api.Descriptor) bool {
-				return !descriptor.HasReplica(victim.id) && len(descriptor.Voters) == api.ReplicaCount
+				return !descriptor.HasReplica(target.id) && len(descriptor.Voters) == api.ReplicaCount
 			})
 		})
 	})

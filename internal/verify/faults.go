@@ -47,7 +47,7 @@ func newStopFault(stop, start func(*localcluster.Cluster, uint64) error) func(*i
 		if err := stop(i.cluster, node.ID); err != nil {
 			return err
 		}
-		return errors.Join(i.holdFault(ctx), start(i.cluster, node.ID))
+		return errors.Join(i.sustainFault(ctx), start(i.cluster, node.ID))
 	}
 }
 
@@ -55,7 +55,7 @@ func newCutFault(cut func(*linkproxy.Mesh, uint64)) func(*injector, context.Cont
 	return func(i *injector, ctx context.Context, node localcluster.Node) error {
 		cut(i.mesh, node.ID)
 		defer i.mesh.Heal()
-		return i.holdFault(ctx)
+		return i.sustainFault(ctx)
 	}
 }
 
@@ -68,7 +68,7 @@ func (i *injector) cutLink(ctx context.Context, node localcluster.Node) error {
 		i.mesh.Cut(peerID, node.ID)
 	}
 	defer i.mesh.Heal()
-	return i.holdFault(ctx)
+	return i.sustainFault(ctx)
 }
 
 // tryRequest logs the failure of a request that other faults may prevent.
@@ -82,7 +82,7 @@ func (i *injector) tryRequest(ctx context.Context, request func(context.Context)
 
 func (i *injector) drainNode(ctx context.Context, node localcluster.Node) error {
 	i.tryRequest(ctx, func(ctx context.Context) error { return i.admin.Drain(ctx, node.ID) })
-	return errors.Join(i.holdFault(ctx), waitUntil(ctx, func() error { return i.admin.Undrain(ctx, node.ID) }))
+	return errors.Join(i.sustainFault(ctx), waitUntil(ctx, func() error { return i.admin.Undrain(ctx, node.ID) }))
 }
 
 func (i *injector) drawSplitKey() []byte { return i.splitKeys[i.random.IntN(len(i.splitKeys))] }
@@ -137,7 +137,7 @@ func (i *injector) rollBackDisk(ctx context.Context, node localcluster.Node) err
 	if err := i.changeDisk(node, func() error { return os.CopyFS(backup, os.DirFS(node.DataDirectory)) }); err != nil {
 		return err
 	}
-	if err := i.holdFault(ctx); err != nil {
+	if err := i.sustainFault(ctx); err != nil {
 		return err
 	}
 	return i.damageDisk(ctx, node, func() error {

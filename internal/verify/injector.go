@@ -117,8 +117,8 @@ func (i *injector) listNodesWithoutFault() []localcluster.Node {
 	})
 }
 
-// holdFault lets the current fault last, and sometimes overlaps it with a second.
-func (i *injector) holdFault(ctx context.Context) error {
+// sustainFault lets the current fault last, and sometimes overlaps it with a second.
+func (i *injector) sustainFault(ctx context.Context) error {
 	_ = wait.Sleep(i.deadline, i.drawDuration(maxFaultDuration))
 	if len(i.faultyNodeIDs) > 1 || i.random.IntN(3) > 0 {
 		return nil
