@@ -49,7 +49,7 @@ func (a *Admin) Announce(ctx context.Context, nodeID uint64, announce *api.Annou
 	return err
 }
 
-// RequestLeave makes a node without replicas leave the cluster for good.
+// RequestLeave makes a node without replicas leave the cluster permanently.
 func (a *Admin) RequestLeave(ctx context.Context, nodeID uint64) error {
 	_, err := a.router.CallNode(ctx, nodeID, &api.Request{Body: &api.Request_Leave{Leave: &api.Leave{NodeId: nodeID}}}, nodeTimeout)
 	return err
