@@ -6,7 +6,7 @@ A restore must be repeatable after an interruption, yet refuse a cluster with ot
 
 ## Measurements
 
-5,000,000 rows (610 MB) into three nodes, on a 32-core machine with a load average of 34 to 84 from other jobs.
+5,000,000 rows (610 MB) into three nodes, on a 32-core machine with a load average of 34 to 84 from other processes.
 
 | Version | 16 equal partitions | 1 partition |
 |---|---|---|

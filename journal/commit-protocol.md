@@ -27,14 +27,14 @@ prepared participant.
 
 ## Checks at the leader instead of at apply
 
-The starting design checked for duplicates at apply, which costs a storage miss on all three
+The first design checked for duplicates at apply, which costs a storage miss on all three
 replicas. A serving leader has applied all earlier terms and knows its own proposals, so it
 checks once, when it creates the context. An ID newer than the partition's newest recorded
 one skips even that read.
 
 ## Splits
 
-The starting design fixed the participant list at the first send, so a commit that met a
+The first design fixed the participant list at the first send, so a commit that met a
 split had to abort. Instead the parent stays a participant and its prepare record lists the
 children; the home follows the union of the lists. Outcomes stay with the parent, and nothing
 is inherited.

@@ -5,11 +5,11 @@ leader can hand to its successor.
 
 ## Locks
 
-Strict two-phase locking was the starting design and stayed. Optimistic validation would
+Strict two-phase locking was the first design and stayed. Optimistic validation would
 need no handoff of reads, but the workload's Zipf payees are read for update at up to 100
 payments/s each, where it turns waiting into retries. It was not built.
 
-Three departures from the starting design, all decided by reasoning, not by measurement:
+Three departures from the first design, all decided by reasoning, not by measurement:
 
 - **Queues are ordered by age, not arrival.** With arrival order, an old shared request
   behind a young exclusive one waits for a transaction that it has no right to abort, and
@@ -53,14 +53,14 @@ durable, and was not built.
 
 ## Versions
 
-The starting design versioned every row. That costs an iterator seek per read, and garbage
+The first design versioned every row. That costs an iterator seek per read, and garbage
 collection, to serve snapshots that are rare. Rows are instead updated in place, and a
 snapshot pins its partitions through the log; only then do writes save undo records. With no
 pin there is nothing to collect. The price is up to three log entries per partition and
 snapshot: pin, clock advance and unpin.
 
-The clock is replicated state and timestamps are assigned at apply, so the lost read
-timestamps of failure-catalog entry 4 cannot occur, and nothing has to be reserved.
+The clock is replicated state and timestamps are assigned at apply, so a new leader cannot
+commit below a timestamp at which the old one served a read, and nothing has to be reserved.
 
 Wrong guess: that a read-only transaction could skip the log on any number of partitions.
 It exchanges no timestamp, so under clock skew it and a snapshot could see two commits in

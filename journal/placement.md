@@ -2,7 +2,7 @@
 
 ## What needs agreement
 
-The starting design kept descriptors in the metadata group. They are replicated state of each
+The first design kept descriptors in the metadata group. They are replicated state of each
 partition already, and gossip spreads them, so the group keeps two rows only: the membership
 with the format version, and the last partition ID. Both are updated by compare-and-swap and
 are absent until the first update, which derives them from the founding directory. Nobody has

@@ -22,7 +22,7 @@ explicit signal. The simulator found five in which a partition stayed leaderless
 
 ## Old and empty disks
 
-The starting design gave a wiped node new replica IDs, and detected old disks separately.
+The first design gave a wiped node new replica IDs, and detected old disks separately.
 One mechanism covers both: after every restart a replica asks all other voters for their
 term and last position, votes for itself in the highest term, and treats the newest log as a
 floor for its votes. Replica IDs are then just node IDs.

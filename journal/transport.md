@@ -47,7 +47,7 @@ Each connection carries messages in one direction. Sharing one between both woul
 
 ## In a whole cluster
 
-`handoffdb bench payments --duration 4s --accounts 50000 --server-cores 2`, three nodes, in payments per server core-second. Other jobs kept the load average between 6 and 35, so the saturated runs are noisy.
+`handoffdb bench payments --duration 4s --accounts 50000 --server-cores 2`, three nodes, in payments per server core-second. Other processes kept the load average between 6 and 35, so the saturated runs are noisy.
 
 | Variant | `--rate 750` | `--rate 0` |
 |---|--:|--:|
