@@ -13,11 +13,10 @@ import (
 // an undo record, so versions cost nothing while no snapshot needs them.
 
 func (p *Partition) writeRow(write *api.Mutation, timestamp int64) {
-	rowKey := makeRowKey(p.table, write.Key)
 	isCredit := write.Kind == api.MutationKind_MUTATION_KIND_ADD
 	var previous *api.Value
 	if isCredit || len(p.State.Pins) > 0 {
-		value, found := p.store.get(rowKey)
+		value, found := p.getRow(write.Key)
 		previous = &api.Value{Found: found, Value: value}
 	}
 	if len(p.State.Pins) > 0 {
@@ -27,11 +26,11 @@ func (p *Partition) writeRow(write *api.Mutation, timestamp int64) {
 	}
 	switch {
 	case isCredit:
-		p.store.set(rowKey, addCredit(previous.Value, write.Delta))
+		p.setRow(write.Key, bufferedWrite{value: addCredit(previous.Value, write.Delta)})
 	case write.Kind == api.MutationKind_MUTATION_KIND_DELETE:
-		p.store.delete(rowKey)
+		p.setRow(write.Key, bufferedWrite{isDelete: true})
 	default:
-		p.store.set(rowKey, write.Value)
+		p.setRow(write.Key, bufferedWrite{value: write.Value})
 	}
 }
 
