@@ -62,7 +62,7 @@ type host struct {
 func newHost(set *Set) *host {
 	h := &host{
 		Resources: txn.Resources{Settings: set.Settings.Settings, Loop: set.Runtime.NewLoop(), Runtime: set.Runtime, Metrics: set.Metrics},
-		set:       set, store: storage.NewStore(set.Engine, set.Settings.WriteBufferBytes, set.Settings.RowCacheBytes),
+		set:       set, store: storage.NewStore(set.Engine, set.Settings.WriteBufferBytes),
 		replicasByID: make(map[uint64]*replica), senderIndex: make(map[env.Sender]struct{}),
 		lastCallID: set.Runtime.GetRandom() >> 1, relays: make(map[uint64]*call),
 	}

@@ -66,7 +66,6 @@ func NewSet(config Config) (*Set, error) {
 	const degree = 16
 	s.claimsByStart = btree.NewG(degree, func(a, b *api.Descriptor) bool { return bytes.Compare(a.Start, b.Start) < 0 })
 	s.Settings.BufferBytes /= config.LoopCount
-	s.Settings.RowCacheBytes /= config.LoopCount
 	s.Settings.NodeLogBytes /= config.LoopCount
 	for range config.LoopCount {
 		s.hosts = append(s.hosts, newHost(s))

@@ -28,8 +28,6 @@ type Settings struct {
 
 	// WriteBufferBytes is how much applied state one loop buffers for the engine.
 	WriteBufferBytes int
-	// RowCacheBytes is the memory of a node for recently read rows.
-	RowCacheBytes int
 	// ReplicaLogBytes and NodeLogBytes bound the applied entries kept in memory
 	// for lagging replicas, which otherwise need a snapshot.
 	ReplicaLogBytes, NodeLogBytes int
@@ -49,8 +47,8 @@ func DefaultSettings() Settings {
 		},
 		DrainWindow:      time.Millisecond,
 		DeadTimeout:      5 * time.Second,
-		WriteBufferBytes: 256 << 10, RowCacheBytes: 32 << 20,
-		ReplicaLogBytes: 16 << 20, NodeLogBytes: 96 << 20,
+		WriteBufferBytes: 256 << 10,
+		ReplicaLogBytes:  16 << 20, NodeLogBytes: 96 << 20,
 		CheckpointBytes:    128 << 20,
 		BulkBytesPerSecond: 100 << 20,
 	}

@@ -12,9 +12,9 @@ import (
 const (
 	// maxDefaultLoopCount reflects that more loops batch less.
 	maxDefaultLoopCount = 4
-	// ballastBytes and the row cache together are the least that the node allocates
-	// between two garbage collections. See journal/transport.md.
-	ballastBytes = 32 << 20
+	// ballastBytes is the least that the node allocates between two garbage
+	// collections. See journal/transport.md.
+	ballastBytes = 64 << 20
 )
 
 // ballast counts as live heap, so the collector lets a small heap grow by

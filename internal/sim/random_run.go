@@ -86,16 +86,9 @@ func (r *randomRun) drawClusterConfig() clusterConfig {
 	}
 }
 
-// getBaseSettings returns the defaults with a row cache that a small workload fills.
-func getBaseSettings() partition.Settings {
-	settings := partition.DefaultSettings()
-	settings.RowCacheBytes = 2 << 10
-	return settings
-}
-
 // drawSettings lowers some thresholds, so that a small workload crosses them.
 func (r *randomRun) drawSettings() partition.Settings {
-	settings := getBaseSettings()
+	settings := partition.DefaultSettings()
 	lowerThreshold := func(threshold *int, low, high int) {
 		if r.drawBool(0.6) {
 			*threshold = r.drawInt(low, high)

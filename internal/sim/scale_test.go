@@ -15,6 +15,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/directory"
 	"github.com/handoffdb/handoffdb/internal/node"
+	"github.com/handoffdb/handoffdb/internal/partition"
 	"github.com/handoffdb/handoffdb/internal/placement"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
@@ -107,7 +108,7 @@ func (r *scaleRun) startFounders(nodeCount int) {
 		shared.AddNode(info)
 	}
 	for _, info := range nodes {
-		m := r.addMachine(node.Config{Node: info, SharedDirectory: shared, LoopCount: 1, Settings: getBaseSettings()}, time.Millisecond)
+		m := r.addMachine(node.Config{Node: info, SharedDirectory: shared, LoopCount: 1, Settings: partition.DefaultSettings()}, time.Millisecond)
 		storage.Initialize(m.image.engine, m.id, &replicas[m.id])
 		r.schedule(r.drawDuration(0, 100*time.Millisecond), m.startProcess)
 	}

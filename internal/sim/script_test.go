@@ -9,6 +9,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/partition"
 )
 
 // scriptSeedCount is how often a script runs, each time with other latencies.
@@ -27,7 +28,7 @@ type script struct {
 
 func newScriptConfig() clusterConfig {
 	return clusterConfig{
-		nodeCount: 3, loopCount: 1, splitKeys: []string{"m"}, settings: getBaseSettings(),
+		nodeCount: 3, loopCount: 1, splitKeys: []string{"m"}, settings: partition.DefaultSettings(),
 		networkLatency: time.Millisecond, diskLatency: time.Millisecond,
 	}
 }

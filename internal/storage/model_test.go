@@ -48,7 +48,7 @@ type model struct {
 func newTestPartition(bufferLimit int) (*engine.Memory, *Store, *Partition) {
 	memory := engine.NewMemory()
 	Initialize(memory, 1, &api.DirectoryUpdate{Partitions: []*api.Descriptor{{Id: 1, Voters: []uint64{1}}}})
-	store := NewStore(memory, bufferLimit, maxCachedBytes)
+	store := NewStore(memory, bufferLimit)
 	return memory, store, store.Load(1, 0)
 }
 
@@ -135,7 +135,7 @@ func (m *model) advanceTransaction() {
 
 func (m *model) crashAndReplay() {
 	m.memory = m.memory.Crash(rapid.Uint64().Draw(m.T, "crash"))
-	m.store = NewStore(m.memory, m.store.bufferLimit, maxCachedBytes)
+	m.store = NewStore(m.memory, m.store.bufferLimit)
 	m.partition = m.store.Load(m.partition.id, 0)
 	for _, encoded := range m.log[m.partition.State.AppliedIndex-1:] {
 		applyCommand(m.partition, api.MustUnmarshal(encoded, &api.Command{}))

@@ -33,8 +33,6 @@ type Partition struct {
 	// handoffChunks is the handoff. The engine has State.HandoffChunkCount of them.
 	handoffChunks [][]byte
 	isModified    bool
-	// cacheOwner marks the records of this value in store.rows.
-	cacheOwner uint64
 }
 
 // Prepared is a transaction that has a prepare record and no outcome.
@@ -53,11 +51,10 @@ func newState(partition *api.Descriptor) *api.PartitionState {
 }
 
 func (s *Store) newPartition(state *api.PartitionState, now time.Duration) *Partition {
-	s.partitionCount++
 	p := &Partition{
 		State: state, RetentionTickTime: now, pinDeadlines: make(map[uint64]time.Duration),
 		store: s, id: state.Partition.Id, table: getTable(state.Partition.Id),
-		prepared: make(map[api.TransactionID]*Prepared), cacheOwner: s.partitionCount,
+		prepared: make(map[api.TransactionID]*Prepared),
 	}
 	for _, pin := range state.Pins {
 		p.setPinDeadline(pin.Pin, now)

@@ -26,10 +26,6 @@ type Store struct {
 	// adds one ends with a flush.
 	deletedSpans []engine.Span
 	modified     []*Partition
-
-	rows rowCache
-	// partitionCount is the number of Partition values created so far.
-	partitionCount uint64
 }
 
 type bufferedWrite struct {
@@ -37,10 +33,9 @@ type bufferedWrite struct {
 	isDelete bool
 }
 
-// NewStore returns a store that buffers about bufferLimit bytes of writes, and
-// caches cacheBytes of rows.
-func NewStore(target engine.Engine, bufferLimit, cacheBytes int) *Store {
-	return &Store{engine: target, bufferLimit: bufferLimit, writes: make(map[string]bufferedWrite), rows: newRowCache(cacheBytes)}
+// NewStore returns a store that buffers about bufferLimit bytes.
+func NewStore(target engine.Engine, bufferLimit int) *Store {
+	return &Store{engine: target, bufferLimit: bufferLimit, writes: make(map[string]bufferedWrite)}
 }
 
 // Flush commits the buffered writes to the engine, together with the applied
@@ -85,13 +80,14 @@ func (s *Store) get(key []byte) (value []byte, found bool) {
 }
 
 // set retains value.
-func (s *Store) set(key, value []byte) { s.addWrite(string(key), bufferedWrite{value: value}) }
+func (s *Store) set(key, value []byte) {
+	s.writes[string(key)] = bufferedWrite{value: value}
+	s.bufferedBytes += len(key) + len(value)
+}
 
-func (s *Store) delete(key []byte) { s.addWrite(string(key), bufferedWrite{isDelete: true}) }
-
-func (s *Store) addWrite(key string, write bufferedWrite) {
-	s.writes[key] = write
-	s.bufferedBytes += len(key) + len(write.value)
+func (s *Store) delete(key []byte) {
+	s.writes[string(key)] = bufferedWrite{isDelete: true}
+	s.bufferedBytes += len(key)
 }
 
 func (s *Store) deleteSpan(span engine.Span) { s.deletedSpans = append(s.deletedSpans, span) }

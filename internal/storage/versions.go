@@ -13,10 +13,11 @@ import (
 // an undo record, so versions cost nothing while no snapshot needs them.
 
 func (p *Partition) writeRow(write *api.Mutation, timestamp int64) {
+	rowKey := makeRowKey(p.table, write.Key)
 	isCredit := write.Kind == api.MutationKind_MUTATION_KIND_ADD
 	var previous *api.Value
 	if isCredit || len(p.State.Pins) > 0 {
-		value, found := p.getRow(write.Key)
+		value, found := p.store.get(rowKey)
 		previous = &api.Value{Found: found, Value: value}
 	}
 	if len(p.State.Pins) > 0 {
@@ -26,11 +27,11 @@ func (p *Partition) writeRow(write *api.Mutation, timestamp int64) {
 	}
 	switch {
 	case isCredit:
-		p.setRow(write.Key, bufferedWrite{value: addCredit(previous.Value, write.Delta)})
+		p.store.set(rowKey, addCredit(previous.Value, write.Delta))
 	case write.Kind == api.MutationKind_MUTATION_KIND_DELETE:
-		p.setRow(write.Key, bufferedWrite{isDelete: true})
+		p.store.delete(rowKey)
 	default:
-		p.setRow(write.Key, bufferedWrite{value: write.Value})
+		p.store.set(rowKey, write.Value)
 	}
 }
 

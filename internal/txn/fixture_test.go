@@ -67,7 +67,7 @@ func newFixture(t testing.TB) *fixture {
 	memory := engine.NewMemory()
 	descriptor := &api.Descriptor{Id: 1, RangeGeneration: 1, Voters: []uint64{1}}
 	storage.Initialize(memory, 1, &api.DirectoryUpdate{Partitions: []*api.Descriptor{descriptor}})
-	f := &fixture{TB: t, store: storage.NewStore(memory, 1<<10, 1<<10), now: time.Second, term: 1}
+	f := &fixture{TB: t, store: storage.NewStore(memory, 1<<10), now: time.Second, term: 1}
 	f.resources = Resources{
 		Settings: Settings{SpillBytes: 1 << 10, EscalationBytes: 1 << 10, BulkBytes: 1 << 10, CleanupCount: 4, BufferBytes: 1 << 30, Retention: time.Minute},
 		Loop:     eventloop.New(func() time.Duration { return f.now }, func() {}), Runtime: f, Metrics: &metrics.Counters{},
