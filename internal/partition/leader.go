@@ -13,8 +13,13 @@ import (
 	"github.com/handoffdb/handoffdb/internal/txn"
 )
 
-// callTimeout is how long the answer to a call to another partition is awaited.
-const callTimeout = 5 * time.Second
+const (
+	// callTimeout is how long the answer to a call to another partition is awaited.
+	callTimeout = 5 * time.Second
+	// maxBatchDelay bounds how long proposals wait for the previous batch. It exceeds
+	// a replication round on a busy node, and keeps slower rounds pipelined.
+	maxBatchDelay = 5 * time.Millisecond
+)
 
 // leader is a replica's state during one term of leadership.
 type leader struct {
@@ -24,8 +29,11 @@ type leader struct {
 	// session identifies manager to callbacks, and is 0 once the leader is closed.
 	session int
 
-	// unsubmitted holds this turn's proposals, which reach Raft as one batch.
+	// unsubmitted holds the latest proposals, which reach Raft as one batch.
 	unsubmitted []*pb.Entry
+	// submitTime is when Raft received the previous batch.
+	submitTime    time.Duration
+	hasBatchTimer bool
 	// proposals holds all unapplied proposals, in log order.
 	proposals []proposal
 
@@ -185,12 +193,31 @@ func (l *leader) popProposal() proposal {
 	return first
 }
 
-// submitProposals passes the turn's proposals and confirmation round to Raft. If
+// deferBatch reports whether the unsubmitted proposals wait until the previous batch
+// is applied, so that a busy loop sends fewer and larger appends. Switches, splits and
+// membership changes never wait.
+func (l *leader) deferBatch() bool {
+	delay := l.submitTime + maxBatchDelay - l.host.Loop.Now()
+	isBusy := len(l.proposals) > len(l.unsubmitted) && l.host.proposalCount >= l.host.set.Settings.BusyProposalCount
+	if !isBusy || delay <= 0 || l.change != nil || l.split != nil || l.isChangingMembership {
+		return false
+	}
+	if !l.hasBatchTimer {
+		l.hasBatchTimer = true
+		l.host.Loop.After(delay, func() {
+			l.hasBatchTimer = false
+			l.markDirty()
+		})
+	}
+	return true
+}
+
+// submitProposals passes the latest proposals and confirmation round to Raft. If
 // Raft has just stepped down it drops them, and its next output closes the leader.
 func (l *leader) submitProposals() {
-	if len(l.unsubmitted) > 0 {
+	if len(l.unsubmitted) > 0 && !l.deferBatch() {
 		_ = l.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(l.host.set.NodeID), Entries: l.unsubmitted})
-		l.unsubmitted = nil
+		l.unsubmitted, l.submitTime = nil, l.host.Loop.Now()
 	}
 	if l.needsRound {
 		l.needsRound = false

@@ -26,6 +26,10 @@ type Settings struct {
 	// DeadTimeout is how long a voter is unhealthy before it becomes a learner.
 	DeadTimeout time.Duration
 
+	// BusyProposalCount is the number of unapplied proposals on one loop from which
+	// its leaders batch them. A lower one adds latency at moderate load and saves no
+	// CPU; see journal/cpu.md.
+	BusyProposalCount int
 	// WriteBufferBytes is how much applied state one loop buffers for the engine.
 	WriteBufferBytes int
 	// ReplicaLogBytes and NodeLogBytes bound the applied entries kept in memory
@@ -45,10 +49,11 @@ func DefaultSettings() Settings {
 			SpillBytes: 256 << 10, EscalationBytes: 1 << 20, BulkBytes: 256 << 10, CleanupCount: 1024,
 			BufferBytes: 4 << 30, Retention: 24 * time.Hour,
 		},
-		DrainWindow:      time.Millisecond,
-		DeadTimeout:      5 * time.Second,
-		WriteBufferBytes: 256 << 10,
-		ReplicaLogBytes:  16 << 20, NodeLogBytes: 96 << 20,
+		DrainWindow:       time.Millisecond,
+		DeadTimeout:       5 * time.Second,
+		BusyProposalCount: 8,
+		WriteBufferBytes:  256 << 10,
+		ReplicaLogBytes:   16 << 20, NodeLogBytes: 96 << 20,
 		CheckpointBytes:    128 << 20,
 		BulkBytesPerSecond: 100 << 20,
 	}
