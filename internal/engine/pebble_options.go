@@ -21,6 +21,10 @@ const (
 	// memtableBytes is small so that the memtables queued during a bulk write
 	// fit in that write's memory budget of 256 MB.
 	memtableBytes = 16 << 20
+	// compactionSublevelCount is the depth at which level 0 is compacted. Writes are
+	// scattered, so each such compaction rewrites the whole next level, whereas a
+	// sublevel costs a read only a filter probe. See journal/cpu.md.
+	compactionSublevelCount = 6
 	// Pebble blocks Batch.Commit, and with it an event loop, at these limits.
 	// They are far above those of IsBacklogged, so only a stalled disk reaches
 	// them.
@@ -87,6 +91,7 @@ func (o *PebbleOptions) buildDatabaseOptions() *pebble.Options {
 		DisableWAL:                  true, // the Raft log is the write-ahead log
 		MemTableSize:                memtableBytes,
 		MemTableStopWritesThreshold: stopWritesMemtableCount,
+		L0CompactionThreshold:       2 * compactionSublevelCount, // Pebble counts each sublevel twice
 		L0StopWritesThreshold:       stopWritesSublevelCount,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), maxCompactionCount) },
 		// Range deletions in a memtable slow down every read and free no space.
