@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -121,6 +122,8 @@ func (f *serverFlags) checkValues() error {
 		return fmt.Errorf("--cluster-id is %q, expected 1 to 64 letters, digits, dots, hyphens or underscores", config.ClusterID)
 	case f.nodeID == 0 || f.nodeID > math.MaxUint32:
 		return fmt.Errorf("--node-id is %d, expected 1 to %d", f.nodeID, uint32(math.MaxUint32))
+	case !utf8.ValidString(f.zone + f.advertiseAddress + strings.Join(f.initialNodes, ",")):
+		return errors.New("--zone, --advertise and --initial-nodes must be valid UTF-8")
 	case config.DataDirectory == "":
 		return errors.New("--data-dir is empty")
 	case config.Node.LoopCount < 1 || config.Node.LoopCount > maxLoopCount:
