@@ -91,6 +91,20 @@ up to 150 KB. By calculation, not measurement, they take about 0.5 GB for 33 GB 
 have `--cache-size 2GiB` and leave its remaining memory to the page cache. A scan fills the cache, so plan for all of it
 to be resident, or twice that in a build without cgo.
 
+## Long runs
+
+`handoffdb bench payments --switch-interval 1s --series-interval 1m` on a busy machine, with `--retention 2m` and a
+backup every few minutes. Both runs were verified, with no failed payment and no abort.
+
+| Allocator | Run | p99 ms of a minute | Resident MB, minute 5 to the end | Log MiB from minute 2 |
+|---|---|--:|--:|--:|
+| glibc's defaults | 30 min at 2,000/s | 6–22, and 42 in the first | 257 to 336 | 225 |
+| One arena | 13 min at 4,000/s | 6–23 | 211 to 219 | 225 |
+
+Latency showed no trend, and outcomes and undo records were purged throughout. The first run's memory grew in steps of
+about 16 MB, the size of a memtable, while Go's heap stayed small. The second had no steps, but grew by 1 MB per minute
+while the ledger grew by 55 MiB per minute. That remainder is not attributed.
+
 ## Ingestion
 
 An ingestion takes a sequence number, and all later batches wait until it is applied. If it overlaps a

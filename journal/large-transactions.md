@@ -39,6 +39,17 @@ The second run also had the allocator's options. In it, the slowest commit of `w
 of `second write` from 293 to 103 ms. A commit of 1,050 ms, seen once on a busy machine, did not recur, so followers
 remain paced only by their log position.
 
+## Result
+
+| Transactions | Machine | MB/s | Extra memory MB | Slowest small commit ms | Longest pause ms |
+|--:|---|--:|--:|--:|--:|
+| 1 | Host contended | 56 | 87 | 68 | 8.3 |
+| 1 | Busy | 71 | 84 | 50 | 8.6 |
+| 4 | Quiet | 103 | 122 | 81 | 11.8 |
+| 4 | Busy | 102 | 134 | 378 | 6.6 |
+
+With four transactions the margin to 100 ms is thin: one of the two quiet runs missed it by 3 ms.
+
 ## Space
 
 Size of each node's engine directory in MiB, sampled every 10 s on an otherwise idle cluster:

@@ -61,11 +61,22 @@ A loop now admits 1,000/s with a burst of 512, and spreads the retries at the sa
 | 64 in flight, the run that had recovered | 14,392 | 374 | 24 |
 | **Paced**, six runs on 8 or 32 cores | 3,300 | 0 | 5–8 |
 
-One paced run on 4 cores shed 444. A client that ignores the retry delay is ordinary overload, and causes shedding.
+One paced run on 4 cores shed 444, and three of the later runs below shed some. A client that ignores the retry delay is ordinary overload, and causes shedding.
+
+## Result
+
+| Machine | Cores | Phase s | Capacity/s | Ratio | Recovery s | Extra memory MB | Payments shed in the flood |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Quiet | 32 | 5 | 12,850 | 1.14 | 0.75 | 52 | 0 |
+| Host contended | 32 | 10 | 10,240 | 1.25 | 1.0 | 66 | 128 of 51,000 |
+| Host contended | 8 | 10 | 10,830 | 1.22 | 0.5 | 70 | 451 of 54,000 |
+| Busy | 32 | 10 | 9,505 | 1.33 | 2.3 | 68 | 0 |
+| Busy | 8 | 10 | 10,739 | 1.05 | 1.5 | 69 | 110 of 53,000 |
 
 ## Remaining
 
-- A payment that reads a busy account waits in its queue, so p99 is 0.2–0.8 s at half the capacity of one-core nodes.
+- Up to 0.8% of payments are still shed during the flood in some runs. The cause was not isolated.
+- A payment that reads a busy account waits in its queue, so p99 is 0.2–1.7 s at half the capacity of one-core nodes.
 - 512 clients that pay between the same 2 accounts commit only 13 payments/s, and some time out. Each holds its payer
   and credits the other account, so most pairs deadlock, and a deadlock lasts 25–100 ms.
   Locking a statement's keys in key order changed neither that nor the throughput with 20,000 accounts (20,100–21,000/s
