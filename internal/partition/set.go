@@ -46,6 +46,7 @@ type Set struct {
 	isCheckpointing    atomic.Bool
 	// outgoingCount and incomingCount are the snapshot transfers in progress.
 	outgoingCount, incomingCount atomic.Int32
+	prefetchCount                atomic.Int32
 
 	mutex sync.Mutex
 	// claims holds the descriptor of each replica.
@@ -106,7 +107,7 @@ func (s *Set) getHost(partitionID uint64) *host { return s.hosts[partitionID%uin
 func (s *Set) HandleRequest(request *api.Request, client env.Sender) {
 	h := s.getHost(request.PartitionId)
 	received := &call{host: h, request: request, client: client}
-	h.Loop.Post(func() { h.handleCall(received) })
+	s.postAfterPrefetch(h, request, func() { h.handleCall(received) })
 }
 
 // HandlePeerMessage queues a message to a replica.
