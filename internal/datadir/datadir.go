@@ -26,6 +26,7 @@ const (
 
 	lockFile       = "LOCK"
 	identityFile   = "identity.json"
+	foundingFile   = "founding-digest"
 	logDirectory   = "wal"
 	stateDirectory = "state"
 
@@ -71,6 +72,17 @@ func (d *Directory) GetLogPath() string { return filepath.Join(d.path, logDirect
 
 // GetStatePath returns the directory of the storage engine.
 func (d *Directory) GetStatePath() string { return filepath.Join(d.path, stateDirectory) }
+
+// SaveFoundingDigest durably records which founding the directory's data belongs to.
+func (d *Directory) SaveFoundingDigest(digest string) error {
+	return atomicfile.Write(filepath.Join(d.path, foundingFile), []byte(digest), 0o644)
+}
+
+// LoadFoundingDigest returns the argument of the last SaveFoundingDigest.
+func (d *Directory) LoadFoundingDigest() (string, error) {
+	digest, err := os.ReadFile(filepath.Join(d.path, foundingFile))
+	return string(digest), err
+}
 
 // Close releases the lock.
 func (d *Directory) Close() error { return d.lock.Close() }

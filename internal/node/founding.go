@@ -2,6 +2,8 @@ package node
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -31,6 +33,19 @@ func initializeEngine(config Config, target engine.Engine) error {
 	}
 	storage.Initialize(target, config.Node.Id, initial)
 	return nil
+}
+
+// ComputeFoundingDigest hashes what PlanFounding's partitions depend on. It omits
+// the addresses, which may change. The result must be the same in all builds.
+func ComputeFoundingDigest(nodes []*api.NodeInfo, splitKeys [][]byte) string {
+	hash := sha256.New()
+	for _, node := range slices.SortedFunc(slices.Values(nodes), api.CompareNodes) {
+		fmt.Fprintf(hash, "node %d %x\n", node.Id, node.Zone)
+	}
+	for _, key := range splitKeys {
+		fmt.Fprintf(hash, "key %x\n", key)
+	}
+	return hex.EncodeToString(hash.Sum(nil)[:8])
 }
 
 // PlanFounding returns the founding directory. Every founding node computes the

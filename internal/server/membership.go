@@ -10,6 +10,7 @@ import (
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/engine"
+	"github.com/handoffdb/handoffdb/internal/node"
 	"github.com/handoffdb/handoffdb/internal/placement"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/transport"
@@ -30,31 +31,45 @@ func (s *Server) getTLSConfig() *tls.Config {
 	return s.credentials.GetConfig()
 }
 
-// joinIfEmpty registers a node that has JoinAddresses and no data.
-func (s *Server) joinIfEmpty(store engine.Engine) error {
-	isInitialized, err := storage.IsInitialized(store)
-	if err != nil || isInitialized || len(s.config.JoinAddresses) == 0 {
-		return err
+// establishMembership makes a node without data found or join a cluster. It
+// returns the founding digest, which flags no longer change once there is data.
+func (s *Server) establishMembership(store engine.Engine) (foundingDigest string, err error) {
+	switch isInitialized, err := storage.IsInitialized(store); {
+	case err != nil:
+		return "", err
+	case isInitialized:
+		return s.directory.LoadFoundingDigest()
 	}
+	if len(s.config.JoinAddresses) == 0 {
+		foundingDigest = node.ComputeFoundingDigest(s.config.Node.InitialNodes, s.config.Node.SplitKeys)
+	} else if foundingDigest, err = s.joinCluster(); err != nil {
+		return "", fmt.Errorf("join: %w", err)
+	}
+	return foundingDigest, s.directory.SaveFoundingDigest(foundingDigest)
+}
+
+// joinCluster registers the node with the cluster at JoinAddresses.
+func (s *Server) joinCluster() (foundingDigest string, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), joinTimeout)
 	defer cancel()
-	endpoints, err := s.listJoinEndpoints(ctx)
+	endpoints, foundingDigest, err := s.probeJoinAddresses(ctx)
 	if err != nil {
-		return err
+		return "", err
 	}
 	cluster, err := admin.Connect(ctx, client.Config{Endpoints: endpoints, TLS: s.getTLSConfig()})
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer cluster.Close()
 	config := &s.config.Node
 	config.IsJoining = true
 	config.InitialNodes, err = cluster.Join(ctx, config.Node, config.GetFormats())
-	return err
+	return foundingDigest, err
 }
 
-// listJoinEndpoints returns the JoinAddresses at which a node of this cluster answers.
-func (s *Server) listJoinEndpoints(ctx context.Context) (endpoints []string, err error) {
+// probeJoinAddresses returns the JoinAddresses at which a node of this cluster
+// answers, and the founding digest of those nodes.
+func (s *Server) probeJoinAddresses(ctx context.Context) (endpoints []string, foundingDigest string, err error) {
 	var failures []error
 	for _, address := range s.config.JoinAddresses {
 		dialContext, cancel := context.WithTimeout(ctx, joinDialTimeout)
@@ -65,12 +80,15 @@ func (s *Server) listJoinEndpoints(ctx context.Context) (endpoints []string, err
 			continue
 		}
 		conn.Close()
-		endpoints = append(endpoints, address)
+		if len(endpoints) > 0 && conn.GetRemote().FoundingDigest != foundingDigest {
+			return nil, "", fmt.Errorf("the nodes at %s and %s were founded with different --initial-nodes or split keys", endpoints[0], address)
+		}
+		endpoints, foundingDigest = append(endpoints, address), conn.GetRemote().FoundingDigest
 	}
 	if len(endpoints) == 0 {
-		return nil, fmt.Errorf("no node of cluster %q answers: %w", s.config.ClusterID, errors.Join(failures...))
+		return nil, "", fmt.Errorf("no node of cluster %q answers: %w", s.config.ClusterID, errors.Join(failures...))
 	}
-	return endpoints, nil
+	return endpoints, foundingDigest, nil
 }
 
 func (s *Server) runController() {

@@ -178,8 +178,8 @@ func (s *Server) startNode() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := s.joinIfEmpty(store); err != nil {
-		return fmt.Errorf("join: %w", err)
+	if s.acceptor.Local.FoundingDigest, err = s.establishMembership(store); err != nil {
+		return err
 	}
 	s.config.Node.Fatal = s.exitOnError
 	options := transport.NetworkOptions{Local: s.acceptor.Local, AddressOverrides: s.config.PeerAddresses, Logger: s.logger}

@@ -3,6 +3,7 @@ package server_test
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -85,6 +86,20 @@ func TestTerminateDoesNotWaitWithoutSuccessor(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{NodeCount: 1})
 	requireNoError(t, cluster.Terminate(1))
 	waitForLog(t, cluster, 1, "has_successor=false")
+}
+
+func TestFounderWithOtherSplitKeysIsRefused(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{})
+	otherKeysPath := filepath.Join(t.TempDir(), "split-keys.txt")
+	requireNoError(t, os.WriteFile(otherKeysPath, []byte("m\n"), 0o600))
+	founder := &cluster.Nodes[2]
+	founder.Arguments = append(founder.Arguments, "--split-keys-file", otherKeysPath)
+	requireNoError(t, cluster.Kill(founder.ID))
+	requireNoError(t, os.RemoveAll(founder.DataDirectory))
+	requireNoError(t, cluster.Restart(founder.ID))
+	for _, node := range cluster.Nodes {
+		waitForLog(t, cluster, node.ID, "founded with different --initial-nodes or split keys")
+	}
 }
 
 func TestServerRefusesToStart(t *testing.T) {

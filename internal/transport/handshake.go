@@ -29,6 +29,9 @@ const (
 type Identity struct {
 	ClusterID string `json:"cluster_id"`
 	NodeID    uint64 `json:"node_id"`
+	// FoundingDigest identifies the cluster's first partitions and replicas. Peers
+	// that disagree on them could each form a majority for the same key.
+	FoundingDigest string `json:"founding_digest,omitempty"`
 	// Incarnation is random, and new after every restart.
 	Incarnation uint64 `json:"incarnation"`
 }
@@ -76,6 +79,10 @@ func (h *hello) negotiate(local Identity) (version int, err error) {
 	case h.Source.ClusterID != local.ClusterID && (isPeer || h.Source.ClusterID != ""):
 		err = newRefusedError("dialer expects cluster %.80q, but node %d belongs to cluster %q",
 			h.Source.ClusterID, local.NodeID, local.ClusterID)
+	case h.Source.FoundingDigest != local.FoundingDigest && h.Source.FoundingDigest != "":
+		err = newRefusedError("nodes %d and %d were founded with different --initial-nodes or split keys (digests %.32q and %q): "+
+			"correct the flags of the wrong one and empty its data directory",
+			h.Source.NodeID, local.NodeID, h.Source.FoundingDigest, local.FoundingDigest)
 	case h.DestinationID != local.NodeID && (isPeer || h.DestinationID != 0):
 		err = newRefusedError("dialer expects node %d, but this address belongs to node %d", h.DestinationID, local.NodeID)
 	case isPeer && (h.Source.NodeID == 0 || h.Source.NodeID == local.NodeID):

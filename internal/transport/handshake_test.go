@@ -34,6 +34,7 @@ func TestNegotiate(t *testing.T) {
 		{"unknown kind", func(h *hello) { h.Kind = "gateway" }, `kind is "gateway"`},
 		{"peer without cluster", func(h *hello) { h.Source.ClusterID = "" }, `expects cluster ""`},
 		{"peer without destination", func(h *hello) { h.DestinationID = 0 }, "expects node 0"},
+		{"peer of another founding", func(h *hello) { h.Source.FoundingDigest = "0123" }, "founded with different"},
 		{"peer with own ID", func(h *hello) { h.Source.NodeID = testIdentity.NodeID }, "peer has node ID 1"},
 		{"unknown class", func(h *hello) { h.Class = env.ClassCount }, "class is 3"},
 	}
