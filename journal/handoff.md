@@ -1,0 +1,80 @@
+# The planned switch
+
+Problem: move leadership without aborting open transactions, and with a pause that clients
+do not notice, from a handful of open transactions to 1,200 per partition.
+
+## Drain window, and handoff against abort-and-retry
+
+`bench payments --rate 3000 --switch-interval 100ms --duration 10s --accounts 50000` at
+`d614fb3`, three nodes on one quiet 8-core machine, three rounds with the settings in turn.
+Each run has 99 switches, and none had a failed payment.
+
+| Handoff | Window | Switch aborts | Pause p50, ms | Pause p99, ms |
+|---|---|---|---|---|
+| Yes | 0 | 0, 0, 0 | 2.3, 1.8, 2.1 | 4.3, 4.4, 5.3 |
+| Yes | 1 ms | 0, 0, 0 | 2.8, 3.0, 3.0 | 4.7, 6.2, 5.0 |
+| Yes | 5 ms | 0, 0, 0 | 5.3, 6.7, 6.8 | 9.2, 8.7, 8.8 |
+| Yes | 20 ms | 0, 0, 0 | 6.9, 22.0, 22.0 | 22.2, 25.0, 25.3 |
+| No | 0 | 9, 13, 16 | 2.1, 2.2, 2.3 | 6.9, 4.4, 4.0 |
+| No | 5 ms | 0, 0, 0 | 6.8, 6.5, 3.7 | 10.6, 10.4, 8.5 |
+
+With a handoff, a window buys nothing and adds itself to the pause. Without one, 5 ms saves
+these 2 ms payments at three times the pause, and would save no transaction that is open for
+longer. The handoff itself costs nothing measurable at this size. The default is 1 ms: the
+requirement is that short transactions may finish, and that is the cheapest setting that does
+it. `--drain-window 0` saves 0.9 ms.
+
+## Hops in the pause
+
+Raft's own transfer waits for the target to acknowledge the last entry before it asks for a
+campaign. Here the request follows the seal on the same connection, and the target campaigns
+once it has the seal, so the handoff and its own vote share one sync. The library's transfer
+was not measured against it. The old leader redirects its parked requests as soon as it hears
+from the new one, while that one is still committing its first entry.
+
+## The storm
+
+First version: freeze, export everything, and stagger partitions under a budget of 2 MB per
+loop. The guess was 10 to 15 ms per partition of 1,200 contexts. It was 45 to 75 ms. A trace
+showed 6 to 12 ms to export, 5 to 16 ms to import, and the rest in copies of the 1.3 MB while
+the next partition's export ran on the same loop. Most of that was page faults: touching fresh
+memory costs 2.5 µs per page on these virtual machines, and 15 µs if the host has to back it.
+
+Second version: copy while serving, in 256 KiB chunks with at most two unapplied at the
+target, which builds contexts and locks as chunks apply. Chunks stay out of the engine unless a
+flush comes before the takeover. `bench storm`, alternating on a quiet 32-core machine. The
+second column also includes two smaller changes that were not measured alone: one copy less
+per entry between nodes, and at most four copying switches per node.
+
+| | Staggered (`3478353`) | Copied (`6b1fa53`) |
+|---|---|---|
+| Slowest commit, ms | 186, 94, 98 | 25, 30, 26 |
+| Median pause, with 5 ms between probes, ms | 77, 61, 52 | 12, 18, 13 |
+| Longest pause of an unmoved partition, ms | 79, 39, 30 | 19, 18, 17 |
+| Drain, ms | 716, 518, 447 | 519, 569, 526 |
+
+At ten times the size the staggered version kept 257 of 600,000 transactions in its one run,
+for a reason that was not found, and the copying version kept all.
+
+## On small machines
+
+On two-core machines the drained node is overloaded by the benchmark itself: it takes 3,000
+commits a second, twelve times its share in production, and its network tunnel uses the same
+cores. All transactions survive, but the drain takes 3.5 to 9 s, and new transactions are shed
+meanwhile.
+
+That slowness exposed a bug. Keep-alives reach only the old leader, so a copy aged on the target,
+and a drain of 14.8 s aborted 571 of 60,000 transactions at the takeover. A copy's idle clock now
+starts when its leader serves. SIGTERM's fixed 10 s became 10 s without progress.
+
+Failed attempt: copying only one chunk per 20 ms while the loop's input was more than 3 ms late.
+Three clusters of nine machines, two alternating runs each:
+
+| | Slowest commit, ms | Drain, s |
+|---|---|---|
+| Unchanged | 402, 306, 835, 743, 494, 811 | 3.5, 3.9, 7.6, 5.9, 6.3, 5.6 |
+| Yielding | 364, 350, 801, 1,628, 1,362, 1,011 | 3.6, 4.3, 7.1, 6.6, 8.0, 6.8 |
+
+Moving leaders away is what relieves the node, so delaying the copy makes things worse. It was
+five lines and was not committed. Two earlier runs that drained another machine had slowest
+commits of 1.9 and 2.2 s.
