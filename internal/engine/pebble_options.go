@@ -17,10 +17,11 @@ import (
 const (
 	// DefaultCacheBytes is small because one large transaction fills the cache,
 	// and may add only 256 MB to a node's memory.
-	DefaultCacheBytes = 64 << 20
+	DefaultCacheBytes = 96 << 20
 	// memtableBytes is small so that the memtables queued during a bulk write
-	// fit in that write's memory budget of 256 MB.
-	memtableBytes = 16 << 20
+	// fit in that write's memory budget of 256 MB. A smaller one costs more CPU in
+	// flushes and compactions; see journal/cpu.md.
+	memtableBytes = 32 << 20
 	// compactionSublevelCount is the depth at which level 0 is compacted. Writes are
 	// scattered, so each such compaction rewrites the whole next level, whereas a
 	// sublevel costs a read only a filter probe. See journal/cpu.md.
