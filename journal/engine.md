@@ -57,7 +57,7 @@ the block cache, and Pebble's iterators cannot bypass it:
 | 96 MiB | 241–289 |
 | **64 MiB** | 114–200 |
 
-So the default is 64 MiB, although a random hit that misses the cache costs about 15 µs instead of 9. Most of the
+So the default was 64 MiB (96 since the larger memtable of [cpu.md](cpu.md)), although a random hit that misses the cache costs about 15 µs instead of 9. Most of the
 excess over the cache's size was later traced to glibc: see [large-transactions.md](large-transactions.md).
 
 ## Data ten times the cache
