@@ -74,7 +74,7 @@ func RunStorm(ctx context.Context, h *Harness, options StormOptions) (*StormRepo
 		return nil, fmt.Errorf("mode %s: %w", options.Mode, errRemoteCluster)
 	}
 	s := &storm{Harness: h, options: options}
-	if err := s.concentrateLeaders(ctx); err != nil {
+	if err := s.assignLeaders(ctx); err != nil {
 		return nil, err
 	}
 	data, err := h.loadDataSet(ctx, s.moved, 2*(options.TransactionCount+len(s.moved)))
@@ -122,9 +122,9 @@ func RunStorm(ctx context.Context, h *Harness, options StormOptions) (*StormRepo
 	return &s.report, nil
 }
 
-// concentrateLeaders makes one node lead up to LeaderCount partitions and no
+// assignLeaders makes one node lead up to LeaderCount partitions and no
 // others. At least one partition is left as a control that does not move.
-func (s *storm) concentrateLeaders(ctx context.Context) error {
+func (s *storm) assignLeaders(ctx context.Context) error {
 	if err := s.requirePartitions(2); err != nil {
 		return err
 	}

@@ -77,14 +77,14 @@ func (h *host) redirect(c *call, route *api.Route) {
 		forwarded := &api.Call{Request: &api.Request{Body: c.request.Body}}
 		h.sendToPeer(leaderID, env.ClassData, &api.PeerMessage{PartitionId: route.Partition.Id, Body: &api.PeerMessage_Call{Call: forwarded}})
 	}
-	h.relay(c, route)
+	h.relayCall(c, route)
 	c.Respond(&api.Response{Error: &api.Error{Code: api.ErrorCode_ERROR_CODE_NOT_LEADER, Route: route}})
 }
 
-// relay passes another partition's call to the leader, and its answer back, since
+// relayCall passes another partition's call to the leader, and its answer back, since
 // the link between the two leaders may be cut. A relayed call names the addressed
 // partition as its caller, and is not relayed again.
-func (h *host) relay(c *call, route *api.Route) {
+func (h *host) relayCall(c *call, route *api.Route) {
 	leaderID, partitionID := route.GetLeaderId(), route.GetPartition().GetId()
 	if c.client != nil || c.request.Id == 0 || c.callerPartitionID == partitionID || leaderID == 0 || leaderID == h.set.NodeID || leaderID == c.callerNodeID {
 		return
@@ -100,15 +100,15 @@ func (h *host) relay(c *call, route *api.Route) {
 func (r *replica) handleCall(c *call) {
 	c.replica = r
 	r.calls.Add(c)
-	r.dispatch(c)
+	r.dispatchCall(c)
 }
 
-// dispatch executes, parks or redirects an unanswered call.
-func (r *replica) dispatch(c *call) {
+// dispatchCall executes, parks or redirects an unanswered call.
+func (r *replica) dispatchCall(c *call) {
 	view := r.host.view
 	canElect := r.raft != nil && !r.isRemoved && r.isVoter() && view.CanReachMajority(r.descriptor.Voters)
 	switch {
-	case r.leader != nil && canElect && r.leader.admits(c.request):
+	case r.leader != nil && canElect && r.leader.canExecute(c.request):
 		c.parkTime = 0
 		r.leader.execute(c)
 	case !canElect || r.leader == nil && r.hasHealthyLeader():
@@ -117,14 +117,14 @@ func (r *replica) dispatch(c *call) {
 		r.host.redirect(c, r.getRoute())
 	case c.parkTime == 0:
 		c.parkTime = r.host.Loop.Now() + 1
-		r.host.activate(r)
+		r.host.activateReplica(r)
 	}
 }
 
 // dispatchParked tries the parked calls again, oldest first.
 func (r *replica) dispatchParked() {
 	for _, c := range r.listParked() {
-		r.dispatch(c)
+		r.dispatchCall(c)
 	}
 }
 
@@ -141,7 +141,7 @@ func (r *replica) parkAll() {
 			c.parkTime = r.host.Loop.Now() + 1
 		}
 	}
-	r.host.activate(r)
+	r.host.activateReplica(r)
 }
 
 // expireParked redirects the calls that waited too long, and reports whether any remain.

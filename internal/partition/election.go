@@ -133,8 +133,8 @@ func (r *replica) campaign() {
 	r.scheduleElection()
 }
 
-// considerCandidate reports whether Raft may see a request for a vote or pre-vote.
-func (r *replica) considerCandidate(request *pb.Message) bool {
+// checkCandidate reports whether Raft may see a request for a vote or pre-vote.
+func (r *replica) checkCandidate(request *pb.Message) bool {
 	h, candidateID := r.host, request.GetFrom()
 	if newest := r.getRoute().Partition; !newest.HasReplica(candidateID) {
 		r.send(candidateID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_Partition{Partition: newest}})

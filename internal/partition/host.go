@@ -156,8 +156,8 @@ func (h *host) setView(view liveness.View) {
 	}
 }
 
-// activate ticks r until it reports that it is idle.
-func (h *host) activate(r *replica) {
+// activateReplica ticks r until it reports that it is idle.
+func (h *host) activateReplica(r *replica) {
 	if !r.isActive {
 		r.isActive = true
 		h.active = append(h.active, r)
@@ -173,7 +173,7 @@ func (h *host) tick() {
 	h.active, h.hasTickTimer = nil, false
 	for _, r := range active {
 		if r.isActive = false; !r.isRemoved && r.tick() {
-			h.activate(r)
+			h.activateReplica(r)
 		}
 	}
 }
@@ -181,7 +181,7 @@ func (h *host) tick() {
 func (h *host) wakeLeaders() {
 	for _, r := range h.replicas.Members() {
 		if r.leader != nil {
-			h.activate(r)
+			h.activateReplica(r)
 		}
 	}
 	h.Loop.After(min(maxIdleInterval, max(tickInterval, h.Settings.Retention/txn.RetentionTickCount)), h.wakeLeaders)

@@ -71,7 +71,7 @@ type confirmation struct {
 }
 
 func newLeader(r *replica) *leader {
-	r.host.activate(r)
+	r.host.activateReplica(r)
 	r.takeOver = nil
 	l := &leader{replica: r, session: 1, callbacks: make(map[uint64]func(*api.Response)), announcesCommit: true}
 	l.excludeDepartingVoter(r.listPendingDescriptors()...)
@@ -130,8 +130,8 @@ func (l *leader) isFrozen() bool {
 
 func (l *leader) isServing() bool { return l.manager != nil && !l.isFrozen() }
 
-// admits reports whether request can execute now. Otherwise it is parked.
-func (l *leader) admits(request *api.Request) bool {
+// canExecute reports whether request can execute now. Otherwise it is parked.
+func (l *leader) canExecute(request *api.Request) bool {
 	switch {
 	case !l.isServing():
 		return false
@@ -164,12 +164,12 @@ func (l *leader) execute(c *call) {
 	default:
 		l.manager.Handle(c)
 	}
-	l.host.activate(l.replica)
+	l.host.activateReplica(l.replica)
 }
 
 func (l *leader) respondWithRoute(c *call) { c.Respond(&api.Response{Route: l.getRoute()}) }
 
-func refuse(c *call, format string, arguments ...any) {
+func refuseCall(c *call, format string, arguments ...any) {
 	c.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, format, arguments...))
 }
 
@@ -183,7 +183,7 @@ func (l *leader) proposeEntry(entry *pb.Entry, pending proposal) {
 	l.proposals = append(l.proposals, pending)
 	l.host.proposalCount++
 	l.markDirty()
-	l.host.activate(l.replica)
+	l.host.activateReplica(l.replica)
 }
 
 func (l *leader) popProposal() proposal {

@@ -59,7 +59,7 @@ func (l *leader) reconcileMembership() (isBusy bool) {
 		return isBusy
 	}
 	if isLeaving(h.set.NodeID) {
-		l.switchAway()
+		l.switchToOtherVoter()
 	} else {
 		l.proposeMembership(pb.ConfChangeRemoveNode, partition.Leaving, 0, nil)
 	}
@@ -134,22 +134,22 @@ func (l *leader) handleMoveReplica(c *call, move *api.MoveReplica) {
 	partition, from, to := l.descriptor, move.FromNodeId, move.ToNodeId
 	switch {
 	case from == to:
-		refuse(c, "the source and destination of the move are both node %d", from)
+		refuseCall(c, "the source and destination of the move are both node %d", from)
 	case partition.HasReplica(to) && (partition.Leaving == from || !partition.HasReplica(from)):
 		l.respondWithRoute(c)
 	case !partition.HasReplica(from):
-		refuse(c, "node %d has no replica of partition %d", from, l.id)
+		refuseCall(c, "node %d has no replica of partition %d", from, l.id)
 	case !l.canChangeMembership():
-		refuse(c, "partition %d is changing its leader, range or replicas", l.id)
+		refuseCall(c, "partition %d is changing its leader, range or replicas", l.id)
 	case partition.Leaving == to:
 		// This reverses a move, or lets another replica leave in its place.
 		l.proposeMembership(pb.ConfChangeUpdateNode, from, from, c)
 	case partition.Leaving != 0:
-		refuse(c, "partition %d is already moving its replica from node %d", l.id, partition.Leaving)
+		refuseCall(c, "partition %d is already moving its replica from node %d", l.id, partition.Leaving)
 	case partition.HasReplica(to):
-		refuse(c, "node %d already has a replica of partition %d", to, l.id)
+		refuseCall(c, "node %d already has a replica of partition %d", to, l.id)
 	case l.host.set.Directory.GetNode(to) == nil:
-		refuse(c, "node %d is not a member of the cluster", to)
+		refuseCall(c, "node %d is not a member of the cluster", to)
 	default:
 		l.proposeMembership(pb.ConfChangeAddLearnerNode, to, from, c)
 	}

@@ -32,7 +32,7 @@ func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *api.RaftMessage
 	}
 	switch message.GetType() {
 	case pb.MsgPreVote, pb.MsgVote:
-		if !r.considerCandidate(message) {
+		if !r.checkCandidate(message) {
 			return
 		}
 	case pb.MsgApp, pb.MsgHeartbeat:

@@ -44,7 +44,7 @@ func (h *host) handleMessageWithoutReplica(fromNodeID uint64, message *api.PeerM
 	default:
 		return
 	}
-	if partition.HasReplica(h.set.NodeID) && h.set.claim(partition, false) {
+	if partition.HasReplica(h.set.NodeID) && h.set.claimRange(partition, false) {
 		h.addReplica(partition, nil, &raftLog{}).startRecovery()
 	}
 }
@@ -60,7 +60,7 @@ func (r *replica) startRecovery() {
 		return
 	}
 	r.sendRecoveryProbes()
-	r.host.activate(r)
+	r.host.activateReplica(r)
 }
 
 func (r *replica) listPendingDescriptors() (pending []*api.Descriptor) {
@@ -214,7 +214,7 @@ func (r *replica) isBelowFloor(position *api.LogPosition) bool {
 func (l *leader) checkRestartedFollower(nodeID uint64, probe *api.RecoveryProbe) (isConsistent bool) {
 	f := l.getFollower(nodeID)
 	f.appliedIndex, f.needsHeartbeat = probe.AppliedIndex, true
-	l.host.activate(l.replica)
+	l.host.activateReplica(l.replica)
 	match := l.getProgress(nodeID).Match
 	if match <= probe.AppliedIndex || probe.Last.GetTerm() == l.log.term && probe.Last.GetIndex() >= match {
 		return true

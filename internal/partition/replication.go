@@ -135,7 +135,7 @@ func (l *leader) sendHeartbeats() {
 		l.raft.Tick()
 	}
 	l.markDirty()
-	l.host.activate(l.replica)
+	l.host.activateReplica(l.replica)
 }
 
 // tickReplication repairs lost messages. It reports false once every reachable

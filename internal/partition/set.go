@@ -200,9 +200,9 @@ func (s *Set) IsStalled(tickCount int) (isStalled bool) {
 	return isStalled
 }
 
-// claim registers the descriptor of a new replica or, if isUpdate, of an existing
+// claimRange registers the descriptor of a new replica or, if isUpdate, of an existing
 // one. It fails if the range overlaps that of another replica.
-func (s *Set) claim(partition *api.Descriptor, isUpdate bool) bool {
+func (s *Set) claimRange(partition *api.Descriptor, isUpdate bool) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.claims[partition.Id] != nil && !isUpdate || s.overlapsOtherClaim(partition) {

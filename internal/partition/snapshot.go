@@ -70,7 +70,7 @@ func (l *leader) offerSnapshot(message *pb.Message) {
 	}
 	offer := &api.SnapshotOffer{TransferId: f.outgoing.id, Message: api.MustMarshal(message), Partition: l.descriptor}
 	l.send(f.nodeID, env.ClassBulk, &api.PeerMessage{Body: &api.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
-	h.activate(l.replica)
+	h.activateReplica(l.replica)
 }
 
 func (l *leader) closeOutgoingSnapshot(f *follower) {
@@ -163,7 +163,7 @@ func (r *replica) handleSnapshotOffer(fromNodeID uint64, offer *api.SnapshotOffe
 	// The snapshot replaces the replica's whole range, which a split may have narrowed.
 	replaced := r.descriptor
 	if r.state == nil {
-		if replaced = offer.Partition; !h.set.claim(replaced, true) {
+		if replaced = offer.Partition; !h.set.claimRange(replaced, true) {
 			return
 		}
 		r.descriptor = replaced
@@ -177,7 +177,7 @@ func (r *replica) handleSnapshotOffer(fromNodeID uint64, offer *api.SnapshotOffe
 		ingestion: h.set.Engine.NewIngestion(storage.ListSpans(replaced)), nextSequence: 1, progressTime: h.Loop.Now(),
 	}
 	r.pullChunk()
-	h.activate(r)
+	h.activateReplica(r)
 }
 
 func (r *replica) pullChunk() {

@@ -33,14 +33,14 @@ func (l *leader) handleSplit(c *call, split *api.Split) {
 	case bytes.Equal(split.Key, partition.End):
 		l.respondWithRoute(c)
 	case !partition.ContainsKey(split.Key) || bytes.Equal(split.Key, partition.Start) || l.id == api.MetadataPartitionID:
-		refuse(c, "key %q is not inside partition %d", split.Key, l.id)
+		refuseCall(c, "key %q is not inside partition %d", split.Key, l.id)
 	case split.ChildId == 0 || l.host.set.Directory.GetRoute(split.ChildId) != nil:
-		refuse(c, "partition ID %d is not available", split.ChildId)
+		refuseCall(c, "partition ID %d is not available", split.ChildId)
 	case l.split != nil && bytes.Equal(l.split.split.Key, split.Key):
 		l.split.call.Respond(nil)
 		l.split.call = c
 	case !l.canChangeMembership() || l.change != nil:
-		refuse(c, "partition %d is changing its leader, range or replicas", l.id)
+		refuseCall(c, "partition %d is changing its leader, range or replicas", l.id)
 	default:
 		l.split = &pendingSplit{split: split, call: c, startTime: l.host.Loop.Now()}
 		l.markDirty()
@@ -70,7 +70,7 @@ func (l *leader) advanceSplit() {
 	}
 	elapsed := l.host.Loop.Now() - pending.startTime
 	if elapsed > splitTimeout {
-		refuse(pending.call, "partition %d has had prepared or large transactions for %s", l.id, splitTimeout)
+		refuseCall(pending.call, "partition %d has had prepared or large transactions for %s", l.id, splitTimeout)
 		l.split = nil
 		l.dispatchParked()
 		return

@@ -79,11 +79,11 @@ func (l *leader) handleTransferLeader(c *call, targetID uint64) {
 	case targetID == l.host.set.NodeID:
 		l.respondWithRoute(c)
 	case !l.descriptor.HasReplica(targetID):
-		refuse(c, "node %d has no replica of partition %d, whose voters are %v", targetID, l.id, l.descriptor.Voters)
+		refuseCall(c, "node %d has no replica of partition %d, whose voters are %v", targetID, l.id, l.descriptor.Voters)
 	case target.IsDraining && target.IsReachable:
-		refuse(c, "node %d is drained", targetID)
+		refuseCall(c, "node %d is drained", targetID)
 	case l.change != nil && l.change.targetID != targetID:
-		refuse(c, "partition %d is switching to node %d", l.id, l.change.targetID)
+		refuseCall(c, "partition %d is switching to node %d", l.id, l.change.targetID)
 	default:
 		l.startSwitch(targetID)
 		l.change.calls = append(l.change.calls, c)
@@ -96,12 +96,12 @@ func (l *leader) switchIfDraining() (isPending bool) {
 	if l.host.view[l.host.set.NodeID].AcceptsLeaders() {
 		return false
 	}
-	l.switchAway()
+	l.switchToOtherVoter()
 	return true
 }
 
-// switchAway starts a switch to the voter with the newest log, spreading ties.
-func (l *leader) switchAway() {
+// switchToOtherVoter starts a switch to the voter with the newest log, spreading ties.
+func (l *leader) switchToOtherVoter() {
 	if l.change != nil || !l.isServing() {
 		return
 	}
@@ -138,7 +138,7 @@ func (l *leader) startNewTerm() {
 	if l.isServing() {
 		l.endSwitch()
 		l.change = &leaderSwitch{targetID: l.host.set.NodeID}
-		l.seal()
+		l.sealHandoff()
 	}
 	l.processReady()
 	if l.session != 0 {
@@ -186,7 +186,7 @@ func (l *leader) advanceSwitch() {
 	if change.phase == phaseDraining {
 		window, elapsed := h.set.Settings.DrainWindow, h.Loop.Now()-change.phaseTime
 		if elapsed >= window || !l.manager.HasRecentContext(window+elapsed) {
-			l.seal()
+			l.sealHandoff()
 		}
 	} else if change.phase == phaseSealed && change.targetID != h.set.NodeID && len(l.unsubmitted) == 0 {
 		l.announceSeal()
@@ -257,8 +257,8 @@ func (l *leader) startDrainPhase() {
 	}
 }
 
-// seal freezes the transactions and proposes the rest of their handoff.
-func (l *leader) seal() {
+// sealHandoff freezes the transactions and proposes the rest of their handoff.
+func (l *leader) sealHandoff() {
 	l.enterPhase(phaseSealed)
 	l.host.Metrics.Increment(metrics.SwitchesSealed)
 	for _, chunk := range l.manager.Freeze() {
@@ -331,7 +331,7 @@ func (l *leader) abandonSwitch() {
 		reason = "is unreachable, stalled or drained and cannot lead"
 	}
 	for _, c := range l.change.calls {
-		refuse(c, "node %d %s partition %d", l.change.targetID, reason, l.id)
+		refuseCall(c, "node %d %s partition %d", l.change.targetID, reason, l.id)
 	}
 	l.endSwitch()
 	if chunk := l.manager.CancelExport(); chunk != nil {
@@ -340,7 +340,7 @@ func (l *leader) abandonSwitch() {
 	l.dispatchParked()
 }
 
-// endSwitch lets a queued switch copy in this one's place.
+// endSwitch lets a queued switch start copying.
 func (l *leader) endSwitch() {
 	h, change := l.host, l.change
 	if change == nil {

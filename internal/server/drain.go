@@ -13,9 +13,9 @@ const (
 	// time grows with the open transactions, so that is not limited.
 	drainTimeout      = 10 * time.Second
 	drainPollInterval = 5 * time.Millisecond
-	// redirectGrace lets the redirects reach clients, and lets the new leaders
+	// redirectGracePeriod lets the redirects reach clients, and lets the new leaders
 	// commit their first entries with this node's acknowledgement.
-	redirectGrace = 250 * time.Millisecond
+	redirectGracePeriod = 250 * time.Millisecond
 	// successorTimeout is how long a ping shows that its sender is alive.
 	successorTimeout = time.Second
 )
@@ -30,7 +30,7 @@ func (s *Server) Drain() {
 	if s.gateway != nil {
 		var stopping sync.WaitGroup
 		defer stopping.Wait()
-		stopping.Go(func() { s.gateway.Stop(gatewayGrace) })
+		stopping.Go(func() { s.gateway.Stop(gatewayGracePeriod) })
 	}
 	lowestCount, progressTime := s.node.GetLeaderCount(), startTime
 	for ; s.node.GetLeaderCount() > 0; time.Sleep(drainPollInterval) {
@@ -43,7 +43,7 @@ func (s *Server) Drain() {
 		}
 	}
 	s.logger.Info("drained", "duration", time.Since(startTime))
-	time.Sleep(redirectGrace)
+	time.Sleep(redirectGracePeriod)
 }
 
 // successorSet tracks the peers that could take over leaders.

@@ -9,8 +9,8 @@ import (
 	"github.com/handoffdb/handoffdb/internal/security"
 )
 
-// gatewayGrace is how long a stopping node lets gateway calls finish.
-const gatewayGrace = time.Second
+// gatewayGracePeriod is how long a stopping node lets gateway calls finish.
+const gatewayGracePeriod = time.Second
 
 func (s *Server) listenGateway(address *net.TCPAddr) error {
 	listener, err := net.ListenTCP("tcp", address)

@@ -13,9 +13,9 @@ import (
 const (
 	// selfConnectTimeout bounds the wait for the node's own port.
 	selfConnectTimeout = 2 * time.Second
-	// retiredConnectionGrace lets the calls on a replaced connection finish. It is
+	// retiredConnectionGracePeriod lets the calls on a replaced connection finish. It is
 	// the lifetime of a scan.
-	retiredConnectionGrace = client.DefaultTransactionTimeout
+	retiredConnectionGracePeriod = client.DefaultTransactionTimeout
 )
 
 var errStarting = errors.New("node is starting")
@@ -52,7 +52,7 @@ func (c *selfConnection[T]) retire() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if retired := c.connection; c.isOpen {
-		time.AfterFunc(retiredConnectionGrace, func() { retired.Close() })
+		time.AfterFunc(retiredConnectionGracePeriod, func() { retired.Close() })
 	}
 	c.isOpen = false
 }

@@ -129,7 +129,7 @@ func (n *Network) Serve(conn *Conn) error {
 			return err
 		}
 		if isFirst {
-			p.admit(conn)
+			p.admitConnection(conn)
 		}
 		p.mutex.RLock()
 		isCurrent := p.inbound[conn.hello.Class] == conn
@@ -143,12 +143,12 @@ func (n *Network) Serve(conn *Conn) error {
 	}
 }
 
-// admit makes conn the inbound connection of its class, unless it is obsolete.
+// admitConnection makes conn the inbound connection of its class, unless it is obsolete.
 //
 // It is called at the first message. A dialer sends one only after the handshake
 // reply, so its process was alive then: among such connections, a later reply
 // belongs to the same or a later process. That orders processes without a clock.
-func (p *peer) admit(conn *Conn) {
+func (p *peer) admitConnection(conn *Conn) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	isNewest := p.newest == nil || conn.handshakeIndex > p.newest.handshakeIndex

@@ -52,7 +52,7 @@ func (m *Manager) startCleanup() {
 
 func (m *Manager) proposeCleanup(byteCount int, command *api.Command) {
 	m.cleanup.isProposing = true
-	m.replica.ScheduleBulk(byteCount, m.unlessFrozen(func() {
+	m.replica.ScheduleBulk(byteCount, m.skipIfFrozen(func() {
 		m.propose(command, func(storage.Effects) {
 			m.cleanup.isProposing = false
 			m.startCleanup()

@@ -40,18 +40,18 @@ func (m *Manager) executeCommit(c *context, commit *api.Commit) {
 		return
 	}
 	if m.Runtime.IsDiskFull() {
-		m.shed(m.takeCall(c), "the node's disk is full")
+		m.shedCall(m.takeCall(c), "the node's disk is full")
 		return
 	}
 	if !m.lockCommit(c, commit) {
 		return
 	}
 	if failure := m.evaluateCommit(c, commit); failure != nil {
-		m.finish(c, failure)
+		m.logOutcome(c, failure)
 		return
 	}
 	c.state, c.participants = stateCommitting, commit.Participants
-	c.observe(m.takeCall(c))
+	c.addObserver(m.takeCall(c))
 	record := &api.TransactionRecord{Id: c.ID[:], Timestamp: m.Runtime.GetWallTime(), Writes: c.writes.writes}
 	if len(commit.Participants) == 1 {
 		m.proposeCommit(c, record)
@@ -63,7 +63,7 @@ func (m *Manager) executeCommit(c *context, commit *api.Commit) {
 func (m *Manager) proposeCommit(c *context, record *api.TransactionRecord) {
 	m.propose(&api.Command{Body: &api.Command_Commit{Commit: record}}, func(effects storage.Effects) {
 		m.Metrics.Increment(metrics.Commits)
-		m.end(c, &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED, Timestamp: effects.Timestamp})
+		m.removeFinishedContext(c, &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED, Timestamp: effects.Timestamp})
 	})
 }
 
@@ -93,11 +93,11 @@ func (m *Manager) commitReadOnly(c *context) {
 		return
 	}
 	call := c.call
-	confirm := m.unlessFrozen(func() {
+	confirm := m.skipIfFrozen(func() {
 		if c.call == call && c.state == stateOpen {
 			m.Metrics.Increment(metrics.ReadOnlyCommits)
 			m.respond(c, &api.Response{Outcome: &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED}})
-			m.forget(c)
+			m.discardContext(c)
 		}
 	})
 	if len(m.released) == 0 {
@@ -109,8 +109,8 @@ func (m *Manager) commitReadOnly(c *context) {
 	m.propose(&api.Command{}, func(storage.Effects) { confirm() })
 }
 
-// observe makes call wait for the next record of c.
-func (c *context) observe(call Call) {
+// addObserver makes call wait for the next record of c.
+func (c *context) addObserver(call Call) {
 	if len(c.observers) == maxObserverCount {
 		c.observers[0].Respond(nil)
 		c.observers = slices.Delete(c.observers, 0, 1)
@@ -133,9 +133,9 @@ func (m *Manager) reportRecord(call Call, id api.TransactionID, c *context) (isA
 	case !c.hasRecord():
 		return false
 	case c.state != statePrepared:
-		c.observe(call)
+		c.addObserver(call)
 	case call.GetRequest().GetStatus() != nil && id.HomePartitionID() == m.id:
-		c.observe(call)
+		c.addObserver(call)
 		m.resolveForObservers(c)
 	default:
 		call.Respond(&api.Response{Outcome: m.getPreparedOutcome(c)})
@@ -153,7 +153,7 @@ func (m *Manager) getPreparedOutcome(c *context) *api.Outcome {
 // abort ends an open transaction and releases its locks.
 func (m *Manager) abort(c *context, cause api.AbortCause) {
 	if c.spilledBytes > 0 {
-		m.finish(c, api.NewAbortedOutcome(cause))
+		m.logOutcome(c, api.NewAbortedOutcome(cause))
 		return
 	}
 	m.countAbort(cause)
@@ -171,14 +171,14 @@ func (m *Manager) abort(c *context, cause api.AbortCause) {
 func (m *Manager) reportAbort(c *context) {
 	outcome := api.NewAbortedOutcome(c.abortCause)
 	if commit := c.call.GetRequest().GetCommit(); commit != nil && !commit.ReadOnly {
-		m.finish(c, outcome)
+		m.logOutcome(c, outcome)
 	} else {
 		m.respond(c, &api.Response{Outcome: outcome})
 	}
 }
 
-// finish logs the outcome of c.
-func (m *Manager) finish(c *context, outcome *api.Outcome) {
+// logOutcome logs the outcome of c.
+func (m *Manager) logOutcome(c *context, outcome *api.Outcome) {
 	if !outcome.IsCommitted() {
 		if c.state != stateAborted {
 			m.countAbort(outcome.Cause)
@@ -189,14 +189,14 @@ func (m *Manager) finish(c *context, outcome *api.Outcome) {
 	}
 	c.state = stateFinishing
 	if call := m.takeCall(c); call != nil {
-		c.observe(call)
+		c.addObserver(call)
 	}
 	command := &api.Command{Body: &api.Command_Finish{Finish: &api.Finish{TransactionId: c.ID[:], Outcome: outcome}}}
-	m.propose(command, func(storage.Effects) { m.end(c, outcome) })
+	m.propose(command, func(storage.Effects) { m.removeFinishedContext(c, outcome) })
 }
 
-// end removes c after its outcome is applied.
-func (m *Manager) end(c *context, outcome *api.Outcome) {
+// removeFinishedContext removes c after its outcome is applied.
+func (m *Manager) removeFinishedContext(c *context, outcome *api.Outcome) {
 	m.released = slices.DeleteFunc(m.released, func(released *context) bool { return released == c })
 	m.removeContext(c)
 	for _, call := range c.observers {
@@ -218,18 +218,18 @@ func (m *Manager) handleFinish(call Call, finish *api.Finish) {
 			call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "%v", err))
 			return
 		}
-		m.finish(c, outcome)
+		m.logOutcome(c, outcome)
 	case outcome.IsCommitted():
 	case c == nil:
 		m.markEnded(id)
 	case c.state == stateCommitting && len(c.participants) > 1:
-		m.finish(c, outcome)
+		m.logOutcome(c, outcome)
 	case c.state == stateOpen || c.state == stateAborted:
 		if c.state == stateOpen {
 			m.abort(c, api.AbortCause_ABORT_CAUSE_ROLLBACK)
 		}
 		if c.state == stateAborted {
-			m.forget(c)
+			m.discardContext(c)
 		}
 	}
 	call.Respond(&api.Response{})

@@ -89,7 +89,7 @@ func (c *context) isExpired(now time.Duration) bool {
 	return now >= c.deadline || c.expiresWhenIdle && now-c.activityTime >= api.IdleTimeout
 }
 
-// hasRecord reports whether the context's fate is in the log or proposed to it.
+// hasRecord reports whether the context's commit or outcome is in the log or proposed to it.
 func (c *context) hasRecord() bool { return c.state >= stateCommitting }
 
 func newContext(id api.TransactionID, priority int64) *context {
@@ -135,14 +135,14 @@ func (m *Manager) removeContext(c *context) {
 	m.locks.ReleaseAll(&c.Owner)
 	delete(m.contextsByID, c.ID)
 	m.contexts.Remove(c)
-	m.export.revoke(c)
+	m.export.revokeCopy(c)
 	m.recordChange(c)
 	c.state = stateFinishing
 	m.respond(c, nil)
 }
 
-// forget removes a context that ends without a log entry.
-func (m *Manager) forget(c *context) {
+// discardContext removes a context that ends without a log entry.
+func (m *Manager) discardContext(c *context) {
 	m.removeContext(c)
 	m.markEnded(c.ID)
 }
@@ -191,13 +191,13 @@ func (m *Manager) runWoken() {
 		if owner == nil {
 			return
 		}
-		m.execute(owner.Value)
+		m.executeCall(owner.Value)
 	}
 }
 
-// execute runs c.call from its beginning. All steps before the first proposal
+// executeCall runs c.call from its beginning. All steps before the first proposal
 // are idempotent, so a request that had to wait is simply run again.
-func (m *Manager) execute(c *context) {
+func (m *Manager) executeCall(c *context) {
 	defer m.recordChange(c)
 	if c.call == nil || c.isSpilling {
 		return
@@ -225,7 +225,7 @@ func (m *Manager) execute(c *context) {
 
 func (m *Manager) scheduleWound(c *context, delay time.Duration) {
 	c.hasWoundTimer = true
-	m.Loop.After(delay, m.unlessFrozen(func() {
+	m.Loop.After(delay, m.skipIfFrozen(func() {
 		c.hasWoundTimer = false
 		if !c.IsWaiting() {
 			return
@@ -252,7 +252,7 @@ func (m *Manager) woundBlockers(c *context) {
 		isYounger := c.IsOlderThan(holder)
 		switch blocker := holder.Value; {
 		case blocker.state == statePrepared:
-			m.resolve(blocker, isYounger)
+			m.resolvePrepared(blocker, isYounger)
 		case blocker.state == stateOpen && blocker.isExpired(m.Loop.Now()):
 			m.abort(blocker, api.AbortCause_ABORT_CAUSE_TIMEOUT)
 		case blocker.state == stateOpen && isYounger:

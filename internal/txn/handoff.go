@@ -25,8 +25,8 @@ type handoffExport struct {
 	endedIDs [][]byte
 }
 
-// revoke removes the copy of c, which has ended or has a record in the log.
-func (e *handoffExport) revoke(c *context) {
+// revokeCopy removes the copy of c, which has ended or has a record in the log.
+func (e *handoffExport) revokeCopy(c *context) {
 	if c.copyState != copyAbsent {
 		c.copyState = copyAbsent
 		e.endedIDs = append(e.endedIDs, c.ID[:])
@@ -68,7 +68,7 @@ func (m *Manager) ExportChunk() (chunk *api.HandoffChunk, isComplete bool) {
 	isComplete = true
 	for _, c := range m.contexts.Members() {
 		if c.hasRecord() {
-			m.export.revoke(c)
+			m.export.revokeCopy(c)
 		}
 		if !c.needsExport() {
 			continue
@@ -213,7 +213,7 @@ func (m *Manager) restoreProvisional() {
 			c.spilledBytes = m.Settings.SpillBytes
 			m.registerProvisionalLocks(c)
 		} else {
-			m.finish(m.addContext(id, 0), api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_CONTEXT_LOST))
+			m.logOutcome(m.addContext(id, 0), api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_CONTEXT_LOST))
 		}
 	}
 }

@@ -228,7 +228,7 @@ func (m *Manager) Tick() (isBusy bool) {
 	}
 	if now := m.Loop.Now(); now-m.sweepTime >= sweepInterval {
 		m.sweepTime = now
-		m.sweep()
+		m.sweepContexts()
 	}
 	m.startCleanup()
 	return m.contexts.Len()+len(m.ended[0])+len(m.ended[1])+len(m.partition.State.Pins) > 0
@@ -237,7 +237,7 @@ func (m *Manager) Tick() (isBusy bool) {
 // GetOpenCount returns the number of transactions with a context.
 func (m *Manager) GetOpenCount() int { return m.contexts.Len() }
 
-func (m *Manager) sweep() {
+func (m *Manager) sweepContexts() {
 	m.ended[0], m.ended[1] = nil, m.ended[0]
 	now := m.Loop.Now()
 	var expired []*context
@@ -249,13 +249,13 @@ func (m *Manager) sweep() {
 			}
 		case statePrepared:
 			if age := now - m.partition.GetPrepared(c.ID).Time; age >= sweepInterval {
-				m.resolve(c, age >= abandonedDelay)
+				m.resolvePrepared(c, age >= abandonedDelay)
 			}
 		}
 	}
 	for _, c := range expired {
 		if c.state == stateAborted {
-			m.forget(c)
+			m.discardContext(c)
 		} else {
 			m.abort(c, api.AbortCause_ABORT_CAUSE_TIMEOUT)
 		}
@@ -308,8 +308,8 @@ func (m *Manager) propose(command *api.Command, applied func(storage.Effects)) {
 	})
 }
 
-// unlessFrozen wraps a callback that may change contexts or propose.
-func (m *Manager) unlessFrozen(callback func()) func() {
+// skipIfFrozen wraps a callback that may change contexts or propose.
+func (m *Manager) skipIfFrozen(callback func()) func() {
 	return func() {
 		if !m.isFrozen {
 			callback()
@@ -328,11 +328,11 @@ func (m *Manager) shedIfLoaded(call Call, threshold Load) (isShed bool) {
 	if m.replica.GetLoad() < threshold {
 		return false
 	}
-	m.shed(call, "the node is overloaded")
+	m.shedCall(call, "the node is overloaded")
 	return true
 }
 
-func (m *Manager) shed(call Call, reason string) { m.shedWithDelay(call, reason, minRetryDelay) }
+func (m *Manager) shedCall(call Call, reason string) { m.shedWithDelay(call, reason, minRetryDelay) }
 
 func (m *Manager) shedWithDelay(call Call, reason string, retryDelay time.Duration) {
 	retryAfterMs := uint32(retryDelay.Milliseconds())

@@ -209,15 +209,15 @@ func TestReadsWaitingForPreparedTransactionAreBounded(t *testing.T) {
 func TestTransactionSurvivesOnlyPlannedSwitch(t *testing.T) {
 	for _, value := range []string{"small", largeValue} {
 		f := newFixture(t)
-		survivor, victim := f.begin(), f.begin()
-		survivor.putRow("a", value)
-		victim.putRow("b", value)
+		planned, unplanned := f.begin(), f.begin()
+		planned.putRow("a", value)
+		unplanned.putRow("b", value)
 		f.switchLeader()
 		read := f.requireWaiting(f.begin().readKey("a"))
-		f.requireState(survivor.commit(), committed)
+		f.requireState(planned.commit(), committed)
 		f.requireResult(read, value)
 		f.startTerm()
-		if call := victim.commit(); value == largeValue {
+		if call := unplanned.commit(); value == largeValue {
 			f.requireAbort(call, api.AbortCause_ABORT_CAUSE_CONTEXT_LOST)
 		} else {
 			f.requireError(call, api.ErrorCode_ERROR_CODE_CONTEXT_LOST)

@@ -27,7 +27,7 @@ func (m *Manager) handleRead(call Call, read *api.Read) {
 		c := newContext(api.TransactionID{}, m.Runtime.GetWallTime())
 		c.call = call
 		m.waitingReadCount++
-		if m.execute(c); c.call != nil && m.waitingReadCount > maxWaitingReadCount {
+		if m.executeCall(c); c.call != nil && m.waitingReadCount > maxWaitingReadCount {
 			m.waitingReadCount--
 			m.shedWaitingRead(m.takeCall(c))
 		}
@@ -35,7 +35,7 @@ func (m *Manager) handleRead(call Call, read *api.Read) {
 }
 
 func (m *Manager) shedWaitingRead(call Call) {
-	m.shed(call, "too many reads wait for the partition's prepared transactions")
+	m.shedCall(call, "too many reads wait for the partition's prepared transactions")
 }
 
 // executeRead serves a read outside a transaction. It takes no locks: it reads at
@@ -69,7 +69,7 @@ func (m *Manager) readView(view storage.View, read *api.Read) *api.ReadResult {
 // readSnapshot needs no confirmation of leadership: once the clock has reached
 // the timestamp and no earlier prepare is pending, those versions never change.
 func (m *Manager) readSnapshot(call Call, read *api.Read) {
-	retry := m.unlessFrozen(func() { m.readSnapshot(call, read) })
+	retry := m.skipIfFrozen(func() { m.readSnapshot(call, read) })
 	pin, timestamp := m.partition.GetPin(read.SnapshotId), max(read.Timestamp, 1)
 	switch {
 	case pin == nil:
@@ -125,7 +125,7 @@ func (m *Manager) handlePin(call Call, pin *api.Pin) {
 		return
 	}
 	if len(m.partition.State.Pins)+m.pendingPinCount >= maxPinCount {
-		m.shed(call, "the partition has too many open snapshots")
+		m.shedCall(call, "the partition has too many open snapshots")
 		return
 	}
 	m.pendingPinCount++

@@ -31,13 +31,13 @@ func (m *Manager) handleStatus(call Call, status *api.Status) {
 	case c == nil && !m.fencePacer.admit(m.Loop.Now()):
 		m.shedWithDelay(call, "the node has too many status queries", m.fencePacer.reserveRetry(m.Loop.Now()))
 	default:
-		m.fence(call, id, c)
+		m.fenceTransaction(call, id, c)
 	}
 }
 
-// fence durably refuses a transaction that has no record, and then answers call.
+// fenceTransaction durably refuses a transaction that has no record, and then answers call.
 // A commit that is still in the network finds the refusal.
-func (m *Manager) fence(call Call, id api.TransactionID, c *context) {
+func (m *Manager) fenceTransaction(call Call, id api.TransactionID, c *context) {
 	cause := api.AbortCause_ABORT_CAUSE_SETTLED
 	if c == nil {
 		c = m.addContext(id, 0)
@@ -46,8 +46,8 @@ func (m *Manager) fence(call Call, id api.TransactionID, c *context) {
 	} else if c.IsWaiting() {
 		cause = api.AbortCause_ABORT_CAUSE_CONFLICT
 	}
-	c.observe(call)
-	m.finish(c, api.NewAbortedOutcome(cause))
+	c.addObserver(call)
+	m.logOutcome(c, api.NewAbortedOutcome(cause))
 }
 
 // resolveForObservers resolves c until its status queries are answered.
@@ -55,7 +55,7 @@ func (m *Manager) resolveForObservers(c *context) {
 	if m.isFrozen || c.state != statePrepared || len(c.observers) == 0 {
 		return
 	}
-	m.resolve(c, slices.ContainsFunc(c.observers, isSettlingQuery))
+	m.resolvePrepared(c, slices.ContainsFunc(c.observers, isSettlingQuery))
 	if round := c.resolution; !round.hasTimer {
 		round.hasTimer = true
 		m.Loop.After(retryInterval, func() {
@@ -67,10 +67,10 @@ func (m *Manager) resolveForObservers(c *context) {
 
 func isSettlingQuery(call Call) bool { return call.GetRequest().GetStatus().GetSettle() }
 
-// resolve asks for the outcome of prepared transaction c. The home asks all
+// resolvePrepared asks for the outcome of prepared transaction c. The home asks all
 // participants, and any other participant asks the home. With shouldSettle, a
 // participant that is not prepared refuses the transaction.
-func (m *Manager) resolve(c *context, shouldSettle bool) {
+func (m *Manager) resolvePrepared(c *context, shouldSettle bool) {
 	now := m.Loop.Now()
 	if last := c.resolution; last != nil && now-last.startTime < retryInterval && (last.isSettling || !shouldSettle) {
 		return
@@ -79,13 +79,13 @@ func (m *Manager) resolve(c *context, shouldSettle bool) {
 	round := &resolution{startTime: now, isSettling: shouldSettle, participants: []uint64{m.id}, isListed: map[uint64]bool{m.id: true}}
 	c.resolution = round
 	if home := c.ID.HomePartitionID(); home != m.id {
-		m.askStatus(c, round, home)
+		m.queryStatus(c, round, home)
 	} else {
 		m.countPrepared(c, round, m.getPreparedOutcome(c))
 	}
 }
 
-func (m *Manager) askStatus(c *context, round *resolution, partitionID uint64) {
+func (m *Manager) queryStatus(c *context, round *resolution, partitionID uint64) {
 	request := &api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: c.ID[:], Settle: round.isSettling}}}
 	m.replica.CallPartition(partitionID, request, func(response *api.Response) {
 		if !m.isFrozen && c.state == statePrepared {
@@ -100,9 +100,9 @@ func (m *Manager) receiveStatus(c *context, round *resolution, outcome *api.Outc
 	switch state := outcome.GetState(); {
 	case state == api.TransactionState_TRANSACTION_STATE_EXPIRED:
 		// A commit's outcome is purged only after all participants have finished.
-		m.decide(c, round, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_TIMEOUT))
+		m.logResolvedOutcome(c, round, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_TIMEOUT))
 	case outcome.IsFinal():
-		m.decide(c, round, outcome)
+		m.logResolvedOutcome(c, round, outcome)
 	case state == api.TransactionState_TRANSACTION_STATE_PREPARED && isHome:
 		m.countPrepared(c, round, outcome)
 	default:
@@ -124,20 +124,20 @@ func (m *Manager) countPrepared(c *context, round *resolution, outcome *api.Outc
 		if !round.isListed[partitionID] {
 			round.participants, round.isListed[partitionID] = append(round.participants, partitionID), true
 			round.pendingCount++
-			m.askStatus(c, round, partitionID)
+			m.queryStatus(c, round, partitionID)
 		}
 	}
 	if round.pendingCount > 0 {
 		round.pendingCount--
 		return
 	}
-	m.decide(c, round, &api.Outcome{
+	m.logResolvedOutcome(c, round, &api.Outcome{
 		State: api.TransactionState_TRANSACTION_STATE_COMMITTED, Timestamp: round.timestamp, Participants: round.participants,
 	})
 }
 
-// decide logs a resolved outcome. The home also tells the other participants.
-func (m *Manager) decide(c *context, round *resolution, outcome *api.Outcome) {
+// logResolvedOutcome logs a resolved outcome. The home also tells the other participants.
+func (m *Manager) logResolvedOutcome(c *context, round *resolution, outcome *api.Outcome) {
 	if outcome.IsCommitted() {
 		m.Metrics.Increment(metrics.ResolvedCommits)
 	} else {
@@ -147,7 +147,7 @@ func (m *Manager) decide(c *context, round *resolution, outcome *api.Outcome) {
 		finish := &api.Finish{TransactionId: c.ID[:], Outcome: outcome}
 		m.replica.CallPartition(partitionID, &api.Request{Body: &api.Request_Finish{Finish: finish}}, nil)
 	}
-	m.finish(c, outcome)
+	m.logOutcome(c, outcome)
 }
 
 func (m *Manager) handleCheckFinished(call Call, check *api.CheckFinished) {

@@ -34,7 +34,7 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 	if c != nil && c.state == stateOpen && header.Rebuild && header.Epoch == 0 && header.Sequence > c.sequence {
 		if c.spilledBytes > 0 {
 			m.abort(c, api.AbortCause_ABORT_CAUSE_CONTEXT_LOST)
-			c.observe(call)
+			c.addObserver(call)
 			return
 		}
 		m.removeContext(c)
@@ -48,7 +48,7 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 			"partition %d has no context with epoch %d for transaction %s", m.id, header.Epoch, id))
 		return
 	case c == nil:
-		if c = m.admit(call, header); c == nil {
+		if c = m.admitTransaction(call, header); c == nil {
 			return
 		}
 	}
@@ -59,13 +59,13 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 	if c.state == stateAborted {
 		m.reportAbort(c)
 	} else {
-		m.execute(c)
+		m.executeCall(c)
 	}
 }
 
-// admit creates the context for a transaction's first request here, or answers
+// admitTransaction creates the context for a transaction's first request here, or answers
 // call and returns nil.
-func (m *Manager) admit(call Call, header *api.TransactionHeader) *context {
+func (m *Manager) admitTransaction(call Call, header *api.TransactionHeader) *context {
 	threshold := LoadHigh
 	if header.Started {
 		threshold = LoadCritical
@@ -77,7 +77,7 @@ func (m *Manager) admit(call Call, header *api.TransactionHeader) *context {
 		return nil
 	}
 	if m.contextBytes >= m.Settings.BufferBytes {
-		m.shed(call, "the node has no memory for more open transactions")
+		m.shedCall(call, "the node has no memory for more open transactions")
 		return nil
 	}
 	m.lastEpoch++
@@ -117,7 +117,7 @@ func (m *Manager) executeStatement(c *context, statement *api.Statement) {
 		c.bufferedSequence = c.sequence
 	}
 	if m.shouldSpill(c) {
-		m.spill(c)
+		m.spillWrites(c)
 		return
 	}
 	for _, read := range statement.Keys {
@@ -211,17 +211,17 @@ func (m *Manager) shouldSpill(c *context) bool {
 	return c.writes.byteCount > threshold
 }
 
-// spill moves the buffered writes of c into provisional storage, which also takes
+// spillWrites moves the buffered writes of c into provisional storage, which also takes
 // over their locks, and then continues the statement. Delaying the response
 // until then bounds the memory of a transaction and paces its client.
-func (m *Manager) spill(c *context) {
+func (m *Manager) spillWrites(c *context) {
 	if m.Runtime.IsDiskFull() {
 		m.abort(c, api.AbortCause_ABORT_CAUSE_OVERLOADED)
 		return
 	}
 	c.isSpilling = true
 	m.locks.CancelWait(&c.Owner)
-	m.replica.ScheduleBulk(c.writes.byteCount, m.unlessFrozen(func() {
+	m.replica.ScheduleBulk(c.writes.byteCount, m.skipIfFrozen(func() {
 		if c.state != stateOpen {
 			return
 		}
@@ -237,7 +237,7 @@ func (m *Manager) spill(c *context) {
 			m.registerProvisionalLocks(c)
 			m.locks.ReleaseRedundant(&c.Owner, spilled.implies)
 			c.isSpilling = false
-			m.execute(c)
+			m.executeCall(c)
 		})
 	}))
 }
