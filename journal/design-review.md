@@ -9,7 +9,7 @@ and the four input formats were fed other line ends, a BOM, stray blanks and emp
 
 | Finding | Change |
 |---|---|
-| Founders with different node lists or split keys accepted each other, although their partitions overlap | See below |
+| Founders with different node lists or split keys accepted each other, although their partitions overlap | The handshake compares a digest of those arguments |
 | `1=a:1@east,2=b:1` on one line of a node file was one node in the zone `east,2=b:1`. A BOM was an error | The first is refused, the second accepted |
 | Trailing blanks, a line of blanks and CR line ends silently became split keys | Refused with the line number; such a key must be quoted |
 | `node list` showed the reason of the last recovering partition only, and none for the metadata replica | It shows each distinct reason |
@@ -27,15 +27,16 @@ change. It is stored in the data directory, and a joining node adopts the cluste
 | Seven packages had their own cancellable sleep or polling loop | `internal/wait` |
 | The end-to-end tests set up a cluster twice, and had two checks for a failing command | One of each |
 | One command file held subcommands of three groups | One job per file |
-| No function was unreachable with the tests included, but six were exported or kept for no other package | Unexported or removed |
-| Names such as `drive`, `enlist`, `think`, `deposit` and `victim` | A verb and a noun, or the technical term |
+| Six identifiers were exported for no other package | Unexported or removed |
+| Names such as `drive`, `enlist`, `think`, `forget` and `victim` | A verb and a noun, or the technical term |
 | Five pages of the manual held measurements. Limits were on two pages, in KB and in KiB | One page for each |
 
 ## Left as it is
 
 - `internal/bench` has its own polling loop, and `internal/workload` its own sleep. Both
   could use `internal/wait`.
-- Replica states are string literals in eight packages. They should be an enum in `api`.
+- Replica states are string literals in nine packages. They should be an enum in `api`.
+- `api.Request.IsRouted` and `transport.Conn.GetRemoteAddress` have no caller.
 - Four test packages define the same five-line `requireNoError`.
 - The value of a `put` statement keeps its trailing blanks, as documented.
 - `--partitions` is ignored when split keys are given, as its help says.
