@@ -91,3 +91,14 @@ At commit d614fb3, on a shared 32-core machine with a load average of about 50:
 
 Callbacks never run concurrently, so data races are out of reach. So are Pebble, the log's
 file format, the transport, CPU overload, and limits that need many transactions or megabytes.
+
+## 100,000 seeds
+
+The first run of that size, at `4c6c1bf`, failed two seeds. Each now has a test in `internal/partition`.
+
+- **Two leaders in one term.** A candidate whose log held a demotion won with the departing voter's vote, and its disk was
+  then rolled back. The demotion had committed, so its recovery asked only the other voter, which had not seen the term.
+  Like its acknowledgements, a departing voter's vote is now ignored.
+- **A planned switch lost two contexts.** The old leader learned of the new term from a reply, before the target's request
+  for its vote. It ranked first, campaigned at once, and deposed the successor just after that had consumed the handoff. A
+  follower that has only heard of a term now waits as long as one that voted in it.

@@ -93,6 +93,8 @@ func (r *replica) getElectionDelay() time.Duration {
 		delay = 0
 	}
 	isElecting := r.leaderID == 0 && r.log.vote != 0 && h.view[r.log.vote].IsHealthy() && (r.log.vote != self || r.role == raft.StateCandidate)
+	// A follower that has only heard of a new term leaves it to that term's candidate.
+	isElecting = isElecting || r.leaderID == 0 && r.log.vote == 0 && r.log.term > 1 && r.role == raft.StateFollower
 	shift := min(r.election.failureCount, maxBackoffShift)
 	switch {
 	case isElecting:

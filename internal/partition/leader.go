@@ -74,7 +74,7 @@ func newLeader(r *replica) *leader {
 	r.host.activateReplica(r)
 	r.takeOver = nil
 	l := &leader{replica: r, session: 1, callbacks: make(map[uint64]func(*api.Response)), announcesCommit: true}
-	l.excludeDepartingVoter(r.listPendingDescriptors()...)
+	l.excludedID = l.findDepartingVoter(r.listPendingDescriptors()...)
 	return l
 }
 

@@ -85,7 +85,7 @@ func (l *leader) proposeMembership(kind pb.ConfChangeType, nodeID, leaving uint6
 	}
 	change := &pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{{Type: kind.Enum(), NodeId: new(nodeID)}}, Context: api.MustMarshal(next)}
 	l.isChangingMembership, l.announcesCommit = true, true
-	l.excludeDepartingVoter(next)
+	l.excludedID = l.findDepartingVoter(next)
 	l.proposeEntry(&pb.Entry{Type: pb.EntryConfChangeV2.Enum(), Data: api.MustMarshal(change)}, proposal{applied: func(storage.Effects) {
 		l.isChangingMembership = false
 		if kind == pb.ConfChangeRemoveNode {
@@ -98,17 +98,18 @@ func (l *leader) proposeMembership(kind pb.ConfChangeType, nodeID, leaving uint6
 	}})
 }
 
-// excludeDepartingVoter sets excludedID from the unapplied descriptors.
-func (l *leader) excludeDepartingVoter(pending ...*api.Descriptor) {
-	l.excludedID = 0
-	if len(pending) == 0 {
-		return
+// findDepartingVoter returns the voter that the first of the unapplied descriptors
+// drops, if that leaves only two, or 0.
+func (r *replica) findDepartingVoter(pending ...*api.Descriptor) uint64 {
+	if len(pending) == 0 || len(pending[0].Voters) != 2 {
+		return 0
 	}
-	for _, id := range l.descriptor.Voters {
-		if next := pending[0]; len(next.Voters) == 2 && !next.HasVoter(id) {
-			l.excludedID = id
+	for _, id := range r.descriptor.Voters {
+		if !pending[0].HasVoter(id) {
+			return id
 		}
 	}
+	return 0
 }
 
 func (r *replica) applyMembershipChange(change *pb.ConfChangeV2) {
@@ -118,7 +119,7 @@ func (r *replica) applyMembershipChange(change *pb.ConfChangeV2) {
 	r.writeRecord(r.log.makeRecord(r.id, nil))
 	r.setDescriptor(r.state.State.Partition)
 	if r.leader != nil {
-		r.leader.excludeDepartingVoter(r.listPendingDescriptors()...)
+		r.leader.excludedID = r.findDepartingVoter(r.listPendingDescriptors()...)
 	}
 }
 

@@ -20,6 +20,11 @@ func (r *replica) step(message *pb.Message) {
 	if r.leader != nil && message.GetFrom() == r.leader.excludedID && message.GetType() == pb.MsgAppResp && message.GetTerm() == r.log.term {
 		return
 	}
+	// Recovery does not ask a voter whose demotion has committed, so no election may
+	// rest on that voter and one other, whose disk could forget the term.
+	if message.GetType() == pb.MsgVoteResp && message.GetFrom() == r.findDepartingVoter(r.listPendingDescriptors()...) {
+		return
+	}
 	// Raft rejects only messages from non-members, which are as good as lost.
 	_ = r.raft.Step(message)
 	r.markDirty()
