@@ -1,8 +1,8 @@
 # Checking the promises
 
-An independent check of commit 4c6c1bf, by someone who wrote neither the product nor its
+An independent check of commit b8a21a2, by someone who wrote neither the product nor its
 tests. No record contains a wrong answer or a lost commit. Two findings concern
-availability, and neither is fixed.
+availability; the first is not fixed.
 
 ## Method
 
@@ -38,17 +38,18 @@ a lost commit, a wrong status, a stale read, a stale snapshot and a wrong total.
 
 | Run | Committed | Aborted | Unknown at first | Status answers | Switches | Violations |
 |---|---|---|---|---|---|---|
-| Recorder, gateway | 36,378 | 8,464 | 5,372 | 94,471 for both | 1,684 for both | 0 |
-| Recorder, Go client | 29,090 | 4,894 | 3,294 | | | 0 |
-| `verify --endpoints`, seed 7102 | 32,898 | 7,209 | 1,004 | 5,678 | 1,236 | 0 |
-| Local `verify`, 60 s, seed 90417 | 19,815 | 4,194 | 402 | 3,124 | 260 | 0 |
-| The same, seed 90418 | 22,562 | 4,216 | 391 | 3,429 | 273 | 0 |
-| The same, seed 90419 | 22,789 | 3,966 | 387 | 3,453 | 356 | 0 |
+| Recorder, gateway | 35,029 | 8,233 | 5,356 | 93,126 for both | 1,694 for both | 0 |
+| Recorder, Go client | 29,801 | 4,937 | 3,372 | | | 0 |
+| `verify --endpoints`, seed 7103 | 34,871 | 7,568 | 1,012 | 6,034 | 1,211 | 0 |
+| Local `verify`, 60 s, seed 90427 | 13,340 | 2,328 | 266 | 2,124 | 275 | 0 |
+| The same, seed 90428 | 13,512 | 3,583 | 297 | 2,265 | 301 | 0 |
+| The same, seed 90429 | 18,347 | 3,897 | 368 | 3,116 | 232 | 0 |
 
 Aborts include failed floors and those forced by status queries. The local runs injected 14
 kinds of fault, including rolled-back disks, moves and replaced nodes. Each run was made once.
-One earlier run with the same fault schedule, at 74ef62e, had no violation either (69,789
-commits by the recorder and 31,469 by `verify`), and first showed finding 1.
+Two earlier commits ran the same fault schedule without a violation: 74ef62e (69,789 commits
+by the recorder and 31,469 by `verify`), and 4c6c1bf (65,468 and 32,898, and local seeds 90417
+to 90419). The check was repeated because the code changed. The findings come from those two runs.
 
 ## Result per promise
 
@@ -56,36 +57,37 @@ commits by the recorder and 31,469 by `verify`), and first showed finding 1.
 |---|---|---|
 | An acknowledged commit is durable | Every commit that any answer reported has its ledger rows in the final scans | Held |
 | Atomic and exactly once; an abort has no effects | Both ledger rows are 1, or both absent. Balances equal the sum of the committed transfers. No other row exists | Held |
-| A resent gateway commit applies at most once | The same, with 7,341 concurrent or late copies | Held |
+| A resent gateway commit applies at most once | The same, with 7,188 concurrent or late copies | Held |
 | Status is definite and consistent | All answers of `Commit`, `Rollback`, `GetStatus` and `Inspect` agree with the rows | Held |
-| Strict serializability; linearizable `Get` | 22,376 read-modify-write transfers and 29,496 reads have a serial order within their intervals. `verify` adds scans and absent keys | Held |
-| Snapshots are consistent and current | 864 snapshots have the right total, no balance below its floor, and every rewrite acknowledged before them | Held |
+| Strict serializability; linearizable `Get` | 22,996 read-modify-write transfers and 30,142 reads have a serial order within their intervals. `verify` adds scans and absent keys | Held |
+| Snapshots are consistent and current | 897 snapshots have the right total, no balance below its floor, and every rewrite acknowledged before them | Held |
 | A deposed leader acknowledges no write | No lost commit or stale read, although clients reached the isolated leaders | Held |
-| Open transactions survive planned changes | 550 of 550 committed in the first 39 s, across at least 327 switches | Held; see finding 2 |
-| New transactions wait at most 2 s per switch | The slowest single-row transaction of those 39 s took 518 ms | Held |
-| A failover is rebuilt, or aborts cleanly | Of the open transactions, the Go client committed all 1,159. The gateway aborted 111 of 2,099, without effects | Held |
+| Open transactions survive planned changes | 541 of 541 committed in the first 39 s, across at least 311 switches | Held; see finding 2 |
+| New transactions wait at most 2 s per switch | The slowest single-row transaction of those 39 s took 221 ms | Held |
+| A failover is rebuilt, or aborts cleanly | Of the open transactions, the Go client committed all 1,148. The gateway aborted 93 of 2,059, without effects | Held |
 | Both partitions switch while clients retry | All of the above, at about 12 switches/s on 10 partitions | Held, with about 100 workers |
 | No dependence on clocks | All of the above, during and after the jumps | Held |
-| One failed replica costs only an election | Gaps between the answers of each partition | **Not always**; see finding 1 |
+| One failed replica costs only an election | Gaps between the answers of each partition | **Not always**; see finding 1. In this run, reads had gaps of 3.3 s at second 133, beside the slow disk, and of 3.5 s during the cut at second 190 |
 
 No server exited by itself, and all partitions ended with three voters.
 
 ## Findings
 
-1. **Leader changes starve a learner's snapshot.** A node that is away for 8 s is demoted.
+1. **Leader changes starve a learner's snapshot** (both earlier runs; that code is unchanged). A node that is away for 8 s is demoted.
    `verify` writes 3 MiB transactions, so the node can then need a snapshot, and every new
    term cancels the transfer. One learner stayed at the same applied index for at least 14 s
    and 16 terms; another recovered once its term stood still. Meanwhile the partition has
-   two voters, and the next single failure stops it until the repair. Reads of two
-   partitions had five such gaps, of 4.5 to 8.4 s. The rate of about two switches per second
+   two voters, and the next single failure stops it until the repair. At 4c6c1bf, reads of two
+   partitions had five gaps of 4.5 to 8.4 s. The rate of about two switches per second
    and partition is far above production's, but a large partition also takes longer to
    copy. A transfer that outlives the term would fix it.
-2. **One partition lost its contexts without a new fault,** 4 to 6 s after the wiped node had
-   restarted, while planned switches ran. Two gateway transactions aborted retryably. No
-   node logged a change of health. The cause is not known; an election during the wiped
-   replica's recovery is a guess.
+2. **At 4c6c1bf, one partition lost its contexts without a new fault,** 4 to 6 s after the wiped
+   node had restarted, while planned switches ran. Two gateway transactions aborted retryably,
+   and no node logged a change of health. The symptom matches the planned-switch bug that
+   b8a21a2 fixes (see `simulator.md`), but the record does not prove that cause. It did not
+   recur at b8a21a2, where every such abort overlapped a fault or its repair.
 
-`docs/guarantees.md` states both limits.
+`docs/guarantees.md` states the first limit.
 
 ## Tests that were changed instead of the product
 
