@@ -41,15 +41,6 @@ func ValidateRange(start, end []byte) error {
 	return nil
 }
 
-// IsRouted reports whether the request depends on the partition's key range.
-func (r *Request) IsRouted() bool {
-	switch r.Body.(type) {
-	case *Request_Statement, *Request_Commit, *Request_Read, *Request_Pin:
-		return true
-	}
-	return false
-}
-
 // Validate checks a request to partition. Keys are checked against the
 // partition's range only if the request was routed by that range.
 func (r *Request) Validate(partition *Descriptor) error {

@@ -16,3 +16,20 @@ work was loading (load average 14 to 43), so the latencies are pessimistic:
 
 The simulator did not exist yet. It later found several bugs in this commit, two of
 which could damage a replica; see `simulator.md`.
+
+## Against the final commit
+
+`bench payments --duration 10s`, alternating on a quiet 32-core machine:
+
+| | `ebc7c74` | `b8a21a2` |
+|---|---|---|
+| Payments per server core-second | 2,869, 3,192, 3,052 | 4,017, 4,076, 3,957 |
+| Payments/s | 33,688, 31,304, 35,708 | 44,327, 44,286, 32,790 |
+| p99, ms | 59, 150, 54 | 37, 36, 60 |
+
+The third pair ran while the host was contended. In an earlier comparison, against `4c6c1bf`, the
+switch pause was unchanged: p99 7.0, 5.4 and 4.8 ms before, and 7.3, 4.4 and 5.0 ms after.
+
+Four large transactions at once delay a small commit by 116 to 209 ms at `b8a21a2`. Two quiet runs
+before the memtable was doubled gave 81 and 103 ms, so that change is the suspect. It was not reverted
+to test this.

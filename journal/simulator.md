@@ -102,3 +102,5 @@ The first run of that size, at `4c6c1bf`, failed two seeds. Each now has a test 
 - **A planned switch lost two contexts.** The old leader learned of the new term from a reply, before the target's request
   for its vote. It ranked first, campaigned at once, and deposed the successor just after that had consumed the handoff. A
   follower that has only heard of a term now waits as long as one that voted in it.
+
+Seeds 1 to 100,000 then passed with the code of `b8a21a2`, in 9 minutes on 12 cores.
