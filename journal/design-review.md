@@ -36,7 +36,6 @@ change. It is stored in the data directory, and a joining node adopts the cluste
 - `internal/bench` has its own polling loop, and `internal/workload` its own sleep. Both
   could use `internal/wait`.
 - Replica states are string literals in nine packages. They should be an enum in `api`.
-- `api.Request.IsRouted` and `transport.Conn.GetRemoteAddress` have no caller.
 - Four test packages define the same five-line `requireNoError`.
 - The value of a `put` statement keeps its trailing blanks, as documented.
 - `--partitions` is ignored when split keys are given, as its help says.

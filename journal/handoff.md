@@ -76,5 +76,5 @@ Three clusters of nine machines, two alternating runs each:
 | Yielding | 364, 350, 801, 1,628, 1,362, 1,011 | 3.6, 4.3, 7.1, 6.6, 8.0, 6.8 |
 
 Moving leaders away is what relieves the node, so delaying the copy makes things worse. It was
-five lines and was not committed. Two earlier runs that drained another machine had slowest
-commits of 1.9 and 2.2 s.
+five lines and was not committed. Three earlier runs that drained another machine had slowest
+commits of 1.9, 3.2 and 2.2 s.

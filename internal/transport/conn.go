@@ -69,9 +69,6 @@ type Conn struct {
 // GetRemote returns the identity of the other end. That of a client is zero.
 func (c *Conn) GetRemote() Identity { return c.remote }
 
-// GetRemoteAddress returns the TCP address of the other end.
-func (c *Conn) GetRemoteAddress() net.Addr { return c.socket.RemoteAddr() }
-
 // IsPeer reports whether both ends are nodes.
 func (c *Conn) IsPeer() bool { return c.hello.Kind == kindPeer }
 
