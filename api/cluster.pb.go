@@ -72,6 +72,63 @@ func (MemberState) EnumDescriptor() ([]byte, []int) {
 	return file_cluster_proto_rawDescGZIP(), []int{0}
 }
 
+type ReplicaState int32
+
+const (
+	ReplicaState_REPLICA_STATE_FOLLOWER ReplicaState = 0
+	// Has restarted, and may not vote or answer yet.
+	ReplicaState_REPLICA_STATE_RECOVERING ReplicaState = 1
+	ReplicaState_REPLICA_STATE_CANDIDATE  ReplicaState = 2
+	ReplicaState_REPLICA_STATE_LEADER     ReplicaState = 3
+	// Is elected but does not serve, before or after a handoff.
+	ReplicaState_REPLICA_STATE_SWITCHING ReplicaState = 4
+)
+
+// Enum value maps for ReplicaState.
+var (
+	ReplicaState_name = map[int32]string{
+		0: "REPLICA_STATE_FOLLOWER",
+		1: "REPLICA_STATE_RECOVERING",
+		2: "REPLICA_STATE_CANDIDATE",
+		3: "REPLICA_STATE_LEADER",
+		4: "REPLICA_STATE_SWITCHING",
+	}
+	ReplicaState_value = map[string]int32{
+		"REPLICA_STATE_FOLLOWER":   0,
+		"REPLICA_STATE_RECOVERING": 1,
+		"REPLICA_STATE_CANDIDATE":  2,
+		"REPLICA_STATE_LEADER":     3,
+		"REPLICA_STATE_SWITCHING":  4,
+	}
+)
+
+func (x ReplicaState) Enum() *ReplicaState {
+	p := new(ReplicaState)
+	*p = x
+	return p
+}
+
+func (x ReplicaState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReplicaState) Descriptor() protoreflect.EnumDescriptor {
+	return file_cluster_proto_enumTypes[1].Descriptor()
+}
+
+func (ReplicaState) Type() protoreflect.EnumType {
+	return &file_cluster_proto_enumTypes[1]
+}
+
+func (x ReplicaState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReplicaState.Descriptor instead.
+func (ReplicaState) EnumDescriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{1}
+}
+
 // A partition's key range [start, end) and replicas. It is replicated state of
 // the partition itself; every other copy is a cache. id and start never change.
 type Descriptor struct {
@@ -554,11 +611,10 @@ func (x *Routes) GetNodes() []*NodeInfo {
 }
 
 type ReplicaStatus struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Route *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
-	// One of recovering, follower, candidate, leader and switching.
-	State        string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
-	AppliedIndex uint64 `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Route        *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
+	State        ReplicaState           `protobuf:"varint,2,opt,name=state,proto3,enum=handoffdb.ReplicaState" json:"state,omitempty"`
+	AppliedIndex uint64                 `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// Why a recovering replica is waiting.
 	Detail           string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
 	OpenTransactions uint64 `protobuf:"varint,5,opt,name=open_transactions,json=openTransactions,proto3" json:"open_transactions,omitempty"`
@@ -611,11 +667,11 @@ func (x *ReplicaStatus) GetRoute() *Route {
 	return nil
 }
 
-func (x *ReplicaStatus) GetState() string {
+func (x *ReplicaStatus) GetState() ReplicaState {
 	if x != nil {
 		return x.State
 	}
-	return ""
+	return ReplicaState_REPLICA_STATE_FOLLOWER
 }
 
 func (x *ReplicaStatus) GetAppliedIndex() uint64 {
@@ -830,10 +886,10 @@ const file_cluster_proto_rawDesc = "" +
 	"\x03max\x18\x02 \x01(\rR\x03max\"]\n" +
 	"\x06Routes\x12(\n" +
 	"\x06routes\x18\x01 \x03(\v2\x10.handoffdb.RouteR\x06routes\x12)\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x13.handoffdb.NodeInfoR\x05nodes\"\xd7\x02\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x13.handoffdb.NodeInfoR\x05nodes\"\xf0\x02\n" +
 	"\rReplicaStatus\x12&\n" +
-	"\x05route\x18\x01 \x01(\v2\x10.handoffdb.RouteR\x05route\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\tR\x05state\x12#\n" +
+	"\x05route\x18\x01 \x01(\v2\x10.handoffdb.RouteR\x05route\x12-\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x17.handoffdb.ReplicaStateR\x05state\x12#\n" +
 	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\x12\x16\n" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12+\n" +
 	"\x11open_transactions\x18\x05 \x01(\x04R\x10openTransactions\x12!\n" +
@@ -862,7 +918,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\vMemberState\x12\x17\n" +
 	"\x13MEMBER_STATE_ACTIVE\x10\x00\x12 \n" +
 	"\x1cMEMBER_STATE_DECOMMISSIONING\x10\x01\x12\x18\n" +
-	"\x14MEMBER_STATE_REMOVED\x10\x02B$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
+	"\x14MEMBER_STATE_REMOVED\x10\x02*\x9c\x01\n" +
+	"\fReplicaState\x12\x1a\n" +
+	"\x16REPLICA_STATE_FOLLOWER\x10\x00\x12\x1c\n" +
+	"\x18REPLICA_STATE_RECOVERING\x10\x01\x12\x1b\n" +
+	"\x17REPLICA_STATE_CANDIDATE\x10\x02\x12\x18\n" +
+	"\x14REPLICA_STATE_LEADER\x10\x03\x12\x1b\n" +
+	"\x17REPLICA_STATE_SWITCHING\x10\x04B$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
 
 var (
 	file_cluster_proto_rawDescOnce sync.Once
@@ -876,37 +938,39 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_cluster_proto_goTypes = []any{
 	(MemberState)(0),      // 0: handoffdb.MemberState
-	(*Descriptor)(nil),    // 1: handoffdb.Descriptor
-	(*Route)(nil),         // 2: handoffdb.Route
-	(*NodeInfo)(nil),      // 3: handoffdb.NodeInfo
-	(*Membership)(nil),    // 4: handoffdb.Membership
-	(*Member)(nil),        // 5: handoffdb.Member
-	(*FormatRange)(nil),   // 6: handoffdb.FormatRange
-	(*Routes)(nil),        // 7: handoffdb.Routes
-	(*ReplicaStatus)(nil), // 8: handoffdb.ReplicaStatus
-	(*NodeStatus)(nil),    // 9: handoffdb.NodeStatus
-	nil,                   // 10: handoffdb.NodeStatus.CountersEntry
+	(ReplicaState)(0),     // 1: handoffdb.ReplicaState
+	(*Descriptor)(nil),    // 2: handoffdb.Descriptor
+	(*Route)(nil),         // 3: handoffdb.Route
+	(*NodeInfo)(nil),      // 4: handoffdb.NodeInfo
+	(*Membership)(nil),    // 5: handoffdb.Membership
+	(*Member)(nil),        // 6: handoffdb.Member
+	(*FormatRange)(nil),   // 7: handoffdb.FormatRange
+	(*Routes)(nil),        // 8: handoffdb.Routes
+	(*ReplicaStatus)(nil), // 9: handoffdb.ReplicaStatus
+	(*NodeStatus)(nil),    // 10: handoffdb.NodeStatus
+	nil,                   // 11: handoffdb.NodeStatus.CountersEntry
 }
 var file_cluster_proto_depIdxs = []int32{
-	1,  // 0: handoffdb.Route.partition:type_name -> handoffdb.Descriptor
-	5,  // 1: handoffdb.Membership.members:type_name -> handoffdb.Member
+	2,  // 0: handoffdb.Route.partition:type_name -> handoffdb.Descriptor
+	6,  // 1: handoffdb.Membership.members:type_name -> handoffdb.Member
 	0,  // 2: handoffdb.Member.state:type_name -> handoffdb.MemberState
-	2,  // 3: handoffdb.Routes.routes:type_name -> handoffdb.Route
-	3,  // 4: handoffdb.Routes.nodes:type_name -> handoffdb.NodeInfo
-	2,  // 5: handoffdb.ReplicaStatus.route:type_name -> handoffdb.Route
-	3,  // 6: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
-	8,  // 7: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
-	10, // 8: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
-	6,  // 9: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	3,  // 3: handoffdb.Routes.routes:type_name -> handoffdb.Route
+	4,  // 4: handoffdb.Routes.nodes:type_name -> handoffdb.NodeInfo
+	3,  // 5: handoffdb.ReplicaStatus.route:type_name -> handoffdb.Route
+	1,  // 6: handoffdb.ReplicaStatus.state:type_name -> handoffdb.ReplicaState
+	4,  // 7: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
+	9,  // 8: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
+	11, // 9: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
+	7,  // 10: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -920,7 +984,7 @@ func file_cluster_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,

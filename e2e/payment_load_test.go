@@ -116,7 +116,7 @@ func (c *loadedCluster) waitForReplicas(excludedIDs ...uint64) {
 			}
 			for _, nodeID := range partition.Voters {
 				if !slices.ContainsFunc(c.getNodeStatus(nodeID).Replicas, func(replica *api.ReplicaStatus) bool {
-					return replica.Route.Partition.Id == partition.Id && replica.State != "recovering"
+					return replica.Route.Partition.Id == partition.Id && replica.State != api.ReplicaState_REPLICA_STATE_RECOVERING
 				}) {
 					return false
 				}

@@ -24,7 +24,9 @@ change. It is stored in the data directory, and a joining node adopts the cluste
 
 | Finding | Change |
 |---|---|
-| Seven packages had their own cancellable sleep or polling loop | `internal/wait` |
+| Replica states were string literals in nine packages | An enum in `api` |
+| Four test packages defined the same `requireNoError` | testify |
+| Nine packages had their own cancellable sleep or polling loop | `internal/wait` |
 | The end-to-end tests set up a cluster twice, and had two checks for a failing command | One of each |
 | One command file held subcommands of three groups | One job per file |
 | Six identifiers were exported for no other package | Unexported or removed |
@@ -33,9 +35,5 @@ change. It is stored in the data directory, and a joining node adopts the cluste
 
 ## Left as it is
 
-- `internal/bench` has its own polling loop, and `internal/workload` its own sleep. Both
-  could use `internal/wait`.
-- Replica states are string literals in nine packages. They should be an enum in `api`.
-- Four test packages define the same five-line `requireNoError`.
 - The value of a `put` statement keeps its trailing blanks, as documented.
 - `--partitions` is ignored when split keys are given, as its help says.

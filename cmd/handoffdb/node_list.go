@@ -97,10 +97,10 @@ func (s *nodeSummary) addReplicas(replicas []*api.ReplicaStatus) {
 	// details holds each distinct reason once, with its first partition.
 	var reasons, details []string
 	for _, replica := range replicas {
-		partitionID, isRecovering := replica.Route.GetPartition().GetId(), replica.State == "recovering"
+		partitionID, isRecovering := replica.Route.GetPartition().GetId(), replica.State == api.ReplicaState_REPLICA_STATE_RECOVERING
 		name := fmt.Sprintf("partition %d", partitionID)
 		if partitionID == api.MetadataPartitionID {
-			name, s.MetadataState = "metadata partition", replica.State
+			name, s.MetadataState = "metadata partition", replica.State.GetName()
 		} else {
 			s.ReplicaCount++
 			s.OpenTransactions += replica.OpenTransactions

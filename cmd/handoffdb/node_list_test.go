@@ -8,7 +8,7 @@ import (
 
 func TestNodeSummaryListsEachRecoveryReason(t *testing.T) {
 	newReplica := func(partitionID uint64, detail string) *api.ReplicaStatus {
-		return &api.ReplicaStatus{Route: &api.Route{Partition: &api.Descriptor{Id: partitionID}}, State: "recovering", Detail: detail}
+		return &api.ReplicaStatus{Route: &api.Route{Partition: &api.Descriptor{Id: partitionID}}, State: api.ReplicaState_REPLICA_STATE_RECOVERING, Detail: detail}
 	}
 	actual := nodeSummary{ID: 1}
 	actual.addReplicas([]*api.ReplicaStatus{

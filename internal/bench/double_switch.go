@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/handoffdb/handoffdb/internal/platform"
+	"github.com/handoffdb/handoffdb/internal/wait"
 	"github.com/handoffdb/handoffdb/internal/workload"
 )
 
@@ -137,7 +138,7 @@ func (d *doubleSwitch) runRound(ctx context.Context, gap time.Duration) (DoubleS
 	var events errgroup.Group
 	events.Go(func() error { return d.switchLeader(ctx, first, nil) })
 	events.Go(func() error {
-		if err := workload.SleepUntil(ctx, schedule.startTime.Add(gap)); err != nil {
+		if err := wait.SleepUntil(ctx, schedule.startTime.Add(gap)); err != nil {
 			return err
 		}
 		if d.options.KillsLeader {

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/handoffdb/handoffdb/internal/wait"
 	"github.com/handoffdb/handoffdb/internal/workload"
 )
 
@@ -179,7 +180,7 @@ func (h *Harness) saturateProcessors(ctx context.Context, paymentStore store, op
 	h.logProgress("saturating %d processors for %v", runtime.NumCPU(), options.SaturationDuration)
 	stopSpinners := startSpinners(spinnersPerCPU * runtime.NumCPU())
 	load := h.startStandardPayments(ctx, data, paymentStore, workload.RunOptions{Concurrency: saturationConcurrency})
-	sleepErr := workload.SleepUntil(ctx, time.Now().Add(options.SaturationDuration))
+	sleepErr := wait.Sleep(ctx, options.SaturationDuration)
 	figures := &SaturationFigures{PaymentFigures: load.stopPayments()}
 	stopSpinners()
 	after, err := h.fetchClusterStatus(ctx)

@@ -71,7 +71,7 @@ func CheckFullReplication(nodes []*api.NodeStatus) error {
 	leaders := map[uint64]*api.ReplicaStatus{}
 	for _, node := range nodes {
 		for _, replica := range node.Replicas {
-			if replica.State == "leader" {
+			if replica.State == api.ReplicaState_REPLICA_STATE_LEADER {
 				leaders[replica.GetRoute().GetPartition().GetId()] = replica
 			}
 		}
@@ -80,7 +80,7 @@ func CheckFullReplication(nodes []*api.NodeStatus) error {
 		for _, replica := range node.Replicas {
 			descriptor := replica.GetRoute().GetPartition()
 			leader := leaders[descriptor.GetId()]
-			isCurrent := replica == leader || (leader != nil && replica.State == "follower" && replica.Route.Term == leader.Route.Term)
+			isCurrent := replica == leader || (leader != nil && replica.State == api.ReplicaState_REPLICA_STATE_FOLLOWER && replica.Route.Term == leader.Route.Term)
 			if !isCurrent || len(descriptor.Learners) > 0 || replica.AppliedIndex+maxAppliedLag < leader.AppliedIndex {
 				return fmt.Errorf("node %d has replica {%v} with leader {%v}", node.GetNode().GetId(), replica, leader)
 			}

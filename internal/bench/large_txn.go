@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/client"
-	"github.com/handoffdb/handoffdb/internal/workload"
+	"github.com/handoffdb/handoffdb/internal/wait"
 )
 
 // LargeTxnOptions configures RunLargeTxn.
@@ -159,7 +159,7 @@ func (r *largeTxnRun) runCommitPhases(ctx context.Context) error {
 		{"idle", func() error { return r.switchLeader(ctx, r.target, nil) }},
 		{"read", func() error { r.runStep(ctx, (*largeTransaction).checkVisibility); return nil }},
 		{"commit", func() error { return r.runStepDuringSwitch(ctx, (*largeTransaction).commitRows) }},
-		{"cleanup", func() error { return workload.SleepUntil(ctx, time.Now().Add(r.options.CleanupDuration)) }},
+		{"cleanup", func() error { return wait.Sleep(ctx, r.options.CleanupDuration) }},
 	})
 }
 
@@ -182,7 +182,7 @@ func (r *largeTxnRun) runRollbackPhases(ctx context.Context) error {
 			for _, transaction := range r.transactions {
 				transaction.txn.Rollback()
 			}
-			return workload.SleepUntil(ctx, time.Now().Add(r.options.CleanupDuration))
+			return wait.Sleep(ctx, r.options.CleanupDuration)
 		}},
 	})
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/workload"
+	"github.com/handoffdb/handoffdb/internal/wait"
 )
 
 const (
@@ -21,15 +21,10 @@ const (
 func waitUntil(ctx context.Context, condition string, interval time.Duration, check func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	for {
-		err := check(ctx)
-		if err == nil {
-			return nil
-		}
-		if waitErr := workload.SleepUntil(ctx, time.Now().Add(interval)); waitErr != nil {
-			return fmt.Errorf("wait until %s: %w: %w", condition, waitErr, err)
-		}
+	if err := wait.Until(ctx, interval, func() error { return check(ctx) }); err != nil {
+		return fmt.Errorf("wait until %s: %w", condition, err)
 	}
+	return nil
 }
 
 // locatePartition returns the route that the partition's serving leader reports.

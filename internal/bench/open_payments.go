@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/wait"
 	"github.com/handoffdb/handoffdb/internal/workload"
 )
 
@@ -80,7 +81,7 @@ func (h *Harness) commitPayments(ctx context.Context, data *dataSet, stream *wor
 	var group sync.WaitGroup
 	for index, payment := range payments {
 		arrivalTime := schedule.startTime.Add(schedule.duration / time.Duration(len(payments)) * time.Duration(index))
-		if workload.SleepUntil(ctx, arrivalTime) != nil {
+		if wait.SleepUntil(ctx, arrivalTime) != nil {
 			break
 		}
 		group.Go(func() {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/wait"
 	"github.com/handoffdb/handoffdb/internal/workload"
 )
 
@@ -138,7 +139,7 @@ func (r *overloadRun) runPhase(ctx context.Context, name string, options workloa
 }
 
 func (r *OverloadReport) measureRecovery(ctx context.Context, load *paymentLoad) {
-	for !r.Recovered && workload.SleepUntil(ctx, time.Now().Add(recoveryWindow)) == nil {
+	for !r.Recovered && wait.Sleep(ctx, recoveryWindow) == nil {
 		window := load.finishInterval()
 		if window.Committed > 0 && window.Failed == 0 && window.Latency.P99 <= convertToMilliseconds(recoveredLatency) {
 			r.Recovered, r.RecoveryMilliseconds = true, convertToMilliseconds(time.Since(load.total.startTime))

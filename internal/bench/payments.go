@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/handoffdb/handoffdb/internal/wait"
 	"github.com/handoffdb/handoffdb/internal/workload"
 )
 
@@ -169,7 +170,7 @@ func (h *Harness) measurePayments(ctx context.Context, data *dataSet, specificat
 	if !options.StartTime.IsZero() && time.Now().After(options.StartTime) {
 		return fmt.Errorf("start time %s has passed", options.StartTime.Format(time.RFC3339))
 	}
-	if err := workload.SleepUntil(ctx, options.StartTime); err != nil {
+	if err := wait.SleepUntil(ctx, options.StartTime); err != nil {
 		return err
 	}
 	before, err := h.fetchClusterStatus(ctx)
@@ -225,7 +226,7 @@ func selectShard(partitions []partition, shard workload.Shard) (selected []parti
 func (h *Harness) recordSeries(ctx context.Context, load *paymentLoad, previous clusterStatus, options PaymentsOptions) (series []Interval) {
 	startTime := load.total.startTime
 	previousTime := startTime
-	for options.SeriesInterval > 0 && workload.SleepUntil(ctx, startTime.Add(time.Duration(len(series)+1)*options.SeriesInterval)) == nil {
+	for options.SeriesInterval > 0 && wait.SleepUntil(ctx, startTime.Add(time.Duration(len(series)+1)*options.SeriesInterval)) == nil {
 		point := Interval{
 			ElapsedSeconds:     roundFigure(time.Since(startTime).Seconds()),
 			PaymentFigures:     load.finishInterval(),

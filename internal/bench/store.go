@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/wait"
 	"github.com/handoffdb/handoffdb/internal/workload"
 )
 
@@ -116,7 +117,7 @@ func retryWhileRetryable(ctx context.Context, attempt func(context.Context) erro
 		if overloaded, ok := errors.AsType[*client.OverloadedError](err); ok {
 			delay = overloaded.RetryAfter
 		}
-		if !client.IsRetryable(err) || workload.SleepUntil(ctx, time.Now().Add(delay)) != nil {
+		if !client.IsRetryable(err) || wait.Sleep(ctx, delay) != nil {
 			return err
 		}
 	}

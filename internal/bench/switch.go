@@ -9,6 +9,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/router"
+	"github.com/handoffdb/handoffdb/internal/wait"
 	"github.com/handoffdb/handoffdb/internal/workload"
 )
 
@@ -92,7 +93,7 @@ func (h *Harness) switchLeader(ctx context.Context, target partition, onTransfer
 func (h *Harness) switchPeriodically(ctx context.Context, partitions []partition, interval time.Duration, endTime time.Time) error {
 	switchTime := time.Now().Add(interval)
 	for index := 0; interval > 0 && len(partitions) > 0 && switchTime.Before(endTime) && time.Now().Before(endTime); index++ {
-		if err := workload.SleepUntil(ctx, switchTime); err != nil {
+		if err := wait.SleepUntil(ctx, switchTime); err != nil {
 			return err
 		}
 		err := h.switchLeader(ctx, partitions[index%len(partitions)], nil)
@@ -103,5 +104,5 @@ func (h *Harness) switchPeriodically(ctx context.Context, partitions []partition
 		}
 		switchTime = switchTime.Add(interval)
 	}
-	return workload.SleepUntil(ctx, endTime)
+	return wait.SleepUntil(ctx, endTime)
 }

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/workload"
+	"github.com/handoffdb/handoffdb/internal/wait"
 )
 
 // memorySampleInterval is short against the time a node needs to grow by 10 MB.
@@ -131,7 +131,7 @@ func (h *Harness) startMemoryMonitor(ctx context.Context) (*memoryMonitor, error
 	debug.FreeOSMemory()
 	monitor := &memoryMonitor{baseline: baseline, clientBaseline: getClientBytes()}
 	monitor.stopSampling = h.startTask(ctx, func(ctx context.Context) {
-		for workload.SleepUntil(ctx, time.Now().Add(memorySampleInterval)) == nil {
+		for wait.Sleep(ctx, memorySampleInterval) == nil {
 			if status, err := h.fetchClusterStatus(ctx); ctx.Err() == nil {
 				monitor.recordStatus(status, err)
 			}

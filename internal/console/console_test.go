@@ -32,7 +32,7 @@ func newFakeCluster(nodeCount, leaderCount int) *fakeCluster {
 	for index := range nodeCount * leaderCount {
 		partition := &api.Descriptor{Id: uint64(index + 1), Start: fmt.Appendf(nil, "account/%08d", index)}
 		route := &api.Route{Partition: partition, LeaderId: uint64(index%nodeCount + 1), Term: 1}
-		for offset, state := range []string{"leader", "follower", "follower"} {
+		for offset, state := range []api.ReplicaState{api.ReplicaState_REPLICA_STATE_LEADER, api.ReplicaState_REPLICA_STATE_FOLLOWER, api.ReplicaState_REPLICA_STATE_FOLLOWER} {
 			nodeIndex := (index + offset) % nodeCount
 			partition.Voters = append(partition.Voters, uint64(nodeIndex+1))
 			c.statuses[nodeIndex].Replicas = append(c.statuses[nodeIndex].Replicas, &api.ReplicaStatus{Route: route, State: state})

@@ -131,7 +131,7 @@ func (m *model) updateNodes(polls []poll) {
 		}
 		for _, replica := range status.GetReplicas() {
 			node.OpenTransactions += replica.OpenTransactions
-			if replica.State == "recovering" {
+			if replica.State == api.ReplicaState_REPLICA_STATE_RECOVERING {
 				node.State, node.Detail = "recovering", replica.Detail
 			}
 		}
@@ -150,7 +150,7 @@ func (m *model) updateNodes(polls []poll) {
 // compareReports orders the reports on one partition by how current they are.
 func compareReports(a, b *api.ReplicaStatus) int {
 	getRank := func(report *api.ReplicaStatus) uint64 {
-		if report.State == "leader" {
+		if report.State == api.ReplicaState_REPLICA_STATE_LEADER {
 			return 2
 		}
 		return min(report.Route.GetLeaderId(), 1)

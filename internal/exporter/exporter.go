@@ -21,8 +21,6 @@ const (
 	commitLatencyEvent = "commit_latency_microseconds"
 )
 
-var replicaStates = []string{"recovering", "follower", "candidate", "leader", "switching"}
-
 var (
 	readyGauge        = newDescriptor("ready", "1 if /readyz succeeds.")
 	drainingGauge     = newDescriptor("draining", "1 if the node is drained or draining.")
@@ -75,19 +73,19 @@ func (getState collector) Collect(output chan<- prometheus.Metric) {
 
 func collectGauges(output chan<- prometheus.Metric, status *api.NodeStatus) {
 	var leaderlessCount, degradedCount, transactionCount int64
-	stateCounts := map[string]int64{}
+	stateCounts := make([]int64, len(api.ReplicaState_name))
 	for _, replica := range status.Replicas {
 		stateCounts[replica.State]++
 		transactionCount += int64(replica.OpenTransactions)
 		if replica.Route.GetLeaderId() == 0 {
 			leaderlessCount++
 		}
-		if replica.State == "leader" && len(replica.Route.GetPartition().GetLearners()) > 0 {
+		if replica.State == api.ReplicaState_REPLICA_STATE_LEADER && len(replica.Route.GetPartition().GetLearners()) > 0 {
 			degradedCount++
 		}
 	}
-	for _, state := range replicaStates {
-		output <- newGauge(replicasGauge, stateCounts[state], state)
+	for state, count := range stateCounts {
+		output <- newGauge(replicasGauge, count, api.ReplicaState(state).GetName())
 	}
 	output <- newFlag(stalledGauge, status.Stalled)
 	output <- newFlag(drainingGauge, status.Draining)

@@ -48,8 +48,8 @@ func TestScrapeConvertsUnitsAndAccumulatesBuckets(t *testing.T) {
 		counters.ObserveCommitLatency(latency)
 	}
 	output := scrapeMetrics(State{IsReady: true, Status: &api.NodeStatus{LeaderCount: 1, Counters: counters.Snapshot(), Replicas: []*api.ReplicaStatus{
-		{State: "leader", OpenTransactions: 7, Route: &api.Route{LeaderId: 1, Partition: &api.Descriptor{Learners: []uint64{3}}}},
-		{State: "recovering", Route: &api.Route{}},
+		{State: api.ReplicaState_REPLICA_STATE_LEADER, OpenTransactions: 7, Route: &api.Route{LeaderId: 1, Partition: &api.Descriptor{Learners: []uint64{3}}}},
+		{State: api.ReplicaState_REPLICA_STATE_RECOVERING, Route: &api.Route{}},
 	}}})
 	for _, expected := range []string{
 		`switch_phase_seconds_total{phase="drain"} 0.0015`, `aborts_total{cause="conflict"} 1`,

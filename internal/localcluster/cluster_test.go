@@ -12,32 +12,27 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/testbinary"
 )
 
 func TestMain(m *testing.M) { testbinary.Main(m) }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func startCluster(t *testing.T, options Options) *Cluster {
 	t.Helper()
 	options.Binary = testbinary.GetPath(t)
 	cluster, err := Start(t.Context(), options)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, cluster.Stop()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
 	return cluster
 }
 
 func connectClient(t *testing.T, cluster *Cluster) *client.Client {
 	t.Helper()
 	connection, err := client.Connect(t.Context(), cluster.GetClientConfig())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { connection.Close() })
 	return connection
 }
@@ -46,7 +41,7 @@ func waitForCondition(t *testing.T, check func(context.Context) error) {
 	t.Helper()
 	ctx, cancel := newStartContext(t.Context())
 	defer cancel(nil)
-	requireNoError(t, waitUntil(ctx, check))
+	require.NoError(t, waitUntil(ctx, check))
 }
 
 func checkStopped(cluster *Cluster) error {
@@ -61,15 +56,15 @@ func checkStopped(cluster *Cluster) error {
 func TestStartReopensCluster(t *testing.T) {
 	directory := t.TempDir()
 	created := startCluster(t, Options{Directory: directory, PartitionCount: 4})
-	requireNoError(t, connectClient(t, created).Put(t.Context(), []byte("key"), []byte("value")))
+	require.NoError(t, connectClient(t, created).Put(t.Context(), []byte("key"), []byte("value")))
 
 	pid := created.Nodes[0].PID
-	requireNoError(t, created.Kill(2))
+	require.NoError(t, created.Kill(2))
 	if running := startCluster(t, Options{Directory: directory}); running.Nodes[0].PID != pid {
 		t.Errorf("Start replaced the running process %d by %d", pid, running.Nodes[0].PID)
 	}
-	requireNoError(t, created.Stop())
-	requireNoError(t, checkStopped(created))
+	require.NoError(t, created.Stop())
+	require.NoError(t, checkStopped(created))
 
 	reopened := startCluster(t, Options{Directory: directory, NodeCount: 5})
 	if !slices.Equal(reopened.GetEndpoints(), created.GetEndpoints()) {
@@ -83,36 +78,36 @@ func TestStartReopensCluster(t *testing.T) {
 func TestStopEndsPausedAndExternallyRestartedNodes(t *testing.T) {
 	cluster := startCluster(t, Options{Directory: t.TempDir(), PartitionCount: 2})
 	node := &cluster.Nodes[0]
-	requireNoError(t, cluster.Kill(node.ID))
-	requireNoError(t, os.RemoveAll(node.DataDirectory))
+	require.NoError(t, cluster.Kill(node.ID))
+	require.NoError(t, os.RemoveAll(node.DataDirectory))
 	command := exec.CommandContext(t.Context(), node.Arguments[0], node.Arguments[1:]...)
 	command.Dir = t.TempDir()
-	requireNoError(t, command.Start())
+	require.NoError(t, command.Start())
 	waitForCondition(t, cluster.checkLeaders)
-	requireNoError(t, cluster.Pause(2))
+	require.NoError(t, cluster.Pause(2))
 
 	loaded, err := Load(cluster.Directory)
-	requireNoError(t, err)
-	requireNoError(t, loaded.Stop())
-	requireNoError(t, checkStopped(cluster))
-	requireNoError(t, command.Wait())
+	require.NoError(t, err)
+	require.NoError(t, loaded.Stop())
+	require.NoError(t, checkStopped(cluster))
+	require.NoError(t, command.Wait())
 }
 
 func TestNodesEndWithForegroundCommand(t *testing.T) {
 	directory := t.TempDir()
 	command := exec.CommandContext(t.Context(), testbinary.GetPath(t), "cluster", "start", "--dir", directory, "--nodes", "1", "--output", "json")
 	output, err := command.StdoutPipe()
-	requireNoError(t, err)
-	requireNoError(t, command.Start())
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
 	_, err = bufio.NewReader(output).ReadString('\n')
-	requireNoError(t, err)
+	require.NoError(t, err)
 	cluster, err := Load(directory)
-	requireNoError(t, err)
-	defer func() { requireNoError(t, cluster.Stop()) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, cluster.Stop()) }()
 	if checkStopped(cluster) == nil {
 		t.Fatal("no node is running after the command reported the cluster")
 	}
-	requireNoError(t, command.Process.Kill())
+	require.NoError(t, command.Process.Kill())
 	_ = command.Wait() // It reports the kill.
 	waitForCondition(t, func(context.Context) error { return checkStopped(cluster) })
 }
@@ -131,17 +126,17 @@ func TestLoadAcceptsCopiedManifestWithBOMAndCRLF(t *testing.T) {
 	original := &Cluster{Directory: t.TempDir()}
 	defer original.releasePorts()
 	node, err := original.defineNode(1, "/bin/handoffdb")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	original.Nodes = []Node{node}
-	requireNoError(t, original.saveLocked())
+	require.NoError(t, original.saveLocked())
 	content, err := os.ReadFile(filepath.Join(original.Directory, manifestFile))
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	directory := t.TempDir()
 	content = append([]byte("\uFEFF"), bytes.ReplaceAll(content, []byte("\n"), []byte("\r\n"))...)
-	requireNoError(t, os.WriteFile(filepath.Join(directory, manifestFile), content, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, manifestFile), content, 0o600))
 	copied, err := Load(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expected := filepath.Join(directory, "node-1")
 	if actual := copied.Nodes[0]; actual.DataDirectory != expected || !slices.Contains(actual.Arguments, expected) {
 		t.Errorf("node is %+v, expected data directory %s", actual, expected)
@@ -155,7 +150,7 @@ func TestReservedAddressesAreDistinctAcrossClusters(t *testing.T) {
 		cluster := &Cluster{}
 		defer cluster.releasePorts()
 		address, err := cluster.reserveAddress()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if isTaken[address] {
 			t.Fatalf("%s was reserved twice", address)
 		}

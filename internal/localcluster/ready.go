@@ -60,10 +60,10 @@ func (c *Cluster) checkLeaders(ctx context.Context) error {
 		}
 		for _, replica := range status.GetReplicas() {
 			id := replica.GetRoute().GetPartition().GetId()
-			if replica.State == "recovering" {
+			if replica.State == api.ReplicaState_REPLICA_STATE_RECOVERING {
 				return fmt.Errorf("node %d is recovering partition %d: %s", c.Nodes[index].ID, id, replica.Detail)
 			}
-			hasLeader[id] = hasLeader[id] || replica.State == "leader"
+			hasLeader[id] = hasLeader[id] || replica.State == api.ReplicaState_REPLICA_STATE_LEADER
 		}
 	}
 	for id, isLed := range hasLeader {

@@ -138,18 +138,18 @@ func (r *replica) getRoute() *api.Route {
 }
 
 func (r *replica) getStatus() *api.ReplicaStatus {
-	status := &api.ReplicaStatus{Route: r.getRoute(), AppliedIndex: r.getAppliedIndex(), CommitCount: r.commitCount, State: "follower"}
+	status := &api.ReplicaStatus{Route: r.getRoute(), AppliedIndex: r.getAppliedIndex(), CommitCount: r.commitCount}
 	switch {
 	case r.raft == nil:
-		status.State, status.Detail = "recovering", fmt.Sprintf("waiting for nodes %v to confirm that the disk is current", r.listUnansweredVoters())
+		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, fmt.Sprintf("waiting for nodes %v to confirm that the disk is current", r.listUnansweredVoters())
 	case r.state == nil || r.isBelowFloor(r.log.getLastPosition()):
-		status.State, status.Detail = "recovering", "catching up with the log"
+		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, "catching up with the log"
 	case r.leader != nil && r.leader.isServing() && status.Route.LeaderId != 0:
-		status.State, status.OpenTransactions = "leader", uint64(r.leader.manager.GetOpenCount())
+		status.State, status.OpenTransactions = api.ReplicaState_REPLICA_STATE_LEADER, uint64(r.leader.manager.GetOpenCount())
 	case r.leader != nil && r.leader.change != nil:
-		status.State = "switching"
+		status.State = api.ReplicaState_REPLICA_STATE_SWITCHING
 	case r.role != raft.StateFollower:
-		status.State = "candidate"
+		status.State = api.ReplicaState_REPLICA_STATE_CANDIDATE
 	}
 	return status
 }

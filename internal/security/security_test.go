@@ -9,25 +9,20 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/handoffdb/handoffdb/api"
 )
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func createAuthority(t *testing.T) string {
 	directory := t.TempDir()
-	requireNoError(t, CreateAuthority(Options{Directory: directory}))
+	require.NoError(t, CreateAuthority(Options{Directory: directory}))
 	return directory
 }
 
 func TestKeysArePrivateAndNeverOverwrittenSilently(t *testing.T) {
 	authority, directory := createAuthority(t), t.TempDir()
-	requireNoError(t, CreateCertificate(authority, RoleAdmin, nil, Options{Directory: directory}))
+	require.NoError(t, CreateCertificate(authority, RoleAdmin, nil, Options{Directory: directory}))
 	creators := map[string]func(overwrite bool) error{
 		filepath.Join(authority, authorityKeyFile): func(overwrite bool) error {
 			return CreateAuthority(Options{Directory: authority, Overwrite: overwrite})
@@ -38,16 +33,16 @@ func TestKeysArePrivateAndNeverOverwrittenSilently(t *testing.T) {
 	}
 	for path, create := range creators {
 		original, err := os.ReadFile(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, overwrite := range []bool{false, true} {
 			createErr := create(overwrite)
 			current, err := os.ReadFile(path)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if isReplaced := !bytes.Equal(current, original); isReplaced != overwrite || (createErr == nil) != overwrite {
 				t.Errorf("%s with Overwrite %t: replaced = %t, error = %v", path, overwrite, isReplaced, createErr)
 			}
 			info, err := os.Stat(path)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if info.Mode() != 0o600 {
 				t.Errorf("%s has mode %v, expected 0600", path, info.Mode())
 			}
@@ -72,13 +67,13 @@ func TestReloadKeepsCredentialsThatWork(t *testing.T) {
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			options := Options{Directory: t.TempDir(), Overwrite: true}
-			requireNoError(t, CreateCertificate(authority, RoleNode, []string{host}, options))
+			require.NoError(t, CreateCertificate(authority, RoleNode, []string{host}, options))
 			credentials, err := LoadNodeCredentials(options.Directory, host)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			original := credentials.GetConfig()
 
 			options.Lifetime = testCase.lifetime
-			requireNoError(t, CreateCertificate(authority, testCase.role, []string{testCase.host}, options))
+			require.NoError(t, CreateCertificate(authority, testCase.role, []string{testCase.host}, options))
 			if err := credentials.Reload(); err == nil || !strings.Contains(err.Error(), testCase.expected) {
 				t.Errorf("Reload = %v, expected an error with %q", err, testCase.expected)
 			}
@@ -103,7 +98,7 @@ func TestAuthorizeRequestCoversEveryRequestType(t *testing.T) {
 		if AuthorizeRequest(RoleApplication, request) == nil {
 			t.Errorf("application may send %s to the metadata partition", field.Name())
 		}
-		requireNoError(t, AuthorizeRequest(RoleAdmin, request))
+		require.NoError(t, AuthorizeRequest(RoleAdmin, request))
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
@@ -26,20 +28,20 @@ import (
 func loadConfig(t *testing.T, directory string) *tls.Config {
 	t.Helper()
 	config, err := security.LoadConfig(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return config
 }
 
 func createAuthority(t *testing.T) string {
 	directory := t.TempDir()
-	requireNoError(t, security.CreateAuthority(security.Options{Directory: directory}))
+	require.NoError(t, security.CreateAuthority(security.Options{Directory: directory}))
 	return directory
 }
 
 // issueCertificate writes the credentials of role to directory, and loads them.
 func issueCertificate(t *testing.T, authority string, role security.Role, directory string) *tls.Config {
 	options := security.Options{Directory: directory, Overwrite: true}
-	requireNoError(t, security.CreateCertificate(authority, role, []string{"127.0.0.1"}, options))
+	require.NoError(t, security.CreateCertificate(authority, role, []string{"127.0.0.1"}, options))
 	return loadConfig(t, directory)
 }
 
@@ -75,7 +77,7 @@ func isGatewayAccepted(t *testing.T, node localcluster.Node, config *tls.Config)
 		transportCredentials = credentials.NewTLS(config)
 	}
 	conn, err := grpc.NewClient(node.GatewayAddress, grpc.WithTransportCredentials(transportCredentials))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer conn.Close()
 	_, err = gateway.NewGatewayClient(conn).Get(t.Context(), &gateway.GetRequest{Key: []byte("a")})
 	return err == nil
@@ -165,12 +167,12 @@ func TestApplicationWritesRowsButCannotAdminister(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{TLS: true})
 	config := loadConfig(t, cluster.GetCertificateDirectory(security.RoleApplication))
 	application, err := client.Connect(t.Context(), client.Config{Endpoints: cluster.GetEndpoints(), TLS: config})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer application.Close()
-	requireNoError(t, application.Apply(t.Context(), client.Put([]byte("a"), []byte("1")), client.Put([]byte("z"), []byte("2"))))
+	require.NoError(t, application.Apply(t.Context(), client.Put([]byte("a"), []byte("1")), client.Put([]byte("z"), []byte("2"))))
 
 	conn, err := transport.Dial(t.Context(), cluster.Nodes[0].Address, transport.DialOptions{TLS: config})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer conn.Close()
 	for _, request := range []*api.Request{
 		{Body: &api.Request_Drain{Drain: &api.Drain{Enabled: true}}},
@@ -186,7 +188,7 @@ func TestReloadAppliesToNewConnections(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{NodeCount: 1, TLS: true})
 	node, previous := cluster.Nodes[0], cluster.GetClientConfig().TLS
 	established, err := transport.Dial(t.Context(), node.Address, transport.DialOptions{TLS: previous})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer established.Close()
 
 	if !isGatewayAccepted(t, node, previous) {
@@ -196,7 +198,7 @@ func TestReloadAppliesToNewConnections(t *testing.T) {
 	authority := createAuthority(t)
 	issueCertificate(t, authority, security.RoleNode, cluster.GetCertificateDirectory(security.RoleNode))
 	current := issueCertificate(t, authority, security.RoleAdmin, t.TempDir())
-	requireNoError(t, syscall.Kill(node.PID, syscall.SIGHUP))
+	require.NoError(t, syscall.Kill(node.PID, syscall.SIGHUP))
 	waitForLog(t, cluster, node.ID, "reloaded certificates")
 
 	previous = previous.Clone()

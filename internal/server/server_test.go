@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/localcluster"
 	"github.com/handoffdb/handoffdb/internal/testbinary"
@@ -20,19 +22,12 @@ const testTimeout = time.Minute
 
 func TestMain(m *testing.M) { testbinary.Main(m) }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func startCluster(t *testing.T, options localcluster.Options) *localcluster.Cluster {
 	t.Helper()
 	options.Directory, options.Binary, options.PartitionCount = t.TempDir(), testbinary.GetPath(t), 6
 	cluster, err := localcluster.Start(t.Context(), options)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, cluster.Stop()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
 	return cluster
 }
 
@@ -41,7 +36,7 @@ func waitForLog(t *testing.T, cluster *localcluster.Cluster, id uint64, text str
 	t.Helper()
 	for deadline := time.Now().Add(testTimeout); ; time.Sleep(5 * time.Millisecond) {
 		content, err := os.ReadFile(cluster.GetLogPath(id))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if strings.Contains(string(content), text) {
 			return
 		}
@@ -57,7 +52,7 @@ func exchangeRequest(t *testing.T, conn *transport.Conn, request *api.Request) *
 	conn.Send(request)
 	conn.Flush()
 	response := &api.Response{}
-	requireNoError(t, conn.Receive(response))
+	require.NoError(t, conn.Receive(response))
 	return response
 }
 
@@ -68,7 +63,7 @@ func newStatusRequest() *api.Request {
 func TestStatusIncludesResourceUsage(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{NodeCount: 1})
 	conn, err := transport.Dial(t.Context(), cluster.Nodes[0].Address, transport.DialOptions{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer conn.Close()
 	status := exchangeRequest(t, conn, newStatusRequest()).NodeStatus
 	if status.GetCpuNanoseconds() <= 0 || status.GetResidentBytes() < 1<<20 {
@@ -78,25 +73,25 @@ func TestStatusIncludesResourceUsage(t *testing.T) {
 
 func TestTerminateHandsOverLeaders(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{})
-	requireNoError(t, cluster.Terminate(1))
+	require.NoError(t, cluster.Terminate(1))
 	waitForLog(t, cluster, 1, "msg=drained")
 }
 
 func TestTerminateDoesNotWaitWithoutSuccessor(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{NodeCount: 1})
-	requireNoError(t, cluster.Terminate(1))
+	require.NoError(t, cluster.Terminate(1))
 	waitForLog(t, cluster, 1, "has_successor=false")
 }
 
 func TestFounderWithOtherSplitKeysIsRefused(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{})
 	otherKeysPath := filepath.Join(t.TempDir(), "split-keys.txt")
-	requireNoError(t, os.WriteFile(otherKeysPath, []byte("m\n"), 0o600))
+	require.NoError(t, os.WriteFile(otherKeysPath, []byte("m\n"), 0o600))
 	founder := &cluster.Nodes[2]
 	founder.Arguments = append(founder.Arguments, "--split-keys-file", otherKeysPath)
-	requireNoError(t, cluster.Kill(founder.ID))
-	requireNoError(t, os.RemoveAll(founder.DataDirectory))
-	requireNoError(t, cluster.Restart(founder.ID))
+	require.NoError(t, cluster.Kill(founder.ID))
+	require.NoError(t, os.RemoveAll(founder.DataDirectory))
+	require.NoError(t, cluster.Restart(founder.ID))
 	for _, node := range cluster.Nodes {
 		waitForLog(t, cluster, node.ID, "founded with different --initial-nodes or split keys")
 	}

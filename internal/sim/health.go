@@ -46,7 +46,7 @@ type partitionStatus map[uint64]*api.ReplicaStatus
 // getLeader returns the replica that leads the highest term, or nil.
 func (s partitionStatus) getLeader() (leader *api.ReplicaStatus) {
 	for _, replica := range s {
-		if replica.State == "leader" && replica.Route.Term > leader.GetRoute().GetTerm() {
+		if replica.State == api.ReplicaState_REPLICA_STATE_LEADER && replica.Route.Term > leader.GetRoute().GetTerm() {
 			leader = replica
 		}
 	}
@@ -120,7 +120,7 @@ func (c *cluster) checkFollowers(leaders []*api.ReplicaStatus) error {
 		}
 		for _, nodeID := range descriptor.Voters {
 			replica := replicas[nodeID]
-			if replica.GetAppliedIndex() < leader.AppliedIndex || replica.State == "recovering" || replica.Route.Term != leader.Route.Term {
+			if replica.GetAppliedIndex() < leader.AppliedIndex || replica.State == api.ReplicaState_REPLICA_STATE_RECOVERING || replica.Route.Term != leader.Route.Term {
 				return fmt.Errorf("node %d has not caught up with index %d:%s", nodeID, leader.AppliedIndex, replicas)
 			}
 		}

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -33,7 +35,7 @@ func TestConcurrentSendersKeepTheirOrder(t *testing.T) {
 		var nextIndex [senderCount]int
 		for range senderCount * messageCount {
 			var actual api.Request
-			requireNoError(t, server.Receive(&actual))
+			require.NoError(t, server.Receive(&actual))
 			index := nextIndex[actual.PartitionId]
 			nextIndex[actual.PartitionId]++
 			expected := newRequest(uint64(index), sizes[index%len(sizes)])
@@ -55,7 +57,7 @@ func TestCloseTransmitsBufferedMessages(t *testing.T) {
 		}
 		go client.Close()
 		for range messageCount {
-			requireNoError(t, server.Receive(&api.Request{}))
+			require.NoError(t, server.Receive(&api.Request{}))
 		}
 		if err := server.Receive(&api.Request{}); !errors.Is(err, io.EOF) {
 			t.Errorf("Receive after the last message = %v, expected EOF", err)
@@ -68,7 +70,7 @@ func TestCloseReturnsWhenReceiverDoesNotRead(t *testing.T) {
 	for id := range uint64(32) {
 		client.Send(newRequest(id, 1<<20))
 	}
-	requireNoError(t, client.Close())
+	require.NoError(t, client.Close())
 	if err := client.Enqueue(newRequest(0, 0)); !errors.Is(err, net.ErrClosed) {
 		t.Errorf("Enqueue after Close = %v, expected net.ErrClosed", err)
 	}
@@ -125,7 +127,7 @@ func BenchmarkEcho(b *testing.B) {
 					if count%batchSize == 0 {
 						client.Flush()
 						for range batchSize {
-							requireNoError(b, client.Receive(&api.Response{}))
+							require.NoError(b, client.Receive(&api.Response{}))
 						}
 					}
 				}

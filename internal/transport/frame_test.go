@@ -7,6 +7,8 @@ import (
 	"io"
 	"testing"
 	"testing/iotest"
+
+	"github.com/stretchr/testify/require"
 )
 
 // chunkReader returns at most chunkBytes in each read.
@@ -69,7 +71,7 @@ func TestReaderReturnsBorrowedBufferWhenIdle(t *testing.T) {
 	reader := frameReader{source: io.MultiReader(burst, trickle), maxBytes: pooledBytes}
 	for index, expected := range []bool{true, true, false} {
 		_, err := reader.readFrame()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if actual := reader.borrowed != nil; actual != expected {
 			t.Errorf("after frame %d: has borrowed buffer = %t, expected %t", index, actual, expected)
 		}

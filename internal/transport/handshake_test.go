@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/handoffdb/handoffdb/internal/env"
 )
 
@@ -85,7 +87,7 @@ func TestRefusalIsExplainedOnBothEnds(t *testing.T) {
 
 func TestDialEndsWithContextWhenNodeIsSilent(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 	defer cancel()
@@ -97,7 +99,7 @@ func TestDialEndsWithContextWhenNodeIsSilent(t *testing.T) {
 // FuzzHandshake checks that whatever a node accepts satisfies what it relies on.
 func FuzzHandshake(f *testing.F) {
 	var valid bytes.Buffer
-	requireNoError(f, writeHandshake(&valid, newPeerHello()))
+	require.NoError(f, writeHandshake(&valid, newPeerHello()))
 	f.Add(valid.Bytes())
 	f.Add([]byte(magic + "\xff\xff{}"))
 	f.Add([]byte(magic + "\x00\x04null"))
@@ -110,8 +112,8 @@ func FuzzHandshake(f *testing.F) {
 		version, err := greeting.negotiate(testIdentity)
 		if err != nil {
 			var refusal bytes.Buffer
-			requireNoError(t, writeHandshake(&refusal, reply{Refusal: err.Error()}))
-			requireNoError(t, readHandshake(&refusal, &reply{}))
+			require.NoError(t, writeHandshake(&refusal, reply{Refusal: err.Error()}))
+			require.NoError(t, readHandshake(&refusal, &reply{}))
 			return
 		}
 		isMember := greeting.Source.ClusterID == testIdentity.ClusterID && greeting.DestinationID == testIdentity.NodeID

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/security"
 )
@@ -17,13 +19,6 @@ import (
 const testTimeout = 30 * time.Second
 
 var testIdentity = Identity{ClusterID: "wallet", NodeID: 1, Incarnation: 7}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func receiveValue[T any](t testing.TB, values <-chan T) (value T) {
 	t.Helper()
@@ -38,10 +33,10 @@ func receiveValue[T any](t testing.TB, values <-chan T) (value T) {
 // newTLSConfig returns the credentials of a node under a new authority.
 func newTLSConfig(t testing.TB) *tls.Config {
 	authority, directory := filepath.Join(t.TempDir(), "ca"), t.TempDir()
-	requireNoError(t, security.CreateAuthority(security.Options{Directory: authority}))
-	requireNoError(t, security.CreateCertificate(authority, security.RoleNode, []string{"127.0.0.1"}, security.Options{Directory: directory}))
+	require.NoError(t, security.CreateAuthority(security.Options{Directory: authority}))
+	require.NoError(t, security.CreateCertificate(authority, security.RoleNode, []string{"127.0.0.1"}, security.Options{Directory: directory}))
 	config, err := security.LoadConfig(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return config
 }
 
@@ -53,7 +48,7 @@ func runWithAndWithoutTLS(t *testing.T, test func(*testing.T, *tls.Config)) {
 // listen passes the result of each handshake to handle, on its own goroutine.
 func listen(t testing.TB, acceptor *Acceptor, handle func(*Conn, error)) *net.TCPListener {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	go func() {
 		for {
@@ -72,7 +67,7 @@ func connectPair(t testing.TB, config *tls.Config) (client, server *Conn) {
 	accepted := make(chan *Conn, 1)
 	listener := listen(t, &Acceptor{Local: testIdentity, TLS: config}, func(conn *Conn, _ error) { accepted <- conn })
 	client, err := Dial(t.Context(), listener.Addr().String(), DialOptions{TLS: config})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	server = receiveValue(t, accepted)
 	t.Cleanup(func() {
 		client.abort(net.ErrClosed)

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"golang.org/x/sys/unix"
 
 	"github.com/handoffdb/handoffdb/internal/env"
@@ -12,8 +14,8 @@ import (
 // dropInput makes the kernel discard every packet for conn, without an answer.
 func dropInput(t *testing.T, conn *Conn) {
 	program := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-	requireNoError(t, conn.socket.raw.Control(func(descriptor uintptr) {
-		requireNoError(t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, program))
+	require.NoError(t, conn.socket.raw.Control(func(descriptor uintptr) {
+		require.NoError(t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, program))
 	}))
 }
 

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/env"
 )
@@ -132,9 +134,9 @@ func TestNewProcessSupersedesPreviousOne(t *testing.T) {
 	// This connection's first message is delayed until after the restart.
 	greeting := hello{Kind: kindPeer, Class: env.ClassBulk, Source: previous.options.Local, DestinationID: 1}
 	session, err := dialSession(t.Context(), &net.Dialer{}, receiver.getAddress(), nil, greeting)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	delayed := &Conn{maxSendBytes: api.MaxPeerMessageBytes}
-	requireNoError(t, delayed.attach(session, 0))
+	require.NoError(t, delayed.attach(session, 0))
 	defer delayed.Close()
 
 	current.sendMessage(1, env.ClassControl, 2)

@@ -58,7 +58,7 @@ func checkHealth(ctx context.Context, cluster *localcluster.Cluster, operator *a
 func checkPartition(partitionID uint64, byNode map[uint64]*api.ReplicaStatus, targetIndexes map[uint64]uint64) error {
 	var leader *api.ReplicaStatus
 	for _, replica := range byNode {
-		if replica.State == "leader" && replica.Route.Term >= leader.GetRoute().GetTerm() {
+		if replica.State == api.ReplicaState_REPLICA_STATE_LEADER && replica.Route.Term >= leader.GetRoute().GetTerm() {
 			leader = replica
 		}
 	}
@@ -73,7 +73,7 @@ func checkPartition(partitionID uint64, byNode map[uint64]*api.ReplicaStatus, ta
 		return fmt.Errorf("has voters %v and learners %v: %v", descriptor.Voters, descriptor.Learners, byNode)
 	}
 	for _, nodeID := range descriptor.Voters {
-		if replica := byNode[nodeID]; replica == nil || replica.State == "recovering" || replica.AppliedIndex < targetIndexes[partitionID] {
+		if replica := byNode[nodeID]; replica == nil || replica.State == api.ReplicaState_REPLICA_STATE_RECOVERING || replica.AppliedIndex < targetIndexes[partitionID] {
 			return fmt.Errorf("has not reached index %d on node %d: %v", targetIndexes[partitionID], nodeID, replica)
 		}
 	}

@@ -18,6 +18,14 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 	return ctx.Err()
 }
 
+// SleepUntil is Sleep with a deadline. It starts no timer if deadline has passed.
+func SleepUntil(ctx context.Context, deadline time.Time) error {
+	if delay := time.Until(deadline); delay > 0 {
+		return Sleep(ctx, delay)
+	}
+	return ctx.Err()
+}
+
 // Until calls check every interval until it returns nil. If ctx ends first, the
 // error wraps the cause and the last error of check.
 func Until(ctx context.Context, interval time.Duration, check func() error) error {

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/handoffdb/handoffdb/internal/wait"
 )
 
 const (
@@ -65,7 +67,7 @@ func (r *runner) runOpenLoop(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	inFlight := make(chan struct{}, maxInFlight)
-	for arrivalTime := time.Now(); SleepUntil(ctx, arrivalTime) == nil; arrivalTime = arrivalTime.Add(r.drawInterval()) {
+	for arrivalTime := time.Now(); wait.SleepUntil(ctx, arrivalTime) == nil; arrivalTime = arrivalTime.Add(r.drawInterval()) {
 		inFlight <- struct{}{}
 		group.Go(func() {
 			r.executePayment(ctx, arrivalTime, r.Rate)
@@ -103,15 +105,4 @@ func (r *runner) executePayment(ctx context.Context, arrivalTime time.Time, rate
 		r.stream.RecordFailure(request.Payment, err)
 	}
 	r.RecordSample(Sample{Payment: request.Payment, ArrivalTime: arrivalTime, Latency: time.Since(arrivalTime), Err: err})
-}
-
-// SleepUntil returns at wakeTime, or earlier with the error of ctx.
-func SleepUntil(ctx context.Context, wakeTime time.Time) error {
-	if delay := time.Until(wakeTime); delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err()
 }

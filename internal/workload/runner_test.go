@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/handoffdb/handoffdb/internal/wait"
 )
 
 // slowStore delays every payment and rejects every tenth.
@@ -15,7 +17,7 @@ type slowStore struct {
 }
 
 func (s slowStore) ExecutePayment(ctx context.Context, request Request) error {
-	if err := SleepUntil(ctx, time.Now().Add(s.delay)); err != nil {
+	if err := wait.Sleep(ctx, s.delay); err != nil {
 		return err
 	}
 	if request.Sequence%10 == 0 {
