@@ -626,6 +626,8 @@ type ReplicaStatus struct {
 	RowBytes uint64 `protobuf:"varint,8,opt,name=row_bytes,json=rowBytes,proto3" json:"row_bytes,omitempty"`
 	// Time since the last TransferLeader request that named this node, if any.
 	TransferAgeMs *uint64 `protobuf:"varint,9,opt,name=transfer_age_ms,json=transferAgeMs,proto3,oneof" json:"transfer_age_ms,omitempty"`
+	// Set on a serving leader.
+	Takeover      *Takeover `protobuf:"bytes,10,opt,name=takeover,proto3" json:"takeover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -723,6 +725,68 @@ func (x *ReplicaStatus) GetTransferAgeMs() uint64 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetTakeover() *Takeover {
+	if x != nil {
+		return x.Takeover
+	}
+	return nil
+}
+
+// How a leader's term began.
+type Takeover struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Time since the leader began to serve.
+	AgeUs int64 `protobuf:"varint,1,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
+	// It campaigned because the partition had no healthy leader, and found no handoff.
+	IsFailover    bool `protobuf:"varint,2,opt,name=is_failover,json=isFailover,proto3" json:"is_failover,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Takeover) Reset() {
+	*x = Takeover{}
+	mi := &file_cluster_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Takeover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Takeover) ProtoMessage() {}
+
+func (x *Takeover) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
+func (*Takeover) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Takeover) GetAgeUs() int64 {
+	if x != nil {
+		return x.AgeUs
+	}
+	return 0
+}
+
+func (x *Takeover) GetIsFailover() bool {
+	if x != nil {
+		return x.IsFailover
+	}
+	return false
+}
+
 type NodeStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Node        *NodeInfo              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -745,7 +809,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +821,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +834,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeStatus) GetNode() *NodeInfo {
@@ -886,7 +950,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x03max\x18\x02 \x01(\rR\x03max\"]\n" +
 	"\x06Routes\x12(\n" +
 	"\x06routes\x18\x01 \x03(\v2\x10.handoffdb.RouteR\x06routes\x12)\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x13.handoffdb.NodeInfoR\x05nodes\"\xf0\x02\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x13.handoffdb.NodeInfoR\x05nodes\"\xa1\x03\n" +
 	"\rReplicaStatus\x12&\n" +
 	"\x05route\x18\x01 \x01(\v2\x10.handoffdb.RouteR\x05route\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.handoffdb.ReplicaStateR\x05state\x12#\n" +
@@ -897,8 +961,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\a \x01(\x04R\tsizeBytes\x12\x1b\n" +
 	"\trow_bytes\x18\b \x01(\x04R\browBytes\x12+\n" +
-	"\x0ftransfer_age_ms\x18\t \x01(\x04H\x00R\rtransferAgeMs\x88\x01\x01B\x12\n" +
-	"\x10_transfer_age_ms\"\xeb\x03\n" +
+	"\x0ftransfer_age_ms\x18\t \x01(\x04H\x00R\rtransferAgeMs\x88\x01\x01\x12/\n" +
+	"\btakeover\x18\n" +
+	" \x01(\v2\x13.handoffdb.TakeoverR\btakeoverB\x12\n" +
+	"\x10_transfer_age_ms\"B\n" +
+	"\bTakeover\x12\x15\n" +
+	"\x06age_us\x18\x01 \x01(\x03R\x05ageUs\x12\x1f\n" +
+	"\vis_failover\x18\x02 \x01(\bR\n" +
+	"isFailover\"\xeb\x03\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.handoffdb.NodeInfoR\x04node\x12\x1a\n" +
@@ -939,7 +1009,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_cluster_proto_goTypes = []any{
 	(MemberState)(0),      // 0: handoffdb.MemberState
 	(ReplicaState)(0),     // 1: handoffdb.ReplicaState
@@ -951,8 +1021,9 @@ var file_cluster_proto_goTypes = []any{
 	(*FormatRange)(nil),   // 7: handoffdb.FormatRange
 	(*Routes)(nil),        // 8: handoffdb.Routes
 	(*ReplicaStatus)(nil), // 9: handoffdb.ReplicaStatus
-	(*NodeStatus)(nil),    // 10: handoffdb.NodeStatus
-	nil,                   // 11: handoffdb.NodeStatus.CountersEntry
+	(*Takeover)(nil),      // 10: handoffdb.Takeover
+	(*NodeStatus)(nil),    // 11: handoffdb.NodeStatus
+	nil,                   // 12: handoffdb.NodeStatus.CountersEntry
 }
 var file_cluster_proto_depIdxs = []int32{
 	2,  // 0: handoffdb.Route.partition:type_name -> handoffdb.Descriptor
@@ -962,15 +1033,16 @@ var file_cluster_proto_depIdxs = []int32{
 	4,  // 4: handoffdb.Routes.nodes:type_name -> handoffdb.NodeInfo
 	3,  // 5: handoffdb.ReplicaStatus.route:type_name -> handoffdb.Route
 	1,  // 6: handoffdb.ReplicaStatus.state:type_name -> handoffdb.ReplicaState
-	4,  // 7: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
-	9,  // 8: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
-	11, // 9: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
-	7,  // 10: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 7: handoffdb.ReplicaStatus.takeover:type_name -> handoffdb.Takeover
+	4,  // 8: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
+	9,  // 9: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
+	12, // 10: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
+	7,  // 11: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -985,7 +1057,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
