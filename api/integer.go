@@ -5,19 +5,22 @@ import (
 	"strconv"
 )
 
+// maxIntegerBytes is the length of the lowest int64.
+const maxIntegerBytes = 20
+
 // ParseInteger splits a value that Add can change: a decimal int64, optionally
-// followed by a suffix that begins with a space.
+// followed by a suffix that begins with a space. The suffix must leave room for
+// any sum within MaxValueBytes.
 func ParseInteger(value []byte) (number int64, suffix []byte, ok bool) {
 	digits := value
 	if index := bytes.IndexByte(value, ' '); index >= 0 {
 		digits, suffix = value[:index], value[index:]
 	}
 	number, err := strconv.ParseInt(string(digits), 10, 64)
-	return number, suffix, err == nil
+	return number, suffix, err == nil && len(suffix) <= MaxValueBytes-maxIntegerBytes
 }
 
 // FormatInteger is the inverse of ParseInteger.
 func FormatInteger(number int64, suffix []byte) []byte {
-	const maxDigitCount = 20
-	return append(strconv.AppendInt(make([]byte, 0, maxDigitCount+len(suffix)), number, 10), suffix...)
+	return append(strconv.AppendInt(make([]byte, 0, maxIntegerBytes+len(suffix)), number, 10), suffix...)
 }

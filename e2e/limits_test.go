@@ -14,6 +14,7 @@ func TestLimitsAreEnforcedAtTheirBoundaries(t *testing.T) {
 	c := startCluster(t)
 	largestKey, largestValue := strings.Repeat("k", api.MaxKeyBytes), strings.Repeat("v", api.MaxValueBytes)
 	expected := rows{largestKey: largestValue, "empty": "", "\x00\xff": "\x00\xff", "maximum": "9223372036854775807"}
+	expected["padded"] = "9 " + largestValue[2:]
 	c.commitRows(expected)
 
 	var oversized []client.Operation
@@ -26,6 +27,7 @@ func TestLimitsAreEnforcedAtTheirBoundaries(t *testing.T) {
 		"oversized value":      {client.Put([]byte("key"), []byte(largestValue+"v"))},
 		"oversized request":    oversized,
 		"add to a non-integer": {client.Put([]byte("zoe"), nil), client.Add([]byte(largestKey), 1)},
+		"lengthening add":      {client.Add([]byte("padded"), 1)},
 		"overflowing add":      {client.Put([]byte("alice"), nil), client.Add([]byte("maximum"), 1)},
 	}
 	for name, operations := range testCases {
