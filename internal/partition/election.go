@@ -39,6 +39,8 @@ type election struct {
 	campaignTime time.Duration
 	// isPreferred ranks the replica first until the partition has had a leader.
 	isPreferred bool
+	// failoverTerm is the term sought by the last campaign for lack of a healthy leader.
+	failoverTerm uint64
 }
 
 func (r *replica) shouldCampaign() bool {
@@ -127,7 +129,7 @@ func (r *replica) campaign() {
 			}
 		}
 	} else {
-		r.election.campaignTime = r.host.Loop.Now()
+		r.election.campaignTime, r.election.failoverTerm = r.host.Loop.Now(), r.log.term+1
 		r.host.Metrics.Increment(metrics.Campaigns)
 		_ = r.raft.Campaign()
 		r.markDirty()
@@ -181,6 +183,7 @@ func (r *replica) campaignIfAsked() {
 	}
 	r.takeOver = nil
 	if request.Term == r.log.term && r.role != raft.StateCandidate && !r.isBelowFloor(r.log.getLastPosition()) {
+		r.election.failoverTerm = 0
 		r.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(r.leaderID), Term: new(request.Term)})
 	}
 }

@@ -28,6 +28,9 @@ type leader struct {
 	manager *txn.Manager
 	// session identifies manager to callbacks, and is 0 once the leader is closed.
 	session int
+	// takeoverTime and isFailover are reported as api.Takeover.
+	takeoverTime time.Duration
+	isFailover   bool
 
 	// unsubmitted holds the latest proposals, which reach Raft as one batch.
 	unsubmitted []*pb.Entry
@@ -80,6 +83,7 @@ func newLeader(r *replica) *leader {
 
 // takeOver starts serving, after the term's first entry has consumed any handoff.
 func (l *leader) takeOver(handoff [][]byte) {
+	l.takeoverTime, l.isFailover = l.host.Loop.Now(), handoff == nil && l.election.failoverTerm == l.log.term
 	if handoff != nil {
 		l.host.Metrics.Increment(metrics.TakeoversPlanned)
 	} else {

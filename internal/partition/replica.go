@@ -146,6 +146,7 @@ func (r *replica) getStatus() *api.ReplicaStatus {
 		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, "catching up with the log"
 	case r.leader != nil && r.leader.isServing() && status.Route.LeaderId != 0:
 		status.State, status.OpenTransactions = api.ReplicaState_REPLICA_STATE_LEADER, uint64(r.leader.manager.GetOpenCount())
+		status.Takeover = &api.Takeover{AgeUs: (r.host.Loop.Now() - r.leader.takeoverTime).Microseconds(), IsFailover: r.leader.isFailover}
 	case r.leader != nil && r.leader.change != nil:
 		status.State = api.ReplicaState_REPLICA_STATE_SWITCHING
 	case r.role != raft.StateFollower:
