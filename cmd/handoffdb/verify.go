@@ -21,7 +21,8 @@ serializability, atomicity, exactly-once effects and agreement of status answers
 
 Without --cluster or --endpoints, verify starts a temporary cluster, and switches
 leaders, drains, kills and pauses nodes, cuts links, wipes and rolls back disks,
-splits partitions, moves replicas and loses responses.
+splits partitions, moves replicas and loses responses. A third of the workers then
+use the nodes' gRPC gateways.
 
 On a running cluster it only switches leaders. Inject other faults from outside,
 and repair them before --duration ends. It writes only keys of its own, and deletes

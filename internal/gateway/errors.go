@@ -16,7 +16,8 @@ import (
 // Trailers carry the details of an error, because every gRPC library reads them
 // without further packages.
 const (
-	failedKeyTrailer  = "handoffdb-key-bin"
+	// FailedKeyTrailer holds the key whose condition failed.
+	FailedKeyTrailer  = "handoffdb-key-bin"
 	retryAfterTrailer = "handoffdb-retry-after-ms"
 )
 
@@ -60,7 +61,7 @@ func classifyError(err error) (codes.Code, metadata.MD) {
 	case errors.As(err, new(*client.AbortedError)), errors.Is(err, client.ErrSnapshotExpired):
 		return codes.Aborted, nil
 	case errors.As(err, &failed):
-		return codes.FailedPrecondition, metadata.Pairs(failedKeyTrailer, string(failed.Key))
+		return codes.FailedPrecondition, metadata.Pairs(FailedKeyTrailer, string(failed.Key))
 	case errors.As(err, &overloaded):
 		return codes.ResourceExhausted, metadata.Pairs(retryAfterTrailer, strconv.FormatInt(overloaded.RetryAfter.Milliseconds(), 10))
 	case errors.As(err, new(*client.InvalidError)):

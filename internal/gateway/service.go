@@ -85,18 +85,27 @@ func convertStatement(request *gatewayapi.ExecuteRequest) (*api.Statement, error
 }
 
 func (s *service) Commit(ctx context.Context, request *gatewayapi.CommitRequest) (*gatewayapi.CommitResponse, error) {
-	operations := make([]client.Operation, len(request.Operations))
-	for index, operation := range request.Operations {
-		var isKnown bool
-		if operations[index], isKnown = convertOperation(operation); !isKnown {
-			return nil, status.Errorf(codes.InvalidArgument, "operations[%d] has kind %s, expected one such as PUT", index, operation.Kind)
-		}
+	operations, err := ConvertOperations(request.Operations)
+	if err != nil {
+		return nil, err
 	}
 	database, err := s.getClient(ctx)
 	if err != nil {
 		return nil, err
 	}
 	return &gatewayapi.CommitResponse{}, database.CommitDetached(ctx, request.Token, operations...)
+}
+
+// ConvertOperations returns the Go client's form of operations.
+func ConvertOperations(operations []*gatewayapi.Operation) ([]client.Operation, error) {
+	converted := make([]client.Operation, len(operations))
+	for index, operation := range operations {
+		var isKnown bool
+		if converted[index], isKnown = convertOperation(operation); !isKnown {
+			return nil, status.Errorf(codes.InvalidArgument, "operations[%d] has kind %s, expected one such as PUT", index, operation.Kind)
+		}
+	}
+	return converted, nil
 }
 
 func convertOperation(operation *gatewayapi.Operation) (converted client.Operation, isKnown bool) {

@@ -3,7 +3,6 @@ package history
 import (
 	"context"
 	"errors"
-	"iter"
 	"slices"
 	"time"
 
@@ -13,19 +12,13 @@ import (
 
 const noRowLimit = -1
 
-// reader is a *client.Client, *client.Snapshot or *client.Txn.
-type reader interface {
-	Get(ctx context.Context, key []byte) (value []byte, found bool, err error)
-	Scan(ctx context.Context, start, end []byte) iter.Seq2[client.Row, error]
-}
-
 // attempt performs the operations of one Transaction and records them.
 type attempt struct {
 	*worker
 	record *Transaction
 	reader reader
 	// txn is set for an interactive transaction.
-	txn *client.Txn
+	txn transaction
 }
 
 func (w *worker) beginAttempt(ctx context.Context, kind Kind) *attempt {
@@ -37,11 +30,13 @@ func (w *worker) beginAttempt(ctx context.Context, kind Kind) *attempt {
 	return &attempt{worker: w, record: record, reader: w.store}
 }
 
-func (w *worker) beginInteractive(ctx context.Context, txn *client.Txn) *attempt {
+func (w *worker) beginInteractive(ctx context.Context, timeout time.Duration, canRebuild bool) *attempt {
 	a := w.beginAttempt(ctx, KindInteractive)
-	a.reader, a.txn = txn, txn
+	a.setTransaction(w.store.beginTransaction(a, timeout, canRebuild))
 	return a
 }
+
+func (a *attempt) setTransaction(txn transaction) { a.reader, a.txn = txn, txn }
 
 // end records err as the result, and returns it.
 func (a *attempt) end(err error) error {

@@ -40,6 +40,8 @@ type Violation struct {
 type Report struct {
 	CommittedCount int `json:"committed"`
 	AbortedCount   int `json:"aborted"`
+	// GatewayCommittedCount is the part of CommittedCount that ran through gateways.
+	GatewayCommittedCount int `json:"gateway_committed"`
 	// UnknownCount counts the commits whose outcome only a status query revealed.
 	UnknownCount      int         `json:"unknown_outcomes"`
 	SnapshotCount     int         `json:"snapshots"`
@@ -149,6 +151,9 @@ func (c *checker) resolveOutcome(transaction *Transaction) resolution {
 		c.report.SnapshotCount++
 	default:
 		c.report.CommittedCount++
+		if transaction.UsesGateways {
+			c.report.GatewayCommittedCount++
+		}
 	}
 	return result
 }

@@ -1,8 +1,8 @@
 // Package history records what clients send and receive, and checks the record
 // against the store's guarantees.
 //
-// A Workload runs random transactions through the public client and records
-// them. Check verifies a History. It relies on three properties that the
+// A Workload runs random transactions through the public client or the gRPC gateway,
+// and records them. Check verifies a History. It relies on three properties that the
 // Workload provides:
 //
 //   - No two puts of a key have the same value.
@@ -10,8 +10,8 @@
 //   - A key that receives Add receives no other write, the deltas of a key differ
 //     in their lowest set bit, and its negative deltas all have the same floor.
 //
-// The package takes time and background tasks only from package platform, so it
-// is deterministic under the simulator.
+// Apart from RunGatewayStep, the package takes time and background tasks only from
+// package platform, so it is deterministic under the simulator.
 package history
 
 import (
@@ -103,6 +103,8 @@ type Transaction struct {
 	Worker int    `json:"worker"`
 	Kind   Kind   `json:"kind"`
 	ID     string `json:"id,omitempty"`
+	// UsesGateways marks a transaction that ran through the gRPC gateways.
+	UsesGateways bool `json:"gateway,omitempty"`
 	// StartTime relates the transaction to server logs. Check ignores it.
 	StartTime time.Time `json:"start_time"`
 	Start     Tick      `json:"start"`

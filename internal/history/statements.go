@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/handoffdb/handoffdb/client"
+	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
 )
 
 // creditUnit is the amount of every credit and debit, apart from the low bits that
@@ -40,7 +40,7 @@ func (a *attempt) runReadWriteBody(ctx context.Context) error {
 	if err := a.runStatements(ctx, readWriteStatements); err != nil || !a.drawChance(4) {
 		return err
 	}
-	return a.txn.Apply(ctx, a.appendRandomOperations(nil)...)
+	return a.txn.addOperations(ctx, a.appendRandomOperations(nil))
 }
 
 func (a *attempt) getRandomKey(ctx context.Context) error {
@@ -116,18 +116,21 @@ func (a *attempt) flushWrites(ctx context.Context) error {
 }
 
 // buildCompareAndSwap overwrites key on the condition that it still has label.
-func (a *attempt) buildCompareAndSwap(key, label string) []client.Operation {
+func (a *attempt) buildCompareAndSwap(key, label string) []*commitOperation {
 	a.recordOperation(Operation{Kind: OperationRequire, Key: key, Value: label})
 	value := a.recordPut(key, parseVersion(label)+1, 0)
 	if label == "" {
-		return []client.Operation{client.Insert([]byte(key), value)}
+		return []*commitOperation{{Kind: gatewayapi.Operation_INSERT, Key: []byte(key), Value: value}}
 	}
-	return []client.Operation{client.RequireEqual([]byte(key), encodeValue(label)), client.Put([]byte(key), value)}
+	return []*commitOperation{
+		{Kind: gatewayapi.Operation_REQUIRE_EQUAL, Key: []byte(key), Value: encodeValue(label)},
+		{Kind: gatewayapi.Operation_PUT, Key: []byte(key), Value: value},
+	}
 }
 
 // appendRandomOperations adds commit operations on keys that the attempt has not
 // written or required.
-func (a *attempt) appendRandomOperations(operations []client.Operation) []client.Operation {
+func (a *attempt) appendRandomOperations(operations []*commitOperation) []*commitOperation {
 	for range 1 + a.random.IntN(3) {
 		switch slot := a.drawSlot(a.drawGroup(), a.index); {
 		case a.drawChance(5):
@@ -150,37 +153,37 @@ func (a *attempt) isUnused(key string) bool {
 	})
 }
 
-func (a *attempt) buildTicketOperations() []client.Operation {
+func (a *attempt) buildTicketOperations() []*commitOperation {
 	if key := a.drawTicket(); a.isUnused(key) {
 		return a.buildCompareAndSwap(key, "")
 	}
 	return nil
 }
 
-func (a *attempt) buildSlotCondition() []client.Operation {
+func (a *attempt) buildSlotCondition() []*commitOperation {
 	key := a.drawAnySlot(a.drawGroup())
 	switch {
 	case !a.isUnused(key):
 		return nil
 	case a.drawChance(3):
 		a.recordOperation(Operation{Kind: OperationRequirePresent, Key: key})
-		return []client.Operation{client.RequirePresent([]byte(key))}
+		return []*commitOperation{{Kind: gatewayapi.Operation_REQUIRE_PRESENT, Key: []byte(key)}}
 	default:
 		a.recordOperation(Operation{Kind: OperationRequire, Key: key})
-		return []client.Operation{client.RequireAbsent([]byte(key))}
+		return []*commitOperation{{Kind: gatewayapi.Operation_REQUIRE_ABSENT, Key: []byte(key)}}
 	}
 }
 
-func (a *attempt) buildSlotWrite(key string) client.Operation {
+func (a *attempt) buildSlotWrite(key string) *commitOperation {
 	a.ownedVersion++
 	if a.drawChance(3) {
-		return client.Put([]byte(key), a.recordPut(key, a.ownedVersion, 0))
+		return &commitOperation{Kind: gatewayapi.Operation_PUT, Key: []byte(key), Value: a.recordPut(key, a.ownedVersion, 0)}
 	}
 	a.recordDelete(key, a.ownedVersion)
-	return client.Delete([]byte(key))
+	return &commitOperation{Kind: gatewayapi.Operation_DELETE, Key: []byte(key)}
 }
 
-func (a *attempt) buildAdd() []client.Operation {
+func (a *attempt) buildAdd() []*commitOperation {
 	prefix := a.drawPrefix()
 	number := a.allocateIndex(a.addCounts, prefix)
 	key, amount := formatCounter(prefix, number/addsPerCounter), int64(creditUnit+1<<(2*(number%addsPerCounter)))
@@ -189,9 +192,9 @@ func (a *attempt) buildAdd() []client.Operation {
 		return nil
 	case a.drawChance(3):
 		a.recordOperation(Operation{Kind: OperationAdd, Key: key, Delta: -amount, Floor: &floor})
-		return []client.Operation{client.AddWithFloor([]byte(key), -amount, floor)}
+		return []*commitOperation{{Kind: gatewayapi.Operation_ADD_WITH_FLOOR, Key: []byte(key), Delta: -amount, Floor: floor}}
 	default:
 		a.recordOperation(Operation{Kind: OperationAdd, Key: key, Delta: amount})
-		return []client.Operation{client.Add([]byte(key), amount)}
+		return []*commitOperation{{Kind: gatewayapi.Operation_ADD, Key: []byte(key), Delta: amount}}
 	}
 }

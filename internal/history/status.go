@@ -58,9 +58,13 @@ func (w *worker) queryStatus(ctx context.Context, target queryTarget, isSettling
 		query = w.store.GetStatus
 	}
 	status, err := query(ctx, target.id)
-	if err != nil {
-		return err
+	if err == nil {
+		w.recordStatus(target.record, status, isSettling)
 	}
+	return err
+}
+
+func (w *worker) recordStatus(record *Transaction, status client.Status, isSettling bool) {
 	outcome := OutcomeUnknown
 	switch status {
 	case client.StatusCommitted:
@@ -72,6 +76,5 @@ func (w *worker) queryStatus(ctx context.Context, target queryTarget, isSettling
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	target.record.Statuses = append(target.record.Statuses, StatusAnswer{outcome, isSettling, w.getTick()})
-	return nil
+	record.Statuses = append(record.Statuses, StatusAnswer{outcome, isSettling, w.getTick()})
 }

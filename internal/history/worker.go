@@ -23,7 +23,10 @@ type worker struct {
 	*Workload
 	index  int
 	random *rand.Rand
-	store  *client.Client
+	// store is client or gateways. What only the Go client can do goes to client.
+	store    store
+	client   *client.Client
+	gateways gatewayStore
 	// ownedVersion numbers the writes of the worker's slots and bulk rows.
 	//
 	// Invariant: the worker writes no key that a transaction in unsettled wrote.
@@ -53,6 +56,8 @@ var steps = []struct {
 
 // runStep discards errors: the history holds those that say anything about data.
 func (w *worker) runStep(ctx context.Context) {
+	ctx, cancel := withTimeout(ctx, w.config.TransactionTimeout)
+	defer cancel()
 	switch {
 	case len(w.unsettled) > 0 && w.drawChance(8):
 		_ = w.settleOldest(ctx)
@@ -72,11 +77,7 @@ func (w *worker) runStep(ctx context.Context) {
 // runTransaction runs body in a transaction and commits it. Some commits are
 // cancelled early, which leaves their outcome unknown even without a fault.
 func (w *worker) runTransaction(ctx context.Context, body func(*attempt) error) error {
-	options := []client.TxnOption{client.WithTimeout(w.config.TransactionTimeout)}
-	if w.drawChance(4) {
-		options = append(options, client.WithoutRebuild())
-	}
-	a := w.beginInteractive(ctx, w.store.Begin(options...))
+	a := w.beginInteractive(ctx, w.config.TransactionTimeout, !w.drawChance(4))
 	defer a.txn.Rollback()
 	if err := body(a); err != nil {
 		return a.end(err)
@@ -90,7 +91,7 @@ func (w *worker) runTransaction(ctx context.Context, body func(*attempt) error) 
 		defer cancel()
 	}
 	a.prepareCommit()
-	return a.end(a.txn.Commit(ctx))
+	return a.end(a.txn.commit(ctx))
 }
 
 func (w *worker) runExplicit(ctx context.Context) error {
@@ -104,11 +105,12 @@ func (w *worker) runReadOnly(ctx context.Context) error {
 // runWithRetries records each attempt of Client.Run.
 func (w *worker) runWithRetries(ctx context.Context) error {
 	var current *attempt
-	err := w.store.Run(ctx, func(txn *client.Txn) error {
+	err := w.client.Run(ctx, func(txn *client.Txn) error {
 		if current != nil {
 			_ = current.end(errRerun) // end returns its argument.
 		}
-		current = w.beginInteractive(ctx, txn)
+		current = w.beginAttempt(ctx, KindInteractive)
+		current.setTransaction(clientTransaction{txn})
 		if err := current.runReadWriteBody(ctx); err != nil {
 			return err
 		}
@@ -120,7 +122,7 @@ func (w *worker) runWithRetries(ctx context.Context) error {
 
 // runAbandoned leaves locks that only the transaction's timeout releases.
 func (w *worker) runAbandoned(ctx context.Context) error {
-	a := w.beginInteractive(ctx, w.store.Begin(client.WithTimeout(max(w.config.ThinkTime, time.Millisecond))))
+	a := w.beginInteractive(ctx, max(w.config.ThinkTime, time.Millisecond), true)
 	err := errors.Join(errAbandoned, a.runStatements(ctx, readWriteStatements), a.txn.Flush(ctx))
 	a.publishID(a.txn.ID())
 	return a.end(err)
@@ -172,13 +174,13 @@ func (w *worker) runApply(ctx context.Context) error {
 		return err
 	}
 	a := w.beginAttempt(ctx, KindApply)
-	var operations []client.Operation
+	var operations []*commitOperation
 	if w.drawChance(2) {
 		operations = a.buildCompareAndSwap(register, label)
 	}
 	operations = a.appendRandomOperations(operations)
 	a.record.CommitStart = w.getTick()
-	return a.end(w.store.Apply(ctx, operations...))
+	return a.end(w.store.commitOperations(ctx, a, operations))
 }
 
 func (w *worker) runGet(ctx context.Context) error {
@@ -189,7 +191,7 @@ func (w *worker) runGet(ctx context.Context) error {
 func (w *worker) runSnapshot(ctx context.Context) error {
 	a := w.beginAttempt(ctx, KindSnapshot)
 	start, end := slices.Min(w.config.Prefixes), slices.Max(w.config.Prefixes)+rangeEnd
-	snapshot, err := w.store.OpenSnapshot(ctx, []byte(start), []byte(end), client.WithTimeout(w.config.TransactionTimeout))
+	snapshot, err := w.client.OpenSnapshot(ctx, []byte(start), []byte(end), client.WithTimeout(w.config.TransactionTimeout))
 	if err != nil {
 		return a.end(err)
 	}
@@ -213,7 +215,7 @@ func (w *worker) runScan(ctx context.Context, start, end string, rowLimit int) e
 }
 
 func (w *worker) scanAllWithLocks(ctx context.Context) error {
-	a := w.beginInteractive(ctx, w.store.Begin(client.WithTimeout(finishTimeout)))
+	a := w.beginInteractive(ctx, finishTimeout, true)
 	defer a.txn.Rollback()
 	for _, prefix := range w.config.Prefixes {
 		if err := a.scanRange(ctx, prefix, prefix+rangeEnd, noRowLimit); err != nil {
@@ -221,7 +223,7 @@ func (w *worker) scanAllWithLocks(ctx context.Context) error {
 		}
 	}
 	a.record.CommitStart = w.getTick()
-	return a.end(a.txn.Commit(ctx))
+	return a.end(a.txn.commit(ctx))
 }
 
 // simulateThinkTime sometimes pauses, so that the transaction spans a switch or a fault.

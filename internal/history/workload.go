@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -8,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/platform"
 )
@@ -35,6 +37,8 @@ type Workload struct {
 	history History
 	// queryable holds the transactions whose ID is known.
 	queryable []queryTarget
+	// refusal is the first error with which a gateway blamed a caller that kept the rules.
+	refusal error
 	// addCounts and ticketCounts are keyed by prefix.
 	addCounts, ticketCounts map[string]int
 }
@@ -50,11 +54,18 @@ func NewWorkload(config Config) *Workload {
 
 // RunStep runs one random transaction, read or status query as the given worker.
 // Errors are part of the history. It returns within Config.TransactionTimeout.
-func (w *Workload) RunStep(ctx context.Context, workerIndex int, store *client.Client) {
-	ctx, cancel := withTimeout(ctx, w.config.TransactionTimeout)
-	defer cancel()
+func (w *Workload) RunStep(ctx context.Context, workerIndex int, database *client.Client) {
 	worker := w.workers[workerIndex]
-	worker.store = store
+	worker.client, worker.store = database, clientStore{database}
+	worker.runStep(ctx)
+}
+
+// RunGatewayStep is like RunStep, but sends every call that a gateway offers to the
+// one that selectGateway returns. It may take half a second longer, for a rollback.
+func (w *Workload) RunGatewayStep(ctx context.Context, workerIndex int, database *client.Client, selectGateway func() gatewayapi.GatewayClient) {
+	worker := w.workers[workerIndex]
+	worker.gateways.worker, worker.gateways.selectGateway = worker, selectGateway
+	worker.client, worker.store = database, &worker.gateways
 	worker.runStep(ctx)
 }
 
@@ -63,12 +74,13 @@ func (w *Workload) GetCommitCount() int64 { return w.commitCount.Load() }
 
 // Finish settles all unknown outcomes and reads all keys, once without locks and
 // once with them. Call it after the last RunStep, on a cluster without faults. An
-// error means that the cluster is unavailable or still holds a lock.
-func (w *Workload) Finish(ctx context.Context, store *client.Client) error {
+// error means that the cluster is unavailable or still holds a lock, or that a
+// gateway has refused a valid call.
+func (w *Workload) Finish(ctx context.Context, database *client.Client) error {
 	ctx, cancel := withTimeout(ctx, finishTimeout)
 	defer cancel()
 	for _, worker := range w.workers {
-		worker.store = store
+		worker.store = clientStore{database}
 		for len(worker.unsettled) > 0 {
 			if err := retryStep(ctx, func() error { return worker.settleOldest(ctx) }); err != nil {
 				return fmt.Errorf("settle %s: %w", worker.unsettled[0].record, err)
@@ -84,7 +96,13 @@ func (w *Workload) Finish(ctx context.Context, store *client.Client) error {
 	if err := retryStep(ctx, func() error { return worker.scanAllWithLocks(ctx) }); err != nil {
 		return fmt.Errorf("final transaction: %w", err)
 	}
-	return nil
+	return w.refusal
+}
+
+func (w *Workload) recordRefusal(err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.refusal = cmp.Or(w.refusal, err)
 }
 
 // GetHistory returns the record. No other method may be running.
@@ -100,7 +118,7 @@ func (w *Workload) allocateIndex(counts map[string]int, prefix string) int {
 	return counts[prefix] - 1
 }
 
-// getAllocatedCount returns how often allocate was called with the same arguments.
+// getAllocatedCount returns how often allocateIndex was called with the same arguments.
 func (w *Workload) getAllocatedCount(counts map[string]int, prefix string) int {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

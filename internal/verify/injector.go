@@ -66,6 +66,11 @@ func (r *run) verifyLocalCluster(ctx context.Context, config history.Config) (er
 		return err
 	}
 	defer r.admin.Close()
+	r.gateways = &gatewayPool{}
+	if err := r.gateways.connectNodes(i.cluster.ListMembers()); err != nil {
+		return err
+	}
+	defer r.gateways.close()
 	lossyContext := platform.NewContext(ctx, lossyPlatform{platform.FromContext(ctx)})
 	err = r.runWorkload(lossyContext, config, i.cluster.GetClientConfig(), func(deadline context.Context) error {
 		for i.deadline = deadline; deadline.Err() == nil; {

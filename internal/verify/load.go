@@ -16,6 +16,8 @@ import (
 const (
 	// workersPerClient makes some workers share a route cache and others not.
 	workersPerClient = 2
+	// gatewayWorkerInterval sends every third worker of a local cluster through its gateways.
+	gatewayWorkerInterval = 3
 	// progressCommitCount is how many commits must follow the last fault.
 	progressCommitCount = 50
 	maxSwitchInterval   = 100 * time.Millisecond
@@ -46,7 +48,11 @@ func (r *run) runWorkload(ctx context.Context, config history.Config, clientConf
 	for index := range config.WorkerCount {
 		tasks.Go(func() {
 			for load.Err() == nil {
-				r.workload.RunStep(ctx, index, stores[index/workersPerClient])
+				if store := stores[index/workersPerClient]; r.gateways != nil && index%gatewayWorkerInterval == 1 {
+					r.workload.RunGatewayStep(ctx, index, store, r.gateways.selectGateway)
+				} else {
+					r.workload.RunStep(ctx, index, store)
+				}
 			}
 		})
 	}

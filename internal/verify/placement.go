@@ -42,5 +42,6 @@ func (i *injector) replaceNode(ctx context.Context, node localcluster.Node) erro
 	}
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	return errors.Join(placement.WaitForDecommission(ctx, i.admin, node.ID), i.cluster.Kill(node.ID), i.cluster.MarkRemoved(node.ID))
+	return errors.Join(placement.WaitForDecommission(ctx, i.admin, node.ID), i.cluster.Kill(node.ID), i.cluster.MarkRemoved(node.ID),
+		i.gateways.connectNodes(i.cluster.ListMembers()))
 }

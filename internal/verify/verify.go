@@ -72,6 +72,8 @@ type run struct {
 	result    Result
 	directory string
 	admin     *admin.Admin
+	// gateways is nil for a running cluster.
+	gateways *gatewayPool
 	// workload is nil until the cluster is reachable.
 	workload *history.Workload
 }

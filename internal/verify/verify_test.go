@@ -15,8 +15,8 @@ func TestRunVerifiesLocalClusterUnderFaults(t *testing.T) {
 		Seed: 1, Duration: 10 * time.Second, WorkerCount: 8,
 		Binary: testbinary.GetPath(t), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})
-	if err != nil || !result.Verified || len(result.FaultCounts) == 0 {
-		t.Errorf("Run = %+v, %v, expected a verified run with faults", result, err)
+	if err != nil || !result.Verified || len(result.FaultCounts) == 0 || result.GatewayCommittedCount == 0 {
+		t.Errorf("Run = %+v, %v, expected a verified run with faults and commits through gateways", result, err)
 	}
 }
 
