@@ -6,6 +6,10 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	healthapi "google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/handoffdb/handoffdb/internal/localcluster"
 )
 
 func (c *testCluster) fetchPage(nodeID uint64, path string) (statusCode int, body string) {
@@ -68,4 +72,17 @@ func TestReadinessReportsDrainAndRecovery(t *testing.T) {
 		code, _ := c.fetchPage(2, "/readyz")
 		return code == http.StatusOK
 	})
+}
+
+func TestDecommissionedNodeAnswersHealthChecks(t *testing.T) {
+	c := startLoadedCluster(t, localcluster.Options{})
+	c.addNode()
+	c.runCommand("node", "decommission", "4")
+	c.requirePage(4, "/readyz", http.StatusServiceUnavailable, "was decommissioned")
+	c.requirePage(4, "/healthz", http.StatusOK, "ok")
+	c.requirePage(4, "/metrics", http.StatusOK, "\nhandoffdb_ready 0\n")
+	response, err := healthapi.NewHealthClient(c.dialGateway(4)).Check(c.ctx, &healthapi.HealthCheckRequest{})
+	if response.GetStatus() != healthapi.HealthCheckResponse_NOT_SERVING {
+		t.Errorf("Check = %v, %v, expected NOT_SERVING", response, err)
+	}
 }

@@ -16,10 +16,12 @@ import (
 // counts as unhealthy.
 const statusTimeout = 5 * time.Second
 
-// statusReceiver is an env.Sender for one response to GetNodeStatus.
-type statusReceiver chan *api.NodeStatus
+var errExcluded = errors.New("node has left the cluster")
 
-func (r statusReceiver) Send(message proto.Message) { r <- message.(*api.Response).NodeStatus }
+// statusReceiver is an env.Sender for one response to GetNodeStatus.
+type statusReceiver chan *api.Response
+
+func (r statusReceiver) Send(message proto.Message) { r <- message.(*api.Response) }
 
 func (statusReceiver) Flush() {}
 
@@ -31,8 +33,11 @@ func (s *Server) getStatus() (*api.NodeStatus, error) {
 	receiver := make(statusReceiver, 1)
 	s.node.HandleRequest(&api.Request{Id: 1, Body: &api.Request_GetNodeStatus{GetNodeStatus: &api.GetNodeStatus{}}}, receiver)
 	select {
-	case status := <-receiver:
-		return status, nil
+	case response := <-receiver:
+		if response.Error != nil {
+			return nil, fmt.Errorf("%w: %s", errExcluded, response.Error.Message)
+		}
+		return response.NodeStatus, nil
 	case <-time.After(statusTimeout):
 		return nil, fmt.Errorf("event loops did not answer within %v", statusTimeout)
 	}
@@ -58,10 +63,11 @@ func checkReadiness(status *api.NodeStatus) error {
 	return nil
 }
 
-// serveHealth succeeds during the replay of the log, which a restart would only repeat.
+// serveHealth succeeds during the replay of the log, which a restart would only repeat,
+// and after a decommission, when the node would refuse to start.
 func (s *Server) serveHealth(writer http.ResponseWriter, _ *http.Request) {
 	_, err := s.getStatus()
-	if errors.Is(err, errStarting) {
+	if errors.Is(err, errStarting) || errors.Is(err, errExcluded) {
 		err = nil
 	}
 	writeCheckResult(writer, err)
