@@ -92,8 +92,14 @@ func verifyNodeCertificate(config *tls.Config, host string) error {
 		}
 		intermediates.AddCert(intermediate)
 	}
-	_, err := certificate.Leaf.Verify(x509.VerifyOptions{DNSName: host, Roots: config.RootCAs, Intermediates: intermediates})
-	return err
+	// A node both accepts and dials, and Verify is content with one of several usages.
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		options := x509.VerifyOptions{DNSName: host, Roots: config.RootCAs, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage}}
+		if _, err := certificate.Leaf.Verify(options); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // GetConfig returns the current configuration, which must not be modified.

@@ -2,6 +2,7 @@ package security
 
 import (
 	"bytes"
+	"crypto/x509"
 	"os"
 	"path/filepath"
 	"slices"
@@ -84,6 +85,21 @@ func TestReloadKeepsCredentialsThatWork(t *testing.T) {
 	}
 }
 
+func TestNodeCertificateNeedsBothKeyUsages(t *testing.T) {
+	const host = "db1.test"
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		options := Options{Directory: t.TempDir()}
+		template, err := options.newTemplate(host, time.Hour)
+		require.NoError(t, err)
+		template.Subject.OrganizationalUnit, template.DNSNames, template.ExtKeyUsage = []string{string(RoleNode)}, []string{host}, []x509.ExtKeyUsage{usage}
+		certificate, key, err := generateCertificate(template, nil, nil)
+		require.NoError(t, err)
+		require.NoError(t, options.writeFiles(file{keyFile, key, 0o600}, file{certificateFile, certificate, 0o644}, file{authorityFile, certificate, 0o644}))
+		_, err = LoadNodeCredentials(options.Directory, host)
+		require.ErrorContains(t, err, "incompatible key usage", "certificate with only usage %v", usage)
+	}
+}
+
 func TestAuthorizeRequestCoversEveryRequestType(t *testing.T) {
 	applicationTypes := []string{"statement", "commit", "finish", "status", "read", "keep_alive", "pin", "unpin", "locate", "get_routes"}
 	fields := (&api.Request{}).ProtoReflect().Descriptor().Oneofs().ByName("body").Fields()
@@ -102,7 +118,7 @@ func TestAuthorizeRequestCoversEveryRequestType(t *testing.T) {
 	}
 }
 
-func TestApplicationCannotEnlistMetadataPartition(t *testing.T) {
+func TestApplicationCannotNameMetadataPartitionAsParticipant(t *testing.T) {
 	participants := []uint64{1, api.MetadataPartitionID}
 	for _, request := range []*api.Request{
 		{PartitionId: 1, Body: &api.Request_Commit{Commit: &api.Commit{Participants: participants}}},

@@ -91,9 +91,19 @@ func (s *Server) probeJoinAddresses(ctx context.Context) (endpoints []string, fo
 	return endpoints, foundingDigest, nil
 }
 
+// runController restarts the controller after each reload of the certificates. Its
+// new connections would otherwise fail once the previous ones expire, and it would
+// take the nodes behind them for dead.
 func (s *Server) runController() {
-	placement.RunController(context.Background(), placement.ControllerConfig{
-		Settings: s.config.Placement, NodeID: s.config.Node.Node.Id, IsActive: s.node.IsMetadataLeader, Logger: s.logger,
-		GetClientConfig: s.getSelfConfig,
-	})
+	for {
+		ctx, cancel := context.WithCancel(context.Background())
+		go func() {
+			<-s.reloads
+			cancel()
+		}()
+		placement.RunController(ctx, placement.ControllerConfig{
+			Settings: s.config.Placement, NodeID: s.config.Node.Node.Id, IsActive: s.node.IsMetadataLeader, Logger: s.logger,
+			GetClientConfig: s.getSelfConfig,
+		})
+	}
 }

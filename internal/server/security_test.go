@@ -213,3 +213,21 @@ func TestReloadAppliesToNewConnections(t *testing.T) {
 		t.Errorf("established connection received %v, expected a status", response)
 	}
 }
+
+func TestControllerUsesReloadedCertificate(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{NodeCount: 1, TLS: true, ServerArguments: []string{"--balance-after=0s", "--placement-interval=20ms"}})
+	waitForLog(t, cluster, 1, "placement controller started")
+	authority := createAuthority(t)
+	for _, role := range []security.Role{security.RoleNode, security.RoleAdmin} {
+		issueCertificate(t, authority, role, cluster.GetCertificateDirectory(role))
+	}
+	require.NoError(t, syscall.Kill(cluster.Nodes[0].PID, syscall.SIGHUP))
+	waitForLog(t, cluster, 1, "reloaded certificates")
+
+	reloaded, err := localcluster.Load(cluster.Directory)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, reloaded.Stop()) })
+	_, err = reloaded.AddNode(t.Context())
+	require.NoError(t, err)
+	waitForLog(t, cluster, 1, "action.kind=move_replica")
+}

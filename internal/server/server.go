@@ -68,6 +68,9 @@ type Server struct {
 	gatewayClient selfConnection[*client.Client]
 	consoleAdmin  selfConnection[*admin.Admin]
 
+	// reloads tells runController of new certificates.
+	reloads chan struct{}
+
 	// node and network may be used once isReady is set.
 	node    *node.Node
 	isReady atomic.Bool
@@ -83,7 +86,7 @@ type Server struct {
 func Start(config Config) (*Server, error) {
 	allocateBallast()
 	const warningsPerSecond, warningBurst = 1, 20
-	s := &Server{config: config, logger: config.Logger, warnings: rate.NewLimiter(warningsPerSecond, warningBurst)}
+	s := &Server{config: config, logger: config.Logger, warnings: rate.NewLimiter(warningsPerSecond, warningBurst), reloads: make(chan struct{})}
 	s.acceptor.Local = transport.Identity{ClusterID: config.ClusterID, NodeID: config.Node.Node.Id, Incarnation: rand.Uint64()}
 	s.gatewayClient.server, s.gatewayClient.connect = s, client.Connect
 	s.consoleAdmin.server, s.consoleAdmin.connect = s, admin.Connect
@@ -156,6 +159,7 @@ func (s *Server) ReloadCredentials() {
 	} else {
 		s.gatewayClient.retire()
 		s.consoleAdmin.retire()
+		s.reloads <- struct{}{}
 		s.logger.Info("reloaded certificates", "expiry", s.credentials.GetExpiry())
 	}
 }
