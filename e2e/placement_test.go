@@ -107,6 +107,26 @@ func TestJoinRefusesUsedIDAndOtherCluster(t *testing.T) {
 	c.requireErrorText(err, `no node of cluster "other" answers`)
 }
 
+func TestCommandsDoNotMistakeNewNodeAtAddressOfDeadOne(t *testing.T) {
+	c := startLoadedCluster(t, localcluster.Options{})
+	c.addNode()
+	dead := c.Nodes[3]
+	c.requireSuccess(c.Kill(dead.ID))
+	// The process keeps the dead node's addresses and data directory, under a new ID.
+	c.requireSuccess(os.RemoveAll(dead.DataDirectory))
+	successor := exec.CommandContext(c.ctx, dead.Arguments[0], append(dead.Arguments[1:], "--node-id=5")...)
+	c.requireSuccess(successor.Start())
+	t.Cleanup(func() { _, _ = successor.Process.Kill(), successor.Wait() })
+	c.waitUntil("node 5 answers", func() bool {
+		_, err := c.admin.GetNodeStatus(c.ctx, 5)
+		return err == nil
+	})
+	c.requireCommandFailure("node 5 has taken over its address", "node", "drain", "4")
+	if c.getNodeStatus(5).Draining {
+		t.Error("node 5 is drained, expected no effect of the drain of node 4")
+	}
+}
+
 func TestWipedNodesRejoinWithSameArguments(t *testing.T) {
 	c := startLoadedCluster(t, localcluster.Options{})
 	joinedID := c.addNode()

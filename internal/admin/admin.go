@@ -220,10 +220,18 @@ func (a *Admin) Undrain(ctx context.Context, nodeID uint64) error {
 }
 
 func (a *Admin) setDraining(ctx context.Context, nodeID uint64, isEnabled bool) (*api.NodeStatus, error) {
+	// The request names no node, so it would act on any that has the address.
+	identify := &api.Request{Body: &api.Request_GetNodeStatus{GetNodeStatus: &api.GetNodeStatus{LeadersOnly: true}}}
+	if _, err := a.callForStatus(ctx, nodeID, identify); err != nil {
+		return nil, err
+	}
 	return a.callForStatus(ctx, nodeID, &api.Request{Body: &api.Request_Drain{Drain: &api.Drain{Enabled: isEnabled}}})
 }
 
 func (a *Admin) callForStatus(ctx context.Context, nodeID uint64, request *api.Request) (*api.NodeStatus, error) {
 	response, err := a.router.CallNode(ctx, nodeID, request, nodeTimeout)
+	if actualID := response.GetNodeStatus().GetNode().GetId(); err == nil && actualID != nodeID {
+		return nil, fmt.Errorf("node %d is unreachable: node %d has taken over its address", nodeID, actualID)
+	}
 	return response.GetNodeStatus(), err
 }
