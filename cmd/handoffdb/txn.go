@@ -111,6 +111,11 @@ func (s *txnSession) runInput() error {
 
 // runArguments executes statements up to the first failure, and then commits.
 func (s *txnSession) runArguments(statements []string) error {
+	for index, text := range statements[:len(statements)-1] {
+		if parsed, _ := parseStatement(text); parsed.verb == "commit" || parsed.verb == "rollback" {
+			return fmt.Errorf("statement %.40q follows %s, which must be the last", statements[index+1], parsed.verb)
+		}
+	}
 	for _, text := range append(statements, "commit") {
 		if err := s.answerLine(inputLine{text: text}); err != nil {
 			return err
