@@ -2404,7 +2404,10 @@ type GetRoutes struct {
 	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	// If not 0, requests this partition instead of a range.
-	PartitionId   uint64 `protobuf:"varint,3,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	PartitionId uint64 `protobuf:"varint,3,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	// If set, requests only Routes.leaders: the leaders that the node knows, which
+	// are those of its own replicas.
+	LocalLeaders  bool `protobuf:"varint,4,opt,name=local_leaders,json=localLeaders,proto3" json:"local_leaders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2458,6 +2461,13 @@ func (x *GetRoutes) GetPartitionId() uint64 {
 		return x.PartitionId
 	}
 	return 0
+}
+
+func (x *GetRoutes) GetLocalLeaders() bool {
+	if x != nil {
+		return x.LocalLeaders
+	}
+	return false
 }
 
 // Answered with node_status.
@@ -2864,11 +2874,12 @@ const file_client_proto_rawDesc = "" +
 	"\vwrite_bytes\x18\x05 \x01(\x04R\n" +
 	"writeBytes\x12\x1f\n" +
 	"\vblocker_ids\x18\x06 \x03(\fR\n" +
-	"blockerIds\"V\n" +
+	"blockerIds\"{\n" +
 	"\tGetRoutes\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12!\n" +
-	"\fpartition_id\x18\x03 \x01(\x04R\vpartitionId\"Q\n" +
+	"\fpartition_id\x18\x03 \x01(\x04R\vpartitionId\x12#\n" +
+	"\rlocal_leaders\x18\x04 \x01(\bR\flocalLeaders\"Q\n" +
 	"\rGetNodeStatus\x12\x1d\n" +
 	"\n" +
 	"with_sizes\x18\x01 \x01(\bR\twithSizes\x12!\n" +

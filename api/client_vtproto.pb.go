@@ -2111,6 +2111,16 @@ func (m *GetRoutes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LocalLeaders {
+		i--
+		if m.LocalLeaders {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.PartitionId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartitionId))
 		i--
@@ -3257,6 +3267,9 @@ func (m *GetRoutes) SizeVT() (n int) {
 	}
 	if m.PartitionId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartitionId))
+	}
+	if m.LocalLeaders {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8008,6 +8021,26 @@ func (m *GetRoutes) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LocalLeaders", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LocalLeaders = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

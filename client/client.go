@@ -73,6 +73,12 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	return c, nil
 }
 
+// Preload connects to every node and fetches the leader of every partition, which
+// spares the first transactions a dial and a redirect. It is optional, and suits a
+// long-running process. If it fails because a node is down, the Client remains
+// usable and keeps what the other nodes reported.
+func (c *Client) Preload(ctx context.Context) error { return c.router.Preload(ctx) }
+
 func validateTimeout(timeout time.Duration) error {
 	if timeout <= 0 || timeout > api.MaxTimeout {
 		return newInvalidError("timeout is %v, expected a positive duration of at most %v", timeout, api.MaxTimeout)
