@@ -105,7 +105,7 @@ func (t *Txn) sendStatement(batch *router.Batch, p *participant, statement *api.
 }
 
 // newHeader returns the header of a new request. The number is new even if the
-// request repeats a part of an earlier one, whose recorded result would not fit.
+// request repeats a part of an earlier one, or the leader would skip its writes.
 // A detached transaction sets the number once per call.
 func (t *Txn) newHeader(p *participant) *api.TransactionHeader {
 	if !t.isDetached() {

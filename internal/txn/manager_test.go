@@ -181,12 +181,24 @@ func TestFutureSnapshotReadLeavesSnapshotsUsable(t *testing.T) {
 	f.requireResult(f.send(newRead("a", 2, f.send(newPin(2)).response.Timestamp)), "1")
 }
 
+func TestSnapshotRenewedAfterExpiryStaysExpired(t *testing.T) {
+	f := newFixture(t)
+	read := newRead("a", 1, f.send(newPin(1)).response.Timestamp)
+	f.advanceTime(6 * time.Second)
+	f.begin().commit(newPut("a", "1"))
+	f.send(newPin(1))
+	f.requireError(f.send(read), api.ErrorCode_ERROR_CODE_SNAPSHOT_EXPIRED)
+}
+
 func TestBurstOfPinsIsBounded(t *testing.T) {
 	f := newFixture(t)
 	for id := range uint64(maxPinCount) {
 		f.submit(newPin(id + 1))
 	}
 	f.requireError(f.send(newPin(maxPinCount+1)), api.ErrorCode_ERROR_CODE_OVERLOADED)
+	if renewal := f.send(newPin(1)).response; renewal.GetError() != nil {
+		t.Errorf("response to a renewal is {%v}, expected a timestamp", renewal)
+	}
 }
 
 func TestReadsWaitingForPreparedTransactionAreBounded(t *testing.T) {

@@ -72,11 +72,12 @@ func (m *Manager) readSnapshot(call Call, read *api.Read) {
 	retry := m.skipIfFrozen(func() { m.readSnapshot(call, read) })
 	pin, timestamp := m.partition.GetPin(read.SnapshotId), max(read.Timestamp, 1)
 	switch {
-	case pin == nil:
+	case pin == nil || read.Timestamp < pin.Timestamp:
+		// A later pin is a renewal that came after the expiry.
 		m.replica.ConfirmLeadership(func() {
 			call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_SNAPSHOT_EXPIRED, "partition %d has no pin for snapshot %x", m.id, read.SnapshotId))
 		})
-	case read.Timestamp < pin.Timestamp || read.Timestamp > m.getMaxTimestamp():
+	case read.Timestamp > m.getMaxTimestamp():
 		call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID,
 			"timestamp is %d, expected %d to %d", read.Timestamp, pin.Timestamp, m.getMaxTimestamp()))
 	case m.partition.State.Clock < timestamp:
@@ -124,7 +125,7 @@ func (m *Manager) handlePin(call Call, pin *api.Pin) {
 	if m.rejectIfSplit(call) || m.shedIfLoaded(call, LoadHigh) {
 		return
 	}
-	if len(m.partition.State.Pins)+m.pendingPinCount >= maxPinCount {
+	if len(m.partition.State.Pins)+m.pendingPinCount >= maxPinCount && m.partition.GetPin(pin.SnapshotId) == nil {
 		m.shedCall(call, "the partition has too many open snapshots")
 		return
 	}
