@@ -561,7 +561,9 @@ type Routes struct {
 	Routes []*Route               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
 	// All nodes, removed ones included. A request for one user partition is
 	// answered with the nodes of its replicas only.
-	Nodes         []*NodeInfo `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes []*NodeInfo `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// Ordered by partition ID.
+	Leaders       []*LeaderHint `protobuf:"bytes,3,rep,name=leaders,proto3" json:"leaders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -610,6 +612,74 @@ func (x *Routes) GetNodes() []*NodeInfo {
 	return nil
 }
 
+func (x *Routes) GetLeaders() []*LeaderHint {
+	if x != nil {
+		return x.Leaders
+	}
+	return nil
+}
+
+// A Route without its descriptor.
+type LeaderHint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId   uint64                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	LeaderId      uint64                 `protobuf:"varint,2,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaderHint) Reset() {
+	*x = LeaderHint{}
+	mi := &file_cluster_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaderHint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaderHint) ProtoMessage() {}
+
+func (x *LeaderHint) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaderHint.ProtoReflect.Descriptor instead.
+func (*LeaderHint) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LeaderHint) GetPartitionId() uint64 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+func (x *LeaderHint) GetLeaderId() uint64 {
+	if x != nil {
+		return x.LeaderId
+	}
+	return 0
+}
+
+func (x *LeaderHint) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 type ReplicaStatus struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Route        *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
@@ -634,7 +704,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +716,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +729,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicaStatus) GetRoute() *Route {
@@ -745,7 +815,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +827,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +840,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Takeover) GetAgeUs() int64 {
@@ -809,7 +879,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +891,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +904,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeStatus) GetNode() *NodeInfo {
@@ -947,10 +1017,16 @@ const file_cluster_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\"1\n" +
 	"\vFormatRange\x12\x10\n" +
 	"\x03min\x18\x01 \x01(\rR\x03min\x12\x10\n" +
-	"\x03max\x18\x02 \x01(\rR\x03max\"]\n" +
+	"\x03max\x18\x02 \x01(\rR\x03max\"\x8e\x01\n" +
 	"\x06Routes\x12(\n" +
 	"\x06routes\x18\x01 \x03(\v2\x10.handoffdb.RouteR\x06routes\x12)\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x13.handoffdb.NodeInfoR\x05nodes\"\xa1\x03\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x13.handoffdb.NodeInfoR\x05nodes\x12/\n" +
+	"\aleaders\x18\x03 \x03(\v2\x15.handoffdb.LeaderHintR\aleaders\"`\n" +
+	"\n" +
+	"LeaderHint\x12!\n" +
+	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x1b\n" +
+	"\tleader_id\x18\x02 \x01(\x04R\bleaderId\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xa1\x03\n" +
 	"\rReplicaStatus\x12&\n" +
 	"\x05route\x18\x01 \x01(\v2\x10.handoffdb.RouteR\x05route\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.handoffdb.ReplicaStateR\x05state\x12#\n" +
@@ -1009,7 +1085,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_cluster_proto_goTypes = []any{
 	(MemberState)(0),      // 0: handoffdb.MemberState
 	(ReplicaState)(0),     // 1: handoffdb.ReplicaState
@@ -1020,10 +1096,11 @@ var file_cluster_proto_goTypes = []any{
 	(*Member)(nil),        // 6: handoffdb.Member
 	(*FormatRange)(nil),   // 7: handoffdb.FormatRange
 	(*Routes)(nil),        // 8: handoffdb.Routes
-	(*ReplicaStatus)(nil), // 9: handoffdb.ReplicaStatus
-	(*Takeover)(nil),      // 10: handoffdb.Takeover
-	(*NodeStatus)(nil),    // 11: handoffdb.NodeStatus
-	nil,                   // 12: handoffdb.NodeStatus.CountersEntry
+	(*LeaderHint)(nil),    // 9: handoffdb.LeaderHint
+	(*ReplicaStatus)(nil), // 10: handoffdb.ReplicaStatus
+	(*Takeover)(nil),      // 11: handoffdb.Takeover
+	(*NodeStatus)(nil),    // 12: handoffdb.NodeStatus
+	nil,                   // 13: handoffdb.NodeStatus.CountersEntry
 }
 var file_cluster_proto_depIdxs = []int32{
 	2,  // 0: handoffdb.Route.partition:type_name -> handoffdb.Descriptor
@@ -1031,18 +1108,19 @@ var file_cluster_proto_depIdxs = []int32{
 	0,  // 2: handoffdb.Member.state:type_name -> handoffdb.MemberState
 	3,  // 3: handoffdb.Routes.routes:type_name -> handoffdb.Route
 	4,  // 4: handoffdb.Routes.nodes:type_name -> handoffdb.NodeInfo
-	3,  // 5: handoffdb.ReplicaStatus.route:type_name -> handoffdb.Route
-	1,  // 6: handoffdb.ReplicaStatus.state:type_name -> handoffdb.ReplicaState
-	10, // 7: handoffdb.ReplicaStatus.takeover:type_name -> handoffdb.Takeover
-	4,  // 8: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
-	9,  // 9: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
-	12, // 10: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
-	7,  // 11: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 5: handoffdb.Routes.leaders:type_name -> handoffdb.LeaderHint
+	3,  // 6: handoffdb.ReplicaStatus.route:type_name -> handoffdb.Route
+	1,  // 7: handoffdb.ReplicaStatus.state:type_name -> handoffdb.ReplicaState
+	11, // 8: handoffdb.ReplicaStatus.takeover:type_name -> handoffdb.Takeover
+	4,  // 9: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
+	10, // 10: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
+	13, // 11: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
+	7,  // 12: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -1050,14 +1128,14 @@ func file_cluster_proto_init() {
 	if File_cluster_proto != nil {
 		return
 	}
-	file_cluster_proto_msgTypes[7].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -180,6 +180,20 @@ func (d *Directory) ListRoutes(start, end []byte, limit int) (routes []*api.Rout
 	return routes
 }
 
+// ListLeaders returns up to limit known leaders, ordered by partition ID.
+func (d *Directory) ListLeaders(limit int) (leaders []*api.LeaderHint) {
+	d.mutex.RLock()
+	routes := slices.Collect(maps.Values(d.hints))
+	d.mutex.RUnlock()
+	for _, route := range routes {
+		if route.LeaderId != 0 {
+			leaders = append(leaders, &api.LeaderHint{PartitionId: route.Partition.Id, LeaderId: route.LeaderId, Term: route.Term})
+		}
+	}
+	slices.SortFunc(leaders, func(a, b *api.LeaderHint) int { return cmp.Compare(a.PartitionId, b.PartitionId) })
+	return leaders[:min(len(leaders), limit)]
+}
+
 func (d *Directory) findNode(nodeID uint64) *api.NodeInfo {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()

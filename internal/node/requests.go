@@ -9,6 +9,9 @@ import (
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
+// maxLeaderHints keeps an answer below 2.5 MB. It is far above a node's replica count.
+const maxLeaderHints = 1 << 16
+
 // handleNodeRequest runs on the caller's goroutine. A route lookup is answered
 // right there, so a storm of them never reaches an event loop.
 func (n *Node) handleNodeRequest(request *api.Request, client env.Sender) {
@@ -45,6 +48,9 @@ func newRefusal(format string, arguments ...any) *api.Response {
 }
 
 func (n *Node) getRoutes(request *api.GetRoutes) *api.Routes {
+	if request.LocalLeaders {
+		return &api.Routes{Leaders: n.directory.ListLeaders(maxLeaderHints)}
+	}
 	routes := &api.Routes{Nodes: n.directory.ListNodeEntries()}
 	if request.PartitionId == 0 {
 		routes.Routes = n.directory.ListRoutes(request.Start, request.End, api.MaxRoutesPerResponse)

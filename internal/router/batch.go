@@ -371,7 +371,7 @@ func (b *Batch) handleFailure(call *Call, err error) {
 	case !isResponse:
 		call.disconnectCount++
 	case responseErr.Code == api.ErrorCode_ERROR_CODE_NOT_LEADER:
-		b.router.redirectCount.Add(1)
+		b.router.handleRedirect(call.nodeID, call.Request.PartitionId, now)
 	case responseErr.Code == api.ErrorCode_ERROR_CODE_OVERLOADED:
 		b.handleOverload(call, responseErr, now)
 		return

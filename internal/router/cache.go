@@ -175,6 +175,11 @@ func (c *cache) observeResponse(response *api.Response) {
 	for _, route := range routes.GetRoutes() {
 		c.mergeRoute(route)
 	}
+	for _, hint := range routes.GetLeaders() {
+		if p := c.partitions[hint.PartitionId]; p != nil {
+			p.mergeLeader(hint.LeaderId, hint.Term)
+		}
+	}
 }
 
 // forgetAddress stops lookups at the address of a removed node, unless another
@@ -190,9 +195,7 @@ func (c *cache) forgetAddress(address string) {
 	}
 }
 
-// mergeRoute keeps the descriptor of the higher generation and the leader of the
-// higher term. Within a term the later hint wins, because a planned switch
-// announces a successor that can still lose the election.
+// mergeRoute keeps the descriptor of the higher generation.
 func (c *cache) mergeRoute(route *api.Route) {
 	if route.GetPartition() == nil {
 		return
@@ -205,8 +208,14 @@ func (c *cache) mergeRoute(route *api.Route) {
 			p.setLeader(0, cached.Term)
 		}
 	}
-	if term := p.route.Load().Term; route.Term > term || route.Term == term && route.LeaderId != 0 {
-		p.setLeader(route.LeaderId, route.Term)
+	p.mergeLeader(route.LeaderId, route.Term)
+}
+
+// mergeLeader keeps the leader of the higher term. Within a term the later hint wins,
+// because a planned switch announces a successor that can still lose the election.
+func (p *partition) mergeLeader(leaderID, term uint64) {
+	if cachedTerm := p.route.Load().Term; term > cachedTerm || term == cachedTerm && leaderID != 0 {
+		p.setLeader(leaderID, term)
 	}
 }
 

@@ -73,10 +73,11 @@ func getDeliveryError(delivery platform.Delivery) error {
 
 // Router is one client's view of the cluster.
 type Router struct {
-	platform platform.Platform
-	network  platform.Network
-	cache    *cache
-	isClosed atomic.Bool
+	platform  platform.Platform
+	network   platform.Network
+	cache     *cache
+	redirects redirectHistory
+	isClosed  atomic.Bool
 
 	redirectCount, overloadCount atomic.Uint64
 }
@@ -93,6 +94,7 @@ func Connect(ctx context.Context, endpoints []string, tlsConfig *tls.Config) (*R
 		}
 	}
 	r := &Router{platform: platform.FromContext(ctx), cache: newCache(endpoints)}
+	r.redirects.nodes = map[uint64]nodeRedirects{}
 	r.network = r.platform.NewNetwork(tlsConfig)
 	if err := r.fetchFromAny(ctx, endpoints, &api.GetRoutes{}); err != nil {
 		r.Close()

@@ -151,6 +151,12 @@ func (s *Script) takeStep(address string, request *api.Request) Step {
 
 func (s *Script) answerRoutes(query *api.GetRoutes) *api.Response {
 	routes := &api.Routes{}
+	if query.LocalLeaders {
+		for _, route := range s.routes {
+			routes.Leaders = append(routes.Leaders, &api.LeaderHint{PartitionId: route.Partition.Id, LeaderId: route.LeaderId, Term: route.Term})
+		}
+		return &api.Response{Routes: routes}
+	}
 	for id := range uint64(nodeCount) {
 		routes.Nodes = append(routes.Nodes, &api.NodeInfo{Id: id + 1, Address: fmt.Sprintf("n%d:1", id+1)})
 	}
