@@ -35,6 +35,7 @@ func newBenchPaymentsCommand() *cobra.Command {
 	flags.IntVar(&options.Shard.Index, "shard-index", 0, "index of this process among those that share the data set")
 	flags.IntVar(&options.Shard.Count, "shard-count", 1, "number of processes that share the data set")
 	flags.StringVar(&startTime, "start-time", "", "RFC 3339 `time` at which the run phase starts (default: at once)")
+	flags.BoolVar(&options.IsColdStart, "cold-start", false, "start the run without connections and leaders, as a new client does")
 	options.ReportInterval = func(point bench.Interval) { printInterval(b.ErrOrStderr(), point) }
 	b.prepareOptions = func() (err error) {
 		if options.DataSet != "" && !hasClusterFlags() {

@@ -81,9 +81,9 @@ func TestBenchmarksOnTemporaryCluster(t *testing.T) {
 		positiveFields  string
 	}{
 		{"payments", "payments --rate 200 --duration 1s --switch-interval 100ms",
-			fields{"failed": 0, "switch_aborts": 0, "rebuilds": 0}, "switch_count switch_pause_p99_ms switch_pause_max_ms payments_per_core_second"},
-		{"one-shot payments with TLS", "payments --concurrency 8 --duration 500ms --one-shot --cross-partition 1 --tls",
-			fields{"failed": 0, "switch_count": 0}, "payments_per_second"},
+			fields{"failed": 0, "switch_aborts": 0, "rebuilds": 0, "preloaded": true}, "switch_count switch_pause_p99_ms switch_pause_max_ms payments_per_core_second"},
+		{"one-shot payments with TLS", "payments --concurrency 8 --duration 500ms --one-shot --cross-partition 1 --tls --cold-start",
+			fields{"failed": 0, "switch_count": 0, "preloaded": false}, "payments_per_second"},
 		{"storm race", storm, stormFields, "drain_ms unmoved_pause_max_ms"},
 		{"storm after", storm + " --mode after", stormFields, "drain_ms"},
 		{"storm sigterm", storm + " --mode sigterm", stormFields, "drain_ms"},

@@ -51,7 +51,7 @@ func RunHotAccount(ctx context.Context, h *Harness, options HotAccountOptions) (
 	credits := h.startPayments(ctx, data, payments, workload.NewSpecification(workload.PatternHotAccount, 1),
 		workload.RunOptions{Rate: options.Rate, Concurrency: options.Concurrency})
 	hotPartition := data.partitions[data.layout.GetPartition(workload.HotAccount)]
-	if err := h.switchPeriodically(ctx, []partition{hotPartition}, options.SwitchInterval, time.Now().Add(options.Duration)); err != nil {
+	if err := h.switchPeriodically(ctx, []partition{hotPartition}, workload.AllPartitions, options.SwitchInterval, time.Now().Add(options.Duration)); err != nil {
 		return nil, err
 	}
 	report := &HotAccountReport{Credits: credits.stopPayments(), Background: background.stopPayments()}

@@ -21,7 +21,7 @@ type Histograms struct {
 func MergePaymentsReports(reports []PaymentsReport) (*PaymentsReport, error) {
 	histograms := &Histograms{workload.NewHistogram(), workload.NewHistogram(), workload.NewHistogram(), workload.NewHistogram()}
 	first := reports[0].Summary
-	merged := &PaymentsReport{Histograms: histograms, Summary: Summary{
+	merged := &PaymentsReport{Histograms: histograms, SetupFigures: reports[0].SetupFigures, Summary: Summary{
 		Benchmark: first.Benchmark, Settings: first.Settings, NodeCount: first.NodeCount, PartitionCount: first.PartitionCount,
 		Verified: true,
 	}}
@@ -35,6 +35,8 @@ func MergePaymentsReports(reports []PaymentsReport) (*PaymentsReport, error) {
 		histograms.SwitchPause.MergeSamples(source.SwitchPause)
 		histograms.SuccessorLatency.MergeSamples(source.SuccessorLatency)
 		merged.addSummary(report.Summary)
+		merged.addAbortFigures(report.AbortFigures)
+		merged.addSetupFigures(report.SetupFigures)
 		// Every shard measures the whole cluster.
 		merged.ServerCPUSeconds = max(merged.ServerCPUSeconds, report.ServerCPUSeconds)
 		merged.MemoryMegabytes = max(merged.MemoryMegabytes, report.MemoryMegabytes)
@@ -42,6 +44,7 @@ func MergePaymentsReports(reports []PaymentsReport) (*PaymentsReport, error) {
 	merged.Latency = histograms.Latency.GetSummary()
 	merged.CommitMaxMilliseconds = merged.Latency.Max
 	merged.SwitchFigures = summarizeSwitches(histograms.SwitchPause, histograms.SwitchLatency, histograms.SuccessorLatency, merged.ClientFigures)
+	merged.SwitchAborts -= merged.FailoverAborts
 	merged.computeEfficiency()
 	return merged, nil
 }

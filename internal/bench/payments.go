@@ -45,6 +45,8 @@ type PaymentsOptions struct {
 	Shard   workload.Shard
 	// StartTime delays the run phase, unless it is zero.
 	StartTime time.Time
+	// IsColdStart leaves dials and route lookups to the measured payments.
+	IsColdStart bool
 }
 
 // Validate reports contradictory options.
@@ -81,6 +83,8 @@ type Interval struct {
 type PaymentsReport struct {
 	Summary
 	SwitchFigures
+	AbortFigures
+	SetupFigures
 	ServerCPUSeconds float64 `json:"server_cpu_seconds"`
 	// The next two figures are absent if other shards share the servers.
 	PaymentsPerCoreSecond     float64 `json:"payments_per_core_second,omitempty"`
@@ -166,27 +170,29 @@ func (h *Harness) measurePayments(ctx context.Context, data *dataSet, specificat
 	if err != nil {
 		return err
 	}
-	payments.isOneShot = options.IsOneShot
-	if !options.StartTime.IsZero() && time.Now().After(options.StartTime) {
-		return fmt.Errorf("start time %s has passed", options.StartTime.Format(time.RFC3339))
+	payments.isOneShot, payments.tracer = options.IsOneShot, &abortTracer{harness: h}
+	if !options.IsColdStart {
+		report.preloadClients(ctx, payments.client, h.probeClient)
 	}
-	if err := wait.SleepUntil(ctx, options.StartTime); err != nil {
-		return err
-	}
-	before, err := h.fetchClusterStatus(ctx)
+	before, err := h.waitForStart(ctx, options.StartTime)
 	if err != nil {
 		return err
 	}
 
 	h.logProgress("running payments for %v", options.Duration)
 	h.startMeasurement()
+	if !options.StartTime.IsZero() {
+		report.StartDelayMilliseconds = convertToMilliseconds(time.Since(options.StartTime))
+	}
 	load := h.startPayments(ctx, data, payments, specification,
 		workload.RunOptions{Rate: options.Rate, Concurrency: options.Concurrency, ProcessCount: options.Shard.Count})
 	stopSeries := h.startTask(ctx, func(ctx context.Context) { report.Series = h.recordSeries(ctx, load, before, options) })
-	err = h.switchPeriodically(ctx, selectShard(data.partitions, options.Shard), options.SwitchInterval, time.Now().Add(options.Duration))
+	err = h.switchPeriodically(ctx, data.partitions, options.Shard, options.SwitchInterval, time.Now().Add(options.Duration))
 	load.stopPayments()
 	report.Summary, report.SwitchFigures = h.finishMeasurement()
 	stopSeries()
+	report.AbortFigures = payments.tracer.waitForFigures()
+	report.SwitchAborts -= report.FailoverAborts
 	if err != nil {
 		return err
 	}

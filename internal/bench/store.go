@@ -19,6 +19,8 @@ const settleTimeout = 5 * time.Second
 type store struct {
 	client    *client.Client
 	isOneShot bool
+	// tracer, if not nil, receives the result of each attempt of a payment.
+	tracer *abortTracer
 }
 
 // NewStore returns a store that runs the standard interactive payment on database.
@@ -38,13 +40,27 @@ func (s store) InsertRows(ctx context.Context, rows []workload.Row) error {
 }
 
 func (s store) ExecutePayment(ctx context.Context, request workload.Request) error {
+	return settleOutcome(ctx, s.client, s.client.Run(ctx, func(txn *client.Txn) error {
+		startTime := time.Now()
+		err := s.executeAttempt(ctx, txn, request)
+		if err != nil && s.tracer != nil {
+			s.tracer.traceAttempt(ctx, startTime, err, request.PayerKey, request.PayeeKey)
+		}
+		return err
+	}))
+}
+
+func (s store) executeAttempt(ctx context.Context, txn *client.Txn, request workload.Request) error {
 	if s.isOneShot {
-		return settleOutcome(ctx, s.client, s.client.Apply(ctx,
+		return txn.Commit(ctx,
 			client.Insert(request.Ledger.Key, request.Ledger.Value),
 			client.AddWithFloor(request.PayerKey, -request.Amount, 0),
-			client.Add(request.PayeeKey, request.Amount)))
+			client.Add(request.PayeeKey, request.Amount))
 	}
-	return settleOutcome(ctx, s.client, s.client.Run(ctx, func(txn *client.Txn) error { return ExecuteStatements(ctx, txn, request) }))
+	if err := ExecuteStatements(ctx, txn, request); err != nil {
+		return err
+	}
+	return txn.Commit(ctx)
 }
 
 // ExecuteStatements runs the standard payment up to its commit.

@@ -86,12 +86,18 @@ func (h *Harness) switchLeader(ctx context.Context, target partition, onTransfer
 	return nil
 }
 
-// switchPeriodically starts a switch every interval until endTime, taking the
+// getFirstSwitchDelay spreads the switches of all shards evenly over interval.
+func getFirstSwitchDelay(shard workload.Shard, interval time.Duration) time.Duration {
+	return interval / time.Duration(shard.Count) * time.Duration(shard.Index+1)
+}
+
+// switchPeriodically starts a switch every interval until endTime, taking the shard's
 // partitions in turn. Switches do not overlap, so a slow one delays the next.
 // One that is refused, as for a drained or dead target, is not counted.
 // With interval 0 it only waits until endTime.
-func (h *Harness) switchPeriodically(ctx context.Context, partitions []partition, interval time.Duration, endTime time.Time) error {
-	switchTime := time.Now().Add(interval)
+func (h *Harness) switchPeriodically(ctx context.Context, partitions []partition, shard workload.Shard, interval time.Duration, endTime time.Time) error {
+	partitions = selectShard(partitions, shard)
+	switchTime := time.Now().Add(getFirstSwitchDelay(shard, interval))
 	for index := 0; interval > 0 && len(partitions) > 0 && switchTime.Before(endTime) && time.Now().Before(endTime); index++ {
 		if err := wait.SleepUntil(ctx, switchTime); err != nil {
 			return err
