@@ -35,13 +35,14 @@ func convertError(ctx context.Context, err error) error {
 	if _, isStatus := status.FromError(err); isStatus {
 		return err
 	}
-	code, trailer := classifyError(err)
+	code, trailer := ClassifyError(err)
 	_ = grpc.SetTrailer(ctx, trailer) // It fails only if the caller has left.
 	return status.Error(code, err.Error())
 }
 
-// classifyError falls back to UNAVAILABLE, which promises nothing about the outcome.
-func classifyError(err error) (codes.Code, metadata.MD) {
+// ClassifyError returns the status code and trailers of an error of the client. It falls
+// back to UNAVAILABLE, which promises nothing about the outcome.
+func ClassifyError(err error) (codes.Code, metadata.MD) {
 	var (
 		unknown    *client.OutcomeUnknownError
 		failed     *client.ConditionError

@@ -58,7 +58,7 @@ func NewServer(config Config) *Server {
 		options = append(options, grpc.Creds(credentials.NewTLS(config.TLS)))
 	}
 	server := grpc.NewServer(options...)
-	gatewayapi.RegisterGatewayServer(server, &service{getClient: config.GetClient})
+	gatewayapi.RegisterGatewayServer(server, NewService(config.GetClient))
 	healthapi.RegisterHealthServer(server, &healthService{isServing: config.IsServing})
 	reflection.Register(server)
 	return &Server{server}

@@ -31,6 +31,12 @@ type service struct {
 	getClient func(context.Context) (*client.Client, error)
 }
 
+// NewService returns the gateway's calls on the client that getClient returns. Their
+// errors are the client's, or have a gRPC status already.
+func NewService(getClient func(context.Context) (*client.Client, error)) gatewayapi.GatewayServer {
+	return &service{getClient: getClient}
+}
+
 func (s *service) Begin(ctx context.Context, request *gatewayapi.BeginRequest) (*gatewayapi.BeginResponse, error) {
 	database, err := s.getClient(ctx)
 	if err != nil {

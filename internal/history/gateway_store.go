@@ -14,7 +14,7 @@ import (
 
 	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/client"
-	"github.com/handoffdb/handoffdb/internal/wait"
+	"github.com/handoffdb/handoffdb/internal/platform"
 )
 
 const (
@@ -41,10 +41,12 @@ var statusesByGatewayStatus = map[gatewayapi.Status]client.Status{
 }
 
 // gatewayStore is one worker's use of the gateways, under the rules for the caller in
-// docs/gateway.md. It runs in real time.
+// docs/gateway.md.
 type gatewayStore struct {
 	*worker
 	selectGateway func() gatewayapi.GatewayClient
+	// stepContext is that of the current step, which a rollback outlasts.
+	stepContext context.Context
 	// abortedToken gives the next transaction the age of the last aborted one.
 	abortedToken []byte
 }
@@ -60,7 +62,7 @@ func callGateways[Request, Response any](ctx context.Context, s *gatewayStore, m
 		if s.drawChance(resendInterval) {
 			timeout = time.Duration(s.random.Int64N(int64(maxShortCallTimeout)))
 		}
-		callContext, cancel := context.WithTimeout(ctx, timeout)
+		callContext, cancel := withTimeout(ctx, timeout)
 		response, err := method(s.selectGateway(), callContext, request, options...)
 		cancel()
 		switch status.Code(err) {
@@ -68,10 +70,10 @@ func callGateways[Request, Response any](ctx context.Context, s *gatewayStore, m
 			if !s.drawChance(resendInterval) {
 				return response, err
 			}
-		case codes.InvalidArgument, codes.AlreadyExists, codes.NotFound:
+		case codes.InvalidArgument, codes.AlreadyExists:
 			s.recordRefusal(fmt.Errorf("a gateway refused a valid %T of worker %d: %w", request, s.index, err))
 		}
-		if wait.Sleep(ctx, resendDelay) != nil {
+		if platform.FromContext(ctx).Sleep(ctx, resendDelay) != nil {
 			return *new(Response), errors.Join(errNoAnswer, err)
 		}
 	}
@@ -85,7 +87,7 @@ func (s *gatewayStore) Get(ctx context.Context, key []byte) (value []byte, found
 // Scan tries one gateway, since another would read a different instant.
 func (s *gatewayStore) Scan(ctx context.Context, start, end []byte) iter.Seq2[client.Row, error] {
 	return func(yield func(client.Row, error) bool) {
-		ctx, cancel := context.WithTimeout(ctx, gatewayCallTimeout)
+		ctx, cancel := withTimeout(ctx, gatewayCallTimeout)
 		defer cancel()
 		stream, err := s.selectGateway().Scan(ctx, &gatewayapi.ScanRequest{Range: &gatewayapi.Range{Start: start, End: end}})
 		for err == nil {

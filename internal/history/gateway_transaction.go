@@ -179,7 +179,7 @@ func (t *gatewayTransaction) Rollback() {
 	if t.token == nil || t.isDecided && !t.store.drawChance(4) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), gatewayCallTimeout)
+	ctx, cancel := withTimeout(context.WithoutCancel(t.store.stepContext), gatewayCallTimeout)
 	defer cancel()
 	t.attempt.publishID(t.id)
 	if response, err := callGateways(ctx, t.store, gatewayapi.GatewayClient.Rollback, &gatewayapi.RollbackRequest{Token: t.token}); err == nil {

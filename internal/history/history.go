@@ -10,8 +10,8 @@
 //   - A key that receives Add receives no other write, the deltas of a key differ
 //     in their lowest set bit, and its negative deltas all have the same floor.
 //
-// Apart from RunGatewayStep, the package takes time and background tasks only from
-// package platform, so it is deterministic under the simulator.
+// The package takes time and background tasks only from package platform, so it
+// is deterministic under the simulator.
 package history
 
 import (

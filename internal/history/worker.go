@@ -26,7 +26,7 @@ type worker struct {
 	// store is client or gateways. What only the Go client can do goes to client.
 	store    store
 	client   *client.Client
-	gateways gatewayStore
+	gateways *gatewayStore
 	// ownedVersion numbers the writes of the worker's slots and bulk rows.
 	//
 	// Invariant: the worker writes no key that a transaction in unsettled wrote.
@@ -56,8 +56,6 @@ var steps = []struct {
 
 // runStep discards errors: the history holds those that say anything about data.
 func (w *worker) runStep(ctx context.Context) {
-	ctx, cancel := withTimeout(ctx, w.config.TransactionTimeout)
-	defer cancel()
 	switch {
 	case len(w.unsettled) > 0 && w.drawChance(8):
 		_ = w.settleOldest(ctx)

@@ -55,18 +55,21 @@ func NewWorkload(config Config) *Workload {
 // RunStep runs one random transaction, read or status query as the given worker.
 // Errors are part of the history. It returns within Config.TransactionTimeout.
 func (w *Workload) RunStep(ctx context.Context, workerIndex int, database *client.Client) {
+	ctx, cancel := withTimeout(ctx, w.config.TransactionTimeout)
+	defer cancel()
 	worker := w.workers[workerIndex]
 	worker.client, worker.store = database, clientStore{database}
+	if worker.gateways != nil {
+		worker.store, worker.gateways.stepContext = worker.gateways, ctx
+	}
 	worker.runStep(ctx)
 }
 
-// RunGatewayStep is like RunStep, but sends every call that a gateway offers to the
-// one that selectGateway returns. It may take half a second longer, for a rollback.
-func (w *Workload) RunGatewayStep(ctx context.Context, workerIndex int, database *client.Client, selectGateway func() gatewayapi.GatewayClient) {
+// UseGateways makes a worker send every call that a gateway offers to the one that
+// selectGateway returns. Its steps may take half a second longer, for a rollback.
+func (w *Workload) UseGateways(workerIndex int, selectGateway func() gatewayapi.GatewayClient) {
 	worker := w.workers[workerIndex]
-	worker.gateways.worker, worker.gateways.selectGateway = worker, selectGateway
-	worker.client, worker.store = database, &worker.gateways
-	worker.runStep(ctx)
+	worker.gateways = &gatewayStore{worker: worker, selectGateway: selectGateway}
 }
 
 // GetCommitCount returns the number of acknowledged commits with writes so far.

@@ -13,8 +13,12 @@ import (
 	"github.com/handoffdb/handoffdb/internal/localcluster"
 )
 
-// redialDelay returns a restarted gateway to use at once. gRPC's default grows to minutes.
-const redialDelay = 50 * time.Millisecond
+const (
+	// redialDelay returns a restarted gateway to use at once. gRPC's default grows to minutes.
+	redialDelay = 50 * time.Millisecond
+	// deadlineConfig gives each call a deadline, just before the workload would cancel it.
+	deadlineConfig = `{"methodConfig": [{"name": [{}], "timeout": "0.45s"}]}`
+)
 
 // gatewayPool holds a connection to the gateway of each member of a local cluster.
 // It is safe for concurrent use.
@@ -30,7 +34,7 @@ func (p *gatewayPool) connectNodes(nodes []localcluster.Node) error {
 	previous := p.connections
 	var connections []*grpc.ClientConn
 	for _, node := range nodes {
-		connection, err := grpc.NewClient(node.GatewayAddress, grpc.WithTransportCredentials(insecure.NewCredentials()),
+		connection, err := grpc.NewClient(node.GatewayAddress, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultServiceConfig(deadlineConfig),
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: redialDelay, MaxDelay: redialDelay}, MinConnectTimeout: requestTimeout}))
 		if err != nil {
 			return err

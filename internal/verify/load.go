@@ -46,13 +46,12 @@ func (r *run) runWorkload(ctx context.Context, config history.Config, clientConf
 	load, stopLoad := context.WithCancel(ctx)
 	faults, stopFaults := context.WithTimeout(load, r.Duration)
 	for index := range config.WorkerCount {
+		if r.gateways != nil && index%gatewayWorkerInterval == 1 {
+			r.workload.UseGateways(index, r.gateways.selectGateway)
+		}
 		tasks.Go(func() {
 			for load.Err() == nil {
-				if store := stores[index/workersPerClient]; r.gateways != nil && index%gatewayWorkerInterval == 1 {
-					r.workload.RunGatewayStep(ctx, index, store, r.gateways.selectGateway)
-				} else {
-					r.workload.RunStep(ctx, index, store)
-				}
+				r.workload.RunStep(ctx, index, stores[index/workersPerClient])
 			}
 		})
 	}
