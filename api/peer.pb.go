@@ -918,9 +918,13 @@ func (x *SnapshotOffer) GetPartition() *Descriptor {
 }
 
 type SnapshotPull struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TransferId    uint64                 `protobuf:"fixed64,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	TransferId uint64                 `protobuf:"fixed64,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	// The requested chunk, from 1. With 0, the message is a notice to all other
+	// replicas that the transfer is in progress.
+	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The receiver has installed or discarded the snapshot.
+	Ended         bool `protobuf:"varint,3,opt,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -969,10 +973,18 @@ func (x *SnapshotPull) GetSequence() uint64 {
 	return 0
 }
 
+func (x *SnapshotPull) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
+}
+
 type SnapshotChunk struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	TransferId uint64                 `protobuf:"fixed64,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
-	Sequence   uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// 0 if the sender no longer has the transfer.
+	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Engine keys and values, in order.
 	Rows          []*Row `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
 	Last          bool   `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
@@ -1164,11 +1176,12 @@ const file_peer_proto_rawDesc = "" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x123\n" +
-	"\tpartition\x18\x03 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\"K\n" +
+	"\tpartition\x18\x03 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\"a\n" +
 	"\fSnapshotPull\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x84\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
+	"\x05ended\x18\x03 \x01(\bR\x05ended\"\x84\x01\n" +
 	"\rSnapshotChunk\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x1a\n" +

@@ -91,6 +91,11 @@ func (l *leader) takeOver(handoff [][]byte) {
 		l.closeStandby()
 	}
 	l.startManager(handoff)
+	// Appends to learners were withheld so far, and the term may end before a tick.
+	for _, nodeID := range l.descriptor.Learners {
+		l.getFollower(nodeID).needsHeartbeat = true
+		l.sendHeartbeats()
+	}
 }
 
 func (l *leader) startManager(handoff [][]byte) {
@@ -123,9 +128,6 @@ func (r *replica) closeLeader() {
 	l.session = 0
 	r.host.proposalCount -= len(l.proposals)
 	l.endSwitch()
-	for _, f := range l.followers {
-		l.closeOutgoingSnapshot(f)
-	}
 }
 
 func (l *leader) isFrozen() bool {

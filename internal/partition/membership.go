@@ -31,14 +31,10 @@ func (l *leader) reconcileMembership() (isBusy bool) {
 	h, partition := l.host, l.descriptor
 	isLeaving := func(id uint64) bool { return id == partition.Leaving }
 	for _, id := range partition.Learners {
-		if isLeaving(id) || !h.view[id].IsHealthy() {
-			continue
-		}
-		if isBusy = true; !l.isFarBehind(id) && l.getFollower(id).quietTickCount <= 1 || l.getFollower(id).matchIndex == l.log.getLastIndex() {
-			h.Metrics.Increment(metrics.LearnersPromoted)
-			l.proposeMembership(pb.ConfChangeAddNode, id, partition.Leaving, nil)
+		if l.promoteIfCurrent(id) {
 			return true
 		}
+		isBusy = isBusy || l.isPromotable(id)
 	}
 	for _, id := range partition.Voters {
 		if h.view[id].IsDead && len(partition.Voters) > 2 {
@@ -63,6 +59,22 @@ func (l *leader) reconcileMembership() (isBusy bool) {
 	} else {
 		l.proposeMembership(pb.ConfChangeRemoveNode, partition.Leaving, 0, nil)
 	}
+	return true
+}
+
+func (l *leader) isPromotable(learnerID uint64) bool {
+	return learnerID != l.descriptor.Leaving && l.host.view[learnerID].IsHealthy()
+}
+
+// promoteIfCurrent makes a learner a voter if it keeps up with the log.
+func (l *leader) promoteIfCurrent(learnerID uint64) (isProposed bool) {
+	f := l.getFollower(learnerID)
+	isCurrent := !l.isFarBehind(learnerID) && f.quietTickCount <= 1 || f.matchIndex == l.log.getLastIndex()
+	if !isCurrent || !l.isPromotable(learnerID) {
+		return false
+	}
+	l.host.Metrics.Increment(metrics.LearnersPromoted)
+	l.proposeMembership(pb.ConfChangeAddNode, learnerID, l.descriptor.Leaving, nil)
 	return true
 }
 

@@ -43,6 +43,9 @@ type replica struct {
 	// its target. It has imported all of the handoff's applied chunks.
 	standby  *txn.Manager
 	incoming *incomingSnapshot
+	// outgoing holds at most one transfer per receiver.
+	outgoing []*outgoingSnapshot
+	catchUp  catchUp
 
 	// calls holds the unanswered requests, whether parked or executing.
 	calls indexset.Set[*call]
@@ -196,6 +199,10 @@ func (r *replica) tick() (isBusy bool) {
 		r.tickIncomingSnapshot()
 		isBusy = true
 	}
+	if len(r.outgoing) > 0 {
+		r.tickOutgoingSnapshots()
+		isBusy = true
+	}
 	if r.leader != nil && r.leader.tick() {
 		isBusy = true
 	}
@@ -248,6 +255,9 @@ func (r *replica) removeIfExcluded(successor *api.Descriptor) {
 	h.set.Directory.SetLeader(r.id, 0, r.log.term)
 	r.closeLeader()
 	r.cancelIncomingSnapshot()
+	for len(r.outgoing) > 0 {
+		r.closeOutgoingSnapshot(r.outgoing[0])
+	}
 	r.closeStandby()
 	r.updateCounted()
 	r.dispatchParked()

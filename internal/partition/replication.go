@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/handoffdb/handoffdb/internal/liveness"
-	"github.com/handoffdb/handoffdb/internal/metrics"
 )
 
 const (
@@ -33,7 +32,6 @@ type follower struct {
 	// isProbing lets this turn's empty appends through, which then test for lost
 	// entries instead of only announcing the commit index.
 	isProbing bool
-	outgoing  *outgoingSnapshot
 }
 
 func (l *leader) getFollower(nodeID uint64) *follower {
@@ -59,7 +57,7 @@ func (l *leader) visitFollowers(visit func(*follower)) {
 }
 
 func (l *leader) dropFollower(nodeID uint64) {
-	l.closeOutgoingSnapshot(l.getFollower(nodeID))
+	l.closeOutgoingSnapshot(l.findOutgoingSnapshot(nodeID))
 	l.followers = slices.DeleteFunc(l.followers, func(f *follower) bool { return f.nodeID == nodeID })
 }
 
@@ -88,9 +86,12 @@ func (l *leader) observeResponse(nodeID uint64, response *pb.Message, appliedInd
 		f.isProbing = true
 	case response.GetIndex() > f.matchIndex:
 		f.matchIndex, f.quietTickCount = response.GetIndex(), 0
-		if f.outgoing != nil && f.matchIndex >= f.outgoing.index {
-			l.host.Metrics.Increment(metrics.SnapshotsSent)
-			l.endOutgoingSnapshot(f, raft.SnapshotFinish)
+		if transfer := l.findOutgoingSnapshot(nodeID); transfer != nil && f.matchIndex >= transfer.index {
+			l.endOutgoingSnapshot(transfer)
+		}
+		// The term may end before the next tick.
+		if !l.descriptor.HasVoter(nodeID) && l.canChangeMembership() {
+			l.promoteIfCurrent(nodeID)
 		}
 	}
 }
@@ -146,7 +147,6 @@ func (l *leader) tickReplication() (isBusy bool) {
 	}
 	shouldSend, lastIndex := false, l.log.getLastIndex()
 	l.visitFollowers(func(f *follower) {
-		l.tickOutgoingSnapshot(f)
 		if !l.host.view[f.nodeID].IsReachable {
 			f.needsHeartbeat = false
 			return
@@ -166,7 +166,7 @@ func (l *leader) tickReplication() (isBusy bool) {
 
 func (l *leader) hasLaggingFollower() (isLagging bool) {
 	l.visitFollowers(func(f *follower) {
-		isBehind := f.outgoing != nil || l.log.getBytesAfter(f.matchIndex) > maxFollowerLagBytes && f.matchIndex >= l.log.baseIndex
+		isBehind := l.isReceivingSnapshot(f.nodeID) || l.log.getBytesAfter(f.matchIndex) > maxFollowerLagBytes && f.matchIndex >= l.log.baseIndex
 		isLagging = isLagging || isBehind && l.host.view[f.nodeID].IsHealthy()
 	})
 	return isLagging

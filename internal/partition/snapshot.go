@@ -1,10 +1,8 @@
 package partition
 
 import (
-	"bytes"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -17,6 +15,10 @@ import (
 
 // The leader offers a snapshot, and the follower pulls one chunk at a time, which
 // paces the transfer to the slower side.
+//
+// A snapshot holds only committed state, so a transfer outlives its sender's term.
+// The receiver sends notices to all other replicas meanwhile. Whichever of them
+// leads then offers no second snapshot, and has the entries that follow this one.
 const (
 	// maxTransferCount bounds a node's outgoing, and its incoming, snapshots.
 	maxTransferCount = 4
@@ -28,19 +30,6 @@ const (
 	pullRetryDelay = 300 * time.Millisecond
 )
 
-// outgoingSnapshot is a transfer at the leader.
-type outgoingSnapshot struct {
-	id    uint64
-	index uint64
-	view  engine.Snapshot
-	// spans are the keys that remain to be read.
-	spans []engine.Span
-	// chunk is the last one sent, kept for a repeated pull.
-	chunk     *api.SnapshotChunk
-	isReading bool
-	deadline  time.Duration
-}
-
 // incomingSnapshot is a transfer at the follower.
 type incomingSnapshot struct {
 	id, fromNodeID uint64
@@ -48,103 +37,12 @@ type incomingSnapshot struct {
 	partition      *api.Descriptor
 	ingestion      engine.Ingestion
 	nextSequence   uint64
-	progressTime   time.Duration
-	pullTime       time.Duration
+	// isComplete is set once the last chunk has arrived.
+	isComplete   bool
+	progressTime time.Duration
+	pullTime     time.Duration
 	// isInstalling pauses the replica while the engine replaces its data.
 	isInstalling bool
-}
-
-func (l *leader) offerSnapshot(message *pb.Message) {
-	h, f := l.host, l.getFollower(message.GetTo())
-	l.closeOutgoingSnapshot(f)
-	if h.set.outgoingCount.Add(1) > maxTransferCount {
-		h.set.outgoingCount.Add(-1)
-		l.raft.ReportSnapshot(f.nodeID, raft.SnapshotFailure)
-		return
-	}
-	h.store.Flush()
-	message.Snapshot, _ = raftStorage{l.replica}.Snapshot()
-	f.outgoing = &outgoingSnapshot{
-		id: h.Runtime.GetRandom(), index: l.getAppliedIndex(), view: h.set.Engine.NewSnapshot(),
-		spans: storage.ListSpans(l.descriptor), deadline: h.Loop.Now() + offerTimeout,
-	}
-	offer := &api.SnapshotOffer{TransferId: f.outgoing.id, Message: api.MustMarshal(message), Partition: l.descriptor}
-	l.send(f.nodeID, env.ClassBulk, &api.PeerMessage{Body: &api.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
-	h.activateReplica(l.replica)
-}
-
-func (l *leader) closeOutgoingSnapshot(f *follower) {
-	if f.outgoing != nil {
-		f.outgoing.view.Close()
-		f.outgoing = nil
-		l.host.set.outgoingCount.Add(-1)
-	}
-}
-
-// endOutgoingSnapshot lets Raft probe the follower, or offer another snapshot.
-func (l *leader) endOutgoingSnapshot(f *follower, status raft.SnapshotStatus) {
-	l.closeOutgoingSnapshot(f)
-	l.raft.ReportSnapshot(f.nodeID, status)
-	f.needsHeartbeat = true
-	l.sendHeartbeats()
-}
-
-func (l *leader) tickOutgoingSnapshot(f *follower) {
-	if f.outgoing != nil && (l.host.Loop.Now() >= f.outgoing.deadline && !f.outgoing.isReading || !l.host.view[f.nodeID].IsReachable) {
-		l.endOutgoingSnapshot(f, raft.SnapshotFailure)
-	}
-}
-
-func (r *replica) handleSnapshotPull(fromNodeID uint64, pull *api.SnapshotPull) {
-	l := r.leader
-	if l == nil {
-		return
-	}
-	h, f := r.host, l.getFollower(fromNodeID)
-	transfer := f.outgoing
-	if transfer == nil || transfer.id != pull.TransferId || transfer.isReading {
-		return
-	}
-	sendChunk := func() {
-		transfer.deadline = h.Loop.Now() + transferTimeout
-		r.send(fromNodeID, env.ClassBulk, &api.PeerMessage{Body: &api.PeerMessage_SnapshotChunk{SnapshotChunk: transfer.chunk}})
-	}
-	if last := transfer.chunk.GetSequence(); pull.Sequence == last && last > 0 {
-		sendChunk()
-	} else if pull.Sequence == last+1 {
-		transfer.isReading = true
-		h.scheduleBulk(bulkJob{
-			byteCount: min(h.Settings.BulkBytes, proto.Size(transfer.chunk)), isBlocked: func() bool { return false },
-			run: func() {
-				if f.outgoing == transfer {
-					transfer.isReading = false
-					transfer.readChunk(h.Settings.BulkBytes)
-					sendChunk()
-				}
-			},
-		})
-	}
-}
-
-func (t *outgoingSnapshot) readChunk(maxBytes int) {
-	const rowOverheadBytes = 32
-	chunk := &api.SnapshotChunk{TransferId: t.id, Sequence: t.chunk.GetSequence() + 1}
-	for byteCount := 0; len(t.spans) > 0 && byteCount < maxBytes; {
-		iterator := t.view.NewIterator(t.spans[0])
-		for byteCount < maxBytes && iterator.Next() {
-			row := &api.Row{Key: bytes.Clone(iterator.Key()), Value: bytes.Clone(iterator.Value())}
-			chunk.Rows = append(chunk.Rows, row)
-			byteCount += len(row.Key) + len(row.Value) + rowOverheadBytes
-		}
-		if byteCount >= maxBytes && iterator.Next() {
-			t.spans[0].Start = bytes.Clone(iterator.Key())
-		} else {
-			t.spans = t.spans[1:]
-		}
-		iterator.Close()
-	}
-	chunk.Last = len(t.spans) == 0
-	t.chunk = chunk
 }
 
 func (r *replica) handleSnapshotOffer(fromNodeID uint64, offer *api.SnapshotOffer) {
@@ -156,10 +54,9 @@ func (r *replica) handleSnapshotOffer(fromNodeID uint64, offer *api.SnapshotOffe
 		r.step(message) // Raft answers with its commit index.
 		return
 	}
-	if r.incoming != nil && r.incoming.id == offer.TransferId {
+	if r.incoming != nil {
 		return
 	}
-	r.cancelIncomingSnapshot()
 	// The snapshot replaces the replica's whole range, which a split may have narrowed.
 	replaced := r.descriptor
 	if r.state == nil {
@@ -177,37 +74,68 @@ func (r *replica) handleSnapshotOffer(fromNodeID uint64, offer *api.SnapshotOffe
 		ingestion: h.set.Engine.NewIngestion(storage.ListSpans(replaced)), nextSequence: 1, progressTime: h.Loop.Now(),
 	}
 	r.pullChunk()
+	r.sendSnapshotNotices()
 	h.activateReplica(r)
+}
+
+func (r *replica) sendPull(nodeID uint64, pull *api.SnapshotPull) {
+	r.send(nodeID, env.ClassBulk, &api.PeerMessage{Body: &api.PeerMessage_SnapshotPull{SnapshotPull: pull}})
+}
+
+func (r *replica) sendSnapshotNotices() {
+	for _, nodeID := range r.getNewestDescriptor().ListReplicas() {
+		if nodeID != r.host.set.NodeID {
+			r.sendPull(nodeID, &api.SnapshotPull{TransferId: r.incoming.id})
+		}
+	}
 }
 
 func (r *replica) pullChunk() {
 	transfer := r.incoming
 	transfer.pullTime = r.host.Loop.Now()
-	pull := &api.SnapshotPull{TransferId: transfer.id, Sequence: transfer.nextSequence}
-	r.send(transfer.fromNodeID, env.ClassBulk, &api.PeerMessage{Body: &api.PeerMessage_SnapshotPull{SnapshotPull: pull}})
+	r.sendPull(transfer.fromNodeID, &api.SnapshotPull{TransferId: transfer.id, Sequence: transfer.nextSequence})
 }
 
 func (r *replica) tickIncomingSnapshot() {
 	switch transfer, now := r.incoming, r.host.Loop.Now(); {
 	case transfer.isInstalling:
-	case now-transfer.progressTime > transferTimeout || transfer.message.GetTerm() < r.log.term:
+	case now-transfer.progressTime > transferTimeout:
 		r.cancelIncomingSnapshot()
-	case now-transfer.pullTime > pullRetryDelay:
+	case transfer.isComplete:
+		r.submitSnapshot()
+	case now-transfer.pullTime <= pullRetryDelay:
+	case r.host.view[transfer.fromNodeID].IsReachable:
 		r.pullChunk()
+	default:
+		r.cancelIncomingSnapshot()
+	}
+	if r.incoming != nil {
+		r.sendSnapshotNotices()
 	}
 }
 
 func (r *replica) cancelIncomingSnapshot() {
 	if r.incoming != nil {
 		r.incoming.ingestion.Discard()
-		r.incoming = nil
-		r.host.set.incomingCount.Add(-1)
+		r.endIncomingSnapshot()
 	}
+}
+
+func (r *replica) endIncomingSnapshot() {
+	r.sendPull(r.incoming.fromNodeID, &api.SnapshotPull{TransferId: r.incoming.id, Ended: true})
+	r.incoming = nil
+	r.host.set.incomingCount.Add(-1)
 }
 
 func (r *replica) handleSnapshotChunk(chunk *api.SnapshotChunk) {
 	transfer := r.incoming
-	if transfer == nil || transfer.id != chunk.TransferId || chunk.Sequence != transfer.nextSequence {
+	if transfer == nil || transfer.id != chunk.TransferId || transfer.isComplete {
+		return
+	}
+	if chunk.Sequence == 0 {
+		r.cancelIncomingSnapshot()
+	}
+	if chunk.Sequence != transfer.nextSequence {
 		return
 	}
 	transfer.nextSequence++
@@ -222,15 +150,29 @@ func (r *replica) handleSnapshotChunk(chunk *api.SnapshotChunk) {
 			return
 		}
 	}
-	if !chunk.Last {
+	if chunk.Last {
+		transfer.isComplete = true
+		r.submitSnapshot()
+	}
+}
+
+// submitSnapshot passes the complete snapshot to Raft. After its sender's term, it
+// waits for a leader and names that one as the sender. Every later leader has the
+// snapshot's entries, so it could have sent the same, and may count the answer.
+func (r *replica) submitSnapshot() {
+	transfer := r.incoming
+	if r.processReady(); r.incoming != transfer {
 		return
 	}
-	// Raft may find that it no longer needs the snapshot.
-	if r.processReady(); r.incoming == transfer {
-		r.step(transfer.message)
-		r.processReady()
+	if transfer.message.GetTerm() < r.log.term {
+		if r.leaderID == 0 {
+			return
+		}
+		transfer.message.From, transfer.message.Term = new(r.leaderID), new(r.log.term)
 	}
-	if !transfer.isInstalling {
+	// Raft may find that it no longer needs the snapshot.
+	r.step(transfer.message)
+	if r.processReady(); !transfer.isInstalling {
 		r.cancelIncomingSnapshot()
 	}
 }
@@ -252,8 +194,7 @@ func (r *replica) installSnapshot(request *pb.Message) {
 
 func (r *replica) finishSnapshot(request *pb.Message) {
 	h := r.host
-	r.incoming = nil
-	h.set.incomingCount.Add(-1)
+	r.endIncomingSnapshot()
 	h.Metrics.Increment(metrics.SnapshotsInstalled)
 	r.closeStandby()
 	r.state = h.store.Load(r.id, h.Loop.Now())

@@ -59,6 +59,8 @@ type cluster struct {
 	triggers   []*trigger
 	stepCounts map[step]uint64
 	leaders    map[partitionTerm]*process
+	// newestTerms holds, by partition ID, the highest term in leaders.
+	newestTerms map[uint64]uint64
 	// appliedCommits holds the transactions that any replica applied as committed.
 	appliedCommits map[api.TransactionID]bool
 }
@@ -73,6 +75,7 @@ func runScenario(seed uint64, trace io.Writer, scenario func(c *cluster)) result
 		machinesByAddress: map[string]*machine{},
 		stepCounts:        map[step]uint64{},
 		leaders:           map[partitionTerm]*process{},
+		newestTerms:       map[uint64]uint64{},
 		appliedCommits:    map[api.TransactionID]bool{},
 	}
 	c.control = c.addHost()

@@ -153,6 +153,21 @@ func (e simulatedEngine) Flush() {
 	e.process.observeLocalStep(stepEngineFlush)
 }
 
+func (e simulatedEngine) NewSnapshot() engine.Snapshot {
+	e.process.viewCount++
+	return simulatedSnapshot{e.Memory.NewSnapshot(), e.process}
+}
+
+type simulatedSnapshot struct {
+	engine.Snapshot
+	process *process
+}
+
+func (s simulatedSnapshot) Close() {
+	s.process.viewCount--
+	s.Snapshot.Close()
+}
+
 func (e simulatedEngine) NewIngestion(spans []engine.Span) engine.Ingestion {
 	return simulatedIngestion{e.Memory.NewIngestion(spans), e.process}
 }

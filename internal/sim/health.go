@@ -165,6 +165,7 @@ func (c *cluster) waitUntilHealthy() { c.waitUntil("all partitions are healthy",
 // default retention, because a short one keeps appending entries.
 func (c *cluster) waitUntilConverged() {
 	c.waitForEachPartition("no transaction remains", c.checkNoTransactions)
+	c.waitUntil("no engine snapshot remains", c.checkNoEngineSnapshots)
 	for _, m := range c.machines {
 		if m.process != nil {
 			m.endProcess(crashPowerLoss)
@@ -196,6 +197,15 @@ func (c *cluster) checkNoTransactions(route *api.Route) error {
 		return fmt.Errorf("partition %d answers %s", route.Partition.Id, formatMessage(response.ProtoReflect()))
 	}
 	return err
+}
+
+func (c *cluster) checkNoEngineSnapshots() error {
+	for _, m := range c.machines {
+		if m.process != nil && m.process.viewCount != 0 {
+			return fmt.Errorf("node %d has %d", m.id, m.process.viewCount)
+		}
+	}
+	return nil
 }
 
 func (c *cluster) checkEqualContent(route *api.Route) error {

@@ -97,6 +97,12 @@ func (c *cluster) observeMessage(route link, message proto.Message) {
 		c.observeRaftMessage(route, peerMessage.PartitionId, decodeRaftMessage(peerMessage))
 		return
 	}
+	if peerMessage, _ := message.(*api.PeerMessage); peerMessage.GetSnapshotChunk().GetLast() {
+		newest := partitionTerm{peerMessage.PartitionId, c.newestTerms[peerMessage.PartitionId]}
+		if c.leaders[newest] != c.getMachine(route.from).process {
+			c.counters["snapshots_completed_by_former_leader"]++
+		}
+	}
 	c.observeStep(classifyMessage(message), route)
 }
 
@@ -109,7 +115,7 @@ func (c *cluster) observeRaftMessage(route link, partitionID uint64, message *ra
 			c.reportFailure("partition %d has two leaders in term %d: run %d of node %d and run %d of node %d",
 				partitionID, key.term, previous.incarnation, previous.machine.id, leader.incarnation, route.from)
 		}
-		c.leaders[key] = leader
+		c.leaders[key], c.newestTerms[partitionID] = leader, max(c.newestTerms[partitionID], key.term)
 	case raftpb.MsgVote:
 		c.observeStep(stepVoteRequest, route)
 	case raftpb.MsgVoteResp:

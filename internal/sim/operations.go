@@ -15,6 +15,7 @@ const operationTimeout = 3 * time.Second
 var plannedSwitches = []fault{
 	(*injector).switchLeader,
 	(*injector).switchTwoLeaders,
+	(*injector).switchRepeatedly,
 	(*injector).drainNode,
 }
 
@@ -81,6 +82,21 @@ func (i *injector) switchTwoLeaders(target *machine) {
 	i.counters["fault_double_switch"]++
 	i.switchLeader(target)
 	i.switchLeader(i.drawMachine())
+}
+
+// switchRepeatedly passes one partition's leadership among its voters, faster than
+// a snapshot of it takes.
+func (i *injector) switchRepeatedly(target *machine) {
+	switchCount, maxInterval := i.drawInt(2, 10), i.drawDuration(0, 100*time.Millisecond)
+	i.startOperation("repeated_switch", func(ctx context.Context, a *admin.Admin) error {
+		route, err := i.locateRandomPartition(ctx, target)
+		for ; err == nil && switchCount > 0; switchCount-- {
+			if route, err = a.TransferLeader(ctx, route.Partition.Id, drawElement(i.scheduler, route.Partition.Voters...)); err == nil {
+				err = i.operator.host.Sleep(ctx, i.drawDuration(0, maxInterval))
+			}
+		}
+		return err
+	})
 }
 
 func (i *injector) drainNode(target *machine) {

@@ -33,6 +33,8 @@ type process struct {
 
 	peerSenders   map[link]*sender
 	clientSenders map[*clientNetwork]*sender
+	// viewCount is the number of open engine snapshots.
+	viewCount int
 }
 
 // runCallback runs callback now, after the current pause or, once the process

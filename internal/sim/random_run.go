@@ -155,7 +155,7 @@ func (r *randomRun) drawFaults() {
 	}
 	if r.stressesMembership {
 		r.faults = slices.Concat(r.faults, placementChanges, placementChanges,
-			[]fault{(*injector).killNode, (*injector).isolateNode, (*injector).wipeDisk, (*injector).rollBackDisk})
+			[]fault{(*injector).killNode, (*injector).isolateNode, (*injector).wipeDisk, (*injector).rollBackDisk, (*injector).switchRepeatedly})
 	}
 	drawProbability := func(probabilities ...float64) float64 {
 		if r.drawBool(0.35) {

@@ -1,0 +1,142 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/client"
+)
+
+// slowCopyDuration is about how long a snapshot of partition 1 takes in a script
+// with newSlowCopyConfig, after loadPartition.
+const slowCopyDuration = 2 * time.Second
+
+const loadedRowCount, loadedRowBytes = 200, 1000
+
+func newSlowCopyConfig() clusterConfig {
+	config := newScriptConfig()
+	config.settings.BulkBytes, config.settings.BulkBytesPerSecond = 2*loadedRowBytes, loadedRowCount*loadedRowBytes/int(slowCopyDuration/time.Second)
+	config.settings.ReplicaLogBytes, config.settings.DeadTimeout = 40_000, time.Second
+	return config
+}
+
+func (s *script) loadPartition() {
+	for index := range loadedRowCount {
+		s.putValue(fmt.Appendf(nil, "b%03d", index), string(bytes.Repeat([]byte{'v'}, loadedRowBytes)))
+	}
+}
+
+// startWipedLearner returns once node 3 has restarted, with an empty disk, as a
+// learner of the loaded partition 1.
+func (s *script) startWipedLearner() {
+	s.loadPartition()
+	wiped := s.getMachine(3)
+	wiped.crashProcess(crashKill)
+	s.waitForVoterCount(1, 2)
+	wiped.image = newDiskImage()
+	wiped.startProcess()
+}
+
+func (s *script) waitForVoterCount(partitionID uint64, expected int) {
+	s.waitUntil(fmt.Sprintf("partition %d has %d voters", partitionID, expected), func() error {
+		if partition := s.locatePartition(partitionID).Partition; len(partition.Voters) != expected {
+			return fmt.Errorf("descriptor is %v", partition)
+		}
+		return nil
+	})
+}
+
+// recordTransfers returns the transfers of partition 1 that have sent rows, as the
+// number of their chunks by transfer ID.
+func (s *script) recordTransfers() map[uint64]int {
+	chunkCounts := map[uint64]int{}
+	s.network.addFilter(false, func(p *packet) bool {
+		if message, _ := p.message.(*api.PeerMessage); message.GetPartitionId() == 1 && len(message.GetSnapshotChunk().GetRows()) > 0 {
+			chunkCounts[message.GetSnapshotChunk().TransferId]++
+		}
+		return false
+	})
+	return chunkCounts
+}
+
+func (s *script) waitForChunk(chunkCounts map[uint64]int) {
+	s.waitUntil("a snapshot of partition 1 is in transit", func() error {
+		if len(chunkCounts) == 0 {
+			return fmt.Errorf("no chunk was sent by %v", s.now)
+		}
+		return nil
+	})
+}
+
+func TestLearnerIsPromotedAfterOneSnapshotDespiteSwitches(t *testing.T) {
+	for _, interval := range []time.Duration{200 * time.Millisecond, 500 * time.Millisecond} {
+		t.Run(interval.String(), func(t *testing.T) {
+			runScript(t, newSlowCopyConfig(), func(s *script) {
+				s.startWipedLearner()
+				transfers, isStopped := s.recordTransfers(), false
+				repeat := func(interval time.Duration, action func(index uint64) error) *future {
+					return s.control.startTask(func() (err error) {
+						for index := uint64(0); err == nil && !isStopped; index++ {
+							s.sleepFor(interval)
+							err = action(index)
+						}
+						return err
+					})
+				}
+				switches := repeat(interval, func(index uint64) error {
+					_, err := s.admin.TransferLeader(s.newContext(), 1, 2-index%2)
+					return err
+				})
+				writes := repeat(30*time.Millisecond, func(uint64) error {
+					return s.store.Apply(s.newContext(), client.Put(firstKey, nil))
+				})
+				s.requireMaxDuration("the promotion", 2*slowCopyDuration, func() { s.waitForVoterCount(1, 3) })
+				isStopped = true
+				s.requireSuccess("switch", s.waitForTask("the switches", switches))
+				s.requireSuccess("write", s.waitForTask("the writes", writes))
+				s.require(len(transfers) == 1, "%d snapshots were started, expected 1", len(transfers))
+			})
+		})
+	}
+}
+
+func TestSnapshotRestartsSoonAfterItsDeposedSenderFails(t *testing.T) {
+	for _, kind := range []crashKind{crashKill, crashPowerLoss} {
+		t.Run(string(kind), func(t *testing.T) {
+			runScript(t, newSlowCopyConfig(), func(s *script) {
+				s.startWipedLearner()
+				s.waitForChunk(s.recordTransfers())
+				s.transferLeader(1, 2)
+				s.getMachine(1).crashProcess(kind)
+				s.getMachine(1).startProcess()
+				s.requireMaxDuration("the next snapshot", 2*time.Second, func() { s.waitForChunk(s.recordTransfers()) })
+			})
+		})
+	}
+}
+
+func TestDeposedSenderReleasesEngineSnapshot(t *testing.T) {
+	for _, testCase := range []struct {
+		name        string
+		endTransfer func(s *script)
+	}{
+		{"the transfer completes", func(s *script) { s.waitForVoterCount(1, 3) }},
+		{"the receiver fails", func(s *script) { s.getMachine(3).crashProcess(crashKill) }},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			runScript(t, newSlowCopyConfig(), func(s *script) {
+				s.startWipedLearner()
+				s.waitForChunk(s.recordTransfers())
+				s.transferLeader(1, 2)
+				sender := s.getMachine(1).process
+				s.require(sender.viewCount > 0, "the deposed sender has no engine snapshot, expected one")
+				testCase.endTransfer(s)
+				s.sleepFor(200 * time.Millisecond)
+				s.require(sender.viewCount == 0, "the sender has %d engine snapshots, expected 0", sender.viewCount)
+			})
+		})
+	}
+}
