@@ -143,6 +143,7 @@ func (r *replica) setDescriptor(partition *api.Descriptor, children ...*api.Desc
 	r.scheduleElection()
 }
 
+// handleMoveReplica adds a replica if the move has no source.
 func (l *leader) handleMoveReplica(c *call, move *api.MoveReplica) {
 	partition, from, to := l.descriptor, move.FromNodeId, move.ToNodeId
 	switch {
@@ -150,7 +151,9 @@ func (l *leader) handleMoveReplica(c *call, move *api.MoveReplica) {
 		refuseCall(c, "the source and destination of the move are both node %d", from)
 	case partition.HasReplica(to) && (partition.Leaving == from || !partition.HasReplica(from)):
 		l.respondWithRoute(c)
-	case !partition.HasReplica(from):
+	case from == 0 && len(partition.ListReplicas()) >= api.ReplicaCount:
+		refuseCall(c, "partition %d already has %d replicas", l.id, len(partition.ListReplicas()))
+	case from != 0 && !partition.HasReplica(from):
 		refuseCall(c, "node %d has no replica of partition %d", from, l.id)
 	case !l.canChangeMembership():
 		refuseCall(c, "partition %d is changing its leader, range or replicas", l.id)

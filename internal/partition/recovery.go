@@ -3,6 +3,7 @@ package partition
 import (
 	"maps"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -30,6 +31,7 @@ type recovery struct {
 	// lastIndex bounds the entries that an earlier run could have applied.
 	lastIndex uint64
 	tickCount int
+	startTime time.Duration
 }
 
 // handleMessageWithoutReplica answers probes, and creates an empty replica when
@@ -53,7 +55,7 @@ func (r *replica) startRecovery() {
 	if r.checkDirectory(); r.isRemoved {
 		return
 	}
-	r.recovery.replies = make(map[uint64]*api.RecoveryReply)
+	r.recovery.replies, r.recovery.startTime = make(map[uint64]*api.RecoveryReply), r.host.Loop.Now()
 	r.recovery.newest, r.recovery.pending = r.descriptor, r.listPendingDescriptors()
 	if r.host.set.Settings.TrustDisk && r.state != nil {
 		r.finishRecovery()
@@ -75,6 +77,10 @@ func (r *replica) listPendingDescriptors() (pending []*api.Descriptor) {
 
 func (r *replica) listUnansweredVoters() []uint64 {
 	voters := slices.Clone(r.recovery.newest.GetVoters())
+	// A sole voter's learners are the only replicas that know of their promotion.
+	if len(voters) == 1 {
+		voters = append(voters, r.recovery.newest.Learners...)
+	}
 	for _, pending := range r.recovery.pending {
 		if pending.Generation > r.recovery.newest.Generation {
 			voters = append(voters, pending.Voters...)
@@ -94,7 +100,7 @@ func (r *replica) sendRecoveryProbes() {
 		r.recovery.newest = known
 	}
 	unanswered := r.listUnansweredVoters()
-	if len(unanswered) == 0 {
+	if len(unanswered) == 0 && !r.isAwaitingGossip() {
 		r.finishRecovery()
 	}
 	for _, id := range unanswered {

@@ -241,10 +241,11 @@ func (r *replica) updateCounted() {
 	}
 }
 
-// removeIfExcluded deletes the replica if a newer committed descriptor omits it.
+// removeIfExcluded deletes the replica if a newer committed descriptor omits it, or
+// shows that it has diverged.
 func (r *replica) removeIfExcluded(successor *api.Descriptor) {
 	h := r.host
-	if r.isRemoved || successor.Generation < r.descriptor.Generation || successor.HasReplica(h.set.NodeID) {
+	if r.isRemoved || successor.Generation < r.descriptor.Generation || successor.HasReplica(h.set.NodeID) && !r.hasDiverged(successor) {
 		return
 	}
 	if r.incoming != nil && r.incoming.isInstalling {

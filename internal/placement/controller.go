@@ -134,7 +134,7 @@ func (c *controller) executeAction(ctx context.Context, action Action, observed 
 	switch action.Kind {
 	case ActionDrain:
 		err = c.cluster.Drain(ctx, action.FromID)
-	case ActionMoveReplica:
+	case ActionAddReplica, ActionMoveReplica:
 		_, err = c.cluster.MoveReplica(ctx, action.PartitionID, action.FromID, action.ToID)
 	case ActionTransferLeader:
 		_, err = c.cluster.TransferLeader(ctx, action.PartitionID, action.ToID)

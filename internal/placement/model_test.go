@@ -115,6 +115,13 @@ func (m *model) applyAction(action Action) {
 			m.t.Fatalf("%+v moves the leader of %+v to %+v", action, partition, m.getNode(action.ToID))
 		}
 		partition.LeaderID = action.ToID
+	case ActionAddReplica:
+		partition := m.getPartition(action.PartitionID)
+		if len(partition.Voters) >= api.ReplicaCount || partition.HasVoter(action.ToID) || !m.getNode(action.ToID).isEligible() {
+			m.t.Fatalf("%+v adds a replica of %+v on %+v", action, partition, m.getNode(action.ToID))
+		}
+		partition.Descriptor = proto.CloneOf(partition.Descriptor)
+		partition.Voters = slices.Sorted(slices.Values(append(partition.Voters, action.ToID)))
 	case ActionMoveReplica:
 		m.applyMove(action)
 	default:
@@ -151,7 +158,7 @@ func (m *model) runUntilStable() (roundCount int) {
 		}
 		moveCounts := map[uint64]int{}
 		for _, action := range actions {
-			if action.Kind == ActionMoveReplica {
+			if action.Kind == ActionMoveReplica || action.Kind == ActionAddReplica {
 				moveCounts[action.ToID]++
 				moveCounts[m.getPartition(action.PartitionID).LeaderID]++
 			}

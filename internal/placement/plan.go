@@ -16,6 +16,7 @@ func Plan(state State, settings Settings) []Action {
 	p := newPlanner(state, settings)
 	p.planDecommissions()
 	p.planEvacuations()
+	p.planGrowth()
 	p.planSplits()
 	p.planZoneRepairs()
 	p.planReplicaBalance()

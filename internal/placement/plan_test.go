@@ -137,6 +137,22 @@ func TestPlanBalancesLeadersByLoad(t *testing.T) {
 	}
 }
 
+func TestPlanGrowsSmallCluster(t *testing.T) {
+	for _, testCase := range []struct{ founderCount, nodeCount, expectedVoterCount int }{{1, 2, 1}, {1, 3, 3}, {2, 2, 2}, {2, 3, 3}, {1, 9, 3}} {
+		const zoneCount = 3
+		m := newModel(t, testCase.founderCount, zoneCount, 30)
+		for len(m.Nodes) < testCase.nodeCount {
+			m.addNode(formatZone(len(m.Nodes), zoneCount))
+		}
+		m.runUntilStable()
+		for _, partition := range m.Partitions {
+			if len(partition.Voters) != testCase.expectedVoterCount || m.countZoneConflicts(&partition) > 0 {
+				t.Errorf("%+v: partition %d has voters %v, expected that count in distinct zones", testCase, partition.Id, partition.Voters)
+			}
+		}
+	}
+}
+
 func TestPlanIgnoresLoadNoise(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := newModel(t, 6, 3, 120)
@@ -169,6 +185,11 @@ func TestPlanSingleCause(t *testing.T) {
 		{"dead destination of a move", func(m *model) {
 			startMove(m)
 			m.killNode(4)
+		}, []Action{{Kind: ActionMoveReplica, PartitionID: 1, FromID: 4, ToID: 1}}},
+		{"decommissioning destination of a sole voter's move", func(m *model) {
+			startMove(m)
+			m.getPartition(1).Voters, m.getPartition(1).LeaderID = []uint64{1}, 1
+			m.getNode(4).State, m.getNode(4).IsDraining = decommissioning, true
 		}, []Action{{Kind: ActionMoveReplica, PartitionID: 1, FromID: 4, ToID: 1}}},
 		{"dead node while its replacement is busy", func(m *model) {
 			m.addNode("")

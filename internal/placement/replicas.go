@@ -89,11 +89,34 @@ func (p *planner) canSend(part *partition) bool {
 
 func (p *planner) addMove(part *partition, from, to *node, isBalancing bool) {
 	p.addAction(Action{Kind: ActionMoveReplica, PartitionID: part.Id, FromID: from.ID, ToID: to.ID, IsBalancing: isBalancing})
-	part.countReplicas(-1)
-	part.replicas, part.hasAction = append(listOthers(part.replicas, from), to), true
-	part.countReplicas(1)
-	part.leader.moveCount++
+	part.startCopy(listOthers(part.replicas, from), to)
+}
+
+// startCopy makes others and to the planned replicas.
+func (p *partition) startCopy(others []*node, to *node) {
+	p.countReplicas(-1)
+	p.replicas, p.hasAction = append(others, to), true
+	p.countReplicas(1)
+	p.leader.moveCount++
 	to.moveCount++
+}
+
+// planGrowth adds replicas in a cluster that was founded with too few nodes. It waits
+// for enough nodes for all of them, since two voters stop when either fails.
+func (p *planner) planGrowth() {
+	for _, part := range p.partitions {
+		if len(part.replicas) >= api.ReplicaCount || !part.isSettled() || !p.canSend(part) {
+			continue
+		}
+		spares := slices.DeleteFunc(slices.Clone(p.eligible), func(n *node) bool { return part.HasReplica(n.ID) })
+		if len(part.replicas)+len(spares) < api.ReplicaCount {
+			continue
+		}
+		if to := p.selectDestination(part.replicas); to.moveCount < p.MaxMovesPerNode {
+			p.addAction(Action{Kind: ActionAddReplica, PartitionID: part.Id, ToID: to.ID})
+			part.startCopy(part.replicas, to)
+		}
+	}
 }
 
 // planEvacuations moves replicas off lost nodes, then off decommissioning ones.
@@ -105,9 +128,14 @@ func (p *planner) planEvacuations() {
 	}
 	for _, part := range p.partitions {
 		index := slices.IndexFunc(part.replicas, func(n *node) bool { return !n.isActive() })
-		if index >= 0 && !part.hasAction && part.leaving == nil {
-			from := part.replicas[index]
+		if index < 0 || part.hasAction {
+			continue
+		}
+		if from := part.replicas[index]; part.leaving == nil {
 			p.planMove(part, from, countZoneConflicts(from, part.replicas), false)
+		} else if len(part.replicas) == 1 && part.leaving.isEligible() {
+			// A drained node cannot take over from the only other voter, so the move is reversed.
+			p.addMove(part, from, part.leaving, false)
 		}
 	}
 }

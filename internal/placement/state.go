@@ -101,6 +101,7 @@ type ActionKind string
 // The kinds of action, with the fields that each uses.
 const (
 	ActionDrain          ActionKind = "drain"           // FromID
+	ActionAddReplica     ActionKind = "add_replica"     // PartitionID, ToID
 	ActionMoveReplica    ActionKind = "move_replica"    // PartitionID, FromID, ToID
 	ActionTransferLeader ActionKind = "transfer_leader" // PartitionID, FromID, ToID
 	ActionSplit          ActionKind = "split"           // PartitionID, and its leader FromID

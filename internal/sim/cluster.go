@@ -52,6 +52,8 @@ type cluster struct {
 	machinesByAddress map[string]*machine
 	hosts             []*host
 	clientNetworks    []*clientNetwork
+	// replicaCount is the number of voters of a healthy partition.
+	replicaCount int
 	// control runs the scenario. Random faults spare its links.
 	control        *host
 	controlNetwork *clientNetwork
@@ -121,7 +123,7 @@ func (s *scheduler) reportPanic() {
 // startNodes boots a new cluster and waits until it is healthy.
 func (c *cluster) startNodes(config clusterConfig) {
 	c.writeTrace("configuration %+v", config)
-	c.network.latency = config.networkLatency
+	c.network.latency, c.replicaCount = config.networkLatency, min(config.nodeCount, api.ReplicaCount)
 	var nodes []*api.NodeInfo
 	for id := range uint64(config.nodeCount) {
 		nodes = append(nodes, &api.NodeInfo{Id: id + 1, Address: formatAddress(id + 1)})

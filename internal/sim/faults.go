@@ -40,6 +40,8 @@ type injector struct {
 	workloadHosts []*host
 	// isDiskDamaged is set from the damage of a disk until its node has caught up.
 	isDiskDamaged bool
+	// hasSoleVoters is set while a partition may have one voter, whose disk is the only copy.
+	hasSoleVoters bool
 	operator      operator
 }
 
@@ -239,6 +241,9 @@ func (i *injector) rollBackDisk(target *machine) {
 // other holder is away. So half of the time one node is isolated before the
 // damage, and another one after it.
 func (i *injector) damageDisk(name string, target *machine, image *diskImage) {
+	if i.hasSoleVoters {
+		return
+	}
 	delay := i.drawDuration(0, drawElement(i.scheduler, 2*i.network.latency, 1500*time.Millisecond, 1500*time.Millisecond))
 	others := i.listOtherNodes(target.id)
 	i.random.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })

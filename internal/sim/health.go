@@ -79,7 +79,6 @@ func (c *cluster) getPartitionStatuses(nodeIDs ...uint64) (map[uint64]partitionS
 // listHealthyLeaders returns the leaders in the order of their partition IDs. It
 // fails unless every partition serves, and has only voters that have caught up.
 func (c *cluster) listHealthyLeaders() ([]*api.ReplicaStatus, error) {
-	const replicaCount = 3
 	before, err := c.getPartitionStatuses(c.listOtherNodes(0)...)
 	if err != nil {
 		return nil, err
@@ -87,8 +86,8 @@ func (c *cluster) listHealthyLeaders() ([]*api.ReplicaStatus, error) {
 	var leaders []*api.ReplicaStatus
 	for _, id := range slices.Sorted(maps.Keys(before)) {
 		leader := before[id].getLeader()
-		if descriptor := leader.GetRoute().GetPartition(); len(descriptor.GetVoters()) != replicaCount || len(descriptor.Learners) > 0 {
-			return nil, fmt.Errorf("partition %d has no leader with exactly %d replicas, all voters:%s", id, replicaCount, before[id])
+		if descriptor := leader.GetRoute().GetPartition(); len(descriptor.GetVoters()) != c.replicaCount || len(descriptor.Learners) > 0 {
+			return nil, fmt.Errorf("partition %d has no leader with exactly %d replicas, all voters:%s", id, c.replicaCount, before[id])
 		}
 		// The leader's answer shows that it has applied all entries of earlier terms.
 		if response, err := c.callNode(leader.Route.LeaderId, router.NewLocateRequest(id)); err != nil || response.Error != nil {

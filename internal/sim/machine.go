@@ -26,8 +26,9 @@ type machine struct {
 	image       *diskImage
 	disk        diskState
 	clockOffset time.Duration
-	// isDecommissioned exempts the node from health checks, and lets it refuse to start.
-	isDecommissioned bool
+	// isDecommissioned exempts the node from health checks. mayBeRemoved is set
+	// earlier, with the request, and lets the node refuse to start.
+	isDecommissioned, mayBeRemoved bool
 
 	// process is nil while the node is down.
 	process    *process
@@ -59,7 +60,7 @@ func (m *machine) startProcess() {
 		Engine:  simulatedEngine{m.image.engine, p},
 		Logger:  m.newLogger(m.id),
 	})
-	if err != nil && m.isDecommissioned {
+	if err != nil && m.mayBeRemoved {
 		p.hasExited = true
 		return
 	}

@@ -69,10 +69,10 @@ func (i *injector) switchLeader(target *machine) {
 	})
 }
 
-// drawFollower returns a replica other than the leader.
+// drawFollower returns a replica other than the leader, if there is one.
 func (i *injector) drawFollower(route *api.Route) uint64 {
 	for {
-		if nodeID := drawElement(i.scheduler, route.Partition.ListReplicas()...); nodeID != route.LeaderId {
+		if nodeID := drawElement(i.scheduler, route.Partition.ListReplicas()...); nodeID != route.LeaderId || len(route.Partition.ListReplicas()) == 1 {
 			return nodeID
 		}
 	}

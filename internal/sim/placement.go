@@ -44,6 +44,7 @@ func (c *cluster) joinMachine(ctx context.Context, operator *admin.Admin, zone s
 
 // decommission returns once the node is removed.
 func (m *machine) decommission(ctx context.Context, operator *admin.Admin) error {
+	m.mayBeRemoved = true
 	if err := placement.StartDecommission(ctx, operator, m.id); err != nil {
 		return err
 	}
@@ -52,7 +53,7 @@ func (m *machine) decommission(ctx context.Context, operator *admin.Admin) error
 }
 
 // placementRun is a randomRun with hasty controllers, during which nodes join and
-// are decommissioned.
+// are decommissioned. Some clusters begin with too few replicas.
 type placementRun struct {
 	*randomRun
 	settings    placement.Settings
@@ -64,7 +65,11 @@ func runPlacementSeed(seed uint64, trace io.Writer) result {
 	return runScenario(seed, trace, func(c *cluster) {
 		r := &placementRun{randomRun: &randomRun{injector: &injector{cluster: c}}}
 		r.drawWorkload()
-		r.startNodes(r.drawClusterConfig())
+		config := r.drawClusterConfig()
+		nodeCount := config.nodeCount
+		config.nodeCount = drawElement(r.scheduler, 1, 2, nodeCount, nodeCount, nodeCount)
+		r.startNodes(config)
+		r.joinUntil(nodeCount)
 		r.connectClients()
 		r.settings = placement.Settings{
 			Interval: r.drawDuration(20*time.Millisecond, 300*time.Millisecond), MaxMovesPerNode: r.drawInt(1, 4),
@@ -79,6 +84,26 @@ func runPlacementSeed(seed uint64, trace io.Writer) result {
 		r.requireSuccess("replace nodes", r.waitForTask("the replacement of nodes", replacements))
 		r.stopControllers()
 		r.checkResults()
+	})
+}
+
+// joinUntil adds nodes, to which the controllers will add replicas under the faults.
+func (r *placementRun) joinUntil(nodeCount int) {
+	founderCount, operator := len(r.machines), r.control.connectAdmin()
+	for len(r.machines) < nodeCount {
+		_, err := r.joinMachine(r.control.newTimeoutContext(livenessTimeout), operator, "")
+		r.requireSuccess("join", err)
+	}
+	r.replicaCount, r.hasSoleVoters = api.ReplicaCount, founderCount == 1
+	r.counters[fmt.Sprint("seeds_with_founders_", min(founderCount, api.ReplicaCount))]++
+	if founderCount > 1 {
+		return
+	}
+	r.control.Go(func() {
+		r.waitUntilHealthy()
+		// The founder's command changes to --join, as the operations guide requires.
+		founder := &r.machines[0].config
+		founder.IsJoining, founder.InitialNodes, r.hasSoleVoters = true, r.machines[nodeCount-1].config.InitialNodes, false
 	})
 }
 

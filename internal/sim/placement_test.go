@@ -14,7 +14,7 @@ import (
 )
 
 func TestPlacementSeeds(t *testing.T) {
-	runSeeds(t, runPlacementSeed, max(*seedCount/8, 1), []string{"completed_replacement", "splits", "replicas_removed", "fault_wiped_disk"})
+	runSeeds(t, runPlacementSeed, max(*seedCount/8, 1), []string{"completed_replacement", "splits", "replicas_removed", "fault_wiped_disk", "seeds_with_founders_1", "seeds_with_founders_2"})
 }
 
 func TestPlacementSeedReplaysExactly(t *testing.T) {

@@ -41,7 +41,7 @@ func runScript(t *testing.T, config clusterConfig, body func(s *script)) {
 			c.startNodes(config)
 			s := &script{c, c.control.connectClient(c.getClientConfig()), c.control.connectAdmin()}
 			s.transferLeader(1, 1)
-			s.transferLeader(2, 2)
+			s.transferLeader(2, min(2, uint64(config.nodeCount)))
 			// The reads update the client's routes.
 			s.requireValue(s.store, firstKey, "")
 			s.requireValue(s.store, secondKey, "")
