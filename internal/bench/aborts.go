@@ -144,7 +144,7 @@ func (t *abortTracer) buildRecord(ctx context.Context, aborted *client.AbortedEr
 // fetchTakeover asks the leader of route how its term began.
 func (t *abortTracer) fetchTakeover(ctx context.Context, route *api.Route, attempt period) (string, error) {
 	sendTime := time.Now()
-	status, err := t.harness.admin.GetNodeStatus(ctx, route.LeaderId)
+	status, err := t.harness.admin.QueryNodeStatus(ctx, route.LeaderId, &api.GetNodeStatus{LeadersOnly: true})
 	if err != nil {
 		return takeoverUnknown, err
 	}
@@ -182,6 +182,8 @@ func attributeAbort(cause error, partitions []PartitionEvidence) string {
 		return slices.ContainsFunc(partitions, func(evidence PartitionEvidence) bool { return evidence.Takeover == takeover })
 	}
 	switch {
+	case hasTakeover(takeoverPlanned) && hasTakeover(takeoverFailover):
+		return attributionUnknown
 	case hasTakeover(takeoverPlanned):
 		return attributionSwitch
 	case hasTakeover(takeoverFailover) && !hasTakeover(takeoverUnknown) && (errors.Is(cause, client.ErrContextLost) || errors.Is(cause, client.ErrSettled)):

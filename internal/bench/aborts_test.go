@@ -35,7 +35,8 @@ func TestAttributeAbort(t *testing.T) {
 	}{
 		{client.ErrContextLost, takeoverFailover, takeoverEarlier, attributionFailover},
 		{client.ErrSettled, takeoverEarlier, takeoverFailover, attributionFailover},
-		{client.ErrContextLost, takeoverFailover, takeoverPlanned, attributionSwitch},
+		{client.ErrContextLost, takeoverEarlier, takeoverPlanned, attributionSwitch},
+		{client.ErrContextLost, takeoverFailover, takeoverPlanned, attributionUnknown},
 		{client.ErrContextLost, takeoverFailover, takeoverUnknown, attributionUnknown},
 		{client.ErrContextLost, takeoverEarlier, takeoverEarlier, attributionUnknown},
 		{client.ErrNoCapacity, takeoverFailover, takeoverEarlier, attributionUnknown},

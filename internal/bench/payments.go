@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/wait"
 	"github.com/handoffdb/handoffdb/internal/workload"
 )
@@ -240,7 +241,7 @@ func (h *Harness) recordSeries(ctx context.Context, load *paymentLoad, previous 
 			DirectoryMegabytes: convertToMegabytes(h.measureDirectoryBytes()),
 		}
 		statusCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), options.SeriesInterval)
-		if status, err := h.fetchClusterStatus(statusCtx); err != nil {
+		if status, err := h.queryClusterStatus(statusCtx, &api.GetNodeStatus{WithSizes: true}); err != nil {
 			point.StatusError = err.Error()
 		} else {
 			point.ServerCores = roundFigure((status.getCPUSeconds() - previous.getCPUSeconds()) / time.Since(previousTime).Seconds())

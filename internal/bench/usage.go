@@ -22,14 +22,19 @@ const memorySampleInterval = 50 * time.Millisecond
 // clusterStatus holds the status of every node, parallel to Harness.nodeIDs.
 type clusterStatus []*api.NodeStatus
 
+// fetchClusterStatus omits the sizes of replicas, which make the nodes read their disks.
 func (h *Harness) fetchClusterStatus(ctx context.Context) (clusterStatus, error) {
+	return h.queryClusterStatus(ctx, &api.GetNodeStatus{})
+}
+
+func (h *Harness) queryClusterStatus(ctx context.Context, query *api.GetNodeStatus) (clusterStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	status := make(clusterStatus, len(h.nodeIDs))
 	var group errgroup.Group
 	for index, nodeID := range h.nodeIDs {
 		group.Go(func() (err error) {
-			if status[index], err = h.admin.GetNodeStatus(ctx, nodeID); err != nil {
+			if status[index], err = h.admin.QueryNodeStatus(ctx, nodeID, query); err != nil {
 				return fmt.Errorf("get status of node %d: %w", nodeID, err)
 			}
 			return nil
