@@ -63,16 +63,28 @@ type runner struct {
 	stream *Stream
 }
 
+// runOpenLoop reuses idle workers, since a new goroutine has to grow its stack.
 func (r *runner) runOpenLoop(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	inFlight := make(chan struct{}, maxInFlight)
+	arrivalTimes, workerCount := make(chan time.Time), 0
+	defer close(arrivalTimes)
 	for arrivalTime := time.Now(); wait.SleepUntil(ctx, arrivalTime) == nil; arrivalTime = arrivalTime.Add(r.drawInterval()) {
-		inFlight <- struct{}{}
-		group.Go(func() {
-			r.executePayment(ctx, arrivalTime, r.Rate)
-			<-inFlight
-		})
+		if workerCount == maxInFlight {
+			arrivalTimes <- arrivalTime
+			continue
+		}
+		select {
+		case arrivalTimes <- arrivalTime:
+		default:
+			workerCount++
+			group.Go(func() {
+				r.executePayment(ctx, arrivalTime, r.Rate)
+				for nextTime := range arrivalTimes {
+					r.executePayment(ctx, nextTime, r.Rate)
+				}
+			})
+		}
 	}
 }
 
