@@ -142,7 +142,7 @@ func (b *Batch) IsEmpty() bool { return len(b.calls)+len(b.completed) == 0 }
 func (b *Batch) Start(call *Call) {
 	call.Response, call.Err = nil, nil
 	call.callState = callState{
-		partition:      b.router.cache.getPartition(call.Request.PartitionId),
+		partition:      b.router.cache.acquirePartition(call.Request.PartitionId),
 		index:          len(b.calls),
 		firstTag:       uint64(len(b.copies)),
 		resendInterval: minResendInterval,
@@ -195,6 +195,7 @@ func (b *Batch) remove(call *Call) {
 	if call.Shedding != ShedNever {
 		call.partition.admission.release()
 	}
+	b.router.cache.releasePartition(call.Request.PartitionId, call.partition)
 	last := b.calls[len(b.calls)-1]
 	b.calls[call.index], last.index = last, call.index
 	b.calls = b.calls[:len(b.calls)-1]

@@ -273,6 +273,9 @@ func TestCallEnds(t *testing.T) {
 		if _, err := r.Call(t.Context(), NewLocateRequest(77), 0); !errors.Is(err, errUnknownReplica) {
 			t.Errorf("Call to an unknown partition = %v, expected %v", err, errUnknownReplica)
 		}
+		if route := r.GetRoute(77); route.Partition != nil || r.cache.findPartition(77) != nil {
+			t.Errorf("the cache has an entry for the unknown partition with route %v, expected none", route)
+		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		if _, err := r.Call(ctx, newReadRequest(), 0); !errors.Is(err, context.DeadlineExceeded) {

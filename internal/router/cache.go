@@ -14,12 +14,15 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 )
 
-// partition is the cache entry of one partition. Entries are never evicted.
+// partition is the cache entry of one partition. An entry with a descriptor is never
+// evicted. One without lasts only as long as its calls, since any ID can be requested.
 type partition struct {
 	// route is never nil. It is replaced, not modified, under the cache's mutex.
 	route atomic.Pointer[api.Route]
 	// span is nil until the descriptor is known.
 	span *api.Descriptor
+	// callCount is the number of calls in progress, until the descriptor is known.
+	callCount int
 	// watchers holds the mailboxes to wake when the leader changes.
 	watchers watcherList
 	// probeLease and refreshLease coalesce the probes of all callers.
@@ -73,17 +76,36 @@ func newCache(endpoints []string) *cache {
 	}
 }
 
-// getPartition returns the entry of id, which it creates if necessary.
-func (c *cache) getPartition(id uint64) *partition {
+// findPartition returns the entry of id, or nil.
+func (c *cache) findPartition(id uint64) *partition {
 	c.mutex.RLock()
-	p := c.partitions[id]
-	c.mutex.RUnlock()
-	if p != nil {
+	defer c.mutex.RUnlock()
+	return c.partitions[id]
+}
+
+func (p *partition) hasDescriptor() bool { return p.route.Load().Partition != nil }
+
+// acquirePartition returns the entry of id for a call, which must release it.
+func (c *cache) acquirePartition(id uint64) *partition {
+	if p := c.findPartition(id); p != nil && p.hasDescriptor() {
 		return p
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.getPartitionLocked(id)
+	p := c.getPartitionLocked(id)
+	p.callCount++
+	return p
+}
+
+func (c *cache) releasePartition(id uint64, p *partition) {
+	if p.hasDescriptor() {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if p.callCount--; p.callCount == 0 && !p.hasDescriptor() {
+		delete(c.partitions, id)
+	}
 }
 
 func (c *cache) getPartitionLocked(id uint64) *partition {

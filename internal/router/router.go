@@ -152,7 +152,10 @@ func (r *Router) ListNodes(ctx context.Context) ([]*api.NodeInfo, error) {
 // GetRoute returns the cached route of a partition, which must not be modified.
 // Its descriptor is nil if the partition is unknown.
 func (r *Router) GetRoute(partitionID uint64) *api.Route {
-	return r.cache.getPartition(partitionID).route.Load()
+	if p := r.cache.findPartition(partitionID); p != nil {
+		return p.route.Load()
+	}
+	return &api.Route{}
 }
 
 // HasSplit reports whether the cache knows a later range generation than span's.
