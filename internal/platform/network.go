@@ -32,6 +32,8 @@ type network struct {
 	// dialContext ends when the network is closed.
 	dialContext context.Context
 	cancelDials context.CancelFunc
+	// clusterID is that of the first node that answered.
+	clusterID atomic.Pointer[string]
 
 	mutex       sync.RWMutex
 	connections map[string]*connection
@@ -70,9 +72,25 @@ func (n *network) getConnection(address string) *connection {
 	if c = n.connections[address]; c == nil || c.isReplaceable.Load() {
 		c = &connection{pending: map[uint64]recipient{}, dialEnded: make(chan struct{})}
 		n.connections[address] = c
-		go c.run(n.dialContext, address, n.tlsConfig)
+		go c.run(n, address)
 	}
 	return c
+}
+
+// dialNode refuses a node of another cluster, whose routes would otherwise be merged
+// with this one's.
+func (n *network) dialNode(address string) (*transport.Conn, error) {
+	conn, err := transport.Dial(n.dialContext, address, transport.DialOptions{TLS: n.tlsConfig})
+	if err != nil {
+		return nil, err
+	}
+	clusterID := conn.GetRemote().ClusterID
+	n.clusterID.CompareAndSwap(nil, &clusterID)
+	if expected := *n.clusterID.Load(); clusterID != expected {
+		conn.Close()
+		return nil, fmt.Errorf("node at %s belongs to cluster %q, expected %q", address, clusterID, expected)
+	}
+	return conn, nil
 }
 
 func (n *network) Close() {
@@ -161,8 +179,8 @@ func (c *connection) cancel(id uint64) {
 }
 
 // run dials, and delivers responses until the connection fails.
-func (c *connection) run(ctx context.Context, address string, tlsConfig *tls.Config) {
-	conn, err := transport.Dial(ctx, address, transport.DialOptions{TLS: tlsConfig})
+func (c *connection) run(n *network, address string) {
+	conn, err := n.dialNode(address)
 	if err == nil {
 		defer conn.Close()
 		err = c.attach(conn)

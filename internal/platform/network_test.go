@@ -25,6 +25,11 @@ func listenOnLoopback(t *testing.T) *net.TCPListener {
 
 // startNode passes each request to handle, and returns the node's address.
 func startNode(t *testing.T, handle func(*transport.Conn, *api.Request)) string {
+	return startNodeOfCluster(t, "first", handle)
+}
+
+func startNodeOfCluster(t *testing.T, clusterID string, handle func(*transport.Conn, *api.Request)) string {
+	acceptor := &transport.Acceptor{Local: transport.Identity{ClusterID: clusterID}}
 	listener := listenOnLoopback(t)
 	go func() {
 		for {
@@ -32,7 +37,7 @@ func startNode(t *testing.T, handle func(*transport.Conn, *api.Request)) string 
 			if err != nil {
 				return
 			}
-			conn, err := new(transport.Acceptor).Accept(t.Context(), tcp)
+			conn, err := acceptor.Accept(t.Context(), tcp)
 			if err != nil {
 				return
 			}
@@ -107,6 +112,20 @@ func TestFailedConnectionIsReportedAndReplaced(t *testing.T) {
 		}
 		mailbox.Send(address, 2, &api.Request{PartitionId: 1})
 		delivery, _ = mailbox.Receive(t.Context(), testTimeout)
+	}
+}
+
+func TestNodeOfAnotherClusterIsRefused(t *testing.T) {
+	network := newNetwork(nil)
+	defer network.Close()
+	mailbox := network.NewMailbox()
+	defer mailbox.Close()
+	for _, clusterID := range []string{"first", "second", "first"} {
+		mailbox.Send(startNodeOfCluster(t, clusterID, echoPartitionID), 1, &api.Request{})
+		delivery, _ := mailbox.Receive(t.Context(), testTimeout)
+		if expected := clusterID == "first"; (delivery.Response != nil) != expected || (delivery.Err == nil) != expected {
+			t.Errorf("delivery from cluster %q is %+v, expected a response only from the first cluster", clusterID, delivery)
+		}
 	}
 }
 
