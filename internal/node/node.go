@@ -231,7 +231,6 @@ func (n *Node) updateMonitoredPeers() {
 }
 
 func (n *Node) sendPing(nodeID uint64, ping *api.Ping) {
-	ping.LeaderCount = uint32(n.GetLeaderCount())
 	ping.DirectoryVersion, ping.DirectoryDigest = n.directory.GetVersion()
 	n.sendToPeer(nodeID, env.ClassControl, &api.PeerMessage{Body: &api.PeerMessage_Ping{Ping: ping}})
 }
