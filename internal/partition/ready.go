@@ -230,15 +230,8 @@ func (r *replica) applyEntry(entry *pb.Entry) {
 func (r *replica) compactLog() {
 	// Compacting copies the remaining entries, so it waits for a worthwhile prefix.
 	const minPrefixBytes = 16 << 10
-	// A leader keeps more while a follower catches up, or it would need another snapshot.
-	const catchUpFactor = 4
 	h, log := r.host, r.log
-	byteCount, budget := log.getBytesAfter(0), h.set.Settings.ReplicaLogBytes
-	if r.leader != nil && byteCount > budget/2 && r.leader.hasLaggingFollower() {
-		budget *= catchUpFactor
-	} else if h.logBytes > h.set.Settings.NodeLogBytes {
-		budget = min(budget, h.set.Settings.NodeLogBytes/h.replicas.Len())
-	}
+	byteCount, budget := log.getBytesAfter(0), r.updateLogBudget()
 	index := min(r.replicatedIndex, r.getAppliedIndex())
 	if byteCount > budget {
 		log.compact(min(max(index, log.findIndexForSize(budget/2)), r.getAppliedIndex()))

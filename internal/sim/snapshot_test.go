@@ -72,7 +72,7 @@ func (s *script) waitForChunk(chunkCounts map[uint64]int) {
 }
 
 func TestLearnerIsPromotedAfterOneSnapshotDespiteSwitches(t *testing.T) {
-	for _, interval := range []time.Duration{200 * time.Millisecond, 500 * time.Millisecond} {
+	for _, interval := range []time.Duration{10 * time.Millisecond, 200 * time.Millisecond, 500 * time.Millisecond} {
 		t.Run(interval.String(), func(t *testing.T) {
 			runScript(t, newSlowCopyConfig(), func(s *script) {
 				s.startWipedLearner()
@@ -90,8 +90,9 @@ func TestLearnerIsPromotedAfterOneSnapshotDespiteSwitches(t *testing.T) {
 					_, err := s.admin.TransferLeader(s.newContext(), 1, 2-index%2)
 					return err
 				})
+				// The writes during the copy exceed ReplicaLogBytes.
 				writes := repeat(30*time.Millisecond, func(uint64) error {
-					return s.store.Apply(s.newContext(), client.Put(firstKey, nil))
+					return s.store.Apply(s.newContext(), client.Put(firstKey, make([]byte, 600)))
 				})
 				s.requireMaxDuration("the promotion", 2*slowCopyDuration, func() { s.waitForVoterCount(1, 3) })
 				isStopped = true
