@@ -101,6 +101,14 @@ func (o *Owner[T]) IsWaiting() bool { return o.waiter != nil }
 // HasDependents reports whether requests are queued directly behind the owner.
 func (o *Owner[T]) HasDependents() bool { return o.dependents.Len() > 0 }
 
+// ListDependents returns the Value of each owner that is queued directly behind this one.
+func (o *Owner[T]) ListDependents() (values []T) {
+	for _, request := range o.dependents.Members() {
+		values = append(values, request.owner.Value)
+	}
+	return values
+}
+
 // GetLockCount returns the number of held locks.
 func (o *Owner[T]) GetLockCount() int { return len(o.holds) + len(o.ranges) }
 

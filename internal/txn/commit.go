@@ -82,6 +82,9 @@ func (m *Manager) proposePrepare(c *context, record *api.TransactionRecord) {
 		for _, call := range observers {
 			m.reportRecord(call, c.ID, c)
 		}
+		if !m.isFrozen {
+			m.woundAfterPrepare(c)
+		}
 	})
 }
 

@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"slices"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -221,42 +220,5 @@ func (m *Manager) executeCall(c *context) {
 	if !c.hasWoundTimer {
 		m.scheduleWound(c, woundDelay)
 	}
-}
-
-func (m *Manager) scheduleWound(c *context, delay time.Duration) {
-	c.hasWoundTimer = true
-	m.Loop.After(delay, m.skipIfFrozen(func() {
-		c.hasWoundTimer = false
-		if !c.IsWaiting() {
-			return
-		}
-		if waitTime := m.Loop.Now() - c.waitStartTime; waitTime < woundDelay {
-			m.scheduleWound(c, woundDelay-waitTime)
-			return
-		}
-		m.scheduleWound(c, retryInterval)
-		m.woundBlockers(c)
-	}))
-}
-
-// woundBlockers aborts the younger holders that c waits for. A prepared holder
-// is resolved instead, which frees its locks at once if only its Finish was lost.
-//
-// Only the head of a queue does so. That breaks every deadlock, and keeps the work
-// from growing with the product of waiters and holders.
-func (m *Manager) woundBlockers(c *context) {
-	if m.locks.IsBehindWaiter(&c.Owner) {
-		return
-	}
-	for _, holder := range slices.Collect(m.locks.ListBlockers(&c.Owner)) {
-		isYounger := c.IsOlderThan(holder)
-		switch blocker := holder.Value; {
-		case blocker.state == statePrepared:
-			m.resolvePrepared(blocker, isYounger)
-		case blocker.state == stateOpen && blocker.isExpired(m.Loop.Now()):
-			m.abort(blocker, api.AbortCause_ABORT_CAUSE_TIMEOUT)
-		case blocker.state == stateOpen && isYounger:
-			m.abort(blocker, api.AbortCause_ABORT_CAUSE_CONFLICT)
-		}
-	}
+	m.woundEagerly(c)
 }

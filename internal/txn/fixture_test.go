@@ -264,9 +264,15 @@ func (t *transaction) putRow(key, value string) *testCall {
 	return t.execute(&api.Statement{Mutations: []*api.Mutation{newPut(key, value)}})
 }
 
-func (t *transaction) sendCommit(participants []uint64, mutations []*api.Mutation) *testCall {
+func (t *transaction) submitCommit(participants []uint64, mutations ...*api.Mutation) *testCall {
 	t.header.Sequence++
-	return t.send(&api.Request{Body: &api.Request_Commit{Commit: &api.Commit{Header: t.header, Participants: participants, Mutations: mutations}}})
+	return t.submit(&api.Request{Body: &api.Request_Commit{Commit: &api.Commit{Header: t.header, Participants: participants, Mutations: mutations}}})
+}
+
+func (t *transaction) sendCommit(participants []uint64, mutations []*api.Mutation) *testCall {
+	call := t.submitCommit(participants, mutations...)
+	t.runPending()
+	return call
 }
 
 func (t *transaction) commit(mutations ...*api.Mutation) *testCall {

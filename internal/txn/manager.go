@@ -128,6 +128,7 @@ type Manager struct {
 	contexts     indexset.Set[*context]
 	// released holds the committed transactions that gave up their locks early.
 	released []*context
+	wounds   woundHistory
 	// ownBytes and ownWaiterCount are this Manager's share of Resources.
 	ownBytes, ownWaiterCount int
 	// lastEpoch starts at a random number, so no two contexts of a transaction

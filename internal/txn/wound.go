@@ -1,0 +1,112 @@
+package txn
+
+import (
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// eagerWoundDuration is how long a partition with repeated deadlocks wounds without
+// woundDelay. Each period ends with one delayed wound, which costs 3% of it.
+const eagerWoundDuration = time.Second
+
+// woundHistory decides whether deadlocks are frequent on a partition. Each stalls
+// whole queues for woundDelay, which costs far more than a needless abort.
+type woundHistory struct {
+	// A delayed wound before repeatDeadline is a repetition, and sets eagerDeadline.
+	repeatDeadline, eagerDeadline time.Duration
+}
+
+func (h *woundHistory) recordDelayedWound(now time.Duration) {
+	if now < h.repeatDeadline {
+		h.eagerDeadline = now + eagerWoundDuration
+	}
+	h.repeatDeadline = now + 2*eagerWoundDuration
+}
+
+func (h *woundHistory) isEager(now time.Duration) bool { return now < h.eagerDeadline }
+
+func (m *Manager) scheduleWound(c *context, delay time.Duration) {
+	c.hasWoundTimer = true
+	m.Loop.After(delay, m.skipIfFrozen(func() {
+		c.hasWoundTimer = false
+		if !c.IsWaiting() {
+			return
+		}
+		if waitTime := m.Loop.Now() - c.waitStartTime; waitTime < woundDelay {
+			m.scheduleWound(c, woundDelay-waitTime)
+			return
+		}
+		m.scheduleWound(c, retryInterval)
+		m.woundBlockers(c)
+	}))
+}
+
+// woundBlockers ends a wait of c that has lasted for woundDelay, if it can. An older
+// prepared holder is resolved, which frees its locks at once if only its Finish was lost.
+func (m *Manager) woundBlockers(c *context) {
+	hasWounded := false
+	for _, blocker := range m.listWoundCandidates(c) {
+		switch {
+		case blocker.state == stateOpen && blocker.isExpired(m.Loop.Now()):
+			m.abort(blocker, api.AbortCause_ABORT_CAUSE_TIMEOUT)
+		case c.IsOlderThan(&blocker.Owner):
+			hasWounded = m.woundHolder(blocker) || hasWounded
+		case blocker.state == statePrepared:
+			m.resolvePrepared(blocker, false)
+		}
+	}
+	if hasWounded {
+		m.wounds.recordDelayedWound(m.Loop.Now())
+	}
+}
+
+// woundEagerly wounds the younger holders that c waits for, if deadlocks are frequent.
+// A read outside a transaction, which is not linked, cannot be part of one.
+func (m *Manager) woundEagerly(c *context) {
+	if !m.wounds.isEager(m.Loop.Now()) || !c.IsWaiting() || !c.IsLinked() {
+		return
+	}
+	for _, blocker := range m.listWoundCandidates(c) {
+		if c.IsOlderThan(&blocker.Owner) {
+			m.woundHolder(blocker)
+		}
+	}
+}
+
+// woundAfterPrepare repeats the eager wounds that c was immune to while its prepare
+// record was unapplied.
+func (m *Manager) woundAfterPrepare(c *context) {
+	if m.wounds.isEager(m.Loop.Now()) {
+		for _, dependent := range c.ListDependents() {
+			m.woundEagerly(dependent)
+		}
+	}
+}
+
+// listWoundCandidates returns the holders that c waits for, if c is the head of its
+// queue. Wounds by the heads break every deadlock, and their work does not grow with
+// the product of waiters and holders.
+func (m *Manager) listWoundCandidates(c *context) (blockers []*context) {
+	if m.locks.IsBehindWaiter(&c.Owner) {
+		return nil
+	}
+	for holder := range m.locks.ListBlockers(&c.Owner) {
+		blockers = append(blockers, holder.Value)
+	}
+	return blockers
+}
+
+// woundHolder aborts an open holder, or settles a prepared one. It reports false for
+// a holder whose next record is already proposed.
+func (m *Manager) woundHolder(holder *context) bool {
+	switch holder.state {
+	case stateOpen:
+		m.abort(holder, api.AbortCause_ABORT_CAUSE_CONFLICT)
+	case statePrepared:
+		m.resolvePrepared(holder, true)
+	default:
+		return false
+	}
+	return true
+}

@@ -1,0 +1,76 @@
+package txn
+
+import (
+	"testing"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// requireDelayedWound makes an older transaction wait for a younger holder of key.
+func (f *fixture) requireDelayedWound(key string) {
+	f.Helper()
+	older, younger := f.begin(), f.begin()
+	younger.putRow(key, "1")
+	read := f.requireWaiting(older.readKey(key))
+	f.advanceTime(woundDelay)
+	f.requireResult(read, "")
+}
+
+func newEagerFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	f.requireDelayedWound("first")
+	f.requireDelayedWound("second")
+	return f
+}
+
+func (f *fixture) requireEagerWound(key string) {
+	f.Helper()
+	older, younger := f.begin(), f.begin()
+	younger.putRow(key, "1")
+	f.requireResult(older.readKey(key), "")
+	f.requireAbort(younger.commit(), api.AbortCause_ABORT_CAUSE_CONFLICT)
+}
+
+func TestRepeatedWoundsRemoveDelayForOnePeriod(t *testing.T) {
+	f := newEagerFixture(t)
+	f.requireEagerWound("a")
+	f.advanceTime(eagerWoundDuration)
+	f.requireDelayedWound("b")
+	f.requireEagerWound("c")
+}
+
+func TestIsolatedWoundsKeepDelay(t *testing.T) {
+	f := newFixture(t)
+	for _, key := range []string{"a", "b", "c"} {
+		f.advanceTime(2 * eagerWoundDuration)
+		f.requireDelayedWound(key)
+	}
+	f.requireDelayedWound("d")
+}
+
+func TestEagerWoundSparesOlderHolder(t *testing.T) {
+	f := newEagerFixture(t)
+	older := f.begin()
+	older.putRow("a", "1")
+	read := f.requireWaiting(f.begin().readKey("a"))
+	f.requireState(older.commit(), committed)
+	f.requireResult(read, "1")
+}
+
+func TestSwitchRestoresWoundDelay(t *testing.T) {
+	f := newEagerFixture(t)
+	f.switchLeader()
+	f.requireDelayedWound("a")
+}
+
+func TestEagerWoundSettlesHolderOncePrepared(t *testing.T) {
+	f := newEagerFixture(t)
+	older, younger := f.begin(), f.begin()
+	younger.submitCommit([]uint64{1, 2}, newPut("a", "1"))
+	read := f.requireWaiting(older.readKey("a"))
+	if len(f.peerCalls) != 1 || !f.peerCalls[0].request.GetStatus().GetSettle() {
+		t.Fatalf("calls to other partitions are %v, expected one settling status query", f.peerCalls)
+	}
+	f.answerPeerCalls(&api.Response{Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_CONFLICT)})
+	f.requireResult(read, "")
+}
