@@ -276,6 +276,9 @@ const (
 	AbortCause_ABORT_CAUSE_INVALID_ADD AbortCause = 7
 	// The node had no memory or disk space for it.
 	AbortCause_ABORT_CAUSE_OVERLOADED AbortCause = 8
+	// Its Commit named the partitions in Outcome.participants, which the leader did
+	// not learn of within 2 seconds. Retryable only if they exist.
+	AbortCause_ABORT_CAUSE_UNKNOWN_PARTICIPANT AbortCause = 9
 )
 
 // Enum value maps for AbortCause.
@@ -290,17 +293,19 @@ var (
 		6: "ABORT_CAUSE_CONDITION_FAILED",
 		7: "ABORT_CAUSE_INVALID_ADD",
 		8: "ABORT_CAUSE_OVERLOADED",
+		9: "ABORT_CAUSE_UNKNOWN_PARTICIPANT",
 	}
 	AbortCause_value = map[string]int32{
-		"ABORT_CAUSE_UNSPECIFIED":      0,
-		"ABORT_CAUSE_CONFLICT":         1,
-		"ABORT_CAUSE_TIMEOUT":          2,
-		"ABORT_CAUSE_ROLLBACK":         3,
-		"ABORT_CAUSE_SETTLED":          4,
-		"ABORT_CAUSE_CONTEXT_LOST":     5,
-		"ABORT_CAUSE_CONDITION_FAILED": 6,
-		"ABORT_CAUSE_INVALID_ADD":      7,
-		"ABORT_CAUSE_OVERLOADED":       8,
+		"ABORT_CAUSE_UNSPECIFIED":         0,
+		"ABORT_CAUSE_CONFLICT":            1,
+		"ABORT_CAUSE_TIMEOUT":             2,
+		"ABORT_CAUSE_ROLLBACK":            3,
+		"ABORT_CAUSE_SETTLED":             4,
+		"ABORT_CAUSE_CONTEXT_LOST":        5,
+		"ABORT_CAUSE_CONDITION_FAILED":    6,
+		"ABORT_CAUSE_INVALID_ADD":         7,
+		"ABORT_CAUSE_OVERLOADED":          8,
+		"ABORT_CAUSE_UNKNOWN_PARTICIPANT": 9,
 	}
 )
 
@@ -1546,7 +1551,8 @@ func (x *Statement) GetRange() *RangeRead {
 type Commit struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Header *TransactionHeader     `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	// All participants. Includes the home partition.
+	// All participants. Includes the home partition. The leader prepares only once
+	// it knows that they all exist.
 	Participants []uint64     `protobuf:"varint,2,rep,packed,name=participants,proto3" json:"participants,omitempty"`
 	Conditions   []*Condition `protobuf:"bytes,3,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	Mutations    []*Mutation  `protobuf:"bytes,4,rep,name=mutations,proto3" json:"mutations,omitempty"`
@@ -2916,7 +2922,7 @@ const file_client_proto_rawDesc = "" +
 	"\x1aTRANSACTION_STATE_PREPARED\x10\x01\x12\x1f\n" +
 	"\x1bTRANSACTION_STATE_COMMITTED\x10\x02\x12\x1d\n" +
 	"\x19TRANSACTION_STATE_ABORTED\x10\x03\x12\x1d\n" +
-	"\x19TRANSACTION_STATE_EXPIRED\x10\x04*\x88\x02\n" +
+	"\x19TRANSACTION_STATE_EXPIRED\x10\x04*\xad\x02\n" +
 	"\n" +
 	"AbortCause\x12\x1b\n" +
 	"\x17ABORT_CAUSE_UNSPECIFIED\x10\x00\x12\x18\n" +
@@ -2927,7 +2933,8 @@ const file_client_proto_rawDesc = "" +
 	"\x18ABORT_CAUSE_CONTEXT_LOST\x10\x05\x12 \n" +
 	"\x1cABORT_CAUSE_CONDITION_FAILED\x10\x06\x12\x1b\n" +
 	"\x17ABORT_CAUSE_INVALID_ADD\x10\a\x12\x1a\n" +
-	"\x16ABORT_CAUSE_OVERLOADED\x10\bB$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
+	"\x16ABORT_CAUSE_OVERLOADED\x10\b\x12#\n" +
+	"\x1fABORT_CAUSE_UNKNOWN_PARTICIPANT\x10\tB$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
 
 var (
 	file_client_proto_rawDescOnce sync.Once

@@ -124,6 +124,9 @@ func convertAbortedOutcome(id TransactionID, outcome *api.Outcome) error {
 		cause = ErrContextLost
 	case api.AbortCause_ABORT_CAUSE_OVERLOADED:
 		cause = ErrNoCapacity
+	case api.AbortCause_ABORT_CAUSE_UNKNOWN_PARTICIPANT:
+		// The client names only partitions that exist, so the leader's routes were stale.
+		cause = fmt.Errorf("%w: a leader has no route to partitions %v", ErrSettled, outcome.Participants)
 	}
 	return &AbortedError{id, cause}
 }

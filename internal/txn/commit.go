@@ -13,15 +13,16 @@ import (
 const maxObserverCount = 64
 
 var abortEvents = map[api.AbortCause]metrics.Event{
-	api.AbortCause_ABORT_CAUSE_UNSPECIFIED:      metrics.AbortsRollback,
-	api.AbortCause_ABORT_CAUSE_CONFLICT:         metrics.AbortsConflict,
-	api.AbortCause_ABORT_CAUSE_TIMEOUT:          metrics.AbortsTimeout,
-	api.AbortCause_ABORT_CAUSE_ROLLBACK:         metrics.AbortsRollback,
-	api.AbortCause_ABORT_CAUSE_SETTLED:          metrics.AbortsSettled,
-	api.AbortCause_ABORT_CAUSE_CONTEXT_LOST:     metrics.AbortsContextLost,
-	api.AbortCause_ABORT_CAUSE_CONDITION_FAILED: metrics.AbortsCondition,
-	api.AbortCause_ABORT_CAUSE_INVALID_ADD:      metrics.AbortsCondition,
-	api.AbortCause_ABORT_CAUSE_OVERLOADED:       metrics.RequestsShed,
+	api.AbortCause_ABORT_CAUSE_UNSPECIFIED:         metrics.AbortsRollback,
+	api.AbortCause_ABORT_CAUSE_CONFLICT:            metrics.AbortsConflict,
+	api.AbortCause_ABORT_CAUSE_TIMEOUT:             metrics.AbortsTimeout,
+	api.AbortCause_ABORT_CAUSE_ROLLBACK:            metrics.AbortsRollback,
+	api.AbortCause_ABORT_CAUSE_SETTLED:             metrics.AbortsSettled,
+	api.AbortCause_ABORT_CAUSE_CONTEXT_LOST:        metrics.AbortsContextLost,
+	api.AbortCause_ABORT_CAUSE_CONDITION_FAILED:    metrics.AbortsCondition,
+	api.AbortCause_ABORT_CAUSE_INVALID_ADD:         metrics.AbortsCondition,
+	api.AbortCause_ABORT_CAUSE_OVERLOADED:          metrics.RequestsShed,
+	api.AbortCause_ABORT_CAUSE_UNKNOWN_PARTICIPANT: metrics.AbortsTimeout,
 }
 
 func (m *Manager) countAbort(cause api.AbortCause) {
@@ -43,7 +44,7 @@ func (m *Manager) executeCommit(c *context, commit *api.Commit) {
 		m.shedCall(m.takeCall(c), "the node's disk is full")
 		return
 	}
-	if !m.lockCommit(c, commit) {
+	if !m.checkParticipants(c, commit.Participants) || !m.lockCommit(c, commit) {
 		return
 	}
 	if failure := m.evaluateCommit(c, commit); failure != nil {
@@ -247,10 +248,17 @@ func (m *Manager) checkOutcome(c *context, outcome *api.Outcome) error {
 	if low, high := m.partition.GetPrepared(c.ID).Record.Timestamp, m.getMaxTimestamp(); outcome.Timestamp < low || outcome.Timestamp > high {
 		return fmt.Errorf("commit timestamp is %d, expected %d to %d", outcome.Timestamp, low, high)
 	}
+	if c.ID.HomePartitionID() != m.id {
+		return nil
+	}
 	// The home keeps the outcome for the listed participants only.
 	isOmitted := func(partitionID uint64) bool { return !slices.Contains(outcome.Participants, partitionID) }
-	if c.ID.HomePartitionID() == m.id && slices.ContainsFunc(c.participants, isOmitted) {
+	if slices.ContainsFunc(c.participants, isOmitted) {
 		return fmt.Errorf("participants are %v, expected all of %v", outcome.Participants, c.participants)
+	}
+	// It would keep it for ever for one that does not exist.
+	if unknownIDs := m.listUnknownPartitions(outcome.Participants); len(unknownIDs) > 0 {
+		return fmt.Errorf("participants %v are unknown", unknownIDs)
 	}
 	return nil
 }

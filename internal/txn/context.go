@@ -65,6 +65,10 @@ type context struct {
 	waitStartTime time.Duration
 	hasWoundTimer bool
 
+	// participantDeadline ends the wait of a commit for an unknown participant.
+	// It is 0 before the first such wait.
+	participantDeadline time.Duration
+
 	// participants is the logged list, from stateCommitting on.
 	participants []uint64
 	// observers await the next record of the transaction.

@@ -38,6 +38,8 @@ type fixture struct {
 	term        uint64
 	randomCount uint64
 	load        Load
+	// lastPartitionID is the highest ID in the node's directory.
+	lastPartitionID uint64
 	// pending holds proposals, confirmations and bulk jobs.
 	pending []func()
 	// peerCalls holds the requests to other partitions.
@@ -67,7 +69,7 @@ func newFixture(t testing.TB) *fixture {
 	memory := engine.NewMemory()
 	descriptor := &api.Descriptor{Id: 1, RangeGeneration: 1, Voters: []uint64{1}}
 	storage.Initialize(memory, 1, &api.DirectoryUpdate{Partitions: []*api.Descriptor{descriptor}})
-	f := &fixture{TB: t, store: storage.NewStore(memory, 1<<10), now: time.Second, term: 1}
+	f := &fixture{TB: t, store: storage.NewStore(memory, 1<<10), now: time.Second, term: 1, lastPartitionID: 3}
 	f.resources = Resources{
 		Settings: Settings{SpillBytes: 1 << 10, EscalationBytes: 1 << 10, BulkBytes: 1 << 10, CleanupCount: 4, BufferBytes: 1 << 30, Retention: time.Minute},
 		Loop:     eventloop.New(func() time.Duration { return f.now }, func() {}), Runtime: f, Metrics: &metrics.Counters{},
@@ -80,6 +82,8 @@ func newFixture(t testing.TB) *fixture {
 func (f *fixture) GetWallTime() int64 { return startTime + int64(f.now) }
 func (f *fixture) IsDiskFull() bool   { return false }
 func (f *fixture) GetLoad() Load      { return f.load }
+
+func (f *fixture) IsKnownPartition(partitionID uint64) bool { return partitionID <= f.lastPartitionID }
 
 func (f *fixture) GetRandom() uint64 {
 	f.randomCount++

@@ -79,6 +79,9 @@ type Replica interface {
 	// CallPartition sends request to the leader of another partition. answered,
 	// if not nil, is called with a successful response, at most once.
 	CallPartition(partitionID uint64, request *api.Request, answered func(*api.Response))
+	// IsKnownPartition reports whether CallPartition has a route to partitionID.
+	// The route of a recent split may still be missing.
+	IsKnownPartition(partitionID uint64) bool
 	// GetLoad reports how far the node is behind with its work.
 	GetLoad() Load
 }

@@ -1,0 +1,54 @@
+package txn
+
+import (
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+const (
+	// participantTimeout is how long a commit waits for the route of a participant.
+	// After abandonedDelay, the other participants settle it anyway.
+	participantTimeout = abandonedDelay
+	// participantPollInterval is short against the 100 ms of one hop of gossip.
+	participantPollInterval = 10 * time.Millisecond
+)
+
+// checkParticipants reports whether all participants of c are known to exist.
+// Otherwise it repeats the call of c until they are, or aborts c.
+//
+// A prepared transaction ends only with an answer from each participant, and a
+// missing route does not prove that a participant is unprepared. The check therefore
+// precedes the prepare record, while this partition can still abort by itself.
+func (m *Manager) checkParticipants(c *context, participants []uint64) bool {
+	unknownIDs := m.listUnknownPartitions(participants)
+	if len(unknownIDs) == 0 {
+		return true
+	}
+	m.locks.CancelWait(&c.Owner)
+	if c.participantDeadline == 0 {
+		c.participantDeadline = m.Loop.Now() + participantTimeout
+	}
+	if m.Loop.Now() >= c.participantDeadline {
+		outcome := api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_UNKNOWN_PARTICIPANT)
+		outcome.Participants = unknownIDs
+		m.logOutcome(c, outcome)
+		return false
+	}
+	call := c.call
+	m.Loop.After(participantPollInterval, m.skipIfFrozen(func() {
+		if c.call == call {
+			m.executeCall(c)
+		}
+	}))
+	return false
+}
+
+func (m *Manager) listUnknownPartitions(partitionIDs []uint64) (unknownIDs []uint64) {
+	for _, partitionID := range partitionIDs {
+		if partitionID != m.id && !m.replica.IsKnownPartition(partitionID) {
+			unknownIDs = append(unknownIDs, partitionID)
+		}
+	}
+	return unknownIDs
+}
