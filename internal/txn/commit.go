@@ -59,6 +59,10 @@ func (m *Manager) executeCommit(c *context, commit *api.Commit) {
 	} else {
 		m.proposePrepare(c, record)
 	}
+	if c.HasDependents() {
+		m.replica.ExpediteProposals()
+		m.requestPeerVote(c)
+	}
 }
 
 func (m *Manager) proposeCommit(c *context, record *api.TransactionRecord) {
@@ -84,6 +88,7 @@ func (m *Manager) proposePrepare(c *context, record *api.TransactionRecord) {
 			m.reportRecord(call, c.ID, c)
 		}
 		if !m.isFrozen {
+			m.commitIfBothPrepared(c)
 			m.woundAfterPrepare(c)
 		}
 	})
@@ -125,7 +130,7 @@ func (c *context) addObserver(call Call) {
 // reportRecord answers call, now or after a proposal is applied, if the log
 // determines the answer. c is the context of id, or nil.
 func (m *Manager) reportRecord(call Call, id api.TransactionID, c *context) (isAnswered bool) {
-	switch {
+	switch status := call.GetRequest().GetStatus(); {
 	case c == nil:
 		outcome := m.partition.GetOutcome(id)
 		if outcome == nil && id.StartTime() >= m.partition.State.Watermark {
@@ -138,7 +143,7 @@ func (m *Manager) reportRecord(call Call, id api.TransactionID, c *context) (isA
 		return false
 	case c.state != statePrepared:
 		c.addObserver(call)
-	case call.GetRequest().GetStatus() != nil && id.HomePartitionID() == m.id:
+	case status != nil && !status.OwnRecord && id.HomePartitionID() == m.id:
 		c.addObserver(call)
 		m.resolveForObservers(c)
 	default:

@@ -74,6 +74,8 @@ type context struct {
 	// observers await the next record of the transaction.
 	observers  []Call
 	resolution *resolution
+	// peerVote is the other participant's prepare record, if requestPeerVote got it.
+	peerVote *api.Outcome
 }
 
 func (c *context) getStateName() string {

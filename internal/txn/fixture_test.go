@@ -40,6 +40,8 @@ type fixture struct {
 	load        Load
 	// lastPartitionID is the highest ID in the node's directory.
 	lastPartitionID uint64
+	// expediteCount counts the calls of ExpediteProposals.
+	expediteCount int
 	// pending holds proposals, confirmations and bulk jobs.
 	pending []func()
 	// peerCalls holds the requests to other partitions.
@@ -84,6 +86,8 @@ func (f *fixture) IsDiskFull() bool   { return false }
 func (f *fixture) GetLoad() Load      { return f.load }
 
 func (f *fixture) IsKnownPartition(partitionID uint64) bool { return partitionID <= f.lastPartitionID }
+
+func (f *fixture) ExpediteProposals() { f.expediteCount++ }
 
 func (f *fixture) GetRandom() uint64 {
 	f.randomCount++

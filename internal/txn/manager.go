@@ -71,6 +71,8 @@ type Call interface {
 type Replica interface {
 	// Propose logs command, and calls applied after the storage has applied it.
 	Propose(command *api.Command, applied func(storage.Effects))
+	// ExpediteProposals sends the proposals so far without waiting for a larger batch.
+	ExpediteProposals()
 	// ConfirmLeadership calls confirmed after a quorum has answered a message
 	// that was sent after this call.
 	ConfirmLeadership(confirmed func())

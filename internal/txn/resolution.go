@@ -23,6 +23,9 @@ type resolution struct {
 func (m *Manager) handleStatus(call Call, status *api.Status) {
 	id := api.TransactionID(status.TransactionId)
 	c := m.contextsByID[id]
+	if status.OwnRecord && c != nil && c.state == stateCommitting {
+		m.replica.ExpediteProposals()
+	}
 	switch {
 	case c == nil && m.shedIfLoaded(call, LoadCritical):
 	case m.reportRecord(call, id, c):
