@@ -30,7 +30,7 @@ var (
 	degradedGauge     = newDescriptor("partitions_with_learners", "Partitions led by the node in which a replica is down or catching up, and does not vote.")
 	transactionsGauge = newDescriptor("open_transactions", "Transaction contexts on the partitions that the node leads.")
 	stalledGauge      = newDescriptor("stalled", "1 if the node's disk is full or makes no progress.")
-	expiryGauge       = newDescriptor("certificate_expiry_timestamp_seconds", "When the node's certificate expires. Absent without TLS.")
+	expiryGauge       = newDescriptor("certificate_expiry_timestamp_seconds", "When the node's certificate, or an authority above it, expires. Absent without TLS.")
 	commitHistogram   = newDescriptor("commit_duration_seconds", "Time from the arrival of a commit request at this node to its outcome or vote.")
 )
 

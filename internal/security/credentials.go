@@ -13,6 +13,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -56,6 +57,7 @@ func LoadConfig(directory string) (*tls.Config, error) {
 type NodeCredentials struct {
 	directory, host string
 	config          atomic.Pointer[tls.Config]
+	expiry          atomic.Pointer[time.Time]
 }
 
 // LoadNodeCredentials reads the certificate directory of the node that others
@@ -72,41 +74,51 @@ func (c *NodeCredentials) Reload() error {
 	if err != nil {
 		return err
 	}
-	if err := verifyNodeCertificate(config, c.host); err != nil {
+	expiry, err := verifyNodeCertificate(config, c.host)
+	if err != nil {
 		return fmt.Errorf("%s: %w", filepath.Join(c.directory, certificateFile), err)
 	}
 	c.config.Store(config)
+	c.expiry.Store(&expiry)
 	return nil
 }
 
-func verifyNodeCertificate(config *tls.Config, host string) error {
+// verifyNodeCertificate returns when the last chain from the certificate to a trusted
+// authority expires.
+func verifyNodeCertificate(config *tls.Config, host string) (expiry time.Time, err error) {
 	certificate := config.Certificates[0]
 	if role := getCertificateRole(certificate.Leaf); role != RoleNode {
-		return fmt.Errorf("certificate has role %q, expected %q", role, RoleNode)
+		return expiry, fmt.Errorf("certificate has role %q, expected %q", role, RoleNode)
 	}
 	intermediates := x509.NewCertPool()
 	for _, encoded := range certificate.Certificate[1:] {
 		intermediate, err := x509.ParseCertificate(encoded)
 		if err != nil {
-			return err
+			return expiry, err
 		}
 		intermediates.AddCert(intermediate)
 	}
-	// A node both accepts and dials, and Verify is content with one of several usages.
+	// A node both accepts and dials, and Verify requires only one of several usages.
+	var chains [][]*x509.Certificate
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
 		options := x509.VerifyOptions{DNSName: host, Roots: config.RootCAs, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage}}
-		if _, err := certificate.Leaf.Verify(options); err != nil {
-			return err
+		if chains, err = certificate.Leaf.Verify(options); err != nil {
+			return expiry, err
 		}
 	}
-	return nil
+	for _, chain := range chains {
+		if first := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }); first.NotAfter.After(expiry) {
+			expiry = first.NotAfter
+		}
+	}
+	return expiry, nil
 }
 
 // GetConfig returns the current configuration, which must not be modified.
 func (c *NodeCredentials) GetConfig() *tls.Config { return c.config.Load() }
 
-// GetExpiry returns when the current certificate expires.
-func (c *NodeCredentials) GetExpiry() time.Time { return c.GetConfig().Certificates[0].Leaf.NotAfter }
+// GetExpiry returns when the current certificate, or an authority above it, expires.
+func (c *NodeCredentials) GetExpiry() time.Time { return *c.expiry.Load() }
 
 // NewListenerConfig returns a configuration that follows reloads.
 func (c *NodeCredentials) NewListenerConfig() *tls.Config {

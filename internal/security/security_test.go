@@ -100,6 +100,15 @@ func TestNodeCertificateNeedsBothKeyUsages(t *testing.T) {
 	}
 }
 
+func TestExpiryIncludesAuthority(t *testing.T) {
+	authority, directory := t.TempDir(), t.TempDir()
+	require.NoError(t, CreateAuthority(Options{Directory: authority, Lifetime: time.Hour}))
+	require.NoError(t, CreateCertificate(authority, RoleNode, []string{"db1.test"}, Options{Directory: directory}))
+	credentials, err := LoadNodeCredentials(directory, "db1.test")
+	require.NoError(t, err)
+	require.WithinDuration(t, time.Now().Add(time.Hour), credentials.GetExpiry(), time.Minute)
+}
+
 func TestAuthorizeRequestCoversEveryRequestType(t *testing.T) {
 	applicationTypes := []string{"statement", "commit", "finish", "status", "read", "keep_alive", "pin", "unpin", "locate", "get_routes"}
 	fields := (&api.Request{}).ProtoReflect().Descriptor().Oneofs().ByName("body").Fields()
