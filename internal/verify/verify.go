@@ -127,6 +127,10 @@ func (r *run) verifyRunningCluster(ctx context.Context, config history.Config) (
 	if err != nil {
 		return err
 	}
+	// A failed switch is no error, so this is the only check of the admin role.
+	if _, err := r.admin.ListTransactions(connectContext, 1); err != nil {
+		return err
+	}
 	suffix := "\x00verify-" + rand.Text()[:8] + "/"
 	config.Prefixes = make([]string, min(len(routes), maxPrefixCount))
 	for index := range config.Prefixes {

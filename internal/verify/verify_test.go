@@ -5,6 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/handoffdb/handoffdb/internal/localcluster"
+	"github.com/handoffdb/handoffdb/internal/security"
 	"github.com/handoffdb/handoffdb/internal/testbinary"
 )
 
@@ -26,4 +30,15 @@ func TestRunRejectsInvalidOptions(t *testing.T) {
 			t.Errorf("Run(%+v) succeeded, expected an error", options)
 		}
 	}
+}
+
+func TestRunRequiresAdminRole(t *testing.T) {
+	cluster, err := localcluster.Start(t.Context(), localcluster.Options{Directory: t.TempDir(), Binary: testbinary.GetPath(t), NodeCount: 1, TLS: true})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
+	config := cluster.GetClientConfig()
+	config.TLS, err = security.LoadConfig(cluster.GetCertificateDirectory(security.RoleApplication))
+	require.NoError(t, err)
+	_, err = Run(t.Context(), Options{Duration: time.Second, WorkerCount: 1, Cluster: &config})
+	require.ErrorContains(t, err, `requires "admin"`)
 }
