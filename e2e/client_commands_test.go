@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/testbinary"
 )
 
 var transactionIDField = regexp.MustCompile(`,"txn_id":"[0-9a-f]{48}"`)
@@ -62,7 +64,7 @@ func TestTxnCommandInput(t *testing.T) {
 	const malformedLine = `{"ok":false,"error":"malformed statement, expected \"put KEY VALUE\"","retryable":false}` + "\n"
 	c.checkCommands(
 		commandCase{
-			arguments: txn, input: "put alice 90 EUR\r\n\r\nget alice\r\nadd zoe 10\r\ncommit",
+			arguments: txn, input: "\uFEFFput alice 90 EUR\r\n\r\nget alice\r\nadd zoe 10\r\ncommit",
 			expected: okLine + `{"ok":true,"found":true,"value":"90 EUR"}` + "\n" + okLine + okLine,
 		},
 		commandCase{arguments: txn, input: "put large " + largest + "\ncommit\n", expected: okLine + okLine},
@@ -131,4 +133,11 @@ func TestPartitionAndNodeCommands(t *testing.T) {
 	c.runCommand("node", "undrain", "1")
 	c.requireSuccess(c.Kill(3))
 	checkStates(nodeEntry{"up"}, nodeEntry{"up"}, nodeEntry{"unreachable"})
+}
+
+func TestCertRefusesZeroLifetime(t *testing.T) {
+	output, err := exec.CommandContext(t.Context(), testbinary.GetPath(t), "cert", "ca", "--dir", t.TempDir(), "--lifetime", "0").CombinedOutput()
+	if err == nil || !strings.Contains(string(output), "--lifetime is 0") {
+		t.Errorf("cert ca printed %q and ended with %v, expected a refusal", output, err)
+	}
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -56,6 +57,9 @@ func newCertificateCommand(name, summary string, lifetime time.Duration, create 
 		Short: summary,
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if options.Lifetime == 0 {
+				return errors.New("--lifetime is 0, expected a positive duration")
+			}
 			if err := create(options); err != nil {
 				return err
 			}

@@ -86,7 +86,7 @@ func (s *txnSession) runInput() error {
 	go func() {
 		for reader := bufio.NewReaderSize(s.command.InOrStdin(), maxLineBytes); ; {
 			text, err := readLine(reader)
-			lines <- inputLine{text, err}
+			lines <- inputLine{strings.TrimPrefix(text, "\uFEFF"), err}
 		}
 	}()
 	for !s.isEnded {
@@ -175,7 +175,7 @@ func (s *txnSession) executeLine(text string) (result reply, err error) {
 	case "commit":
 		s.isEnded = true
 		if err = s.txn.Commit(ctx); err == nil && s.err != nil {
-			s.err = fmt.Errorf("transaction committed without a statement that failed: %w", s.err)
+			s.err = fmt.Errorf("the transaction committed, but one of its statements had failed and was left out: %w", s.err)
 		}
 	case "rollback":
 		s.isEnded = true

@@ -83,5 +83,5 @@ func WriteFile(path string, keys []string) error {
 	for _, key := range keys {
 		content = append(strconv.AppendQuote(content, key), '\n')
 	}
-	return atomicfile.Write(path, content, 0o644)
+	return atomicfile.Write(path, content, 0o600)
 }
