@@ -1698,7 +1698,10 @@ type Status struct {
 	Settle bool `protobuf:"varint,2,opt,name=settle,proto3" json:"settle,omitempty"`
 	// Makes the home partition report its own record too. A participant sets it to
 	// learn the other's vote while transactions wait for its locks.
-	OwnRecord     bool `protobuf:"varint,3,opt,name=own_record,json=ownRecord,proto3" json:"own_record,omitempty"`
+	OwnRecord bool `protobuf:"varint,3,opt,name=own_record,json=ownRecord,proto3" json:"own_record,omitempty"`
+	// With settle: an older transaction waits for this one's locks, so a refusal has
+	// the cause CONFLICT.
+	Conflict      bool `protobuf:"varint,4,opt,name=conflict,proto3" json:"conflict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1750,6 +1753,13 @@ func (x *Status) GetSettle() bool {
 func (x *Status) GetOwnRecord() bool {
 	if x != nil {
 		return x.OwnRecord
+	}
+	return false
+}
+
+func (x *Status) GetConflict() bool {
+	if x != nil {
+		return x.Conflict
 	}
 	return false
 }
@@ -2839,12 +2849,13 @@ const file_client_proto_rawDesc = "" +
 	"\tread_only\x18\x05 \x01(\bR\breadOnly\"]\n" +
 	"\x06Finish\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12,\n" +
-	"\aoutcome\x18\x02 \x01(\v2\x12.handoffdb.OutcomeR\aoutcome\"f\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x12.handoffdb.OutcomeR\aoutcome\"\x82\x01\n" +
 	"\x06Status\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12\x16\n" +
 	"\x06settle\x18\x02 \x01(\bR\x06settle\x12\x1d\n" +
 	"\n" +
-	"own_record\x18\x03 \x01(\bR\townRecord\"\xbd\x01\n" +
+	"own_record\x18\x03 \x01(\bR\townRecord\x12\x1a\n" +
+	"\bconflict\x18\x04 \x01(\bR\bconflict\"\xbd\x01\n" +
 	"\aOutcome\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.handoffdb.TransactionStateR\x05state\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12\"\n" +

@@ -18,8 +18,8 @@ var (
 	ErrTimeout = errors.New("transaction timeout passed")
 	// ErrRolledBack means that a partition had been told to roll back.
 	ErrRolledBack = errors.New("rolled back")
-	// ErrSettled means that a status query or a blocked partition refused the
-	// transaction before it was prepared everywhere.
+	// ErrSettled means that the transaction was refused before it was prepared
+	// everywhere: by a status query, or because its commit stalled for 2 seconds.
 	ErrSettled = errors.New("settled before it was prepared")
 	// ErrContextLost means that a failover lost the transaction's locks and writes,
 	// and that the client could not rebuild them.

@@ -10,8 +10,9 @@ import (
 
 // resolution is one round of asking for the outcome of a prepared transaction.
 type resolution struct {
-	startTime  time.Duration
-	isSettling bool
+	startTime time.Duration
+	// isSettling and isConflict are the fields of the round's status queries.
+	isSettling, isConflict bool
 	// participants is the union of the lists in the prepare records seen so far.
 	participants []uint64
 	isListed     map[uint64]bool
@@ -41,12 +42,13 @@ func (m *Manager) handleStatus(call Call, status *api.Status) {
 // fenceTransaction durably refuses a transaction that has no record, and then answers call.
 // A commit that is still in the network finds the refusal.
 func (m *Manager) fenceTransaction(call Call, id api.TransactionID, c *context) {
-	cause := api.AbortCause_ABORT_CAUSE_SETTLED
 	if c == nil {
 		c = m.addContext(id, 0)
-	} else if c.state == stateAborted {
+	}
+	cause := api.AbortCause_ABORT_CAUSE_SETTLED
+	if c.state == stateAborted {
 		cause = c.abortCause
-	} else if c.IsWaiting() {
+	} else if c.IsWaiting() || isConflictQuery(call) {
 		cause = api.AbortCause_ABORT_CAUSE_CONFLICT
 	}
 	c.addObserver(call)
@@ -58,7 +60,7 @@ func (m *Manager) resolveForObservers(c *context) {
 	if m.isFrozen || c.state != statePrepared || len(c.observers) == 0 {
 		return
 	}
-	m.resolvePrepared(c, slices.ContainsFunc(c.observers, isSettlingQuery))
+	m.startResolution(c, slices.ContainsFunc(c.observers, isSettlingQuery), slices.ContainsFunc(c.observers, isConflictQuery))
 	if round := c.resolution; !round.hasTimer {
 		round.hasTimer = true
 		m.Loop.After(retryInterval, func() {
@@ -70,16 +72,26 @@ func (m *Manager) resolveForObservers(c *context) {
 
 func isSettlingQuery(call Call) bool { return call.GetRequest().GetStatus().GetSettle() }
 
-// resolvePrepared asks for the outcome of prepared transaction c. The home asks all
+func isConflictQuery(call Call) bool { return call.GetRequest().GetStatus().GetConflict() }
+
+// resolvePrepared is startResolution for any reason but a wound.
+func (m *Manager) resolvePrepared(c *context, shouldSettle bool) {
+	m.startResolution(c, shouldSettle, false)
+}
+
+// startResolution asks for the outcome of prepared transaction c. The home asks all
 // participants, and any other participant asks the home. With shouldSettle, a
 // participant that is not prepared refuses the transaction.
-func (m *Manager) resolvePrepared(c *context, shouldSettle bool) {
+func (m *Manager) startResolution(c *context, shouldSettle, isConflict bool) {
 	now := m.Loop.Now()
 	if last := c.resolution; last != nil && now-last.startTime < retryInterval && (last.isSettling || !shouldSettle) {
 		return
 	}
 	m.Metrics.Increment(metrics.Resolutions)
-	round := &resolution{startTime: now, isSettling: shouldSettle, participants: []uint64{m.id}, isListed: map[uint64]bool{m.id: true}}
+	round := &resolution{
+		startTime: now, isSettling: shouldSettle, isConflict: isConflict,
+		participants: []uint64{m.id}, isListed: map[uint64]bool{m.id: true},
+	}
 	c.resolution = round
 	if home := c.ID.HomePartitionID(); home != m.id {
 		m.queryStatus(c, round, home)
@@ -89,7 +101,7 @@ func (m *Manager) resolvePrepared(c *context, shouldSettle bool) {
 }
 
 func (m *Manager) queryStatus(c *context, round *resolution, partitionID uint64) {
-	request := &api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: c.ID[:], Settle: round.isSettling}}}
+	request := &api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: c.ID[:], Settle: round.isSettling, Conflict: round.isConflict}}}
 	m.replica.CallPartition(partitionID, request, func(response *api.Response) {
 		if !m.isFrozen && c.state == statePrepared {
 			m.receiveStatus(c, round, response.Outcome)

@@ -104,7 +104,7 @@ func (m *Manager) woundHolder(holder *context) bool {
 	case stateOpen:
 		m.abort(holder, api.AbortCause_ABORT_CAUSE_CONFLICT)
 	case statePrepared:
-		m.resolvePrepared(holder, true)
+		m.startResolution(holder, true, true)
 	default:
 		return false
 	}

@@ -68,9 +68,25 @@ func TestEagerWoundSettlesHolderOncePrepared(t *testing.T) {
 	older, younger := f.begin(), f.begin()
 	younger.submitCommit([]uint64{1, 2}, newPut("a", "1"))
 	read := f.requireWaiting(older.readKey("a"))
-	if len(f.peerCalls) != 1 || !f.peerCalls[0].request.GetStatus().GetSettle() {
-		t.Fatalf("calls to other partitions are %v, expected one settling status query", f.peerCalls)
+	if len(f.peerCalls) != 1 || !f.peerCalls[0].request.GetStatus().GetSettle() || !f.peerCalls[0].request.GetStatus().GetConflict() {
+		t.Fatalf("calls to other partitions are %v, expected one status query with settle and conflict", f.peerCalls)
 	}
 	f.answerPeerCalls(&api.Response{Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_CONFLICT)})
 	f.requireResult(read, "")
+}
+
+func TestWoundFromAnotherPartitionIsConflict(t *testing.T) {
+	f := newFixture(t)
+	newWound := func(txn *transaction) *api.Request {
+		return &api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: txn.header.Id, Settle: true, Conflict: true}}}
+	}
+	unprepared, preparedAtHome := f.begin(), f.begin()
+	f.send(newWound(unprepared))
+	f.requireAbort(unprepared.commit(newPut("a", "1")), api.AbortCause_ABORT_CAUSE_CONFLICT)
+
+	preparedAtHome.prepare(newPut("a", "1"))
+	f.send(newWound(preparedAtHome))
+	if len(f.peerCalls) != 1 || !f.peerCalls[0].request.GetStatus().GetConflict() {
+		t.Errorf("calls to other partitions are %v, expected one status query with conflict", f.peerCalls)
+	}
 }
