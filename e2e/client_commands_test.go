@@ -118,6 +118,7 @@ func TestPartitionAndNodeCommands(t *testing.T) {
 		commandCase{arguments: []string{"node", "drain", "9"}, isFailure: true},
 		commandCase{arguments: []string{"node", "drain", "1"}, expected: "node 1: drain complete\n"},
 	)
+	c.requireCommandFailure("--from is 0", "partition", "move", "1", "--from", "0", "--to", "2")
 	listed := runJSONCommand[struct{ Partitions []partitionEntry }](c, "partition", "list").Partitions
 	if len(listed) != 2 || slices.ContainsFunc(listed, func(e partitionEntry) bool { return e.Leader < 2 }) {
 		t.Errorf("partition list printed %+v, expected two partitions led by nodes 2 and 3", listed)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -21,6 +22,10 @@ func newMoveCommand() *cobra.Command {
 			partitionID, err := parseID("partition", arguments[0])
 			if err != nil {
 				return err
+			}
+			// A move without a source would add a replica.
+			if fromID == 0 {
+				return errors.New("--from is 0, expected a node ID")
 			}
 			return runRouteRequest(command, func(ctx context.Context, cluster *admin.Admin) (*api.Route, error) {
 				if status, err := cluster.GetLeaderReport(ctx, toID); err != nil {
