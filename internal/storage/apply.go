@@ -75,10 +75,10 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 	}
 	p.State.AppliedIndex, p.State.AppliedTerm = entry.Index, entry.Term
 	p.markModified()
-	p.store.endEntry()
 	if effects.Child != nil {
 		p.store.Flush()
 	}
+	p.store.endEntry()
 	return effects
 }
 

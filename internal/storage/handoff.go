@@ -41,10 +41,14 @@ func (p *Partition) discardHandoff() {
 	p.handoffChunks, p.State.HandoffChunkCount, p.State.HandoffSealed = nil, 0, false
 }
 
+func (p *Partition) hasUnsavedHandoff() bool {
+	return int(p.State.HandoffChunkCount) < len(p.handoffChunks)
+}
+
 // saveHandoff writes the chunks that the engine lacks. Most handoffs are consumed
 // before the next flush and never get there.
 func (p *Partition) saveHandoff() {
-	for ; int(p.State.HandoffChunkCount) < len(p.handoffChunks); p.State.HandoffChunkCount++ {
+	for ; p.hasUnsavedHandoff(); p.State.HandoffChunkCount++ {
 		p.store.set(p.makeHandoffKey(p.State.HandoffChunkCount), p.handoffChunks[p.State.HandoffChunkCount])
 	}
 }

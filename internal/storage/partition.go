@@ -167,11 +167,3 @@ func (p *Partition) GetOutcome(id api.TransactionID) *api.Outcome {
 	}
 	return api.MustUnmarshal(encoded, &api.Outcome{})
 }
-
-// EstimateSize returns the approximate stored bytes of the replica.
-func (p *Partition) EstimateSize() (size uint64) {
-	for _, span := range ListSpans(p.State.Partition) {
-		size += p.store.engine.EstimateSize(span)
-	}
-	return size
-}

@@ -10,6 +10,10 @@ import (
 	"github.com/handoffdb/handoffdb/internal/engine"
 )
 
+// maxDeferredFactor bounds, as a multiple of the buffer's limit, the writes that
+// wait for the end of a handoff.
+const maxDeferredFactor = 4
+
 // Store buffers the writes of applied entries in front of the engine. The log
 // makes them durable, so they can wait: a prepare record that lives for
 // milliseconds never reaches the engine, and a hot row reaches it once per batch.
@@ -20,8 +24,9 @@ type Store struct {
 	engine      engine.Engine
 	bufferLimit int
 
-	writes        map[string]bufferedWrite
-	bufferedBytes int
+	writes map[string]bufferedWrite
+	// bufferedBytes were added since the last flush, which left deferredBytes.
+	bufferedBytes, deferredBytes int
 	// deletedSpans apply after writes. Reads do not see them, so the entry that
 	// adds one ends with a flush.
 	deletedSpans []engine.Span
@@ -40,20 +45,35 @@ func NewStore(target engine.Engine, bufferLimit int) *Store {
 
 // Flush commits the buffered writes to the engine, together with the applied
 // index of each partition.
-func (s *Store) Flush() {
+func (s *Store) Flush() { s.flushExcept(func(*Partition) bool { return false }) }
+
+// flushExcept keeps the writes and the applied index of the deferred partitions
+// in the buffer.
+func (s *Store) flushExcept(isDeferred func(*Partition) bool) {
 	if len(s.modified) == 0 {
 		return
 	}
+	var deferred []*Partition
+	var deferredSpans []engine.Span
 	for _, partition := range s.modified {
-		partition.saveState()
+		if isDeferred(partition) {
+			deferred, deferredSpans = append(deferred, partition), append(deferredSpans, ListSpans(partition.State.Partition)...)
+		} else {
+			partition.saveState()
+		}
 	}
-	batch := s.engine.NewBatch()
+	batch, kept := s.engine.NewBatch(), make(map[string]bufferedWrite)
 	var keyBuffer []byte
+	s.deferredBytes = 0
 	for _, key := range slices.Sorted(maps.Keys(s.writes)) {
 		keyBuffer = append(keyBuffer[:0], key...)
-		if write := s.writes[key]; write.isDelete {
+		switch write := s.writes[key]; {
+		case slices.ContainsFunc(deferredSpans, func(span engine.Span) bool { return string(span.Start) <= key && key < string(span.End) }):
+			kept[key] = write
+			s.deferredBytes += len(key) + len(write.value)
+		case write.isDelete:
 			batch.Delete(keyBuffer)
-		} else {
+		default:
 			batch.Set(keyBuffer, write.value)
 		}
 	}
@@ -62,12 +82,18 @@ func (s *Store) Flush() {
 	}
 	batch.Commit()
 	clear(s.writes)
-	s.bufferedBytes, s.deletedSpans, s.modified = 0, nil, nil
+	maps.Copy(s.writes, kept)
+	s.bufferedBytes, s.deletedSpans, s.modified = 0, nil, deferred
 }
 
+// endEntry flushes a full buffer. A partition that is receiving a handoff waits for
+// the takeover, so that the chunks are never written.
 func (s *Store) endEntry() {
-	if s.bufferedBytes >= s.bufferLimit || len(s.deletedSpans) > 0 {
+	isFull := s.bufferedBytes >= s.bufferLimit
+	if len(s.deletedSpans) > 0 || isFull && s.deferredBytes >= maxDeferredFactor*s.bufferLimit {
 		s.Flush()
+	} else if isFull {
+		s.flushExcept((*Partition).hasUnsavedHandoff)
 	}
 }
 

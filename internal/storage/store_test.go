@@ -1,0 +1,43 @@
+package storage
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/engine"
+)
+
+func TestFullBufferSkipsPartitionThatReceivesHandoff(t *testing.T) {
+	const bufferLimit = 1000
+	memory := engine.NewMemory()
+	Initialize(memory, 1, &api.DirectoryUpdate{Partitions: []*api.Descriptor{
+		{Id: 1, End: []byte("m"), Voters: []uint64{1}}, {Id: 2, Start: []byte("m"), Voters: []uint64{1}},
+	}})
+	store := NewStore(memory, bufferLimit)
+	receiving, other := store.Load(1, 0), store.Load(2, 0)
+	fillBuffer := func(p *Partition, key string) {
+		id := api.NewTransactionID(1, p.State.AppliedIndex, p.id)
+		record := &api.TransactionRecord{Id: id[:], Writes: []*api.Mutation{{Key: []byte(key), Value: make([]byte, bufferLimit)}}}
+		applyCommand(p, &api.Command{Body: &api.Command_Commit{Commit: record}})
+	}
+	// checkStored requires the row and the applied index to reach the engine together.
+	checkStored := func(p *Partition, key string, expected bool) {
+		t.Helper()
+		_, hasRow := memory.Get(makeRowKey(tableUser, []byte(key)))
+		isCurrent := NewStore(memory, 0).Load(p.id, 0).State.AppliedIndex == p.State.AppliedIndex
+		if _, isReadable := store.get(makeRowKey(tableUser, []byte(key))); hasRow != expected || isCurrent != expected || !isReadable {
+			t.Fatalf("row %q is stored: %t, with its applied index: %t, expected %t; it is readable: %t", key, hasRow, isCurrent, expected, isReadable)
+		}
+	}
+	applyCommand(receiving, &api.Command{Body: &api.Command_Handoff{Handoff: &api.HandoffChunk{FormatVersion: HandoffFormatVersion, First: true}}})
+	fillBuffer(receiving, "a")
+	fillBuffer(other, "x")
+	checkStored(receiving, "a", false)
+	checkStored(other, "x", true)
+
+	for index := range maxDeferredFactor {
+		fillBuffer(receiving, fmt.Sprint("b", index))
+	}
+	checkStored(receiving, "a", true)
+}
