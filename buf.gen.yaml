@@ -8,5 +8,5 @@ plugins:
     opt: paths=source_relative
   - local: [go, run, github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto]
     out: api
-    opt: [paths=source_relative, features=marshal+unmarshal+size]
+    opt: [paths=source_relative, features=marshal+unmarshal+unmarshal_unsafe+size]
     exclude_types: [handoffdb.gateway.v1]

@@ -38,8 +38,11 @@ func Unmarshal(encoded []byte, message proto.Message) error {
 }
 
 // MustMarshal encodes a message that this process built, which cannot fail.
-func MustMarshal(message proto.Message) []byte {
-	encoded, err := AppendMessage([]byte{}, message)
+func MustMarshal(message proto.Message) []byte { return MustAppend([]byte{}, message) }
+
+// MustAppend appends the result of MustMarshal to buffer.
+func MustAppend(buffer []byte, message proto.Message) []byte {
+	encoded, err := AppendMessage(buffer, message)
 	if err != nil {
 		panic(fmt.Errorf("encode %T: %w", message, err))
 	}
@@ -50,6 +53,15 @@ func MustMarshal(message proto.Message) []byte {
 // Such data has passed a checksum, so a failure is a bug.
 func MustUnmarshal[T proto.Message](encoded []byte, message T) T {
 	if err := Unmarshal(encoded, message); err != nil {
+		panic(fmt.Errorf("decode %T from %d bytes: %w", message, len(encoded), err))
+	}
+	return message
+}
+
+// MustUnmarshalShared is MustUnmarshal into an empty message, without copying: the
+// bytes fields point into encoded. Neither may be modified or appended to afterwards.
+func MustUnmarshalShared[T interface{ UnmarshalVTUnsafe([]byte) error }](encoded []byte, message T) T {
+	if err := message.UnmarshalVTUnsafe(encoded); err != nil {
 		panic(fmt.Errorf("decode %T from %d bytes: %w", message, len(encoded), err))
 	}
 	return message

@@ -21,6 +21,10 @@ const (
 	// maxIdleInterval is the longest that an idle leader goes without checking for
 	// background work.
 	maxIdleInterval = time.Minute
+	// maxSpareBufferCount and maxSpareBufferBytes bound the memory kept for encoding
+	// proposals. A buffer holds a handoff chunk, or a busy partition's batch.
+	maxSpareBufferCount = 32
+	maxSpareBufferBytes = 1 << 20
 )
 
 // host runs the replicas of one event loop. During a turn they only queue their
@@ -37,21 +41,19 @@ type host struct {
 	dirty, active []*replica
 	hasTickTimer  bool
 
-	writer      logWriter
-	progress    progressMonitor
-	senders     []env.Sender
-	senderIndex map[env.Sender]struct{}
-	bulk        bulkScheduler
-	load        loadMonitor
+	writer       logWriter
+	progress     progressMonitor
+	senders      []env.Sender
+	senderIndex  map[env.Sender]struct{}
+	bulk         bulkScheduler
+	load         loadMonitor
+	copies       copyScheduler
+	spareBuffers [][]byte
 
 	// logBytes is the memory of all replicas' entries.
 	logBytes int
 	// proposalCount is the number of proposals that are not yet applied.
 	proposalCount int
-	// copyCount is the number of switches that copy a large handoff, and
-	// switchQueue holds the leaders that wait to become one of them.
-	copyCount   int
-	switchQueue []*leader
 	// switchCount rotates the targets of a drain.
 	switchCount int
 	lastCallID  uint64
@@ -87,6 +89,20 @@ func (h *host) endTurn() {
 	clear(h.senders)
 	h.senders = h.senders[:0]
 	h.progress.turnCount.Add(1)
+}
+
+// acquireBuffer returns an empty buffer, which may have no capacity yet.
+func (h *host) acquireBuffer() (buffer []byte) {
+	if last := len(h.spareBuffers) - 1; last >= 0 {
+		buffer, h.spareBuffers = h.spareBuffers[last], slices.Delete(h.spareBuffers, last, last+1)
+	}
+	return buffer[:0]
+}
+
+func (h *host) releaseBuffer(buffer []byte) {
+	if len(h.spareBuffers) < maxSpareBufferCount && cap(buffer) > 0 && cap(buffer) <= maxSpareBufferBytes {
+		h.spareBuffers = append(h.spareBuffers, buffer)
+	}
 }
 
 // send queues message on sender until the end of the turn.

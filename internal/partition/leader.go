@@ -34,6 +34,8 @@ type leader struct {
 
 	// unsubmitted holds the latest proposals, which reach Raft as one batch.
 	unsubmitted []*pb.Entry
+	// encoded holds their commands. Raft copies them, so it returns to host.spareBuffers.
+	encoded []byte
 	// submitTime is when Raft received the previous batch.
 	submitTime    time.Duration
 	hasBatchTimer bool
@@ -63,7 +65,7 @@ type leader struct {
 }
 
 type proposal struct {
-	// command is nil for a configuration change.
+	// command is nil if it must be decoded from the entry.
 	command *api.Command
 	applied func(storage.Effects)
 }
@@ -181,7 +183,16 @@ func refuseCall(c *call, format string, arguments ...any) {
 
 // Propose implements txn.Replica.
 func (l *leader) Propose(command *api.Command, applied func(storage.Effects)) {
-	l.proposeEntry(&pb.Entry{Data: api.MustMarshal(command)}, proposal{command, applied})
+	l.proposeEntry(l.encodeCommand(command), proposal{command, applied})
+}
+
+func (l *leader) encodeCommand(command *api.Command) *pb.Entry {
+	if l.encoded == nil {
+		l.encoded = l.host.acquireBuffer()
+	}
+	start := len(l.encoded)
+	l.encoded = api.MustAppend(l.encoded, command)
+	return &pb.Entry{Data: l.encoded[start:]}
 }
 
 func (l *leader) proposeEntry(entry *pb.Entry, pending proposal) {
@@ -223,7 +234,8 @@ func (l *leader) deferBatch() bool {
 func (l *leader) submitProposals() {
 	if len(l.unsubmitted) > 0 && !l.deferBatch() {
 		_ = l.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(l.host.set.NodeID), Entries: l.unsubmitted})
-		l.unsubmitted, l.submitTime = nil, l.host.Loop.Now()
+		l.host.releaseBuffer(l.encoded)
+		l.unsubmitted, l.encoded, l.submitTime = nil, nil, l.host.Loop.Now()
 	}
 	if l.needsRound {
 		l.needsRound = false

@@ -11,6 +11,9 @@ const (
 	// minBacklog callbacks are queued. A single slow turn leaves fewer.
 	maxQueueDelay = 10 * time.Millisecond
 	minBacklog    = 512
+	// maxCopyQueueDelay replaces maxQueueDelay while handoffs are copied. That load
+	// ends by itself, and takes the partitions with it.
+	maxCopyQueueDelay = 100 * time.Millisecond
 	// maxProposalCount bounds the entries that wait for the log and the followers.
 	maxProposalCount = 4096
 	// maxWaiterCount is the number of lock waiters from which their queues count as
@@ -35,10 +38,14 @@ type loadMonitor struct {
 
 func (h *host) getLoad() txn.Load {
 	monitor, now, delay := &h.load, h.Loop.Now(), h.Loop.GetQueueDelay()
-	if delay > maxQueueDelay && h.Loop.GetBacklog() < minBacklog {
+	maxDelay := maxQueueDelay
+	if len(h.copies.running) > 0 {
+		maxDelay = maxCopyQueueDelay
+	}
+	if delay > maxDelay && h.Loop.GetBacklog() < minBacklog {
 		delay = 0
 	}
-	isBehind := delay > maxQueueDelay || h.proposalCount > maxProposalCount
+	isBehind := delay > maxDelay || h.proposalCount > maxProposalCount
 	isContinuing := monitor.lastTime != 0 && now-monitor.lastTime < elevatedDuration
 	if isBehind {
 		if monitor.lastTime = now; !isContinuing {
@@ -50,7 +57,7 @@ func (h *host) getLoad() txn.Load {
 		monitor.elevatedEndTime = now + elevatedDuration
 	}
 	switch {
-	case delay > criticalFactor*maxQueueDelay || h.proposalCount > criticalFactor*maxProposalCount:
+	case delay > criticalFactor*maxDelay || h.proposalCount > criticalFactor*maxProposalCount:
 		return txn.LoadCritical
 	case isBehind && isSustained:
 		return txn.LoadHigh

@@ -55,7 +55,7 @@ func (h *host) submitRecords() {
 	if len(w.batch.Records) == 0 {
 		return
 	}
-	w.buffer, _ = api.AppendMessage(w.buffer[:0], &w.batch)
+	w.buffer = api.MustAppend(w.buffer[:0], &w.batch)
 	w.submitted = append(w.submitted, w.callbacks)
 	clear(w.batch.Records)
 	w.batch.Records, w.batchBytes, w.callbacks = w.batch.Records[:0], 0, nil

@@ -158,7 +158,7 @@ func (r *replica) sendRaftMessage(message *pb.Message) {
 		}
 		return
 	case pb.MsgApp, pb.MsgHeartbeat:
-		if r.leader != nil && !r.leader.shouldSend(message) {
+		if l := r.leader; l != nil && (!l.shouldSend(message) || message.GetType() == pb.MsgApp && l.isWithheldFrom(message.GetTo())) {
 			return
 		}
 		envelope.ProgressIndex, envelope.Entries, message.Entries = r.replicatedIndex, encodeEntries(message.Entries), nil
@@ -174,7 +174,7 @@ func decodeEntry(entry *pb.Entry) (decoded storage.Entry, change *pb.ConfChangeV
 		change = api.MustUnmarshal(entry.Data, &pb.ConfChangeV2{})
 		decoded.Partition = api.MustUnmarshal(change.Context, &api.Descriptor{})
 	} else {
-		decoded.Command = api.MustUnmarshal(entry.Data, &api.Command{})
+		decoded.Command = api.MustUnmarshalShared(entry.Data, &api.Command{})
 	}
 	return decoded, change
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/env"
 	"github.com/handoffdb/handoffdb/internal/metrics"
-	"github.com/handoffdb/handoffdb/internal/txn"
 )
 
 const (
@@ -18,13 +17,6 @@ const (
 	// maxTargetLag is the time within which the target must acknowledge the log's
 	// end, since the partition pauses for about that long.
 	maxTargetLag = 100 * time.Millisecond
-	// maxCopyCount bounds the switches of a node that copy at the same time, and so
-	// how long their chunks delay its other work. Each loop has at least one.
-	maxCopyCount = 4
-	// copyWindowChunks is how far copying runs ahead of the target's apply.
-	copyWindowChunks = 2
-	// pollInterval spaces the heartbeats that fetch the target's applied index.
-	pollInterval = time.Millisecond
 	// takeOverTimeout is how long a sealed leader waits for the target's campaign
 	// before it forces an election. takeOverBytesPerSecond extends it by the log
 	// that the target has yet to receive.
@@ -57,13 +49,7 @@ type leaderSwitch struct {
 	phaseTime time.Duration
 	// calls are the TransferLeader requests. They succeed on the new leader.
 	calls []*call
-	// isCopier is set while the switch is part of host.copyCount. copyBudget bounds
-	// the chunks of phaseCopying, in case contexts change as fast as they are copied.
-	isCopier   bool
-	copyBudget int
-	// chunkIndexes are the copied chunks that the target has not applied.
-	chunkIndexes []uint64
-	hasPollTimer bool
+	copy  handoffCopy
 
 	// The target must reach probeIndex, and answer more than probeResponseCount
 	// times, soon after probeTime.
@@ -129,7 +115,6 @@ func (l *leader) startSwitch(targetID uint64) {
 	l.change = &leaderSwitch{targetID: targetID}
 	l.host.Metrics.Increment(metrics.SwitchesStarted)
 	l.enterPhase(phaseCatchingUp)
-	l.announcesCommit = true
 	l.probeTarget()
 }
 
@@ -149,6 +134,8 @@ func (l *leader) startNewTerm() {
 func (l *leader) enterPhase(phase switchPhase) {
 	l.recordPhaseTime()
 	l.change.phase, l.change.phaseTime = phase, l.host.Loop.Now()
+	// Announcing doubles the messages of each commit, so the long phases do without.
+	l.announcesCommit = phase != phaseQueued && phase != phaseCopying || l.isChangingMembership
 	l.markDirty()
 }
 
@@ -206,47 +193,7 @@ func (l *leader) advanceCatchUp(isTargetReady bool) {
 	case h.set.Settings.DisableHandoff || l.manager.GetUncopiedBytes() <= h.Settings.BulkBytes:
 		l.startDrainPhase()
 	default:
-		l.enterPhase(phaseQueued)
-		h.switchQueue = append(h.switchQueue, l)
-		h.startQueuedCopies()
-	}
-}
-
-func (h *host) startQueuedCopies() {
-	for ; h.copyCount < max(1, maxCopyCount/len(h.set.hosts)) && len(h.switchQueue) > 0; h.switchQueue = h.switchQueue[1:] {
-		l := h.switchQueue[0]
-		h.copyCount++
-		l.change.isCopier, l.change.copyBudget = true, 2*(l.manager.GetUncopiedBytes()/h.Settings.BulkBytes+1)
-		l.enterPhase(phaseCopying)
-	}
-}
-
-// advanceCopy logs one chunk whenever the target has nearly applied the earlier
-// ones, and ends the phase when it has applied the last.
-func (l *leader) advanceCopy() {
-	h, change, target := l.host, l.change, l.getFollower(l.change.targetID)
-	change.chunkIndexes = slices.DeleteFunc(change.chunkIndexes, func(index uint64) bool { return index <= target.appliedIndex })
-	switch {
-	case change.copyBudget > 0 && len(change.chunkIndexes) < copyWindowChunks:
-		chunk, isComplete := l.manager.ExportChunk()
-		if change.copyBudget--; isComplete {
-			change.copyBudget = 0
-		}
-		l.proposeChunk(chunk)
-		change.chunkIndexes = append(change.chunkIndexes, l.log.getLastIndex()+uint64(len(l.unsubmitted)))
-		change.probeTime = h.Loop.Now()
-	case len(change.chunkIndexes) == 0:
-		l.startDrainPhase()
-	case h.Loop.Now()-change.probeTime > catchUpTimeout:
-		l.abandonSwitch()
-	case !change.hasPollTimer:
-		change.hasPollTimer = true
-		h.Loop.After(pollInterval, func() {
-			if change.hasPollTimer = false; l.change == change && change.phase == phaseCopying {
-				target.needsHeartbeat = true
-				l.sendHeartbeats()
-			}
-		})
+		l.queueCopy()
 	}
 }
 
@@ -268,31 +215,13 @@ func (l *leader) sealHandoff() {
 	}
 }
 
+// proposeChunk does not retain chunk.
 func (l *leader) proposeChunk(chunk *api.HandoffChunk) {
 	if l.change != nil && l.change.phase >= phaseCopying {
 		chunk.TargetId = l.change.targetID
 	}
 	l.host.Metrics.Add(metrics.HandoffBytes, int64(len(chunk.Contexts)))
-	l.Propose(&api.Command{Body: &api.Command_Handoff{Handoff: chunk}}, nil)
-}
-
-// updateStandby builds a handoff's contexts on its target, one applied chunk at a time.
-func (r *replica) updateStandby(chunk *api.HandoffChunk) {
-	if chunk.First {
-		if r.closeStandby(); chunk.TargetId == r.host.set.NodeID {
-			r.standby = txn.NewManager(&r.host.Resources, r.state)
-		}
-	}
-	if r.standby != nil {
-		r.standby.ImportChunk(chunk.Contexts)
-	}
-}
-
-func (r *replica) closeStandby() {
-	if r.standby != nil {
-		r.standby.Close()
-		r.standby = nil
-	}
+	l.proposeEntry(l.encodeCommand(&api.Command{Body: &api.Command_Handoff{Handoff: chunk}}), proposal{})
 }
 
 // announceSeal sends TakeOver right behind the handoff's entries, so the target
@@ -313,6 +242,7 @@ func (l *leader) announceSeal() {
 func (l *leader) tickSwitch() {
 	if l.change != nil {
 		l.change.isAnnounced = false
+		l.tickCopy()
 	}
 }
 
@@ -340,17 +270,10 @@ func (l *leader) abandonSwitch() {
 	l.dispatchParked()
 }
 
-// endSwitch lets a queued switch start copying.
 func (l *leader) endSwitch() {
-	h, change := l.host, l.change
-	if change == nil {
-		return
+	if l.change != nil {
+		l.recordPhaseTime()
+		l.change = nil
+		l.releaseCopySlot()
 	}
-	l.recordPhaseTime()
-	l.change = nil
-	if change.isCopier {
-		h.copyCount--
-	}
-	h.switchQueue = slices.DeleteFunc(h.switchQueue, func(queued *leader) bool { return queued == l })
-	h.startQueuedCopies()
 }

@@ -21,6 +21,8 @@ const (
 // handoffExport is the progress of a handoff at the old leader.
 type handoffExport struct {
 	chunkCount int
+	// nextIndex is where the search for uncopied contexts continues.
+	nextIndex int
 	// endedIDs are copied transactions that the next chunk must remove.
 	endedIDs [][]byte
 }
@@ -61,34 +63,36 @@ func (m *Manager) CanSplit() bool {
 	})
 }
 
-// ExportChunk returns the next chunk of a handoff, and whether it leaves nothing
-// uncopied. The Manager keeps serving; a context that changes is exported again.
-func (m *Manager) ExportChunk() (chunk *api.HandoffChunk, isComplete bool) {
-	batch, batchBytes := &api.TransactionContexts{}, 0
+// ExportChunk returns the next chunk of a handoff, whose contexts it appends to
+// buffer, and whether it leaves nothing uncopied. The Manager keeps serving; a
+// context that changes is exported again.
+func (m *Manager) ExportChunk(buffer []byte) (chunk *api.HandoffChunk, isComplete bool) {
+	// Concatenated encodings decode as one message, so one context at a time is built.
+	exported := &api.TransactionContext{Header: &api.TransactionHeader{}}
+	single := &api.TransactionContexts{Contexts: []*api.TransactionContext{exported}}
+	export, contexts, overheadBytes := &m.export, m.contexts.Members(), 0
 	isComplete = true
-	for _, c := range m.contexts.Members() {
+	for range contexts {
+		export.nextIndex %= len(contexts)
+		c := contexts[export.nextIndex]
 		if c.hasRecord() {
-			m.export.revokeCopy(c)
+			export.revokeCopy(c)
+		} else if c.needsExport() {
+			if len(buffer)+overheadBytes >= m.Settings.BulkBytes {
+				isComplete = false
+				break
+			}
+			c.copyState = copyCurrent
+			m.exportContext(c, exported)
+			buffer = api.MustAppend(buffer, single)
+			overheadBytes += contextOverheadBytes + keyOverheadBytes*(len(exported.Writes)+len(exported.Locks))
 		}
-		if !c.needsExport() {
-			continue
-		}
-		if batchBytes >= m.Settings.BulkBytes {
-			isComplete = false
-			break
-		}
-		c.copyState = copyCurrent
-		exported := m.exportContext(c)
-		batch.Contexts = append(batch.Contexts, exported)
-		// accountedBytes omits the write locks of a request that is still waiting.
-		batchBytes += contextOverheadBytes + c.writes.byteCount
-		for _, held := range exported.Locks {
-			batchBytes += getLockBytes(lock.Lock{Key: held.Key, End: held.End})
-		}
+		export.nextIndex++
 	}
-	batch.EndedIds = m.export.endedIDs
-	m.export = handoffExport{chunkCount: m.export.chunkCount + 1}
-	return &api.HandoffChunk{FormatVersion: storage.HandoffFormatVersion, Contexts: api.MustMarshal(batch), First: m.export.chunkCount == 1}, isComplete
+	buffer = api.MustAppend(buffer, &api.TransactionContexts{EndedIds: export.endedIDs})
+	export.endedIDs = nil
+	export.chunkCount++
+	return &api.HandoffChunk{FormatVersion: storage.HandoffFormatVersion, Contexts: buffer, First: export.chunkCount == 1}, isComplete
 }
 
 // CancelExport abandons the handoff. It returns a chunk that discards the exported
@@ -113,7 +117,7 @@ func (m *Manager) CancelExport() *api.HandoffChunk {
 func (m *Manager) Freeze() (chunks []*api.HandoffChunk) {
 	m.isFrozen = true
 	for {
-		chunk, isComplete := m.ExportChunk()
+		chunk, isComplete := m.ExportChunk(nil)
 		if chunks = append(chunks, chunk); isComplete {
 			chunk.Seal = true
 			return chunks
@@ -121,14 +125,14 @@ func (m *Manager) Freeze() (chunks []*api.HandoffChunk) {
 	}
 }
 
-func (m *Manager) exportContext(c *context) *api.TransactionContext {
+func (m *Manager) exportContext(c *context, exported *api.TransactionContext) {
 	now := m.Loop.Now()
-	return &api.TransactionContext{
-		Header: &api.TransactionHeader{
-			Id: c.ID[:], Priority: c.Priority, Epoch: c.epoch, Sequence: c.sequence,
-			TimeoutMs: uint32(max(c.deadline-now, 0).Milliseconds()), ExpiresWhenIdle: c.expiresWhenIdle,
-		},
-		Writes: c.writes.writes, Locks: exportLocks(c),
+	*exported.Header = api.TransactionHeader{
+		Id: c.ID[:], Priority: c.Priority, Epoch: c.epoch, Sequence: c.sequence,
+		TimeoutMs: uint32(max(c.deadline-now, 0).Milliseconds()), ExpiresWhenIdle: c.expiresWhenIdle,
+	}
+	*exported = api.TransactionContext{
+		Header: exported.Header, Writes: c.writes.writes, Locks: exportLocks(c),
 		IdleMs: uint32((now - c.activityTime).Milliseconds()), AbortCause: c.abortCause,
 	}
 }
@@ -179,7 +183,7 @@ func (m *Manager) restorePrepared() {
 // different times can hold conflicting locks, but a sealed handoff cannot.
 func (m *Manager) ImportChunk(chunk []byte) {
 	m.importedCount++
-	batch := api.MustUnmarshal(chunk, &api.TransactionContexts{})
+	batch := api.MustUnmarshalShared(chunk, &api.TransactionContexts{})
 	removeCopy := func(id []byte) {
 		if c := m.contextsByID[api.TransactionID(id)]; c != nil {
 			m.removeContext(c)

@@ -246,7 +246,7 @@ func TestHandoffReflectsChangesAfterCopy(t *testing.T) {
 	finished.putRow("c", "1")
 	for isComplete := false; !isComplete; {
 		var chunk *api.HandoffChunk
-		chunk, isComplete = f.manager.ExportChunk()
+		chunk, isComplete = f.manager.ExportChunk(nil)
 		f.logChunk(chunk)
 	}
 	rolledBack.sendFinish(api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_ROLLBACK))
@@ -266,7 +266,7 @@ func TestCopiedContextDoesNotExpireDuringSlowSwitch(t *testing.T) {
 	txn := f.begin()
 	txn.header.TimeoutMs, txn.header.ExpiresWhenIdle = uint32(time.Hour.Milliseconds()), true
 	txn.putRow("a", "1")
-	chunk, _ := f.manager.ExportChunk()
+	chunk, _ := f.manager.ExportChunk(nil)
 	successor := NewManager(&f.resources, f.partition)
 	successor.ImportChunk(chunk.Contexts)
 	for range 4 {

@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/env"
+)
+
+const copiedTransactionCount, copiedValueBytes = 20, 1000
+
+// newCopyConfig gives each transaction of openCopiedTransactions a chunk of its own.
+func newCopyConfig() clusterConfig {
+	config := newScriptConfig()
+	config.settings.BulkBytes = copiedValueBytes
+	return config
+}
+
+// openCopiedTransactions opens transactions on partition 1, and returns the function
+// that commits them.
+func (s *script) openCopiedTransactions() (commitAll func()) {
+	var transactions []*client.Txn
+	for index := range copiedTransactionCount {
+		txn := s.store.Begin(client.WithoutRebuild())
+		s.requireSuccess("put", txn.Put(s.newContext(), fmt.Appendf(nil, "c%d", index), make([]byte, copiedValueBytes)))
+		s.requireSuccess("flush", txn.Flush(s.newContext()))
+		transactions = append(transactions, txn)
+	}
+	return func() {
+		for _, txn := range transactions {
+			s.requireSuccess("commit", txn.Commit(s.newContext()))
+		}
+	}
+}
+
+func getEntryBytes(p *packet) (byteCount int) {
+	message, _ := p.message.(*api.PeerMessage)
+	for _, entry := range message.GetRaft().GetEntries() {
+		byteCount += len(entry.Data)
+	}
+	return byteCount
+}
+
+func TestThirdVoterGetsCopiedHandoffFromNewLeader(t *testing.T) {
+	runScript(t, newCopyConfig(), func(s *script) {
+		commitAll := s.openCopiedTransactions()
+		bytesBySender := map[uint64]int{}
+		s.network.addFilter(false, func(p *packet) bool {
+			if p.to == 2 {
+				bytesBySender[p.from] += getEntryBytes(p)
+			}
+			return false
+		})
+		s.transferLeader(1, 3)
+		s.waitUntil("node 2 has the handoff", func() error {
+			if bytesBySender[3] < copiedTransactionCount*copiedValueBytes {
+				return fmt.Errorf("node 2 got %v bytes of entries, by sender", bytesBySender)
+			}
+			return nil
+		})
+		s.require(bytesBySender[1] < copiedValueBytes, "the old leader sent %d bytes of entries to node 2, expected no chunk", bytesBySender[1])
+		commitAll()
+	})
+}
+
+func TestCommitsContinueWhenCopyTargetStopsAcknowledging(t *testing.T) {
+	runScript(t, newCopyConfig(), func(s *script) {
+		commitAll := s.openCopiedTransactions()
+		// Pings still pass, so the switch goes on until its timeout.
+		isCopying := false
+		cut := s.network.addFilter(true, func(p *packet) bool {
+			isCopying = isCopying || getEntryBytes(p) >= copiedValueBytes
+			return isCopying && p.from == 1 && p.to == 3 && p.class == env.ClassData
+		})
+		transfer := s.startTransfer(1, 3)
+		s.waitForMetric("handoff_bytes")
+		s.requireMaxDuration("a commit", 600*time.Millisecond, func() { s.putValue(firstKey, "during the copy") })
+		s.network.removeFilter(cut)
+		s.requireSuccess("transfer", s.waitForTask("the transfer", transfer))
+		commitAll()
+	})
+}
