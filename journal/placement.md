@@ -54,9 +54,30 @@ Nothing merges thin copysets later, so years of changes could leave most nodes a
 ## Split keys
 
 A binary search over the engine's size estimates, one key byte at a time, reads no rows. With
-100 KB values and a 2 MiB limit it chose keys outside the large rows. The likely cause is that
-Pebble stores such values in blob files and attributes their bytes to a table as a whole. That
-should matter little at 1 GiB, but was not measured there. The test uses 1 KB rows.
+100 KB values and a 2 MiB limit it chose keys outside the large rows, because Pebble spreads a
+table's blob bytes evenly over its data blocks. The error is about one table, so a partition of up
+to 128 MiB is now read instead. Share of the 100 KB rows before the key, with 20 small rows each,
+written in order and at random (the target is 0.33 to 0.5):
+
+| Partition | Estimates | Reading the rows |
+|---|---|---|
+| 3 MB | 0, 0 | 0.33, 0.33 |
+| 16 MB | 0.50, 0.50 | 0.44, 0.44 |
+| 64 MB | 0.31, 0.47 | 0.47, 0.47 |
+| 256 MB and 1 GB | 0.39, 0.39 | Not used |
+
+Exact sizes can divide a single block, whose estimate both halves then inherit. To keep that from
+splitting down to single rows, a partition below half of its estimate is not split.
+
+## Growing from one or two nodes
+
+Adding a replica is a move without a source. A sole voter gets none until three nodes are
+available: two voters stop when either fails, and a one-node cluster could no longer move to
+another machine by a join and a decommission. `recovery.md` covers the founder's old disk.
+
+Two fifths of the placement seeds now start with one or two nodes. They found an older stall: a
+sole voter's move never ended if its destination was decommissioned, since a drained node takes no
+leader. The controller reverses such a move.
 
 ## Idle cost
 

@@ -44,3 +44,39 @@ missing voter will not return. With it, `verify` fails as soon as it rolls a dis
 Demotion was the source of most simulator findings. With two voters, an entry committed by
 the leader and the departing voter is on one voter only, so the leader ignores that voter's
 acknowledgements while the demotion is pending.
+
+## A sole voter's old disk
+
+Once a one-node cluster can grow, its founder can return with an empty disk, compute the founding
+descriptor, and find no voter to ask. No protocol can tell that from a first start. A random token
+per founding would make the others refuse that node, but clients would still reach it, and a
+restored copy would pass. It was not built.
+
+Instead a sole voter asks its learners, and waits 0.6 s for a ping, or 3 s for gossip once it has
+one. If a newer descriptor arrives later, it discards its replica. Until then it ignores other
+leaders, whose log could match its own in term and index but not in content. Answers given in
+isolation remain wrong, so the guide changes the founder's command to `--join`.
+
+## Snapshots across leader changes
+
+A snapshot belonged to its sender's term. With a switch every 10, 200 or 500 ms, a simulated
+learner that needed 2 s was still a learner after 60 s. Four things had to change:
+
+- The former leader completes the transfer, and the receiver installs it in the name of the current
+  leader. Resuming from the new leader was not built: its state is at another index.
+- The receiver sends notices to all replicas. They suppress a second offer, and make followers keep
+  four times the log too. Without the latter, the 10 ms case still never finished.
+- A leader that missed the acknowledgement probes at the follower's applied index. Raft would send
+  another snapshot.
+- A new leader first contacted a learner after two ticks, and promoted it on a tick. Both now follow
+  the event.
+
+`TestWipedNodeBecomesVoterWhileLeadersSwitch`, with a switch every 200 ms and 200 payments/s, on a
+shared machine with a load average of about 45. Time from the restart until all partitions have three voters:
+
+| `-move-megabytes` | Before | After |
+|---|---|---|
+| 4 (the test now uses at least 30) | 2.5 s | 0.16 s |
+| 300 | Not within the test's 390 s | 3.9, 3.6 and 3.6 s |
+
+In 4,000 seeds, 105 of 8,804 snapshots were completed by a former leader.

@@ -1,9 +1,6 @@
 package node
 
 import (
-	"bytes"
-	"math"
-	"sort"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -12,8 +9,6 @@ import (
 )
 
 const (
-	// maxSplitKeyBytes bounds the search for a split key, which takes 9 estimates per byte.
-	maxSplitKeyBytes = 256
 	// A replica's size is estimated at most once per minSizeAge. While it applies
 	// nothing, the age doubles up to maxSizeAge: only flushes and compactions change it.
 	minSizeAge = 2 * time.Second
@@ -83,45 +78,4 @@ func estimateReplicaSize(source engine.Engine, replica *api.ReplicaStatus) {
 	if replica.SizeBytes = estimateSize(source, partition); partition.Id != api.MetadataPartitionID {
 		replica.RowBytes = estimateRowSize(source, partition.Start, partition.End)
 	}
-}
-
-func (n *Node) handleFindSplitKey(partitionID uint64) *api.Response {
-	partition := n.directory.GetRoute(partitionID).GetPartition()
-	if partitionID == api.MetadataPartitionID || !partition.HasReplica(n.id) {
-		return newRefusal("node %d has no replica of a user partition %d", n.id, partitionID)
-	}
-	key := findSplitKey(n.Engine, partition)
-	if key == nil {
-		return newRefusal("no key of at most %d bytes divides the rows of partition %d", maxSplitKeyBytes, partitionID)
-	}
-	return &api.Response{SplitKey: key}
-}
-
-// findSplitKey returns the shortest key that has a third to a half of the
-// partition's bytes before it, or nil. It reads no rows: it extends the key by one
-// byte at a time, with a binary search over size estimates. A short key tends to
-// keep rows with a common prefix together.
-func findSplitKey(source engine.Engine, partition *api.Descriptor) (key []byte) {
-	totalBytes := estimateRowSize(source, partition.Start, partition.End)
-	estimateBytesBefore := func(key []byte) uint64 {
-		switch {
-		case bytes.Compare(key, partition.Start) <= 0:
-			return 0
-		case !partition.ContainsKey(key):
-			return totalBytes
-		}
-		return estimateRowSize(source, partition.Start, key)
-	}
-	for totalBytes > 0 && len(key) < maxSplitKeyBytes {
-		key = append(key, 0)
-		last := &key[len(key)-1]
-		*last = byte(sort.Search(math.MaxUint8, func(value int) bool {
-			*last = byte(value + 1)
-			return estimateBytesBefore(key) > totalBytes/2
-		}))
-		if byteCount := estimateBytesBefore(key); byteCount > totalBytes/3 && byteCount < totalBytes {
-			return key
-		}
-	}
-	return nil
 }

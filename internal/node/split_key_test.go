@@ -1,12 +1,12 @@
 package node
 
 import (
+	"crypto/rand"
 	"fmt"
 	"testing"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/engine"
-	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
 func TestFindSplitKey(t *testing.T) {
@@ -26,9 +26,8 @@ func TestFindSplitKey(t *testing.T) {
 			source := engine.NewMemory()
 			batch := source.NewBatch()
 			for index := range testCase.rowCount {
-				const rowSpanIndex = 1
 				key := fmt.Appendf(nil, testCase.keyFormat, index)
-				batch.Set(storage.ListSpans(&api.Descriptor{Start: key})[rowSpanIndex].Start, make([]byte, 100))
+				batch.Set(getRowSpan(key, nil).Start, make([]byte, 100))
 			}
 			batch.Commit()
 			partition := &api.Descriptor{Id: 1, Start: []byte(testCase.start), End: []byte(testCase.end)}
@@ -44,5 +43,32 @@ func TestFindSplitKey(t *testing.T) {
 				t.Errorf("key %q leaves %d and %d bytes, expected a third to a half before it", key, left, right)
 			}
 		})
+	}
+}
+
+func TestFindSplitKeyDividesLargeValuesThatShareTable(t *testing.T) {
+	const largeRowCount, smallRowCount = 30, 600
+	source, err := engine.OpenPebble(t.TempDir(), engine.PebbleOptions{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer source.Close()
+	batch := source.NewBatch()
+	putRows := func(keyFormat string, rowCount, valueBytes int) {
+		for index := range rowCount {
+			value := make([]byte, valueBytes)
+			rand.Read(value)
+			batch.Set(getRowSpan(fmt.Appendf(nil, keyFormat, index), nil).Start, value)
+		}
+	}
+	putRows("account/%03d", smallRowCount, 100)
+	putRows("large/%02d", largeRowCount, 100_000)
+	batch.Commit()
+	source.Flush()
+	if key := string(findSplitKey(source, &api.Descriptor{Id: 1})); key < "large/1" || key > "large/15" {
+		t.Errorf("the split key is %q, expected one after 10 to 15 of the %d large rows", key, largeRowCount)
+	}
+	if key := findSplitKey(source, &api.Descriptor{Id: 1, End: []byte("b")}); key != nil {
+		t.Errorf("the small rows have split key %q, expected none", key)
 	}
 }
