@@ -5,7 +5,7 @@ unused code, names, and agreement of the manual with the program. The commands o
 manual's pages on the command line, backups and certificates were run on local clusters,
 and the four input formats were fed other line ends, a BOM, stray blanks and empty files.
 
-## Defects
+## First review: defects
 
 | Finding | Change |
 |---|---|
@@ -20,7 +20,7 @@ messages flow before gossip does. The handshake is the only point that precedes 
 digest that it compares covers node IDs, zones and split keys, but not addresses, which may
 change. It is stored in the data directory, and a joining node adopts the cluster's.
 
-## Structure
+## First review: structure
 
 | Finding | Change |
 |---|---|
@@ -33,7 +33,47 @@ change. It is stored in the data directory, and a joining node adopts the cluste
 | Names such as `drive`, `enlist`, `think`, `forget` and `victim` | A verb and a noun, or the technical term |
 | Five pages of the manual held measurements. Limits were on two pages, in KB and in KiB | One page for each |
 
+## Second review
+
+The second review read all hand-written code except most tests, the Spin model and the console's
+HTML and CSS. Tests were searched for missing assertions and for vocabulary instead. The manual's
+commands were run on local clusters, as were the six benchmarks of the command-line contract at
+small sizes. The peer benchmark, the systemd unit and the alert rules were read, but not run.
+
+Most defects lay between two features that each had tests.
+
+| Finding | Change |
+|---|---|
+| `Add` to a value of 1 MiB could lengthen it by a digit. Every later backup was then refused as damaged | `Add` refuses a suffix that leaves no room for the longest integer |
+| On a decommissioned node, a health check of the gateway crashed the process, and `/readyz` and `/metrics` failed | They report that the node is not ready |
+| The placement controller kept its first certificate after a reload. Once that was no longer trusted, a new or restarted node looked dead to it | A reload restarts the controller |
+| A node certificate without `clientAuth` was loaded, although peers refuse it | Refused at the start and at a reload |
+| The expiry metric ignored an authority that expires before the certificate | It covers the chain |
+| When a new node had a dead node's address, `node drain` of the dead one drained the new one | A status names its node, and is checked before a drain |
+| A client accepted nodes of two clusters, and merged their routes | It keeps to the cluster that answered first |
+| Each unknown partition ID in a status query stayed in a gateway's route cache | The entry ends with its last call |
+| A snapshot that was renewed too late reported an invalid request | `ErrSnapshotExpired` |
+| With 1,024 snapshots on a partition, their renewals were shed | Only new ones are |
+| `txn -e` dropped the statements after a `commit`, with exit status 0 | Refused before anything runs |
+| A BOM made `txn` drop its first statement and commit the rest, with a message that read like success | The BOM is ignored, and the message is reworded |
+| `verify` with an application certificate made no switch, and reported success | Refused |
+| `cert --lifetime 0` meant the default, and `partition move --from 0` added a replica | Refused |
+| A backup's split keys had mode 0644, where the manual says 0600 | 0600 |
+| No history check covered the gateway | See [gateway.md](gateway.md#history-checks) |
+| An unused method, a field of pings that nothing read, two stale comments, and two files whose names differed by an abbreviation | Removed, corrected and renamed |
+
+The 60 largest pairs of repeated lines were generated code, imports, field lists, similar test
+cases, and the gateway's `.proto` file, which has no imports on purpose.
+
 ## Left as it is
 
+- The controller's restart could be avoided by a TLS configuration that follows reloads. Go
+  has no callback for the trusted authorities, so that would mean verifying chains by hand.
+- A status query for a partition that does not exist is `UNAVAILABLE` at the gateway, since a
+  missing route does not prove that.
+- `backup verify` does not check `split-keys.txt`. A restore reads the manifest, and should not
+  fail for a file that it does not use.
+- `verify`, `bench` and the simulator each have a check that all replicas have caught up. They
+  wait for different conditions.
 - The value of a `put` statement keeps its trailing blanks, as documented.
 - `--partitions` is ignored when split keys are given, as its help says.

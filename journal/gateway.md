@@ -12,7 +12,24 @@ The Go client drives its own commit, and its safety rests on one fact that it kn
 | A commit credits a key by `Add` on a partition that the token does not name. It commits, the partition splits, and the resent commit goes to the child, which has no record and applies it again. | After choosing its participants, such a commit asks the home whether the transaction is still undecided. A partition splits only while nothing is prepared, so that excludes an earlier application. |
 | Two copies see different splits. One finds all its participants prepared, but their records name a further one that is not. | Votes count only if they echo this copy's participant lists. Otherwise the home decides. |
 
-With the third and the fourth rule removed, `TestGatewayRefusesCommitWithStaleToken` saw a stale commit succeed, and `TestGatewayCommitResentAfterSplitIsAppliedOnce` saw a double credit. The randomized test of concurrent copies passed in that run, so it does not replace them. The simulator and the Spin model do not cover detached transactions.
+With the third and the fourth rule removed, `TestGatewayRefusesCommitWithStaleToken` saw a stale commit succeed, and `TestGatewayCommitResentAfterSplitIsAppliedOnce` saw a double credit. The randomized test of concurrent copies passed in that run, so it does not replace them. The Spin model does not cover detached transactions.
+
+## History checks
+
+The workload of package `history` runs through gateways too. It sends each call to a random gateway, gives a twelfth of the calls less than 3 ms, discards a twelfth of the definite answers, and resends. The answers of `Rollback` count as status answers, and `INVALID_ARGUMENT` or `ALREADY_EXISTS` fails the run.
+
+A third of the workers of `verify` use it. 32 runs of 60 s committed 76,243 gateway transactions without a violation. But such a run has only a few splits, and three of the five rules concern splits. The simulator therefore calls the gateway's service directly, and executes a tenth of the calls up to 3 s after their caller has resent them. 25,300 seeds of `TestGatewaySeeds` passed, so neither check found a defect.
+
+To show that the simulator can, four rules were removed one at a time:
+
+| Removed | First failing seed |
+|---|---|
+| Only the home aborts a failed commit | 3 |
+| Only the home aborts after a failed statement | 10 |
+| Votes must echo the participant lists | 70 |
+| The query to the home before a commit that adds a partition | 418 |
+
+The rule against stale tokens is not tested this way, because the workload never sends one.
 
 ## Options that were not built
 
