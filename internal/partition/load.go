@@ -12,8 +12,9 @@ const (
 	maxQueueDelay = 10 * time.Millisecond
 	minBacklog    = 512
 	// maxCopyQueueDelay replaces maxQueueDelay while handoffs are copied. That load
-	// ends by itself, and takes the partitions with it.
-	maxCopyQueueDelay = 100 * time.Millisecond
+	// ends by itself, and takes the partitions with it. A payment passes the queue three
+	// times, and must stay below a second.
+	maxCopyQueueDelay = 250 * time.Millisecond
 	// maxProposalCount bounds the entries that wait for the log and the followers.
 	maxProposalCount = 4096
 	// maxWaiterCount is the number of lock waiters from which their queues count as
