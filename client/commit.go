@@ -206,6 +206,11 @@ func (c *Client) releaseContexts(id TransactionID, participants []*participant, 
 		if p.mayHaveContext {
 			c.router.SendOneWayToRange(p.span.Start, p.span.End, finish)
 		}
+		// If the cached leader is dead, the context on its successor would keep its locks.
+		isAnswered := p.call.Response != nil || router.GetErrorCode(p.call.Err) != api.ErrorCode_ERROR_CODE_UNSPECIFIED
+		if p.mayHaveContext && p.call.Request != nil && !isAnswered {
+			c.router.BroadcastOneWay(p.span.Id, finish)
+		}
 	}
 }
 

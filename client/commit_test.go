@@ -32,6 +32,13 @@ func (s *scenario) expectAbortOnBoth() {
 	s.expect("p2 finish aborted", nil)
 }
 
+// expectAbortOnAllReplicas expects the abort of partition 1, whose leader has not answered.
+func (s *scenario) expectAbortOnAllReplicas() {
+	for _, node := range []string{"n1", "n1", "n2", "n3"} {
+		s.Expect(step{Request: node + " p1 finish aborted"})
+	}
+}
+
 func TestPaymentOnOnePartitionTakesTwoRequests(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.expect("p1 statement #1 lock(l) lock(a)", newValues(11, "- 5"))
@@ -76,7 +83,8 @@ func TestAbortedVoteDoesNotWaitForOthers(t *testing.T) {
 		txn := s.beginPayment()
 		s.expect(payerCommit, nil)
 		s.expect(payeeCommit, conflicted)
-		s.expectAbortOnBoth()
+		s.expectAbortOnAllReplicas()
+		s.expect("p2 finish aborted", nil)
 		s.requireAborted(txn.Commit(s.ctx), ErrConflict)
 	})
 }

@@ -82,7 +82,7 @@ func TestUnansweredStatementEndsTransaction(t *testing.T) {
 			defer cancel()
 			txn := s.client.Begin(WithTimeout(timeouts[1]))
 			s.expect("p1 statement #1 get(a)", nil)
-			s.expect("p1 finish aborted", nil)
+			s.expectAbortOnAllReplicas()
 			_, _, err := txn.Get(ctx, []byte("a"))
 			s.requireAborted(err, cause)
 			s.requireAborted(txn.Commit(s.ctx), cause)

@@ -6,8 +6,9 @@ const (
 	// fenceInterval limits one event loop to 1,000 refusals per second for unknown
 	// transactions, which take less than a tenth of a core on each replica.
 	fenceInterval = time.Millisecond
-	// fenceBurst admits at once the 512 queries that may follow a failover.
-	fenceBurst = 512 * fenceInterval
+	// fenceBurst admits at once the queries that follow a failover, one for each commit
+	// whose context was lost and is not rebuilt. A loop accepts as many proposals.
+	fenceBurst = 4096 * fenceInterval
 	// maxFenceRetryDelay bounds the wait of a refused query.
 	maxFenceRetryDelay = time.Second
 )
