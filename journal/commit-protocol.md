@@ -15,7 +15,8 @@ were who tells the participants, and when an outcome may be deleted.
 | The client tells each participant (chosen) | 2 hops and 1 round | None; servers talk across partitions only when a message is lost |
 
 Only the third was built. Lock hold time decides how busy a read payee can be, and at 600
-nodes it keeps server connections inside the copysets.
+nodes it keeps server connections inside the copysets. The second was added later, only for a
+transaction on two partitions that others wait for; see `locking-contention.md`.
 
 ## Deleting outcomes
 
@@ -38,6 +39,22 @@ The first design fixed the participant list at the first send, so a commit that 
 split had to abort. Instead the parent stays a participant and its prepare record lists the
 children; the home follows the union of the lists. Outcomes stay with the parent, and nothing
 is inherited.
+
+## A participant that does not exist
+
+A raw `Commit` that named an absent partition stayed prepared for ever, since the home needs an
+answer from each participant. The options were compared by counterexample:
+
+| Option | Result |
+|---|---|
+| Abort a prepared transaction if the directory lacks a participant | Unsafe: the directory may be stale, and the commit acknowledged |
+| Ask the metadata partition for the last allocated ID | A failed split leaves an ID without a partition, and commits would depend on that group |
+| Refuse at once before the prepare | Safe, but aborts payments after every split |
+| Wait for the route before the prepare, and abort durably after 2 s (chosen) | Safe, since an unprepared participant may always refuse |
+
+The cost is that a commit which names a new child waits for gossip, with the locks that it has. In
+`TestBackgroundCostIsFlat`, a split is known on 24 nodes after 0.08 s and on 200 after 0.12 s. The
+home also refuses a `Finish` that lists an unknown partition, which would have blocked its purges.
 
 ## Failures found later
 

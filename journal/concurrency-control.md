@@ -49,7 +49,8 @@ the apply, so no scan needs an overlay. On three 2-core machines 2 ms apart, wit
 | After | 12.1, 12.1, 12.3 | 37, 36, 38 | 75, 69, 77 |
 
 Releasing a single-partition commit's locks at proposal would return values that are not yet
-durable, and was not built.
+durable, and was not built. `locking-contention.md` shortens the hold time further, and
+changes when an older waiter wounds.
 
 ## Versions
 
