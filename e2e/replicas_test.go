@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -56,6 +57,11 @@ func TestSmallClusterGrowsToThreeReplicas(t *testing.T) {
 				c.addNode()
 			}
 			c.waitForReplicas()
+			if founderCount == 1 {
+				arguments := c.Nodes[0].Arguments
+				index := slices.Index(arguments, "--initial-nodes")
+				arguments[index], arguments[index+1] = "--join", c.Nodes[1].Address
+			}
 			c.wipeNode(1)
 			c.requireSuccess(c.Restart(1))
 			c.waitForReplicas()

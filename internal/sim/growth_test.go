@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/placement"
 )
 
@@ -73,14 +74,46 @@ func TestFormerSoleVoterDiscardsReplicaThatDivergedInIsolation(t *testing.T) {
 	runGrowthScript(t, 1, func(s *script, _ *diskImage) {
 		founder := s.getMachine(1)
 		founder.crashProcess(crashKill)
-		isolation := s.network.addFilter(false, func(p *packet) bool { return p.involvesEndpoint(founder.id) })
+		s.waitForVoterCount(1, 2)
+		isolation := s.network.addFilter(false, func(p *packet) bool { return p.involvesEndpoint(founder.id) && max(p.from, p.to) < firstHostID })
 		founder.image = newDiskImage()
 		founder.startProcess()
-		s.sleepFor(2 * time.Second)
-		s.require(founder.process.node.GetLeaderCount() > 0, "the isolated node leads nothing, expected it to found a cluster")
+		isolated := s.control.connectClient(client.Config{Endpoints: []string{founder.config.Node.Address}})
+		// Its log reaches the terms and indexes at which the other replicas' logs begin.
+		for range 10 {
+			s.requireSuccess("write to the isolated node", isolated.Put(s.newContext(), []byte("b"), []byte("diverged")))
+		}
+
+		// The leader's appends arrive before any newer descriptor.
+		gossip := s.network.addFilter(false, func(p *packet) bool {
+			message, _ := p.message.(*api.PeerMessage)
+			return len(message.GetDirectoryUpdate().GetPartitions()) > 0
+		})
 		s.network.removeFilter(isolation)
+		s.sleepFor(3 * time.Second)
+		s.network.removeFilter(gossip)
 		s.waitUntilHealthy()
 		s.transferLeader(1, 1)
 		s.requireValue(s.store, firstKey, "new")
+		s.requireValue(s.store, []byte("b"), "")
+	})
+}
+
+func TestSoleVoterWaitsForItsLearnerAfterRestart(t *testing.T) {
+	config := newScriptConfig()
+	config.nodeCount = 1
+	runScript(t, config, func(s *script) {
+		founder, learner := s.getMachine(1), s.joinNode()
+		learner.crashProcess(crashKill)
+		_, err := s.admin.MoveReplica(s.newContext(), 1, founder.id, learner.id)
+		s.requireSuccess("move", err)
+		founder.crashProcess(crashKill)
+		founder.startProcess()
+		s.sleepFor(10 * time.Second)
+		statuses, err := s.getPartitionStatuses(founder.id)
+		s.requireSuccess("get the status", err)
+		s.require(statuses[1].getLeader() == nil, "partition 1 has a leader, expected it to wait:%s", statuses[1])
+		learner.startProcess()
+		s.putValue(firstKey, "resumed")
 	})
 }

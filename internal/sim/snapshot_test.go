@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 )
@@ -102,6 +104,26 @@ func TestLearnerIsPromotedAfterOneSnapshotDespiteSwitches(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLostAcknowledgementCausesNoSecondSnapshot(t *testing.T) {
+	runScript(t, newSlowCopyConfig(), func(s *script) {
+		s.startWipedLearner()
+		transfers, isLost := s.recordTransfers(), false
+		s.waitForChunk(transfers)
+		s.putValue(firstKey, "follows the snapshot")
+		s.network.addFilter(false, func(p *packet) bool {
+			message, _ := p.message.(*api.PeerMessage)
+			response := decodeRaftMessage(p.message)
+			if isLost || p.from != 3 || message.GetPartitionId() != 1 || response.GetType() != raftpb.MsgAppResp || response.GetReject() {
+				return false
+			}
+			isLost = true
+			return true
+		})
+		s.waitForVoterCount(1, 3)
+		s.require(isLost && len(transfers) == 1, "%d snapshots were started, expected 1; acknowledgement lost: %t", len(transfers), isLost)
+	})
 }
 
 func TestSnapshotRestartsSoonAfterItsDeposedSenderFails(t *testing.T) {
