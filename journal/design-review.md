@@ -60,7 +60,7 @@ Most defects lay between two features that each had tests.
 | `cert --lifetime 0` meant the default, and `partition move --from 0` added a replica | Refused |
 | A backup's split keys had mode 0644, where the manual says 0600 | 0600 |
 | No history check covered the gateway | See [gateway.md](gateway.md#history-checks) |
-| An unused method, a field of pings that nothing read, two stale comments, and two files whose names differed by an abbreviation | Removed, corrected and renamed |
+| An unused method, a field of pings that nothing read, two stale comments, and two files whose names differed by an abbreviation | Removed, no longer sent, corrected and renamed |
 
 The 60 largest pairs of repeated lines were generated code, imports, field lists, similar test
 cases, and the gateway's `.proto` file, which has no imports on purpose.

@@ -55,6 +55,8 @@ A query for an unknown transaction logs a refusal. A limit of 64 such entries in
 4,096 clients repeated their refused queries every 50 ms. Payments at half the capacity were shed.
 
 A loop now admits 1,000/s with a burst of 512, and spreads the retries at the same rate, over at most 1 s.
+The burst was later raised to 4,096, because a failover without a rebuild lost 3,000 commits that each needed a refusal.
+The flood below was not measured again with it.
 
 | | Queries/s | Payments shed in the phase | Payment p50 ms |
 |---|--:|--:|--:|
@@ -80,4 +82,4 @@ One paced run on 4 cores shed 444, and three of the later runs below shed some. 
 - 512 clients that pay between the same 2 accounts commit only 13 payments/s, and some time out. Each holds its payer
   and credits the other account, so most pairs deadlock, and a deadlock lasts 25–100 ms.
   Locking a statement's keys in key order changed neither that nor the throughput with 20,000 accounts (20,100–21,000/s
-  against 19,700–20,700/s), and was dropped.
+  against 19,700–20,700/s), and was dropped. A later change reached 417–542 payments/s; see `locking-contention.md`.
