@@ -68,3 +68,17 @@ func (s *Set) reserveBulk(byteCount int, now time.Duration) (delay time.Duration
 	s.bulkTime = max(s.bulkTime, now-bulkBurst) + time.Duration(byteCount)*time.Second/time.Duration(s.Settings.BulkBytesPerSecond)
 	return 0
 }
+
+// ScheduleBulk implements txn.Replica.
+func (l *leader) ScheduleBulk(byteCount int, ready func()) {
+	session := l.session
+	l.host.scheduleBulk(bulkJob{
+		byteCount: byteCount,
+		isBlocked: func() bool { return l.session == session && l.hasLaggingFollower() },
+		run: func() {
+			if l.session == session {
+				ready()
+			}
+		},
+	})
+}

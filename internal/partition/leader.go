@@ -260,20 +260,6 @@ func (l *leader) handleConfirmation(encodedRound []byte) {
 	}
 }
 
-// ScheduleBulk implements txn.Replica.
-func (l *leader) ScheduleBulk(byteCount int, ready func()) {
-	session := l.session
-	l.host.scheduleBulk(bulkJob{
-		byteCount: byteCount,
-		isBlocked: func() bool { return l.session == session && l.hasLaggingFollower() },
-		run: func() {
-			if l.session == session {
-				ready()
-			}
-		},
-	})
-}
-
 // CallPartition implements txn.Replica. Calls are rare, so one goes to all voters
 // instead of tracking the other partition's leader.
 func (l *leader) CallPartition(partitionID uint64, request *api.Request, answered func(*api.Response)) {
