@@ -367,9 +367,8 @@ type Ping struct {
 	EchoIncarnation uint64 `protobuf:"fixed64,3,opt,name=echo_incarnation,json=echoIncarnation,proto3" json:"echo_incarnation,omitempty"`
 	EchoTime        int64  `protobuf:"varint,4,opt,name=echo_time,json=echoTime,proto3" json:"echo_time,omitempty"`
 	// The sender's disk or an event loop makes no progress.
-	Stalled     bool   `protobuf:"varint,5,opt,name=stalled,proto3" json:"stalled,omitempty"`
-	Draining    bool   `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
-	LeaderCount uint32 `protobuf:"varint,7,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
+	Stalled  bool `protobuf:"varint,5,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Draining bool `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
 	// The sender monitors the receiver, which must send pings in return.
 	Monitoring bool `protobuf:"varint,8,opt,name=monitoring,proto3" json:"monitoring,omitempty"`
 	// The sender's count of directory changes, and a hash of the content.
@@ -449,13 +448,6 @@ func (x *Ping) GetDraining() bool {
 		return x.Draining
 	}
 	return false
-}
-
-func (x *Ping) GetLeaderCount() uint32 {
-	if x != nil {
-		return x.LeaderCount
-	}
-	return 0
 }
 
 func (x *Ping) GetMonitoring() bool {
@@ -1129,21 +1121,20 @@ const file_peer_proto_rawDesc = "" +
 	"\vRaftMessage\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\fR\amessage\x12%\n" +
 	"\x0eprogress_index\x18\x02 \x01(\x04R\rprogressIndex\x12-\n" +
-	"\aentries\x18\x03 \x03(\v2\x13.handoffdb.LogEntryR\aentries\"\xde\x02\n" +
+	"\aentries\x18\x03 \x03(\v2\x13.handoffdb.LogEntryR\aentries\"\xc1\x02\n" +
 	"\x04Ping\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12)\n" +
 	"\x10echo_incarnation\x18\x03 \x01(\x06R\x0fechoIncarnation\x12\x1b\n" +
 	"\techo_time\x18\x04 \x01(\x03R\bechoTime\x12\x18\n" +
 	"\astalled\x18\x05 \x01(\bR\astalled\x12\x1a\n" +
-	"\bdraining\x18\x06 \x01(\bR\bdraining\x12!\n" +
-	"\fleader_count\x18\a \x01(\rR\vleaderCount\x12\x1e\n" +
+	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x1e\n" +
 	"\n" +
 	"monitoring\x18\b \x01(\bR\n" +
 	"monitoring\x12+\n" +
 	"\x11directory_version\x18\t \x01(\x04R\x10directoryVersion\x12)\n" +
 	"\x10directory_digest\x18\n" +
-	" \x01(\x06R\x0fdirectoryDigest\")\n" +
+	" \x01(\x06R\x0fdirectoryDigestJ\x04\b\a\x10\b\")\n" +
 	"\rDirectoryPull\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"\xdd\x01\n" +
 	"\x0fDirectoryUpdate\x12 \n" +

@@ -473,11 +473,6 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.LeaderCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderCount))
-		i--
-		dAtA[i] = 0x38
-	}
 	if m.Draining {
 		i--
 		if m.Draining {
@@ -1324,9 +1319,6 @@ func (m *Ping) SizeVT() (n int) {
 	}
 	if m.Draining {
 		n += 2
-	}
-	if m.LeaderCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderCount))
 	}
 	if m.Monitoring {
 		n += 2
@@ -2420,25 +2412,6 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Draining = bool(v != 0)
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LeaderCount", wireType)
-			}
-			m.LeaderCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LeaderCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Monitoring", wireType)
@@ -4573,25 +4546,6 @@ func (m *Ping) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Draining = bool(v != 0)
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LeaderCount", wireType)
-			}
-			m.LeaderCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LeaderCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Monitoring", wireType)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -56,12 +57,17 @@ func TestSmallClusterGrowsToThreeReplicas(t *testing.T) {
 			for len(c.Nodes) < 3 {
 				c.addNode()
 			}
-			c.waitForReplicas()
 			if founderCount == 1 {
+				c.waitUntil("node list asks for --join", func() bool {
+					return strings.Contains(runJSONCommand[struct{ Nodes []struct{ Detail string } }](c.testCluster, "node", "list").Nodes[0].Detail, "--join")
+				})
 				arguments := c.Nodes[0].Arguments
 				index := slices.Index(arguments, "--initial-nodes")
-				arguments[index], arguments[index+1] = "--join", c.Nodes[1].Address
+				arguments[index], arguments[index+1] = "--join", c.Nodes[1].Address+","+c.Nodes[2].Address
+				c.requireSuccess(c.Kill(1))
+				c.requireSuccess(c.Restart(1))
 			}
+			c.waitForReplicas()
 			c.wipeNode(1)
 			c.requireSuccess(c.Restart(1))
 			c.waitForReplicas()

@@ -72,12 +72,19 @@ splitting down to single rows, a partition below half of its estimate is not spl
 ## Growing from one or two nodes
 
 Adding a replica is a move without a source. A sole voter gets none until three nodes are
-available: two voters stop when either fails, and a one-node cluster could no longer move to
-another machine by a join and a decommission. `recovery.md` covers the founder's old disk.
+available, because two voters stop when either fails. `recovery.md` covers the founder's old disk.
 
-Two fifths of the placement seeds now start with one or two nodes. They found an older stall: a
-sole voter's move never ended if its destination was decommissioned, since a drained node takes no
-leader. The controller reverses such a move.
+Two fifths of the placement seeds now start with one or two nodes. They found three stalls, all in
+moves of partitions with fewer than three replicas, which had always been allowed:
+
+- A sole voter's move never ended if its destination was decommissioned, since a drained node
+  cannot lead.
+- The last of two voters restarted before it had logged the commit of the other's removal, and
+  waited for a vote from the deleted replica (1 of 2,500 seeds).
+- A move made a removed node with a wiped disk one of two voters (1 of 2,500).
+
+Such a partition now moves no voter. A one-node cluster thus cannot change machines by a join and a
+decommission, and only a founder is ever a sole voter.
 
 ## Idle cost
 

@@ -52,10 +52,13 @@ descriptor, and find no voter to ask. No protocol can tell that from a first sta
 per founding would make the others refuse that node, but clients would still reach it, and a
 restored copy would pass. It was not built.
 
-Instead a sole voter asks its learners, and waits 0.6 s for a ping, or 3 s for gossip once it has
-one. If a newer descriptor arrives later, it discards its replica. Until then it ignores other
-leaders, whose log could match its own in term and index but not in content. Answers given in
-isolation remain wrong, so the guide changes the founder's command to `--join`.
+The first version (`db5fca2`) let a sole voter wait 0.6 s for a ping, or 3 s for gossip, and
+discard its replica if a newer descriptor arrived later. A founder that was cut off for longer
+acknowledged commits and then lost them, in a partition with three replicas. No timeout can fix that.
+
+Only the command line outlasts a disk. A sole voter therefore adds a replica only on a node in its
+`--join`, and its recovery asks all of those nodes, without a timeout. The price is one restart of
+the founder. A one-node cluster without `--join` starts at once, as before.
 
 ## Snapshots across leader changes
 

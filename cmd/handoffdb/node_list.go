@@ -111,7 +111,7 @@ func (s *nodeSummary) addReplicas(replicas []*api.ReplicaStatus) {
 				s.RecoveringCount++
 			}
 		}
-		if isRecovering && !slices.Contains(reasons, replica.Detail) {
+		if replica.Detail != "" && !slices.Contains(reasons, replica.Detail) {
 			reasons, details = append(reasons, replica.Detail), append(details, name+": "+replica.Detail)
 		}
 	}

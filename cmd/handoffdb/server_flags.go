@@ -50,7 +50,7 @@ func (f *serverFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.zone, "zone", "", "failure domain of this node (default: its entry in --initial-nodes)")
 	flags.StringSliceVar(&f.initialNodes, "initial-nodes", nil, "founding nodes, as comma-separated `ID=HOST:PORT[@ZONE]` (default: only this node)")
 	flags.StringVar(&f.initialNodesPath, "initial-nodes-file", "", "`file` with one entry of --initial-nodes per line")
-	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "comma-separated `addresses` of nodes of a running cluster, which this node joins if it has no data")
+	flags.StringSliceVar(&config.Node.JoinAddresses, "join", nil, "comma-separated `addresses` of nodes of a running cluster, which this node joins if it has no data, and consults if it is a sole founder")
 	f.splits.register(command)
 	flags.StringVar(&config.HTTPAddress, "http-address", "", "`address` of the console, metrics and health checks (default: none)")
 	flags.StringVar(&config.GatewayAddress, "gateway-address", "", "`address` of the gRPC gateway (default: none)")
@@ -141,7 +141,7 @@ func (f *serverFlags) checkValues() error {
 	case config.Node.MaxFormatVersion < node.MinFormatVersion || config.Node.MaxFormatVersion > node.MaxFormatVersion:
 		return fmt.Errorf("--max-format-version is %d, but this build supports %d to %d", config.Node.MaxFormatVersion, node.MinFormatVersion, node.MaxFormatVersion)
 	}
-	for _, address := range f.config.JoinAddresses {
+	for _, address := range f.config.Node.JoinAddresses {
 		if err := checkAddress(address); err != nil {
 			return fmt.Errorf("--join: %w", err)
 		}

@@ -37,6 +37,9 @@ type Config struct {
 	// IsJoining makes InitialNodes the current members of a running cluster, which
 	// has registered this node. The node starts without replicas.
 	IsJoining bool
+	// JoinAddresses are nodes of a running cluster. A node without data joins them, and
+	// a partition's only voter asks them whether its disk is current.
+	JoinAddresses []string
 	// SharedDirectory, if set, holds entries that the engine need not store. It lets
 	// the nodes of a large simulation share the memory of their directories.
 	SharedDirectory *directory.Directory
@@ -96,7 +99,7 @@ func New(config Config, environment env.Environment) (*Node, error) {
 	environment.Network = gatedNetwork{n.Network, n}
 	n.replicas, err = partition.NewSet(partition.Config{
 		Environment: environment, NodeID: n.id, LoopCount: config.LoopCount, Settings: config.Settings,
-		Directory: n.directory, Metrics: n.metrics,
+		Directory: n.directory, Metrics: n.metrics, JoinAddresses: config.JoinAddresses,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("load the replicas of node %d: %w", n.id, err)

@@ -140,9 +140,6 @@ func (r *replica) campaign() {
 // checkCandidate reports whether Raft may see a request for a vote or pre-vote.
 func (r *replica) checkCandidate(request *pb.Message) bool {
 	h, candidateID := r.host, request.GetFrom()
-	if r.isSoleVoter() {
-		return false
-	}
 	if newest := r.getRoute().Partition; !newest.HasReplica(candidateID) {
 		r.send(candidateID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_Partition{Partition: newest}})
 	}
@@ -169,9 +166,6 @@ func (r *replica) checkCandidate(request *pb.Message) bool {
 // shouldIgnoreLeader reports whether to drop a leader's append or heartbeat.
 func (r *replica) shouldIgnoreLeader(message *pb.Message) bool {
 	h := r.host
-	if r.isSoleVoter() {
-		return true
-	}
 	// Appends from a leader with a stalled disk would end every pre-vote early.
 	if r.role == raft.StatePreCandidate && message.GetTerm() == r.log.term && !h.view[message.GetFrom()].IsHealthy() {
 		return h.Loop.Now()-r.election.campaignTime < rankDelay

@@ -155,6 +155,8 @@ func (l *leader) handleMoveReplica(c *call, move *api.MoveReplica) {
 		refuseCall(c, "partition %d already has %d replicas", l.id, len(partition.ListReplicas()))
 	case from != 0 && !partition.HasReplica(from):
 		refuseCall(c, "node %d has no replica of partition %d", from, l.id)
+	case partition.HasVoter(from) && len(slices.DeleteFunc(partition.ListReplicas(), func(id uint64) bool { return id == partition.Leaving })) < api.ReplicaCount:
+		refuseCall(c, "partition %d moves a voter only once it has %d replicas; add nodes first", l.id, api.ReplicaCount)
 	case !l.canChangeMembership():
 		refuseCall(c, "partition %d is changing its leader, range or replicas", l.id)
 	case partition.Leaving == to:
@@ -166,6 +168,8 @@ func (l *leader) handleMoveReplica(c *call, move *api.MoveReplica) {
 		refuseCall(c, "node %d already has a replica of partition %d", to, l.id)
 	case l.host.set.Directory.GetNode(to) == nil:
 		refuseCall(c, "node %d is not a member of the cluster", to)
+	case !l.canAddReplica(to):
+		refuseCall(c, "node %d is the only voter of partition %d: restart it with a --join that lists %s", l.host.set.NodeID, l.id, l.host.set.Directory.GetNode(to).GetAddress())
 	default:
 		l.proposeMembership(pb.ConfChangeAddLearnerNode, to, from, c)
 	}

@@ -1,9 +1,9 @@
 package partition
 
 import (
+	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -31,7 +31,6 @@ type recovery struct {
 	// lastIndex bounds the entries that an earlier run could have applied.
 	lastIndex uint64
 	tickCount int
-	startTime time.Duration
 }
 
 // handleMessageWithoutReplica answers probes, and creates an empty replica when
@@ -55,7 +54,7 @@ func (r *replica) startRecovery() {
 	if r.checkDirectory(); r.isRemoved {
 		return
 	}
-	r.recovery.replies, r.recovery.startTime = make(map[uint64]*api.RecoveryReply), r.host.Loop.Now()
+	r.recovery.replies = make(map[uint64]*api.RecoveryReply)
 	r.recovery.newest, r.recovery.pending = r.descriptor, r.listPendingDescriptors()
 	if r.host.set.Settings.TrustDisk && r.state != nil {
 		r.finishRecovery()
@@ -76,11 +75,8 @@ func (r *replica) listPendingDescriptors() (pending []*api.Descriptor) {
 }
 
 func (r *replica) listUnansweredVoters() []uint64 {
-	voters := slices.Clone(r.recovery.newest.GetVoters())
-	// A sole voter's learners are the only replicas that know of their promotion.
-	if len(voters) == 1 {
-		voters = append(voters, r.recovery.newest.Learners...)
-	}
+	witnessIDs, _ := r.listWitnesses()
+	voters := slices.Concat(r.recovery.newest.GetVoters(), witnessIDs)
 	for _, pending := range r.recovery.pending {
 		if pending.Generation > r.recovery.newest.Generation {
 			voters = append(voters, pending.Voters...)
@@ -92,6 +88,13 @@ func (r *replica) listUnansweredVoters() []uint64 {
 	})
 }
 
+func (r *replica) describeRecovery() string {
+	if _, unknownAddresses := r.listWitnesses(); len(unknownAddresses) > 0 {
+		return fmt.Sprintf("waiting for nodes that advertise the --join addresses %v to confirm that the disk is current", unknownAddresses)
+	}
+	return fmt.Sprintf("waiting for nodes %v to confirm that the disk is current", r.listUnansweredVoters())
+}
+
 func (r *replica) sendRecoveryProbes() {
 	if r.recovery.replies == nil {
 		return
@@ -100,7 +103,7 @@ func (r *replica) sendRecoveryProbes() {
 		r.recovery.newest = known
 	}
 	unanswered := r.listUnansweredVoters()
-	if len(unanswered) == 0 && !r.isAwaitingGossip() {
+	if _, unknownAddresses := r.listWitnesses(); len(unanswered) == 0 && len(unknownAddresses) == 0 {
 		r.finishRecovery()
 	}
 	for _, id := range unanswered {

@@ -144,11 +144,12 @@ func (r *replica) getStatus() *api.ReplicaStatus {
 	status := &api.ReplicaStatus{Route: r.getRoute(), AppliedIndex: r.getAppliedIndex(), CommitCount: r.commitCount}
 	switch {
 	case r.raft == nil:
-		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, fmt.Sprintf("waiting for nodes %v to confirm that the disk is current", r.listUnansweredVoters())
+		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, r.describeRecovery()
 	case r.state == nil || r.isBelowFloor(r.log.getLastPosition()):
 		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, "catching up with the log"
 	case r.leader != nil && r.leader.isServing() && status.Route.LeaderId != 0:
 		status.State, status.OpenTransactions = api.ReplicaState_REPLICA_STATE_LEADER, uint64(r.leader.manager.GetOpenCount())
+		status.Detail = r.describeBlockedGrowth()
 		status.Takeover = &api.Takeover{AgeUs: (r.host.Loop.Now() - r.leader.takeoverTime).Microseconds(), IsFailover: r.leader.isFailover}
 	case r.leader != nil && r.leader.change != nil:
 		status.State = api.ReplicaState_REPLICA_STATE_SWITCHING
@@ -241,11 +242,10 @@ func (r *replica) updateCounted() {
 	}
 }
 
-// removeIfExcluded deletes the replica if a newer committed descriptor omits it, or
-// shows that it has diverged.
+// removeIfExcluded deletes the replica if a newer committed descriptor omits it.
 func (r *replica) removeIfExcluded(successor *api.Descriptor) {
 	h := r.host
-	if r.isRemoved || successor.Generation < r.descriptor.Generation || successor.HasReplica(h.set.NodeID) && !r.hasDiverged(successor) {
+	if r.isRemoved || successor.Generation < r.descriptor.Generation || successor.HasReplica(h.set.NodeID) {
 		return
 	}
 	if r.incoming != nil && r.incoming.isInstalling {

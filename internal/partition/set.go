@@ -31,8 +31,10 @@ type Config struct {
 	NodeID    uint64
 	LoopCount int
 	Settings  Settings
-	Directory *directory.Directory
-	Metrics   *metrics.Counters
+	// JoinAddresses are the witnesses of a sole voter.
+	JoinAddresses []string
+	Directory     *directory.Directory
+	Metrics       *metrics.Counters
 }
 
 // Set is all replicas of a node.

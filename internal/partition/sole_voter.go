@@ -1,44 +1,50 @@
 package partition
 
 import (
+	"fmt"
 	"slices"
-	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 )
 
-// A partition's only voter has no other voter to ask after a restart. Its disk may
-// nevertheless be empty or old, and the partition may have gained voters since. It
-// therefore gives the other nodes time to show it a newer descriptor, and discards
-// its replica if one arrives after that.
-const (
-	// contactTimeout covers the pings that a dead node receives every 300 ms.
-	contactTimeout = 600 * time.Millisecond
-	// gossipTimeout replaces it once another node has made contact. It covers that
-	// node's introduction, and a pull of its directory.
-	gossipTimeout = 3 * time.Second
-)
+// The only founder of a cluster has no other voter to ask after a restart, and an
+// empty or old disk does not show that its partitions have gained voters since. Only
+// its command line can. The nodes at its join addresses are therefore witnesses: it
+// asks them in place of voters, and it adds a replica only on one of them.
+//
+// Invariant: a partition's second voter is a witness, so recovery cannot miss it.
+// No other node becomes a sole voter, since a move needs api.ReplicaCount replicas.
 
-// isAwaitingGossip reports whether recovery, which has no voter to ask, must continue.
-func (r *replica) isAwaitingGossip() bool {
-	timeout := contactTimeout
-	if len(r.host.view) > 1 {
-		timeout = gossipTimeout
-	}
-	return len(r.recovery.replies) == 0 && r.host.Loop.Now()-r.recovery.startTime < timeout
+func (r *replica) isSoleVoterOf(partition *api.Descriptor) bool {
+	return slices.Equal(partition.GetVoters(), []uint64{r.host.set.NodeID})
 }
 
-// isSoleVoter reports whether no other replica can have led or extended the log,
-// unless this replica's disk was old.
-func (r *replica) isSoleVoter() bool {
-	isSole := func(partition *api.Descriptor) bool {
-		return slices.Equal(partition.Voters, []uint64{r.host.set.NodeID})
+// listWitnesses returns the nodes that recovery must ask beside the voters, and the
+// join addresses that the directory does not have yet.
+func (r *replica) listWitnesses() (nodeIDs []uint64, unknownAddresses []string) {
+	if !r.isSoleVoterOf(r.recovery.newest) {
+		return nil, nil
 	}
-	return r.raft != nil && r.state != nil && isSole(r.descriptor) && len(r.recovery.replies) == 0 && len(r.listPendingDescriptors()) == 0
+	nodes := r.host.set.Directory.ListNodes()
+	for _, address := range r.host.set.JoinAddresses {
+		if index := slices.IndexFunc(nodes, func(node *api.NodeInfo) bool { return node.Address == address }); index >= 0 {
+			nodeIDs = append(nodeIDs, nodes[index].Id)
+		} else {
+			unknownAddresses = append(unknownAddresses, address)
+		}
+	}
+	return nodeIDs, unknownAddresses
 }
 
-// hasDiverged reports whether successor proves that this replica has served from an
-// old disk. Its log may then differ from the partition's at equal terms and indexes.
-func (r *replica) hasDiverged(successor *api.Descriptor) bool {
-	return successor.Generation > r.descriptor.Generation && len(successor.Voters) > 1 && r.isSoleVoter()
+// canAddReplica reports whether a later recovery would learn of a replica on nodeID.
+func (l *leader) canAddReplica(nodeID uint64) bool {
+	return !l.isSoleVoterOf(l.descriptor) || slices.Contains(l.host.set.JoinAddresses, l.host.set.Directory.GetNode(nodeID).GetAddress())
+}
+
+// describeBlockedGrowth tells the operator how to let the partition grow, or returns "".
+func (r *replica) describeBlockedGrowth() string {
+	if !r.isSoleVoterOf(r.descriptor) || len(r.host.set.JoinAddresses) > 0 || len(r.host.set.Directory.ListNodes()) < api.ReplicaCount {
+		return ""
+	}
+	return fmt.Sprintf("to add replicas, restart node %d with --join and the addresses of all other nodes", r.host.set.NodeID)
 }

@@ -97,7 +97,7 @@ func (c *controller) runRound(ctx context.Context) error {
 	planned := Plan(state, c.Settings)
 	c.nodeCount, c.quietMembership = len(observed.nodes), nil
 	if len(planned) == 0 && state.isQuiet() {
-		c.quietMembership, c.quietDeadline = membership, observed.time+quietIntervalCount*c.Settings.Interval
+		c.pauseObservations(observed)
 	}
 	var drains, others []Action
 	for _, action := range c.tracker.selectDue(planned, state, observed.time) {
@@ -113,6 +113,10 @@ func (c *controller) runRound(ctx context.Context) error {
 	return c.announceRemovals(ctx, observed)
 }
 
+func (c *controller) pauseObservations(observed observation) {
+	c.quietMembership, c.quietDeadline = observed.membership, observed.time+quietIntervalCount*c.Settings.Interval
+}
+
 // executeActions only logs a failure, since the next round plans anew.
 func (c *controller) executeActions(ctx context.Context, actions []Action, observed observation) {
 	errs := runTasks(ctx, actionTimeout, actions, func(ctx context.Context, index int) error {
@@ -126,6 +130,10 @@ func (c *controller) executeActions(ctx context.Context, actions []Action, obser
 		c.Logger.Warn("placement action failed", "action", action, "error", errs[index])
 		if action.Kind == ActionSplit {
 			c.tracker.splitFailureTimes[action.PartitionID] = observed.time
+		}
+		// A sole founder refuses until the operator restarts it.
+		if action.Kind == ActionAddReplica {
+			c.pauseObservations(observed)
 		}
 	}
 }

@@ -186,11 +186,6 @@ func TestPlanSingleCause(t *testing.T) {
 			startMove(m)
 			m.killNode(4)
 		}, []Action{{Kind: ActionMoveReplica, PartitionID: 1, FromID: 4, ToID: 1}}},
-		{"decommissioning destination of a sole voter's move", func(m *model) {
-			startMove(m)
-			m.getPartition(1).Voters, m.getPartition(1).LeaderID = []uint64{1}, 1
-			m.getNode(4).State, m.getNode(4).IsDraining = decommissioning, true
-		}, []Action{{Kind: ActionMoveReplica, PartitionID: 1, FromID: 4, ToID: 1}}},
 		{"dead node while its replacement is busy", func(m *model) {
 			m.addNode("")
 			m.killNode(1)

@@ -105,7 +105,7 @@ func (p *partition) startCopy(others []*node, to *node) {
 // for enough nodes for all of them, since two voters stop when either fails.
 func (p *planner) planGrowth() {
 	for _, part := range p.partitions {
-		if len(part.replicas) >= api.ReplicaCount || !part.isSettled() || !p.canSend(part) {
+		if !part.isGrowing() || !part.isSettled() || !p.canSend(part) {
 			continue
 		}
 		spares := slices.DeleteFunc(slices.Clone(p.eligible), func(n *node) bool { return part.HasReplica(n.ID) })
@@ -128,14 +128,9 @@ func (p *planner) planEvacuations() {
 	}
 	for _, part := range p.partitions {
 		index := slices.IndexFunc(part.replicas, func(n *node) bool { return !n.isActive() })
-		if index < 0 || part.hasAction {
-			continue
-		}
-		if from := part.replicas[index]; part.leaving == nil {
+		if index >= 0 && !part.hasAction && part.leaving == nil {
+			from := part.replicas[index]
 			p.planMove(part, from, countZoneConflicts(from, part.replicas), false)
-		} else if len(part.replicas) == 1 && part.leaving.isEligible() {
-			// A drained node cannot take over from the only other voter, so the move is reversed.
-			p.addMove(part, from, part.leaving, false)
 		}
 	}
 }
@@ -154,7 +149,7 @@ func (p *planner) planReplacement(part *partition, lost *node) {
 // planMove moves the replica on from if the best destination has at most
 // maxConflictCount other replicas in its zone, and is not busy.
 func (p *planner) planMove(part *partition, from *node, maxConflictCount int, isBalancing bool) {
-	if !p.canSend(part) {
+	if !p.canSend(part) || part.isGrowing() && part.HasVoter(from.ID) {
 		return
 	}
 	others := listOthers(part.replicas, from)
@@ -183,7 +178,12 @@ func (p *planner) planZoneRepairs() {
 	}
 }
 
-func (p *partition) canMoveReplica(from *node) bool { return !p.IsPinned || from != p.leader }
+// isGrowing reports whether the partition has too few replicas to move a voter.
+func (p *partition) isGrowing() bool { return len(p.replicas) < api.ReplicaCount }
+
+func (p *partition) canMoveReplica(from *node) bool {
+	return !p.isGrowing() && (!p.IsPinned || from != p.leader)
+}
 
 // copysetKey holds the voters of a settled partition.
 type copysetKey [api.ReplicaCount]uint64
@@ -295,6 +295,9 @@ func checkDecommission(state State, nodeID uint64) error {
 	for _, part := range p.partitions {
 		if !slices.ContainsFunc(part.replicas, func(n *node) bool { return n.ID == nodeID }) {
 			continue
+		}
+		if part.isGrowing() && part.HasVoter(nodeID) {
+			return fmt.Errorf("%s has fewer than %d replicas, so none can move; add nodes first", part.formatName(), api.ReplicaCount)
 		}
 		replicas := part.replicas
 		for _, from := range part.replicas {

@@ -40,7 +40,7 @@ func (s *Server) establishMembership(store engine.Engine) (foundingDigest string
 	case isInitialized:
 		return s.directory.LoadFoundingDigest()
 	}
-	if len(s.config.JoinAddresses) == 0 {
+	if len(s.config.Node.JoinAddresses) == 0 {
 		foundingDigest = node.ComputeFoundingDigest(s.config.Node.InitialNodes, s.config.Node.SplitKeys)
 	} else if foundingDigest, err = s.joinCluster(); err != nil {
 		return "", fmt.Errorf("join: %w", err)
@@ -71,7 +71,7 @@ func (s *Server) joinCluster() (foundingDigest string, err error) {
 // answers, and the founding digest of those nodes.
 func (s *Server) probeJoinAddresses(ctx context.Context) (endpoints []string, foundingDigest string, err error) {
 	var failures []error
-	for _, address := range s.config.JoinAddresses {
+	for _, address := range s.config.Node.JoinAddresses {
 		dialContext, cancel := context.WithTimeout(ctx, joinDialTimeout)
 		conn, err := transport.Dial(dialContext, address, transport.DialOptions{TLS: s.getTLSConfig(), ClusterID: s.config.ClusterID})
 		cancel()

@@ -227,7 +227,10 @@ func TestControllerUsesReloadedCertificate(t *testing.T) {
 	reloaded, err := localcluster.Load(cluster.Directory)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, reloaded.Stop()) })
-	_, err = reloaded.AddNode(t.Context())
-	require.NoError(t, err)
-	waitForLog(t, cluster, 1, "action.kind=move_replica")
+	for range 2 {
+		_, err = reloaded.AddNode(t.Context())
+		require.NoError(t, err)
+	}
+	// The controller attempts this only after it has reached both new nodes.
+	waitForLog(t, cluster, 1, "action.kind=add_replica")
 }

@@ -32,10 +32,8 @@ import (
 
 // Config describes one server.
 type Config struct {
-	Node      node.Config
-	Placement placement.Settings
-	// JoinAddresses are nodes of a running cluster, which a node without data joins.
-	JoinAddresses []string
+	Node          node.Config
+	Placement     placement.Settings
 	ClusterID     string
 	DataDirectory string
 	ListenAddress string

@@ -241,9 +241,6 @@ func (i *injector) rollBackDisk(target *machine) {
 // other holder is away. So half of the time one node is isolated before the
 // damage, and another one after it.
 func (i *injector) damageDisk(name string, target *machine, image *diskImage) {
-	if i.hasSoleVoters {
-		return
-	}
 	delay := i.drawDuration(0, drawElement(i.scheduler, 2*i.network.latency, 1500*time.Millisecond, 1500*time.Millisecond))
 	others := i.listOtherNodes(target.id)
 	i.random.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
@@ -252,7 +249,7 @@ func (i *injector) damageDisk(name string, target *machine, image *diskImage) {
 		i.cutLinks(others[:1], i.listOtherNodes(others[0]), delay)
 	}
 	i.schedulePending(delay, func() {
-		if i.isDiskDamaged {
+		if i.isDiskDamaged || i.hasSoleVoters {
 			return
 		}
 		i.isDiskDamaged = true

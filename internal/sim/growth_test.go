@@ -2,11 +2,11 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/placement"
 )
 
@@ -24,7 +24,9 @@ func runGrowthScript(t *testing.T, founderCount int, body func(s *script, oldIma
 			s.waitUntilHealthy()
 			s.joinNode().startController(placement.DefaultSettings())
 		}
-		s.replicaCount = api.ReplicaCount
+		if s.replicaCount = api.ReplicaCount; founderCount == 1 {
+			s.restartFounderWithJoin()
+		}
 		s.waitUntilHealthy()
 		s.store, s.admin = s.control.connectClient(s.getClientConfig()), s.control.connectAdmin()
 		s.putValue(firstKey, "new")
@@ -47,73 +49,43 @@ func TestGrownClusterSurvivesLossOfFounder(t *testing.T) {
 
 func TestFormerSoleVoterServesNothingFromOldDisk(t *testing.T) {
 	for _, isWiped := range []bool{true, false} {
-		for _, downtime := range []time.Duration{0, 10 * time.Second} {
-			t.Run(fmt.Sprintf("wiped %t after %v", isWiped, downtime), func(t *testing.T) {
-				runGrowthScript(t, 1, func(s *script, image *diskImage) {
-					if isWiped {
-						image = newDiskImage()
-					}
-					founder := s.getMachine(1)
-					founder.crashProcess(crashPowerLoss)
-					s.sleepFor(downtime)
-					founder.image = image
-					founder.startProcess()
-					s.requireValue(s.store, firstKey, "new")
-					s.waitUntilHealthy()
-					removedCount := founder.process.node.GetMetrics().Snapshot()["replicas_removed"]
-					s.require(removedCount == 0, "node 1 has discarded %d replicas, expected none to diverge", removedCount)
-					s.transferLeader(1, 1)
-					s.requireValue(s.store, firstKey, "new")
-				})
+		t.Run(fmt.Sprint("wiped ", isWiped), func(t *testing.T) {
+			runGrowthScript(t, 1, func(s *script, image *diskImage) {
+				if isWiped {
+					image = newDiskImage()
+				}
+				founder := s.getMachine(1)
+				founder.crashProcess(crashPowerLoss)
+				isolation := s.network.addFilter(false, func(p *packet) bool { return p.involvesEndpoint(founder.id) && max(p.from, p.to) < firstHostID })
+				founder.image = image
+				founder.startProcess()
+				s.sleepFor(30 * time.Second)
+				leaderCount := founder.process.node.GetLeaderCount()
+				s.require(leaderCount == 0, "the isolated founder leads %d partitions, expected 0", leaderCount)
+				s.network.removeFilter(isolation)
+				s.waitUntilHealthy()
+				s.transferLeader(1, 1)
+				s.requireValue(s.store, firstKey, "new")
 			})
-		}
+		})
 	}
 }
 
-func TestFormerSoleVoterDiscardsReplicaThatDivergedInIsolation(t *testing.T) {
-	runGrowthScript(t, 1, func(s *script, _ *diskImage) {
-		founder := s.getMachine(1)
-		founder.crashProcess(crashKill)
-		s.waitForVoterCount(1, 2)
-		isolation := s.network.addFilter(false, func(p *packet) bool { return p.involvesEndpoint(founder.id) && max(p.from, p.to) < firstHostID })
-		founder.image = newDiskImage()
-		founder.startProcess()
-		isolated := s.control.connectClient(client.Config{Endpoints: []string{founder.config.Node.Address}})
-		// Its log reaches the terms and indexes at which the other replicas' logs begin.
-		for range 10 {
-			s.requireSuccess("write to the isolated node", isolated.Put(s.newContext(), []byte("b"), []byte("diverged")))
-		}
-
-		// The leader's appends arrive before any newer descriptor.
-		gossip := s.network.addFilter(false, func(p *packet) bool {
-			message, _ := p.message.(*api.PeerMessage)
-			return len(message.GetDirectoryUpdate().GetPartitions()) > 0
-		})
-		s.network.removeFilter(isolation)
-		s.sleepFor(3 * time.Second)
-		s.network.removeFilter(gossip)
-		s.waitUntilHealthy()
-		s.transferLeader(1, 1)
-		s.requireValue(s.store, firstKey, "new")
-		s.requireValue(s.store, []byte("b"), "")
-	})
-}
-
-func TestSoleVoterWaitsForItsLearnerAfterRestart(t *testing.T) {
+func TestSoleVoterNeitherGrowsWithoutJoinNorMoves(t *testing.T) {
 	config := newScriptConfig()
 	config.nodeCount = 1
 	runScript(t, config, func(s *script) {
-		founder, learner := s.getMachine(1), s.joinNode()
-		learner.crashProcess(crashKill)
-		_, err := s.admin.MoveReplica(s.newContext(), 1, founder.id, learner.id)
-		s.requireSuccess("move", err)
-		founder.crashProcess(crashKill)
-		founder.startProcess()
-		s.sleepFor(10 * time.Second)
-		statuses, err := s.getPartitionStatuses(founder.id)
+		s.startControllers(placement.DefaultSettings())
+		s.joinNode()
+		s.joinNode()
+		s.sleepFor(30 * time.Second)
+		s.requireSuccess("keep one replica", s.checkHealth())
+		statuses, err := s.getPartitionStatuses(1)
 		s.requireSuccess("get the status", err)
-		s.require(statuses[1].getLeader() == nil, "partition 1 has a leader, expected it to wait:%s", statuses[1])
-		learner.startProcess()
-		s.putValue(firstKey, "resumed")
+		s.require(strings.Contains(statuses[1].getLeader().GetDetail(), "--join"), "expected a detail that names --join:%s", statuses[1])
+		_, err = s.admin.MoveReplica(s.newContext(), 1, 1, 2)
+		s.require(err != nil && strings.Contains(err.Error(), "add nodes first"), "the move returned %v, expected a refusal", err)
+		err = placement.StartDecommission(s.newContext(), s.admin, 1)
+		s.require(err != nil && strings.Contains(err.Error(), "add nodes first"), "the decommission returned %v, expected a refusal", err)
 	})
 }

@@ -99,12 +99,25 @@ func (r *placementRun) joinUntil(nodeCount int) {
 	if founderCount > 1 {
 		return
 	}
+	r.restartFounderWithJoin()
 	r.control.Go(func() {
 		r.waitUntilHealthy()
-		// The founder's command changes to --join, as the operations guide requires.
-		founder := &r.machines[0].config
-		founder.IsJoining, founder.InitialNodes, r.hasSoleVoters = true, r.machines[nodeCount-1].config.InitialNodes, false
+		r.hasSoleVoters = false
 	})
+}
+
+// restartFounderWithJoin gives node 1 the addresses of all other nodes.
+func (c *cluster) restartFounderWithJoin() {
+	founder := c.getMachine(1)
+	founder.config.IsJoining, founder.config.InitialNodes = true, nil
+	for _, m := range c.machines {
+		founder.config.InitialNodes = append(founder.config.InitialNodes, m.config.Node)
+		if m != founder {
+			founder.config.JoinAddresses = append(founder.config.JoinAddresses, m.config.Node.Address)
+		}
+	}
+	founder.crashProcess(crashKill)
+	founder.startProcess()
 }
 
 // replaceNodes repeats each step until the faults let it succeed.
@@ -119,6 +132,9 @@ func (r *placementRun) replaceNodes() error {
 			err = errors.Join(err, h.Sleep(h.ctx, retryInterval))
 		}
 		return err
+	}
+	// The founder's --join must list the nodes that receive its partitions.
+	for r.hasSoleVoters && h.Sleep(h.ctx, time.Second/10) == nil {
 	}
 	for range r.drawInt(1, 2) {
 		leaving := r.getMachine(drawElement(r.scheduler, r.listOtherNodes(0)...))
