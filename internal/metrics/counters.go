@@ -143,3 +143,9 @@ func (c *Counters) Snapshot() map[string]uint64 {
 	}
 	return counts
 }
+
+// GetName returns the key of event in a Snapshot.
+func (e Event) GetName() string { return eventNames[e] }
+
+// Get returns the count of event.
+func (c *Counters) Get(event Event) uint64 { return c.counts[event].Load() }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/metrics"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -98,6 +99,7 @@ func (n *Node) buildStatus(replicas []*api.ReplicaStatus, hasLeadersOnly bool) *
 	}
 	if hasLeadersOnly {
 		replicas = slices.DeleteFunc(replicas, func(replica *api.ReplicaStatus) bool { return replica.Route.LeaderId != n.id })
+		status.Counters = map[string]uint64{metrics.RequestsShed.GetName(): n.metrics.Get(metrics.RequestsShed)}
 	} else {
 		status.Counters = n.metrics.Snapshot()
 	}

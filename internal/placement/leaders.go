@@ -19,8 +19,11 @@ const (
 
 func (p *partition) getLoad() float64 { return idleLoad + p.CommitRate }
 
+// weighLoad returns what load means for the node.
+func (n *node) weighLoad(load float64) float64 { return (1 + n.Penalty) * load }
+
 // planLeaderBalance moves leaders from loaded nodes to their less loaded peers.
-// Every transfer reduces the sum of the squared loads, so constant loads cause no cycle.
+// Every transfer reduces the weighted sum of the squared loads, so constant loads cause no cycle.
 func (p *planner) planLeaderBalance() {
 	totalLoad := 0.0
 	for _, part := range p.partitions {
@@ -33,7 +36,9 @@ func (p *planner) planLeaderBalance() {
 	margin := leaderTolerance * totalLoad / float64(max(len(p.eligible), 1))
 	for hasProgress := true; hasProgress; {
 		hasProgress = false
-		for _, from := range slices.SortedStableFunc(slices.Values(p.eligible), func(a, b *node) int { return cmp.Compare(b.leaderLoad, a.leaderLoad) }) {
+		for _, from := range slices.SortedStableFunc(slices.Values(p.eligible), func(a, b *node) int {
+			return cmp.Compare(b.weighLoad(b.leaderLoad), a.weighLoad(a.leaderLoad))
+		}) {
 			if from.transferCount < maxTransfersPerNode && p.hasCapacity(ActionTransferLeader) && p.planTransfer(from, margin) {
 				hasProgress = true
 			}
@@ -53,7 +58,7 @@ func (p *planner) planTransfer(from *node, margin float64) (isPlanned bool) {
 			continue
 		}
 		for _, to := range part.replicas {
-			surplus := from.leaderLoad - to.leaderLoad - part.getLoad()
+			surplus := from.weighLoad(from.leaderLoad-part.getLoad()/2) - to.weighLoad(to.leaderLoad+part.getLoad()/2)
 			if gain := surplus * part.getLoad(); surplus > margin && gain > maxGain && to.isEligible() && to.transferCount < maxTransfersPerNode {
 				selected, target, maxGain = part, to, gain
 			}

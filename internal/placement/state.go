@@ -66,6 +66,9 @@ type Node struct {
 	State api.MemberState
 	// IsLive is set if the node answered, and IsDead once it has not for ReplaceAfter.
 	IsLive, IsDead bool
+	// Penalty is the fraction, from 0 to 1, by which a leader weighs more on this node,
+	// because it has been more overloaded than the others.
+	Penalty float64
 	// The remaining fields are set only if IsLive.
 	IsDraining, IsStalled bool
 	MaxFormatVersion      uint32

@@ -35,6 +35,7 @@ type tracker struct {
 	// silenceTimes holds when each silent node first failed to answer.
 	silenceTimes map[uint64]time.Duration
 	rates        map[uint64]commitRate
+	overloads    map[uint64]*overload
 	// imbalanceTimes holds since when each imbalance has been in every plan.
 	imbalanceTimes map[imbalance]time.Duration
 	// splitFailureTimes holds the failures within splitRetryInterval, by partition ID.
@@ -55,7 +56,10 @@ type imbalance struct {
 }
 
 func newTracker(settings Settings) *tracker {
-	return &tracker{Settings: settings, silenceTimes: map[uint64]time.Duration{}, rates: map[uint64]commitRate{}, splitFailureTimes: map[uint64]time.Duration{}}
+	return &tracker{
+		Settings: settings, silenceTimes: map[uint64]time.Duration{}, rates: map[uint64]commitRate{},
+		overloads: map[uint64]*overload{}, splitFailureTimes: map[uint64]time.Duration{},
+	}
 }
 
 func (t *tracker) buildState(observed observation) State {
@@ -94,6 +98,7 @@ func (t *tracker) buildState(observed observation) State {
 			IsPinned: leader.TransferAgeMs != nil && *leader.TransferAgeMs < uint64(t.TransferCooldown.Milliseconds()),
 		})
 	}
+	t.updatePenalties(&state, observed)
 	state.IsComplete = isComplete(state.Partitions)
 	return state
 }
@@ -101,12 +106,17 @@ func (t *tracker) buildState(observed observation) State {
 func (t *tracker) updateRate(leader *api.ReplicaStatus, now time.Duration) float64 {
 	id := leader.Route.Partition.Id
 	rate := t.rates[id]
-	if elapsed := (now - rate.time).Seconds(); rate.leaderID == leader.Route.LeaderId && leader.CommitCount >= rate.commitCount && elapsed > 0 {
-		weight := 1 - math.Exp(-elapsed/loadTimeConstant.Seconds())
-		rate.perSecond += weight * (float64(leader.CommitCount-rate.commitCount)/elapsed - rate.perSecond)
+	if elapsed := now - rate.time; rate.leaderID == leader.Route.LeaderId && leader.CommitCount >= rate.commitCount && elapsed > 0 {
+		rate.perSecond = smoothRate(rate.perSecond, leader.CommitCount-rate.commitCount, elapsed)
 	}
 	t.rates[id] = commitRate{leader.Route.LeaderId, leader.CommitCount, now, rate.perSecond}
 	return rate.perSecond
+}
+
+// smoothRate returns perSecond after count further events in elapsed.
+func smoothRate(perSecond float64, count uint64, elapsed time.Duration) float64 {
+	weight := 1 - math.Exp(-elapsed.Seconds()/loadTimeConstant.Seconds())
+	return perSecond + weight*(float64(count)/elapsed.Seconds()-perSecond)
 }
 
 // isComplete reports whether partitions, which are in ID order, cover the key
