@@ -6,8 +6,9 @@ import (
 )
 
 const (
-	// bulkRetryDelay is how long bulk work waits for a backlog to clear.
-	bulkRetryDelay = 5 * time.Millisecond
+	// bulkRetryDelay is how long bulk work waits for a backlog to clear. It is
+	// short compared with the replication round of a bulk entry.
+	bulkRetryDelay = time.Millisecond
 	// bulkBurst is how much unused bulk budget accumulates.
 	bulkBurst = 10 * time.Millisecond
 )
@@ -74,11 +75,20 @@ func (l *leader) ScheduleBulk(byteCount int, ready func()) {
 	session := l.session
 	l.host.scheduleBulk(bulkJob{
 		byteCount: byteCount,
-		isBlocked: func() bool { return l.session == session && l.hasLaggingFollower() },
+		isBlocked: func() bool { return l.session == session && (l.hasLaggingFollower() || l.hasBulkProposal()) },
 		run: func() {
 			if l.session == session {
 				ready()
 			}
 		},
+	})
+}
+
+// hasBulkProposal reports whether a spill or promotion is unapplied. The next one
+// waits for it. Otherwise a slow loop would apply the entries of all large
+// transactions in one turn, and a payment waits for several turns.
+func (l *leader) hasBulkProposal() bool {
+	return slices.ContainsFunc(l.proposals, func(pending proposal) bool {
+		return pending.command.GetSpill() != nil || pending.command.GetPromoteBytes() > 0
 	})
 }
