@@ -36,7 +36,9 @@ type Batch interface {
 	Set(key, value []byte)
 	Delete(key []byte)
 	DeleteRange(span Span)
-	// Commit applies the writes atomically and releases the batch.
+	// Commit applies the writes atomically and releases the batch. Until it returns,
+	// Engine.Get may return the previous value of any of its keys, and no other
+	// batch may write one that Engine.Get reads.
 	Commit()
 }
 

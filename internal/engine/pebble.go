@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
@@ -19,6 +20,7 @@ type Pebble struct {
 	database *pebble.DB
 	backlog  *backlogMonitor
 	reads    *readMonitor
+	values   *valueCache
 	// backlogWatcher waits for backlog.watchLevels.
 	backlogWatcher sync.WaitGroup
 
@@ -46,11 +48,16 @@ func OpenPebble(directory string, options PebbleOptions) (*Pebble, error) {
 	if err := errors.Join(fileSystem.RemoveAll(stagingDirectory), fileSystem.MkdirAll(stagingDirectory, 0o755)); err != nil {
 		return nil, errors.Join(fmt.Errorf("reset %s: %w", stagingDirectory, err), database.Close())
 	}
+	values, err := newValueCache(int(options.CacheBytes / valueCacheDivisor))
+	if err != nil {
+		return nil, errors.Join(err, database.Close())
+	}
 	engine := &Pebble{
 		pebbleReader:     pebbleReader{source: database, options: &options},
 		database:         database,
 		backlog:          backlog,
 		reads:            reads,
+		values:           values,
 		stagingDirectory: stagingDirectory,
 		writerOptions:    databaseOptions.MakeWriterOptions(0, database.TableFormat()),
 	}
@@ -63,13 +70,13 @@ func OpenPebble(directory string, options PebbleOptions) (*Pebble, error) {
 func (p *Pebble) Close() error {
 	close(p.backlog.stop)
 	p.backlogWatcher.Wait()
-	return errors.Join(p.database.Flush(), p.database.Close())
+	return errors.Join(p.database.Flush(), p.database.Close(), p.values.close())
 }
 
 // Get implements Engine.
 func (p *Pebble) Get(key []byte) ([]byte, bool) {
 	p.reads.recordGet()
-	return p.pebbleReader.Get(key)
+	return p.values.get(key, p.pebbleReader.Get)
 }
 
 // IsReadingFromDisk implements Engine.
@@ -199,7 +206,23 @@ func (b *pebbleBatch) DeleteRange(span Span) {
 
 func (b *pebbleBatch) Commit() {
 	b.engine.backlog.bytesSinceFlushBegin.Add(int64(b.batch.Len()))
+	// Commit detaches the contents of a very large batch.
+	writes := b.batch.Reader()
 	b.engine.options.checkError("commit batch", b.batch.Commit(pebble.NoSync))
+	b.engine.updateValueCache(writes)
 	b.engine.options.checkError("release batch", b.batch.Close())
 	b.batch = nil
+}
+
+// updateValueCache applies the writes of a committed batch to the value cache.
+func (p *Pebble) updateValueCache(writes batchrepr.Reader) {
+	for len(writes) > 0 {
+		kind, key, value, _, err := writes.Next()
+		p.options.checkError("read batch", err)
+		if kind == pebble.InternalKeyKindRangeDelete {
+			p.values.invalidateSpan(Span{Start: key, End: value})
+		} else {
+			p.values.update(key, value, kind == pebble.InternalKeyKindDelete)
+		}
+	}
 }

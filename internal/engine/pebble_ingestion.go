@@ -20,6 +20,7 @@ const stagingSyncBytes = 512 << 10
 type pebbleIngestion struct {
 	engine    *Pebble
 	validator keyValidator
+	spans     []Span
 	// undeletedSpans is the part of the spans that no finished file deletes.
 	undeletedSpans []Span
 	paths          []string
@@ -29,7 +30,9 @@ type pebbleIngestion struct {
 
 // NewIngestion implements Engine.
 func (p *Pebble) NewIngestion(spans []Span) Ingestion {
-	return &pebbleIngestion{engine: p, validator: keyValidator{spans: cloneSpans(spans)}, undeletedSpans: cloneSpans(spans)}
+	return &pebbleIngestion{
+		engine: p, validator: keyValidator{spans: cloneSpans(spans)}, spans: cloneSpans(spans), undeletedSpans: cloneSpans(spans),
+	}
 }
 
 func (i *pebbleIngestion) Add(key, value []byte) error {
@@ -99,6 +102,9 @@ func (i *pebbleIngestion) Commit() {
 	// flushing a memtable that overlaps the spans, which blocks all writers.
 	i.engine.Flush()
 	options.checkError("ingest", i.engine.database.Ingest(context.Background(), i.paths))
+	for _, span := range i.spans {
+		i.engine.values.invalidateSpan(span)
+	}
 	i.paths = nil
 }
 

@@ -18,6 +18,9 @@ const (
 	// DefaultCacheBytes is small because one large transaction fills the cache,
 	// and may add only 256 MB to a node's memory.
 	DefaultCacheBytes = 96 << 20
+	// valueCacheDivisor sizes the value cache relative to the block cache. By default
+	// it then holds about 180,000 rows of 100 bytes.
+	valueCacheDivisor = 4
 	// memtableBytes is small so that the memtables queued during a bulk write
 	// fit in that write's memory budget of 256 MB. A smaller one costs more CPU in
 	// flushes and compactions; see journal/cpu.md.
@@ -48,7 +51,8 @@ const (
 // PebbleOptions configures OpenPebble. The zero value is valid.
 type PebbleOptions struct {
 	// CacheBytes is the size of the block cache, from which the memtables are
-	// also reserved. The default is DefaultCacheBytes.
+	// also reserved. The value cache adds up to a third to it. The default is
+	// DefaultCacheBytes.
 	CacheBytes int64
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
