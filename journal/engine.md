@@ -29,6 +29,32 @@ The iterator (commit f9d0cbd) makes misses up to three times cheaper. But it tri
 and is slower everywhere once filters are evicted, because each read then loads a whole filter. **`Get` stays.**
 Measure again with data larger than memory, where each avoided block is a disk read.
 
+## The value cache
+
+In the second half of an 18 s run of saturated payments, `Get` took 25% of the CPU. Ledger rows lie between the accounts,
+so the accounts spread over more blocks than the block cache holds: two memtables leave it 32 of its 96 MiB. The engine
+now keeps recently read values of up to 1 KiB in a ring buffer of 24 MiB. [cpu.md](cpu.md) rejected such a cache after
+runs of 8 s, in which it is probably still cold and the ledger small.
+
+`handoffdb bench payments` on a quiet 32-core machine, three alternating runs each:
+
+| Run | Variant | Payments per core-second | Payments/s | p99 ms | Resident MB |
+|---|---|---|---|---|---|
+| 15 s | No value cache | 3,710, 3,652, 3,741 | 40,800–42,200 | 36–37 | 253–254 |
+| | **Value cache** | 3,972, 3,978, 3,987 | 43,100–44,400 | 30–33 | 271–272 |
+| 20 s | No value cache | 3,561, 3,631, 3,467 | 39,400–42,100 | 37–38 | 254–256 |
+| | 16 MiB memtables, 80 MiB cache | 3,360, 3,436, 3,316 | 36,200–42,300 | 36–39 | 239–241 |
+| | 256 KiB index blocks, 8 MiB tables in level 0 | 3,658, 3,538, 3,619 | 38,700–41,900 | 36–38 | 258–260 |
+| | Those, and a prototype of the cache in Go's heap | 4,092, 3,933, 4,086 | 50,600–54,200 | 27–29 | 316–322 |
+
+The cache gains 7% while the accounts fit in it; larger data sets were not measured. The prototype gained more. Its 30 MiB
+also made garbage collections rarer, which is a likely but untested reason, and cost 64 MB.
+
+A screening with four clusters at once was too noisy to rank small effects: one variant gave both 2,800 and 4,200. In
+profiles, a larger block cache, 2 KiB blocks and no compression each left the share of `Get` within two points of 19%.
+With the value cache it was 15%, and 16% with bottom-level filters too. What remains is mostly the miss on the ledger key and the memtable's
+skip list, which takes about 13% for inserts and seeks.
+
 ## A 500 MB write
 
 Incompressible values with scattered keys, in 1 MiB batches at 100 MB/s, backing off on `IsBacklogged`.

@@ -50,6 +50,40 @@ remain paced only by their log position.
 
 With four transactions the margin to 100 ms is thin: one of the two quiet runs missed it by 3 ms.
 
+## Small commits: bulk entries in flight
+
+With 32 MiB memtables, four transactions gave a slowest small commit of 116–209 ms. Timing every turn, sync and batch
+around a commit of 265 ms showed no slow sync and no single stall. All three nodes ran turns of 10–22 ms back to back,
+with batches that took 5–7 ms per 512 KiB. A payment needs several turns, and waits for the earlier payments of its payee.
+
+The trigger is memory that the virtual machine has never touched. On a fresh machine the first run reached 436 ms, and
+the same binary a few runs later 40 ms. Flushes then take twice as long, so memtables queue. The inferred next step is
+that Pebble maps a new memtable, whose page faults land on the event loop. The slow loop then finds an entry of every
+transaction in each turn. To repeat the condition, each run below was followed by `fallocate` of a file in `/dev/shm` as
+large as its data, which occupies the touched memory.
+
+| 4 × 200 MB, two or three runs | Slowest commit while writing, ms | MB/s |
+|---|---|---|
+| Unchanged | 173, 163 | 95, 99 |
+| A burst of 2 ms instead of 10 | 197, 141 | 96, 93 |
+| Backlogged at 85% of a memtable | 187, 149 | 96, 90 |
+| 16 MiB memtables and a 64 MiB cache | 94, 77 | 101, 101 |
+| **One spill or promotion in flight per partition** | 59, 53, 78 | 94, 92, 92 |
+| That, with 16 MiB memtables and an 80 MiB cache | 51, 45, 68 | 97, 96, 85 |
+
+The last two rows had one more outlier each, of 124 and 130 ms outside the write phases, while the host was contended.
+So the larger memtable did cause the regression, but the smaller one costs 4–6% of the payments per core-second and
+leaves the length of a turn proportional to the number of transactions. The limit bounds it. At the full size, alternately:
+
+| 4 × 500 MB | Slowest small commit ms | Worst p99 of a write phase ms | MB/s | Extra memory MB |
+|---|---|---|---|---|
+| Before | 184, 169, 183 | 59, 55, 66 | 100, 98, 97 | 175, 184, 195 |
+| After | 62, 80, **175** | 23, 25, 31 | 94, 92, 93 | 188, 178, 175 |
+
+The third run missed the target, and is unexplained. It was also slow in `read` (89 ms) and `rollback` (99 ms), where the
+limit has little to act on. The limit costs 5% of the write rate, and concurrent transactions on one partition now share
+one entry per replication round.
+
 ## Space
 
 Size of each node's engine directory in MiB, sampled every 10 s on an otherwise idle cluster:
