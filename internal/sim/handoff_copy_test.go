@@ -83,3 +83,24 @@ func TestCommitsContinueWhenCopyTargetStopsAcknowledging(t *testing.T) {
 		commitAll()
 	})
 }
+
+func TestLeaderWithStalledDiskCopiesToBothVoters(t *testing.T) {
+	const stepDownTimeout, writeInterval = 1500 * time.Millisecond, 50 * time.Millisecond
+	runScript(t, newCopyConfig(), func(s *script) {
+		commitAll := s.openCopiedTransactions()
+		stalled := s.getMachine(1)
+		stalled.disk.stallEnd = maxRunDuration
+		// New entries keep the target acknowledging, but only both followers are a majority.
+		var writes []*future
+		for deadline := s.now + stepDownTimeout; s.now < deadline; s.sleepFor(writeInterval) {
+			key := fmt.Appendf(nil, "d%d", len(writes))
+			writes = append(writes, s.control.startTask(func() error { return s.store.Put(s.newContext(), key, key) }))
+		}
+		s.require(writes[0].isDone, "the first write has not ended %v after the stall", stepDownTimeout)
+		stalled.disk.stallEnd = 0
+		for _, write := range writes {
+			s.requireSuccess("put", s.waitForTask("a write", write))
+		}
+		commitAll()
+	})
+}
