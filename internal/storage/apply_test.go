@@ -1,8 +1,10 @@
 package storage
 
 import (
+	"runtime"
 	"slices"
 	"testing"
+	"weak"
 
 	"github.com/handoffdb/handoffdb/api"
 )
@@ -57,5 +59,22 @@ func TestWatermarkNeedsBothClocksToAdvance(t *testing.T) {
 		if actual := p.GetOutcome(id) == nil; actual != testCase.expected {
 			t.Errorf("%s: the outcome is purged: %t, expected %t", testCase.name, actual, testCase.expected)
 		}
+	}
+}
+
+func TestSpillDoesNotRetainItsEntry(t *testing.T) {
+	_, _, p := newTestPartition(1 << 20)
+	id := api.NewTransactionID(1, 1, p.id)
+	for _, key := range []string{"b", "a", "c"} {
+		record := &api.TransactionRecord{Id: id[:], Writes: []*api.Mutation{{Key: []byte(key), Value: make([]byte, 1000)}}}
+		encoded := api.MustMarshal(&api.Command{Body: &api.Command_Spill{Spill: record}})
+		entryPointer := weak.Make(&encoded[0])
+		applyCommand(p, api.MustUnmarshalShared(encoded, &api.Command{}))
+		if runtime.GC(); entryPointer.Value() != nil {
+			t.Errorf("the entry that spilled key %q is still reachable", key)
+		}
+	}
+	if owner := p.GetOwner(id[:]); string(owner.FirstKey) != "a" || string(owner.LastKey) != "c" {
+		t.Errorf("the owner has keys %q to %q, expected a to c", owner.FirstKey, owner.LastKey)
 	}
 }

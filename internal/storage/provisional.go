@@ -86,11 +86,12 @@ func decodeProvisional(key, encoded []byte) *api.Mutation {
 
 const provisionalPrefixLength = 10 + api.TransactionIDBytes
 
+// applySpill copies what the owner keeps, which would otherwise retain the whole entry.
 func (p *Partition) applySpill(record *api.TransactionRecord) {
 	owner := p.GetOwner(record.Id)
 	if owner == nil {
 		firstKey := record.Writes[0].Key
-		owner = &api.ProvisionalOwner{Id: record.Id, FirstKey: firstKey, LastKey: firstKey}
+		owner = &api.ProvisionalOwner{Id: bytes.Clone(record.Id), FirstKey: firstKey, LastKey: firstKey}
 		p.State.Owners = append(p.State.Owners, owner)
 	}
 	for _, write := range record.Writes {
@@ -101,6 +102,7 @@ func (p *Partition) applySpill(record *api.TransactionRecord) {
 		}
 		p.store.set(p.makeProvisionalKey(record.Id, write.Key), slices.Concat([]byte{byte(write.Kind)}, write.Value))
 	}
+	owner.FirstKey, owner.LastKey = bytes.Clone(owner.FirstKey), bytes.Clone(owner.LastKey)
 }
 
 func (p *Partition) removeOwner(owner *api.ProvisionalOwner) {
