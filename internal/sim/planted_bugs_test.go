@@ -56,6 +56,10 @@ var plantedBugs = []plantedBug{
 		`isDuplicate := len(call.GetRequest().GetCommit().GetParticipants()) > 1 && c == nil && m.partition.GetOutcome(id).IsCommitted()
 		if !isDuplicate && m.reportRecord(call, id, c) {`,
 	}}},
+	{"flushing rows without their applied index", "storage/store.go", []replacement{{
+		"case slices.ContainsFunc(deferredSpans,",
+		"case false && slices.ContainsFunc(deferredSpans,",
+	}}},
 	{"voting from an old disk", "partition/election.go", []replacement{{
 		"if r.isBelowFloor(position) {",
 		"if false {",
