@@ -48,7 +48,8 @@ runs of 8 s, in which it is probably still cold and the ledger small.
 | | Those, and a prototype of the cache in Go's heap | 4,092, 3,933, 4,086 | 50,600–54,200 | 27–29 | 316–322 |
 
 The cache gains 7% while the accounts fit in it; larger data sets were not measured. The prototype gained more. Its 30 MiB
-also made garbage collections rarer, which is a likely but untested reason, and cost 64 MB.
+were in the heaps of the nodes and of the driver, so rarer garbage collections are a likely but untested reason. It cost
+64 MB.
 
 A screening with four clusters at once was too noisy to rank small effects: one variant gave both 2,800 and 4,200. In
 profiles, a larger block cache, 2 KiB blocks and no compression each left the share of `Get` within two points of 19%.

@@ -84,6 +84,9 @@ The third run missed the target, and is unexplained. It was also slow in `read` 
 limit has little to act on. The limit costs 5% of the write rate, and concurrent transactions on one partition now share
 one entry per replication round.
 
+A single transaction wrote 65 MB/s with the limit, against 71 and 69 without, and its slowest small commit took 41 ms
+against 38 and 35. The host was heavily contended in the other three runs: 36 and 49 MB/s with the limit, and 44 without.
+
 ## Space
 
 Size of each node's engine directory in MiB, sampled every 10 s on an otherwise idle cluster:
