@@ -2,6 +2,7 @@ package engine
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -10,12 +11,17 @@ import (
 // behind. Every sublevel adds a filter probe to each point read.
 const backlogSublevelCount = 12
 
+// bulkBytesPerSecond is the rate of writes from which flushes are urgent. Payments
+// that saturate two cores write less than half of it.
+const bulkBytesPerSecond = 16 << 20
+
 // backlogMonitor tracks how far flushes and compactions are behind.
 type backlogMonitor struct {
 	isFlushing atomic.Bool
 	// bytesSinceFlushBegin is the size of the batches committed since the
 	// latest flush began. Pebble has no event for a queued memtable.
 	bytesSinceFlushBegin atomic.Int64
+	flushBeginTime       atomic.Pointer[time.Time]
 	sublevelCount        atomic.Int32
 
 	// levelsChanged wakes watchLevels. Listeners run under Pebble's mutex, so
@@ -33,10 +39,17 @@ func (m *backlogMonitor) isBacklogged() bool {
 		m.sublevelCount.Load() >= backlogSublevelCount
 }
 
+// isUrgent reports whether slowing down flushes or compactions would make them fall behind.
+func (m *backlogMonitor) isUrgent() bool {
+	beginTime := m.flushBeginTime.Load()
+	return m.isBacklogged() || beginTime != nil && float64(m.bytesSinceFlushBegin.Load()) > bulkBytesPerSecond*time.Since(*beginTime).Seconds()
+}
+
 func (m *backlogMonitor) buildListener() pebble.EventListener {
 	return pebble.EventListener{
 		FlushBegin: func(pebble.FlushInfo) {
 			m.bytesSinceFlushBegin.Store(0)
+			m.flushBeginTime.Store(new(time.Now()))
 			m.isFlushing.Store(true)
 		},
 		FlushEnd: func(pebble.FlushInfo) {

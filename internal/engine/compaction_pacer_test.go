@@ -1,0 +1,43 @@
+package engine
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestPacedFileLimitsShareOfCores(t *testing.T) {
+	const workDuration = 100 * time.Millisecond
+	testCases := []struct {
+		name      string
+		category  vfs.DiskWriteCategory
+		coreCount int
+		isUrgent  bool
+		expected  time.Duration
+	}{
+		{"compaction on two cores", "pebble-compaction", 2, false, 4 * workDuration},
+		{"flush on four cores", "pebble-memtable-flush", 4, false, 2 * workDuration},
+		{"many cores", "pebble-compaction", 32, false, workDuration},
+		{"urgent", "pebble-compaction", 2, true, workDuration},
+		{"other file", vfs.WriteCategoryUnspecified, 2, false, workDuration},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				fileSystem := pacedFileSystem{vfs.NewMem(), testCase.coreCount, func() bool { return testCase.isUrgent }}
+				file, err := fileSystem.Create("table", testCase.category)
+				require.NoError(t, err)
+				startTime := time.Now()
+				for range workDuration / time.Millisecond {
+					time.Sleep(time.Millisecond)
+					_, err := file.Write([]byte("block"))
+					require.NoError(t, err)
+				}
+				require.Equal(t, testCase.expected, time.Since(startTime))
+			})
+		})
+	}
+}
