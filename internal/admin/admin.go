@@ -194,6 +194,12 @@ func (a *Admin) GetNodeStatus(ctx context.Context, nodeID uint64) (*api.NodeStat
 	return a.callForStatus(ctx, nodeID, newStatusRequest(false))
 }
 
+// QueryNodeStatus is like GetNodeStatus, but returns only what query selects. Without
+// sizes, the node answers from memory.
+func (a *Admin) QueryNodeStatus(ctx context.Context, nodeID uint64, query *api.GetNodeStatus) (*api.NodeStatus, error) {
+	return a.callForStatus(ctx, nodeID, &api.Request{Body: &api.Request_GetNodeStatus{GetNodeStatus: query}})
+}
+
 // Drain returns once the node leads no partition. The node takes no leadership
 // until Undrain, even if Drain fails while it waits.
 func (a *Admin) Drain(ctx context.Context, nodeID uint64) error {
@@ -221,8 +227,7 @@ func (a *Admin) Undrain(ctx context.Context, nodeID uint64) error {
 
 func (a *Admin) setDraining(ctx context.Context, nodeID uint64, isEnabled bool) (*api.NodeStatus, error) {
 	// The request names no node, so it would act on any that has the address.
-	identify := &api.Request{Body: &api.Request_GetNodeStatus{GetNodeStatus: &api.GetNodeStatus{LeadersOnly: true}}}
-	if _, err := a.callForStatus(ctx, nodeID, identify); err != nil {
+	if _, err := a.QueryNodeStatus(ctx, nodeID, &api.GetNodeStatus{LeadersOnly: true}); err != nil {
 		return nil, err
 	}
 	return a.callForStatus(ctx, nodeID, &api.Request{Body: &api.Request_Drain{Drain: &api.Drain{Enabled: isEnabled}}})

@@ -229,6 +229,12 @@ func (l *leader) deferBatch() bool {
 	return true
 }
 
+// ExpediteProposals implements txn.Replica, by ending the current batch delay.
+func (l *leader) ExpediteProposals() {
+	l.submitTime = l.host.Loop.Now() - maxBatchDelay
+	l.markDirty()
+}
+
 // submitProposals passes the latest proposals and confirmation round to Raft. If
 // Raft has just stepped down it drops them, and its next output closes the leader.
 func (l *leader) submitProposals() {
@@ -274,6 +280,11 @@ func (l *leader) CallPartition(partitionID uint64, request *api.Request, answere
 		body := &api.PeerMessage_Call{Call: &api.Call{Request: request, CallerPartitionId: l.id}}
 		h.sendToPeer(nodeID, env.ClassData, &api.PeerMessage{PartitionId: partitionID, Body: body})
 	}
+}
+
+// IsKnownPartition implements txn.Replica.
+func (l *leader) IsKnownPartition(partitionID uint64) bool {
+	return l.host.set.Directory.GetRoute(partitionID) != nil
 }
 
 func (l *leader) handleResponse(response *api.Response) {

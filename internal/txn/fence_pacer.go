@@ -7,7 +7,7 @@ const (
 	// transactions, which take less than a tenth of a core on each replica.
 	fenceInterval = time.Millisecond
 	// fenceBurst admits at once the queries that follow a failover, one for each commit
-	// whose context was lost and is not rebuilt. A loop accepts as many proposals.
+	// whose context was lost and is not rebuilt. It equals a loop's limit of unapplied proposals.
 	fenceBurst = 4096 * fenceInterval
 	// maxFenceRetryDelay bounds the wait of a refused query.
 	maxFenceRetryDelay = time.Second
