@@ -65,6 +65,31 @@ Most defects lay between two features that each had tests.
 The 60 largest pairs of repeated lines were generated code, imports, field lists, similar test
 cases, and the gateway's `.proto` file, which has no imports on purpose.
 
+## Third review
+
+The third review read the changes to the protocol since the second began: snapshots across terms,
+growth from one founder, the handoff copy, decoding without copies, the partial flush, peer votes,
+eager wounds, the check of participants, the abort broadcast and the value cache. It did not read
+the changes to the benchmarks or to the history checker.
+
+| Finding | Change |
+|---|---|
+| A leader with a stalled disk withheld its handoff from the third voter, although only both followers were a majority. They elected a leader without the handoff, which lost every open transaction. The random runs allow that loss after a disk fault, and the script for a stalled disk had no handoff to copy | A stalled leader withholds nothing |
+| The record of a large transaction pointed into its spill entries, so a follower kept up to three of them in memory, outside any budget | The record has its own copies |
+| The guarantees said that a wound spares a holder that has begun to commit. It spares one only if its commit is logged everywhere | Reworded |
+
+No code modifies, or appends to, a slice that points into an entry.
+
+Three checks of the tests:
+
+| Question | Result |
+|---|---|
+| Is the rewritten `TestControllerUsesReloadedCertificate` as strict as before? | Yes. Without the controller's restart it fails, as the controller never reaches the new nodes |
+| Do the random runs withhold the log from a third voter? | 5,201 appends in 2,000 seeds |
+| Do they crash a node after a partial flush? | Seldom. 600 seeds skipped a partition in 119 flushes. Flushing its rows without its applied index failed 3 of 3,000 seeds, and is now a planted bug |
+
+The overload benchmark was rerun; see [overload.md](overload.md#after-the-larger-burst).
+
 ## Left as it is
 
 - The controller's restart could be avoided by a TLS configuration that follows reloads. Go
@@ -77,3 +102,7 @@ cases, and the gateway's `.proto` file, which has no imports on purpose.
   wait for different conditions.
 - The value of a `put` statement keeps its trailing blanks, as documented.
 - `--partitions` is ignored when split keys are given, as its help says.
+- A context that a handoff imported keeps its chunk in memory. That is bounded by the size of the
+  handoff, and copying would undo the gain of decoding in place.
+- A node above its budget for all logs may drop chunks that the third voter has yet to get. That
+  voter then needs a snapshot. This follows from the code, and was not reproduced.

@@ -56,7 +56,7 @@ A query for an unknown transaction logs a refusal. A limit of 64 such entries in
 
 A loop now admits 1,000/s with a burst of 512, and spreads the retries at the same rate, over at most 1 s.
 The burst was later raised to 4,096, because a failover without a rebuild lost 3,000 commits that each needed a refusal.
-The flood below was not measured again with it.
+The table below predates that; see [After the larger burst](#after-the-larger-burst).
 
 | | Queries/s | Payments shed in the phase | Payment p50 ms |
 |---|--:|--:|--:|
@@ -74,6 +74,23 @@ One paced run on 4 cores shed 444, and three of the later runs below shed some. 
 | Host contended | 8 | 10 | 10,830 | 1.22 | 0.5 | 70 | 451 of 54,000 |
 | Busy | 32 | 10 | 9,505 | 1.33 | 2.3 | 68 | 0 |
 | Busy | 8 | 10 | 10,739 | 1.05 | 1.5 | 69 | 110 of 53,000 |
+
+## After the larger burst
+
+These runs had phases of 4 s, on a machine whose disk other benchmarks were using. "Before" is commit 2dea09b.
+
+| Runs | Build | Ratio | Committed under overload, per s | Payments shed in the flood |
+|---|---|---|---|---|
+| Six, alternating | Before | 0.52–1.18 | 11,500–13,900 | 38 in one run |
+| | After | 0.41–1.09 | 8,400–12,400 | 19 and 264 in two runs |
+| Six, both builds at once | Before | 1.09–1.83 | 13,300–15,200 | 0 |
+| | After | 0.95–2.00 | 11,900–14,900 | 0 |
+
+The flood now gets 4,900–6,000 queries/s instead of 3,300, since the burst is large against 4 s. It does not
+displace payments. Four of the alternating runs after, and two before, missed the ratio of 0.8. Running both builds at
+once gives them the same noise: the later one then commits 7% less under overload. The cause was not found. Omitting
+peer votes and expedited batches on a loaded node made no difference in six such pairs (13,300/s against 13,500/s).
+Half of the simultaneous runs before, and a third after, did not recover within 4 s.
 
 ## Remaining
 

@@ -86,6 +86,7 @@ At commit d614fb3, on a shared 32-core machine with a load average of about 50:
 | A status answer without a fence | 43 | Status disagreement |
 | A duplicate prepare | 102 | Aborted read |
 | Voting from an old disk | 324 | Lost update |
+| Flushing rows without their applied index (added later) | 381 | Replicas differ |
 
 ## Not covered
 
