@@ -77,6 +77,8 @@ type Node struct {
 	// transferTimes holds, by partition ID, when a TransferLeader last named this node.
 	transferTimes map[uint64]time.Duration
 	sizes         map[uint64]sizeEstimate
+	// sizeRenewals holds the replicas whose old estimates are being renewed, in order.
+	sizeRenewals []*api.ReplicaStatus
 	// isDrained is the operator's persistent setting; isStopping lasts until exit.
 	isDrained, isStopping bool
 }

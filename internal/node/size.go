@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -13,6 +14,10 @@ const (
 	// nothing, the age doubles up to maxSizeAge: only flushes and compactions change it.
 	minSizeAge = 2 * time.Second
 	maxSizeAge = 5 * time.Minute
+	// sizePauseFactor limits the renewal of estimates to 1% of a core. One estimate
+	// opens every table that its range overlaps, which takes milliseconds.
+	sizePauseFactor = 100
+	maxSizePause    = 5 * time.Second
 )
 
 // sizeEstimate is the cached size of a replica.
@@ -23,27 +28,54 @@ type sizeEstimate struct {
 	time, maxAge                  time.Duration
 }
 
-// fillSizes sets the sizes of replicas, and then calls done on the control loop.
+// fillSizes sets the sizes of replicas, and then calls done on the control loop. It
+// waits only for ranges without an estimate, and renews old estimates afterwards.
 func (n *Node) fillSizes(replicas []*api.ReplicaStatus, done func()) {
-	var stale []*api.ReplicaStatus
+	var unknown []*api.ReplicaStatus
 	for _, replica := range replicas {
-		cached := n.sizes[replica.Route.Partition.Id]
+		partition := replica.Route.Partition
+		cached := n.sizes[partition.Id]
 		replica.SizeBytes, replica.RowBytes = cached.sizeBytes, cached.rowBytes
 		age := n.loop.Now() - cached.time
-		if cached.rangeGeneration != replica.Route.Partition.RangeGeneration || age >= cached.maxAge || age >= minSizeAge && cached.appliedIndex != replica.AppliedIndex {
-			stale = append(stale, replica)
+		switch {
+		case cached.rangeGeneration != partition.RangeGeneration:
+			unknown = append(unknown, replica)
+		case age < cached.maxAge && (age < minSizeAge || cached.appliedIndex == replica.AppliedIndex):
+		case !slices.ContainsFunc(n.sizeRenewals, func(queued *api.ReplicaStatus) bool { return queued.Route.Partition.Id == partition.Id }):
+			n.sizeRenewals = append(n.sizeRenewals, &api.ReplicaStatus{Route: replica.Route, AppliedIndex: replica.AppliedIndex})
+			if len(n.sizeRenewals) == 1 {
+				n.renewNextSize()
+			}
 		}
 	}
-	if len(stale) == 0 {
+	if len(unknown) == 0 {
 		done()
 		return
 	}
+	n.estimateSizes(unknown, done)
+}
+
+// renewNextSize works through sizeRenewals, whose first element stays in it until
+// its pause has ended.
+func (n *Node) renewNextSize() {
+	startTime := n.loop.Now()
+	n.estimateSizes([]*api.ReplicaStatus{n.sizeRenewals[0]}, func() {
+		n.loop.After(min(sizePauseFactor*(n.loop.Now()-startTime), maxSizePause), func() {
+			if n.sizeRenewals = n.sizeRenewals[1:]; len(n.sizeRenewals) > 0 {
+				n.renewNextSize()
+			}
+		})
+	})
+}
+
+// estimateSizes may read index blocks, so it works outside the loops.
+func (n *Node) estimateSizes(replicas []*api.ReplicaStatus, done func()) {
 	n.Runtime.Go(func() {
-		for _, replica := range stale {
+		for _, replica := range replicas {
 			estimateReplicaSize(n.Engine, replica)
 		}
 		n.loop.Post(func() {
-			for _, replica := range stale {
+			for _, replica := range replicas {
 				n.cacheSize(replica)
 			}
 			done()
@@ -59,23 +91,18 @@ func (n *Node) cacheSize(replica *api.ReplicaStatus) {
 	n.sizes[partition.Id] = sizeEstimate{replica.SizeBytes, replica.RowBytes, partition.RangeGeneration, replica.AppliedIndex, n.loop.Now(), maxAge}
 }
 
-// estimateSize may read index blocks, so it runs outside the loops.
-func estimateSize(source engine.Engine, partition *api.Descriptor) (byteCount uint64) {
-	for _, span := range storage.ListSpans(partition) {
+// estimateRowSize counts the user's rows in [start, end), with their undo records.
+func estimateRowSize(source engine.Engine, start, end []byte) (byteCount uint64) {
+	for _, span := range storage.ListRowSpans(&api.Descriptor{Start: start, End: end}) {
 		byteCount += source.EstimateSize(span)
 	}
 	return byteCount
 }
 
-// estimateRowSize counts the user's rows in [start, end). No partition has the
-// ID 0, so it counts no transaction records.
-func estimateRowSize(source engine.Engine, start, end []byte) uint64 {
-	return estimateSize(source, &api.Descriptor{Start: start, End: end})
-}
-
 func estimateReplicaSize(source engine.Engine, replica *api.ReplicaStatus) {
 	partition := replica.Route.Partition
-	if replica.SizeBytes = estimateSize(source, partition); partition.Id != api.MetadataPartitionID {
+	if partition.Id != api.MetadataPartitionID {
 		replica.RowBytes = estimateRowSize(source, partition.Start, partition.End)
 	}
+	replica.SizeBytes = replica.RowBytes + source.EstimateSize(storage.MakeRecordSpan(partition.Id))
 }

@@ -147,6 +147,11 @@ type simulatedEngine struct {
 
 func (e simulatedEngine) IsBacklogged() bool { return e.process.now < e.process.machine.disk.stallEnd }
 
+func (e simulatedEngine) EstimateSize(span engine.Span) uint64 {
+	e.process.estimateCount++
+	return e.Memory.EstimateSize(span)
+}
+
 func (e simulatedEngine) Flush() {
 	e.Memory.Flush()
 	e.process.writeTrace("n%d flushed its engine", e.process.machine.id)

@@ -20,6 +20,9 @@ const maxTurnDelay = 100 * time.Microsecond
 // A crash can occur in the middle of a turn. The turn then runs to its end, but
 // its messages are dropped and its writes go to an image that is no longer used.
 type process struct {
+	// estimateCount counts the calls of Engine.EstimateSize.
+	estimateCount int
+
 	*cluster
 	machine *machine
 	node    *node.Node

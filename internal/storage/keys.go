@@ -102,13 +102,22 @@ func makeTableSpan(makeKey func(byte, []byte) []byte, table byte, start, end []b
 	return engine.Span{Start: makeKey(table, start), End: makeKey(table, end)}
 }
 
-// ListSpans returns, in order, the engine keys that hold a replica of partition.
-func ListSpans(partition *api.Descriptor) []engine.Span {
+// MakeRecordSpan returns the keys of a partition's transaction records and handoff.
+func MakeRecordSpan(partitionID uint64) engine.Span {
+	return makePrefixSpan(makeIDKey(prefixPartition, partitionID))
+}
+
+// ListRowSpans returns the keys of the rows of partition, and of their undo records.
+func ListRowSpans(partition *api.Descriptor) [2]engine.Span {
 	table := getTable(partition.Id)
-	return []engine.Span{
-		makePrefixSpan(makeIDKey(prefixPartition, partition.Id)),
+	return [2]engine.Span{
 		makeTableSpan(makeRowKey, table, partition.Start, partition.End),
-		makePrefixSpan(makeIDKey(prefixState, partition.Id)),
 		makeTableSpan(makeUndoPrefix, table, partition.Start, partition.End),
 	}
+}
+
+// ListSpans returns, in order, the engine keys that hold a replica of partition.
+func ListSpans(partition *api.Descriptor) []engine.Span {
+	rowSpans := ListRowSpans(partition)
+	return []engine.Span{MakeRecordSpan(partition.Id), rowSpans[0], makePrefixSpan(makeIDKey(prefixState, partition.Id)), rowSpans[1]}
 }
