@@ -69,32 +69,31 @@ func (h *host) handleCall(received *call) {
 	h.redirect(received, h.set.Directory.GetRoute(received.request.PartitionId))
 }
 
-// redirect answers a call that this node does not lead. It forwards a Finish,
-// whose sender does not wait for an answer.
+// redirect answers a call that this node does not lead.
 func (h *host) redirect(c *call, route *api.Route) {
 	h.Metrics.Increment(metrics.Redirects)
-	if leaderID := route.GetLeaderId(); c.request.GetFinish() != nil && leaderID != 0 && leaderID != h.set.NodeID {
-		forwarded := &api.Call{Request: &api.Request{Body: c.request.Body}}
-		h.sendToPeer(leaderID, env.ClassData, &api.PeerMessage{PartitionId: route.Partition.Id, Body: &api.PeerMessage_Call{Call: forwarded}})
+	if leaderID := route.GetLeaderId(); leaderID != 0 && leaderID != h.set.NodeID {
+		h.forwardCall(c, route)
 	}
-	h.relayCall(c, route)
 	c.Respond(&api.Response{Error: &api.Error{Code: api.ErrorCode_ERROR_CODE_NOT_LEADER, Route: route}})
 }
 
-// relayCall passes another partition's call to the leader, and its answer back, since
-// the link between the two leaders may be cut. A relayed call names the addressed
+// forwardCall passes two kinds of call to the leader. One is a Finish, whose sender
+// does not wait for an answer. The other is a partition's call, since the link between
+// the two leaders may be cut; its answer is relayed back. Such a copy names the addressed
 // partition as its caller, and is not relayed again.
-func (h *host) relayCall(c *call, route *api.Route) {
-	leaderID, partitionID := route.GetLeaderId(), route.GetPartition().GetId()
-	if c.client != nil || c.request.Id == 0 || c.callerPartitionID == partitionID || leaderID == 0 || leaderID == h.set.NodeID || leaderID == c.callerNodeID {
+func (h *host) forwardCall(c *call, route *api.Route) {
+	partitionID, forwarded := route.Partition.Id, &api.Call{Request: &api.Request{Body: c.request.Body}}
+	if c.client == nil && c.request.Id != 0 && c.callerPartitionID != partitionID && route.LeaderId != c.callerNodeID {
+		h.lastCallID++
+		id := h.lastCallID
+		forwarded.Request.Id, forwarded.CallerPartitionId = id, partitionID
+		h.relays[id] = &call{host: h, request: c.request, callerNodeID: c.callerNodeID, callerPartitionID: c.callerPartitionID}
+		h.Loop.After(callTimeout, func() { delete(h.relays, id) })
+	} else if c.request.GetFinish() == nil {
 		return
 	}
-	h.lastCallID++
-	id := h.lastCallID
-	h.relays[id] = &call{host: h, request: c.request, callerNodeID: c.callerNodeID, callerPartitionID: c.callerPartitionID}
-	h.Loop.After(callTimeout, func() { delete(h.relays, id) })
-	relayed := &api.Call{Request: &api.Request{Id: id, Body: c.request.Body}, CallerPartitionId: partitionID}
-	h.sendToPeer(leaderID, env.ClassData, &api.PeerMessage{PartitionId: partitionID, Body: &api.PeerMessage_Call{Call: relayed}})
+	h.sendToPeer(route.LeaderId, env.ClassData, &api.PeerMessage{PartitionId: partitionID, Body: &api.PeerMessage_Call{Call: forwarded}})
 }
 
 func (r *replica) handleCall(c *call) {
