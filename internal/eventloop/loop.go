@@ -15,24 +15,26 @@ import (
 // NoDeadline is the deadline of a loop without timers.
 const NoDeadline = time.Duration(math.MaxInt64)
 
-// These bound a turn, so that output leaves at short intervals while the loop has a
-// backlog. A request causes several other callbacks, which must keep up.
-const (
-	maxTurnCallbacks = 512
-	maxTurnRequests  = 128
-)
+// maxTurnCallbacks bounds a turn, so that output leaves at short intervals
+// while the loop has a backlog.
+const maxTurnCallbacks = 512
 
-// Loop is a queue of callbacks and timers. Post, PostRequest and GetBacklog are
-// safe for concurrent use; all other methods must be called on the loop.
+// Loop is a queue of callbacks and timers. Post and GetBacklog are safe for
+// concurrent use; all other methods must be called on the loop.
 type Loop struct {
 	clock func() time.Duration
 	wake  func()
 
-	mutex               sync.Mutex
-	callbacks, requests queue
-	// backlog counts the posted callbacks and requests whose turn has not ended.
+	mutex sync.Mutex
+	queue []func()
+	// queueTime is when the first callback of queue was posted.
+	queueTime time.Duration
+	// backlog counts the callbacks in queue and running.
 	backlog int
 
+	running       []func()
+	runningIndex  int
+	runningTime   time.Duration
 	now           time.Duration
 	timers        timerHeap
 	timerSequence uint64
@@ -50,19 +52,13 @@ func New(clock func() time.Duration, wake func()) *Loop {
 func (l *Loop) SetEndTurn(endTurn func()) { l.endTurn = endTurn }
 
 // Post queues callback.
-func (l *Loop) Post(callback func()) { l.enqueue(&l.callbacks, callback) }
-
-// PostRequest queues a callback that starts new work. Those of Post overtake it, so
-// a backlog of requests does not delay the work in progress.
-func (l *Loop) PostRequest(callback func()) { l.enqueue(&l.requests, callback) }
-
-func (l *Loop) enqueue(q *queue, callback func()) {
+func (l *Loop) Post(callback func()) {
 	l.mutex.Lock()
-	wasEmpty := len(q.posted) == 0
+	wasEmpty := len(l.queue) == 0
 	if wasEmpty {
-		q.postTime = l.clock()
+		l.queueTime = l.clock()
 	}
-	q.posted = append(q.posted, callback)
+	l.queue = append(l.queue, callback)
 	l.backlog++
 	l.mutex.Unlock()
 	if wasEmpty {
@@ -82,9 +78,7 @@ func (l *Loop) Now() time.Duration { return l.now }
 
 // GetQueueDelay returns an upper bound on how long the callbacks of the current
 // turn were queued.
-func (l *Loop) GetQueueDelay() time.Duration {
-	return max(l.callbacks.delay, l.requests.delay)
-}
+func (l *Loop) GetQueueDelay() time.Duration { return l.now - l.runningTime }
 
 // After runs callback once, after delay. A timer cannot be cancelled: its
 // callback checks whether it still applies.
@@ -96,15 +90,20 @@ func (l *Loop) After(delay time.Duration, callback func()) {
 // RunTurn runs queued callbacks, due timers and the end-of-turn function. It
 // returns the time of the next turn, unless wake is called earlier.
 func (l *Loop) RunTurn() (deadline time.Duration) {
-	l.mutex.Lock()
+	if l.runningIndex == len(l.running) {
+		clear(l.running)
+		l.mutex.Lock()
+		l.running, l.queue, l.runningIndex, l.runningTime = l.queue, l.running[:0], 0, l.queueTime
+		l.mutex.Unlock()
+	}
 	l.now = l.clock()
-	callbacks, requests := l.callbacks.takeBatch(maxTurnCallbacks, l.now), l.requests.takeBatch(maxTurnRequests, l.now)
-	l.mutex.Unlock()
-	for _, batch := range [...][]func(){callbacks, requests} {
-		for _, callback := range batch {
-			callback()
-		}
-		clear(batch)
+	callbacks := l.running[l.runningIndex:min(len(l.running), l.runningIndex+maxTurnCallbacks)]
+	if len(callbacks) == 0 {
+		l.runningTime = l.now
+	}
+	l.runningIndex += len(callbacks)
+	for _, callback := range callbacks {
+		callback()
 	}
 	for len(l.timers) > 0 && l.timers[0].deadline <= l.now {
 		heap.Pop(&l.timers).(timer).callback()
@@ -112,7 +111,7 @@ func (l *Loop) RunTurn() (deadline time.Duration) {
 	l.endTurn()
 
 	l.mutex.Lock()
-	l.backlog -= len(callbacks) + len(requests)
+	l.backlog -= len(callbacks)
 	hasBacklog := l.backlog > 0
 	l.mutex.Unlock()
 	switch {
@@ -146,27 +145,6 @@ func (l *Loop) Run(ctx context.Context, wakeups <-chan struct{}) {
 		case <-ctx.Done():
 		}
 	}
-}
-
-// queue is a first-in, first-out queue with two buffers.
-type queue struct {
-	// posted follows taken[takenIndex:]. The times are those of their first callbacks.
-	posted, taken       []func()
-	postTime, takenTime time.Duration
-	takenIndex          int
-	// delay bounds how long the latest batch was queued.
-	delay time.Duration
-}
-
-func (q *queue) takeBatch(maxCount int, now time.Duration) []func() {
-	if q.takenIndex == len(q.taken) {
-		q.taken, q.posted, q.takenIndex, q.takenTime = q.posted, q.taken[:0], 0, q.postTime
-	}
-	batch := q.taken[q.takenIndex:min(len(q.taken), q.takenIndex+maxCount)]
-	if q.takenIndex, q.delay = q.takenIndex+len(batch), 0; len(batch) > 0 {
-		q.delay = now - q.takenTime
-	}
-	return batch
 }
 
 type timer struct {

@@ -23,14 +23,14 @@ func (s *Set) postAfterPrefetch(h *host, request *api.Request, handle func()) {
 		keys = listReadKeys(request)
 	}
 	if len(keys) == 0 {
-		h.Loop.PostRequest(handle)
+		h.Loop.Post(handle)
 		return
 	}
 	s.prefetchCount.Add(1)
 	s.Runtime.Go(func() {
 		storage.PrefetchRows(s.Engine, request.PartitionId, keys[:min(len(keys), maxPrefetchKeys)])
 		s.prefetchCount.Add(-1)
-		h.Loop.PostRequest(handle)
+		h.Loop.Post(handle)
 	})
 }
 
