@@ -132,6 +132,14 @@ func (c *Client) confirmSpan(ctx context.Context, span *api.Descriptor) error {
 	if _, err := c.router.Call(ctx, router.NewLocateRequest(span.Id), 0); err != nil {
 		return convertResponseError(err)
 	}
+	if isConfirmed() {
+		return nil
+	}
+	// A deposed leader may have answered with the range from before a split. It cannot
+	// answer a read, so one of the partition's first key updates the cache.
+	if _, _, err := c.Get(ctx, slices.MaxFunc([][]byte{span.Start, {0}}, bytes.Compare)); err != nil {
+		return err
+	}
 	if !isConfirmed() {
 		return newInvalidError("token does not match the range of partition %d in this cluster", span.Id)
 	}

@@ -4,6 +4,7 @@ import (
 	"io"
 	"testing"
 
+	"github.com/handoffdb/handoffdb/api"
 	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/internal/gateway/gatewaytest"
 	"github.com/handoffdb/handoffdb/internal/history"
@@ -40,4 +41,32 @@ func (r *randomRun) startGateways(h *host) (gateways []gatewayapi.GatewayClient)
 
 func TestGatewaySeeds(t *testing.T) {
 	runSeeds(t, runGatewaySeed, *seedCount, []string{"history_gateway_committed", "duplicate_commits", "completed_split", "takeovers_unplanned"})
+}
+
+func TestTokenIsValidAlthoughDeposedLeaderReportsOldRange(t *testing.T) {
+	runScript(t, newScriptConfig(), func(s *script) {
+		stale := s.control.connectClient(s.getClientConfig())
+		s.requireValue(stale, firstKey, "")
+		deposed := s.getMachine(1).process
+		deposed.isPaused = true
+		_, err := s.admin.SplitPartition(s.newContext(), []byte("f"))
+		s.requireSuccess("split", err)
+		_, token, err := s.store.BeginDetached(s.newContext(), firstKey, nil)
+		s.requireSuccess("begin", err)
+		write := &api.Statement{Mutations: []*api.Mutation{{Key: firstKey, Value: []byte("new")}}}
+		_, token, err = s.store.ExecuteDetached(s.newContext(), token, write)
+		s.requireSuccess("write", err)
+
+		// Node 1 still serves, until it hears of its successor.
+		news := s.network.addFilter(true, func(p *packet) bool {
+			_, isFromPeer := p.message.(*api.PeerMessage)
+			return isFromPeer && p.to == 1
+		})
+		deposed.deferred = nil
+		deposed.resumeExecution()
+		s.requireSuccess("commit", stale.CommitDetached(s.newContext(), token))
+		s.network.removeFilter(news)
+		s.getMachine(1).crashProcess(crashKill)
+		s.requireValue(s.store, firstKey, "new")
+	})
 }
