@@ -105,6 +105,8 @@ func (l *leader) startManager(handoff [][]byte) {
 		l.manager = txn.NewManager(&l.host.Resources, l.state)
 	}
 	l.manager.Start(l, handoff)
+	// The replica may have become idle while its own log was the last to sync.
+	l.host.activateReplica(l.replica)
 	l.dispatchParked()
 	l.switchIfDraining()
 }
