@@ -126,7 +126,19 @@ func (a *Admin) FindSplitKey(ctx context.Context, partitionID, nodeID uint64) ([
 }
 
 // MoveReplica starts to replace a replica. The partition's leader completes the move.
+// It refuses a drained destination, which a decommission may be about to remove.
 func (a *Admin) MoveReplica(ctx context.Context, partitionID, fromNodeID, toNodeID uint64) (*api.Route, error) {
+	request := &api.Request{Body: &api.Request_GetNodeStatus{GetNodeStatus: &api.GetNodeStatus{LeadersOnly: true}}}
+	// An unreachable destination does not become a voter, so the leader decides.
+	if destination, err := a.callForStatus(ctx, toNodeID, request); err == nil && destination.GetDraining() {
+		return nil, fmt.Errorf("node %d is drained, and cannot receive a replica of partition %d", toNodeID, partitionID)
+	}
+	return a.RequestMove(ctx, partitionID, fromNodeID, toNodeID)
+}
+
+// RequestMove is MoveReplica without the check of the destination, for a caller that
+// has just observed all nodes.
+func (a *Admin) RequestMove(ctx context.Context, partitionID, fromNodeID, toNodeID uint64) (*api.Route, error) {
 	return a.callForRoute(ctx, &api.Request{
 		PartitionId: partitionID,
 		Body:        &api.Request_MoveReplica{MoveReplica: &api.MoveReplica{FromNodeId: fromNodeID, ToNodeId: toNodeID}},

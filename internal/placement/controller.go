@@ -143,7 +143,7 @@ func (c *controller) executeAction(ctx context.Context, action Action, observed 
 	case ActionDrain:
 		err = c.cluster.Drain(ctx, action.FromID)
 	case ActionAddReplica, ActionMoveReplica:
-		_, err = c.cluster.MoveReplica(ctx, action.PartitionID, action.FromID, action.ToID)
+		_, err = c.cluster.RequestMove(ctx, action.PartitionID, action.FromID, action.ToID)
 	case ActionTransferLeader:
 		_, err = c.cluster.TransferLeader(ctx, action.PartitionID, action.ToID)
 	case ActionSplit:
