@@ -47,7 +47,7 @@ The reference for the first seven rows is 5,151, 5,474 and 5,526, with only the 
 
 | Attempt | Result | Reason |
 |---|---|---|
-| A 32 MiB row cache (commit 00cf605) | 5,564, 5,535, 5,614 | 2% at the median. Point reads kept their 13% of the profile, probably because the ledger key's miss then loads the blocks that the account's read had loaded |
+| A 32 MiB row cache (commit 00cf605) | 5,564, 5,535, 5,614 | 2% at the median. Point reads kept their 13% of the profile, probably because the ledger key's miss then loads the blocks that the account's read had loaded. Adopted after longer runs; see [engine.md](engine.md) |
 | That cache, and bottom-level filters for misses | 5,387, 5,486, 5,500 | No gain |
 | Profile-guided optimization | 5,577, 5,360, 5,406 | No gain |
 | One event loop instead of three | 5,620, 5,244, 5,397 | No gain, and 13% less throughput |

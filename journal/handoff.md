@@ -78,3 +78,44 @@ Three clusters of nine machines, two alternating runs each:
 Moving leaders away is what relieves the node, so delaying the copy makes things worse. It was
 five lines and was not committed. Three earlier runs that drained another machine had slowest
 commits of 1.9, 3.2 and 2.2 s.
+
+## Making the copy cheaper
+
+Nine two-core machines, `bench storm --probe-delay 50ms`, at `2dea09b`: drains of 6.7, 8.2 and 6.5 s,
+slowest commits of 861, 1,512 and 610 ms, and 160 failed payments in the second run.
+
+`perf` showed the drained node's loop at 77% of a core, with page faults in almost half of that: each
+chunk was allocated three times, and most were also written to Pebble, because payments filled the
+write buffer before the takeover. An idle pair of these machines moves only 49 to 165 MB/s, and the
+node had to send 132 MB. Each row adds to the one above, on the same machines.
+
+| Step | Drain, s | Slowest commit, ms |
+|---|---|---|
+| One allocation per chunk; a flush skips partitions that hold a handoff | 4.4, 6.7, 4.4, 5.1 | 503, 1,585, 801, 377 |
+| Chunks go to the target only; no commit announcements while queued or copying; no polling timer | 4.4, 4.0, 4.9, 3.9 | 273, 191, 591, 136 |
+| The window follows acknowledgements, not applies; concurrent copies prefer different targets | 2.9, 3.0, 3.6 | 167, 348, 390 |
+| Shedding from 100 ms of queue delay, not 10, while copying | 2.4, 2.7, 2.6, 2.9, 2.9 | 214, 217, 416, 298, 232 |
+| `2dea09b` again, between those runs | 4.5, 3.6 | 632 with 69 failed payments, 178 |
+
+The changes within a row were not measured alone. The repeated old runs show that the machines
+themselves had become faster, so the gain is smaller than the first paragraph suggests.
+
+The second step did not shorten the drain. The guess was TCP's receive window; `ss` showed that it
+was never the limit. A trace showed each chunk waiting for its acknowledgement and then for two
+heartbeats, and all four copies going to one target. On three machines the fourth step still failed
+84 payments in one of two runs, so the threshold is now 250 ms.
+
+A review found that a leader with a stalled disk lost its handoff by withholding it from the third
+voter, since it cannot be part of the majority itself. Such a leader now withholds nothing.
+
+Two more attempts, each on five clusters of 12 machines that also carried 250 payments/s per node.
+The figure is the slowest payment of any driver.
+
+| Variant | Drain, s | Slowest, ms | Failed |
+|---|---|---|---|
+| Unchanged, twice | 3.1 to 4.8 | 474, 401, 402, 387, 313; 274, 440, 424, 495, 415 | 0 |
+| Peer messages overtake requests on the loop (`PRIORITY`) | 4.1 to 4.8 | 959, 1,483, 2,247, 3,187, 1,682 | 505 |
+| One chunk per pass of the queue from 20 ms of delay | 3.5 to 4.7 | 415, 519, 271, 458, 362 | 0 |
+
+With one queue, a backlog of requests slows the copy by itself, which is the pacing that is needed.
+The longest turns that remain, 50 to 130 ms, coincide with garbage collections of the 60,000 contexts.

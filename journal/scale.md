@@ -73,3 +73,65 @@ took 9.4 s, and the overloaded node shed a prober's new transactions for up to 2
 
 The data was some tens of megabytes per node, far from the 33 GB
 per node of a 20 TB deployment. Nothing here measures reads from disk at scale.
+
+## Why throughput per node falls
+
+The comparison above used different machines and a different concurrency per node. Here the same 60
+machines ran either one cluster or five of 12, with 10 drivers, `--uniform-payees`, 256 payments in
+flight per node, and fresh data. Three rounds of 12 s, at `f49fcfd`:
+
+| Layout | Drivers per node | Payments/s per node | TCP segments per payment | Server CPU, ms | Shed |
+|---|--:|---|---|---|---|
+| Five of 12, two drivers each | 2 | 2,411, 2,386, 2,354 | 15.6 to 16.2 | 0.34 | 7 to 9% |
+| Five of 12, each driver on all | 10 | 2,010, 1,969, 1,962 | 20.6 to 20.9 | 0.37 | 9 to 10% |
+| One of 60 | 10 | 1,810, 1,764, 1,754 | 25.4 to 25.9 | 0.39 | 11 to 13% |
+
+The loss is 25%. Most of it comes with the number of clients per node, and the cluster's size adds
+10%. Both spread the same messages over more connections, so fewer share a packet. On a saturated node,
+the server had 36% of the machine, and the tunnel, the kernel's workers and stolen time had 50%.
+At the production rate hardly any messages share a packet, which is why its cost is flat.
+
+The closed loop also waits for the slowest node. One took 2.5 times the CPU of another for the same
+work, and the nodes that shed most changed from minute to minute.
+
+| Attempt, one run each unless stated | Result | Kept |
+|---|---|---|
+| At least 2 or 5 ms between turns of a busy loop | 1,310 and 1,300; 1,380 and 1,210; against 1,050 and 1,320 without. Within the noise | No |
+| 20 drivers instead of 10 | Losses of 18, 25 and 27% at three concurrencies, so the drivers were not the limit | |
+| Fewer leaders on a node that sheds more than the others | Two such nodes went from 50 to 32 and 33 leaders, and one from 26,366 refusals in 5 s to 341. Its effect on throughput was not measured alone | Yes |
+| Pausing flushes and compactions on few cores, 150 s | 60 machines: 1,324 to 1,360/s, and 169,000 to 72,000 shed. Five of 12: 1,728 to 1,767/s, and 134,000 to 62,000 shed | Yes |
+
+The first pacer also slowed bulk writes, by 5 to 18% and with 60 MB more memory. It now stops above
+16 MiB/s of writes.
+
+## The p99 was the placement controller
+
+At 250 payments/s per node on 60 machines, the p99 of successive runs was 103, 177 and 215 ms, even
+with uniform payees and without switches, while a bare round trip had a p99 of 7 to 9. A series per
+second showed a spike to 400 ms every 3 s. Each round of the controller made every node estimate the
+size of all its leaders, eight spans each, and Pebble decodes a table's properties for each span that
+it overlaps. That was 25% of the server's CPU, and grew with the number of tables. Hot payees and the
+disks had been the suspects.
+
+An estimate now takes three spans, and old ones are renewed one at a time with 1% of a core.
+
+| 60 machines, 15,000 payments/s, 10,000 switches an hour | p50 | p99 | Slowest |
+|---|--:|--:|--:|
+| `--hot-payee-rate 20`, before | 10 to 13 | 98 to 106 | 336 |
+| After | 13 | 43 | 171 |
+| Standard threshold, before | 10 to 12 | 125 to 148 | 5,652 |
+| After | 12 | 51 | 6,894 |
+
+The 600-machine run had the same estimates, but has not been repeated. What remains is close to three
+round trips with that tail. A payee just below the standard threshold still has a growing queue.
+
+At `f49fcfd`, 75 s with a storm and a crash had no failed payment and no switch abort among 1,125,070
+payments and 207 switches. The one abort was confirmed as a failover. The storm's own slowest commit
+took 705 ms, and the slowest other payment 1,032 ms during the storm and 1,190 at the crash.
+
+Then `verify --endpoints` ran as well, through a storm, the power loss of one zone for 12 s and a cut
+of another for 8 s. The history and all balances verified, and none of 1,650,254 payments failed. 160
+aborts were confirmed failovers. Three more, at the end of the cut, each had a failover on one partition and
+no answer from the other, and count as switch aborts. `verify` itself raised the median from 12 to 36
+ms, probably because its snapshots pin many partitions. On that loaded cluster the storm took 9.5 s, its
+open transactions committed within 974 ms, and new ones were refused for 2.8 s and took up to 4.4 s.
