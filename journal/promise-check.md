@@ -1,93 +1,109 @@
 # Checking the promises
 
-An independent check of commit b8a21a2, by someone who wrote neither the product nor its
-tests. No record contains a wrong answer or a lost commit. Two findings concern
-availability; the first is not fixed.
+An independent check of commit d874c66, by a model that wrote neither the product nor its
+tests. No record contains a lost commit, a stale read or a transaction that is not
+serializable. One sentence of `docs/guarantees.md` about snapshots was false (finding 3), and
+a learner can still fail to catch up (finding 4).
 
 ## Method
 
-Four servers with 2 cores each and default settings, 8 partitions, and one client machine.
-Two workloads ran together for 245 s, and both switched leaders throughout:
+The recorder and its checker are not in the repository, and share no code with
+`internal/history`. They use the Go client, the gateway (a random node for each call) and the
+command line. About 110 workers on 6 partitions ran:
 
-- `handoffdb verify --endpoints`.
-- A separate recorder, which shares no code with `internal/history` and is not in the
-  repository. It made transfers among 256 accounts through the Go client and the gateway,
-  choosing a random node for every gateway call. Each transfer has its own two ledger rows,
-  most written with `Add`, so a repeated commit leaves a 2. A tenth of the commits had a
-  deadline below 8 ms, and an eighth of the gateway commits were sent twice concurrently.
-  Other transactions stayed open for 2 s without conflicts. At the end it queried the
-  status of every attempt, and scanned all rows through both interfaces.
+- Payments by `Add` with a floor, and transfers that lock three hot keys, or 36 other keys,
+  in random order. A sixth of the transfers upgrade shared locks.
+- 24 transactions that stay open for 2 to 5 s with rebuild off, which keeps 1.5 MB open on
+  each of two partitions. A younger writer tries to take the lock of half of them.
+- A 300 KB transaction, locking scans, snapshots, and sole writers that put or delete a row
+  and read it back by every read path.
+- A planned switch of each partition about twice a second, except in run B.
 
-The recorder's checker rejected each of seven corrupted records: a repeated, a partial and
-a lost commit, a wrong status, a stale read, a stale snapshot and a wrong total.
+Every write transaction increments ledger rows of its own, so a repeated commit leaves a 2.
+Of the short commits, a tenth had a deadline below 6 ms, and an eighth of the gateway's were
+sent twice. At the end the recorder queried every outcome and scanned all rows through both
+interfaces.
 
-| Second | Fault |
+The checker rejected 11 of 11 corruptions of run A's record: a repeated and a partial commit,
+effects of an abort, a lost last write, a wrong status, a lost update, a dirty read, a stale
+`Get`, a stale snapshot, a wrong total and write skew. A build of f49fcfd whose value cache
+ignores range deletions and installed snapshots broke seven of its rules in 50 s of replica moves.
+
+Runs A to D used four servers with 2 cores and default settings (89% busy in A), and a client
+machine. `verify --endpoints` ran beside A, C and D. Each run was made once.
+
+| Run | Faults |
 |---|---|
-| 0–39 | Planned changes only: two drains, two splits, one SIGTERM and restart |
-| 40, 56 | Power loss, dropping unsynced writes: one node for 8 s, then all nodes |
-| 70, 85, 100 | One node cut from its peers for 7 to 8 s: both directions, outgoing, incoming. Clients still reach it |
-| 114 | One node paused for 8 s |
-| 128–140 | One disk limited to 50 operations/s, and power loss of another node |
-| 147–165 | Three clocks off by +48 h, −48 h and +10 s, and a 2 s pause of the first node |
-| 173 | Power loss of one node, which restarts with an empty disk |
-| 190 | Two nodes cut from the other two for 6 s |
-| 203–212 | All disks limited to 200 operations/s, then power loss of all nodes |
-| 222 | One node cut from peers and clients for 6 s |
+| A, 255 s | Two partitions of 100 MB. Drains, splits and SIGTERM until second 32. Power loss of one node (32) and of all (48). One node cut from its peers both ways (60), outgoing (74) and incoming (88), or paused (102), for 7 to 8 s. A disk at 50 operations/s (117). Server clocks at +48 h and −12 h, the client's at −1 h, and a pause (136–154). An empty disk (167), and a disk from second 40 (191). Two nodes cut from two (212). All disks at 200 operations/s, then power loss of all (231) |
+| B, 150 s | Links at 100 Mbit/s, which stretches a switch to 0.3 to 0.6 s. 18 switches or drains, each with a kill or pause of the target, the third voter or the old leader after 50 to 260 ms |
+| C, 150 s, and D, 100 s | One empty disk, with two partitions of 100 MB (C) or 300 MB (D). Added to explain finding 4 |
+| Local, 6 × 70 s | Growth from one founder, which returns 12 times on an empty disk or on one from before or during the growth, mostly while other voters are paused; half of these after the other replicas moved to nodes outside its `--join`. Replicas moved away and back. Splits and a kill during a copy. Kills, pauses and rolled-back disks. Planned changes only |
 
 ## Counts
 
-| Run | Committed | Aborted | Unknown at first | Status answers | Switches | Violations |
+| Run | Committed writes | Aborted | Unknown at first | Switches | Commits of `verify` | Violations |
 |---|---|---|---|---|---|---|
-| Recorder, gateway | 35,029 | 8,233 | 5,356 | 93,126 for both | 1,694 for both | 0 |
-| Recorder, Go client | 29,801 | 4,937 | 3,372 | | | 0 |
-| `verify --endpoints`, seed 7103 | 34,871 | 7,568 | 1,012 | 6,034 | 1,211 | 0 |
-| Local `verify`, 60 s, seed 90427 | 13,340 | 2,328 | 266 | 2,124 | 275 | 0 |
-| The same, seed 90428 | 13,512 | 3,583 | 297 | 2,265 | 301 | 0 |
-| The same, seed 90429 | 18,347 | 3,897 | 368 | 3,116 | 232 | 0 |
+| A | 78,277 | 8,501 | 8,208 | 2,302 | 40,737 | 0 |
+| B | 27,106 | 2,485 | 2,672 | See above | | 0 |
+| C | 65,769 | 6,225 | 6,937 | 1,617 | 31,448 | 0 |
+| D | 43,589 | 4,251 | 4,514 | 1,080 | 21,184 | **One snapshot**; finding 3 |
+| Local | 78,285 | 6,543 | 7,422 | 2,383 | 10,892 | 0 |
 
-Aborts include failed floors and those forced by status queries. The local runs injected 14
-kinds of fault, including rolled-back disks, moves and replaced nodes. Each run was made once.
-Two earlier commits ran the same fault schedule without a violation: 74ef62e (69,789 commits
-by the recorder and 31,469 by `verify`), and 4c6c1bf (65,468 and 32,898, and local seeds 90417
-to 90419). The check was repeated because the code changed. The findings come from those two runs.
+Switches are the recorder's successful transfer commands. `verify` passed every time, no
+server exited by itself, and all partitions ended with three voters.
 
 ## Result per promise
 
-| Promise | Check on the record | Result |
+| Promise | Evidence | Result |
 |---|---|---|
-| An acknowledged commit is durable | Every commit that any answer reported has its ledger rows in the final scans | Held |
-| Atomic and exactly once; an abort has no effects | Both ledger rows are 1, or both absent. Balances equal the sum of the committed transfers. No other row exists | Held |
-| A resent gateway commit applies at most once | The same, with 7,188 concurrent or late copies | Held |
-| Status is definite and consistent | All answers of `Commit`, `Rollback`, `GetStatus` and `Inspect` agree with the rows | Held |
-| Strict serializability; linearizable `Get` | 22,996 read-modify-write transfers and 30,142 reads have a serial order within their intervals. `verify` adds scans and absent keys | Held |
-| Snapshots are consistent and current | 897 snapshots have the right total, no balance below its floor, and every rewrite acknowledged before them | Held |
-| A deposed leader acknowledges no write | No lost commit or stale read, although clients reached the isolated leaders | Held |
-| Open transactions survive planned changes | 541 of 541 committed in the first 39 s, across at least 311 switches | Held; see finding 2 |
-| New transactions wait at most 2 s per switch | The slowest single-row transaction of those 39 s took 221 ms | Held |
-| A failover is rebuilt, or aborts cleanly | Of the open transactions, the Go client committed all 1,148. The gateway aborted 93 of 2,059, without effects | Held |
-| Both partitions switch while clients retry | All of the above, at about 12 switches/s on 10 partitions | Held, with about 100 workers |
-| No dependence on clocks | All of the above, during and after the jumps | Held |
-| One failed replica costs only an election | Gaps between the answers of each partition | **Not always**; see finding 1. In this run, reads had gaps of 3.3 s at second 133, beside the slow disk, and of 3.5 s during the cut at second 190 |
-
-No server exited by itself, and all partitions ended with three voters.
+| P1: an acknowledged commit is durable | Its ledger rows and last values are in the final scans | Held |
+| P2: exactly once, atomic, with a definite status | Ledger rows are all 1 or all absent, balances match, and all answers agree, also for resent commits | Held |
+| P3: strict serializability, linearizable `Get`, no stale cached row | No cycle among dependencies and real-time order. No read of an uncommitted value | Held |
+| P4: a deposed leader acknowledges no write | The same, while clients reached the isolated leaders | Held |
+| P5: open transactions survive planned changes | 198 of 198 in A's first 32 s, across 345 switches. Locally 459 of 459, and 78 of 78 across replica moves | Held |
+| The same, if the target or the third voter fails | 279 of 279 in B's 12 such faults during the command. In two more the switch had ended, so they were failovers | Held |
+| P5: a failover aborts cleanly | B's four faults of the old leader aborted 91 of 93, without effects | Held; see finding 5 |
+| P5: new transactions wait at most 2 s | Slowest single-row write: 0.20 s in A's first 32 s, 1.4 s in B, and 1.0 s beside the slow disk | Held |
+| P6 | `bench storm`, three nodes and the driver on 8 cores: 60,000 of 60,000 survived a drain of 1.1 s, slowest commit 129 ms | Held |
+| P7 | `bench large-txn`, same machine: 500 MB committed, three switches of at most 4.4 ms, slowest small commit 36 ms | Held |
+| P8 | All of the above, while both partitions switch | Held, with about 110 workers |
+| An old or empty disk catches up before it serves | The same checks. Writes waited for the paused voters, also with a former sole founder | Held |
+| Snapshots are consistent and current | Right totals, whole transactions, and every earlier acknowledged commit | Held |
+| Snapshots reorder commits only while they are being opened | No included transaction began after `OpenSnapshot` returned | **Violated**; finding 3 |
+| A copy continues across leader changes | C: one copy per partition, and a voter again after 11 s and 24 terms | Held |
+| One failed replica costs only an election | Single-row writes took under 1 s on partitions with three voters in A, C and D | **Not beside a learner**; finding 4 |
 
 ## Findings
 
-1. **Leader changes starve a learner's snapshot** (both earlier runs; that code is unchanged). A node that is away for 8 s is demoted.
-   `verify` writes 3 MiB transactions, so the node can then need a snapshot, and every new
-   term cancels the transfer. One learner stayed at the same applied index for at least 14 s
-   and 16 terms; another recovered once its term stood still. Meanwhile the partition has
-   two voters, and the next single failure stops it until the repair. At 4c6c1bf, reads of two
-   partitions had five gaps of 4.5 to 8.4 s. The rate of about two switches per second
-   and partition is far above production's, but a large partition also takes longer to
-   copy. A transfer that outlives the term would fix it.
-2. **At 4c6c1bf, one partition lost its contexts without a new fault,** 4 to 6 s after the wiped
-   node had restarted, while planned switches ran. Two gateway transactions aborted retryably,
-   and no node logged a change of health. The symptom matches the planned-switch bug that
-   b8a21a2 fixes (see `simulator.md`), but the record does not prove that cause. It did not
-   recur at b8a21a2, where every such abort overlapped a fault or its repair.
+The first two come from the checks of 74ef62e, 4c6c1bf and b8a21a2, which found no wrong answer.
 
-`docs/guarantees.md` states the first limit.
+1. **Leader changes starved a learner's snapshot.** Every new term cancelled the transfer, and one
+   learner stood still for 14 s and 16 terms. Fixed by a939a3b, as run C shows. Finding 4 remains.
+2. **At 4c6c1bf, a partition lost its contexts without a new fault.** The symptom matched the
+   planned-switch bug that b8a21a2 fixes (see `simulator.md`). It has not recurred: no context was
+   lost under planned changes alone, and in the local runs each loss overlapped a fault or its repair.
+3. **A snapshot can include commits that begin after it was opened, and reorder them.** One of D's
+   181 snapshots included a transaction that began 1.3 ms after `OpenSnapshot` had returned. The
+   timestamp is the highest clock of the partitions, and a partition with a lower clock commits
+   below it until the snapshot first reads there. To reproduce it, set one leader's clock 10 s
+   ahead, write to its partition, open a snapshot, wait 2 s, and write to that partition and then
+   to five others. The snapshot showed the five later writes without the first; with equal clocks
+   it showed none. It is still serializable and current, but the documented window ("while it is
+   being opened") really lasts as long as the clock offset. Advancing every partition's clock
+   before `OpenSnapshot` returns should close it.
+4. **A learner never catches up while each copy outlasts the retained log.** In D, the 300 MB
+   partition with the open transactions was copied six times, about 15 s each, and regained its
+   third voter only when the load ended, 88 s and 179 terms after the restart. The other 300 MB
+   partition needed 17 s. Handoffs log about 3 MB/s there, so the likely cause is the documented
+   limit of 64 MiB per copy; the log's size was not measured. A partition of the default 1 GiB
+   would reach that limit at a lower rate. In A, a replica stayed a learner for 85 s, of which 23 s
+   had no other fault, and the restart of a second node then stopped the partition for 8.1 s.
+   A one-way cut stopped it for 7.3 s, while another learner was 7 s into its catch-up.
+5. **Two small doubts, without effects on data.** Their causes are inferred.
+   - In B, a gateway transaction that began after a failover aborted with a lost context just as
+     the paused former leader resumed. No term changed, so the former leader probably gave that answer.
+   - In A, seven transactions aborted while one of their partitions had no majority. Their keys
+     stayed unavailable for at least 12 s, although idle locks are documented to last 10 s.
 
 ## Tests that were changed instead of the product
 
@@ -102,11 +118,18 @@ No server exited by itself, and all partitions ended with three voters.
 With a short retention, the simulator takes an expired outcome from the replicas. That does
 not check the answer to the client, but `expired` promises nothing.
 
+Those verdicts date from b8a21a2. Since then, 642065d made the growth tests restart the founder
+with `--join` before the cluster grows, and made the simulator wait for the growth before it
+replaces nodes. That is justified: it follows a product change that `docs/operations.md` states.
+The simulator damages no disk while a partition has one voter, which is a documented limit too.
+
 ## Not checked
 
-- The drain of 50 leaders with 60,000 open transactions, the 500 MB transaction, thousands of
-  clients, and production scale. The largest transaction here had 3 MiB.
-- Expiry of outcomes, a jump of the Go client's clock, and clocks that stay wrong for long.
-- Corrupt logs, failed syncs, full disks and torn writes. Rolled-back disks were tested only locally.
-- Locking scans through the gateway, invalid tokens, the 10 s release of a crashed client's
-  locks, TLS, backups and upgrades.
+- Thousands of clients, production scale, and P6 on nodes with 2 cores.
+- Expiry of outcomes, and clocks that stay wrong for long or are behind by more than the retention.
+- Corrupt logs, failed syncs, full disks and torn writes.
+- Growth on separate machines or from two founders, decommission, and `--trust-disk`.
+- Power loss or a cut aimed at a switch. The step of a switch that each of B's faults hit is unknown.
+- Eviction from the value cache under memory pressure, and overload.
+- Locking scans through the gateway, invalid tokens, TLS, backups and upgrades.
+- Changes to tests since b8a21a2, other than those above.
