@@ -114,7 +114,7 @@ The figure is the slowest payment of any driver.
 | Variant | Drain, s | Slowest, ms | Failed |
 |---|---|---|---|
 | Unchanged, twice | 3.1 to 4.8 | 474, 401, 402, 387, 313; 274, 440, 424, 495, 415 | 0 |
-| Peer messages overtake requests on the loop (`PRIORITY`) | 4.1 to 4.8 | 959, 1,483, 2,247, 3,187, 1,682 | 505 |
+| Peer messages overtake requests on the loop (`c2e7788`) | 4.1 to 4.8 | 959, 1,483, 2,247, 3,187, 1,682 | 505 |
 | One chunk per pass of the queue from 20 ms of delay | 3.5 to 4.7 | 415, 519, 271, 458, 362 | 0 |
 
 With one queue, a backlog of requests slows the copy by itself, which is the pacing that is needed.
