@@ -79,3 +79,22 @@ Two runs of `peers` with 6 server CPUs, on the busy machine:
 The earlier ratio of 1.5 was measured at a load average of 50 and before early lock release, so the changes above explain
 only part of the difference. The largest remaining costs are system calls and scheduling, point reads, `Store.Flush` and
 allocation.
+
+## `2dea09b` against `d874c66`
+
+Alternating on an idle 32-core machine, in payments per server core-second:
+
+| Workload | `2dea09b` | `d874c66` |
+|---|---|---|
+| Saturated | 3,873, 4,146, 4,195 | 4,239, 4,261, 4,273 |
+| Its p99, ms | 42, 38, 36 | 31, 29, 29 |
+| `--cross-partition 1` | 3,003, 3,072, 3,083 | 2,846, 2,933, 2,598 |
+| Its p99, ms | 81, 83, 77 | 56, 44, 55 |
+| `--rate 750 --partitions 150` | 417, 405, 403 | 390, 446, 449 |
+
+Cross-partition payments lost 7% at the median and gained in the tail; the direct vote is the likely cause of both.
+
+The other benchmarks of `d874c66` met a contended host, with up to 1,200 s of CPU wait in a 154 s run. There
+`double-switch --kill` failed 4,991, 431 and 1,287 payments, for a reason that was not examined. Two rounds of
+`f49fcfd` on a quieter machine gave 58 and 62 ms for `double-switch`, 57 and 80 ms for the slowest small commit beside four large
+transactions, and 116 and 125% under overload.
