@@ -110,7 +110,7 @@ Seeds 1 to 100,000 then passed with the code of `b8a21a2`, in 9 minutes on 12 co
 
 | Seed | Failure | Fix |
 |---|---|---|
-| 783 of `TestPlacementSeeds` | An operator moved a replica onto a node that was being decommissioned. The controller, acting on an observation from before that, removed the node while it was a voter. One wiped disk then left the partition waiting | An operator's move first asks its destination, and refuses a drained one. Letting the drained node ignore the move instead stalled decommissions in 6 of about 1,200 seeds |
+| 783 of `TestPlacementSeeds` | An operator moved a replica onto a node that was being decommissioned. The controller, acting on an observation from before that, removed the node while it was a voter. One wiped disk then left the partition waiting | `Admin.MoveReplica` first asks its destination, and refuses a drained one. `partition move` already did, so only the simulator and `verify` could cause this. Letting the drained node ignore the move instead stalled decommissions in 6 of about 1,200 seeds |
 | 535 of the same, after that fix | A new leader whose own disk was slow became idle before it served, and did no background work for a minute | It is ticked again when it starts to serve |
 | 9925 of `TestGatewaySeeds` | A leader that had been paused and deposed reported a range from before a split, so a gateway refused a valid token | Before it refuses, the client reads the range's first key, which a deposed leader cannot answer |
 

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -28,12 +27,10 @@ func newMoveCommand() *cobra.Command {
 				return errors.New("--from is 0, expected a node ID")
 			}
 			return runRouteRequest(command, func(ctx context.Context, cluster *admin.Admin) (*api.Route, error) {
-				if status, err := cluster.GetLeaderReport(ctx, toID); err != nil {
-					return nil, fmt.Errorf("the destination is unavailable: %w", err)
-				} else if status.Draining {
-					return nil, fmt.Errorf("node %d is drained or being decommissioned", toID)
+				if err := cluster.CheckDestination(ctx, toID); err != nil {
+					return nil, err
 				}
-				if _, err := cluster.MoveReplica(ctx, partitionID, fromID, toID); err != nil {
+				if _, err := cluster.RequestMove(ctx, partitionID, fromID, toID); err != nil {
 					return nil, err
 				}
 				return cluster.WaitForMove(getCopyContext(ctx, command), partitionID, fromID, toID)

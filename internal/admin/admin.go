@@ -125,19 +125,33 @@ func (a *Admin) FindSplitKey(ctx context.Context, partitionID, nodeID uint64) ([
 	return response.GetSplitKey(), err
 }
 
+var errDrained = errors.New("is drained or being decommissioned")
+
+// CheckDestination returns an error if nodeID is unreachable or drained. A decommission
+// may be about to remove a drained node.
+func (a *Admin) CheckDestination(ctx context.Context, nodeID uint64) error {
+	status, err := a.QueryNodeStatus(ctx, nodeID, &api.GetNodeStatus{LeadersOnly: true})
+	if err != nil {
+		return fmt.Errorf("the destination is unavailable: %w", err)
+	}
+	if status.Draining {
+		return fmt.Errorf("node %d %w", nodeID, errDrained)
+	}
+	return nil
+}
+
 // MoveReplica starts to replace a replica. The partition's leader completes the move.
-// It refuses a drained destination, which a decommission may be about to remove.
+// It refuses a drained destination.
 func (a *Admin) MoveReplica(ctx context.Context, partitionID, fromNodeID, toNodeID uint64) (*api.Route, error) {
-	request := &api.Request{Body: &api.Request_GetNodeStatus{GetNodeStatus: &api.GetNodeStatus{LeadersOnly: true}}}
 	// An unreachable destination does not become a voter, so the leader decides.
-	if destination, err := a.callForStatus(ctx, toNodeID, request); err == nil && destination.GetDraining() {
-		return nil, fmt.Errorf("node %d is drained, and cannot receive a replica of partition %d", toNodeID, partitionID)
+	if err := a.CheckDestination(ctx, toNodeID); errors.Is(err, errDrained) {
+		return nil, err
 	}
 	return a.RequestMove(ctx, partitionID, fromNodeID, toNodeID)
 }
 
 // RequestMove is MoveReplica without the check of the destination, for a caller that
-// has just observed all nodes.
+// has just checked or observed it.
 func (a *Admin) RequestMove(ctx context.Context, partitionID, fromNodeID, toNodeID uint64) (*api.Route, error) {
 	return a.callForRoute(ctx, &api.Request{
 		PartitionId: partitionID,
@@ -203,7 +217,7 @@ func (a *Admin) ListNodes(ctx context.Context) ([]*api.NodeInfo, error) {
 
 // GetNodeStatus asks a node for its status. It fails if the node is unreachable.
 func (a *Admin) GetNodeStatus(ctx context.Context, nodeID uint64) (*api.NodeStatus, error) {
-	return a.callForStatus(ctx, nodeID, newStatusRequest(false))
+	return a.QueryNodeStatus(ctx, nodeID, &api.GetNodeStatus{WithSizes: true})
 }
 
 // QueryNodeStatus is like GetNodeStatus, but returns only what query selects. Without

@@ -57,9 +57,5 @@ func (a *Admin) RequestLeave(ctx context.Context, nodeID uint64) error {
 
 // GetLeaderReport is like GetNodeStatus, with only the partitions that the node leads.
 func (a *Admin) GetLeaderReport(ctx context.Context, nodeID uint64) (*api.NodeStatus, error) {
-	return a.callForStatus(ctx, nodeID, newStatusRequest(true))
-}
-
-func newStatusRequest(hasLeadersOnly bool) *api.Request {
-	return &api.Request{Body: &api.Request_GetNodeStatus{GetNodeStatus: &api.GetNodeStatus{WithSizes: true, LeadersOnly: hasLeadersOnly}}}
+	return a.QueryNodeStatus(ctx, nodeID, &api.GetNodeStatus{WithSizes: true, LeadersOnly: true})
 }

@@ -5,37 +5,33 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/handoffdb/handoffdb/internal/localcluster"
 	"github.com/handoffdb/handoffdb/internal/testbinary"
 )
 
 // Without handoffs, a switch loses an open transaction just as a failover does.
 func TestTracerDistinguishesSwitchFromFailover(t *testing.T) {
-	requireSuccess := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	ctx := t.Context()
 	h, err := Open(ctx, Options{Progress: io.Discard, Temporary: localcluster.Options{
 		Binary: testbinary.GetPath(t), PartitionCount: 1, ServerArguments: []string{"--no-handoff"},
 	}})
-	requireSuccess(err)
-	defer func() { requireSuccess(h.Close()) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, h.Close()) }()
 	target := h.partitions[0]
 	key := target.formatPrefix(h.name)
 
 	for _, expected := range []string{attributionSwitch, attributionFailover} {
 		route, err := h.locatePartition(ctx, target)
-		requireSuccess(err)
+		require.NoError(t, err)
 		startTime, txn := time.Now(), h.probeClient.Begin()
-		requireSuccess(txn.Put(ctx, key, nil))
-		requireSuccess(txn.Flush(ctx))
+		require.NoError(t, txn.Put(ctx, key, nil))
+		require.NoError(t, txn.Flush(ctx))
 		if expected == attributionSwitch {
-			requireSuccess(h.transferToNextVoter(ctx, target, route))
+			require.NoError(t, h.transferToNextVoter(ctx, target, route))
 		} else {
-			requireSuccess(h.processes.Kill(route.LeaderId))
+			require.NoError(t, h.processes.Kill(route.LeaderId))
 		}
 		tracer := &abortTracer{harness: h}
 		tracer.traceAttempt(ctx, startTime, txn.Commit(ctx), key, key)

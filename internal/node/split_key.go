@@ -54,8 +54,7 @@ func sampleRows(source engine.Engine, partition *api.Descriptor, stepBytes uint6
 }
 
 func getRowSpan(start, end []byte) engine.Span {
-	const rowSpanIndex = 1
-	return storage.ListSpans(&api.Descriptor{Start: start, End: end})[rowSpanIndex]
+	return storage.ListRowSpans(&api.Descriptor{Start: start, End: end})[0]
 }
 
 // measureRows returns the size of the partition's rows, and a function that returns

@@ -83,15 +83,18 @@ func (h *host) redirect(c *call, route *api.Route) {
 // the two leaders may be cut; its answer is relayed back. Such a copy names the addressed
 // partition as its caller, and is not relayed again.
 func (h *host) forwardCall(c *call, route *api.Route) {
-	partitionID, forwarded := route.Partition.Id, &api.Call{Request: &api.Request{Body: c.request.Body}}
-	if c.client == nil && c.request.Id != 0 && c.callerPartitionID != partitionID && route.LeaderId != c.callerNodeID {
+	partitionID := route.Partition.Id
+	isRelayed := c.client == nil && c.request.Id != 0 && c.callerPartitionID != partitionID && route.LeaderId != c.callerNodeID
+	if !isRelayed && c.request.GetFinish() == nil {
+		return
+	}
+	forwarded := &api.Call{Request: &api.Request{Body: c.request.Body}}
+	if isRelayed {
 		h.lastCallID++
 		id := h.lastCallID
 		forwarded.Request.Id, forwarded.CallerPartitionId = id, partitionID
 		h.relays[id] = &call{host: h, request: c.request, callerNodeID: c.callerNodeID, callerPartitionID: c.callerPartitionID}
 		h.Loop.After(callTimeout, func() { delete(h.relays, id) })
-	} else if c.request.GetFinish() == nil {
-		return
 	}
 	h.sendToPeer(route.LeaderId, env.ClassData, &api.PeerMessage{PartitionId: partitionID, Body: &api.PeerMessage_Call{Call: forwarded}})
 }

@@ -158,7 +158,7 @@ func (r *replica) sendRaftMessage(message *pb.Message) {
 		}
 		return
 	case pb.MsgApp, pb.MsgHeartbeat:
-		if l := r.leader; l != nil && (!l.shouldSend(message) || message.GetType() == pb.MsgApp && l.isWithheldFrom(message.GetTo())) {
+		if r.leader != nil && !r.leader.shouldSend(message) {
 			return
 		}
 		envelope.ProgressIndex, envelope.Entries, message.Entries = r.replicatedIndex, encodeEntries(message.Entries), nil

@@ -106,6 +106,8 @@ func (l *leader) shouldSend(message *pb.Message) bool {
 	case l.host.view[f.nodeID].IsDead && !l.host.view[f.nodeID].IsReachable:
 		l.raft.ReportUnreachable(f.nodeID)
 		return false
+	case l.isWithheldFrom(f.nodeID):
+		return false
 	case (l.isChangingMembership || l.manager == nil) && !l.descriptor.HasVoter(f.nodeID):
 		// Invariant: a learner receives its promotion only once that is committed.
 		// Otherwise it could hold committed entries without knowing that it may campaign.

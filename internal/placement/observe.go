@@ -52,8 +52,7 @@ func observeCluster(ctx context.Context, cluster *admin.Admin, membership *api.M
 		return err
 	})
 	for index, node := range observed.nodes {
-		// Another node may have taken over the address.
-		if errs[index] == nil && reports[index].GetNode().GetId() == node.Id {
+		if errs[index] == nil {
 			observed.reports[node.Id] = reports[index]
 		}
 	}
