@@ -5,11 +5,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -73,6 +75,16 @@ func TestStartReopensCluster(t *testing.T) {
 	if value, _, err := connectClient(t, reopened).Get(t.Context(), []byte("key")); err != nil || string(value) != "value" {
 		t.Errorf("Get = %q, %v, expected the value written before the restart", value, err)
 	}
+}
+
+func TestStoppedClusterKeepsItsPorts(t *testing.T) {
+	cluster := startCluster(t, Options{Directory: t.TempDir(), NodeCount: 1, PartitionCount: 1})
+	require.NoError(t, cluster.Stop())
+	_, port, err := net.SplitHostPort(cluster.Nodes[0].Address)
+	require.NoError(t, err)
+	_, err = reservePort(port)
+	require.ErrorIs(t, err, syscall.EADDRINUSE)
+	require.NoError(t, cluster.Restart(1))
 }
 
 func TestStopEndsPausedAndExternallyRestartedNodes(t *testing.T) {

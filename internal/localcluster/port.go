@@ -2,6 +2,7 @@ package localcluster
 
 import (
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"strconv"
@@ -19,12 +20,13 @@ const (
 
 // reserveAddress returns a free loopback address. An abstract Unix socket named
 // after the port keeps other clusters from choosing it before the node listens or
-// while it is down. The reservation lasts until Stop or the end of this process.
+// while it is down. The reservation outlasts Stop. It ends with this process, or when
+// c is garbage collected.
 func (c *Cluster) reserveAddress() (string, error) {
 	var lastErr error
 	for range maxPortAttempts {
 		port := strconv.Itoa(firstPort + rand.IntN(portCount))
-		reservation, err := net.ListenPacket("unixgram", "@handoffdb-port-"+port)
+		reservation, err := reservePort(port)
 		if err != nil {
 			lastErr = err
 			continue
@@ -41,6 +43,10 @@ func (c *Cluster) reserveAddress() (string, error) {
 		return listener.Addr().String(), listener.Close()
 	}
 	return "", fmt.Errorf("no free port from %d to %d: %w", firstPort, firstPort+portCount-1, lastErr)
+}
+
+func reservePort(port string) (io.Closer, error) {
+	return net.ListenPacket("unixgram", "@handoffdb-port-"+port)
 }
 
 func (c *Cluster) releasePorts() {

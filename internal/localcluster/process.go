@@ -146,9 +146,8 @@ func (c *Cluster) startNode(ctx context.Context, node *Node) error {
 }
 
 // Stop ends all running nodes without a drain, and waits for their exit. The
-// directory remains, and Start reopens it.
+// directory and the reserved ports remain, for Start or Restart.
 func (c *Cluster) Stop() error {
-	defer c.releasePorts()
 	errs := make([]error, len(c.Nodes))
 	var group sync.WaitGroup
 	for index := range c.Nodes {
