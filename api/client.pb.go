@@ -1843,7 +1843,7 @@ func (x *Outcome) GetKey() []byte {
 
 // Reads keys or one page outside a transaction, and is answered with result.
 // With snapshot_id 0 the read is linearizable; otherwise it returns the rows as
-// of timestamp.
+// of timestamp, after it has durably advanced the partition's clock to that.
 type Read struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
@@ -1960,6 +1960,8 @@ func (x *KeepAlive) GetTransactionIds() [][]byte {
 // Makes the partition retain overwritten rows for a snapshot. Answered with a
 // timestamp at or above every commit acknowledged before the request. A client
 // pins all partitions that it will read, and reads at the maximum timestamp.
+// If the timestamps differ, it first sends each partition a Read without keys or
+// range, so that no later commit gets a timestamp at or below the maximum.
 type Pin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SnapshotId    uint64                 `protobuf:"fixed64,1,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"iter"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -22,8 +23,9 @@ type Snapshot struct {
 }
 
 // OpenSnapshot returns a view of [start, end) that includes every commit
-// acknowledged before the call. An empty end is unbounded. The cluster retains
-// overwritten rows of the range until Close, or until the transaction timeout has
+// acknowledged before the call, and none that begins after it has returned. An
+// empty end is unbounded. Every partition of the range logs the snapshot, and
+// retains overwritten rows until Close, or until the transaction timeout has
 // passed; reads then fail with ErrSnapshotExpired.
 func (c *Client) OpenSnapshot(ctx context.Context, start, end []byte, options ...TxnOption) (*Snapshot, error) {
 	timeout := c.applyOptions(options).timeout
@@ -39,25 +41,37 @@ func (c *Client) OpenSnapshot(ctx context.Context, start, end []byte, options ..
 		view:    readView{snapshotID: max(c.platform.GetRandom(), 1)},
 		timeout: timeout,
 	}
-	var err error
-	if s.view.timestamp, err = s.pinPartitions(ctx); err != nil {
+	minClock, maxClock, err := s.pinPartitions(ctx)
+	if s.view.timestamp = maxClock; err == nil && minClock < maxClock {
+		err = s.advanceClocks(ctx)
+	}
+	if err != nil {
 		s.Close()
 		return nil, err
 	}
 	return s, nil
 }
 
-// pinPartitions returns the latest clock of the snapshot's partitions.
-func (s *Snapshot) pinPartitions(ctx context.Context) (timestamp int64, err error) {
+// pinPartitions returns the lowest and the highest clock of the snapshot's partitions.
+func (s *Snapshot) pinPartitions(ctx context.Context) (minClock, maxClock int64, err error) {
 	if !api.IsBeforeEnd(s.bounds.Start, s.bounds.End) {
-		return 0, nil
+		return 0, 0, nil
 	}
+	minClock = math.MaxInt64
 	pin := &api.Request{Body: &api.Request_Pin{Pin: &api.Pin{SnapshotId: s.view.snapshotID, TimeoutMs: convertToMilliseconds(s.timeout)}}}
 	err = s.client.router.VisitRange(ctx, s.bounds.Start, s.bounds.End, pin, 0, func(call *router.Call) error {
-		timestamp = max(timestamp, call.Response.GetTimestamp())
+		clock := call.Response.GetTimestamp()
+		minClock, maxClock = min(minClock, clock), max(maxClock, clock)
 		return call.Err
 	})
-	return timestamp, convertResponseError(err)
+	return minClock, maxClock, convertResponseError(err)
+}
+
+// advanceClocks makes all later commits in the snapshot's range have a timestamp
+// above the snapshot's. A partition whose clock has reached it logs nothing.
+func (s *Snapshot) advanceClocks(ctx context.Context) error {
+	read := &api.Request{Body: &api.Request_Read{Read: &api.Read{SnapshotId: s.view.snapshotID, Timestamp: s.view.timestamp}}}
+	return convertResponseError(s.client.router.VisitRange(ctx, s.bounds.Start, s.bounds.End, read, 0, func(call *router.Call) error { return call.Err }))
 }
 
 // Renew restarts the snapshot's timeout, so that a long reader can use a short
@@ -67,7 +81,7 @@ func (s *Snapshot) Renew(ctx context.Context) error {
 	if s.isClosed.Load() {
 		return ErrSnapshotExpired
 	}
-	_, err := s.pinPartitions(ctx)
+	_, _, err := s.pinPartitions(ctx)
 	return err
 }
 

@@ -159,6 +159,9 @@ func TestSnapshotPinsSplitPartsAndReadsAtMaximum(t *testing.T) {
 		s.expect("p2 pin", &api.Response{Timestamp: 20})
 		s.expect("p1/2 pin", &api.Response{Timestamp: 10})
 		s.expect("p3/2 pin", &api.Response{Timestamp: 30})
+		for _, partition := range []string{"p1/2", "p3/2", "p2"} {
+			s.expect(partition+" read @30", &api.Response{})
+		}
 		snapshot, err := s.client.OpenSnapshot(s.ctx, []byte("b"), []byte("y"))
 		s.requireSuccess(err)
 		s.expect("p3/2 read @30 scan(g,m)", newRows(0, "g=1", ""))

@@ -103,6 +103,9 @@ func (a *attempt) getKeys(ctx context.Context, keys []string, isForUpdate bool) 
 func (a *attempt) scanRange(ctx context.Context, start, end string, rowLimit int) (err error) {
 	scan := Operation{Kind: OperationScan, Key: start, End: end}
 	for row, rowErr := range a.reader.Scan(ctx, []byte(start), []byte(end)) {
+		if a.record.Kind == KindSnapshot && a.record.Opened == 0 {
+			a.record.Opened = a.getTick()
+		}
 		if err = rowErr; err == nil {
 			scan.Rows = append(scan.Rows, Row{string(row.Key), decodeValue(row.Value, true)})
 		}

@@ -20,6 +20,7 @@ const (
 	AnomalyAbortedRead      Anomaly = "aborted read"
 	AnomalyIntermediateRead Anomaly = "intermediate read"
 	AnomalyUncommittedRead  Anomaly = "uncommitted read"
+	AnomalyLaterCommit      Anomaly = "snapshot includes a later commit"
 	AnomalyUnwrittenValue   Anomaly = "unwritten value"
 	AnomalyStaleRead        Anomaly = "stale read or lost commit"
 	AnomalyOwnWrite         Anomaly = "own write not read"

@@ -50,6 +50,11 @@ func (t *Transaction) withCommitAt(tick Tick) *Transaction {
 	return t
 }
 
+func (t *Transaction) withOpenedAt(tick Tick) *Transaction {
+	t.Opened = tick
+	return t
+}
+
 func (t *Transaction) withFailedKey(key string) *Transaction {
 	t.Outcome, t.FailedKey = OutcomeAborted, key
 	return t
@@ -98,6 +103,16 @@ func TestCheckClassifiesHistories(t *testing.T) {
 			newCommit(2, 3, newWrite("x", 1, "x1")), newCommit(4, 5, newWrite("y", 1, "y1")), newCommit(1, 6, newScan(Row{"y", "y1"}))), AnomalyCycle},
 		{"snapshot reverses real-time order", newHistory(
 			newCommit(2, 3, newWrite("x", 1, "x1")), newCommit(4, 5, newWrite("y", 1, "y1")), newSnapshot(1, 6, newScan(Row{"y", "y1"}))), valid},
+		{"snapshot includes a commit that began while it was being opened", newHistory(
+			newCommit(2, 5, newWrite("x", 1, "x1")), newSnapshot(1, 6, newGet("x", "x1")).withOpenedAt(3)), valid},
+		{"snapshot includes a later put", newHistory(
+			newCommit(3, 4, newWrite("x", 1, "x1")), newSnapshot(1, 6, newGet("x", "x1")).withOpenedAt(2)), AnomalyLaterCommit},
+		{"snapshot includes a later delete", newHistory(
+			writeX(), newCommit(5, 6, newWrite("x", 2, "")), newSnapshot(3, 7, newScan()).withOpenedAt(4)), AnomalyLaterCommit},
+		{"snapshot includes a later credit", newHistory(
+			newCommit(3, 4, newAdd(1)), newSnapshot(1, 6, newGet("c", "1")).withOpenedAt(2)), AnomalyLaterCommit},
+		{"snapshot precedes a later insert and delete", newHistory(
+			newCommit(3, 4, newWrite("x", 1, "x1")), newCommit(5, 6, newWrite("x", 2, "")), newSnapshot(1, 7, newScan()).withOpenedAt(2)), valid},
 		{"snapshot misses a commit that was read before it began", newHistory(
 			newCommit(1, 9, newWrite("x", 1, "x1")), newCommit(2, 3, newGet("x", "x1")), newSnapshot(4, 5, newScan())), AnomalyCycle},
 		{"snapshots disagree on the order", newHistory(

@@ -47,6 +47,8 @@ func (c *checker) checkCounterRead(observed observation) {
 			c.addViolation(AnomalyAbortedRead, "%s, which includes the add of the aborted %s", observed, add.transaction)
 		case isIncluded && add.transaction.CommitStart > observed.returned:
 			c.addViolation(AnomalyUncommittedRead, "%s before %s could have committed", observed, add.transaction)
+		case isIncluded && reader.Opened != 0 && reader.Opened < add.transaction.CommitStart:
+			c.reportLaterCommit(observed, add.transaction)
 		case !c.isCommitted(reader) || !c.isCommitted(add.transaction):
 		case isIncluded:
 			c.graph.addEdge(add.transaction, reader, edgeWriteRead, history)

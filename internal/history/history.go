@@ -31,8 +31,9 @@ type Tick int64
 // Kind selects the guarantee that applies to a transaction.
 type Kind string
 
-// Snapshots are serializable and include every commit acknowledged before they
-// began. All other kinds are strictly serializable.
+// Snapshots are serializable. They include every commit acknowledged before they
+// began, and none invoked after they were opened. All other kinds are strictly
+// serializable.
 const (
 	KindInteractive Kind = "interactive"
 	KindApply       Kind = "apply"
@@ -108,6 +109,9 @@ type Transaction struct {
 	// StartTime relates the transaction to server logs. Check ignores it.
 	StartTime time.Time `json:"start_time"`
 	Start     Tick      `json:"start"`
+	// Opened is when OpenSnapshot returned, or when a scan outside a transaction
+	// yielded its first row. It is 0 otherwise.
+	Opened Tick `json:"opened,omitempty"`
 	// CommitStart is when the commit was invoked, or 0 if it never was.
 	CommitStart Tick        `json:"commit_start,omitempty"`
 	End         Tick        `json:"end"`

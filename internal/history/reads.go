@@ -131,6 +131,15 @@ func (c *checker) checkCommittedRead(observed observation) {
 			}
 		}
 	}
+	if reader.Opened != 0 {
+		_, openLimit := history.findVisibleVersions(reader.Start, reader.Opened)
+		isMatch := func(candidate version) bool { return observed.matches(candidate.value) }
+		if index := slices.IndexFunc(history.versions[first:limit], isMatch); index >= 0 && first+index >= openLimit {
+			c.reportLaterCommit(observed, history.getWriter(openLimit))
+			return
+		}
+		limit = openLimit
+	}
 	previous := -1
 	for index := first; index < limit; index++ {
 		if !observed.matches(history.versions[index].value) || history.getWriter(index) == reader {
@@ -151,6 +160,10 @@ func (c *checker) checkCommittedRead(observed observation) {
 	default:
 		c.graph.addEdge(reader, history.getWriter(previous+1), edgeReadWrite, history)
 	}
+}
+
+func (c *checker) reportLaterCommit(observed observation, writer *Transaction) {
+	c.addViolation(AnomalyLaterCommit, "%s, although it was opened before the commit of %s began", observed, writer)
 }
 
 // checkFailedCondition ends the interval with the commit call. One participant may

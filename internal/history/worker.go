@@ -194,7 +194,7 @@ func (w *worker) runSnapshot(ctx context.Context) error {
 		return a.end(err)
 	}
 	defer snapshot.Close()
-	a.reader = snapshot
+	a.reader, a.record.Opened = snapshot, w.getTick()
 	// The reads before a failed one still carry the snapshot's guarantee.
 	if err := a.runStatements(ctx, snapshotStatements); err != nil {
 		a.record.Error = err.Error()

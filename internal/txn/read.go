@@ -82,6 +82,9 @@ func (m *Manager) readSnapshot(call Call, read *api.Read) {
 			"timestamp is %d, expected %d to %d", read.Timestamp, pin.Timestamp, m.getMaxTimestamp()))
 	case m.partition.State.Clock < timestamp:
 		m.propose(&api.Command{Body: &api.Command_AdvanceClock{AdvanceClock: timestamp}}, func(storage.Effects) { retry() })
+	case len(read.Keys) == 0 && read.Range == nil:
+		// An empty read only advances the clock, so it waits for no prepared transaction.
+		call.Respond(&api.Response{Result: &api.ReadResult{}})
 	case !m.waitUntilClosed(call, timestamp, retry):
 		m.Metrics.Increment(metrics.SnapshotReads)
 		call.Respond(&api.Response{Result: m.readView(storage.View{Timestamp: timestamp}, read)})
