@@ -114,7 +114,8 @@ func Run(ctx context.Context, options Options) (Result, error) {
 }
 
 // verifyRunningCluster puts fresh keys at the start of a few partitions, and
-// deletes them after a successful run.
+// deletes them after a successful run. The partitions are adjacent, because the
+// workload's snapshots pin all those between its first and its last key.
 func (r *run) verifyRunningCluster(ctx context.Context, config history.Config) (err error) {
 	const maxPrefixCount = 4
 	connectContext, cancel := context.WithTimeout(ctx, recoveryTimeout)
@@ -133,8 +134,9 @@ func (r *run) verifyRunningCluster(ctx context.Context, config history.Config) (
 	}
 	suffix := "\x00verify-" + rand.Text()[:8] + "/"
 	config.Prefixes = make([]string, min(len(routes), maxPrefixCount))
+	routes = routes[r.Seed%uint64(len(routes)-len(config.Prefixes)+1):]
 	for index := range config.Prefixes {
-		config.Prefixes[index] = string(routes[index*len(routes)/len(config.Prefixes)].Partition.Start) + suffix
+		config.Prefixes[index] = string(routes[index].Partition.Start) + suffix
 	}
 	err = r.runWorkload(ctx, config, *r.Cluster, func(faults context.Context) error {
 		<-faults.Done()
