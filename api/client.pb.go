@@ -34,7 +34,8 @@ const (
 	// The partition has split and will never execute this range_generation.
 	// Fetch routes from the same node and divide the request.
 	ErrorCode_ERROR_CODE_RANGE_CHANGED ErrorCode = 2
-	// The leader has no context with the request's epoch.
+	// The leader has no context with the request's epoch, and a quorum has
+	// confirmed that it is the leader.
 	ErrorCode_ERROR_CODE_CONTEXT_LOST ErrorCode = 3
 	// This copy of the request was not executed. Retry after retry_after_ms.
 	ErrorCode_ERROR_CODE_OVERLOADED ErrorCode = 4

@@ -43,9 +43,7 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 	switch {
 	case c != nil && c.state == stateAborted:
 	case header.Epoch != 0 && (c == nil || c.epoch != header.Epoch):
-		m.Metrics.Increment(metrics.ContextsLost)
-		call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_CONTEXT_LOST,
-			"partition %d has no context with epoch %d for transaction %s", m.id, header.Epoch, id))
+		m.reportLostContext(call, header)
 		return
 	case c == nil:
 		if c = m.admitTransaction(call, header); c == nil {
@@ -61,6 +59,16 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 	} else {
 		m.executeCall(c)
 	}
+}
+
+// reportLostContext confirms leadership first, because a deposed leader also lacks
+// the contexts that its successor holds.
+func (m *Manager) reportLostContext(call Call, header *api.TransactionHeader) {
+	m.replica.ConfirmLeadership(func() {
+		m.Metrics.Increment(metrics.ContextsLost)
+		call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_CONTEXT_LOST,
+			"partition %d has no context with epoch %d for transaction %s", m.id, header.Epoch, api.TransactionID(header.Id)))
+	})
 }
 
 // admitTransaction creates the context for a transaction's first request here, or answers
