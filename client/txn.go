@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"iter"
 	"slices"
 	"time"
@@ -241,10 +242,26 @@ func (t *Txn) Flush(ctx context.Context) error {
 // executeStatements completes the participants' pending statements. A failure
 // ends the transaction, because the effect of a statement is then unknown.
 func (t *Txn) executeStatements(ctx context.Context) error {
-	if err := t.exchangeWithParticipants(ctx); err != nil {
-		return t.abort(err)
+	err := t.exchangeWithParticipants(ctx)
+	if err == nil {
+		return nil
 	}
-	return nil
+	if ctx.Err() != nil || errors.Is(err, ErrTimeout) {
+		t.scheduleRollbacks()
+	}
+	return t.abort(err)
+}
+
+// scheduleRollbacks repeats the rollback wherever the transaction is known to hold
+// locks. After a timeout a partition may have no majority, and then drops the
+// rollback that abort sends.
+func (t *Txn) scheduleRollbacks() {
+	deadline := max(t.deadline, t.client.platform.GetMonotonicTime()) + api.IdleTimeout
+	for _, p := range t.participants {
+		if p.epoch != 0 {
+			t.client.renewer.registerRollback(t.id, p.span, deadline)
+		}
+	}
 }
 
 // Rollback ends the transaction without effects. It does not block, and does
