@@ -1,14 +1,22 @@
 package partition
 
-import "time"
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
 
 const (
 	// noticeTimeout is how long a notice shows that its sender is receiving a snapshot.
 	// It covers the loss of several, which are sent every tick.
 	noticeTimeout = 5 * tickInterval
-	// catchUpFactor multiplies the log's budget while another replica catches up,
-	// which would otherwise need another snapshot.
-	catchUpFactor = 4
+	// laggingBudgetFactor multiplies the memory budget of a leader's log while a
+	// follower lags, which would otherwise need a snapshot.
+	laggingBudgetFactor = 4
+	// catchUpWindowDivisor relates the bytes that a follower has acknowledged in a
+	// term to those that may be in flight to it.
+	catchUpWindowDivisor = 8
 )
 
 // catchUp is what a replica knows about other replicas that need a snapshot.
@@ -16,10 +24,9 @@ const (
 type catchUp struct {
 	// noticeDeadlines holds, by node ID, when the last notice expires.
 	noticeDeadlines map[uint64]time.Duration
-	// deadline ends the larger budget of the log, unless the slowest replica first
-	// advances beyond index, as it does after its snapshot.
-	deadline time.Duration
-	index    uint64
+	// retentionDeadline ends the archiving of entries. Notices extend it during the
+	// snapshot, and the leader does while the receiver fetches the entries after it.
+	retentionDeadline time.Duration
 }
 
 func (r *replica) recordSnapshotProgress(nodeID uint64) {
@@ -27,30 +34,78 @@ func (r *replica) recordSnapshotProgress(nodeID uint64) {
 	if state.noticeDeadlines == nil {
 		state.noticeDeadlines = make(map[uint64]time.Duration)
 	}
-	state.noticeDeadlines[nodeID], state.deadline = now+noticeTimeout, now+transferTimeout
+	state.noticeDeadlines[nodeID], state.retentionDeadline = now+noticeTimeout, now+transferTimeout
 }
 
 func (r *replica) isReceivingSnapshot(nodeID uint64) bool {
 	return r.host.Loop.Now() < r.catchUp.noticeDeadlines[nodeID]
 }
 
-// updateLogBudget returns how many bytes of entries the replica may keep in memory.
-func (r *replica) updateLogBudget() int {
-	h, state := r.host, &r.catchUp
+func (r *replica) isRetainingLog() bool { return r.host.Loop.Now() < r.catchUp.retentionDeadline }
+
+// extendRetention has no effect unless a snapshot has started the retention.
+func (r *replica) extendRetention() {
+	if r.isRetainingLog() {
+		r.catchUp.retentionDeadline = r.host.Loop.Now() + transferTimeout
+	}
+}
+
+// isCatchUpWindowFull reports whether the follower that needs nextIndex must first
+// acknowledge earlier entries. It discards those in flight when the term ends, and on a
+// slow link Raft's own window can exceed all that a short term delivers.
+func (l *leader) isCatchUpWindowFull(nextIndex uint64) (isFull bool) {
+	l.raft.WithProgress(func(nodeID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if progress.Next == nextIndex && progress.State == tracker.StateReplicate && nodeID != l.host.set.NodeID {
+			matchOffset := l.getRetainedOffset(progress.Match)
+			window := l.host.Settings.BulkBytes + max(0, matchOffset-l.getFollower(nodeID).startOffset)/catchUpWindowDivisor
+			isFull = isFull || l.getRetainedOffset(nextIndex-1)-matchOffset >= window
+		}
+	})
+	return isFull
+}
+
+// getLogBudget returns how many bytes of entries the replica may keep in memory.
+func (r *replica) getLogBudget() int {
+	h := r.host
 	budget := h.set.Settings.ReplicaLogBytes
 	if h.logBytes > h.set.Settings.NodeLogBytes {
 		budget = min(budget, h.set.Settings.NodeLogBytes/h.replicas.Len())
 	}
-	byteCount := r.log.getBytesAfter(0)
-	if byteCount <= budget {
-		return budget
-	}
-	now := h.Loop.Now()
-	if now < state.deadline && r.replicatedIndex > state.index {
-		state.deadline, state.index = now+transferTimeout, r.replicatedIndex
-	}
-	if now < state.deadline || r.leader != nil && r.leader.hasLaggingFollower() {
-		return catchUpFactor * h.set.Settings.ReplicaLogBytes
+	if r.log.getBytesAfter(0) > budget && !r.isRetainingLog() && r.leader != nil && r.leader.hasLaggingFollower() {
+		return laggingBudgetFactor * h.set.Settings.ReplicaLogBytes
 	}
 	return budget
+}
+
+// compactLog drops applied entries from memory once all replicas have them, or
+// once they exceed their budget. The latter are archived while a replica catches up.
+func (r *replica) compactLog() {
+	// Compacting copies the remaining entries, so it waits for a worthwhile prefix.
+	const minPrefixBytes = 16 << 10
+	h, log := r.host, r.log
+	byteCount, budget := log.getBytesAfter(0), r.getLogBudget()
+	index := min(r.replicatedIndex, r.getAppliedIndex())
+	isArchiving := r.isRetainingLog() && !h.Runtime.IsDiskFull()
+	if isArchiving {
+		r.trimArchive(index)
+	} else {
+		r.deleteArchive()
+	}
+	findEnd := func(keptBytes int) uint64 {
+		return min(max(index, log.findIndexForSize(keptBytes)), r.getAppliedIndex())
+	}
+	switch remaining := log.getBytesAfter(index); {
+	case byteCount > budget && isArchiving:
+		// About one page at a time keeps the turn short.
+		end := findEnd(max(budget/2, budget-h.Settings.BulkBytes))
+		r.archiveEntries(max(index, log.baseIndex), end)
+		log.compact(end)
+	case byteCount > budget:
+		log.compact(findEnd(budget / 2))
+	case byteCount-remaining >= max(minPrefixBytes, remaining):
+		log.compact(index)
+	}
+	byteCount = log.getBytesAfter(0)
+	h.logBytes += byteCount - r.logBytes
+	r.logBytes = byteCount
 }

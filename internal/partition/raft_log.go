@@ -179,8 +179,19 @@ func (s raftStorage) getConfState() *pb.ConfState {
 }
 
 func (s raftStorage) Entries(low, high, maxSize uint64) ([]*pb.Entry, error) {
-	if low <= s.log.baseIndex {
+	if low <= s.getRetainedBase() {
 		return nil, raft.ErrCompacted
+	}
+	if s.leader != nil && low <= s.getAppliedIndex() && s.isRetainingLog() {
+		if s.leader.isCatchUpWindowFull(low) {
+			return nil, nil
+		}
+		maxSize = min(maxSize, uint64(s.host.Settings.BulkBytes))
+	}
+	if low <= s.log.baseIndex {
+		// Raft asks again for the entries after the page.
+		entries := s.readArchive(low)
+		return slices.Clip(entries[:min(uint64(len(entries)), high-low)]), nil
 	}
 	entries, startOffset := s.log.listAfter(low - 1)[:high-low], s.log.getOffset(low-1)
 	count := min(1, len(entries))
@@ -192,17 +203,17 @@ func (s raftStorage) Entries(low, high, maxSize uint64) ([]*pb.Entry, error) {
 
 func (s raftStorage) Term(index uint64) (uint64, error) {
 	switch {
-	case index < s.log.baseIndex:
+	case index < s.getRetainedBase():
 		return 0, raft.ErrCompacted
 	case index > s.log.getLastIndex():
 		return 0, raft.ErrUnavailable
 	}
-	return s.log.getTerm(index), nil
+	return s.getRetainedTerm(index), nil
 }
 
 func (s raftStorage) LastIndex() (uint64, error) { return s.log.getLastIndex(), nil }
 
-func (s raftStorage) FirstIndex() (uint64, error) { return s.log.baseIndex + 1, nil }
+func (s raftStorage) FirstIndex() (uint64, error) { return s.getRetainedBase() + 1, nil }
 
 // Snapshot returns only metadata. The data is streamed from the engine.
 func (s raftStorage) Snapshot() (*pb.Snapshot, error) {

@@ -48,7 +48,9 @@ func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *api.RaftMessage
 		if message.GetType() == pb.MsgHeartbeat && !r.checkAcknowledgedIndex(fromNodeID, message.GetCommit()) {
 			return
 		}
-		r.replicatedIndex = envelope.ProgressIndex
+		if r.replicatedIndex = envelope.ProgressIndex; envelope.RetainsLog {
+			r.extendRetention()
+		}
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
 		if r.leader != nil && message.GetTerm() == r.log.term {
 			r.leader.observeResponse(fromNodeID, message, envelope.ProgressIndex)
@@ -162,6 +164,9 @@ func (r *replica) sendRaftMessage(message *pb.Message) {
 			return
 		}
 		envelope.ProgressIndex, envelope.Entries, message.Entries = r.replicatedIndex, encodeEntries(message.Entries), nil
+		if envelope.RetainsLog = r.leader != nil && r.isRetainingLog() && r.leader.hasLaggingFollower(); envelope.RetainsLog {
+			r.extendRetention()
+		}
 	}
 	envelope.Message = api.MustMarshal(message)
 	r.send(message.GetTo(), env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_Raft{Raft: envelope}})
@@ -223,22 +228,4 @@ func (r *replica) applyEntry(entry *pb.Entry) {
 	if own.applied != nil && r.leader != nil {
 		own.applied(effects)
 	}
-}
-
-// compactLog drops applied entries from memory once all replicas have them, or
-// once they exceed their budget.
-func (r *replica) compactLog() {
-	// Compacting copies the remaining entries, so it waits for a worthwhile prefix.
-	const minPrefixBytes = 16 << 10
-	h, log := r.host, r.log
-	byteCount, budget := log.getBytesAfter(0), r.updateLogBudget()
-	index := min(r.replicatedIndex, r.getAppliedIndex())
-	if byteCount > budget {
-		log.compact(min(max(index, log.findIndexForSize(budget/2)), r.getAppliedIndex()))
-	} else if remaining := log.getBytesAfter(index); byteCount-remaining >= max(minPrefixBytes, remaining) {
-		log.compact(index)
-	}
-	byteCount = log.getBytesAfter(0)
-	h.logBytes += byteCount - r.logBytes
-	r.logBytes = byteCount
 }

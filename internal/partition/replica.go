@@ -23,8 +23,9 @@ type replica struct {
 	// descriptor is that of state or, without state, the newest one known.
 	descriptor *api.Descriptor
 	// state is nil until the first snapshot is installed.
-	state *storage.Partition
-	log   *raftLog
+	state   *storage.Partition
+	log     *raftLog
+	archive logArchive
 	// raft is nil until recovery has ended.
 	raft     *raft.RawNode
 	recovery recovery
@@ -204,6 +205,10 @@ func (r *replica) tick() (isBusy bool) {
 		r.tickOutgoingSnapshots()
 		isBusy = true
 	}
+	if len(r.archive.pages) > 0 {
+		r.markDirty() // compactLog deletes the archive once the retention has ended.
+		isBusy = true
+	}
 	if r.leader != nil && r.leader.tick() {
 		isBusy = true
 	}
@@ -262,6 +267,7 @@ func (r *replica) removeIfExcluded(successor *api.Descriptor) {
 	r.closeStandby()
 	r.updateCounted()
 	r.dispatchParked()
+	r.deleteArchive()
 	h.store.Remove(r.state, successor)
 	h.logBytes -= r.logBytes
 	delete(h.replicasByID, r.id)

@@ -25,6 +25,8 @@ type follower struct {
 	// matchIndex and appliedIndex are the follower's last reports.
 	matchIndex, appliedIndex uint64
 	responseCount            int
+	// startOffset is the log offset of the term's first matchIndex.
+	startOffset int
 	// quietTickCount counts the ticks since the follower's log last advanced.
 	quietTickCount int
 	// needsHeartbeat is set until the follower answers a heartbeat.
@@ -85,6 +87,9 @@ func (l *leader) observeResponse(nodeID uint64, response *pb.Message, appliedInd
 	case response.GetReject():
 		f.isProbing = true
 	case response.GetIndex() > f.matchIndex:
+		if f.matchIndex == 0 {
+			f.startOffset = l.getRetainedOffset(response.GetIndex())
+		}
 		f.matchIndex, f.quietTickCount = response.GetIndex(), 0
 		if transfer := l.findOutgoingSnapshot(nodeID); transfer != nil && f.matchIndex >= transfer.index {
 			l.endOutgoingSnapshot(transfer)
@@ -166,9 +171,11 @@ func (l *leader) tickReplication() (isBusy bool) {
 	return isBusy
 }
 
+// hasLaggingFollower reports whether a healthy follower is far behind, and can catch up.
 func (l *leader) hasLaggingFollower() (isLagging bool) {
 	l.visitFollowers(func(f *follower) {
-		isBehind := l.isReceivingSnapshot(f.nodeID) || l.log.getBytesAfter(f.matchIndex) > maxFollowerLagBytes && f.matchIndex >= l.log.baseIndex
+		isReadingArchive := l.getRetainedBase() <= f.matchIndex && f.matchIndex < l.log.baseIndex && f.quietTickCount < int(transferTimeout/tickInterval)
+		isBehind := l.isReceivingSnapshot(f.nodeID) || isReadingArchive || l.log.getBytesAfter(f.matchIndex) > maxFollowerLagBytes && f.matchIndex >= l.log.baseIndex
 		isLagging = isLagging || isBehind && l.host.view[f.nodeID].IsHealthy()
 	})
 	return isLagging

@@ -49,6 +49,8 @@ type Set struct {
 	// outgoingCount and incomingCount are the snapshot transfers in progress.
 	outgoingCount, incomingCount atomic.Int32
 	prefetchCount                atomic.Int32
+	// archiveBytes is the size of all replicas' log archives.
+	archiveBytes atomic.Int64
 
 	mutex sync.Mutex
 	// claims holds the descriptor of each replica.
@@ -73,6 +75,7 @@ func NewSet(config Config) (*Set, error) {
 	for range config.LoopCount {
 		s.hosts = append(s.hosts, newHost(s))
 	}
+	storage.DeleteAllLogPages(s.Engine)
 	logs := make(map[uint64]*raftLog)
 	getLog := func(partitionID uint64) *raftLog {
 		if logs[partitionID] == nil {

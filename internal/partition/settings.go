@@ -35,6 +35,9 @@ type Settings struct {
 	// ReplicaLogBytes and NodeLogBytes bound the applied entries kept in memory
 	// for lagging replicas, which otherwise need a snapshot.
 	ReplicaLogBytes, NodeLogBytes int
+	// ArchiveLogBytes bounds the older entries that a node keeps in its engine for
+	// the receivers of snapshots. All loops share it; see journal/learner-catch-up.md.
+	ArchiveLogBytes int64
 	// CheckpointBytes is how much is logged between truncations of the node's log.
 	// It bounds the replay after a restart.
 	CheckpointBytes uint64
@@ -54,6 +57,7 @@ func DefaultSettings() Settings {
 		BusyProposalCount: 8,
 		WriteBufferBytes:  256 << 10,
 		ReplicaLogBytes:   16 << 20, NodeLogBytes: 96 << 20,
+		ArchiveLogBytes:    8 << 30,
 		CheckpointBytes:    128 << 20,
 		BulkBytesPerSecond: 100 << 20,
 	}

@@ -43,7 +43,7 @@ func (r *replica) findOutgoingSnapshot(nodeID uint64) *outgoingSnapshot {
 // receiving one or has installed one since Raft last probed its log.
 func (l *leader) offerSnapshot(message *pb.Message) {
 	h, f := l.host, l.getFollower(message.GetTo())
-	if term := l.log.getTerm(f.appliedIndex); term != 0 {
+	if term := l.getRetainedTerm(f.appliedIndex); term != 0 {
 		l.raft.ReportSnapshot(f.nodeID, raft.SnapshotFailure)
 		l.sendRaftMessage(&pb.Message{Type: pb.MsgApp.Enum(), From: message.From, To: message.To, Term: message.Term, Index: new(f.appliedIndex), LogTerm: &term})
 		return
