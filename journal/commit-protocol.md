@@ -64,3 +64,43 @@ home also refuses a `Finish` that lists an unknown partition, which would have b
   quorum. Followers now relay such calls.
 - A new leader waited 500 ms before its first sweep, so a partition that switched every 100 ms
   never expired or resolved anything.
+
+## A lost context reported by a former leader
+
+Finding 5 of `promise-check.md` inferred this, and the simulator confirmed it. A leader that resumes
+from a pause serves until it hears of its successor. A gateway with a stale route sent it the second
+statement of a transaction that was open on the successor, and it answered "context lost". That answer
+now waits for a confirmation of leadership, so a former leader redirects instead. Each rebuild starts
+one round trip later, with no log entry; the effect on failover times was not measured.
+
+The reverse order remains: the former leader answers the first statement, and the context is lost with
+it. Preventing that takes a quorum round in every transaction, or a lease. The abort is clean, and the
+Go client rebuilds, so `docs/guarantees.md` counts it as a failover.
+
+## Locks that lasted longer than 10 seconds
+
+The same finding saw keys locked for at least 12 s. Its record does not say which of these cases
+it was. The table has the simulated time from the start of an outage of 2, 8 or 15 s until another
+write of the key commits, as the highest of five seeds.
+
+| Case | Before, s | After, s |
+|---|---|---|
+| A statement times out while the leader has no majority | 10.0, 10.1, 15.2 | 2.1, 8.3, 15.2 |
+| The same, and the majority was lost just after a seal | 12.2, 18.3, 25.2 | 2.2, 8.3, 15.2 |
+| `Rollback` during the outage | 10.0, 10.1, 15.2 | The same |
+| The same, after a seal | 12.2, 18.3, 25.2 | The same |
+| Prepared, while another participant has the outage | 2.1, 8.1, 15.1 | The same |
+
+A replica without a majority drops the client's rollback, which is sent without an answer. The context
+then expires when idle, and a handoff's copy does not age. Without any outage, a lost rollback held its
+lock for 13.4 s on a partition with 1.6 MB of open writes, 0.4 s between switches and links of 10 ms.
+
+- After a timeout, the client's renewal task now repeats the rollback once it has located the leader.
+  It does so only where a statement was answered, so an outage queues no more rollbacks than there were
+  open transactions.
+- Repeating every `Rollback` was rejected, since it doubles the messages of a common call for a rare case.
+- Letting copies age was rejected. Renewals do not reach them, so an outage of 10 s after a seal would abort
+  live transactions that now survive it.
+- A prepared transaction must keep its locks, since the silent participant may have prepared too.
+
+`docs/guarantees.md` now states the last three limits.
