@@ -195,20 +195,29 @@ func (t *Txn) finishCommitted() {
 // abort ends a transaction that is certain not to commit, and returns err.
 func (t *Txn) abort(err error) error {
 	t.client.counters.countAbort(err)
-	t.client.releaseContexts(t.id, t.participants, cmp.Or(t.reportedAbort, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_ROLLBACK)))
+	_, isShed := errors.AsType[*OverloadedError](err)
+	t.client.releaseContexts(t.id, t.participants, cmp.Or(t.reportedAbort, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_ROLLBACK)), isShed)
 	return t.end(err)
 }
 
-// releaseContexts tells participants that a transaction has aborted.
-func (c *Client) releaseContexts(id TransactionID, participants []*participant, outcome *api.Outcome) {
+// releaseContexts tells participants that a transaction has aborted. isShed means
+// that one of them refused its first request.
+func (c *Client) releaseContexts(id TransactionID, participants []*participant, outcome *api.Outcome, isShed bool) {
 	finish := newFinishRequest(id, outcome)
 	for _, p := range participants {
-		if p.mayHaveContext {
-			c.router.SendOneWayToRange(p.span.Start, p.span.End, finish)
+		if !p.mayHaveContext {
+			continue
+		}
+		c.router.SendOneWayToRange(p.span.Start, p.span.End, finish)
+		if p.call.Request == nil {
+			continue
 		}
 		// If the cached leader is dead, the context on its successor would keep its locks.
+		// In an overload, a broadcast would cost more than the refused transaction did.
 		isAnswered := p.call.Response != nil || router.GetErrorCode(p.call.Err) != api.ErrorCode_ERROR_CODE_UNSPECIFIED
-		if p.mayHaveContext && p.call.Request != nil && !isAnswered {
+		if isAnswered || isShed && !p.call.IsResent() {
+			c.router.SendOneWayAfter(&p.call, finish)
+		} else {
 			c.router.BroadcastOneWay(p.span.Id, finish)
 		}
 	}
@@ -219,7 +228,7 @@ func (c *Client) releaseContexts(id TransactionID, participants []*participant, 
 func (c *Client) settleAndRelease(ctx context.Context, id TransactionID, participants []*participant, deadline time.Duration) (*api.Outcome, error) {
 	outcome, err := c.queryOutcome(ctx, id, true, deadline)
 	if outcome.GetState() == api.TransactionState_TRANSACTION_STATE_ABORTED {
-		c.releaseContexts(id, participants, outcome)
+		c.releaseContexts(id, participants, outcome, false)
 	}
 	return outcome, err
 }

@@ -68,6 +68,7 @@ type callState struct {
 	firstTag, lastTag uint64
 	copyCount         int
 	// nodeID is the destination of the latest copy, and route what was cached then.
+	// After a response, nodeID is the node that sent it.
 	nodeID uint64
 	route  *api.Route
 	// isAwaiting is set while the latest copy is unanswered. Otherwise the call is
@@ -79,6 +80,8 @@ type callState struct {
 	// disconnectCount the consecutive ones whose connection failed.
 	failureCount, disconnectCount int
 	lastFailure                   error
+	// hasProbeRoute is set if a probe has named a leader since the last resend.
+	hasProbeRoute bool
 	// watcher is set once the call has had to wait.
 	watcher *list.Element
 }
@@ -98,9 +101,13 @@ func (c *Call) hasLaterLeader(route *api.Route) bool {
 
 // sentCopy describes one transmission. Its index in Batch.copies is its tag.
 type sentCopy struct {
-	// call is nil for a probe, whose response only updates the cache.
+	// call is nil for a route query, whose response only updates the cache.
 	call   *Call
 	nodeID uint64
+	// A probe on behalf of call has its partition, and the route that was cached at sendTime.
+	probed   *partition
+	route    *api.Route
+	sendTime time.Duration
 }
 
 // Batch drives concurrent calls. It is not safe for concurrent use, and its calls
@@ -225,7 +232,7 @@ func (b *Batch) sendCopy(call *Call, nodeID uint64, now time.Duration) {
 		b.backOff(call, now+b.router.GetBackoff(call.failureCount))
 		return
 	}
-	call.lastTag = b.send(address, call.Request, sentCopy{call, nodeID})
+	call.lastTag = b.send(address, call.Request, sentCopy{call: call, nodeID: nodeID})
 	call.copyCount++
 	call.isAwaiting, call.resendTime = true, now+call.resendInterval
 	b.setTimer(call, now+silenceInterval)
@@ -280,7 +287,9 @@ func (b *Batch) checkCalls(now time.Duration) {
 }
 
 // checkUnansweredCall handles a call whose latest copy is unanswered. The request
-// may be waiting for a lock, or its node may be paused or cut off.
+// may be waiting for a lock, or its node may be paused or cut off. If the cached leader
+// is unknown or unreachable, that node may also be its busy successor, so the call
+// probes instead of sending further copies.
 func (b *Batch) checkUnansweredCall(call *Call, route *api.Route, now time.Duration) {
 	isAtLeader := call.nodeID == route.LeaderId
 	if isAtLeader {
@@ -291,34 +300,33 @@ func (b *Batch) checkUnansweredCall(call *Call, route *api.Route, now time.Durat
 		b.sendToNextNode(call, now)
 	case now < call.timerTime:
 		b.setTimer(call, call.timerTime)
-	case !isAtLeader:
+	case !isAtLeader && route.LeaderId != 0 && !call.partition.unreachable.matches(route.LeaderId, now):
 		b.watchLeader(call)
 		b.recordFailure(call, route, now)
+		b.sendCopy(call, route.LeaderId, now)
+	case !isAtLeader && !route.Partition.HasReplica(call.nodeID):
 		b.sendToNextNode(call, now)
 	case now >= call.resendTime:
 		call.resendInterval = min(2*call.resendInterval, maxResendInterval)
-		b.refreshDescriptor(call, now)
-		b.sendCopy(call, call.nodeID, now)
+		if !call.hasProbeRoute {
+			b.refreshDescriptor(call, now)
+		}
+		call.hasProbeRoute = false
+		if isAtLeader {
+			b.sendCopy(call, call.nodeID, now)
+		} else {
+			b.sendToNextNode(call, now)
+		}
 	default:
 		b.watchLeader(call)
 		b.probeFollower(call, route, now)
-		b.setTimer(call, now+silenceInterval)
-	}
-}
-
-// probeFollower asks a replica other than the silent leader who leads. Successive
-// intervals probe successive replicas.
-func (b *Batch) probeFollower(call *Call, route *api.Route, now time.Duration) {
-	if !call.partition.probeLease.acquire(now, silenceInterval/2) {
-		return
-	}
-	nodeID := b.router.selectReplica(route, call.partition.probedID.Load())
-	if nodeID == call.nodeID {
-		nodeID = b.router.selectReplica(route, nodeID)
-	}
-	call.partition.probedID.Store(nodeID)
-	if address := b.router.cache.getAddress(nodeID); address != "" && nodeID != call.nodeID {
-		b.send(address, NewLocateRequest(call.Request.PartitionId), sentCopy{})
+		// A failure that began before the call has been detected by the first resend.
+		// From then on, the call is probably waiting for a lock or in a queue.
+		if call.resendInterval == minResendInterval {
+			b.setTimer(call, now+silenceInterval)
+		} else {
+			b.setTimer(call, min(now+minResendInterval, call.resendTime))
+		}
 	}
 }
 
@@ -342,19 +350,31 @@ func (b *Batch) recordFailure(call *Call, route *api.Route, now time.Duration) {
 func (b *Batch) handleDelivery(delivery platform.Delivery) {
 	b.router.cache.observeResponse(delivery.Response)
 	record := b.copies[delivery.Tag]
+	if record.probed != nil {
+		b.handleProbeResult(record, delivery)
+		return
+	}
 	call := record.call
 	if call == nil || call.partition == nil || delivery.Tag < call.firstTag {
 		return
 	}
 	if err := getDeliveryError(delivery); err == nil {
-		if record.nodeID != call.route.LeaderId && (delivery.Tag == call.lastTag || call.route.LeaderId == 0) {
-			b.router.cache.confirmLeader(call.partition, call.route, record.nodeID)
+		if delivery.Tag == call.lastTag || call.route.LeaderId == 0 {
+			b.confirmLeader(call, record.nodeID)
 		}
+		call.nodeID = record.nodeID
 		b.completeCall(call, delivery.Response, nil)
 	} else if delivery.Tag == call.lastTag && call.isAwaiting {
 		b.handleFailure(call, err)
 	} else if call.hasNewLeader(call.partition.route.Load()) {
 		b.timerTime = 0
+	}
+}
+
+// confirmLeader caches nodeID, which has answered call as a leader does.
+func (b *Batch) confirmLeader(call *Call, nodeID uint64) {
+	if nodeID != call.route.LeaderId {
+		b.router.cache.confirmLeader(call.partition, call.route, nodeID)
 	}
 }
 
@@ -371,10 +391,16 @@ func (b *Batch) handleFailure(call *Call, err error) {
 	switch {
 	case !isResponse:
 		call.disconnectCount++
+		call.partition.unreachable.record(call.nodeID, now)
 	case responseErr.Code == api.ErrorCode_ERROR_CODE_NOT_LEADER:
 		b.router.handleRedirect(call.nodeID, call.Request.PartitionId, now)
 	case responseErr.Code == api.ErrorCode_ERROR_CODE_OVERLOADED:
+		b.confirmLeader(call, call.nodeID)
 		b.handleOverload(call, responseErr, now)
+		return
+	case responseErr.Code == api.ErrorCode_ERROR_CODE_CONTEXT_LOST:
+		b.confirmLeader(call, call.nodeID)
+		b.completeCall(call, nil, err)
 		return
 	case responseErr.Code == api.ErrorCode_ERROR_CODE_RANGE_CHANGED && route.Partition.GetRangeGeneration() <= call.Request.RangeGeneration:
 		b.refreshDescriptor(call, now)

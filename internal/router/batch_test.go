@@ -131,9 +131,39 @@ func TestCallReachesLeader(t *testing.T) {
 			expectedDuration: 180 * millisecond, expectedLeaderID: 3,
 		},
 		{
-			name:             "silent follower is left",
-			steps:            []step{{Request: "n1 p1 read", IsDisconnected: true}, {Request: "n2 p1 read"}, {Request: "n3 p1 read", Response: success}},
+			name: "silent follower is left",
+			steps: []step{
+				{Request: "n1 p1 read", IsDisconnected: true},
+				{Request: "n2 p1 read"},
+				{Request: "n3 p1 locate", Response: &api.Response{Route: newRedirect(3, 2).Error.Route}},
+				{Request: "n3 p1 read", Response: success},
+			},
 			expectedDuration: 100 * millisecond, expectedLeaderID: 3,
+		},
+		{
+			name: "busy successor receives one copy, and the dead leader no probe",
+			steps: []step{
+				{Request: "n1 p1 read", IsDisconnected: true},
+				{Request: "n2 p1 read", Response: success, Delay: 350 * millisecond},
+				{Request: "n3 p1 locate", Response: newRedirect(2, 2)},
+				{Request: "n3 p1 locate", Response: newRedirect(2, 2)},
+				{Request: "n3 p1 locate", Response: newRedirect(2, 2)},
+			},
+			expectedDuration: 350 * millisecond, expectedLeaderID: 2,
+		},
+		{
+			name: "slow probe delays the next",
+			steps: []step{
+				{Request: "n1 p1 read", Response: success, Delay: 950 * millisecond},
+				{Request: "n2 p1 locate", Response: newRedirect(1, 1), Delay: 75 * millisecond},
+				{Request: "n3 p1 locate", Response: newRedirect(1, 1), Delay: 75 * millisecond},
+			},
+			expectedDuration: 950 * millisecond, expectedLeaderID: 1,
+		},
+		{
+			name:         "lost context confirms the leader",
+			steps:        []step{{Request: "n1 p1 read", IsDisconnected: true}, {Request: "n2 p1 read", Response: contextLost}},
+			expectedCode: api.ErrorCode_ERROR_CODE_CONTEXT_LOST, expectedLeaderID: 2,
 		},
 		{
 			name:             "overload delays the resend",
@@ -204,8 +234,10 @@ func TestSilentCallsShareProbes(t *testing.T) {
 			})
 		}
 		group.Wait()
-		if duration := time.Since(startTime); probeCount != 3 || duration != 3*silenceInterval {
-			t.Errorf("calls took %d probes and %v, expected 3 and %v", probeCount, duration, 3*silenceInterval)
+		// Each unanswered probe doubles the interval.
+		const expected = (1 + 2 + 4) * silenceInterval
+		if duration := time.Since(startTime); probeCount != 3 || duration != expected {
+			t.Errorf("calls took %d probes and %v, expected 3 and %v", probeCount, duration, expected)
 		}
 	})
 }

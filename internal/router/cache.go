@@ -25,11 +25,13 @@ type partition struct {
 	callCount int
 	// watchers holds the mailboxes to wake when the leader changes.
 	watchers watcherList
-	// probeLease and refreshLease coalesce the probes of all callers.
-	probeLease, refreshLease lease
+	// probePacer and refreshLease coalesce the probes and route queries of all callers.
+	probePacer   probePacer
+	refreshLease lease
 	// probedID is the replica that was probed last.
-	probedID  atomic.Uint64
-	admission admission
+	probedID    atomic.Uint64
+	unreachable unreachableReplica
+	admission   admission
 }
 
 // lease grants an action to one caller at a time, until it expires.

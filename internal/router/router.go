@@ -26,7 +26,8 @@ import (
 
 const (
 	// silenceInterval is how long a request may be unanswered before other nodes
-	// are consulted. It is the most that a client adds to a silent failover.
+	// are consulted. It is the most that a client adds to a silent failover, while
+	// the other nodes answer promptly.
 	silenceInterval = 100 * time.Millisecond
 	// minBackoff and maxBackoff bound the delay between attempts that make no
 	// progress. A failover after a kill has a budget of 300 ms.
