@@ -102,10 +102,12 @@ func (c *Client) Close() error {
 // If the transaction aborts retryably, Run calls body again, until ctx ends. body
 // must therefore have no other side effects. A rerun keeps the age of the first
 // attempt, so it eventually wins every lock conflict. Run never reruns a
-// transaction that may have committed. It returns an overload error once such
-// retries exceed a tenth of the client's commits.
+// transaction that may have committed. Once reruns after overload errors exceed a
+// tenth of the client's commits, Run waits for the overload to end. It returns the
+// overload error after 10 seconds of that, or at once if 4,096 calls are waiting.
 func (c *Client) Run(ctx context.Context, body func(*Txn) error, options ...TxnOption) error {
 	txn := c.Begin(options...)
+	deferralTimeout := maxDeferralDuration
 	for attemptCount := 1; ; attemptCount++ {
 		err := txn.runAttempt(ctx, body)
 		if err == nil {
@@ -117,14 +119,16 @@ func (c *Client) Run(ctx context.Context, body func(*Txn) error, options ...TxnO
 		}
 		delay := c.router.GetBackoff(attemptCount)
 		overloaded, isOverloaded := errors.AsType[*OverloadedError](txn.err)
-		if (isOverloaded || errors.Is(txn.err, ErrNoCapacity)) && !c.retryBudget.reserveRetry() {
-			return txn.err
-		}
 		if isOverloaded {
 			delay = max(delay, c.router.AddJitter(overloaded.RetryAfter))
 		}
-		if err := c.platform.Sleep(ctx, delay); err != nil {
-			if errors.Is(txn.err, err) {
+		if (isOverloaded || errors.Is(txn.err, ErrNoCapacity)) && !c.retryBudget.reserveRetry(c.platform.GetMonotonicTime()) {
+			err = c.deferRetry(ctx, delay, &deferralTimeout)
+		} else {
+			err = c.platform.Sleep(ctx, delay)
+		}
+		if err != nil {
+			if errors.Is(err, errRetryDenied) || errors.Is(txn.err, err) {
 				return txn.err
 			}
 			return fmt.Errorf("%w after %d attempts: %w", err, attemptCount, txn.err)

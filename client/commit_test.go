@@ -224,18 +224,6 @@ func TestOverloadShedsOnlyUnstartedTransactions(t *testing.T) {
 	})
 }
 
-func TestRunLimitsRetriesAfterOverload(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.SetFallback(func(string, *api.Request) *api.Response { return overloaded })
-		const retryCount = maxRetryDebt / retryCost
-		startTime := time.Now()
-		checkErrorType[*OverloadedError](s, s.client.Delete(s.ctx, []byte("a")))
-		if count, duration := s.client.GetStatistics().Attempts, time.Since(startTime); count != retryCount+1 || duration != retryCount*50*time.Millisecond {
-			s.Errorf("Run made %d attempts in %v, expected %d that are 50ms apart", count, duration, retryCount+1)
-		}
-	})
-}
-
 func TestRunKeepsPriorityAndChangesID(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		var headers []*api.TransactionHeader

@@ -1,6 +1,12 @@
 package client
 
-import "sync"
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+)
 
 const (
 	// retryCost is the number of commits that pay for one retry after an overload,
@@ -8,12 +14,29 @@ const (
 	retryCost = 10
 	// maxRetryDebt permits a burst of 100 retries.
 	maxRetryDebt = 100 * retryCost
+
+	// A retry beyond the budget is deferred: it sends nothing until the overload has
+	// ended. That carries a client through the burst after a failover, while a lasting
+	// overload exceeds these limits and reaches the caller. See journal/overload.md.
+	maxDeferredCount    = 4096
+	maxDeferralDuration = 10 * time.Second
+	// recoveryInterval is the time without a refusal after which an overload has ended.
+	recoveryInterval = 200 * time.Millisecond
+	// maxDeferralInterval bounds the time between a deferred retry's checks, before
+	// jitter. The retries resume spread over that time.
+	maxDeferralInterval = 4 * recoveryInterval
 )
+
+var errRetryDenied = errors.New("the retry budget is exhausted")
 
 // retryBudget is a token bucket that commits refill. Its zero value is full.
 type retryBudget struct {
+	deferredCount atomic.Int32
+
 	mutex sync.Mutex
 	debt  int
+	// refusalTime is the monotonic time of the last overload error.
+	refusalTime time.Duration
 }
 
 func (b *retryBudget) recordCommit() {
@@ -22,13 +45,50 @@ func (b *retryBudget) recordCommit() {
 	b.debt = max(b.debt-1, 0)
 }
 
-// reserveRetry reports whether a retry is permitted, and charges for it.
-func (b *retryBudget) reserveRetry() bool {
+// reserveRetry records an overload error. It reports whether a retry is permitted,
+// and charges for it.
+func (b *retryBudget) reserveRetry(now time.Duration) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.debt+retryCost > maxRetryDebt {
+	b.refusalTime = max(b.refusalTime, now)
+	return b.chargeRetryLocked(maxRetryDebt)
+}
+
+// reserveDeferredRetry reports whether a deferred retry may start. During an overload
+// it leaves half of the budget to recent transactions, which can still commit in time.
+func (b *retryBudget) reserveDeferredRetry(now time.Duration) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return now-b.refusalTime >= recoveryInterval || b.chargeRetryLocked(maxRetryDebt/2)
+}
+
+func (b *retryBudget) chargeRetryLocked(maxDebt int) bool {
+	if b.debt+retryCost > maxDebt {
 		return false
 	}
 	b.debt += retryCost
 	return true
+}
+
+// deferRetry waits for at least minDelay, until a retry beyond the budget may start.
+// It subtracts the wait from *timeout. It returns errRetryDenied if that is used up or
+// maxDeferredCount retries are waiting, and otherwise the error of ctx.
+func (c *Client) deferRetry(ctx context.Context, minDelay time.Duration, timeout *time.Duration) error {
+	budget := &c.retryBudget
+	defer budget.deferredCount.Add(-1)
+	if budget.deferredCount.Add(1) > maxDeferredCount {
+		return errRetryDenied
+	}
+	for interval := recoveryInterval; ; interval = min(2*interval, maxDeferralInterval) {
+		delay := max(minDelay, c.router.AddJitter(interval))
+		if *timeout -= delay; *timeout < 0 {
+			return errRetryDenied
+		}
+		if err := c.platform.Sleep(ctx, delay); err != nil {
+			return err
+		}
+		if budget.reserveDeferredRetry(c.platform.GetMonotonicTime()) {
+			return nil
+		}
+	}
 }
