@@ -10,6 +10,11 @@ import (
 	"github.com/handoffdb/handoffdb/internal/router"
 )
 
+// commitRenewalDelay suspends a transaction's renewals after Commit, whose requests
+// renew its contexts. A queued commit would otherwise add to the load that delays it.
+// The child of a split, which receives no request at first, is still renewed in time.
+const commitRenewalDelay = 2 * renewalInterval
+
 // commitState is the progress of a transaction's commit.
 type commitState struct {
 	isCommitting bool
@@ -42,6 +47,7 @@ func (t *Txn) Commit(ctx context.Context, operations ...Operation) error {
 		}
 	}
 	t.isCommitting = true
+	t.postponeRenewals()
 	reason := t.exchangeWithParticipants(ctx)
 	switch {
 	case reason == nil:
@@ -51,6 +57,17 @@ func (t *Txn) Commit(ctx context.Context, operations ...Operation) error {
 		return t.settleOutcome(ctx, reason)
 	}
 	return t.abort(reason)
+}
+
+func (t *Txn) postponeRenewals() {
+	startTime := t.client.platform.GetMonotonicTime() + commitRenewalDelay
+	t.client.renewer.mutex.Lock()
+	defer t.client.renewer.mutex.Unlock()
+	for _, p := range t.participants {
+		if p.registration != nil {
+			p.registration.startTime = startTime
+		}
+	}
 }
 
 // GetCommitTimestamp returns the timestamp that orders the transaction's writes.

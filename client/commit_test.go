@@ -245,3 +245,27 @@ func TestRunKeepsPriorityAndChangesID(t *testing.T) {
 		}
 	})
 }
+
+func TestPendingCommitIsRenewedAfterDelay(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		txn := s.client.Begin()
+		s.expect("p1 statement #1 lock(a)", newValues(11, "5"))
+		s.lockKeys(txn, "a", "5")
+		startTime, renewalDelay := time.Now(), time.Duration(0)
+		s.SetFallback(func(_ string, request *api.Request) *api.Response {
+			switch {
+			case request.GetLocate() != nil:
+				return &api.Response{}
+			case request.GetKeepAlive() != nil && renewalDelay == 0:
+				renewalDelay = time.Since(startTime)
+			case request.GetCommit() != nil && renewalDelay != 0:
+				return newCommitted(9)
+			}
+			return nil
+		})
+		s.requireSuccess(txn.Commit(s.ctx))
+		if renewalDelay != commitRenewalDelay {
+			s.Errorf("the first renewal came after %v, expected %v", renewalDelay, commitRenewalDelay)
+		}
+	})
+}

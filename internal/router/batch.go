@@ -74,7 +74,7 @@ type callState struct {
 	// isAwaiting is set while the latest copy is unanswered. Otherwise the call is
 	// backing off, and isOverloaded keeps it at the same node.
 	isAwaiting, isOverloaded bool
-	timerTime, resendTime    time.Duration
+	timerTime, sendTime      time.Duration
 	resendInterval           time.Duration
 	// failureCount counts the failed copies since the term last increased, and
 	// disconnectCount the consecutive ones whose connection failed.
@@ -234,7 +234,7 @@ func (b *Batch) sendCopy(call *Call, nodeID uint64, now time.Duration) {
 	}
 	call.lastTag = b.send(address, call.Request, sentCopy{call: call, nodeID: nodeID})
 	call.copyCount++
-	call.isAwaiting, call.resendTime = true, now+call.resendInterval
+	call.isAwaiting, call.sendTime = true, now
 	b.setTimer(call, now+silenceInterval)
 }
 
@@ -295,6 +295,7 @@ func (b *Batch) checkUnansweredCall(call *Call, route *api.Route, now time.Durat
 	if isAtLeader {
 		call.route = route
 	}
+	resendTime := call.sendTime + max(call.resendInterval, call.partition.probePacer.getResendTimeout())
 	switch {
 	case call.hasNewLeader(route):
 		b.sendToNextNode(call, now)
@@ -306,7 +307,7 @@ func (b *Batch) checkUnansweredCall(call *Call, route *api.Route, now time.Durat
 		b.sendCopy(call, route.LeaderId, now)
 	case !isAtLeader && !route.Partition.HasReplica(call.nodeID):
 		b.sendToNextNode(call, now)
-	case now >= call.resendTime:
+	case now >= resendTime:
 		call.resendInterval = min(2*call.resendInterval, maxResendInterval)
 		if !call.hasProbeRoute {
 			b.refreshDescriptor(call, now)
@@ -320,12 +321,12 @@ func (b *Batch) checkUnansweredCall(call *Call, route *api.Route, now time.Durat
 	default:
 		b.watchLeader(call)
 		b.probeFollower(call, route, now)
-		// A failure that began before the call has been detected by the first resend.
+		// A failure that began before the call has been detected after a second.
 		// From then on, the call is probably waiting for a lock or in a queue.
-		if call.resendInterval == minResendInterval {
+		if call.resendInterval == minResendInterval && now-call.sendTime < minResendInterval {
 			b.setTimer(call, now+silenceInterval)
 		} else {
-			b.setTimer(call, min(now+minResendInterval, call.resendTime))
+			b.setTimer(call, min(now+minResendInterval, resendTime))
 		}
 	}
 }

@@ -161,6 +161,15 @@ func TestCallReachesLeader(t *testing.T) {
 			expectedDuration: 950 * millisecond, expectedLeaderID: 1,
 		},
 		{
+			name: "slow probe delays the resend",
+			steps: []step{
+				{Request: "n1 p1 read", Response: success, Delay: 3 * time.Second},
+				{Request: "n2 p1 locate", Response: newRedirect(1, 1), Delay: 500 * millisecond},
+				{Request: "n3 p1 locate", Response: newRedirect(1, 1), Delay: 500 * millisecond},
+			},
+			expectedDuration: 3 * time.Second, expectedLeaderID: 1,
+		},
+		{
 			name:         "lost context confirms the leader",
 			steps:        []step{{Request: "n1 p1 read", IsDisconnected: true}, {Request: "n2 p1 read", Response: contextLost}},
 			expectedCode: api.ErrorCode_ERROR_CODE_CONTEXT_LOST, expectedLeaderID: 2,

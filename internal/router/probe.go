@@ -14,8 +14,11 @@ const (
 	// probeRoundTripFactor is the time between a partition's probes, in round trips of
 	// the last one. Round trips of up to 12 ms leave it at silenceInterval.
 	probeRoundTripFactor = 8
+	// resendRoundTripFactor is the least time before a resend, in the same unit. Round
+	// trips of up to 31 ms leave it at minResendInterval.
+	resendRoundTripFactor = 32
 	// maxSilenceInterval bounds what a client adds to a silent failover of a busy cluster.
-	maxSilenceInterval = 2 * time.Second
+	maxSilenceInterval = 4 * time.Second
 	// unreachableDuration is how long optional requests avoid a replica after its
 	// connection failed. Each would cost a dial.
 	unreachableDuration = 2 * time.Second
@@ -29,6 +32,8 @@ type probePacer struct {
 	mutex sync.Mutex
 	// sendTime is that of the last probe, and interval 0 before the first.
 	sendTime, interval time.Duration
+	// roundTrip is that of the last answered probe.
+	roundTrip time.Duration
 }
 
 // acquire reports whether a probe may be sent now. If so, it doubles the interval
@@ -42,7 +47,7 @@ func (p *probePacer) acquire(now time.Duration) bool {
 		return false
 	}
 	if p.interval == 0 || overdue > maxSilenceInterval {
-		p.interval = silenceInterval
+		p.interval, p.roundTrip = silenceInterval, 0
 	}
 	p.sendTime, p.interval = now, min(2*p.interval, maxSilenceInterval)
 	return true
@@ -51,7 +56,14 @@ func (p *probePacer) acquire(now time.Duration) bool {
 func (p *probePacer) recordResponse(roundTrip time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.interval = min(max(probeRoundTripFactor*roundTrip, silenceInterval), maxSilenceInterval)
+	p.interval, p.roundTrip = min(max(probeRoundTripFactor*roundTrip, silenceInterval), maxSilenceInterval), roundTrip
+}
+
+// getResendTimeout returns how long a request may be queued rather than lost.
+func (p *probePacer) getResendTimeout() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return min(resendRoundTripFactor*p.roundTrip, maxResendInterval)
 }
 
 // unreachableReplica is the replica of a partition whose connection failed last.
