@@ -531,7 +531,8 @@ type TransactionContexts struct {
 	// Each replaces any context with the same ID.
 	Contexts []*TransactionContext `protobuf:"bytes,1,rep,name=contexts,proto3" json:"contexts,omitempty"`
 	// Removed before contexts are added.
-	EndedIds      [][]byte `protobuf:"bytes,2,rep,name=ended_ids,json=endedIds,proto3" json:"ended_ids,omitempty"`
+	EndedIds      [][]byte         `protobuf:"bytes,2,rep,name=ended_ids,json=endedIds,proto3" json:"ended_ids,omitempty"`
+	Timers        []*ContextTimers `protobuf:"bytes,3,rep,name=timers,proto3" json:"timers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -580,6 +581,74 @@ func (x *TransactionContexts) GetEndedIds() [][]byte {
 	return nil
 }
 
+func (x *TransactionContexts) GetTimers() []*ContextTimers {
+	if x != nil {
+		return x.Timers
+	}
+	return nil
+}
+
+// Replaces the timers of a context that an earlier chunk holds.
+type ContextTimers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	TimeoutMs     uint32                 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	IdleMs        uint32                 `protobuf:"varint,3,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ContextTimers) Reset() {
+	*x = ContextTimers{}
+	mi := &file_log_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContextTimers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContextTimers) ProtoMessage() {}
+
+func (x *ContextTimers) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContextTimers.ProtoReflect.Descriptor instead.
+func (*ContextTimers) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ContextTimers) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *ContextTimers) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *ContextTimers) GetIdleMs() uint32 {
+	if x != nil {
+		return x.IdleMs
+	}
+	return 0
+}
+
 // Part of a handoff. A partition has one handoff at a time, and no entry of the
 // same term follows the seal, so the term identifies a sealed handoff.
 type HandoffChunk struct {
@@ -592,14 +661,16 @@ type HandoffChunk struct {
 	// Set on the first chunk, which discards those of an abandoned handoff.
 	First bool `protobuf:"varint,4,opt,name=first,proto3" json:"first,omitempty"`
 	// The node that should build the contexts as the chunks arrive, or 0.
-	TargetId      uint64 `protobuf:"varint,5,opt,name=target_id,json=targetId,proto3" json:"target_id,omitempty"`
+	TargetId uint64 `protobuf:"varint,5,opt,name=target_id,json=targetId,proto3" json:"target_id,omitempty"`
+	// Set if no switch is in progress, so the takeover is not imminent.
+	Background    bool `protobuf:"varint,6,opt,name=background,proto3" json:"background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HandoffChunk) Reset() {
 	*x = HandoffChunk{}
-	mi := &file_log_proto_msgTypes[5]
+	mi := &file_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +682,7 @@ func (x *HandoffChunk) String() string {
 func (*HandoffChunk) ProtoMessage() {}
 
 func (x *HandoffChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[5]
+	mi := &file_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +695,7 @@ func (x *HandoffChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoffChunk.ProtoReflect.Descriptor instead.
 func (*HandoffChunk) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{5}
+	return file_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HandoffChunk) GetFormatVersion() uint32 {
@@ -662,6 +733,13 @@ func (x *HandoffChunk) GetTargetId() uint64 {
 	return 0
 }
 
+func (x *HandoffChunk) GetBackground() bool {
+	if x != nil {
+		return x.Background
+	}
+	return false
+}
+
 type RetentionTick struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Monotonic time since the previous tick.
@@ -674,7 +752,7 @@ type RetentionTick struct {
 
 func (x *RetentionTick) Reset() {
 	*x = RetentionTick{}
-	mi := &file_log_proto_msgTypes[6]
+	mi := &file_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +764,7 @@ func (x *RetentionTick) String() string {
 func (*RetentionTick) ProtoMessage() {}
 
 func (x *RetentionTick) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[6]
+	mi := &file_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +777,7 @@ func (x *RetentionTick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionTick.ProtoReflect.Descriptor instead.
 func (*RetentionTick) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{6}
+	return file_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RetentionTick) GetElapsed() int64 {
@@ -734,7 +812,7 @@ type RetentionMark struct {
 
 func (x *RetentionMark) Reset() {
 	*x = RetentionMark{}
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +824,7 @@ func (x *RetentionMark) String() string {
 func (*RetentionMark) ProtoMessage() {}
 
 func (x *RetentionMark) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +837,7 @@ func (x *RetentionMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionMark.ProtoReflect.Descriptor instead.
 func (*RetentionMark) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{7}
+	return file_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RetentionMark) GetStartTime() int64 {
@@ -790,7 +868,7 @@ type ProvisionalOwner struct {
 
 func (x *ProvisionalOwner) Reset() {
 	*x = ProvisionalOwner{}
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +880,7 @@ func (x *ProvisionalOwner) String() string {
 func (*ProvisionalOwner) ProtoMessage() {}
 
 func (x *ProvisionalOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +893,7 @@ func (x *ProvisionalOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvisionalOwner.ProtoReflect.Descriptor instead.
 func (*ProvisionalOwner) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{8}
+	return file_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProvisionalOwner) GetId() []byte {
@@ -859,7 +937,7 @@ type UndoRecord struct {
 
 func (x *UndoRecord) Reset() {
 	*x = UndoRecord{}
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +949,7 @@ func (x *UndoRecord) String() string {
 func (*UndoRecord) ProtoMessage() {}
 
 func (x *UndoRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +962,7 @@ func (x *UndoRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoRecord.ProtoReflect.Descriptor instead.
 func (*UndoRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{9}
+	return file_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UndoRecord) GetTimestamp() int64 {
@@ -919,7 +997,7 @@ type SnapshotPin struct {
 
 func (x *SnapshotPin) Reset() {
 	*x = SnapshotPin{}
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1009,7 @@ func (x *SnapshotPin) String() string {
 func (*SnapshotPin) ProtoMessage() {}
 
 func (x *SnapshotPin) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1022,7 @@ func (x *SnapshotPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPin.ProtoReflect.Descriptor instead.
 func (*SnapshotPin) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{10}
+	return file_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotPin) GetPin() *Pin {
@@ -992,7 +1070,7 @@ type PartitionState struct {
 
 func (x *PartitionState) Reset() {
 	*x = PartitionState{}
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1082,7 @@ func (x *PartitionState) String() string {
 func (*PartitionState) ProtoMessage() {}
 
 func (x *PartitionState) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1095,7 @@ func (x *PartitionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionState.ProtoReflect.Descriptor instead.
 func (*PartitionState) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{11}
+	return file_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PartitionState) GetPartition() *Descriptor {
@@ -1130,7 +1208,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1220,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1233,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{12}
+	return file_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -1197,7 +1275,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1287,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1300,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13}
+	return file_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogRecord) GetPartitionId() uint64 {
@@ -1276,15 +1354,17 @@ func (x *LogRecord) GetEntries() []*LogEntry {
 
 // The payload of one record of the write-ahead log.
 type LogBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Records       []*LogRecord           `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Records []*LogRecord           `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// A change of whether the node is drained.
+	Draining      *bool `protobuf:"varint,2,opt,name=draining,proto3,oneof" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1376,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1389,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogBatch) GetRecords() []*LogRecord {
@@ -1317,6 +1397,13 @@ func (x *LogBatch) GetRecords() []*LogRecord {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *LogBatch) GetDraining() bool {
+	if x != nil && x.Draining != nil {
+		return *x.Draining
+	}
+	return false
 }
 
 var File_log_proto protoreflect.FileDescriptor
@@ -1358,16 +1445,25 @@ const file_log_proto_rawDesc = "" +
 	"\x05locks\x18\x03 \x03(\v2\x0f.handoffdb.LockR\x05locks\x12\x17\n" +
 	"\aidle_ms\x18\x04 \x01(\rR\x06idleMs\x126\n" +
 	"\vabort_cause\x18\x05 \x01(\x0e2\x15.handoffdb.AbortCauseR\n" +
-	"abortCause\"m\n" +
+	"abortCause\"\x9f\x01\n" +
 	"\x13TransactionContexts\x129\n" +
 	"\bcontexts\x18\x01 \x03(\v2\x1d.handoffdb.TransactionContextR\bcontexts\x12\x1b\n" +
-	"\tended_ids\x18\x02 \x03(\fR\bendedIds\"\x98\x01\n" +
+	"\tended_ids\x18\x02 \x03(\fR\bendedIds\x120\n" +
+	"\x06timers\x18\x03 \x03(\v2\x18.handoffdb.ContextTimersR\x06timers\"W\n" +
+	"\rContextTimers\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12\x17\n" +
+	"\aidle_ms\x18\x03 \x01(\rR\x06idleMs\"\xb8\x01\n" +
 	"\fHandoffChunk\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bcontexts\x18\x02 \x01(\fR\bcontexts\x12\x12\n" +
 	"\x04seal\x18\x03 \x01(\bR\x04seal\x12\x14\n" +
 	"\x05first\x18\x04 \x01(\bR\x05first\x12\x1b\n" +
-	"\ttarget_id\x18\x05 \x01(\x04R\btargetId\"d\n" +
+	"\ttarget_id\x18\x05 \x01(\x04R\btargetId\x12\x1e\n" +
+	"\n" +
+	"background\x18\x06 \x01(\bR\n" +
+	"background\"d\n" +
 	"\rRetentionTick\x12\x18\n" +
 	"\aelapsed\x18\x01 \x01(\x03R\aelapsed\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x03R\bwallTime\x12\x1c\n" +
@@ -1418,9 +1514,11 @@ const file_log_proto_rawDesc = "" +
 	"\treset_log\x18\x05 \x01(\bR\bresetLog\x12\x1f\n" +
 	"\vfirst_index\x18\x06 \x01(\x04R\n" +
 	"firstIndex\x12-\n" +
-	"\aentries\x18\a \x03(\v2\x13.handoffdb.LogEntryR\aentries\":\n" +
+	"\aentries\x18\a \x03(\v2\x13.handoffdb.LogEntryR\aentries\"h\n" +
 	"\bLogBatch\x12.\n" +
-	"\arecords\x18\x01 \x03(\v2\x14.handoffdb.LogRecordR\arecordsB$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
+	"\arecords\x18\x01 \x03(\v2\x14.handoffdb.LogRecordR\arecords\x12\x1f\n" +
+	"\bdraining\x18\x02 \x01(\bH\x00R\bdraining\x88\x01\x01B\v\n" +
+	"\t_drainingB$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
 
 var (
 	file_log_proto_rawDescOnce sync.Once
@@ -1434,63 +1532,65 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_log_proto_goTypes = []any{
 	(*Command)(nil),             // 0: handoffdb.Command
 	(*Lock)(nil),                // 1: handoffdb.Lock
 	(*TransactionRecord)(nil),   // 2: handoffdb.TransactionRecord
 	(*TransactionContext)(nil),  // 3: handoffdb.TransactionContext
 	(*TransactionContexts)(nil), // 4: handoffdb.TransactionContexts
-	(*HandoffChunk)(nil),        // 5: handoffdb.HandoffChunk
-	(*RetentionTick)(nil),       // 6: handoffdb.RetentionTick
-	(*RetentionMark)(nil),       // 7: handoffdb.RetentionMark
-	(*ProvisionalOwner)(nil),    // 8: handoffdb.ProvisionalOwner
-	(*UndoRecord)(nil),          // 9: handoffdb.UndoRecord
-	(*SnapshotPin)(nil),         // 10: handoffdb.SnapshotPin
-	(*PartitionState)(nil),      // 11: handoffdb.PartitionState
-	(*LogEntry)(nil),            // 12: handoffdb.LogEntry
-	(*LogRecord)(nil),           // 13: handoffdb.LogRecord
-	(*LogBatch)(nil),            // 14: handoffdb.LogBatch
-	(*Finish)(nil),              // 15: handoffdb.Finish
-	(*Split)(nil),               // 16: handoffdb.Split
-	(*Pin)(nil),                 // 17: handoffdb.Pin
-	(*Unpin)(nil),               // 18: handoffdb.Unpin
-	(*Mutation)(nil),            // 19: handoffdb.Mutation
-	(*TransactionHeader)(nil),   // 20: handoffdb.TransactionHeader
-	(AbortCause)(0),             // 21: handoffdb.AbortCause
-	(*Value)(nil),               // 22: handoffdb.Value
-	(*Descriptor)(nil),          // 23: handoffdb.Descriptor
+	(*ContextTimers)(nil),       // 5: handoffdb.ContextTimers
+	(*HandoffChunk)(nil),        // 6: handoffdb.HandoffChunk
+	(*RetentionTick)(nil),       // 7: handoffdb.RetentionTick
+	(*RetentionMark)(nil),       // 8: handoffdb.RetentionMark
+	(*ProvisionalOwner)(nil),    // 9: handoffdb.ProvisionalOwner
+	(*UndoRecord)(nil),          // 10: handoffdb.UndoRecord
+	(*SnapshotPin)(nil),         // 11: handoffdb.SnapshotPin
+	(*PartitionState)(nil),      // 12: handoffdb.PartitionState
+	(*LogEntry)(nil),            // 13: handoffdb.LogEntry
+	(*LogRecord)(nil),           // 14: handoffdb.LogRecord
+	(*LogBatch)(nil),            // 15: handoffdb.LogBatch
+	(*Finish)(nil),              // 16: handoffdb.Finish
+	(*Split)(nil),               // 17: handoffdb.Split
+	(*Pin)(nil),                 // 18: handoffdb.Pin
+	(*Unpin)(nil),               // 19: handoffdb.Unpin
+	(*Mutation)(nil),            // 20: handoffdb.Mutation
+	(*TransactionHeader)(nil),   // 21: handoffdb.TransactionHeader
+	(AbortCause)(0),             // 22: handoffdb.AbortCause
+	(*Value)(nil),               // 23: handoffdb.Value
+	(*Descriptor)(nil),          // 24: handoffdb.Descriptor
 }
 var file_log_proto_depIdxs = []int32{
 	2,  // 0: handoffdb.Command.commit:type_name -> handoffdb.TransactionRecord
 	2,  // 1: handoffdb.Command.prepare:type_name -> handoffdb.TransactionRecord
-	15, // 2: handoffdb.Command.finish:type_name -> handoffdb.Finish
+	16, // 2: handoffdb.Command.finish:type_name -> handoffdb.Finish
 	2,  // 3: handoffdb.Command.spill:type_name -> handoffdb.TransactionRecord
-	5,  // 4: handoffdb.Command.handoff:type_name -> handoffdb.HandoffChunk
-	16, // 5: handoffdb.Command.split:type_name -> handoffdb.Split
-	17, // 6: handoffdb.Command.pin:type_name -> handoffdb.Pin
-	18, // 7: handoffdb.Command.unpin:type_name -> handoffdb.Unpin
-	6,  // 8: handoffdb.Command.retention_tick:type_name -> handoffdb.RetentionTick
-	19, // 9: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
+	6,  // 4: handoffdb.Command.handoff:type_name -> handoffdb.HandoffChunk
+	17, // 5: handoffdb.Command.split:type_name -> handoffdb.Split
+	18, // 6: handoffdb.Command.pin:type_name -> handoffdb.Pin
+	19, // 7: handoffdb.Command.unpin:type_name -> handoffdb.Unpin
+	7,  // 8: handoffdb.Command.retention_tick:type_name -> handoffdb.RetentionTick
+	20, // 9: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
 	1,  // 10: handoffdb.TransactionRecord.locks:type_name -> handoffdb.Lock
-	20, // 11: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
-	19, // 12: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
+	21, // 11: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
+	20, // 12: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
 	1,  // 13: handoffdb.TransactionContext.locks:type_name -> handoffdb.Lock
-	21, // 14: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
+	22, // 14: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
 	3,  // 15: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
-	22, // 16: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
-	17, // 17: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
-	23, // 18: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
-	8,  // 19: handoffdb.PartitionState.owners:type_name -> handoffdb.ProvisionalOwner
-	10, // 20: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
-	7,  // 21: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
-	12, // 22: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
-	13, // 23: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	5,  // 16: handoffdb.TransactionContexts.timers:type_name -> handoffdb.ContextTimers
+	23, // 17: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
+	18, // 18: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
+	24, // 19: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
+	9,  // 20: handoffdb.PartitionState.owners:type_name -> handoffdb.ProvisionalOwner
+	11, // 21: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
+	8,  // 22: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
+	13, // 23: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
+	14, // 24: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1515,13 +1615,14 @@ func file_log_proto_init() {
 		(*Command_PurgeOutcomes)(nil),
 		(*Command_TrimUndoCount)(nil),
 	}
+	file_log_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

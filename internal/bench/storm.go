@@ -131,7 +131,12 @@ func (s *storm) assignLeaders(ctx context.Context) error {
 	// The busiest payees and the first periodic switches of a concurrent payments
 	// run are in the first partitions, so the storm takes the last.
 	for _, target := range slices.Backward(s.partitions) {
-		isMoved, err := s.placeLeader(ctx, target)
+		// Another driver's switch of the same partition makes the leader refuse.
+		var isMoved bool
+		err := waitUntil(ctx, fmt.Sprintf("partition %d has its leader", target.id), slowPollInterval, func(ctx context.Context) (err error) {
+			isMoved, err = s.placeLeader(ctx, target)
+			return err
+		})
 		if err != nil {
 			return err
 		}

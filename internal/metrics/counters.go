@@ -46,6 +46,7 @@ const (
 	SwitchDrainMicroseconds
 	SwitchTransferMicroseconds
 	HandoffBytes
+	BackgroundCopyBytes
 	TakeoversPlanned
 	TakeoversUnplanned
 	Campaigns
@@ -103,6 +104,7 @@ var eventNames = [eventCount]string{
 	SwitchDrainMicroseconds:    "switch_drain_microseconds",
 	SwitchTransferMicroseconds: "switch_transfer_microseconds",
 	HandoffBytes:               "handoff_bytes",
+	BackgroundCopyBytes:        "background_copy_bytes",
 	TakeoversPlanned:           "takeovers_planned",
 	TakeoversUnplanned:         "takeovers_unplanned",
 	Campaigns:                  "campaigns",

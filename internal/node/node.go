@@ -90,7 +90,7 @@ func New(config Config, environment env.Environment) (*Node, error) {
 	}
 	n := &Node{
 		Environment: environment, config: config, id: config.Node.Id, loop: environment.Runtime.NewLoop(),
-		metrics: &metrics.Counters{}, isDrained: storage.LoadDraining(environment.Engine),
+		metrics:       &metrics.Counters{},
 		transferTimes: make(map[uint64]time.Duration), sizes: make(map[uint64]sizeEstimate),
 	}
 	n.loadDirectory()
@@ -106,6 +106,7 @@ func New(config Config, environment env.Environment) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the replicas of node %d: %w", n.id, err)
 	}
+	n.isDrained = storage.LoadDraining(n.Engine)
 	n.detector = liveness.NewDetector(n.id, n.Runtime.GetRandom()|1, config.Settings.DeadTimeout, n.sendPing)
 	n.loop.Post(n.tick)
 	return n, nil

@@ -7,7 +7,6 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/env"
 	"github.com/handoffdb/handoffdb/internal/metrics"
-	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
 // maxLeaderHints keeps an answer below 2.5 MB. It is far above a node's replica count.
@@ -122,9 +121,7 @@ func (n *Node) handleDrain(isEnabled bool, respond func(*api.Response)) {
 	}
 	n.isDrained = isEnabled
 	n.announceDrain()
-	storage.SaveDraining(n.Engine, isEnabled)
-	n.Runtime.Go(func() {
-		n.Engine.Flush()
+	n.replicas.SaveDraining(isEnabled, func() {
 		n.loop.Post(func() { n.respondWithStatus(nil, respond) })
 	})
 }

@@ -34,6 +34,10 @@ type handoffCopy struct {
 // copyScheduler orders the switches of a host that copy their handoff.
 type copyScheduler struct {
 	queued, running []*leader
+	// buffer holds the chunk being exported.
+	buffer []byte
+	// backgroundBytes is the size of all background copies.
+	backgroundBytes int
 }
 
 func (l *leader) queueCopy() {
@@ -96,12 +100,12 @@ func (l *leader) advanceCopy() {
 
 func (l *leader) copyChunk() {
 	h, progress := l.host, &l.change.copy
-	chunk, isComplete := l.manager.ExportChunk(h.acquireBuffer())
+	chunk, isComplete := l.manager.ExportChunk(h.copies.buffer[:0])
 	if progress.remainingChunks--; isComplete {
 		progress.remainingChunks = 0
 	}
 	l.proposeChunk(chunk)
-	h.releaseBuffer(chunk.Contexts)
+	h.copies.buffer = chunk.Contexts
 	progress.lastIndex = l.log.getLastIndex() + uint64(len(l.unsubmitted))
 	progress.pendingIndexes = append(progress.pendingIndexes, progress.lastIndex)
 	l.change.probeTime = h.Loop.Now()

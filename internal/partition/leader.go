@@ -53,8 +53,9 @@ type leader struct {
 	announcesCommit bool
 
 	// change is the planned switch in progress, and split the split in progress.
-	change *leaderSwitch
-	split  *pendingSplit
+	change     *leaderSwitch
+	split      *pendingSplit
+	background backgroundCopy
 	// isChangingMembership is set while a configuration entry is unapplied.
 	isChangingMembership bool
 	// excludedID is the voter whose acknowledgements are ignored, or 0.
@@ -116,6 +117,7 @@ func (l *leader) closeManager() {
 	if l.manager != nil {
 		l.manager.Close()
 	}
+	l.endBackgroundCopy()
 	l.manager, l.confirmations = nil, nil
 	l.session++
 	clear(l.callbacks)
@@ -320,6 +322,7 @@ func (l *leader) tick() (isBusy bool) {
 	if l.isServing() {
 		isManagerBusy, isMembershipBusy := l.manager.Tick(), l.reconcileMembership()
 		isBusy = l.switchIfDraining() || isManagerBusy || isMembershipBusy || isBusy
+		isBusy = l.tickBackgroundCopy() || isBusy
 	}
 	return isBusy
 }

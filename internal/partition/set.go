@@ -90,6 +90,9 @@ func NewSet(config Config) (*Set, error) {
 		if err := api.Unmarshal(encoded, batch); err != nil {
 			return fmt.Errorf("decode a record of %d bytes: %w", len(encoded), err)
 		}
+		if batch.Draining != nil {
+			storage.SaveDraining(s.Engine, *batch.Draining)
+		}
 		for _, record := range batch.Records {
 			getLog(record.PartitionId).replay(record)
 		}
@@ -137,6 +140,13 @@ func (s *Set) ObserveDescriptor(partition *api.Descriptor) {
 	if isClaimed {
 		s.HandlePeerMessage(s.NodeID, &api.PeerMessage{PartitionId: partition.Id, Body: &api.PeerMessage_Partition{Partition: partition}})
 	}
+}
+
+// SaveDraining records whether the node is drained, and calls done, on any goroutine,
+// once that is durable. It uses the log, since flushing the engine can take seconds.
+func (s *Set) SaveDraining(isDraining bool, done func()) {
+	storage.SaveDraining(s.Engine, isDraining)
+	s.Log.Append(api.MustMarshal(&api.LogBatch{Draining: &isDraining}), done)
 }
 
 // GetLeaderCount returns the number of partitions that this node leads, or has

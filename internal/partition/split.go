@@ -56,6 +56,7 @@ func (l *leader) advanceSplit() {
 	}
 	if l.manager.CanSplit() {
 		pending.isProposed, l.announcesCommit = true, true
+		l.discardHandoff()
 		var handoff [][]byte
 		for _, chunk := range l.manager.Freeze() {
 			l.proposeChunk(chunk)

@@ -86,21 +86,34 @@ func (l *leader) switchIfDraining() (isPending bool) {
 	return true
 }
 
-// switchToOtherVoter starts a switch to the voter with the newest log, spreading ties.
 func (l *leader) switchToOtherVoter() {
-	if l.change != nil || !l.isServing() {
-		return
+	if l.change == nil && l.isServing() {
+		if targetID := l.chooseSuccessor(); targetID != 0 {
+			l.startSwitch(targetID)
+		}
 	}
-	targets := slices.DeleteFunc(slices.Clone(l.descriptor.Voters), func(id uint64) bool {
-		return id == l.host.set.NodeID || id == l.descriptor.Leaving && len(l.descriptor.Voters) > 2 || !l.host.view[id].AcceptsLeaders()
-	})
+}
+
+// chooseSuccessor returns a voter with a recent log, or 0. It prefers the target of
+// the background copy, and otherwise rotates.
+func (l *leader) chooseSuccessor() (nodeID uint64) {
+	targets := slices.DeleteFunc(slices.Clone(l.descriptor.Voters), func(id uint64) bool { return !l.canSucceed(id) })
 	if current := slices.DeleteFunc(slices.Clone(targets), l.isFarBehind); len(current) > 0 {
 		targets = current
 	}
-	if len(targets) > 0 {
-		l.host.switchCount++
-		l.startSwitch(targets[l.host.switchCount%len(targets)])
+	switch {
+	case len(targets) == 0:
+		return 0
+	case slices.Contains(targets, l.background.targetID):
+		return l.background.targetID
 	}
+	l.host.switchCount++
+	return targets[l.host.switchCount%len(targets)]
+}
+
+func (l *leader) canSucceed(nodeID uint64) bool {
+	isLeaving := nodeID == l.descriptor.Leaving && len(l.descriptor.Voters) > 2
+	return nodeID != l.host.set.NodeID && l.descriptor.HasVoter(nodeID) && !isLeaving && l.host.view[nodeID].AcceptsLeaders()
 }
 
 func (l *leader) isFarBehind(nodeID uint64) bool {
@@ -190,9 +203,19 @@ func (l *leader) advanceCatchUp(isTargetReady bool) {
 	case !isCurrent || !isTargetReady || l.isChangingMembership || l.split != nil:
 	case now-change.probeTime > maxTargetLag+(now-change.phaseTime)/4 || l.log.getBytesAfter(target.appliedIndex) > 2*maxFollowerLagBytes:
 		l.probeTarget()
-	case h.set.Settings.DisableHandoff || l.manager.GetUncopiedBytes() <= h.Settings.BulkBytes:
-		l.startDrainPhase()
 	default:
+		l.startHandoff()
+	}
+}
+
+// startHandoff follows the catch-up, and skips the copy phase if little is uncopied.
+func (l *leader) startHandoff() {
+	if l.background.targetID != l.change.targetID {
+		l.discardHandoff()
+	}
+	if settings := &l.host.set.Settings; settings.DisableHandoff || l.manager.GetUncopiedBytes() <= settings.BulkBytes {
+		l.startDrainPhase()
+	} else {
 		l.queueCopy()
 	}
 }
@@ -264,10 +287,16 @@ func (l *leader) abandonSwitch() {
 		refuseCall(c, "node %d %s partition %d", l.change.targetID, reason, l.id)
 	}
 	l.endSwitch()
+	l.discardHandoff()
+	l.dispatchParked()
+}
+
+// discardHandoff revokes the chunks that are logged so far, if any.
+func (l *leader) discardHandoff() {
+	l.endBackgroundCopy()
 	if chunk := l.manager.CancelExport(); chunk != nil {
 		l.proposeChunk(chunk)
 	}
-	l.dispatchParked()
 }
 
 func (l *leader) endSwitch() {

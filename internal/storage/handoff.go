@@ -32,6 +32,10 @@ func (p *Partition) applyHandoffChunk(chunk *api.HandoffChunk) {
 	}
 	p.handoffChunks = append(p.handoffChunks, chunk.Contexts)
 	p.State.HandoffSealed = chunk.Seal
+	if chunk.Background {
+		// Deferring the chunks would only make one later flush write them all.
+		p.saveHandoff()
+	}
 }
 
 func (p *Partition) discardHandoff() {

@@ -38,6 +38,8 @@ type context struct {
 	state      state
 	abortCause api.AbortCause
 	copyState  copyState
+	// idleCopyTime is when the context is due for a background copy, unless it changes.
+	idleCopyTime time.Duration
 	// epoch changes whenever the context starts empty. A client that presents it
 	// knows that all its answered statements are in effect.
 	epoch uint64
@@ -123,7 +125,8 @@ func (m *Manager) openContext(header *api.TransactionHeader, epoch uint64) *cont
 // recordChange must follow every change to what a handoff would hold for c. It
 // also updates the memory accounting.
 func (m *Manager) recordChange(c *context) {
-	if c.copyState == copyCurrent {
+	c.idleCopyTime = m.Loop.Now() + m.Settings.IdleCopyDelay
+	if c.copyState != copyAbsent {
 		c.copyState = copyStale
 	}
 	byteCount := 0

@@ -15,12 +15,24 @@ type copyState uint8
 const (
 	copyAbsent copyState = iota
 	copyCurrent
+	// copyAged is current except for its timers, because it was made before a switch.
+	copyAged
 	copyStale
+)
+
+const (
+	// timerBytes is the estimated size of an api.ContextTimers.
+	timerBytes = 40
+	// importedDelayFactor multiplies Settings.IdleCopyDelay for a context that has been
+	// handed off. Otherwise a copy of the same size would directly follow a drain.
+	importedDelayFactor = 15
 )
 
 // handoffExport is the progress of a handoff at the old leader.
 type handoffExport struct {
 	chunkCount int
+	// byteCount is the estimated size of the contexts in those chunks.
+	byteCount int
 	// nextIndex is where the search for uncopied contexts continues.
 	nextIndex int
 	// endedIDs are copied transactions that the next chunk must remove.
@@ -35,17 +47,44 @@ func (e *handoffExport) revokeCopy(c *context) {
 	}
 }
 
-func (c *context) needsExport() bool { return !c.hasRecord() && c.copyState != copyCurrent }
+// getUncopiedBytes estimates what a switch has yet to export of c.
+func (c *context) getUncopiedBytes() int {
+	switch {
+	case c.hasRecord() || c.copyState == copyCurrent:
+		return 0
+	case c.copyState == copyAged:
+		return timerBytes
+	}
+	return c.accountedBytes
+}
+
+func (m *Manager) needsIdleExport(c *context) bool {
+	return !c.hasRecord() && c.copyState != copyAged && m.Loop.Now() >= c.idleCopyTime
+}
 
 // GetUncopiedBytes estimates the size of the chunks that Freeze would return.
 func (m *Manager) GetUncopiedBytes() (byteCount int) {
 	for _, c := range m.contexts.Members() {
-		if c.needsExport() {
-			byteCount += c.accountedBytes
-		}
+		byteCount += c.getUncopiedBytes()
 	}
 	return byteCount
 }
+
+// MeasureIdleExport estimates the size of the contexts that ExportIdleChunk has yet
+// to export, and of those whose copies are still valid.
+func (m *Manager) MeasureIdleExport() (pendingBytes, validBytes int) {
+	for _, c := range m.contexts.Members() {
+		if m.needsIdleExport(c) {
+			pendingBytes += c.accountedBytes
+		} else if c.copyState == copyAged {
+			validBytes += c.accountedBytes
+		}
+	}
+	return pendingBytes, validBytes
+}
+
+// GetExportedBytes estimates the size of all copies in the handoff, valid or not.
+func (m *Manager) GetExportedBytes() int { return m.export.byteCount }
 
 // HasRecentContext reports whether a transaction that began here within maxAge
 // is still open.
@@ -67,9 +106,24 @@ func (m *Manager) CanSplit() bool {
 // buffer, and whether it leaves nothing uncopied. The Manager keeps serving; a
 // context that changes is exported again.
 func (m *Manager) ExportChunk(buffer []byte) (chunk *api.HandoffChunk, isComplete bool) {
+	return m.exportMatching(buffer, copyCurrent, func(c *context) bool { return c.getUncopiedBytes() > 0 })
+}
+
+// ExportIdleChunk is like ExportChunk, but precedes the switch by any time. It skips
+// the contexts that have changed within Settings.IdleCopyDelay.
+func (m *Manager) ExportIdleChunk(buffer []byte) (chunk *api.HandoffChunk, isComplete bool) {
+	chunk, isComplete = m.exportMatching(buffer, copyAged, m.needsIdleExport)
+	chunk.Background = true
+	return chunk, isComplete
+}
+
+// exportMatching exports contexts for which isDue holds, and gives them newState.
+func (m *Manager) exportMatching(buffer []byte, newState copyState, isDue func(*context) bool) (chunk *api.HandoffChunk, isComplete bool) {
 	// Concatenated encodings decode as one message, so one context at a time is built.
 	exported := &api.TransactionContext{Header: &api.TransactionHeader{}}
 	single := &api.TransactionContexts{Contexts: []*api.TransactionContext{exported}}
+	timers := &api.ContextTimers{}
+	singleTimers := &api.TransactionContexts{Timers: []*api.ContextTimers{timers}}
 	export, contexts, overheadBytes := &m.export, m.contexts.Members(), 0
 	isComplete = true
 	for range contexts {
@@ -77,15 +131,22 @@ func (m *Manager) ExportChunk(buffer []byte) (chunk *api.HandoffChunk, isComplet
 		c := contexts[export.nextIndex]
 		if c.hasRecord() {
 			export.revokeCopy(c)
-		} else if c.needsExport() {
+		} else if isDue(c) {
 			if len(buffer)+overheadBytes >= m.Settings.BulkBytes {
 				isComplete = false
 				break
 			}
-			c.copyState = copyCurrent
-			m.exportContext(c, exported)
-			buffer = api.MustAppend(buffer, single)
-			overheadBytes += contextOverheadBytes + keyOverheadBytes*(len(exported.Writes)+len(exported.Locks))
+			timers.Id, timers.TimeoutMs = c.ID[:], uint32(max(c.deadline-m.Loop.Now(), 0).Milliseconds())
+			timers.IdleMs = uint32((m.Loop.Now() - c.activityTime).Milliseconds())
+			if c.copyState == copyAged {
+				buffer = api.MustAppend(buffer, singleTimers)
+			} else {
+				exportContext(c, timers, exported)
+				buffer = api.MustAppend(buffer, single)
+				overheadBytes += contextOverheadBytes + keyOverheadBytes*(len(exported.Writes)+len(exported.Locks))
+				export.byteCount += c.accountedBytes
+			}
+			c.copyState = newState
 		}
 		export.nextIndex++
 	}
@@ -125,15 +186,14 @@ func (m *Manager) Freeze() (chunks []*api.HandoffChunk) {
 	}
 }
 
-func (m *Manager) exportContext(c *context, exported *api.TransactionContext) {
-	now := m.Loop.Now()
+func exportContext(c *context, timers *api.ContextTimers, exported *api.TransactionContext) {
 	*exported.Header = api.TransactionHeader{
 		Id: c.ID[:], Priority: c.Priority, Epoch: c.epoch, Sequence: c.sequence,
-		TimeoutMs: uint32(max(c.deadline-now, 0).Milliseconds()), ExpiresWhenIdle: c.expiresWhenIdle,
+		TimeoutMs: timers.TimeoutMs, ExpiresWhenIdle: c.expiresWhenIdle,
 	}
 	*exported = api.TransactionContext{
 		Header: exported.Header, Writes: c.writes.writes, Locks: exportLocks(c),
-		IdleMs: uint32((now - c.activityTime).Milliseconds()), AbortCause: c.abortCause,
+		IdleMs: timers.IdleMs, AbortCause: c.abortCause,
 	}
 }
 
@@ -196,13 +256,22 @@ func (m *Manager) ImportChunk(chunk []byte) {
 		removeCopy(exported.Header.Id)
 		c := m.openContext(exported.Header, exported.Header.Epoch)
 		c.sequence = exported.Header.Sequence
-		// Start makes this absolute. Renewals do not reach a copy, so it must not age.
-		c.activityTime = -time.Duration(exported.IdleMs) * time.Millisecond
 		if c.abortCause = exported.AbortCause; c.abortCause != api.AbortCause_ABORT_CAUSE_UNSPECIFIED {
 			c.state = stateAborted
 		}
 		m.restoreLocks(c, exported.Writes, exported.Locks)
+		m.importTimers(c, exported.Header.TimeoutMs, exported.IdleMs)
 	}
+	for _, timers := range batch.Timers {
+		m.importTimers(m.contextsByID[api.TransactionID(timers.Id)], timers.TimeoutMs, timers.IdleMs)
+	}
+}
+
+func (m *Manager) importTimers(c *context, timeoutMs, idleMs uint32) {
+	c.deadline = m.Loop.Now() + time.Duration(timeoutMs)*time.Millisecond
+	c.idleCopyTime = m.Loop.Now() + importedDelayFactor*m.Settings.IdleCopyDelay
+	// Start makes this absolute. Renewals do not reach a copy, so it must not age.
+	c.activityTime = -time.Duration(idleMs) * time.Millisecond
 }
 
 // restoreProvisional attaches provisional writes to their contexts, and aborts
