@@ -78,14 +78,14 @@ func (h *host) redirect(c *call, route *api.Route) {
 	c.Respond(&api.Response{Error: &api.Error{Code: api.ErrorCode_ERROR_CODE_NOT_LEADER, Route: route}})
 }
 
-// forwardCall passes two kinds of call to the leader. One is a Finish, whose sender
-// does not wait for an answer. The other is a partition's call, since the link between
-// the two leaders may be cut; its answer is relayed back. Such a copy names the addressed
-// partition as its caller, and is not relayed again.
+// forwardCall passes two kinds of call to the leader. One is a Finish or KeepAlive, whose
+// sender does not wait for an answer. The other is a partition's call, since the link
+// between the two leaders may be cut; its answer is relayed back. Such a copy names the
+// addressed partition as its caller, and is not relayed again.
 func (h *host) forwardCall(c *call, route *api.Route) {
 	partitionID := route.Partition.Id
 	isRelayed := c.client == nil && c.request.Id != 0 && c.callerPartitionID != partitionID && route.LeaderId != c.callerNodeID
-	if !isRelayed && c.request.GetFinish() == nil {
+	if !isRelayed && c.request.GetFinish() == nil && c.request.GetKeepAlive() == nil {
 		return
 	}
 	forwarded := &api.Call{Request: &api.Request{Body: c.request.Body}}

@@ -104,3 +104,25 @@ func TestLeaderWithStalledDiskCopiesToBothVoters(t *testing.T) {
 		commitAll()
 	})
 }
+
+func TestRenewalDuringSwitchReachesSuccessor(t *testing.T) {
+	// The renewal arrives during the copy, around the seal, or after the takeover.
+	for delay := 15 * time.Millisecond; delay <= 120*time.Millisecond; delay += 15 * time.Millisecond {
+		config := newCopyConfig()
+		config.settings.IdleCopyDelay = maxRunDuration
+		runScript(t, config, func(s *script) {
+			commitAll := s.openCopiedTransactions()
+			delayRenewals := s.network.addFilter(false, func(p *packet) bool {
+				if request, _ := p.message.(*api.Request); request.GetKeepAlive() == nil {
+					return false
+				}
+				s.startTransfer(1, p.to%3+1)
+				s.schedule(delay, p.deliver)
+				return true
+			})
+			s.sleepFor(2 * api.IdleTimeout)
+			s.network.removeFilter(delayRenewals)
+			commitAll()
+		})
+	}
+}

@@ -15,7 +15,7 @@ type copyState uint8
 const (
 	copyAbsent copyState = iota
 	copyCurrent
-	// copyAged is current except for its timers, because it was made before a switch.
+	// copyAged is current except for its timers: it precedes the switch, or a renewal.
 	copyAged
 	copyStale
 )
@@ -270,7 +270,7 @@ func (m *Manager) ImportChunk(chunk []byte) {
 func (m *Manager) importTimers(c *context, timeoutMs, idleMs uint32) {
 	c.deadline = m.Loop.Now() + time.Duration(timeoutMs)*time.Millisecond
 	c.idleCopyTime = m.Loop.Now() + importedDelayFactor*m.Settings.IdleCopyDelay
-	// Start makes this absolute. Renewals do not reach a copy, so it must not age.
+	// Start makes this absolute. A renewal reaches a copy late, so it must not age.
 	c.activityTime = -time.Duration(idleMs) * time.Millisecond
 }
 

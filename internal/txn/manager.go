@@ -279,6 +279,9 @@ func (m *Manager) handleKeepAlive(call Call, keepAlive *api.KeepAlive) {
 		}
 		if c := m.contextsByID[api.TransactionID(id)]; c != nil {
 			c.activityTime = m.Loop.Now()
+			if c.copyState == copyCurrent {
+				c.copyState = copyAged
+			}
 		}
 	}
 	call.Respond(&api.Response{})
