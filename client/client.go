@@ -104,7 +104,7 @@ func (c *Client) Close() error {
 // attempt, so it eventually wins every lock conflict. Run never reruns a
 // transaction that may have committed. Once reruns after overload errors exceed a
 // tenth of the client's commits, Run waits for the overload to end. It returns the
-// overload error after 10 seconds of that, or at once if 4,096 calls are waiting.
+// overload error after 10 seconds of that, or earlier if over 4,096 calls would wait.
 func (c *Client) Run(ctx context.Context, body func(*Txn) error, options ...TxnOption) error {
 	txn := c.Begin(options...)
 	deferralTimeout := maxDeferralDuration

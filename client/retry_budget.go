@@ -20,6 +20,9 @@ const (
 	// overload exceeds these limits and reaches the caller. See journal/overload.md.
 	maxDeferredCount    = 4096
 	maxDeferralDuration = 10 * time.Second
+	// maxOverflowCount ends a deferral once that many later retries have exceeded
+	// maxDeferredCount. After such an overload, old retries would delay the recovery.
+	maxOverflowCount = maxDeferredCount / 4
 	// recoveryInterval is the time without a refusal after which an overload has ended.
 	recoveryInterval = 200 * time.Millisecond
 	// maxDeferralInterval bounds the time between a deferred retry's checks, before
@@ -32,6 +35,8 @@ var errRetryDenied = errors.New("the retry budget is exhausted")
 // retryBudget is a token bucket that commits refill. Its zero value is full.
 type retryBudget struct {
 	deferredCount atomic.Int32
+	// overflowCount counts the retries that exceeded maxDeferredCount.
+	overflowCount atomic.Int64
 
 	mutex sync.Mutex
 	debt  int
@@ -72,13 +77,15 @@ func (b *retryBudget) chargeRetryLocked(maxDebt int) bool {
 
 // deferRetry waits for at least minDelay, until a retry beyond the budget may start.
 // It subtracts the wait from *timeout. It returns errRetryDenied if that is used up or
-// maxDeferredCount retries are waiting, and otherwise the error of ctx.
+// too many retries are waiting, and otherwise the error of ctx.
 func (c *Client) deferRetry(ctx context.Context, minDelay time.Duration, timeout *time.Duration) error {
 	budget := &c.retryBudget
 	defer budget.deferredCount.Add(-1)
 	if budget.deferredCount.Add(1) > maxDeferredCount {
+		budget.overflowCount.Add(1)
 		return errRetryDenied
 	}
+	overflowLimit := budget.overflowCount.Load() + maxOverflowCount
 	for interval := recoveryInterval; ; interval = min(2*interval, maxDeferralInterval) {
 		delay := max(minDelay, c.router.AddJitter(interval))
 		if *timeout -= delay; *timeout < 0 {
@@ -86,6 +93,9 @@ func (c *Client) deferRetry(ctx context.Context, minDelay time.Duration, timeout
 		}
 		if err := c.platform.Sleep(ctx, delay); err != nil {
 			return err
+		}
+		if budget.overflowCount.Load() >= overflowLimit {
+			return errRetryDenied
 		}
 		if budget.reserveDeferredRetry(c.platform.GetMonotonicTime()) {
 			return nil

@@ -76,6 +76,16 @@ func TestRunShedsBeyondMaxDeferredCount(t *testing.T) {
 	})
 }
 
+func TestRunShedsDeferredRetriesAfterLargeOverflow(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		const transactionCount = maxDeferredCount + 2*maxOverflowCount
+		s.refuseRequestsFor(time.Second)
+		if shedCount := s.runDeletes(transactionCount, time.Microsecond); shedCount < transactionCount-burstRetryCount {
+			s.Errorf("%d transactions were shed, expected at least %d", shedCount, transactionCount-burstRetryCount)
+		}
+	})
+}
+
 func TestShedTransactionIsRolledBackWithoutBroadcast(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.expect("p1 statement #1 lock(a)", overloaded)
