@@ -92,8 +92,95 @@ once gives them the same noise: the later one then commits 7% less under overloa
 peer votes and expedited batches on a loaded node made no difference in six such pairs (13,300/s against 13,500/s).
 Half of the simultaneous runs before, and a third after, did not recover within 4 s.
 
+## A kill under 3,000 stale clients
+
+`bench double-switch --kill` failed up to 4,991 payments at d874c66 on a contended host, and none at b8a21a2 on an idle
+one. It was not a regression: on the same cores both fail. The runs below used `taskset` for the driver and the nodes
+together, on a host that other benchmarks kept busy. Builds alternated on 8 and 4 cores, and ran side by side on 2.
+
+| Cores | Build | Failed payments | Slowest commit of the 3,000 clients, s | Of all payments, s |
+|--:|---|---|---|---|
+| 8 | b8a21a2 | 0, 0, 0 | 10.4, 3.3, 10.5 | the same |
+| | d874c66 | 30, 6, 121 | 0.9, 1.1, 1.3 | the same |
+| | c98b48c | 0, 0, 0 | 0.9, 1.1, 1.0 | 0.9, 1.3, 1.4 |
+| 4 | b8a21a2 | 126, 4, 199 | 11.0, 10.6, 4.0 | the same |
+| | d874c66 | 0, 207, 396 | 3.4, 3.3, 11.7 | the same |
+| | c98b48c | 0, 0, 0 | 1.6, 2.0, 2.4 | 2.8, 2.6, 2.6 |
+| 2 | b8a21a2 | 7,618, 20,336, 16,890 | 13.1, 15.2, 14.5 | 13.1, 26.2, 16.6 |
+| | d874c66 | 2,101, 19,028, 20,307 | 7.5, 14.5, 17.5 | 7.5, 15.9, 31.4 |
+| | d20974c (steps 1–3) | 0 in five runs, 76 in one | 4.1–12.1 | 6.7–32.1 |
+| | c98b48c (steps 1–4), run afterwards | 0 in four runs | 3.5–5.0 | 4.1–11.6 |
+| | With the overflow rule of step 1, run afterwards | 0 in four runs | 4.0–5.2 | 4.4–9.2 |
+
+On 8 cores only d874c66 failed payments. It also had two to three times the refusals, probably because its larger
+burst of status queries lets the reruns arrive together.
+
+### 1. The retry budget failed the payments
+
+In the old builds only background payments failed, all but one with `OverloadedError`. The kill aborts about 3,000
+transactions, and their reruns overload the two remaining nodes for a second or more. The background client spent its
+burst of 100 retries, earned few more, and `Run` then returned each refusal.
+
+A larger budget would add load in a real overload. A retry beyond the budget is now deferred instead: it sends nothing
+until the client has seen no refusal for 200 ms, or half of the budget is back. At most 4,096 calls wait, for at most 10 s.
+
+That costs recovery time in `bench overload --duration 4s` on 8 cores, since fewer payments are dropped. The overflow
+rule gives up a deferred retry once 1,024 later ones have found no room.
+
+| Build | Goodput per s | Ratio | Recovery s |
+|---|---|---|---|
+| 2dea09b | 12,400, 11,400, 13,100 | 0.89, 0.97, 1.05 | 2.0, 3.3, 2.5 |
+| d874c66 | 13,900, 13,700, 13,800, 12,900 | 1.16, 1.15, 1.21, 0.94 | 2.0, 2.0, 2.0, 1.8 |
+| c98b48c | 13,300, 13,400, 15,100 | 1.04, 1.08, 1.29 | over 4, 3.5, 3.8 |
+| With the overflow rule | 13,400, 13,800, 12,400 | 1.35, 1.02, 0.98 | over 4, 2.8, 2.8 |
+
+These runs reproduce neither the loss of 7% after 2dea09b nor a ratio below 0.8.
+
+### 2. Commits of 10 s were lost rollbacks
+
+The slowest commit matched the idle expiry in 5 of the 12 runs of the old builds on 4 and 8 cores. The cause
+was derived from the code and reproduced in a scripted test, not traced. A rollback went only to the cached leader if
+the participant had answered, and a late hint of the same term can put the dead leader back into the cache. The rerun
+then waits for its own earlier attempt. The rollback now also goes to the node that answered, and `CONTEXT_LOST` and
+`OVERLOADED` confirm a leader. None of the six runs of c98b48c on those cores had such a commit.
+
+### 3. Waiting clients kept the cluster busy
+
+On 2 cores, probes and dials to the dead node took 35% of the driver's CPU. Each silent call probed every 100 ms,
+which is 60,000 probes per second for 3,000 clients on two partitions. A call at the dead leader's busy successor
+moved on every 100 ms with a full copy. A refused transaction broadcast its rollback, which followers forwarded.
+
+A partition's probes are now eight of their round trips apart, from 100 ms to 4 s, and avoid a replica whose
+connection failed. A call without a reachable cached leader probes instead of moving on. A refused transaction is
+rolled back without a broadcast. These were not measured separately. In `bench failover` on 4 cores, pauses and cuts
+took 684–888 ms, against 641–979 ms before.
+
+| Tried on 2 cores | Slowest commit per round, s |
+|---|---|
+| Before | 9.6 |
+| A timeout per call, which each new call restarted at 100 ms | 4.2–6.4 |
+| One pacer per partition, as kept | 3.3–6.3 |
+| Also no probe for 500 ms after a slow answer of the leader; dropped | 3.6–8.0 |
+| No probes at all, as a bound | 3.3–4.5 |
+
+### 4. Resends and renewals
+
+These also grow with the delay that they cause. A resend now waits for 32 probe round trips, and a commit suspends its
+transaction's renewals for 4 s. In four side-by-side pairs on 2 cores, with renewals stopped entirely, the slowest
+commit fell from 5.5–8.9 s to 4.5–5.2 s. `Locate` requests fell from 117,000–196,000 to 61,000–64,000 in three rounds.
+
+### Without the kill
+
+Plain `double-switch` has not regressed either. On 8 cores its slowest commit was 187, 390 and 155 ms at b8a21a2; 76,
+146 and 377 ms at d874c66, alternating; and later 237, 103 and 126 ms at c98b48c. For the 3,000 clients the first round
+was the slowest in all nine runs, and no other round exceeded 54 ms. The likely cause is that they dial the third node
+in that round.
+
 ## Remaining
 
+- On 2 cores a kill under 3,000 clients still takes 4–5 s, with both cores busy. A probe that the follower holds until
+  the leader changes would remove the rest of the polling.
+- Recovery from a lasting overload takes about a second longer with deferred retries, and sometimes over 4 s.
 - Up to 0.8% of payments are still shed during the flood in some runs. The cause was not isolated.
 - A payment that reads a busy account waits in its queue, so p99 is 0.2–1.7 s at half the capacity of one-core nodes.
 - 512 clients that pay between the same 2 accounts commit only 13 payments/s, and some time out. Each holds its payer
