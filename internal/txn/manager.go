@@ -279,6 +279,10 @@ func (m *Manager) handleKeepAlive(call Call, keepAlive *api.KeepAlive) {
 		}
 		if c := m.contextsByID[api.TransactionID(id)]; c != nil {
 			c.activityTime = m.Loop.Now()
+			if c.state == stateAborted {
+				// The client may still be waiting elsewhere, and has yet to learn the cause.
+				c.deadline = m.Loop.Now() + api.IdleTimeout
+			}
 			if c.copyState == copyCurrent {
 				c.copyState = copyAged
 			}

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"testing"
+	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 )
@@ -89,4 +90,17 @@ func TestWoundFromAnotherPartitionIsConflict(t *testing.T) {
 	if len(f.peerCalls) != 1 || !f.peerCalls[0].request.GetStatus().GetConflict() {
 		t.Errorf("calls to other partitions are %v, expected one status query with conflict", f.peerCalls)
 	}
+}
+
+func TestRenewedVictimLearnsCauseOfAbort(t *testing.T) {
+	f := newFixture(t)
+	older, victim := f.begin(), f.begin()
+	victim.header.TimeoutMs, victim.header.ExpiresWhenIdle = uint32(time.Hour.Milliseconds()), true
+	victim.putRow("a", "1")
+	older.putRow("a", "2")
+	for range 4 {
+		f.advanceTime(api.IdleTimeout / 2)
+		f.send(&api.Request{Body: &api.Request_KeepAlive{KeepAlive: &api.KeepAlive{TransactionIds: [][]byte{victim.header.Id}}}})
+	}
+	f.requireAbort(victim.readKey("a"), api.AbortCause_ABORT_CAUSE_CONFLICT)
 }
