@@ -12,8 +12,8 @@ import (
 
 // commitRenewalDelay suspends a transaction's renewals after Commit, whose requests
 // renew its contexts. A queued commit would otherwise add to the load that delays it.
-// The child of a split, which receives no request at first, is still renewed in time.
-const commitRenewalDelay = 2 * renewalInterval
+// The child of a split, which receives no request at first, survives one lost renewal.
+const commitRenewalDelay = renewalInterval
 
 // commitState is the progress of a transaction's commit.
 type commitState struct {

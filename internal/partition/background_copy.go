@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// backgroundCostFactor multiplies what a background copy is charged of the bulk
-	// rate, since no client waits for it.
-	backgroundCostFactor = 5
+	// backgroundRateDivisor limits background copies to a part of the bulk rate, since
+	// no client waits for them.
+	backgroundRateDivisor = 5
 	// backgroundMemoryDivisor limits a loop's background copies to a part of the memory
 	// for its contexts. Each replica keeps their chunks.
 	backgroundMemoryDivisor = 16
@@ -36,31 +36,44 @@ func (l *leader) canCopyInBackground() bool {
 	return l.isServing() && l.change == nil && l.split == nil && !l.host.set.Settings.DisableHandoff
 }
 
+func (h *host) hasBackgroundCapacity() bool {
+	return h.getLoad() == txn.LoadNormal && h.copies.backgroundBytes < h.Settings.BufferBytes/backgroundMemoryDivisor
+}
+
 // tickBackgroundCopy starts, extends or discards the copy, and reports whether one exists.
 func (l *leader) tickBackgroundCopy() (isBusy bool) {
 	h, state := l.host, &l.background
 	if now := h.Loop.Now(); now >= state.checkTime && !state.isScheduled && l.canCopyInBackground() {
-		state.checkTime = now + h.Settings.IdleCopyDelay/2
-		pendingBytes, validBytes := l.manager.MeasureIdleExport()
+		state.checkTime = now + h.Settings.BackgroundCopyDelay/2
+		pendingBytes, validBytes := l.manager.MeasureBackgroundCopy()
 		switch {
-		case state.targetID != 0 && (!l.canSucceed(state.targetID) || state.byteCount > maxGarbageFactor*validBytes):
+		case state.targetID != 0 && (!l.canSucceed(state.targetID) || state.byteCount >= maxGarbageFactor*validBytes):
 			l.discardHandoff()
-		case state.targetID != 0 && pendingBytes > 0 || pendingBytes > h.Settings.BulkBytes/4:
+		case (state.targetID != 0 && pendingBytes > 0 || pendingBytes > h.Settings.BulkBytes/4) && h.hasBackgroundCapacity():
 			l.scheduleBackgroundChunk(min(pendingBytes, h.Settings.BulkBytes))
 		}
 	}
 	return state.targetID != 0
 }
 
+// scheduleBackgroundChunk waits outside the bulk queue, where it would delay spills.
 func (l *leader) scheduleBackgroundChunk(byteCount int) {
+	h, session := l.host, l.session
+	startTime := max(h.copies.backgroundTime, h.Loop.Now())
+	bytesPerSecond := h.set.Settings.BulkBytesPerSecond / backgroundRateDivisor / len(h.set.hosts)
+	h.copies.backgroundTime = startTime + time.Duration(byteCount)*time.Second/time.Duration(bytesPerSecond)
 	l.background.isScheduled = true
-	l.ScheduleBulk(backgroundCostFactor*byteCount, l.copyBackgroundChunk)
+	h.Loop.After(startTime-h.Loop.Now(), func() {
+		if l.session == session {
+			l.ScheduleBulk(byteCount, l.copyBackgroundChunk)
+		}
+	})
 }
 
 func (l *leader) copyBackgroundChunk() {
 	h, state := l.host, &l.background
 	state.isScheduled = false
-	if !l.canCopyInBackground() || h.getLoad() != txn.LoadNormal || h.copies.backgroundBytes >= h.Settings.BufferBytes/backgroundMemoryDivisor {
+	if !l.canCopyInBackground() || !h.hasBackgroundCapacity() {
 		return
 	}
 	if state.targetID == 0 {
@@ -68,7 +81,7 @@ func (l *leader) copyBackgroundChunk() {
 			return
 		}
 	}
-	chunk, isComplete := l.manager.ExportIdleChunk(h.copies.buffer[:0])
+	chunk, isComplete := l.manager.ExportBackgroundChunk(h.copies.buffer[:0])
 	chunk.TargetId, h.copies.buffer = state.targetID, chunk.Contexts
 	l.proposeChunk(chunk)
 	h.Metrics.Add(metrics.BackgroundCopyBytes, int64(len(chunk.Contexts)))

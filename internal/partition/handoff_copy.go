@@ -2,6 +2,7 @@ package partition
 
 import (
 	"slices"
+	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/txn"
@@ -38,6 +39,8 @@ type copyScheduler struct {
 	buffer []byte
 	// backgroundBytes is the size of all background copies.
 	backgroundBytes int
+	// backgroundTime is the time up to which their rate is reserved.
+	backgroundTime time.Duration
 }
 
 func (l *leader) queueCopy() {

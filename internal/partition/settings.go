@@ -50,7 +50,7 @@ func DefaultSettings() Settings {
 	return Settings{
 		Settings: txn.Settings{
 			SpillBytes: 256 << 10, EscalationBytes: 1 << 20, BulkBytes: 256 << 10, CleanupCount: 1024,
-			BufferBytes: 4 << 30, IdleCopyDelay: time.Second, Retention: 24 * time.Hour,
+			BufferBytes: 4 << 30, BackgroundCopyDelay: time.Second, Retention: 24 * time.Hour,
 		},
 		DrainWindow:       time.Millisecond,
 		DeadTimeout:       5 * time.Second,

@@ -321,9 +321,9 @@ func (b *Batch) checkUnansweredCall(call *Call, route *api.Route, now time.Durat
 	default:
 		b.watchLeader(call)
 		b.probeFollower(call, route, now)
-		// A failure that began before the call has been detected after a second.
-		// From then on, the call is probably waiting for a lock or in a queue.
-		if call.resendInterval == minResendInterval && now-call.sendTime < minResendInterval {
+		// After a second on a busy cluster, the call is probably in a queue.
+		isRecent := call.resendInterval == minResendInterval && now-call.sendTime < minResendInterval
+		if isRecent || call.partition.probePacer.isPrompt() {
 			b.setTimer(call, now+silenceInterval)
 		} else {
 			b.setTimer(call, min(now+minResendInterval, resendTime))

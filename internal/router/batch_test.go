@@ -141,6 +141,17 @@ func TestCallReachesLeader(t *testing.T) {
 			expectedDuration: 100 * millisecond, expectedLeaderID: 3,
 		},
 		{
+			name: "silent follower is left after the election",
+			steps: []step{
+				{Request: "n1 p1 read", IsDisconnected: true},
+				{Request: "n2 p1 read"},
+				{Request: "n3 p1 locate", Response: newRedirect(0, 2)},
+				{Request: "n3 p1 locate", Response: &api.Response{Route: newRedirect(3, 2).Error.Route}},
+				{Request: "n3 p1 read", Response: success},
+			},
+			expectedDuration: 200 * millisecond, expectedLeaderID: 3,
+		},
+		{
 			name: "busy successor receives one copy, and the dead leader no probe",
 			steps: []step{
 				{Request: "n1 p1 read", IsDisconnected: true},
@@ -218,6 +229,13 @@ func TestCallReachesLeader(t *testing.T) {
 }
 
 func TestSilentCallsShareProbes(t *testing.T) {
+	checkSharedProbes(t, newRedirect(1, 1), 3*silenceInterval)
+	// Each unanswered probe doubles the interval.
+	checkSharedProbes(t, nil, (1+2+4)*silenceInterval)
+}
+
+// checkSharedProbes answers two probes with earlyResponse, and the third with the new leader.
+func checkSharedProbes(t *testing.T, earlyResponse *api.Response, expected time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		const callerCount = 50
 		r, script := connectScript(t, newWholeRoute())
@@ -230,6 +248,7 @@ func TestSilentCallsShareProbes(t *testing.T) {
 				if probeCount++; probeCount == 3 {
 					return newRedirect(3, 2)
 				}
+				return earlyResponse
 			}
 			return nil
 		})
@@ -243,8 +262,6 @@ func TestSilentCallsShareProbes(t *testing.T) {
 			})
 		}
 		group.Wait()
-		// Each unanswered probe doubles the interval.
-		const expected = (1 + 2 + 4) * silenceInterval
 		if duration := time.Since(startTime); probeCount != 3 || duration != expected {
 			t.Errorf("calls took %d probes and %v, expected 3 and %v", probeCount, duration, expected)
 		}

@@ -59,6 +59,13 @@ func (p *probePacer) recordResponse(roundTrip time.Duration) {
 	p.interval, p.roundTrip = min(max(probeRoundTripFactor*roundTrip, silenceInterval), maxSilenceInterval), roundTrip
 }
 
+// isPrompt reports whether the last answered probe left the interval at its minimum.
+func (p *probePacer) isPrompt() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return probeRoundTripFactor*p.roundTrip <= silenceInterval
+}
+
 // getResendTimeout returns how long a request may be queued rather than lost.
 func (p *probePacer) getResendTimeout() time.Duration {
 	p.mutex.Lock()

@@ -101,6 +101,37 @@ func TestBackgroundCopyDoesNotExtendTimeout(t *testing.T) {
 	})
 }
 
+func TestBackgroundCopiesDoNotDelayLargeTransaction(t *testing.T) {
+	const partitionCount, valueBytes, spillCount = 60, 250_000, 10
+	// The smaller limit ends the copies after ten partitions.
+	for _, bufferBytes := range []int{40 << 20, 4 << 30} {
+		config := newScriptConfig()
+		config.settings.BufferBytes = bufferBytes
+		for index := range partitionCount {
+			config.splitKeys = append(config.splitKeys, fmt.Sprintf("y%02d", index))
+		}
+		runScript(t, config, func(s *script) {
+			for index := range partitionCount {
+				s.transferLeader(uint64(index+3), 1)
+			}
+			idle := s.store.Begin()
+			defer idle.Rollback()
+			for _, key := range config.splitKeys[1:] {
+				s.requireSuccess("put", idle.Put(s.newContext(), []byte(key), make([]byte, valueBytes)))
+			}
+			s.requireSuccess("flush", idle.Flush(s.newContext()))
+			s.waitForBackgroundCopy(1)
+			s.requireMaxDuration("the large transaction", 150*time.Millisecond, func() {
+				large := s.store.Begin()
+				for index := range spillCount {
+					s.requireSuccess("put", large.Put(s.newContext(), fmt.Appendf(nil, "a%d", index), make([]byte, 2*valueBytes)))
+				}
+				s.requireSuccess("commit", large.Commit(s.newContext()))
+			})
+		})
+	}
+}
+
 func TestDrainSurvivesPowerLoss(t *testing.T) {
 	runScript(t, newScriptConfig(), func(s *script) {
 		for _, expected := range []bool{true, false} {

@@ -171,3 +171,19 @@ func TestSplitDuringSnapshotKeepsRowsOfChild(t *testing.T) {
 		s.requireValue(s.store, childKey, "kept")
 	})
 }
+
+func TestLockWaiterFollowsSilentFailover(t *testing.T) {
+	for _, waitDuration := range []time.Duration{400 * time.Millisecond, 1600 * time.Millisecond, 4 * time.Second, 4500 * time.Millisecond} {
+		runScript(t, newScriptConfig(), func(s *script) {
+			holder := s.store.Begin()
+			s.requireSuccess("put", holder.Put(s.newContext(), firstKey, []byte("holder")))
+			s.requireSuccess("flush", holder.Flush(s.newContext()))
+			waiter := s.control.startTask(func() error { return s.store.Put(s.newContext(), firstKey, []byte("waiter")) })
+			s.sleepFor(waitDuration)
+			cut := s.network.addFilter(true, func(p *packet) bool { return p.from == 1 || p.to == 1 })
+			s.requireMaxDuration("the failover", time.Second, func() { s.requireSuccess("put", s.waitForTask("the waiter", waiter)) })
+			s.network.removeFilter(cut)
+			holder.Rollback()
+		})
+	}
+}

@@ -109,7 +109,7 @@ func TestRenewalDuringSwitchReachesSuccessor(t *testing.T) {
 	// The renewal arrives during the copy, around the seal, or after the takeover.
 	for delay := 15 * time.Millisecond; delay <= 120*time.Millisecond; delay += 15 * time.Millisecond {
 		config := newCopyConfig()
-		config.settings.IdleCopyDelay = maxRunDuration
+		config.settings.BackgroundCopyDelay = maxRunDuration
 		runScript(t, config, func(s *script) {
 			commitAll := s.openCopiedTransactions()
 			delayRenewals := s.network.addFilter(false, func(p *packet) bool {

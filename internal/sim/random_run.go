@@ -108,7 +108,7 @@ func (r *randomRun) drawSettings() partition.Settings {
 		settings.NodeLogBytes = r.drawInt(2000, 10000)
 	}
 	settings.DrainWindow = drawElement(r.scheduler, 0, settings.DrainWindow, 20*time.Millisecond)
-	settings.IdleCopyDelay = drawElement(r.scheduler, 0, 10*time.Millisecond, settings.IdleCopyDelay)
+	settings.BackgroundCopyDelay = drawElement(r.scheduler, 0, 10*time.Millisecond, settings.BackgroundCopyDelay)
 	settings.DeadTimeout = drawElement(r.scheduler, 300*time.Millisecond, time.Second, settings.DeadTimeout)
 	if r.stressesMembership {
 		settings.DeadTimeout, settings.ReplicaLogBytes = r.drawDuration(time.Millisecond, 200*time.Millisecond), r.drawInt(200, 4000)

@@ -38,8 +38,8 @@ type context struct {
 	state      state
 	abortCause api.AbortCause
 	copyState  copyState
-	// idleCopyTime is when the context is due for a background copy, unless it changes.
-	idleCopyTime time.Duration
+	// backgroundCopyTime is when the context is due for a background copy, unless it changes.
+	backgroundCopyTime time.Duration
 	// epoch changes whenever the context starts empty. A client that presents it
 	// knows that all its answered statements are in effect.
 	epoch uint64
@@ -125,7 +125,7 @@ func (m *Manager) openContext(header *api.TransactionHeader, epoch uint64) *cont
 // recordChange must follow every change to what a handoff would hold for c. It
 // also updates the memory accounting.
 func (m *Manager) recordChange(c *context) {
-	c.idleCopyTime = m.Loop.Now() + m.Settings.IdleCopyDelay
+	c.backgroundCopyTime = m.Loop.Now() + m.Settings.BackgroundCopyDelay
 	if c.copyState != copyAbsent {
 		c.copyState = copyStale
 	}

@@ -92,7 +92,7 @@ func FuzzManager(f *testing.F) {
 				leader.switchLeader()
 				calls = nil
 			case 2:
-				chunk, _ := drawElement(g, leader.manager.ExportChunk, leader.manager.ExportIdleChunk)(nil)
+				chunk, _ := drawElement(g, leader.manager.ExportChunk, leader.manager.ExportBackgroundChunk)(nil)
 				leader.logChunk(chunk)
 			case 3, 4:
 				leader.advanceTime(woundDelay)

@@ -23,7 +23,7 @@ const (
 const (
 	// timerBytes is the estimated size of an api.ContextTimers.
 	timerBytes = 40
-	// importedDelayFactor multiplies Settings.IdleCopyDelay for a context that has been
+	// importedDelayFactor multiplies Settings.BackgroundCopyDelay for a context that has been
 	// handed off. Otherwise a copy of the same size would directly follow a drain.
 	importedDelayFactor = 15
 )
@@ -58,8 +58,8 @@ func (c *context) getUncopiedBytes() int {
 	return c.accountedBytes
 }
 
-func (m *Manager) needsIdleExport(c *context) bool {
-	return !c.hasRecord() && c.copyState != copyAged && m.Loop.Now() >= c.idleCopyTime
+func (m *Manager) needsBackgroundCopy(c *context) bool {
+	return !c.hasRecord() && c.copyState != copyAged && m.Loop.Now() >= c.backgroundCopyTime
 }
 
 // GetUncopiedBytes estimates the size of the chunks that Freeze would return.
@@ -70,11 +70,11 @@ func (m *Manager) GetUncopiedBytes() (byteCount int) {
 	return byteCount
 }
 
-// MeasureIdleExport estimates the size of the contexts that ExportIdleChunk has yet
+// MeasureBackgroundCopy estimates the size of the contexts that ExportBackgroundChunk has yet
 // to export, and of those whose copies are still valid.
-func (m *Manager) MeasureIdleExport() (pendingBytes, validBytes int) {
+func (m *Manager) MeasureBackgroundCopy() (pendingBytes, validBytes int) {
 	for _, c := range m.contexts.Members() {
-		if m.needsIdleExport(c) {
+		if m.needsBackgroundCopy(c) {
 			pendingBytes += c.accountedBytes
 		} else if c.copyState == copyAged {
 			validBytes += c.accountedBytes
@@ -109,10 +109,10 @@ func (m *Manager) ExportChunk(buffer []byte) (chunk *api.HandoffChunk, isComplet
 	return m.exportMatching(buffer, copyCurrent, func(c *context) bool { return c.getUncopiedBytes() > 0 })
 }
 
-// ExportIdleChunk is like ExportChunk, but precedes the switch by any time. It skips
-// the contexts that have changed within Settings.IdleCopyDelay.
-func (m *Manager) ExportIdleChunk(buffer []byte) (chunk *api.HandoffChunk, isComplete bool) {
-	chunk, isComplete = m.exportMatching(buffer, copyAged, m.needsIdleExport)
+// ExportBackgroundChunk is like ExportChunk, but precedes the switch by any time. It skips
+// the contexts that have changed within Settings.BackgroundCopyDelay.
+func (m *Manager) ExportBackgroundChunk(buffer []byte) (chunk *api.HandoffChunk, isComplete bool) {
+	chunk, isComplete = m.exportMatching(buffer, copyAged, m.needsBackgroundCopy)
 	chunk.Background = true
 	return chunk, isComplete
 }
@@ -269,7 +269,7 @@ func (m *Manager) ImportChunk(chunk []byte) {
 
 func (m *Manager) importTimers(c *context, timeoutMs, idleMs uint32) {
 	c.deadline = m.Loop.Now() + time.Duration(timeoutMs)*time.Millisecond
-	c.idleCopyTime = m.Loop.Now() + importedDelayFactor*m.Settings.IdleCopyDelay
+	c.backgroundCopyTime = m.Loop.Now() + importedDelayFactor*m.Settings.BackgroundCopyDelay
 	// Start makes this absolute. A renewal reaches a copy late, so it must not age.
 	c.activityTime = -time.Duration(idleMs) * time.Millisecond
 }

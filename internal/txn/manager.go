@@ -55,9 +55,9 @@ type Settings struct {
 	// BufferBytes bounds the memory of all contexts on one event loop. Past half
 	// of it transactions spill earlier; past all of it new ones are refused.
 	BufferBytes int
-	// IdleCopyDelay is how long a context must be unchanged before it is copied in the
+	// BackgroundCopyDelay is how long a context must be unchanged before it is copied in the
 	// background, ahead of any switch.
-	IdleCopyDelay time.Duration
+	BackgroundCopyDelay time.Duration
 	// Retention is how long outcomes are kept.
 	Retention time.Duration
 }
