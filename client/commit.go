@@ -256,7 +256,7 @@ func (c *Client) settleAndRelease(ctx context.Context, id TransactionID, partici
 func (t *Txn) endWithUnknownOutcome(cause error) error {
 	c, id, participants := t.client, t.id, t.participants
 	c.counters.unknownOutcomes.Add(1)
-	if !t.isDetached() {
+	if !t.isDetached() && !errors.Is(cause, ErrOutcomeExpired) {
 		c.platform.Go(func() {
 			// After a failure, the contexts expire.
 			_, _ = c.settleAndRelease(c.background, id, participants, c.platform.GetMonotonicTime()+api.IdleTimeout)

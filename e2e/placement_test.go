@@ -172,12 +172,9 @@ func TestMoveLargePartition(t *testing.T) {
 }
 
 func TestLargePartitionSplitsByItself(t *testing.T) {
-	c := startLoadedCluster(t, localcluster.Options{ServerArguments: []string{"--split-size=2MiB"}})
-	c.putRandomRows("p1/large/", 6)
-	// Only flushed rows count, and setting the drain flag flushes.
-	for _, node := range c.Nodes {
-		c.requireSuccess(c.admin.Undrain(c.ctx, node.ID))
-	}
+	c := startLoadedCluster(t, localcluster.Options{ServerArguments: []string{"--split-size=6MiB"}})
+	// Only flushed rows count, so these exceed a memtable.
+	c.putRandomRows("p1/large/", 48)
 	c.waitUntil("the rows are in at least three partitions", func() bool {
 		return len(slices.DeleteFunc(c.listPartitions(), func(route *api.Route) bool {
 			return !strings.HasPrefix(string(route.Partition.Start), "p1/large/")

@@ -74,18 +74,32 @@ func (h *host) redirect(c *call, route *api.Route) {
 	h.Metrics.Increment(metrics.Redirects)
 	if leaderID := route.GetLeaderId(); leaderID != 0 && leaderID != h.set.NodeID {
 		h.forwardCall(c, route)
+	} else if isOneWay(c.request) && c.client != nil && !route.GetPartition().HasReplica(h.set.NodeID) {
+		// The replica has moved, and only the others know the leader.
+		h.sendToVoters(c.request.PartitionId, &api.Call{Request: &api.Request{Body: c.request.Body}})
 	}
 	c.Respond(&api.Response{Error: &api.Error{Code: api.ErrorCode_ERROR_CODE_NOT_LEADER, Route: route}})
 }
 
-// forwardCall passes two kinds of call to the leader. One is a Finish or KeepAlive, whose
-// sender does not wait for an answer. The other is a partition's call, since the link
-// between the two leaders may be cut; its answer is relayed back. Such a copy names the
-// addressed partition as its caller, and is not relayed again.
+// isOneWay reports whether the sender of request would not see a redirect.
+func isOneWay(request *api.Request) bool {
+	return request.GetFinish() != nil || request.GetKeepAlive() != nil
+}
+
+func (h *host) sendToVoters(partitionID uint64, call *api.Call) {
+	for _, nodeID := range h.set.Directory.GetRoute(partitionID).GetPartition().GetVoters() {
+		h.sendToPeer(nodeID, env.ClassData, &api.PeerMessage{PartitionId: partitionID, Body: &api.PeerMessage_Call{Call: call}})
+	}
+}
+
+// forwardCall passes two kinds of call to the leader. One is a one-way request. The other
+// is a partition's call, since the link between the two leaders may be cut; its answer is
+// relayed back. Such a copy names the addressed partition as its caller, and is not
+// relayed again.
 func (h *host) forwardCall(c *call, route *api.Route) {
 	partitionID := route.Partition.Id
 	isRelayed := c.client == nil && c.request.Id != 0 && c.callerPartitionID != partitionID && route.LeaderId != c.callerNodeID
-	if !isRelayed && c.request.GetFinish() == nil && c.request.GetKeepAlive() == nil {
+	if !isRelayed && !isOneWay(c.request) {
 		return
 	}
 	forwarded := &api.Call{Request: &api.Request{Body: c.request.Body}}

@@ -7,7 +7,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/env"
 	"github.com/handoffdb/handoffdb/internal/metrics"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn"
@@ -174,6 +173,7 @@ func (l *leader) execute(c *call) {
 	case *api.Request_MoveReplica:
 		l.handleMoveReplica(c, body.MoveReplica)
 	default:
+		l.forwardRollbackToChildren(c.request)
 		l.manager.Handle(c)
 	}
 	l.host.activateReplica(l.replica)
@@ -280,10 +280,7 @@ func (l *leader) CallPartition(partitionID uint64, request *api.Request, answere
 		request.Id, l.callbacks[id] = id, answered
 		h.Loop.After(callTimeout, func() { delete(l.callbacks, id) })
 	}
-	for _, nodeID := range h.set.Directory.GetRoute(partitionID).GetPartition().GetVoters() {
-		body := &api.PeerMessage_Call{Call: &api.Call{Request: request, CallerPartitionId: l.id}}
-		h.sendToPeer(nodeID, env.ClassData, &api.PeerMessage{PartitionId: partitionID, Body: body})
-	}
+	h.sendToVoters(partitionID, &api.Call{Request: request, CallerPartitionId: l.id})
 }
 
 // IsKnownPartition implements txn.Replica.

@@ -47,6 +47,8 @@ type replica struct {
 	// outgoing holds at most one transfer per receiver.
 	outgoing []*outgoingSnapshot
 	catchUp  catchUp
+	// recentChildIDs are the partitions that were split off within api.IdleTimeout.
+	recentChildIDs []uint64
 
 	// calls holds the unanswered requests, whether parked or executing.
 	calls indexset.Set[*call]

@@ -87,6 +87,16 @@ func (l *leader) advanceSplit() {
 	}
 }
 
+// forwardRollbackToChildren releases the part of a context that a split has moved. The
+// client learns of the split only with its next statement or renewal.
+func (l *leader) forwardRollbackToChildren(request *api.Request) {
+	if finish := request.GetFinish(); finish != nil && !finish.Outcome.IsCommitted() {
+		for _, childID := range l.recentChildIDs {
+			l.CallPartition(childID, &api.Request{Body: request.Body}, nil)
+		}
+	}
+}
+
 // applySplit starts the child's replica on its own host.
 func (r *replica) applySplit(child *api.Descriptor, index uint64) {
 	h := r.host
@@ -99,6 +109,8 @@ func (r *replica) applySplit(child *api.Descriptor, index uint64) {
 	r.writeRecord(r.log.makeRecord(r.id, nil))
 	h.submitRecords()
 	r.setDescriptor(r.state.State.Partition, child)
+	r.recentChildIDs = append(r.recentChildIDs, child.Id)
+	h.Loop.After(api.IdleTimeout, func() { r.recentChildIDs = r.recentChildIDs[1:] })
 
 	// An earlier run of this node can have had the child only if the split is old.
 	isNew, wasLeader := index > r.recovery.lastIndex, r.leader != nil
