@@ -12,9 +12,6 @@ import (
 // each message. See journal/transport.md.
 
 func readNonblocking(descriptor uintptr, data []byte) (int, error) {
-	// The kernel clears this setting whenever a delayed acknowledgement times out.
-	var isQuick int32
-	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&isQuick)), 4, 0)
 	return transferBytes(unix.SYS_RECVFROM, descriptor, data, 0)
 }
 
