@@ -104,3 +104,12 @@ lock for 13.4 s on a partition with 1.6 MB of open writes, 0.4 s between switche
 - A prepared transaction must keep its locks, since the silent participant may have prepared too.
 
 `docs/guarantees.md` now states the last three limits.
+
+## Rollbacks and abort causes that were lost
+
+The independent check found that `Rollback` left its locks for 10 s after a split or a replica move, because a one-way
+request sees no redirect. Repeating every rollback from the client would cost a round for each abort. Instead, a parent
+forwards rollbacks to its children for 10 s after a split, and a node without the replica forwards them to the voters.
+
+A payment that waited 11 s for a lock reported a lost context, although neither of its partitions had a new term. A wounded
+context kept its cause for only 10 s, which a unit test reproduced. Renewals now extend that.

@@ -95,6 +95,6 @@ Alternating on an idle 32-core machine, in payments per server core-second:
 Cross-partition payments lost 7% at the median and gained in the tail; the direct vote is the likely cause of both.
 
 The other benchmarks of `d874c66` met a contended host, with up to 1,200 s of CPU wait in a 154 s run. There
-`double-switch --kill` failed 4,991, 431 and 1,287 payments, for a reason that was not examined. Two rounds of
+`double-switch --kill` failed 4,991, 431 and 1,287 payments, for the reasons in `overload.md`. Two rounds of
 `f49fcfd` on a quieter machine gave 58 and 62 ms for `double-switch`, 57 and 80 ms for the slowest small commit beside four large
 transactions, and 116 and 125% under overload.

@@ -119,3 +119,57 @@ The figure is the slowest payment of any driver.
 
 With one queue, a backlog of requests slows the copy by itself, which is the pacing that is needed.
 The longest turns that remain, 50 to 130 ms, coincide with garbage collections of the 60,000 contexts.
+
+## Copying before the drain
+
+P6 still failed on two-core nodes that were busy for other reasons. The reproduction has 12 such machines with 250
+payments/s per node and `--hot-payee-rate 20`. "Loaded" adds the `verify` of 00b4770, whose snapshots pin three quarters
+of all partitions and leave the machines about 85% busy. A drain then has to move 66 MB with almost no CPU to spare, and
+every second of it brings 3,000 more commits. A profile had a third of the server's time in `memmove` and `memclr`, which
+on these machines means page faults. No pacing can help, as the two attempts above showed: the work has to leave the drain.
+
+A leader now exports contexts that have been unchanged for a second, and one follower builds them. That reuses the
+chunks and the standby of the copy phase. Only the timers age, so the switch exports those again, at 40 bytes a context.
+
+| Build | Load | Drain, s | Slowest payment of the storm's driver, ms | Aborted of 60,000 |
+|---|---|---|---|---|
+| 00b4770 | Production | 3.5, 3.6, 4.9 | 324, 272, 679 | 0 |
+| | Loaded | 7.7, 19.4, 5.4 | 2,689, 15,008, 488 | 0, 9,448, 0 |
+| The two small fixes below, alone | Loaded | 9.2 | 2,372 | 0 |
+| Background copy | Production | 0.51, 0.67 | 161, 253 | 0 |
+| | Loaded | 0.39, 1.0, 0.77, 1.9, 1.4, 0.97, 1.2 | 132, 273, 413, 3,193, 767, 488, 533 | 0 |
+| | Loaded, `--hot-payee-rate 5` | 0.83, 0.98, 1.05 | 254, 397, 529 | 0 |
+
+The drained machine varied, and the builds did not strictly alternate. In the 19 s drain, the queue delayed the renewals
+beyond the idle timeout. That can still happen to a node that stays overloaded for so long.
+
+In the last four loaded runs at a threshold of 20, the other driver's slowest payment rose after the drain to between 2.6
+and 15 s. A payment took 30 to 40 ms there, so a payee that is read 20 times a second had a growing lock queue. With a
+threshold of 5 on the same machine, that driver's slowest payments were 361, 486 and 654 ms. The run with 3,193 ms also
+paused a partition that did not move for 0.9 s. Its open transactions committed within 692 ms; the pause was not explained,
+and did not recur in six runs that drained the same machine.
+
+On the 32-core machine the transactions open faster than they are copied, so little changes: drains of 434, 635 and
+517 ms against 1,244, 528 and 612, alternating, with slowest commits of 51, 50 and 32 ms against 90, 33 and 47.
+
+The two small fixes:
+
+- The chunk's buffer came from a pool that mostly held small ones, and grew anew each time: 19% of the profile.
+- `node drain` made its flag durable by flushing Pebble. That competed with the drain, and once outlasted the command's
+  timeout of 5 s. The flag now goes through the log.
+
+What failed first:
+
+- **Copying again a second after the takeover.** Ten new leaders then sent 66 MB to the drained node, which stalled for
+  a second. On three nodes the slowest commit rose to 142 and 310 ms. An imported context now waits 15 s. Keeping the
+  chunks across the term would avoid that gap, but weakens the rule that a handoff is valid for one takeover. It was not built.
+- **Deferring the chunks' writes,** as the copy phase does. The next checkpoint then wrote them all in one batch. This
+  was changed together with the delay, and not measured alone.
+- **Charging the copy five times its size in the bulk queue.** At the memory limit, jobs that copied nothing kept the
+  queue full, and a review measured 15 s instead of 0.1 s for a 6 MB transaction. The copy now waits outside that queue.
+
+The price is that an idle transaction's writes are replicated twice, and kept by three replicas until it ends. Not
+writing those chunks to Pebble would be cheaper, but a restarted target would then lose contexts in a planned switch.
+
+A renewal that arrived between a context's copy and the takeover was lost, so nearly continuous switches could expire a
+live transaction. It now marks the timers for export, and a former leader forwards it.

@@ -135,3 +135,45 @@ aborts were confirmed failovers. Three more, at the end of the cut, each had a f
 no answer from the other, and count as switch aborts. `verify` itself raised the median from 12 to 36
 ms, probably because its snapshots pin many partitions. On that loaded cluster the storm took 9.5 s, its
 open transactions committed within 974 ms, and new ones were refused for 2.8 s and took up to 4.4 s.
+
+## With the background copy
+
+The same 60 machines ran all of these, with a round trip of 3 ms. The first two rows are from 6f2d444, and the others from
+2ec1656. All balances verified, no payment failed, and every storm kept its 60,000 transactions.
+
+| 15,000 payments/s, 10,000 switches an hour, threshold 20 | Payments | p50 | p99 | Slowest | Drain | The storm's slowest |
+|---|--:|--:|--:|--:|--:|--:|
+| Nothing else | 451,023 | 11 | 39 | 113 | | |
+| The standard threshold | 449,606 | 12 | 51 | 7,426 | | |
+| A storm and a crash | 1,124,467 | 12 | 46 | 894, at the crash | 556 | 194 |
+| A storm and `verify` | 823,481 | 14 | 48 | 281 | 415 | 148 |
+| A storm and the earlier `verify`, with wide snapshots | 1,200,577 | 30 | 104 | 1,322; 283 around the drain | 858 | 218 |
+| Three `verify` runs; power loss of one zone for 12 s, and a cut of another for 8 s | 1,726,717 | 14 | 119 | 1,776 | | |
+
+All five histories passed. The fifth row repeats the run above that took 9.5 s and 4.4 s; `snapshots.md` explains its
+load. The last row had a storm too, which stopped before its drain because `verify` had moved one of its leaders. That
+row's 76 lost contexts were 74 confirmed failovers, and two with a failover on one partition and no answer from the other.
+The crash cost one, and no other row had any.
+
+Saturated with uniform payees, five clusters of 12 committed 2,223, 2,274 and 2,266 payments/s per node, and one of 60
+committed 1,671, 1,655 and 1,581. The loss is 27%. These are commits divided by 12 s, since deferred retries now end up
+to 10 s after the run.
+
+### The floor of the p99
+
+A 200-byte echo ran beside the payments on 12 machines, three round trips in a row, which is what a payment needs.
+
+| Load | Three round trips: p50, p99 | Payments: p50, p99 |
+|---|---|---|
+| None | 5.7, 18 | |
+| Threshold 20, twice | 4.7, 17; 6.4, 35 | 8.0, 36; 12, 52 |
+| Uniform payees | 5.7, 20 | 8.8, 36 |
+| The same on one partition | 5.0, 18 | 7.1, 30 |
+
+The network and the hosts' scheduling alone take 17 to 35 ms of the target's 25. The product adds 12 to 19 ms at that percentile.
+
+Connections between nodes carry data one way, so the kernel acknowledges most messages with a packet of its own.
+Clearing `TCP_QUICKACK` before each read (b02cfa0) saved about 10% of the packets. Three alternating pairs suggested a p50 of 9.6
+instead of 14.7, but a fourth and fifth in another order did not. Toggling it every second within one run gave a p50 of 7.6
+against 7.8, a p99 of 34 against 33, and 1% more at saturation. It was removed. On these machines, only that method separates
+a change from the noise.
