@@ -98,3 +98,25 @@ The other benchmarks of `d874c66` met a contended host, with up to 1,200 s of CP
 `double-switch --kill` failed 4,991, 431 and 1,287 payments, for the reasons in `overload.md`. Two rounds of
 `f49fcfd` on a quieter machine gave 58 and 62 ms for `double-switch`, 57 and 80 ms for the slowest small commit beside four large
 transactions, and 116 and 125% under overload.
+
+## `00b4770` against `2526d38`
+
+Alternating on an idle 32-core machine, in runs of 10 s. Only the drain changed beyond the noise.
+
+| | `00b4770` | `2526d38` |
+|---|---|---|
+| Saturated, per core-second | 4,084, 4,052, 4,151 | 4,251, 4,058, 4,227 |
+| `--cross-partition 1` | 2,905, 2,887, 2,879 | 2,937, 2,852, 2,904 |
+| `--rate 750 --partitions 150` | 414, 432, 422 | 442, 398, 450 |
+| Switch pause p99, ms | 5.8, 5.3, 4.8 | 5.1, 6.4, 4.1 |
+| Storm: drain, ms | 484, 469, 469 | 419, 409, 390 |
+| Its slowest commit, ms | 37, 27, 28 | 37, 50, 41 |
+| Idle with 1,000 replicas, % of a core | 2.1 to 2.5 | 2.2 to 2.5 |
+
+Three figures of `2526d38` are worse than earlier ones, and were not examined:
+
+- The idle cost was once 1.3 to 1.4%. This measurement began 4 s after the start, and both builds show it.
+- With 6 million accounts and a 64 MiB cache, saturation was 10,591, 10,223 and 9,430 payments/s directly after loading,
+  against 24,800 to 30,100 in `engine.md`. Compactions left from the load may explain it.
+- `bench overload --duration 4s` gave ratios of 0.049, 1.06 and 0.54, and `00b4770` was not run beside it. The first
+  resembles the collapse in `overload.md`. Deferred retries are the first suspect, although they gave 0.98 to 1.35 on 8 cores.
