@@ -344,7 +344,7 @@ type Request struct {
 	// The addressed partition, or 0 for a request to the node itself.
 	PartitionId uint64 `protobuf:"varint,2,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
 	// The Descriptor.range_generation that the client routed by. Checked for
-	// Statement, Commit, Read and Pin.
+	// Statement, Commit, Read, Pin and Release.
 	RangeGeneration uint64 `protobuf:"varint,3,opt,name=range_generation,json=rangeGeneration,proto3" json:"range_generation,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
@@ -358,6 +358,7 @@ type Request struct {
 	//	*Request_Unpin
 	//	*Request_Locate
 	//	*Request_CheckFinished
+	//	*Request_Release
 	//	*Request_TransferLeader
 	//	*Request_Split
 	//	*Request_MoveReplica
@@ -521,6 +522,15 @@ func (x *Request) GetCheckFinished() *CheckFinished {
 	return nil
 }
 
+func (x *Request) GetRelease() *Release {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Release); ok {
+			return x.Release
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetTransferLeader() *TransferLeader {
 	if x != nil {
 		if x, ok := x.Body.(*Request_TransferLeader); ok {
@@ -656,6 +666,10 @@ type Request_CheckFinished struct {
 	CheckFinished *CheckFinished `protobuf:"bytes,13,opt,name=check_finished,json=checkFinished,proto3,oneof"`
 }
 
+type Request_Release struct {
+	Release *Release `protobuf:"bytes,14,opt,name=release,proto3,oneof"`
+}
+
 type Request_TransferLeader struct {
 	TransferLeader *TransferLeader `protobuf:"bytes,16,opt,name=transfer_leader,json=transferLeader,proto3,oneof"`
 }
@@ -716,6 +730,8 @@ func (*Request_Unpin) isRequest_Body() {}
 func (*Request_Locate) isRequest_Body() {}
 
 func (*Request_CheckFinished) isRequest_Body() {}
+
+func (*Request_Release) isRequest_Body() {}
 
 func (*Request_TransferLeader) isRequest_Body() {}
 
@@ -1633,8 +1649,8 @@ func (x *Commit) GetReadOnly() bool {
 
 // Tells a participant an outcome that is already certain: committed after all
 // participants answered prepared, aborted after one answered aborted or if no
-// Commit was sent. Sent with Request.id 0. A follower forwards it, and
-// resolution covers its loss.
+// Commit was sent. Sent with Request.id 0. A follower forwards it. Resolution
+// covers its loss for a prepared transaction, and Release for an open one.
 type Finish struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransactionId []byte                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
@@ -1688,6 +1704,62 @@ func (x *Finish) GetOutcome() *Outcome {
 	return nil
 }
 
+// Ends transactions that are certain to abort, as Finish does. The empty response
+// follows a confirmation of leadership, so no later leader has their contexts.
+type Release struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	TransactionIds [][]byte               `protobuf:"bytes,1,rep,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
+	// Further transactions, whose first statement may still be in transit. The
+	// partition also logs a refusal for each, within a rate limit.
+	FencedIds     [][]byte `protobuf:"bytes,2,rep,name=fenced_ids,json=fencedIds,proto3" json:"fenced_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Release) Reset() {
+	*x = Release{}
+	mi := &file_client_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Release) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Release) ProtoMessage() {}
+
+func (x *Release) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Release.ProtoReflect.Descriptor instead.
+func (*Release) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Release) GetTransactionIds() [][]byte {
+	if x != nil {
+		return x.TransactionIds
+	}
+	return nil
+}
+
+func (x *Release) GetFencedIds() [][]byte {
+	if x != nil {
+		return x.FencedIds
+	}
+	return nil
+}
+
 // Answered with an outcome. The home partition reports the transaction's
 // outcome; another partition reports its own record.
 type Status struct {
@@ -1709,7 +1781,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_client_proto_msgTypes[14]
+	mi := &file_client_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1793,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[14]
+	mi := &file_client_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1806,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{14}
+	return file_client_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Status) GetTransactionId() []byte {
@@ -1779,7 +1851,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_client_proto_msgTypes[15]
+	mi := &file_client_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1863,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[15]
+	mi := &file_client_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1876,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{15}
+	return file_client_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Outcome) GetState() TransactionState {
@@ -1857,7 +1929,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_client_proto_msgTypes[16]
+	mi := &file_client_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +1941,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[16]
+	mi := &file_client_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +1954,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{16}
+	return file_client_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Read) GetKeys() [][]byte {
@@ -1923,7 +1995,7 @@ type KeepAlive struct {
 
 func (x *KeepAlive) Reset() {
 	*x = KeepAlive{}
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2007,7 @@ func (x *KeepAlive) String() string {
 func (*KeepAlive) ProtoMessage() {}
 
 func (x *KeepAlive) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2020,7 @@ func (x *KeepAlive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAlive.ProtoReflect.Descriptor instead.
 func (*KeepAlive) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{17}
+	return file_client_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *KeepAlive) GetTransactionIds() [][]byte {
@@ -1973,7 +2045,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_client_proto_msgTypes[18]
+	mi := &file_client_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2057,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[18]
+	mi := &file_client_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2070,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{18}
+	return file_client_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Pin) GetSnapshotId() uint64 {
@@ -2024,7 +2096,7 @@ type Unpin struct {
 
 func (x *Unpin) Reset() {
 	*x = Unpin{}
-	mi := &file_client_proto_msgTypes[19]
+	mi := &file_client_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2108,7 @@ func (x *Unpin) String() string {
 func (*Unpin) ProtoMessage() {}
 
 func (x *Unpin) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[19]
+	mi := &file_client_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2121,7 @@ func (x *Unpin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unpin.ProtoReflect.Descriptor instead.
 func (*Unpin) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{19}
+	return file_client_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Unpin) GetSnapshotId() uint64 {
@@ -2068,7 +2140,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_client_proto_msgTypes[20]
+	mi := &file_client_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2152,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[20]
+	mi := &file_client_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2165,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{20}
+	return file_client_proto_rawDescGZIP(), []int{21}
 }
 
 // Succeeds if no transaction that started before start_time is prepared on the
@@ -2107,7 +2179,7 @@ type CheckFinished struct {
 
 func (x *CheckFinished) Reset() {
 	*x = CheckFinished{}
-	mi := &file_client_proto_msgTypes[21]
+	mi := &file_client_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2191,7 @@ func (x *CheckFinished) String() string {
 func (*CheckFinished) ProtoMessage() {}
 
 func (x *CheckFinished) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[21]
+	mi := &file_client_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2204,7 @@ func (x *CheckFinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckFinished.ProtoReflect.Descriptor instead.
 func (*CheckFinished) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{21}
+	return file_client_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CheckFinished) GetStartTime() int64 {
@@ -2153,7 +2225,7 @@ type TransferLeader struct {
 
 func (x *TransferLeader) Reset() {
 	*x = TransferLeader{}
-	mi := &file_client_proto_msgTypes[22]
+	mi := &file_client_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +2237,7 @@ func (x *TransferLeader) String() string {
 func (*TransferLeader) ProtoMessage() {}
 
 func (x *TransferLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[22]
+	mi := &file_client_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +2250,7 @@ func (x *TransferLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeader.ProtoReflect.Descriptor instead.
 func (*TransferLeader) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{22}
+	return file_client_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TransferLeader) GetNodeId() uint64 {
@@ -2200,7 +2272,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_client_proto_msgTypes[23]
+	mi := &file_client_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2284,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[23]
+	mi := &file_client_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2297,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{23}
+	return file_client_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Split) GetKey() []byte {
@@ -2254,7 +2326,7 @@ type MoveReplica struct {
 
 func (x *MoveReplica) Reset() {
 	*x = MoveReplica{}
-	mi := &file_client_proto_msgTypes[24]
+	mi := &file_client_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2338,7 @@ func (x *MoveReplica) String() string {
 func (*MoveReplica) ProtoMessage() {}
 
 func (x *MoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[24]
+	mi := &file_client_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2351,7 @@ func (x *MoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplica.ProtoReflect.Descriptor instead.
 func (*MoveReplica) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{24}
+	return file_client_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MoveReplica) GetFromNodeId() uint64 {
@@ -2306,7 +2378,7 @@ type ListTransactions struct {
 
 func (x *ListTransactions) Reset() {
 	*x = ListTransactions{}
-	mi := &file_client_proto_msgTypes[25]
+	mi := &file_client_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +2390,7 @@ func (x *ListTransactions) String() string {
 func (*ListTransactions) ProtoMessage() {}
 
 func (x *ListTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[25]
+	mi := &file_client_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2331,7 +2403,7 @@ func (x *ListTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactions.ProtoReflect.Descriptor instead.
 func (*ListTransactions) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{25}
+	return file_client_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListTransactions) GetLimit() uint32 {
@@ -2356,7 +2428,7 @@ type TransactionInfo struct {
 
 func (x *TransactionInfo) Reset() {
 	*x = TransactionInfo{}
-	mi := &file_client_proto_msgTypes[26]
+	mi := &file_client_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2440,7 @@ func (x *TransactionInfo) String() string {
 func (*TransactionInfo) ProtoMessage() {}
 
 func (x *TransactionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[26]
+	mi := &file_client_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2453,7 @@ func (x *TransactionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionInfo.ProtoReflect.Descriptor instead.
 func (*TransactionInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{26}
+	return file_client_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TransactionInfo) GetId() []byte {
@@ -2443,7 +2515,7 @@ type GetRoutes struct {
 
 func (x *GetRoutes) Reset() {
 	*x = GetRoutes{}
-	mi := &file_client_proto_msgTypes[27]
+	mi := &file_client_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2455,7 +2527,7 @@ func (x *GetRoutes) String() string {
 func (*GetRoutes) ProtoMessage() {}
 
 func (x *GetRoutes) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[27]
+	mi := &file_client_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2468,7 +2540,7 @@ func (x *GetRoutes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutes.ProtoReflect.Descriptor instead.
 func (*GetRoutes) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{27}
+	return file_client_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetRoutes) GetStart() []byte {
@@ -2512,7 +2584,7 @@ type GetNodeStatus struct {
 
 func (x *GetNodeStatus) Reset() {
 	*x = GetNodeStatus{}
-	mi := &file_client_proto_msgTypes[28]
+	mi := &file_client_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2524,7 +2596,7 @@ func (x *GetNodeStatus) String() string {
 func (*GetNodeStatus) ProtoMessage() {}
 
 func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[28]
+	mi := &file_client_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2537,7 +2609,7 @@ func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatus.ProtoReflect.Descriptor instead.
 func (*GetNodeStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{28}
+	return file_client_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetNodeStatus) GetWithSizes() bool {
@@ -2566,7 +2638,7 @@ type Announce struct {
 
 func (x *Announce) Reset() {
 	*x = Announce{}
-	mi := &file_client_proto_msgTypes[29]
+	mi := &file_client_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2650,7 @@ func (x *Announce) String() string {
 func (*Announce) ProtoMessage() {}
 
 func (x *Announce) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[29]
+	mi := &file_client_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2663,7 @@ func (x *Announce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announce.ProtoReflect.Descriptor instead.
 func (*Announce) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{29}
+	return file_client_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Announce) GetRemovedNodeIds() []uint64 {
@@ -2619,7 +2691,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_client_proto_msgTypes[30]
+	mi := &file_client_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2703,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[30]
+	mi := &file_client_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2716,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{30}
+	return file_client_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Leave) GetNodeId() uint64 {
@@ -2664,7 +2736,7 @@ type FindSplitKey struct {
 
 func (x *FindSplitKey) Reset() {
 	*x = FindSplitKey{}
-	mi := &file_client_proto_msgTypes[31]
+	mi := &file_client_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2676,7 +2748,7 @@ func (x *FindSplitKey) String() string {
 func (*FindSplitKey) ProtoMessage() {}
 
 func (x *FindSplitKey) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[31]
+	mi := &file_client_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2689,7 +2761,7 @@ func (x *FindSplitKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindSplitKey.ProtoReflect.Descriptor instead.
 func (*FindSplitKey) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{31}
+	return file_client_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FindSplitKey) GetPartitionId() uint64 {
@@ -2710,7 +2782,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_client_proto_msgTypes[32]
+	mi := &file_client_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2722,7 +2794,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[32]
+	mi := &file_client_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2735,7 +2807,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{32}
+	return file_client_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Drain) GetEnabled() bool {
@@ -2749,7 +2821,7 @@ var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
-	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\"\x84\t\n" +
+	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\"\xb4\t\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12)\n" +
@@ -2765,7 +2837,8 @@ const file_client_proto_rawDesc = "" +
 	" \x01(\v2\x0e.handoffdb.PinH\x00R\x03pin\x12(\n" +
 	"\x05unpin\x18\v \x01(\v2\x10.handoffdb.UnpinH\x00R\x05unpin\x12+\n" +
 	"\x06locate\x18\f \x01(\v2\x11.handoffdb.LocateH\x00R\x06locate\x12A\n" +
-	"\x0echeck_finished\x18\r \x01(\v2\x18.handoffdb.CheckFinishedH\x00R\rcheckFinished\x12D\n" +
+	"\x0echeck_finished\x18\r \x01(\v2\x18.handoffdb.CheckFinishedH\x00R\rcheckFinished\x12.\n" +
+	"\arelease\x18\x0e \x01(\v2\x12.handoffdb.ReleaseH\x00R\arelease\x12D\n" +
 	"\x0ftransfer_leader\x18\x10 \x01(\v2\x19.handoffdb.TransferLeaderH\x00R\x0etransferLeader\x12(\n" +
 	"\x05split\x18\x11 \x01(\v2\x10.handoffdb.SplitH\x00R\x05split\x12;\n" +
 	"\fmove_replica\x18\x12 \x01(\v2\x16.handoffdb.MoveReplicaH\x00R\vmoveReplica\x12J\n" +
@@ -2852,7 +2925,11 @@ const file_client_proto_rawDesc = "" +
 	"\tread_only\x18\x05 \x01(\bR\breadOnly\"]\n" +
 	"\x06Finish\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12,\n" +
-	"\aoutcome\x18\x02 \x01(\v2\x12.handoffdb.OutcomeR\aoutcome\"\x82\x01\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x12.handoffdb.OutcomeR\aoutcome\"Q\n" +
+	"\aRelease\x12'\n" +
+	"\x0ftransaction_ids\x18\x01 \x03(\fR\x0etransactionIds\x12\x1d\n" +
+	"\n" +
+	"fenced_ids\x18\x02 \x03(\fR\tfencedIds\"\x82\x01\n" +
 	"\x06Status\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12\x16\n" +
 	"\x06settle\x18\x02 \x01(\bR\x06settle\x12\x1d\n" +
@@ -2975,7 +3052,7 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_client_proto_goTypes = []any{
 	(ErrorCode)(0),            // 0: handoffdb.ErrorCode
 	(MutationKind)(0),         // 1: handoffdb.MutationKind
@@ -2996,79 +3073,81 @@ var file_client_proto_goTypes = []any{
 	(*Statement)(nil),         // 16: handoffdb.Statement
 	(*Commit)(nil),            // 17: handoffdb.Commit
 	(*Finish)(nil),            // 18: handoffdb.Finish
-	(*Status)(nil),            // 19: handoffdb.Status
-	(*Outcome)(nil),           // 20: handoffdb.Outcome
-	(*Read)(nil),              // 21: handoffdb.Read
-	(*KeepAlive)(nil),         // 22: handoffdb.KeepAlive
-	(*Pin)(nil),               // 23: handoffdb.Pin
-	(*Unpin)(nil),             // 24: handoffdb.Unpin
-	(*Locate)(nil),            // 25: handoffdb.Locate
-	(*CheckFinished)(nil),     // 26: handoffdb.CheckFinished
-	(*TransferLeader)(nil),    // 27: handoffdb.TransferLeader
-	(*Split)(nil),             // 28: handoffdb.Split
-	(*MoveReplica)(nil),       // 29: handoffdb.MoveReplica
-	(*ListTransactions)(nil),  // 30: handoffdb.ListTransactions
-	(*TransactionInfo)(nil),   // 31: handoffdb.TransactionInfo
-	(*GetRoutes)(nil),         // 32: handoffdb.GetRoutes
-	(*GetNodeStatus)(nil),     // 33: handoffdb.GetNodeStatus
-	(*Announce)(nil),          // 34: handoffdb.Announce
-	(*Leave)(nil),             // 35: handoffdb.Leave
-	(*FindSplitKey)(nil),      // 36: handoffdb.FindSplitKey
-	(*Drain)(nil),             // 37: handoffdb.Drain
-	(*Route)(nil),             // 38: handoffdb.Route
-	(*Routes)(nil),            // 39: handoffdb.Routes
-	(*NodeStatus)(nil),        // 40: handoffdb.NodeStatus
+	(*Release)(nil),           // 19: handoffdb.Release
+	(*Status)(nil),            // 20: handoffdb.Status
+	(*Outcome)(nil),           // 21: handoffdb.Outcome
+	(*Read)(nil),              // 22: handoffdb.Read
+	(*KeepAlive)(nil),         // 23: handoffdb.KeepAlive
+	(*Pin)(nil),               // 24: handoffdb.Pin
+	(*Unpin)(nil),             // 25: handoffdb.Unpin
+	(*Locate)(nil),            // 26: handoffdb.Locate
+	(*CheckFinished)(nil),     // 27: handoffdb.CheckFinished
+	(*TransferLeader)(nil),    // 28: handoffdb.TransferLeader
+	(*Split)(nil),             // 29: handoffdb.Split
+	(*MoveReplica)(nil),       // 30: handoffdb.MoveReplica
+	(*ListTransactions)(nil),  // 31: handoffdb.ListTransactions
+	(*TransactionInfo)(nil),   // 32: handoffdb.TransactionInfo
+	(*GetRoutes)(nil),         // 33: handoffdb.GetRoutes
+	(*GetNodeStatus)(nil),     // 34: handoffdb.GetNodeStatus
+	(*Announce)(nil),          // 35: handoffdb.Announce
+	(*Leave)(nil),             // 36: handoffdb.Leave
+	(*FindSplitKey)(nil),      // 37: handoffdb.FindSplitKey
+	(*Drain)(nil),             // 38: handoffdb.Drain
+	(*Route)(nil),             // 39: handoffdb.Route
+	(*Routes)(nil),            // 40: handoffdb.Routes
+	(*NodeStatus)(nil),        // 41: handoffdb.NodeStatus
 }
 var file_client_proto_depIdxs = []int32{
 	16, // 0: handoffdb.Request.statement:type_name -> handoffdb.Statement
 	17, // 1: handoffdb.Request.commit:type_name -> handoffdb.Commit
 	18, // 2: handoffdb.Request.finish:type_name -> handoffdb.Finish
-	19, // 3: handoffdb.Request.status:type_name -> handoffdb.Status
-	21, // 4: handoffdb.Request.read:type_name -> handoffdb.Read
-	22, // 5: handoffdb.Request.keep_alive:type_name -> handoffdb.KeepAlive
-	23, // 6: handoffdb.Request.pin:type_name -> handoffdb.Pin
-	24, // 7: handoffdb.Request.unpin:type_name -> handoffdb.Unpin
-	25, // 8: handoffdb.Request.locate:type_name -> handoffdb.Locate
-	26, // 9: handoffdb.Request.check_finished:type_name -> handoffdb.CheckFinished
-	27, // 10: handoffdb.Request.transfer_leader:type_name -> handoffdb.TransferLeader
-	28, // 11: handoffdb.Request.split:type_name -> handoffdb.Split
-	29, // 12: handoffdb.Request.move_replica:type_name -> handoffdb.MoveReplica
-	30, // 13: handoffdb.Request.list_transactions:type_name -> handoffdb.ListTransactions
-	32, // 14: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
-	33, // 15: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
-	37, // 16: handoffdb.Request.drain:type_name -> handoffdb.Drain
-	34, // 17: handoffdb.Request.announce:type_name -> handoffdb.Announce
-	36, // 18: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
-	35, // 19: handoffdb.Request.leave:type_name -> handoffdb.Leave
-	7,  // 20: handoffdb.Response.error:type_name -> handoffdb.Error
-	15, // 21: handoffdb.Response.result:type_name -> handoffdb.ReadResult
-	20, // 22: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
-	38, // 23: handoffdb.Response.route:type_name -> handoffdb.Route
-	39, // 24: handoffdb.Response.routes:type_name -> handoffdb.Routes
-	40, // 25: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
-	31, // 26: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
-	0,  // 27: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
-	38, // 28: handoffdb.Error.route:type_name -> handoffdb.Route
-	1,  // 29: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
-	2,  // 30: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
-	13, // 31: handoffdb.ReadResult.values:type_name -> handoffdb.Value
-	14, // 32: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
-	8,  // 33: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
-	9,  // 34: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
-	11, // 35: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
-	12, // 36: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
-	8,  // 37: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
-	10, // 38: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
-	9,  // 39: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
-	20, // 40: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
-	3,  // 41: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
-	4,  // 42: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
-	12, // 43: handoffdb.Read.range:type_name -> handoffdb.RangeRead
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	20, // 3: handoffdb.Request.status:type_name -> handoffdb.Status
+	22, // 4: handoffdb.Request.read:type_name -> handoffdb.Read
+	23, // 5: handoffdb.Request.keep_alive:type_name -> handoffdb.KeepAlive
+	24, // 6: handoffdb.Request.pin:type_name -> handoffdb.Pin
+	25, // 7: handoffdb.Request.unpin:type_name -> handoffdb.Unpin
+	26, // 8: handoffdb.Request.locate:type_name -> handoffdb.Locate
+	27, // 9: handoffdb.Request.check_finished:type_name -> handoffdb.CheckFinished
+	19, // 10: handoffdb.Request.release:type_name -> handoffdb.Release
+	28, // 11: handoffdb.Request.transfer_leader:type_name -> handoffdb.TransferLeader
+	29, // 12: handoffdb.Request.split:type_name -> handoffdb.Split
+	30, // 13: handoffdb.Request.move_replica:type_name -> handoffdb.MoveReplica
+	31, // 14: handoffdb.Request.list_transactions:type_name -> handoffdb.ListTransactions
+	33, // 15: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
+	34, // 16: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
+	38, // 17: handoffdb.Request.drain:type_name -> handoffdb.Drain
+	35, // 18: handoffdb.Request.announce:type_name -> handoffdb.Announce
+	37, // 19: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
+	36, // 20: handoffdb.Request.leave:type_name -> handoffdb.Leave
+	7,  // 21: handoffdb.Response.error:type_name -> handoffdb.Error
+	15, // 22: handoffdb.Response.result:type_name -> handoffdb.ReadResult
+	21, // 23: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
+	39, // 24: handoffdb.Response.route:type_name -> handoffdb.Route
+	40, // 25: handoffdb.Response.routes:type_name -> handoffdb.Routes
+	41, // 26: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
+	32, // 27: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
+	0,  // 28: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
+	39, // 29: handoffdb.Error.route:type_name -> handoffdb.Route
+	1,  // 30: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
+	2,  // 31: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
+	13, // 32: handoffdb.ReadResult.values:type_name -> handoffdb.Value
+	14, // 33: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
+	8,  // 34: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
+	9,  // 35: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
+	11, // 36: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
+	12, // 37: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
+	8,  // 38: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
+	10, // 39: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
+	9,  // 40: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
+	21, // 41: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
+	3,  // 42: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
+	4,  // 43: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
+	12, // 44: handoffdb.Read.range:type_name -> handoffdb.RangeRead
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -3088,6 +3167,7 @@ func file_client_proto_init() {
 		(*Request_Unpin)(nil),
 		(*Request_Locate)(nil),
 		(*Request_CheckFinished)(nil),
+		(*Request_Release)(nil),
 		(*Request_TransferLeader)(nil),
 		(*Request_Split)(nil),
 		(*Request_MoveReplica)(nil),
@@ -3106,7 +3186,7 @@ func file_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

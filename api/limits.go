@@ -25,6 +25,8 @@ const (
 	MaxPageBytes = 1 << 20
 	// MaxParticipants bounds the partitions of one transaction.
 	MaxParticipants = 1024
+	// MaxReleaseIDs bounds the transactions of one Release, which a loop ends in one turn.
+	MaxReleaseIDs = 1024
 	// MaxRoutesPerResponse bounds one answer to GetRoutes.
 	MaxRoutesPerResponse = 4096
 

@@ -52,6 +52,8 @@ func (r *Request) Validate(partition *Descriptor) error {
 		check.checkCommit(body.Commit)
 	case *Request_Finish:
 		check.checkFinish(body.Finish)
+	case *Request_Release:
+		check.checkRelease(body.Release)
 	case *Request_Status:
 		check.checkID(body.Status.TransactionId)
 	case *Request_Read:
@@ -199,6 +201,16 @@ func hasDuplicate(ids []uint64) bool {
 		}
 	}
 	return false
+}
+
+func (c *requestCheck) checkRelease(release *Release) {
+	if count := len(release.TransactionIds) + len(release.FencedIds); count > MaxReleaseIDs {
+		c.record(fmt.Errorf("release has %d transactions, expected at most %d", count, MaxReleaseIDs))
+		return
+	}
+	for _, id := range slices.Concat(release.TransactionIds, release.FencedIds) {
+		c.checkID(id)
+	}
 }
 
 func (c *requestCheck) checkFinish(finish *Finish) {

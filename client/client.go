@@ -46,6 +46,7 @@ type Client struct {
 	platform    platform.Platform
 	router      *router.Router
 	renewer     renewer
+	releaser    releaser
 	retryBudget retryBudget
 	counters    counters
 	// background bounds the client's background tasks, and ends in Close.
@@ -70,6 +71,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	c.background, c.stopBackground = context.WithCancel(context.Background())
 	c.counters.aborts = map[string]uint64{}
 	c.renewer.client = c
+	c.releaser.client, c.releaser.openBatches = c, map[spanKey]*releaseBatch{}
 	return c, nil
 }
 

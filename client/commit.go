@@ -212,18 +212,25 @@ func (t *Txn) finishCommitted() {
 // abort ends a transaction that is certain not to commit, and returns err.
 func (t *Txn) abort(err error) error {
 	t.client.counters.countAbort(err)
-	_, isShed := errors.AsType[*OverloadedError](err)
-	t.client.releaseContexts(t.id, t.participants, cmp.Or(t.reportedAbort, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_ROLLBACK)), isShed)
+	t.releaseContexts(t.participants, cmp.Or(t.reportedAbort, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_ROLLBACK)), err)
 	return t.end(err)
 }
 
-// releaseContexts tells participants that a transaction has aborted. isShed means
-// that one of them refused its first request.
-func (c *Client) releaseContexts(id TransactionID, participants []*participant, outcome *api.Outcome, isShed bool) {
-	finish := newFinishRequest(id, outcome)
+// releaseContexts tells participants that the transaction has aborted, for reason if
+// that is not nil. It reads only fields of t that no longer change.
+func (t *Txn) releaseContexts(participants []*participant, outcome *api.Outcome, reason error) {
+	c, finish := t.client, newFinishRequest(t.id, outcome)
+	_, isShed := errors.AsType[*OverloadedError](reason)
+	isTimeout := errors.Is(reason, ErrTimeout) || errors.Is(reason, context.DeadlineExceeded) || errors.Is(reason, context.Canceled)
 	for _, p := range participants {
 		if !p.mayHaveContext {
 			continue
+		}
+		// A logged abort of the only request, such as a failed condition, leaves no context.
+		if !p.isFirstCall || t.isDetached() || !p.vote.IsFinal() {
+			// Without a timeout or a resend, finish directly follows the statement on its connection.
+			needsFence := p.needsFence || p.isOpeningContext() && !p.isAnswered() && (isTimeout || p.call.IsResent())
+			c.releaser.addRelease(p.span, t.newRelease(needsFence))
 		}
 		c.router.SendOneWayToRange(p.span.Start, p.span.End, finish)
 		if p.call.Request == nil {
@@ -231,8 +238,7 @@ func (c *Client) releaseContexts(id TransactionID, participants []*participant, 
 		}
 		// If the cached leader is dead, the context on its successor would keep its locks.
 		// In an overload, a broadcast would cost more than the refused transaction did.
-		isAnswered := p.call.Response != nil || router.GetErrorCode(p.call.Err) != api.ErrorCode_ERROR_CODE_UNSPECIFIED
-		if isAnswered || isShed && !p.call.IsResent() {
+		if p.isAnswered() || isShed && !p.call.IsResent() {
 			c.router.SendOneWayAfter(&p.call, finish)
 		} else {
 			c.router.BroadcastOneWay(p.span.Id, finish)
@@ -242,10 +248,10 @@ func (c *Client) releaseContexts(id TransactionID, participants []*participant, 
 
 // settleAndRelease asks for the final outcome, and releases the participants' locks
 // if it is an abort.
-func (c *Client) settleAndRelease(ctx context.Context, id TransactionID, participants []*participant, deadline time.Duration) (*api.Outcome, error) {
-	outcome, err := c.queryOutcome(ctx, id, true, deadline)
+func (t *Txn) settleAndRelease(ctx context.Context, participants []*participant, deadline time.Duration) (*api.Outcome, error) {
+	outcome, err := t.client.queryOutcome(ctx, t.id, true, deadline)
 	if outcome.GetState() == api.TransactionState_TRANSACTION_STATE_ABORTED {
-		c.releaseContexts(id, participants, outcome, false)
+		t.releaseContexts(participants, outcome, nil)
 	}
 	return outcome, err
 }
@@ -254,15 +260,15 @@ func (c *Client) settleAndRelease(ctx context.Context, id TransactionID, partici
 // because a participant that has not prepared would keep its locks until they expire.
 // A detached transaction stays as it is, for its caller to resend the call.
 func (t *Txn) endWithUnknownOutcome(cause error) error {
-	c, id, participants := t.client, t.id, t.participants
+	c, participants := t.client, t.participants
 	c.counters.unknownOutcomes.Add(1)
 	if !t.isDetached() && !errors.Is(cause, ErrOutcomeExpired) {
 		c.platform.Go(func() {
 			// After a failure, the contexts expire.
-			_, _ = c.settleAndRelease(c.background, id, participants, c.platform.GetMonotonicTime()+api.IdleTimeout)
+			_, _ = t.settleAndRelease(c.background, participants, c.platform.GetMonotonicTime()+api.IdleTimeout)
 		})
 	}
-	return t.end(&OutcomeUnknownError{id, cause})
+	return t.end(&OutcomeUnknownError{t.id, cause})
 }
 
 // end makes err the result of all further calls, and returns it.

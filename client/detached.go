@@ -222,7 +222,7 @@ func (c *Client) RollbackDetached(ctx context.Context, token Token) (Status, err
 	if err != nil {
 		return "", err
 	}
-	outcome, err := c.settleAndRelease(ctx, t.id, t.participants, 0)
+	outcome, err := t.settleAndRelease(ctx, t.participants, 0)
 	if err != nil {
 		return "", err
 	}

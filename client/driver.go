@@ -140,6 +140,7 @@ func (t *Txn) startCall(batch *router.Batch, p *participant) {
 // handleCall processes the completed call of p, and sends what follows from it.
 func (t *Txn) handleCall(ctx context.Context, batch *router.Batch, p *participant) error {
 	statement := p.call.Request.GetStatement()
+	p.needsFence = p.needsFence || p.isOpeningContext() && p.call.IsResent()
 	var err error
 	switch code := router.GetErrorCode(p.call.Err); {
 	case code == api.ErrorCode_ERROR_CODE_RANGE_CHANGED:

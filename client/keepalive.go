@@ -23,8 +23,7 @@ const (
 )
 
 // renewer keeps the contexts of a client's open transactions from expiring, with
-// one KeepAlive per partition and round. It also repeats the rollbacks that a
-// partition without a leader may have lost. Its task runs only while it has work.
+// one KeepAlive per partition and round. Its task runs only while it has work.
 type renewer struct {
 	client *Client
 
@@ -39,24 +38,13 @@ type registration struct {
 	span *api.Descriptor
 	// The contexts are renewed between these monotonic times.
 	startTime, deadline time.Duration
-	// isAborted makes the next round that locates the leaders release the contexts.
-	isAborted bool
 	// index is the position in renewer.registrations, or -1 after removal.
 	index int
 }
 
 // register renews the transaction on span until unregister or deadline.
 func (r *renewer) register(id TransactionID, span *api.Descriptor, deadline time.Duration) *registration {
-	return r.add(&registration{id: id, span: span, startTime: r.client.platform.GetMonotonicTime() + minRenewalAge, deadline: deadline})
-}
-
-// registerRollback rolls the transaction back on span once its leaders answer,
-// unless that is after deadline.
-func (r *renewer) registerRollback(id TransactionID, span *api.Descriptor, deadline time.Duration) {
-	r.add(&registration{id: id, span: span, deadline: deadline, isAborted: true})
-}
-
-func (r *renewer) add(entry *registration) *registration {
+	entry := &registration{id: id, span: span, startTime: r.client.platform.GetMonotonicTime() + minRenewalAge, deadline: deadline}
 	r.mutex.Lock()
 	entry.index = len(r.registrations)
 	r.registrations = append(r.registrations, entry)
@@ -102,9 +90,8 @@ func (r *renewer) run() {
 
 // renewal is the work of one round for the transactions of one span.
 type renewal struct {
-	span      *api.Descriptor
-	ids       [][]byte
-	rollbacks []*registration
+	span *api.Descriptor
+	ids  [][]byte
 }
 
 // planRenewals groups the registrations that are due. If none remains, it marks
@@ -124,11 +111,7 @@ func (r *renewer) planRenewals(now time.Duration) (renewals []*renewal, isRunnin
 				work = &renewal{span: entry.span}
 				bySpan[entry.span], renewals = work, append(renewals, work)
 			}
-			if entry.isAborted {
-				work.rollbacks = append(work.rollbacks, entry)
-			} else {
-				work.ids = append(work.ids, entry.id[:])
-			}
+			work.ids = append(work.ids, entry.id[:])
 		}
 	}
 	r.isRunning = len(r.registrations) > 0
@@ -156,14 +139,8 @@ func (r *renewer) sendRenewals(renewals []*renewal, deadline time.Duration) {
 		for ids := range slices.Chunk(work.ids, maxRenewalIDs) {
 			routes.SendOneWay(partitionID, &api.Request{Body: &api.Request_KeepAlive{KeepAlive: &api.KeepAlive{TransactionIds: ids}}})
 		}
-		for _, entry := range work.rollbacks {
-			routes.SendOneWay(partitionID, newFinishRequest(entry.id, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_ROLLBACK)))
-		}
 		end := routes.GetRoute(partitionID).Partition.GetEnd()
 		if len(end) == 0 || !api.IsBeforeEnd(end, work.span.End) {
-			for _, entry := range work.rollbacks {
-				r.unregister(entry)
-			}
 			continue
 		}
 		if child, err := routes.Lookup(ctx, end, r.client.platform.GetMonotonicTime()+childLookupTimeout); err == nil {

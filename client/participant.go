@@ -22,6 +22,8 @@ type participant struct {
 	mayHaveContext bool
 	// isFirstCall marks call as the request that set mayHaveContext.
 	isFirstCall bool
+	// needsFence is set if a statement that would open a context may still be in transit.
+	needsFence bool
 	// registration keeps the context alive. A participant that was split from
 	// another has none, because that of its parent covers it.
 	registration *registration
@@ -66,6 +68,17 @@ type pendingPage struct {
 	// bounds starts inside the participant's span, and may end beyond it.
 	bounds *api.RangeRead
 	result page
+}
+
+// isOpeningContext reports whether the latest request is a statement without an epoch.
+func (p *participant) isOpeningContext() bool {
+	statement := p.call.Request.GetStatement()
+	return statement != nil && statement.Header.Epoch == 0
+}
+
+// isAnswered reports whether a node has answered the latest request.
+func (p *participant) isAnswered() bool {
+	return p.call.Response != nil || router.GetErrorCode(p.call.Err) != api.ErrorCode_ERROR_CODE_UNSPECIFIED
 }
 
 func (t *Txn) findParticipant(key []byte) *participant {

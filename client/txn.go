@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"errors"
 	"iter"
 	"slices"
 	"time"
@@ -242,30 +241,15 @@ func (t *Txn) Flush(ctx context.Context) error {
 // executeStatements completes the participants' pending statements. A failure
 // ends the transaction, because the effect of a statement is then unknown.
 func (t *Txn) executeStatements(ctx context.Context) error {
-	err := t.exchangeWithParticipants(ctx)
-	if err == nil {
-		return nil
+	if err := t.exchangeWithParticipants(ctx); err != nil {
+		return t.abort(err)
 	}
-	if ctx.Err() != nil || errors.Is(err, ErrTimeout) {
-		t.scheduleRollbacks()
-	}
-	return t.abort(err)
-}
-
-// scheduleRollbacks repeats the rollback wherever the transaction is known to hold
-// locks. After a timeout a partition may have no majority, and then drops the
-// rollback that abort sends.
-func (t *Txn) scheduleRollbacks() {
-	deadline := max(t.deadline, t.client.platform.GetMonotonicTime()) + api.IdleTimeout
-	for _, p := range t.participants {
-		if p.epoch != 0 {
-			t.client.renewer.registerRollback(t.id, p.span, deadline)
-		}
-	}
+	return nil
 }
 
 // Rollback ends the transaction without effects. It does not block, and does
-// nothing if the transaction has already ended.
+// nothing if the transaction has already ended. The Client repeats the release of
+// the locks in the background, until it is acknowledged or the Client is closed.
 func (t *Txn) Rollback() {
 	if t.err == nil {
 		_ = t.abort(errEnded) // abort returns its argument.

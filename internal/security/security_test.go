@@ -110,7 +110,7 @@ func TestExpiryIncludesAuthority(t *testing.T) {
 }
 
 func TestAuthorizeRequestCoversEveryRequestType(t *testing.T) {
-	applicationTypes := []string{"statement", "commit", "finish", "status", "read", "keep_alive", "pin", "unpin", "locate", "get_routes"}
+	applicationTypes := []string{"statement", "commit", "finish", "status", "read", "keep_alive", "release", "pin", "unpin", "locate", "get_routes"}
 	fields := (&api.Request{}).ProtoReflect().Descriptor().Oneofs().ByName("body").Fields()
 	for index := range fields.Len() {
 		field, request := fields.Get(index), &api.Request{PartitionId: 1}

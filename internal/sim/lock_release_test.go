@@ -73,6 +73,10 @@ func TestLocksOfLostRollbackExpireAfterOutage(t *testing.T) {
 	runScript(t, newScriptConfig(), func(s *script) {
 		aborted, live := s.beginWithLocks(firstKey), s.beginWithLocks([]byte("b"))
 		cut := s.isolateNodesAfterSeal()
+		s.network.addFilter(false, func(p *packet) bool {
+			request, _ := p.message.(*api.Request)
+			return request.GetRelease() != nil
+		})
 		aborted.Rollback()
 		s.sleepFor(api.IdleTimeout)
 		s.network.removeFilter(cut)

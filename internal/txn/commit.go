@@ -220,36 +220,21 @@ func (m *Manager) removeFinishedContext(c *context, outcome *api.Outcome) {
 
 func (m *Manager) handleFinish(call Call, finish *api.Finish) {
 	id, outcome := api.TransactionID(finish.TransactionId), finish.Outcome
-	c := m.contextsByID[id]
-	switch {
-	case c != nil && c.state == statePrepared:
-		if err := m.checkOutcome(c, outcome); err != nil {
+	if !outcome.IsCommitted() {
+		m.releaseTransaction(id, outcome)
+	} else if c := m.contextsByID[id]; c != nil && c.state == statePrepared {
+		if err := m.checkCommittedOutcome(c, outcome); err != nil {
 			call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "%v", err))
 			return
 		}
 		m.logOutcome(c, outcome)
-	case outcome.IsCommitted():
-	case c == nil:
-		m.markEnded(id)
-	case c.state == stateCommitting && len(c.participants) > 1:
-		m.logOutcome(c, outcome)
-	case c.state == stateOpen || c.state == stateAborted:
-		if c.state == stateOpen {
-			m.abort(c, api.AbortCause_ABORT_CAUSE_ROLLBACK)
-		}
-		if c.state == stateAborted {
-			m.discardContext(c)
-		}
 	}
 	call.Respond(&api.Response{})
 }
 
-// checkOutcome refuses a commit that cannot be that of prepared transaction c.
+// checkCommittedOutcome refuses a commit that cannot be that of prepared transaction c.
 // Resolution then finds the true one.
-func (m *Manager) checkOutcome(c *context, outcome *api.Outcome) error {
-	if !outcome.IsCommitted() {
-		return nil
-	}
+func (m *Manager) checkCommittedOutcome(c *context, outcome *api.Outcome) error {
 	if low, high := m.partition.GetPrepared(c.ID).Record.Timestamp, m.getMaxTimestamp(); outcome.Timestamp < low || outcome.Timestamp > high {
 		return fmt.Errorf("commit timestamp is %d, expected %d to %d", outcome.Timestamp, low, high)
 	}

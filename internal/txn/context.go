@@ -66,6 +66,8 @@ type context struct {
 	hasWaited     bool
 	waitStartTime time.Duration
 	hasWoundTimer bool
+	// homeQueryTime is the earliest time of the next queryHomes for this holder.
+	homeQueryTime time.Duration
 
 	// participantDeadline ends the wait of a commit for an unknown participant.
 	// It is 0 before the first such wait.

@@ -38,7 +38,7 @@ func (g requestGenerator) fillMessage(message protoreflect.Message) {
 
 func (g requestGenerator) drawValue(field protoreflect.FieldDescriptor, zero protoreflect.Value) protoreflect.Value {
 	switch field.Name() {
-	case "id", "transaction_id", "transaction_ids":
+	case "id", "transaction_id", "transaction_ids", "fenced_ids":
 		id := api.NewTransactionID(drawElement(g, 0, startTime, math.MaxInt64), g.Uint64N(2), drawElement[uint64](g, 1, 1, 2))
 		return protoreflect.ValueOf(id[:])
 	case "value":
@@ -68,7 +68,7 @@ func (g requestGenerator) drawValue(field protoreflect.FieldDescriptor, zero pro
 
 func (g requestGenerator) drawRequest() *api.Request {
 	request := &api.Request{}
-	name := drawElement[protoreflect.Name](g, "statement", "statement", "statement", "commit", "commit", "commit", "finish", "finish",
+	name := drawElement[protoreflect.Name](g, "statement", "statement", "statement", "commit", "commit", "commit", "finish", "release", "finish",
 		"status", "read", "read", "keep_alive", "pin", "unpin", "check_finished", "list_transactions", "drain")
 	g.fillMessage(request.ProtoReflect().Mutable(request.ProtoReflect().Descriptor().Fields().ByName(name)).Message())
 	return request

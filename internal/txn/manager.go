@@ -118,7 +118,8 @@ type Resources struct {
 	// waiterCount is the number of requests that have had to wait for a lock and
 	// are not yet answered.
 	waiterCount int
-	fencePacer  fencePacer
+	// Status queries and releases have separate limits, since a caller waits for the former.
+	fencePacer, releasePacer fencePacer
 }
 
 // GetWaiterCount returns the number of requests that wait for locks.
@@ -209,6 +210,8 @@ func (m *Manager) Handle(call Call) {
 		m.handleTransactional(call, body.Commit.Header)
 	case *api.Request_Finish:
 		m.handleFinish(call, body.Finish)
+	case *api.Request_Release:
+		m.handleRelease(call, body.Release)
 	case *api.Request_Status:
 		m.handleStatus(call, body.Status)
 	case *api.Request_Read:

@@ -45,8 +45,8 @@ func (m *Manager) scheduleWound(c *context, delay time.Duration) {
 // woundBlockers ends a wait of c that has lasted for woundDelay, if it can. An older
 // prepared holder is resolved, which frees its locks at once if only its Finish was lost.
 func (m *Manager) woundBlockers(c *context) {
-	hasWounded := false
-	for _, blocker := range m.listWoundCandidates(c) {
+	hasWounded, blockers := false, m.listWoundCandidates(c)
+	for _, blocker := range blockers {
 		switch {
 		case blocker.state == stateOpen && blocker.isExpired(m.Loop.Now()):
 			m.abort(blocker, api.AbortCause_ABORT_CAUSE_TIMEOUT)
@@ -59,6 +59,7 @@ func (m *Manager) woundBlockers(c *context) {
 	if hasWounded {
 		m.wounds.recordDelayedWound(m.Loop.Now())
 	}
+	m.queryHomes(blockers)
 }
 
 // woundEagerly wounds the younger holders that c waits for, if deadlocks are frequent.

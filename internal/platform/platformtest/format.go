@@ -40,6 +40,9 @@ func formatRequest(request *api.Request) string {
 		outcome := body.Finish.Outcome
 		line.addf("%s", formatEnum(outcome.State))
 		line.addIf(outcome.IsCommitted(), "@%d %v", outcome.Timestamp, outcome.Participants)
+	case *api.Request_Release:
+		line.addIf(len(body.Release.TransactionIds) > 0, "x%d", len(body.Release.TransactionIds))
+		line.addIf(len(body.Release.FencedIds) > 0, "fenced x%d", len(body.Release.FencedIds))
 	case *api.Request_Status:
 		line.addIf(body.Status.Settle, "settle")
 	case *api.Request_Read:

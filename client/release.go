@@ -1,0 +1,215 @@
+package client
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/router"
+)
+
+const (
+	// releaseInterval is the pause before each round, in which its batches fill.
+	releaseInterval = 250 * time.Millisecond
+	// releaseTimeout bounds a round, and so how long a partition without a leader
+	// delays the releases on others.
+	releaseTimeout = time.Second
+	// maxReleaseCalls bounds the requests of one round. No pause follows a full round.
+	maxReleaseCalls = 1024
+	// maxPendingReleases bounds the memory of a releaser to about 3 MB, plus 200 bytes per
+	// partition. It exceeds the 60,000 transactions that a node may have open. Further
+	// aborts rely on their Finish, and on expiry.
+	maxPendingReleases = 1 << 16
+)
+
+// releaser follows the one-way Finish of each aborted transaction by a Release, which it
+// repeats until a leader acknowledges it. It sends one request per partition and round, and
+// its task runs only while it has work. See journal/client.md.
+type releaser struct {
+	client *Client
+
+	mutex sync.Mutex
+	// queue holds the batches that no round is sending, oldest first.
+	queue []*releaseBatch
+	// openBatches holds those of them that accept further releases.
+	openBatches map[spanKey]*releaseBatch
+	// pendingCount is the number of releases in queue and in the current round.
+	pendingCount int
+	isRunning    bool
+}
+
+// spanKey identifies a span by value, since each detached call has its own copies.
+type spanKey struct {
+	partitionID, rangeGeneration uint64
+	end                          string
+}
+
+func newSpanKey(span *api.Descriptor) spanKey {
+	return spanKey{span.Id, span.RangeGeneration, string(span.End)}
+}
+
+// pendingRelease is an aborted transaction that may have contexts on a span.
+type pendingRelease struct {
+	id TransactionID
+	// The contexts have expired by the monotonic time deadline. They have by
+	// idleDeadline too, unless an outage has interrupted a switch.
+	deadline, idleDeadline time.Duration
+	needsFence             bool
+}
+
+// releaseBatch is the content of one Release.
+type releaseBatch struct {
+	span *api.Descriptor
+	// route was cached when the first release was added, or is nil after a split.
+	route    *api.Route
+	releases []pendingRelease
+}
+
+func (t *Txn) newRelease(needsFence bool) pendingRelease {
+	now := t.client.platform.GetMonotonicTime()
+	release := pendingRelease{id: t.id, deadline: max(t.deadline, now) + api.IdleTimeout, needsFence: needsFence}
+	if release.idleDeadline = release.deadline; t.expiresWhenIdle {
+		release.idleDeadline = now + api.IdleTimeout
+	}
+	return release
+}
+
+// addRelease does not block. It must precede the transaction's Finish.
+func (r *releaser) addRelease(span *api.Descriptor, release pendingRelease) {
+	route := r.client.router.GetRoute(span.Id)
+	r.mutex.Lock()
+	r.enqueueLocked(span, route, release)
+	wasRunning := r.isRunning
+	r.isRunning = true
+	r.mutex.Unlock()
+	if !wasRunning {
+		overloadCount := r.client.router.GetOverloadCount()
+		r.client.platform.Go(func() { r.runRounds(overloadCount) })
+	}
+}
+
+// enqueueLocked adds releases to the open batch of span, as far as maxPendingReleases permits.
+func (r *releaser) enqueueLocked(span *api.Descriptor, route *api.Route, releases ...pendingRelease) {
+	key := newSpanKey(span)
+	for _, release := range releases[:min(len(releases), maxPendingReleases-r.pendingCount)] {
+		batch := r.openBatches[key]
+		if batch == nil || len(batch.releases) == api.MaxReleaseIDs {
+			batch = &releaseBatch{span: span, route: route}
+			r.queue, r.openBatches[key] = append(r.queue, batch), batch
+		} else if batch.route != route {
+			batch.route = nil
+		}
+		batch.releases = append(batch.releases, release)
+		r.pendingCount++
+	}
+}
+
+// runRounds runs until nothing is pending. overloadCount is the router's, at the start.
+func (r *releaser) runRounds(overloadCount uint64) {
+	c := r.client
+	for delay := releaseInterval; c.platform.Sleep(c.background, delay) == nil; {
+		previousCount := overloadCount
+		overloadCount = c.router.GetOverloadCount()
+		batches, isRunning := r.takeBatches(c.platform.GetMonotonicTime(), overloadCount != previousCount)
+		if !isRunning {
+			return
+		}
+		r.sendBatches(batches)
+		if delay = releaseInterval; len(batches) == maxReleaseCalls {
+			delay = 0
+		}
+	}
+}
+
+// takeBatches removes the batches of a round from the queue. If nothing is pending, it
+// marks the task as ended.
+//
+// While the cluster refuses requests, it takes only the batches whose route has changed.
+// The Finish of the others has almost certainly arrived, and Release would add to the load.
+func (r *releaser) takeBatches(now time.Duration, isOverloaded bool) (batches []*releaseBatch, isRunning bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.queue = slices.DeleteFunc(r.queue, func(batch *releaseBatch) bool {
+		isDeferred := isOverloaded && batch.route == r.client.router.GetRoute(batch.span.Id)
+		r.pendingCount -= batch.removeExpired(now, isDeferred)
+		if len(batch.releases) > 0 {
+			if isDeferred || len(batches) == maxReleaseCalls {
+				return false
+			}
+			batches = append(batches, batch)
+		}
+		if key := newSpanKey(batch.span); r.openBatches[key] == batch {
+			delete(r.openBatches, key)
+		}
+		return true
+	})
+	r.isRunning = r.pendingCount > 0
+	return batches, r.isRunning
+}
+
+func (b *releaseBatch) removeExpired(now time.Duration, isDeferred bool) (removedCount int) {
+	previousCount := len(b.releases)
+	b.releases = slices.DeleteFunc(b.releases, func(release pendingRelease) bool {
+		return now >= release.deadline || isDeferred && now >= release.idleDeadline
+	})
+	return previousCount - len(b.releases)
+}
+
+func (b *releaseBatch) newRequest() *api.Request {
+	body := &api.Release{}
+	for index := range b.releases {
+		if release := &b.releases[index]; release.needsFence {
+			body.FencedIds = append(body.FencedIds, release.id[:])
+		} else {
+			body.TransactionIds = append(body.TransactionIds, release.id[:])
+		}
+	}
+	return &api.Request{PartitionId: b.span.Id, RangeGeneration: b.span.RangeGeneration, Body: &api.Request_Release{Release: body}}
+}
+
+// sendBatches runs one round.
+func (r *releaser) sendBatches(batches []*releaseBatch) {
+	c := r.client
+	deadline, calls := c.platform.GetMonotonicTime()+releaseTimeout, c.router.NewBatch()
+	defer calls.Close()
+	for _, batch := range batches {
+		calls.Start(&router.Call{Request: batch.newRequest(), Deadline: deadline, Owner: batch})
+	}
+	for !calls.IsEmpty() {
+		call, err := calls.Wait(c.background)
+		if err != nil {
+			return
+		}
+		batch := call.Owner.(*releaseBatch)
+		// Any other error, such as that of an older node, would recur.
+		var remainingSpans []*api.Descriptor
+		if errors.Is(call.Err, router.ErrDeadline) {
+			remainingSpans = []*api.Descriptor{batch.span}
+		} else if router.GetErrorCode(call.Err) == api.ErrorCode_ERROR_CODE_RANGE_CHANGED {
+			batch.route, remainingSpans = nil, r.listParts(batch.span, deadline)
+		}
+		r.finishBatch(batch, remainingSpans)
+	}
+}
+
+// listParts returns the spans that cover a span after its split, or else that span.
+func (r *releaser) listParts(span *api.Descriptor, deadline time.Duration) []*api.Descriptor {
+	c := r.client
+	parts, err := c.router.LookupRange(c.background, span.Start, span.End, min(deadline, c.platform.GetMonotonicTime()+childLookupTimeout))
+	if err != nil {
+		return []*api.Descriptor{span}
+	}
+	return parts
+}
+
+// finishBatch queues the releases of batch again, for each of remainingSpans.
+func (r *releaser) finishBatch(batch *releaseBatch, remainingSpans []*api.Descriptor) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.pendingCount -= len(batch.releases)
+	for _, span := range remainingSpans {
+		r.enqueueLocked(span, batch.route, batch.releases...)
+	}
+}

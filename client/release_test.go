@@ -1,0 +1,169 @@
+package client
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/platform/platformtest"
+)
+
+var acknowledged = &api.Response{}
+
+// rollBackLock locks key "a" in a new transaction, and rolls that back.
+func (s *scenario) rollBackLock(options ...TxnOption) {
+	s.Helper()
+	s.expect("p1 statement #1 lock(a)", newValues(11, "5"))
+	s.expect("p1 finish aborted", nil)
+	txn := s.client.Begin(options...)
+	s.lockKeys(txn, "a", "5")
+	txn.Rollback()
+}
+
+// requireIdleReleaser waits for duration, after which nothing may be pending.
+func (s *scenario) requireIdleReleaser(duration time.Duration) {
+	s.Helper()
+	time.Sleep(duration)
+	synctest.Wait()
+	if r := &s.client.releaser; r.isRunning || r.pendingCount+len(r.queue)+len(r.openBatches) > 0 {
+		s.Errorf("releaser has isRunning %t, %d releases, %d batches and %d open batches, expected none", r.isRunning, r.pendingCount, len(r.queue), len(r.openBatches))
+	}
+}
+
+// causeRefusalsFor has a transaction refused on partition 2 several times per round.
+func (s *scenario) causeRefusalsFor(duration time.Duration) {
+	s.Helper()
+	for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(releaseInterval / 3) {
+		s.expect("p2 statement #1 get(x)", overloaded)
+		_, _, err := s.client.Begin().Get(s.ctx, []byte("x"))
+		checkErrorType[*OverloadedError](s, err)
+	}
+}
+
+func TestRollbacksShareOneRelease(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		for range 3 {
+			s.rollBackLock()
+		}
+		s.expect("p1 release x3", acknowledged)
+		s.requireIdleReleaser(time.Second)
+	})
+}
+
+func TestCommitAndFailedConditionNeedNoRelease(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.expect("p1 commit #1 [1] put(a=1)", newCommitted(9))
+		s.requireSuccess(s.client.Put(s.ctx, []byte("a"), []byte("1")))
+		s.expect("p1 commit #1 [1] absent(a) put(a=2)", newAborted(api.AbortCause_ABORT_CAUSE_CONDITION_FAILED))
+		s.expect("p1 finish aborted", nil)
+		checkErrorType[*ConditionError](s, s.client.Apply(s.ctx, Insert([]byte("a"), []byte("2"))))
+		s.requireIdleReleaser(0)
+	})
+}
+
+func TestReleaseFollowsSplit(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.rollBackLock()
+		s.expect("p1 release x1", s.splitFirstPartition())
+		s.expect("p1/2 release x1", acknowledged)
+		s.expect("p3/2 release x1", acknowledged)
+		s.requireIdleReleaser(time.Second)
+	})
+}
+
+func TestReleaseFencesStatementThatTimedOut(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		ctx, cancel := context.WithTimeout(s.ctx, 50*time.Millisecond)
+		defer cancel()
+		s.expect("p1 statement #1 get(a)", nil)
+		s.expectAbortOnAllReplicas()
+		_, _, err := s.client.Begin().Get(ctx, []byte("a"))
+		s.requireAborted(err, context.DeadlineExceeded)
+		s.expect("p1 release fenced x1", acknowledged)
+		s.requireIdleReleaser(time.Second)
+	})
+}
+
+func TestReleaseIsNotRepeatedToNodeThatRejectsIt(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.rollBackLock()
+		s.expect("p1 release x1", api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "request has no known body"))
+		s.requireIdleReleaser(time.Second)
+	})
+}
+
+func TestUnansweredReleaseIsRepeatedUntilContextHasExpired(t *testing.T) {
+	const timeout = 20 * time.Second
+	runScenario(t, func(s *scenario) {
+		s.rollBackLock(WithTimeout(timeout))
+		startTime, lastDelay := time.Now(), time.Duration(0)
+		s.SetFallback(func(text string, _ *api.Request) *api.Response {
+			if strings.Contains(text, "release") {
+				lastDelay = time.Since(startTime)
+			}
+			return nil
+		})
+		s.requireIdleReleaser(timeout + api.IdleTimeout + 2*releaseTimeout)
+		if lastDelay < timeout {
+			s.Errorf("last release followed the rollback by %v, expected at least %v", lastDelay, timeout)
+		}
+	})
+}
+
+func TestOverloadDefersRelease(t *testing.T) {
+	t.Run("until it ends", func(t *testing.T) {
+		runScenario(t, func(s *scenario) {
+			s.rollBackLock()
+			s.causeRefusalsFor(3 * time.Second)
+			s.expect("p1 release x1", acknowledged)
+			s.requireIdleReleaser(time.Second)
+		})
+	})
+	t.Run("until idle expiry makes it unnecessary", func(t *testing.T) {
+		runScenario(t, func(s *scenario) {
+			s.rollBackLock()
+			s.rollBackLock(WithoutIdleExpiry())
+			s.causeRefusalsFor(api.IdleTimeout + time.Second)
+			s.expect("p1 release x1", acknowledged)
+			s.requireIdleReleaser(time.Second)
+		})
+	})
+	t.Run("unless the leader changes", func(t *testing.T) {
+		runScenario(t, func(s *scenario) {
+			s.rollBackLock()
+			moved := platformtest.NewRoute(1, 1, "", "m")
+			moved.LeaderId, moved.Term = 2, 2
+			s.SetRoutes(moved, platformtest.NewRoute(2, 1, "m", ""))
+			s.requireSuccess(s.client.Preload(s.ctx))
+			s.causeRefusalsFor(releaseInterval / 2)
+			s.Expect(step{Request: "n2 p1 release x1", Response: acknowledged})
+			time.Sleep(releaseInterval / 2)
+			synctest.Wait()
+		})
+	})
+}
+
+func TestPendingReleasesAreBounded(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		requestCount, idCount := 0, 0
+		s.SetFallback(func(_ string, request *api.Request) *api.Response {
+			if release := request.GetRelease(); release != nil {
+				requestCount, idCount = requestCount+1, idCount+len(release.TransactionIds)
+				return acknowledged
+			}
+			return newValues(11, "5")
+		})
+		for range maxPendingReleases + api.MaxReleaseIDs {
+			txn := s.client.Begin(WithoutIdleExpiry())
+			s.lockKeys(txn, "a", "5")
+			txn.Rollback()
+		}
+		s.requireIdleReleaser(time.Second)
+		if expected := maxPendingReleases / api.MaxReleaseIDs; requestCount != expected || idCount != maxPendingReleases {
+			s.Errorf("%d requests released %d transactions, expected %d and %d", requestCount, idCount, expected, maxPendingReleases)
+		}
+	})
+}

@@ -1,0 +1,97 @@
+package txn
+
+import (
+	"slices"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/storage"
+)
+
+const (
+	// homeQueryInterval is how long a holder is idle before its home is queried, and
+	// the time between such queries. A transaction that makes progress causes none.
+	homeQueryInterval = time.Second
+	// maxHomeQueryCount bounds the queries of one waiter per retryInterval.
+	maxHomeQueryCount = 16
+)
+
+// releaseTransaction ends the context, if any, of a transaction that is certain to abort.
+func (m *Manager) releaseTransaction(id api.TransactionID, outcome *api.Outcome) {
+	switch c := m.contextsByID[id]; {
+	case c == nil:
+		m.markEnded(id)
+	case c.state == statePrepared, c.state == stateCommitting && len(c.participants) > 1:
+		m.logOutcome(c, outcome)
+	case c.state == stateOpen || c.state == stateAborted:
+		if c.state == stateOpen {
+			m.abort(c, api.AbortCause_ABORT_CAUSE_ROLLBACK)
+		}
+		if c.state == stateAborted {
+			m.discardContext(c)
+		}
+	}
+}
+
+// handleRelease answers once no later leader can have one of the contexts. Only a handoff
+// that this Manager seals could restore an open one, and that includes its removal. A
+// deposed leader lacks the contexts of its successor, so it must not answer.
+func (m *Manager) handleRelease(call Call, release *api.Release) {
+	if m.rejectIfSplit(call) {
+		return
+	}
+	outcome, hasProposal := api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_ROLLBACK), false
+	for index, encodedID := range slices.Concat(release.TransactionIds, release.FencedIds) {
+		id := api.TransactionID(encodedID)
+		m.releaseTransaction(id, outcome)
+		if index >= len(release.TransactionIds) {
+			m.refuseLateStatements(id, outcome)
+		}
+		hasProposal = hasProposal || m.contextsByID[id] != nil
+	}
+	acknowledge := func() { call.Respond(&api.Response{}) }
+	if hasProposal {
+		// An empty entry is applied after the outcomes.
+		m.propose(&api.Command{}, func(storage.Effects) { acknowledge() })
+	} else {
+		m.replica.ConfirmLeadership(acknowledge)
+	}
+}
+
+// refuseLateStatements logs outcome for a transaction without a context or record.
+// Unlike Manager.ended, that lasts for the retention and reaches later leaders.
+func (m *Manager) refuseLateStatements(id api.TransactionID, outcome *api.Outcome) {
+	if m.contextsByID[id] != nil || m.replica.GetLoad() >= LoadHigh || m.Runtime.IsDiskFull() {
+		return
+	}
+	if id.StartTime() >= m.partition.State.Watermark && m.partition.GetOutcome(id) == nil && m.releasePacer.admit(m.Loop.Now()) {
+		c := m.addContext(id, 0)
+		// The abort of an actual context is already counted.
+		c.state = stateAborted
+		m.logOutcome(c, outcome)
+	}
+}
+
+// queryHomes aborts those of holders whose home partition has logged an abort. It covers
+// the transactions without idle expiry, which a status query or a gateway's rollback
+// aborts without knowing all their participants.
+func (m *Manager) queryHomes(holders []*context) {
+	now, queryCount := m.Loop.Now(), 0
+	for _, c := range holders {
+		isIdle := c.state == stateOpen && !c.expiresWhenIdle && now-c.activityTime >= homeQueryInterval
+		if !isIdle || now < c.homeQueryTime || c.ID.HomePartitionID() == m.id {
+			continue
+		}
+		if queryCount++; queryCount > maxHomeQueryCount || m.replica.GetLoad() >= LoadHigh {
+			return
+		}
+		c.homeQueryTime = now + homeQueryInterval
+		request := &api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: c.ID[:]}}}
+		m.replica.CallPartition(c.ID.HomePartitionID(), request, func(response *api.Response) {
+			if !m.isFrozen && c.state == stateOpen && response.Outcome.GetState() == api.TransactionState_TRANSACTION_STATE_ABORTED {
+				m.abort(c, api.AbortCause_ABORT_CAUSE_SETTLED)
+				m.runWoken()
+			}
+		})
+	}
+}

@@ -1,0 +1,110 @@
+package txn
+
+import (
+	"testing"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+func (t *transaction) submitRelease(needsFence bool) *testCall {
+	release := &api.Release{TransactionIds: [][]byte{t.header.Id}}
+	if needsFence {
+		release = &api.Release{FencedIds: release.TransactionIds}
+	}
+	return t.submit(&api.Request{Body: &api.Request_Release{Release: release}})
+}
+
+// requireLoggedCount runs the pending work, which must log expected entries and answer call.
+func (f *fixture) requireLoggedCount(call *testCall, expected uint64) {
+	f.Helper()
+	f.requireWaiting(call)
+	previousIndex := f.partition.State.AppliedIndex
+	f.runPending()
+	if actual := f.partition.State.AppliedIndex - previousIndex; actual != expected || call.response == nil || call.response.Error != nil {
+		f.Fatalf("response is {%v} after %d entries, expected success after %d", call.response, actual, expected)
+	}
+}
+
+// beginWithRemoteHome returns a transaction whose home is partition 2.
+func (f *fixture) beginWithRemoteHome() *transaction {
+	txn, id := f.begin(), api.NewTransactionID(f.GetWallTime(), f.GetRandom(), 2)
+	txn.header.Id = id[:]
+	return txn
+}
+
+func TestReleaseOfOpenTransactionLogsNothing(t *testing.T) {
+	f := newFixture(t)
+	holder := f.begin()
+	holder.putRow("a", "1")
+	waiting := f.requireWaiting(f.begin().readKey("a"))
+	release := holder.submitRelease(false)
+	f.requireResult(waiting, "")
+	f.requireLoggedCount(release, 0)
+}
+
+func TestReleaseOfPreparedTransactionFollowsItsOutcome(t *testing.T) {
+	f := newFixture(t)
+	txn := f.begin()
+	txn.prepare(newPut("a", "1"))
+	f.requireLoggedCount(txn.submitRelease(false), 2)
+	f.startTerm()
+	f.requireValue("a", "")
+}
+
+func TestReleaseLeavesCommittedTransaction(t *testing.T) {
+	f := newFixture(t)
+	txn := f.begin()
+	f.requireState(txn.commit(newPut("a", "1")), committed)
+	f.requireLoggedCount(txn.submitRelease(true), 0)
+	f.requireState(txn.settle(), committed)
+}
+
+func TestFencedReleaseRefusesStatementOnLaterLeader(t *testing.T) {
+	f := newFixture(t)
+	txn := f.begin()
+	f.requireLoggedCount(txn.submitRelease(true), 2)
+	f.requireLoggedCount(txn.submitRelease(true), 0)
+	f.startTerm()
+	txn.header.Rebuild = true
+	f.requireAbort(txn.putRow("a", "1"), api.AbortCause_ABORT_CAUSE_ROLLBACK)
+}
+
+func TestFencedReleasesAreLimitedApartFromStatusQueries(t *testing.T) {
+	f := newFixture(t)
+	f.load = LoadHigh
+	f.requireLoggedCount(f.begin().submitRelease(true), 0)
+	f.load = LoadNormal
+	for range fenceBurst / fenceInterval {
+		f.requireLoggedCount(f.begin().submitRelease(true), 2)
+	}
+	f.requireLoggedCount(f.begin().submitRelease(true), 0)
+	f.requireAbort(f.begin().settle(), api.AbortCause_ABORT_CAUSE_SETTLED)
+}
+
+func TestWaiterQueriesHomeOfIdleHolder(t *testing.T) {
+	f := newFixture(t)
+	f.beginWithRemoteHome().putRow("a", "1")
+	f.advanceTime(retryInterval)
+	waiting := f.begin().readKey("a")
+	requireQueryCount := func(duration time.Duration, expected int) {
+		t.Helper()
+		if f.advanceTime(duration); len(f.peerCalls) != expected {
+			t.Fatalf("%d queries were sent at %v, expected %d", len(f.peerCalls), f.now, expected)
+		}
+	}
+	requireQueryCount(homeQueryInterval/2, 0)
+	requireQueryCount(homeQueryInterval, 1)
+	if f.peerCalls[0].request.GetStatus().Settle {
+		t.Fatal("the query settles the transaction, expected an inspection")
+	}
+	f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{}})
+	f.requireWaiting(waiting)
+
+	f.load = LoadHigh
+	requireQueryCount(homeQueryInterval, 0)
+	f.load = LoadNormal
+	requireQueryCount(retryInterval, 1)
+	f.answerPeerCalls(&api.Response{Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED)})
+	f.requireResult(waiting, "")
+}
