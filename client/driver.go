@@ -46,6 +46,9 @@ func (t *Txn) followKnownSplits(ctx context.Context) error {
 }
 
 func (t *Txn) exchangeRequests(ctx context.Context) error {
+	if err := t.checkAdmission(); err != nil {
+		return err
+	}
 	if t.isCommitting {
 		t.assignCommitParticipants(t.participants)
 	}
@@ -129,12 +132,13 @@ func convertToMilliseconds(timeout time.Duration) uint32 {
 }
 
 func (t *Txn) startCall(batch *router.Batch, p *participant) {
-	if !p.mayHaveContext && t.expiresWhenIdle {
-		p.registration = t.client.renewer.register(t.id, p.span, t.deadline)
-	}
 	p.isFirstCall, p.mayHaveContext = !p.mayHaveContext, true
 	p.call.Owner, p.call.Request.PartitionId, p.call.Request.RangeGeneration = p, p.span.Id, p.span.RangeGeneration
 	batch.Start(&p.call)
+	// Only an admitted call may wait for the renewer's mutex, which bounds its queue.
+	if p.isFirstCall && t.expiresWhenIdle && p.call.Err == nil {
+		p.registration = t.client.renewer.register(t.id, p.span, t.deadline)
+	}
 }
 
 // handleCall processes the completed call of p, and sends what follows from it.

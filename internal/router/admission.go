@@ -34,8 +34,23 @@ func (a *admission) acquire(now time.Duration) bool {
 	return a.callCount.Add(1) <= maxOverloadedCalls || int64(now) >= a.overloadEndTime.Load()
 }
 
+// isFull reports whether acquire would refuse a call.
+func (a *admission) isFull(now time.Duration) bool {
+	return a.callCount.Load() >= maxOverloadedCalls && int64(now) < a.overloadEndTime.Load()
+}
+
 func (a *admission) release() { a.callCount.Add(-1) }
 
 func (a *admission) recordOverload(now time.Duration) {
 	a.overloadEndTime.Store(int64(now + overloadDuration))
+}
+
+// CheckAdmission returns the error with which Batch.Start would now shed a call to
+// a partition, or nil. It neither allocates nor waits for other calls.
+func (r *Router) CheckAdmission(partitionID uint64) error {
+	if p := r.cache.findPartition(partitionID); p == nil || !p.admission.isFull(r.platform.GetMonotonicTime()) {
+		return nil
+	}
+	r.overloadCount.Add(1)
+	return errTooManyCalls
 }
