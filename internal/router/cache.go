@@ -180,7 +180,7 @@ func (c *cache) listPartitionIDs(start, end []byte) (ids []uint64) {
 // observeResponse merges all routing information of response, which may be nil.
 func (c *cache) observeResponse(response *api.Response) {
 	route, routes := cmp.Or(response.GetRoute(), response.GetError().GetRoute()), response.GetRoutes()
-	if route == nil && routes == nil {
+	if routes == nil && !c.isRouteNew(route) {
 		return
 	}
 	c.mutex.Lock()
@@ -204,6 +204,21 @@ func (c *cache) observeResponse(response *api.Response) {
 			p.mergeLeader(hint.LeaderId, hint.Term)
 		}
 	}
+}
+
+// isRouteNew reports whether mergeRoute may change the cache. Most probes only confirm
+// it, and must not take the write lock, which blocks every lookup.
+func (c *cache) isRouteNew(route *api.Route) bool {
+	if route.GetPartition() == nil {
+		return false
+	}
+	p := c.findPartition(route.Partition.Id)
+	if p == nil {
+		return true
+	}
+	cached := p.route.Load()
+	return cached.Partition == nil || route.Partition.Generation > cached.Partition.Generation ||
+		route.Term > cached.Term || route.Term == cached.Term && route.LeaderId != 0 && route.LeaderId != cached.LeaderId
 }
 
 // forgetAddress stops lookups at the address of a removed node, unless another
