@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -32,47 +31,44 @@ const (
 
 var errRetryDenied = errors.New("the retry budget is exhausted")
 
-// retryBudget is a token bucket that commits refill. Its zero value is full.
+// retryBudget is a token bucket that commits refill. Its zero value is full. It has no
+// mutex, since every commit and every refused transaction would queue for it.
 type retryBudget struct {
 	deferredCount atomic.Int32
 	// overflowCount counts the retries that exceeded maxDeferredCount.
 	overflowCount atomic.Int64
 
-	mutex sync.Mutex
-	debt  int
+	debt atomic.Int32
 	// refusalTime is the monotonic time of the last overload error.
-	refusalTime time.Duration
+	refusalTime atomic.Int64
 }
 
-func (b *retryBudget) recordCommit() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.debt = max(b.debt-1, 0)
-}
+func (b *retryBudget) recordCommit() { b.addDebt(-1, maxRetryDebt) }
 
 // reserveRetry records an overload error. It reports whether a retry is permitted,
 // and charges for it.
 func (b *retryBudget) reserveRetry(now time.Duration) bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.refusalTime = max(b.refusalTime, now)
-	return b.chargeRetryLocked(maxRetryDebt)
+	b.refusalTime.Store(int64(now))
+	return b.addDebt(retryCost, maxRetryDebt)
 }
 
 // reserveDeferredRetry reports whether a deferred retry may start. During an overload
 // it leaves half of the budget to recent transactions, which can still commit in time.
 func (b *retryBudget) reserveDeferredRetry(now time.Duration) bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return now-b.refusalTime >= recoveryInterval || b.chargeRetryLocked(maxRetryDebt/2)
+	return now-time.Duration(b.refusalTime.Load()) >= recoveryInterval || b.addDebt(retryCost, maxRetryDebt/2)
 }
 
-func (b *retryBudget) chargeRetryLocked(maxDebt int) bool {
-	if b.debt+retryCost > maxDebt {
-		return false
+// addDebt adds delta to the debt, unless the sum is negative or exceeds maxDebt.
+func (b *retryBudget) addDebt(delta, maxDebt int32) (isAdded bool) {
+	for {
+		debt := b.debt.Load()
+		if debt+delta < 0 || debt+delta > maxDebt {
+			return false
+		}
+		if b.debt.CompareAndSwap(debt, debt+delta) {
+			return true
+		}
 	}
-	b.debt += retryCost
-	return true
 }
 
 // deferRetry waits for at least minDelay, until a retry beyond the budget may start.
