@@ -180,13 +180,13 @@ func (c *cache) listPartitionIDs(start, end []byte) (ids []uint64) {
 // observeResponse merges all routing information of response, which may be nil.
 func (c *cache) observeResponse(response *api.Response) {
 	route, routes := cmp.Or(response.GetRoute(), response.GetError().GetRoute()), response.GetRoutes()
-	if routes == nil && !c.isRouteNew(route) {
+	if route == nil && routes == nil || !c.hasUpdate(route, routes) {
 		return
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, node := range routes.GetNodes() {
-		if cached := c.nodes[node.Id]; cached == nil || node.Generation > cached.Generation {
+		if cached := c.nodes[node.Id]; c.isNodeNew(node) {
 			c.nodes[node.Id] = node
 			if node.Removed {
 				c.forgetAddress(cached.GetAddress())
@@ -206,19 +206,42 @@ func (c *cache) observeResponse(response *api.Response) {
 	}
 }
 
-// isRouteNew reports whether mergeRoute may change the cache. Most probes only confirm
-// it, and must not take the write lock, which blocks every lookup.
+// hasUpdate reports whether merging route and routes may change the cache. Under overload
+// most of them only confirm it, and must not take the write lock, which blocks every lookup.
+func (c *cache) hasUpdate(route *api.Route, routes *api.Routes) bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	for _, hint := range routes.GetLeaders() {
+		if p := c.partitions[hint.PartitionId]; p != nil && p.isLeaderNew(hint.LeaderId, hint.Term) {
+			return true
+		}
+	}
+	return c.isRouteNew(route) || slices.ContainsFunc(routes.GetRoutes(), c.isRouteNew) || slices.ContainsFunc(routes.GetNodes(), c.isNodeNew)
+}
+
+func (c *cache) isNodeNew(node *api.NodeInfo) bool {
+	cached := c.nodes[node.Id]
+	return cached == nil || node.Generation > cached.Generation
+}
+
 func (c *cache) isRouteNew(route *api.Route) bool {
 	if route.GetPartition() == nil {
 		return false
 	}
-	p := c.findPartition(route.Partition.Id)
-	if p == nil {
-		return true
-	}
+	p := c.partitions[route.Partition.Id]
+	return p == nil || p.isDescriptorNew(route.Partition) || p.isLeaderNew(route.LeaderId, route.Term)
+}
+
+func (p *partition) isDescriptorNew(descriptor *api.Descriptor) bool {
+	cached := p.route.Load().Partition
+	return cached == nil || descriptor.Generation > cached.Generation
+}
+
+// isLeaderNew prefers the leader of the higher term. Within a term the later hint wins,
+// because a planned switch announces a successor that can still lose the election.
+func (p *partition) isLeaderNew(leaderID, term uint64) bool {
 	cached := p.route.Load()
-	return cached.Partition == nil || route.Partition.Generation > cached.Partition.Generation ||
-		route.Term > cached.Term || route.Term == cached.Term && route.LeaderId != 0 && route.LeaderId != cached.LeaderId
+	return term > cached.Term || term == cached.Term && leaderID != 0 && leaderID != cached.LeaderId
 }
 
 // forgetAddress stops lookups at the address of a removed node, unless another
@@ -240,7 +263,7 @@ func (c *cache) mergeRoute(route *api.Route) {
 		return
 	}
 	p := c.getPartitionLocked(route.Partition.Id)
-	if cached := p.route.Load(); cached.Partition == nil || route.Partition.Generation > cached.Partition.Generation {
+	if cached := p.route.Load(); p.isDescriptorNew(route.Partition) {
 		p.route.Store(&api.Route{Partition: route.Partition, LeaderId: cached.LeaderId, Term: cached.Term})
 		c.indexPartition(p, route.Partition)
 		if !route.Partition.HasReplica(cached.LeaderId) {
@@ -250,10 +273,8 @@ func (c *cache) mergeRoute(route *api.Route) {
 	p.mergeLeader(route.LeaderId, route.Term)
 }
 
-// mergeLeader keeps the leader of the higher term. Within a term the later hint wins,
-// because a planned switch announces a successor that can still lose the election.
 func (p *partition) mergeLeader(leaderID, term uint64) {
-	if cachedTerm := p.route.Load().Term; term > cachedTerm || term == cachedTerm && leaderID != 0 {
+	if p.isLeaderNew(leaderID, term) {
 		p.setLeader(leaderID, term)
 	}
 }
