@@ -11,7 +11,11 @@ const (
 	// maxOverloadedCalls bounds a client's unanswered first requests to an overloaded
 	// partition. At a round trip of 10 ms it permits 12,800 transactions per second.
 	maxOverloadedCalls = 128
-	// overloadDuration is how long a partition counts as overloaded after a refusal.
+	// maxBacklogCalls is the number of a client's unanswered first requests above which
+	// an answer counts as a sign of overload. The queue may be inside the client, where no
+	// node sees it. A silent partition is exempt, so that its calls outlast a failover.
+	maxBacklogCalls = 4096
+	// overloadDuration is how long a partition counts as overloaded after the last sign.
 	overloadDuration = time.Second
 )
 
@@ -28,27 +32,38 @@ type admission struct {
 	overloadEndTime atomic.Int64
 }
 
-// acquire counts a call, and reports whether it may be sent. Either way the caller
-// must release it.
-func (a *admission) acquire(now time.Duration) bool {
-	return a.callCount.Add(1) <= maxOverloadedCalls || int64(now) >= a.overloadEndTime.Load()
+func (a *admission) isOverloaded(now time.Duration) bool {
+	return int64(now) < a.overloadEndTime.Load()
 }
-
-// isFull reports whether acquire would refuse a call.
-func (a *admission) isFull(now time.Duration) bool {
-	return a.callCount.Load() >= maxOverloadedCalls && int64(now) < a.overloadEndTime.Load()
-}
-
-func (a *admission) release() { a.callCount.Add(-1) }
 
 func (a *admission) recordOverload(now time.Duration) {
 	a.overloadEndTime.Store(int64(now + overloadDuration))
 }
 
+// acquireAdmission counts a call to p, and reports whether it may be sent. Either way
+// the caller must release it.
+func (r *Router) acquireAdmission(p *partition, now time.Duration) bool {
+	r.backlogCount.Add(1)
+	return p.admission.callCount.Add(1) <= maxOverloadedCalls || !p.admission.isOverloaded(now)
+}
+
+func (r *Router) releaseAdmission(p *partition) {
+	r.backlogCount.Add(-1)
+	p.admission.callCount.Add(-1)
+}
+
+// checkBacklog applies maxBacklogCalls to p, which has just answered.
+func (r *Router) checkBacklog(p *partition) {
+	if r.backlogCount.Load() > maxBacklogCalls {
+		p.admission.recordOverload(r.platform.GetMonotonicTime())
+	}
+}
+
 // CheckAdmission returns the error with which Batch.Start would now shed a call to
 // a partition, or nil. It neither allocates nor waits for other calls.
 func (r *Router) CheckAdmission(partitionID uint64) error {
-	if p := r.cache.findPartition(partitionID); p == nil || !p.admission.isFull(r.platform.GetMonotonicTime()) {
+	p := r.cache.findPartition(partitionID)
+	if p == nil || p.admission.callCount.Load() < maxOverloadedCalls || !p.admission.isOverloaded(r.platform.GetMonotonicTime()) {
 		return nil
 	}
 	r.overloadCount.Add(1)

@@ -43,3 +43,41 @@ func TestClientLimitsCallsOnlyToOverloadedPartition(t *testing.T) {
 		checkSentCount(ShedAlways, 2*maxOverloadedCalls)
 	})
 }
+
+func TestClientLimitsBacklogThatNoNodeRefuses(t *testing.T) {
+	testCases := []struct {
+		name              string
+		backlogCount      int
+		isAnswered        bool
+		expectedAdmission bool
+	}{
+		{"burst", maxBacklogCalls, true, true},
+		{"silent partition", 2 * maxBacklogCalls, false, true},
+		{"answering partition", maxBacklogCalls + 1, true, false},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r, script := connectScript(t, newWholeRoute())
+				script.SetFallback(func(string, *api.Request) *api.Response { return nil })
+				batch := r.NewBatch()
+				for range testCase.backlogCount {
+					batch.Start(&Call{Request: newReadRequest(), Shedding: ShedAlways})
+				}
+				if testCase.isAnswered {
+					script.Expect(step{Request: "n1 p1 read", Response: &api.Response{}})
+					if _, err := r.Call(t.Context(), newReadRequest(), 0); err != nil {
+						t.Fatalf("Call: %v", err)
+					}
+				}
+				if err := r.CheckAdmission(1); (err == nil) != testCase.expectedAdmission {
+					t.Errorf("CheckAdmission = %v, expected admission: %t", err, testCase.expectedAdmission)
+				}
+				batch.Close()
+				if err, count := r.CheckAdmission(1), r.backlogCount.Load(); err != nil || count != 0 {
+					t.Errorf("CheckAdmission = %v with a backlog of %d after Close, expected nil and 0", err, count)
+				}
+			})
+		})
+	}
+}

@@ -156,7 +156,7 @@ func (b *Batch) Start(call *Call) {
 	}
 	b.calls = append(b.calls, call)
 	now := b.router.platform.GetMonotonicTime()
-	if call.Shedding != ShedNever && !call.partition.admission.acquire(now) {
+	if call.Shedding != ShedNever && !b.router.acquireAdmission(call.partition, now) {
 		b.router.overloadCount.Add(1)
 		b.completeCall(call, nil, errTooManyCalls)
 		return
@@ -200,7 +200,7 @@ func (b *Batch) remove(call *Call) {
 		call.partition.watchers.remove(call.watcher)
 	}
 	if call.Shedding != ShedNever {
-		call.partition.admission.release()
+		b.router.releaseAdmission(call.partition)
 	}
 	b.router.cache.releasePartition(call.Request.PartitionId, call.partition)
 	last := b.calls[len(b.calls)-1]
@@ -364,6 +364,7 @@ func (b *Batch) handleDelivery(delivery platform.Delivery) {
 			b.confirmLeader(call, record.nodeID)
 		}
 		call.nodeID = record.nodeID
+		b.router.checkBacklog(call.partition)
 		b.completeCall(call, delivery.Response, nil)
 	} else if delivery.Tag == call.lastTag && call.isAwaiting {
 		b.handleFailure(call, err)

@@ -79,6 +79,8 @@ type Router struct {
 	cache     *cache
 	redirects redirectHistory
 	isClosed  atomic.Bool
+	// backlogCount is the sum of all partitions' admission.callCount.
+	backlogCount atomic.Int32
 
 	redirectCount, overloadCount atomic.Uint64
 }
