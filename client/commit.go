@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -212,7 +213,9 @@ func (t *Txn) finishCommitted() {
 // abort ends a transaction that is certain not to commit, and returns err.
 func (t *Txn) abort(err error) error {
 	t.client.counters.countAbort(err)
-	t.releaseContexts(t.participants, cmp.Or(t.reportedAbort, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_ROLLBACK)), err)
+	if slices.ContainsFunc(t.participants, func(p *participant) bool { return p.mayHaveContext }) {
+		t.releaseContexts(t.participants, cmp.Or(t.reportedAbort, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_ROLLBACK)), err)
+	}
 	return t.end(err)
 }
 
