@@ -87,6 +87,31 @@ one entry per replication round.
 A single transaction wrote 65 MB/s with the limit, against 71 and 69 without, and its slowest small commit took 41 ms
 against 38 and 35. The host was heavily contended in the other three runs: 36 and 49 MB/s with the limit, and 44 without.
 
+## Small commits: lock queues on a slow network
+
+On two-core machines with a round trip of 3 ms, the slowest small commit took up to 6.8 s, and in a reproduction 11.7 s.
+No node was short of CPU, and the median stayed below 35 ms. One entry of 512 KiB takes 15 to 35 ms to replicate there,
+one is always in flight, and payments follow it in the log. The busiest payee is read for update 59 times a second, so
+its queue grows without bound once a payment holds its lock for 17 ms.
+
+A lower fixed rate would slow down every large transaction, and still be wrong for another network. Smaller entries
+would shorten the wait, but not help against scan pages or promotions. Neither was built. The node instead watches the
+harm itself: a lock granted after 25 ms, with more waiters behind it. For the next 100 ms, spills, cleanup and large
+pages share 2 MiB/s. A wait alone is no signal, or writers that wait for the large transaction would slow it down.
+Snapshots of replicas and background copies are exempt, since redundancy and drains depend on them.
+
+`bench large-txn --size-mb 250`, alternating on each of two clusters of three machines:
+
+| Build | Slowest small commit, ms | p99 in `write`, ms | MB/s in `write` |
+|---|---|---|---|
+| Before | 162, 564, 227; 272, 100, 171 | 57, 99, 78; 63, 41, 62 | 24, 21, 21; 16, 21, 18 |
+| **Throttled** | 117, 84, 77; 97, 107, 105 | 34, 44, 33; 50, 30, 42 | 20, 12, 23; 9, 18, 13 |
+
+The throttle cannot rescue a machine that is too slow without any bulk work. The second cluster first had a machine
+whose host took 35 to 50% of its CPU time. Whenever that one led, the queue grew although the write had fallen to under
+2 MB/s, and the slowest commits were 17 s and 5.8 s. The 11.7 s before the change came from that cluster too, so the
+multi-second figures are mostly that machine's. It was replaced before the table's runs.
+
 ## Space
 
 Size of each node's engine directory in MiB, sampled every 10 s on an otherwise idle cluster:

@@ -32,6 +32,7 @@ const (
 	ResolvedCommits
 	ResolvedAborts
 	Spills
+	BulkThrottleMicroseconds
 	Promotions
 	OutcomePurges
 	UndoTrims
@@ -90,6 +91,7 @@ var eventNames = [eventCount]string{
 	ResolvedCommits:            "resolved_commits",
 	ResolvedAborts:             "resolved_aborts",
 	Spills:                     "spills",
+	BulkThrottleMicroseconds:   "bulk_throttle_microseconds",
 	Promotions:                 "promotions",
 	OutcomePurges:              "outcome_purges",
 	UndoTrims:                  "undo_trims",

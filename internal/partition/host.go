@@ -63,7 +63,7 @@ type host struct {
 
 func newHost(set *Set) *host {
 	h := &host{
-		Resources: txn.Resources{Settings: set.Settings.Settings, Loop: set.Runtime.NewLoop(), Runtime: set.Runtime, Metrics: set.Metrics},
+		Resources: txn.Resources{Settings: set.Settings.Settings, Loop: set.Runtime.NewLoop(), Runtime: set.Runtime, Metrics: set.Metrics, Throttle: &set.throttle},
 		set:       set, store: storage.NewStore(set.Engine, set.Settings.WriteBufferBytes),
 		replicasByID: make(map[uint64]*replica), senderIndex: make(map[env.Sender]struct{}),
 		lastCallID: set.Runtime.GetRandom() >> 1, relays: make(map[uint64]*call),

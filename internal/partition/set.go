@@ -23,6 +23,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/liveness"
 	"github.com/handoffdb/handoffdb/internal/metrics"
 	"github.com/handoffdb/handoffdb/internal/storage"
+	"github.com/handoffdb/handoffdb/internal/txn"
 )
 
 // Config describes the node around a Set.
@@ -51,6 +52,7 @@ type Set struct {
 	prefetchCount                atomic.Int32
 	// archiveBytes is the size of all replicas' log archives.
 	archiveBytes atomic.Int64
+	throttle     txn.BulkThrottle
 
 	mutex sync.Mutex
 	// claims holds the descriptor of each replica.

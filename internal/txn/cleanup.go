@@ -52,12 +52,12 @@ func (m *Manager) startCleanup() {
 
 func (m *Manager) proposeCleanup(byteCount int, command *api.Command) {
 	m.cleanup.isProposing = true
-	m.replica.ScheduleBulk(byteCount, m.skipIfFrozen(func() {
+	m.scheduleBulk(byteCount, func() {
 		m.propose(command, func(storage.Effects) {
 			m.cleanup.isProposing = false
 			m.startCleanup()
 		})
-	}))
+	})
 }
 
 // startPurge deletes a batch of expired outcomes, once every partition that

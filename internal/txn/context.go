@@ -201,7 +201,7 @@ func (m *Manager) runWoken() {
 		if owner == nil {
 			return
 		}
-		m.executeCall(owner.Value)
+		m.resumeWaiter(owner.Value)
 	}
 }
 

@@ -112,6 +112,7 @@ type Resources struct {
 	Loop     *eventloop.Loop
 	Runtime  env.Runtime
 	Metrics  *metrics.Counters
+	Throttle *BulkThrottle
 
 	// contextBytes is the estimated memory of all contexts.
 	contextBytes int
