@@ -113,10 +113,12 @@ Alternating on an idle 32-core machine, in runs of 10 s. Only the drain changed 
 | Its slowest commit, ms | 37, 27, 28 | 37, 50, 41 |
 | Idle with 1,000 replicas, % of a core | 2.1 to 2.5 | 2.2 to 2.5 |
 
-Three figures of `2526d38` are worse than earlier ones, and were not examined:
+Three figures of `2526d38` were worse than earlier ones:
 
 - The idle cost was once 1.3 to 1.4%. This measurement began 4 s after the start, and both builds show it.
+  After 40 s, 1,000 replicas still took 2.2 to 2.3%, and 150 took 1.6%. The size estimates of the replicas are the only
+  part of a profile that grows with their number.
 - With 6 million accounts and a 64 MiB cache, saturation was 10,591, 10,223 and 9,430 payments/s directly after loading,
-  against 24,800 to 30,100 in `engine.md`. Compactions left from the load may explain it.
-- `bench overload --duration 4s` gave ratios of 0.049, 1.06 and 0.54, and `00b4770` was not run beside it. The first
-  resembles the collapse in `overload.md`. Deferred retries are the first suspect, although they gave 0.98 to 1.35 on 8 cores.
+  against 24,800 to 30,100 in `engine.md`. The memtables had taken the whole cache; see there.
+- `bench overload --duration 4s` gave ratios of 0.049, 1.06 and 0.54, and `00b4770` was not run beside it. See
+  `overload.md`.

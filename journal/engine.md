@@ -112,6 +112,19 @@ machine, rows in the page cache then gave 27,100–33,600/s against 32,500–33,
 the noise there. Rows on disk gave 10,100–11,800/s against 6,700–7,200/s, and a successor p99 of 23–30 ms against
 96–1,110 ms.
 
+**The memtables took the whole cache.** After the memtable was doubled to 32 MiB, the same benchmark fell to 9,400–10,600
+payments/s. The first guess was compactions left from the load. But Pebble deducts two memtables from its cache, so
+64 MiB left nothing, and every read loaded its filter and index. A restart hid this, because memtables start small.
+Directly after the load, on 8 CPUs that the driver shared, in two runs each:
+
+| `--cache-size`, with the memtables | Left for blocks | Payments/s | Per core-second | `Get` in one profile | Compactions in it |
+|---|--:|---|---|--:|--:|
+| 64 MiB | 0 | 8,369, 5,484 | 1,658, 1,106 | 53% | None |
+| 96 MiB, the former default | 32 MiB | 9,897, 10,543 | 1,746, 1,775 | 17% | 27% |
+| 128 MiB | 64 MiB | 11,006, 8,348 | 1,990, 1,502 | 12% | 33% |
+
+So the compactions matter too. `--cache-size` now excludes the memtables, and its default of 64 MiB equals the last row.
+
 **What operators should set.** While the page cache holds the rows, a cache that holds them too is worth about a fifth
 of the saturated throughput and no latency. What must fit are the filters and indexes, or each read loads a filter of
 up to 150 KB. By calculation, not measurement, they take about 0.5 GB for 33 GB of small rows, so such a node should

@@ -49,7 +49,7 @@ func OpenPebble(directory string, options PebbleOptions) (*Pebble, error) {
 	if err := errors.Join(fileSystem.RemoveAll(stagingDirectory), fileSystem.MkdirAll(stagingDirectory, 0o755)); err != nil {
 		return nil, errors.Join(fmt.Errorf("reset %s: %w", stagingDirectory, err), database.Close())
 	}
-	values, err := newValueCache(int(options.CacheBytes / valueCacheDivisor))
+	values, err := newValueCache(int(float64(options.CacheBytes) * valueCacheFraction))
 	if err != nil {
 		return nil, errors.Join(err, database.Close())
 	}

@@ -17,14 +17,17 @@ import (
 const (
 	// DefaultCacheBytes is small because one large transaction fills the cache,
 	// and may add only 256 MB to a node's memory.
-	DefaultCacheBytes = 96 << 20
-	// valueCacheDivisor sizes the value cache relative to the block cache. By default
+	DefaultCacheBytes = 64 << 20
+	// valueCacheFraction sizes the value cache relative to the block cache. By default
 	// it then holds about 180,000 rows of 100 bytes.
-	valueCacheDivisor = 4
+	valueCacheFraction = 0.375
 	// memtableBytes is small so that the memtables queued during a bulk write
 	// fit in that write's memory budget of 256 MB. A smaller one costs more CPU in
 	// flushes and compactions; see journal/cpu.md.
 	memtableBytes = 32 << 20
+	// reservedCacheBytes is what Pebble deducts from its cache for the current memtable
+	// and the one that it keeps for reuse.
+	reservedCacheBytes = 2 * memtableBytes
 	// compactionSublevelCount is the depth at which level 0 is compacted. Writes are
 	// scattered, so each such compaction rewrites the whole next level, whereas a
 	// sublevel costs a read only a filter probe. See journal/cpu.md.
@@ -50,9 +53,8 @@ const (
 
 // PebbleOptions configures OpenPebble. The zero value is valid.
 type PebbleOptions struct {
-	// CacheBytes is the size of the block cache, from which the memtables are
-	// also reserved. The value cache adds up to a third to it. The default is
-	// DefaultCacheBytes.
+	// CacheBytes is the size of the block cache, without the memtables. The value
+	// cache adds up to half to it. The default is DefaultCacheBytes.
 	CacheBytes int64
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
@@ -91,7 +93,7 @@ func (o *PebbleOptions) buildDatabaseOptions() *pebble.Options {
 		FS:                          o.fileSystem,
 		Logger:                      pebbleLogger{o},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
-		CacheSize:                   o.CacheBytes,
+		CacheSize:                   o.CacheBytes + reservedCacheBytes,
 		MaxOpenFiles:                maxOpenFileCount,
 		DisableWAL:                  true, // the Raft log is the write-ahead log
 		MemTableSize:                memtableBytes,

@@ -247,3 +247,27 @@ func TestCloseFlushesToDiskAndSizeIsEstimated(t *testing.T) {
 		t.Errorf("EstimateSize of a span without keys = %d, expected 0", size)
 	}
 }
+
+func TestMemtablesDoNotDisplaceTheBlockCache(t *testing.T) {
+	engine, err := OpenPebble("engine", PebbleOptions{CacheBytes: 8 << 20, Logger: slog.New(slog.DiscardHandler), fileSystem: vfs.NewMem()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer closeTestPebble(t, engine)
+	commitRows(engine, makeRows(100, "v"))
+	// Memtables start small, and double until they have their full size.
+	filler := model{"filler": strings.Repeat("f", 64<<10)}
+	for range 4 * memtableBytes / len(filler["filler"]) {
+		commitRows(engine, filler)
+	}
+	if err := engine.database.Compact(t.Context(), nil, []byte("z"), false); err != nil {
+		t.Fatal(err)
+	}
+	engine.pebbleReader.Get([]byte("row007"))
+	hitCount := engine.database.Metrics().BlockCache.Hits
+	engine.pebbleReader.Get([]byte("row007"))
+	const expectedCount = 2 // The index and the row's block. The last level's filter is not read.
+	if actual := engine.database.Metrics().BlockCache.Hits - hitCount; actual < expectedCount {
+		t.Errorf("a repeated read had %d cache hits, expected at least %d", actual, expectedCount)
+	}
+}
