@@ -172,9 +172,13 @@ func TestMoveLargePartition(t *testing.T) {
 }
 
 func TestLargePartitionSplitsByItself(t *testing.T) {
-	c := startLoadedCluster(t, localcluster.Options{ServerArguments: []string{"--split-size=6MiB"}})
-	// Only flushed rows count, so these exceed a memtable.
-	c.putRandomRows("p1/large/", 48)
+	c := startLoadedCluster(t, localcluster.Options{ServerArguments: []string{"--split-size=2MiB"}})
+	c.putRandomRows("p1/large/", 6)
+	// Only flushed rows count. These 40 MB exceed a memtable, and compress to far less
+	// than the split size.
+	for index := range 400 {
+		c.requireSuccess(c.store.Put(c.ctx, fmt.Appendf(nil, "p0/zeros/%d", index), make([]byte, 100_000)))
+	}
 	c.waitUntil("the rows are in at least three partitions", func() bool {
 		return len(slices.DeleteFunc(c.listPartitions(), func(route *api.Route) bool {
 			return !strings.HasPrefix(string(route.Partition.Start), "p1/large/")
