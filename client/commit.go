@@ -214,37 +214,33 @@ func (t *Txn) finishCommitted() {
 func (t *Txn) abort(err error) error {
 	t.client.counters.countAbort(err)
 	if slices.ContainsFunc(t.participants, func(p *participant) bool { return p.mayHaveContext }) {
-		t.releaseContexts(t.participants, cmp.Or(t.reportedAbort, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_ROLLBACK)), err)
+		_, isShed := errors.AsType[*OverloadedError](err)
+		t.releaseContexts(t.participants, cmp.Or(t.reportedAbort, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_ROLLBACK)), isShed)
 	}
 	return t.end(err)
 }
 
-// releaseContexts tells participants that the transaction has aborted, for reason if
-// that is not nil. It reads only fields of t that no longer change.
-func (t *Txn) releaseContexts(participants []*participant, outcome *api.Outcome, reason error) {
+// releaseContexts tells participants that the transaction has aborted. isShed means that
+// one of them refused its first request. It reads only fields of t that no longer change.
+func (t *Txn) releaseContexts(participants []*participant, outcome *api.Outcome, isShed bool) {
 	c, finish := t.client, newFinishRequest(t.id, outcome)
-	_, isShed := errors.AsType[*OverloadedError](reason)
-	isTimeout := errors.Is(reason, ErrTimeout) || errors.Is(reason, context.DeadlineExceeded) || errors.Is(reason, context.Canceled)
 	for _, p := range participants {
 		if !p.mayHaveContext {
 			continue
 		}
+		// In an overload, a broadcast or a fence would cost more than the refused transaction
+		// did. finish then follows the only copy of the request on its connection.
+		isInDoubt := p.call.Request != nil && !p.isAnswered() && (!isShed || p.call.IsResent())
 		// A logged abort of the only request, such as a failed condition, leaves no context.
-		if !p.isFirstCall || t.isDetached() || !p.vote.IsFinal() {
-			// Without a timeout or a resend, finish directly follows the statement on its connection.
-			needsFence := p.needsFence || p.isOpeningContext() && !p.isAnswered() && (isTimeout || p.call.IsResent())
-			c.releaser.addRelease(p.span, t.newRelease(needsFence))
+		if !p.isFirstCall || !p.vote.IsFinal() {
+			c.releaser.addRelease(p.span, t.newRelease(p.needsFence || isInDoubt && p.isOpeningContext()))
 		}
 		c.router.SendOneWayToRange(p.span.Start, p.span.End, finish)
-		if p.call.Request == nil {
-			continue
-		}
 		// If the cached leader is dead, the context on its successor would keep its locks.
-		// In an overload, a broadcast would cost more than the refused transaction did.
-		if p.isAnswered() || isShed && !p.call.IsResent() {
-			c.router.SendOneWayAfter(&p.call, finish)
-		} else {
+		if isInDoubt {
 			c.router.BroadcastOneWay(p.span.Id, finish)
+		} else if p.call.Request != nil {
+			c.router.SendOneWayAfter(&p.call, finish)
 		}
 	}
 }
@@ -254,7 +250,7 @@ func (t *Txn) releaseContexts(participants []*participant, outcome *api.Outcome,
 func (t *Txn) settleAndRelease(ctx context.Context, participants []*participant, deadline time.Duration) (*api.Outcome, error) {
 	outcome, err := t.client.queryOutcome(ctx, t.id, true, deadline)
 	if outcome.GetState() == api.TransactionState_TRANSACTION_STATE_ABORTED {
-		t.releaseContexts(participants, outcome, nil)
+		t.releaseContexts(participants, outcome, false)
 	}
 	return outcome, err
 }

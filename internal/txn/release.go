@@ -61,7 +61,7 @@ func (m *Manager) handleRelease(call Call, release *api.Release) {
 // refuseLateStatements logs outcome for a transaction without a context or record.
 // Unlike Manager.ended, that lasts for the retention and reaches later leaders.
 func (m *Manager) refuseLateStatements(id api.TransactionID, outcome *api.Outcome) {
-	if m.contextsByID[id] != nil || m.replica.GetLoad() >= LoadHigh || m.Runtime.IsDiskFull() {
+	if m.contextsByID[id] != nil || m.replica.GetLoad() >= LoadHigh {
 		return
 	}
 	if id.StartTime() >= m.partition.State.Watermark && m.partition.GetOutcome(id) == nil && m.releasePacer.admit(m.Loop.Now()) {
