@@ -2,6 +2,8 @@ package sim
 
 import (
 	"io"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -33,13 +35,15 @@ func runRollbackSeed(seed uint64, trace io.Writer) result {
 		}
 		r.waitUntilHealthy()
 		r.sleepFor(maxRollbackDelay)
-		leaders, err := r.listHealthyLeaders()
-		r.requireSuccess("list the leaders", err)
-		for _, leader := range leaders {
-			// The workers do not use the metadata partition, but the operator does.
-			if leader.Route.Partition.Id != api.MetadataPartitionID {
-				r.requireSuccess("require that no transaction remains", r.checkNoTransactions(leader.Route))
-			}
+		// Packets that are still delayed can demote a voter, so only the leaders matter here.
+		statuses, err := r.getPartitionStatuses(r.listOtherNodes(0)...)
+		r.requireSuccess("list the replicas", err)
+		// The workers do not use the metadata partition, but the operator does.
+		delete(statuses, api.MetadataPartitionID)
+		for _, partitionID := range slices.Sorted(maps.Keys(statuses)) {
+			leader := statuses[partitionID].getLeader()
+			r.require(leader != nil, "partition %d has no leader:%s", partitionID, statuses[partitionID])
+			r.requireSuccess("require that no transaction remains", r.checkNoTransactions(leader.Route))
 		}
 	})
 }
