@@ -112,6 +112,17 @@ whose host took 35 to 50% of its CPU time. Whenever that one led, the queue grew
 2 MB/s, and the slowest commits were 17 s and 5.8 s. The 11.7 s before the change came from that cluster too, so the
 multi-second figures are mostly that machine's. It was replaced before the table's runs.
 
+It also does not help the loaded storm of `handoff.md`, although it delayed pages there for 9 to 243 s per node, summed
+over all scans. Those machines stayed as busy, at 2.5 to 2.7 ms of CPU per payment with either build. In four
+alternating pairs on 12 machines, all 60,000 transactions survived:
+
+| Build | Drain, s | Slowest commit of the storm's driver, ms | Slowest payment of the other driver, ms |
+|---|---|---|---|
+| Before | 1.9, 1.3, 0.7, 0.9 | 635, 439, 199, 220 | 1,634, 542, 1,480, 1,550 |
+| Throttled | 0.9, 0.7, 0.6, 1.9 | 282, 396, 236, 778 | 1,401, 919, 1,476, 853 |
+
+In each row, one of the payments above a second came while the storm opened its transactions, long before the drain.
+
 ## Space
 
 Size of each node's engine directory in MiB, sampled every 10 s on an otherwise idle cluster:
