@@ -1,7 +1,6 @@
 package router
 
 import (
-	"container/list"
 	"context"
 	"errors"
 	"fmt"
@@ -83,7 +82,7 @@ type callState struct {
 	// hasProbeRoute is set if a probe has named a leader since the last resend.
 	hasProbeRoute bool
 	// watcher is set once the call has had to wait.
-	watcher *list.Element
+	watcher *watcher
 }
 
 // IsResent reports whether more than one copy of the request was sent.

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"container/list"
 	"sync"
 
 	"github.com/handoffdb/handoffdb/internal/platform"
@@ -11,26 +10,50 @@ import (
 // own mutex, because under overload nearly every call joins one, and each write
 // lock of the cache blocks all lookups. See journal/overload.md.
 type watcherList struct {
-	mutex     sync.Mutex
-	mailboxes list.List
+	mutex       sync.Mutex
+	first, last *watcher
 }
 
-func (w *watcherList) add(mailbox platform.Mailbox) *list.Element {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.mailboxes.PushBack(mailbox)
+type watcher struct {
+	mailbox        platform.Mailbox
+	previous, next *watcher
 }
 
-func (w *watcherList) remove(element *list.Element) {
+// add allocates before it locks, since an allocation may wait for the garbage collector.
+func (w *watcherList) add(mailbox platform.Mailbox) *watcher {
+	added := &watcher{mailbox: mailbox}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.mailboxes.Remove(element)
+	if added.previous = w.last; w.last == nil {
+		w.first = added
+	} else {
+		w.last.next = added
+	}
+	w.last = added
+	return added
+}
+
+// remove must be called once for each result of add.
+func (w *watcherList) remove(removed *watcher) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if removed.previous == nil {
+		w.first = removed.next
+	} else {
+		removed.previous.next = removed.next
+	}
+	if removed.next == nil {
+		w.last = removed.previous
+	} else {
+		removed.next.previous = removed.previous
+	}
+	removed.previous, removed.next = nil, nil
 }
 
 func (w *watcherList) wakeAll() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for element := w.mailboxes.Front(); element != nil; element = element.Next() {
-		element.Value.(platform.Mailbox).Wake()
+	for current := w.first; current != nil; current = current.next {
+		current.mailbox.Wake()
 	}
 }
