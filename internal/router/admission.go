@@ -17,6 +17,9 @@ const (
 	maxBacklogCalls = 4096
 	// overloadDuration is how long a partition counts as overloaded after the last sign.
 	overloadDuration = time.Second
+	// backlogLimitDuration is how long after that maxBacklogCalls applies even without an
+	// answer. An overloaded client may process none for longer than overloadDuration.
+	backlogLimitDuration = 10 * time.Second
 )
 
 var errTooManyCalls = &ResponseError{
@@ -32,19 +35,21 @@ type admission struct {
 	overloadEndTime atomic.Int64
 }
 
-func (a *admission) isOverloaded(now time.Duration) bool {
-	return int64(now) < a.overloadEndTime.Load()
-}
-
 func (a *admission) recordOverload(now time.Duration) {
 	a.overloadEndTime.Store(int64(now + overloadDuration))
+}
+
+// isLimited reports whether maxOverloadedCalls applies to p.
+func (r *Router) isLimited(p *partition, now time.Duration) bool {
+	endTime := time.Duration(p.admission.overloadEndTime.Load())
+	return now < endTime || endTime != 0 && now < endTime+backlogLimitDuration && r.backlogCount.Load() > maxBacklogCalls
 }
 
 // acquireAdmission counts a call to p, and reports whether it may be sent. Either way
 // the caller must release it.
 func (r *Router) acquireAdmission(p *partition, now time.Duration) bool {
 	r.backlogCount.Add(1)
-	return p.admission.callCount.Add(1) <= maxOverloadedCalls || !p.admission.isOverloaded(now)
+	return p.admission.callCount.Add(1) <= maxOverloadedCalls || !r.isLimited(p, now)
 }
 
 func (r *Router) releaseAdmission(p *partition) {
@@ -63,7 +68,7 @@ func (r *Router) checkBacklog(p *partition) {
 // a partition, or nil. It neither allocates nor waits for other calls.
 func (r *Router) CheckAdmission(partitionID uint64) error {
 	p := r.cache.findPartition(partitionID)
-	if p == nil || p.admission.callCount.Load() < maxOverloadedCalls || !p.admission.isOverloaded(r.platform.GetMonotonicTime()) {
+	if p == nil || p.admission.callCount.Load() < maxOverloadedCalls || !r.isLimited(p, r.platform.GetMonotonicTime()) {
 		return nil
 	}
 	r.overloadCount.Add(1)

@@ -41,6 +41,11 @@ func TestClientLimitsCallsOnlyToOverloadedPartition(t *testing.T) {
 		checkSentCount(ShedNever, 2*maxOverloadedCalls)
 		time.Sleep(overloadDuration)
 		checkSentCount(ShedAlways, 2*maxOverloadedCalls)
+
+		r.backlogCount.Add(maxBacklogCalls)
+		checkSentCount(ShedAlways, maxOverloadedCalls)
+		time.Sleep(backlogLimitDuration)
+		checkSentCount(ShedAlways, 2*maxOverloadedCalls)
 	})
 }
 
