@@ -9,8 +9,8 @@ import (
 
 const (
 	// maxOverloadedCalls bounds a client's unanswered first requests to an overloaded
-	// partition. At a round trip of 10 ms it permits 12,800 transactions per second.
-	maxOverloadedCalls = 128
+	// partition. At a round trip of 10 ms it permits 6,400 transactions per second.
+	maxOverloadedCalls = 64
 	// maxBacklogCalls is the number of a client's unanswered first requests above which
 	// an answer counts as a sign of overload. The queue may be inside the client, where no
 	// node sees it. A silent partition is exempt, so that its calls outlast a failover.
