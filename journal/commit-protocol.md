@@ -103,7 +103,8 @@ lock for 13.4 s on a partition with 1.6 MB of open writes, 0.4 s between switche
   live transactions that now survive it.
 - A prepared transaction must keep its locks, since the silent participant may have prepared too.
 
-`docs/guarantees.md` now states the last three limits.
+`docs/guarantees.md` now states the last three limits. An acknowledged release later replaced the first two
+items; see [client.md](client.md#an-acknowledged-release).
 
 ## Rollbacks and abort causes that were lost
 
