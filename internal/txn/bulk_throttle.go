@@ -22,6 +22,10 @@ const (
 	// maxThrottleDelay bounds the delay of one page or batch, so that every stream
 	// progresses and no client resends its request.
 	maxThrottleDelay = 250 * time.Millisecond
+	// maxThrottledOwnerCount is the number of a partition's provisional owners above which
+	// its cleanup is urgent. Several streams of spills outrun one throttled stream of
+	// promotions, and every read visits every owner.
+	maxThrottledOwnerCount = 16
 )
 
 // BulkThrottle slows down spills, cleanup and large scan pages while a node's lock
@@ -64,10 +68,16 @@ func (m *Manager) resumeWaiter(c *context) {
 	}
 }
 
-// throttleBulk calls run at once, unless the node is congested. A freeze cancels a
+// throttleBulk delays run if the node is congested, unless isUrgent. A freeze cancels a
 // delayed call.
-func (m *Manager) throttleBulk(byteCount int, run func()) {
-	delay := m.Throttle.reserveBytes(byteCount, m.Loop.Now())
+//
+// The work of a transaction with waiters must be urgent. Its delay would be a long lock
+// wait, which renews the congestion, so a queue of such transactions would stay throttled.
+func (m *Manager) throttleBulk(byteCount int, isUrgent bool, run func()) {
+	var delay time.Duration
+	if !isUrgent {
+		delay = m.Throttle.reserveBytes(byteCount, m.Loop.Now())
+	}
 	if delay == 0 {
 		run()
 		return
@@ -77,13 +87,13 @@ func (m *Manager) throttleBulk(byteCount int, run func()) {
 }
 
 // scheduleBulk calls propose when an entry of byteCount bytes may be proposed.
-func (m *Manager) scheduleBulk(byteCount int, propose func()) {
-	m.throttleBulk(byteCount, func() { m.replica.ScheduleBulk(byteCount, m.skipIfFrozen(propose)) })
+func (m *Manager) scheduleBulk(byteCount int, isUrgent bool, propose func()) {
+	m.throttleBulk(byteCount, isUrgent, func() { m.replica.ScheduleBulk(byteCount, m.skipIfFrozen(propose)) })
 }
 
 // respondWithResult paces a scan by delaying its pages, since a client requests the
 // next one only after it has the last.
-func (m *Manager) respondWithResult(call Call, response *api.Response) {
+func (m *Manager) respondWithResult(call Call, response *api.Response, isUrgent bool) {
 	byteCount := 0
 	for _, row := range response.Result.Rows {
 		byteCount += len(row.Key) + len(row.Value)
@@ -92,5 +102,5 @@ func (m *Manager) respondWithResult(call Call, response *api.Response) {
 		call.Respond(response)
 		return
 	}
-	m.throttleBulk(byteCount, func() { call.Respond(response) })
+	m.throttleBulk(byteCount, isUrgent, func() { call.Respond(response) })
 }

@@ -90,3 +90,26 @@ func TestThrottleSharesItsRateAndBoundsTheDelay(t *testing.T) {
 		t.Errorf("the delay of a small batch is %v, expected 0", actual)
 	}
 }
+
+// Every read visits every owner, and a partition with owners cannot split.
+func TestPromotionKeepsUpWithThrottledSpills(t *testing.T) {
+	const streamCount, roundCount = 4, 20
+	f := newFixture(t)
+	f.resources.Settings.BulkBytes = 2 * len(bulkValue)
+	f.resources.Throttle.congestionEndTime = time.Hour
+	for range roundCount {
+		var transactions []*transaction
+		for range streamCount {
+			txn := f.begin()
+			f.requireWaiting(txn.putRow(fmt.Sprint(f.GetRandom()), bulkValue))
+			transactions = append(transactions, txn)
+		}
+		f.advanceTime(maxThrottleDelay)
+		for _, txn := range transactions {
+			f.requireState(txn.commit(), committed)
+		}
+		if actual, limit := len(f.partition.State.Owners), maxThrottledOwnerCount+streamCount; actual > limit {
+			t.Fatalf("the partition has %d provisional owners at %v, expected at most %d", actual, f.now, limit)
+		}
+	}
+}

@@ -52,7 +52,7 @@ func (m *Manager) startCleanup() {
 
 func (m *Manager) proposeCleanup(byteCount int, command *api.Command) {
 	m.cleanup.isProposing = true
-	m.scheduleBulk(byteCount, func() {
+	m.scheduleBulk(byteCount, len(m.partition.State.Owners) > maxThrottledOwnerCount, func() {
 		m.propose(command, func(storage.Effects) {
 			m.cleanup.isProposing = false
 			m.startCleanup()

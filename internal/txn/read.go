@@ -55,7 +55,7 @@ func (m *Manager) executeRead(c *context, read *api.Read) {
 	m.Metrics.Increment(metrics.Reads)
 	m.waitingReadCount--
 	call := m.takeCall(c)
-	m.replica.ConfirmLeadership(func() { m.respondWithResult(call, &api.Response{Result: result}) })
+	m.replica.ConfirmLeadership(func() { m.respondWithResult(call, &api.Response{Result: result}, false) })
 }
 
 func (m *Manager) readView(view storage.View, read *api.Read) *api.ReadResult {
@@ -87,7 +87,7 @@ func (m *Manager) readSnapshot(call Call, read *api.Read) {
 		call.Respond(&api.Response{Result: &api.ReadResult{}})
 	case !m.waitUntilClosed(call, timestamp, retry):
 		m.Metrics.Increment(metrics.SnapshotReads)
-		m.respondWithResult(call, &api.Response{Result: m.readView(storage.View{Timestamp: timestamp}, read)})
+		m.respondWithResult(call, &api.Response{Result: m.readView(storage.View{Timestamp: timestamp}, read)}, false)
 	}
 }
 

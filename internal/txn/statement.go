@@ -148,7 +148,7 @@ func (m *Manager) executeStatement(c *context, statement *api.Statement) {
 		}
 	}
 	result.Values = readValues(statement.Keys, func(read *api.KeyRead) *api.Value { return m.readKey(c, read.Key) })
-	m.respondWithResult(m.takeCall(c), &api.Response{Result: result, Epoch: c.epoch})
+	m.respondWithResult(m.takeCall(c), &api.Response{Result: result, Epoch: c.epoch}, c.HasDependents())
 }
 
 // getPageLock returns the lock on the keys that a page covers, or false if it
@@ -229,7 +229,7 @@ func (m *Manager) spillWrites(c *context) {
 	}
 	c.isSpilling = true
 	m.locks.CancelWait(&c.Owner)
-	m.scheduleBulk(c.writes.byteCount, func() {
+	m.scheduleBulk(c.writes.byteCount, c.HasDependents(), func() {
 		if c.state != stateOpen {
 			return
 		}
