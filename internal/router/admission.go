@@ -11,7 +11,7 @@ const (
 	// maxOverloadedCalls bounds a client's unanswered first requests to an overloaded
 	// partition. At a round trip of 10 ms it permits 6,400 transactions per second.
 	maxOverloadedCalls = 64
-	// maxBacklogCalls is the number of a client's unanswered first requests above which
+	// maxBacklogCalls is the number of a client's calls in progress, commits included, above which
 	// an answer counts as a sign of overload. The queue may be inside the client, where no
 	// node sees it. A silent partition is exempt, so that its calls outlast a failover.
 	maxBacklogCalls = 4096
@@ -35,6 +35,8 @@ type admission struct {
 	overloadEndTime atomic.Int64
 }
 
+func (a *admission) release() { a.callCount.Add(-1) }
+
 func (a *admission) recordOverload(now time.Duration) {
 	a.overloadEndTime.Store(int64(now + overloadDuration))
 }
@@ -48,13 +50,7 @@ func (r *Router) isLimited(p *partition, now time.Duration) bool {
 // acquireAdmission counts a call to p, and reports whether it may be sent. Either way
 // the caller must release it.
 func (r *Router) acquireAdmission(p *partition, now time.Duration) bool {
-	r.backlogCount.Add(1)
 	return p.admission.callCount.Add(1) <= maxOverloadedCalls || !r.isLimited(p, now)
-}
-
-func (r *Router) releaseAdmission(p *partition) {
-	r.backlogCount.Add(-1)
-	p.admission.callCount.Add(-1)
 }
 
 // checkBacklog applies maxBacklogCalls to p, which has just answered.

@@ -56,9 +56,9 @@ func TestClientLimitsBacklogThatNoNodeRefuses(t *testing.T) {
 		isAnswered        bool
 		expectedAdmission bool
 	}{
-		{"burst", maxBacklogCalls, true, true},
+		{"burst", maxBacklogCalls - 1, true, true},
 		{"silent partition", 2 * maxBacklogCalls, false, true},
-		{"answering partition", maxBacklogCalls + 1, true, false},
+		{"answering partition", maxBacklogCalls, true, false},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -66,8 +66,11 @@ func TestClientLimitsBacklogThatNoNodeRefuses(t *testing.T) {
 				r, script := connectScript(t, newWholeRoute())
 				script.SetFallback(func(string, *api.Request) *api.Response { return nil })
 				batch := r.NewBatch()
-				for range testCase.backlogCount {
+				for range maxOverloadedCalls {
 					batch.Start(&Call{Request: newReadRequest(), Shedding: ShedAlways})
+				}
+				for range testCase.backlogCount - maxOverloadedCalls {
+					batch.Start(&Call{Request: newReadRequest(), Shedding: ShedNever})
 				}
 				if testCase.isAnswered {
 					script.Expect(step{Request: "n1 p1 read", Response: &api.Response{}})

@@ -154,6 +154,7 @@ func (b *Batch) Start(call *Call) {
 		resendInterval: minResendInterval,
 	}
 	b.calls = append(b.calls, call)
+	b.router.backlogCount.Add(1)
 	now := b.router.platform.GetMonotonicTime()
 	if call.Shedding != ShedNever && !b.router.acquireAdmission(call.partition, now) {
 		b.router.overloadCount.Add(1)
@@ -199,8 +200,9 @@ func (b *Batch) remove(call *Call) {
 		call.partition.watchers.remove(call.watcher)
 	}
 	if call.Shedding != ShedNever {
-		b.router.releaseAdmission(call.partition)
+		call.partition.admission.release()
 	}
+	b.router.backlogCount.Add(-1)
 	b.router.cache.releasePartition(call.Request.PartitionId, call.partition)
 	last := b.calls[len(b.calls)-1]
 	b.calls[call.index], last.index = last, call.index

@@ -79,7 +79,7 @@ type Router struct {
 	cache     *cache
 	redirects redirectHistory
 	isClosed  atomic.Bool
-	// backlogCount is the sum of all partitions' admission.callCount.
+	// backlogCount is the number of calls in progress.
 	backlogCount atomic.Int32
 
 	redirectCount, overloadCount atomic.Uint64
