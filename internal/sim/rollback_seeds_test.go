@@ -35,16 +35,17 @@ func runRollbackSeed(seed uint64, trace io.Writer) result {
 		}
 		r.waitUntilHealthy()
 		r.sleepFor(maxRollbackDelay)
-		// Packets that are still delayed can demote a voter, so only the leaders matter here.
+		// Pings that are still delayed can demote a voter, so only the leaders matter yet.
 		statuses, err := r.getPartitionStatuses(r.listOtherNodes(0)...)
 		r.requireSuccess("list the replicas", err)
-		// The workers do not use the metadata partition, but the operator does.
+		// A commit that the operator has abandoned there is not released, and expires later.
 		delete(statuses, api.MetadataPartitionID)
 		for _, partitionID := range slices.Sorted(maps.Keys(statuses)) {
 			leader := statuses[partitionID].getLeader()
 			r.require(leader != nil, "partition %d has no leader:%s", partitionID, statuses[partitionID])
 			r.requireSuccess("require that no transaction remains", r.checkNoTransactions(leader.Route))
 		}
+		r.waitUntilConverged()
 	})
 }
 
