@@ -90,6 +90,31 @@ Three checks of the tests:
 
 The overload benchmark was rerun; see [overload.md](overload.md#after-the-larger-burst).
 
+## Fourth review
+
+The fourth review read the acknowledged release, the bulk throttle, the cache size and the client's
+admission. It found no way in which they abort a live, prepared or committed transaction, or return
+a wrong result. A node of `4225807` answers `Release` with an error, which the client does not repeat.
+
+| Finding | Change |
+|---|---|
+| The throttle delayed a lock holder, which was a long lock wait and renewed the congestion. In the simulator, 40 transactions that lock one key and then read or write 300 KiB took 6.8 s, against 0.3 and 0.5 s without the throttle | A transaction with waiters is exempt: 0.3 and 0.7 s |
+| Throttled promotions finish four transactions per second and partition, but so does each stream of spills. Four streams left 61 provisional owners after 5 s, and every read visits them all | Cleanup is exempt above 16 owners |
+| The client's backlog limit refuses a finite burst. Of 60,000 concurrent `Run` calls on distinct keys, 39,888, 43,780 and 44,669 failed as overloaded at `8db25e9`, and of 20,000 about 12,000. The client of `4225807` committed all 60,000 on the same three nodes in 1.0 to 1.7 s | Open |
+| Calls to a silent partition count toward that limit on all others. With 4,200 of them, a healthy partition refused 136 of 200 concurrent transactions in the simulator, and at `4225807` none | Open |
+
+One run of `bench large-txn` with the larger cache added 173 MB to a node's memory, within the limit of 256 MB.
+
+Checks of the tests that were changed:
+
+| Change | Verdict |
+|---|---|
+| `TestLargePartitionSplitsByItself` flushes by compressible rows | As strict as its first version: it has the same sizes, and fails if the threshold is tripled |
+| `TestLocksOfLostRollbackExpireAfterOutage` drops `Release` | Needed. It also passes without that, but then a release may end the locks instead of expiry |
+| `TestRollbackSeeds` duplicates no packets | Sound. The guarantees require a connection that does not, resends still occur, and `TestSeeds` keeps duplicates |
+| It skips the metadata partition | Sound. With it, 3 of 10,000 seeds failed. The two that were traced held an administrator's abandoned commit, which has no release and expires after 10 s |
+| It requires only leaders | The former check was wrong, and failed 2 of 40,000 seeds at `c534a94`. In seeds 29664 and 33221 a link of pings stayed blocked for 2.3 s after the faults had ended, longer than the dead timeout of 1 s. The demotion was correct, and health returned 0.2 and 0.3 s after the link did. But the replacement never required that, so the test now ends by waiting for convergence, of the metadata partition too |
+
 ## Left as it is
 
 - The controller's restart could be avoided by a TLS configuration that follows reloads. Go
