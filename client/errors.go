@@ -69,8 +69,8 @@ func (e *OutcomeUnknownError) Error() string {
 
 func (e *OutcomeUnknownError) Unwrap() error { return e.Cause }
 
-// OverloadedError reports that a node refused to start a transaction. The caller
-// may rerun it after RetryAfter.
+// OverloadedError reports that a node or the client refused to start a transaction.
+// The caller may rerun it after RetryAfter.
 type OverloadedError struct {
 	RetryAfter time.Duration
 }

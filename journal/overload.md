@@ -176,8 +176,91 @@ Plain `double-switch` has not regressed either. On 8 cores its slowest commit wa
 was the slowest in all nine runs, and no other round exceeded 54 ms. The likely cause is that they dial the third node
 in that round.
 
+## A second collapse, at 80,000 arrivals per second
+
+On an idle 32-core machine, `bench overload --duration 4s` gave ratios of 0.049, 1.06 and 0.54. A faster machine has a
+capacity of 20,000/s, so its driver offers 80,000/s. On 16 cores of a shared one, nine runs at 39,000–53,000/s gave
+1.17–1.54. `--factor 8` reproduced the collapse there: 0.25 and 0.09.
+
+The wrong guesses were the recent changes: deferred retries, paced probes and background copies. Commit 00b4770
+predates them, and gave 0.024, 1.03, 0.73 and 0.80, against 0.81, 0.91, 0.52 and 1.02 alternately. The bad runs had in
+common a driver with 700–1,400 MB, while the nodes' memory stayed the same.
+
+### Cause
+
+Goroutine dumps of the driver showed queues inside the client, in front of the limit of step 3 or beside it.
+
+| Waiting for | Goroutines, at most | Why |
+|---|--:|---|
+| The renewer's mutex | 25,000 | A transaction registered before the router could shed it, and then unregistered. A commit takes the same mutex twice |
+| The route cache's read lock | 12,000 | Each answered probe or route query took the write lock, even if it changed nothing |
+| A connection's send mutex | 15,700 | The limit applied only for 1 s after a refusal, and a node cannot see this queue |
+| A partition's watcher list | 4,600 | It allocated under its mutex |
+
+Each waiting call is a goroutine, whose stack the garbage collector scans. With 54,000 of them that was 29% of the driver's
+CPU. A mark phase took 30–100 ms normally and up to 500 ms in a collapse, and every allocating goroutine has to assist
+it, including one that holds a mutex. The arrivals of that time become more goroutines. This feedback makes the result bistable.
+
+### Changes
+
+1. A transaction is refused before its first request if any of its partitions is full. It takes no mutex and sends
+   nothing, whereas one on two partitions used to send a statement and a rollback. Only admitted calls register for renewal.
+2. The retry budget uses atomics. A probe's known route takes no write lock.
+3. Nor do known descriptors and nodes. With over 4,096 first requests unanswered, an answer counts as a refusal does. A
+   silent partition is exempt, so that a failover fails no more payments than before. A refused read allocates less.
+4. The backlog limit holds for 10 s after an overload without an answer: in one dump it had lapsed, with 27,000 calls in
+   progress. A watcher is allocated outside the mutex. The limit per partition is 64 instead of 128.
+5. The backlog includes commits. One dump had 15,000 calls in progress despite step 4. That they were mostly commits is
+   an inference: earlier dumps had 4,000–5,000 commits after 500 ms.
+
+The parts of one step were not measured separately, except the limit per partition. Rows in one group alternated.
+
+| Conditions | Build | Ratios |
+|---|---|---|
+| 16 shared cores, factor 8 | Before | 0.25, 0.09 |
+| The same, later | Step 1 | 1.09, 0.63, 1.04 |
+| 32 cores, host contended | Before | 0.02, 0.53, 0.10, 1.01, 0.50, 0.66 |
+| | Steps 1–2 | 0.10, 0.93, 0.82, 0.18, 1.11, 0.50 |
+| 16 cores with 8 busy loops, factor 6 | Steps 1–2 | 0.45, 0.80, 0.69 |
+| | Steps 1–3, before the smaller allocations | 0.80, 0.94, 0.82 |
+| 32 idle cores | Steps 1–2 | 0.56, 0.99, 0.86, 0.24 |
+| | Steps 1–3, limit 128 | 0.96, 0.99, 0.95, 0.38 |
+| | Limit 64 | 1.06, 0.93, 1.00, 1.34 |
+| | Limit 32 | 0.92, 0.95, 0.73, 0.76 |
+| 32 idle cores | Before | 0.03, 0.47, 0.27, 0.93, 0.52, 0.95, 0.92, 0.91, 0.98, 0.43 |
+| | Steps 1–4 | 1.14, 1.02, 0.77, 1.12, 0.92, 0.39, 1.32, 1.20, 1.19, 1.19 |
+
+The median latency under overload was 153–332 ms with a limit of 128, 83–127 ms with 64, and 86–176 ms with 32. On 16
+shared cores at factor 6, recovery took under 4 s in none of five runs with 128, three with 64, and all with 32. The limit
+of 32 missed the ratio twice, and permits only 3,200 transactions/s per partition at a round trip of 10 ms, so 64 was kept.
+
+### Result
+
+Ten alternating pairs on 32 idle cores, of 6ccc40b and 8db25e9. The host was contended in the last pair. The later commit
+also has other changes, to the bulk throttle, the cache size and the release of locks.
+
+| | Before | Steps 1–5 |
+|---|---|---|
+| Ratio | 0.06, 0.89, 0.45, 0.91, 0.57, 0.63, 0.65, 0.79, 0.82, 0.64 | 0.99, 0.88, 0.88, 0.85, 1.01, 1.27, 1.05, 1.10, 1.10, 1.34 |
+| Recovery, s | 1.3, 3.0, 1.8, and over 4 in seven runs | 0.25–1.5, and over 4 in one run |
+| Median latency under overload, ms | 170–2,258 | 60–120 |
+| Driver memory, MB | 452–1,039 | 173–521 |
+
+The same builds alternated on shared cores.
+
+| | Before | Steps 1–5 |
+|---|---|---|
+| `bench payments --duration 10s` on 16 cores, per s | 37,400, 32,500, 30,100, 28,900, 33,100 | 35,700, 29,300, 35,500, 31,700, 35,400 |
+| `bench double-switch --kill`, failed payments | 0 in six runs | 0 in six runs |
+| Its slowest commit on 2; 4; 16 cores, s | 7.7, 12.4; 3.1, 3.6; 2.3, 1.2 | 6.6, 8.9; 2.2, 2.5; 3.1, 2.3 |
+
 ## Remaining
 
+- The driver still spends a third of the overload in mark phases. At factor 5.5, or 85,000–120,000 arrivals/s, two of ten
+  runs of 2 s with steps 1–4 gave 0.27 and 0.68, with dumps being taken. In the first the generator fell behind its
+  schedule, and 8,000 goroutines waited for the mutexes of the benchmark's own statistics. Neither those nor `GOGC` were changed.
+- A slow recovery is probably the lock queue of a payee just below 100 payments/s: the median latency is back to 20–40 ms
+  within a second, while the 99th percentile grows to 2 s and then falls slowly. The keys were not traced.
 - On 2 cores a kill under 3,000 clients still takes 4–5 s, with both cores busy. A probe that the follower holds until
   the leader changes would remove the rest of the polling.
 - Recovery from a lasting overload takes about a second longer with deferred retries, and sometimes over 4 s.
