@@ -12,13 +12,13 @@ const (
 	// partition. At a round trip of 10 ms it permits 6,400 transactions per second.
 	maxOverloadedCalls = 64
 	// maxBacklogCalls is the number of a client's calls in progress, commits included, above which
-	// an answer counts as a sign of overload. The queue may be inside the client, where no
-	// node sees it. A silent partition is exempt, so that its calls outlast a failover.
+	// an answer prolongs an overload, and extends it to the answering partition. The
+	// queue may be inside the client, where no node sees it.
 	maxBacklogCalls = 4096
 	// overloadDuration is how long a partition counts as overloaded after the last sign.
 	overloadDuration = time.Second
-	// backlogLimitDuration is how long after that maxBacklogCalls applies even without an
-	// answer. An overloaded client may process none for longer than overloadDuration.
+	// backlogLimitDuration is how long maxBacklogCalls applies after an overload. The
+	// client may process no answer for longer than overloadDuration.
 	backlogLimitDuration = 10 * time.Second
 )
 
@@ -37,8 +37,9 @@ type admission struct {
 
 func (a *admission) release() { a.callCount.Add(-1) }
 
-func (a *admission) recordOverload(now time.Duration) {
-	a.overloadEndTime.Store(int64(now + overloadDuration))
+func (r *Router) recordOverload(p *partition, now time.Duration) {
+	p.admission.overloadEndTime.Store(int64(now + overloadDuration))
+	r.backlogLimitEndTime.Store(int64(now + backlogLimitDuration))
 }
 
 // isLimited reports whether maxOverloadedCalls applies to p.
@@ -53,10 +54,14 @@ func (r *Router) acquireAdmission(p *partition, now time.Duration) bool {
 	return p.admission.callCount.Add(1) <= maxOverloadedCalls || !r.isLimited(p, now)
 }
 
-// checkBacklog applies maxBacklogCalls to p, which has just answered.
+// checkBacklog applies maxBacklogCalls to p, which has just answered. Only a node's refusal
+// starts an overload. A backlog alone may be a finite burst, or wait for a failover.
 func (r *Router) checkBacklog(p *partition) {
-	if r.backlogCount.Load() > maxBacklogCalls {
-		p.admission.recordOverload(r.platform.GetMonotonicTime())
+	if r.backlogCount.Load() <= maxBacklogCalls {
+		return
+	}
+	if now := r.platform.GetMonotonicTime(); int64(now) < r.backlogLimitEndTime.Load() {
+		r.recordOverload(p, now)
 	}
 }
 

@@ -49,16 +49,17 @@ func TestClientLimitsCallsOnlyToOverloadedPartition(t *testing.T) {
 	})
 }
 
-func TestClientLimitsBacklogThatNoNodeRefuses(t *testing.T) {
+func TestClientLimitsBacklogOnlyAfterRefusal(t *testing.T) {
 	testCases := []struct {
-		name              string
-		backlogCount      int
-		isAnswered        bool
-		expectedAdmission bool
+		name                  string
+		backlogCount          int
+		isAnswered, isRefused bool
+		expectedAdmission     bool
 	}{
-		{"burst", maxBacklogCalls - 1, true, true},
-		{"silent partition", 2 * maxBacklogCalls, false, true},
-		{"answering partition", maxBacklogCalls, true, false},
+		{"burst", 2 * maxBacklogCalls, true, false, true},
+		{"short backlog", maxBacklogCalls - 1, true, true, true},
+		{"silent partition", 2 * maxBacklogCalls, false, true, true},
+		{"answering partition", maxBacklogCalls, true, true, false},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -71,6 +72,9 @@ func TestClientLimitsBacklogThatNoNodeRefuses(t *testing.T) {
 				}
 				for range testCase.backlogCount - maxOverloadedCalls {
 					batch.Start(&Call{Request: newReadRequest(), Shedding: ShedNever})
+				}
+				if testCase.isRefused {
+					r.recordOverload(&partition{}, r.platform.GetMonotonicTime())
 				}
 				if testCase.isAnswered {
 					script.Expect(step{Request: "n1 p1 read", Response: &api.Response{}})

@@ -425,7 +425,7 @@ func (b *Batch) handleFailure(call *Call, err error) {
 func (b *Batch) handleOverload(call *Call, err *ResponseError, now time.Duration) {
 	b.router.overloadCount.Add(1)
 	if call.Shedding == ShedAlways || call.Shedding == ShedUnexecuted && !call.IsResent() {
-		call.partition.admission.recordOverload(now)
+		b.router.recordOverload(call.partition, now)
 		b.completeCall(call, nil, err)
 		return
 	}

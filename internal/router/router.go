@@ -81,6 +81,8 @@ type Router struct {
 	isClosed  atomic.Bool
 	// backlogCount is the number of calls in progress.
 	backlogCount atomic.Int32
+	// backlogLimitEndTime is the monotonic time until which maxBacklogCalls applies.
+	backlogLimitEndTime atomic.Int64
 
 	redirectCount, overloadCount atomic.Uint64
 }
