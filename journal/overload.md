@@ -213,7 +213,8 @@ it, including one that holds a mutex. The arrivals of that time become more goro
 5. The backlog includes commits. One dump had 15,000 calls in progress despite step 4. That they were mostly commits is
    an inference: earlier dumps had 4,000–5,000 commits after 500 ms.
 
-The parts of one step were not measured separately, except the limit per partition. Rows in one group alternated.
+The parts of one step were not measured separately, except the limit per partition. Rows in one group alternated, and the
+first two rows ran at different times.
 
 | Conditions | Build | Ratios |
 |---|---|---|
@@ -246,7 +247,11 @@ also has other changes, to the bulk throttle, the cache size and the release of 
 | Median latency under overload, ms | 170–2,258 | 60–120 |
 | Driver memory, MB | 452–1,039 | 173–521 |
 
-The same builds alternated on shared cores.
+Fourteen further runs of 8db25e9 gave 0.56, 1.51, 1.15, 0.97, 1.17, 1.06, 0.89, 1.06, 0.99, 1.07, 0.89, 1.32, 0.86 and 1.23,
+and recovered in 0.25–3.3 s. So one run in 24 missed the target. Its driver had only 302 MB and a median latency of 153 ms,
+unlike a collapse, and its CPUs waited 1.3 s for the host, against at most 0.23 s in the other thirteen. The cause was not found.
+
+The two builds also alternated on shared cores.
 
 | | Before | Steps 1–5 |
 |---|---|---|
