@@ -259,6 +259,13 @@ The two builds also alternated on shared cores.
 | `bench double-switch --kill`, failed payments | 0 in six runs | 0 in six runs |
 | Its slowest commit on 2; 4; 16 cores, s | 7.7, 12.4; 3.1, 3.6; 2.3, 1.2 | 6.6, 8.9; 2.2, 2.5; 3.1, 2.3 |
 
+### The backlog limit only after a refusal
+
+The limit of steps 3–5 failed most of a finite burst of 20,000 transactions, so 2ff0ce7 applies it only after a node's
+refusal. Ten runs of 5d334df on 32 idle cores then gave 0.41, 0.93, 0.95, 0.77, 0.80, 0.81, 1.05, 1.28, 1.05 and 0.99, with a
+driver of 326–582 MB. Recovery took 0.5–3.5 s, and over 4 s once. These runs did not alternate with 8db25e9, but suggest that
+the unlimited start of an overload costs goodput: two of ten missed the target, against one of 24.
+
 ## Remaining
 
 - The driver still spends a third of the overload in mark phases. At factor 5.5, or 85,000–120,000 arrivals/s, two of ten
