@@ -100,8 +100,8 @@ a wrong result. A node of `4225807` answers `Release` with an error, which the c
 |---|---|
 | The throttle delayed a lock holder, which was a long lock wait and renewed the congestion. In the simulator, 40 transactions that lock one key and then read or write 300 KiB took 6.8 s, against 0.3 and 0.5 s without the throttle | A transaction with waiters is exempt: 0.3 and 0.7 s |
 | Throttled promotions finish four transactions per second and partition, but so does each stream of spills. Four streams left 61 provisional owners after 5 s, and every read visits them all | Cleanup is exempt above 16 owners |
-| The client's backlog limit refuses a finite burst. Of 60,000 concurrent `Run` calls on distinct keys, 39,888, 43,780 and 44,669 failed as overloaded at `8db25e9`, and of 20,000 about 12,000. The client of `4225807` committed all 60,000 on the same three nodes in 1.0 to 1.7 s | Open |
-| Calls to a silent partition count toward that limit on all others. With 4,200 of them, a healthy partition refused 136 of 200 concurrent transactions in the simulator, and at `4225807` none | Open |
+| The client's backlog limit refuses a finite burst. Of 60,000 concurrent `Run` calls on distinct keys, 39,888, 43,780 and 44,669 failed as overloaded at `8db25e9`, and of 20,000 about 12,000. The client of `4225807` committed all 60,000 on the same three nodes in 1.0 to 1.7 s | The limit applies only after a node has refused a request. Four bursts of 20,000 then failed nothing. Of 19 bursts of 60,000, two still failed about half, presumably after such a refusal, against none of 19 with the old client. The cost is in `overload.md` |
+| Calls to a silent partition count toward that limit on all others. With 4,200 of them, a healthy partition refused 136 of 200 concurrent transactions in the simulator, and at `4225807` none | The same change. Within 10 s of a refusal they still count |
 
 One run of `bench large-txn` with the larger cache added 173 MB to a node's memory, within the limit of 256 MB.
 
