@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -186,28 +185,13 @@ func TestLargePartitionSplitsByItself(t *testing.T) {
 	})
 }
 
-// buildNextVersion returns a build that also supports format version 2.
-func buildNextVersion(c *loadedCluster) string {
-	sourcePath, err := filepath.Abs("../internal/node/format.go")
-	c.requireSuccess(err)
-	source, err := os.ReadFile(sourcePath)
-	c.requireSuccess(err)
-	directory := c.t.TempDir()
-	changedPath, overlayPath, binary := filepath.Join(directory, "format.go"), filepath.Join(directory, "overlay.json"), filepath.Join(directory, "handoffdb")
-	c.requireSuccess(os.WriteFile(changedPath, []byte(strings.Replace(string(source), "MaxFormatVersion = 1", "MaxFormatVersion = 2", 1)), 0o600))
-	c.requireSuccess(os.WriteFile(overlayPath, fmt.Appendf(nil, `{"Replace": {%q: %q}}`, sourcePath, changedPath), 0o600))
-	command := exec.CommandContext(c.ctx, "go", "build", "-buildvcs=false", "-overlay", overlayPath, "-o", binary, "../cmd/handoffdb")
-	command.Stderr = c.t.Output()
-	c.requireSuccess(command.Run())
-	return binary
-}
-
 func TestRollingUpgradeRaisesFormatVersion(t *testing.T) {
-	c := startLoadedCluster(t, localcluster.Options{})
-	oldBinary, newBinary := testbinary.GetPath(t), buildNextVersion(c)
-	replaceBinary := func(nodeID uint64, binary string) error {
+	const oldLimit, newLimit = "--max-format-version=1", "--max-format-version=2"
+	c := startLoadedCluster(t, localcluster.Options{GetNodeArguments: func(uint64, []localcluster.Node) []string { return []string{oldLimit} }})
+	restartWithLimit := func(nodeID uint64, limit string) error {
 		c.requireSuccess(c.Terminate(nodeID))
-		c.Nodes[nodeID-1].Arguments[0] = binary
+		arguments := c.Nodes[nodeID-1].Arguments
+		arguments[len(arguments)-1] = limit
 		return c.Restart(nodeID)
 	}
 	waitForFormatVersion := func(expected uint32) {
@@ -222,20 +206,20 @@ func TestRollingUpgradeRaisesFormatVersion(t *testing.T) {
 	// Until the last node is upgraded, a node can go back.
 	for _, step := range []struct {
 		nodeID uint64
-		binary string
-	}{{1, newBinary}, {2, newBinary}, {1, oldBinary}, {3, newBinary}, {1, newBinary}} {
+		limit  string
+	}{{1, newLimit}, {2, newLimit}, {1, oldLimit}, {3, newLimit}, {1, newLimit}} {
 		waitForFormatVersion(1)
-		c.requireSuccess(replaceBinary(step.nodeID, step.binary))
+		c.requireSuccess(restartWithLimit(step.nodeID, step.limit))
 	}
 	waitForFormatVersion(2)
 
 	const refusal = "active format version is 2, but node"
-	_, err := c.AddNode(c.ctx, "--max-format-version=1")
+	_, err := c.AddNode(c.ctx, oldLimit)
 	c.requireErrorText(err, refusal)
 	// The flush of a drain makes the version durable on the node.
 	c.runCommand("node", "drain", "3")
-	c.requireErrorText(replaceBinary(3, oldBinary), refusal)
-	c.requireSuccess(replaceBinary(3, newBinary))
+	c.requireErrorText(restartWithLimit(3, oldLimit), refusal)
+	c.requireSuccess(restartWithLimit(3, newLimit))
 }
 
 func TestPaymentsSwitchesAndFailoversNeedNoMetadataGroup(t *testing.T) {

@@ -54,6 +54,7 @@ func (a *Admin) decodeMembership(ctx context.Context, stored *api.Value) (*api.M
 	founders, err := a.ListNodes(ctx)
 	for _, founder := range founders {
 		membership.Members = append(membership.Members, &api.Member{Id: founder.Id, Address: founder.Address})
+		membership.FormatVersion = max(membership.FormatVersion, founder.FormatVersion)
 	}
 	return membership, err
 }

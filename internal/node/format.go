@@ -4,5 +4,5 @@ package node
 // A node may write a format only once it is the cluster's active version.
 const (
 	MinFormatVersion = 1
-	MaxFormatVersion = 1
+	MaxFormatVersion = 2
 )

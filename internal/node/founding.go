@@ -30,6 +30,9 @@ func initializeEngine(config Config, target engine.Engine) error {
 		if initial, err = PlanFounding(config.InitialNodes, config.SplitKeys); err != nil {
 			return err
 		}
+		for index, founder := range initial.Nodes {
+			initial.Nodes[index] = &api.NodeInfo{Id: founder.Id, Address: founder.Address, Zone: founder.Zone, FormatVersion: config.GetFormats().Max}
+		}
 	}
 	storage.Initialize(target, config.Node.Id, initial)
 	return nil

@@ -42,6 +42,8 @@ type clusterConfig struct {
 	settings       partition.Settings
 	networkLatency time.Duration
 	diskLatency    time.Duration
+	// formatVersion, if not 0, is the nodes' highest format version, and so the active one.
+	formatVersion uint32
 }
 
 // cluster holds the nodes and clients of one run.
@@ -135,6 +137,7 @@ func (c *cluster) startNodes(config clusterConfig) {
 	for _, info := range nodes {
 		c.addMachine(node.Config{
 			Node: info, InitialNodes: nodes, SplitKeys: splitKeys, LoopCount: config.loopCount, Settings: config.settings,
+			MaxFormatVersion: config.formatVersion,
 		}, config.diskLatency)
 	}
 	const bootDuration = 100 * time.Millisecond

@@ -128,7 +128,9 @@ func TestRemovedNodeWithWipedDiskLearnsOfItsRemoval(t *testing.T) {
 }
 
 func TestFormatVersionRisesOnlyWithAllMembers(t *testing.T) {
-	runScript(t, newScriptConfig(), func(s *script) {
+	config := newScriptConfig()
+	config.formatVersion = 1
+	runScript(t, config, func(s *script) {
 		s.startControllers(placement.DefaultSettings())
 		requireFormatVersion := func(nodeID uint64, expected uint32) {
 			s.sleepFor(20 * time.Second)

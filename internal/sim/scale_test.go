@@ -89,7 +89,7 @@ func (r *scaleRun) countPacket(p *packet) (isBlocked bool) {
 func (r *scaleRun) startFounders(nodeCount int) {
 	var nodes []*api.NodeInfo
 	for id := uint64(1); id <= uint64(nodeCount); id++ {
-		nodes = append(nodes, &api.NodeInfo{Id: id, Address: formatAddress(id), Zone: fmt.Sprint(id % scaleZoneCount)})
+		nodes = append(nodes, &api.NodeInfo{Id: id, Address: formatAddress(id), Zone: fmt.Sprint(id % scaleZoneCount), FormatVersion: node.MaxFormatVersion})
 	}
 	var splitKeys [][]byte
 	for index := range r.partitionCount - 1 {
