@@ -780,7 +780,9 @@ type RecoveryReply struct {
 	// Descriptors in entries that the sender has not applied.
 	Pending []*Descriptor `protobuf:"bytes,5,rep,name=pending,proto3" json:"pending,omitempty"`
 	// The nonce of the sender's own probes.
-	SenderNonce   uint64 `protobuf:"fixed64,6,opt,name=sender_nonce,json=senderNonce,proto3" json:"sender_nonce,omitempty"`
+	SenderNonce uint64 `protobuf:"fixed64,6,opt,name=sender_nonce,json=senderNonce,proto3" json:"sender_nonce,omitempty"`
+	// The newest process of each replica's node that the sender knows.
+	Processes     []*NodeProcess `protobuf:"bytes,15,rep,name=processes,proto3" json:"processes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -857,6 +859,74 @@ func (x *RecoveryReply) GetSenderNonce() uint64 {
 	return 0
 }
 
+func (x *RecoveryReply) GetProcesses() []*NodeProcess {
+	if x != nil {
+		return x.Processes
+	}
+	return nil
+}
+
+// One run of a node. Runs are ordered by epoch, then by incarnation.
+type NodeProcess struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeProcess) Reset() {
+	*x = NodeProcess{}
+	mi := &file_peer_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeProcess) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeProcess) ProtoMessage() {}
+
+func (x *NodeProcess) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeProcess.ProtoReflect.Descriptor instead.
+func (*NodeProcess) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *NodeProcess) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *NodeProcess) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *NodeProcess) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 type SnapshotOffer struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	TransferId uint64                 `protobuf:"fixed64,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
@@ -869,7 +939,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +951,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +964,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotOffer) GetTransferId() uint64 {
@@ -932,7 +1002,7 @@ type SnapshotPull struct {
 
 func (x *SnapshotPull) Reset() {
 	*x = SnapshotPull{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1014,7 @@ func (x *SnapshotPull) String() string {
 func (*SnapshotPull) ProtoMessage() {}
 
 func (x *SnapshotPull) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1027,7 @@ func (x *SnapshotPull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPull.ProtoReflect.Descriptor instead.
 func (*SnapshotPull) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotPull) GetTransferId() uint64 {
@@ -995,7 +1065,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1077,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1090,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotChunk) GetTransferId() uint64 {
@@ -1062,7 +1132,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1144,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1157,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Call) GetRequest() *Request {
@@ -1166,14 +1236,19 @@ const file_peer_proto_rawDesc = "" +
 	"\rRecoveryProbe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12*\n" +
 	"\x04last\x18\x02 \x01(\v2\x16.handoffdb.LogPositionR\x04last\x12#\n" +
-	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\"\xee\x01\n" +
+	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\"\xa4\x02\n" +
 	"\rRecoveryReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12*\n" +
 	"\x04last\x18\x03 \x01(\v2\x16.handoffdb.LogPositionR\x04last\x123\n" +
 	"\tpartition\x18\x04 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12/\n" +
 	"\apending\x18\x05 \x03(\v2\x15.handoffdb.DescriptorR\apending\x12!\n" +
-	"\fsender_nonce\x18\x06 \x01(\x06R\vsenderNonce\"\x7f\n" +
+	"\fsender_nonce\x18\x06 \x01(\x06R\vsenderNonce\x124\n" +
+	"\tprocesses\x18\x0f \x03(\v2\x16.handoffdb.NodeProcessR\tprocesses\"^\n" +
+	"\vNodeProcess\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\x7f\n" +
 	"\rSnapshotOffer\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x18\n" +
@@ -1206,7 +1281,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_peer_proto_goTypes = []any{
 	(*PeerMessage)(nil),     // 0: handoffdb.PeerMessage
 	(*RaftMessage)(nil),     // 1: handoffdb.RaftMessage
@@ -1217,16 +1292,17 @@ var file_peer_proto_goTypes = []any{
 	(*LogPosition)(nil),     // 6: handoffdb.LogPosition
 	(*RecoveryProbe)(nil),   // 7: handoffdb.RecoveryProbe
 	(*RecoveryReply)(nil),   // 8: handoffdb.RecoveryReply
-	(*SnapshotOffer)(nil),   // 9: handoffdb.SnapshotOffer
-	(*SnapshotPull)(nil),    // 10: handoffdb.SnapshotPull
-	(*SnapshotChunk)(nil),   // 11: handoffdb.SnapshotChunk
-	(*Call)(nil),            // 12: handoffdb.Call
-	(*Descriptor)(nil),      // 13: handoffdb.Descriptor
-	(*Response)(nil),        // 14: handoffdb.Response
-	(*LogEntry)(nil),        // 15: handoffdb.LogEntry
-	(*NodeInfo)(nil),        // 16: handoffdb.NodeInfo
-	(*Row)(nil),             // 17: handoffdb.Row
-	(*Request)(nil),         // 18: handoffdb.Request
+	(*NodeProcess)(nil),     // 9: handoffdb.NodeProcess
+	(*SnapshotOffer)(nil),   // 10: handoffdb.SnapshotOffer
+	(*SnapshotPull)(nil),    // 11: handoffdb.SnapshotPull
+	(*SnapshotChunk)(nil),   // 12: handoffdb.SnapshotChunk
+	(*Call)(nil),            // 13: handoffdb.Call
+	(*Descriptor)(nil),      // 14: handoffdb.Descriptor
+	(*Response)(nil),        // 15: handoffdb.Response
+	(*LogEntry)(nil),        // 16: handoffdb.LogEntry
+	(*NodeInfo)(nil),        // 17: handoffdb.NodeInfo
+	(*Row)(nil),             // 18: handoffdb.Row
+	(*Request)(nil),         // 19: handoffdb.Request
 }
 var file_peer_proto_depIdxs = []int32{
 	1,  // 0: handoffdb.PeerMessage.raft:type_name -> handoffdb.RaftMessage
@@ -1234,29 +1310,30 @@ var file_peer_proto_depIdxs = []int32{
 	5,  // 2: handoffdb.PeerMessage.take_over:type_name -> handoffdb.TakeOver
 	7,  // 3: handoffdb.PeerMessage.recovery_probe:type_name -> handoffdb.RecoveryProbe
 	8,  // 4: handoffdb.PeerMessage.recovery_reply:type_name -> handoffdb.RecoveryReply
-	13, // 5: handoffdb.PeerMessage.partition:type_name -> handoffdb.Descriptor
-	9,  // 6: handoffdb.PeerMessage.snapshot_offer:type_name -> handoffdb.SnapshotOffer
-	10, // 7: handoffdb.PeerMessage.snapshot_pull:type_name -> handoffdb.SnapshotPull
-	11, // 8: handoffdb.PeerMessage.snapshot_chunk:type_name -> handoffdb.SnapshotChunk
-	12, // 9: handoffdb.PeerMessage.call:type_name -> handoffdb.Call
-	14, // 10: handoffdb.PeerMessage.response:type_name -> handoffdb.Response
+	14, // 5: handoffdb.PeerMessage.partition:type_name -> handoffdb.Descriptor
+	10, // 6: handoffdb.PeerMessage.snapshot_offer:type_name -> handoffdb.SnapshotOffer
+	11, // 7: handoffdb.PeerMessage.snapshot_pull:type_name -> handoffdb.SnapshotPull
+	12, // 8: handoffdb.PeerMessage.snapshot_chunk:type_name -> handoffdb.SnapshotChunk
+	13, // 9: handoffdb.PeerMessage.call:type_name -> handoffdb.Call
+	15, // 10: handoffdb.PeerMessage.response:type_name -> handoffdb.Response
 	3,  // 11: handoffdb.PeerMessage.directory_pull:type_name -> handoffdb.DirectoryPull
 	4,  // 12: handoffdb.PeerMessage.directory_update:type_name -> handoffdb.DirectoryUpdate
-	15, // 13: handoffdb.RaftMessage.entries:type_name -> handoffdb.LogEntry
-	13, // 14: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
-	16, // 15: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
+	16, // 13: handoffdb.RaftMessage.entries:type_name -> handoffdb.LogEntry
+	14, // 14: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
+	17, // 15: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
 	6,  // 16: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
 	6,  // 17: handoffdb.RecoveryReply.last:type_name -> handoffdb.LogPosition
-	13, // 18: handoffdb.RecoveryReply.partition:type_name -> handoffdb.Descriptor
-	13, // 19: handoffdb.RecoveryReply.pending:type_name -> handoffdb.Descriptor
-	13, // 20: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
-	17, // 21: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
-	18, // 22: handoffdb.Call.request:type_name -> handoffdb.Request
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	14, // 18: handoffdb.RecoveryReply.partition:type_name -> handoffdb.Descriptor
+	14, // 19: handoffdb.RecoveryReply.pending:type_name -> handoffdb.Descriptor
+	9,  // 20: handoffdb.RecoveryReply.processes:type_name -> handoffdb.NodeProcess
+	14, // 21: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
+	18, // 22: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
+	19, // 23: handoffdb.Call.request:type_name -> handoffdb.Request
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1288,7 +1365,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
