@@ -3,15 +3,20 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
+	"strconv"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/handoffdb/handoffdb/internal/server"
 )
+
+// minEpochVariable carries server.Config.MinEpoch through restartProcess.
+const minEpochVariable = "HANDOFFDB_MIN_EPOCH"
 
 func init() {
 	var flags serverFlags
@@ -35,6 +40,7 @@ once, and SIGHUP reloads --certs-dir.`,
 			if err != nil {
 				return err
 			}
+			config.MinEpoch, _ = strconv.ParseUint(os.Getenv(minEpochVariable), 10, 64) // It is 0 if unset.
 			handler := slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: flags.logLevel})
 			config.Logger = slog.New(handler).With("node", config.Node.Node.Id)
 			return runServer(command.Context(), config)
@@ -57,6 +63,13 @@ func runServer(ctx context.Context, config server.Config) error {
 		select {
 		case <-reloads:
 			running.ReloadCredentials()
+		case err := <-running.GetConflicts():
+			superseded, isSuperseded := errors.AsType[*server.SupersededError](err)
+			if closeErr := running.Close(); closeErr != nil || !isSuperseded {
+				return errors.Join(err, closeErr)
+			}
+			config.Logger.Warn("restarting", "cause", err)
+			return restartProcess(superseded.MinEpoch)
 		case <-ctx.Done():
 			if errors.Is(context.Cause(ctx), signalError{syscall.SIGTERM}) {
 				running.Drain()
@@ -65,4 +78,13 @@ func runServer(ctx context.Context, config server.Config) error {
 			return running.Close()
 		}
 	}
+}
+
+// restartProcess runs the command again under the same process ID, so that it needs no supervisor.
+func restartProcess(minEpoch uint64) error {
+	executable, err := os.Executable()
+	if err = errors.Join(err, os.Setenv(minEpochVariable, strconv.FormatUint(minEpoch, 10))); err == nil {
+		err = syscall.Exec(executable, os.Args, os.Environ())
+	}
+	return fmt.Errorf("restart: %w", err)
 }

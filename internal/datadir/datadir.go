@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/handoffdb/handoffdb/internal/atomicfile"
+	"github.com/handoffdb/handoffdb/internal/fence"
 )
 
 const (
@@ -27,6 +28,7 @@ const (
 	lockFile       = "LOCK"
 	identityFile   = "identity.json"
 	foundingFile   = "founding-digest"
+	processesFile  = "processes.json"
 	logDirectory   = "wal"
 	stateDirectory = "state"
 
@@ -82,6 +84,20 @@ func (d *Directory) SaveFoundingDigest(digest string) error {
 func (d *Directory) LoadFoundingDigest() (string, error) {
 	digest, err := os.ReadFile(filepath.Join(d.path, foundingFile))
 	return string(digest), err
+}
+
+// LoadFence returns the table of the newest process of each node.
+func (d *Directory) LoadFence() (*fence.Table, error) {
+	path := filepath.Join(d.path, processesFile)
+	content, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	table, err := fence.Load(content, func(content []byte) error { return atomicfile.Write(path, content, 0o644) })
+	if err != nil {
+		return nil, fmt.Errorf("%s is damaged: %w", path, err)
+	}
+	return table, nil
 }
 
 // Close releases the lock.

@@ -40,7 +40,7 @@ func (s *Server) listen(address *net.TCPAddr) error {
 			case err != nil:
 				s.warn("accept failed", "error", err)
 				time.Sleep(acceptRetryInterval)
-			case !s.isReady.Load():
+			case !s.isReady.Load() || s.checkRefusal() != nil:
 				// The dialer turns to another node instead of waiting for the replay.
 				tcp.Close()
 			default:

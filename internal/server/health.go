@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -76,7 +77,7 @@ func (s *Server) serveHealth(writer http.ResponseWriter, _ *http.Request) {
 func (s *Server) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
 	status, err := s.getStatus()
 	if err == nil {
-		err = checkReadiness(status)
+		err = cmp.Or(s.checkRefusal(), checkReadiness(status))
 	}
 	writeCheckResult(writer, err)
 }

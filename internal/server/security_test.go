@@ -19,6 +19,7 @@ import (
 	"github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/fence"
 	"github.com/handoffdb/handoffdb/internal/localcluster"
 	"github.com/handoffdb/handoffdb/internal/security"
 	"github.com/handoffdb/handoffdb/internal/transport"
@@ -100,7 +101,10 @@ func (handshakeObserver) HandlePeerDisconnect(uint64) {}
 
 func isPeerAccepted(t *testing.T, clusterID string, node localcluster.Node, config *tls.Config) bool {
 	observer := make(handshakeObserver, 1)
+	table, err := fence.Load(nil, func([]byte) error { return nil })
+	require.NoError(t, err)
 	network := transport.NewNetwork(transport.NetworkOptions{
+		Fence:  table,
 		Local:  transport.Identity{ClusterID: clusterID, NodeID: 99},
 		GetTLS: func() *tls.Config { return config },
 		Logger: slog.New(slog.NewTextHandler(observer, nil)),

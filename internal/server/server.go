@@ -14,6 +14,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -46,7 +47,9 @@ type Config struct {
 	// Insecure allows addresses other than loopback without TLS.
 	Insecure   bool
 	CacheBytes int64
-	Logger     *slog.Logger
+	// MinEpoch is set when the node starts again after a SupersededError.
+	MinEpoch uint64
+	Logger   *slog.Logger
 }
 
 // Server is a running node. Its methods are safe for concurrent use.
@@ -67,7 +70,9 @@ type Server struct {
 	consoleAdmin  selfConnection[*admin.Admin]
 
 	// reloads tells runController of new certificates.
-	reloads chan struct{}
+	reloads   chan struct{}
+	conflicts chan error
+	refusal   atomic.Pointer[refusal]
 
 	// node and network may be used once isReady is set.
 	node    *node.Node
@@ -85,6 +90,7 @@ func Start(config Config) (*Server, error) {
 	allocateBallast()
 	const warningsPerSecond, warningBurst = 1, 20
 	s := &Server{config: config, logger: config.Logger, warnings: rate.NewLimiter(warningsPerSecond, warningBurst), reloads: make(chan struct{})}
+	s.conflicts = make(chan error, 1)
 	s.acceptor.Local = transport.Identity{ClusterID: config.ClusterID, NodeID: config.Node.Node.Id, Incarnation: rand.Uint64()}
 	s.gatewayClient.server, s.gatewayClient.connect = s, client.Connect
 	s.consoleAdmin.server, s.consoleAdmin.connect = s, admin.Connect
@@ -184,11 +190,9 @@ func (s *Server) startNode() (err error) {
 		return err
 	}
 	s.config.Node.Fatal = s.exitOnError
-	options := transport.NetworkOptions{Local: s.acceptor.Local, AddressOverrides: s.config.PeerAddresses, Logger: s.logger}
-	if s.credentials != nil {
-		options.GetTLS = s.credentials.GetConfig
+	if err := s.startNetwork(); err != nil {
+		return err
 	}
-	s.network = transport.NewNetwork(options)
 	runtime := newRuntime(s.config.DataDirectory, s.logger)
 	s.node, err = node.New(s.config.Node,
 		env.Environment{Runtime: runtime, Network: s.network, Log: s.log, Engine: store, Logger: s.logger})
@@ -199,6 +203,27 @@ func (s *Server) startNode() (err error) {
 	runtime.start()
 	s.isReady.Store(true)
 	go s.runController()
+	return nil
+}
+
+// startNetwork gives the process its epoch. The wall time usually spares a node with an
+// empty or old disk the second start that a low epoch would cost.
+func (s *Server) startNetwork() error {
+	table, err := s.directory.LoadFence()
+	if err != nil {
+		return err
+	}
+	local := &s.acceptor.Local
+	process, err := table.StartProcess(local.NodeID, max(s.config.MinEpoch, uint64(max(time.Now().UnixMicro(), 0))), local.Incarnation)
+	if err != nil {
+		return err
+	}
+	local.Epoch = process.Epoch
+	s.network = transport.NewNetwork(transport.NetworkOptions{
+		Local: *local, Fence: table, HandleConflict: s.handleConflict,
+		GetTLS: s.getTLSConfig, AddressOverrides: s.config.PeerAddresses, Logger: s.logger,
+	})
+	s.acceptor.Admit = s.network.AdmitPeer
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/fence"
 )
 
 // The dialer sends a hello and the node answers with a reply. Each is the magic,
@@ -34,6 +35,8 @@ type Identity struct {
 	FoundingDigest string `json:"founding_digest,omitempty"`
 	// Incarnation is random, and new after every restart.
 	Incarnation uint64 `json:"incarnation"`
+	// Epoch orders the processes of a node; see package fence.
+	Epoch uint64 `json:"epoch,omitempty"`
 }
 
 // RefusedError reports that the other end is reachable, but one end rejects the
@@ -64,6 +67,8 @@ type reply struct {
 	Refusal string   `json:"refusal,omitempty"`
 	Version int      `json:"version"`
 	Node    Identity `json:"node"`
+	// Conflict is set if the refusal is due to another process of the dialer's node.
+	Conflict *fence.Conflict `json:"conflict,omitempty"`
 }
 
 // negotiate returns the wire version on which the node local accepts the hello.

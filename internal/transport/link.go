@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"log/slog"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/fence"
 )
 
 const (
@@ -51,10 +51,15 @@ type link struct {
 	isRunning bool
 	// isUsed is set by Send, and cleared by each idle check.
 	isUsed bool
+	// isSilent is set from a timeout until the address changes or answers.
+	isSilent bool
 }
 
 // Send implements env.Sender.
 func (l *link) Send(message proto.Message) {
+	if reply := message.(*api.PeerMessage).GetRecoveryReply(); reply != nil {
+		l.network.options.Fence.ExportProcesses(reply)
+	}
 	l.mutex.Lock()
 	if l.conn == nil {
 		l.conn = &Conn{maxSendBytes: api.MaxPeerMessageBytes}
@@ -88,16 +93,17 @@ func (l *link) setAddress(address string) {
 	defer l.mutex.Unlock()
 	if l.address != "" && l.address != address {
 		l.dropLocked(errAddressChanged)
+		l.isSilent = false
 	}
 	l.address = address
 }
 
-// dropOtherProcess closes the connection unless it leads to current. One to a
+// dropProcess closes the connection if it leads to an obsolete process. One to a
 // machine that has restarted would otherwise lose messages until it is reset.
-func (l *link) dropOtherProcess(current Identity) {
+func (l *link) dropProcess(isObsolete func(Identity) bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.remote != (Identity{}) && l.remote != current {
+	if l.remote != (Identity{}) && isObsolete(l.remote) {
 		l.dropLocked(errSuperseded)
 	}
 }
@@ -129,6 +135,7 @@ func (l *link) run() {
 		isDropped := l.conn != conn
 		if !isDropped {
 			l.dropLocked(err)
+			l.isSilent = isTimeout(err)
 		}
 		l.mutex.Unlock()
 		if !isDropped && l.network.ctx.Err() == nil {
@@ -144,24 +151,27 @@ func (l *link) connect(conn *Conn, address string) error {
 		return errors.New("address is unknown")
 	}
 	options := &l.network.options
-	var config *tls.Config
-	if options.GetTLS != nil {
-		config = options.GetTLS()
-	}
 	greeting := hello{Kind: kindPeer, Class: l.class, Source: options.Local, DestinationID: l.nodeID}
-	session, err := dialSession(l.network.ctx, newDialer(peerConnectTimeout, peerUserTimeout), address, config, greeting)
-	if err != nil {
+	session, err := dialSession(l.network.ctx, newDialer(peerConnectTimeout, peerUserTimeout), address, l.network.getTLSConfig(), greeting)
+	if conflict, isConflict := errors.AsType[*fence.Conflict](err); isConflict {
+		options.HandleConflict(l.nodeID, conflict, l.network.wasAdmitted.Load())
+		return &RefusedError{conflict.Error()}
+	} else if err != nil {
 		return err
 	}
+	l.network.wasAdmitted.Store(true)
 	if err := conn.attach(session, 0); err != nil {
 		return err
 	}
 	defer context.AfterFunc(l.network.ctx, func() { conn.abort(net.ErrClosed) })()
 	l.mutex.Lock()
 	if l.conn == conn {
-		l.remote = session.remote
+		l.remote, l.isSilent = session.remote, false
 	}
 	l.mutex.Unlock()
+	if l.network.isFenced(session.remote) {
+		return newRefusedError("the process at %s has been superseded", address)
+	}
 	l.logState(address, nil)
 	conn.Flush()
 	return l.waitForEnd(conn)
@@ -212,6 +222,11 @@ func (l *link) logState(address string, err error) {
 		logger = logger.With("error", err)
 	}
 	logger.Log(l.network.ctx, level, state)
+}
+
+func isTimeout(err error) bool {
+	networkErr, isNetworkError := errors.AsType[net.Error](err)
+	return isNetworkError && networkErr.Timeout()
 }
 
 // isClosedByPeer distinguishes an answer of the peer's machine from a timeout,

@@ -7,10 +7,12 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/fence"
 )
 
 // defaultIdleTimeout is how long an unused data or bulk connection stays open.
@@ -28,6 +30,10 @@ type PeerHandler interface {
 // NetworkOptions are the parameters of NewNetwork.
 type NetworkOptions struct {
 	Local Identity
+	Fence *fence.Table
+	// HandleConflict receives a peer's refusal of this process in favour of another one.
+	// wasAdmitted tells whether any peer has accepted this process. It does not block.
+	HandleConflict func(peerID uint64, conflict *fence.Conflict, wasAdmitted bool)
 	// GetTLS, if set, returns the configuration for each new connection.
 	GetTLS func() *tls.Config
 	// AddressOverrides take precedence over SetAddress, by node ID.
@@ -46,6 +52,8 @@ type Network struct {
 	// started is closed once handler is set.
 	started chan struct{}
 	handler PeerHandler
+	// wasAdmitted is set once a peer has accepted a connection.
+	wasAdmitted atomic.Bool
 
 	mutex sync.RWMutex
 	peers map[uint64]*peer
@@ -129,7 +137,10 @@ func (n *Network) Serve(conn *Conn) error {
 			return err
 		}
 		if isFirst {
-			p.admitConnection(conn)
+			n.admitConnection(p, conn)
+		}
+		if reply := message.GetRecoveryReply(); reply != nil {
+			n.importProcesses(reply)
 		}
 		p.mutex.RLock()
 		isCurrent := p.inbound[conn.hello.Class] == conn
@@ -147,10 +158,13 @@ func (n *Network) Serve(conn *Conn) error {
 //
 // It is called at the first message. A dialer sends one only after the handshake
 // reply, so its process was alive then: among such connections, a later reply
-// belongs to the same or a later process. That orders processes without a clock.
-func (p *peer) admitConnection(conn *Conn) {
+// belongs to the same or a later process. That orders processes without an epoch.
+func (n *Network) admitConnection(p *peer, conn *Conn) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if n.isFenced(conn.remote) {
+		return
+	}
 	isNewest := p.newest == nil || conn.handshakeIndex > p.newest.handshakeIndex
 	if p.newest == nil || p.newest.remote != conn.remote {
 		if !isNewest {
@@ -158,7 +172,7 @@ func (p *peer) admitConnection(conn *Conn) {
 		}
 		for class := range env.ClassCount {
 			p.replaceInbound(class, nil)
-			p.links[class].dropOtherProcess(conn.remote)
+			p.links[class].dropProcess(func(remote Identity) bool { return remote != conn.remote })
 		}
 	}
 	if isNewest {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/fence"
 )
 
 // testNode is one process of a node. Messages are numbered by their partition ID.
@@ -35,6 +36,9 @@ func startNode(t *testing.T, nodeID, incarnation uint64, options NetworkOptions)
 	const capacity = 4096
 	options.Local = Identity{ClusterID: "wallet", NodeID: nodeID, Incarnation: incarnation}
 	options.Logger = slog.New(slog.DiscardHandler)
+	var err error
+	options.Fence, err = fence.Load(nil, func([]byte) error { return nil })
+	require.NoError(t, err)
 	node := &testNode{
 		Network:  NewNetwork(options),
 		messages: make(chan [2]uint64, capacity), disconnects: make(chan uint64, capacity), serveErrors: make(chan error, capacity),

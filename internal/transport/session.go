@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/fence"
 )
 
 const (
@@ -43,8 +44,12 @@ type DialOptions struct {
 // Dial opens a client connection, which sends *api.Request and receives
 // *api.Response. ctx bounds the dial and the handshake only.
 func Dial(ctx context.Context, address string, options DialOptions) (*Conn, error) {
-	greeting := hello{Kind: kindClient, Source: Identity{ClusterID: options.ClusterID}, DestinationID: options.NodeID}
-	session, err := dialSession(ctx, newDialer(handshakeTimeout, clientUserTimeout), address, options.TLS, greeting)
+	return dialClient(ctx, address, options.TLS, hello{Source: Identity{ClusterID: options.ClusterID}, DestinationID: options.NodeID})
+}
+
+func dialClient(ctx context.Context, address string, config *tls.Config, greeting hello) (*Conn, error) {
+	greeting.Kind = kindClient
+	session, err := dialSession(ctx, newDialer(handshakeTimeout, clientUserTimeout), address, config, greeting)
 	if err != nil {
 		return nil, err
 	}
@@ -113,6 +118,9 @@ func (s *session) sendHello() error {
 	if err := readHandshake(s.stream, &answer); err != nil {
 		return err
 	}
+	if answer.Conflict != nil {
+		return answer.Conflict
+	}
 	if answer.Refusal != "" {
 		return &RefusedError{answer.Refusal}
 	}
@@ -146,6 +154,8 @@ type Acceptor struct {
 	TLS *tls.Config
 	// Authorize, if set, may refuse a TLS connection.
 	Authorize func(state *tls.ConnectionState, isPeer bool) error
+	// Admit, if set, may delay or refuse the connection of a peer.
+	Admit func(remote Identity) error
 
 	handshakeCount atomic.Uint64
 }
@@ -160,6 +170,9 @@ func (a *Acceptor) Accept(ctx context.Context, tcp *net.TCPConn) (*Conn, error) 
 			s.stream = tls.Server(s.socket, a.TLS)
 		}
 		version, err := a.receiveHello(s)
+		if err == nil && s.hello.Kind == kindPeer && a.Admit != nil {
+			err = a.Admit(s.hello.Source)
+		}
 		if err != nil {
 			s.refuse(err)
 			return err
@@ -200,6 +213,8 @@ func (s *session) refuse(cause error) {
 	var refused *RefusedError
 	if errors.As(cause, &refused) {
 		_ = writeHandshake(s.stream, reply{Refusal: refused.Reason})
+	} else if conflict, isConflict := errors.AsType[*fence.Conflict](cause); isConflict {
+		_ = writeHandshake(s.stream, reply{Refusal: conflict.Error(), Conflict: conflict})
 	}
 	_ = s.socket.SetReadDeadline(time.Now().Add(closeTimeout))
 	_, _ = io.CopyN(io.Discard, s.socket, pooledBytes)
