@@ -73,7 +73,7 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 	case *api.Command_TrimUndoCount:
 		p.trimUndoRecords(int(body.TrimUndoCount))
 	}
-	p.State.AppliedIndex, p.State.AppliedTerm = entry.Index, entry.Term
+	p.State.AppliedIndex, p.State.AppliedTerm, p.entryPosition = entry.Index, entry.Term, 0
 	p.markModified()
 	if effects.Child != nil {
 		p.store.Flush()
@@ -85,16 +85,21 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 // assignTimestamp orders record after everything applied so far, including the
 // reads of snapshots, whatever the clock of the leader that proposed it.
 func (p *Partition) assignTimestamp(record *api.TransactionRecord) int64 {
-	p.State.Clock = max(p.State.Clock+1, record.Timestamp)
+	if p.entryPosition == 0 {
+		p.State.Clock = max(p.State.Clock+1, record.Timestamp)
+	}
 	record.Timestamp = p.State.Clock
 	return record.Timestamp
 }
 
 func (p *Partition) commitWrites(record *api.TransactionRecord, timestamp int64) {
 	p.commitProvisional(record.Id, timestamp)
-	for _, write := range record.Writes {
-		p.promoteKey(write.Key)
-		p.writeRow(write, timestamp)
+	for index := p.entryPosition; index < len(record.Writes); index++ {
+		p.promoteKey(record.Writes[index].Key)
+		p.writeRow(record.Writes[index], timestamp)
+		if p.isBatchFull() {
+			p.savePartialEntry(index + 1)
+		}
 	}
 }
 

@@ -10,6 +10,9 @@ import (
 // HandoffFormatVersion is the version of api.TransactionContexts.
 const HandoffFormatVersion = 1
 
+// maxUnsavedHandoffBytes bounds the chunks that one engine batch must take.
+const maxUnsavedHandoffBytes = 16 << 20
+
 // GetSealedHandoff returns the encoded chunks of the handoff that the next term's
 // first entry, or a split, would consume. It returns nil unless one is sealed.
 func (p *Partition) GetSealedHandoff() [][]byte {
@@ -32,7 +35,7 @@ func (p *Partition) applyHandoffChunk(chunk *api.HandoffChunk) {
 	}
 	p.handoffChunks = append(p.handoffChunks, chunk.Contexts)
 	p.State.HandoffSealed = chunk.Seal
-	if chunk.Background {
+	if p.unsavedHandoffBytes += len(chunk.Contexts); chunk.Background || p.unsavedHandoffBytes > maxUnsavedHandoffBytes {
 		// Deferring the chunks would only make one later flush write them all.
 		p.saveHandoff()
 	}
@@ -42,7 +45,7 @@ func (p *Partition) discardHandoff() {
 	for index := range p.State.HandoffChunkCount {
 		p.store.delete(p.makeHandoffKey(index))
 	}
-	p.handoffChunks, p.State.HandoffChunkCount, p.State.HandoffSealed = nil, 0, false
+	p.handoffChunks, p.State.HandoffChunkCount, p.State.HandoffSealed, p.unsavedHandoffBytes = nil, 0, false, 0
 }
 
 func (p *Partition) hasUnsavedHandoff() bool {
@@ -52,6 +55,7 @@ func (p *Partition) hasUnsavedHandoff() bool {
 // saveHandoff writes the chunks that the engine lacks. Most handoffs are consumed
 // before the next flush and never get there.
 func (p *Partition) saveHandoff() {
+	p.unsavedHandoffBytes = 0
 	for ; p.hasUnsavedHandoff(); p.State.HandoffChunkCount++ {
 		p.store.set(p.makeHandoffKey(p.State.HandoffChunkCount), p.handoffChunks[p.State.HandoffChunkCount])
 	}

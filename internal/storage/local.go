@@ -87,7 +87,8 @@ func LoadDraining(source engine.Reader) bool {
 // ListPartitionIDs returns the partitions that have a replica in source.
 func ListPartitionIDs(source engine.Reader) (ids []uint64) {
 	visitValues(source, []byte{prefixState}, func(value []byte) {
-		ids = append(ids, api.MustUnmarshal(value, &api.PartitionState{}).Partition.Id)
+		state, _ := decodeState(value)
+		ids = append(ids, state.Partition.Id)
 	})
 	return ids
 }

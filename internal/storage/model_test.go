@@ -135,7 +135,9 @@ func (m *model) advanceTransaction() {
 
 func (m *model) crashAndReplay() {
 	m.memory = m.memory.Crash(rapid.Uint64().Draw(m.T, "crash"))
-	m.store = NewStore(m.memory, m.store.bufferLimit)
+	crashed := m.store
+	m.store = NewStore(m.memory, crashed.bufferLimit)
+	m.store.maxBatchBytes = crashed.maxBatchBytes
 	m.partition = m.store.Load(m.partition.id, 0)
 	for _, encoded := range m.log[m.partition.State.AppliedIndex-1:] {
 		applyCommand(m.partition, api.MustUnmarshal(encoded, &api.Command{}))
@@ -257,6 +259,7 @@ func TestPartitionMatchesModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := &model{T: t}
 		m.memory, m.store, m.partition = newTestPartition(rapid.SampledFrom([]int{1, 300, 1 << 20}).Draw(t, "bufferLimit"))
+		m.store.maxBatchBytes = rapid.SampledFrom([]int{1, 100, defaultMaxBatchBytes}).Draw(t, "maxBatchBytes")
 		for range 150 {
 			switch rapid.SampledFrom([]string{"write", "write", "write", "write", "write", "pin", "check", "cleanup", "crash", "unpin", "split"}).Draw(t, "action") {
 			case "write":

@@ -32,6 +32,11 @@ type Partition struct {
 	prepareOrder list.List
 	// handoffChunks is the handoff. The engine has State.HandoffChunkCount of them.
 	handoffChunks [][]byte
+	// unsavedHandoffBytes is the size of the others.
+	unsavedHandoffBytes int
+	// entryPosition is how much of the entry after State.AppliedIndex is applied: a
+	// count of writes, or the bytes of a promotion. See savePartialEntry.
+	entryPosition int
 	isModified    bool
 }
 
@@ -65,7 +70,9 @@ func (s *Store) newPartition(state *api.PartitionState, now time.Duration) *Part
 // Load returns the replica of partitionID that is stored in the engine.
 func (s *Store) Load(partitionID uint64, now time.Duration) *Partition {
 	encoded, _ := s.engine.Get(makeIDKey(prefixState, partitionID))
-	p := s.newPartition(api.MustUnmarshal(encoded, &api.PartitionState{}), now)
+	state, entryPosition := decodeState(encoded)
+	p := s.newPartition(state, now)
+	p.entryPosition = entryPosition
 	var records []*api.TransactionRecord
 	visitValues(s.engine, p.makeKey(kindPrepared, nil), func(value []byte) {
 		records = append(records, api.MustUnmarshal(value, &api.TransactionRecord{}))
@@ -108,7 +115,7 @@ func (p *Partition) markModified() {
 func (p *Partition) saveState() {
 	p.isModified = false
 	p.saveHandoff()
-	p.store.set(makeIDKey(prefixState, p.id), api.MustMarshal(p.State))
+	p.store.set(makeIDKey(prefixState, p.id), encodeState(p.State, p.entryPosition))
 	for prepared := range p.ListPrepared() {
 		if !prepared.isStored {
 			prepared.isStored = true

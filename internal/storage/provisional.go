@@ -18,6 +18,10 @@ import (
 // as a batch of large ones.
 const promoteRowOverhead = 128
 
+func getPromotionBytes(write *api.Mutation) int {
+	return len(write.Key) + len(write.Value) + promoteRowOverhead
+}
+
 // GetOwner returns the provisional owner record of id, or nil.
 func (p *Partition) GetOwner(id []byte) *api.ProvisionalOwner {
 	for _, owner := range p.State.Owners {
@@ -30,6 +34,13 @@ func (p *Partition) GetOwner(id []byte) *api.ProvisionalOwner {
 
 // HasUnpromotedWrites reports whether committed provisional writes exist.
 func (p *Partition) HasUnpromotedWrites() bool { return p.getOldestCommittedOwner() != nil }
+
+// HasUnpromotedKey reports whether key has a committed provisional write.
+func (p *Partition) HasUnpromotedKey(key []byte) bool {
+	return slices.ContainsFunc(p.State.Owners, func(owner *api.ProvisionalOwner) bool {
+		return owner.CommitTimestamp != 0 && p.HasProvisionalKey(owner, key)
+	})
+}
 
 // HasProvisionalKey reports whether owner has a write on key.
 func (p *Partition) HasProvisionalKey(owner *api.ProvisionalOwner, key []byte) bool {
@@ -147,15 +158,19 @@ func (p *Partition) promoteBatch(maxBytes int) {
 	span, _ := p.makeProvisionalSpan(owner, nil, nil)
 	iterator := p.store.newIterator(span)
 	defer iterator.Close()
-	for movedBytes := 0; iterator.Next(); {
+	for movedBytes := p.entryPosition; iterator.Next(); {
 		key := bytes.Clone(iterator.Key()[provisionalPrefixLength:])
 		if movedBytes >= maxBytes {
 			owner.FirstKey = key
 			return
 		}
+		if movedBytes > 0 && p.isBatchFull() {
+			owner.FirstKey = key
+			p.savePartialEntry(movedBytes)
+		}
 		write := decodeProvisional(key, bytes.Clone(iterator.Value()))
 		p.writeRow(write, owner.CommitTimestamp)
-		movedBytes += len(key) + len(write.Value) + promoteRowOverhead
+		movedBytes += getPromotionBytes(write)
 	}
 	p.discardProvisional(owner.Id)
 }

@@ -47,10 +47,11 @@ func (p *Partition) PlanPurge(limit int64, maxCount int) (endTime int64, peerIDs
 	iterator := p.store.newIterator(p.makeOutcomeSpan(limit))
 	defer iterator.Close()
 	endTime = limit
+	meter := p.StartMeter()
 	for count := 0; iterator.Next(); count++ {
 		key := iterator.Key()
 		id := api.TransactionID(key[len(key)-api.TransactionIDBytes:])
-		if count >= maxCount && id.StartTime() > p.State.PurgedBefore {
+		if (count >= maxCount || meter.GetBytes() >= maxVisitedBytes) && id.StartTime() > p.State.PurgedBefore {
 			endTime = id.StartTime()
 			break
 		}

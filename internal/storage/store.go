@@ -18,11 +18,15 @@ const maxDeferredFactor = 4
 // makes them durable, so they can wait: a prepare record that lives for
 // milliseconds never reaches the engine, and a hot row reaches it once per batch.
 //
-// Invariant: Flush runs only between entries, or before an entry's first write.
-// Otherwise a crash could leave an entry half applied.
+// Invariant: Flush runs only between entries, before an entry's first write, or in
+// savePartialEntry. Otherwise a crash could leave an entry half applied.
 type Store struct {
 	engine      engine.Engine
 	bufferLimit int
+	// maxBatchBytes is the size of the buffer at which it is flushed inside an entry.
+	maxBatchBytes int
+	// readBytes is the total behind every Meter.
+	readBytes int
 
 	writes map[string]bufferedWrite
 	// bufferedBytes were added since the last flush, which left deferredBytes.
@@ -40,7 +44,7 @@ type bufferedWrite struct {
 
 // NewStore returns a store that buffers about bufferLimit bytes.
 func NewStore(target engine.Engine, bufferLimit int) *Store {
-	return &Store{engine: target, bufferLimit: bufferLimit, writes: make(map[string]bufferedWrite)}
+	return &Store{engine: target, bufferLimit: bufferLimit, maxBatchBytes: defaultMaxBatchBytes, writes: make(map[string]bufferedWrite)}
 }
 
 // Flush commits the buffered writes to the engine, together with the applied
@@ -100,9 +104,12 @@ func (s *Store) endEntry() {
 // get returns a value that the caller must not modify.
 func (s *Store) get(key []byte) (value []byte, found bool) {
 	if write, isBuffered := s.writes[string(key)]; isBuffered {
-		return write.value, !write.isDelete
+		value, found = write.value, !write.isDelete
+	} else {
+		value, found = s.engine.Get(key)
 	}
-	return s.engine.Get(key)
+	s.readBytes += len(value) + pointReadBytes
+	return value, found
 }
 
 // set retains value.
@@ -120,7 +127,7 @@ func (s *Store) deleteSpan(span engine.Span) { s.deletedSpans = append(s.deleted
 
 func (s *Store) newIterator(span engine.Span) engine.Iterator {
 	s.Flush()
-	return s.engine.NewIterator(span)
+	return meteredIterator{s.engine.NewIterator(span), s}
 }
 
 // visitValues calls visit with each value under prefix.

@@ -84,8 +84,9 @@ func (p *Partition) Scan(view View, page *api.RangeRead, buffered []*api.Mutatio
 		rowLimit = min(rowLimit, int(page.Limit))
 	}
 	var key []byte
+	meter := p.StartMeter()
 	for pageBytes, visitedCount := 0, 0; len(sources) > 0; visitedCount++ {
-		if len(rows) == rowLimit || pageBytes >= maxScanBytes || visitedCount == maxVisitedKeys {
+		if len(rows) == rowLimit || pageBytes >= maxScanBytes || visitedCount == maxVisitedKeys || meter.GetBytes() >= maxVisitedBytes {
 			return rows, api.GetKeySuccessor(key)
 		}
 		first := sources[0]
@@ -95,6 +96,9 @@ func (p *Partition) Scan(view View, page *api.RangeRead, buffered []*api.Mutatio
 			}
 		}
 		key = bytes.Clone(first.key)
+		if first.load != nil {
+			first.load()
+		}
 		if !first.isDeleted {
 			rows = append(rows, &api.Row{Key: key, Value: bytes.Clone(first.value)})
 			pageBytes += len(key) + len(first.value)
@@ -111,7 +115,9 @@ type source struct {
 	// isUnchanged leaves the key to the sources of lower precedence.
 	isUnchanged bool
 	advance     func() bool
-	close       func()
+	// load, if not nil, sets value and isDeleted, so that a hidden value is never read.
+	load  func()
+	close func()
 }
 
 func (s *source) setWrite(write *api.Mutation) {
@@ -126,15 +132,13 @@ func (p *Partition) openSources(view View, page *api.RangeRead, buffered []*api.
 	}
 	for _, owner := range p.listLayers(view) {
 		if span, ok := p.makeProvisionalSpan(owner, page.Start, page.End); ok {
-			sources = append(sources, p.newEngineSource(span, func(s *source, key, value []byte) {
-				s.setWrite(decodeProvisional(key[provisionalPrefixLength:], value))
+			sources = append(sources, p.newEngineSource(span, provisionalPrefixLength, func(s *source, value []byte) {
+				s.setWrite(decodeProvisional(s.key, value))
 			}))
 		}
 	}
 	rowSpan := makeTableSpan(makeRowKey, p.table, page.Start, page.End)
-	return append(sources, p.newEngineSource(rowSpan, func(s *source, key, value []byte) {
-		s.key, s.value = key[2:], value
-	}))
+	return append(sources, p.newEngineSource(rowSpan, len(makeRowKey(p.table, nil)), func(s *source, value []byte) { s.value = value }))
 }
 
 func newBufferSource(writes []*api.Mutation) *source {
@@ -150,14 +154,15 @@ func newBufferSource(writes []*api.Mutation) *source {
 	return result
 }
 
-func (p *Partition) newEngineSource(span engine.Span, decode func(s *source, key, value []byte)) *source {
+func (p *Partition) newEngineSource(span engine.Span, prefixLength int, decode func(s *source, value []byte)) *source {
 	iterator := p.store.newIterator(span)
 	result := &source{close: iterator.Close}
+	result.load = func() { decode(result, iterator.Value()) }
 	result.advance = func() bool {
 		if !iterator.Next() {
 			return false
 		}
-		decode(result, iterator.Key(), iterator.Value())
+		result.key = iterator.Key()[prefixLength:]
 		return true
 	}
 	return result

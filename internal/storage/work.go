@@ -1,0 +1,102 @@
+package storage
+
+import (
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/engine"
+)
+
+// The size of a request or entry does not bound its work: a delete of a few bytes
+// can copy a value of 1 MiB to an undo record. The store therefore meters what it
+// reads. Reads end at a limit on the meter, and the leader measures an entry before
+// it proposes it. See journal/bounded-work.md.
+
+const (
+	// pointReadBytes is charged per point read, which takes about as long as copying
+	// that many bytes from the engine.
+	pointReadBytes = 512
+	// maxVisitedBytes ends a scan or a purge plan that reads much and yields little.
+	maxVisitedBytes = 4 << 20
+)
+
+// Meter measures the reads of a store since StartMeter.
+type Meter struct {
+	store      *Store
+	startBytes int
+}
+
+// StartMeter returns a meter at 0. It is valid until the end of the loop's callback.
+func (p *Partition) StartMeter() Meter { return Meter{p.store, p.store.readBytes} }
+
+// GetBytes returns the size of the values read, plus an overhead per point read.
+func (m Meter) GetBytes() int { return m.store.readBytes - m.startBytes }
+
+type meteredIterator struct {
+	engine.Iterator
+	store *Store
+}
+
+func (i meteredIterator) Value() []byte {
+	value := i.Iterator.Value()
+	i.store.readBytes += len(value)
+	return value
+}
+
+// ReplacesMoreThan reports whether committing the puts and deletes among writes would
+// read more than maxBytes: the unpromoted writes of their keys and, if hasPin, their
+// rows. It reads at most about that much itself. The caller holds the keys' locks.
+func (p *Partition) ReplacesMoreThan(maxBytes int, writes []*api.Mutation, hasPin bool) bool {
+	layers := p.listLayers(View{})
+	if len(layers) == 0 && !hasPin || len(writes)*(len(layers)+1)*api.MaxValueBytes <= maxBytes {
+		return false
+	}
+	meter := p.StartMeter()
+	for _, write := range writes {
+		if write.Kind == api.MutationKind_MUTATION_KIND_ADD {
+			continue
+		}
+		if hasPin {
+			p.store.get(makeRowKey(p.table, write.Key))
+		}
+		for index := 0; index < len(layers) && meter.GetBytes() <= maxBytes; index++ {
+			p.getProvisional(layers[index], write.Key)
+		}
+		if meter.GetBytes() > maxBytes {
+			return true
+		}
+	}
+	return false
+}
+
+// PlanPromotion returns the size of a promotion that moves about maxBytes and, under a
+// pin, also copies about maxBytes to undo records at most. mayBeWritten selects the keys
+// that an earlier, unapplied entry may promote. They do not count toward the result,
+// which would otherwise extend to rows that were not measured.
+func (p *Partition) PlanPromotion(maxBytes int, mayBeWritten func(key []byte) bool) (promoteBytes int) {
+	span, _ := p.makeProvisionalSpan(p.getOldestCommittedOwner(), nil, nil)
+	iterator := p.store.newIterator(span)
+	defer iterator.Close()
+	for movedBytes, replacedBytes := 0, 0; max(movedBytes, replacedBytes) < maxBytes && iterator.Next(); {
+		write := decodeProvisional(iterator.Key()[provisionalPrefixLength:], iterator.Value())
+		row, _ := p.store.get(makeRowKey(p.table, write.Key))
+		movedBytes, replacedBytes = movedBytes+getPromotionBytes(write), replacedBytes+len(row)
+		if !mayBeWritten(write.Key) {
+			promoteBytes += getPromotionBytes(write)
+		}
+	}
+	return max(promoteBytes, 1)
+}
+
+// PlanUndoTrim returns how many undo records, up to maxCount, a trim may visit under a
+// pin, so that it reads about maxBytes at most.
+func (p *Partition) PlanUndoTrim(maxCount, maxBytes int) int {
+	span := p.makeUndoSpan(nil, p.State.Partition.End)
+	span.Start = p.State.UndoCursor
+	iterator := p.store.newIterator(span)
+	defer iterator.Close()
+	for count, byteCount := 1, 0; count < maxCount && iterator.Next(); count++ {
+		if byteCount += len(iterator.Value()); byteCount >= maxBytes {
+			return count
+		}
+	}
+	return maxCount
+}
