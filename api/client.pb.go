@@ -110,6 +110,11 @@ const (
 	// Adds delta to the decimal integer at the start of the value. An absent key
 	// counts as 0. Allowed only in Commit.
 	MutationKind_MUTATION_KIND_ADD MutationKind = 2
+	// Conditions that follow a write of their key in the same Commit, and see its
+	// result. They are never logged. A node without them refuses the request.
+	MutationKind_MUTATION_KIND_REQUIRE_ABSENT  MutationKind = 3
+	MutationKind_MUTATION_KIND_REQUIRE_PRESENT MutationKind = 4
+	MutationKind_MUTATION_KIND_REQUIRE_EQUAL   MutationKind = 5
 )
 
 // Enum value maps for MutationKind.
@@ -118,11 +123,17 @@ var (
 		0: "MUTATION_KIND_PUT",
 		1: "MUTATION_KIND_DELETE",
 		2: "MUTATION_KIND_ADD",
+		3: "MUTATION_KIND_REQUIRE_ABSENT",
+		4: "MUTATION_KIND_REQUIRE_PRESENT",
+		5: "MUTATION_KIND_REQUIRE_EQUAL",
 	}
 	MutationKind_value = map[string]int32{
-		"MUTATION_KIND_PUT":    0,
-		"MUTATION_KIND_DELETE": 1,
-		"MUTATION_KIND_ADD":    2,
+		"MUTATION_KIND_PUT":             0,
+		"MUTATION_KIND_DELETE":          1,
+		"MUTATION_KIND_ADD":             2,
+		"MUTATION_KIND_REQUIRE_ABSENT":  3,
+		"MUTATION_KIND_REQUIRE_PRESENT": 4,
+		"MUTATION_KIND_REQUIRE_EQUAL":   5,
 	}
 )
 
@@ -1570,9 +1581,11 @@ type Commit struct {
 	Header *TransactionHeader     `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	// All participants. Includes the home partition. The leader prepares only once
 	// it knows that they all exist.
-	Participants []uint64     `protobuf:"varint,2,rep,packed,name=participants,proto3" json:"participants,omitempty"`
-	Conditions   []*Condition `protobuf:"bytes,3,rep,name=conditions,proto3" json:"conditions,omitempty"`
-	Mutations    []*Mutation  `protobuf:"bytes,4,rep,name=mutations,proto3" json:"mutations,omitempty"`
+	Participants []uint64 `protobuf:"varint,2,rep,packed,name=participants,proto3" json:"participants,omitempty"`
+	// Checked first.
+	Conditions []*Condition `protobuf:"bytes,3,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	// Executed in order.
+	Mutations []*Mutation `protobuf:"bytes,4,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	// For a transaction on one partition without mutations or conditions: confirm
 	// leadership and release the locks, with no log entry. The outcome is not
 	// recorded. A reader of several partitions must log its commit, which carries
@@ -3011,11 +3024,14 @@ const file_client_proto_rawDesc = "" +
 	"\x12ERROR_CODE_INVALID\x10\x05\x12\x16\n" +
 	"\x12ERROR_CODE_REFUSED\x10\x06\x12\x1f\n" +
 	"\x1bERROR_CODE_SNAPSHOT_EXPIRED\x10\a\x12 \n" +
-	"\x1cERROR_CODE_PERMISSION_DENIED\x10\b*V\n" +
+	"\x1cERROR_CODE_PERMISSION_DENIED\x10\b*\xbc\x01\n" +
 	"\fMutationKind\x12\x15\n" +
 	"\x11MUTATION_KIND_PUT\x10\x00\x12\x18\n" +
 	"\x14MUTATION_KIND_DELETE\x10\x01\x12\x15\n" +
-	"\x11MUTATION_KIND_ADD\x10\x02*`\n" +
+	"\x11MUTATION_KIND_ADD\x10\x02\x12 \n" +
+	"\x1cMUTATION_KIND_REQUIRE_ABSENT\x10\x03\x12!\n" +
+	"\x1dMUTATION_KIND_REQUIRE_PRESENT\x10\x04\x12\x1f\n" +
+	"\x1bMUTATION_KIND_REQUIRE_EQUAL\x10\x05*`\n" +
 	"\rConditionKind\x12\x19\n" +
 	"\x15CONDITION_KIND_ABSENT\x10\x00\x12\x1a\n" +
 	"\x16CONDITION_KIND_PRESENT\x10\x01\x12\x18\n" +

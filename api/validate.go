@@ -169,7 +169,7 @@ func (c *requestCheck) checkStatement(statement *Statement) {
 }
 
 func (c *requestCheck) checkCommit(commit *Commit) {
-	c.checkMutations(commit.Header, commit.Mutations, MutationKind_MUTATION_KIND_ADD)
+	c.checkMutations(commit.Header, commit.Mutations, MutationKind_MUTATION_KIND_REQUIRE_EQUAL)
 	c.checkCount("operations", len(commit.Mutations)+len(commit.Conditions), maxOperationCount)
 	c.checkCount("participants", len(commit.Participants), MaxParticipants)
 	for _, condition := range commit.Conditions {

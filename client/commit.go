@@ -115,12 +115,7 @@ func (t *Txn) sendCommit(batch *router.Batch, p *participant) {
 		ReadOnly: !t.hasWrites && !t.isIDRequested && len(t.participants) == 1,
 	}
 	for _, operation := range p.operations {
-		if operation.condition != nil {
-			commit.Conditions = append(commit.Conditions, operation.condition)
-		}
-		if operation.mutation != nil {
-			commit.Mutations = append(commit.Mutations, operation.mutation)
-		}
+		operation.appendToCommit(commit)
 	}
 	p.call = router.Call{Request: &api.Request{Body: &api.Request_Commit{Commit: commit}}}
 	if len(commit.Participants) > 1 {

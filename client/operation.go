@@ -11,17 +11,29 @@ import (
 // one request together with its header and participant list.
 const maxOperationBytes = api.MaxRequestBytes - 64<<10
 
-// Operation is a condition, a write or both, executed during the commit. All
-// conditions of a transaction are checked first, after its Put and Delete calls.
-// The writes follow in order. If a condition or floor fails, the commit returns a
-// *ConditionError.
+// Operation is a condition, a write or both, executed during the commit, after the
+// transaction's Put and Delete calls. The operations on one key take effect in order,
+// and each sees the result of those before it. If a condition or floor fails, the
+// commit returns a *ConditionError.
 //
 // An Operation refers to the slices that it was built from. They must not change
 // until the commit has returned.
 type Operation struct {
 	condition *api.Condition
 	mutation  *api.Mutation
+	// followsWrite is set if an earlier operation of the transaction writes the key.
+	followsWrite bool
 }
+
+// keyEffect is the strongest effect of a transaction's operations on one key.
+type keyEffect uint8
+
+const (
+	effectNone keyEffect = iota
+	effectCondition
+	effectWrite
+	effectAdd
+)
 
 // Put sets key to value.
 func Put(key, value []byte) Operation {
@@ -79,7 +91,28 @@ func (o Operation) getKey() []byte {
 	return key
 }
 
-func (o Operation) isAdd() bool { return o.mutation.GetKind() == api.MutationKind_MUTATION_KIND_ADD }
+func (o Operation) getEffect() keyEffect {
+	switch {
+	case o.mutation == nil:
+		return effectCondition
+	case o.mutation.Kind == api.MutationKind_MUTATION_KIND_ADD:
+		return effectAdd
+	}
+	return effectWrite
+}
+
+// appendToCommit keeps the order of the operations on each key. A condition that no
+// write precedes is checked first, so that it is reported ahead of a failed floor.
+func (o Operation) appendToCommit(commit *api.Commit) {
+	if o.condition != nil && o.followsWrite {
+		commit.Mutations = append(commit.Mutations, o.condition.ConvertToMutation())
+	} else if o.condition != nil {
+		commit.Conditions = append(commit.Conditions, o.condition)
+	}
+	if o.mutation != nil {
+		commit.Mutations = append(commit.Mutations, o.mutation)
+	}
+}
 
 // getSize returns an upper bound of the encoded size.
 func (o Operation) getSize() int {
@@ -110,12 +143,13 @@ func (t *Txn) Apply(ctx context.Context, operations ...Operation) error {
 	}
 	for _, operation := range operations {
 		key := operation.getKey()
-		p := t.findParticipant(key)
+		p, earlierEffect := t.findParticipant(key), t.operationKeys[string(key)]
+		operation.followsWrite = earlierEffect >= effectWrite
 		p.operations = append(p.operations, operation)
 		if t.operationKeys == nil {
-			t.operationKeys = map[string]bool{}
+			t.operationKeys = map[string]keyEffect{}
 		}
-		t.operationKeys[string(key)] = t.operationKeys[string(key)] || operation.isAdd()
+		t.operationKeys[string(key)] = max(earlierEffect, operation.getEffect())
 		t.hasWrites = true
 	}
 	t.operationBytes += size
@@ -130,9 +164,9 @@ func (t *Txn) validateOperations(operations []Operation) (size int, err error) {
 		if err := api.ValidateRow(key, value); err != nil {
 			return 0, convertValidationError(err)
 		}
-		if operation.isAdd() {
+		if effect := operation.getEffect(); effect == effectAdd {
 			addedKeys[string(key)] = true
-		} else if operation.mutation != nil && (addedKeys[string(key)] || t.operationKeys[string(key)]) {
+		} else if effect == effectWrite && (addedKeys[string(key)] || t.operationKeys[string(key)] == effectAdd) {
 			return 0, newInvalidError("key %q is written after Add in the same transaction", key)
 		}
 		size += operation.getSize()
@@ -145,7 +179,7 @@ func (t *Txn) validateOperations(operations []Operation) (size int, err error) {
 
 // validateAccess checks a row that a statement reads or writes.
 func (t *Txn) validateAccess(key, value []byte) error {
-	if _, hasOperation := t.operationKeys[string(key)]; hasOperation {
+	if t.operationKeys[string(key)] != effectNone {
 		return newInvalidError("key %q is accessed after Add or another operation in the same transaction", key)
 	}
 	return convertValidationError(api.ValidateRow(key, value))

@@ -61,8 +61,8 @@ type Txn struct {
 	// home partition. No participant is ever removed, since it may hold a context.
 	participants []*participant
 	hasWrites    bool
-	// operationKeys holds the keys of all operations, with true for an Add.
-	operationKeys map[string]bool
+	// operationKeys holds the keys of all operations.
+	operationKeys map[string]keyEffect
 	// The sizes of all participants' buffers, operations and logs.
 	bufferedBytes, operationBytes, logBytes int
 	// canRebuild is set while the participants' logs are complete.

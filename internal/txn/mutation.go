@@ -62,6 +62,12 @@ func (m *Manager) evaluateCommit(c *context, commit *api.Commit) *api.Outcome {
 	}
 	addedBytes := 0
 	for _, mutation := range commit.Mutations {
+		if condition := mutation.GetCondition(); condition != nil {
+			if !isSatisfied(condition, m.readKey(c, condition.Key)) {
+				return newKeyAbort(api.AbortCause_ABORT_CAUSE_CONDITION_FAILED, condition.Key)
+			}
+			continue
+		}
 		if mutation.Kind != api.MutationKind_MUTATION_KIND_ADD {
 			c.writes.put(mutation)
 			continue
