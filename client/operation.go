@@ -124,17 +124,16 @@ func (t *Txn) Add(ctx context.Context, key []byte, delta int64) error {
 	return t.Apply(ctx, Add(bytes.Clone(key), delta))
 }
 
-// Apply adds operations to the commit, or none of them if it fails. Afterwards,
-// Get, Scan, Put and Delete of their keys return an *InvalidError, as does an
-// operation that overwrites the result of an Add. The operations of a transaction
-// are limited to about 4 MB in total.
+// Apply adds operations to the commit. Afterwards, Get, Scan, Put and Delete of their
+// keys return an *InvalidError, as does an operation that overwrites the result of an
+// Add. The operations of a transaction are limited to about 4 MB in total.
 func (t *Txn) Apply(ctx context.Context, operations ...Operation) error {
 	if t.err != nil {
 		return t.err
 	}
 	size, err := t.validateOperations(operations)
 	if err != nil {
-		return err
+		return t.failCall(err)
 	}
 	for _, operation := range operations {
 		if _, err := t.ensureParticipant(ctx, operation.getKey()); err != nil {

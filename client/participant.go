@@ -100,13 +100,11 @@ func (t *Txn) ensureParticipant(ctx context.Context, key []byte) (*participant, 
 		return p, nil
 	}
 	if len(t.participants) >= api.MaxParticipants {
-		return nil, newInvalidError("key %q exceeds the limit of %d partitions per transaction", key, api.MaxParticipants)
+		return nil, t.failCall(newInvalidError("key %q exceeds the limit of %d partitions per transaction", key, api.MaxParticipants))
 	}
 	span, err := t.client.router.Lookup(ctx, key, t.deadline)
-	if err != nil && t.isDetached() {
-		return nil, t.convertRouterError(err)
-	} else if err != nil {
-		return nil, t.abort(t.convertRouterError(err))
+	if err != nil {
+		return nil, t.failCall(t.convertRouterError(err))
 	}
 	if len(t.participants) == 0 {
 		t.id = api.NewTransactionID(t.startTime, t.client.platform.GetRandom(), span.Id)

@@ -37,8 +37,8 @@ type Row struct {
 // Txn is a serializable transaction. It holds a lock on everything that it reads
 // or writes until it ends. What it read is certain only once Commit returns nil.
 //
-// An *InvalidError for an argument leaves the transaction usable. Any other error
-// ends it, and later calls return the same error.
+// Any error ends the transaction, and later calls return the same error. So it never
+// commits without one of its statements.
 type Txn struct {
 	client *Client
 	// id is zero until the first key determines the home partition.
@@ -134,7 +134,7 @@ func (t *Txn) readKeys(ctx context.Context, keys [][]byte, forUpdate bool) ([]Va
 	}
 	for _, key := range keys {
 		if err := t.validateAccess(key, nil); err != nil {
-			return nil, err
+			return nil, t.failCall(err)
 		}
 	}
 	for _, key := range keys {
@@ -166,12 +166,12 @@ func (t *Txn) readKeys(ctx context.Context, keys [][]byte, forUpdate bool) ([]Va
 // fetched in pages, so a write during the iteration may not be reflected in it.
 func (t *Txn) Scan(ctx context.Context, start, end []byte) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
-		err := t.err
-		if err == nil {
-			err = t.validateRangeAccess(start, end)
+		if t.err != nil {
+			yield(Row{}, t.err)
+			return
 		}
-		if err != nil {
-			yield(Row{}, err)
+		if err := t.validateRangeAccess(start, end); err != nil {
+			yield(Row{}, t.failCall(err))
 			return
 		}
 		limit := uint32(firstPageRows)
@@ -212,7 +212,7 @@ func (t *Txn) bufferMutation(ctx context.Context, kind api.MutationKind, key, va
 		return t.err
 	}
 	if err := t.validateAccess(key, value); err != nil {
-		return err
+		return t.failCall(err)
 	}
 	p, err := t.ensureParticipant(ctx, key)
 	if err != nil {
@@ -248,6 +248,15 @@ func (t *Txn) executeStatements(ctx context.Context) error {
 		return t.abort(err)
 	}
 	return nil
+}
+
+// failCall ends the transaction because a call failed before it sent anything, and
+// returns err. The outcome of a detached transaction is left to its home partition.
+func (t *Txn) failCall(err error) error {
+	if t.isDetached() {
+		return err
+	}
+	return t.abort(err)
 }
 
 // Rollback ends the transaction without effects. It does not block, and does

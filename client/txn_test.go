@@ -20,31 +20,34 @@ func getScanError(rows iter.Seq2[Row, error]) (err error) {
 	return err
 }
 
-func TestInvalidInputLeavesTransactionUsable(t *testing.T) {
+func TestInvalidInputEndsTransaction(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		txn, added, other := s.client.Begin(), []byte("b"), []byte("c")
-		s.requireSuccess(txn.Add(s.ctx, added, 1))
-		_, _, readErr := txn.Get(s.ctx, added)
+		added, other := []byte("b"), []byte("c")
 		largest := Put(other, make([]byte, api.MaxValueBytes))
-		for name, err := range map[string]error{
-			"empty key":             txn.Put(s.ctx, nil, nil),
-			"long key":              txn.Delete(s.ctx, make([]byte, api.MaxKeyBytes+1)),
-			"long value":            txn.Put(s.ctx, other, make([]byte, api.MaxValueBytes+1)),
-			"reversed range":        getScanError(txn.Scan(s.ctx, []byte("z"), []byte("y"))),
-			"read after Add":        readErr,
-			"scan after Add":        getScanError(txn.Scan(s.ctx, []byte("a"), nil)),
-			"write after Add":       txn.Put(s.ctx, added, nil),
-			"operation after Add":   txn.Apply(s.ctx, Add(other, 1), Delete(other)),
-			"zero operation":        txn.Commit(s.ctx, Put(other, nil), Operation{}),
-			"operations over limit": txn.Apply(s.ctx, largest, largest, largest, largest),
-			"negative timeout":      s.client.Begin(WithTimeout(-1)).Commit(s.ctx),
+		for name, execute := range map[string]func(*Txn) error{
+			"empty key":             func(txn *Txn) error { return txn.Put(s.ctx, nil, nil) },
+			"long key":              func(txn *Txn) error { return txn.Delete(s.ctx, make([]byte, api.MaxKeyBytes+1)) },
+			"long value":            func(txn *Txn) error { return txn.Put(s.ctx, other, make([]byte, api.MaxValueBytes+1)) },
+			"reversed range":        func(txn *Txn) error { return getScanError(txn.Scan(s.ctx, []byte("z"), []byte("y"))) },
+			"read after Add":        func(txn *Txn) error { _, _, err := txn.Get(s.ctx, added); return err },
+			"scan after Add":        func(txn *Txn) error { return getScanError(txn.Scan(s.ctx, []byte("a"), nil)) },
+			"write after Add":       func(txn *Txn) error { return txn.Put(s.ctx, added, nil) },
+			"operation after Add":   func(txn *Txn) error { return txn.Apply(s.ctx, Add(other, 1), Delete(other)) },
+			"zero operation":        func(txn *Txn) error { return txn.Commit(s.ctx, Put(other, nil), Operation{}) },
+			"operations over limit": func(txn *Txn) error { return txn.Apply(s.ctx, largest, largest, largest, largest) },
 		} {
-			if _, ok := errors.AsType[*InvalidError](err); !ok {
-				s.Errorf("%s: error is %v, expected an *InvalidError", name, err)
+			// The scenario expects no request, so a commit of the Add fails the test.
+			var refusal error
+			err := s.client.Run(s.ctx, func(txn *Txn) error {
+				s.requireSuccess(txn.Add(s.ctx, added, 1))
+				refusal = execute(txn)
+				return nil
+			})
+			if _, ok := errors.AsType[*InvalidError](refusal); !ok || !errors.Is(err, refusal) {
+				s.Errorf("%s: error is %v and Run returned %v, expected one *InvalidError from both", name, refusal, err)
 			}
 		}
-		s.expect("p1 commit #1 [1] add(b+1)", newCommitted(9))
-		s.requireSuccess(txn.Commit(s.ctx))
+		checkErrorType[*InvalidError](s, s.client.Begin(WithTimeout(-1)).Commit(s.ctx))
 	})
 }
 
