@@ -66,10 +66,10 @@ func (c *Client) BeginDetached(ctx context.Context, key []byte, previous Token, 
 
 // ExecuteDetached runs the puts and deletes of statement, then its key reads, then
 // the first page of its range. It returns a value for each key, and the next token.
-// statement has no header.
+// statement has no header. An invalid statement aborts the transaction.
 func (c *Client) ExecuteDetached(ctx context.Context, token Token, statement *api.Statement) (*api.ReadResult, Token, error) {
 	if err := validateDetachedStatement(statement); err != nil {
-		return nil, nil, err
+		return nil, nil, c.RefuseDetached(ctx, token, err)
 	}
 	t, err := c.resumeTransaction(ctx, token)
 	if err != nil {
@@ -170,7 +170,7 @@ func (c *Client) CommitDetached(ctx context.Context, token Token, operations ...
 		return err
 	}
 	if _, err := t.validateOperations(operations); err != nil {
-		return err
+		return c.RefuseDetached(ctx, token, err)
 	}
 	t.sequence++
 	if err := t.commitDetached(ctx, operations); err != nil {
@@ -213,6 +213,19 @@ func (t *Txn) commitDetached(ctx context.Context, operations []Operation) error 
 		}
 	}
 	return nil
+}
+
+// RefuseDetached aborts a transaction because one of its calls is invalid, so that it
+// cannot commit without that call. It returns reason once the abort is durable,
+// ErrCommitted if a commit came first, or the error of RollbackDetached.
+func (c *Client) RefuseDetached(ctx context.Context, token Token, reason error) error {
+	switch status, err := c.RollbackDetached(ctx, token); {
+	case err != nil:
+		return err
+	case status == StatusCommitted:
+		return ErrCommitted
+	}
+	return reason
 }
 
 // RollbackDetached is like GetStatus, and also releases the locks on the partitions

@@ -318,7 +318,7 @@ func TestGatewayReadsAndReportsFailures(t *testing.T) {
 	_, err = target.GetStatus(c.ctx, &gateway.GetStatusRequest{TransactionId: api.NewTransactionID(1, 1, api.MetadataPartitionID).String()})
 	c.requireCode(err, codes.PermissionDenied)
 	_, err = target.Commit(c.ctx, &gateway.CommitRequest{Token: token})
-	c.requireSuccess(err)
+	c.requireCode(err, codes.Aborted)
 	c.requireRows(expected)
 }
 

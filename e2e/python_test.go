@@ -32,19 +32,27 @@ func findPython(t *testing.T) string {
 	return ""
 }
 
+// generatePythonStubs returns a directory with the gateway's Python modules.
+func (c *testCluster) generatePythonStubs(python string) string {
+	directory := c.t.TempDir()
+	c.requireSuccess(c.newPythonCommand(python, directory, "-m", "grpc_tools.protoc", "-I../api/gateway",
+		"--python_out="+directory, "--grpc_python_out="+directory, "gateway.proto").Run())
+	return directory
+}
+
+func (c *testCluster) newPythonCommand(python, stubDirectory string, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(c.ctx, python, arguments...)
+	command.Env, command.Stderr = append(os.Environ(), "PYTHONPATH="+stubDirectory, "no_proxy=127.0.0.1"), c.t.Output()
+	return command
+}
+
 func TestPythonTransactionSurvivesDrainAndStopOfGatewayAndLeader(t *testing.T) {
 	python := findPython(t)
 	c := startCluster(t)
-	generated := t.TempDir()
-	generate := exec.CommandContext(c.ctx, python, "-m", "grpc_tools.protoc", "-I../api/gateway",
-		"--python_out="+generated, "--grpc_python_out="+generated, "gateway.proto")
-	generate.Stderr = t.Output()
-	c.requireSuccess(generate.Run())
+	stubDirectory := c.generatePythonStubs(python)
 	newPayment := func(arguments ...string) *exec.Cmd {
 		gateways := c.Nodes[1].GatewayAddress + "," + c.Nodes[2].GatewayAddress
-		command := exec.CommandContext(c.ctx, python, append([]string{"../examples/python/payment.py", "--timeout", "80", "--gateways", gateways}, arguments...)...)
-		command.Env, command.Stderr = append(os.Environ(), "PYTHONPATH="+generated, "no_proxy=127.0.0.1"), t.Output()
-		return command
+		return c.newPythonCommand(python, stubDirectory, append([]string{"../examples/python/payment.py", "--timeout", "80", "--gateways", gateways}, arguments...)...)
 	}
 	c.commitRows(rows{"alice/balance": "100"})
 

@@ -695,7 +695,8 @@ func (x *Row) GetValue() []byte {
 type CommitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Token []byte                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	// All conditions are checked first. The writes follow in order.
+	// The operations on one key take effect in order, and each sees the result of
+	// those before it.
 	Operations    []*Operation `protobuf:"bytes,2,rep,name=operations,proto3" json:"operations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -781,6 +782,8 @@ func (*CommitResponse) Descriptor() ([]byte, []int) {
 	return file_gateway_gateway_proto_rawDescGZIP(), []int{10}
 }
 
+// A field that the kind does not use must be empty or 0. A floor of 0 cannot be told
+// from no floor, so only the kind ADD_WITH_FLOOR makes it a condition.
 type Operation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          Operation_Kind         `protobuf:"varint,1,opt,name=kind,proto3,enum=handoffdb.gateway.v1.Operation_Kind" json:"kind,omitempty"`

@@ -41,6 +41,9 @@ const (
 // After a call without a definite answer (UNAVAILABLE, DEADLINE_EXCEEDED or
 // CANCELLED), only three calls are allowed: the identical request, Rollback and
 // GetStatus.
+//
+// A request with an unknown field is refused with INVALID_ARGUMENT. An Execute or
+// Commit that is refused with that code has aborted its transaction.
 type GatewayClient interface {
 	// Creates a transaction ID and its first token. It has no effect on the cluster.
 	Begin(ctx context.Context, in *BeginRequest, opts ...grpc.CallOption) (*BeginResponse, error)
@@ -156,6 +159,9 @@ type Gateway_ScanClient = grpc.ServerStreamingClient[ScanResponse]
 // After a call without a definite answer (UNAVAILABLE, DEADLINE_EXCEEDED or
 // CANCELLED), only three calls are allowed: the identical request, Rollback and
 // GetStatus.
+//
+// A request with an unknown field is refused with INVALID_ARGUMENT. An Execute or
+// Commit that is refused with that code has aborted its transaction.
 type GatewayServer interface {
 	// Creates a transaction ID and its first token. It has no effect on the cluster.
 	Begin(context.Context, *BeginRequest) (*BeginResponse, error)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"strings"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -21,6 +22,11 @@ const (
 	retryAfterTrailer = "handoffdb-retry-after-ms"
 )
 
+// maxMessageBytes keeps the metadata of an error within the 8 KiB that gRPC libraries
+// accept by default: at most 1.5 KiB for the percent-encoded message, and 5.4 KiB for
+// the longest key in base64.
+const maxMessageBytes = 512
+
 func convertUnaryError(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	response, err := handler(ctx, request)
 	return response, convertError(ctx, err)
@@ -32,12 +38,22 @@ func convertStreamError(service any, stream grpc.ServerStream, _ *grpc.StreamSer
 
 // convertError gives an error of the client its status code and trailers.
 func convertError(ctx context.Context, err error) error {
-	if _, isStatus := status.FromError(err); isStatus {
-		return err
+	if known, isStatus := status.FromError(err); isStatus {
+		return status.Error(known.Code(), shortenMessage(known.Message()))
 	}
 	code, trailer := ClassifyError(err)
 	_ = grpc.SetTrailer(ctx, trailer) // It fails only if the caller has left.
-	return status.Error(code, err.Error())
+	return status.Error(code, shortenMessage(err.Error()))
+}
+
+// shortenMessage omits the middle of a long message, which is where it quotes a key.
+func shortenMessage(message string) string {
+	if len(message) <= maxMessageBytes {
+		return message
+	}
+	const ellipsis = "..."
+	const partBytes = (maxMessageBytes - len(ellipsis)) / 2
+	return strings.ToValidUTF8(message[:partBytes]+ellipsis+message[len(message)-partBytes:], "")
 }
 
 // ClassifyError returns the status code and trailers of an error of the client. It falls

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
 	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
@@ -37,8 +38,16 @@ func NewService(getClient func(context.Context) (*client.Client, error)) gateway
 	return &service{getClient: getClient}
 }
 
+// acceptRequest returns the client for a request that has only known fields.
+func (s *service) acceptRequest(ctx context.Context, request proto.Message) (*client.Client, error) {
+	if err := checkKnownFields(request.ProtoReflect()); err != nil {
+		return nil, err
+	}
+	return s.getClient(ctx)
+}
+
 func (s *service) Begin(ctx context.Context, request *gatewayapi.BeginRequest) (*gatewayapi.BeginResponse, error) {
-	database, err := s.getClient(ctx)
+	database, err := s.acceptRequest(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -48,13 +57,13 @@ func (s *service) Begin(ctx context.Context, request *gatewayapi.BeginRequest) (
 }
 
 func (s *service) Execute(ctx context.Context, request *gatewayapi.ExecuteRequest) (*gatewayapi.ExecuteResponse, error) {
-	statement, err := convertStatement(request)
-	if err != nil {
-		return nil, err
-	}
 	database, err := s.getClient(ctx)
 	if err != nil {
 		return nil, err
+	}
+	statement, err := convertStatement(request)
+	if err = cmp.Or(checkKnownFields(request.ProtoReflect()), err); err != nil {
+		return nil, database.RefuseDetached(ctx, request.Token, err)
 	}
 	result, token, err := database.ExecuteDetached(ctx, request.Token, statement)
 	if err != nil {
@@ -70,74 +79,20 @@ func (s *service) Execute(ctx context.Context, request *gatewayapi.ExecuteReques
 	return response, nil
 }
 
-func convertStatement(request *gatewayapi.ExecuteRequest) (*api.Statement, error) {
-	statement := &api.Statement{}
-	for index, write := range request.Writes {
-		mutation := &api.Mutation{Key: write.Key, Value: write.Value}
-		if write.Delete && len(write.Value) > 0 {
-			return nil, status.Errorf(codes.InvalidArgument, "writes[%d] has both delete and a value", index)
-		} else if write.Delete {
-			mutation.Kind = api.MutationKind_MUTATION_KIND_DELETE
-		}
-		statement.Mutations = append(statement.Mutations, mutation)
-	}
-	for _, read := range request.Reads {
-		statement.Keys = append(statement.Keys, &api.KeyRead{Key: read.Key, ForUpdate: read.ForUpdate})
-	}
-	if scan := request.Scan; scan != nil {
-		statement.Range = &api.RangeRead{Start: scan.Start, End: scan.End, Limit: scan.Limit}
-	}
-	return statement, nil
-}
-
 func (s *service) Commit(ctx context.Context, request *gatewayapi.CommitRequest) (*gatewayapi.CommitResponse, error) {
-	operations, err := ConvertOperations(request.Operations)
-	if err != nil {
-		return nil, err
-	}
 	database, err := s.getClient(ctx)
 	if err != nil {
 		return nil, err
+	}
+	operations, err := ConvertOperations(request.Operations)
+	if err = cmp.Or(checkKnownFields(request.ProtoReflect()), err); err != nil {
+		return nil, database.RefuseDetached(ctx, request.Token, err)
 	}
 	return &gatewayapi.CommitResponse{}, database.CommitDetached(ctx, request.Token, operations...)
 }
 
-// ConvertOperations returns the Go client's form of operations.
-func ConvertOperations(operations []*gatewayapi.Operation) ([]client.Operation, error) {
-	converted := make([]client.Operation, len(operations))
-	for index, operation := range operations {
-		var isKnown bool
-		if converted[index], isKnown = convertOperation(operation); !isKnown {
-			return nil, status.Errorf(codes.InvalidArgument, "operations[%d] has kind %s, expected one such as PUT", index, operation.Kind)
-		}
-	}
-	return converted, nil
-}
-
-func convertOperation(operation *gatewayapi.Operation) (converted client.Operation, isKnown bool) {
-	switch key := operation.Key; operation.Kind {
-	case gatewayapi.Operation_PUT:
-		return client.Put(key, operation.Value), true
-	case gatewayapi.Operation_DELETE:
-		return client.Delete(key), true
-	case gatewayapi.Operation_INSERT:
-		return client.Insert(key, operation.Value), true
-	case gatewayapi.Operation_ADD:
-		return client.Add(key, operation.Delta), true
-	case gatewayapi.Operation_ADD_WITH_FLOOR:
-		return client.AddWithFloor(key, operation.Delta, operation.Floor), true
-	case gatewayapi.Operation_REQUIRE_ABSENT:
-		return client.RequireAbsent(key), true
-	case gatewayapi.Operation_REQUIRE_PRESENT:
-		return client.RequirePresent(key), true
-	case gatewayapi.Operation_REQUIRE_EQUAL:
-		return client.RequireEqual(key, operation.Value), true
-	}
-	return client.Operation{}, false
-}
-
 func (s *service) Rollback(ctx context.Context, request *gatewayapi.RollbackRequest) (*gatewayapi.RollbackResponse, error) {
-	database, err := s.getClient(ctx)
+	database, err := s.acceptRequest(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -153,7 +108,7 @@ func (s *service) GetStatus(ctx context.Context, request *gatewayapi.GetStatusRe
 	if id.HomePartitionID() == api.MetadataPartitionID {
 		return nil, status.Errorf(codes.PermissionDenied, "transaction %s belongs to the metadata partition", id)
 	}
-	database, err := s.getClient(ctx)
+	database, err := s.acceptRequest(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -166,7 +121,7 @@ func (s *service) GetStatus(ctx context.Context, request *gatewayapi.GetStatusRe
 }
 
 func (s *service) Get(ctx context.Context, request *gatewayapi.GetRequest) (*gatewayapi.GetResponse, error) {
-	database, err := s.getClient(ctx)
+	database, err := s.acceptRequest(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -176,7 +131,7 @@ func (s *service) Get(ctx context.Context, request *gatewayapi.GetRequest) (*gat
 
 // Scan ends a message at the size of a page, which fits gRPC's default limit of 4 MB.
 func (s *service) Scan(request *gatewayapi.ScanRequest, stream grpc.ServerStreamingServer[gatewayapi.ScanResponse]) error {
-	database, err := s.getClient(stream.Context())
+	database, err := s.acceptRequest(stream.Context(), request)
 	if err != nil {
 		return err
 	}
