@@ -23,11 +23,11 @@ import (
 // zeroAllowedFlags are the numeric benchmark flags that need not be positive.
 var zeroAllowedFlags = []string{
 	"rate", "switch-interval", "cross-partition", "series-interval", "shard-index",
-	"no-backoff-fraction", "commit-spread", "cleanup-duration", "server-cores",
+	"no-backoff-fraction", "commit-spread", "cleanup-duration", "server-cores", "round-trip",
 }
 
 // temporaryClusterFlags have no effect on a running cluster.
-var temporaryClusterFlags = []string{"nodes", "partitions", "server-arg", "server-cores", "tls"}
+var temporaryClusterFlags = []string{"nodes", "partitions", "round-trip", "server-arg", "server-cores", "tls"}
 
 func init() {
 	command := &cobra.Command{
@@ -77,6 +77,7 @@ func newBenchmark[Options any, Report bench.Report](name, description string, pa
 	flags.IntVar(&temporary.PartitionCount, "partitions", partitionCount, "partition count of the temporary cluster")
 	flags.StringArrayVar(&temporary.ServerArguments, "server-arg", nil, "`argument` for the temporary nodes, such as --server-arg=--no-handoff; repeatable")
 	flags.IntVar(&b.serverCoreCount, "server-cores", 0, "GOMAXPROCS of each temporary node; 0 sets no limit")
+	flags.DurationVar(&b.options.RoundTrip, "round-trip", 0, "delay of every client and peer link of the temporary cluster, both directions together")
 	flags.BoolVar(&temporary.TLS, "tls", false, "use mutual TLS in the temporary cluster")
 	return b
 }

@@ -175,17 +175,18 @@ func TestBenchmarksOnRunningCluster(t *testing.T) {
 
 func TestBenchmarksRejectInvalidFlags(t *testing.T) {
 	for arguments, expected := range map[string]string{
-		"payments --rate -1":             "--rate is -1",
-		"payments --rate NaN":            "--rate is NaN",
-		"payments --duration 0s":         "--duration is 0",
-		"payments --cross-partition 1.5": "cross-partition fraction is 1.5",
-		"payments --phases run":          "require a data set name",
-		"payments --shard-index 1":       "shard index 1",
-		"payments --data-set wallet":     "--data-set requires",
-		"storm --mode other":             `mode is "other"`,
-		"failover --faults kill,other":   `fault is "kill,other"`,
-		"double-switch --gaps=-1s":       "gaps are [-1s]",
-		"storm --nodes 5 --cluster none": "--nodes applies only to a temporary cluster",
+		"payments --rate -1":                                "--rate is -1",
+		"payments --rate NaN":                               "--rate is NaN",
+		"payments --duration 0s":                            "--duration is 0",
+		"payments --cross-partition 1.5":                    "cross-partition fraction is 1.5",
+		"payments --phases run":                             "require a data set name",
+		"payments --shard-index 1":                          "shard index 1",
+		"payments --data-set wallet":                        "--data-set requires",
+		"storm --mode other":                                `mode is "other"`,
+		"failover --faults kill,other":                      `fault is "kill,other"`,
+		"double-switch --gaps=-1s":                          "gaps are [-1s]",
+		"payments --round-trip 2ms --endpoints 127.0.0.1:1": "--round-trip applies only to a temporary cluster",
+		"storm --nodes 5 --cluster none":                    "--nodes applies only to a temporary cluster",
 	} {
 		if output, err := runCommand(t, "bench "+arguments); err == nil || len(output) > 0 || !strings.Contains(err.Error(), expected) {
 			t.Errorf("bench %s printed %q and returned %v, expected an error with %q", arguments, output, err, expected)

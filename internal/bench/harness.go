@@ -19,6 +19,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -26,6 +27,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/linkproxy"
 	"github.com/handoffdb/handoffdb/internal/localcluster"
+	"github.com/handoffdb/handoffdb/internal/workload"
 )
 
 const (
@@ -51,6 +53,10 @@ type Options struct {
 	Temporary localcluster.Options
 	// UsesProxies passes a temporary cluster's peer traffic through this process.
 	UsesProxies bool
+	// DelaysLinks does the same for both peer and client traffic. RoundTrip implies it.
+	DelaysLinks bool
+	// RoundTrip is the delay of every link of a temporary cluster, or 0.
+	RoundTrip time.Duration
 	// Progress receives one line per step.
 	Progress io.Writer
 }
@@ -64,6 +70,11 @@ type Harness struct {
 	mesh        *linkproxy.Mesh
 	isTemporary bool
 	undoFault   func() error
+	// delaysLinks is set if the clients use the mesh too.
+	delaysLinks bool
+	roundTrip   time.Duration
+	// roundTrips holds the samples since startMeasurement. It is nil if roundTrip is 0.
+	roundTrips atomic.Pointer[workload.Histogram]
 
 	// name distinguishes the run's keys outside its data sets.
 	name       string
@@ -113,7 +124,8 @@ func (h *Harness) startTemporaryCluster(ctx context.Context, options Options) er
 	h.addCleanup(func(context.Context) error { return os.RemoveAll(directory) })
 	options.Temporary.Directory = directory
 	h.logProgress("starting a temporary cluster of %d nodes and %d partitions", options.Temporary.NodeCount, options.Temporary.PartitionCount)
-	if options.UsesProxies {
+	h.delaysLinks, h.roundTrip = options.DelaysLinks || options.RoundTrip > 0, options.RoundTrip
+	if options.UsesProxies || h.delaysLinks {
 		h.processes, h.mesh, err = linkproxy.StartCluster(ctx, options.Temporary)
 	} else {
 		h.processes, err = localcluster.Start(ctx, options.Temporary)
@@ -131,13 +143,16 @@ func (h *Harness) startTemporaryCluster(ctx context.Context, options Options) er
 		return err
 	})
 	h.config = h.processes.GetClientConfig()
+	if h.roundTrip > 0 {
+		return h.startRoundTripDelay(ctx)
+	}
 	return nil
 }
 
 func (h *Harness) connectCluster(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	if h.admin, err = admin.Connect(ctx, h.config); err != nil {
+	if h.admin, err = admin.Connect(h.newClientContext(ctx), h.config); err != nil {
 		return err
 	}
 	h.addCleanup(func(context.Context) error { return h.admin.Close() })
@@ -178,7 +193,7 @@ func (h *Harness) requirePartitions(count int) error {
 func (h *Harness) connectClient(ctx context.Context, config client.Config) (*client.Client, error) {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	database, err := client.Connect(ctx, config)
+	database, err := client.Connect(h.newClientContext(ctx), config)
 	if err == nil {
 		h.addCleanup(func(context.Context) error { return database.Close() })
 	}

@@ -21,6 +21,8 @@ type Summary struct {
 	Settings       map[string]any `json:"settings"`
 	NodeCount      int            `json:"node_count"`
 	PartitionCount int            `json:"partition_count"`
+	// RoundTrip is measured on a link with the delay of Options.RoundTrip.
+	RoundTrip *workload.LatencySummary `json:"round_trip,omitempty"`
 
 	Verified          bool   `json:"verified"`
 	VerificationError string `json:"verification_error,omitempty"`
@@ -80,12 +82,20 @@ type SwitchFigures struct {
 }
 
 // startMeasurement discards the time spent on setup. No payment may be running.
-func (h *Harness) startMeasurement() { h.payments = newRecorder() }
+func (h *Harness) startMeasurement() {
+	h.payments = newRecorder()
+	if h.roundTrip > 0 {
+		h.roundTrips.Store(workload.NewHistogram())
+	}
+}
 
 // finishMeasurement returns the figures since startMeasurement, not yet verified.
 func (h *Harness) finishMeasurement() (Summary, SwitchFigures) {
 	summary := Summary{NodeCount: len(h.nodeIDs), PartitionCount: len(h.partitions), PaymentFigures: h.payments.getFigures()}
 	summary.CommitMaxMilliseconds = summary.Latency.Max
+	if h.roundTrip > 0 {
+		summary.RoundTrip = new(h.roundTrips.Load().GetSummary())
+	}
 	for _, database := range h.measuredClients {
 		counts := database.GetStatistics()
 		summary.addClientFigures(ClientFigures{Aborts: counts.Aborts, Rebuilds: counts.Rebuilds, Redirects: counts.Redirects, Overloads: counts.Overloads})

@@ -57,7 +57,7 @@ func (m *Mesh) AddNode(ctx context.Context, cluster *localcluster.Cluster) error
 		return fmt.Errorf("the mesh has no proxies for node %d", nodeID)
 	}
 	node, err := cluster.AddNode(ctx, m.getServerArguments(nodeID)...)
-	for _, peerID := range m.listPeers(nodeID) {
+	for _, peerID := range append(m.listPeers(nodeID), clientID) {
 		m.proxies[link{peerID, nodeID}].setTarget(node.Address)
 	}
 	return err

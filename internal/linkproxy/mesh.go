@@ -1,10 +1,11 @@
-// Package linkproxy cuts the links between local nodes without privileges.
+// Package linkproxy cuts and delays the links between local nodes without privileges.
 //
 // A Mesh runs one loopback TCP proxy for each ordered pair of nodes. A cut
 // proxy forwards neither bytes nor the end of a stream, so both nodes see only
 // silence. It delivers what it held once it is healed, as TCP retransmission
 // does. A node sends only on connections that it dials, so cutting one proxy
-// silences one direction. A Mesh is safe for concurrent use.
+// silences one direction. One further proxy per node serves the clients that
+// are created with NewClientContext. A Mesh is safe for concurrent use.
 package linkproxy
 
 import (
@@ -16,29 +17,40 @@ import (
 	"sync"
 )
 
+// clientID stands for all clients in a link. No node has this ID.
+const clientID = 0
+
 type link struct{ fromNodeID, toNodeID uint64 }
 
 // Mesh holds the proxies between all nodes of one cluster.
 type Mesh struct {
 	nodeIDs []uint64
 	proxies map[link]*proxy
+	delays  *delays
 	cancel  context.CancelFunc
 	tasks   sync.WaitGroup
 }
 
 // Start runs proxies to the nodes at addresses, which are keyed by node ID.
 func Start(addresses map[uint64]string) (*Mesh, error) {
+	timer, err := newPreciseTimer()
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithCancel(context.Background())
-	mesh := &Mesh{nodeIDs: slices.Sorted(maps.Keys(addresses)), proxies: map[link]*proxy{}, cancel: cancel}
-	for _, from := range mesh.nodeIDs {
+	nodeIDs := slices.Sorted(maps.Keys(addresses))
+	mesh := &Mesh{nodeIDs: nodeIDs, proxies: map[link]*proxy{}, delays: newDelays(timer, nodeIDs), cancel: cancel}
+	mesh.tasks.Go(timer.serveWaiters)
+	context.AfterFunc(ctx, timer.close)
+	for _, from := range append([]uint64{clientID}, nodeIDs...) {
 		for _, to := range mesh.listPeers(from) {
 			listener, err := net.Listen("tcp", "127.0.0.1:0")
 			if err != nil {
 				mesh.Close()
 				return nil, fmt.Errorf("listen for the link from node %d to node %d: %w", from, to, err)
 			}
-			proxy := newProxy(listener, addresses[to])
-			mesh.proxies[link{from, to}] = proxy
+			proxy := newProxy(link{from, to}, listener, addresses[to], mesh.delays)
+			mesh.proxies[proxy.link] = proxy
 			mesh.tasks.Go(func() { proxy.serve(ctx, &mesh.tasks) })
 		}
 	}
@@ -81,8 +93,11 @@ func (m *Mesh) Isolate(nodeID uint64) {
 	m.CutIncoming(nodeID)
 }
 
-// Heal ends all cuts.
+// Heal ends all cuts, and the delays of DelayNode.
 func (m *Mesh) Heal() {
+	for _, nodeID := range m.nodeIDs {
+		m.DelayNode(nodeID, 0)
+	}
 	for _, proxy := range m.proxies {
 		proxy.heal()
 	}

@@ -13,7 +13,7 @@ import (
 type connection struct{ dialer, acceptor net.Conn }
 
 // connectPair starts a mesh of two nodes and connects each to the other.
-func connectPair(t *testing.T) (mesh *Mesh, forward, backward connection) {
+func connectPair(t testing.TB) (mesh *Mesh, forward, backward connection) {
 	listeners, addresses := map[uint64]net.Listener{}, map[uint64]string{}
 	for _, nodeID := range []uint64{1, 2} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"time"
 )
 
 // bufferBytes is the most that one direction forwards in one write.
@@ -11,7 +12,9 @@ const bufferBytes = 64 << 10
 
 // proxy forwards the connections of one ordered pair of nodes.
 type proxy struct {
+	link
 	listener net.Listener
+	delays   *delays
 
 	mutex sync.Mutex
 	// address is empty until the destination exists.
@@ -21,8 +24,8 @@ type proxy struct {
 	isCut  bool
 }
 
-func newProxy(listener net.Listener, address string) *proxy {
-	p := &proxy{listener: listener, address: address, healed: make(chan struct{})}
+func newProxy(link link, listener net.Listener, address string, delays *delays) *proxy {
+	p := &proxy{link: link, delays: delays, listener: listener, address: address, healed: make(chan struct{})}
 	close(p.healed)
 	return p
 }
@@ -88,6 +91,8 @@ func (p *proxy) forwardConnection(ctx context.Context, dialer net.Conn, tasks *s
 	if !p.waitUntilHealed(ctx) {
 		return
 	}
+	// The handshake of TCP takes one round trip.
+	p.delays.timer.sleepUntil(time.Now().Add(p.delays.getDelay(p.fromNodeID) + p.delays.getDelay(p.toNodeID)))
 	target, err := new(net.Dialer).DialContext(ctx, "tcp", p.getTarget())
 	if err != nil {
 		return
@@ -95,19 +100,31 @@ func (p *proxy) forwardConnection(ctx context.Context, dialer net.Conn, tasks *s
 	context.AfterFunc(ctx, func() { target.Close() })
 	tasks.Go(func() {
 		defer cancel()
-		p.forwardBytes(ctx, dialer, target)
+		p.forwardBytes(ctx, dialer, target, p.toNodeID)
 	})
-	p.forwardBytes(ctx, target, dialer)
+	p.forwardBytes(ctx, target, dialer, p.fromNodeID)
 }
 
-func (p *proxy) forwardBytes(ctx context.Context, destination, source net.Conn) {
+// forwardBytes writes directly until the sender has a delay. From then on it uses a
+// delay line, which keeps the order of the bytes if the delay shrinks.
+func (p *proxy) forwardBytes(ctx context.Context, destination, source net.Conn, senderID uint64) {
 	buffer := make([]byte, bufferBytes)
-	for {
+	var line *delayLine
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	for isLast := false; !isLast; {
 		count, readErr := source.Read(buffer)
-		if !p.waitUntilHealed(ctx) {
-			return
+		if isLast = readErr != nil; !p.waitUntilHealed(ctx) {
+			count, isLast = 0, true
 		}
-		if _, err := destination.Write(buffer[:count]); err != nil || readErr != nil {
+		delay := p.delays.getDelay(senderID)
+		if line == nil && delay > 0 {
+			line = newDelayLine(p.delays.timer, destination)
+			writer.Go(line.writeChunks)
+		}
+		if line != nil {
+			line.appendChunk(buffer[:count], delay, isLast)
+		} else if _, err := destination.Write(buffer[:count]); err != nil {
 			return
 		}
 	}
