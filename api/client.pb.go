@@ -896,8 +896,11 @@ type Error struct {
 	Code    ErrorCode              `protobuf:"varint,1,opt,name=code,proto3,enum=handoffdb.ErrorCode" json:"code,omitempty"`
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// What the node knows of the partition. Absent if it knows nothing.
-	Route         *Route `protobuf:"bytes,3,opt,name=route,proto3" json:"route,omitempty"`
-	RetryAfterMs  uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	Route        *Route `protobuf:"bytes,3,opt,name=route,proto3" json:"route,omitempty"`
+	RetryAfterMs uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	// With OVERLOADED: the request needs disk space that the partition lacks, so a
+	// retry succeeds only after space has been freed.
+	DiskFull      bool `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -958,6 +961,13 @@ func (x *Error) GetRetryAfterMs() uint32 {
 		return x.RetryAfterMs
 	}
 	return 0
+}
+
+func (x *Error) GetDiskFull() bool {
+	if x != nil {
+		return x.DiskFull
+	}
+	return false
 }
 
 // Identifies a transaction's context on one partition.
@@ -2876,12 +2886,13 @@ const file_client_proto_rawDesc = "" +
 	"\vnode_status\x18\x11 \x01(\v2\x15.handoffdb.NodeStatusR\n" +
 	"nodeStatus\x12>\n" +
 	"\ftransactions\x18\x12 \x03(\v2\x1a.handoffdb.TransactionInfoR\ftransactions\x12\x1b\n" +
-	"\tsplit_key\x18\x13 \x01(\fR\bsplitKey\"\x99\x01\n" +
+	"\tsplit_key\x18\x13 \x01(\fR\bsplitKey\"\xb6\x01\n" +
 	"\x05Error\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.handoffdb.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +
 	"\x05route\x18\x03 \x01(\v2\x10.handoffdb.RouteR\x05route\x12$\n" +
-	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\"\xf0\x01\n" +
+	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12\x1b\n" +
+	"\tdisk_full\x18\b \x01(\bR\bdiskFull\"\xf0\x01\n" +
 	"\x11TransactionHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x14\n" +

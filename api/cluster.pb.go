@@ -129,6 +129,58 @@ func (ReplicaState) EnumDescriptor() ([]byte, []int) {
 	return file_cluster_proto_rawDescGZIP(), []int{1}
 }
 
+// How much of its reserve of free space a node has used.
+type DiskState int32
+
+const (
+	DiskState_DISK_STATE_NORMAL DiskState = 0
+	// The node uses its reserve. It leads only if no other voter can.
+	DiskState_DISK_STATE_FULL DiskState = 1
+	// Half of the reserve is gone. The node stops replicating where it can.
+	DiskState_DISK_STATE_EXHAUSTED DiskState = 2
+)
+
+// Enum value maps for DiskState.
+var (
+	DiskState_name = map[int32]string{
+		0: "DISK_STATE_NORMAL",
+		1: "DISK_STATE_FULL",
+		2: "DISK_STATE_EXHAUSTED",
+	}
+	DiskState_value = map[string]int32{
+		"DISK_STATE_NORMAL":    0,
+		"DISK_STATE_FULL":      1,
+		"DISK_STATE_EXHAUSTED": 2,
+	}
+)
+
+func (x DiskState) Enum() *DiskState {
+	p := new(DiskState)
+	*p = x
+	return p
+}
+
+func (x DiskState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DiskState) Descriptor() protoreflect.EnumDescriptor {
+	return file_cluster_proto_enumTypes[2].Descriptor()
+}
+
+func (DiskState) Type() protoreflect.EnumType {
+	return &file_cluster_proto_enumTypes[2]
+}
+
+func (x DiskState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DiskState.Descriptor instead.
+func (DiskState) EnumDescriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{2}
+}
+
 // A partition's key range [start, end) and replicas. It is replicated state of
 // the partition itself; every other copy is a cache. id and start never change.
 type Descriptor struct {
@@ -870,7 +922,8 @@ type NodeStatus struct {
 	ResidentBytes  uint64       `protobuf:"varint,7,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
 	Formats        *FormatRange `protobuf:"bytes,8,opt,name=formats,proto3" json:"formats,omitempty"`
 	// The disk is full or makes no progress.
-	Stalled bool `protobuf:"varint,9,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Stalled   bool      `protobuf:"varint,9,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	DiskState DiskState `protobuf:"varint,20,opt,name=disk_state,json=diskState,proto3,enum=handoffdb.DiskState" json:"disk_state,omitempty"`
 	// The cluster's active format version as far as the node knows.
 	FormatVersion uint32 `protobuf:"varint,10,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -970,6 +1023,13 @@ func (x *NodeStatus) GetStalled() bool {
 	return false
 }
 
+func (x *NodeStatus) GetDiskState() DiskState {
+	if x != nil {
+		return x.DiskState
+	}
+	return DiskState_DISK_STATE_NORMAL
+}
+
 func (x *NodeStatus) GetFormatVersion() uint32 {
 	if x != nil {
 		return x.FormatVersion
@@ -1044,7 +1104,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\bTakeover\x12\x15\n" +
 	"\x06age_us\x18\x01 \x01(\x03R\x05ageUs\x12\x1f\n" +
 	"\vis_failover\x18\x02 \x01(\bR\n" +
-	"isFailover\"\xeb\x03\n" +
+	"isFailover\"\xa0\x04\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.handoffdb.NodeInfoR\x04node\x12\x1a\n" +
@@ -1055,7 +1115,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0fcpu_nanoseconds\x18\x06 \x01(\x03R\x0ecpuNanoseconds\x12%\n" +
 	"\x0eresident_bytes\x18\a \x01(\x04R\rresidentBytes\x120\n" +
 	"\aformats\x18\b \x01(\v2\x16.handoffdb.FormatRangeR\aformats\x12\x18\n" +
-	"\astalled\x18\t \x01(\bR\astalled\x12%\n" +
+	"\astalled\x18\t \x01(\bR\astalled\x123\n" +
+	"\n" +
+	"disk_state\x18\x14 \x01(\x0e2\x14.handoffdb.DiskStateR\tdiskState\x12%\n" +
 	"\x0eformat_version\x18\n" +
 	" \x01(\rR\rformatVersion\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
@@ -1070,7 +1132,11 @@ const file_cluster_proto_rawDesc = "" +
 	"\x18REPLICA_STATE_RECOVERING\x10\x01\x12\x1b\n" +
 	"\x17REPLICA_STATE_CANDIDATE\x10\x02\x12\x18\n" +
 	"\x14REPLICA_STATE_LEADER\x10\x03\x12\x1b\n" +
-	"\x17REPLICA_STATE_SWITCHING\x10\x04B$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
+	"\x17REPLICA_STATE_SWITCHING\x10\x04*Q\n" +
+	"\tDiskState\x12\x15\n" +
+	"\x11DISK_STATE_NORMAL\x10\x00\x12\x13\n" +
+	"\x0fDISK_STATE_FULL\x10\x01\x12\x18\n" +
+	"\x14DISK_STATE_EXHAUSTED\x10\x02B$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
 
 var (
 	file_cluster_proto_rawDescOnce sync.Once
@@ -1084,43 +1150,45 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_cluster_proto_goTypes = []any{
 	(MemberState)(0),      // 0: handoffdb.MemberState
 	(ReplicaState)(0),     // 1: handoffdb.ReplicaState
-	(*Descriptor)(nil),    // 2: handoffdb.Descriptor
-	(*Route)(nil),         // 3: handoffdb.Route
-	(*NodeInfo)(nil),      // 4: handoffdb.NodeInfo
-	(*Membership)(nil),    // 5: handoffdb.Membership
-	(*Member)(nil),        // 6: handoffdb.Member
-	(*FormatRange)(nil),   // 7: handoffdb.FormatRange
-	(*Routes)(nil),        // 8: handoffdb.Routes
-	(*LeaderHint)(nil),    // 9: handoffdb.LeaderHint
-	(*ReplicaStatus)(nil), // 10: handoffdb.ReplicaStatus
-	(*Takeover)(nil),      // 11: handoffdb.Takeover
-	(*NodeStatus)(nil),    // 12: handoffdb.NodeStatus
-	nil,                   // 13: handoffdb.NodeStatus.CountersEntry
+	(DiskState)(0),        // 2: handoffdb.DiskState
+	(*Descriptor)(nil),    // 3: handoffdb.Descriptor
+	(*Route)(nil),         // 4: handoffdb.Route
+	(*NodeInfo)(nil),      // 5: handoffdb.NodeInfo
+	(*Membership)(nil),    // 6: handoffdb.Membership
+	(*Member)(nil),        // 7: handoffdb.Member
+	(*FormatRange)(nil),   // 8: handoffdb.FormatRange
+	(*Routes)(nil),        // 9: handoffdb.Routes
+	(*LeaderHint)(nil),    // 10: handoffdb.LeaderHint
+	(*ReplicaStatus)(nil), // 11: handoffdb.ReplicaStatus
+	(*Takeover)(nil),      // 12: handoffdb.Takeover
+	(*NodeStatus)(nil),    // 13: handoffdb.NodeStatus
+	nil,                   // 14: handoffdb.NodeStatus.CountersEntry
 }
 var file_cluster_proto_depIdxs = []int32{
-	2,  // 0: handoffdb.Route.partition:type_name -> handoffdb.Descriptor
-	6,  // 1: handoffdb.Membership.members:type_name -> handoffdb.Member
+	3,  // 0: handoffdb.Route.partition:type_name -> handoffdb.Descriptor
+	7,  // 1: handoffdb.Membership.members:type_name -> handoffdb.Member
 	0,  // 2: handoffdb.Member.state:type_name -> handoffdb.MemberState
-	3,  // 3: handoffdb.Routes.routes:type_name -> handoffdb.Route
-	4,  // 4: handoffdb.Routes.nodes:type_name -> handoffdb.NodeInfo
-	9,  // 5: handoffdb.Routes.leaders:type_name -> handoffdb.LeaderHint
-	3,  // 6: handoffdb.ReplicaStatus.route:type_name -> handoffdb.Route
+	4,  // 3: handoffdb.Routes.routes:type_name -> handoffdb.Route
+	5,  // 4: handoffdb.Routes.nodes:type_name -> handoffdb.NodeInfo
+	10, // 5: handoffdb.Routes.leaders:type_name -> handoffdb.LeaderHint
+	4,  // 6: handoffdb.ReplicaStatus.route:type_name -> handoffdb.Route
 	1,  // 7: handoffdb.ReplicaStatus.state:type_name -> handoffdb.ReplicaState
-	11, // 8: handoffdb.ReplicaStatus.takeover:type_name -> handoffdb.Takeover
-	4,  // 9: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
-	10, // 10: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
-	13, // 11: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
-	7,  // 12: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // 8: handoffdb.ReplicaStatus.takeover:type_name -> handoffdb.Takeover
+	5,  // 9: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
+	11, // 10: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
+	14, // 11: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
+	8,  // 12: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
+	2,  // 13: handoffdb.NodeStatus.disk_state:type_name -> handoffdb.DiskState
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -1134,7 +1202,7 @@ func file_cluster_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -375,9 +375,12 @@ type Ping struct {
 	// works both ways.
 	EchoIncarnation uint64 `protobuf:"fixed64,3,opt,name=echo_incarnation,json=echoIncarnation,proto3" json:"echo_incarnation,omitempty"`
 	EchoTime        int64  `protobuf:"varint,4,opt,name=echo_time,json=echoTime,proto3" json:"echo_time,omitempty"`
-	// The sender's disk or an event loop makes no progress.
-	Stalled  bool `protobuf:"varint,5,opt,name=stalled,proto3" json:"stalled,omitempty"`
-	Draining bool `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
+	// The sender's disk or an event loop makes no progress. It is also set with a
+	// full disk_state, which receivers of format version 1 do not read.
+	Stalled bool `protobuf:"varint,5,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// Set only if the sender makes progress.
+	DiskState DiskState `protobuf:"varint,15,opt,name=disk_state,json=diskState,proto3,enum=handoffdb.DiskState" json:"disk_state,omitempty"`
+	Draining  bool      `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
 	// The sender monitors the receiver, which must send pings in return.
 	Monitoring bool `protobuf:"varint,8,opt,name=monitoring,proto3" json:"monitoring,omitempty"`
 	// The sender's count of directory changes, and a hash of the content.
@@ -450,6 +453,13 @@ func (x *Ping) GetStalled() bool {
 		return x.Stalled
 	}
 	return false
+}
+
+func (x *Ping) GetDiskState() DiskState {
+	if x != nil {
+		return x.DiskState
+	}
+	return DiskState_DISK_STATE_NORMAL
 }
 
 func (x *Ping) GetDraining() bool {
@@ -1202,13 +1212,15 @@ const file_peer_proto_rawDesc = "" +
 	"\x0eprogress_index\x18\x02 \x01(\x04R\rprogressIndex\x12-\n" +
 	"\aentries\x18\x03 \x03(\v2\x13.handoffdb.LogEntryR\aentries\x12\x1f\n" +
 	"\vretains_log\x18\x04 \x01(\bR\n" +
-	"retainsLog\"\xc1\x02\n" +
+	"retainsLog\"\xf6\x02\n" +
 	"\x04Ping\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12)\n" +
 	"\x10echo_incarnation\x18\x03 \x01(\x06R\x0fechoIncarnation\x12\x1b\n" +
 	"\techo_time\x18\x04 \x01(\x03R\bechoTime\x12\x18\n" +
-	"\astalled\x18\x05 \x01(\bR\astalled\x12\x1a\n" +
+	"\astalled\x18\x05 \x01(\bR\astalled\x123\n" +
+	"\n" +
+	"disk_state\x18\x0f \x01(\x0e2\x14.handoffdb.DiskStateR\tdiskState\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x1e\n" +
 	"\n" +
 	"monitoring\x18\b \x01(\bR\n" +
@@ -1300,9 +1312,10 @@ var file_peer_proto_goTypes = []any{
 	(*Descriptor)(nil),      // 14: handoffdb.Descriptor
 	(*Response)(nil),        // 15: handoffdb.Response
 	(*LogEntry)(nil),        // 16: handoffdb.LogEntry
-	(*NodeInfo)(nil),        // 17: handoffdb.NodeInfo
-	(*Row)(nil),             // 18: handoffdb.Row
-	(*Request)(nil),         // 19: handoffdb.Request
+	(DiskState)(0),          // 17: handoffdb.DiskState
+	(*NodeInfo)(nil),        // 18: handoffdb.NodeInfo
+	(*Row)(nil),             // 19: handoffdb.Row
+	(*Request)(nil),         // 20: handoffdb.Request
 }
 var file_peer_proto_depIdxs = []int32{
 	1,  // 0: handoffdb.PeerMessage.raft:type_name -> handoffdb.RaftMessage
@@ -1319,21 +1332,22 @@ var file_peer_proto_depIdxs = []int32{
 	3,  // 11: handoffdb.PeerMessage.directory_pull:type_name -> handoffdb.DirectoryPull
 	4,  // 12: handoffdb.PeerMessage.directory_update:type_name -> handoffdb.DirectoryUpdate
 	16, // 13: handoffdb.RaftMessage.entries:type_name -> handoffdb.LogEntry
-	14, // 14: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
-	17, // 15: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
-	6,  // 16: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
-	6,  // 17: handoffdb.RecoveryReply.last:type_name -> handoffdb.LogPosition
-	14, // 18: handoffdb.RecoveryReply.partition:type_name -> handoffdb.Descriptor
-	14, // 19: handoffdb.RecoveryReply.pending:type_name -> handoffdb.Descriptor
-	9,  // 20: handoffdb.RecoveryReply.processes:type_name -> handoffdb.NodeProcess
-	14, // 21: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
-	18, // 22: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
-	19, // 23: handoffdb.Call.request:type_name -> handoffdb.Request
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	17, // 14: handoffdb.Ping.disk_state:type_name -> handoffdb.DiskState
+	14, // 15: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
+	18, // 16: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
+	6,  // 17: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
+	6,  // 18: handoffdb.RecoveryReply.last:type_name -> handoffdb.LogPosition
+	14, // 19: handoffdb.RecoveryReply.partition:type_name -> handoffdb.Descriptor
+	14, // 20: handoffdb.RecoveryReply.pending:type_name -> handoffdb.Descriptor
+	9,  // 21: handoffdb.RecoveryReply.processes:type_name -> handoffdb.NodeProcess
+	14, // 22: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
+	19, // 23: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
+	20, // 24: handoffdb.Call.request:type_name -> handoffdb.Request
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

@@ -462,6 +462,11 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DiskState != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskState))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.DirectoryDigest != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DirectoryDigest))
@@ -1402,6 +1407,9 @@ func (m *Ping) SizeVT() (n int) {
 	}
 	if m.DirectoryDigest != 0 {
 		n += 9
+	}
+	if m.DiskState != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskState))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2580,6 +2588,25 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DirectoryDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskState", wireType)
+			}
+			m.DiskState = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskState |= DiskState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4867,6 +4894,25 @@ func (m *Ping) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.DirectoryDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskState", wireType)
+			}
+			m.DiskState = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskState |= DiskState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
