@@ -355,7 +355,7 @@ type Request struct {
 	// The addressed partition, or 0 for a request to the node itself.
 	PartitionId uint64 `protobuf:"varint,2,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
 	// The Descriptor.range_generation that the client routed by. Checked for
-	// Statement, Commit, Read, Pin and Release.
+	// Statement, Commit, Read, Pin, Release and Restore.
 	RangeGeneration uint64 `protobuf:"varint,3,opt,name=range_generation,json=rangeGeneration,proto3" json:"range_generation,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
@@ -374,6 +374,7 @@ type Request struct {
 	//	*Request_Split
 	//	*Request_MoveReplica
 	//	*Request_ListTransactions
+	//	*Request_Restore
 	//	*Request_GetRoutes
 	//	*Request_GetNodeStatus
 	//	*Request_Drain
@@ -578,6 +579,15 @@ func (x *Request) GetListTransactions() *ListTransactions {
 	return nil
 }
 
+func (x *Request) GetRestore() *Restore {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Restore); ok {
+			return x.Restore
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetGetRoutes() *GetRoutes {
 	if x != nil {
 		if x, ok := x.Body.(*Request_GetRoutes); ok {
@@ -697,6 +707,10 @@ type Request_ListTransactions struct {
 	ListTransactions *ListTransactions `protobuf:"bytes,19,opt,name=list_transactions,json=listTransactions,proto3,oneof"`
 }
 
+type Request_Restore struct {
+	Restore *Restore `protobuf:"bytes,24,opt,name=restore,proto3,oneof"`
+}
+
 type Request_GetRoutes struct {
 	// Requests to the node.
 	GetRoutes *GetRoutes `protobuf:"bytes,32,opt,name=get_routes,json=getRoutes,proto3,oneof"`
@@ -752,6 +766,8 @@ func (*Request_MoveReplica) isRequest_Body() {}
 
 func (*Request_ListTransactions) isRequest_Body() {}
 
+func (*Request_Restore) isRequest_Body() {}
+
 func (*Request_GetRoutes) isRequest_Body() {}
 
 func (*Request_GetNodeStatus) isRequest_Body() {}
@@ -773,7 +789,8 @@ type Response struct {
 	Outcome *Outcome               `protobuf:"bytes,4,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// The context's epoch, in response to Statement.
 	Epoch uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The partition's clock, in response to Pin.
+	// The partition's clock, in response to Pin. In response to a Read without keys, range
+	// or snapshot: a time after the start of every transaction that it has committed.
 	Timestamp     int64              `protobuf:"varint,6,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Route         *Route             `protobuf:"bytes,7,opt,name=route,proto3" json:"route,omitempty"`
 	Routes        *Routes            `protobuf:"bytes,16,opt,name=routes,proto3" json:"routes,omitempty"`
@@ -1797,7 +1814,9 @@ type Status struct {
 	OwnRecord bool `protobuf:"varint,3,opt,name=own_record,json=ownRecord,proto3" json:"own_record,omitempty"`
 	// With settle: an older transaction waits for this one's locks, so a refusal has
 	// the cause CONFLICT.
-	Conflict      bool `protobuf:"varint,4,opt,name=conflict,proto3" json:"conflict,omitempty"`
+	Conflict bool `protobuf:"varint,4,opt,name=conflict,proto3" json:"conflict,omitempty"`
+	// The sender has prepared the transaction, which thus belongs to this cluster.
+	Prepared      bool `protobuf:"varint,5,opt,name=prepared,proto3" json:"prepared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1856,6 +1875,13 @@ func (x *Status) GetOwnRecord() bool {
 func (x *Status) GetConflict() bool {
 	if x != nil {
 		return x.Conflict
+	}
+	return false
+}
+
+func (x *Status) GetPrepared() bool {
+	if x != nil {
+		return x.Prepared
 	}
 	return false
 }
@@ -2844,7 +2870,7 @@ var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
-	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\"\xb4\t\n" +
+	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\rrestore.proto\"\xe4\t\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12)\n" +
@@ -2865,7 +2891,8 @@ const file_client_proto_rawDesc = "" +
 	"\x0ftransfer_leader\x18\x10 \x01(\v2\x19.handoffdb.TransferLeaderH\x00R\x0etransferLeader\x12(\n" +
 	"\x05split\x18\x11 \x01(\v2\x10.handoffdb.SplitH\x00R\x05split\x12;\n" +
 	"\fmove_replica\x18\x12 \x01(\v2\x16.handoffdb.MoveReplicaH\x00R\vmoveReplica\x12J\n" +
-	"\x11list_transactions\x18\x13 \x01(\v2\x1b.handoffdb.ListTransactionsH\x00R\x10listTransactions\x125\n" +
+	"\x11list_transactions\x18\x13 \x01(\v2\x1b.handoffdb.ListTransactionsH\x00R\x10listTransactions\x12.\n" +
+	"\arestore\x18\x18 \x01(\v2\x12.handoffdb.RestoreH\x00R\arestore\x125\n" +
 	"\n" +
 	"get_routes\x18  \x01(\v2\x14.handoffdb.GetRoutesH\x00R\tgetRoutes\x12B\n" +
 	"\x0fget_node_status\x18! \x01(\v2\x18.handoffdb.GetNodeStatusH\x00R\rgetNodeStatus\x12(\n" +
@@ -2953,13 +2980,14 @@ const file_client_proto_rawDesc = "" +
 	"\aRelease\x12'\n" +
 	"\x0ftransaction_ids\x18\x01 \x03(\fR\x0etransactionIds\x12\x1d\n" +
 	"\n" +
-	"fenced_ids\x18\x02 \x03(\fR\tfencedIds\"\x82\x01\n" +
+	"fenced_ids\x18\x02 \x03(\fR\tfencedIds\"\x9e\x01\n" +
 	"\x06Status\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12\x16\n" +
 	"\x06settle\x18\x02 \x01(\bR\x06settle\x12\x1d\n" +
 	"\n" +
 	"own_record\x18\x03 \x01(\bR\townRecord\x12\x1a\n" +
-	"\bconflict\x18\x04 \x01(\bR\bconflict\"\xbd\x01\n" +
+	"\bconflict\x18\x04 \x01(\bR\bconflict\x12\x1a\n" +
+	"\bprepared\x18\x05 \x01(\bR\bprepared\"\xbd\x01\n" +
 	"\aOutcome\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.handoffdb.TransactionStateR\x05state\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12\"\n" +
@@ -3120,9 +3148,10 @@ var file_client_proto_goTypes = []any{
 	(*Leave)(nil),             // 36: handoffdb.Leave
 	(*FindSplitKey)(nil),      // 37: handoffdb.FindSplitKey
 	(*Drain)(nil),             // 38: handoffdb.Drain
-	(*Route)(nil),             // 39: handoffdb.Route
-	(*Routes)(nil),            // 40: handoffdb.Routes
-	(*NodeStatus)(nil),        // 41: handoffdb.NodeStatus
+	(*Restore)(nil),           // 39: handoffdb.Restore
+	(*Route)(nil),             // 40: handoffdb.Route
+	(*Routes)(nil),            // 41: handoffdb.Routes
+	(*NodeStatus)(nil),        // 42: handoffdb.NodeStatus
 }
 var file_client_proto_depIdxs = []int32{
 	16, // 0: handoffdb.Request.statement:type_name -> handoffdb.Statement
@@ -3140,41 +3169,42 @@ var file_client_proto_depIdxs = []int32{
 	29, // 12: handoffdb.Request.split:type_name -> handoffdb.Split
 	30, // 13: handoffdb.Request.move_replica:type_name -> handoffdb.MoveReplica
 	31, // 14: handoffdb.Request.list_transactions:type_name -> handoffdb.ListTransactions
-	33, // 15: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
-	34, // 16: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
-	38, // 17: handoffdb.Request.drain:type_name -> handoffdb.Drain
-	35, // 18: handoffdb.Request.announce:type_name -> handoffdb.Announce
-	37, // 19: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
-	36, // 20: handoffdb.Request.leave:type_name -> handoffdb.Leave
-	7,  // 21: handoffdb.Response.error:type_name -> handoffdb.Error
-	15, // 22: handoffdb.Response.result:type_name -> handoffdb.ReadResult
-	21, // 23: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
-	39, // 24: handoffdb.Response.route:type_name -> handoffdb.Route
-	40, // 25: handoffdb.Response.routes:type_name -> handoffdb.Routes
-	41, // 26: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
-	32, // 27: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
-	0,  // 28: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
-	39, // 29: handoffdb.Error.route:type_name -> handoffdb.Route
-	1,  // 30: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
-	2,  // 31: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
-	13, // 32: handoffdb.ReadResult.values:type_name -> handoffdb.Value
-	14, // 33: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
-	8,  // 34: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
-	9,  // 35: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
-	11, // 36: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
-	12, // 37: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
-	8,  // 38: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
-	10, // 39: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
-	9,  // 40: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
-	21, // 41: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
-	3,  // 42: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
-	4,  // 43: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
-	12, // 44: handoffdb.Read.range:type_name -> handoffdb.RangeRead
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	39, // 15: handoffdb.Request.restore:type_name -> handoffdb.Restore
+	33, // 16: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
+	34, // 17: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
+	38, // 18: handoffdb.Request.drain:type_name -> handoffdb.Drain
+	35, // 19: handoffdb.Request.announce:type_name -> handoffdb.Announce
+	37, // 20: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
+	36, // 21: handoffdb.Request.leave:type_name -> handoffdb.Leave
+	7,  // 22: handoffdb.Response.error:type_name -> handoffdb.Error
+	15, // 23: handoffdb.Response.result:type_name -> handoffdb.ReadResult
+	21, // 24: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
+	40, // 25: handoffdb.Response.route:type_name -> handoffdb.Route
+	41, // 26: handoffdb.Response.routes:type_name -> handoffdb.Routes
+	42, // 27: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
+	32, // 28: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
+	0,  // 29: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
+	40, // 30: handoffdb.Error.route:type_name -> handoffdb.Route
+	1,  // 31: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
+	2,  // 32: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
+	13, // 33: handoffdb.ReadResult.values:type_name -> handoffdb.Value
+	14, // 34: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
+	8,  // 35: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
+	9,  // 36: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
+	11, // 37: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
+	12, // 38: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
+	8,  // 39: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
+	10, // 40: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
+	9,  // 41: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
+	21, // 42: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
+	3,  // 43: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
+	4,  // 44: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
+	12, // 45: handoffdb.Read.range:type_name -> handoffdb.RangeRead
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -3183,6 +3213,7 @@ func file_client_proto_init() {
 		return
 	}
 	file_cluster_proto_init()
+	file_restore_proto_init()
 	file_client_proto_msgTypes[0].OneofWrappers = []any{
 		(*Request_Statement)(nil),
 		(*Request_Commit)(nil),
@@ -3199,6 +3230,7 @@ func file_client_proto_init() {
 		(*Request_Split)(nil),
 		(*Request_MoveReplica)(nil),
 		(*Request_ListTransactions)(nil),
+		(*Request_Restore)(nil),
 		(*Request_GetRoutes)(nil),
 		(*Request_GetNodeStatus)(nil),
 		(*Request_Drain)(nil),

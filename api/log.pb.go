@@ -42,6 +42,8 @@ type Command struct {
 	//	*Command_RetentionTick
 	//	*Command_PurgeOutcomes
 	//	*Command_TrimUndoCount
+	//	*Command_RestoreState
+	//	*Command_RestoreRows
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -201,6 +203,24 @@ func (x *Command) GetTrimUndoCount() uint32 {
 	return 0
 }
 
+func (x *Command) GetRestoreState() *RestoreState {
+	if x != nil {
+		if x, ok := x.Body.(*Command_RestoreState); ok {
+			return x.RestoreState
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRestoreRows() *TransactionRecord {
+	if x != nil {
+		if x, ok := x.Body.(*Command_RestoreRows); ok {
+			return x.RestoreRows
+		}
+	}
+	return nil
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -263,6 +283,16 @@ type Command_TrimUndoCount struct {
 	TrimUndoCount uint32 `protobuf:"varint,13,opt,name=trim_undo_count,json=trimUndoCount,proto3,oneof"`
 }
 
+type Command_RestoreState struct {
+	// Replaces PartitionState.restore. Needs format version 2.
+	RestoreState *RestoreState `protobuf:"bytes,20,opt,name=restore_state,json=restoreState,proto3,oneof"`
+}
+
+type Command_RestoreRows struct {
+	// Writes rows outside any transaction, so it has no id. Needs format version 2.
+	RestoreRows *TransactionRecord `protobuf:"bytes,21,opt,name=restore_rows,json=restoreRows,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_Prepare) isCommand_Body() {}
@@ -288,6 +318,10 @@ func (*Command_RetentionTick) isCommand_Body() {}
 func (*Command_PurgeOutcomes) isCommand_Body() {}
 
 func (*Command_TrimUndoCount) isCommand_Body() {}
+
+func (*Command_RestoreState) isCommand_Body() {}
+
+func (*Command_RestoreRows) isCommand_Body() {}
 
 type Lock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1064,8 +1098,10 @@ type PartitionState struct {
 	// The latest start time of any recorded transaction.
 	LatestStartTime int64            `protobuf:"varint,14,opt,name=latest_start_time,json=latestStartTime,proto3" json:"latest_start_time,omitempty"`
 	Marks           []*RetentionMark `protobuf:"bytes,15,rep,name=marks,proto3" json:"marks,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Absent until a restore reaches the partition. A split copies it to the child.
+	Restore       *RestoreState `protobuf:"bytes,20,opt,name=restore,proto3" json:"restore,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionState) Reset() {
@@ -1192,6 +1228,13 @@ func (x *PartitionState) GetLatestStartTime() int64 {
 func (x *PartitionState) GetMarks() []*RetentionMark {
 	if x != nil {
 		return x.Marks
+	}
+	return nil
+}
+
+func (x *PartitionState) GetRestore() *RestoreState {
+	if x != nil {
+		return x.Restore
 	}
 	return nil
 }
@@ -1410,7 +1453,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\"\xf7\x04\n" +
+	"\tlog.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\rrestore.proto\"\xfa\x05\n" +
 	"\aCommand\x126\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\x06commit\x128\n" +
 	"\aprepare\x18\x02 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\aprepare\x12+\n" +
@@ -1425,7 +1468,9 @@ const file_log_proto_rawDesc = "" +
 	" \x01(\x03H\x00R\fadvanceClock\x12A\n" +
 	"\x0eretention_tick\x18\v \x01(\v2\x18.handoffdb.RetentionTickH\x00R\rretentionTick\x12'\n" +
 	"\x0epurge_outcomes\x18\f \x01(\x03H\x00R\rpurgeOutcomes\x12(\n" +
-	"\x0ftrim_undo_count\x18\r \x01(\rH\x00R\rtrimUndoCountB\x06\n" +
+	"\x0ftrim_undo_count\x18\r \x01(\rH\x00R\rtrimUndoCount\x12>\n" +
+	"\rrestore_state\x18\x14 \x01(\v2\x17.handoffdb.RestoreStateH\x00R\frestoreState\x12A\n" +
+	"\frestore_rows\x18\x15 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\vrestoreRowsB\x06\n" +
 	"\x04body\"Y\n" +
 	"\x04Lock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
@@ -1484,7 +1529,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05delta\x18\x03 \x01(\x12R\x05delta\"M\n" +
 	"\vSnapshotPin\x12 \n" +
 	"\x03pin\x18\x01 \x01(\v2\x0e.handoffdb.PinR\x03pin\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"\xc0\x04\n" +
+	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"\xf3\x04\n" +
 	"\x0ePartitionState\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
@@ -1501,7 +1546,8 @@ const file_log_proto_rawDesc = "" +
 	"\twatermark\x18\f \x01(\x03R\twatermark\x12#\n" +
 	"\rpurged_before\x18\r \x01(\x03R\fpurgedBefore\x12*\n" +
 	"\x11latest_start_time\x18\x0e \x01(\x03R\x0flatestStartTime\x12.\n" +
-	"\x05marks\x18\x0f \x03(\v2\x18.handoffdb.RetentionMarkR\x05marks\"X\n" +
+	"\x05marks\x18\x0f \x03(\v2\x18.handoffdb.RetentionMarkR\x05marks\x121\n" +
+	"\arestore\x18\x14 \x01(\v2\x17.handoffdb.RestoreStateR\arestore\"X\n" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\rconfiguration\x18\x02 \x01(\bR\rconfiguration\x12\x12\n" +
@@ -1554,11 +1600,12 @@ var file_log_proto_goTypes = []any{
 	(*Split)(nil),               // 17: handoffdb.Split
 	(*Pin)(nil),                 // 18: handoffdb.Pin
 	(*Unpin)(nil),               // 19: handoffdb.Unpin
-	(*Mutation)(nil),            // 20: handoffdb.Mutation
-	(*TransactionHeader)(nil),   // 21: handoffdb.TransactionHeader
-	(AbortCause)(0),             // 22: handoffdb.AbortCause
-	(*Value)(nil),               // 23: handoffdb.Value
-	(*Descriptor)(nil),          // 24: handoffdb.Descriptor
+	(*RestoreState)(nil),        // 20: handoffdb.RestoreState
+	(*Mutation)(nil),            // 21: handoffdb.Mutation
+	(*TransactionHeader)(nil),   // 22: handoffdb.TransactionHeader
+	(AbortCause)(0),             // 23: handoffdb.AbortCause
+	(*Value)(nil),               // 24: handoffdb.Value
+	(*Descriptor)(nil),          // 25: handoffdb.Descriptor
 }
 var file_log_proto_depIdxs = []int32{
 	2,  // 0: handoffdb.Command.commit:type_name -> handoffdb.TransactionRecord
@@ -1570,27 +1617,30 @@ var file_log_proto_depIdxs = []int32{
 	18, // 6: handoffdb.Command.pin:type_name -> handoffdb.Pin
 	19, // 7: handoffdb.Command.unpin:type_name -> handoffdb.Unpin
 	7,  // 8: handoffdb.Command.retention_tick:type_name -> handoffdb.RetentionTick
-	20, // 9: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
-	1,  // 10: handoffdb.TransactionRecord.locks:type_name -> handoffdb.Lock
-	21, // 11: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
-	20, // 12: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
-	1,  // 13: handoffdb.TransactionContext.locks:type_name -> handoffdb.Lock
-	22, // 14: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
-	3,  // 15: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
-	5,  // 16: handoffdb.TransactionContexts.timers:type_name -> handoffdb.ContextTimers
-	23, // 17: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
-	18, // 18: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
-	24, // 19: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
-	9,  // 20: handoffdb.PartitionState.owners:type_name -> handoffdb.ProvisionalOwner
-	11, // 21: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
-	8,  // 22: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
-	13, // 23: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
-	14, // 24: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	20, // 9: handoffdb.Command.restore_state:type_name -> handoffdb.RestoreState
+	2,  // 10: handoffdb.Command.restore_rows:type_name -> handoffdb.TransactionRecord
+	21, // 11: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
+	1,  // 12: handoffdb.TransactionRecord.locks:type_name -> handoffdb.Lock
+	22, // 13: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
+	21, // 14: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
+	1,  // 15: handoffdb.TransactionContext.locks:type_name -> handoffdb.Lock
+	23, // 16: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
+	3,  // 17: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
+	5,  // 18: handoffdb.TransactionContexts.timers:type_name -> handoffdb.ContextTimers
+	24, // 19: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
+	18, // 20: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
+	25, // 21: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
+	9,  // 22: handoffdb.PartitionState.owners:type_name -> handoffdb.ProvisionalOwner
+	11, // 23: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
+	8,  // 24: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
+	20, // 25: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
+	13, // 26: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
+	14, // 27: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1600,6 +1650,7 @@ func file_log_proto_init() {
 	}
 	file_client_proto_init()
 	file_cluster_proto_init()
+	file_restore_proto_init()
 	file_log_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Commit)(nil),
 		(*Command_Prepare)(nil),
@@ -1614,6 +1665,8 @@ func file_log_proto_init() {
 		(*Command_RetentionTick)(nil),
 		(*Command_PurgeOutcomes)(nil),
 		(*Command_TrimUndoCount)(nil),
+		(*Command_RestoreState)(nil),
+		(*Command_RestoreRows)(nil),
 	}
 	file_log_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
