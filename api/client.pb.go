@@ -381,6 +381,7 @@ type Request struct {
 	//	*Request_Announce
 	//	*Request_FindSplitKey
 	//	*Request_Leave
+	//	*Request_Bootstrap
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -642,6 +643,15 @@ func (x *Request) GetLeave() *Leave {
 	return nil
 }
 
+func (x *Request) GetBootstrap() *Bootstrap {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Bootstrap); ok {
+			return x.Bootstrap
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -736,6 +746,10 @@ type Request_Leave struct {
 	Leave *Leave `protobuf:"bytes,37,opt,name=leave,proto3,oneof"`
 }
 
+type Request_Bootstrap struct {
+	Bootstrap *Bootstrap `protobuf:"bytes,48,opt,name=bootstrap,proto3,oneof"`
+}
+
 func (*Request_Statement) isRequest_Body() {}
 
 func (*Request_Commit) isRequest_Body() {}
@@ -780,6 +794,8 @@ func (*Request_FindSplitKey) isRequest_Body() {}
 
 func (*Request_Leave) isRequest_Body() {}
 
+func (*Request_Bootstrap) isRequest_Body() {}
+
 // A response holds an error, or the result field that its request names.
 type Response struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -791,14 +807,15 @@ type Response struct {
 	Epoch uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The partition's clock, in response to Pin. In response to a Read without keys, range
 	// or snapshot: a time after the start of every transaction that it has committed.
-	Timestamp     int64              `protobuf:"varint,6,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Route         *Route             `protobuf:"bytes,7,opt,name=route,proto3" json:"route,omitempty"`
-	Routes        *Routes            `protobuf:"bytes,16,opt,name=routes,proto3" json:"routes,omitempty"`
-	NodeStatus    *NodeStatus        `protobuf:"bytes,17,opt,name=node_status,json=nodeStatus,proto3" json:"node_status,omitempty"`
-	Transactions  []*TransactionInfo `protobuf:"bytes,18,rep,name=transactions,proto3" json:"transactions,omitempty"`
-	SplitKey      []byte             `protobuf:"bytes,19,opt,name=split_key,json=splitKey,proto3" json:"split_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Timestamp      int64              `protobuf:"varint,6,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Route          *Route             `protobuf:"bytes,7,opt,name=route,proto3" json:"route,omitempty"`
+	Routes         *Routes            `protobuf:"bytes,16,opt,name=routes,proto3" json:"routes,omitempty"`
+	NodeStatus     *NodeStatus        `protobuf:"bytes,17,opt,name=node_status,json=nodeStatus,proto3" json:"node_status,omitempty"`
+	Transactions   []*TransactionInfo `protobuf:"bytes,18,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	SplitKey       []byte             `protobuf:"bytes,19,opt,name=split_key,json=splitKey,proto3" json:"split_key,omitempty"`
+	BootstrapState *BootstrapState    `protobuf:"bytes,48,opt,name=bootstrap_state,json=bootstrapState,proto3" json:"bootstrap_state,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -904,6 +921,13 @@ func (x *Response) GetTransactions() []*TransactionInfo {
 func (x *Response) GetSplitKey() []byte {
 	if x != nil {
 		return x.SplitKey
+	}
+	return nil
+}
+
+func (x *Response) GetBootstrapState() *BootstrapState {
+	if x != nil {
+		return x.BootstrapState
 	}
 	return nil
 }
@@ -2681,6 +2705,7 @@ type Announce struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	RemovedNodeIds []uint64               `protobuf:"varint,1,rep,packed,name=removed_node_ids,json=removedNodeIds,proto3" json:"removed_node_ids,omitempty"`
 	FormatVersion  uint32                 `protobuf:"varint,2,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Upgrade        *ClusterUpgrade        `protobuf:"bytes,8,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2727,6 +2752,13 @@ func (x *Announce) GetFormatVersion() uint32 {
 		return x.FormatVersion
 	}
 	return 0
+}
+
+func (x *Announce) GetUpgrade() *ClusterUpgrade {
+	if x != nil {
+		return x.Upgrade
+	}
+	return nil
 }
 
 // Makes node_id, which must be the receiver and have no replica, leave the
@@ -2870,7 +2902,8 @@ var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
-	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\rrestore.proto\"\xe4\t\n" +
+	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\x9a\n" +
+	"\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12)\n" +
@@ -2899,8 +2932,9 @@ const file_client_proto_rawDesc = "" +
 	"\x05drain\x18\" \x01(\v2\x10.handoffdb.DrainH\x00R\x05drain\x121\n" +
 	"\bannounce\x18# \x01(\v2\x13.handoffdb.AnnounceH\x00R\bannounce\x12?\n" +
 	"\x0efind_split_key\x18$ \x01(\v2\x17.handoffdb.FindSplitKeyH\x00R\ffindSplitKey\x12(\n" +
-	"\x05leave\x18% \x01(\v2\x10.handoffdb.LeaveH\x00R\x05leaveB\x06\n" +
-	"\x04body\"\xbb\x03\n" +
+	"\x05leave\x18% \x01(\v2\x10.handoffdb.LeaveH\x00R\x05leave\x124\n" +
+	"\tbootstrap\x180 \x01(\v2\x14.handoffdb.BootstrapH\x00R\tbootstrapB\x06\n" +
+	"\x04body\"\xff\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.handoffdb.ErrorR\x05error\x12-\n" +
@@ -2913,7 +2947,8 @@ const file_client_proto_rawDesc = "" +
 	"\vnode_status\x18\x11 \x01(\v2\x15.handoffdb.NodeStatusR\n" +
 	"nodeStatus\x12>\n" +
 	"\ftransactions\x18\x12 \x03(\v2\x1a.handoffdb.TransactionInfoR\ftransactions\x12\x1b\n" +
-	"\tsplit_key\x18\x13 \x01(\fR\bsplitKey\"\xb6\x01\n" +
+	"\tsplit_key\x18\x13 \x01(\fR\bsplitKey\x12B\n" +
+	"\x0fbootstrap_state\x180 \x01(\v2\x19.handoffdb.BootstrapStateR\x0ebootstrapState\"\xb6\x01\n" +
 	"\x05Error\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.handoffdb.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +
@@ -3044,10 +3079,11 @@ const file_client_proto_rawDesc = "" +
 	"\rGetNodeStatus\x12\x1d\n" +
 	"\n" +
 	"with_sizes\x18\x01 \x01(\bR\twithSizes\x12!\n" +
-	"\fleaders_only\x18\x02 \x01(\bR\vleadersOnly\"[\n" +
+	"\fleaders_only\x18\x02 \x01(\bR\vleadersOnly\"\x90\x01\n" +
 	"\bAnnounce\x12(\n" +
 	"\x10removed_node_ids\x18\x01 \x03(\x04R\x0eremovedNodeIds\x12%\n" +
-	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\" \n" +
+	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\x123\n" +
+	"\aupgrade\x18\b \x01(\v2\x19.handoffdb.ClusterUpgradeR\aupgrade\" \n" +
 	"\x05Leave\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"1\n" +
 	"\fFindSplitKey\x12!\n" +
@@ -3149,9 +3185,12 @@ var file_client_proto_goTypes = []any{
 	(*FindSplitKey)(nil),      // 37: handoffdb.FindSplitKey
 	(*Drain)(nil),             // 38: handoffdb.Drain
 	(*Restore)(nil),           // 39: handoffdb.Restore
-	(*Route)(nil),             // 40: handoffdb.Route
-	(*Routes)(nil),            // 41: handoffdb.Routes
-	(*NodeStatus)(nil),        // 42: handoffdb.NodeStatus
+	(*Bootstrap)(nil),         // 40: handoffdb.Bootstrap
+	(*Route)(nil),             // 41: handoffdb.Route
+	(*Routes)(nil),            // 42: handoffdb.Routes
+	(*NodeStatus)(nil),        // 43: handoffdb.NodeStatus
+	(*BootstrapState)(nil),    // 44: handoffdb.BootstrapState
+	(*ClusterUpgrade)(nil),    // 45: handoffdb.ClusterUpgrade
 }
 var file_client_proto_depIdxs = []int32{
 	16, // 0: handoffdb.Request.statement:type_name -> handoffdb.Statement
@@ -3176,35 +3215,38 @@ var file_client_proto_depIdxs = []int32{
 	35, // 19: handoffdb.Request.announce:type_name -> handoffdb.Announce
 	37, // 20: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
 	36, // 21: handoffdb.Request.leave:type_name -> handoffdb.Leave
-	7,  // 22: handoffdb.Response.error:type_name -> handoffdb.Error
-	15, // 23: handoffdb.Response.result:type_name -> handoffdb.ReadResult
-	21, // 24: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
-	40, // 25: handoffdb.Response.route:type_name -> handoffdb.Route
-	41, // 26: handoffdb.Response.routes:type_name -> handoffdb.Routes
-	42, // 27: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
-	32, // 28: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
-	0,  // 29: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
-	40, // 30: handoffdb.Error.route:type_name -> handoffdb.Route
-	1,  // 31: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
-	2,  // 32: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
-	13, // 33: handoffdb.ReadResult.values:type_name -> handoffdb.Value
-	14, // 34: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
-	8,  // 35: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
-	9,  // 36: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
-	11, // 37: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
-	12, // 38: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
-	8,  // 39: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
-	10, // 40: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
-	9,  // 41: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
-	21, // 42: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
-	3,  // 43: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
-	4,  // 44: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
-	12, // 45: handoffdb.Read.range:type_name -> handoffdb.RangeRead
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	40, // 22: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
+	7,  // 23: handoffdb.Response.error:type_name -> handoffdb.Error
+	15, // 24: handoffdb.Response.result:type_name -> handoffdb.ReadResult
+	21, // 25: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
+	41, // 26: handoffdb.Response.route:type_name -> handoffdb.Route
+	42, // 27: handoffdb.Response.routes:type_name -> handoffdb.Routes
+	43, // 28: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
+	32, // 29: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
+	44, // 30: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
+	0,  // 31: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
+	41, // 32: handoffdb.Error.route:type_name -> handoffdb.Route
+	1,  // 33: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
+	2,  // 34: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
+	13, // 35: handoffdb.ReadResult.values:type_name -> handoffdb.Value
+	14, // 36: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
+	8,  // 37: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
+	9,  // 38: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
+	11, // 39: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
+	12, // 40: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
+	8,  // 41: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
+	10, // 42: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
+	9,  // 43: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
+	21, // 44: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
+	3,  // 45: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
+	4,  // 46: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
+	12, // 47: handoffdb.Read.range:type_name -> handoffdb.RangeRead
+	45, // 48: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -3213,6 +3255,7 @@ func file_client_proto_init() {
 		return
 	}
 	file_cluster_proto_init()
+	file_identity_proto_init()
 	file_restore_proto_init()
 	file_client_proto_msgTypes[0].OneofWrappers = []any{
 		(*Request_Statement)(nil),
@@ -3237,6 +3280,7 @@ func file_client_proto_init() {
 		(*Request_Announce)(nil),
 		(*Request_FindSplitKey)(nil),
 		(*Request_Leave)(nil),
+		(*Request_Bootstrap)(nil),
 	}
 	file_client_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}

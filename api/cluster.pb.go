@@ -446,6 +446,8 @@ type Membership struct {
 	// Every member supports this version. It never decreases, and is 0 until the
 	// first negotiation.
 	FormatVersion uint32 `protobuf:"varint,2,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// Committed together with format version 2, in a cluster founded before it.
+	Upgrade       *ClusterUpgrade `protobuf:"bytes,3,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,6 +496,68 @@ func (x *Membership) GetFormatVersion() uint32 {
 	return 0
 }
 
+func (x *Membership) GetUpgrade() *ClusterUpgrade {
+	if x != nil {
+		return x.Upgrade
+	}
+	return nil
+}
+
+// Gives a cluster of format version 1 its identity.
+type ClusterUpgrade struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A ClusterIdentity.
+	Identity string `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	// The ClusterRecord.lineage of every member. Only these directories adopt the identity.
+	Lineages      []string `protobuf:"bytes,2,rep,name=lineages,proto3" json:"lineages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterUpgrade) Reset() {
+	*x = ClusterUpgrade{}
+	mi := &file_cluster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterUpgrade) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterUpgrade) ProtoMessage() {}
+
+func (x *ClusterUpgrade) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterUpgrade.ProtoReflect.Descriptor instead.
+func (*ClusterUpgrade) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ClusterUpgrade) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *ClusterUpgrade) GetLineages() []string {
+	if x != nil {
+		return x.Lineages
+	}
+	return nil
+}
+
 type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -506,7 +570,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +582,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +595,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{4}
+	return file_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Member) GetId() uint64 {
@@ -566,7 +630,7 @@ type FormatRange struct {
 
 func (x *FormatRange) Reset() {
 	*x = FormatRange{}
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +642,7 @@ func (x *FormatRange) String() string {
 func (*FormatRange) ProtoMessage() {}
 
 func (x *FormatRange) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +655,7 @@ func (x *FormatRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormatRange.ProtoReflect.Descriptor instead.
 func (*FormatRange) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{5}
+	return file_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FormatRange) GetMin() uint32 {
@@ -622,7 +686,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +698,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +711,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Routes) GetRoutes() []*Route {
@@ -683,7 +747,7 @@ type LeaderHint struct {
 
 func (x *LeaderHint) Reset() {
 	*x = LeaderHint{}
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +759,7 @@ func (x *LeaderHint) String() string {
 func (*LeaderHint) ProtoMessage() {}
 
 func (x *LeaderHint) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +772,7 @@ func (x *LeaderHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderHint.ProtoReflect.Descriptor instead.
 func (*LeaderHint) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LeaderHint) GetPartitionId() uint64 {
@@ -756,7 +820,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +832,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +845,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaStatus) GetRoute() *Route {
@@ -867,7 +931,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +943,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +956,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Takeover) GetAgeUs() int64 {
@@ -926,13 +990,18 @@ type NodeStatus struct {
 	DiskState DiskState `protobuf:"varint,20,opt,name=disk_state,json=diskState,proto3,enum=handoffdb.DiskState" json:"disk_state,omitempty"`
 	// The cluster's active format version as far as the node knows.
 	FormatVersion uint32 `protobuf:"varint,10,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// From the node's ClusterRecord.
+	ClusterIdentity string `protobuf:"bytes,48,opt,name=cluster_identity,json=clusterIdentity,proto3" json:"cluster_identity,omitempty"`
+	Lineage         string `protobuf:"bytes,49,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// Why the node has just refused nodes that are not of its cluster.
+	PeerRefusals  []string `protobuf:"bytes,50,rep,name=peer_refusals,json=peerRefusals,proto3" json:"peer_refusals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1013,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1026,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodeStatus) GetNode() *NodeInfo {
@@ -1037,6 +1106,27 @@ func (x *NodeStatus) GetFormatVersion() uint32 {
 	return 0
 }
 
+func (x *NodeStatus) GetClusterIdentity() string {
+	if x != nil {
+		return x.ClusterIdentity
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetLineage() string {
+	if x != nil {
+		return x.Lineage
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetPeerRefusals() []string {
+	if x != nil {
+		return x.PeerRefusals
+	}
+	return nil
+}
+
 var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
@@ -1066,11 +1156,15 @@ const file_cluster_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
 	"\aremoved\x18\x05 \x01(\bR\aremoved\x12%\n" +
-	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersion\"`\n" +
+	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersion\"\x95\x01\n" +
 	"\n" +
 	"Membership\x12+\n" +
 	"\amembers\x18\x01 \x03(\v2\x11.handoffdb.MemberR\amembers\x12%\n" +
-	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\"`\n" +
+	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\x123\n" +
+	"\aupgrade\x18\x03 \x01(\v2\x19.handoffdb.ClusterUpgradeR\aupgrade\"H\n" +
+	"\x0eClusterUpgrade\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1a\n" +
+	"\blineages\x18\x02 \x03(\tR\blineages\"`\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.handoffdb.MemberStateR\x05state\x12\x18\n" +
@@ -1104,7 +1198,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\bTakeover\x12\x15\n" +
 	"\x06age_us\x18\x01 \x01(\x03R\x05ageUs\x12\x1f\n" +
 	"\vis_failover\x18\x02 \x01(\bR\n" +
-	"isFailover\"\xa0\x04\n" +
+	"isFailover\"\x8a\x05\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.handoffdb.NodeInfoR\x04node\x12\x1a\n" +
@@ -1119,7 +1213,10 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"disk_state\x18\x14 \x01(\x0e2\x14.handoffdb.DiskStateR\tdiskState\x12%\n" +
 	"\x0eformat_version\x18\n" +
-	" \x01(\rR\rformatVersion\x1a;\n" +
+	" \x01(\rR\rformatVersion\x12)\n" +
+	"\x10cluster_identity\x180 \x01(\tR\x0fclusterIdentity\x12\x18\n" +
+	"\alineage\x181 \x01(\tR\alineage\x12#\n" +
+	"\rpeer_refusals\x182 \x03(\tR\fpeerRefusals\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01*b\n" +
@@ -1151,44 +1248,46 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_cluster_proto_goTypes = []any{
-	(MemberState)(0),      // 0: handoffdb.MemberState
-	(ReplicaState)(0),     // 1: handoffdb.ReplicaState
-	(DiskState)(0),        // 2: handoffdb.DiskState
-	(*Descriptor)(nil),    // 3: handoffdb.Descriptor
-	(*Route)(nil),         // 4: handoffdb.Route
-	(*NodeInfo)(nil),      // 5: handoffdb.NodeInfo
-	(*Membership)(nil),    // 6: handoffdb.Membership
-	(*Member)(nil),        // 7: handoffdb.Member
-	(*FormatRange)(nil),   // 8: handoffdb.FormatRange
-	(*Routes)(nil),        // 9: handoffdb.Routes
-	(*LeaderHint)(nil),    // 10: handoffdb.LeaderHint
-	(*ReplicaStatus)(nil), // 11: handoffdb.ReplicaStatus
-	(*Takeover)(nil),      // 12: handoffdb.Takeover
-	(*NodeStatus)(nil),    // 13: handoffdb.NodeStatus
-	nil,                   // 14: handoffdb.NodeStatus.CountersEntry
+	(MemberState)(0),       // 0: handoffdb.MemberState
+	(ReplicaState)(0),      // 1: handoffdb.ReplicaState
+	(DiskState)(0),         // 2: handoffdb.DiskState
+	(*Descriptor)(nil),     // 3: handoffdb.Descriptor
+	(*Route)(nil),          // 4: handoffdb.Route
+	(*NodeInfo)(nil),       // 5: handoffdb.NodeInfo
+	(*Membership)(nil),     // 6: handoffdb.Membership
+	(*ClusterUpgrade)(nil), // 7: handoffdb.ClusterUpgrade
+	(*Member)(nil),         // 8: handoffdb.Member
+	(*FormatRange)(nil),    // 9: handoffdb.FormatRange
+	(*Routes)(nil),         // 10: handoffdb.Routes
+	(*LeaderHint)(nil),     // 11: handoffdb.LeaderHint
+	(*ReplicaStatus)(nil),  // 12: handoffdb.ReplicaStatus
+	(*Takeover)(nil),       // 13: handoffdb.Takeover
+	(*NodeStatus)(nil),     // 14: handoffdb.NodeStatus
+	nil,                    // 15: handoffdb.NodeStatus.CountersEntry
 }
 var file_cluster_proto_depIdxs = []int32{
 	3,  // 0: handoffdb.Route.partition:type_name -> handoffdb.Descriptor
-	7,  // 1: handoffdb.Membership.members:type_name -> handoffdb.Member
-	0,  // 2: handoffdb.Member.state:type_name -> handoffdb.MemberState
-	4,  // 3: handoffdb.Routes.routes:type_name -> handoffdb.Route
-	5,  // 4: handoffdb.Routes.nodes:type_name -> handoffdb.NodeInfo
-	10, // 5: handoffdb.Routes.leaders:type_name -> handoffdb.LeaderHint
-	4,  // 6: handoffdb.ReplicaStatus.route:type_name -> handoffdb.Route
-	1,  // 7: handoffdb.ReplicaStatus.state:type_name -> handoffdb.ReplicaState
-	12, // 8: handoffdb.ReplicaStatus.takeover:type_name -> handoffdb.Takeover
-	5,  // 9: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
-	11, // 10: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
-	14, // 11: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
-	8,  // 12: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
-	2,  // 13: handoffdb.NodeStatus.disk_state:type_name -> handoffdb.DiskState
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	8,  // 1: handoffdb.Membership.members:type_name -> handoffdb.Member
+	7,  // 2: handoffdb.Membership.upgrade:type_name -> handoffdb.ClusterUpgrade
+	0,  // 3: handoffdb.Member.state:type_name -> handoffdb.MemberState
+	4,  // 4: handoffdb.Routes.routes:type_name -> handoffdb.Route
+	5,  // 5: handoffdb.Routes.nodes:type_name -> handoffdb.NodeInfo
+	11, // 6: handoffdb.Routes.leaders:type_name -> handoffdb.LeaderHint
+	4,  // 7: handoffdb.ReplicaStatus.route:type_name -> handoffdb.Route
+	1,  // 8: handoffdb.ReplicaStatus.state:type_name -> handoffdb.ReplicaState
+	13, // 9: handoffdb.ReplicaStatus.takeover:type_name -> handoffdb.Takeover
+	5,  // 10: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
+	12, // 11: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
+	15, // 12: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
+	9,  // 13: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
+	2,  // 14: handoffdb.NodeStatus.disk_state:type_name -> handoffdb.DiskState
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -1196,14 +1295,14 @@ func file_cluster_proto_init() {
 	if File_cluster_proto != nil {
 		return
 	}
-	file_cluster_proto_msgTypes[8].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -386,8 +386,10 @@ type Ping struct {
 	// The sender's count of directory changes, and a hash of the content.
 	DirectoryVersion uint64 `protobuf:"varint,9,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	DirectoryDigest  uint64 `protobuf:"fixed64,10,opt,name=directory_digest,json=directoryDigest,proto3" json:"directory_digest,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The receiver answers with the upgrade, if its cluster has had one.
+	LacksIdentity bool `protobuf:"varint,48,opt,name=lacks_identity,json=lacksIdentity,proto3" json:"lacks_identity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ping) Reset() {
@@ -490,6 +492,13 @@ func (x *Ping) GetDirectoryDigest() uint64 {
 	return 0
 }
 
+func (x *Ping) GetLacksIdentity() bool {
+	if x != nil {
+		return x.LacksIdentity
+	}
+	return false
+}
+
 // Requests the directory entries that changed after version.
 type DirectoryPull struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -543,6 +552,7 @@ type DirectoryUpdate struct {
 	LastVersion   uint64                 `protobuf:"varint,3,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
 	Partitions    []*Descriptor          `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	Nodes         []*NodeInfo            `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Upgrade       *ClusterUpgrade        `protobuf:"bytes,48,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -608,6 +618,13 @@ func (x *DirectoryUpdate) GetPartitions() []*Descriptor {
 func (x *DirectoryUpdate) GetNodes() []*NodeInfo {
 	if x != nil {
 		return x.Nodes
+	}
+	return nil
+}
+
+func (x *DirectoryUpdate) GetUpgrade() *ClusterUpgrade {
+	if x != nil {
+		return x.Upgrade
 	}
 	return nil
 }
@@ -1212,7 +1229,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x0eprogress_index\x18\x02 \x01(\x04R\rprogressIndex\x12-\n" +
 	"\aentries\x18\x03 \x03(\v2\x13.handoffdb.LogEntryR\aentries\x12\x1f\n" +
 	"\vretains_log\x18\x04 \x01(\bR\n" +
-	"retainsLog\"\xf6\x02\n" +
+	"retainsLog\"\x9d\x03\n" +
 	"\x04Ping\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12)\n" +
@@ -1227,9 +1244,10 @@ const file_peer_proto_rawDesc = "" +
 	"monitoring\x12+\n" +
 	"\x11directory_version\x18\t \x01(\x04R\x10directoryVersion\x12)\n" +
 	"\x10directory_digest\x18\n" +
-	" \x01(\x06R\x0fdirectoryDigestJ\x04\b\a\x10\b\")\n" +
+	" \x01(\x06R\x0fdirectoryDigest\x12%\n" +
+	"\x0elacks_identity\x180 \x01(\bR\rlacksIdentityJ\x04\b\a\x10\b\")\n" +
 	"\rDirectoryPull\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\xdd\x01\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\x92\x02\n" +
 	"\x0fDirectoryUpdate\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12#\n" +
 	"\rfirst_version\x18\x02 \x01(\x04R\ffirstVersion\x12!\n" +
@@ -1237,7 +1255,8 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x04 \x03(\v2\x15.handoffdb.DescriptorR\n" +
 	"partitions\x12)\n" +
-	"\x05nodes\x18\x05 \x03(\v2\x13.handoffdb.NodeInfoR\x05nodes\"=\n" +
+	"\x05nodes\x18\x05 \x03(\v2\x13.handoffdb.NodeInfoR\x05nodes\x123\n" +
+	"\aupgrade\x180 \x01(\v2\x19.handoffdb.ClusterUpgradeR\aupgrade\"=\n" +
 	"\bTakeOver\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
@@ -1314,8 +1333,9 @@ var file_peer_proto_goTypes = []any{
 	(*LogEntry)(nil),        // 16: handoffdb.LogEntry
 	(DiskState)(0),          // 17: handoffdb.DiskState
 	(*NodeInfo)(nil),        // 18: handoffdb.NodeInfo
-	(*Row)(nil),             // 19: handoffdb.Row
-	(*Request)(nil),         // 20: handoffdb.Request
+	(*ClusterUpgrade)(nil),  // 19: handoffdb.ClusterUpgrade
+	(*Row)(nil),             // 20: handoffdb.Row
+	(*Request)(nil),         // 21: handoffdb.Request
 }
 var file_peer_proto_depIdxs = []int32{
 	1,  // 0: handoffdb.PeerMessage.raft:type_name -> handoffdb.RaftMessage
@@ -1335,19 +1355,20 @@ var file_peer_proto_depIdxs = []int32{
 	17, // 14: handoffdb.Ping.disk_state:type_name -> handoffdb.DiskState
 	14, // 15: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
 	18, // 16: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
-	6,  // 17: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
-	6,  // 18: handoffdb.RecoveryReply.last:type_name -> handoffdb.LogPosition
-	14, // 19: handoffdb.RecoveryReply.partition:type_name -> handoffdb.Descriptor
-	14, // 20: handoffdb.RecoveryReply.pending:type_name -> handoffdb.Descriptor
-	9,  // 21: handoffdb.RecoveryReply.processes:type_name -> handoffdb.NodeProcess
-	14, // 22: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
-	19, // 23: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
-	20, // 24: handoffdb.Call.request:type_name -> handoffdb.Request
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	19, // 17: handoffdb.DirectoryUpdate.upgrade:type_name -> handoffdb.ClusterUpgrade
+	6,  // 18: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
+	6,  // 19: handoffdb.RecoveryReply.last:type_name -> handoffdb.LogPosition
+	14, // 20: handoffdb.RecoveryReply.partition:type_name -> handoffdb.Descriptor
+	14, // 21: handoffdb.RecoveryReply.pending:type_name -> handoffdb.Descriptor
+	9,  // 22: handoffdb.RecoveryReply.processes:type_name -> handoffdb.NodeProcess
+	14, // 23: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
+	20, // 24: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
+	21, // 25: handoffdb.Call.request:type_name -> handoffdb.Request
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

@@ -33,9 +33,11 @@ type TransactionToken struct {
 	// The sequence number of the last statement, or 0.
 	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The first is the home partition.
-	Participants  []*TokenParticipant `protobuf:"bytes,5,rep,name=participants,proto3" json:"participants,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Participants []*TokenParticipant `protobuf:"bytes,5,rep,name=participants,proto3" json:"participants,omitempty"`
+	// A ClusterIdentity, or empty at format version 1.
+	ClusterIdentity string `protobuf:"bytes,6,opt,name=cluster_identity,json=clusterIdentity,proto3" json:"cluster_identity,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TransactionToken) Reset() {
@@ -101,6 +103,13 @@ func (x *TransactionToken) GetParticipants() []*TokenParticipant {
 		return x.Participants
 	}
 	return nil
+}
+
+func (x *TransactionToken) GetClusterIdentity() string {
+	if x != nil {
+		return x.ClusterIdentity
+	}
+	return ""
 }
 
 type TokenParticipant struct {
@@ -185,14 +194,15 @@ var File_token_proto protoreflect.FileDescriptor
 
 const file_token_proto_rawDesc = "" +
 	"\n" +
-	"\vtoken.proto\x12\thandoffdb\"\xba\x01\n" +
+	"\vtoken.proto\x12\thandoffdb\"\xe5\x01\n" +
 	"\x10TransactionToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12?\n" +
-	"\fparticipants\x18\x05 \x03(\v2\x1b.handoffdb.TokenParticipantR\fparticipants\"\x9e\x01\n" +
+	"\fparticipants\x18\x05 \x03(\v2\x1b.handoffdb.TokenParticipantR\fparticipants\x12)\n" +
+	"\x10cluster_identity\x18\x06 \x01(\tR\x0fclusterIdentity\"\x9e\x01\n" +
 	"\x10TokenParticipant\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12)\n" +
 	"\x10range_generation\x18\x02 \x01(\x04R\x0frangeGeneration\x12\x14\n" +
