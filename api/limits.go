@@ -16,9 +16,13 @@ const (
 	MaxRequestBytes = 4 << 20
 	// MaxResponseBytes bounds an encoded Response.
 	MaxResponseBytes = 16 << 20
-	// MaxPeerMessageBytes bounds an encoded PeerMessage. The largest holds one
-	// request together with its transaction's buffered writes and locks.
+	// MaxPeerMessageBytes bounds an encoded PeerMessage.
 	MaxPeerMessageBytes = 32 << 20
+	// MaxEntryBytes bounds an encoded Command. It leaves room for the envelope, or for
+	// the rows that precede a stored prepare record in a snapshot chunk.
+	MaxEntryBytes = MaxPeerMessageBytes - 1<<20
+	// MaxAddedBytes bounds the values that the additions of one Commit rewrite.
+	MaxAddedBytes = 16 << 20
 	// MaxPageRows bounds the rows of one page, and the keys of one request.
 	MaxPageRows = 4096
 	// MaxPageBytes ends a page after the row that reaches it.

@@ -113,7 +113,8 @@ func convertAbortedOutcome(id TransactionID, outcome *api.Outcome) error {
 	case api.AbortCause_ABORT_CAUSE_CONDITION_FAILED:
 		return &ConditionError{outcome.Key}
 	case api.AbortCause_ABORT_CAUSE_INVALID_ADD:
-		return newInvalidError("value of key %q is not an integer or is too long, or the sum overflows", outcome.Key)
+		return newInvalidError("value of key %q is not an integer or is too long, the sum overflows, "+
+			"or the values that Add changes on its partition exceed the limit of %d MiB per commit", outcome.Key, api.MaxAddedBytes>>20)
 	case api.AbortCause_ABORT_CAUSE_CONFLICT:
 		cause = ErrConflict
 	case api.AbortCause_ABORT_CAUSE_TIMEOUT:

@@ -82,7 +82,9 @@ type Owner[T any] struct {
 
 	holds  []*hold[T]
 	ranges []*rangeNode[T]
-	waiter *waiter[T]
+	// byteCounts holds the estimated memory of holds and ranges, by mode.
+	byteCounts [modeCount]int
+	waiter     *waiter[T]
 	// dependents are the waiters that are tested again when the locks are released.
 	dependents indexset.Set[*waiter[T]]
 }
@@ -112,11 +114,21 @@ func (o *Owner[T]) ListDependents() (values []T) {
 // GetLockCount returns the number of held locks.
 func (o *Owner[T]) GetLockCount() int { return len(o.holds) + len(o.ranges) }
 
+// GetLockBytes estimates the memory of the held locks of exactly the given mode. It
+// exceeds their encoded size.
+func (o *Owner[T]) GetLockBytes(mode Mode) int { return o.byteCounts[mode] }
+
+// countLock adds held to byteCounts if sign is 1, and removes it if sign is -1.
+func (o *Owner[T]) countLock(held Lock, sign int) {
+	const overheadBytes = 64
+	o.byteCounts[held.Mode] += sign * (len(held.Key) + len(held.End) + overheadBytes)
+}
+
 // ListLocks returns the held locks.
 func (o *Owner[T]) ListLocks() iter.Seq[Lock] {
 	return func(yield func(Lock) bool) {
 		for _, held := range o.holds {
-			if !yield(Lock{Key: held.entry.key, Mode: held.mode}) {
+			if !yield(held.getLock()) {
 				return
 			}
 		}
@@ -179,6 +191,8 @@ type hold[T any] struct {
 	entry *entry[T]
 	mode  Mode
 }
+
+func (h *hold[T]) getLock() Lock { return Lock{Key: h.entry.key, Mode: h.mode} }
 
 // externalHold is a set of exclusive locks that is stored outside the table.
 type externalHold[T any] struct {

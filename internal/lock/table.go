@@ -76,6 +76,12 @@ func (t *Table[T]) GetWaiterCount(key []byte) int {
 	return 0
 }
 
+// HasWriter reports whether an owner that satisfies accept has the right to write key.
+func (t *Table[T]) HasWriter(key []byte, accept func(*Owner[T]) bool) bool {
+	lock := Lock{Key: key, Mode: Shared}
+	return t.findHolder(&waiter[T]{lock: lock, entry: t.findEntry(lock)}, accept) != nil
+}
+
 // SetExternal registers exclusive locks that owner stores outside the table.
 // overlaps reports whether a lock includes one of their keys.
 func (t *Table[T]) SetExternal(owner *Owner[T], overlaps func(Lock) bool) {
@@ -88,9 +94,10 @@ func (t *Table[T]) SetExternal(owner *Owner[T], overlaps func(Lock) bool) {
 // be implied by another of its locks, so no waiter is woken.
 func (t *Table[T]) ReleaseRedundant(owner *Owner[T], isRedundant func(Lock) bool) {
 	owner.holds = slices.DeleteFunc(owner.holds, func(held *hold[T]) bool {
-		if !isRedundant(Lock{Key: held.entry.key, Mode: held.mode}) {
+		if !isRedundant(held.getLock()) {
 			return false
 		}
+		owner.countLock(held.getLock(), -1)
 		held.entry.holders.Remove(held)
 		t.deleteIfUnused(held.entry)
 		return true
@@ -99,6 +106,7 @@ func (t *Table[T]) ReleaseRedundant(owner *Owner[T], isRedundant func(Lock) bool
 		if !isRedundant(held.lock) {
 			return false
 		}
+		owner.countLock(held.lock, -1)
 		t.ranges.remove(held)
 		return true
 	})
@@ -141,7 +149,7 @@ func (t *Table[T]) releaseInternal(owner *Owner[T]) {
 		held.entry.holders.Remove(held)
 		t.deleteIfUnused(held.entry)
 	}
-	owner.holds, owner.ranges = nil, nil
+	owner.holds, owner.ranges, owner.byteCounts = nil, nil, [modeCount]int{}
 	t.retestDependents(&owner.dependents)
 }
 
@@ -194,12 +202,15 @@ func (t *Table[T]) grant(owner *Owner[T], lock Lock, e *entry[T]) {
 	if e == nil {
 		e = t.addEntry(lock.Key)
 	} else if held := e.findHold(owner); held != nil {
+		owner.countLock(held.getLock(), -1)
 		held.mode |= lock.Mode
+		owner.countLock(held.getLock(), 1)
 		return
 	}
 	held := &hold[T]{owner: owner, entry: e, mode: lock.Mode}
 	e.holders.Add(held)
 	owner.holds = append(owner.holds, held)
+	owner.countLock(held.getLock(), 1)
 }
 
 func (t *Table[T]) grantRange(owner *Owner[T], lock Lock) {
@@ -207,12 +218,14 @@ func (t *Table[T]) grantRange(owner *Owner[T], lock Lock) {
 	if count := len(owner.ranges); count > 0 {
 		if last := owner.ranges[count-1]; last.lock.Mode == lock.Mode && len(last.lock.End) > 0 && bytes.Equal(last.lock.End, lock.Key) {
 			t.ranges.remove(last)
+			owner.countLock(last.lock, -1)
 			lock.Key, owner.ranges = last.lock.Key, owner.ranges[:count-1]
 		}
 	}
 	held := &rangeNode[T]{owner: owner, lock: lock}
 	t.ranges.add(held)
 	owner.ranges = append(owner.ranges, held)
+	owner.countLock(lock, 1)
 }
 
 // findHolder returns the first conflicting holder that satisfies accept, or nil.

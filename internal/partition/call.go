@@ -25,6 +25,8 @@ type call struct {
 	request *api.Request
 	// replica is set while the call is in its set of unanswered calls.
 	replica *replica
+	// byteCount is the size of request, which the host counts meanwhile.
+	byteCount int
 	// arrivalTime is when the request was queued for the loop.
 	arrivalTime time.Duration
 	// parkTime is when the call began to wait for a serving leader, or 0.
@@ -44,6 +46,7 @@ func (c *call) Respond(response *api.Response) {
 	c.isAnswered = true
 	if c.replica != nil {
 		c.replica.calls.Remove(c)
+		c.host.AddRequestBytes(-c.byteCount)
 	}
 	if response == nil || c.request.Id == 0 {
 		return
@@ -114,7 +117,8 @@ func (h *host) forwardCall(c *call, route *api.Route) {
 }
 
 func (r *replica) handleCall(c *call) {
-	c.replica = r
+	c.replica, c.byteCount = r, c.request.SizeVT()
+	r.host.AddRequestBytes(c.byteCount)
 	r.calls.Add(c)
 	r.dispatchCall(c)
 }
@@ -129,7 +133,7 @@ func (r *replica) dispatchCall(c *call) {
 		r.leader.execute(c)
 	case !canElect || r.leader == nil && r.hasHealthyLeader():
 		r.host.redirect(c, r.getRoute())
-	case c.parkTime == 0 && r.calls.Len() > maxParkedCount:
+	case c.parkTime == 0 && (r.calls.Len() > maxParkedCount || r.host.IsMemoryFull()):
 		r.host.redirect(c, r.getRoute())
 	case c.parkTime == 0:
 		c.parkTime = r.host.Loop.Now() + 1

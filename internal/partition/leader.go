@@ -243,9 +243,7 @@ func (l *leader) ExpediteProposals() {
 // Raft has just stepped down it drops them, and its next output closes the leader.
 func (l *leader) submitProposals() {
 	if len(l.unsubmitted) > 0 && !l.deferBatch() {
-		_ = l.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(l.host.set.NodeID), Entries: l.unsubmitted})
-		l.host.releaseBuffer(l.encoded)
-		l.unsubmitted, l.encoded, l.submitTime = nil, nil, l.host.Loop.Now()
+		l.submitBatch()
 	}
 	if l.needsRound {
 		l.needsRound = false

@@ -86,6 +86,7 @@ func (h *host) loadReplica(partitionID uint64, log *raftLog) (childIDs []uint64)
 		}
 	}
 	r.descriptor = state.State.Partition
+	r.eraseUnsendableEntries()
 	r.compactLog()
 	h.set.updateClaims(r.descriptor)
 	h.Loop.Post(r.startRecovery)

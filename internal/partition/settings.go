@@ -49,7 +49,7 @@ type Settings struct {
 func DefaultSettings() Settings {
 	return Settings{
 		Settings: txn.Settings{
-			SpillBytes: 256 << 10, EscalationBytes: 1 << 20, BulkBytes: 256 << 10, CleanupCount: 1024,
+			SpillBytes: 256 << 10, EscalationBytes: 1 << 20, BulkBytes: 256 << 10, StepBytes: 4 << 20, CleanupCount: 1024,
 			BufferBytes: 4 << 30, BackgroundCopyDelay: time.Second, Retention: 24 * time.Hour,
 		},
 		DrainWindow:       time.Millisecond,

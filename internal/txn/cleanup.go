@@ -40,20 +40,24 @@ func (m *Manager) startCleanup() {
 		m.proposeCleanup(0, &api.Command{Body: &api.Command_RetentionTick{RetentionTick: tick}})
 	case m.partition.HasUnpromotedWrites():
 		m.Metrics.Increment(metrics.Promotions)
-		m.proposeCleanup(m.Settings.BulkBytes, &api.Command{Body: &api.Command_PromoteBytes{PromoteBytes: uint32(m.Settings.BulkBytes)}})
+		m.planCleanup(m.Settings.BulkBytes, m.planPromotion)
 	case len(state.UndoCursor) > 0:
 		m.Metrics.Increment(metrics.UndoTrims)
-		count := m.Settings.CleanupCount
-		m.proposeCleanup(count*cleanupRecordBytes, &api.Command{Body: &api.Command_TrimUndoCount{TrimUndoCount: uint32(count)}})
+		m.planCleanup(m.Settings.CleanupCount*cleanupRecordBytes, m.planUndoTrim)
 	case state.PurgedBefore < state.Watermark && now >= m.cleanup.purgeDeadline:
 		m.startPurge()
 	}
 }
 
 func (m *Manager) proposeCleanup(byteCount int, command *api.Command) {
+	m.planCleanup(byteCount, func() *api.Command { return command })
+}
+
+// planCleanup calls plan directly before the proposal, so that it knows all earlier entries.
+func (m *Manager) planCleanup(byteCount int, plan func() *api.Command) {
 	m.cleanup.isProposing = true
 	m.scheduleBulk(byteCount, len(m.partition.State.Owners) > maxThrottledOwnerCount, func() {
-		m.propose(command, func(storage.Effects) {
+		m.propose(plan(), func(storage.Effects) {
 			m.cleanup.isProposing = false
 			m.startCleanup()
 		})

@@ -44,16 +44,21 @@ func (m *Manager) executeCommit(c *context, commit *api.Commit) {
 		m.shedCall(m.takeCall(c), "the node's disk is full")
 		return
 	}
-	if !m.checkParticipants(c, commit.Participants) || !m.lockCommit(c, commit) {
+	hasLocks := c.uncheckedConditions != nil || m.checkParticipants(c, commit.Participants) && m.lockCommit(c, commit)
+	if !hasLocks || !m.checkConditions(c, commit) {
 		return
 	}
 	if failure := m.evaluateCommit(c, commit); failure != nil {
 		m.logOutcome(c, failure)
 		return
 	}
+	writes, ok := m.planCommitWrites(c, len(commit.Participants) > 1)
+	if !ok {
+		return
+	}
 	c.state, c.participants = stateCommitting, commit.Participants
 	c.addObserver(m.takeCall(c))
-	record := &api.TransactionRecord{Id: c.ID[:], Timestamp: m.Runtime.GetWallTime(), Writes: c.writes.writes}
+	record := &api.TransactionRecord{Id: c.ID[:], Timestamp: m.Runtime.GetWallTime(), Writes: writes}
 	if len(commit.Participants) == 1 {
 		m.proposeCommit(c, record)
 	} else {
@@ -167,7 +172,7 @@ func (m *Manager) abort(c *context, cause api.AbortCause) {
 	}
 	m.countAbort(cause)
 	m.locks.ReleaseAll(&c.Owner)
-	c.state, c.abortCause, c.writes, c.sharedBytes, c.exclusiveBytes = stateAborted, cause, writeSet{}, 0, 0
+	c.state, c.abortCause, c.writes = stateAborted, cause, writeSet{}
 	c.deadline = m.Loop.Now() + api.IdleTimeout
 	m.recordChange(c)
 	if c.call != nil {

@@ -55,13 +55,14 @@ type context struct {
 	// log entry ends the transaction.
 	spilledBytes int
 	// isSpilling suspends call until the writes are in provisional storage.
-	isSpilling bool
-	// sharedBytes and exclusiveBytes measure the read locks since the last escalation.
-	sharedBytes, exclusiveBytes int
-	accountedBytes              int
+	isSpilling     bool
+	accountedBytes int
 
 	// call is the request that is executing or waiting for a lock.
 	call Call
+	// uncheckedConditions is not nil while call is a commit that holds all its locks and
+	// has checked the others. They are in key order.
+	uncheckedConditions []*api.Condition
 	// hasWaited is set, with waitStartTime, once call has had to wait.
 	hasWaited     bool
 	waitStartTime time.Duration
@@ -133,7 +134,7 @@ func (m *Manager) recordChange(c *context) {
 	}
 	byteCount := 0
 	if c.IsLinked() {
-		byteCount = contextOverheadBytes + c.writes.byteCount + c.sharedBytes + c.exclusiveBytes
+		byteCount = contextOverheadBytes + c.writes.byteCount + c.getTotalLockBytes()
 	}
 	m.ownBytes += byteCount - c.accountedBytes
 	m.contextBytes += byteCount - c.accountedBytes
@@ -173,7 +174,7 @@ func (m *Manager) hasEnded(id api.TransactionID) bool {
 // takeCall removes and returns the executing request of c, if any.
 func (m *Manager) takeCall(c *context) Call {
 	call := c.call
-	c.call = nil
+	c.call, c.uncheckedConditions = nil, nil
 	m.locks.CancelWait(&c.Owner)
 	if c.hasWaited {
 		m.Metrics.Add(metrics.LockWaitMicroseconds, (m.Loop.Now() - c.waitStartTime).Microseconds())
@@ -203,6 +204,16 @@ func (m *Manager) runWoken() {
 		}
 		m.resumeWaiter(owner.Value)
 	}
+}
+
+// repeatCall executes the call of c again after delay, unless it has ended by then.
+func (m *Manager) repeatCall(c *context, delay time.Duration) {
+	call := c.call
+	m.Loop.After(delay, m.skipIfFrozen(func() {
+		if c.call == call {
+			m.executeCall(c)
+		}
+	}))
 }
 
 // executeCall runs c.call from its beginning. All steps before the first proposal

@@ -73,7 +73,7 @@ func newFixture(t testing.TB) *fixture {
 	storage.Initialize(memory, 1, &api.DirectoryUpdate{Partitions: []*api.Descriptor{descriptor}})
 	f := &fixture{TB: t, store: storage.NewStore(memory, 1<<10), now: time.Second, term: 1, lastPartitionID: 3}
 	f.resources = Resources{
-		Settings: Settings{SpillBytes: 1 << 10, EscalationBytes: 1 << 10, BulkBytes: 1 << 10, CleanupCount: 4, BufferBytes: 1 << 30, Retention: time.Minute},
+		Settings: Settings{SpillBytes: 1 << 10, EscalationBytes: 1 << 10, BulkBytes: 1 << 10, StepBytes: 4 << 20, CleanupCount: 4, BufferBytes: 1 << 30, Retention: time.Minute},
 		Loop:     eventloop.New(func() time.Duration { return f.now }, func() {}), Runtime: f, Metrics: &metrics.Counters{}, Throttle: &BulkThrottle{},
 	}
 	f.partition = f.store.Load(1, f.now)

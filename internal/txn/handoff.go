@@ -95,9 +95,9 @@ func (m *Manager) HasRecentContext(maxAge time.Duration) bool {
 }
 
 // CanSplit reports whether no transaction has prepared or provisional state,
-// which a split could not divide.
+// which a split could not divide, and whether the contexts are small enough.
 func (m *Manager) CanSplit() bool {
-	return len(m.partition.State.Owners)+m.partition.GetPreparedCount() == 0 && !slices.ContainsFunc(m.contexts.Members(), func(c *context) bool {
+	return m.ownBytes <= maxSplitContextBytes && len(m.partition.State.Owners)+m.partition.GetPreparedCount() == 0 && !slices.ContainsFunc(m.contexts.Members(), func(c *context) bool {
 		return c.spilledBytes > 0 || c.hasRecord() && len(c.participants) > 1
 	})
 }
@@ -225,7 +225,6 @@ func (m *Manager) restoreLocks(c *context, writes []*api.Mutation, locks []*api.
 			continue
 		}
 		m.locks.Restore(&c.Owner, held)
-		*c.getReadLockBytes(held.Mode) += getLockBytes(held)
 	}
 	m.recordChange(c)
 }

@@ -50,10 +50,13 @@ type Settings struct {
 	EscalationBytes int
 	// BulkBytes is the size of one handoff chunk and of one promotion batch.
 	BulkBytes int
+	// StepBytes is how much a request or its entry may read in one turn, as measured by
+	// storage.Meter. Further work is done in later turns or entries.
+	StepBytes int
 	// CleanupCount is the number of records that one cleanup entry visits.
 	CleanupCount int
-	// BufferBytes bounds the memory of all contexts on one event loop. Past half
-	// of it transactions spill earlier; past all of it new ones are refused.
+	// BufferBytes bounds the memory of all contexts and unanswered requests on one event
+	// loop. Past half of it transactions spill earlier; past all of it new ones are refused.
 	BufferBytes int
 	// BackgroundCopyDelay is how long a context must be unchanged before it is copied in the
 	// background, ahead of any switch.
@@ -114,8 +117,9 @@ type Resources struct {
 	Metrics  *metrics.Counters
 	Throttle *BulkThrottle
 
-	// contextBytes is the estimated memory of all contexts.
-	contextBytes int
+	// contextBytes is the estimated memory of all contexts, and requestBytes that of all
+	// unanswered requests.
+	contextBytes, requestBytes int
 	// waiterCount is the number of requests that have had to wait for a lock and
 	// are not yet answered.
 	waiterCount int

@@ -1,8 +1,6 @@
 package txn
 
 import (
-	"bytes"
-
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/lock"
 )
@@ -14,24 +12,25 @@ const (
 	maxCreditBalance = 1 << 62
 )
 
-// maxAddedBytes bounds the values that one commit's additions rewrite. With its
-// other writes and locks, its log entry then fits in api.MaxPeerMessageBytes.
-const maxAddedBytes = 16 << 20
-
 // lockCommit acquires the locks of commit's conditions and mutations.
 func (m *Manager) lockCommit(c *context, commit *api.Commit) bool {
 	var written writeSet
+	creditedBytes := 0
 	for _, mutation := range commit.Mutations {
 		// A second mutation of a key needs the value that the first one left.
 		isCredit := mutation.Kind == api.MutationKind_MUTATION_KIND_ADD && mutation.Floor == nil &&
-			mutation.Delta >= 0 && mutation.Delta <= maxCreditDelta && c.spilledBytes == 0 && written.get(mutation.Key) == nil
+			mutation.Delta >= 0 && mutation.Delta <= maxCreditDelta && c.spilledBytes == 0 && written.get(mutation.Key) == nil &&
+			creditedBytes <= api.MaxAddedBytes
 		if isCredit {
 			if !m.locks.Acquire(&c.Owner, lock.Lock{Key: mutation.Key, Mode: lock.Credit}) {
 				return false
 			}
 			written.put(mutation)
-			balance, _, ok := parseBalance(m.readKey(c, mutation.Key))
-			isCredit = ok && balance < maxCreditBalance
+			value := m.readKey(c, mutation.Key)
+			creditedBytes += len(value.Value)
+			balance, _, ok := parseBalance(value)
+			// Applying a credit would promote the key's writes at once, however many there are.
+			isCredit = ok && balance < maxCreditBalance && !m.partition.HasUnpromotedKey(mutation.Key)
 		}
 		if !isCredit && !m.locks.Acquire(&c.Owner, lock.Lock{Key: mutation.Key, Mode: lock.Exclusive}) {
 			return false
@@ -52,52 +51,46 @@ func parseBalance(value *api.Value) (balance int64, suffix []byte, ok bool) {
 	return api.ParseInteger(value.Value)
 }
 
-// evaluateCommit checks commit's conditions and adds its mutations to the writes
-// of c, which holds their locks. It returns nil, or the reason to abort.
+// evaluateCommit adds commit's mutations to the writes of c, which holds their locks.
+// It returns nil, or the reason to abort.
 func (m *Manager) evaluateCommit(c *context, commit *api.Commit) *api.Outcome {
-	for _, condition := range commit.Conditions {
-		if !isSatisfied(condition, m.readKey(c, condition.Key)) {
-			return newKeyAbort(api.AbortCause_ABORT_CAUSE_CONDITION_FAILED, condition.Key)
-		}
-	}
-	addedBytes := 0
+	addedBytes, isWithinLimit := 0, len(commit.Mutations) <= api.MaxAddedBytes/api.MaxValueBytes
 	for _, mutation := range commit.Mutations {
 		if condition := mutation.GetCondition(); condition != nil {
-			if !isSatisfied(condition, m.readKey(c, condition.Key)) {
+			// Validation does not ensure that a write precedes the condition.
+			value := m.readKey(c, condition.Key)
+			if c.writes.get(condition.Key) == nil {
+				addedBytes += len(value.Value)
+			}
+			if addedBytes > api.MaxAddedBytes {
+				return newKeyAbort(api.AbortCause_ABORT_CAUSE_INVALID_ADD, condition.Key)
+			}
+			if !isSatisfied(condition, value) {
 				return newKeyAbort(api.AbortCause_ABORT_CAUSE_CONDITION_FAILED, condition.Key)
 			}
 			continue
 		}
-		if mutation.Kind != api.MutationKind_MUTATION_KIND_ADD {
+		isAdd := mutation.Kind == api.MutationKind_MUTATION_KIND_ADD
+		isCredit := isAdd && m.locks.GetMode(&c.Owner, mutation.Key) == lock.Credit
+		if !isAdd || isCredit && isWithinLimit {
 			c.writes.put(mutation)
 			continue
 		}
-		if m.locks.GetMode(&c.Owner, mutation.Key) == lock.Credit {
-			c.writes.put(mutation)
-			continue
-		}
-		balance, suffix, ok := parseBalance(m.readKey(c, mutation.Key))
+		value := m.readKey(c, mutation.Key)
+		balance, suffix, ok := parseBalance(value)
 		sum := balance + mutation.Delta
-		if addedBytes += len(suffix); !ok || (sum < balance) != (mutation.Delta < 0) || addedBytes > maxAddedBytes {
+		if addedBytes += len(value.Value); !ok || (sum < balance) != (mutation.Delta < 0) || addedBytes > api.MaxAddedBytes {
 			return newKeyAbort(api.AbortCause_ABORT_CAUSE_INVALID_ADD, mutation.Key)
 		}
 		if mutation.Floor != nil && sum < *mutation.Floor {
 			return newKeyAbort(api.AbortCause_ABORT_CAUSE_CONDITION_FAILED, mutation.Key)
 		}
-		c.writes.put(&api.Mutation{Key: mutation.Key, Value: api.FormatInteger(sum, suffix)})
+		if !isCredit {
+			mutation = &api.Mutation{Key: mutation.Key, Value: api.FormatInteger(sum, suffix)}
+		}
+		c.writes.put(mutation)
 	}
 	return nil
-}
-
-func isSatisfied(condition *api.Condition, value *api.Value) bool {
-	switch condition.Kind {
-	case api.ConditionKind_CONDITION_KIND_ABSENT:
-		return !value.Found
-	case api.ConditionKind_CONDITION_KIND_PRESENT:
-		return value.Found
-	default:
-		return value.Found && bytes.Equal(value.Value, condition.Value)
-	}
 }
 
 func newKeyAbort(cause api.AbortCause, key []byte) *api.Outcome {

@@ -35,12 +35,7 @@ func (m *Manager) checkParticipants(c *context, participants []uint64) bool {
 		m.logOutcome(c, outcome)
 		return false
 	}
-	call := c.call
-	m.Loop.After(participantPollInterval, m.skipIfFrozen(func() {
-		if c.call == call {
-			m.executeCall(c)
-		}
-	}))
+	m.repeatCall(c, participantPollInterval)
 	return false
 }
 

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"fmt"
 	"slices"
 	"sort"
 
@@ -27,7 +28,7 @@ func (m *Manager) handleRead(call Call, read *api.Read) {
 		c := newContext(api.TransactionID{}, m.Runtime.GetWallTime())
 		c.call = call
 		m.waitingReadCount++
-		if m.executeCall(c); c.call != nil && m.waitingReadCount > maxWaitingReadCount {
+		if m.executeCall(c); c.call != nil && (m.waitingReadCount > maxWaitingReadCount || m.IsMemoryFull()) {
 			m.waitingReadCount--
 			m.shedWaitingRead(m.takeCall(c))
 		}
@@ -59,7 +60,7 @@ func (m *Manager) executeRead(c *context, read *api.Read) {
 }
 
 func (m *Manager) readView(view storage.View, read *api.Read) *api.ReadResult {
-	result := &api.ReadResult{Values: readValues(read.Keys, func(key []byte) *api.Value { return m.partition.Get(view, key) })}
+	result := &api.ReadResult{Values: readValues(m, read.Keys, func(key []byte) *api.Value { return m.partition.Get(view, key) })}
 	if read.Range != nil {
 		result.Rows, result.ResumeKey = m.partition.Scan(view, read.Range, nil)
 	}
@@ -103,7 +104,7 @@ func (m *Manager) waitUntilClosed(call Call, timestamp int64, resume func()) (is
 	switch {
 	case timestamp <= m.partition.GetClosedTimestamp():
 		return false
-	case m.waitingReadCount >= maxWaitingReadCount:
+	case m.waitingReadCount >= maxWaitingReadCount || m.IsMemoryFull():
 		m.shedWaitingRead(call)
 	default:
 		m.waitingReadCount++
@@ -129,7 +130,7 @@ func (m *Manager) handlePin(call Call, pin *api.Pin) {
 		return
 	}
 	if len(m.partition.State.Pins)+m.pendingPinCount >= maxPinCount && m.partition.GetPin(pin.SnapshotId) == nil {
-		m.shedCall(call, "the partition has too many open snapshots")
+		m.shedCall(call, fmt.Sprintf("the partition has reached its limit of %d open snapshots", maxPinCount))
 		return
 	}
 	m.pendingPinCount++

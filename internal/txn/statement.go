@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/lock"
 	"github.com/handoffdb/handoffdb/internal/metrics"
@@ -51,12 +53,18 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 		}
 	}
 	if c.call != nil {
+		if c.uncheckedConditions != nil && !proto.Equal(c.call.GetRequest().GetCommit(), call.GetRequest().GetCommit()) {
+			c.uncheckedConditions = nil
+		}
 		c.call.Respond(nil)
 	}
 	c.call, c.sequence, c.activityTime = call, header.Sequence, m.Loop.Now()
-	if c.state == stateAborted {
+	switch {
+	case c.state == stateAborted:
 		m.reportAbort(c)
-	} else {
+	case m.exceedsMemoryLimit(c):
+		m.abort(c, api.AbortCause_ABORT_CAUSE_OVERLOADED)
+	default:
 		m.executeCall(c)
 	}
 }
@@ -84,7 +92,7 @@ func (m *Manager) admitTransaction(call Call, header *api.TransactionHeader) *co
 	if !header.Started && m.hasLongQueue(call.GetRequest()) && m.shedIfLoaded(call, LoadElevated) {
 		return nil
 	}
-	if m.contextBytes >= m.Settings.BufferBytes {
+	if m.IsMemoryFull() {
 		m.shedCall(call, "the node has no memory for more open transactions")
 		return nil
 	}
@@ -147,7 +155,7 @@ func (m *Manager) executeStatement(c *context, statement *api.Statement) {
 			return
 		}
 	}
-	result.Values = readValues(statement.Keys, func(read *api.KeyRead) *api.Value { return m.readKey(c, read.Key) })
+	result.Values = readValues(m, statement.Keys, func(read *api.KeyRead) *api.Value { return m.readKey(c, read.Key) })
 	m.respondWithResult(m.takeCall(c), &api.Response{Result: result, Epoch: c.epoch}, c.HasDependents())
 }
 
@@ -161,10 +169,10 @@ func getPageLock(page *api.RangeRead, resumeKey []byte) (lock.Lock, bool) {
 	return covered, api.IsBeforeEnd(covered.Key, covered.End)
 }
 
-// readValues reads keys until the response is full.
-func readValues[T any](keys []T, read func(T) *api.Value) []*api.Value {
-	values := make([]*api.Value, 0, len(keys))
-	for byteCount := 0; len(values) < len(keys) && byteCount < api.MaxPageBytes; {
+// readValues reads keys until the response is full or a step's bytes are read.
+func readValues[T any](m *Manager, keys []T, read func(T) *api.Value) []*api.Value {
+	values, meter := make([]*api.Value, 0, len(keys)), m.partition.StartMeter()
+	for byteCount := 0; len(values) < len(keys) && byteCount < api.MaxPageBytes && meter.GetBytes() < m.Settings.StepBytes; {
 		value := read(keys[len(values)])
 		values = append(values, value)
 		byteCount += len(value.Value)
@@ -180,40 +188,22 @@ func (m *Manager) readKey(c *context, key []byte) *api.Value {
 	return m.partition.Get(storage.View{TransactionID: c.ID[:]}, key)
 }
 
-func (c *context) getReadLockBytes(mode lock.Mode) *int {
-	if mode == lock.Shared {
-		return &c.sharedBytes
-	}
-	return &c.exclusiveBytes
-}
-
-// acquireReadLock escalates first if c has too many read locks, which bounds its
-// prepare record and its part of a handoff.
+// acquireReadLock escalates first if c has too many locks of the mode, which bounds
+// its prepare record and its part of a handoff.
 func (m *Manager) acquireReadLock(c *context, requested lock.Lock) bool {
-	lockBytes := c.getReadLockBytes(requested.Mode)
-	if *lockBytes >= m.Settings.EscalationBytes {
+	if c.GetLockBytes(requested.Mode) >= m.Settings.EscalationBytes {
 		if !m.locks.Escalate(&c.Owner, requested.Mode) {
 			return false
 		}
 		m.Metrics.Increment(metrics.LockEscalations)
-		*lockBytes = 0
 	}
-	lockCount := c.GetLockCount()
-	if !m.locks.Acquire(&c.Owner, requested) {
-		return false
-	}
-	if c.GetLockCount() > lockCount {
-		*lockBytes += getLockBytes(requested)
-	}
-	return true
+	return m.locks.Acquire(&c.Owner, requested)
 }
-
-func getLockBytes(held lock.Lock) int { return len(held.Key) + len(held.End) + keyOverheadBytes }
 
 func (m *Manager) shouldSpill(c *context) bool {
 	const pressureDivisor = 16
 	threshold := m.Settings.SpillBytes
-	if m.contextBytes > m.Settings.BufferBytes/2 {
+	if m.getMemoryBytes() > m.Settings.BufferBytes/2 && m.canSpill(c) {
 		threshold /= pressureDivisor
 	}
 	return c.writes.byteCount > threshold
@@ -233,12 +223,14 @@ func (m *Manager) spillWrites(c *context) {
 		if c.state != stateOpen {
 			return
 		}
+		if !m.canSpill(c) {
+			m.abort(c, api.AbortCause_ABORT_CAUSE_OVERLOADED)
+			return
+		}
 		spilled := c.writes
-		c.writes, c.spilledBytes = writeSet{}, c.spilledBytes+spilled.byteCount
+		c.writes = writeSet{}
 		m.recordChange(c)
-		m.Metrics.Increment(metrics.Spills)
-		record := &api.TransactionRecord{Id: c.ID[:], Writes: spilled.writes}
-		m.propose(&api.Command{Body: &api.Command_Spill{Spill: record}}, func(storage.Effects) {
+		m.proposeSpill(c, spilled.writes, spilled.byteCount, func() {
 			if c.state != stateOpen || m.isFrozen {
 				return
 			}

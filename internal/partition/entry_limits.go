@@ -1,0 +1,60 @@
+package partition
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// maxUnappliedBytes is the size of a leader's unapplied entries at which further
+// proposals wait. It bounds one record of the node's log, and the entries of one turn.
+const maxUnappliedBytes = 32 << 20
+
+// submitBatch passes proposals to Raft, up to maxUnappliedBytes.
+//
+// Invariant: every entry fits in a peer message, or nothing behind it could commit. The
+// limits of package txn keep entries smaller. Should one not be, the leader steps down
+// without logging it, which its transactions see as a failover.
+func (l *leader) submitBatch() {
+	count := 0
+	for byteCount := l.log.getBytesAfter(l.getAppliedIndex()); count < len(l.unsubmitted) && byteCount < maxUnappliedBytes; count++ {
+		if len(l.unsubmitted[count].Data) > api.MaxEntryBytes {
+			l.unsubmitted = nil
+			l.forceElection()
+			return
+		}
+		byteCount += len(l.unsubmitted[count].Data)
+	}
+	if count == 0 {
+		return
+	}
+	_ = l.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(l.host.set.NodeID), Entries: l.unsubmitted[:count:count]})
+	if l.submitTime = l.host.Loop.Now(); count < len(l.unsubmitted) {
+		l.unsubmitted, l.encoded = slices.Clone(l.unsubmitted[count:]), nil
+		return
+	}
+	l.host.releaseBuffer(l.encoded)
+	l.unsubmitted, l.encoded = nil, nil
+}
+
+// eraseUnsendableEntries repairs the log of a leader of format version 1 that has proposed
+// an entry above the transport's limit. No other replica has that entry or a later one,
+// so they are uncommitted, and become empty entries. Their positions remain, since a
+// restarted voter may refuse its vote to a shorter log.
+func (r *replica) eraseUnsendableEntries() {
+	entries := r.log.listAfter(r.log.commit)
+	first := slices.IndexFunc(entries, func(entry *pb.Entry) bool { return len(entry.Data) > api.MaxPeerMessageBytes })
+	isConfiguration := func(entry *pb.Entry) bool { return entry.GetType() == pb.EntryConfChangeV2 }
+	// A sole voter commits without sending.
+	if first < 0 || len(r.descriptor.Voters) == 1 || len(r.descriptor.Voters) == 2 && slices.ContainsFunc(entries[:first], isConfiguration) {
+		return
+	}
+	var erased []*pb.Entry
+	for _, entry := range entries[first:] {
+		erased = append(erased, &pb.Entry{Index: entry.Index, Term: entry.Term})
+	}
+	r.log.append(erased)
+	r.writeRecord(r.log.makeRecord(r.id, erased))
+}

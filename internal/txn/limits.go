@@ -1,0 +1,105 @@
+package txn
+
+import (
+	"slices"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/lock"
+	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/storage"
+)
+
+// The leader bounds what a request reads, writes and holds before it proposes an
+// entry, since a committed entry cannot be refused. See journal/bounded-work.md.
+
+const (
+	// maxLockBytes bounds the locks with which a context may start a request. It exceeds
+	// the read locks before an escalation plus those of the largest request, so only
+	// the locks of abandoned requests reach it. A context then fits in one log entry.
+	maxLockBytes = 16 << 20
+	// maxOwnerCount bounds a partition's transactions with provisional writes. Each
+	// is part of its state record, and of every read.
+	maxOwnerCount = 1024
+	// maxSplitContextBytes bounds the contexts that a split exports in one turn.
+	maxSplitContextBytes = 256 << 20
+	// smallContextBytes is the memory up to which a transaction continues on a full loop.
+	smallContextBytes = 16 << 10
+)
+
+// AddRequestBytes counts the memory of unanswered requests, wherever they wait.
+func (r *Resources) AddRequestBytes(delta int) { r.requestBytes += delta }
+
+func (r *Resources) getMemoryBytes() int { return r.contextBytes + r.requestBytes }
+
+// IsMemoryFull reports whether the loop refuses new transactions and new waiters.
+func (r *Resources) IsMemoryFull() bool { return r.getMemoryBytes() >= r.Settings.BufferBytes }
+
+// exceedsMemoryLimit reports whether open transaction c may not execute its request.
+// Admitted transactions may grow by a quarter of the loop's memory, so that they can end.
+func (m *Manager) exceedsMemoryLimit(c *context) bool {
+	return c.getTotalLockBytes() > maxLockBytes ||
+		m.getMemoryBytes() > m.Settings.BufferBytes+m.Settings.BufferBytes/4 && c.accountedBytes+c.call.GetRequest().SizeVT() > smallContextBytes
+}
+
+func (c *context) getTotalLockBytes() int {
+	return c.GetLockBytes(lock.Shared) + c.GetLockBytes(lock.Credit) + c.GetLockBytes(lock.Exclusive)
+}
+
+func (m *Manager) canSpill(c *context) bool {
+	return c.spilledBytes > 0 || len(m.partition.State.Owners) < maxOwnerCount
+}
+
+// mayHavePin reports whether the next proposal may be applied under a pin.
+func (m *Manager) mayHavePin() bool { return len(m.partition.State.Pins)+m.pendingPinCount > 0 }
+
+// planCommitWrites returns the writes for the commit or prepare record of c. If that
+// record would be too large, or applying it would read more than a step, it proposes the
+// puts and deletes as a spill first, which promotions then move in steps. Both entries
+// are proposed in one callback, so no handoff separates them. It reports false if it
+// has aborted c.
+func (m *Manager) planCommitWrites(c *context, isPrepare bool) (writes []*api.Mutation, ok bool) {
+	writes = c.writes.writes
+	// A pin can be applied between a prepare and its outcome.
+	hasPin := isPrepare || m.mayHavePin()
+	if c.writes.byteCount+c.getTotalLockBytes() <= api.MaxEntryBytes/2 && !m.partition.ReplacesMoreThan(m.Settings.StepBytes, writes, hasPin) {
+		return writes, true
+	}
+	isCredit := func(write *api.Mutation) bool { return getWriteMode(write) == lock.Credit }
+	spilled := slices.DeleteFunc(slices.Clone(writes), isCredit)
+	if len(spilled) == 0 {
+		return writes, true
+	}
+	if !m.canSpill(c) {
+		m.abort(c, api.AbortCause_ABORT_CAUSE_OVERLOADED)
+		return nil, false
+	}
+	m.proposeSpill(c, spilled, c.writes.byteCount, func() {})
+	return slices.DeleteFunc(slices.Clone(writes), func(write *api.Mutation) bool { return !isCredit(write) }), true
+}
+
+func (m *Manager) proposeSpill(c *context, writes []*api.Mutation, byteCount int, applied func()) {
+	c.spilledBytes += byteCount
+	m.Metrics.Increment(metrics.Spills)
+	record := &api.TransactionRecord{Id: c.ID[:], Writes: writes}
+	m.propose(&api.Command{Body: &api.Command_Spill{Spill: record}}, func(storage.Effects) { applied() })
+}
+
+// planPromotion returns the next promotion. Under a pin, it also copies the rows that it replaces.
+func (m *Manager) planPromotion() *api.Command {
+	byteCount := m.Settings.BulkBytes
+	if m.mayHavePin() {
+		byteCount = m.partition.PlanPromotion(byteCount, func(key []byte) bool {
+			return m.locks.HasWriter(key, func(holder *lock.Owner[*context]) bool { return holder.Value.hasRecord() })
+		})
+	}
+	return &api.Command{Body: &api.Command_PromoteBytes{PromoteBytes: uint32(byteCount)}}
+}
+
+// planUndoTrim returns the next trim. Under a pin, it reads the records that it visits.
+func (m *Manager) planUndoTrim() *api.Command {
+	count := m.Settings.CleanupCount
+	if m.mayHavePin() {
+		count = m.partition.PlanUndoTrim(count, m.Settings.BulkBytes)
+	}
+	return &api.Command{Body: &api.Command_TrimUndoCount{TrimUndoCount: uint32(count)}}
+}
