@@ -64,6 +64,10 @@ type Conn struct {
 	writeEnded chan struct{}
 	// err is why the connection accepts no more messages.
 	err error
+	// charge, if set, has been told of chargedBytes. writingBytes have left pending,
+	// and are being written to stream.
+	charge                     func(byteCount int)
+	chargedBytes, writingBytes int
 }
 
 // GetRemote returns the identity of the other end. That of a client is zero.
@@ -111,6 +115,7 @@ func (c *Conn) Enqueue(message proto.Message) error {
 	}
 	var err error
 	c.pending.data, err = appendFrame(c.pending.data, message, c.maxSendBytes)
+	c.updateChargeLocked()
 	return err
 }
 
@@ -158,13 +163,15 @@ func (c *Conn) writePending(isInline bool) {
 			return
 		}
 		batch := c.pending
-		c.pending, c.isFlushRequested = nil, false
+		c.pending, c.isFlushRequested, c.writingBytes = nil, false, len(batch.data)
 		c.mutex.Unlock()
 		if _, err := c.stream.Write(batch.data); err != nil {
 			c.abort(err)
 		}
 		batch.release()
 		c.mutex.Lock()
+		c.writingBytes = 0
+		c.updateChargeLocked()
 	}
 	c.isWriting, c.isFlushRequested = false, false
 	if c.writeEnded != nil {
@@ -182,6 +189,7 @@ func (c *Conn) Close() error {
 	if c.err == nil {
 		c.err = net.ErrClosed
 	}
+	c.updateChargeLocked()
 	if c.isWriting && c.writeEnded == nil {
 		c.writeEnded = make(chan struct{})
 	}
@@ -203,6 +211,7 @@ func (c *Conn) abort(cause error) {
 		c.err = cause
 	}
 	c.pending = nil
+	c.updateChargeLocked()
 	socket := c.socket
 	c.mutex.Unlock()
 	if socket != nil {

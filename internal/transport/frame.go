@@ -79,20 +79,29 @@ type frameReader struct {
 // readFrame returns the next payload, which is valid until the next call. It
 // returns io.EOF only at a frame boundary.
 func (r *frameReader) readFrame() ([]byte, error) {
-	if err := r.fill(frameHeaderBytes); err != nil {
+	byteCount, err := r.readHeader()
+	if err != nil {
 		return nil, err
 	}
-	declared := int64(binary.BigEndian.Uint32(r.unread))
-	if declared > int64(r.maxBytes) {
-		return nil, &FrameSizeError{declared, int64(r.maxBytes)}
-	}
-	end := frameHeaderBytes + int(declared)
+	end := frameHeaderBytes + byteCount
 	if err := r.fill(end); err != nil {
 		return nil, err
 	}
 	payload := r.unread[frameHeaderBytes:end]
 	r.unread = r.unread[end:]
 	return payload, nil
+}
+
+// readHeader returns the size of the next payload, and consumes nothing.
+func (r *frameReader) readHeader() (int, error) {
+	if err := r.fill(frameHeaderBytes); err != nil {
+		return 0, err
+	}
+	declared := int64(binary.BigEndian.Uint32(r.unread))
+	if declared > int64(r.maxBytes) {
+		return 0, &FrameSizeError{declared, int64(r.maxBytes)}
+	}
+	return int(declared), nil
 }
 
 // fill reads until unread has byteCount bytes.
@@ -117,7 +126,8 @@ func (r *frameReader) fill(byteCount int) error {
 	}
 	readCount, err := io.ReadAtLeast(r.source, storage[kept:], byteCount-kept)
 	r.unread = storage[:kept+readCount]
-	r.isBusy = len(r.unread) >= idleReadBytes
+	// A connection must not keep the buffer of a large frame while it awaits the next.
+	r.isBusy = len(r.unread) >= idleReadBytes && byteCount <= pooledBytes
 	if kept > 0 {
 		return markTruncation(err)
 	}

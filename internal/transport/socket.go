@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -24,11 +25,15 @@ type socket struct {
 	// backlogBytes is read without the mutex, which is held during writes. It is
 	// negative once the socket is closed.
 	backlogBytes atomic.Int64
+	// readBytes and writtenBytes count what the kernel has delivered and taken.
+	readBytes, writtenBytes atomic.Int64
 
 	mutex   sync.Mutex
 	backlog net.Buffers
 	// drained is set while a goroutine transmits the backlog, and closed after.
 	drained chan struct{}
+	// transmitted, if set, is called without the mutex after the backlog has shrunk.
+	transmitted func()
 	// err is why the socket was closed.
 	err error
 }
@@ -75,6 +80,7 @@ func (s *socket) Read(data []byte) (int, error) {
 	case s.reading.byteCount == 0:
 		return 0, io.EOF
 	}
+	s.readBytes.Add(int64(s.reading.byteCount))
 	return s.reading.byteCount, nil
 }
 
@@ -92,9 +98,12 @@ func (s *socket) Write(data []byte) (int, error) {
 			return 0, err
 		}
 		remainder = data[byteCount:]
+		s.writtenBytes.Add(int64(byteCount))
 	}
 	if len(remainder) > 0 {
-		s.backlog = append(s.backlog, bytes.Clone(remainder))
+		for chunk := range slices.Chunk(remainder, maxInlineBytes) {
+			s.backlog = append(s.backlog, bytes.Clone(chunk))
+		}
 		s.backlogBytes.Add(int64(len(remainder)))
 		if s.drained == nil {
 			s.drained = make(chan struct{})
@@ -121,18 +130,31 @@ func (s *socket) transmitBacklog() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for len(s.backlog) > 0 {
-		chunks := s.backlog
-		s.backlog = nil
+		chunks, transmitted := s.takeChunks(), s.transmitted
 		s.mutex.Unlock()
 		byteCount, err := chunks.WriteTo(s.Conn)
 		s.backlogBytes.Add(-byteCount)
+		s.writtenBytes.Add(byteCount)
 		if err != nil {
 			s.abort(err)
+		}
+		if transmitted != nil {
+			transmitted()
 		}
 		s.mutex.Lock()
 	}
 	close(s.drained)
 	s.drained = nil
+}
+
+// takeChunks removes about maxInlineBytes from the backlog, so that progress is
+// reported, and memory freed, in steps of that size.
+func (s *socket) takeChunks() (chunks net.Buffers) {
+	for byteCount := 0; len(s.backlog) > 0 && byteCount < maxInlineBytes; {
+		chunks, byteCount = append(chunks, s.backlog[0]), byteCount+len(s.backlog[0])
+		s.backlog[0], s.backlog = nil, s.backlog[1:]
+	}
+	return chunks
 }
 
 // Close waits at most closeTimeout for the backlog, and closes the socket.
