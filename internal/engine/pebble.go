@@ -38,7 +38,7 @@ func OpenPebble(directory string, options PebbleOptions) (*Pebble, error) {
 	options = options.applyDefaults()
 	backlog, reads := newBacklogMonitor(), &readMonitor{}
 	databaseOptions := options.buildDatabaseOptions()
-	databaseOptions.FS = monitoredFileSystem{&pacedFileSystem{options.fileSystem, runtime.GOMAXPROCS(0), backlog.isUrgent}, reads}
+	databaseOptions.FS = monitoredFileSystem{&pacedFileSystem{&reservingFileSystem{FS: options.fileSystem}, runtime.GOMAXPROCS(0), backlog.isUrgent}, reads}
 	databaseOptions.AddEventListener(backlog.buildListener())
 	database, err := pebble.Open(directory, databaseOptions)
 	if err != nil {

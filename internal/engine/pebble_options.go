@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -61,6 +62,10 @@ type PebbleOptions struct {
 	// Fatal receives I/O errors and corruption, on any goroutine, and ends the
 	// process. If it is nil or returns, the engine panics.
 	Fatal func(error)
+	// Space is optional.
+	Space SpaceMonitor
+	// OpenFileCount, if not 0, lowers the number of descriptors that the engine keeps.
+	OpenFileCount int
 
 	// Tests replace these.
 	fileSystem         vfs.FS
@@ -70,6 +75,8 @@ type PebbleOptions struct {
 func (o PebbleOptions) applyDefaults() PebbleOptions {
 	o.CacheBytes = cmp.Or(o.CacheBytes, DefaultCacheBytes)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
+	o.Space = cmp.Or[SpaceMonitor](o.Space, unmonitoredSpace{})
+	o.OpenFileCount = min(cmp.Or(o.OpenFileCount, maxOpenFileCount), maxOpenFileCount)
 	o.fileSystem = cmp.Or(o.fileSystem, vfs.Default)
 	o.ingestionFileBytes = cmp.Or(o.ingestionFileBytes, maxTableBytes)
 	return o
@@ -94,7 +101,7 @@ func (o *PebbleOptions) buildDatabaseOptions() *pebble.Options {
 		Logger:                      pebbleLogger{o},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   o.CacheBytes + reservedCacheBytes,
-		MaxOpenFiles:                maxOpenFileCount,
+		MaxOpenFiles:                o.OpenFileCount,
 		DisableWAL:                  true, // the Raft log is the write-ahead log
 		MemTableSize:                memtableBytes,
 		MemTableStopWritesThreshold: stopWritesMemtableCount,
@@ -105,7 +112,9 @@ func (o *PebbleOptions) buildDatabaseOptions() *pebble.Options {
 		FlushDelayDeleteRange: 10 * time.Second,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
-				if !errors.Is(err, pebble.ErrCancelledCompaction) {
+				if errors.Is(err, syscall.ENOSPC) {
+					o.Space.HandleNoSpace(err)
+				} else if !errors.Is(err, pebble.ErrCancelledCompaction) {
 					o.checkError("flush or compact", err)
 				}
 			},
@@ -124,8 +133,8 @@ func (o *PebbleOptions) buildDatabaseOptions() *pebble.Options {
 			Enabled:               true,
 			MinimumSize:           separatedValueBytes,
 			MaxBlobReferenceDepth: 100, // a lower depth rewrites more values
-			RewriteMinimumAge:     5 * time.Minute,
-			TargetGarbageRatio:    0.2,
+			RewriteMinimumAge:     blobRewriteAge,
+			TargetGarbageRatio:    o.getGarbageRatio(),
 		}
 	}
 	// The other levels inherit the filter policy.

@@ -34,6 +34,9 @@ type Options struct {
 	// the process. If it returns after a group has failed, no later record is
 	// acknowledged. The default panics.
 	Fatal func(error)
+	// HandleNoSpace, if set, is told when a new segment does not fit on the disk.
+	// The log then extends the current one, and tries again.
+	HandleNoSpace func(error)
 
 	// Tests replace these.
 	fileSystem   vfs.FS
@@ -43,6 +46,9 @@ type Options struct {
 func (o Options) applyDefaults() Options {
 	if o.Fatal == nil {
 		o.Fatal = func(err error) { panic(err) }
+	}
+	if o.HandleNoSpace == nil {
+		o.HandleNoSpace = func(error) {}
 	}
 	o.fileSystem = cmp.Or(o.fileSystem, vfs.Default)
 	o.segmentBytes = cmp.Or(o.segmentBytes, defaultSegmentBytes)

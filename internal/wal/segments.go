@@ -1,6 +1,11 @@
 package wal
 
-import "errors"
+import (
+	"errors"
+	"io/fs"
+	"syscall"
+	"time"
+)
 
 const (
 	// Segments double in size from initialSegmentBytes, so that a new log opens
@@ -11,6 +16,8 @@ const (
 	defaultSegmentBytes = 32 << 20
 	// maxSpareCount covers the segments that one truncation of 128 MB frees.
 	maxSpareCount = 5
+	// noSpaceDelay spaces the attempts to prepare a segment on a full disk.
+	noSpaceDelay = time.Second
 )
 
 func (l *Log) getSegmentCapacity(sequence uint64) int {
@@ -24,12 +31,7 @@ func (l *Log) getSegmentCapacity(sequence uint64) int {
 // prepareSegments keeps the next segment ready until the log is closed.
 func (l *Log) prepareSegments(sequence uint64) {
 	for ; ; sequence++ {
-		spareSequence := sequence
-		select {
-		case spareSequence = <-l.spares:
-		default:
-		}
-		next, err := l.directory.prepareSegment(spareSequence, sequence, l.getSegmentCapacity(sequence), l.stop)
+		next, err := l.prepareWhenSpaceIsFree(sequence)
 		if err != nil {
 			if !errors.Is(err, errClosed) {
 				l.options.Fatal(wrapError("prepare segment", err))
@@ -41,6 +43,30 @@ func (l *Log) prepareSegments(sequence uint64) {
 		case <-l.stop:
 			_ = next.file.Close() // holds no records
 			return
+		}
+	}
+}
+
+// prepareWhenSpaceIsFree deletes a segment that does not fit, so that the current one can grow.
+func (l *Log) prepareWhenSpaceIsFree(sequence uint64) (*openSegment, error) {
+	for {
+		spareSequence := sequence
+		select {
+		case spareSequence = <-l.spares:
+		default:
+		}
+		next, err := l.directory.prepareSegment(spareSequence, sequence, l.getSegmentCapacity(sequence), l.stop)
+		if !errors.Is(err, syscall.ENOSPC) {
+			return next, err
+		}
+		if err := l.directory.removeFile(spareSequence, spareSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		l.options.HandleNoSpace(wrapError("prepare segment", err))
+		select {
+		case <-time.After(noSpaceDelay):
+		case <-l.stop:
+			return nil, errClosed
 		}
 	}
 }

@@ -1,0 +1,146 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// minFreeBytes is what flushes and compactions leave to the manifest and to the
+	// node's log, whose failed writes end the process.
+	minFreeBytes = 8 << 20
+	// spaceCheckBytes is how much a file grows between two checks of the free space.
+	spaceCheckBytes = 1 << 20
+	// noSpaceDelay spaces the attempts of a job that lacks space, which Pebble repeats at once.
+	noSpaceDelay = 500 * time.Millisecond
+	// blobRewriteAge is how long a partly deleted blob file keeps its space at least. Pebble
+	// reads it only once, so it cannot depend on the free space.
+	blobRewriteAge = 10 * time.Second
+	// The ratios are the share of deleted values at which blob files are rewritten.
+	normalGarbageRatio, lowSpaceGarbageRatio = 0.2, 0.02
+)
+
+// SpaceMonitor watches the disk of an engine. Its methods are safe for concurrent use.
+type SpaceMonitor interface {
+	// IsSpaceLow reports whether free space is worth additional compactions. It is cheap.
+	IsSpaceLow() bool
+	// HandleNoSpace is told of a job that failed for lack of space, and will be repeated.
+	HandleNoSpace(err error)
+}
+
+// unmonitoredSpace is the default SpaceMonitor.
+type unmonitoredSpace struct{}
+
+func (unmonitoredSpace) IsSpaceLow() bool    { return false }
+func (unmonitoredSpace) HandleNoSpace(error) {}
+
+func (o *PebbleOptions) getGarbageRatio() float64 {
+	if o.Space.IsSpaceLow() {
+		return lowSpaceGarbageRatio
+	}
+	return normalGarbageRatio
+}
+
+// ReclaimSpace compacts deleted keys away, for as long as space is low. Pebble compacts
+// only in response to further writes, which a full disk does not admit. It blocks.
+//
+// A compaction needs room for its output before it frees its input, so each covers
+// the range of only one table of the bottom level.
+func (p *Pebble) ReclaimSpace() {
+	p.Flush()
+	levels, err := p.database.SSTables(pebble.WithProperties())
+	p.options.checkError("list tables", err)
+	bottom, upper := levels[len(levels)-1], slices.Concat(levels[:len(levels)-1]...)
+	slices.SortFunc(upper, func(a, b pebble.SSTableInfo) int {
+		return cmp.Compare(b.Properties.NumDeletions, a.Properties.NumDeletions)
+	})
+	for _, table := range upper {
+		if table.Properties.NumDeletions == 0 {
+			return
+		}
+		// Compact includes its end, which must lie after its start.
+		start, end := table.Smallest.UserKey, append(bytes.Clone(table.Largest.UserKey), 0)
+		for _, boundary := range listBoundaries(bottom, start, end) {
+			if !p.options.Space.IsSpaceLow() {
+				return
+			}
+			err := p.database.Compact(context.Background(), start, boundary, false)
+			if errors.Is(err, syscall.ENOSPC) {
+				break
+			}
+			p.options.checkError("reclaim space", err)
+			start = append(bytes.Clone(boundary), 0)
+		}
+	}
+}
+
+// listBoundaries returns the last keys of tables that divide [start, end], and then end.
+func listBoundaries(tables []pebble.SSTableInfo, start, end []byte) (boundaries [][]byte) {
+	for _, table := range tables {
+		last := table.Largest.UserKey
+		if next := append(bytes.Clone(last), 0); bytes.Compare(start, last) < 0 && bytes.Compare(next, end) < 0 {
+			boundaries, start = append(boundaries, last), next
+		}
+	}
+	return append(boundaries, end)
+}
+
+// reservingFileSystem fails a flush or compaction before it takes the last free bytes.
+// Pebble then deletes its output and repeats it.
+type reservingFileSystem struct {
+	vfs.FS
+	retryTime atomic.Pointer[time.Time]
+}
+
+func (s *reservingFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category != "pebble-compaction" && category != "pebble-memtable-flush" && category != "pebble-blob-file-rewrite" {
+		return s.FS.Create(name, category)
+	}
+	if retryTime := s.retryTime.Load(); retryTime != nil {
+		time.Sleep(time.Until(*retryTime))
+	}
+	if err := s.checkSpace(name); err != nil {
+		return nil, err
+	}
+	file, err := s.FS.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	return &reservingFile{File: file, fileSystem: s, name: name}, nil
+}
+
+func (s *reservingFileSystem) checkSpace(name string) error {
+	usage, err := s.GetDiskUsage(s.PathDir(name))
+	if err != nil || usage.AvailBytes >= minFreeBytes {
+		return nil // The write itself reports a file system that has failed.
+	}
+	s.retryTime.Store(new(time.Now().Add(noSpaceDelay)))
+	return fmt.Errorf("%d bytes are free, expected at least %d: %w", usage.AvailBytes, minFreeBytes, syscall.ENOSPC)
+}
+
+type reservingFile struct {
+	vfs.File
+	fileSystem     *reservingFileSystem
+	name           string
+	uncheckedBytes int
+}
+
+func (f *reservingFile) Write(data []byte) (int, error) {
+	if f.uncheckedBytes += len(data); f.uncheckedBytes >= spaceCheckBytes {
+		f.uncheckedBytes = 0
+		if err := f.fileSystem.checkSpace(f.name); err != nil {
+			return 0, err
+		}
+	}
+	return f.File.Write(data)
+}
