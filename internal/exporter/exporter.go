@@ -22,16 +22,20 @@ const (
 )
 
 var (
-	readyGauge        = newDescriptor("ready", "1 if /readyz succeeds.")
-	drainingGauge     = newDescriptor("draining", "1 if the node is drained or draining.")
-	leadersGauge      = newDescriptor("leaders", "Partitions that the node leads.")
-	replicasGauge     = newDescriptor("replicas", "Replicas on the node.", "state")
-	leaderlessGauge   = newDescriptor("leaderless_replicas", "Replicas that know no healthy leader.")
-	degradedGauge     = newDescriptor("partitions_with_learners", "Partitions led by the node in which a replica is down or catching up, and does not vote.")
-	transactionsGauge = newDescriptor("open_transactions", "Transaction contexts on the partitions that the node leads.")
-	stalledGauge      = newDescriptor("stalled", "1 if the node's disk is full or makes no progress.")
-	expiryGauge       = newDescriptor("certificate_expiry_timestamp_seconds", "When the node's certificate, or an authority above it, expires. Absent without TLS.")
-	commitHistogram   = newDescriptor("commit_duration_seconds", "Time from the arrival of a commit request at this node to its outcome or vote.")
+	readyGauge          = newDescriptor("ready", "1 if /readyz succeeds.")
+	drainingGauge       = newDescriptor("draining", "1 if the node is drained or draining.")
+	leadersGauge        = newDescriptor("leaders", "Partitions that the node leads.")
+	replicasGauge       = newDescriptor("replicas", "Replicas on the node.", "state")
+	leaderlessGauge     = newDescriptor("leaderless_replicas", "Replicas that know no healthy leader.")
+	degradedGauge       = newDescriptor("partitions_with_learners", "Partitions led by the node in which a replica is down or catching up, and does not vote.")
+	transactionsGauge   = newDescriptor("open_transactions", "Transaction contexts on the partitions that the node leads.")
+	stalledGauge        = newDescriptor("stalled", "1 if the node's disk is full or makes no progress.")
+	diskFullGauge       = newDescriptor("disk_full", "1 if the node uses its reserve of disk space.")
+	connectionsGauge    = newDescriptor("connections", "Connections of clients on all ports.")
+	maxConnectionsGauge = newDescriptor("max_connections", "Their limit, at which each new one closes an idle one.")
+	closedCounter       = newDescriptor("connections_closed_total", "Connections closed to free a descriptor or memory for other clients.", "reason")
+	expiryGauge         = newDescriptor("certificate_expiry_timestamp_seconds", "When the node's certificate, or an authority above it, expires. Absent without TLS.")
+	commitHistogram     = newDescriptor("commit_duration_seconds", "Time from the arrival of a commit request at this node to its outcome or vote.")
 )
 
 func newDescriptor(name, help string, labels ...string) *prometheus.Desc {
@@ -45,6 +49,14 @@ type State struct {
 	IsReady bool
 	// CertificateExpiry is zero without TLS.
 	CertificateExpiry time.Time
+	Connections       Connections
+}
+
+// Connections describes the clients' connections.
+type Connections struct {
+	Count, MaxCount int
+	// The node has closed idle connections at the limit, and stalled ones for their memory.
+	IdleCloseCount, StalledCloseCount uint64
 }
 
 // NewHandler serves the metrics of getState, of the process and of the Go runtime.
@@ -62,6 +74,7 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 func (getState collector) Collect(output chan<- prometheus.Metric) {
 	state := getState()
 	output <- newFlag(readyGauge, state.IsReady)
+	collectConnections(output, state.Connections)
 	if !state.CertificateExpiry.IsZero() {
 		output <- newGauge(expiryGauge, state.CertificateExpiry.Unix())
 	}
@@ -69,6 +82,13 @@ func (getState collector) Collect(output chan<- prometheus.Metric) {
 		collectGauges(output, state.Status)
 		collectCounters(output, state.Status.Counters)
 	}
+}
+
+func collectConnections(output chan<- prometheus.Metric, connections Connections) {
+	output <- newGauge(connectionsGauge, int64(connections.Count))
+	output <- newGauge(maxConnectionsGauge, int64(connections.MaxCount))
+	output <- prometheus.MustNewConstMetric(closedCounter, prometheus.CounterValue, float64(connections.IdleCloseCount), "idle")
+	output <- prometheus.MustNewConstMetric(closedCounter, prometheus.CounterValue, float64(connections.StalledCloseCount), "stalled")
 }
 
 func collectGauges(output chan<- prometheus.Metric, status *api.NodeStatus) {
@@ -88,6 +108,7 @@ func collectGauges(output chan<- prometheus.Metric, status *api.NodeStatus) {
 		output <- newGauge(replicasGauge, count, api.ReplicaState(state).GetName())
 	}
 	output <- newFlag(stalledGauge, status.Stalled)
+	output <- newFlag(diskFullGauge, status.DiskState != api.DiskState_DISK_STATE_NORMAL)
 	output <- newFlag(drainingGauge, status.Draining)
 	output <- newGauge(leadersGauge, int64(status.LeaderCount))
 	output <- newGauge(leaderlessGauge, leaderlessCount)

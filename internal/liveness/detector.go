@@ -115,11 +115,15 @@ func (d *Detector) PingPeers(now time.Duration) {
 
 func (d *Detector) sendPing(nodeID uint64, now time.Duration) {
 	peer := d.peers[nodeID]
-	d.send(nodeID, &api.Ping{
+	ping := &api.Ping{
 		Incarnation: d.Self.Incarnation, SendTime: int64(now), Monitoring: peer.isMonitored,
 		EchoIncarnation: peer.last.GetIncarnation(), EchoTime: peer.last.GetSendTime(),
-		Stalled: d.Self.IsStalled, Draining: d.Self.IsDraining,
-	})
+		Stalled: d.Self.IsStalled || d.Self.IsDiskFull(), Draining: d.Self.IsDraining,
+	}
+	if !d.Self.IsStalled {
+		ping.DiskState = d.Self.DiskState
+	}
+	d.send(nodeID, ping)
 }
 
 // HandlePing processes a ping, and reports whether the view may have changed.
@@ -157,8 +161,9 @@ func (d *Detector) HandleDisconnect(nodeID uint64, now time.Duration) {
 func (d *Detector) evaluatePeer(peer *peerState, now time.Duration) Peer {
 	result := Peer{
 		Incarnation: peer.last.GetIncarnation(), IsReachable: peer.isReachable,
-		IsStalled: peer.last.GetStalled(), IsDraining: peer.last.GetDraining(),
+		DiskState: peer.last.GetDiskState(), IsDraining: peer.last.GetDraining(),
 	}
+	result.IsStalled = peer.last.GetStalled() && !result.IsDiskFull()
 	if result.IsHealthy() {
 		peer.healthyTime = now
 	}

@@ -1,5 +1,7 @@
 package liveness
 
+import "github.com/handoffdb/handoffdb/api"
+
 // Peer is what one node believes about another. The zero value is a node that
 // has never answered.
 type Peer struct {
@@ -7,9 +9,10 @@ type Peer struct {
 	Incarnation uint64
 	// IsReachable is set while pings get through in both directions.
 	IsReachable bool
-	// IsStalled is set while the peer reports a stalled or full disk.
+	// IsStalled is set while the peer reports that its disk or a loop makes no progress.
 	IsStalled  bool
 	IsDraining bool
+	DiskState  api.DiskState
 	// IsDead is set once the peer has not been healthy for the dead timeout.
 	IsDead bool
 }
@@ -18,7 +21,13 @@ type Peer struct {
 func (p Peer) IsHealthy() bool { return p.IsReachable && !p.IsStalled }
 
 // AcceptsLeaders reports whether leadership may move to the peer.
-func (p Peer) AcceptsLeaders() bool { return p.IsHealthy() && !p.IsDraining }
+func (p Peer) AcceptsLeaders() bool { return p.IsHealthy() && !p.IsDraining && !p.IsDiskFull() }
+
+// IsDiskFull reports whether the peer has begun to use its reserve of disk space.
+func (p Peer) IsDiskFull() bool { return p.DiskState != api.DiskState_DISK_STATE_NORMAL }
+
+// IsDiskExhausted reports whether the peer drops appends while it is a learner.
+func (p Peer) IsDiskExhausted() bool { return p.DiskState == api.DiskState_DISK_STATE_EXHAUSTED }
 
 // View maps node IDs, this node's included, to their state. It is immutable.
 type View map[uint64]Peer
