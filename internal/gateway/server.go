@@ -14,6 +14,8 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
 	healthapi "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
@@ -43,7 +45,10 @@ type Config struct {
 }
 
 // Server is a gRPC server with the gateway, health and reflection services.
-type Server struct{ grpc *grpc.Server }
+type Server struct {
+	grpc   *grpc.Server
+	limits *limits
+}
 
 // NewServer returns a server that is not yet listening.
 func NewServer(config Config) *Server {
@@ -51,21 +56,26 @@ func NewServer(config Config) *Server {
 		grpc.MaxRecvMsgSize(api.MaxRequestBytes + client.MaxTokenBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingInterval, PermitWithoutStream: true}),
-		grpc.UnaryInterceptor(convertUnaryError),
-		grpc.StreamInterceptor(convertStreamError),
+		grpc.StaticStreamWindowSize(streamWindowBytes),
+		grpc.StaticConnWindowSize(api.MaxRequestBytes),
+		grpc.ForceServerCodecV2(meteringCodec{encoding.GetCodecV2(proto.Name)}),
+		grpc.ChainUnaryInterceptor(convertUnaryError, meterResponse),
+		grpc.ChainStreamInterceptor(convertStreamError, limitScans),
 	}
 	if config.TLS != nil {
 		options = append(options, grpc.Creds(credentials.NewTLS(config.TLS)))
 	}
 	server := grpc.NewServer(options...)
-	gatewayapi.RegisterGatewayServer(server, NewService(config.GetClient))
+	server.RegisterService(meterRequests(gatewayapi.Gateway_ServiceDesc), NewService(config.GetClient))
 	healthapi.RegisterHealthServer(server, &healthService{isServing: config.IsServing})
 	reflection.Register(server)
-	return &Server{server}
+	return &Server{server, newLimits()}
 }
 
 // Serve accepts connections until Stop.
-func (s *Server) Serve(listener net.Listener) error { return s.grpc.Serve(listener) }
+func (s *Server) Serve(listener net.Listener) error {
+	return s.grpc.Serve(meteredListener{listener, s.limits})
+}
 
 // Stop refuses new calls, and cancels those that are still running after grace.
 // That ends no transaction: the callers resend them to another gateway.
