@@ -30,6 +30,7 @@ type fixture struct {
 	testing.TB
 	env.Runtime
 	resources Resources
+	engine    *meteredEngine
 	store     *storage.Store
 	partition *storage.Partition
 	manager   *Manager
@@ -68,10 +69,10 @@ func (c *testCall) Respond(response *api.Response) {
 }
 
 func newFixture(t testing.TB) *fixture {
-	memory := engine.NewMemory()
+	memory := &meteredEngine{Engine: engine.NewMemory()}
 	descriptor := &api.Descriptor{Id: 1, RangeGeneration: 1, Voters: []uint64{1}}
 	storage.Initialize(memory, 1, &api.DirectoryUpdate{Partitions: []*api.Descriptor{descriptor}})
-	f := &fixture{TB: t, store: storage.NewStore(memory, 1<<10), now: time.Second, term: 1, lastPartitionID: 3}
+	f := &fixture{TB: t, engine: memory, store: storage.NewStore(memory, 1<<10), now: time.Second, term: 1, lastPartitionID: 3}
 	f.resources = Resources{
 		Settings: Settings{SpillBytes: 1 << 10, EscalationBytes: 1 << 10, BulkBytes: 1 << 10, StepBytes: 4 << 20, CleanupCount: 4, BufferBytes: 1 << 30, Retention: time.Minute},
 		Loop:     eventloop.New(func() time.Duration { return f.now }, func() {}), Runtime: f, Metrics: &metrics.Counters{}, Throttle: &BulkThrottle{},

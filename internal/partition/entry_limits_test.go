@@ -1,0 +1,89 @@
+package partition
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/engine"
+	"github.com/handoffdb/handoffdb/internal/storage"
+)
+
+func newNodeWithVoters(voters ...uint64) *testNode {
+	node := &testNode{engine: engine.NewMemory()}
+	storage.Initialize(node.engine, 1, &api.DirectoryUpdate{Partitions: []*api.Descriptor{{Id: 1, RangeGeneration: 1, Voters: voters}}})
+	return node
+}
+
+func newChunkCommand(byteCount int) *api.Command {
+	chunk := &api.HandoffChunk{FormatVersion: storage.HandoffFormatVersion, First: true, Contexts: make([]byte, byteCount)}
+	return &api.Command{Body: &api.Command_Handoff{Handoff: chunk}}
+}
+
+// proposeAsSoleVoter proposes entries of the given sizes in one turn. It returns how many
+// are applied, and the size of the largest record in the node's log.
+func proposeAsSoleVoter(t *testing.T, byteCounts ...int) (appliedCount, maxRecordBytes int) {
+	node := newNodeWithVoters(1)
+	r := node.start(t).hosts[0].replicasByID[1]
+	node.loop.Post(func() {
+		_ = r.raft.Campaign()
+		r.markDirty()
+	})
+	node.runUntilIdle()
+	node.loop.Post(func() {
+		for _, byteCount := range byteCounts {
+			r.leader.Propose(newChunkCommand(byteCount), func(storage.Effects) { appliedCount++ })
+		}
+	})
+	node.runUntilIdle()
+	if r.leader == nil || !r.leader.isServing() {
+		t.Fatal("the partition has no serving leader")
+	}
+	for _, record := range node.records {
+		maxRecordBytes = max(maxRecordBytes, len(record))
+	}
+	return appliedCount, maxRecordBytes
+}
+
+func TestLeaderLogsNoEntryAboveTransportLimit(t *testing.T) {
+	if appliedCount, recordBytes := proposeAsSoleVoter(t, 1, api.MaxPeerMessageBytes, 1); appliedCount > 0 || recordBytes > 1<<10 {
+		t.Errorf("%d entries are applied and a record has %d bytes, expected none of the batch", appliedCount, recordBytes)
+	}
+}
+
+func TestManyLargeProposalsAreLoggedInBoundedRecords(t *testing.T) {
+	const entryCount, expectedBytes = 20, 40 << 20
+	appliedCount, recordBytes := proposeAsSoleVoter(t, slices.Repeat([]int{api.MaxRequestBytes}, entryCount)...)
+	if appliedCount != entryCount || recordBytes > expectedBytes {
+		t.Errorf("%d entries are applied and a record has %d bytes, expected %d and at most %d", appliedCount, recordBytes, entryCount, expectedBytes)
+	}
+}
+
+func TestRestartErasesEntryThatCouldNotBeReplicated(t *testing.T) {
+	small, oversized := api.MustMarshal(newChunkCommand(1)), api.MustMarshal(newChunkCommand(api.MaxPeerMessageBytes))
+	testCases := []struct {
+		voters   []uint64
+		expected []int
+	}{
+		{[]uint64{1, 2, 3}, []int{len(small), 0, 0}},
+		// A sole voter may have acknowledged the entry.
+		{[]uint64{1}, []int{len(small), len(oversized), len(small)}},
+	}
+	for _, testCase := range testCases {
+		node := newNodeWithVoters(testCase.voters...)
+		entries := []*api.LogEntry{{Term: 2, Data: small}, {Term: 2, Data: oversized}, {Term: 2, Data: small}}
+		node.Append(api.MustMarshal(&api.LogBatch{Records: []*api.LogRecord{{PartitionId: 1, Term: 2, Commit: 1, FirstIndex: 2, Entries: entries}}}), func() {})
+		node.start(t)
+		replayed := &raftLog{}
+		for _, encoded := range node.records {
+			for _, record := range api.MustUnmarshal(encoded, &api.LogBatch{}).Records {
+				replayed.replay(record)
+			}
+		}
+		for offset, expected := range testCase.expected {
+			if entry := replayed.entries[offset]; len(entry.Data) != expected || entry.GetTerm() != 2 {
+				t.Errorf("voters %v: entry %d has %d bytes and term %d, expected %d and 2", testCase.voters, entry.GetIndex(), len(entry.Data), entry.GetTerm(), expected)
+			}
+		}
+	}
+}
