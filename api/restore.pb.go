@@ -212,9 +212,8 @@ func (*Restore_Writes) isRestore_Step() {}
 func (*Restore_Read) isRestore_Step() {}
 
 type RestoreFence struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Absent until the restore has found the cluster empty.
-	Boundary      *RestoreBoundary `protobuf:"bytes,1,opt,name=boundary,proto3" json:"boundary,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Boundary      *RestoreBoundary       `protobuf:"bytes,1,opt,name=boundary,proto3" json:"boundary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,7 +260,8 @@ type RestoreBoundary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The restored cluster's TransactionTag.
 	TransactionTag uint64 `protobuf:"fixed64,1,opt,name=transaction_tag,json=transactionTag,proto3" json:"transaction_tag,omitempty"`
-	// IDs with an earlier start time cannot commit, unless they have the tag.
+	// IDs with an earlier start time cannot commit, unless they have the tag. It is 0
+	// until the restore has found the cluster empty.
 	StartTime     int64 `protobuf:"varint,2,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -536,9 +536,10 @@ type RestoreRecord struct {
 	Generation uint64       `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	Phase      RestorePhase `protobuf:"varint,2,opt,name=phase,proto3,enum=handoffdb.RestorePhase" json:"phase,omitempty"`
 	// The checksum and the creation time, in Unix nanoseconds, of the backup's manifest.
-	BackupChecksum string           `protobuf:"bytes,3,opt,name=backup_checksum,json=backupChecksum,proto3" json:"backup_checksum,omitempty"`
-	BackupTime     int64            `protobuf:"varint,4,opt,name=backup_time,json=backupTime,proto3" json:"backup_time,omitempty"`
-	Boundary       *RestoreBoundary `protobuf:"bytes,5,opt,name=boundary,proto3" json:"boundary,omitempty"`
+	BackupChecksum string `protobuf:"bytes,3,opt,name=backup_checksum,json=backupChecksum,proto3" json:"backup_checksum,omitempty"`
+	BackupTime     int64  `protobuf:"varint,4,opt,name=backup_time,json=backupTime,proto3" json:"backup_time,omitempty"`
+	// The RestoreBoundary.start_time of its fences.
+	BoundaryTime int64 `protobuf:"varint,5,opt,name=boundary_time,json=boundaryTime,proto3" json:"boundary_time,omitempty"`
 	// Set once the rows are written and verified.
 	IsComplete    bool `protobuf:"varint,6,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -603,11 +604,11 @@ func (x *RestoreRecord) GetBackupTime() int64 {
 	return 0
 }
 
-func (x *RestoreRecord) GetBoundary() *RestoreBoundary {
+func (x *RestoreRecord) GetBoundaryTime() int64 {
 	if x != nil {
-		return x.Boundary
+		return x.BoundaryTime
 	}
-	return nil
+	return 0
 }
 
 func (x *RestoreRecord) GetIsComplete() bool {
@@ -651,7 +652,7 @@ const file_restore_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x1b\n" +
 	"\tis_fenced\x18\x02 \x01(\bR\bisFenced\x126\n" +
-	"\bboundary\x18\x03 \x01(\v2\x1a.handoffdb.RestoreBoundaryR\bboundary\"\x81\x02\n" +
+	"\bboundary\x18\x03 \x01(\v2\x1a.handoffdb.RestoreBoundaryR\bboundary\"\xee\x01\n" +
 	"\rRestoreRecord\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -659,8 +660,8 @@ const file_restore_proto_rawDesc = "" +
 	"\x05phase\x18\x02 \x01(\x0e2\x17.handoffdb.RestorePhaseR\x05phase\x12'\n" +
 	"\x0fbackup_checksum\x18\x03 \x01(\tR\x0ebackupChecksum\x12\x1f\n" +
 	"\vbackup_time\x18\x04 \x01(\x03R\n" +
-	"backupTime\x126\n" +
-	"\bboundary\x18\x05 \x01(\v2\x1a.handoffdb.RestoreBoundaryR\bboundary\x12\x1f\n" +
+	"backupTime\x12#\n" +
+	"\rboundary_time\x18\x05 \x01(\x03R\fboundaryTime\x12\x1f\n" +
 	"\vis_complete\x18\x06 \x01(\bR\n" +
 	"isComplete*\x94\x01\n" +
 	"\fRestorePhase\x12\x16\n" +
@@ -704,12 +705,11 @@ var file_restore_proto_depIdxs = []int32{
 	5, // 5: handoffdb.RestoreWrites.writes:type_name -> handoffdb.RestoreWrite
 	3, // 6: handoffdb.RestoreState.boundary:type_name -> handoffdb.RestoreBoundary
 	0, // 7: handoffdb.RestoreRecord.phase:type_name -> handoffdb.RestorePhase
-	3, // 8: handoffdb.RestoreRecord.boundary:type_name -> handoffdb.RestoreBoundary
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_restore_proto_init() }

@@ -493,15 +493,10 @@ func (m *RestoreRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.Boundary != nil {
-		size, err := m.Boundary.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+	if m.BoundaryTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BoundaryTime))
 		i--
-		dAtA[i] = 0x2a
+		dAtA[i] = 0x28
 	}
 	if m.BackupTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupTime))
@@ -724,9 +719,8 @@ func (m *RestoreRecord) SizeVT() (n int) {
 	if m.BackupTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BackupTime))
 	}
-	if m.Boundary != nil {
-		l = m.Boundary.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if m.BoundaryTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BoundaryTime))
 	}
 	if m.IsComplete {
 		n += 2
@@ -1724,10 +1718,10 @@ func (m *RestoreRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Boundary", wireType)
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BoundaryTime", wireType)
 			}
-			var msglen int
+			m.BoundaryTime = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1737,28 +1731,11 @@ func (m *RestoreRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				m.BoundaryTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Boundary == nil {
-				m.Boundary = &RestoreBoundary{}
-			}
-			if err := m.Boundary.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsComplete", wireType)
@@ -2782,10 +2759,10 @@ func (m *RestoreRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Boundary", wireType)
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BoundaryTime", wireType)
 			}
-			var msglen int
+			m.BoundaryTime = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2795,28 +2772,11 @@ func (m *RestoreRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				m.BoundaryTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Boundary == nil {
-				m.Boundary = &RestoreBoundary{}
-			}
-			if err := m.Boundary.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsComplete", wireType)

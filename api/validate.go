@@ -72,6 +72,8 @@ func (r *Request) Validate(partition *Descriptor) error {
 		}
 	case *Request_Unpin:
 		check.checkKnownFields(body.Unpin)
+	case *Request_Restore:
+		check.checkRestore(body.Restore)
 	case *Request_Split:
 		check.checkKnownFields(body.Split)
 		check.record(ValidateKey(body.Split.Key))

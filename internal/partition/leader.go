@@ -170,6 +170,8 @@ func (l *leader) execute(c *call) {
 		l.handleTransferLeader(c, body.TransferLeader.NodeId)
 	case *api.Request_Split:
 		l.handleSplit(c, body.Split)
+	case *api.Request_Restore:
+		l.handleRestore(c)
 	case *api.Request_MoveReplica:
 		l.handleMoveReplica(c, body.MoveReplica)
 	default:

@@ -53,6 +53,10 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 		p.applyFinish(body.Finish)
 	case *api.Command_Spill:
 		p.applySpill(body.Spill)
+	case *api.Command_RestoreState:
+		p.State.Restore = body.RestoreState
+	case *api.Command_RestoreRows:
+		p.commitWrites(body.RestoreRows, p.assignTimestamp(body.RestoreRows))
 	case *api.Command_PromoteBytes:
 		p.promoteBatch(int(body.PromoteBytes))
 	case *api.Command_Handoff:
@@ -125,8 +129,8 @@ func (p *Partition) saveOutcome(id []byte, outcome *api.Outcome) {
 	}
 }
 
-// applySplit creates the child. It inherits the clock, the pins and the handoff
-// that precedes the split. Outcomes stay with the parent.
+// applySplit creates the child. It inherits the clock, the pins, the restore state and
+// the handoff that precedes the split. Outcomes stay with the parent.
 func (p *Partition) applySplit(split *api.Split, now time.Duration) *api.Descriptor {
 	parent := proto.CloneOf(p.State.Partition)
 	parent.Generation++
@@ -138,6 +142,7 @@ func (p *Partition) applySplit(split *api.Split, now time.Duration) *api.Descrip
 	state := newState(child)
 	state.Clock, state.UndoSequence = p.State.Clock, p.State.UndoSequence
 	state.Watermark, state.PurgedBefore = p.State.Watermark, p.State.Watermark
+	state.Restore = p.State.Restore
 	state.Pins = append(state.Pins, p.State.Pins...)
 	childPartition := p.store.newPartition(state, now)
 	childPartition.handoffChunks = p.handoffChunks

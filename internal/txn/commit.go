@@ -137,11 +137,9 @@ func (c *context) addObserver(call Call) {
 func (m *Manager) reportRecord(call Call, id api.TransactionID, c *context) (isAnswered bool) {
 	switch status := call.GetRequest().GetStatus(); {
 	case c == nil:
-		outcome := m.partition.GetOutcome(id)
-		if outcome == nil && id.StartTime() >= m.partition.State.Watermark {
+		outcome := m.getRecordedOutcome(id)
+		if outcome == nil {
 			return false
-		} else if outcome == nil {
-			outcome = &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_EXPIRED}
 		}
 		call.Respond(&api.Response{Outcome: outcome})
 	case !c.hasRecord():

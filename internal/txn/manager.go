@@ -160,6 +160,9 @@ type Manager struct {
 	// pendingPinCount counts the pins that are proposed and not yet applied.
 	pendingPinCount int
 
+	// proposedRestore is the latest that this Manager has proposed, or nil.
+	proposedRestore *api.RestoreState
+
 	sweepTime time.Duration
 	cleanup   cleanupState
 	export    handoffExport
@@ -231,6 +234,8 @@ func (m *Manager) Handle(call Call) {
 		m.handleCheckFinished(call, body.CheckFinished)
 	case *api.Request_ListTransactions:
 		m.handleListTransactions(call, body.ListTransactions)
+	case *api.Request_Restore:
+		m.handleRestore(call, body.Restore)
 	default:
 		call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "request %T is not for a partition", body))
 	}

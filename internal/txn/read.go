@@ -21,9 +21,11 @@ const (
 
 func (m *Manager) handleRead(call Call, read *api.Read) {
 	switch {
-	case m.rejectIfSplit(call) || m.shedIfLoaded(call, LoadHigh):
+	case m.rejectIfSplit(call) || m.rejectIfFenced(call) || m.shedIfLoaded(call, LoadHigh):
 	case read.SnapshotId != 0:
 		m.readSnapshot(call, read)
+	case len(read.Keys) == 0 && read.Range == nil:
+		m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{Result: &api.ReadResult{}, Timestamp: m.getStartTimeBound()}) })
 	default:
 		c := newContext(api.TransactionID{}, m.Runtime.GetWallTime())
 		c.call = call
@@ -126,7 +128,7 @@ func (m *Manager) resumeSnapshotWaiters() {
 // handlePin waits for the prepared transactions, because one of them may be
 // acknowledged already, with a timestamp from a participant whose clock is ahead.
 func (m *Manager) handlePin(call Call, pin *api.Pin) {
-	if m.rejectIfSplit(call) || m.shedIfLoaded(call, LoadHigh) {
+	if m.rejectIfSplit(call) || m.rejectIfFenced(call) || m.shedIfLoaded(call, LoadHigh) {
 		return
 	}
 	if len(m.partition.State.Pins)+m.pendingPinCount >= maxPinCount && m.partition.GetPin(pin.SnapshotId) == nil {

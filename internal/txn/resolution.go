@@ -34,6 +34,7 @@ func (m *Manager) handleStatus(call Call, status *api.Status) {
 		m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{Outcome: &api.Outcome{}}) })
 	case c == nil && !m.fencePacer.admit(m.Loop.Now()):
 		m.shedWithDelay(call, "the node has too many status queries", m.fencePacer.reserveRetry(m.Loop.Now()))
+	case c == nil && m.refuseIfForeign(call, id):
 	default:
 		m.fenceTransaction(call, id, c)
 	}
@@ -101,7 +102,7 @@ func (m *Manager) startResolution(c *context, shouldSettle, isConflict bool) {
 }
 
 func (m *Manager) queryStatus(c *context, round *resolution, partitionID uint64) {
-	request := &api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: c.ID[:], Settle: round.isSettling, Conflict: round.isConflict}}}
+	request := &api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: c.ID[:], Settle: round.isSettling, Conflict: round.isConflict, Prepared: true}}}
 	m.replica.CallPartition(partitionID, request, func(response *api.Response) {
 		if !m.isFrozen && c.state == statePrepared {
 			m.receiveStatus(c, round, response.Outcome)

@@ -25,7 +25,7 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 		}
 		return
 	}
-	if m.rejectIfSplit(call) {
+	if m.rejectIfSplit(call) || m.rejectIfFenced(call) {
 		return
 	}
 	if c != nil && header.Sequence < c.sequence {

@@ -1,0 +1,61 @@
+package txn
+
+import (
+	"math"
+	"slices"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// A restored cluster has the rows of the original cluster but not its outcomes, so
+// the absence of a record does not prove that a transaction has no effects.
+
+// mayBeForeign reports whether id may belong to a cluster from whose backup this one
+// was restored. So may every ID of a client of format version 1, which adds no tag.
+func (m *Manager) mayBeForeign(id api.TransactionID) bool {
+	boundary := m.partition.State.Restore.GetBoundary()
+	return boundary != nil && !api.TransactionTag(boundary.TransactionTag).Matches(id)
+}
+
+// precedesRestore reports whether the effects of id may be in the restored rows.
+func (m *Manager) precedesRestore(id api.TransactionID) bool {
+	return id.StartTime() < m.partition.State.Restore.GetBoundary().GetStartTime() && m.mayBeForeign(id)
+}
+
+// getRecordedOutcome returns the answer for a transaction without a context, or nil if
+// it can still commit. An abort from before the restore says nothing about the original.
+func (m *Manager) getRecordedOutcome(id api.TransactionID) *api.Outcome {
+	outcome := m.partition.GetOutcome(id)
+	if outcome == nil && id.StartTime() < m.partition.State.Watermark || !outcome.IsCommitted() && m.precedesRestore(id) {
+		return &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_EXPIRED}
+	}
+	return outcome
+}
+
+// refuseIfForeign handles a settling query for a transaction without a context or record.
+// If that may be foreign, its home logs a refusal as usual, but with the state expired.
+func (m *Manager) refuseIfForeign(call Call, id api.TransactionID) (isRefused bool) {
+	if id.HomePartitionID() != m.id || call.GetRequest().GetStatus().GetPrepared() || !m.mayBeForeign(id) {
+		return false
+	}
+	c := m.addContext(id, 0)
+	c.addObserver(call)
+	m.logOutcome(c, &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_EXPIRED})
+	return true
+}
+
+// discardForeignContexts leaves the answers for aborted contexts to getRecordedOutcome.
+func (m *Manager) discardForeignContexts() {
+	for _, c := range slices.Clone(m.contexts.Members()) {
+		if c.state == stateAborted && m.precedesRestore(c.ID) {
+			m.discardContext(c)
+		}
+	}
+}
+
+// getStartTimeBound exceeds the start time of every transaction whose effects are in the
+// rows. After a split, that holds for the highest bound of the two halves.
+func (m *Manager) getStartTimeBound() int64 {
+	state := m.partition.State
+	return max(min(state.LatestStartTime, math.MaxInt64-1)+1, state.Restore.GetBoundary().GetStartTime())
+}

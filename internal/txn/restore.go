@@ -1,0 +1,132 @@
+package txn
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/storage"
+)
+
+// getRestoreState returns the state after all proposals, or nil if no restore has
+// ever reached the partition.
+func (m *Manager) getRestoreState() *api.RestoreState {
+	return cmp.Or(m.proposedRestore, m.partition.State.Restore)
+}
+
+// isFenced holds from the proposal of a restore's fence until its lift is applied.
+func (m *Manager) isFenced() bool {
+	return m.proposedRestore.GetIsFenced() || m.partition.State.Restore.GetIsFenced()
+}
+
+func newFenceResponse() *api.Response {
+	return api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED,
+		`the cluster refuses applications until its restore is complete; see "handoffdb backup status"`)
+}
+
+// rejectIfFenced answers an application's call during a restore. It confirms
+// leadership first, because a deposed leader may have missed the lift.
+func (m *Manager) rejectIfFenced(call Call) (isRejected bool) {
+	if !m.isFenced() {
+		return false
+	}
+	// The client's status query follows, and needs a context to report a definite abort.
+	if header := call.GetRequest().GetCommit().GetHeader(); header != nil && m.contextBytes < m.Settings.BufferBytes {
+		if id := api.TransactionID(header.Id); m.contextsByID[id] == nil && m.mayBeForeign(id) {
+			m.abort(m.addContext(id, 0), api.AbortCause_ABORT_CAUSE_SETTLED)
+		}
+	}
+	m.replica.ConfirmLeadership(func() { call.Respond(newFenceResponse()) })
+	return true
+}
+
+func (m *Manager) handleRestore(call Call, restore *api.Restore) {
+	if m.rejectIfSplit(call) {
+		return
+	}
+	current := m.getRestoreState()
+	isCurrent := restore.Generation == current.GetGeneration()
+	isLater, ownsFence := restore.Generation > current.GetGeneration(), isCurrent && current.GetIsFenced()
+	switch {
+	case restore.GetFence() != nil && (isLater || ownsFence):
+		m.proposeRestoreState(call, restore.Generation, true, restore.GetFence().Boundary)
+		m.abortOpenTransactions()
+	case restore.GetLift() != nil && (isLater || isCurrent):
+		m.proposeRestoreState(call, restore.Generation, false, restore.GetLift().Boundary)
+	case restore.GetWrites() != nil && ownsFence:
+		m.proposeRestoreWrites(call, restore.GetWrites())
+	case restore.GetRead() != nil && ownsFence:
+		if !m.shedIfUnsettled(call) {
+			m.readForRestore(call, restore.GetRead())
+		}
+	case restore.GetRead() != nil && restore.Generation == 0:
+		if !m.rejectIfFenced(call) {
+			m.readForRestore(call, restore.GetRead())
+		}
+	default:
+		m.replica.ConfirmLeadership(func() {
+			call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED,
+				"run %d of the restore has ended, or another has taken over: partition %d is at run %d", restore.Generation, m.id, current.GetGeneration()))
+		})
+	}
+}
+
+// proposeRestoreState never lowers the boundary, on which earlier answers rely. One without
+// a start time ends with the fence, since that restore has written nothing.
+func (m *Manager) proposeRestoreState(call Call, generation uint64, isFenced bool, boundary *api.RestoreBoundary) {
+	state := &api.RestoreState{Generation: generation, IsFenced: isFenced}
+	if current := m.getRestoreState().GetBoundary(); current.GetStartTime() > boundary.GetStartTime() {
+		boundary = current
+	}
+	if boundary.GetStartTime() > 0 || isFenced {
+		state.Boundary = &api.RestoreBoundary{TransactionTag: boundary.GetTransactionTag(), StartTime: boundary.GetStartTime()}
+	}
+	m.proposedRestore = state
+	m.propose(&api.Command{Body: &api.Command_RestoreState{RestoreState: state}}, func(storage.Effects) {
+		m.skipIfFrozen(m.discardForeignContexts)()
+		call.Respond(&api.Response{})
+	})
+}
+
+func (m *Manager) abortOpenTransactions() {
+	for _, c := range slices.Clone(m.contexts.Members()) {
+		if c.state == stateOpen {
+			m.respond(c, newFenceResponse())
+			m.abort(c, api.AbortCause_ABORT_CAUSE_SETTLED)
+		}
+	}
+}
+
+// shedIfUnsettled makes the restore wait for the transactions that precede its fence.
+func (m *Manager) shedIfUnsettled(call Call) (isShed bool) {
+	if m.partition.State.Restore.GetIsFenced() && m.partition.GetPreparedCount()+len(m.partition.State.Owners) == 0 {
+		return false
+	}
+	m.shedCall(call, "transactions from before the restore have not ended")
+	return true
+}
+
+func (m *Manager) readForRestore(call Call, read *api.RestoreRead) {
+	result := m.readView(storage.View{}, &api.Read{Range: &api.RangeRead{Start: read.Start, End: read.End}})
+	m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{Result: result}) })
+}
+
+// proposeRestoreWrites takes no locks and records no outcome: the fence excludes all
+// transactions, and a repeated request writes the same rows.
+func (m *Manager) proposeRestoreWrites(call Call, batch *api.RestoreWrites) {
+	if m.shedIfUnsettled(call) || m.shedIfLoaded(call, LoadHigh) {
+		return
+	}
+	record := &api.TransactionRecord{Timestamp: m.Runtime.GetWallTime()}
+	for _, write := range batch.Writes {
+		mutation := &api.Mutation{Key: write.Key, Value: write.Value}
+		if write.IsDelete {
+			mutation.Kind = api.MutationKind_MUTATION_KIND_DELETE
+		} else if m.Runtime.IsDiskFull() {
+			m.shedCall(call, "the node's disk is full")
+			return
+		}
+		record.Writes = append(record.Writes, mutation)
+	}
+	m.propose(&api.Command{Body: &api.Command_RestoreRows{RestoreRows: record}}, func(storage.Effects) { call.Respond(&api.Response{}) })
+}
