@@ -11,7 +11,6 @@ import (
 	"crypto/x509"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -33,9 +32,9 @@ func LoadConfig(directory string) (*tls.Config, error) {
 		return nil, fmt.Errorf("load certificate from %s: %w", directory, err)
 	}
 	authorityPath := filepath.Join(directory, authorityFile)
-	encoded, err := os.ReadFile(authorityPath)
+	encoded, _, err := readAuthorities(authorityPath)
 	if err != nil {
-		return nil, fmt.Errorf("load certificate authority: %w", err)
+		return nil, err
 	}
 	authorities := x509.NewCertPool()
 	if !authorities.AppendCertsFromPEM(encoded) {

@@ -56,7 +56,8 @@ func CreateAuthority(options Options) error {
 
 // CreateCertificate writes a certificate directory for role, signed by the
 // authority in authorityDirectory. hosts are the DNS names and IP addresses of a
-// node; other roles have none.
+// node; other roles have none. The directory keeps the authorities that it trusts,
+// because others still have their certificates while an authority is being replaced.
 func CreateCertificate(authorityDirectory string, role Role, hosts []string, options Options) error {
 	template, err := options.newTemplate(string(role), DefaultLifetime)
 	if err != nil {
@@ -75,7 +76,7 @@ func CreateCertificate(authorityDirectory string, role Role, hosts []string, opt
 	if err != nil {
 		return fmt.Errorf("load certificate authority from %s: %w", authorityDirectory, err)
 	}
-	trusted, err := os.ReadFile(authorityPath)
+	trusted, err := mergeAuthorities(filepath.Join(options.Directory, authorityFile), authorityPath)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -38,9 +39,11 @@ func createAuthority(t *testing.T) string {
 	return directory
 }
 
-// issueCertificate writes the credentials of role to directory, and loads them.
+// issueCertificate replaces directory by credentials of role that trust only authority,
+// and loads them.
 func issueCertificate(t *testing.T, authority string, role security.Role, directory string) *tls.Config {
-	options := security.Options{Directory: directory, Overwrite: true}
+	require.NoError(t, os.RemoveAll(directory))
+	options := security.Options{Directory: directory}
 	require.NoError(t, security.CreateCertificate(authority, role, []string{"127.0.0.1"}, options))
 	return loadConfig(t, directory)
 }
