@@ -70,12 +70,12 @@ func TestTxnCommandInput(t *testing.T) {
 		commandCase{arguments: txn, input: "put large " + largest + "\ncommit\n", expected: okLine + okLine},
 		commandCase{arguments: txn, input: "delete alice\nrollback\n", expected: okLine + okLine},
 		commandCase{arguments: txn, input: "delete alice\n", expected: okLine, isFailure: true},
-		commandCase{arguments: txn, input: "put bob\nput bob 1\ncommit\n", expected: malformedLine + okLine + okLine, isFailure: true},
+		commandCase{arguments: txn, input: "put bob\nput bob 1\ncommit\n", expected: malformedLine + malformedLine + malformedLine, isFailure: true},
 		commandCase{arguments: []string{"txn", "-e", "add alice -5", "-e", "add zoe 5"}, expected: okLine + okLine + okLine},
 		commandCase{arguments: []string{"txn", "-e", "delete zoe", "-e", "commit", "-e", "delete bob"}, isFailure: true},
 		commandCase{arguments: []string{"txn", "-e", "delete zoe", "-e", "put bob"}, expected: okLine + malformedLine, isFailure: true},
 	)
-	c.requireRows(rows{"alice": "85 EUR", "bob": "1", "large": largest, "zoe": "15"})
+	c.requireRows(rows{"alice": "85 EUR", "large": largest, "zoe": "15"})
 }
 
 func TestTxnListShowsBlockerAndSignalRollsBack(t *testing.T) {

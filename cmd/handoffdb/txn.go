@@ -1,11 +1,12 @@
 package main
 
 import (
-	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"time"
 
@@ -34,9 +35,9 @@ once and answered with one line of JSON:
   commit
   rollback
 
-A key is one word or a quoted Go string. The end of the input, or a signal, rolls
-back. The exit status is 0 only if every statement succeeded and the last was commit
-or rollback. --timeout applies to each statement.`,
+A key is one word or a quoted Go string. A failed statement, the end of the input
+or a signal rolls back. The exit status is 0 only if every statement succeeded and the
+last was commit or rollback. --timeout applies to each statement.`,
 		Example: `  printf 'get alice for update\nput alice 90\ncommit\n' | handoffdb txn --cluster D
   handoffdb txn --cluster D -e 'add alice -10' -e 'add bob 10'`,
 		Args: cobra.NoArgs,
@@ -67,35 +68,20 @@ or rollback. --timeout applies to each statement.`,
 type txnSession struct {
 	command *cobra.Command
 	txn     *client.Txn
+	// input is nil with --execute.
+	input *txnInput
 	// isEnded is set after a commit or rollback statement.
 	isEnded bool
-	// err is the first failure of a statement, or the result of a failed commit.
+	// err is the first failure of a statement. It has ended the transaction.
 	err error
-}
-
-// inputLine is a line of standard input, or the reason that there is none.
-type inputLine struct {
-	text string
-	err  error
 }
 
 // runInput answers each line until commit or rollback. It goes on after a failure,
 // so that a program that drives it receives one reply per statement.
 func (s *txnSession) runInput() error {
-	ctx, lines := s.command.Context(), make(chan inputLine)
-	go func() {
-		for reader := bufio.NewReaderSize(s.command.InOrStdin(), maxLineBytes); ; {
-			text, err := readLine(reader)
-			lines <- inputLine{strings.TrimPrefix(text, "\uFEFF"), err}
-		}
-	}()
+	s.input = newTxnInput(os.Stdin)
 	for !s.isEnded {
-		var line inputLine
-		select {
-		case line = <-lines:
-		case <-ctx.Done():
-			line.err = context.Cause(ctx)
-		}
+		line := s.input.waitForLine(s.command.Context())
 		if errors.Is(line.err, io.EOF) {
 			line.err = errors.New("input ended before commit")
 		}
@@ -106,13 +92,16 @@ func (s *txnSession) runInput() error {
 			return err
 		}
 	}
+	if s.err == nil && s.input.hasPendingText() {
+		return errors.New("the transaction ended as its last reply says, but the input after that was not executed")
+	}
 	return s.err
 }
 
 // runArguments executes statements up to the first failure, and then commits.
 func (s *txnSession) runArguments(statements []string) error {
 	for index, text := range statements[:len(statements)-1] {
-		if parsed, _ := parseStatement(text); parsed.verb == "commit" || parsed.verb == "rollback" {
+		if parsed, _ := parseStatement(text); parsed.isEnd() {
 			return fmt.Errorf("statement %.40q follows %s, which must be the last", statements[index+1], parsed.verb)
 		}
 	}
@@ -138,10 +127,9 @@ func (s *txnSession) answerLine(line inputLine) error {
 		result, err = s.executeLine(line.text)
 	}
 	if err != nil {
-		result = newFailedReply(err)
-		if s.err == nil || s.isEnded {
-			s.err = err
-		}
+		s.txn.Rollback()
+		s.err = cmp.Or(s.err, err)
+		result = newFailedReply(s.err)
 	}
 	if id := s.txn.ID(); id != (client.TransactionID{}) {
 		result.TransactionID = id.String()
@@ -153,6 +141,13 @@ func (s *txnSession) executeLine(text string) (result reply, err error) {
 	parsed, err := parseStatement(text)
 	if err != nil {
 		return reply{}, err
+	}
+	s.isEnded = parsed.isEnd()
+	if s.err != nil && parsed.verb != "rollback" {
+		return reply{}, s.err
+	}
+	if s.isEnded && s.input != nil && s.input.hasPendingText() {
+		return reply{}, fmt.Errorf("rolled back: input follows %s, which must be the last statement; run txn once per transaction", parsed.verb)
 	}
 	ctx, cancel := limitToRequestTimeout(s.command.Context())
 	defer cancel()
@@ -173,12 +168,8 @@ func (s *txnSession) executeLine(text string) (result reply, err error) {
 	case "add":
 		err = s.txn.Add(ctx, parsed.key, parsed.delta)
 	case "commit":
-		s.isEnded = true
-		if err = s.txn.Commit(ctx); err == nil && s.err != nil {
-			s.err = fmt.Errorf("the transaction committed, but one of its statements had failed and was left out: %w", s.err)
-		}
+		err = s.txn.Commit(ctx)
 	case "rollback":
-		s.isEnded = true
 		s.txn.Rollback()
 	}
 	if err == nil && !s.isEnded {

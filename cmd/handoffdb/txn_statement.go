@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/keytext"
 )
 
 const (
@@ -41,6 +42,8 @@ type statement struct {
 	forUpdate       bool
 }
 
+func (s statement) isEnd() bool { return s.verb == "commit" || s.verb == "rollback" }
+
 // parseStatement parses a line that is not blank. A key is one word or a quoted Go
 // string. The value of a put is the rest of the line, taken literally.
 func parseStatement(line string) (statement, error) {
@@ -51,7 +54,7 @@ func parseStatement(line string) (statement, error) {
 		return parsed, fmt.Errorf("unknown statement %.40q, expected get, put, delete, add, scan, commit or rollback", verb)
 	}
 	isValid := true
-	if parsed.verb != "commit" && parsed.verb != "rollback" {
+	if !parsed.isEnd() {
 		parsed.key, rest, isValid = cutKey(rest)
 	}
 	switch {
@@ -92,9 +95,9 @@ func cutKey(text string) (key []byte, rest string, isValid bool) {
 	if err != nil {
 		return nil, "", false
 	}
-	word, err = strconv.Unquote(quoted)
+	key, err = keytext.Parse(quoted)
 	rest = text[len(quoted):]
-	return []byte(word), rest, err == nil && (rest == "" || strings.ContainsAny(rest[:1], blanks))
+	return key, rest, err == nil && (rest == "" || strings.ContainsAny(rest[:1], blanks))
 }
 
 // readLine returns the next line without its LF or CRLF. It skips a line that
