@@ -7,12 +7,16 @@ import (
 )
 
 func init() {
-	addRequestCommand(&cobra.Command{
+	addRequestCommand(addKeyFormatFlag(&cobra.Command{
 		Use:   "delete KEY",
 		Short: "Remove a key, if it exists",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return commitOperation(command, client.Delete([]byte(arguments[0])))
+			key, err := parseKey(arguments[0])
+			if err != nil {
+				return err
+			}
+			return commitOperation(command, client.Delete(key))
 		},
-	})
+	}))
 }

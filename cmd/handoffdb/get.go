@@ -11,21 +11,25 @@ import (
 )
 
 func init() {
-	addRequestCommand(defaultToJSON(&cobra.Command{
+	addRequestCommand(defaultToJSON(addKeyFormatFlag(&cobra.Command{
 		Use:   "get KEY",
 		Short: "Read the latest committed value of a key",
 		Long:  "Read the latest committed value of KEY. An absent key is not an error.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			key, err := parseKey(arguments[0])
+			if err != nil {
+				return err
+			}
 			return runWithClient(command, func(ctx context.Context, database *client.Client) error {
-				value, found, err := database.Get(ctx, []byte(arguments[0]))
+				value, found, err := database.Get(ctx, key)
 				if err != nil {
 					return err
 				}
 				return printValue(command, value, found)
 			})
 		},
-	}))
+	})))
 }
 
 // printValue prints a value unchanged in text format, unless a terminal reads it.

@@ -16,7 +16,7 @@ import (
 
 func init() {
 	command := &cobra.Command{Use: "partition", Short: "Inspect and split partitions, and move their leaders and replicas"}
-	command.AddCommand(newPartitionListCommand(), newPartitionLocateCommand(), newTransferLeaderCommand(), newSplitCommand(), newMoveCommand())
+	command.AddCommand(newPartitionListCommand(), addKeyFormatFlag(newPartitionLocateCommand()), newTransferLeaderCommand(), addKeyFormatFlag(newSplitCommand()), newMoveCommand())
 	addRequestCommand(command)
 }
 
@@ -49,7 +49,10 @@ func newPartitionLocateCommand() *cobra.Command {
 		Long:  "Show the partition of KEY, as its serving leader reports it.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			key := []byte(arguments[0])
+			key, err := parseKey(arguments[0])
+			if err != nil {
+				return err
+			}
 			if err := api.ValidateRange(key, nil); err != nil {
 				return err
 			}
@@ -93,7 +96,10 @@ func newSplitCommand() *cobra.Command {
 		Long:  "Split the partition of KEY, keeping its open transactions, and show the partition that starts at KEY once it serves.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			key := []byte(arguments[0])
+			key, err := parseKey(arguments[0])
+			if err != nil {
+				return err
+			}
 			if err := api.ValidateKey(key); err != nil {
 				return err
 			}

@@ -15,28 +15,37 @@ import (
 
 func init() {
 	var valuePath string
+	valueFormat := argumentRaw
 	command := &cobra.Command{
 		Use:     "put KEY VALUE",
 		Short:   "Set the value of a key",
 		Example: "  handoffdb put --cluster D alice 100\n  handoffdb put --cluster D -- alice -5\n  handoffdb put --cluster D photo --value-file photo.png",
 		Args:    cobra.RangeArgs(1, 2),
-		RunE: func(command *cobra.Command, arguments []string) (err error) {
+		RunE: func(command *cobra.Command, arguments []string) error {
+			key, err := parseKey(arguments[0])
+			if err != nil {
+				return err
+			}
 			var value []byte
 			switch hasValue := len(arguments) == 2; {
 			case hasValue == (valuePath != ""):
 				return errors.New("expected either VALUE or --value-file")
 			case hasValue:
-				value = []byte(arguments[1])
+				if value, err = valueFormat.decodeArgument(arguments[1]); err != nil {
+					return fmt.Errorf("--value-format %s: %w", valueFormat, err)
+				}
 			default:
 				if value, err = readValueFile(command, valuePath); err != nil {
 					return err
 				}
 			}
-			return commitOperation(command, client.Put([]byte(arguments[0]), value))
+			return commitOperation(command, client.Put(key, value))
 		},
 	}
 	command.Flags().StringVar(&valuePath, "value-file", "", "`file` that holds the value, or - for standard input")
-	addRequestCommand(command)
+	command.Flags().Var(&valueFormat, "value-format", "how VALUE is written: raw bytes, text as scan prints it, or base64")
+	command.MarkFlagsMutuallyExclusive("value-file", "value-format")
+	addRequestCommand(addKeyFormatFlag(command))
 }
 
 func readValueFile(command *cobra.Command, path string) ([]byte, error) {

@@ -21,13 +21,21 @@ locks. An empty END is the end of the key space.`,
 		Example: `  handoffdb scan --cluster D account/ account0` + "\n" + `  handoffdb scan --cluster D "" "" --limit 10`,
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			start, err := parseKey(arguments[0])
+			if err != nil {
+				return err
+			}
+			end, err := parseKey(arguments[1])
+			if err != nil {
+				return err
+			}
 			return runWithClient(command, func(ctx context.Context, database *client.Client) error {
-				return printRows(command, limitRows(database.Scan(ctx, []byte(arguments[0]), []byte(arguments[1])), limit))
+				return printRows(command, limitRows(database.Scan(ctx, start, end), limit))
 			})
 		},
 	}
 	command.Flags().Uint64Var(&limit, "limit", 0, "maximum row count; 0 is unlimited")
-	addRequestCommand(command)
+	addRequestCommand(addKeyFormatFlag(command))
 }
 
 func limitRows(rows iter.Seq2[client.Row, error], limit uint64) iter.Seq2[client.Row, error] {

@@ -1,6 +1,9 @@
 package main
 
 import (
+	"fmt"
+	"strings"
+
 	"github.com/spf13/cobra"
 
 	"github.com/handoffdb/handoffdb/internal/localcluster"
@@ -30,6 +33,12 @@ func (f *splitKeyFlags) getKeys() (keys []string, err error) {
 		}
 	} else if len(keys) == 0 {
 		return splitkeys.Generate(f.partitionCount)
+	}
+	for _, key := range f.keys {
+		// The list's own quotes are gone, so an escape would be taken literally.
+		if key != strings.TrimSpace(key) || strings.Contains(key, `\`) {
+			return nil, fmt.Errorf("--split-keys: key %.80q has outer white space or a backslash: remove it, or quote the key in --split-keys-file", key)
+		}
 	}
 	return splitkeys.Sort(keys)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/atomicfile"
+	"github.com/handoffdb/handoffdb/internal/keytext"
 )
 
 // MaxPartitionCount bounds Generate, at about twenty times a 1,000-node cluster.
@@ -61,18 +62,17 @@ func ReadFile(path string) ([]string, error) {
 	}
 	var keys []string
 	for index, line := range strings.Split(strings.TrimPrefix(string(content), "\uFEFF"), "\n") {
-		key := strings.TrimSuffix(line, "\r")
-		if key == "" {
+		if line = strings.TrimSuffix(line, "\r"); line == "" {
 			continue
 		}
-		if key[0] == '"' {
-			if key, err = strconv.Unquote(key); err != nil {
-				return nil, fmt.Errorf("%s:%d: quoted split key: %w", path, index+1, err)
-			}
-		} else if key != strings.TrimSpace(key) || strings.ContainsFunc(key, unicode.IsControl) {
-			return nil, fmt.Errorf("%s:%d: split key %.80q has outer white space or a control character: remove it, or quote the key", path, index+1, key)
+		key, err := keytext.Parse(line)
+		if err != nil {
+			return nil, fmt.Errorf("%s:%d: split key %w", path, index+1, err)
 		}
-		keys = append(keys, key)
+		if line[0] != '"' && (line != strings.TrimSpace(line) || strings.ContainsFunc(line, unicode.IsControl)) {
+			return nil, fmt.Errorf("%s:%d: split key %.80q has outer white space or a control character: remove it, or quote the key", path, index+1, line)
+		}
+		keys = append(keys, string(key))
 	}
 	return keys, nil
 }
