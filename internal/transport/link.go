@@ -45,6 +45,9 @@ type link struct {
 	// conn receives the messages. It is nil until there is one, and has no socket
 	// until its dial succeeds.
 	conn *Conn
+	// cancelDial ends the last dial, which a paused process at a previous address would
+	// otherwise prolong until handshakeTimeout.
+	cancelDial context.CancelFunc
 	// remote is the process at the other end of conn, once that is known.
 	remote Identity
 	// isRunning is set while a goroutine executes run.
@@ -112,6 +115,9 @@ func (l *link) dropLocked(cause error) {
 	if l.conn != nil {
 		l.conn.abort(cause)
 	}
+	if l.cancelDial != nil {
+		l.cancelDial()
+	}
 	l.conn, l.remote = nil, Identity{}
 }
 
@@ -124,13 +130,15 @@ func (l *link) run() {
 	for {
 		l.mutex.Lock()
 		conn, address := l.conn, l.address
-		l.isRunning = conn != nil
-		l.mutex.Unlock()
-		if conn == nil {
+		if l.isRunning = conn != nil; conn == nil {
+			l.mutex.Unlock()
 			return
 		}
+		ctx, cancel := context.WithCancel(l.network.ctx)
+		l.cancelDial = cancel
+		l.mutex.Unlock()
 		dialTime := time.Now()
-		err := l.connect(conn, address)
+		err := l.connect(ctx, conn, address)
 		l.mutex.Lock()
 		isDropped := l.conn != conn
 		if !isDropped {
@@ -146,13 +154,13 @@ func (l *link) run() {
 }
 
 // connect dials, attaches conn and returns why the connection ended.
-func (l *link) connect(conn *Conn, address string) error {
+func (l *link) connect(dialContext context.Context, conn *Conn, address string) error {
 	if address == "" {
 		return errors.New("address is unknown")
 	}
 	options := &l.network.options
 	greeting := hello{Kind: kindPeer, Class: l.class, Source: options.Local, DestinationID: l.nodeID}
-	session, err := dialSession(l.network.ctx, newDialer(peerConnectTimeout, peerUserTimeout), address, l.network.getTLSConfig(), greeting)
+	session, err := dialSession(dialContext, newDialer(peerConnectTimeout, peerUserTimeout), address, l.network.getTLSConfig(), greeting)
 	if conflict, isConflict := errors.AsType[*fence.Conflict](err); isConflict {
 		options.HandleConflict(l.nodeID, conflict, l.network.wasAdmitted.Load())
 		return &RefusedError{conflict.Error()}
