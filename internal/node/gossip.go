@@ -1,7 +1,6 @@
 package node
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -23,9 +22,6 @@ const (
 	// catchUpDelay is how long a node waits for the directories to become equal by
 	// other means before it pages through a peer's, and how long it waits for a page.
 	catchUpDelay = time.Second
-	// introductionInterval spaces the messages that tell this node's address to a
-	// peer that does not answer.
-	introductionInterval = 500 * time.Millisecond
 )
 
 type gossip struct {
@@ -82,17 +78,7 @@ func (n *Node) tickGossip() {
 	if update := n.saveDirectory(); len(update.GetNodes()) > 0 {
 		n.Runtime.Go(n.Engine.Flush)
 	}
-	if n.loop.Now() < n.gossip.introductionTime {
-		return
-	}
-	n.gossip.introductionTime = n.loop.Now() + introductionInterval
-	self := n.directory.GetNode(n.id)
-	for _, id := range slices.Sorted(maps.Keys(n.view)) {
-		// An entry of generation 0 is in the founding directory, which every node has.
-		if !n.view[id].IsReachable && self.GetGeneration() > 0 {
-			n.sendDirectoryUpdate(id, env.ClassControl, &api.DirectoryUpdate{Nodes: []*api.NodeInfo{self}})
-		}
-	}
+	n.tickIntroductions()
 }
 
 // saveDirectory returns the entries that it wrote, or nil.
@@ -176,6 +162,7 @@ func (n *Node) handleDirectoryUpdate(nodeID uint64, update *api.DirectoryUpdate)
 		n.replicas.ObserveDescriptor(partition)
 	}
 	if len(update.Nodes) > 0 {
+		n.reconcileAddresses(nodeID, update.Nodes)
 		n.applyMembership(0)
 	}
 	cursor := n.gossip.cursors[nodeID]

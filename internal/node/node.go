@@ -31,7 +31,7 @@ const stallTickCount = 5
 type Config struct {
 	Node *api.NodeInfo
 	// InitialNodes and SplitKeys describe the cluster at its founding, and must be
-	// equal on all founding nodes. They are used only with an empty engine.
+	// equal on all founding nodes. With data, only the addresses are used, as seeds.
 	InitialNodes []*api.NodeInfo
 	SplitKeys    [][]byte
 	// IsJoining makes InitialNodes the current members of a running cluster, which

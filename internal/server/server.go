@@ -203,6 +203,7 @@ func (s *Server) startNode() (err error) {
 	runtime.start()
 	s.isReady.Store(true)
 	go s.runController()
+	go s.runDiscovery()
 	return nil
 }
 
