@@ -26,6 +26,10 @@ func (n *instantNode) SendOneWay(string, *api.Request)         {}
 func (n *instantNode) Wake()                                   {}
 func (n *instantNode) Close()                                  {}
 
+func (n *instantNode) PinCluster(_ context.Context, _ []string, expected api.ClusterIdentity) (*platform.ClusterPin, error) {
+	return platform.NewClusterPin(expected), nil
+}
+
 func (n *instantNode) Send(_ string, tag uint64, request *api.Request) {
 	n.delivery = platform.Delivery{Tag: tag, Response: n.routes}
 	if request.GetStatement() != nil {

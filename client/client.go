@@ -30,6 +30,10 @@ const DefaultTransactionTimeout = 5 * time.Minute
 type Config struct {
 	// Endpoints holds the HOST:PORT of some nodes. The others are discovered.
 	Endpoints []string
+	// ClusterIdentity, as printed by "cluster init" and "node list", makes the client refuse
+	// the nodes of any other cluster. By default it keeps to the cluster at Endpoints, and
+	// Connect fails if they disagree.
+	ClusterIdentity api.ClusterIdentity
 	// TLS enables TLS, and holds the client's certificate.
 	TLS *tls.Config
 	// DisableRebuild makes a failover abort open transactions. By default the client
@@ -63,7 +67,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	if err := validateTimeout(config.TransactionTimeout); err != nil {
 		return nil, err
 	}
-	routes, err := router.Connect(ctx, config.Endpoints, config.TLS)
+	routes, err := router.Connect(ctx, config.Endpoints, config.TLS, config.ClusterIdentity)
 	if err != nil {
 		return nil, err
 	}
@@ -74,6 +78,10 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	c.releaser.client, c.releaser.openBatches = c, map[spanKey]*releaseBatch{}
 	return c, nil
 }
+
+// GetClusterIdentity returns the identity of the cluster. It is empty if the cluster had
+// format version 1 when the client last connected to a node.
+func (c *Client) GetClusterIdentity() api.ClusterIdentity { return c.router.GetClusterIdentity() }
 
 // Preload connects to every node and fetches the leader of every partition, which
 // spares the first transactions a dial and a redirect. It is optional, and suits a

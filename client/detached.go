@@ -232,7 +232,9 @@ func (c *Client) RefuseDetached(ctx context.Context, token Token, reason error) 
 // that token names. It returns StatusCommitted if a commit came first.
 func (c *Client) RollbackDetached(ctx context.Context, token Token) (Status, error) {
 	t, err := c.resumeTransaction(ctx, token)
-	if err != nil {
+	if errors.Is(err, ErrOutcomeExpired) {
+		return StatusExpired, nil
+	} else if err != nil {
 		return "", err
 	}
 	outcome, err := t.settleAndRelease(ctx, t.participants, 0)

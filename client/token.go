@@ -28,8 +28,22 @@ var tokenChecksumTable = crc32.MakeTable(crc32.Castagnoli)
 // context epoch of each partition that it has used. It holds no rows.
 type Token []byte
 
+// foreignTokenError reports a token that another cluster issued. As for an expired
+// transaction, no query here can tell the outcome.
+type foreignTokenError struct {
+	issuer   string
+	expected api.ClusterIdentity
+}
+
+func (e *foreignTokenError) Error() string {
+	return fmt.Sprintf("token belongs to the cluster with identity %.32q, expected %q", e.issuer, e.expected)
+}
+
+func (e *foreignTokenError) Unwrap() error { return ErrOutcomeExpired }
+
 func (t *Txn) encodeToken() (Token, error) {
 	state := &api.TransactionToken{Id: t.id[:], Priority: t.priority, TimeoutMs: convertToMilliseconds(t.detachedTimeout), Sequence: t.sequence}
+	state.ClusterIdentity = string(t.client.GetClusterIdentity())
 	for _, p := range t.participants {
 		state.Participants = append(state.Participants, &api.TokenParticipant{
 			PartitionId: p.span.Id, RangeGeneration: p.span.RangeGeneration, Start: p.span.Start, End: p.span.End, Epoch: p.epoch,
@@ -98,6 +112,10 @@ func (c *Client) resumeTransaction(ctx context.Context, token Token) (*Txn, erro
 	state, err := token.decode()
 	if err != nil {
 		return nil, err
+	}
+	// After a restore, this cluster may hold the effects of another one's transaction.
+	if identity := c.GetClusterIdentity(); identity != "" && state.ClusterIdentity != "" && state.ClusterIdentity != string(identity) {
+		return nil, &OutcomeUnknownError{TransactionID(state.Id), &foreignTokenError{state.ClusterIdentity, identity}}
 	}
 	timeout := time.Duration(state.TimeoutMs) * time.Millisecond
 	t := &Txn{

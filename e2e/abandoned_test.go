@@ -78,7 +78,7 @@ func TestCancelledCommitReleasesItsLocks(t *testing.T) {
 // partitions. It returns the partition's answer.
 func (c *testCluster) sendPrepare(id client.TransactionID, partitionID uint64, key string) api.TransactionState {
 	c.t.Helper()
-	routes, err := router.Connect(c.ctx, c.GetEndpoints(), nil)
+	routes, err := router.Connect(c.ctx, c.GetEndpoints(), nil, "")
 	c.requireSuccess(err)
 	defer routes.Close()
 	commit := &api.Commit{

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/localcluster"
 	"github.com/handoffdb/handoffdb/internal/security"
@@ -21,6 +22,7 @@ import (
 var (
 	clusterDirectory     string
 	endpoints            []string
+	clusterIdentity      string
 	certificateDirectory string
 	outputFormat         = formatText
 )
@@ -46,11 +48,12 @@ func (f *format) Set(value string) error {
 }
 
 // addClientFlags gives command and its subcommands --cluster, --endpoints,
-// --certs-dir and --output.
+// --cluster-identity, --certs-dir and --output.
 func addClientFlags(command *cobra.Command) {
 	flags := command.PersistentFlags()
 	flags.StringVar(&clusterDirectory, "cluster", "", "`directory` of a cluster created by \"cluster start\"")
 	flags.StringSliceVar(&endpoints, "endpoints", nil, "comma-separated `addresses` (host:port) of one or more nodes")
+	flags.StringVar(&clusterIdentity, "cluster-identity", "", "refuse nodes whose cluster has another `identity` (default: that of the endpoints, which must agree)")
 	flags.StringVar(&certificateDirectory, "certs-dir", "", "`directory` with ca.crt, tls.crt and tls.key, for mutual TLS")
 	addOutputFlag(command)
 }
@@ -83,6 +86,11 @@ func getClientConfig() (config client.Config, err error) {
 			}
 		}
 		config.Endpoints = endpoints
+	}
+	if clusterIdentity != "" {
+		if config.ClusterIdentity, err = api.ParseClusterIdentity(clusterIdentity); err != nil {
+			return config, fmt.Errorf("--cluster-identity: %w", err)
+		}
 	}
 	if certificateDirectory != "" {
 		config.TLS, err = security.LoadConfig(certificateDirectory)

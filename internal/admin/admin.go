@@ -38,12 +38,15 @@ type Admin struct {
 
 // Connect contacts the cluster at config.Endpoints.
 func Connect(ctx context.Context, config client.Config) (*Admin, error) {
-	routes, err := router.Connect(ctx, config.Endpoints, config.TLS)
+	routes, err := router.Connect(ctx, config.Endpoints, config.TLS, config.ClusterIdentity)
 	if err != nil {
 		return nil, err
 	}
 	return &Admin{platform.FromContext(ctx), routes}, nil
 }
+
+// GetClusterIdentity returns the identity of the cluster, or "" at format version 1.
+func (a *Admin) GetClusterIdentity() api.ClusterIdentity { return a.router.GetClusterIdentity() }
 
 // Close closes the connections.
 func (a *Admin) Close() error {

@@ -32,8 +32,7 @@ type network struct {
 	// dialContext ends when the network is closed.
 	dialContext context.Context
 	cancelDials context.CancelFunc
-	// clusterID is that of the first node that answered.
-	clusterID atomic.Pointer[string]
+	pin         *ClusterPin
 
 	mutex       sync.RWMutex
 	connections map[string]*connection
@@ -41,7 +40,7 @@ type network struct {
 }
 
 func newNetwork(tlsConfig *tls.Config) *network {
-	n := &network{tlsConfig: tlsConfig, connections: map[string]*connection{}}
+	n := &network{tlsConfig: tlsConfig, pin: NewClusterPin(""), connections: map[string]*connection{}}
 	n.dialContext, n.cancelDials = context.WithCancel(context.Background())
 	return n
 }
@@ -79,16 +78,20 @@ func (n *network) getConnection(address string) *connection {
 
 // dialNode refuses a node of another cluster, whose routes would otherwise be merged
 // with this one's.
-func (n *network) dialNode(address string) (*transport.Conn, error) {
+func (n *network) dialNode(c *connection, address string) (*transport.Conn, error) {
 	conn, err := transport.Dial(n.dialContext, address, transport.DialOptions{TLS: n.tlsConfig})
 	if err != nil {
 		return nil, err
 	}
-	clusterID := conn.GetRemote().ClusterID
-	n.clusterID.CompareAndSwap(nil, &clusterID)
-	if expected := *n.clusterID.Load(); clusterID != expected {
+	remote := conn.GetRemote()
+	c.lacksIdentity.Store(conn.GetAffiliation().Identity == "")
+	isUpgrade, err := n.pin.Admit(NodeCluster{address, remote.ClusterID, remote.FoundingDigest, conn.GetAffiliation()})
+	if err != nil {
 		conn.Close()
-		return nil, fmt.Errorf("node at %s belongs to cluster %q, expected %q", address, clusterID, expected)
+		return nil, err
+	}
+	if isUpgrade {
+		n.closeConnectionsWithoutIdentity()
 	}
 	return conn, nil
 }
@@ -114,8 +117,11 @@ type recipient struct {
 
 // connection is one dial and the requests that are pending on its result.
 type connection struct {
-	dialEnded     chan struct{}
+	dialEnded chan struct{}
+	// dialErr may be read once dialEnded is closed.
+	dialErr       error
 	isReplaceable atomic.Bool
+	lacksIdentity atomic.Bool
 
 	// sendMutex lets one sender at a time compete for mutex. Otherwise the reader
 	// would queue behind all senders for each response.
@@ -180,11 +186,12 @@ func (c *connection) cancel(id uint64) {
 
 // run dials, and delivers responses until the connection fails.
 func (c *connection) run(n *network, address string) {
-	conn, err := n.dialNode(address)
+	conn, err := n.dialNode(c, address)
 	if err == nil {
 		defer conn.Close()
 		err = c.attach(conn)
 	}
+	c.dialErr = err
 	close(c.dialEnded)
 	if err != nil {
 		c.fail(err)

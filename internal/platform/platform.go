@@ -35,6 +35,10 @@ type Platform interface {
 
 // Network holds one client's connections to nodes. It is safe for concurrent use.
 type Network interface {
+	// PinCluster is called at most once, before any other method. It limits the network to
+	// the cluster with the identity expected or, if that is empty, to the one at endpoints.
+	// It fails if those disagree.
+	PinCluster(ctx context.Context, endpoints []string, expected api.ClusterIdentity) (*ClusterPin, error)
 	// NewMailbox returns an empty mailbox, which the caller must close.
 	NewMailbox() Mailbox
 	// SendOneWay sends request with Request.id 0. It does not block or retain

@@ -20,7 +20,7 @@ var success = &api.Response{}
 func connectScript(t *testing.T, routes ...*api.Route) (*Router, *platformtest.Script) {
 	t.Helper()
 	script := platformtest.NewScript(t, routes...)
-	r, err := Connect(script.GetContext(), platformtest.Endpoints, nil)
+	r, err := Connect(script.GetContext(), platformtest.Endpoints, nil, "")
 	if err != nil {
 		t.Fatalf("Connect: %v", err)
 	}

@@ -76,6 +76,7 @@ func getDeliveryError(delivery platform.Delivery) error {
 type Router struct {
 	platform  platform.Platform
 	network   platform.Network
+	pin       *platform.ClusterPin
 	cache     *cache
 	redirects redirectHistory
 	isClosed  atomic.Bool
@@ -88,8 +89,9 @@ type Router struct {
 }
 
 // Connect fetches the first page of routes from one of endpoints, with the
-// platform of ctx. It fails once every endpoint has failed.
-func Connect(ctx context.Context, endpoints []string, tlsConfig *tls.Config) (*Router, error) {
+// platform of ctx. It fails once every endpoint has failed. identity, if not
+// empty, is the expected one.
+func Connect(ctx context.Context, endpoints []string, tlsConfig *tls.Config, identity api.ClusterIdentity) (*Router, error) {
 	if len(endpoints) == 0 {
 		return nil, errors.New("no endpoints are configured")
 	}
@@ -98,10 +100,19 @@ func Connect(ctx context.Context, endpoints []string, tlsConfig *tls.Config) (*R
 			return nil, fmt.Errorf("endpoint %q is not HOST:PORT: %w", endpoint, err)
 		}
 	}
+	if identity != "" {
+		if _, err := api.ParseClusterIdentity(string(identity)); err != nil {
+			return nil, err
+		}
+	}
 	r := &Router{platform: platform.FromContext(ctx), cache: newCache(endpoints)}
 	r.redirects.nodes = map[uint64]nodeRedirects{}
 	r.network = r.platform.NewNetwork(tlsConfig)
-	if err := r.fetchFromAny(ctx, endpoints, &api.GetRoutes{}); err != nil {
+	var err error
+	if r.pin, err = r.network.PinCluster(ctx, endpoints, identity); err == nil {
+		err = r.fetchFromAny(ctx, endpoints, &api.GetRoutes{})
+	}
+	if err != nil {
 		r.Close()
 		return nil, fmt.Errorf("connect to cluster: %w", err)
 	}
@@ -138,6 +149,9 @@ func (r *Router) Close() {
 		r.network.Close()
 	}
 }
+
+// GetClusterIdentity returns the identity of the cluster, or "" at format version 1.
+func (r *Router) GetClusterIdentity() api.ClusterIdentity { return r.pin.GetIdentity() }
 
 // GetRedirectCount returns how many requests were answered NOT_LEADER.
 func (r *Router) GetRedirectCount() uint64 { return r.redirectCount.Load() }

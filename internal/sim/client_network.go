@@ -33,6 +33,10 @@ type call struct {
 	tag       uint64
 }
 
+func (n *clientNetwork) PinCluster(_ context.Context, _ []string, expected api.ClusterIdentity) (*platform.ClusterPin, error) {
+	return platform.NewClusterPin(expected), nil
+}
+
 func (n *clientNetwork) NewMailbox() platform.Mailbox { return &mailbox{network: n} }
 
 func (n *clientNetwork) SendOneWay(address string, request *api.Request) {

@@ -45,7 +45,7 @@ func (n *Network) findRival(remote Identity) (address string) {
 // DialNode opens a client connection, which a node of another cluster refuses as it
 // would refuse a peer. A nodeID of 0 accepts any node.
 func (n *Network) DialNode(ctx context.Context, address string, nodeID uint64) (*Conn, error) {
-	return dialClient(ctx, address, n.getTLSConfig(), hello{Source: n.options.Local, DestinationID: nodeID})
+	return dialClient(ctx, address, n.getTLSConfig(), hello{Source: n.options.Local, DestinationID: nodeID, gate: n.options.Gate})
 }
 
 func (n *Network) getTLSConfig() *tls.Config {

@@ -41,6 +41,8 @@ var ErrOverflow = fmt.Errorf("send buffer exceeds %d bytes", maxBufferedBytes)
 // Conn is a connection after its handshake. It implements env.Sender.
 type Conn struct {
 	remote Identity
+	// affiliation is that of a dialed node.
+	affiliation api.Affiliation
 	// hello is the dialer's handshake message.
 	hello hello
 	// handshakeIndex orders accepted connections by the time of their reply.
@@ -228,6 +230,7 @@ func (c *Conn) attach(session *session, maxReceiveBytes int) error {
 		return c.err
 	}
 	c.socket, c.stream, c.hello, c.remote = session.socket, session.stream, session.hello, session.remote
+	c.affiliation = session.affiliation
 	c.reader = frameReader{source: session.stream, maxBytes: maxReceiveBytes}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/env"
 	"github.com/handoffdb/handoffdb/internal/fence"
 )
@@ -40,15 +41,17 @@ type Identity struct {
 }
 
 // RefusedError reports that the other end is reachable, but one end rejects the
-// other's version, identity or credentials. Retrying does not help.
+// other's version, identity or credentials. Retrying does not help, unless IsWaiting.
 type RefusedError struct {
 	Reason string
+	// IsWaiting reports a node without data, which serves once it is founded or has joined.
+	IsWaiting bool
 }
 
 func (e *RefusedError) Error() string { return "handshake refused: " + e.Reason }
 
 func newRefusedError(format string, arguments ...any) error {
-	return &RefusedError{fmt.Sprintf(format, arguments...)}
+	return &RefusedError{Reason: fmt.Sprintf(format, arguments...)}
 }
 
 type hello struct {
@@ -59,14 +62,23 @@ type hello struct {
 	// Source of a client has at most a ClusterID: the expected one.
 	Source Identity `json:"source"`
 	// DestinationID is the expected node. A client may leave it 0.
-	DestinationID uint64 `json:"destination_id"`
+	DestinationID uint64          `json:"destination_id"`
+	Affiliation   api.Affiliation `json:"affiliation,omitzero"`
+	// AcceptsWaiting lets a client connect to a node without data.
+	AcceptsWaiting bool `json:"accepts_waiting,omitempty"`
+
+	// gate is that of a dialer that is a node.
+	gate Gate
 }
 
 type reply struct {
 	// Refusal is the reason for which the node closes the connection, if any.
-	Refusal string   `json:"refusal,omitempty"`
-	Version int      `json:"version"`
-	Node    Identity `json:"node"`
+	Refusal     string          `json:"refusal,omitempty"`
+	Version     int             `json:"version"`
+	Node        Identity        `json:"node"`
+	Affiliation api.Affiliation `json:"affiliation,omitzero"`
+	// IsWaiting is RefusedError.IsWaiting.
+	IsWaiting bool `json:"is_waiting,omitempty"`
 	// Conflict is set if the refusal is due to another process of the dialer's node.
 	Conflict *fence.Conflict `json:"conflict,omitempty"`
 }

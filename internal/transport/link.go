@@ -159,11 +159,11 @@ func (l *link) connect(dialContext context.Context, conn *Conn, address string) 
 		return errors.New("address is unknown")
 	}
 	options := &l.network.options
-	greeting := hello{Kind: kindPeer, Class: l.class, Source: options.Local, DestinationID: l.nodeID}
+	greeting := hello{Kind: kindPeer, Class: l.class, Source: options.Local, DestinationID: l.nodeID, gate: options.Gate}
 	session, err := dialSession(dialContext, newDialer(peerConnectTimeout, peerUserTimeout), address, l.network.getTLSConfig(), greeting)
 	if conflict, isConflict := errors.AsType[*fence.Conflict](err); isConflict {
 		options.HandleConflict(l.nodeID, conflict, l.network.wasAdmitted.Load())
-		return &RefusedError{conflict.Error()}
+		return &RefusedError{Reason: conflict.Error()}
 	} else if err != nil {
 		return err
 	}

@@ -31,6 +31,8 @@ type PeerHandler interface {
 type NetworkOptions struct {
 	Local Identity
 	Fence *fence.Table
+	// Gate, if set, may refuse a dialed node.
+	Gate Gate
 	// HandleConflict receives a peer's refusal of this process in favour of another one.
 	// wasAdmitted tells whether any peer has accepted this process. It does not block.
 	HandleConflict func(peerID uint64, conflict *fence.Conflict, wasAdmitted bool)

@@ -26,10 +26,11 @@ const (
 
 // session is the result of a handshake.
 type session struct {
-	socket *socket
-	stream net.Conn
-	hello  hello
-	remote Identity
+	socket      *socket
+	stream      net.Conn
+	hello       hello
+	remote      Identity
+	affiliation api.Affiliation
 }
 
 // DialOptions are the optional parameters of Dial.
@@ -39,12 +40,16 @@ type DialOptions struct {
 	// ClusterID and NodeID, if set, make any other node refuse the connection.
 	ClusterID string
 	NodeID    uint64
+	// AcceptsWaiting permits a node without data, which answers only api.Bootstrap.
+	AcceptsWaiting bool
 }
 
 // Dial opens a client connection, which sends *api.Request and receives
 // *api.Response. ctx bounds the dial and the handshake only.
 func Dial(ctx context.Context, address string, options DialOptions) (*Conn, error) {
-	return dialClient(ctx, address, options.TLS, hello{Source: Identity{ClusterID: options.ClusterID}, DestinationID: options.NodeID})
+	return dialClient(ctx, address, options.TLS, hello{
+		Source: Identity{ClusterID: options.ClusterID}, DestinationID: options.NodeID, AcceptsWaiting: options.AcceptsWaiting,
+	})
 }
 
 func dialClient(ctx context.Context, address string, config *tls.Config, greeting hello) (*Conn, error) {
@@ -111,6 +116,7 @@ func runHandshake(ctx context.Context, tcp *net.TCPConn, exchange func(*session)
 }
 
 func (s *session) sendHello() error {
+	s.hello.Affiliation = getAffiliation(s.hello.gate)
 	if err := writeHandshake(s.stream, s.hello); err != nil {
 		return err
 	}
@@ -122,13 +128,13 @@ func (s *session) sendHello() error {
 		return answer.Conflict
 	}
 	if answer.Refusal != "" {
-		return &RefusedError{answer.Refusal}
+		return &RefusedError{Reason: answer.Refusal, IsWaiting: answer.IsWaiting}
 	}
 	if answer.Version < minWireVersion || answer.Version > maxWireVersion {
 		return newRefusedError("node chose wire version %d, expected %d to %d", answer.Version, minWireVersion, maxWireVersion)
 	}
-	s.remote = answer.Node
-	return nil
+	s.remote, s.affiliation = answer.Node, answer.Affiliation
+	return checkGate(s.hello.gate, s.remote.NodeID, s.affiliation)
 }
 
 // classifyTLSError turns a dialer's permanent TLS failures into a RefusedError.
@@ -154,6 +160,10 @@ type Acceptor struct {
 	TLS *tls.Config
 	// Authorize, if set, may refuse a TLS connection.
 	Authorize func(state *tls.ConnectionState, isPeer bool) error
+	// Gate, if set, may refuse a dialer that is a node.
+	Gate Gate
+	// ExplainWaiting is set on a node without data. It returns the refusal for dialer.
+	ExplainWaiting func(dialer Identity, affiliation api.Affiliation) string
 	// Admit, if set, may delay or refuse the connection of a peer.
 	Admit func(remote Identity) error
 
@@ -170,6 +180,9 @@ func (a *Acceptor) Accept(ctx context.Context, tcp *net.TCPConn) (*Conn, error) 
 			s.stream = tls.Server(s.socket, a.TLS)
 		}
 		version, err := a.receiveHello(s)
+		if err == nil {
+			err = a.checkDialer(&s.hello)
+		}
 		if err == nil && s.hello.Kind == kindPeer && a.Admit != nil {
 			err = a.Admit(s.hello.Source)
 		}
@@ -178,7 +191,7 @@ func (a *Acceptor) Accept(ctx context.Context, tcp *net.TCPConn) (*Conn, error) 
 			return err
 		}
 		conn.handshakeIndex = a.handshakeCount.Add(1)
-		return writeHandshake(s.stream, reply{Version: version, Node: a.Local})
+		return writeHandshake(s.stream, reply{Version: version, Node: a.Local, Affiliation: getAffiliation(a.Gate)})
 	})
 	if err != nil {
 		return nil, err
@@ -200,10 +213,15 @@ func (a *Acceptor) receiveHello(s *session) (version int, err error) {
 	}
 	if state := getTLSState(s.stream); state != nil && a.Authorize != nil {
 		if err := a.Authorize(state, s.hello.Kind == kindPeer); err != nil {
-			return 0, &RefusedError{err.Error()}
+			return 0, &RefusedError{Reason: err.Error()}
 		}
 	}
-	return s.hello.negotiate(a.Local)
+	local := a.Local
+	if a.ExplainWaiting != nil {
+		// A node without data has no founding to compare.
+		local.FoundingDigest = s.hello.Source.FoundingDigest
+	}
+	return s.hello.negotiate(local)
 }
 
 // refuse tells the dialer why its handshake failed, unless TLS has done so. It
@@ -212,7 +230,7 @@ func (a *Acceptor) receiveHello(s *session) (version int, err error) {
 func (s *session) refuse(cause error) {
 	var refused *RefusedError
 	if errors.As(cause, &refused) {
-		_ = writeHandshake(s.stream, reply{Refusal: refused.Reason})
+		_ = writeHandshake(s.stream, reply{Refusal: refused.Reason, IsWaiting: refused.IsWaiting})
 	} else if conflict, isConflict := errors.AsType[*fence.Conflict](cause); isConflict {
 		_ = writeHandshake(s.stream, reply{Refusal: conflict.Error(), Conflict: conflict})
 	}

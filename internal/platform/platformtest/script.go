@@ -118,6 +118,10 @@ func (s *Script) GetRandom() uint64 { return 0 }
 
 func (s *Script) NewNetwork(*tls.Config) platform.Network { return s }
 
+func (s *Script) PinCluster(_ context.Context, _ []string, expected api.ClusterIdentity) (*platform.ClusterPin, error) {
+	return platform.NewClusterPin(expected), nil
+}
+
 func (s *Script) Close() {}
 
 func (s *Script) NewMailbox() platform.Mailbox {
