@@ -291,21 +291,24 @@ const (
 	// Its Commit named the partitions in Outcome.participants, which the leader did
 	// not learn of within 2 seconds. Retryable only if they exist.
 	AbortCause_ABORT_CAUSE_UNKNOWN_PARTICIPANT AbortCause = 9
+	// Only with the state EXPIRED: a participant's record of it may have been lost.
+	AbortCause_ABORT_CAUSE_RECORD_LOST AbortCause = 20
 )
 
 // Enum value maps for AbortCause.
 var (
 	AbortCause_name = map[int32]string{
-		0: "ABORT_CAUSE_UNSPECIFIED",
-		1: "ABORT_CAUSE_CONFLICT",
-		2: "ABORT_CAUSE_TIMEOUT",
-		3: "ABORT_CAUSE_ROLLBACK",
-		4: "ABORT_CAUSE_SETTLED",
-		5: "ABORT_CAUSE_CONTEXT_LOST",
-		6: "ABORT_CAUSE_CONDITION_FAILED",
-		7: "ABORT_CAUSE_INVALID_ADD",
-		8: "ABORT_CAUSE_OVERLOADED",
-		9: "ABORT_CAUSE_UNKNOWN_PARTICIPANT",
+		0:  "ABORT_CAUSE_UNSPECIFIED",
+		1:  "ABORT_CAUSE_CONFLICT",
+		2:  "ABORT_CAUSE_TIMEOUT",
+		3:  "ABORT_CAUSE_ROLLBACK",
+		4:  "ABORT_CAUSE_SETTLED",
+		5:  "ABORT_CAUSE_CONTEXT_LOST",
+		6:  "ABORT_CAUSE_CONDITION_FAILED",
+		7:  "ABORT_CAUSE_INVALID_ADD",
+		8:  "ABORT_CAUSE_OVERLOADED",
+		9:  "ABORT_CAUSE_UNKNOWN_PARTICIPANT",
+		20: "ABORT_CAUSE_RECORD_LOST",
 	}
 	AbortCause_value = map[string]int32{
 		"ABORT_CAUSE_UNSPECIFIED":         0,
@@ -318,6 +321,7 @@ var (
 		"ABORT_CAUSE_INVALID_ADD":         7,
 		"ABORT_CAUSE_OVERLOADED":          8,
 		"ABORT_CAUSE_UNKNOWN_PARTICIPANT": 9,
+		"ABORT_CAUSE_RECORD_LOST":         20,
 	}
 )
 
@@ -381,6 +385,9 @@ type Request struct {
 	//	*Request_Announce
 	//	*Request_FindSplitKey
 	//	*Request_Leave
+	//	*Request_ResumePartition
+	//	*Request_AbandonVoters
+	//	*Request_ListIncomplete
 	//	*Request_Bootstrap
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -643,6 +650,33 @@ func (x *Request) GetLeave() *Leave {
 	return nil
 }
 
+func (x *Request) GetResumePartition() *ResumePartition {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ResumePartition); ok {
+			return x.ResumePartition
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetAbandonVoters() *AbandonVoters {
+	if x != nil {
+		if x, ok := x.Body.(*Request_AbandonVoters); ok {
+			return x.AbandonVoters
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetListIncomplete() *ListIncomplete {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ListIncomplete); ok {
+			return x.ListIncomplete
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetBootstrap() *Bootstrap {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Bootstrap); ok {
@@ -746,6 +780,18 @@ type Request_Leave struct {
 	Leave *Leave `protobuf:"bytes,37,opt,name=leave,proto3,oneof"`
 }
 
+type Request_ResumePartition struct {
+	ResumePartition *ResumePartition `protobuf:"bytes,50,opt,name=resume_partition,json=resumePartition,proto3,oneof"`
+}
+
+type Request_AbandonVoters struct {
+	AbandonVoters *AbandonVoters `protobuf:"bytes,51,opt,name=abandon_voters,json=abandonVoters,proto3,oneof"`
+}
+
+type Request_ListIncomplete struct {
+	ListIncomplete *ListIncomplete `protobuf:"bytes,52,opt,name=list_incomplete,json=listIncomplete,proto3,oneof"`
+}
+
 type Request_Bootstrap struct {
 	Bootstrap *Bootstrap `protobuf:"bytes,48,opt,name=bootstrap,proto3,oneof"`
 }
@@ -794,6 +840,12 @@ func (*Request_FindSplitKey) isRequest_Body() {}
 
 func (*Request_Leave) isRequest_Body() {}
 
+func (*Request_ResumePartition) isRequest_Body() {}
+
+func (*Request_AbandonVoters) isRequest_Body() {}
+
+func (*Request_ListIncomplete) isRequest_Body() {}
+
 func (*Request_Bootstrap) isRequest_Body() {}
 
 // A response holds an error, or the result field that its request names.
@@ -807,13 +859,14 @@ type Response struct {
 	Epoch uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The partition's clock, in response to Pin. In response to a Read without keys, range
 	// or snapshot: a time after the start of every transaction that it has committed.
-	Timestamp      int64              `protobuf:"varint,6,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Route          *Route             `protobuf:"bytes,7,opt,name=route,proto3" json:"route,omitempty"`
-	Routes         *Routes            `protobuf:"bytes,16,opt,name=routes,proto3" json:"routes,omitempty"`
-	NodeStatus     *NodeStatus        `protobuf:"bytes,17,opt,name=node_status,json=nodeStatus,proto3" json:"node_status,omitempty"`
-	Transactions   []*TransactionInfo `protobuf:"bytes,18,rep,name=transactions,proto3" json:"transactions,omitempty"`
-	SplitKey       []byte             `protobuf:"bytes,19,opt,name=split_key,json=splitKey,proto3" json:"split_key,omitempty"`
-	BootstrapState *BootstrapState    `protobuf:"bytes,48,opt,name=bootstrap_state,json=bootstrapState,proto3" json:"bootstrap_state,omitempty"`
+	Timestamp      int64                   `protobuf:"varint,6,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Route          *Route                  `protobuf:"bytes,7,opt,name=route,proto3" json:"route,omitempty"`
+	Routes         *Routes                 `protobuf:"bytes,16,opt,name=routes,proto3" json:"routes,omitempty"`
+	NodeStatus     *NodeStatus             `protobuf:"bytes,17,opt,name=node_status,json=nodeStatus,proto3" json:"node_status,omitempty"`
+	Transactions   []*TransactionInfo      `protobuf:"bytes,18,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	SplitKey       []byte                  `protobuf:"bytes,19,opt,name=split_key,json=splitKey,proto3" json:"split_key,omitempty"`
+	Incomplete     *IncompleteTransactions `protobuf:"bytes,30,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	BootstrapState *BootstrapState         `protobuf:"bytes,48,opt,name=bootstrap_state,json=bootstrapState,proto3" json:"bootstrap_state,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -921,6 +974,13 @@ func (x *Response) GetTransactions() []*TransactionInfo {
 func (x *Response) GetSplitKey() []byte {
 	if x != nil {
 		return x.SplitKey
+	}
+	return nil
+}
+
+func (x *Response) GetIncomplete() *IncompleteTransactions {
+	if x != nil {
+		return x.Incomplete
 	}
 	return nil
 }
@@ -2902,8 +2962,7 @@ var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
-	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\x9a\n" +
-	"\n" +
+	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\xec\v\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12)\n" +
@@ -2932,9 +2991,12 @@ const file_client_proto_rawDesc = "" +
 	"\x05drain\x18\" \x01(\v2\x10.handoffdb.DrainH\x00R\x05drain\x121\n" +
 	"\bannounce\x18# \x01(\v2\x13.handoffdb.AnnounceH\x00R\bannounce\x12?\n" +
 	"\x0efind_split_key\x18$ \x01(\v2\x17.handoffdb.FindSplitKeyH\x00R\ffindSplitKey\x12(\n" +
-	"\x05leave\x18% \x01(\v2\x10.handoffdb.LeaveH\x00R\x05leave\x124\n" +
+	"\x05leave\x18% \x01(\v2\x10.handoffdb.LeaveH\x00R\x05leave\x12G\n" +
+	"\x10resume_partition\x182 \x01(\v2\x1a.handoffdb.ResumePartitionH\x00R\x0fresumePartition\x12A\n" +
+	"\x0eabandon_voters\x183 \x01(\v2\x18.handoffdb.AbandonVotersH\x00R\rabandonVoters\x12D\n" +
+	"\x0flist_incomplete\x184 \x01(\v2\x19.handoffdb.ListIncompleteH\x00R\x0elistIncomplete\x124\n" +
 	"\tbootstrap\x180 \x01(\v2\x14.handoffdb.BootstrapH\x00R\tbootstrapB\x06\n" +
-	"\x04body\"\xff\x03\n" +
+	"\x04body\"\xc2\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.handoffdb.ErrorR\x05error\x12-\n" +
@@ -2947,7 +3009,10 @@ const file_client_proto_rawDesc = "" +
 	"\vnode_status\x18\x11 \x01(\v2\x15.handoffdb.NodeStatusR\n" +
 	"nodeStatus\x12>\n" +
 	"\ftransactions\x18\x12 \x03(\v2\x1a.handoffdb.TransactionInfoR\ftransactions\x12\x1b\n" +
-	"\tsplit_key\x18\x13 \x01(\fR\bsplitKey\x12B\n" +
+	"\tsplit_key\x18\x13 \x01(\fR\bsplitKey\x12A\n" +
+	"\n" +
+	"incomplete\x18\x1e \x01(\v2!.handoffdb.IncompleteTransactionsR\n" +
+	"incomplete\x12B\n" +
 	"\x0fbootstrap_state\x180 \x01(\v2\x19.handoffdb.BootstrapStateR\x0ebootstrapState\"\xb6\x01\n" +
 	"\x05Error\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.handoffdb.ErrorCodeR\x04code\x12\x18\n" +
@@ -3116,7 +3181,7 @@ const file_client_proto_rawDesc = "" +
 	"\x1aTRANSACTION_STATE_PREPARED\x10\x01\x12\x1f\n" +
 	"\x1bTRANSACTION_STATE_COMMITTED\x10\x02\x12\x1d\n" +
 	"\x19TRANSACTION_STATE_ABORTED\x10\x03\x12\x1d\n" +
-	"\x19TRANSACTION_STATE_EXPIRED\x10\x04*\xad\x02\n" +
+	"\x19TRANSACTION_STATE_EXPIRED\x10\x04*\xca\x02\n" +
 	"\n" +
 	"AbortCause\x12\x1b\n" +
 	"\x17ABORT_CAUSE_UNSPECIFIED\x10\x00\x12\x18\n" +
@@ -3128,7 +3193,8 @@ const file_client_proto_rawDesc = "" +
 	"\x1cABORT_CAUSE_CONDITION_FAILED\x10\x06\x12\x1b\n" +
 	"\x17ABORT_CAUSE_INVALID_ADD\x10\a\x12\x1a\n" +
 	"\x16ABORT_CAUSE_OVERLOADED\x10\b\x12#\n" +
-	"\x1fABORT_CAUSE_UNKNOWN_PARTICIPANT\x10\tB$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
+	"\x1fABORT_CAUSE_UNKNOWN_PARTICIPANT\x10\t\x12\x1b\n" +
+	"\x17ABORT_CAUSE_RECORD_LOST\x10\x14B$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
 
 var (
 	file_client_proto_rawDescOnce sync.Once
@@ -3145,52 +3211,56 @@ func file_client_proto_rawDescGZIP() []byte {
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_client_proto_goTypes = []any{
-	(ErrorCode)(0),            // 0: handoffdb.ErrorCode
-	(MutationKind)(0),         // 1: handoffdb.MutationKind
-	(ConditionKind)(0),        // 2: handoffdb.ConditionKind
-	(TransactionState)(0),     // 3: handoffdb.TransactionState
-	(AbortCause)(0),           // 4: handoffdb.AbortCause
-	(*Request)(nil),           // 5: handoffdb.Request
-	(*Response)(nil),          // 6: handoffdb.Response
-	(*Error)(nil),             // 7: handoffdb.Error
-	(*TransactionHeader)(nil), // 8: handoffdb.TransactionHeader
-	(*Mutation)(nil),          // 9: handoffdb.Mutation
-	(*Condition)(nil),         // 10: handoffdb.Condition
-	(*KeyRead)(nil),           // 11: handoffdb.KeyRead
-	(*RangeRead)(nil),         // 12: handoffdb.RangeRead
-	(*Value)(nil),             // 13: handoffdb.Value
-	(*Row)(nil),               // 14: handoffdb.Row
-	(*ReadResult)(nil),        // 15: handoffdb.ReadResult
-	(*Statement)(nil),         // 16: handoffdb.Statement
-	(*Commit)(nil),            // 17: handoffdb.Commit
-	(*Finish)(nil),            // 18: handoffdb.Finish
-	(*Release)(nil),           // 19: handoffdb.Release
-	(*Status)(nil),            // 20: handoffdb.Status
-	(*Outcome)(nil),           // 21: handoffdb.Outcome
-	(*Read)(nil),              // 22: handoffdb.Read
-	(*KeepAlive)(nil),         // 23: handoffdb.KeepAlive
-	(*Pin)(nil),               // 24: handoffdb.Pin
-	(*Unpin)(nil),             // 25: handoffdb.Unpin
-	(*Locate)(nil),            // 26: handoffdb.Locate
-	(*CheckFinished)(nil),     // 27: handoffdb.CheckFinished
-	(*TransferLeader)(nil),    // 28: handoffdb.TransferLeader
-	(*Split)(nil),             // 29: handoffdb.Split
-	(*MoveReplica)(nil),       // 30: handoffdb.MoveReplica
-	(*ListTransactions)(nil),  // 31: handoffdb.ListTransactions
-	(*TransactionInfo)(nil),   // 32: handoffdb.TransactionInfo
-	(*GetRoutes)(nil),         // 33: handoffdb.GetRoutes
-	(*GetNodeStatus)(nil),     // 34: handoffdb.GetNodeStatus
-	(*Announce)(nil),          // 35: handoffdb.Announce
-	(*Leave)(nil),             // 36: handoffdb.Leave
-	(*FindSplitKey)(nil),      // 37: handoffdb.FindSplitKey
-	(*Drain)(nil),             // 38: handoffdb.Drain
-	(*Restore)(nil),           // 39: handoffdb.Restore
-	(*Bootstrap)(nil),         // 40: handoffdb.Bootstrap
-	(*Route)(nil),             // 41: handoffdb.Route
-	(*Routes)(nil),            // 42: handoffdb.Routes
-	(*NodeStatus)(nil),        // 43: handoffdb.NodeStatus
-	(*BootstrapState)(nil),    // 44: handoffdb.BootstrapState
-	(*ClusterUpgrade)(nil),    // 45: handoffdb.ClusterUpgrade
+	(ErrorCode)(0),                 // 0: handoffdb.ErrorCode
+	(MutationKind)(0),              // 1: handoffdb.MutationKind
+	(ConditionKind)(0),             // 2: handoffdb.ConditionKind
+	(TransactionState)(0),          // 3: handoffdb.TransactionState
+	(AbortCause)(0),                // 4: handoffdb.AbortCause
+	(*Request)(nil),                // 5: handoffdb.Request
+	(*Response)(nil),               // 6: handoffdb.Response
+	(*Error)(nil),                  // 7: handoffdb.Error
+	(*TransactionHeader)(nil),      // 8: handoffdb.TransactionHeader
+	(*Mutation)(nil),               // 9: handoffdb.Mutation
+	(*Condition)(nil),              // 10: handoffdb.Condition
+	(*KeyRead)(nil),                // 11: handoffdb.KeyRead
+	(*RangeRead)(nil),              // 12: handoffdb.RangeRead
+	(*Value)(nil),                  // 13: handoffdb.Value
+	(*Row)(nil),                    // 14: handoffdb.Row
+	(*ReadResult)(nil),             // 15: handoffdb.ReadResult
+	(*Statement)(nil),              // 16: handoffdb.Statement
+	(*Commit)(nil),                 // 17: handoffdb.Commit
+	(*Finish)(nil),                 // 18: handoffdb.Finish
+	(*Release)(nil),                // 19: handoffdb.Release
+	(*Status)(nil),                 // 20: handoffdb.Status
+	(*Outcome)(nil),                // 21: handoffdb.Outcome
+	(*Read)(nil),                   // 22: handoffdb.Read
+	(*KeepAlive)(nil),              // 23: handoffdb.KeepAlive
+	(*Pin)(nil),                    // 24: handoffdb.Pin
+	(*Unpin)(nil),                  // 25: handoffdb.Unpin
+	(*Locate)(nil),                 // 26: handoffdb.Locate
+	(*CheckFinished)(nil),          // 27: handoffdb.CheckFinished
+	(*TransferLeader)(nil),         // 28: handoffdb.TransferLeader
+	(*Split)(nil),                  // 29: handoffdb.Split
+	(*MoveReplica)(nil),            // 30: handoffdb.MoveReplica
+	(*ListTransactions)(nil),       // 31: handoffdb.ListTransactions
+	(*TransactionInfo)(nil),        // 32: handoffdb.TransactionInfo
+	(*GetRoutes)(nil),              // 33: handoffdb.GetRoutes
+	(*GetNodeStatus)(nil),          // 34: handoffdb.GetNodeStatus
+	(*Announce)(nil),               // 35: handoffdb.Announce
+	(*Leave)(nil),                  // 36: handoffdb.Leave
+	(*FindSplitKey)(nil),           // 37: handoffdb.FindSplitKey
+	(*Drain)(nil),                  // 38: handoffdb.Drain
+	(*Restore)(nil),                // 39: handoffdb.Restore
+	(*ResumePartition)(nil),        // 40: handoffdb.ResumePartition
+	(*AbandonVoters)(nil),          // 41: handoffdb.AbandonVoters
+	(*ListIncomplete)(nil),         // 42: handoffdb.ListIncomplete
+	(*Bootstrap)(nil),              // 43: handoffdb.Bootstrap
+	(*Route)(nil),                  // 44: handoffdb.Route
+	(*Routes)(nil),                 // 45: handoffdb.Routes
+	(*NodeStatus)(nil),             // 46: handoffdb.NodeStatus
+	(*IncompleteTransactions)(nil), // 47: handoffdb.IncompleteTransactions
+	(*BootstrapState)(nil),         // 48: handoffdb.BootstrapState
+	(*ClusterUpgrade)(nil),         // 49: handoffdb.ClusterUpgrade
 }
 var file_client_proto_depIdxs = []int32{
 	16, // 0: handoffdb.Request.statement:type_name -> handoffdb.Statement
@@ -3215,38 +3285,42 @@ var file_client_proto_depIdxs = []int32{
 	35, // 19: handoffdb.Request.announce:type_name -> handoffdb.Announce
 	37, // 20: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
 	36, // 21: handoffdb.Request.leave:type_name -> handoffdb.Leave
-	40, // 22: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
-	7,  // 23: handoffdb.Response.error:type_name -> handoffdb.Error
-	15, // 24: handoffdb.Response.result:type_name -> handoffdb.ReadResult
-	21, // 25: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
-	41, // 26: handoffdb.Response.route:type_name -> handoffdb.Route
-	42, // 27: handoffdb.Response.routes:type_name -> handoffdb.Routes
-	43, // 28: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
-	32, // 29: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
-	44, // 30: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
-	0,  // 31: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
-	41, // 32: handoffdb.Error.route:type_name -> handoffdb.Route
-	1,  // 33: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
-	2,  // 34: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
-	13, // 35: handoffdb.ReadResult.values:type_name -> handoffdb.Value
-	14, // 36: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
-	8,  // 37: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
-	9,  // 38: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
-	11, // 39: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
-	12, // 40: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
-	8,  // 41: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
-	10, // 42: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
-	9,  // 43: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
-	21, // 44: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
-	3,  // 45: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
-	4,  // 46: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
-	12, // 47: handoffdb.Read.range:type_name -> handoffdb.RangeRead
-	45, // 48: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	40, // 22: handoffdb.Request.resume_partition:type_name -> handoffdb.ResumePartition
+	41, // 23: handoffdb.Request.abandon_voters:type_name -> handoffdb.AbandonVoters
+	42, // 24: handoffdb.Request.list_incomplete:type_name -> handoffdb.ListIncomplete
+	43, // 25: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
+	7,  // 26: handoffdb.Response.error:type_name -> handoffdb.Error
+	15, // 27: handoffdb.Response.result:type_name -> handoffdb.ReadResult
+	21, // 28: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
+	44, // 29: handoffdb.Response.route:type_name -> handoffdb.Route
+	45, // 30: handoffdb.Response.routes:type_name -> handoffdb.Routes
+	46, // 31: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
+	32, // 32: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
+	47, // 33: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
+	48, // 34: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
+	0,  // 35: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
+	44, // 36: handoffdb.Error.route:type_name -> handoffdb.Route
+	1,  // 37: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
+	2,  // 38: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
+	13, // 39: handoffdb.ReadResult.values:type_name -> handoffdb.Value
+	14, // 40: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
+	8,  // 41: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
+	9,  // 42: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
+	11, // 43: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
+	12, // 44: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
+	8,  // 45: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
+	10, // 46: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
+	9,  // 47: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
+	21, // 48: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
+	3,  // 49: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
+	4,  // 50: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
+	12, // 51: handoffdb.Read.range:type_name -> handoffdb.RangeRead
+	49, // 52: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -3280,6 +3354,9 @@ func file_client_proto_init() {
 		(*Request_Announce)(nil),
 		(*Request_FindSplitKey)(nil),
 		(*Request_Leave)(nil),
+		(*Request_ResumePartition)(nil),
+		(*Request_AbandonVoters)(nil),
+		(*Request_ListIncomplete)(nil),
 		(*Request_Bootstrap)(nil),
 	}
 	file_client_proto_msgTypes[4].OneofWrappers = []any{}

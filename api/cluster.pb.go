@@ -796,6 +796,253 @@ func (x *LeaderHint) GetTerm() uint64 {
 	return 0
 }
 
+type LogPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPosition) Reset() {
+	*x = LogPosition{}
+	mi := &file_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPosition) ProtoMessage() {}
+
+func (x *LogPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
+func (*LogPosition) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LogPosition) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LogPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// What a replica tells another one's recovery.
+type RecoveryReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Echoes the probe.
+	Nonce uint64       `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Term  uint64       `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Last  *LogPosition `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
+	// The newest committed descriptor that the sender knows.
+	Partition *Descriptor `protobuf:"bytes,4,opt,name=partition,proto3" json:"partition,omitempty"`
+	// Descriptors in entries that the sender has not applied.
+	Pending []*Descriptor `protobuf:"bytes,5,rep,name=pending,proto3" json:"pending,omitempty"`
+	// The nonce of the sender's own probes.
+	SenderNonce uint64 `protobuf:"fixed64,6,opt,name=sender_nonce,json=senderNonce,proto3" json:"sender_nonce,omitempty"`
+	// The sender may lack entries that it has acknowledged. Absent in format version 1.
+	Marked *bool `protobuf:"varint,7,opt,name=marked,proto3,oneof" json:"marked,omitempty"`
+	// The sender has state, whose descriptor lists it as a voter.
+	IsVoter bool `protobuf:"varint,8,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`
+	// The sender's log is committed up to here.
+	CommitIndex uint64 `protobuf:"varint,9,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// The receiver is known to have had the committed entries up to here.
+	HeldIndex uint64 `protobuf:"varint,10,opt,name=held_index,json=heldIndex,proto3" json:"held_index,omitempty"`
+	// The newest process of each replica's node that the sender knows.
+	Processes     []*NodeProcess `protobuf:"bytes,15,rep,name=processes,proto3" json:"processes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryReply) Reset() {
+	*x = RecoveryReply{}
+	mi := &file_cluster_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryReply) ProtoMessage() {}
+
+func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
+func (*RecoveryReply) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RecoveryReply) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *RecoveryReply) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *RecoveryReply) GetLast() *LogPosition {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *RecoveryReply) GetPartition() *Descriptor {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *RecoveryReply) GetPending() []*Descriptor {
+	if x != nil {
+		return x.Pending
+	}
+	return nil
+}
+
+func (x *RecoveryReply) GetSenderNonce() uint64 {
+	if x != nil {
+		return x.SenderNonce
+	}
+	return 0
+}
+
+func (x *RecoveryReply) GetMarked() bool {
+	if x != nil && x.Marked != nil {
+		return *x.Marked
+	}
+	return false
+}
+
+func (x *RecoveryReply) GetIsVoter() bool {
+	if x != nil {
+		return x.IsVoter
+	}
+	return false
+}
+
+func (x *RecoveryReply) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *RecoveryReply) GetHeldIndex() uint64 {
+	if x != nil {
+		return x.HeldIndex
+	}
+	return 0
+}
+
+func (x *RecoveryReply) GetProcesses() []*NodeProcess {
+	if x != nil {
+		return x.Processes
+	}
+	return nil
+}
+
+// One run of a node. Runs are ordered by epoch, then by incarnation.
+type NodeProcess struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeProcess) Reset() {
+	*x = NodeProcess{}
+	mi := &file_cluster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeProcess) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeProcess) ProtoMessage() {}
+
+func (x *NodeProcess) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeProcess.ProtoReflect.Descriptor instead.
+func (*NodeProcess) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *NodeProcess) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *NodeProcess) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *NodeProcess) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 type ReplicaStatus struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Route        *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
@@ -813,14 +1060,20 @@ type ReplicaStatus struct {
 	// Time since the last TransferLeader request that named this node, if any.
 	TransferAgeMs *uint64 `protobuf:"varint,9,opt,name=transfer_age_ms,json=transferAgeMs,proto3,oneof" json:"transfer_age_ms,omitempty"`
 	// Set on a serving leader.
-	Takeover      *Takeover `protobuf:"bytes,10,opt,name=takeover,proto3" json:"takeover,omitempty"`
+	Takeover *Takeover `protobuf:"bytes,10,opt,name=takeover,proto3" json:"takeover,omitempty"`
+	// Set while the replica knows no leader.
+	Log *RecoveryReply `protobuf:"bytes,20,opt,name=log,proto3" json:"log,omitempty"`
+	// Set with log. Every prepare that the replica has not applied has a later timestamp.
+	Clock int64 `protobuf:"varint,21,opt,name=clock,proto3" json:"clock,omitempty"`
+	// Set while the partition does not serve because these voters have lost their data.
+	MarkedVoters  []uint64 `protobuf:"varint,22,rep,packed,name=marked_voters,json=markedVoters,proto3" json:"marked_voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +1085,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +1098,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaStatus) GetRoute() *Route {
@@ -918,6 +1171,27 @@ func (x *ReplicaStatus) GetTakeover() *Takeover {
 	return nil
 }
 
+func (x *ReplicaStatus) GetLog() *RecoveryReply {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetMarkedVoters() []uint64 {
+	if x != nil {
+		return x.MarkedVoters
+	}
+	return nil
+}
+
 // How a leader's term began.
 type Takeover struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -931,7 +1205,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1217,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1230,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Takeover) GetAgeUs() int64 {
@@ -1001,7 +1275,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1287,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1300,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NodeStatus) GetNode() *NodeInfo {
@@ -1127,6 +1401,305 @@ func (x *NodeStatus) GetPeerRefusals() []string {
 	return nil
 }
 
+// Makes the node's replica the only voter of a partition that has no quorum, with
+// the content of its log. Answered once that is durable.
+type ResumePartition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest descriptor, with the range that the partition is to have.
+	Partition *Descriptor `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// The end of the replica's log. The request is refused if that has changed.
+	Last *LogPosition `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	// If not 0, records of transactions with an earlier start time may be lost.
+	LostBefore int64 `protobuf:"varint,3,opt,name=lost_before,json=lostBefore,proto3" json:"lost_before,omitempty"`
+	// Partitions without a surviving replica that were split off after the end of
+	// this log, in key order. They resume with this replica's rows of their ranges.
+	Children      []*Descriptor `protobuf:"bytes,4,rep,name=children,proto3" json:"children,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumePartition) Reset() {
+	*x = ResumePartition{}
+	mi := &file_cluster_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumePartition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumePartition) ProtoMessage() {}
+
+func (x *ResumePartition) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumePartition.ProtoReflect.Descriptor instead.
+func (*ResumePartition) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ResumePartition) GetPartition() *Descriptor {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *ResumePartition) GetLast() *LogPosition {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *ResumePartition) GetLostBefore() int64 {
+	if x != nil {
+		return x.LostBefore
+	}
+	return 0
+}
+
+func (x *ResumePartition) GetChildren() []*Descriptor {
+	if x != nil {
+		return x.Children
+	}
+	return nil
+}
+
+// Ends the wait of the node's recovering replicas for voters that will never return.
+type AbandonVoters struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeIds       []uint64               `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbandonVoters) Reset() {
+	*x = AbandonVoters{}
+	mi := &file_cluster_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbandonVoters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbandonVoters) ProtoMessage() {}
+
+func (x *AbandonVoters) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbandonVoters.ProtoReflect.Descriptor instead.
+func (*AbandonVoters) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *AbandonVoters) GetNodeIds() []uint64 {
+	if x != nil {
+		return x.NodeIds
+	}
+	return nil
+}
+
+// Asks the node's replica for one page of its transactions that involve a partition
+// that has lost data.
+type ListIncomplete struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId uint64                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	// By ID of such a partition, the clock of its surviving replica, or 0.
+	Clocks map[uint64]int64 `protobuf:"bytes,2,rep,name=clocks,proto3" json:"clocks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// From the previous page.
+	Cursor        []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListIncomplete) Reset() {
+	*x = ListIncomplete{}
+	mi := &file_cluster_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListIncomplete) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListIncomplete) ProtoMessage() {}
+
+func (x *ListIncomplete) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListIncomplete.ProtoReflect.Descriptor instead.
+func (*ListIncomplete) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ListIncomplete) GetPartitionId() uint64 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+func (x *ListIncomplete) GetClocks() map[uint64]int64 {
+	if x != nil {
+		return x.Clocks
+	}
+	return nil
+}
+
+func (x *ListIncomplete) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+type IncompleteTransactions struct {
+	state        protoimpl.MessageState   `protogen:"open.v1"`
+	Transactions []*IncompleteTransaction `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	// Empty on the last page.
+	Cursor        []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IncompleteTransactions) Reset() {
+	*x = IncompleteTransactions{}
+	mi := &file_cluster_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IncompleteTransactions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IncompleteTransactions) ProtoMessage() {}
+
+func (x *IncompleteTransactions) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IncompleteTransactions.ProtoReflect.Descriptor instead.
+func (*IncompleteTransactions) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *IncompleteTransactions) GetTransactions() []*IncompleteTransaction {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
+}
+
+func (x *IncompleteTransactions) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+// One partition's record of a transaction.
+type IncompleteTransaction struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Id           []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Participants []uint64               `protobuf:"varint,2,rep,packed,name=participants,proto3" json:"participants,omitempty"`
+	// One of prepared, committed and discarded.
+	State         string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IncompleteTransaction) Reset() {
+	*x = IncompleteTransaction{}
+	mi := &file_cluster_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IncompleteTransaction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IncompleteTransaction) ProtoMessage() {}
+
+func (x *IncompleteTransaction) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IncompleteTransaction.ProtoReflect.Descriptor instead.
+func (*IncompleteTransaction) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *IncompleteTransaction) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *IncompleteTransaction) GetParticipants() []uint64 {
+	if x != nil {
+		return x.Participants
+	}
+	return nil
+}
+
+func (x *IncompleteTransaction) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
 var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
@@ -1180,7 +1753,29 @@ const file_cluster_proto_rawDesc = "" +
 	"LeaderHint\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x1b\n" +
 	"\tleader_id\x18\x02 \x01(\x04R\bleaderId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xa1\x03\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"7\n" +
+	"\vLogPosition\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa9\x03\n" +
+	"\rRecoveryReply\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12*\n" +
+	"\x04last\x18\x03 \x01(\v2\x16.handoffdb.LogPositionR\x04last\x123\n" +
+	"\tpartition\x18\x04 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12/\n" +
+	"\apending\x18\x05 \x03(\v2\x15.handoffdb.DescriptorR\apending\x12!\n" +
+	"\fsender_nonce\x18\x06 \x01(\x06R\vsenderNonce\x12\x1b\n" +
+	"\x06marked\x18\a \x01(\bH\x00R\x06marked\x88\x01\x01\x12\x19\n" +
+	"\bis_voter\x18\b \x01(\bR\aisVoter\x12!\n" +
+	"\fcommit_index\x18\t \x01(\x04R\vcommitIndex\x12\x1d\n" +
+	"\n" +
+	"held_index\x18\n" +
+	" \x01(\x04R\theldIndex\x124\n" +
+	"\tprocesses\x18\x0f \x03(\v2\x16.handoffdb.NodeProcessR\tprocessesB\t\n" +
+	"\a_marked\"^\n" +
+	"\vNodeProcess\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\x88\x04\n" +
 	"\rReplicaStatus\x12&\n" +
 	"\x05route\x18\x01 \x01(\v2\x10.handoffdb.RouteR\x05route\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.handoffdb.ReplicaStateR\x05state\x12#\n" +
@@ -1193,7 +1788,10 @@ const file_cluster_proto_rawDesc = "" +
 	"\trow_bytes\x18\b \x01(\x04R\browBytes\x12+\n" +
 	"\x0ftransfer_age_ms\x18\t \x01(\x04H\x00R\rtransferAgeMs\x88\x01\x01\x12/\n" +
 	"\btakeover\x18\n" +
-	" \x01(\v2\x13.handoffdb.TakeoverR\btakeoverB\x12\n" +
+	" \x01(\v2\x13.handoffdb.TakeoverR\btakeover\x12*\n" +
+	"\x03log\x18\x14 \x01(\v2\x18.handoffdb.RecoveryReplyR\x03log\x12\x14\n" +
+	"\x05clock\x18\x15 \x01(\x03R\x05clock\x12#\n" +
+	"\rmarked_voters\x18\x16 \x03(\x04R\fmarkedVotersB\x12\n" +
 	"\x10_transfer_age_ms\"B\n" +
 	"\bTakeover\x12\x15\n" +
 	"\x06age_us\x18\x01 \x01(\x03R\x05ageUs\x12\x1f\n" +
@@ -1219,7 +1817,29 @@ const file_cluster_proto_rawDesc = "" +
 	"\rpeer_refusals\x182 \x03(\tR\fpeerRefusals\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01*b\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc6\x01\n" +
+	"\x0fResumePartition\x123\n" +
+	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12*\n" +
+	"\x04last\x18\x02 \x01(\v2\x16.handoffdb.LogPositionR\x04last\x12\x1f\n" +
+	"\vlost_before\x18\x03 \x01(\x03R\n" +
+	"lostBefore\x121\n" +
+	"\bchildren\x18\x04 \x03(\v2\x15.handoffdb.DescriptorR\bchildren\"*\n" +
+	"\rAbandonVoters\x12\x19\n" +
+	"\bnode_ids\x18\x01 \x03(\x04R\anodeIds\"\xc5\x01\n" +
+	"\x0eListIncomplete\x12!\n" +
+	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12=\n" +
+	"\x06clocks\x18\x02 \x03(\v2%.handoffdb.ListIncomplete.ClocksEntryR\x06clocks\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x1a9\n" +
+	"\vClocksEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"v\n" +
+	"\x16IncompleteTransactions\x12D\n" +
+	"\ftransactions\x18\x01 \x03(\v2 .handoffdb.IncompleteTransactionR\ftransactions\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"a\n" +
+	"\x15IncompleteTransaction\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\"\n" +
+	"\fparticipants\x18\x02 \x03(\x04R\fparticipants\x12\x14\n" +
+	"\x05state\x18\x03 \x01(\tR\x05state*b\n" +
 	"\vMemberState\x12\x17\n" +
 	"\x13MEMBER_STATE_ACTIVE\x10\x00\x12 \n" +
 	"\x1cMEMBER_STATE_DECOMMISSIONING\x10\x01\x12\x18\n" +
@@ -1248,24 +1868,33 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_cluster_proto_goTypes = []any{
-	(MemberState)(0),       // 0: handoffdb.MemberState
-	(ReplicaState)(0),      // 1: handoffdb.ReplicaState
-	(DiskState)(0),         // 2: handoffdb.DiskState
-	(*Descriptor)(nil),     // 3: handoffdb.Descriptor
-	(*Route)(nil),          // 4: handoffdb.Route
-	(*NodeInfo)(nil),       // 5: handoffdb.NodeInfo
-	(*Membership)(nil),     // 6: handoffdb.Membership
-	(*ClusterUpgrade)(nil), // 7: handoffdb.ClusterUpgrade
-	(*Member)(nil),         // 8: handoffdb.Member
-	(*FormatRange)(nil),    // 9: handoffdb.FormatRange
-	(*Routes)(nil),         // 10: handoffdb.Routes
-	(*LeaderHint)(nil),     // 11: handoffdb.LeaderHint
-	(*ReplicaStatus)(nil),  // 12: handoffdb.ReplicaStatus
-	(*Takeover)(nil),       // 13: handoffdb.Takeover
-	(*NodeStatus)(nil),     // 14: handoffdb.NodeStatus
-	nil,                    // 15: handoffdb.NodeStatus.CountersEntry
+	(MemberState)(0),               // 0: handoffdb.MemberState
+	(ReplicaState)(0),              // 1: handoffdb.ReplicaState
+	(DiskState)(0),                 // 2: handoffdb.DiskState
+	(*Descriptor)(nil),             // 3: handoffdb.Descriptor
+	(*Route)(nil),                  // 4: handoffdb.Route
+	(*NodeInfo)(nil),               // 5: handoffdb.NodeInfo
+	(*Membership)(nil),             // 6: handoffdb.Membership
+	(*ClusterUpgrade)(nil),         // 7: handoffdb.ClusterUpgrade
+	(*Member)(nil),                 // 8: handoffdb.Member
+	(*FormatRange)(nil),            // 9: handoffdb.FormatRange
+	(*Routes)(nil),                 // 10: handoffdb.Routes
+	(*LeaderHint)(nil),             // 11: handoffdb.LeaderHint
+	(*LogPosition)(nil),            // 12: handoffdb.LogPosition
+	(*RecoveryReply)(nil),          // 13: handoffdb.RecoveryReply
+	(*NodeProcess)(nil),            // 14: handoffdb.NodeProcess
+	(*ReplicaStatus)(nil),          // 15: handoffdb.ReplicaStatus
+	(*Takeover)(nil),               // 16: handoffdb.Takeover
+	(*NodeStatus)(nil),             // 17: handoffdb.NodeStatus
+	(*ResumePartition)(nil),        // 18: handoffdb.ResumePartition
+	(*AbandonVoters)(nil),          // 19: handoffdb.AbandonVoters
+	(*ListIncomplete)(nil),         // 20: handoffdb.ListIncomplete
+	(*IncompleteTransactions)(nil), // 21: handoffdb.IncompleteTransactions
+	(*IncompleteTransaction)(nil),  // 22: handoffdb.IncompleteTransaction
+	nil,                            // 23: handoffdb.NodeStatus.CountersEntry
+	nil,                            // 24: handoffdb.ListIncomplete.ClocksEntry
 }
 var file_cluster_proto_depIdxs = []int32{
 	3,  // 0: handoffdb.Route.partition:type_name -> handoffdb.Descriptor
@@ -1275,19 +1904,29 @@ var file_cluster_proto_depIdxs = []int32{
 	4,  // 4: handoffdb.Routes.routes:type_name -> handoffdb.Route
 	5,  // 5: handoffdb.Routes.nodes:type_name -> handoffdb.NodeInfo
 	11, // 6: handoffdb.Routes.leaders:type_name -> handoffdb.LeaderHint
-	4,  // 7: handoffdb.ReplicaStatus.route:type_name -> handoffdb.Route
-	1,  // 8: handoffdb.ReplicaStatus.state:type_name -> handoffdb.ReplicaState
-	13, // 9: handoffdb.ReplicaStatus.takeover:type_name -> handoffdb.Takeover
-	5,  // 10: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
-	12, // 11: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
-	15, // 12: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
-	9,  // 13: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
-	2,  // 14: handoffdb.NodeStatus.disk_state:type_name -> handoffdb.DiskState
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	12, // 7: handoffdb.RecoveryReply.last:type_name -> handoffdb.LogPosition
+	3,  // 8: handoffdb.RecoveryReply.partition:type_name -> handoffdb.Descriptor
+	3,  // 9: handoffdb.RecoveryReply.pending:type_name -> handoffdb.Descriptor
+	14, // 10: handoffdb.RecoveryReply.processes:type_name -> handoffdb.NodeProcess
+	4,  // 11: handoffdb.ReplicaStatus.route:type_name -> handoffdb.Route
+	1,  // 12: handoffdb.ReplicaStatus.state:type_name -> handoffdb.ReplicaState
+	16, // 13: handoffdb.ReplicaStatus.takeover:type_name -> handoffdb.Takeover
+	13, // 14: handoffdb.ReplicaStatus.log:type_name -> handoffdb.RecoveryReply
+	5,  // 15: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
+	15, // 16: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
+	23, // 17: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
+	9,  // 18: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
+	2,  // 19: handoffdb.NodeStatus.disk_state:type_name -> handoffdb.DiskState
+	3,  // 20: handoffdb.ResumePartition.partition:type_name -> handoffdb.Descriptor
+	12, // 21: handoffdb.ResumePartition.last:type_name -> handoffdb.LogPosition
+	3,  // 22: handoffdb.ResumePartition.children:type_name -> handoffdb.Descriptor
+	24, // 23: handoffdb.ListIncomplete.clocks:type_name -> handoffdb.ListIncomplete.ClocksEntry
+	22, // 24: handoffdb.IncompleteTransactions.transactions:type_name -> handoffdb.IncompleteTransaction
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -1295,14 +1934,15 @@ func file_cluster_proto_init() {
 	if File_cluster_proto != nil {
 		return
 	}
-	file_cluster_proto_msgTypes[9].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[10].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   13,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

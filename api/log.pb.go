@@ -1098,6 +1098,8 @@ type PartitionState struct {
 	// The latest start time of any recorded transaction.
 	LatestStartTime int64            `protobuf:"varint,14,opt,name=latest_start_time,json=latestStartTime,proto3" json:"latest_start_time,omitempty"`
 	Marks           []*RetentionMark `protobuf:"bytes,15,rep,name=marks,proto3" json:"marks,omitempty"`
+	// An operator has accepted that records of IDs with an earlier start time are lost.
+	LostBefore int64 `protobuf:"varint,30,opt,name=lost_before,json=lostBefore,proto3" json:"lost_before,omitempty"`
 	// Absent until a restore reaches the partition. A split copies it to the child.
 	Restore       *RestoreState `protobuf:"bytes,20,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1232,6 +1234,13 @@ func (x *PartitionState) GetMarks() []*RetentionMark {
 	return nil
 }
 
+func (x *PartitionState) GetLostBefore() int64 {
+	if x != nil {
+		return x.LostBefore
+	}
+	return 0
+}
+
 func (x *PartitionState) GetRestore() *RestoreState {
 	if x != nil {
 		return x.Restore
@@ -1310,8 +1319,10 @@ type LogRecord struct {
 	// Discards all earlier entries, after a snapshot.
 	ResetLog bool `protobuf:"varint,5,opt,name=reset_log,json=resetLog,proto3" json:"reset_log,omitempty"`
 	// entries replace those at first_index and above.
-	FirstIndex    uint64      `protobuf:"varint,6,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
-	Entries       []*LogEntry `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
+	FirstIndex uint64      `protobuf:"varint,6,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	Entries    []*LogEntry `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The replica may lack entries that it has acknowledged.
+	Marked        bool `protobuf:"varint,10,opt,name=marked,proto3" json:"marked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1393,6 +1404,13 @@ func (x *LogRecord) GetEntries() []*LogEntry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *LogRecord) GetMarked() bool {
+	if x != nil {
+		return x.Marked
+	}
+	return false
 }
 
 // The payload of one record of the write-ahead log.
@@ -1529,7 +1547,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05delta\x18\x03 \x01(\x12R\x05delta\"M\n" +
 	"\vSnapshotPin\x12 \n" +
 	"\x03pin\x18\x01 \x01(\v2\x0e.handoffdb.PinR\x03pin\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"\xf3\x04\n" +
+	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"\x94\x05\n" +
 	"\x0ePartitionState\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
@@ -1546,12 +1564,14 @@ const file_log_proto_rawDesc = "" +
 	"\twatermark\x18\f \x01(\x03R\twatermark\x12#\n" +
 	"\rpurged_before\x18\r \x01(\x03R\fpurgedBefore\x12*\n" +
 	"\x11latest_start_time\x18\x0e \x01(\x03R\x0flatestStartTime\x12.\n" +
-	"\x05marks\x18\x0f \x03(\v2\x18.handoffdb.RetentionMarkR\x05marks\x121\n" +
+	"\x05marks\x18\x0f \x03(\v2\x18.handoffdb.RetentionMarkR\x05marks\x12\x1f\n" +
+	"\vlost_before\x18\x1e \x01(\x03R\n" +
+	"lostBefore\x121\n" +
 	"\arestore\x18\x14 \x01(\v2\x17.handoffdb.RestoreStateR\arestore\"X\n" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\rconfiguration\x18\x02 \x01(\bR\rconfiguration\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xdb\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xf3\x01\n" +
 	"\tLogRecord\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1560,7 +1580,9 @@ const file_log_proto_rawDesc = "" +
 	"\treset_log\x18\x05 \x01(\bR\bresetLog\x12\x1f\n" +
 	"\vfirst_index\x18\x06 \x01(\x04R\n" +
 	"firstIndex\x12-\n" +
-	"\aentries\x18\a \x03(\v2\x13.handoffdb.LogEntryR\aentries\"h\n" +
+	"\aentries\x18\a \x03(\v2\x13.handoffdb.LogEntryR\aentries\x12\x16\n" +
+	"\x06marked\x18\n" +
+	" \x01(\bR\x06marked\"h\n" +
 	"\bLogBatch\x12.\n" +
 	"\arecords\x18\x01 \x03(\v2\x14.handoffdb.LogRecordR\arecords\x12\x1f\n" +
 	"\bdraining\x18\x02 \x01(\bH\x00R\bdraining\x88\x01\x01B\v\n" +

@@ -302,7 +302,9 @@ type RaftMessage struct {
 	// The entries of an append. Outside message, they are copied once less.
 	Entries []*LogEntry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
 	// From a leader: the receiver of a snapshot still needs the entries that follow it.
-	RetainsLog    bool `protobuf:"varint,4,opt,name=retains_log,json=retainsLog,proto3" json:"retains_log,omitempty"`
+	RetainsLog bool `protobuf:"varint,4,opt,name=retains_log,json=retainsLog,proto3" json:"retains_log,omitempty"`
+	// From a follower: it may lack entries that it has acknowledged.
+	Marked        bool `protobuf:"varint,10,opt,name=marked,proto3" json:"marked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,6 +363,13 @@ func (x *RaftMessage) GetEntries() []*LogEntry {
 func (x *RaftMessage) GetRetainsLog() bool {
 	if x != nil {
 		return x.RetainsLog
+	}
+	return false
+}
+
+func (x *RaftMessage) GetMarked() bool {
+	if x != nil {
+		return x.Marked
 	}
 	return false
 }
@@ -683,71 +692,23 @@ func (x *TakeOver) GetSealIndex() uint64 {
 	return 0
 }
 
-type LogPosition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LogPosition) Reset() {
-	*x = LogPosition{}
-	mi := &file_peer_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LogPosition) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LogPosition) ProtoMessage() {}
-
-func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
-func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *LogPosition) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *LogPosition) GetIndex() uint64 {
-	if x != nil {
-		return x.Index
-	}
-	return 0
-}
-
 // Sent by a replica that cannot yet trust its disk.
 type RecoveryProbe struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Last          *LogPosition           `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
-	AppliedIndex  uint64                 `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Nonce        uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Last         *LogPosition           `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	AppliedIndex uint64                 `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// The sender may lack entries that it has acknowledged.
+	Marked bool `protobuf:"varint,4,opt,name=marked,proto3" json:"marked,omitempty"`
+	// Set if the sender's recovery cannot end because these voters are marked.
+	MarkedVoters  []uint64 `protobuf:"varint,5,rep,packed,name=marked_voters,json=markedVoters,proto3" json:"marked_voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryProbe) Reset() {
 	*x = RecoveryProbe{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +720,7 @@ func (x *RecoveryProbe) String() string {
 func (*RecoveryProbe) ProtoMessage() {}
 
 func (x *RecoveryProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +733,7 @@ func (x *RecoveryProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryProbe.ProtoReflect.Descriptor instead.
 func (*RecoveryProbe) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecoveryProbe) GetNonce() uint64 {
@@ -796,162 +757,18 @@ func (x *RecoveryProbe) GetAppliedIndex() uint64 {
 	return 0
 }
 
-type RecoveryReply struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Echoes the probe.
-	Nonce uint64       `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Term  uint64       `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Last  *LogPosition `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
-	// The newest committed descriptor that the sender knows.
-	Partition *Descriptor `protobuf:"bytes,4,opt,name=partition,proto3" json:"partition,omitempty"`
-	// Descriptors in entries that the sender has not applied.
-	Pending []*Descriptor `protobuf:"bytes,5,rep,name=pending,proto3" json:"pending,omitempty"`
-	// The nonce of the sender's own probes.
-	SenderNonce uint64 `protobuf:"fixed64,6,opt,name=sender_nonce,json=senderNonce,proto3" json:"sender_nonce,omitempty"`
-	// The newest process of each replica's node that the sender knows.
-	Processes     []*NodeProcess `protobuf:"bytes,15,rep,name=processes,proto3" json:"processes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RecoveryReply) Reset() {
-	*x = RecoveryReply{}
-	mi := &file_peer_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RecoveryReply) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RecoveryReply) ProtoMessage() {}
-
-func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+func (x *RecoveryProbe) GetMarked() bool {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
+		return x.Marked
 	}
-	return mi.MessageOf(x)
+	return false
 }
 
-// Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
-func (*RecoveryReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *RecoveryReply) GetNonce() uint64 {
+func (x *RecoveryProbe) GetMarkedVoters() []uint64 {
 	if x != nil {
-		return x.Nonce
-	}
-	return 0
-}
-
-func (x *RecoveryReply) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *RecoveryReply) GetLast() *LogPosition {
-	if x != nil {
-		return x.Last
+		return x.MarkedVoters
 	}
 	return nil
-}
-
-func (x *RecoveryReply) GetPartition() *Descriptor {
-	if x != nil {
-		return x.Partition
-	}
-	return nil
-}
-
-func (x *RecoveryReply) GetPending() []*Descriptor {
-	if x != nil {
-		return x.Pending
-	}
-	return nil
-}
-
-func (x *RecoveryReply) GetSenderNonce() uint64 {
-	if x != nil {
-		return x.SenderNonce
-	}
-	return 0
-}
-
-func (x *RecoveryReply) GetProcesses() []*NodeProcess {
-	if x != nil {
-		return x.Processes
-	}
-	return nil
-}
-
-// One run of a node. Runs are ordered by epoch, then by incarnation.
-type NodeProcess struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Incarnation   uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *NodeProcess) Reset() {
-	*x = NodeProcess{}
-	mi := &file_peer_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *NodeProcess) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*NodeProcess) ProtoMessage() {}
-
-func (x *NodeProcess) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use NodeProcess.ProtoReflect.Descriptor instead.
-func (*NodeProcess) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *NodeProcess) GetNodeId() uint64 {
-	if x != nil {
-		return x.NodeId
-	}
-	return 0
-}
-
-func (x *NodeProcess) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *NodeProcess) GetIncarnation() uint64 {
-	if x != nil {
-		return x.Incarnation
-	}
-	return 0
 }
 
 type SnapshotOffer struct {
@@ -966,7 +783,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +795,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +808,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotOffer) GetTransferId() uint64 {
@@ -1029,7 +846,7 @@ type SnapshotPull struct {
 
 func (x *SnapshotPull) Reset() {
 	*x = SnapshotPull{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +858,7 @@ func (x *SnapshotPull) String() string {
 func (*SnapshotPull) ProtoMessage() {}
 
 func (x *SnapshotPull) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +871,7 @@ func (x *SnapshotPull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPull.ProtoReflect.Descriptor instead.
 func (*SnapshotPull) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotPull) GetTransferId() uint64 {
@@ -1092,7 +909,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +921,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +934,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotChunk) GetTransferId() uint64 {
@@ -1159,7 +976,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +988,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1001,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Call) GetRequest() *Request {
@@ -1223,13 +1040,15 @@ const file_peer_proto_rawDesc = "" +
 	"\bresponse\x18\f \x01(\v2\x13.handoffdb.ResponseH\x00R\bresponse\x12A\n" +
 	"\x0edirectory_pull\x18\r \x01(\v2\x18.handoffdb.DirectoryPullH\x00R\rdirectoryPull\x12G\n" +
 	"\x10directory_update\x18\x0e \x01(\v2\x1a.handoffdb.DirectoryUpdateH\x00R\x0fdirectoryUpdateB\x06\n" +
-	"\x04body\"\x9e\x01\n" +
+	"\x04body\"\xb6\x01\n" +
 	"\vRaftMessage\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\fR\amessage\x12%\n" +
 	"\x0eprogress_index\x18\x02 \x01(\x04R\rprogressIndex\x12-\n" +
 	"\aentries\x18\x03 \x03(\v2\x13.handoffdb.LogEntryR\aentries\x12\x1f\n" +
 	"\vretains_log\x18\x04 \x01(\bR\n" +
-	"retainsLog\"\x9d\x03\n" +
+	"retainsLog\x12\x16\n" +
+	"\x06marked\x18\n" +
+	" \x01(\bR\x06marked\"\x9d\x03\n" +
 	"\x04Ping\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12)\n" +
@@ -1260,26 +1079,13 @@ const file_peer_proto_rawDesc = "" +
 	"\bTakeOver\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
-	"seal_index\x18\x02 \x01(\x04R\tsealIndex\"7\n" +
-	"\vLogPosition\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"v\n" +
+	"seal_index\x18\x02 \x01(\x04R\tsealIndex\"\xb3\x01\n" +
 	"\rRecoveryProbe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12*\n" +
 	"\x04last\x18\x02 \x01(\v2\x16.handoffdb.LogPositionR\x04last\x12#\n" +
-	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\"\xa4\x02\n" +
-	"\rRecoveryReply\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\x12*\n" +
-	"\x04last\x18\x03 \x01(\v2\x16.handoffdb.LogPositionR\x04last\x123\n" +
-	"\tpartition\x18\x04 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12/\n" +
-	"\apending\x18\x05 \x03(\v2\x15.handoffdb.DescriptorR\apending\x12!\n" +
-	"\fsender_nonce\x18\x06 \x01(\x06R\vsenderNonce\x124\n" +
-	"\tprocesses\x18\x0f \x03(\v2\x16.handoffdb.NodeProcessR\tprocesses\"^\n" +
-	"\vNodeProcess\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\x7f\n" +
+	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\x12\x16\n" +
+	"\x06marked\x18\x04 \x01(\bR\x06marked\x12#\n" +
+	"\rmarked_voters\x18\x05 \x03(\x04R\fmarkedVoters\"\x7f\n" +
 	"\rSnapshotOffer\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x18\n" +
@@ -1312,7 +1118,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_peer_proto_goTypes = []any{
 	(*PeerMessage)(nil),     // 0: handoffdb.PeerMessage
 	(*RaftMessage)(nil),     // 1: handoffdb.RaftMessage
@@ -1320,55 +1126,50 @@ var file_peer_proto_goTypes = []any{
 	(*DirectoryPull)(nil),   // 3: handoffdb.DirectoryPull
 	(*DirectoryUpdate)(nil), // 4: handoffdb.DirectoryUpdate
 	(*TakeOver)(nil),        // 5: handoffdb.TakeOver
-	(*LogPosition)(nil),     // 6: handoffdb.LogPosition
-	(*RecoveryProbe)(nil),   // 7: handoffdb.RecoveryProbe
-	(*RecoveryReply)(nil),   // 8: handoffdb.RecoveryReply
-	(*NodeProcess)(nil),     // 9: handoffdb.NodeProcess
-	(*SnapshotOffer)(nil),   // 10: handoffdb.SnapshotOffer
-	(*SnapshotPull)(nil),    // 11: handoffdb.SnapshotPull
-	(*SnapshotChunk)(nil),   // 12: handoffdb.SnapshotChunk
-	(*Call)(nil),            // 13: handoffdb.Call
-	(*Descriptor)(nil),      // 14: handoffdb.Descriptor
-	(*Response)(nil),        // 15: handoffdb.Response
-	(*LogEntry)(nil),        // 16: handoffdb.LogEntry
-	(DiskState)(0),          // 17: handoffdb.DiskState
-	(*NodeInfo)(nil),        // 18: handoffdb.NodeInfo
-	(*ClusterUpgrade)(nil),  // 19: handoffdb.ClusterUpgrade
-	(*Row)(nil),             // 20: handoffdb.Row
-	(*Request)(nil),         // 21: handoffdb.Request
+	(*RecoveryProbe)(nil),   // 6: handoffdb.RecoveryProbe
+	(*SnapshotOffer)(nil),   // 7: handoffdb.SnapshotOffer
+	(*SnapshotPull)(nil),    // 8: handoffdb.SnapshotPull
+	(*SnapshotChunk)(nil),   // 9: handoffdb.SnapshotChunk
+	(*Call)(nil),            // 10: handoffdb.Call
+	(*RecoveryReply)(nil),   // 11: handoffdb.RecoveryReply
+	(*Descriptor)(nil),      // 12: handoffdb.Descriptor
+	(*Response)(nil),        // 13: handoffdb.Response
+	(*LogEntry)(nil),        // 14: handoffdb.LogEntry
+	(DiskState)(0),          // 15: handoffdb.DiskState
+	(*NodeInfo)(nil),        // 16: handoffdb.NodeInfo
+	(*ClusterUpgrade)(nil),  // 17: handoffdb.ClusterUpgrade
+	(*LogPosition)(nil),     // 18: handoffdb.LogPosition
+	(*Row)(nil),             // 19: handoffdb.Row
+	(*Request)(nil),         // 20: handoffdb.Request
 }
 var file_peer_proto_depIdxs = []int32{
 	1,  // 0: handoffdb.PeerMessage.raft:type_name -> handoffdb.RaftMessage
 	2,  // 1: handoffdb.PeerMessage.ping:type_name -> handoffdb.Ping
 	5,  // 2: handoffdb.PeerMessage.take_over:type_name -> handoffdb.TakeOver
-	7,  // 3: handoffdb.PeerMessage.recovery_probe:type_name -> handoffdb.RecoveryProbe
-	8,  // 4: handoffdb.PeerMessage.recovery_reply:type_name -> handoffdb.RecoveryReply
-	14, // 5: handoffdb.PeerMessage.partition:type_name -> handoffdb.Descriptor
-	10, // 6: handoffdb.PeerMessage.snapshot_offer:type_name -> handoffdb.SnapshotOffer
-	11, // 7: handoffdb.PeerMessage.snapshot_pull:type_name -> handoffdb.SnapshotPull
-	12, // 8: handoffdb.PeerMessage.snapshot_chunk:type_name -> handoffdb.SnapshotChunk
-	13, // 9: handoffdb.PeerMessage.call:type_name -> handoffdb.Call
-	15, // 10: handoffdb.PeerMessage.response:type_name -> handoffdb.Response
+	6,  // 3: handoffdb.PeerMessage.recovery_probe:type_name -> handoffdb.RecoveryProbe
+	11, // 4: handoffdb.PeerMessage.recovery_reply:type_name -> handoffdb.RecoveryReply
+	12, // 5: handoffdb.PeerMessage.partition:type_name -> handoffdb.Descriptor
+	7,  // 6: handoffdb.PeerMessage.snapshot_offer:type_name -> handoffdb.SnapshotOffer
+	8,  // 7: handoffdb.PeerMessage.snapshot_pull:type_name -> handoffdb.SnapshotPull
+	9,  // 8: handoffdb.PeerMessage.snapshot_chunk:type_name -> handoffdb.SnapshotChunk
+	10, // 9: handoffdb.PeerMessage.call:type_name -> handoffdb.Call
+	13, // 10: handoffdb.PeerMessage.response:type_name -> handoffdb.Response
 	3,  // 11: handoffdb.PeerMessage.directory_pull:type_name -> handoffdb.DirectoryPull
 	4,  // 12: handoffdb.PeerMessage.directory_update:type_name -> handoffdb.DirectoryUpdate
-	16, // 13: handoffdb.RaftMessage.entries:type_name -> handoffdb.LogEntry
-	17, // 14: handoffdb.Ping.disk_state:type_name -> handoffdb.DiskState
-	14, // 15: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
-	18, // 16: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
-	19, // 17: handoffdb.DirectoryUpdate.upgrade:type_name -> handoffdb.ClusterUpgrade
-	6,  // 18: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
-	6,  // 19: handoffdb.RecoveryReply.last:type_name -> handoffdb.LogPosition
-	14, // 20: handoffdb.RecoveryReply.partition:type_name -> handoffdb.Descriptor
-	14, // 21: handoffdb.RecoveryReply.pending:type_name -> handoffdb.Descriptor
-	9,  // 22: handoffdb.RecoveryReply.processes:type_name -> handoffdb.NodeProcess
-	14, // 23: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
-	20, // 24: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
-	21, // 25: handoffdb.Call.request:type_name -> handoffdb.Request
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	14, // 13: handoffdb.RaftMessage.entries:type_name -> handoffdb.LogEntry
+	15, // 14: handoffdb.Ping.disk_state:type_name -> handoffdb.DiskState
+	12, // 15: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
+	16, // 16: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
+	17, // 17: handoffdb.DirectoryUpdate.upgrade:type_name -> handoffdb.ClusterUpgrade
+	18, // 18: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
+	12, // 19: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
+	19, // 20: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
+	20, // 21: handoffdb.Call.request:type_name -> handoffdb.Request
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1400,7 +1201,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
