@@ -35,6 +35,9 @@ func (p *Partition) GetOwner(id []byte) *api.ProvisionalOwner {
 // HasUnpromotedWrites reports whether committed provisional writes exist.
 func (p *Partition) HasUnpromotedWrites() bool { return p.getOldestCommittedOwner() != nil }
 
+// CountUnpromotedOwners returns the number of committed transactions with provisional writes.
+func (p *Partition) CountUnpromotedOwners() int { return len(p.listLayers(View{})) }
+
 // HasUnpromotedKey reports whether key has a committed provisional write.
 func (p *Partition) HasUnpromotedKey(key []byte) bool {
 	return slices.ContainsFunc(p.State.Owners, func(owner *api.ProvisionalOwner) bool {

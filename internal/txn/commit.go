@@ -44,7 +44,7 @@ func (m *Manager) executeCommit(c *context, commit *api.Commit) {
 		m.shedCall(m.takeCall(c), "the node's disk is full")
 		return
 	}
-	hasLocks := c.uncheckedConditions != nil || m.checkParticipants(c, commit.Participants) && m.lockCommit(c, commit)
+	hasLocks := c.uncheckedConditions != nil || m.checkParticipants(c, commit.Participants) && m.checkPromotionBacklog(c, commit) && m.lockCommit(c, commit)
 	if !hasLocks || !m.checkConditions(c, commit) {
 		return
 	}

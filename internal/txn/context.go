@@ -63,6 +63,8 @@ type context struct {
 	// uncheckedConditions is not nil while call is a commit that holds all its locks and
 	// has checked the others. They are in key order.
 	uncheckedConditions []*api.Condition
+	// lockReadBytes is what acquireLock has read since it last ended a turn.
+	lockReadBytes int
 	// hasWaited is set, with waitStartTime, once call has had to wait.
 	hasWaited     bool
 	waitStartTime time.Duration

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"slices"
+	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/lock"
@@ -22,6 +23,9 @@ const (
 	maxOwnerCount = 1024
 	// maxSplitContextBytes bounds the contexts that a split exports in one turn.
 	maxSplitContextBytes = 256 << 20
+	// maxAddLookupCount bounds the reads of unpromoted writes for the additions of one
+	// commit, which cannot be divided into steps.
+	maxAddLookupCount = 1 << 17
 	// smallContextBytes is the memory up to which a transaction continues on a full loop.
 	smallContextBytes = 16 << 10
 )
@@ -47,6 +51,38 @@ func (c *context) getTotalLockBytes() int {
 
 func (m *Manager) canSpill(c *context) bool {
 	return c.spilledBytes > 0 || len(m.partition.State.Owners) < maxOwnerCount
+}
+
+// acquireLock reports whether c holds requested. Otherwise its call is executed again,
+// once the lock may be free or in the next turn: every large transaction of the partition
+// can cost a read, and the locks that c already holds cost none.
+func (m *Manager) acquireLock(c *context, requested lock.Lock) bool {
+	if c.lockReadBytes >= m.Settings.StepBytes {
+		c.lockReadBytes = 0
+		m.repeatCall(c, time.Nanosecond)
+		return false
+	}
+	meter := m.partition.StartMeter()
+	isHeld := m.locks.Acquire(&c.Owner, requested)
+	c.lockReadBytes += meter.GetBytes()
+	return isHeld
+}
+
+// checkPromotionBacklog reports whether the additions of commit stay within
+// maxAddLookupCount. Otherwise it repeats the call of c until promotions have caught up.
+func (m *Manager) checkPromotionBacklog(c *context, commit *api.Commit) bool {
+	ownerCount, lookupCount := m.partition.CountUnpromotedOwners(), 0
+	for _, mutation := range commit.Mutations {
+		if mutation.Kind == api.MutationKind_MUTATION_KIND_ADD {
+			lookupCount += ownerCount
+		}
+	}
+	if lookupCount <= maxAddLookupCount {
+		return true
+	}
+	m.locks.CancelWait(&c.Owner)
+	m.repeatCall(c, retryInterval)
+	return false
 }
 
 // mayHavePin reports whether the next proposal may be applied under a pin.

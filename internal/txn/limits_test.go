@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/engine"
@@ -234,10 +235,45 @@ func TestProvisionalOwnersAreLimited(t *testing.T) {
 	f.requireState(f.begin().commit(newPut("b", "1")), committed)
 }
 
-// meteredEngine counts the bytes of the values that are read from it.
+// listInterleavedWrites returns writes whose range covers all row keys.
+func listInterleavedWrites(index int) []*api.Mutation {
+	return []*api.Mutation{newPut(fmt.Sprint("a", index), largeValue), newPut(fmt.Sprint("z", index), "")}
+}
+
+func TestLocksAreAcquiredInStepsBesideManyLargeTransactions(t *testing.T) {
+	const ownerCount, keyCount, maxGetCount = 32, 1000, 10_000
+	f := newFixture(t)
+	for index := range ownerCount {
+		f.begin().execute(&api.Statement{Mutations: listInterleavedWrites(index)})
+	}
+	f.engine.getCount = 0
+	call := f.begin().commit(listRowMutations(api.MutationKind_MUTATION_KIND_DELETE, keyCount)...)
+	if f.engine.getCount > maxGetCount {
+		t.Fatalf("one turn has %d point reads, expected at most %d", f.engine.getCount, maxGetCount)
+	}
+	f.advanceTime(time.Second)
+	f.requireState(call, committed)
+}
+
+func TestManyAddsWaitForPromotionBacklog(t *testing.T) {
+	const ownerCount, addCount, maxGetCount = 64, 4096, 100_000
+	f := newFixture(t)
+	for index := range ownerCount {
+		id := api.NewTransactionID(f.GetWallTime(), f.GetRandom(), 1)
+		f.applyCommand(&api.Command{Body: &api.Command_Spill{Spill: &api.TransactionRecord{Id: id[:], Writes: listInterleavedWrites(index)}}})
+		f.applyCommand(&api.Command{Body: &api.Command_Commit{Commit: &api.TransactionRecord{Id: id[:]}}})
+	}
+	call := f.begin().commit(listRowMutations(api.MutationKind_MUTATION_KIND_ADD, addCount)...)
+	if f.advanceTime(time.Second); f.engine.getCount > maxGetCount {
+		t.Errorf("the commit has %d point reads, expected at most %d", f.engine.getCount, maxGetCount)
+	}
+	f.requireState(call, committed)
+}
+
+// meteredEngine counts its point reads, and the bytes of all values that are read from it.
 type meteredEngine struct {
 	engine.Engine
-	readBytes int
+	readBytes, getCount int
 }
 
 type meteredIterator struct {
@@ -248,6 +284,7 @@ type meteredIterator struct {
 func (e *meteredEngine) Get(key []byte) ([]byte, bool) {
 	value, found := e.Engine.Get(key)
 	e.readBytes += len(value)
+	e.getCount++
 	return value, found
 }
 

@@ -22,7 +22,7 @@ func (m *Manager) lockCommit(c *context, commit *api.Commit) bool {
 			mutation.Delta >= 0 && mutation.Delta <= maxCreditDelta && c.spilledBytes == 0 && written.get(mutation.Key) == nil &&
 			creditedBytes <= api.MaxAddedBytes
 		if isCredit {
-			if !m.locks.Acquire(&c.Owner, lock.Lock{Key: mutation.Key, Mode: lock.Credit}) {
+			if !m.acquireLock(c, lock.Lock{Key: mutation.Key, Mode: lock.Credit}) {
 				return false
 			}
 			written.put(mutation)
@@ -32,12 +32,12 @@ func (m *Manager) lockCommit(c *context, commit *api.Commit) bool {
 			// Applying a credit would promote the key's writes at once, however many there are.
 			isCredit = ok && balance < maxCreditBalance && !m.partition.HasUnpromotedKey(mutation.Key)
 		}
-		if !isCredit && !m.locks.Acquire(&c.Owner, lock.Lock{Key: mutation.Key, Mode: lock.Exclusive}) {
+		if !isCredit && !m.acquireLock(c, lock.Lock{Key: mutation.Key, Mode: lock.Exclusive}) {
 			return false
 		}
 	}
 	for _, condition := range commit.Conditions {
-		if !m.locks.Acquire(&c.Owner, lock.Lock{Key: condition.Key, Mode: lock.Shared}) {
+		if !m.acquireLock(c, lock.Lock{Key: condition.Key, Mode: lock.Shared}) {
 			return false
 		}
 	}

@@ -123,7 +123,7 @@ func (m *Manager) hasLongQueue(request *api.Request) bool {
 func (m *Manager) executeStatement(c *context, statement *api.Statement) {
 	if len(statement.Mutations) > 0 && c.bufferedSequence != c.sequence {
 		for _, mutation := range statement.Mutations {
-			if !m.locks.Acquire(&c.Owner, lock.Lock{Key: mutation.Key, Mode: lock.Exclusive}) {
+			if !m.acquireLock(c, lock.Lock{Key: mutation.Key, Mode: lock.Exclusive}) {
 				return
 			}
 		}
@@ -197,7 +197,7 @@ func (m *Manager) acquireReadLock(c *context, requested lock.Lock) bool {
 		}
 		m.Metrics.Increment(metrics.LockEscalations)
 	}
-	return m.locks.Acquire(&c.Owner, requested)
+	return m.acquireLock(c, requested)
 }
 
 func (m *Manager) shouldSpill(c *context) bool {
