@@ -86,7 +86,7 @@ func (h *host) redirect(c *call, route *api.Route) {
 
 // isOneWay reports whether the sender of request would not see a redirect.
 func isOneWay(request *api.Request) bool {
-	return request.GetFinish() != nil || request.GetKeepAlive() != nil
+	return request.GetFinish() != nil || request.GetKeepAlive() != nil || request.GetUnpin() != nil
 }
 
 func (h *host) sendToVoters(partitionID uint64, call *api.Call) {

@@ -84,3 +84,16 @@ func TestSnapshotOfOnePartitionOpensInOneRound(t *testing.T) {
 		snapshot.Close()
 	})
 }
+
+func TestSnapshotThatIsClosedAfterSwitchIsReleased(t *testing.T) {
+	runScript(t, newScriptConfig(), func(s *script) {
+		snapshot, err := s.store.OpenSnapshot(s.newContext(), nil, firstKey)
+		s.requireSuccess("open a snapshot", err)
+		s.transferLeader(1, 3)
+		s.sleepFor(100 * time.Millisecond)
+		snapshot.Close()
+		s.sleepFor(100 * time.Millisecond)
+		actual := s.getMachine(3).process.node.GetMetrics().Snapshot()["undo_trims"]
+		s.require(actual > 0, "the new leader has trimmed no undo records, so it has kept the pin")
+	})
+}
