@@ -18,16 +18,18 @@ import (
 	"github.com/handoffdb/handoffdb/internal/bench"
 	"github.com/handoffdb/handoffdb/internal/localcluster"
 	"github.com/handoffdb/handoffdb/internal/splitkeys"
+	"github.com/handoffdb/handoffdb/internal/workload"
 )
 
 // zeroAllowedFlags are the numeric benchmark flags that need not be positive.
 var zeroAllowedFlags = []string{
 	"rate", "switch-interval", "cross-partition", "series-interval", "shard-index",
 	"no-backoff-fraction", "commit-spread", "cleanup-duration", "server-cores", "round-trip",
+	"load-fraction", "absence", "rounds", "fault-duration", "control-duration", "settle-duration",
 }
 
 // temporaryClusterFlags have no effect on a running cluster.
-var temporaryClusterFlags = []string{"nodes", "partitions", "round-trip", "server-arg", "server-cores", "tls"}
+var temporaryClusterFlags = []string{"cache-dir", "nodes", "partitions", "round-trip", "server-arg", "server-cores", "tls", "wipe"}
 
 func init() {
 	command := &cobra.Command{
@@ -37,7 +39,8 @@ func init() {
 			"--endpoints it runs on a temporary cluster. docs/benchmarks.md defines the figures.",
 	}
 	command.AddCommand(newBenchPaymentsCommand(), newBenchStormCommand(), newBenchLargeTxnCommand(), newBenchDoubleSwitchCommand(),
-		newBenchFailoverCommand(), newBenchHotAccountCommand(), newBenchOverloadCommand(), newBenchMergeCommand(), newBenchSplitKeysCommand())
+		newBenchFailoverCommand(), newBenchRollingUpgradeCommand(), newBenchHotAccountCommand(), newBenchOverloadCommand(),
+		newBenchMergeCommand(), newBenchSplitKeysCommand())
 	rootCommand.AddCommand(command)
 }
 
@@ -47,6 +50,8 @@ type benchmark struct {
 	options bench.Options
 	// serverCoreCount is 0 for no limit.
 	serverCoreCount int
+	// cachedAccountCount is nil without --cache-dir among the flags.
+	cachedAccountCount *int
 	// prepareOptions, if not nil, checks the flags before a cluster is started.
 	prepareOptions func() error
 }
@@ -87,10 +92,30 @@ func (b *benchmark) addAccountFlag(accountCount *int) {
 	b.Flags().IntVar(accountCount, "accounts", 200_000, "account count")
 }
 
+// addCacheFlag suits a benchmark whose first accounts are those of --accounts, on all partitions.
+func (b *benchmark) addCacheFlag(accountCount *int) {
+	b.cachedAccountCount = accountCount
+	b.Flags().StringVar(&b.options.Cache.Directory, "cache-dir", "", "`directory` that keeps the loaded cluster, from a copy of which later runs start")
+}
+
 func (b *benchmark) addBackgroundFlags(options *bench.BackgroundOptions) {
+	b.addLoadFlags(options, "background-rate")
+}
+
+func (b *benchmark) addLoadFlags(options *bench.BackgroundOptions, rateFlag string) {
 	b.addAccountFlag(&options.AccountCount)
+	flags := b.Flags()
 	// The production load is 250 payments per second on each of three machines.
-	b.Flags().Float64Var(&options.BackgroundRate, "background-rate", 750, "background payments per second")
+	flags.Float64Var(&options.BackgroundRate, rateFlag, 750, "background payments per second")
+	flags.Float64Var(&options.LoadFraction, "load-fraction", 0, "background payments as a `fraction` of the measured capacity, in place of --"+rateFlag)
+	flags.DurationVar(&options.CapacityDuration, "capacity-duration", 20*time.Second, "how long --load-fraction measures the capacity")
+	flags.Float64Var(&options.HotPayeeRate, "hot-payee-rate", workload.StandardHotPayeeRate, "background payments per second above which a payee is credited with Add")
+	b.MarkFlagsMutuallyExclusive(rateFlag, "load-fraction")
+}
+
+func (b *benchmark) addPhaseFlags(options *bench.PhaseOptions, defaults bench.PhaseOptions) {
+	b.Flags().DurationVar(&options.ControlDuration, "control-duration", defaults.ControlDuration, "length of the phase without faults to which the others are compared")
+	b.Flags().DurationVar(&options.SettleDuration, "settle-duration", defaults.SettleDuration, "how long payments are observed at the end of each round")
 }
 
 func (b *benchmark) completeOptions() (err error) {
@@ -102,6 +127,9 @@ func (b *benchmark) completeOptions() (err error) {
 		return err
 	}
 	b.options.Progress = b.ErrOrStderr()
+	if b.cachedAccountCount != nil {
+		b.options.Cache.AccountCount = *b.cachedAccountCount
+	}
 	if !hasClusterFlags() {
 		if b.serverCoreCount == 0 {
 			return nil

@@ -20,6 +20,7 @@ func newBenchPaymentsCommand() *cobra.Command {
 	var startTime string
 	b := newBenchmark("payments", "Run standard payments, optionally while leaders move", localcluster.DefaultPartitionCount, &options, bench.RunPayments)
 	b.addAccountFlag(&options.AccountCount)
+	b.addCacheFlag(&options.AccountCount)
 	flags := b.Flags()
 	flags.Float64Var(&options.Rate, "rate", 0, "payments per second of this process; 0 saturates")
 	flags.IntVar(&options.Concurrency, "concurrency", 512, "payments in flight with --rate 0")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -58,10 +59,13 @@ func newBenchFailoverCommand() *cobra.Command {
 	var options bench.FailoverOptions
 	b := newBenchmark("failover", "Kill, pause and cut off leaders, and saturate the processors", localcluster.DefaultPartitionCount, &options, bench.RunFailover)
 	b.addBackgroundFlags(&options.BackgroundOptions)
+	b.addCacheFlag(&options.AccountCount)
+	b.addPhaseFlags(&options.PhaseOptions, bench.PhaseOptions{})
 	flags := b.Flags()
 	flags.StringSliceVar(&options.Faults, "faults", []string{bench.FaultKill, bench.FaultPause, bench.FaultCut, bench.FaultCPU},
-		"comma-separated `faults`; with --cluster the default omits cut")
-	flags.IntVar(&options.RepeatCount, "repeats", 3, "rounds of each kill, pause and cut")
+		"comma-separated `faults`, also delay and outage; with --cluster the default omits cut")
+	flags.DurationVar(&options.FaultDuration, "fault-duration", 0, "least length of each fault but cpu; 0 means until the open transactions have committed, or 10s for delay and outage")
+	flags.IntVar(&options.RepeatCount, "repeats", 3, "rounds of each kill, pause, cut and delay")
 	flags.IntVar(&options.TransactionCount, "transactions", 1000, "open transactions on the failing node in each round")
 	flags.DurationVar(&options.SaturationDuration, "saturation-duration", 10*time.Second, "length of the cpu fault")
 	b.prepareOptions = func() error {
@@ -69,7 +73,29 @@ func newBenchFailoverCommand() *cobra.Command {
 			options.Faults = slices.DeleteFunc(options.Faults, func(fault string) bool { return fault == bench.FaultCut })
 		}
 		b.options.UsesProxies = slices.Contains(options.Faults, bench.FaultCut)
+		b.options.DelaysLinks = slices.Contains(options.Faults, bench.FaultDelay)
 		return options.Validate()
+	}
+	return b.Command
+}
+
+func newBenchRollingUpgradeCommand() *cobra.Command {
+	var options bench.RollingUpgradeOptions
+	b := newBenchmark("rolling-upgrade", "Stop and restart one node after another", localcluster.DefaultPartitionCount, &options, bench.RunRollingUpgrade)
+	b.addLoadFlags(&options.BackgroundOptions, "rate")
+	b.addCacheFlag(&options.AccountCount)
+	b.addPhaseFlags(&options.PhaseOptions, bench.PhaseOptions{ControlDuration: 30 * time.Second, SettleDuration: 5 * time.Second})
+	flags := b.Flags()
+	flags.DurationVar(&options.Absence, "absence", time.Minute, "how long each node stays away")
+	flags.IntVar(&options.RoundCount, "rounds", 0, "number of nodes that restart; 0 means all")
+	flags.DurationVar(&options.SwitchInterval, "switch-interval", 0, "time between leader transfers during an absence; 0 makes none")
+	flags.BoolVar(&options.RestartsVoter, "restart-voter", false, "restart a second node in the middle of each absence")
+	flags.BoolVar(&options.WipesDisk, "wipe", false, "delete the data of each absent node")
+	b.prepareOptions = func() error {
+		if options.BackgroundRate == 0 {
+			return errors.New("--rate is 0, expected a positive value")
+		}
+		return nil
 	}
 	return b.Command
 }

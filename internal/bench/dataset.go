@@ -65,8 +65,14 @@ func newDataSet(name string, partitions []partition, accountCount int) *dataSet 
 }
 
 // loadDataSet creates accounts under a new name and registers them for
-// verification.
+// verification. With Options.Cache, the first call returns the cached accounts instead.
 func (h *Harness) loadDataSet(ctx context.Context, partitions []partition, accountCount int) (*dataSet, error) {
+	if h.hasCachedAccounts {
+		h.hasCachedAccounts = false
+		data, err := h.openDataSet(ctx, cachedDataSetName)
+		h.dataSets = append(h.dataSets, data)
+		return data, err
+	}
 	data := newDataSet(newName(), partitions, accountCount)
 	h.dataSets = append(h.dataSets, data)
 	return data, h.loadAccounts(ctx, data, workload.AllPartitions)

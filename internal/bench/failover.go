@@ -22,15 +22,21 @@ const (
 	failoverCommitRate = 3000
 	// spinnersPerCPU leaves a node's thread about a third of a processor.
 	spinnersPerCPU = 2
-	// saturationConcurrency is the number of closed-loop payments beside the spinners.
+	// saturationConcurrency is the number of closed-loop payments beside the spinners,
+	// and in a measurement of the capacity.
 	saturationConcurrency = 512
+	// defaultFaultDuration applies to the faults that no election ends.
+	defaultFaultDuration = 10 * time.Second
 )
 
 // FailoverOptions configures RunFailover.
 type FailoverOptions struct {
 	BackgroundOptions
+	PhaseOptions
 	Faults []string
-	// RepeatCount is the number of rounds of each fault other than FaultCPU.
+	// FaultDuration is the least length of each fault other than FaultCPU, or 0.
+	FaultDuration time.Duration
+	// RepeatCount is the number of rounds of each fault other than FaultCPU and FaultOutage.
 	RepeatCount        int
 	TransactionCount   int
 	SaturationDuration time.Duration
@@ -38,7 +44,14 @@ type FailoverOptions struct {
 
 // Validate reports contradictory options.
 func (o FailoverOptions) Validate() error {
-	return checkChoices("fault", o.Faults, []string{FaultKill, FaultPause, FaultCut, FaultCPU})
+	return checkChoices("fault", o.Faults, []string{FaultKill, FaultPause, FaultCut, FaultDelay, FaultOutage, FaultCPU})
+}
+
+func (o FailoverOptions) getFaultDuration(fault string) time.Duration {
+	if o.FaultDuration == 0 && (fault == FaultDelay || fault == FaultOutage) {
+		return defaultFaultDuration
+	}
+	return o.FaultDuration
 }
 
 // FailoverRound describes one fault.
@@ -48,7 +61,10 @@ type FailoverRound struct {
 	LeaderCount          int     `json:"leader_count"`
 	FailoverMilliseconds float64 `json:"failover_ms"`
 	OpenFigures
-	RecoveryMilliseconds float64 `json:"recovery_ms"`
+	// RemainingLeaderCount is the part of LeaderCount that the node kept during FaultDelay.
+	RemainingLeaderCount int    `json:"remaining_leader_count,omitempty"`
+	During               *Phase `json:"during"`
+	RecoveryFigures
 }
 
 // SaturationFigures describes the period of FaultCPU.
@@ -63,35 +79,36 @@ type FailoverReport struct {
 	OpenFigures
 	FailoverMaxMilliseconds float64            `json:"failover_max_ms"`
 	FailoverMaxByFault      map[string]float64 `json:"failover_max_ms_by_fault"`
+	Control                 *Phase             `json:"control,omitempty"`
+	Outage                  *OutageFigures     `json:"outage,omitempty"`
 	Rounds                  []FailoverRound    `json:"rounds"`
 	Saturation              *SaturationFigures `json:"saturation,omitempty"`
 	Background              PaymentFigures     `json:"background"`
 }
 
 // RunFailover makes the node with the most leaders fail, repeatedly, under load.
-// FaultCut requires a harness opened with UsesProxies.
+// FaultCut requires a harness opened with UsesProxies, and FaultDelay one with DelaysLinks.
 func RunFailover(ctx context.Context, h *Harness, options FailoverOptions) (*FailoverReport, error) {
 	if h.processes == nil {
 		return nil, fmt.Errorf("failover %w", errRemoteCluster)
 	}
-	if h.mesh == nil && slices.Contains(options.Faults, FaultCut) {
-		return nil, fmt.Errorf("fault %s requires a temporary cluster", FaultCut)
+	for _, fault := range []string{FaultCut, FaultDelay} {
+		if h.mesh == nil && slices.Contains(options.Faults, fault) {
+			return nil, fmt.Errorf("fault %s requires a temporary cluster", fault)
+		}
 	}
 	paymentStore, err := h.connectStore(ctx, rebuildEnabled)
 	if err != nil {
 		return nil, err
 	}
-	if err := h.waitForFullReplication(ctx); err != nil {
-		return nil, err
-	}
-	background, err := h.startBackground(ctx, h.partitions, options.BackgroundOptions, rebuildEnabled)
+	r, err := h.startFaultRun(ctx, options.BackgroundOptions, options.PhaseOptions, rebuildEnabled)
 	if err != nil {
 		return nil, err
 	}
-	report := &FailoverReport{FailoverMaxByFault: map[string]float64{}}
+	report := &FailoverReport{FailoverMaxByFault: map[string]float64{}, Control: r.control}
 	for _, fault := range options.Faults {
-		for index := 0; fault != FaultCPU && index < options.RepeatCount; index++ {
-			round, err := h.runFailoverRound(ctx, fault, paymentStore, options.TransactionCount)
+		for index := 0; fault != FaultCPU && fault != FaultOutage && index < options.RepeatCount; index++ {
+			round, err := r.runFailoverRound(ctx, fault, paymentStore, options)
 			if err != nil {
 				return nil, fmt.Errorf("fault %s on node %d: %w", fault, round.NodeID, err)
 			}
@@ -103,7 +120,12 @@ func RunFailover(ctx context.Context, h *Harness, options FailoverOptions) (*Fai
 			report.FailoverMaxMilliseconds = max(report.FailoverMaxMilliseconds, round.FailoverMilliseconds)
 		}
 	}
-	report.Background = background.stopPayments()
+	if slices.Contains(options.Faults, FaultOutage) {
+		if report.Outage, err = r.runOutage(ctx, options); err != nil {
+			return nil, fmt.Errorf("fault %s: %w", FaultOutage, err)
+		}
+	}
+	report.Background = r.timeline.finishTimeline(r.background)
 	report.Summary, _ = h.finishMeasurement()
 	if slices.Contains(options.Faults, FaultCPU) {
 		if report.Saturation, err = h.saturateProcessors(ctx, paymentStore, options); err != nil {
@@ -114,41 +136,72 @@ func RunFailover(ctx context.Context, h *Harness, options FailoverOptions) (*Fai
 	return report, nil
 }
 
-func (h *Harness) runFailoverRound(ctx context.Context, fault string, paymentStore store, transactionCount int) (FailoverRound, error) {
-	nodeID, partitions, err := h.findBusiestLeader(ctx)
+func (r *faultRun) runFailoverRound(ctx context.Context, fault string, paymentStore store, options FailoverOptions) (FailoverRound, error) {
+	r.timeline.startPhase("setup")
+	nodeID, partitions, err := r.findBusiestLeader(ctx)
 	round := FailoverRound{Fault: fault, NodeID: nodeID, LeaderCount: len(partitions)}
 	if err != nil {
 		return round, err
 	}
-	data, err := h.loadDataSet(ctx, partitions, 2*(transactionCount+len(partitions)))
+	data, err := r.loadDataSet(ctx, partitions, 2*(options.TransactionCount+len(partitions)))
 	if err != nil {
 		return round, err
 	}
 	stream := data.addStream(workload.NewSpecification(workload.PatternDisjoint, StandardCrossPartitionFraction))
-	payments, err := openPayments(ctx, stream, []store{paymentStore}, transactionCount)
+	payments, err := openPayments(ctx, stream, []store{paymentStore}, options.TransactionCount)
 	if err != nil {
 		return round, err
 	}
-	if err := h.checkLeader(ctx, partitions, nodeID); err != nil {
+	if err := r.checkLeader(ctx, partitions, nodeID); err != nil {
 		return round, fmt.Errorf("leaders moved before the fault: %w", err)
 	}
+	if err := r.snapshots.collectCounts(ctx, nodeID); err != nil {
+		return round, err
+	}
 
-	gaps, err := measureGaps(ctx, partitions, h.probeWithCommit, failoverProbeDelay, func() error {
-		if err := h.injectFault(fault, nodeID); err != nil {
+	var endTime time.Time
+	gaps, err := measureGaps(ctx, partitions, r.probeWithCommit, failoverProbeDelay, func() error {
+		round.During, endTime = r.timeline.startPhase(fault), time.Now().Add(options.getFaultDuration(fault))
+		if err := r.injectFault(fault, nodeID); err != nil {
 			return err
 		}
-		return h.waitForNewLeaders(ctx, partitions, nodeID)
+		if fault == FaultDelay {
+			// A slow node need not lose its leaders.
+			return wait.SleepUntil(ctx, endTime)
+		}
+		return r.waitForNewLeaders(ctx, partitions, nodeID)
 	})
 	if err != nil {
 		return round, err
 	}
 	round.FailoverMilliseconds = convertToMilliseconds(slices.Max(gaps))
-	round.OpenFigures = h.commitPayments(ctx, data, stream, payments, newCommitSchedule(len(payments), failoverCommitRate), newRecorder())
+	if fault == FaultDelay {
+		if round.RemainingLeaderCount, err = r.countLeaders(ctx, partitions, nodeID); err != nil {
+			return round, err
+		}
+	}
+	round.OpenFigures = r.commitPayments(ctx, data, stream, payments, newCommitSchedule(len(payments), failoverCommitRate), newRecorder())
+	if err := wait.SleepUntil(ctx, endTime); err != nil {
+		return round, err
+	}
+	if round.RecoveryFigures, err = r.measureRecovery(ctx, r.timeline); err != nil {
+		return round, err
+	}
+	return round, r.waitUntilSettled(ctx)
+}
 
-	healTime := time.Now()
-	err = h.healFault(ctx)
-	round.RecoveryMilliseconds = convertToMilliseconds(time.Since(healTime))
-	return round, err
+// countLeaders returns how many of the partitions the node leads.
+func (h *Harness) countLeaders(ctx context.Context, partitions []partition, nodeID uint64) (count int, err error) {
+	for _, target := range partitions {
+		route, err := h.locatePartition(ctx, target)
+		if err != nil {
+			return 0, err
+		}
+		if route.LeaderId == nodeID {
+			count++
+		}
+	}
+	return count, nil
 }
 
 // findBusiestLeader returns the node that leads the most partitions, with those.

@@ -57,8 +57,13 @@ type Options struct {
 	DelaysLinks bool
 	// RoundTrip is the delay of every link of a temporary cluster, or 0.
 	RoundTrip time.Duration
+	// Cache applies to a temporary cluster.
+	Cache CacheOptions
 	// Progress receives one line per step.
 	Progress io.Writer
+
+	// parentDirectory receives the temporary cluster, unless it is empty.
+	parentDirectory string
 }
 
 // Harness holds a cluster, connections to it, and the measurements of one run.
@@ -81,6 +86,8 @@ type Harness struct {
 	nodeIDs    []uint64
 	partitions []partition
 	dataSets   []*dataSet
+	// hasCachedAccounts is set until loadDataSet has returned the accounts of the cache.
+	hasCachedAccounts bool
 
 	admin *admin.Admin
 	// maintenanceClient loads and verifies. The aborts of all other clients,
@@ -88,6 +95,7 @@ type Harness struct {
 	maintenanceClient, probeClient *client.Client
 	measuredClients                []*client.Client
 
+	load     LoadFigures
 	payments *recorder
 	switches *switchLog
 
@@ -110,6 +118,9 @@ func Open(ctx context.Context, options Options) (*Harness, error) {
 	if err == nil {
 		err = h.connectCluster(ctx)
 	}
+	if err == nil && h.hasCachedAccounts {
+		err = h.spreadLeaders(ctx)
+	}
 	if err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
@@ -117,7 +128,18 @@ func Open(ctx context.Context, options Options) (*Harness, error) {
 }
 
 func (h *Harness) startTemporaryCluster(ctx context.Context, options Options) error {
-	directory, err := os.MkdirTemp("", "handoffdb-bench-")
+	start := localcluster.Start
+	if options.Cache.Directory != "" {
+		template, err := prepareCachedCluster(ctx, options)
+		if err != nil {
+			return err
+		}
+		options.parentDirectory, h.hasCachedAccounts = options.Cache.Directory, true
+		start = func(ctx context.Context, options localcluster.Options) (*localcluster.Cluster, error) {
+			return localcluster.StartCopy(ctx, template, options)
+		}
+	}
+	directory, err := os.MkdirTemp(options.parentDirectory, "handoffdb-bench-")
 	if err != nil {
 		return err
 	}
@@ -126,9 +148,9 @@ func (h *Harness) startTemporaryCluster(ctx context.Context, options Options) er
 	h.logProgress("starting a temporary cluster of %d nodes and %d partitions", options.Temporary.NodeCount, options.Temporary.PartitionCount)
 	h.delaysLinks, h.roundTrip = options.DelaysLinks || options.RoundTrip > 0, options.RoundTrip
 	if options.UsesProxies || h.delaysLinks {
-		h.processes, h.mesh, err = linkproxy.StartCluster(ctx, options.Temporary)
+		h.processes, h.mesh, err = linkproxy.StartClusterWith(ctx, start, options.Temporary, 0)
 	} else {
-		h.processes, err = localcluster.Start(ctx, options.Temporary)
+		h.processes, err = start(ctx, options.Temporary)
 	}
 	if err != nil {
 		return err
@@ -249,10 +271,7 @@ func (h *Harness) addCleanup(cleanup func(context.Context) error) {
 // that the benchmark started, and leaves the benchmark's rows.
 func (h *Harness) Close() error {
 	ctx := context.Background()
-	var err error
-	if h.undoFault != nil {
-		err = h.undoFault()
-	}
+	err := h.endFault()
 	h.stopTasks()
 	for _, cleanup := range slices.Backward(h.cleanups) {
 		err = errors.Join(err, cleanup(ctx))

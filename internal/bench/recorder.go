@@ -68,10 +68,13 @@ func isOverloaded(err error) bool {
 	return ok
 }
 
-func (r *recorder) getFigures() PaymentFigures {
+func (r *recorder) getFigures() PaymentFigures { return r.getFiguresUntil(time.Now()) }
+
+// getFiguresUntil computes the rates over the period that ends at endTime.
+func (r *recorder) getFiguresUntil(endTime time.Time) PaymentFigures {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	figures, seconds := r.figures, time.Since(r.startTime).Seconds()
+	figures, seconds := r.figures, endTime.Sub(r.startTime).Seconds()
 	figures.PaymentsPerSecond = roundFigure(float64(figures.Committed) / seconds)
 	figures.GoodputPerSecond = roundFigure(float64(r.goodputCount) / seconds)
 	figures.Latency = r.latency.GetSummary()
@@ -81,7 +84,10 @@ func (r *recorder) getFigures() PaymentFigures {
 // paymentLoad is a stream of payments that runs in the background.
 type paymentLoad struct {
 	stream *workload.Stream
-	total  *recorder
+	store  workload.Store
+	// rate is 0 for a closed loop.
+	rate  float64
+	total *recorder
 	// stopRunner ends the arrivals and waits for the payments in flight.
 	stopRunner func()
 
@@ -91,8 +97,12 @@ type paymentLoad struct {
 
 // startPayments runs a new stream on data until stopPayments or Harness.Close.
 func (h *Harness) startPayments(ctx context.Context, data *dataSet, store workload.Store, specification workload.Specification, options workload.RunOptions) *paymentLoad {
-	load := &paymentLoad{stream: data.addStream(specification), total: newRecorder(), interval: newRecorder()}
+	load := &paymentLoad{stream: data.addStream(specification), store: store, rate: options.Rate, total: newRecorder(), interval: newRecorder()}
+	recordForCaller := options.RecordSample
 	options.RecordSample = func(sample workload.Sample) {
+		if recordForCaller != nil {
+			recordForCaller(sample)
+		}
 		h.recordSample(data, sample)
 		load.total.recordSample(sample)
 		load.mutex.Lock()
@@ -134,26 +144,4 @@ func (h *Harness) recordSample(data *dataSet, sample workload.Sample) {
 	default:
 		h.switches.successorLatency.RecordDuration(sample.Latency)
 	}
-}
-
-// BackgroundOptions configures the standard payments that accompany a benchmark.
-type BackgroundOptions struct {
-	AccountCount int
-	// BackgroundRate is in payments per second, and positive.
-	BackgroundRate float64
-}
-
-// startBackground loads accounts, then starts the measurement and the
-// background payments.
-func (h *Harness) startBackground(ctx context.Context, partitions []partition, options BackgroundOptions, rebuild rebuildPolicy) (*paymentLoad, error) {
-	data, err := h.loadDataSet(ctx, partitions, options.AccountCount)
-	if err != nil {
-		return nil, err
-	}
-	payments, err := h.connectStore(ctx, rebuild)
-	if err != nil {
-		return nil, err
-	}
-	h.startMeasurement()
-	return h.startStandardPayments(ctx, data, payments, workload.RunOptions{Rate: options.BackgroundRate}), nil
 }

@@ -23,6 +23,7 @@ type Summary struct {
 	PartitionCount int            `json:"partition_count"`
 	// RoundTrip is measured on a link with the delay of Options.RoundTrip.
 	RoundTrip *workload.LatencySummary `json:"round_trip,omitempty"`
+	LoadFigures
 
 	Verified          bool   `json:"verified"`
 	VerificationError string `json:"verification_error,omitempty"`
@@ -91,7 +92,7 @@ func (h *Harness) startMeasurement() {
 
 // finishMeasurement returns the figures since startMeasurement, not yet verified.
 func (h *Harness) finishMeasurement() (Summary, SwitchFigures) {
-	summary := Summary{NodeCount: len(h.nodeIDs), PartitionCount: len(h.partitions), PaymentFigures: h.payments.getFigures()}
+	summary := Summary{NodeCount: len(h.nodeIDs), PartitionCount: len(h.partitions), LoadFigures: h.load, PaymentFigures: h.payments.getFigures()}
 	summary.CommitMaxMilliseconds = summary.Latency.Max
 	if h.roundTrip > 0 {
 		summary.RoundTrip = new(h.roundTrips.Load().GetSummary())

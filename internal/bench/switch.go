@@ -72,13 +72,18 @@ func (h *Harness) switchLeader(ctx context.Context, target partition, onTransfer
 	if err != nil {
 		return err
 	}
-	partitions := []partition{target}
-	gaps, err := measureGaps(ctx, partitions, h.probeWithStatement, 0, func() error {
+	return h.measureSwitch(ctx, target, func() error {
 		if onTransfer != nil {
 			onTransfer()
 		}
-		return h.switches.trackSwitch(partitions, func() error { return h.transferToNextVoter(ctx, target, route) })
+		return h.transferToNextVoter(ctx, target, route)
 	})
+}
+
+// measureSwitch records the pause of the planned switch that transfer performs.
+func (h *Harness) measureSwitch(ctx context.Context, target partition, transfer func() error) error {
+	partitions := []partition{target}
+	gaps, err := measureGaps(ctx, partitions, h.probeWithStatement, 0, func() error { return h.switches.trackSwitch(partitions, transfer) })
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,14 @@ func StartCluster(ctx context.Context, options localcluster.Options) (*localclus
 // StartExtensibleCluster is like StartCluster, with proxies for spareCount calls of
 // Mesh.AddNode. A running node cannot be given further proxies.
 func StartExtensibleCluster(ctx context.Context, options localcluster.Options, spareCount int) (*localcluster.Cluster, *Mesh, error) {
+	return StartClusterWith(ctx, localcluster.Start, options, spareCount)
+}
+
+// StartClusterWith is StartExtensibleCluster with another function in place of
+// localcluster.Start. That function must apply options.GetNodeArguments.
+func StartClusterWith(ctx context.Context, start func(context.Context, localcluster.Options) (*localcluster.Cluster, error),
+	options localcluster.Options, spareCount int,
+) (*localcluster.Cluster, *Mesh, error) {
 	var mesh *Mesh
 	meshErr := fmt.Errorf("%s already holds a cluster, whose nodes do not use proxies", options.Directory)
 	options.GetNodeArguments = func(id uint64, nodes []localcluster.Node) []string {
@@ -37,7 +45,7 @@ func StartExtensibleCluster(ctx context.Context, options localcluster.Options, s
 		}
 		return mesh.getServerArguments(id)
 	}
-	cluster, err := localcluster.Start(ctx, options)
+	cluster, err := start(ctx, options)
 	if err != nil {
 		if mesh != nil {
 			mesh.Close()
