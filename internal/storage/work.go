@@ -25,7 +25,10 @@ type Meter struct {
 }
 
 // StartMeter returns a meter at 0. It is valid until the end of the loop's callback.
-func (p *Partition) StartMeter() Meter { return Meter{p.store, p.store.readBytes} }
+func (s *Store) StartMeter() Meter { return Meter{s, s.readBytes} }
+
+// StartMeter calls that of the partition's store.
+func (p *Partition) StartMeter() Meter { return p.store.StartMeter() }
 
 // GetBytes returns the size of the values read, plus an overhead per point read.
 func (m Meter) GetBytes() int { return m.store.readBytes - m.startBytes }
@@ -41,11 +44,11 @@ func (i meteredIterator) Value() []byte {
 	return value
 }
 
-// ReplacesMoreThan reports whether committing the puts and deletes among writes would
-// read more than maxBytes: the unpromoted writes of their keys and, if hasPin, their
-// rows. It reads at most about that much itself. The caller holds the keys' locks.
-func (p *Partition) ReplacesMoreThan(maxBytes int, writes []*api.Mutation, hasPin bool) bool {
-	layers := p.listLayers(View{})
+// ReplacesMoreThan reports whether committing the puts and deletes among the writes of
+// transaction id would read more than maxBytes: the unpromoted writes of their keys, its own
+// included, and their rows if hasPin. It reads about that much at most. id holds the locks.
+func (p *Partition) ReplacesMoreThan(maxBytes int, id []byte, writes []*api.Mutation, hasPin bool) bool {
+	layers := p.listLayers(View{TransactionID: id})
 	if len(layers) == 0 && !hasPin || len(writes)*(len(layers)+1)*api.MaxValueBytes <= maxBytes {
 		return false
 	}

@@ -97,7 +97,7 @@ func (m *Manager) planCommitWrites(c *context, isPrepare bool) (writes []*api.Mu
 	writes = c.writes.writes
 	// A pin can be applied between a prepare and its outcome.
 	hasPin := isPrepare || m.mayHavePin()
-	if c.writes.byteCount+c.getTotalLockBytes() <= api.MaxEntryBytes/2 && !m.partition.ReplacesMoreThan(m.Settings.StepBytes, writes, hasPin) {
+	if c.writes.byteCount+c.getTotalLockBytes() <= api.MaxEntryBytes/2 && !m.partition.ReplacesMoreThan(m.Settings.StepBytes, c.ID[:], writes, hasPin) {
 		return writes, true
 	}
 	isCredit := func(write *api.Mutation) bool { return getWriteMode(write) == lock.Credit }

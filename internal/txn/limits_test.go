@@ -133,6 +133,18 @@ func TestCommitThatOverwritesUnpromotedRowsIsAppliedInSteps(t *testing.T) {
 	}
 }
 
+func TestCommitThatOverwritesItsOwnSpilledRowsIsAppliedInSteps(t *testing.T) {
+	const rowCount = 24
+	f := newLargeRowFixture(t, 0)
+	txn := f.begin()
+	for index := range rowCount {
+		txn.putRow(formatRowKey(index), largeInteger)
+	}
+	deletes := listRowMutations(api.MutationKind_MUTATION_KIND_DELETE, rowCount)
+	f.requireState(f.submitBounded(func() *testCall { return txn.submitCommit([]uint64{1}, deletes...) }), committed)
+	f.requireValue(formatRowKey(0), "")
+}
+
 func TestCreditsCountTowardAddedBytes(t *testing.T) {
 	const limitCount = 16
 	f := newLargeRowFixture(t, 2*limitCount)
