@@ -1,5 +1,5 @@
 // Package testbinary gives tests the handoffdb executable, built once per test
-// process. A package that uses it declares
+// process, from the working tree or from the last release. A package that uses it declares
 //
 //	func TestMain(m *testing.M) { testbinary.Main(m) }
 package testbinary
@@ -15,26 +15,80 @@ import (
 	"testing"
 )
 
-// outputDirectory is set by the first GetPath.
+const mainPackage = "./cmd/handoffdb"
+
+// outputDirectory is set by the first build.
 var outputDirectory string
 
-// Main runs the tests, and then deletes the executable.
+// Main runs the tests, and then deletes the executables.
 func Main(m *testing.M) {
 	m.Run()
 	os.RemoveAll(outputDirectory)
 }
 
-// GetPath returns the path of the executable. It is safe for concurrent use.
+// GetPath returns the path of the working tree's executable. It is safe for concurrent use.
 func GetPath(t testing.TB) string {
 	t.Helper()
-	path, err := buildOnce()
+	return Current.GetPath(t)
+}
+
+// Build is one version of the module's source. It is safe for concurrent use.
+type Build struct {
+	name    string
+	getRoot func() (string, error)
+	// programs maps a source path to the function that builds it once.
+	programs sync.Map
+}
+
+// Current is the working tree.
+var Current = &Build{name: "current", getRoot: getModuleRoot}
+
+// GetPath returns the path of the build's handoffdb executable.
+func (b *Build) GetPath(t testing.TB) string {
+	t.Helper()
+	return b.GetProgramPath(t, mainPackage)
+}
+
+// GetProgramPath returns an executable that is linked with the build's packages. source
+// is a package relative to the module's root, or the absolute path of any Go file.
+func (b *Build) GetProgramPath(t testing.TB, source string) string {
+	t.Helper()
+	buildOnce, _ := b.programs.LoadOrStore(source, sync.OnceValues(func() (string, error) { return b.buildProgram(source) }))
+	path, err := buildOnce.(func() (string, error))()
 	if err != nil {
-		t.Fatalf("build handoffdb: %v", err)
+		t.Fatalf("build %s from the %s source: %v", source, b.name, err)
 	}
 	return path
 }
 
-var buildOnce = sync.OnceValues(func() (string, error) {
+func (b *Build) buildProgram(source string) (string, error) {
+	root, err := b.getRoot()
+	if err != nil {
+		return "", err
+	}
+	directory, err := createOutputDirectory()
+	if err != nil {
+		return "", err
+	}
+	path := filepath.Join(directory, b.name, strings.TrimSuffix(filepath.Base(source), ".go"))
+	return path, runCommand(root, "go", "build", "-buildvcs=false", "-o", path, source)
+}
+
+func runCommand(directory, name string, arguments ...string) error {
+	command := exec.Command(name, arguments...)
+	command.Dir = directory
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w\n%s", command, err, output)
+	}
+	return nil
+}
+
+var createOutputDirectory = sync.OnceValues(func() (_ string, err error) {
+	outputDirectory, err = os.MkdirTemp("", "handoffdb-binary-")
+	return outputDirectory, err
+})
+
+var getModuleRoot = sync.OnceValues(func() (string, error) {
 	moduleFile, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("go env GOMOD: %w", err)
@@ -47,14 +101,5 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 			return "", err
 		}
 	}
-	if outputDirectory, err = os.MkdirTemp("", "handoffdb-binary-"); err != nil {
-		return "", err
-	}
-	path := filepath.Join(outputDirectory, "handoffdb")
-	command := exec.Command("go", "build", "-buildvcs=false", "-o", path, "./cmd/handoffdb")
-	command.Dir = root
-	if output, err := command.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("%w\n%s", err, output)
-	}
-	return path, nil
+	return root, nil
 })

@@ -1,0 +1,87 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/handoffdb/handoffdb/internal/localcluster"
+	"github.com/handoffdb/handoffdb/internal/testbinary"
+)
+
+// releasedCluster is a cluster that the last release has founded.
+type releasedCluster struct {
+	*testCluster
+	release *testbinary.Build
+}
+
+// startReleasedCluster marks t as parallel. The caller must call attachToCluster.
+func startReleasedCluster(t *testing.T) *releasedCluster {
+	t.Parallel()
+	c := &releasedCluster{&testCluster{t: t}, testbinary.GetRelease(t)}
+	// The builds precede the timeout.
+	c.release.GetPath(t)
+	testbinary.GetPath(t)
+	ctx, cancel := context.WithTimeout(context.Background(), 2*testTimeout)
+	t.Cleanup(cancel)
+	c.ctx = ctx
+	// This start only chooses the nodes' arguments, and reserves their ports.
+	var err error
+	c.Cluster, err = localcluster.Start(ctx, localcluster.Options{
+		Directory: t.TempDir(), Binary: testbinary.GetPath(t), SplitKeys: []string{"m"}, ServerArguments: []string{"--placement-interval=100ms", "--loops=1"},
+	})
+	c.requireSuccess(err)
+	t.Cleanup(func() { c.requireSuccess(c.Stop()) })
+	c.foundWithRelease()
+	return c
+}
+
+// foundWithRelease stops and wipes all nodes. The release then founds a cluster with
+// their arguments, as it does on empty disks.
+func (c *releasedCluster) foundWithRelease() {
+	c.t.Helper()
+	c.requireSuccess(c.Stop())
+	for index := range c.Nodes {
+		c.requireSuccess(os.RemoveAll(c.Nodes[index].DataDirectory))
+		c.Nodes[index].Arguments[0] = c.release.GetPath(c.t)
+		c.requireSuccess(c.Restart(c.Nodes[index].ID))
+	}
+	// The release's command waits for leaders, and writes cluster.json in its format.
+	c.runExecutable(c.release, "cluster", "start", "--dir", c.Directory, "--detach")
+}
+
+// runExecutable runs a command of build that must succeed, and returns its output.
+func (c *releasedCluster) runExecutable(build *testbinary.Build, arguments ...string) string {
+	c.t.Helper()
+	output, err := exec.CommandContext(c.ctx, build.GetPath(c.t), arguments...).CombinedOutput()
+	if err != nil {
+		c.t.Fatalf("%s %q: %v\n%s", build.GetPath(c.t), arguments, err, output)
+	}
+	return string(output)
+}
+
+// runReleasedCommand is runCommand with the release's executable.
+func (c *releasedCluster) runReleasedCommand(arguments ...string) string {
+	c.t.Helper()
+	return c.runExecutable(c.release, append(arguments, "--cluster", c.Directory)...)
+}
+
+// addReleasedNode joins node 4, and moves node 1's replica of partition 2 to it.
+func (c *releasedCluster) addReleasedNode() localcluster.Node {
+	c.t.Helper()
+	node, err := c.AddNode(c.ctx)
+	c.requireSuccess(err)
+	c.runReleasedCommand("partition", "move", "2", "--from", "1", "--to", "4")
+	return node
+}
+
+func (c *releasedCluster) waitForFormatVersion(expected uint32) {
+	c.t.Helper()
+	for _, node := range c.Nodes {
+		c.waitUntil(fmt.Sprintf("node %d has format version %d", node.ID, expected), func() bool {
+			return c.getNodeStatus(node.ID).FormatVersion == expected
+		})
+	}
+}
