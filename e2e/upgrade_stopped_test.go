@@ -78,7 +78,7 @@ func TestStoppedClusterAndBackupOfReleaseOpenWhole(t *testing.T) {
 		return slices.ContainsFunc(c.listTransactions(), func(info *api.TransactionInfo) bool { return info.State == "prepared" })
 	})
 	c.runExecutable(c.release, "cluster", "stop", "--dir", c.Directory)
-	<-interrupted
+	t.Logf("the interrupted commit returned %v", <-interrupted)
 
 	reopened, err := localcluster.Start(c.ctx, localcluster.Options{Directory: c.Directory, Binary: testbinary.GetPath(t)})
 	c.requireSuccess(err)
