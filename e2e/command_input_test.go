@@ -108,4 +108,10 @@ func TestCommandsRefuseFlagValuesThatWouldBeMisread(t *testing.T) {
 			t.Errorf("%s %q printed %q and ended with %v, expected a refusal with %q", testCase.flag, testCase.value, output, err, testCase.expected)
 		}
 	}
+	for _, flag := range []string{"--cluster", "--endpoints", "--certs-dir"} {
+		output, err := exec.CommandContext(t.Context(), testbinary.GetPath(t), "verify", "--duration", "1s", flag, "").CombinedOutput()
+		if err == nil || !strings.Contains(string(output), flag+" is empty") {
+			t.Errorf("verify with an empty %s printed %q and ended with %v, expected a refusal", flag, output, err)
+		}
+	}
 }

@@ -31,6 +31,7 @@ Unquoting every argument would silently change the keys of existing scripts, and
 
 - `strconv.Unquote` turns an unescaped byte that is not UTF-8 into U+FFFD, in `txn` and in the split-keys file.
 - The flag package reads `--node-id 010` as 8, whereas the node list reads it as 10. It also drops all lines of a list but the first, and strips the quotes of a split key without reading its escapes.
+- An empty path or address list selected the default, so `verify --endpoints "$UNSET"` verified a temporary cluster.
 - `encoding/pem` skips a damaged block of `ca.crt`.
 
 I ran 74 generated variants (line ends, byte order marks, blanks, other scripts, damaged JSON) of the nodes file, the split-keys file, `txn` input and `cluster.json`. Two gave another result without an error, and both stay. Trailing blanks are part of a `put` value, as documented. An empty split-keys file means one partition, which is what a backup of one partition holds.

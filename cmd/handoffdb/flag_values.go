@@ -36,8 +36,9 @@ func checkFlagValue(flag *pflag.Flag, value string) error {
 	case typeName == "stringSlice" && strings.Contains(strings.Trim(value, "\r\n"), "\n"):
 		// Only the first line would count.
 		return fmt.Errorf("--%s has several lines: separate its entries with commas", flag.Name)
-	case placeholder == "file" && value == "":
-		return fmt.Errorf("--%s is empty, expected the path of a file", flag.Name)
+	case value == "" && (placeholder == "file" || placeholder == "directory" || placeholder == "addresses"):
+		// An unset shell variable would select the default, such as plaintext or a temporary cluster.
+		return fmt.Errorf("--%s is empty: give it the %s, or omit it", flag.Name, placeholder)
 	}
 	return nil
 }
