@@ -23,7 +23,7 @@ func (s *Server) listenGateway(address *net.TCPAddr) error {
 	}
 	s.gateway = gateway.NewServer(config)
 	go func() {
-		if err := s.gateway.Serve(listener); err != nil {
+		if err := s.gateway.Serve(s.limits.connections.WrapListener(listener)); err != nil {
 			s.logger.Error("gateway port closed", "error", err)
 		}
 	}()

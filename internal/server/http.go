@@ -43,6 +43,7 @@ func (s *Server) listenHTTP(address *net.TCPAddr) error {
 	if err != nil {
 		return err
 	}
+	listener = s.limits.connections.WrapListener(listener)
 	if s.credentials != nil {
 		listener = tls.NewListener(listener, s.credentials.NewListenerConfig())
 	}

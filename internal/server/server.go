@@ -7,6 +7,7 @@
 package server
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -78,6 +79,7 @@ type Server struct {
 	node    *node.Node
 	isReady atomic.Bool
 
+	limits clientLimits
 	// backlogMutex is held by the one client reader that polls the backlog.
 	backlogMutex sync.Mutex
 	// warnings limits the log lines that other machines can cause.
@@ -94,7 +96,7 @@ func Start(config Config) (*Server, error) {
 	s.acceptor.Local = transport.Identity{ClusterID: config.ClusterID, NodeID: config.Node.Node.Id, Incarnation: rand.Uint64()}
 	s.gatewayClient.server, s.gatewayClient.connect = s, client.Connect
 	s.consoleAdmin.server, s.consoleAdmin.connect = s, admin.Connect
-	if err := s.loadCredentials(); err != nil {
+	if err := errors.Join(s.loadCredentials(), s.startLimits()); err != nil {
 		return nil, err
 	}
 	listenAddress, err := s.resolveAddress(config.ListenAddress)
@@ -178,14 +180,16 @@ func (s *Server) resolveAddress(address string) (*net.TCPAddr, error) {
 }
 
 func (s *Server) startNode() (err error) {
-	if s.log, err = wal.Open(s.directory.GetLogPath(), wal.Options{Fatal: s.exitOnError}); err != nil {
+	disk := startDiskMonitor(s.config.DataDirectory, s.logger)
+	if s.log, err = wal.Open(s.directory.GetLogPath(), wal.Options{Fatal: s.exitOnError, HandleNoSpace: disk.HandleNoSpace}); err != nil {
 		return err
 	}
 	store, err := engine.OpenPebble(s.directory.GetStatePath(),
-		engine.PebbleOptions{CacheBytes: s.config.CacheBytes, Logger: s.logger, Fatal: s.exitOnError})
+		engine.PebbleOptions{CacheBytes: s.config.CacheBytes, Logger: s.logger, Fatal: s.exitOnError, Space: disk, OpenFileCount: s.limits.engineFileCount})
 	if err != nil {
 		return err
 	}
+	go disk.reclaimSpace(store)
 	if s.acceptor.Local.FoundingDigest, err = s.establishMembership(store); err != nil {
 		return err
 	}
@@ -193,7 +197,7 @@ func (s *Server) startNode() (err error) {
 	if err := s.startNetwork(); err != nil {
 		return err
 	}
-	runtime := newRuntime(s.config.DataDirectory, s.logger)
+	runtime := newRuntime(disk)
 	s.node, err = node.New(s.config.Node,
 		env.Environment{Runtime: runtime, Network: s.network, Log: s.log, Engine: store, Logger: s.logger})
 	if err != nil {

@@ -1,0 +1,9 @@
+package node
+
+import "time"
+
+// CallAfterHandling calls done, on some loop, delay after the requests that are now
+// queued for partitionID have been handled.
+func (n *Node) CallAfterHandling(partitionID uint64, delay time.Duration, done func()) {
+	n.replicas.CallAfterHandling(partitionID, delay, done)
+}

@@ -1,0 +1,10 @@
+package partition
+
+import "time"
+
+// CallAfterHandling calls done, on some loop, delay after the requests that are now
+// queued for partitionID have been handled.
+func (s *Set) CallAfterHandling(partitionID uint64, delay time.Duration, done func()) {
+	loop := s.getHost(partitionID).Loop
+	loop.Post(func() { loop.After(delay, done) })
+}

@@ -1,0 +1,181 @@
+package server
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/connlimit"
+	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/quota"
+	"github.com/handoffdb/handoffdb/internal/security"
+	"github.com/handoffdb/handoffdb/internal/transport"
+)
+
+const (
+	// maxBacklog is the number of queued callbacks above which client readers
+	// pause: some tens of milliseconds of work. Peers are never paused, since
+	// their messages complete the work that was already admitted.
+	maxBacklog = 4096
+	// maxUnreadResponseBytes and maxDeferredCount pause the reader of a client that is slow
+	// to take its responses. They are divided by pressureDivisor while the node's quota is full.
+	maxUnreadResponseBytes = 4 * connectionResponseBytes
+	maxDeferredCount       = 8192
+	pressureDivisor        = 128
+	pausePollInterval      = time.Millisecond
+	// listingBytes is reserved for the answer to a request for routes, a status or
+	// transactions. Its true size counts from when it is sent.
+	listingBytes = 256 << 10
+	// maxHoldDuration is how long a handled request keeps its reservation while it is
+	// unanswered. It may be waiting for a lock, which only a later request releases.
+	maxHoldDuration = time.Second
+)
+
+// clientSession is a client's connection with its memory accounts. It implements
+// env.MeteredSender.
+type clientSession struct {
+	*transport.Conn
+	// Account meters the responses.
+	*quota.Account
+	server   *Server
+	limited  *connlimit.Conn
+	requests *quota.Account
+
+	// isReceiving is set while the reader holds a reservation for an incomplete request.
+	isReceiving atomic.Bool
+	// stalledReadBytes and stalledWrittenBytes belong to isStalled. They are the
+	// transferred bytes at its previous call, or 0 if that found nothing to transfer.
+	stalledReadBytes, stalledWrittenBytes int64
+}
+
+// serveClient passes requests to the node until the connection ends.
+func (s *Server) serveClient(conn *transport.Conn, limited *connlimit.Conn) error {
+	defer conn.Close()
+	c := &clientSession{Conn: conn, Account: s.limits.responses.NewAccount(), server: s, limited: limited, requests: s.limits.requests.NewAccount()}
+	conn.MeterSendBuffer(c.Charge)
+	limited.SetStallCheck(c.isStalled)
+	role := security.GetRole(conn.GetTLSState())
+	for {
+		request, release, err := c.receiveRequest()
+		if err != nil {
+			return err
+		}
+		limited.RecordActivity()
+		c.waitForCapacity()
+		var sender env.Sender = c
+		if release != nil {
+			sender = &releasingSender{c, release}
+		}
+		if err := security.AuthorizeRequest(role, request); err == nil {
+			s.node.HandleRequest(request, sender)
+		} else if request.Id != 0 {
+			response := api.NewErrorResponse(api.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "%v", err)
+			response.Id = request.Id
+			sender.Send(response)
+			sender.Flush()
+		}
+		if release != nil {
+			s.node.CallAfterHandling(request.PartitionId, maxHoldDuration, release)
+		}
+	}
+}
+
+// receiveRequest waits for the memory of a large request before it reads it, and for that
+// of a listing before it returns. If so, release returns it, and may be called repeatedly.
+func (c *clientSession) receiveRequest() (request *api.Request, release func(), err error) {
+	byteCount, err := c.PeekFrameBytes()
+	if err != nil {
+		return nil, nil, err
+	}
+	if byteCount >= api.LargeMessageBytes {
+		if release, err = c.waitForQuota(c.requests, byteCount); err != nil {
+			return nil, nil, err
+		}
+		c.isReceiving.Store(true)
+		defer c.isReceiving.Store(false)
+	}
+	request = &api.Request{}
+	if err = c.Receive(request); err != nil && release != nil {
+		release()
+	} else if err == nil && release == nil && isListing(request) {
+		release, err = c.waitForQuota(c.Account, listingBytes)
+	}
+	return request, release, err
+}
+
+func isListing(request *api.Request) bool {
+	routes := request.GetGetRoutes()
+	return routes != nil && routes.PartitionId == 0 || request.GetGetNodeStatus() != nil || request.GetDrain() != nil || request.GetListTransactions() != nil
+}
+
+func (c *clientSession) waitForQuota(account *quota.Account, byteCount int) (release func(), err error) {
+	if account.Wait(c.limited.Context, byteCount) != nil {
+		return nil, net.ErrClosed
+	}
+	return sync.OnceFunc(func() { account.Release(byteCount) }), nil
+}
+
+// waitForCapacity blocks a client's reader, and through TCP the client, while
+// the node or the client itself is behind.
+func (c *clientSession) waitForCapacity() {
+	for c.isBehind() {
+		time.Sleep(pausePollInterval)
+	}
+	s := c.server
+	if s.node.GetBacklog() <= maxBacklog {
+		return
+	}
+	s.backlogMutex.Lock()
+	defer s.backlogMutex.Unlock()
+	for s.node.GetBacklog() > maxBacklog {
+		time.Sleep(pausePollInterval)
+	}
+}
+
+func (c *clientSession) isBehind() bool {
+	divisor := 1
+	if c.server.limits.responses.IsFull() {
+		divisor = pressureDivisor
+	}
+	return c.GetBufferedBytes() > maxUnreadResponseBytes/divisor || c.GetWaiterCount() > maxDeferredCount/divisor
+}
+
+// isStalled reports whether the connection has held memory of a full quota since the
+// previous call, without transferring a byte of it.
+func (c *clientSession) isStalled() bool {
+	limits := &c.server.limits
+	readBytes, writtenBytes := c.GetTransferredBytes()
+	if !c.isReceiving.Load() {
+		readBytes = 0
+	}
+	if c.GetBufferedBytes() < api.LargeMessageBytes {
+		writtenBytes = 0
+	}
+	isStalled := readBytes != 0 && readBytes == c.stalledReadBytes && limits.requests.IsFull() ||
+		writtenBytes != 0 && writtenBytes == c.stalledWrittenBytes && limits.responses.IsFull()
+	c.stalledReadBytes, c.stalledWrittenBytes = readBytes, writtenBytes
+	return isStalled
+}
+
+// Send adds the process's resource usage to each NodeStatus.
+func (c *clientSession) Send(message proto.Message) {
+	if status := message.(*api.Response).NodeStatus; status != nil {
+		status.CpuNanoseconds, status.ResidentBytes = getCPUTime().Nanoseconds(), getResidentBytes()
+	}
+	c.Conn.Send(message)
+}
+
+// releasingSender ends the reservation of one request with its response.
+type releasingSender struct {
+	*clientSession
+	release func()
+}
+
+func (s *releasingSender) Send(message proto.Message) {
+	s.clientSession.Send(message)
+	s.release()
+}

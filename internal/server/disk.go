@@ -1,0 +1,124 @@
+package server
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/engine"
+)
+
+const (
+	// The reserve is the smaller of maxReserveBytes and this fraction of the disk. It
+	// holds unflushed writes, deletes, and the output of the compactions that follow them.
+	maxReserveBytes = 1 << 30
+	reserveDivisor  = 4
+	// maxReserveFileBytes holds a segment of the log and a flush.
+	maxReserveFileBytes = 96 << 20
+	reserveFileName     = "reserve"
+	// diskCheckInterval is much shorter than the time in which writes use the reserve.
+	diskCheckInterval = 100 * time.Millisecond
+	// reclaimInterval spaces the searches for deleted rows while space is low.
+	reclaimInterval = 2 * time.Second
+)
+
+// diskMonitor tracks the free space of the data directory. It also keeps a reserve
+// file, which it deletes when another program has taken all other space. It implements
+// engine.SpaceMonitor.
+type diskMonitor struct {
+	directory string
+	logger    *slog.Logger
+	state     atomic.Int32
+	// isLow is set from twice the reserve, so that garbage is gone before writes are refused.
+	isLow atomic.Bool
+
+	mutex sync.Mutex
+	// hasReserveFile is set once this process has allocated the file, until it deletes it.
+	hasReserveFile bool
+}
+
+// startDiskMonitor makes room for the start of the node, if necessary.
+func startDiskMonitor(directory string, logger *slog.Logger) *diskMonitor {
+	m := &diskMonitor{directory: directory, logger: logger}
+	if m.checkDisk(); m.getState() == api.DiskState_DISK_STATE_EXHAUSTED {
+		m.HandleNoSpace(errors.New("the disk is full at the start"))
+	}
+	go func() {
+		for range time.Tick(diskCheckInterval) {
+			m.checkDisk()
+		}
+	}()
+	return m
+}
+
+func (m *diskMonitor) getState() api.DiskState { return api.DiskState(m.state.Load()) }
+
+// IsSpaceLow implements engine.SpaceMonitor.
+func (m *diskMonitor) IsSpaceLow() bool { return m.isLow.Load() }
+
+// HandleNoSpace implements engine.SpaceMonitor. The file is kept until it is needed,
+// since a program that is still filling the disk would take its space too.
+func (m *diskMonitor) HandleNoSpace(cause error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.hasReserveFile = false
+	if err := os.Remove(filepath.Join(m.directory, reserveFileName)); !errors.Is(err, fs.ErrNotExist) {
+		m.logger.Warn("released the reserve file", "cause", cause, "error", err)
+	}
+}
+
+// checkDisk updates the state. A file system that cannot be examined counts as exhausted.
+func (m *diskMonitor) checkDisk() {
+	usage, err := vfs.Default.GetDiskUsage(m.directory)
+	freeBytes, reserveBytes := usage.AvailBytes, min(maxReserveBytes, usage.TotalBytes/reserveDivisor)
+	state := api.DiskState_DISK_STATE_NORMAL
+	switch fileBytes := min(maxReserveFileBytes, reserveBytes/2); {
+	case err != nil || freeBytes < reserveBytes/2:
+		state = api.DiskState_DISK_STATE_EXHAUSTED
+	case freeBytes < reserveBytes:
+		state = api.DiskState_DISK_STATE_FULL
+	case freeBytes >= reserveBytes+fileBytes:
+		m.allocateReserveFile(int64(fileBytes))
+	}
+	m.isLow.Store(freeBytes < 2*reserveBytes)
+	switch previous := api.DiskState(m.state.Swap(int32(state))); {
+	case state > previous:
+		m.logger.Error("disk is full", "state", state, "free_bytes", freeBytes, "reserve_bytes", reserveBytes, "error", err)
+	case state != previous && state == api.DiskState_DISK_STATE_NORMAL:
+		m.logger.Info("disk has space again", "free_bytes", freeBytes)
+	}
+}
+
+// allocateReserveFile gives the file blocks but no length, so a copy of the directory omits them.
+func (m *diskMonitor) allocateReserveFile(byteCount int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.hasReserveFile {
+		return
+	}
+	m.hasReserveFile = true
+	file, err := vfs.Default.OpenReadWrite(filepath.Join(m.directory, reserveFileName), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = errors.Join(file.Preallocate(0, byteCount), file.Close())
+	}
+	if err != nil {
+		m.logger.Warn("cannot allocate the reserve file", "error", err)
+	}
+}
+
+// reclaimSpace frees the space of deleted rows whenever it is needed, until the process ends.
+func (m *diskMonitor) reclaimSpace(store *engine.Pebble) {
+	for {
+		if time.Sleep(reclaimInterval); m.IsSpaceLow() {
+			store.ReclaimSpace()
+		}
+	}
+}
