@@ -107,7 +107,7 @@ func (t *Txn) ensureParticipant(ctx context.Context, key []byte) (*participant, 
 		return nil, t.failCall(t.convertRouterError(err))
 	}
 	if len(t.participants) == 0 {
-		t.id = api.NewTransactionID(t.startTime, t.client.platform.GetRandom(), span.Id)
+		t.id = t.client.getTransactionTag().Mark(api.NewTransactionID(t.startTime, t.client.platform.GetRandom(), span.Id))
 	}
 	p := &participant{span: span}
 	t.participants = append(t.participants, p)

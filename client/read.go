@@ -6,7 +6,6 @@ import (
 	"iter"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/router"
 )
 
 // page holds all rows from the start of a range read up to end.
@@ -123,18 +122,10 @@ func (c *Client) readPage(ctx context.Context, view readView, start, end []byte)
 
 // executeRead sends the Read that newRead builds to the partition of key.
 func (c *Client) executeRead(ctx context.Context, view readView, key []byte, newRead func(span *api.Descriptor) *api.Read) (*api.ReadResult, error) {
-	for {
-		span, err := c.router.Lookup(ctx, key, 0)
-		if err != nil {
-			return nil, err
-		}
+	response, err := c.router.CallByKey(ctx, key, func(span *api.Descriptor) *api.Request {
 		read := newRead(span)
 		read.SnapshotId, read.Timestamp = view.snapshotID, view.timestamp
-		response, err := c.router.Call(ctx, &api.Request{
-			PartitionId: span.Id, RangeGeneration: span.RangeGeneration, Body: &api.Request_Read{Read: read},
-		}, 0)
-		if router.GetErrorCode(err) != api.ErrorCode_ERROR_CODE_RANGE_CHANGED {
-			return response.GetResult(), convertResponseError(err)
-		}
-	}
+		return &api.Request{Body: &api.Request_Read{Read: read}}
+	})
+	return response.GetResult(), convertResponseError(err)
 }

@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/router"
 )
 
 // TransactionID identifies one attempt of a transaction. Its String method
@@ -26,7 +28,8 @@ const (
 	// StatusAborted is final. The transaction has no effects.
 	StatusAborted Status = "aborted"
 	// StatusExpired means that the transaction is older than the cluster's
-	// retention, which is 24 hours by default. It may have committed.
+	// retention, which is 24 hours by default, or may belong to the cluster from whose
+	// backup this one was restored. It may have committed.
 	StatusExpired Status = "expired"
 	// StatusUndecided means that the home partition has no record of a commit.
 	StatusUndecided Status = "undecided"
@@ -59,10 +62,16 @@ func (c *Client) queryStatus(ctx context.Context, id TransactionID, settle bool)
 		return "", newInvalidError("transaction ID %s names no home partition", id)
 	}
 	outcome, err := c.queryOutcome(ctx, id, settle, 0)
-	if err != nil {
+	if tag := c.getTransactionTag(); errors.Is(err, router.ErrUnknownPartition) && tag != 0 && !tag.Matches(id) {
+		return StatusExpired, nil
+	} else if err != nil {
 		return "", err
 	}
 	return statusByState[outcome.State], nil
+}
+
+func (c *Client) getTransactionTag() api.TransactionTag {
+	return api.NewTransactionTag(c.router.GetClusterIdentity())
 }
 
 // queryOutcome sends Status to the transaction's home partition. deadline is a

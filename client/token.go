@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"slices"
@@ -24,6 +25,8 @@ const (
 
 var tokenChecksumTable = crc32.MakeTable(crc32.Castagnoli)
 
+var errSpanMismatch = &InvalidError{"token does not match the range of a partition in this cluster"}
+
 // Token is the opaque state of a detached transaction: its ID, and the range and
 // context epoch of each partition that it has used. It holds no rows.
 type Token []byte
@@ -36,6 +39,9 @@ type foreignTokenError struct {
 }
 
 func (e *foreignTokenError) Error() string {
+	if e.issuer == "" {
+		return fmt.Sprintf("token belongs to a cluster of format version 1 with other partitions than the cluster with identity %q", e.expected)
+	}
 	return fmt.Sprintf("token belongs to the cluster with identity %.32q, expected %q", e.issuer, e.expected)
 }
 
@@ -125,6 +131,11 @@ func (c *Client) resumeTransaction(ctx context.Context, token Token) (*Txn, erro
 	for _, p := range state.Participants {
 		span := &api.Descriptor{Id: p.PartitionId, RangeGeneration: p.RangeGeneration, Start: p.Start, End: p.End}
 		if err := c.confirmSpan(ctx, span); err != nil {
+			// A token of format version 1 names no cluster, so only its ranges show that it is foreign.
+			isMismatch := errors.Is(err, errSpanMismatch) || errors.Is(err, router.ErrUnknownPartition)
+			if isMismatch && state.ClusterIdentity == "" && c.GetClusterIdentity() != "" {
+				return nil, &OutcomeUnknownError{t.id, &foreignTokenError{"", c.GetClusterIdentity()}}
+			}
 			return nil, err
 		}
 		t.participants = append(t.participants, &participant{span: span, epoch: p.Epoch, mayHaveContext: true})
@@ -159,7 +170,7 @@ func (c *Client) confirmSpan(ctx context.Context, span *api.Descriptor) error {
 		return err
 	}
 	if !isConfirmed() {
-		return newInvalidError("token does not match the range of partition %d in this cluster", span.Id)
+		return fmt.Errorf("%w: partition %d", errSpanMismatch, span.Id)
 	}
 	return nil
 }

@@ -26,7 +26,8 @@ const (
 	maxUnknownAttempts = 100
 )
 
-var errUnknownReplica = errors.New("no node has reported a replica of the partition")
+// ErrUnknownPartition ends a call to a partition that does not exist.
+var ErrUnknownPartition = errors.New("no node has reported a replica of the partition")
 
 // Shedding selects when OVERLOADED completes a call instead of delaying it.
 type Shedding int
@@ -227,7 +228,7 @@ func (b *Batch) sendCopy(call *Call, nodeID uint64, now time.Duration) {
 	call.nodeID, call.isAwaiting, call.isOverloaded = nodeID, false, false
 	address := b.router.cache.getAddress(nodeID)
 	if address == "" {
-		call.lastFailure = errUnknownReplica
+		call.lastFailure = ErrUnknownPartition
 		call.failureCount++
 		b.refreshDescriptor(call, now)
 		b.backOff(call, now+b.router.GetBackoff(call.failureCount))
@@ -274,7 +275,7 @@ func (b *Batch) checkCalls(now time.Duration) {
 		case call.Deadline != 0 && now >= call.Deadline:
 			b.completeCall(call, nil, call.describeFailure(ErrDeadline))
 		case route.Partition == nil && call.failureCount >= maxUnknownAttempts:
-			b.completeCall(call, nil, fmt.Errorf("partition %d: %w", call.Request.PartitionId, errUnknownReplica))
+			b.completeCall(call, nil, fmt.Errorf("partition %d: %w", call.Request.PartitionId, ErrUnknownPartition))
 		case call.isAwaiting:
 			b.checkUnansweredCall(call, route, now)
 		case call.hasLaterLeader(route), now >= call.timerTime && !call.isOverloaded:

@@ -328,8 +328,8 @@ func TestCallEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, script := connectScript(t, newWholeRoute())
 		script.SetFallback(func(string, *api.Request) *api.Response { return nil })
-		if _, err := r.Call(t.Context(), NewLocateRequest(77), 0); !errors.Is(err, errUnknownReplica) {
-			t.Errorf("Call to an unknown partition = %v, expected %v", err, errUnknownReplica)
+		if _, err := r.Call(t.Context(), NewLocateRequest(77), 0); !errors.Is(err, ErrUnknownPartition) {
+			t.Errorf("Call to an unknown partition = %v, expected %v", err, ErrUnknownPartition)
 		}
 		if route := r.GetRoute(77); route.Partition != nil || r.cache.findPartition(77) != nil {
 			t.Errorf("the cache has an entry for the unknown partition with route %v, expected none", route)
