@@ -15,6 +15,11 @@ func (d *Descriptor) ContainsKey(key []byte) bool {
 	return bytes.Compare(d.Start, key) <= 0 && IsBeforeEnd(key, d.End)
 }
 
+// ContainsRange reports whether the range of other is inside the partition's.
+func (d *Descriptor) ContainsRange(other *Descriptor) bool {
+	return d.ContainsKey(other.Start) && (len(d.End) == 0 || len(other.End) > 0 && bytes.Compare(other.End, d.End) <= 0)
+}
+
 // Overlaps reports whether [start, end) intersects the partition's range.
 func (d *Descriptor) Overlaps(start, end []byte) bool {
 	return IsBeforeEnd(d.Start, end) && IsBeforeEnd(start, d.End)

@@ -64,7 +64,6 @@ func (f *serverFlags) register(command *cobra.Command) {
 	flags.DurationVar(&settings.DrainWindow, "drain-window", settings.DrainWindow, "how long a planned switch lets short transactions finish")
 	flags.DurationVar(&settings.Retention, "retention", settings.Retention, "how long the outcome of a transaction can be queried")
 	flags.BoolVar(&settings.DisableHandoff, "no-handoff", false, "drop open transactions in a planned switch, as a baseline for measurements")
-	flags.BoolVar(&settings.TrustDisk, "trust-disk", false, "vote without consulting the other replicas; loses commits if the disk is old or empty")
 	f.registerPlacement(command)
 	flags.StringArrayVar(&f.peerAddresses, "peer-address", nil, "reach a peer at another address, such as a proxy, as `ID=HOST:PORT`; repeatable")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")

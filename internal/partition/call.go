@@ -81,7 +81,11 @@ func (h *host) redirect(c *call, route *api.Route) {
 		// The replica has moved, and only the others know the leader.
 		h.sendToVoters(c.request.PartitionId, &api.Call{Request: &api.Request{Body: c.request.Body}})
 	}
-	c.Respond(&api.Response{Error: &api.Error{Code: api.ErrorCode_ERROR_CODE_NOT_LEADER, Route: route}})
+	failure := &api.Error{Code: api.ErrorCode_ERROR_CODE_NOT_LEADER, Route: route}
+	if c.replica != nil {
+		failure.Message = c.replica.describeLoss()
+	}
+	c.Respond(&api.Response{Error: failure})
 }
 
 // isOneWay reports whether the sender of request would not see a redirect.
@@ -125,8 +129,7 @@ func (r *replica) handleCall(c *call) {
 
 // dispatchCall executes, parks or redirects an unanswered call.
 func (r *replica) dispatchCall(c *call) {
-	view := r.host.view
-	canElect := r.raft != nil && !r.isRemoved && r.isVoter() && view.CanReachMajority(r.descriptor.Voters)
+	canElect := r.raft != nil && !r.isRemoved && r.isVoter() && r.canReachQuorum()
 	switch {
 	case r.leader != nil && canElect && r.leader.canExecute(c.request):
 		c.parkTime = 0

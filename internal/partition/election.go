@@ -157,7 +157,7 @@ func (r *replica) checkCandidate(request *pb.Message) bool {
 		return false
 	}
 	// The candidate cannot win this replica's vote, so waiting for it is pointless.
-	if r.election.failureCount == 0 && isOlder(position, r.log.getLastPosition()) && !h.view[h.set.NodeID].IsDraining {
+	if r.election.failureCount == 0 && position.IsOlderThan(r.log.getLastPosition()) && !h.view[h.set.NodeID].IsDraining {
 		r.campaign()
 	}
 	return true

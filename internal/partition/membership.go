@@ -66,11 +66,12 @@ func (l *leader) isPromotable(learnerID uint64) bool {
 	return learnerID != l.descriptor.Leaving && l.host.view[learnerID].IsHealthy()
 }
 
-// promoteIfCurrent makes a learner a voter if it keeps up with the log.
+// promoteIfCurrent makes a learner a voter if it keeps up with the log. A marked voter
+// would use up the partition's tolerance for the loss of one disk.
 func (l *leader) promoteIfCurrent(learnerID uint64) (isProposed bool) {
 	f := l.getFollower(learnerID)
 	isCurrent := !l.isFarBehind(learnerID) && f.quietTickCount <= 1 || f.matchIndex == l.log.getLastIndex()
-	if !isCurrent || !l.isPromotable(learnerID) {
+	if !isCurrent || f.isMarked || !l.isPromotable(learnerID) {
 		return false
 	}
 	l.host.Metrics.Increment(metrics.LearnersPromoted)

@@ -17,6 +17,8 @@ const entryOverheadBytes = 160
 // node's log on disk is read only after a restart.
 type raftLog struct {
 	term, vote, commit uint64
+	// isMarked is set while the replica may lack entries that it has acknowledged.
+	isMarked bool
 
 	// base is the position before entries[0].
 	baseIndex, baseTerm uint64
@@ -100,7 +102,7 @@ func (l *raftLog) findIndexForSize(byteCount int) uint64 {
 
 // makeRecord returns the disk record of the hard state and entries.
 func (l *raftLog) makeRecord(partitionID uint64, entries []*pb.Entry) *api.LogRecord {
-	record := &api.LogRecord{PartitionId: partitionID, Term: l.term, Vote: l.vote, Commit: l.commit}
+	record := &api.LogRecord{PartitionId: partitionID, Term: l.term, Vote: l.vote, Commit: l.commit, Marked: l.isMarked}
 	if len(entries) > 0 {
 		record.FirstIndex, record.Entries = entries[0].GetIndex(), encodeEntries(entries)
 	}
@@ -137,7 +139,7 @@ func decodeEntries(firstIndex uint64, encoded []*api.LogEntry) []*pb.Entry {
 
 // replay applies a disk record.
 func (l *raftLog) replay(record *api.LogRecord) {
-	l.term, l.vote, l.commit = record.Term, record.Vote, record.Commit
+	l.term, l.vote, l.commit, l.isMarked = record.Term, record.Vote, record.Commit, record.Marked
 	if record.ResetLog {
 		l.reset(0, 0)
 	}

@@ -13,7 +13,7 @@ import (
 
 // isPaused reports whether the replica ignores Raft input and output.
 func (r *replica) isPaused() bool {
-	return r.raft == nil || r.isRemoved || r.incoming != nil && r.incoming.isInstalling
+	return r.raft == nil || r.isRemoved || r.isInstalling()
 }
 
 func (r *replica) step(message *pb.Message) {
@@ -35,6 +35,7 @@ func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *api.RaftMessage
 	if r.isPaused() || proto.Unmarshal(envelope.Message, message) != nil {
 		return
 	}
+	r.observeRaftSender(fromNodeID)
 	switch message.GetType() {
 	case pb.MsgPreVote, pb.MsgVote:
 		if !r.checkCandidate(message) {
@@ -53,7 +54,7 @@ func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *api.RaftMessage
 		}
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
 		if r.leader != nil && message.GetTerm() == r.log.term {
-			r.leader.observeResponse(fromNodeID, message, envelope.ProgressIndex)
+			r.leader.observeResponse(fromNodeID, message, envelope)
 		}
 	}
 	r.step(message)
@@ -78,6 +79,7 @@ func (r *replica) processReady() {
 	} else {
 		r.campaignIfAsked()
 	}
+	r.clearMarkIfCurrent()
 	r.compactLog()
 }
 
@@ -152,7 +154,7 @@ func (r *replica) deliverResponses(responses []*pb.Message) {
 }
 
 func (r *replica) sendRaftMessage(message *pb.Message) {
-	envelope := &api.RaftMessage{ProgressIndex: r.getAppliedIndex()}
+	envelope := &api.RaftMessage{ProgressIndex: r.getAppliedIndex(), Marked: r.isMarked()}
 	switch message.GetType() {
 	case pb.MsgSnap:
 		if r.leader != nil {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -16,7 +18,8 @@ import (
 // and so whether it has forgotten votes or acknowledged entries. Whatever it
 // forgot involved another voter. Before it joins Raft it therefore asks all other
 // voters for their term and log. It then casts no vote in a term that they have
-// reached, and no vote for a log that is older than one of theirs.
+// reached, and no vote for a log that is older than one of theirs. That is enough
+// unless they have forgotten it too, which their marks show.
 
 // recovery is the state of that exchange.
 type recovery struct {
@@ -24,30 +27,16 @@ type recovery struct {
 	nonce uint64
 	// replies keeps the voters' answers, whose logs are the floor for votes.
 	replies map[uint64]*api.RecoveryReply
-	// newest is the newest committed descriptor known, and pending those in
-	// unapplied entries, which may be committed too.
-	newest  *api.Descriptor
-	pending []*api.Descriptor
+	// newest is the newest committed descriptor known.
+	newest *api.Descriptor
+	// lostVoters is set if the replies may all lack a committed entry. The voters are
+	// then asked again and again, since one may catch up or get its disk back.
+	lostVoters []uint64
+	// abandonedIDs are the nodes that an operator has declared permanently lost.
+	abandonedIDs []uint64
 	// lastIndex bounds the entries that an earlier run could have applied.
 	lastIndex uint64
 	tickCount int
-}
-
-// handleMessageWithoutReplica answers probes, and creates an empty replica when
-// another replica addresses one that the directory expects here.
-func (h *host) handleMessageWithoutReplica(fromNodeID uint64, message *api.PeerMessage) {
-	partition := h.set.Directory.GetRoute(message.PartitionId).GetPartition()
-	switch body := message.Body.(type) {
-	case *api.PeerMessage_RecoveryProbe:
-		reply := &api.RecoveryReply{Nonce: body.RecoveryProbe.Nonce, Partition: partition}
-		h.sendToPeer(fromNodeID, env.ClassData, &api.PeerMessage{PartitionId: message.PartitionId, Body: &api.PeerMessage_RecoveryReply{RecoveryReply: reply}})
-	case *api.PeerMessage_Raft, *api.PeerMessage_SnapshotOffer:
-	default:
-		return
-	}
-	if partition.HasReplica(h.set.NodeID) && h.set.claimRange(partition, false) {
-		h.addReplica(partition, nil, &raftLog{}).startRecovery()
-	}
 }
 
 func (r *replica) startRecovery() {
@@ -55,11 +44,7 @@ func (r *replica) startRecovery() {
 		return
 	}
 	r.recovery.replies = make(map[uint64]*api.RecoveryReply)
-	r.recovery.newest, r.recovery.pending = r.descriptor, r.listPendingDescriptors()
-	if r.host.set.Settings.TrustDisk && r.state != nil {
-		r.finishRecovery()
-		return
-	}
+	r.recovery.newest = r.descriptor
 	r.sendRecoveryProbes()
 	r.host.activateReplica(r)
 }
@@ -74,45 +59,112 @@ func (r *replica) listPendingDescriptors() (pending []*api.Descriptor) {
 	return pending
 }
 
-func (r *replica) listUnansweredVoters() []uint64 {
-	witnessIDs, _ := r.listWitnesses()
-	voters := slices.Concat(r.recovery.newest.GetVoters(), witnessIDs)
-	for _, pending := range r.recovery.pending {
-		if pending.Generation > r.recovery.newest.Generation {
-			voters = append(voters, pending.Voters...)
-		}
+// describeLog returns what the replica tells a recovery.
+func (r *replica) describeLog() *api.RecoveryReply {
+	return &api.RecoveryReply{
+		SenderNonce: r.recovery.nonce, Term: r.log.term, Last: r.log.getLastPosition(), CommitIndex: min(r.log.commit, r.log.getLastIndex()),
+		Partition: r.descriptor, Pending: r.listPendingDescriptors(), Marked: new(r.isMarked()), IsVoter: r.isVoter(),
 	}
-	slices.Sort(voters)
-	return slices.DeleteFunc(slices.Compact(voters), func(id uint64) bool {
-		return id == r.host.set.NodeID || r.recovery.replies[id] != nil
+}
+
+// listKnownLogs returns the replies, and the replica's own log.
+func (r *replica) listKnownLogs() map[uint64]*api.RecoveryReply {
+	logs := map[uint64]*api.RecoveryReply{r.host.set.NodeID: r.describeLog()}
+	maps.Copy(logs, r.recovery.replies)
+	return logs
+}
+
+// listQueriedNodes returns the possible voters, the witnesses and extraIDs, without
+// this node and the abandoned ones.
+func (r *replica) listQueriedNodes(extraIDs ...uint64) []uint64 {
+	witnessIDs, _ := r.listWitnesses()
+	nodeIDs := slices.Concat(api.ListPossibleVoters(r.recovery.newest, r.listKnownLogs()), witnessIDs, extraIDs)
+	slices.Sort(nodeIDs)
+	return slices.DeleteFunc(slices.Compact(nodeIDs), func(id uint64) bool {
+		return id == r.host.set.NodeID || slices.Contains(r.recovery.abandonedIDs, id)
 	})
 }
 
+func (r *replica) listUnansweredVoters() []uint64 {
+	return slices.DeleteFunc(r.listQueriedNodes(), func(id uint64) bool { return r.recovery.replies[id] != nil })
+}
+
 func (r *replica) describeRecovery() string {
+	if r.recovery.replies == nil {
+		return "starting"
+	}
 	if _, unknownAddresses := r.listWitnesses(); len(unknownAddresses) > 0 {
 		return fmt.Sprintf("waiting for nodes that advertise the --join addresses %v to confirm that the disk is current", unknownAddresses)
 	}
-	return fmt.Sprintf("waiting for nodes %v to confirm that the disk is current", r.listUnansweredVoters())
+	unanswered := r.listUnansweredVoters()
+	return fmt.Sprintf("waiting for nodes %v to confirm that the disk is current%s", unanswered, r.describeRemedy(unanswered))
 }
 
+// describeRemedy names the command for those of nodeIDs that are dead, or returns "".
+func (r *replica) describeRemedy(nodeIDs []uint64) string {
+	var deadIDs []string
+	for _, id := range nodeIDs {
+		if peer := r.host.view[id]; peer.IsDead && !peer.IsReachable {
+			deadIDs = append(deadIDs, strconv.FormatUint(id, 10))
+		}
+	}
+	if len(deadIDs) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(": if they will never return, run \"handoffdb partition recover --lost-nodes %s\"", strings.Join(deadIDs, ","))
+}
+
+// describeMissingQuorum returns which dead voters the partition needs, or "".
+func (r *replica) describeMissingQuorum() string {
+	view, voters := r.host.view, r.getNewestDescriptor().Voters
+	remedy := r.describeRemedy(voters)
+	if remedy == "" || view.CanReachMajority(voters) {
+		return ""
+	}
+	unreachable := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return view[id].IsReachable })
+	return fmt.Sprintf("no majority without nodes %v%s", unreachable, remedy)
+}
+
+// sendRecoveryProbes ends the recovery if it can, and otherwise asks for what it lacks.
 func (r *replica) sendRecoveryProbes() {
 	if r.recovery.replies == nil {
 		return
 	}
-	if known := r.host.set.Directory.GetRoute(r.id).GetPartition(); known.GetGeneration() > r.recovery.newest.Generation {
-		r.recovery.newest = known
+	nodeIDs := r.advanceRecovery()
+	if r.recovery.lostVoters != nil {
+		// The probes also give the other replicas the reason.
+		nodeIDs = r.listQueriedNodes(r.recovery.newest.Learners...)
 	}
-	unanswered := r.listUnansweredVoters()
-	if _, unknownAddresses := r.listWitnesses(); len(unanswered) == 0 && len(unknownAddresses) == 0 {
-		r.finishRecovery()
-	}
-	for _, id := range unanswered {
+	for _, id := range nodeIDs {
 		r.sendRecoveryProbe(id)
 	}
 }
 
+// advanceRecovery ends the recovery if it can, and returns the nodes that have yet to answer.
+func (r *replica) advanceRecovery() (unanswered []uint64) {
+	h := r.host
+	if known := h.set.Directory.GetRoute(r.id).GetPartition(); known.GetGeneration() > r.recovery.newest.Generation {
+		r.recovery.newest = known
+	}
+	unanswered, r.recovery.lostVoters = r.listUnansweredVoters(), nil
+	if _, unknownAddresses := r.listWitnesses(); len(unanswered) > 0 || len(unknownAddresses) > 0 {
+		return unanswered
+	}
+	newest := r.recovery.newest
+	if r.recovery.lostVoters = api.FindLostVoters(newest, r.listKnownLogs()); r.recovery.lostVoters == nil {
+		r.finishRecovery()
+	} else if r.state == nil && newest.RangeGeneration > r.descriptor.RangeGeneration && h.set.claimRange(newest, true) {
+		// No snapshot will narrow the range, and the children need theirs.
+		r.descriptor = newest
+	}
+	return nil
+}
+
 func (r *replica) sendRecoveryProbe(nodeID uint64) {
-	probe := &api.RecoveryProbe{Nonce: r.recovery.nonce, Last: r.log.getLastPosition(), AppliedIndex: r.getAppliedIndex()}
+	probe := &api.RecoveryProbe{
+		Nonce: r.recovery.nonce, Last: r.log.getLastPosition(), AppliedIndex: r.getAppliedIndex(),
+		Marked: r.isMarked(), MarkedVoters: r.recovery.lostVoters,
+	}
 	r.send(nodeID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_RecoveryProbe{RecoveryProbe: probe}})
 }
 
@@ -136,14 +188,12 @@ func (r *replica) tickRecovery() (isBusy bool) {
 }
 
 func (r *replica) handleRecoveryProbe(fromNodeID uint64, probe *api.RecoveryProbe) {
-	if r.processReady(); r.isRemoved || r.incoming != nil && r.incoming.isInstalling {
+	if r.processReady(); r.isRemoved || r.isInstalling() {
 		return
 	}
-	// A voter that has restarted since it answered may no longer have that log,
-	// and no one could then reach the floor.
-	if reply := r.recovery.replies[fromNodeID]; reply != nil && reply.SenderNonce != probe.Nonce && isOlder(probe.Last, reply.Last) {
-		reply.Last = probe.Last
-		r.scheduleElection()
+	r.lowerFloor(fromNodeID, probe)
+	if len(probe.MarkedVoters) > 0 {
+		r.recordLostVoters(probe.MarkedVoters)
 	}
 	// A leader sends no probes. The view misses its restart if a delayed append
 	// arrives with, or without, the pings of its old process.
@@ -154,21 +204,41 @@ func (r *replica) handleRecoveryProbe(fromNodeID uint64, probe *api.RecoveryProb
 	if r.leader != nil && !r.leader.checkRestartedFollower(fromNodeID, probe) {
 		return
 	}
-	reply := &api.RecoveryReply{
-		Nonce: probe.Nonce, SenderNonce: r.recovery.nonce, Term: r.log.term, Last: r.log.getLastPosition(),
-		Partition: r.getRoute().Partition, Pending: r.listPendingDescriptors(),
-	}
+	reply := r.describeLog()
+	reply.Nonce, reply.Partition, reply.HeldIndex = probe.Nonce, r.getNewestDescriptor(), r.mark.heldIndexes[fromNodeID]
 	r.callAfterSync(func() {
 		r.send(fromNodeID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_RecoveryReply{RecoveryReply: reply}})
 	})
 }
 
-func (r *replica) handleRecoveryReply(fromNodeID uint64, reply *api.RecoveryReply) {
-	if r.raft != nil || reply.Nonce != r.recovery.nonce || r.recovery.replies[fromNodeID] != nil {
+// lowerFloor follows a voter that has restarted since it answered. It may no longer have
+// that log, and no one could then reach the floor. If both replicas have lost data, the
+// floor stays, since it is the only trace of what they had.
+func (r *replica) lowerFloor(nodeID uint64, probe *api.RecoveryProbe) {
+	reply := r.recovery.replies[nodeID]
+	if reply == nil || reply.SenderNonce == probe.Nonce || !probe.Last.IsOlderThan(reply.Last) {
 		return
 	}
+	hasLostData := probe.Marked || probe.Last.GetIndex() < max(reply.CommitIndex, 1)
+	if !hasLostData || !r.log.isMarked || reply.GetMarked() {
+		reply.Last = probe.Last
+		r.scheduleElection()
+	}
+}
+
+func (r *replica) handleRecoveryReply(fromNodeID uint64, reply *api.RecoveryReply) {
+	if r.raft != nil || reply.Nonce != r.recovery.nonce || r.recovery.replies[fromNodeID] != nil && r.recovery.lostVoters == nil {
+		return
+	}
+	if reply.Marked == nil {
+		// In format version 1, a wiped replica is empty or has the state of its founding.
+		reply.Marked, reply.IsVoter = new(reply.Last.GetIndex() <= 1), true
+	}
 	r.recovery.replies[fromNodeID] = reply
-	r.recovery.pending = append(r.recovery.pending, reply.Pending...)
+	r.recordHeldIndex(fromNodeID, reply.CommitIndex)
+	if reply.HeldIndex > r.log.getLastIndex() && !r.log.isMarked {
+		r.writeMark(true)
+	}
 	isNewer := reply.Partition.GetGeneration() > r.recovery.newest.Generation
 	if isNewer {
 		r.recovery.newest = reply.Partition
@@ -177,7 +247,9 @@ func (r *replica) handleRecoveryReply(fromNodeID uint64, reply *api.RecoveryRepl
 			return
 		}
 	}
-	if isNewer || len(reply.Pending) > 0 || len(r.listUnansweredVoters()) == 0 {
+	if r.recovery.lostVoters != nil {
+		r.advanceRecovery()
+	} else if isNewer || len(reply.Pending) > 0 || len(r.listUnansweredVoters()) == 0 {
 		r.sendRecoveryProbes()
 	}
 }
@@ -197,20 +269,15 @@ func (r *replica) finishRecovery() {
 		r.log.term, r.log.vote = highestTerm, r.host.set.NodeID
 		r.writeRecord(r.log.makeRecord(r.id, nil))
 	}
-	r.recovery.pending = nil
 	r.host.Metrics.Increment(metrics.Recoveries)
 	r.startRaft()
-}
-
-func isOlder(a, b *api.LogPosition) bool {
-	return a.GetTerm() < b.GetTerm() || a.GetTerm() == b.GetTerm() && a.GetIndex() < b.GetIndex()
 }
 
 // isBelowFloor reports whether a log that ends at position could lack an entry
 // that this replica acknowledged before its restart.
 func (r *replica) isBelowFloor(position *api.LogPosition) bool {
 	for _, reply := range r.recovery.replies {
-		if isOlder(position, reply.Last) {
+		if position.IsOlderThan(reply.Last) {
 			return true
 		}
 	}
@@ -225,6 +292,7 @@ func (l *leader) checkRestartedFollower(nodeID uint64, probe *api.RecoveryProbe)
 	f.appliedIndex, f.needsHeartbeat = probe.AppliedIndex, true
 	l.host.activateReplica(l.replica)
 	match := l.getProgress(nodeID).Match
+	l.recordHeldIndex(nodeID, min(match, l.log.commit))
 	if match <= probe.AppliedIndex || probe.Last.GetTerm() == l.log.term && probe.Last.GetIndex() >= match {
 		return true
 	}

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -29,6 +30,7 @@ type replica struct {
 	// raft is nil until recovery has ended.
 	raft     *raft.RawNode
 	recovery recovery
+	mark     markState
 
 	// role and leaderID are Raft's as of the last processReady.
 	role     raft.StateType
@@ -66,9 +68,17 @@ type replica struct {
 func (h *host) addReplica(descriptor *api.Descriptor, state *storage.Partition, log *raftLog) *replica {
 	r := &replica{host: h, id: descriptor.Id, descriptor: descriptor, state: state, log: log}
 	r.recovery.nonce = h.Runtime.GetRandom()
+	h.set.intactRanges.setReplica(r.id, !log.isMarked)
 	h.replicasByID[r.id] = r
 	h.replicas.Add(r)
 	return r
+}
+
+// addStoredReplica adds a replica whose state is in the engine, and that has no log yet.
+func (h *host) addStoredReplica(descriptor *api.Descriptor, isMarked bool) *replica {
+	state, log := h.store.Load(descriptor.Id, h.Loop.Now()), &raftLog{isMarked: isMarked}
+	log.alignWith(state.State)
+	return h.addReplica(descriptor, state, log)
 }
 
 // loadReplica restores a replica at startup, and returns the IDs of the children
@@ -138,19 +148,32 @@ func (r *replica) getNewestDescriptor() *api.Descriptor {
 func (r *replica) getRoute() *api.Route {
 	route := &api.Route{Partition: r.getNewestDescriptor(), Term: r.log.term}
 	isSelf := r.leaderID == r.host.set.NodeID
-	if r.hasHealthyLeader() && (!isSelf || r.host.view.CanReachMajority(r.descriptor.Voters)) {
+	if r.hasHealthyLeader() && (!isSelf || r.canReachQuorum()) {
 		route.LeaderId = r.leaderID
 	}
 	return route
 }
 
+// canReachQuorum reports whether a majority of the voters is reachable and may take part.
+func (r *replica) canReachQuorum() bool {
+	return r.host.view.CanReachMajority(r.descriptor.Voters) && r.listLostVoters() == nil
+}
+
 func (r *replica) getStatus() *api.ReplicaStatus {
 	status := &api.ReplicaStatus{Route: r.getRoute(), AppliedIndex: r.getAppliedIndex(), CommitCount: r.commitCount}
+	if status.MarkedVoters = r.listLostVoters(); status.Route.LeaderId == 0 || status.MarkedVoters != nil {
+		status.Log, status.Detail = r.describeLog(), r.describeMissingQuorum()
+		if r.state != nil {
+			status.Clock = r.state.State.Clock
+		}
+	}
 	switch {
+	case status.MarkedVoters != nil:
+		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, r.describeLoss()
 	case r.raft == nil:
 		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, r.describeRecovery()
-	case r.state == nil || r.isBelowFloor(r.log.getLastPosition()):
-		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, "catching up with the log"
+	case r.state == nil || r.isMarked() || r.isBelowFloor(r.log.getLastPosition()):
+		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, cmp.Or(status.Detail, "catching up with the log")
 	case r.leader != nil && r.leader.isServing() && status.Route.LeaderId != 0:
 		status.State, status.OpenTransactions = api.ReplicaState_REPLICA_STATE_LEADER, uint64(r.leader.manager.GetOpenCount())
 		status.Detail = r.describeBlockedGrowth()
@@ -256,11 +279,22 @@ func (r *replica) removeIfExcluded(successor *api.Descriptor) {
 	if r.isRemoved || successor.Generation < r.descriptor.Generation || successor.HasReplica(h.set.NodeID) {
 		return
 	}
-	if r.incoming != nil && r.incoming.isInstalling {
+	if r.isInstalling() {
 		return // finishSnapshot checks the directory again.
 	}
-	r.isRemoved, r.leaderID = true, 0
 	h.set.Directory.AddPartition(successor)
+	r.saveIntactRange(successor)
+	r.close()
+	h.store.Remove(r.state, successor)
+	h.set.releaseClaim(r.id)
+	h.Metrics.Increment(metrics.ReplicasRemoved)
+}
+
+// close ends the replica, and leaves its state and its claim.
+func (r *replica) close() {
+	h := r.host
+	r.isRemoved, r.leaderID = true, 0
+	h.set.intactRanges.setReplica(r.id, false)
 	h.set.Directory.SetLeader(r.id, 0, r.log.term)
 	r.closeLeader()
 	r.cancelIncomingSnapshot()
@@ -271,12 +305,9 @@ func (r *replica) removeIfExcluded(successor *api.Descriptor) {
 	r.updateCounted()
 	r.dispatchParked()
 	r.deleteArchive()
-	h.store.Remove(r.state, successor)
 	h.logBytes -= r.logBytes
 	delete(h.replicasByID, r.id)
 	h.replicas.Remove(r)
-	h.set.releaseClaim(r.id)
-	h.Metrics.Increment(metrics.ReplicasRemoved)
 }
 
 func (r *replica) checkDirectory() {

@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/liveness"
 )
 
@@ -22,8 +23,9 @@ const (
 // follower is what a leader tracks about another replica, beside Raft's progress.
 type follower struct {
 	nodeID uint64
-	// matchIndex and appliedIndex are the follower's last reports.
+	// matchIndex, appliedIndex and isMarked are the follower's last reports.
 	matchIndex, appliedIndex uint64
+	isMarked                 bool
 	responseCount            int
 	// startOffset is the log offset of the term's first matchIndex.
 	startOffset int
@@ -72,15 +74,17 @@ func (l *leader) getProgress(nodeID uint64) (progress tracker.Progress) {
 	return progress
 }
 
-func (l *leader) observeResponse(nodeID uint64, response *pb.Message, appliedIndex uint64) {
+func (l *leader) observeResponse(nodeID uint64, response *pb.Message, envelope *api.RaftMessage) {
 	// The last acknowledgements of a removed replica must not count for a later,
 	// empty one on the same node.
 	if !l.descriptor.HasReplica(nodeID) {
 		return
 	}
 	f := l.getFollower(nodeID)
-	f.appliedIndex = appliedIndex
+	wasMarked := f.isMarked
+	f.appliedIndex, f.isMarked = envelope.ProgressIndex, envelope.Marked
 	f.responseCount++
+	hasAdvanced := wasMarked && !f.isMarked
 	switch {
 	case response.GetType() == pb.MsgHeartbeatResp:
 		f.needsHeartbeat, f.isProbing = false, true
@@ -94,10 +98,11 @@ func (l *leader) observeResponse(nodeID uint64, response *pb.Message, appliedInd
 		if transfer := l.findOutgoingSnapshot(nodeID); transfer != nil && f.matchIndex >= transfer.index {
 			l.endOutgoingSnapshot(transfer)
 		}
-		// The term may end before the next tick.
-		if !l.descriptor.HasVoter(nodeID) && l.canChangeMembership() {
-			l.promoteIfCurrent(nodeID)
-		}
+		hasAdvanced = true
+	}
+	// The term may end before the next tick.
+	if hasAdvanced && !l.descriptor.HasVoter(nodeID) && l.canChangeMembership() {
+		l.promoteIfCurrent(nodeID)
 	}
 }
 
@@ -159,7 +164,7 @@ func (l *leader) tickReplication() (isBusy bool) {
 			return
 		}
 		f.quietTickCount++
-		if f.matchIndex < lastIndex && f.quietTickCount > 1 || f.appliedIndex < lastIndex && f.quietTickCount > commitDelayTicks {
+		if f.isMarked || f.matchIndex < lastIndex && f.quietTickCount > 1 || f.appliedIndex < lastIndex && f.quietTickCount > commitDelayTicks {
 			f.needsHeartbeat = true
 		}
 		shouldSend = shouldSend || f.needsHeartbeat
@@ -192,9 +197,13 @@ func (l *leader) handleViewChange(previous liveness.View) {
 	})
 	l.sendHeartbeats()
 	if !view.CanReachMajority(l.descriptor.Voters) {
-		for _, c := range slices.Clone(l.calls.Members()) {
-			l.host.redirect(c, l.getRoute())
-		}
+		l.redirectCalls()
 	}
 	l.switchIfDraining()
+}
+
+func (l *leader) redirectCalls() {
+	for _, c := range slices.Clone(l.calls.Members()) {
+		l.host.redirect(c, l.getRoute())
+	}
 }

@@ -53,6 +53,7 @@ type Set struct {
 	// archiveBytes is the size of all replicas' log archives.
 	archiveBytes atomic.Int64
 	throttle     txn.BulkThrottle
+	intactRanges intactRanges
 
 	mutex sync.Mutex
 	// claims holds the descriptor of each replica.
@@ -78,7 +79,8 @@ func NewSet(config Config) (*Set, error) {
 		s.hosts = append(s.hosts, newHost(s))
 	}
 	storage.DeleteAllLogPages(s.Engine)
-	logs := make(map[uint64]*raftLog)
+	s.intactRanges.unmarkedIDs, s.intactRanges.ancestors = make(map[uint64]bool), storage.LoadIntactRanges(s.Engine)
+	logs, isLogged := make(map[uint64]*raftLog), make(map[uint64]bool)
 	getLog := func(partitionID uint64) *raftLog {
 		if logs[partitionID] == nil {
 			logs[partitionID] = &raftLog{}
@@ -97,6 +99,7 @@ func NewSet(config Config) (*Set, error) {
 		}
 		for _, record := range batch.Records {
 			getLog(record.PartitionId).replay(record)
+			isLogged[record.PartitionId] = true
 		}
 		return nil
 	})
@@ -108,6 +111,8 @@ func NewSet(config Config) (*Set, error) {
 	for ids := storage.ListPartitionIDs(s.Engine); len(ids) > 0; ids = ids[1:] {
 		ids = append(ids, s.getHost(ids[0]).loadReplica(ids[0], getLog(ids[0]))...)
 	}
+	s.markUnloggedChildren(isLogged)
+	s.observeDirectory()
 	return s, nil
 }
 
@@ -134,12 +139,12 @@ func (s *Set) SetView(view liveness.View) {
 }
 
 // ObserveDescriptor shows a committed descriptor to the local replica, which may
-// have been removed or have lost its leader.
+// have been removed, have lost its leader or be missing.
 func (s *Set) ObserveDescriptor(partition *api.Descriptor) {
 	s.mutex.Lock()
 	isClaimed := s.claims[partition.Id] != nil
 	s.mutex.Unlock()
-	if isClaimed {
+	if isClaimed || partition.HasVoter(s.NodeID) {
 		s.HandlePeerMessage(s.NodeID, &api.PeerMessage{PartitionId: partition.Id, Body: &api.PeerMessage_Partition{Partition: partition}})
 	}
 }

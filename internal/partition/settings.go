@@ -19,10 +19,6 @@ type Settings struct {
 	// handoff's bytes but aborts those transactions, and exists to measure that
 	// alternative; see journal/handoff.md.
 	DisableHandoff bool
-	// TrustDisk skips the check for an old disk after a restart. It lets a
-	// majority resume while another voter is permanently lost, but loses commits if
-	// the disk is not the node's latest; see journal/recovery.md.
-	TrustDisk bool
 	// DeadTimeout is how long a voter is unhealthy before it becomes a learner.
 	DeadTimeout time.Duration
 

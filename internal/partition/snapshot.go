@@ -186,9 +186,16 @@ func (r *replica) installSnapshot(request *pb.Message) {
 	// must not log it with them, or replay would apply entries that never committed.
 	r.log.commit = r.getAppliedIndex()
 	h.store.Flush()
-	h.Runtime.Go(func() {
-		transfer.ingestion.Commit()
-		h.Loop.Post(func() { r.finishSnapshot(request) })
+	hasSkippedSplit := r.saveIntactRange(transfer.partition)
+	// Without its mark in the log, the new state would count as complete after a crash.
+	r.callAfterSync(func() {
+		h.Runtime.Go(func() {
+			if hasSkippedSplit {
+				h.set.Engine.Flush()
+			}
+			transfer.ingestion.Commit()
+			h.Loop.Post(func() { r.finishSnapshot(request) })
+		})
 	})
 }
 

@@ -64,13 +64,19 @@ func (n *testNode) runUntilIdle() {
 
 func (n *testNode) start(t testing.TB) *Set {
 	settings := DefaultSettings()
-	settings.TrustDisk = true
 	set, err := NewSet(Config{
 		Environment: env.Environment{Runtime: n, Network: n, Log: n, Engine: n.engine, Logger: slog.New(slog.DiscardHandler)},
 		NodeID:      1, LoopCount: 1, Settings: settings, Directory: directory.New(), Metrics: &metrics.Counters{},
 	})
 	if err != nil {
 		t.Fatal(err)
+	}
+	n.runUntilIdle()
+	// No other voter answers.
+	for _, r := range set.hosts[0].replicas.Members() {
+		if r.raft == nil {
+			n.loop.Post(r.finishRecovery)
+		}
 	}
 	n.runUntilIdle()
 	return set

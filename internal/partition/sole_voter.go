@@ -13,7 +13,8 @@ import (
 // asks them in place of voters, and it adds a replica only on one of them.
 //
 // Invariant: a partition's second voter is a witness, so recovery cannot miss it.
-// No other node becomes a sole voter, since a move needs api.ReplicaCount replicas.
+// A move needs api.ReplicaCount replicas, so another node becomes a sole voter only when
+// an operator resumes a partition. Its witnesses are the learners that it resumed with.
 
 func (r *replica) isSoleVoterOf(partition *api.Descriptor) bool {
 	return slices.Equal(partition.GetVoters(), []uint64{r.host.set.NodeID})
@@ -25,6 +26,7 @@ func (r *replica) listWitnesses() (nodeIDs []uint64, unknownAddresses []string) 
 	if !r.isSoleVoterOf(r.recovery.newest) {
 		return nil, nil
 	}
+	nodeIDs = slices.Clone(r.recovery.newest.Learners)
 	nodes := r.host.set.Directory.ListNodes()
 	for _, address := range r.host.set.JoinAddresses {
 		if index := slices.IndexFunc(nodes, func(node *api.NodeInfo) bool { return node.Address == address }); index >= 0 {

@@ -114,13 +114,16 @@ func (r *replica) applySplit(child *api.Descriptor, index uint64) {
 
 	// An earlier run of this node can have had the child only if the split is old.
 	isNew, wasLeader := index > r.recovery.lastIndex, r.leader != nil
+	isMarked, releaseMark := r.log.isMarked && !isNew, func() {}
+	if isMarked {
+		releaseMark = r.retainMarkForChild()
+	}
 	childHost := h.set.getHost(child.Id)
 	childHost.Loop.Post(func() {
-		state, log := childHost.store.Load(child.Id, childHost.Loop.Now()), &raftLog{}
-		log.alignWith(state.State)
-		added := childHost.addReplica(child, state, log)
+		added := childHost.addStoredReplica(child, isMarked)
 		if !isNew {
 			added.writeReset()
+			added.callAfterSync(releaseMark)
 			added.startRecovery()
 			return
 		}

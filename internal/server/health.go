@@ -53,6 +53,11 @@ func checkReadiness(status *api.NodeStatus) error {
 		return errors.New("disk is full or makes no progress")
 	}
 	for _, replica := range status.Replicas {
+		if len(replica.MarkedVoters) > 0 {
+			return fmt.Errorf("partition %d is unavailable: %s", replica.Route.GetPartition().GetId(), replica.Detail)
+		}
+	}
+	for _, replica := range status.Replicas {
 		// Moves are ignored, or a node of a large cluster would rarely be ready.
 		switch partition := replica.Route.GetPartition(); {
 		case replica.State == api.ReplicaState_REPLICA_STATE_RECOVERING && partition.GetLeaving() == 0:

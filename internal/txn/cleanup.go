@@ -44,7 +44,7 @@ func (m *Manager) startCleanup() {
 	case len(state.UndoCursor) > 0:
 		m.Metrics.Increment(metrics.UndoTrims)
 		m.planCleanup(m.Settings.CleanupCount*cleanupRecordBytes, m.planUndoTrim)
-	case state.PurgedBefore < state.Watermark && now >= m.cleanup.purgeDeadline:
+	case m.hasExpiredOutcomes() && now >= m.cleanup.purgeDeadline:
 		m.startPurge()
 	}
 }

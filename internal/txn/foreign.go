@@ -26,6 +26,9 @@ func (m *Manager) precedesRestore(id api.TransactionID) bool {
 // it can still commit. An abort from before the restore says nothing about the original.
 func (m *Manager) getRecordedOutcome(id api.TransactionID) *api.Outcome {
 	outcome := m.partition.GetOutcome(id)
+	if outcome == nil && m.precedesLoss(id) {
+		return api.NewLostOutcome(nil)
+	}
 	if outcome == nil && id.StartTime() < m.partition.State.Watermark || !outcome.IsCommitted() && m.precedesRestore(id) {
 		return &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_EXPIRED}
 	}

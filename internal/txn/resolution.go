@@ -19,6 +19,8 @@ type resolution struct {
 	pendingCount int
 	timestamp    int64
 	hasTimer     bool
+	// hasLostRecord is set once a participant could not tell whether it had prepared.
+	hasLostRecord bool
 }
 
 func (m *Manager) handleStatus(call Call, status *api.Status) {
@@ -102,6 +104,11 @@ func (m *Manager) startResolution(c *context, shouldSettle, isConflict bool) {
 }
 
 func (m *Manager) queryStatus(c *context, round *resolution, partitionID uint64) {
+	// The loss may include the split that created the partition.
+	if m.precedesLoss(c.ID) && !m.replica.IsKnownPartition(partitionID) {
+		m.countLostRecord(c, round)
+		return
+	}
 	request := &api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: c.ID[:], Settle: round.isSettling, Conflict: round.isConflict, Prepared: true}}}
 	m.replica.CallPartition(partitionID, request, func(response *api.Response) {
 		if !m.isFrozen && c.state == statePrepared {
@@ -114,6 +121,8 @@ func (m *Manager) queryStatus(c *context, round *resolution, partitionID uint64)
 func (m *Manager) receiveStatus(c *context, round *resolution, outcome *api.Outcome) {
 	isHome := c.ID.HomePartitionID() == m.id
 	switch state := outcome.GetState(); {
+	case outcome.IsLost(), state == api.TransactionState_TRANSACTION_STATE_EXPIRED && m.precedesLoss(c.ID):
+		m.countLostRecord(c, round)
 	case state == api.TransactionState_TRANSACTION_STATE_EXPIRED:
 		// A commit's outcome is purged only after all participants have finished.
 		m.logResolvedOutcome(c, round, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_TIMEOUT))
@@ -145,6 +154,10 @@ func (m *Manager) countPrepared(c *context, round *resolution, outcome *api.Outc
 	}
 	if round.pendingCount > 0 {
 		round.pendingCount--
+		return
+	}
+	if round.hasLostRecord {
+		m.logOutcome(c, api.NewLostOutcome(round.participants))
 		return
 	}
 	m.logResolvedOutcome(c, round, &api.Outcome{

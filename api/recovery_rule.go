@@ -1,0 +1,48 @@
+package api
+
+import "slices"
+
+// IsOlderThan reports whether a log that ends at p loses an election against one that
+// ends at other. A nil position is an empty log.
+func (p *LogPosition) IsOlderThan(other *LogPosition) bool {
+	return p.GetTerm() < other.GetTerm() || p.GetTerm() == other.GetTerm() && p.GetIndex() < other.GetIndex()
+}
+
+// ListConfigurations returns newest, which is committed, and the later descriptors in
+// logs, which may be committed too.
+func ListConfigurations(newest *Descriptor, logs map[uint64]*RecoveryReply) []*Descriptor {
+	configurations := []*Descriptor{newest}
+	for _, log := range logs {
+		for _, pending := range log.Pending {
+			if pending.Generation > newest.Generation {
+				configurations = append(configurations, pending)
+			}
+		}
+	}
+	return configurations
+}
+
+// ListPossibleVoters returns the voters of all of ListConfigurations, in ID order.
+func ListPossibleVoters(newest *Descriptor, logs map[uint64]*RecoveryReply) (voterIDs []uint64) {
+	for _, configuration := range ListConfigurations(newest, logs) {
+		voterIDs = append(voterIDs, configuration.Voters...)
+	}
+	slices.Sort(voterIDs)
+	return slices.Compact(voterIDs)
+}
+
+// FindLostVoters returns the voters that are marked or absent from logs, if a committed
+// entry may have been on those only. Otherwise it returns nil.
+//
+// Each committed entry is on two voters, so one may be marked. Two of four may not: an
+// entry that follows the fourth's promotion can still commit on two of the former three.
+// The entries of a sole voter are on its successor once that knows of its own promotion.
+func FindLostVoters(newest *Descriptor, logs map[uint64]*RecoveryReply) []uint64 {
+	isIntact := func(id uint64) bool { return logs[id] != nil && !logs[id].GetMarked() }
+	markedIDs := slices.DeleteFunc(ListPossibleVoters(newest, logs), isIntact)
+	hasCandidate := slices.ContainsFunc(newest.Voters, func(id uint64) bool { return isIntact(id) && logs[id].IsVoter })
+	if len(markedIDs) == 0 || len(markedIDs) == 1 && hasCandidate {
+		return nil
+	}
+	return markedIDs
+}

@@ -1,0 +1,124 @@
+package partition
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// A replica is marked while it may lack entries that it has acknowledged: from its
+// creation without state, or from the detection of an old disk, until it has applied
+// the floor of its recovery. A marked log proves nothing to another replica's recovery,
+// which ends only if api.FindLostVoters finds none. See journal/marked-replicas.md.
+//
+// Invariant: the mark is part of each record of the node's log. It is durable before
+// the first snapshot is, and in a child's record before the parent's is cleared.
+
+// blockadeTimeout is how long a probe's report of lost voters holds. It spans several
+// rounds of probes.
+const blockadeTimeout = 2 * time.Second
+
+// markState is the part of the mark that is not durable.
+type markState struct {
+	// isClearing is set until the record that clears the mark is durable.
+	isClearing bool
+	// childCount is the number of marked children whose records are not durable yet.
+	childCount int
+	// heldIndexes holds, by node ID, a committed index that the node's log once reached.
+	heldIndexes map[uint64]uint64
+	// reportedVoters are the lost voters that another replica's recovery has reported.
+	reportedVoters []uint64
+	reportDeadline time.Duration
+}
+
+func (r *replica) isMarked() bool { return r.log.isMarked || r.mark.isClearing }
+
+func (r *replica) writeMark(isMarked bool) {
+	r.log.isMarked = isMarked
+	r.host.set.intactRanges.setReplica(r.id, !isMarked)
+	r.writeRecord(r.log.makeRecord(r.id, nil))
+}
+
+// clearMarkIfCurrent compares the applied position with the floor, and not the log's end,
+// so that every child of an earlier run has inherited the mark by then.
+func (r *replica) clearMarkIfCurrent() {
+	if !r.log.isMarked || r.state == nil || r.mark.childCount > 0 {
+		return
+	}
+	if r.isBelowFloor(&api.LogPosition{Term: r.state.State.AppliedTerm, Index: r.getAppliedIndex()}) {
+		return
+	}
+	r.mark.isClearing = true
+	r.writeMark(false)
+	r.callAfterSync(func() { r.mark.isClearing = false })
+}
+
+// retainMarkForChild keeps the mark until the child's host calls the result.
+func (r *replica) retainMarkForChild() (release func()) {
+	r.mark.childCount++
+	return func() {
+		r.host.Loop.Post(func() {
+			r.mark.childCount--
+			r.markDirty()
+		})
+	}
+}
+
+// markUnloggedChildren passes marks on to the replicas that the engine has and the log
+// does not. A crash leaves a child in that state, and its parent precedes it.
+func (s *Set) markUnloggedChildren(isLogged map[uint64]bool) {
+	var previous *replica
+	s.claimsByStart.Ascend(func(partition *api.Descriptor) bool {
+		r := s.getHost(partition.Id).replicasByID[partition.Id]
+		if !isLogged[r.id] && previous != nil && previous.log.isMarked && slices.Equal(previous.descriptor.End, partition.Start) {
+			r.writeMark(true)
+		}
+		previous = r
+		return true
+	})
+}
+
+// recordHeldIndex notes that the log of nodeID has durably reached a committed index.
+// Only the loss of a disk, or of the whole replica, can shorten it again.
+func (r *replica) recordHeldIndex(nodeID, index uint64) {
+	if r.mark.heldIndexes == nil {
+		r.mark.heldIndexes = make(map[uint64]uint64)
+	}
+	r.mark.heldIndexes[nodeID] = max(r.mark.heldIndexes[nodeID], index)
+}
+
+func (r *replica) recordLostVoters(voterIDs []uint64) {
+	r.mark.reportedVoters, r.mark.reportDeadline = voterIDs, r.host.Loop.Now()+blockadeTimeout
+	if r.leader != nil {
+		r.leader.redirectCalls()
+	}
+}
+
+// observeRaftSender withdraws a report of lost voters once one of them takes part in Raft.
+func (r *replica) observeRaftSender(nodeID uint64) {
+	if slices.Contains(r.mark.reportedVoters, nodeID) {
+		r.mark.reportedVoters = nil
+	}
+}
+
+// listLostVoters returns the marked voters that keep the partition from serving, or nil.
+func (r *replica) listLostVoters() []uint64 {
+	switch {
+	case r.raft == nil:
+		return r.recovery.lostVoters
+	case r.mark.reportedVoters != nil && r.host.Loop.Now() < r.mark.reportDeadline:
+		return r.mark.reportedVoters
+	}
+	return nil
+}
+
+// describeLoss returns why listLostVoters keeps the partition from serving, or "".
+func (r *replica) describeLoss() string {
+	voterIDs := r.listLostVoters()
+	if voterIDs == nil {
+		return ""
+	}
+	return fmt.Sprintf("nodes %v have lost their data, so acknowledged commits may be missing: put their disks back, or run \"handoffdb partition recover\"", voterIDs)
+}

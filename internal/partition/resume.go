@@ -1,0 +1,161 @@
+package partition
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/storage"
+)
+
+// An operator resumes a partition without a quorum from one replica. That replica applies
+// its whole log, makes itself the only voter, and continues at a generation, term and
+// index beyond any that the partition can have reached. To Raft, every other replica has
+// then merely fallen behind, whatever its log holds, and gets a snapshot.
+
+// generationsPerResume exceeds the descriptors, and the terms, between two resumptions.
+const generationsPerResume = 1 << 32
+
+// HandleRecoveryRequest executes a request of "partition recover". It calls respond on some loop.
+func (s *Set) HandleRecoveryRequest(request *api.Request, respond func(*api.Response)) {
+	switch body := request.Body.(type) {
+	case *api.Request_ResumePartition:
+		h := s.getHost(body.ResumePartition.GetPartition().GetId())
+		h.Loop.Post(func() { h.resumePartition(body.ResumePartition, respond) })
+	case *api.Request_AbandonVoters:
+		s.runOnHosts(func(_ int, h *host, finished func()) {
+			h.abandonVoters(body.AbandonVoters.NodeIds)
+			finished()
+		}, func() { respond(&api.Response{}) })
+	case *api.Request_ListIncomplete:
+		h := s.getHost(body.ListIncomplete.PartitionId)
+		h.Loop.Post(func() { respond(h.listIncomplete(body.ListIncomplete)) })
+	}
+}
+
+// abandonVoters lasts for the current recoveries only, in which the nodes count as marked.
+func (h *host) abandonVoters(nodeIDs []uint64) {
+	for _, r := range slices.Clone(h.replicas.Members()) {
+		if r.raft == nil {
+			r.recovery.abandonedIDs = nodeIDs
+			r.sendRecoveryProbes()
+		}
+	}
+}
+
+func (h *host) listIncomplete(request *api.ListIncomplete) *api.Response {
+	r := h.replicasByID[request.PartitionId]
+	if r == nil || r.state == nil || r.isInstalling() {
+		return api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "node %d has no data of partition %d", h.set.NodeID, request.PartitionId)
+	}
+	getLoss := func(partitionID uint64) (clock int64, hasLoss bool) {
+		clock, hasLoss = request.Clocks[partitionID]
+		// The loss may include the split that created the partition.
+		return clock, hasLoss || h.set.Directory.GetRoute(partitionID) == nil
+	}
+	return &api.Response{Incomplete: r.state.ListIncomplete(getLoss, request.Cursor)}
+}
+
+func (r *replica) isInstalling() bool { return r.incoming != nil && r.incoming.isInstalling }
+
+func (h *host) resumePartition(request *api.ResumePartition, respond func(*api.Response)) {
+	r := h.replicasByID[request.GetPartition().GetId()]
+	err := h.checkResumption(r, request)
+	if err == nil && r == nil && !h.set.claimRange(request.Partition, false) {
+		err = fmt.Errorf("node %d has another replica in its range", h.set.NodeID)
+	}
+	if err != nil {
+		respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "cannot resume partition %d: %v", request.GetPartition().GetId(), err))
+		return
+	}
+	var survivor *storage.Partition
+	if r != nil {
+		r.close()
+		survivor = r.applyWholeLog()
+	}
+	var partitions []*api.Descriptor
+	for _, partition := range append([]*api.Descriptor{request.Partition}, request.Children...) {
+		partitions = append(partitions, newResumedDescriptor(partition, h.set.NodeID))
+	}
+	lostBefore := request.LostBefore
+	if lostBefore != 0 {
+		lostBefore = max(lostBefore, h.Runtime.GetWallTime())
+	}
+	h.store.Resume(survivor, partitions, lostBefore, h.Loop.Now())
+	h.set.Logger.Warn("partition resumed from this replica", "partition_id", request.Partition.Id, "may_have_lost_commits", lostBefore != 0)
+	h.Runtime.Go(func() {
+		h.set.Engine.Flush()
+		h.set.startResumed(partitions, func() { respond(&api.Response{}) })
+	})
+}
+
+// checkResumption refuses a request that is malformed or was planned for another state
+// of r, which may be nil.
+func (h *host) checkResumption(r *replica, request *api.ResumePartition) error {
+	partition, last := request.Partition, &api.LogPosition{}
+	for _, resumed := range append([]*api.Descriptor{partition}, request.Children...) {
+		known := h.set.Directory.GetRoute(resumed.GetId()).GetPartition()
+		if known == nil || known.Generation != resumed.Generation || !slices.Equal(known.Start, resumed.Start) || !known.ContainsRange(resumed) {
+			return fmt.Errorf("node %d has another descriptor of partition %d", h.set.NodeID, resumed.GetId())
+		}
+	}
+	previous := partition
+	for _, child := range request.Children {
+		if r == nil || r.state == nil || !r.descriptor.ContainsRange(child) || api.IsBeforeEnd(child.Start, previous.End) {
+			return fmt.Errorf("node %d does not have the rows of partition %d", h.set.NodeID, child.Id)
+		}
+		previous = child
+	}
+	if r == nil {
+		return nil
+	}
+	if r.processReady(); r.state != nil {
+		last = r.log.getLastPosition()
+	}
+	isUnchanged := !last.IsOlderThan(request.Last) && !request.Last.IsOlderThan(last) && r.descriptor.ContainsRange(partition)
+	if !isUnchanged || r.isRemoved || r.isInstalling() || r.getRoute().LeaderId != 0 && r.listLostVoters() == nil {
+		return fmt.Errorf("its replica on node %d has a leader, or has changed", h.set.NodeID)
+	}
+	return nil
+}
+
+// applyWholeLog also applies the entries that are not known to be committed, since a
+// follower learns that late. The resumed descriptor replaces their splits and
+// membership changes. It returns the state, which may be nil.
+func (r *replica) applyWholeLog() *storage.Partition {
+	for _, entry := range r.log.listAfter(r.getAppliedIndex()) {
+		decoded, _ := decodeEntry(entry)
+		if decoded.Partition = nil; decoded.Command.GetSplit() != nil {
+			decoded.Command = nil
+		}
+		r.state.Apply(decoded, r.host.Loop.Now())
+	}
+	return r.state
+}
+
+func newResumedDescriptor(partition *api.Descriptor, voterID uint64) *api.Descriptor {
+	resumed := proto.CloneOf(partition)
+	resumed.Generation = (partition.Generation/generationsPerResume + 1) * generationsPerResume
+	resumed.Voters = []uint64{voterID}
+	resumed.Learners = slices.DeleteFunc(partition.ListReplicas(), func(id uint64) bool { return id == voterID })
+	slices.Sort(resumed.Learners)
+	return resumed
+}
+
+// startResumed starts the replicas of partitions, whose states are durable, and calls
+// done once their records are too.
+func (s *Set) startResumed(partitions []*api.Descriptor, done func()) {
+	s.updateClaims(partitions...)
+	s.runOnHosts(func(_ int, h *host, finished func()) {
+		for _, partition := range partitions {
+			if s.getHost(partition.Id) == h {
+				r := h.addStoredReplica(partition, false)
+				r.writeReset()
+				r.startRaft()
+			}
+		}
+		h.callAfterSync(finished)
+	}, done)
+}

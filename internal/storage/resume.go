@@ -1,0 +1,87 @@
+package storage
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// entriesPerGeneration spaces the first indexes of resumed partitions. With generations
+// that are 2^32 apart, it leaves 2^40 entries between two resumptions.
+const entriesPerGeneration = 1 << 8
+
+// Resume replaces survivor, which may be nil, with one state for each of partitions, in
+// one batch. The first continues survivor, and the others take over rows beyond its end.
+// Each starts at a term and an index that follow from its generation.
+//
+// A lostBefore other than 0 makes the earlier transactions without a record expire, so
+// that none is reported as aborted or can commit a second time.
+func (s *Store) Resume(survivor *Partition, partitions []*api.Descriptor, lostBefore int64, now time.Duration) {
+	if survivor == nil {
+		survivor = s.newPartition(newState(partitions[0]), now)
+	}
+	former := survivor.State.Partition
+	if !bytes.Equal(former.End, partitions[0].End) {
+		survivor.endTransactionsOutside(partitions[0])
+		survivor.deleteRowsOutside(partitions)
+	}
+	survivor.discardHandoff()
+	for index, partition := range partitions {
+		p := survivor
+		if index > 0 {
+			p = s.newPartition(newState(partition), now)
+			p.State.Clock, p.State.UndoSequence, p.State.Restore = survivor.State.Clock, survivor.State.UndoSequence, survivor.State.Restore
+		}
+		state := p.State
+		state.Partition, state.AppliedTerm, state.AppliedIndex = partition, partition.Generation, partition.Generation*entriesPerGeneration
+		state.LostBefore, state.Watermark, state.Clock = max(state.LostBefore, lostBefore), max(state.Watermark, lostBefore), max(state.Clock, lostBefore)
+		if lostBefore != 0 {
+			// An open snapshot may have included a lost commit.
+			state.Pins = nil
+		}
+		p.restartUndoTrim()
+		p.markModified()
+	}
+	s.Flush()
+}
+
+// endTransactionsOutside prepares for a split that this replica has missed. The records
+// that remain write only inside partition.
+func (p *Partition) endTransactionsOutside(partition *api.Descriptor) {
+	for _, prepared := range slices.Collect(p.ListPrepared()) {
+		record := prepared.Record
+		owner := p.GetOwner(record.Id)
+		isOutside := slices.ContainsFunc(record.Writes, func(write *api.Mutation) bool { return !partition.ContainsKey(write.Key) })
+		if isOutside || owner != nil && !partition.ContainsKey(owner.LastKey) {
+			p.applyFinish(&api.Finish{TransactionId: record.Id, Outcome: api.NewLostOutcome(record.Participants)})
+		}
+	}
+	for p.HasUnpromotedWrites() {
+		p.promoteBatch(p.store.bufferLimit + 1)
+		p.markModified()
+		p.store.Flush()
+	}
+	for _, owner := range slices.Clone(p.State.Owners) {
+		if !partition.ContainsKey(owner.LastKey) {
+			p.discardProvisional(owner.Id)
+		}
+	}
+}
+
+// deleteRowsOutside deletes the replica's rows that none of partitions contains. They are
+// in key order, and the first starts where the replica does.
+func (p *Partition) deleteRowsOutside(partitions []*api.Descriptor) {
+	for index, partition := range partitions {
+		gap := &api.Descriptor{Id: p.id, Start: partition.End, End: p.State.Partition.End}
+		if index+1 < len(partitions) {
+			gap.End = partitions[index+1].Start
+		}
+		if !bytes.Equal(gap.Start, gap.End) {
+			for _, span := range ListRowSpans(gap) {
+				p.store.deleteSpan(span)
+			}
+		}
+	}
+}

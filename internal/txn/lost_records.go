@@ -1,0 +1,31 @@
+package txn
+
+import "github.com/handoffdb/handoffdb/api"
+
+// After an operator has accepted the loss of a partition's data, the absence of an earlier
+// transaction's record there proves nothing. It may have been acknowledged as committed,
+// or as aborted. A participant that is still prepared discards its writes, so that the
+// transaction is lost as a whole, and logs an outcome that does not claim an abort.
+
+// precedesLoss reports whether this partition may have lost a record of id.
+func (m *Manager) precedesLoss(id api.TransactionID) bool {
+	return id.StartTime() < m.partition.State.LostBefore
+}
+
+// countLostRecord handles the answer of a partition that may have lost its record. The
+// home still awaits the other participants, one of which may know the outcome.
+func (m *Manager) countLostRecord(c *context, round *resolution) {
+	if c.ID.HomePartitionID() != m.id {
+		m.logOutcome(c, api.NewLostOutcome(c.participants))
+		return
+	}
+	round.hasLostRecord = true
+	m.countPrepared(c, round, &api.Outcome{})
+}
+
+// hasExpiredOutcomes reports whether a purge is due. A loss advances the watermark too,
+// but the surviving outcomes are kept until the retention has passed it.
+func (m *Manager) hasExpiredOutcomes() bool {
+	state := m.partition.State
+	return max(state.PurgedBefore, state.LostBefore) < state.Watermark
+}
