@@ -16,7 +16,7 @@ import (
 
 func init() {
 	command := &cobra.Command{Use: "partition", Short: "Inspect and split partitions, and move their leaders and replicas"}
-	command.AddCommand(newPartitionListCommand(), addKeyFormatFlag(newPartitionLocateCommand()), newTransferLeaderCommand(), addKeyFormatFlag(newSplitCommand()), newMoveCommand())
+	command.AddCommand(newPartitionListCommand(), addKeyFormatFlag(newPartitionLocateCommand()), newTransferLeaderCommand(), addKeyFormatFlag(newSplitCommand()), newMoveCommand(), newRecoverCommand())
 	addRequestCommand(command)
 }
 
@@ -24,7 +24,7 @@ func newPartitionListCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "list",
 		Short: "List the partitions in key order",
-		Long:  "List the partitions in key order. The leader is 0 if none answers within 2 seconds.",
+		Long:  "List the partitions in key order. The leader is 0 if none answers within 2 seconds,\nand the detail then gives the reason that the replicas report.",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return runWithAdmin(command, func(ctx context.Context, cluster *admin.Admin) error {
@@ -32,11 +32,17 @@ func newPartitionListCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
+				reasons, err := cluster.DescribeOutages(ctx, routes)
+				if err != nil {
+					return err
+				}
 				var summaries []partitionSummary
 				for _, route := range routes {
-					summaries = append(summaries, newPartitionSummary(route))
+					summary := newPartitionSummary(route)
+					summary.Detail = reasons[summary.ID]
+					summaries = append(summaries, summary)
 				}
-				return printResult(command, map[string]any{"partitions": summaries}, func(output io.Writer) { printRouteTable(output, routes...) })
+				return printResult(command, map[string]any{"partitions": summaries}, func(output io.Writer) { printRouteTable(output, reasons, routes...) })
 			})
 		},
 	}
@@ -117,7 +123,7 @@ func runRouteRequest(command *cobra.Command, request func(context.Context, *admi
 		if err != nil {
 			return err
 		}
-		return printResult(command, newPartitionSummary(route), func(output io.Writer) { printRouteTable(output, route) })
+		return printResult(command, newPartitionSummary(route), func(output io.Writer) { printRouteTable(output, nil, route) })
 	})
 }
 
@@ -126,32 +132,42 @@ type partitionSummary struct {
 	Leader   uint64   `json:"leader"`
 	Replicas []uint64 `json:"replicas"`
 	// Learners are the replicas that do not vote.
-	Learners    []uint64  `json:"learners,omitempty"`
-	Term        uint64    `json:"term"`
+	Learners []uint64 `json:"learners,omitempty"`
+	Term     uint64   `json:"term"`
+	rangeFields
+	// Detail says why the partition has no leader.
+	Detail string `json:"detail,omitempty"`
+}
+
+type rangeFields struct {
 	Start       *jsonText `json:"start,omitempty"`
 	StartBase64 []byte    `json:"start_base64,omitempty"`
 	End         *jsonText `json:"end,omitempty"`
 	EndBase64   []byte    `json:"end_base64,omitempty"`
 }
 
+func newRangeFields(descriptor *api.Descriptor) (fields rangeFields) {
+	fields.Start, fields.StartBase64 = encodeBytes(descriptor.GetStart())
+	fields.End, fields.EndBase64 = encodeBytes(descriptor.GetEnd())
+	return fields
+}
+
 func newPartitionSummary(route *api.Route) partitionSummary {
 	descriptor := route.GetPartition()
 	summary := partitionSummary{
 		ID: descriptor.GetId(), Leader: route.GetLeaderId(), Replicas: descriptor.ListReplicas(),
-		Learners: descriptor.GetLearners(), Term: route.GetTerm(),
+		Learners: descriptor.GetLearners(), Term: route.GetTerm(), rangeFields: newRangeFields(descriptor),
 	}
 	slices.Sort(summary.Replicas)
-	summary.Start, summary.StartBase64 = encodeBytes(descriptor.GetStart())
-	summary.End, summary.EndBase64 = encodeBytes(descriptor.GetEnd())
 	return summary
 }
 
-func printRouteTable(output io.Writer, routes ...*api.Route) {
-	fmt.Fprintln(output, "ID\tSTART\tEND\tLEADER\tTERM\tVOTERS\tLEARNERS")
+func printRouteTable(output io.Writer, reasons map[uint64]string, routes ...*api.Route) {
+	fmt.Fprintln(output, "ID\tSTART\tEND\tLEADER\tTERM\tVOTERS\tLEARNERS\tDETAIL")
 	for _, route := range routes {
 		d := route.GetPartition()
-		fmt.Fprintf(output, "%d\t%s\t%s\t%d\t%d\t%s\t%s\n", d.GetId(), quoteIfNeeded(d.GetStart()), quoteIfNeeded(d.GetEnd()),
-			route.GetLeaderId(), route.GetTerm(), joinIDs(d.GetVoters()), joinIDs(d.GetLearners()))
+		fmt.Fprintf(output, "%d\t%s\t%s\t%d\t%d\t%s\t%s\t%s\n", d.GetId(), quoteIfNeeded(d.GetStart()), quoteIfNeeded(d.GetEnd()),
+			route.GetLeaderId(), route.GetTerm(), joinIDs(d.GetVoters()), joinIDs(d.GetLearners()), reasons[d.GetId()])
 	}
 }
 

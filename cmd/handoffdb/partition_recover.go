@@ -1,0 +1,140 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin"
+)
+
+func newRecoverCommand() *cobra.Command {
+	var lostNodes []string
+	var isConfirmed, acceptsLoss bool
+	command := &cobra.Command{
+		Use:   "recover",
+		Short: "Resume the partitions that have lost their majority for good",
+		Long: "Report the partitions that cannot serve because disks or nodes are lost, and the transactions\n" +
+			"that may be incomplete. With --confirm or --accept-loss, resume them from the best surviving\n" +
+			"replica. The lost disks and nodes must never be started again.\n\n" +
+			"The report reads all retained outcomes, so only an explicit --timeout limits it.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			var lostNodeIDs []uint64
+			for _, text := range lostNodes {
+				id, err := parseID("node", text)
+				if err != nil {
+					return err
+				}
+				lostNodeIDs = append(lostNodeIDs, id)
+			}
+			return runWithAdmin(command, func(ctx context.Context, cluster *admin.Admin) error {
+				ctx = getCopyContext(ctx, command)
+				plan, err := cluster.PlanRecovery(ctx, lostNodeIDs)
+				if err == nil {
+					err = cluster.ListIncompleteTransactions(ctx, plan)
+				}
+				if err != nil {
+					return err
+				}
+				if isConfirmed && plan.HasLoss() && !acceptsLoss {
+					err = errors.New("nothing was changed: acknowledged commits may be lost, which needs --accept-loss")
+				} else if isConfirmed || acceptsLoss {
+					err = cluster.RecoverPartitions(ctx, plan)
+				}
+				// A resumed partition is in no later report, so this one follows a failure too.
+				report := newRecoveryReport(plan, (isConfirmed || acceptsLoss) && err == nil)
+				return errors.Join(printResult(command, report, report.print), err)
+			})
+		},
+	}
+	command.Flags().StringSliceVar(&lostNodes, "lost-nodes", nil, "comma-separated `IDs` of nodes that will never return")
+	command.Flags().BoolVar(&isConfirmed, "confirm", false, "resume the partitions, if no acknowledged commit can be lost")
+	command.Flags().BoolVar(&acceptsLoss, "accept-loss", false, "resume the partitions, although acknowledged commits may be lost")
+	return command
+}
+
+type recoveryReport struct {
+	IsRecovered  bool                    `json:"recovered"`
+	Partitions   []recoveredPartition    `json:"partitions"`
+	Transactions []incompleteTransaction `json:"incomplete_transactions"`
+
+	plan *admin.RecoveryPlan
+}
+
+type recoveredPartition struct {
+	ID         uint64 `json:"id"`
+	IsMetadata bool   `json:"metadata,omitempty"`
+	rangeFields
+	HasLoss    bool     `json:"may_lose_commits"`
+	LostVoters []uint64 `json:"lost_voters,omitempty"`
+	SourceID   uint64   `json:"source_node,omitempty"`
+	IsEmpty    bool     `json:"empty,omitempty"`
+}
+
+type incompleteTransaction struct {
+	ID           string            `json:"txn_id"`
+	Participants []uint64          `json:"partitions"`
+	States       map[uint64]string `json:"states"`
+}
+
+func newRecoveryReport(plan *admin.RecoveryPlan, isRecovered bool) recoveryReport {
+	report := recoveryReport{isRecovered, []recoveredPartition{}, []incompleteTransaction{}, plan}
+	for _, p := range plan.Partitions {
+		report.Partitions = append(report.Partitions, recoveredPartition{
+			p.Partition.Id, p.Partition.Id == api.MetadataPartitionID, newRangeFields(p.Partition), p.HasLoss(), p.LostVoters, p.SourceID, p.IsEmpty,
+		})
+	}
+	for _, transaction := range plan.Transactions {
+		report.Transactions = append(report.Transactions, incompleteTransaction{transaction.ID.String(), transaction.Participants, transaction.States})
+	}
+	return report
+}
+
+func (r recoveryReport) print(output io.Writer) {
+	if len(r.Partitions) == 0 {
+		fmt.Fprintln(output, "No partition needs recovery. For one that waits for a node, name that node in --lost-nodes.")
+		return
+	}
+	fmt.Fprintln(output, "PARTITION\tSTART\tEND\tRESUMES FROM\tACKNOWLEDGED COMMITS")
+	for _, p := range r.plan.Partitions {
+		name, source, commits := fmt.Sprint(p.Partition.Id), fmt.Sprint("node ", p.SourceID), "all kept"
+		if p.Partition.Id == api.MetadataPartitionID {
+			name = "metadata"
+		}
+		if p.SourceID == 0 {
+			source = "its majority"
+		} else if p.IsEmpty {
+			source = "nothing (empty)"
+		}
+		if p.HasLoss() {
+			commits = "may be lost with nodes " + joinIDs(p.LostVoters)
+		}
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n", name, quoteIfNeeded(p.Partition.Start), quoteIfNeeded(p.Partition.End), source, commits)
+	}
+	if len(r.Transactions) > 0 {
+		fmt.Fprintln(output, "\nPOSSIBLY INCOMPLETE TRANSACTION\tPARTITIONS\tSURVIVING RECORDS")
+	}
+	for _, transaction := range r.Transactions {
+		var records []string
+		for _, id := range slices.Sorted(maps.Keys(transaction.States)) {
+			records = append(records, fmt.Sprintf("%s on %d", transaction.States[id], id))
+		}
+		fmt.Fprintf(output, "%s\t%s\t%s\n", transaction.ID, joinIDs(transaction.Participants), strings.Join(records, ", "))
+	}
+	switch {
+	case r.IsRecovered:
+		fmt.Fprintln(output, "\nThese partitions serve again. Never start the lost disks or nodes.")
+	case r.plan.HasLoss():
+		fmt.Fprintln(output, "\nPut the lost disks back if you can. Otherwise repeat the command with --accept-loss.")
+	default:
+		fmt.Fprintln(output, "\nTo resume these partitions, repeat the command with --confirm.")
+	}
+}

@@ -1,0 +1,181 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// recoveryFormatVersion is the first format version whose builds report their logs.
+const recoveryFormatVersion = 2
+
+// RecoveryPlan says how the partitions that have lost their majority can serve again.
+type RecoveryPlan struct {
+	// Partitions are in key order, with the metadata partition last.
+	Partitions []*PartitionRecovery
+	// Transactions are ordered by ID. They are known after ListIncompleteTransactions.
+	Transactions []*IncompleteTransaction
+
+	survey      *survey
+	lostNodeIDs []uint64
+}
+
+// PartitionRecovery is the plan for one partition.
+type PartitionRecovery struct {
+	Partition *api.Descriptor
+	// LostVoters is set if acknowledged commits may be lost. They were on these nodes only.
+	LostVoters []uint64
+	// SourceID is the node from whose replica the partition resumes. It is 0 if a majority
+	// remains, which only has to stop waiting for the lost node.
+	SourceID uint64
+	// IsEmpty is set if no replica has any of the partition's data.
+	IsEmpty bool
+
+	source *api.ReplicaStatus
+	// children were split off after the end of the source's log, and resume with it.
+	children []*api.Descriptor
+	isChild  bool
+}
+
+// HasLoss reports whether acknowledged commits may be lost.
+func (p *PartitionRecovery) HasLoss() bool { return len(p.LostVoters) > 0 }
+
+// PlanRecovery changes nothing. lostNodeIDs are the nodes that will never return.
+func (a *Admin) PlanRecovery(ctx context.Context, lostNodeIDs []uint64) (*RecoveryPlan, error) {
+	s, err := a.surveyCluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	partitions := s.listPartitions()
+	for _, id := range lostNodeIDs {
+		hasReplica := slices.ContainsFunc(partitions, func(partition *api.Descriptor) bool { return partition.HasReplica(id) })
+		if s.nodes[id] != nil {
+			return nil, fmt.Errorf("node %d is not lost: it has just answered", id)
+		} else if s.failures[id] == nil && !hasReplica {
+			return nil, fmt.Errorf("node %d is not a member of the cluster", id)
+		}
+	}
+	plan := &RecoveryPlan{survey: s, lostNodeIDs: lostNodeIDs}
+	for index, partition := range partitions {
+		// The lost replicas may have been the only ones to know how a split narrowed the range.
+		if index+1 < len(partitions) && partitions[index+1].Id != api.MetadataPartitionID && partition.ContainsKey(partitions[index+1].Start) {
+			partition = proto.CloneOf(partition)
+			partition.End = partitions[index+1].Start
+			partition.RangeGeneration++
+		}
+		if err := plan.addPartition(partition); err != nil {
+			return nil, fmt.Errorf("partition %d: %w", partition.Id, err)
+		}
+	}
+	return plan, nil
+}
+
+func (p *RecoveryPlan) isLost(nodeID uint64) bool { return slices.Contains(p.lostNodeIDs, nodeID) }
+
+// addPartition plans the recovery of partition, if it needs one.
+func (p *RecoveryPlan) addPartition(partition *api.Descriptor) error {
+	replicas, logs := p.survey.replicas[partition.Id], map[uint64]*api.RecoveryReply{}
+	isBlocked := false
+	for nodeID, replica := range replicas {
+		if replica.State == api.ReplicaState_REPLICA_STATE_LEADER {
+			return nil
+		}
+		if isBlocked = isBlocked || len(replica.MarkedVoters) > 0; replica.Log != nil {
+			logs[nodeID] = replica.Log
+		}
+	}
+	nodeIDs := append(api.ListPossibleVoters(partition, logs), partition.Learners...)
+	if !isBlocked && !slices.ContainsFunc(nodeIDs, p.isLost) {
+		return nil
+	}
+	for _, id := range nodeIDs {
+		switch status := p.survey.nodes[id]; {
+		case status == nil && !p.isLost(id):
+			return fmt.Errorf("node %d does not answer, and may have the best replica: start it, or name it in --lost-nodes", id)
+		case status != nil && status.Formats.GetMax() < recoveryFormatVersion:
+			return fmt.Errorf("node %d supports only format version %d: restart it with a build that supports version %d", id, status.Formats.GetMax(), recoveryFormatVersion)
+		case replicas[id] != nil && logs[id] == nil:
+			return nil // It follows a leader.
+		}
+	}
+	recovery := &PartitionRecovery{Partition: partition, LostVoters: api.FindLostVoters(partition, logs)}
+	if recovery.HasLoss() || slices.ContainsFunc(api.ListConfigurations(partition, logs), p.hasLostMajority) {
+		p.selectSource(recovery)
+	}
+	p.Partitions = append(p.Partitions, recovery)
+	return nil
+}
+
+func (p *RecoveryPlan) hasLostMajority(partition *api.Descriptor) bool {
+	return len(slices.DeleteFunc(slices.Clone(partition.Voters), p.isLost)) <= len(partition.Voters)/2
+}
+
+// selectSource takes the newest log, as an election would. Without any, it takes the rows
+// of an ancestor that has missed the split, and without one the partition starts empty.
+func (p *RecoveryPlan) selectSource(recovery *PartitionRecovery) {
+	partition := recovery.Partition
+	for _, nodeID := range partition.ListReplicas() {
+		replica := p.survey.replicas[partition.Id][nodeID]
+		if replica != nil && (recovery.source == nil || recovery.source.Log.Last.IsOlderThan(replica.Log.Last)) {
+			recovery.SourceID, recovery.source = nodeID, replica
+		}
+	}
+	if recovery.IsEmpty = recovery.source.GetAppliedIndex() == 0; recovery.IsEmpty {
+		if ancestor := p.findAncestor(partition); ancestor != nil {
+			recovery.SourceID, recovery.source, recovery.IsEmpty, recovery.isChild = ancestor.SourceID, ancestor.source, false, true
+			defer func() { ancestor.children = append(ancestor.children, recovery.Partition) }()
+		}
+	}
+	if recovery.SourceID == 0 {
+		recovery.SourceID = p.findSpareNode(partition)
+	}
+	recovery.Partition = p.assignReplicas(partition, recovery.SourceID)
+}
+
+// findAncestor returns the planned partition whose source has the rows of partition, or nil.
+func (p *RecoveryPlan) findAncestor(partition *api.Descriptor) *PartitionRecovery {
+	for _, other := range slices.Backward(p.Partitions) {
+		if partition.Id != api.MetadataPartitionID && !other.isChild && other.source.GetAppliedIndex() > 0 && other.source.Log.Partition.ContainsRange(partition) {
+			return other
+		}
+	}
+	return nil
+}
+
+// findSpareNode returns the reachable node with the fewest replicas that has none of partition, or 0.
+func (p *RecoveryPlan) findSpareNode(partition *api.Descriptor) (spareID uint64) {
+	nodes := p.survey.nodes
+	for _, id := range slices.Sorted(maps.Keys(nodes)) {
+		if !partition.HasReplica(id) && (spareID == 0 || len(nodes[id].Replicas) < len(nodes[spareID].Replicas)) {
+			spareID = id
+		}
+	}
+	return spareID
+}
+
+// assignReplicas makes sourceID a replica, and gives it a reachable learner if possible,
+// since a sole voter adds none by itself. Each takes the place of another replica.
+func (p *RecoveryPlan) assignReplicas(partition *api.Descriptor, sourceID uint64) *api.Descriptor {
+	assigned := proto.CloneOf(partition)
+	assigned.Voters, assigned.Learners = partition.ListReplicas(), nil
+	replaceReplica := func(nodeID uint64) {
+		index := max(slices.IndexFunc(assigned.Voters, p.isLost), 0)
+		if assigned.Voters[index] == assigned.Leaving {
+			assigned.Leaving = 0
+		}
+		assigned.Voters[index] = nodeID
+	}
+	if !assigned.HasVoter(sourceID) {
+		replaceReplica(sourceID)
+	}
+	reachableCount := len(slices.DeleteFunc(slices.Clone(assigned.Voters), p.isLost))
+	if spareID := p.findSpareNode(assigned); reachableCount == 1 && len(assigned.Voters) > 1 && spareID != 0 {
+		replaceReplica(spareID)
+	}
+	return assigned
+}

@@ -1,0 +1,123 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/router"
+)
+
+// survey is what the nodes report about their replicas, without any leader's help.
+type survey struct {
+	// nodes holds the status of each node that has answered, and failures the others.
+	nodes    map[uint64]*api.NodeStatus
+	failures map[uint64]error
+	// partitions holds the newest descriptors, and replicas the statuses by partition and node ID.
+	partitions map[uint64]*api.Descriptor
+	replicas   map[uint64]map[uint64]*api.ReplicaStatus
+}
+
+// surveyNodes fails only if ctx ends or a node refuses the request.
+func (a *Admin) surveyNodes(ctx context.Context, nodeIDs []uint64) (*survey, error) {
+	s := &survey{map[uint64]*api.NodeStatus{}, map[uint64]error{}, map[uint64]*api.Descriptor{}, map[uint64]map[uint64]*api.ReplicaStatus{}}
+	for _, nodeID := range nodeIDs {
+		status, err := a.QueryNodeStatus(ctx, nodeID, &api.GetNodeStatus{})
+		if ctx.Err() != nil || router.GetErrorCode(err) == api.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
+			return nil, cmp.Or(err, ctx.Err())
+		} else if err != nil {
+			s.failures[nodeID] = err
+			continue
+		}
+		s.nodes[nodeID] = status
+		for _, replica := range status.Replicas {
+			partition := replica.Route.Partition
+			if s.addPartition(partition); s.replicas[partition.Id] == nil {
+				s.replicas[partition.Id] = map[uint64]*api.ReplicaStatus{}
+			}
+			s.replicas[partition.Id][nodeID] = replica
+		}
+	}
+	return s, nil
+}
+
+func (s *survey) addPartition(partition *api.Descriptor) {
+	if known := s.partitions[partition.Id]; known == nil || known.Generation < partition.Generation {
+		s.partitions[partition.Id] = partition
+	}
+}
+
+// surveyCluster also finds the partitions that have no replica on a reachable node.
+func (a *Admin) surveyCluster(ctx context.Context) (*survey, error) {
+	nodes, err := a.ListNodes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var nodeIDs []uint64
+	for _, node := range nodes {
+		nodeIDs = append(nodeIDs, node.Id)
+	}
+	s, err := a.surveyNodes(ctx, nodeIDs)
+	if err != nil {
+		return nil, err
+	}
+	if len(s.nodes) == 0 {
+		return nil, errors.Join(slices.Collect(maps.Values(s.failures))...)
+	}
+	nodeID := slices.Min(slices.Collect(maps.Keys(s.nodes)))
+	for query := (&api.GetRoutes{PartitionId: api.MetadataPartitionID}); query != nil; {
+		response, err := a.router.CallNode(ctx, nodeID, &api.Request{Body: &api.Request_GetRoutes{GetRoutes: query}}, nodeTimeout)
+		if err != nil {
+			return nil, err
+		}
+		routes := response.GetRoutes().GetRoutes()
+		for _, route := range routes {
+			s.addPartition(route.Partition)
+		}
+		if query.PartitionId != 0 {
+			query = &api.GetRoutes{}
+		} else if query = nil; len(routes) == api.MaxRoutesPerResponse {
+			query = &api.GetRoutes{Start: routes[len(routes)-1].Partition.Start}
+		}
+	}
+	return s, nil
+}
+
+// listPartitions returns the user partitions in key order, and then the metadata partition.
+func (s *survey) listPartitions() []*api.Descriptor {
+	return slices.SortedFunc(maps.Values(s.partitions), func(a, b *api.Descriptor) int {
+		if a.Id == api.MetadataPartitionID || b.Id == api.MetadataPartitionID {
+			return cmp.Compare(a.Id, b.Id)
+		}
+		return bytes.Compare(a.Start, b.Start)
+	})
+}
+
+// DescribeOutages returns, by partition ID, why those of routes that have no leader do
+// not serve, as far as one of their replicas says so.
+func (a *Admin) DescribeOutages(ctx context.Context, routes []*api.Route) (map[uint64]string, error) {
+	leaderless := slices.DeleteFunc(slices.Clone(routes), func(route *api.Route) bool { return route.LeaderId != 0 })
+	var nodeIDs []uint64
+	for _, route := range leaderless {
+		nodeIDs = append(nodeIDs, route.Partition.ListReplicas()...)
+	}
+	slices.Sort(nodeIDs)
+	s, err := a.surveyNodes(ctx, slices.Compact(nodeIDs))
+	if err != nil {
+		return nil, err
+	}
+	reasons := map[uint64]string{}
+	for _, route := range leaderless {
+		id := route.Partition.GetId()
+		for _, nodeID := range route.Partition.ListReplicas() {
+			if replica := s.replicas[id][nodeID]; reasons[id] == "" || len(replica.GetMarkedVoters()) > 0 {
+				reasons[id] = replica.GetDetail()
+			}
+		}
+	}
+	return reasons, nil
+}
