@@ -6,11 +6,29 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
 // maxUnappliedBytes is the size of a leader's unapplied entries at which further
 // proposals wait. It bounds one record of the node's log, and the entries of one turn.
 const maxUnappliedBytes = 32 << 20
+
+// maxFollowerApplyCount bounds the entries that a follower applies between two checks of
+// its meter. Their size does not bound what they read.
+const maxFollowerApplyCount = 32
+
+// deferOutput reports whether a follower has read a step's bytes in this turn. It then
+// continues in the next one.
+func (r *replica) deferOutput(meter storage.Meter) bool {
+	if r.leader == nil && !r.isOutputDeferred && meter.GetBytes() >= r.host.Settings.StepBytes {
+		r.isOutputDeferred = true
+		r.host.Loop.Post(func() {
+			r.isOutputDeferred = false
+			r.markDirty()
+		})
+	}
+	return r.isOutputDeferred
+}
 
 // submitBatch passes proposals to Raft, up to maxUnappliedBytes.
 //

@@ -1,8 +1,11 @@
 package partition
 
 import (
+	"bytes"
 	"slices"
 	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/engine"
@@ -85,5 +88,35 @@ func TestRestartErasesEntryThatCouldNotBeReplicated(t *testing.T) {
 				t.Errorf("voters %v: entry %d has %d bytes and term %d, expected %d and 2", testCase.voters, entry.GetIndex(), len(entry.Data), entry.GetTerm(), expected)
 			}
 		}
+	}
+}
+
+func TestFollowerAppliesBacklogOfCostlyEntriesInSeveralTurns(t *testing.T) {
+	const creditCount, maxTurnEntryCount = 200, 64
+	node := newNodeWithVoters(1, 2, 3)
+	set := node.start(t)
+	var entries []*api.LogEntry
+	write := &api.Mutation{Key: []byte("a"), Value: append([]byte("0"), bytes.Repeat([]byte(" "), api.MaxValueBytes/2)...)}
+	for index := range uint64(1 + creditCount) {
+		id := api.NewTransactionID(1, index, 1)
+		command := &api.Command{Body: &api.Command_Commit{Commit: &api.TransactionRecord{Id: id[:], Writes: []*api.Mutation{write}}}}
+		entries = append(entries, &api.LogEntry{Term: 2, Data: api.MustMarshal(command)})
+		write = &api.Mutation{Kind: api.MutationKind_MUTATION_KIND_ADD, Key: write.Key, Delta: 1}
+	}
+	lastIndex := uint64(1 + len(entries))
+	appendRequest := &pb.Message{
+		Type: pb.MsgApp.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(uint64(2)), Index: new(uint64(1)), LogTerm: new(uint64(1)), Commit: &lastIndex,
+	}
+	envelope := &api.RaftMessage{Message: api.MustMarshal(appendRequest), Entries: entries}
+	set.HandlePeerMessage(2, &api.PeerMessage{PartitionId: 1, Body: &api.PeerMessage_Raft{Raft: envelope}})
+	r := set.hosts[0].replicasByID[1]
+	for node.loop.GetBacklog() > 0 {
+		previousIndex := r.getAppliedIndex()
+		if node.loop.RunTurn(); r.getAppliedIndex()-previousIndex > maxTurnEntryCount {
+			t.Fatalf("one turn applied %d entries, expected at most %d", r.getAppliedIndex()-previousIndex, maxTurnEntryCount)
+		}
+	}
+	if r.getAppliedIndex() != lastIndex {
+		t.Errorf("applied index is %d, expected %d", r.getAppliedIndex(), lastIndex)
 	}
 }

@@ -79,7 +79,7 @@ func (h *host) endTurn() {
 	for index := 0; index < len(h.dirty); index++ {
 		r := h.dirty[index]
 		r.isDirty = false
-		r.processReady()
+		r.processOutput(true)
 	}
 	clear(h.dirty)
 	h.dirty = h.dirty[:0]

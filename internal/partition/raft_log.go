@@ -190,6 +190,9 @@ func (s raftStorage) Entries(low, high, maxSize uint64) ([]*pb.Entry, error) {
 		}
 		maxSize = min(maxSize, uint64(s.host.Settings.BulkBytes))
 	}
+	if s.leader == nil && low > s.getAppliedIndex() {
+		high = min(high, low+maxFollowerApplyCount)
+	}
 	if low <= s.log.baseIndex {
 		// Raft asks again for the entries after the page.
 		entries := s.readArchive(low)

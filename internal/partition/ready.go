@@ -61,13 +61,20 @@ func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *api.RaftMessage
 }
 
 // processReady carries out all of Raft's output.
-func (r *replica) processReady() {
-	for !r.isPaused() {
+func (r *replica) processReady() { r.processOutput(false) }
+
+// processOutput is processReady, but with mayDefer a follower that catches up can leave
+// some output for the next turn.
+func (r *replica) processOutput(mayDefer bool) {
+	for meter := r.host.store.StartMeter(); !r.isPaused(); {
 		if r.leader != nil {
 			r.leader.submitProposals()
 		}
 		if !r.raft.HasReady() {
 			break
+		}
+		if mayDefer && r.deferOutput(meter) {
+			return
 		}
 		r.handleReady(r.raft.Ready())
 	}

@@ -63,6 +63,8 @@ type replica struct {
 	commitCount uint64
 
 	isDirty, isActive, isRemoved bool
+	// isOutputDeferred holds back Raft's output until the next turn.
+	isOutputDeferred bool
 }
 
 func (h *host) addReplica(descriptor *api.Descriptor, state *storage.Partition, log *raftLog) *replica {
