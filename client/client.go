@@ -115,6 +115,7 @@ func (c *Client) Close() error {
 // transaction that may have committed. Once reruns after overload errors exceed a
 // tenth of the client's commits, Run waits for the overload to end. It returns the
 // overload error after 10 seconds of that, or earlier if over 4,096 calls would wait.
+// It returns ErrDiskFull at once.
 func (c *Client) Run(ctx context.Context, body func(*Txn) error, options ...TxnOption) error {
 	txn := c.Begin(options...)
 	deferralTimeout := maxDeferralDuration
@@ -124,7 +125,7 @@ func (c *Client) Run(ctx context.Context, body func(*Txn) error, options ...TxnO
 			c.retryBudget.recordCommit()
 			return nil
 		}
-		if !IsRetryable(txn.err) {
+		if !IsRetryable(txn.err) || errors.Is(txn.err, ErrDiskFull) {
 			return err
 		}
 		delay := c.router.GetBackoff(attemptCount)

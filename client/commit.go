@@ -24,6 +24,8 @@ type commitState struct {
 	// Invariant: from then on, the transaction is reported aborted only if outcome
 	// says so. Otherwise the caller could rerun a transaction that has committed.
 	isCommitSent bool
+	// isCommitRepeated is set once a split or a lost context has required a second Commit.
+	isCommitRepeated bool
 	// outcome is a final answer to Commit or Status.
 	outcome *api.Outcome
 	// reportedAbort is the aborted outcome that a participant reported, if any.

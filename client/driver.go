@@ -146,11 +146,20 @@ func (t *Txn) handleCall(ctx context.Context, batch *router.Batch, p *participan
 	statement := p.call.Request.GetStatement()
 	p.needsFence = p.needsFence || p.isOpeningContext() && p.call.IsResent()
 	var err error
-	switch code := router.GetErrorCode(p.call.Err); {
+	code := router.GetErrorCode(p.call.Err)
+	t.isCommitRepeated = t.isCommitRepeated || statement == nil && p.call.Err != nil && code != api.ErrorCode_ERROR_CODE_OVERLOADED
+	switch {
 	case code == api.ErrorCode_ERROR_CODE_RANGE_CHANGED:
 		return t.handleRangeChange(ctx, batch, p)
 	case code == api.ErrorCode_ERROR_CODE_CONTEXT_LOST:
 		err = t.startRebuild(p)
+	case router.IsDiskFull(p.call.Err):
+		// If p has refused its only copy of Commit, it never prepares. That spares the
+		// full disk the record of a status query.
+		if statement == nil && !p.call.IsResent() && !t.isCommitRepeated && !t.isDetached() {
+			t.isCommitSent = false
+		}
+		return t.convertRouterError(p.call.Err)
 	case code == api.ErrorCode_ERROR_CODE_OVERLOADED && statement == nil:
 		// The only copy of the transaction's only request was not executed.
 		t.isCommitSent, p.mayHaveContext = false, false

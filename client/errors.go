@@ -31,6 +31,9 @@ var (
 var (
 	// ErrClosed reports use of a closed Client.
 	ErrClosed = router.ErrClosed
+	// ErrDiskFull is the cause of an OverloadedError for a write that needs more disk
+	// space than a partition has. Reads and deletes still succeed.
+	ErrDiskFull = errors.New("disk is full")
 	// ErrPermissionDenied reports that the client's role forbids a request.
 	ErrPermissionDenied = errors.New("permission denied")
 	// ErrSnapshotExpired reports a read from a snapshot that has timed out or is
@@ -73,9 +76,16 @@ func (e *OutcomeUnknownError) Unwrap() error { return e.Cause }
 // The caller may rerun it after RetryAfter.
 type OverloadedError struct {
 	RetryAfter time.Duration
+	// Cause is nil, or matches ErrDiskFull.
+	Cause error
 }
 
+func (e *OverloadedError) Unwrap() error { return e.Cause }
+
 func (e *OverloadedError) Error() string {
+	if e.Cause != nil {
+		return e.Cause.Error()
+	}
 	return fmt.Sprintf("cluster is overloaded; retry after %v", e.RetryAfter)
 }
 
@@ -140,7 +150,11 @@ func convertResponseError(err error) error {
 	}
 	switch responseErr.Code {
 	case api.ErrorCode_ERROR_CODE_OVERLOADED:
-		return &OverloadedError{responseErr.RetryAfter}
+		overloaded := &OverloadedError{RetryAfter: responseErr.RetryAfter}
+		if responseErr.IsDiskFull {
+			overloaded.Cause = fmt.Errorf("%w: %s", ErrDiskFull, responseErr.Message)
+		}
+		return overloaded
 	case api.ErrorCode_ERROR_CODE_SNAPSHOT_EXPIRED:
 		return ErrSnapshotExpired
 	case api.ErrorCode_ERROR_CODE_PERMISSION_DENIED:

@@ -398,11 +398,11 @@ func (b *Batch) handleFailure(call *Call, err error) {
 		call.partition.unreachable.record(call.nodeID, now)
 	case responseErr.Code == api.ErrorCode_ERROR_CODE_NOT_LEADER:
 		b.router.handleRedirect(call.nodeID, call.Request.PartitionId, now)
-	case responseErr.Code == api.ErrorCode_ERROR_CODE_OVERLOADED:
+	case responseErr.Code == api.ErrorCode_ERROR_CODE_OVERLOADED && !responseErr.IsDiskFull:
 		b.confirmLeader(call, call.nodeID)
 		b.handleOverload(call, responseErr, now)
 		return
-	case responseErr.Code == api.ErrorCode_ERROR_CODE_CONTEXT_LOST:
+	case responseErr.Code == api.ErrorCode_ERROR_CODE_CONTEXT_LOST, responseErr.IsDiskFull:
 		b.confirmLeader(call, call.nodeID)
 		b.completeCall(call, nil, err)
 		return

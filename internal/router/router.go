@@ -47,6 +47,8 @@ type ResponseError struct {
 	Code       api.ErrorCode
 	Message    string
 	RetryAfter time.Duration
+	// IsDiskFull marks an OVERLOADED that lasts until space is freed.
+	IsDiskFull bool
 }
 
 func (e *ResponseError) Error() string {
@@ -64,10 +66,17 @@ func GetErrorCode(err error) api.ErrorCode {
 	return api.ErrorCode_ERROR_CODE_UNSPECIFIED
 }
 
+// IsDiskFull reports whether err is a refusal for lack of disk space. It completes a
+// call whatever its Shedding, so an earlier copy may take effect.
+func IsDiskFull(err error) bool {
+	responseErr, ok := errors.AsType[*ResponseError](err)
+	return ok && responseErr.IsDiskFull
+}
+
 // getDeliveryError returns the connection failure or the node's error, if any.
 func getDeliveryError(delivery platform.Delivery) error {
 	if failure := delivery.Response.GetError(); failure != nil {
-		return &ResponseError{failure.Code, failure.Message, time.Duration(failure.RetryAfterMs) * time.Millisecond}
+		return &ResponseError{failure.Code, failure.Message, time.Duration(failure.RetryAfterMs) * time.Millisecond, failure.DiskFull}
 	}
 	return delivery.Err
 }
