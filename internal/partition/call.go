@@ -35,6 +35,8 @@ type call struct {
 	client                          env.Sender
 	callerNodeID, callerPartitionID uint64
 	isAnswered                      bool
+	// quota is set once the call has had a large result.
+	quota *resultQuota
 }
 
 func (c *call) GetRequest() *api.Request { return c.request }
@@ -44,6 +46,7 @@ func (c *call) Respond(response *api.Response) {
 		return
 	}
 	c.isAnswered = true
+	defer c.quota.release()
 	if c.replica != nil {
 		c.replica.calls.Remove(c)
 		c.host.AddRequestBytes(-c.byteCount)

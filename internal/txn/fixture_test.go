@@ -60,7 +60,8 @@ type testCall struct {
 	isAnswered bool
 }
 
-func (c *testCall) GetRequest() *api.Request { return c.request }
+func (c *testCall) GetRequest() *api.Request       { return c.request }
+func (c *testCall) ReserveResult(int, func()) bool { return true }
 
 func (c *testCall) Respond(response *api.Response) {
 	if !c.isAnswered {

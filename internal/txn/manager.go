@@ -70,6 +70,9 @@ type Call interface {
 	GetRequest() *api.Request
 	// Respond sends response, or nothing if it is nil. Later calls are ignored.
 	Respond(response *api.Response)
+	// ReserveResult reports whether the client has room for a result of byteCount bytes,
+	// until Respond. If not, it calls retry in a later callback, once it has.
+	ReserveResult(byteCount int, retry func()) (isGranted bool)
 }
 
 // Replica is the leader under a Manager. It never calls a callback before the

@@ -55,9 +55,12 @@ func (m *Manager) executeRead(c *context, read *api.Read) {
 			return
 		}
 	}
-	m.Metrics.Increment(metrics.Reads)
 	m.waitingReadCount--
 	call := m.takeCall(c)
+	if !m.reserveResult(call, result, (*Manager).retryRead) {
+		return
+	}
+	m.Metrics.Increment(metrics.Reads)
 	m.replica.ConfirmLeadership(func() { m.respondWithResult(call, &api.Response{Result: result}, false) })
 }
 
@@ -89,8 +92,10 @@ func (m *Manager) readSnapshot(call Call, read *api.Read) {
 		// An empty read only advances the clock, so it waits for no prepared transaction.
 		call.Respond(&api.Response{Result: &api.ReadResult{}})
 	case !m.waitUntilClosed(call, timestamp, retry):
-		m.Metrics.Increment(metrics.SnapshotReads)
-		m.respondWithResult(call, &api.Response{Result: m.readView(storage.View{Timestamp: timestamp}, read)}, false)
+		if result := m.readView(storage.View{Timestamp: timestamp}, read); m.reserveResult(call, result, (*Manager).retryRead) {
+			m.Metrics.Increment(metrics.SnapshotReads)
+			m.respondWithResult(call, &api.Response{Result: result}, false)
+		}
 	}
 }
 

@@ -156,7 +156,9 @@ func (m *Manager) executeStatement(c *context, statement *api.Statement) {
 		}
 	}
 	result.Values = readValues(m, statement.Keys, func(read *api.KeyRead) *api.Value { return m.readKey(c, read.Key) })
-	m.respondWithResult(m.takeCall(c), &api.Response{Result: result, Epoch: c.epoch}, c.HasDependents())
+	if m.reserveResult(c.call, result, (*Manager).retryStatement) {
+		m.respondWithResult(m.takeCall(c), &api.Response{Result: result, Epoch: c.epoch}, c.HasDependents())
+	}
 }
 
 // getPageLock returns the lock on the keys that a page covers, or false if it
