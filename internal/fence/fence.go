@@ -32,21 +32,6 @@ func (p Process) isOlderThan(other Process) bool {
 	return cmp.Or(cmp.Compare(p.Epoch, other.Epoch), cmp.Compare(p.Incarnation, other.Incarnation)) < 0
 }
 
-// Conflict is a peer's reason to refuse a process. At least one field is set.
-type Conflict struct {
-	// NewerEpoch is that of the process that has superseded the refused one, or 0.
-	NewerEpoch uint64 `json:"newer_epoch,omitempty"`
-	// RunningAddress is where another process of the node answers, or "".
-	RunningAddress string `json:"running_address,omitempty"`
-}
-
-func (c *Conflict) Error() string {
-	if c.RunningAddress != "" {
-		return "another process with the same node ID is running at " + c.RunningAddress
-	}
-	return "another process with the same node ID has superseded this one"
-}
-
 // Table holds the newest known process of each node, including the local one.
 type Table struct {
 	save func(content []byte) error

@@ -11,9 +11,8 @@ import (
 // refusalLifetime exceeds the time between two refusals by a peer that keeps refusing.
 const refusalLifetime = time.Second
 
-// SupersededError reports that another process has run as this node. The replicas may
-// lack what that process acknowledged, so the node must start again, which repeats
-// their recovery.
+// SupersededError reports that another process has run as this node, which must
+// therefore start again.
 type SupersededError struct {
 	// MinEpoch is the Config.MinEpoch of that start.
 	MinEpoch uint64
@@ -32,23 +31,20 @@ type refusal struct {
 // *SupersededError, or an error that names the process which runs as this node.
 func (s *Server) GetConflicts() <-chan error { return s.conflicts }
 
-// handleConflict decides which of two processes of this node gives up. Only one that
-// was started beside a running process does. The other waits, and returns unattended.
 func (s *Server) handleConflict(peerID uint64, conflict *fence.Conflict, wasAdmitted bool) {
 	err := fmt.Errorf("node %d refuses this process as node %d: %w", peerID, s.config.Node.Node.Id, conflict)
-	isSuperseded := conflict.NewerEpoch != 0
-	wasMember := s.config.MinEpoch != 0 || isSuperseded && wasAdmitted
-	switch {
-	case !isSuperseded && s.node.GetMetrics().Get(metrics.Recoveries) > 0:
-		// The other voters of a partition have accepted this process, so the rival yields.
+	switch conflict.SelectAction(fence.History{
+		WasSuperseded: s.config.MinEpoch != 0, WasAdmitted: wasAdmitted, HasRecovered: s.node.GetMetrics().Get(metrics.Recoveries) > 0,
+	}) {
+	case fence.ActionContinue:
 		return
-	case conflict.RunningAddress != "" && !wasMember:
-		err = fmt.Errorf("%w; stop that process first, or join with a new --node-id and an empty --data-dir", err)
-	case isSuperseded:
-		err = &SupersededError{MinEpoch: conflict.NewerEpoch + 1, cause: err}
-	default:
+	case fence.ActionWait:
 		s.refusal.Store(&refusal{fmt.Errorf("%w; waiting until that process stops", err), time.Now()})
 		return
+	case fence.ActionRestart:
+		err = &SupersededError{MinEpoch: conflict.NewerEpoch + 1, cause: err}
+	case fence.ActionExit:
+		err = fmt.Errorf("%w; stop that process first, or join with a new --node-id and an empty --data-dir", err)
 	}
 	select {
 	case s.conflicts <- err:

@@ -42,6 +42,7 @@ type clusterConfig struct {
 	settings       partition.Settings
 	networkLatency time.Duration
 	diskLatency    time.Duration
+	hasClones      bool
 	// formatVersion, if not 0, is the nodes' highest format version, and so the active one.
 	formatVersion uint32
 }
@@ -56,6 +57,8 @@ type cluster struct {
 	clientNetworks    []*clientNetwork
 	// replicaCount is the number of voters of a healthy partition.
 	replicaCount int
+	// hasClones makes the processes order each other by a fence.Table, not by their true starts.
+	hasClones bool
 	// control runs the scenario. Random faults spare its links.
 	control        *host
 	controlNetwork *clientNetwork
@@ -125,6 +128,7 @@ func (s *scheduler) reportPanic() {
 // startNodes boots a new cluster and waits until it is healthy.
 func (c *cluster) startNodes(config clusterConfig) {
 	c.writeTrace("configuration %+v", config)
+	c.hasClones = config.hasClones
 	c.network.latency, c.replicaCount = config.networkLatency, min(config.nodeCount, api.ReplicaCount)
 	var nodes []*api.NodeInfo
 	for id := range uint64(config.nodeCount) {

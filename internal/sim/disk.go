@@ -16,6 +16,8 @@ type diskImage struct {
 	syncedPosition uint64
 	// endPosition is the position of the next record.
 	endPosition uint64
+	// processes is the saved fence.Table.
+	processes []byte
 }
 
 type logRecord struct {
@@ -43,6 +45,7 @@ func (d *diskImage) drawCrashImage(s *scheduler) *diskImage {
 		records:        slices.Clone(d.records[:recordCount]),
 		syncedPosition: d.endPosition,
 		endPosition:    d.endPosition,
+		processes:      d.processes,
 	}
 	if s.drawBool(0.25) {
 		image.engine = d.engine.Clone()

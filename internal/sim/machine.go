@@ -36,6 +36,7 @@ type machine struct {
 	lastCrash  crashKind
 	// peerIncarnations holds the newest process of each peer that was heard from.
 	peerIncarnations map[uint64]int
+	cloneState
 }
 
 // startProcess starts the node, unless it is running.
@@ -52,6 +53,9 @@ func (m *machine) startProcess() {
 		startTime:     m.now,
 		peerSenders:   map[link]*sender{},
 		clientSenders: map[*clientNetwork]*sender{},
+	}
+	if m.hasClones {
+		p.startAdmission()
 	}
 	started, err := node.New(m.config, env.Environment{
 		Runtime: p,
@@ -129,13 +133,21 @@ func (m *machine) receivePeerMessage(source *process, class env.Class, message *
 		return
 	}
 	receiver.runCallback(func() {
-		if source.incarnation < m.peerIncarnations[sourceID] {
+		if !m.acceptsMessage(source, message) {
 			return
 		}
-		m.peerIncarnations[sourceID] = source.incarnation
 		m.traceMessage("receive", link{from: sourceID, to: m.id}, message)
 		receiver.node.HandlePeerMessage(sourceID, message)
 	})
+}
+
+func (m *machine) acceptsMessage(source *process, message *api.PeerMessage) bool {
+	if m.hasClones {
+		return m.process.admitMessage(source, message)
+	}
+	sourceID := source.machine.id
+	m.peerIncarnations[sourceID] = max(m.peerIncarnations[sourceID], source.incarnation)
+	return source.incarnation == m.peerIncarnations[sourceID]
 }
 
 func (m *machine) receiveRequest(client *clientNetwork, request *api.Request) {

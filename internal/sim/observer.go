@@ -93,33 +93,39 @@ func (p *process) observeLocalStep(observed step) {
 // observeMessage inspects a message that is being sent.
 func (c *cluster) observeMessage(route link, message proto.Message) {
 	c.traceMessage("send", route, message)
-	if peerMessage, ok := message.(*api.PeerMessage); ok && peerMessage.GetRaft() != nil {
-		c.observeRaftMessage(route, peerMessage.PartitionId, decodeRaftMessage(peerMessage))
-		return
-	}
-	if peerMessage, _ := message.(*api.PeerMessage); peerMessage.GetSnapshotChunk().GetLast() {
-		newest := partitionTerm{peerMessage.PartitionId, c.newestTerms[peerMessage.PartitionId]}
-		if c.leaders[newest] != c.getMachine(route.from).process {
-			c.counters["snapshots_completed_by_former_leader"]++
-		}
-	}
 	c.observeStep(classifyMessage(message), route)
 }
 
-func (c *cluster) observeRaftMessage(route link, partitionID uint64, message *raftpb.Message) {
+// observeMessage also checks the messages of a leader, whose node ID a clone may share.
+func (p *process) observeMessage(route link, message proto.Message) {
+	if peerMessage, ok := message.(*api.PeerMessage); ok && peerMessage.GetRaft() != nil {
+		p.traceMessage("send", route, message)
+		p.observeRaftMessage(route, peerMessage.PartitionId, decodeRaftMessage(peerMessage))
+		return
+	}
+	if peerMessage, _ := message.(*api.PeerMessage); peerMessage.GetSnapshotChunk().GetLast() {
+		newest := partitionTerm{peerMessage.PartitionId, p.newestTerms[peerMessage.PartitionId]}
+		if p.leaders[newest] != p {
+			p.counters["snapshots_completed_by_former_leader"]++
+		}
+	}
+	p.cluster.observeMessage(route, message)
+}
+
+func (p *process) observeRaftMessage(route link, partitionID uint64, message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		// A restarted node that leads a term again counts as a second leader.
-		key, leader := partitionTerm{partitionID, message.GetTerm()}, c.getMachine(route.from).process
-		if previous := c.leaders[key]; previous != nil && previous != leader {
-			c.reportFailure("partition %d has two leaders in term %d: run %d of node %d and run %d of node %d",
-				partitionID, key.term, previous.incarnation, previous.machine.id, leader.incarnation, route.from)
+		key := partitionTerm{partitionID, message.GetTerm()}
+		if previous := p.leaders[key]; previous != nil && previous != p {
+			p.reportFailure("partition %d has two leaders in term %d: run %d of node %d and run %d of node %d",
+				partitionID, key.term, previous.incarnation, previous.machine.id, p.incarnation, route.from)
 		}
-		c.leaders[key], c.newestTerms[partitionID] = leader, max(c.newestTerms[partitionID], key.term)
+		p.leaders[key], p.newestTerms[partitionID] = p, max(p.newestTerms[partitionID], key.term)
 	case raftpb.MsgVote:
-		c.observeStep(stepVoteRequest, route)
+		p.observeStep(stepVoteRequest, route)
 	case raftpb.MsgVoteResp:
-		c.observeStep(stepVoteResponse, route)
+		p.observeStep(stepVoteResponse, route)
 	}
 }
 

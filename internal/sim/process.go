@@ -38,6 +38,8 @@ type process struct {
 	clientSenders map[*clientNetwork]*sender
 	// viewCount is the number of open engine snapshots.
 	viewCount int
+	// admission is nil without hasClones.
+	admission *admission
 }
 
 // runCallback runs callback now, after the current pause or, once the process
@@ -93,7 +95,7 @@ func (p *process) GetSender(nodeID uint64, class env.Class) env.Sender {
 	if p.peerSenders[route] == nil {
 		peer := p.getMachine(nodeID)
 		p.peerSenders[route] = &sender{process: p, link: route, receive: func(message proto.Message) {
-			peer.receivePeerMessage(p, class, message.(*api.PeerMessage))
+			peer.getDestination(p.machine.id).receivePeerMessage(p, class, message.(*api.PeerMessage))
 		}}
 	}
 	return p.peerSenders[route]
@@ -124,6 +126,9 @@ func (s *sender) Send(message proto.Message) {
 	// The simulator reads metrics directly, and their map is slow to encode.
 	if response, _ := message.(*api.Response); response.GetNodeStatus() != nil {
 		response.NodeStatus.Counters = nil
+	}
+	if peerMessage, _ := message.(*api.PeerMessage); s.process.hasClones && peerMessage.GetRecoveryReply() != nil {
+		s.process.admission.table.ExportProcesses(peerMessage.GetRecoveryReply())
 	}
 	s.buffer = append(s.buffer, s.process.network.encodePacket(s.link, message, s.receive))
 	s.process.observeMessage(s.link, message)
