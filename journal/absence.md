@@ -1,0 +1,54 @@
+# Measuring a node's absence and return
+
+The drain had benchmarks. The rest of an upgrade had none, and no benchmark had network delay.
+This entry records how the equipment was chosen, and the figures before any change to catch-up.
+
+## Decisions
+
+**Delay.** The kernel had no netem, so the link proxies became delay lines. Go's timers wait in
+whole milliseconds when the runtime is idle, so the lines use a `timerfd`; I did not measure the
+Go timer. One descriptor serves the whole mesh, since `double-switch` has thousands of connections.
+I expected the remaining overhead to be about 0.1 ms. It was 0.43 ms, presumably six thread wake-ups
+in a virtual machine, so it is now measured at the start and subtracted:
+
+| Configured 2 ms | p50 | p99 |
+|---|---|---|
+| Without calibration | 2.43 ms | 3.42 ms |
+| With calibration | 2.06 ms | 2.38 ms |
+| With calibration, in two benchmark runs on a busy machine | 2.64 and 3.55 ms | 8.1 and 20.4 ms |
+
+One delayed connection carried 846 MB/s. Saturated two-core nodes used 0.180 ms of CPU per payment
+without the delay and 0.182 ms with it. A feedback loop during the run was rejected, because it
+would shorten the links whenever the machine is overloaded. Clients reach the proxies by address
+translation in their `Platform`. `--advertise` would also delay the nodes' own administrative
+requests, but it would store the proxies' addresses in the cluster.
+
+**Phases by arrival.** A stall ends after the event that caused it. Counting a payment in the phase
+in which it ended would charge a pause's payments to the return.
+
+**Leaders return by explicit transfers.** Balancing waits a minute and tolerates 15%, so it would
+neither restore the same leaders nor do so at a known time.
+
+**The cache is copied, not reused in place.** Loading 40 million accounts took 224 and 272 s. In
+place, every run would grow the ledger, and a killed driver would leave data that cannot be verified.
+
+**No slow disk.** A limit on operations needs a control group or a file system of its own. Both need
+privileges, and a throttled writer can block the journal of a shared file system for every process.
+
+## Figures
+
+Commit 07ac7a9, one run each, all with verified data. **The 32-core machine was shared with other
+work, at load averages of 40 to 60.** Capacity varied from 6,900 to 15,000 payments/s between
+runs of one size, so 60% of it was sometimes an overload minutes later. Use the latencies to
+recognize each problem, not as a baseline. The driver had `GOMAXPROCS=3`. `$LOAD` is
+`--server-cores 2 --load-fraction 0.6 --capacity-duration 10s --control-duration 10s`.
+
+| `handoffdb bench ...` | Takes | Result |
+|---|---|---|
+| `rolling-upgrade --absence 20s $LOAD` | 122 s | 9,026/s. 31 snapshots, catch-up up to 7.1 s. 136,634 payments shed, slowest 14.5 s. p99 5.7 s against 26 ms. The others grew by 220 to 278 MB during an absence |
+| The same with `--hot-payee-rate 20` | 121 s | 7,528/s. 26 snapshots, catch-up up to 10.8 s. 26,867 shed, all in one absence; slowest 7.8 s. p99 986 ms against 34 ms |
+| `rolling-upgrade --absence 4m --rounds 1 --switch-interval 1s --restart-voter --server-cores 2 --control-duration 10s` | 262 s | 750/s. 15 snapshots for 16 partitions, catch-up 2.7 s. None failed; slowest 539 ms, during the second restart |
+| `failover --faults pause,cut --fault-duration 12s --repeats 1 --settle-duration 5s $LOAD` | 62 s | 4,133/s. After the pause and the cut: slowest 3.3 and 3.0 s, 312 and 392 MB added. During them: 2.9 and 1.9 s. The control's slowest was 1.7 s |
+| `rolling-upgrade --wipe --absence 0s --rounds 1 --accounts 4000000 $LOAD` | 76 s | 4,713/s. 487 MB in 19.8 s, or 25 MB/s. p99 10.1 s against 317 ms |
+| `failover --faults kill,delay --repeats 1 --settle-duration 3s $LOAD` | 44 s | 4,799/s. Kill: slowest 379 ms. Delay: slowest 10.1 s, 10,240 shed, and the node kept all 8 leaders |
+| `failover --faults outage --nodes 4 --fault-duration 5m --server-cores 1 --control-duration 20s --background-rate 500` | 347 s | 8 of 16 partitions down. On the others, 59% of the payments were shed (they share a client with the blocked ones), and p99 was 0.4 to 9.8 s against 29 ms. The largest node grew from 215 to 307 MB, and used no more CPU |
