@@ -88,7 +88,14 @@ func (h *host) redirect(c *call, route *api.Route) {
 	if c.replica != nil {
 		failure.Message = c.replica.describeLoss()
 	}
-	c.Respond(&api.Response{Error: failure})
+	response := &api.Response{Error: failure}
+	// A client probes a follower when the leader is silent, as its previous address may be.
+	if c.request.GetLocate() != nil {
+		if leader := h.set.Directory.GetNode(route.GetLeaderId()); leader != nil {
+			response.Routes = &api.Routes{Nodes: []*api.NodeInfo{leader}}
+		}
+	}
+	c.Respond(response)
 }
 
 // isOneWay reports whether the sender of request would not see a redirect.
