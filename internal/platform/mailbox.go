@@ -29,6 +29,7 @@ type mailbox struct {
 type sentRequest struct {
 	connection *connection
 	id         uint64
+	request    *api.Request
 }
 
 var mailboxPool = sync.Pool{New: func() any {
@@ -38,13 +39,16 @@ var mailboxPool = sync.Pool{New: func() any {
 }}
 
 func (m *mailbox) Send(address string, tag uint64, request *api.Request) {
-	m.unansweredCount++
 	connection := m.network.getConnection(address)
+	if m.replaceQueuedRead(connection, tag, request) {
+		return
+	}
+	m.unansweredCount++
 	if err := connection.send(request, recipient{m, tag}); err != nil {
 		m.deliver(Delivery{Tag: tag, Err: err})
 		return
 	}
-	m.sent = append(m.sent, sentRequest{connection, request.Id})
+	m.sent = append(m.sent, sentRequest{connection, request.Id, request})
 }
 
 func (m *mailbox) Receive(ctx context.Context, timeout time.Duration) (Delivery, bool) {

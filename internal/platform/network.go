@@ -121,6 +121,8 @@ type connection struct {
 	// dialErr may be read once dialEnded is closed.
 	dialErr       error
 	isReplaceable atomic.Bool
+	// lastLarge is the latest large result, or nil.
+	lastLarge     atomic.Pointer[largeResult]
 	lacksIdentity atomic.Bool
 
 	// sendMutex lets one sender at a time compete for mutex. Otherwise the reader
@@ -204,6 +206,7 @@ func (c *connection) run(n *network, address string) {
 			c.fail(fmt.Errorf("connection to %s: %w", address, err))
 			return
 		}
+		c.recordLargeResult(response)
 		c.deliver(response)
 	}
 }
