@@ -1,19 +1,19 @@
 #!/usr/bin/env bash
-# Verifies handoff.pml exhaustively for each workload, and requires each planted
-# bug to violate the property that should detect it. Needs spin and a C compiler.
+# Verifies handoff.pml for each workload, and recovery.pml, exhaustively. Requires each
+# planted bug to violate the property that should detect it. Needs spin and a C compiler.
 set -euo pipefail
 
 model_directory=$(cd "$(dirname "$0")" && pwd)
 build_directory=$(mktemp -d)
 trap 'rm -rf "$build_directory"' EXIT
 
-# run_verifier OPTIMIZATION MACRO... prints the verifier's report.
+# run_verifier MODEL OPTIMIZATION MACRO... prints the verifier's report.
 run_verifier() (
-	optimization=$1
-	shift
+	model=$1 optimization=$2
+	shift 2
 	cd "$(mktemp -d "$build_directory/XXXXXX")" &&
 		cp "$model_directory"/*.pml . &&
-		spin "${@/#/-D}" -a handoff.pml &&
+		spin "${@/#/-D}" -a "$model.pml" &&
 		cc "$optimization" -w -DSAFETY -DNOREDUCE -DMEMLIM=1500 -o pan pan.c &&
 		./pan -n -w22 -m1000000
 )
@@ -23,10 +23,10 @@ fail() {
 	exit 1
 }
 
-# verify_workload WORKLOAD
-verify_workload() {
+# verify_model NAME MODEL MACRO...
+verify_model() {
 	local report
-	report=$(run_verifier -O1 "WORKLOAD_$1" 2>&1) || fail "$1: the verifier did not run" "$report"
+	report=$(run_verifier "$2" -O1 "${@:3}" 2>&1) || fail "$1: the verifier did not run" "$report"
 	# The verifier also reports no errors if it runs out of depth or memory.
 	if ! grep -q 'errors: 0$' <<<"$report" || grep -qE 'too small|not completed|MEMLIM' <<<"$report"; then
 		fail "$1: expected a complete search without errors" "$report"
@@ -34,13 +34,25 @@ verify_workload() {
 	echo "ok   $1: $(awk '/states, stored/ { print $1 }' <<<"$report") states"
 }
 
-# detect_bug BUG WORKLOAD PROPERTY
-detect_bug() {
+# require_violation BUG MODEL PROPERTY MACRO...
+require_violation() {
 	local report
-	report=$(run_verifier -O0 "BUG_$1" "WORKLOAD_$2" "PROPERTIES=$3" 2>&1) || fail "$1: the verifier did not run" "$report"
+	report=$(run_verifier "$2" -O0 "BUG_$1" "${@:4}" 2>&1) || fail "$1: the verifier did not run" "$report"
 	grep -q '^pan:1: assertion violated' <<<"$report" || fail "$1: expected a violation of $3" "$report"
 	echo "ok   $1 violates $3"
 }
+
+# verify_workload WORKLOAD
+verify_workload() { verify_model "$1" handoff "WORKLOAD_$1"; }
+
+# detect_bug BUG WORKLOAD PROPERTY
+detect_bug() { require_violation "$1" handoff "$3" "WORKLOAD_$2" "PROPERTIES=$3"; }
+
+verify_model RECOVERY recovery
+require_violation MARKS_IGNORED recovery DURABILITY
+require_violation SNAPSHOT_CLEARS_MARK recovery DURABILITY
+require_violation MARK_NOT_DURABLE recovery DURABILITY
+require_violation MARKED_FLOOR_LOWERED recovery DURABILITY
 
 verify_workload TRANSFER
 verify_workload PAYMENT

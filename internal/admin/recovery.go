@@ -98,11 +98,11 @@ func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error
 	}
 	for _, recovery := range plan.Partitions {
 		id := recovery.Partition.Id
-		_, err := a.LocatePartition(ctx, id)
+		route, err := a.LocatePartition(ctx, id)
 		if err == nil && recovery.HasLoss() && id == api.MetadataPartitionID {
 			err = a.repairMetadata(ctx, plan.survey)
 		} else if err == nil && recovery.HasLoss() {
-			err = a.readIncompleteTransactions(ctx, plan, id, recovery.SourceID)
+			err = a.readIncompleteTransactions(ctx, plan, id, route.LeaderId)
 		}
 		if err != nil {
 			return err
@@ -113,7 +113,8 @@ func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error
 
 func (a *Admin) resumePartition(ctx context.Context, recovery *PartitionRecovery) error {
 	resume := &api.ResumePartition{Partition: recovery.Partition, Last: recovery.source.GetLog().GetLast(), Children: recovery.children}
-	if recovery.HasLoss() || len(recovery.children) > 0 {
+	// Nobody asks for the status of a metadata update, whose condition makes a repetition harmless.
+	if recovery.Partition.Id != api.MetadataPartitionID && (recovery.HasLoss() || len(recovery.children) > 0) {
 		resume.LostBefore = a.platform.GetWallTime()
 	}
 	_, err := a.router.CallNode(ctx, recovery.SourceID, &api.Request{Body: &api.Request_ResumePartition{ResumePartition: resume}}, resumeTimeout)

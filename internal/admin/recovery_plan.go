@@ -80,16 +80,20 @@ func (p *RecoveryPlan) isLost(nodeID uint64) bool { return slices.Contains(p.los
 // addPartition plans the recovery of partition, if it needs one.
 func (p *RecoveryPlan) addPartition(partition *api.Descriptor) error {
 	replicas, logs := p.survey.replicas[partition.Id], map[uint64]*api.RecoveryReply{}
-	isBlocked := false
+	var hasLeader, isBlocked, isRecovering bool
 	for nodeID, replica := range replicas {
-		if replica.State == api.ReplicaState_REPLICA_STATE_LEADER {
-			return nil
-		}
+		hasLeader = hasLeader || replica.State == api.ReplicaState_REPLICA_STATE_LEADER
+		isRecovering = isRecovering || replica.State == api.ReplicaState_REPLICA_STATE_RECOVERING && partition.HasVoter(nodeID)
 		if isBlocked = isBlocked || len(replica.MarkedVoters) > 0; replica.Log != nil {
 			logs[nodeID] = replica.Log
 		}
 	}
-	nodeIDs := append(api.ListPossibleVoters(partition, logs), partition.Learners...)
+	// A leader does not notice that the follower on which it depends waits for a lost voter.
+	voterIDs := api.ListPossibleVoters(partition, logs)
+	if hasLeader && (!isRecovering || !slices.ContainsFunc(voterIDs, p.isLost)) {
+		return nil
+	}
+	nodeIDs := append(voterIDs, partition.Learners...)
 	if !isBlocked && !slices.ContainsFunc(nodeIDs, p.isLost) {
 		return nil
 	}
@@ -100,7 +104,7 @@ func (p *RecoveryPlan) addPartition(partition *api.Descriptor) error {
 		case status != nil && status.Formats.GetMax() < recoveryFormatVersion:
 			return fmt.Errorf("node %d supports only format version %d: restart it with a build that supports version %d", id, status.Formats.GetMax(), recoveryFormatVersion)
 		case replicas[id] != nil && logs[id] == nil:
-			return nil // It follows a leader.
+			return fmt.Errorf("its replica on node %d still follows a leader: repeat the command in a few seconds", id)
 		}
 	}
 	recovery := &PartitionRecovery{Partition: partition, LostVoters: api.FindLostVoters(partition, logs)}

@@ -125,6 +125,17 @@ func (r *replica) describeMissingQuorum() string {
 	return fmt.Sprintf("no majority without nodes %v%s", unreachable, remedy)
 }
 
+// describeCatchUp names the command if the floor may be on dead nodes only.
+func (r *replica) describeCatchUp() string {
+	holderIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(r.recovery.replies)), func(id uint64) bool {
+		return !r.log.getLastPosition().IsOlderThan(r.recovery.replies[id].Last)
+	})
+	if remedy := r.describeRemedy(holderIDs); remedy != "" && !r.hasHealthyLeader() {
+		return fmt.Sprintf("catching up with the log of nodes %v%s", holderIDs, remedy)
+	}
+	return "catching up with the log"
+}
+
 // sendRecoveryProbes ends the recovery if it can, and otherwise asks for what it lacks.
 func (r *replica) sendRecoveryProbes() {
 	if r.recovery.replies == nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 
@@ -163,7 +164,9 @@ func (r *replica) canReachQuorum() bool {
 
 func (r *replica) getStatus() *api.ReplicaStatus {
 	status := &api.ReplicaStatus{Route: r.getRoute(), AppliedIndex: r.getAppliedIndex(), CommitCount: r.commitCount}
-	if status.MarkedVoters = r.listLostVoters(); status.Route.LeaderId == 0 || status.MarkedVoters != nil {
+	isUnreachable := func(nodeID uint64) bool { return !r.host.view[nodeID].IsReachable }
+	status.MarkedVoters = r.listLostVoters()
+	if status.Route.LeaderId == 0 || status.MarkedVoters != nil || !r.isVoter() || slices.ContainsFunc(status.Route.Partition.ListReplicas(), isUnreachable) {
 		status.Log, status.Detail = r.describeLog(), r.describeMissingQuorum()
 		if r.state != nil {
 			status.Clock = r.state.State.Clock
@@ -175,7 +178,7 @@ func (r *replica) getStatus() *api.ReplicaStatus {
 	case r.raft == nil:
 		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, r.describeRecovery()
 	case r.state == nil || r.isMarked() || r.isBelowFloor(r.log.getLastPosition()):
-		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, cmp.Or(status.Detail, "catching up with the log")
+		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, cmp.Or(status.Detail, r.describeCatchUp())
 	case r.leader != nil && r.leader.isServing() && status.Route.LeaderId != 0:
 		status.State, status.OpenTransactions = api.ReplicaState_REPLICA_STATE_LEADER, uint64(r.leader.manager.GetOpenCount())
 		status.Detail = r.describeBlockedGrowth()

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -36,11 +37,17 @@ func (s *Set) HandleRecoveryRequest(request *api.Request, respond func(*api.Resp
 }
 
 // abandonVoters lasts for the current recoveries only, in which the nodes count as marked.
+// Their logs are no longer a floor for an unmarked replica, which has forgotten nothing.
 func (h *host) abandonVoters(nodeIDs []uint64) {
 	for _, r := range slices.Clone(h.replicas.Members()) {
+		r.recovery.abandonedIDs = nodeIDs
+		if !r.log.isMarked {
+			maps.DeleteFunc(r.recovery.replies, func(id uint64, _ *api.RecoveryReply) bool { return slices.Contains(nodeIDs, id) })
+		}
 		if r.raft == nil {
-			r.recovery.abandonedIDs = nodeIDs
 			r.sendRecoveryProbes()
+		} else {
+			r.scheduleElection()
 		}
 	}
 }
@@ -115,8 +122,8 @@ func (h *host) checkResumption(r *replica, request *api.ResumePartition) error {
 		last = r.log.getLastPosition()
 	}
 	isUnchanged := !last.IsOlderThan(request.Last) && !request.Last.IsOlderThan(last) && r.descriptor.ContainsRange(partition)
-	if !isUnchanged || r.isRemoved || r.isInstalling() || r.getRoute().LeaderId != 0 && r.listLostVoters() == nil {
-		return fmt.Errorf("its replica on node %d has a leader, or has changed", h.set.NodeID)
+	if !isUnchanged || r.isRemoved || r.isInstalling() {
+		return fmt.Errorf("its replica on node %d has changed", h.set.NodeID)
 	}
 	return nil
 }

@@ -118,12 +118,13 @@ func (r *replica) applySplit(child *api.Descriptor, index uint64) {
 	if isMarked {
 		releaseMark = r.retainMarkForChild()
 	}
-	childHost := h.set.getHost(child.Id)
+	childHost, abandonedIDs := h.set.getHost(child.Id), r.recovery.abandonedIDs
 	childHost.Loop.Post(func() {
 		added := childHost.addStoredReplica(child, isMarked)
 		if !isNew {
 			added.writeReset()
 			added.callAfterSync(releaseMark)
+			added.recovery.abandonedIDs = abandonedIDs
 			added.startRecovery()
 			return
 		}
