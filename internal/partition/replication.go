@@ -192,7 +192,8 @@ func (l *leader) handleViewChange(previous liveness.View) {
 	view := l.host.view
 	l.visitFollowers(func(f *follower) {
 		if view[f.nodeID].IsReachable && view[f.nodeID] != previous[f.nodeID] {
-			f.needsHeartbeat = true
+			// Its last report may be from before a wipe, so it counts as marked until it answers.
+			f.needsHeartbeat, f.isMarked = true, true
 		}
 	})
 	l.sendHeartbeats()
