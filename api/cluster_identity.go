@@ -74,3 +74,11 @@ func (r *ClusterRecord) CheckNode(nodeID uint64, remote Affiliation) error {
 	}
 	return nil
 }
+
+// GetMinFormatVersion returns the format version that a build needs to be a member.
+func (r *ClusterRecord) GetMinFormatVersion() uint32 {
+	if r.GetIdentity() == "" {
+		return 1
+	}
+	return IdentityFormatVersion
+}

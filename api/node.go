@@ -51,3 +51,13 @@ func (m *Member) IsDecommissioning() bool {
 func NewRemovedError(nodeID uint64) error {
 	return fmt.Errorf("node %d was decommissioned, and its ID cannot be used again: join with a new ID and an empty data directory", nodeID)
 }
+
+// JoinError reports that a cluster refuses a node, and will until the node's flags or
+// build change.
+type JoinError struct {
+	Cause error
+}
+
+func (e *JoinError) Error() string { return e.Cause.Error() }
+
+func (e *JoinError) Unwrap() error { return e.Cause }

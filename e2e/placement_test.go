@@ -103,7 +103,8 @@ func TestJoinRefusesUsedIDAndOtherCluster(t *testing.T) {
 	_, err := c.AddNode(c.ctx, "--node-id=2", "--data-dir", t.TempDir())
 	c.requireErrorText(err, "node ID 2 belongs to the member at "+c.Nodes[1].Address)
 	_, err = c.AddNode(c.ctx, "--cluster-id=other", "--data-dir", t.TempDir())
-	c.requireErrorText(err, `no node of cluster "other" answers`)
+	c.requireErrorText(err, `node 4 belongs to cluster "other"`)
+	c.waitForLogText(4, `answers as a member of cluster \"other\"`)
 }
 
 func TestCommandsDoNotMistakeNewNodeAtAddressOfDeadOne(t *testing.T) {

@@ -18,9 +18,9 @@ import (
 const stopPollInterval = 200 * time.Millisecond
 
 func init() {
-	command := &cobra.Command{Use: "cluster", Short: "Start, extend and stop a cluster on this machine"}
+	command := &cobra.Command{Use: "cluster", Short: "Found a cluster, or start, extend and stop one on this machine"}
 	addOutputFlag(command)
-	command.AddCommand(newClusterStartCommand(), newClusterStopCommand(), newAddNodeCommand())
+	command.AddCommand(newClusterInitCommand(), newClusterStartCommand(), newClusterStopCommand(), newAddNodeCommand())
 	rootCommand.AddCommand(command)
 }
 

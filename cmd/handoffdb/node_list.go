@@ -15,6 +15,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/router"
+	"github.com/handoffdb/handoffdb/internal/transport"
 )
 
 const (
@@ -47,7 +48,12 @@ func newNodeListCommand() *cobra.Command {
 				if err := group.Wait(); err != nil {
 					return err
 				}
-				return printResult(command, map[string]any{"nodes": summaries}, func(output io.Writer) { printNodeTable(output, summaries) })
+				identity := cluster.GetClusterIdentity()
+				return printResult(command, map[string]any{"nodes": summaries, "cluster_identity": identity}, func(output io.Writer) {
+					if printNodeTable(output, summaries); identity != "" {
+						fmt.Fprintf(output, "Cluster identity: %s\n", identity)
+					}
+				})
 			})
 		},
 	}
@@ -57,7 +63,7 @@ type nodeSummary struct {
 	ID      uint64 `json:"id"`
 	Address string `json:"address"`
 	Zone    string `json:"zone,omitempty"`
-	// State is up, draining, drained or unreachable.
+	// State is up, draining, drained, waiting (for its cluster, without data) or unreachable.
 	State            string `json:"state"`
 	LeaderCount      uint32 `json:"leader_count"`
 	ReplicaCount     int    `json:"replica_count"`
@@ -83,6 +89,9 @@ func fetchNodeSummary(ctx context.Context, cluster *admin.Admin, node *api.NodeI
 		return summary, err
 	case err != nil:
 		summary.State, summary.Detail = "unreachable", err.Error()
+		if transport.IsWaiting(err) {
+			summary.State = "waiting"
+		}
 	case status.Draining && status.LeaderCount > 0:
 		summary.State = "draining"
 	case status.Draining:
@@ -90,6 +99,9 @@ func fetchNodeSummary(ctx context.Context, cluster *admin.Admin, node *api.NodeI
 	}
 	summary.FormatVersion, summary.MaxFormatVersion = status.GetFormatVersion(), status.GetFormats().GetMax()
 	summary.addReplicas(status.GetReplicas())
+	for _, reason := range status.GetPeerRefusals() {
+		summary.Detail = strings.TrimPrefix(summary.Detail+"; refuses a peer: "+reason, "; ")
+	}
 	return summary, nil
 }
 

@@ -26,8 +26,9 @@ func init() {
 		Long: `Run one node in the foreground, logging to standard error.
 
 The founding nodes of a cluster all get the same --cluster-id, --initial-nodes
-and split keys. A later node gets --join and an unused --node-id instead.
-A node restarts with the same flags, even on an empty disk.
+and split keys, and wait for "cluster init". A later node gets --join and an
+unused --node-id instead. A node restarts with the same flags. On an empty disk
+it founds nothing: it waits until it finds its cluster, and copies its replicas.
 
 SIGTERM hands the node's leaders to other nodes and then exits, SIGINT exits at
 once, and SIGHUP reloads --certs-dir.`,
@@ -55,8 +56,11 @@ func runServer(ctx context.Context, config server.Config) error {
 	signal.Ignore(syscall.SIGPIPE)
 	reloads := make(chan os.Signal, 1)
 	signal.Notify(reloads, syscall.SIGHUP)
-	running, err := server.Start(config)
-	if err != nil {
+	running, err := server.Start(ctx, config)
+	if err != nil && errors.Is(err, context.Cause(ctx)) {
+		config.Logger.Info("stopping", "cause", err)
+		return nil
+	} else if err != nil {
 		return err
 	}
 	for {

@@ -11,7 +11,7 @@ import (
 
 // Join registers a node that has an empty disk, and returns the current nodes.
 // A member may join again at the same address, without the metadata group; it
-// then finds the active format version in the result.
+// then finds the active format version in the result. A refusal is an *api.JoinError.
 func (a *Admin) Join(ctx context.Context, self *api.NodeInfo, formats *api.FormatRange) ([]*api.NodeInfo, error) {
 	nodes, err := a.ListNodes(ctx)
 	if err != nil {
@@ -28,19 +28,22 @@ func (a *Admin) Join(ctx context.Context, self *api.NodeInfo, formats *api.Forma
 	return nodes, a.UpdateMembership(ctx, func(membership *api.Membership) error {
 		switch member := membership.GetMember(self.Id); {
 		case member.IsRemoved():
-			return api.NewRemovedError(self.Id)
+			return &api.JoinError{Cause: api.NewRemovedError(self.Id)}
 		case member == nil:
 			membership.Members = append(membership.Members, &api.Member{Id: self.Id, Address: self.Address})
 			slices.SortFunc(membership.Members, func(a, b *api.Member) int { return cmp.Compare(a.Id, b.Id) })
 		case member.Address != self.Address:
 			return newIDInUseError(self.Id, member.Address)
 		}
-		return formats.CheckVersion(self.Id, membership.FormatVersion)
+		if err := formats.CheckVersion(self.Id, membership.FormatVersion); err != nil {
+			return &api.JoinError{Cause: err}
+		}
+		return nil
 	})
 }
 
 func newIDInUseError(nodeID uint64, address string) error {
-	return fmt.Errorf("node ID %d belongs to the member at %s: join with a new ID, or at that address", nodeID, address)
+	return &api.JoinError{Cause: fmt.Errorf("node ID %d belongs to the member at %s: join with a new ID, or at that address", nodeID, address)}
 }
 
 // Announce tells a node decisions of the metadata group.

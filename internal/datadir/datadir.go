@@ -17,13 +17,16 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/atomicfile"
 	"github.com/handoffdb/handoffdb/internal/fence"
 )
 
 const (
-	// formatVersion is the layout of the directory and of everything in it.
-	formatVersion = 1
+	// A directory has the lowest format version until its cluster has an identity. A build
+	// that supports only that version refuses it from then on.
+	minFormatVersion = 1
+	maxFormatVersion = api.IdentityFormatVersion
 
 	lockFile       = "LOCK"
 	identityFile   = "identity.json"
@@ -38,15 +41,19 @@ const (
 )
 
 type identity struct {
-	FormatVersion int    `json:"format_version"`
+	FormatVersion uint32 `json:"format_version"`
 	ClusterID     string `json:"cluster_id"`
 	NodeID        uint64 `json:"node_id"`
+	// ClusterIdentity is a copy, for operators, of that in the engine.
+	ClusterIdentity string `json:"cluster_identity,omitempty"`
 }
 
 // Directory is a locked data directory.
 type Directory struct {
 	path string
 	lock *os.File
+	// stored is the content of identityFile.
+	stored identity
 }
 
 // Open locks path, which it creates if necessary, for the given node.
@@ -58,9 +65,9 @@ func Open(path, clusterID string, nodeID uint64) (*Directory, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock data directory: %w", err)
 	}
-	directory := &Directory{path, lock}
+	directory := &Directory{path: path, lock: lock}
 	if err = directory.acquireLock(); err == nil {
-		err = directory.checkIdentity(identity{formatVersion, clusterID, nodeID})
+		err = directory.checkIdentity(identity{FormatVersion: minFormatVersion, ClusterID: clusterID, NodeID: nodeID})
 	}
 	if err != nil {
 		lock.Close()
@@ -75,12 +82,22 @@ func (d *Directory) GetLogPath() string { return filepath.Join(d.path, logDirect
 // GetStatePath returns the directory of the storage engine.
 func (d *Directory) GetStatePath() string { return filepath.Join(d.path, stateDirectory) }
 
-// SaveFoundingDigest durably records which founding the directory's data belongs to.
-func (d *Directory) SaveFoundingDigest(digest string) error {
-	return atomicfile.Write(filepath.Join(d.path, foundingFile), []byte(digest), 0o644)
+// SaveClusterRecord durably records which cluster the data belongs to, in the files that
+// a build of format version 1 reads.
+func (d *Directory) SaveClusterRecord(record *api.ClusterRecord) error {
+	if digest, _ := d.LoadFoundingDigest(); digest != record.FoundingDigest {
+		if err := atomicfile.Write(filepath.Join(d.path, foundingFile), []byte(record.FoundingDigest), 0o644); err != nil {
+			return err
+		}
+	}
+	updated := d.stored
+	if updated.FormatVersion, updated.ClusterIdentity = record.GetMinFormatVersion(), record.Identity; updated == d.stored {
+		return nil
+	}
+	return d.writeIdentity(updated)
 }
 
-// LoadFoundingDigest returns the argument of the last SaveFoundingDigest.
+// LoadFoundingDigest returns which founding the directory's data belongs to.
 func (d *Directory) LoadFoundingDigest() (string, error) {
 	digest, err := os.ReadFile(filepath.Join(d.path, foundingFile))
 	return string(digest), err
@@ -119,7 +136,7 @@ func (d *Directory) acquireLock() error {
 func (d *Directory) checkIdentity(expected identity) error {
 	content, err := os.ReadFile(filepath.Join(d.path, identityFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return d.writeIdentity(expected)
+		return d.createIdentity(expected)
 	} else if err != nil {
 		return err
 	}
@@ -127,30 +144,37 @@ func (d *Directory) checkIdentity(expected identity) error {
 	if err := json.Unmarshal(content, &stored); err != nil {
 		return fmt.Errorf("%s is damaged: %w", identityFile, err)
 	}
-	if stored.FormatVersion != formatVersion {
-		return fmt.Errorf("format version is %d, but this build supports %d", stored.FormatVersion, formatVersion)
+	if stored.FormatVersion < minFormatVersion || stored.FormatVersion > maxFormatVersion {
+		return fmt.Errorf("format version is %d, but this build supports %d to %d", stored.FormatVersion, minFormatVersion, maxFormatVersion)
 	}
-	if stored != expected {
+	if d.stored = stored; stored.ClusterID != expected.ClusterID || stored.NodeID != expected.NodeID {
 		return fmt.Errorf("belongs to node %d of cluster %q, expected node %d of cluster %q",
 			stored.NodeID, stored.ClusterID, expected.NodeID, expected.ClusterID)
 	}
 	return nil
 }
 
-func (d *Directory) writeIdentity(expected identity) error {
+func (d *Directory) createIdentity(expected identity) error {
 	for _, path := range []string{d.GetLogPath(), d.GetStatePath()} {
 		if entries, _ := os.ReadDir(path); len(entries) > 0 {
 			return fmt.Errorf("%s holds data, but %s is missing, so its owner is unknown", filepath.Base(path), identityFile)
 		}
 	}
-	content, err := json.Marshal(expected)
-	if err != nil {
-		return err
-	}
-	if err := atomicfile.Write(filepath.Join(d.path, identityFile), append(content, '\n'), 0o644); err != nil {
+	if err := d.writeIdentity(expected); err != nil {
 		return err
 	}
 	return atomicfile.SyncDirectory(filepath.Join(d.path, ".."))
+}
+
+func (d *Directory) writeIdentity(updated identity) error {
+	content, err := json.Marshal(updated)
+	if err == nil {
+		err = atomicfile.Write(filepath.Join(d.path, identityFile), append(content, '\n'), 0o644)
+	}
+	if err == nil {
+		d.stored = updated
+	}
+	return err
 }
 
 // GetOwnerPID returns the process that has path open, or 0 if there is none.

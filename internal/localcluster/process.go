@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/internal/datadir"
+	"github.com/handoffdb/handoffdb/internal/transport"
 )
 
 const (
@@ -109,7 +110,8 @@ func (c *Cluster) Pause(id uint64) error { return c.signalNode(id, 0, syscall.SI
 // Resume continues a paused node.
 func (c *Cluster) Resume(id uint64) error { return c.signalNode(id, 0, syscall.SIGCONT) }
 
-// Restart kills a node if it is running, starts it, and waits until it answers.
+// Restart kills a node if it is running, starts it, and waits until it answers. A node
+// with an empty disk may answer that it waits for its cluster.
 func (c *Cluster) Restart(id uint64) error {
 	node, err := c.findNode(id)
 	if err != nil {
@@ -135,8 +137,10 @@ func (c *Cluster) startNode(ctx context.Context, node *Node) error {
 	c.mutex.Unlock()
 	if err == nil {
 		err = waitUntil(ctx, func(ctx context.Context) error {
-			_, err := c.getStatus(ctx, node)
-			return err
+			if _, err := c.getStatus(ctx, node); !transport.IsWaiting(err) {
+				return err
+			}
+			return nil
 		})
 	}
 	if err != nil {

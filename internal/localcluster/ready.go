@@ -34,7 +34,7 @@ func waitUntil(ctx context.Context, check func(context.Context) error) error {
 	var lastErr error
 	for {
 		err := check(ctx)
-		if _, isRefused := errors.AsType[*transport.RefusedError](err); err == nil || isRefused {
+		if _, isRefused := errors.AsType[*transport.RefusedError](err); err == nil || isRefused && !transport.IsWaiting(err) {
 			return err
 		}
 		if ctx.Err() == nil {
@@ -85,15 +85,12 @@ func (c *Cluster) callNode(ctx context.Context, node *Node, request *api.Request
 		return nil, fmt.Errorf("node %d: %w", node.ID, err)
 	}
 	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	conn.Send(request)
-	conn.Flush()
-	var response api.Response
-	if err := conn.Receive(&response); err != nil {
+	response, err := conn.Exchange(ctx, request)
+	if err != nil {
 		return nil, fmt.Errorf("node %d: %w", node.ID, err)
 	}
 	if response.Error != nil {
 		return nil, fmt.Errorf("node %d: %s", node.ID, response.Error.Message)
 	}
-	return &response, nil
+	return response, nil
 }

@@ -74,7 +74,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	for index := range c.Nodes {
 		c.Nodes[index].Arguments[0] = options.Binary
 	}
-	if err := c.startNodes(ctx); err != nil {
+	if err := c.startNodes(ctx, c.requireData); err != nil {
 		return nil, err
 	}
 	return c, nil
@@ -142,7 +142,7 @@ func createCluster(ctx context.Context, options Options) (*Cluster, error) {
 	}
 	err := c.defineFounders(options)
 	if err == nil {
-		err = c.startNodes(ctx)
+		err = c.startNodes(ctx, c.foundCluster)
 	}
 	if err != nil {
 		c.releasePorts()
@@ -227,9 +227,9 @@ func (c *Cluster) createCertificates() error {
 	return c.loadCredentials()
 }
 
-// startNodes starts the nodes that are not running and waits for leaders. After
-// a failure, it kills those that it started.
-func (c *Cluster) startNodes(ctx context.Context) (err error) {
+// startNodes starts the nodes that are not running, calls establish and waits for
+// leaders. After a failure, it kills those that it started.
+func (c *Cluster) startNodes(ctx context.Context, establish func(context.Context) error) (err error) {
 	ctx, cancel := newStartContext(ctx)
 	defer cancel(nil)
 	var children []*child
@@ -254,6 +254,9 @@ func (c *Cluster) startNodes(ctx context.Context) (err error) {
 		children, node.PID = append(children, started), started.process.Pid
 	}
 	if err := c.saveLocked(); err != nil {
+		return err
+	}
+	if err := establish(ctx); err != nil {
 		return err
 	}
 	return waitUntil(ctx, c.checkLeaders)

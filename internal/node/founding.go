@@ -10,33 +10,12 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/engine"
-	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
 // copysetsPerNode is the number of distinct replica sets that a founding node is
 // in. Its 10 peers each take a tenth of its leaders in a failover, and each costs
 // 10 pings a second. See journal/placement.md.
 const copysetsPerNode = 5
-
-// initializeEngine writes the first directory and replicas to an empty engine.
-func initializeEngine(config Config, target engine.Engine) error {
-	isInitialized, err := storage.IsInitialized(target)
-	if err != nil || isInitialized {
-		return err
-	}
-	initial := &api.DirectoryUpdate{Nodes: config.InitialNodes}
-	if !config.IsJoining {
-		if initial, err = PlanFounding(config.InitialNodes, config.SplitKeys); err != nil {
-			return err
-		}
-		for index, founder := range initial.Nodes {
-			initial.Nodes[index] = &api.NodeInfo{Id: founder.Id, Address: founder.Address, Zone: founder.Zone, FormatVersion: config.GetFormats().Max}
-		}
-	}
-	storage.Initialize(target, config.Node.Id, initial)
-	return nil
-}
 
 // ComputeFoundingDigest hashes what PlanFounding's partitions depend on. It omits
 // the addresses, which may change. The result must be the same in all builds.
@@ -51,11 +30,9 @@ func ComputeFoundingDigest(nodes []*api.NodeInfo, splitKeys [][]byte) string {
 	return hex.EncodeToString(hash.Sum(nil)[:8])
 }
 
-// PlanFounding returns the founding directory. Every founding node computes the
-// same one, so no node has to create the cluster for the others.
-//
-// A founding node with a wiped disk computes it again, so the result for given
-// arguments must be the same in all builds.
+// PlanFounding returns the founding directory. Each founder computes it once, when the
+// cluster is initialized. Their builds may differ, so the result for given arguments must
+// be the same in all builds.
 func PlanFounding(nodes []*api.NodeInfo, splitKeys [][]byte) (*api.DirectoryUpdate, error) {
 	if len(nodes) == 0 {
 		return nil, fmt.Errorf("a cluster with %d split keys has no founding nodes", len(splitKeys))

@@ -158,6 +158,9 @@ func (n *Node) handleDirectoryPull(nodeID uint64, pull *api.DirectoryPull) {
 }
 
 func (n *Node) handleDirectoryUpdate(nodeID uint64, update *api.DirectoryUpdate) {
+	if !n.admitDirectoryUpdate(update) {
+		return
+	}
 	for _, partition := range n.mergeDirectory(update) {
 		n.replicas.ObserveDescriptor(partition)
 	}

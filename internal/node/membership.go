@@ -34,14 +34,20 @@ func (n *Node) checkMembership() error {
 	if n.directory.IsRemoved(n.id) {
 		return api.NewRemovedError(n.id)
 	}
-	return n.config.GetFormats().CheckVersion(n.id, n.directory.GetFormatVersion())
+	return n.config.GetFormats().CheckVersion(n.id, max(n.directory.GetFormatVersion(), n.GetClusterRecord().GetMinFormatVersion()))
 }
 
 // applyMembership acts on changed node entries.
 func (n *Node) applyMembership(formatVersion uint32) {
 	n.publishSelf(formatVersion)
-	err := n.checkMembership()
-	if err == nil || !n.exclusion.CompareAndSwap(nil, &err) {
+	if err := n.checkMembership(); err != nil {
+		n.exclude(err)
+	}
+}
+
+// exclude ends the node's part in the cluster.
+func (n *Node) exclude(err error) {
+	if !n.exclusion.CompareAndSwap(nil, &err) {
 		return
 	}
 	n.saveDirectory()
@@ -101,6 +107,14 @@ func (n *Node) handleRemovedPeer(nodeID uint64, message *api.PeerMessage) {
 func (n *Node) handleAnnounce(announce *api.Announce, respond func(*api.Response)) {
 	if err := n.config.GetFormats().CheckVersion(n.id, announce.FormatVersion); err != nil {
 		respond(newRefusal("%v", err))
+		return
+	}
+	if announce.Upgrade != nil {
+		n.handleUpgrade(announce.Upgrade, respond)
+		return
+	}
+	if n.requiresIdentity(announce.FormatVersion) {
+		respond(newRefusal("node %d needs the cluster identity before format version %d", n.id, announce.FormatVersion))
 		return
 	}
 	for _, id := range announce.RemovedNodeIds {

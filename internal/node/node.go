@@ -31,12 +31,9 @@ const stallTickCount = 5
 type Config struct {
 	Node *api.NodeInfo
 	// InitialNodes and SplitKeys describe the cluster at its founding, and must be
-	// equal on all founding nodes. With data, only the addresses are used, as seeds.
+	// equal on all founding nodes. After the founding, only the addresses are used, as seeds.
 	InitialNodes []*api.NodeInfo
 	SplitKeys    [][]byte
-	// IsJoining makes InitialNodes the current members of a running cluster, which
-	// has registered this node. The node starts without replicas.
-	IsJoining bool
 	// JoinAddresses are nodes of a running cluster. A node without data joins them, and
 	// a partition's only voter asks them whether its disk is current.
 	JoinAddresses []string
@@ -48,6 +45,8 @@ type Config struct {
 	// Fatal, if set, is called when the node learns that it does not support the
 	// cluster's format version. The node has then stopped serving.
 	Fatal func(error)
+	// SaveClusterRecord, if set, is called off the loops before the node adopts an identity.
+	SaveClusterRecord func(*api.ClusterRecord) error
 	// LoopCount is the number of event loops for replicas.
 	LoopCount int
 	Settings  partition.Settings
@@ -62,6 +61,7 @@ type Node struct {
 	directory *directory.Directory
 	replicas  *partition.Set
 	config    Config
+	record    atomic.Pointer[api.ClusterRecord]
 	// exclusion is the reason for which the node no longer takes part in the cluster.
 	exclusion atomic.Pointer[error]
 	// isFenced keeps the node from receiving a replica while it is about to leave.
@@ -79,20 +79,20 @@ type Node struct {
 	sizes         map[uint64]sizeEstimate
 	// sizeRenewals holds the replicas whose old estimates are being renewed, in order.
 	sizeRenewals []*api.ReplicaStatus
+	// adoptionWaiters is not empty while an identity is being saved.
+	adoptionWaiters []func(error)
 	// isDrained is the operator's persistent setting; isStopping lasts until exit.
 	isDrained, isStopping bool
 }
 
-// New loads a node from its engine and log, and starts it.
+// New loads a node from its log and its initialized engine, and starts it.
 func New(config Config, environment env.Environment) (*Node, error) {
-	if err := initializeEngine(config, environment.Engine); err != nil {
-		return nil, err
-	}
 	n := &Node{
 		Environment: environment, config: config, id: config.Node.Id, loop: environment.Runtime.NewLoop(),
 		metrics:       &metrics.Counters{},
 		transferTimes: make(map[uint64]time.Duration), sizes: make(map[uint64]sizeEstimate),
 	}
+	n.record.Store(storage.LoadClusterRecord(n.Engine))
 	n.loadDirectory()
 	err := n.checkMembership()
 	if err != nil {
@@ -143,6 +143,7 @@ func (n *Node) HandlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
 			if n.detector.HandlePing(fromNodeID, body.Ping, n.loop.Now()) {
 				n.publishView()
 			}
+			n.offerUpgrade(fromNodeID, body.Ping)
 			n.pullDirectory(fromNodeID, body.Ping)
 		case *api.PeerMessage_DirectoryPull:
 			n.handleDirectoryPull(fromNodeID, body.DirectoryPull)
@@ -238,6 +239,7 @@ func (n *Node) updateMonitoredPeers() {
 
 func (n *Node) sendPing(nodeID uint64, ping *api.Ping) {
 	ping.DirectoryVersion, ping.DirectoryDigest = n.directory.GetVersion()
+	ping.LacksIdentity = n.lacksIdentity()
 	n.sendToPeer(nodeID, env.ClassControl, &api.PeerMessage{Body: &api.PeerMessage_Ping{Ping: ping}})
 }
 

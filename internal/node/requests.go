@@ -30,6 +30,8 @@ func (n *Node) handleNodeRequest(request *api.Request, client env.Sender) {
 		respond(&api.Response{Routes: n.getRoutes(body.GetRoutes)})
 	case *api.Request_GetNodeStatus:
 		n.loop.Post(func() { n.respondWithStatus(body.GetNodeStatus, respond) })
+	case *api.Request_Bootstrap:
+		respond(&api.Response{BootstrapState: &api.BootstrapState{NodeId: n.id, Record: n.GetClusterRecord()}})
 	case *api.Request_Drain:
 		n.loop.Post(func() { n.handleDrain(body.Drain.Enabled, respond) })
 	case *api.Request_Announce:
@@ -97,6 +99,7 @@ func (n *Node) buildStatus(replicas []*api.ReplicaStatus, hasLeadersOnly bool) *
 	status := &api.NodeStatus{
 		Node: n.directory.GetNode(n.id), Formats: n.config.GetFormats(), LeaderCount: uint32(n.GetLeaderCount()),
 		Draining: n.detector.Self.IsDraining, Stalled: n.detector.Self.IsStalled, FormatVersion: n.directory.GetFormatVersion(),
+		ClusterIdentity: n.GetClusterRecord().GetIdentity(), Lineage: n.GetClusterRecord().GetLineage(),
 	}
 	if hasLeadersOnly {
 		replicas = slices.DeleteFunc(replicas, func(replica *api.ReplicaStatus) bool { return replica.Route.LeaderId != n.id })

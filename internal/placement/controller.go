@@ -2,7 +2,6 @@ package placement
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -119,7 +118,7 @@ func (c *controller) pauseObservations(observed observation) {
 
 // executeActions only logs a failure, since the next round plans anew.
 func (c *controller) executeActions(ctx context.Context, actions []Action, observed observation) {
-	errs := runTasks(ctx, actionTimeout, actions, func(ctx context.Context, index int) error {
+	errs := platform.RunTasks(ctx, actionTimeout, actions, func(ctx context.Context, index int) error {
 		return c.executeAction(ctx, actions[index], observed)
 	})
 	for index, action := range actions {
@@ -152,17 +151,11 @@ func (c *controller) executeAction(ctx context.Context, action Action, observed 
 			_, err = c.cluster.SplitPartition(ctx, key)
 		}
 	case ActionAnnounceFormat:
-		err = c.cluster.Announce(ctx, action.ToID, &api.Announce{FormatVersion: action.FormatVersion})
+		err = c.announceFormat(ctx, action.ToID, action.FormatVersion, observed)
 	case ActionRemoveNode:
 		err = c.removeNode(ctx, action.FromID, observed.reports[action.FromID] != nil)
 	case ActionRaiseFormat:
-		err = c.cluster.UpdateMembership(ctx, func(membership *api.Membership) error {
-			if len(membership.Members) != len(observed.membership.Members) {
-				return errors.New("a node has joined since the format versions were collected")
-			}
-			membership.FormatVersion = max(membership.FormatVersion, action.FormatVersion)
-			return nil
-		})
+		err = c.raiseFormat(ctx, action.FormatVersion, observed)
 	}
 	return err
 }

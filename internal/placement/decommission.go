@@ -72,7 +72,7 @@ func WaitForDecommission(ctx context.Context, cluster *admin.Admin, nodeID uint6
 func announceRemoval(ctx context.Context, cluster *admin.Admin, nodeID uint64) error {
 	nodes, err := cluster.ListNodes(ctx)
 	// A node that does not answer learns of the removal from its peers.
-	runTasks(ctx, reportTimeout, nodes, func(ctx context.Context, index int) error {
+	platform.RunTasks(ctx, reportTimeout, nodes, func(ctx context.Context, index int) error {
 		return cluster.Announce(ctx, nodes[index].Id, &api.Announce{RemovedNodeIds: []uint64{nodeID}})
 	})
 	return err

@@ -161,10 +161,11 @@ func (c *clientSession) isStalled() bool {
 	return isStalled
 }
 
-// Send adds the process's resource usage to each NodeStatus.
+// Send adds the process's resource usage and refusals to each NodeStatus.
 func (c *clientSession) Send(message proto.Message) {
 	if status := message.(*api.Response).NodeStatus; status != nil {
 		status.CpuNanoseconds, status.ResidentBytes = getCPUTime().Nanoseconds(), getResidentBytes()
+		status.PeerRefusals = c.server.gate.listRefusals()
 	}
 	c.Conn.Send(message)
 }

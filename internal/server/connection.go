@@ -27,8 +27,9 @@ func (s *Server) listen(address *net.TCPAddr) error {
 			case err != nil:
 				s.warn("accept failed", "error", err)
 				time.Sleep(acceptRetryInterval)
-			case !s.isReady.Load() || s.checkRefusal() != nil:
-				// The dialer turns to another node instead of waiting for the replay.
+			case !s.isReady.Load():
+				go s.serveBeforeReady(tcp, s.limits.connections.Add(tcp))
+			case s.checkRefusal() != nil:
 				tcp.Close()
 			default:
 				go s.acceptConnection(tcp, s.limits.connections.Add(tcp))

@@ -39,11 +39,8 @@ func (s *Server) querySeed(address string) error {
 		return err
 	}
 	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	conn.Send(&api.Request{Id: 1, Body: &api.Request_GetRoutes{GetRoutes: &api.GetRoutes{PartitionId: api.MetadataPartitionID}}})
-	conn.Flush()
-	var response api.Response
-	if err := conn.Receive(&response); err != nil {
+	response, err := conn.Exchange(ctx, &api.Request{Body: &api.Request_GetRoutes{GetRoutes: &api.GetRoutes{PartitionId: api.MetadataPartitionID}}})
+	if err != nil {
 		return err
 	}
 	if entries := response.GetRoutes().GetNodes(); len(entries) > 0 {

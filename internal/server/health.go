@@ -29,7 +29,7 @@ func (statusReceiver) Flush() {}
 // getStatus collects the node's status from all its event loops.
 func (s *Server) getStatus() (*api.NodeStatus, error) {
 	if !s.isReady.Load() {
-		return nil, errStarting
+		return nil, s.getStartError()
 	}
 	receiver := make(statusReceiver, 1)
 	s.node.HandleRequest(&api.Request{Id: 1, Body: &api.Request_GetNodeStatus{GetNodeStatus: &api.GetNodeStatus{}}}, receiver)

@@ -102,12 +102,20 @@ func (handshakeObserver) HandlePeerMessage(uint64, *api.PeerMessage) {}
 
 func (handshakeObserver) HandlePeerDisconnect(uint64) {}
 
-func isPeerAccepted(t *testing.T, clusterID string, node localcluster.Node, config *tls.Config) bool {
+// openGate states an affiliation, and admits every node.
+type openGate api.Affiliation
+
+func (g openGate) GetAffiliation() api.Affiliation { return api.Affiliation(g) }
+
+func (openGate) CheckNode(uint64, api.Affiliation) error { return nil }
+
+func isPeerAccepted(t *testing.T, clusterID string, gate openGate, node localcluster.Node, config *tls.Config) bool {
 	observer := make(handshakeObserver, 1)
 	table, err := fence.Load(nil, func([]byte) error { return nil })
 	require.NoError(t, err)
 	network := transport.NewNetwork(transport.NetworkOptions{
 		Fence:  table,
+		Gate:   gate,
 		Local:  transport.Identity{ClusterID: clusterID, NodeID: 99},
 		GetTLS: func() *tls.Config { return config },
 		Logger: slog.New(slog.NewTextHandler(observer, nil)),
@@ -137,6 +145,10 @@ func TestEveryPortChecksCertificates(t *testing.T) {
 			return &certificate, nil
 		}}
 	}
+	conn, err := transport.Dial(t.Context(), node.Address, transport.DialOptions{TLS: cluster.GetClientConfig().TLS})
+	require.NoError(t, err)
+	defer conn.Close()
+	gate := openGate(conn.GetAffiliation())
 	type access struct{ client, peer, http, gateway bool }
 	testCases := []struct {
 		name     string
@@ -155,14 +167,14 @@ func TestEveryPortChecksCertificates(t *testing.T) {
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			config := testCase.config
-			actual := access{isClientAccepted(t, node, config), isPeerAccepted(t, cluster.ID, node, config), isHTTPAccepted(node, config), isGatewayAccepted(t, node, config)}
+			actual := access{isClientAccepted(t, node, config), isPeerAccepted(t, cluster.ID, gate, node, config), isHTTPAccepted(node, config), isGatewayAccepted(t, node, config)}
 			if actual != testCase.expected {
 				t.Errorf("access is %+v, expected %+v", actual, testCase.expected)
 			}
 		})
 	}
 	t.Run("node of another cluster", func(t *testing.T) {
-		if isPeerAccepted(t, "other", node, present(authority, security.RoleNode)) {
+		if isPeerAccepted(t, "other", gate, node, present(authority, security.RoleNode)) {
 			t.Error("the node accepted the peer")
 		}
 		waitForLog(t, cluster, node.ID, `dialer expects cluster \"other\"`)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 )
 
@@ -29,20 +30,23 @@ type selfConnection[T io.Closer] struct {
 	mutex      sync.Mutex
 	connection T
 	isOpen     bool
+	// identity is the one with which connection was opened.
+	identity api.ClusterIdentity
 }
 
 func (c *selfConnection[T]) get(ctx context.Context) (_ T, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	switch {
-	case c.isOpen:
-	case !c.server.isReady.Load():
-		err = errStarting
-	default:
+	if !c.server.isReady.Load() {
+		return c.connection, c.server.getStartError()
+	}
+	// After an upgrade, the gateway's tokens must carry the identity.
+	if identity := c.server.node.GetClusterRecord().GetClusterIdentity(); !c.isOpen || identity != c.identity {
+		c.retireLocked()
 		ctx, cancel := context.WithTimeout(ctx, selfConnectTimeout)
 		defer cancel()
 		c.connection, err = c.connect(ctx, c.server.getSelfConfig())
-		c.isOpen = err == nil
+		c.isOpen, c.identity = err == nil, identity
 	}
 	return c.connection, err
 }
@@ -51,6 +55,10 @@ func (c *selfConnection[T]) get(ctx context.Context) (_ T, err error) {
 func (c *selfConnection[T]) retire() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.retireLocked()
+}
+
+func (c *selfConnection[T]) retireLocked() {
 	if retired := c.connection; c.isOpen {
 		time.AfterFunc(retiredConnectionGracePeriod, func() { retired.Close() })
 	}
@@ -58,5 +66,5 @@ func (c *selfConnection[T]) retire() {
 }
 
 func (s *Server) getSelfConfig() client.Config {
-	return client.Config{Endpoints: []string{s.config.Node.Node.Address}, TLS: s.getTLSConfig()}
+	return client.Config{Endpoints: []string{s.config.Node.Node.Address}, TLS: s.getTLSConfig(), ClusterIdentity: s.node.GetClusterRecord().GetClusterIdentity()}
 }

@@ -7,6 +7,7 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -65,6 +66,9 @@ type Server struct {
 	log         *wal.Log
 	network     *transport.Network
 	successors  successorSet
+	gate        *clusterGate
+	// waiting is set while the node has no data.
+	waiting atomic.Pointer[waitingNode]
 	// gateway is nil without a GatewayAddress.
 	gateway       *gateway.Server
 	gatewayClient selfConnection[*client.Client]
@@ -86,9 +90,10 @@ type Server struct {
 	warnings *rate.Limiter
 }
 
-// Start opens the data directory and serves until the process exits. After an
-// error, the process must exit as well.
-func Start(config Config) (*Server, error) {
+// Start opens the data directory and serves until the process exits. With an empty
+// directory it first waits for a cluster, until ctx ends. After an error, the process
+// must exit as well.
+func Start(ctx context.Context, config Config) (*Server, error) {
 	allocateBallast()
 	const warningsPerSecond, warningBurst = 1, 20
 	s := &Server{config: config, logger: config.Logger, warnings: rate.NewLimiter(warningsPerSecond, warningBurst), reloads: make(chan struct{})}
@@ -96,6 +101,7 @@ func Start(config Config) (*Server, error) {
 	s.acceptor.Local = transport.Identity{ClusterID: config.ClusterID, NodeID: config.Node.Node.Id, Incarnation: rand.Uint64()}
 	s.gatewayClient.server, s.gatewayClient.connect = s, client.Connect
 	s.consoleAdmin.server, s.consoleAdmin.connect = s, admin.Connect
+	s.gate = newClusterGate(s)
 	if err := errors.Join(s.loadCredentials(), s.startLimits()); err != nil {
 		return nil, err
 	}
@@ -131,10 +137,11 @@ func Start(config Config) (*Server, error) {
 			return nil, err
 		}
 	}
-	if err := s.startNode(); err != nil {
+	if err := s.startNode(ctx); err != nil {
 		return nil, err
 	}
-	s.logger.Info("serving", "cluster", config.ClusterID, "address", listenAddress, "http_address", config.HTTPAddress,
+	s.logger.Info("serving", "cluster", config.ClusterID, "cluster_identity", s.node.GetClusterRecord().Identity,
+		"address", listenAddress, "http_address", config.HTTPAddress,
 		"gateway_address", config.GatewayAddress, "tls", s.credentials != nil, "loop_count", config.Node.LoopCount, "pid", os.Getpid())
 	return s, nil
 }
@@ -165,6 +172,7 @@ func (s *Server) ReloadCredentials() {
 	} else {
 		s.gatewayClient.retire()
 		s.consoleAdmin.retire()
+		s.gate.metadata.retire()
 		s.reloads <- struct{}{}
 		s.logger.Info("reloaded certificates", "expiry", s.credentials.GetExpiry())
 	}
@@ -179,7 +187,7 @@ func (s *Server) resolveAddress(address string) (*net.TCPAddr, error) {
 	return resolved, security.RequireLoopback(resolved)
 }
 
-func (s *Server) startNode() (err error) {
+func (s *Server) startNode(ctx context.Context) (err error) {
 	disk := startDiskMonitor(s.config.DataDirectory, s.logger)
 	if s.log, err = wal.Open(s.directory.GetLogPath(), wal.Options{Fatal: s.exitOnError, HandleNoSpace: disk.HandleNoSpace}); err != nil {
 		return err
@@ -190,10 +198,12 @@ func (s *Server) startNode() (err error) {
 		return err
 	}
 	go disk.reclaimSpace(store)
-	if s.acceptor.Local.FoundingDigest, err = s.establishMembership(store); err != nil {
+	record, err := s.establishMembership(ctx, store)
+	if err != nil {
 		return err
 	}
-	s.config.Node.Fatal = s.exitOnError
+	s.acceptor.Local.FoundingDigest = record.FoundingDigest
+	s.config.Node.Fatal, s.config.Node.SaveClusterRecord = s.exitOnError, s.directory.SaveClusterRecord
 	if err := s.startNetwork(); err != nil {
 		return err
 	}
@@ -225,10 +235,10 @@ func (s *Server) startNetwork() error {
 	}
 	local.Epoch = process.Epoch
 	s.network = transport.NewNetwork(transport.NetworkOptions{
-		Local: *local, Fence: table, HandleConflict: s.handleConflict,
+		Local: *local, Fence: table, Gate: s.gate, HandleConflict: s.handleConflict,
 		GetTLS: s.getTLSConfig, AddressOverrides: s.config.PeerAddresses, Logger: s.logger,
 	})
-	s.acceptor.Admit = s.network.AdmitPeer
+	s.acceptor.Gate, s.acceptor.Admit = s.gate, s.network.AdmitPeer
 	return nil
 }
 

@@ -83,7 +83,7 @@ func TestTerminateDoesNotWaitWithoutSuccessor(t *testing.T) {
 	waitForLog(t, cluster, 1, "has_successor=false")
 }
 
-func TestFounderWithOtherSplitKeysIsRefused(t *testing.T) {
+func TestWipedFounderWithOtherSplitKeysGetsPartitionsOfCluster(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{})
 	otherKeysPath := filepath.Join(t.TempDir(), "split-keys.txt")
 	require.NoError(t, os.WriteFile(otherKeysPath, []byte("m\n"), 0o600))
@@ -92,9 +92,14 @@ func TestFounderWithOtherSplitKeysIsRefused(t *testing.T) {
 	require.NoError(t, cluster.Kill(founder.ID))
 	require.NoError(t, os.RemoveAll(founder.DataDirectory))
 	require.NoError(t, cluster.Restart(founder.ID))
-	for _, node := range cluster.Nodes {
-		waitForLog(t, cluster, node.ID, "founded with different --initial-nodes or split keys")
-	}
+	waitForLog(t, cluster, founder.ID, "joined the cluster without replicas")
+	conn, err := transport.Dial(t.Context(), founder.Address, transport.DialOptions{})
+	require.NoError(t, err)
+	defer conn.Close()
+	const expectedCount = 7 // with the metadata partition
+	require.Eventually(t, func() bool {
+		return len(exchangeRequest(t, conn, newStatusRequest()).NodeStatus.Replicas) == expectedCount
+	}, testTimeout, 5*time.Millisecond)
 }
 
 func TestServerRefusesToStart(t *testing.T) {

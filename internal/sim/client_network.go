@@ -20,6 +20,7 @@ var (
 // clientNetwork implements platform.Network.
 type clientNetwork struct {
 	host          *host
+	pin           *platform.ClusterPin
 	lastRequestID uint64
 	// calls holds the unanswered requests of open mailboxes, in ID order.
 	calls    []call
@@ -31,10 +32,6 @@ type call struct {
 	nodeID    uint64
 	mailbox   *mailbox
 	tag       uint64
-}
-
-func (n *clientNetwork) PinCluster(_ context.Context, _ []string, expected api.ClusterIdentity) (*platform.ClusterPin, error) {
-	return platform.NewClusterPin(expected), nil
 }
 
 func (n *clientNetwork) NewMailbox() platform.Mailbox { return &mailbox{network: n} }

@@ -149,6 +149,8 @@ func (c *cluster) startNodes(config clusterConfig) {
 		c.schedule(c.drawDuration(0, bootDuration), m.startProcess)
 	}
 	c.sleepFor(bootDuration)
+	_, err := c.control.initializeCluster(true)
+	c.requireSuccess("initialize the cluster", err)
 	c.waitUntilHealthy()
 }
 

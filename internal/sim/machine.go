@@ -6,6 +6,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/env"
 	"github.com/handoffdb/handoffdb/internal/node"
+	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
 // crashKind determines what the peers and clients of a crashed node observe.
@@ -30,8 +31,11 @@ type machine struct {
 	// earlier, with the request, and lets the node refuse to start.
 	isDecommissioned, mayBeRemoved bool
 
-	// process is nil while the node is down.
-	process    *process
+	// process is nil while the node is down or waiting.
+	process *process
+	waiting *waitingProcess
+	// startError is why the last waiting process was refused, if it was.
+	startError error
 	startCount int
 	lastCrash  crashKind
 	// peerIncarnations holds the newest process of each peer that was heard from.
@@ -39,9 +43,14 @@ type machine struct {
 	cloneState
 }
 
-// startProcess starts the node, unless it is running.
+// startProcess starts the node, unless it is running. With an empty disk, it has no
+// process until it is founded or has joined.
 func (m *machine) startProcess() {
-	if m.process != nil {
+	if m.process != nil || m.waiting != nil {
+		return
+	}
+	if isInitialized, _ := storage.IsInitialized(m.image.engine); !isInitialized {
+		m.startWaiting()
 		return
 	}
 	m.writeTrace("n%d starts", m.id)
@@ -77,6 +86,7 @@ func (m *machine) startProcess() {
 
 // crashProcess ends the node's process, if it is running.
 func (m *machine) crashProcess(kind crashKind) {
+	m.stopWaiting(kind)
 	if m.process != nil {
 		m.recordFault(string(kind), "n%d", m.id)
 		m.endProcess(kind)
@@ -127,13 +137,16 @@ func (m *machine) resetPeerConnection(peer *process) {
 func (m *machine) receivePeerMessage(source *process, class env.Class, message *api.PeerMessage) {
 	receiver, sourceID := m.process, source.machine.id
 	if receiver == nil {
-		if m.lastCrash == crashKill && class == env.ClassControl {
+		if m.waiting != nil {
+			m.waiting.ObserveDial(sourceID, source.node.GetClusterRecord().GetAffiliation())
+		}
+		if (m.lastCrash == crashKill || m.waiting != nil) && class == env.ClassControl {
 			m.resetPeerConnection(source)
 		}
 		return
 	}
 	receiver.runCallback(func() {
-		if !m.acceptsMessage(source, message) {
+		if !receiver.admitPeer(source) || !m.acceptsMessage(source, message) {
 			return
 		}
 		m.traceMessage("receive", link{from: sourceID, to: m.id}, message)
@@ -153,12 +166,18 @@ func (m *machine) acceptsMessage(source *process, message *api.PeerMessage) bool
 func (m *machine) receiveRequest(client *clientNetwork, request *api.Request) {
 	receiver := m.process
 	if receiver == nil {
-		if m.lastCrash == crashKill {
+		if m.waiting != nil {
+			m.answerWhileWaiting(client, request)
+		} else if m.lastCrash == crashKill {
 			client.resetConnection(m.id)
 		}
 		return
 	}
 	receiver.runCallback(func() {
+		if err := client.admitNode(receiver); err != nil {
+			client.refuseRequest(m.id, request, err)
+			return
+		}
 		m.traceMessage("receive", link{from: client.host.id, to: m.id}, request)
 		receiver.node.HandleRequest(request, receiver.getClientSender(client))
 	})

@@ -12,7 +12,11 @@ import (
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/placement"
+	"github.com/handoffdb/handoffdb/internal/platform"
 )
+
+// maxJoinAddressCount exceeds the node count of all but the scale runs.
+const maxJoinAddressCount = 16
 
 // startController runs the placement controller of m on a host of its own. It
 // therefore finishes its round when the node crashes or is cut off, and overlaps
@@ -32,13 +36,19 @@ func (m *machine) startController(settings placement.Settings) *host {
 // joinMachine registers and starts a node with the next ID, configured like the first.
 func (c *cluster) joinMachine(ctx context.Context, operator *admin.Admin, zone string) (*machine, error) {
 	id, config := uint64(len(c.machines)+1), c.machines[0].config
-	config.Node, config.IsJoining, config.SharedDirectory = &api.NodeInfo{Id: id, Address: formatAddress(id), Zone: zone}, true, nil
-	var err error
-	if config.InitialNodes, err = operator.Join(ctx, config.Node, config.GetFormats()); err != nil {
+	config.Node, config.SharedDirectory = &api.NodeInfo{Id: id, Address: formatAddress(id), Zone: zone}, nil
+	config.JoinAddresses = nil
+	for _, m := range c.machines[max(len(c.machines)-maxJoinAddressCount, 0):] {
+		config.JoinAddresses = append(config.JoinAddresses, m.config.Node.Address)
+	}
+	// The node registers by itself too, but only this request can fail before it exists.
+	if _, err := operator.Join(ctx, config.Node, config.GetFormats()); err != nil {
 		return nil, err
 	}
 	joined := c.addMachine(config, c.machines[0].disk.latency)
 	joined.startProcess()
+	for joined.waiting != nil && platform.FromContext(ctx).Sleep(ctx, pollInterval) == nil {
+	}
 	return joined, nil
 }
 
@@ -109,9 +119,7 @@ func (r *placementRun) joinUntil(nodeCount int) {
 // restartFounderWithJoin gives node 1 the addresses of all other nodes.
 func (c *cluster) restartFounderWithJoin() {
 	founder := c.getMachine(1)
-	founder.config.IsJoining, founder.config.InitialNodes = true, nil
 	for _, m := range c.machines {
-		founder.config.InitialNodes = append(founder.config.InitialNodes, m.config.Node)
 		if m != founder {
 			founder.config.JoinAddresses = append(founder.config.JoinAddresses, m.config.Node.Address)
 		}

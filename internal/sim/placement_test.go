@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/placement"
 )
 
@@ -108,10 +107,9 @@ func TestRemovedNodeWithWipedDiskLearnsOfItsRemoval(t *testing.T) {
 		}
 		removed.image = newDiskImage()
 		removed.startProcess()
-		s.waitUntil("the node refuses requests", func() error {
-			response, err := s.callNode(removed.id, &api.Request{Body: &api.Request_GetRoutes{GetRoutes: &api.GetRoutes{}}})
-			if !strings.Contains(response.GetError().GetMessage(), "was decommissioned") {
-				return errors.Join(errors.New("it answers"), err)
+		s.waitUntil("the node is refused", func() error {
+			if removed.startError == nil || !strings.Contains(removed.startError.Error(), "was decommissioned") {
+				return errors.Join(errors.New("it has no such error"), removed.startError)
 			}
 			return nil
 		})
@@ -148,12 +146,12 @@ func TestFormatVersionRisesOnlyWithAllMembers(t *testing.T) {
 		requireFormatVersion(2, 2)
 
 		// An old build with an empty disk can learn the version only from its peers.
-		old, fatal := s.getMachine(3), error(nil)
+		old := s.getMachine(3)
 		old.crashProcess(crashKill)
-		old.image, old.config.MaxFormatVersion, old.config.Fatal = newDiskImage(), 1, func(err error) { fatal = err }
+		old.image, old.config.MaxFormatVersion, old.mayBeRemoved = newDiskImage(), 1, true
 		old.startProcess()
 		s.sleepFor(time.Second)
-		s.require(fatal != nil && strings.Contains(fatal.Error(), "active format version is 2"), "the old build has error %v, expected a refusal", fatal)
+		s.require(old.startError != nil && strings.Contains(old.startError.Error(), "active format version is 2"), "the old build has error %v, expected a refusal", old.startError)
 		old.crashProcess(crashKill)
 		old.config.MaxFormatVersion = 2
 	})

@@ -97,6 +97,7 @@ func (r *scaleRun) startFounders(nodeCount int) {
 	}
 	founding, err := node.PlanFounding(nodes, splitKeys)
 	r.requireSuccess("plan the founding", err)
+	identity := api.NewRandomID(r.random.Uint64)
 	shared, replicas := directory.New(), make([]api.DirectoryUpdate, nodeCount+1)
 	for _, descriptor := range founding.Partitions {
 		shared.AddPartition(descriptor)
@@ -109,6 +110,7 @@ func (r *scaleRun) startFounders(nodeCount int) {
 	}
 	for _, info := range nodes {
 		m := r.addMachine(node.Config{Node: info, SharedDirectory: shared, LoopCount: 1, Settings: partition.DefaultSettings()}, time.Millisecond)
+		storage.SaveClusterRecord(m.image.engine, &api.ClusterRecord{Identity: identity})
 		storage.Initialize(m.image.engine, m.id, &replicas[m.id])
 		r.schedule(r.drawDuration(0, 100*time.Millisecond), m.startProcess)
 	}

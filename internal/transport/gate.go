@@ -1,6 +1,10 @@
 package transport
 
-import "github.com/handoffdb/handoffdb/api"
+import (
+	"errors"
+
+	"github.com/handoffdb/handoffdb/api"
+)
 
 // Gate keeps the nodes of other clusters out. Both ends of a connection between nodes
 // consult theirs before the first message.
@@ -38,4 +42,10 @@ func (a *Acceptor) checkDialer(greeting *hello) error {
 		return &RefusedError{Reason: a.ExplainWaiting(greeting.Source, greeting.Affiliation), IsWaiting: true}
 	}
 	return checkGate(a.Gate, greeting.Source.NodeID, greeting.Affiliation)
+}
+
+// IsWaiting reports whether err is the refusal by a node without data.
+func IsWaiting(err error) bool {
+	refused, isRefused := errors.AsType[*RefusedError](err)
+	return isRefused && refused.IsWaiting
 }

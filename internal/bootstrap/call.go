@@ -1,0 +1,45 @@
+// Package bootstrap gives a node without data its first state.
+//
+// An empty disk cannot tell a first start from a lost volume, so a node never founds a
+// cluster by itself. It runs a Waiter, which ends in one of two ways: Initialize founds a
+// new cluster with it, or it finds a member of an existing one and joins without replicas.
+//
+// Invariant: founding replicas are created only on a disk whose ticket is in the cluster's
+// record. Tickets are collected before any founder has data and are lost with the disk,
+// so a node that was wiped later never appears to hold the empty state of a partition.
+//
+// All blocking goes through the platform of the context, so the simulator runs this code.
+package bootstrap
+
+import (
+	"context"
+	"crypto/tls"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/router"
+	"github.com/handoffdb/handoffdb/internal/transport"
+)
+
+// Call sends request to the node at address, whichever cluster it belongs to.
+type Call func(ctx context.Context, address string, request *api.Bootstrap) (*api.BootstrapState, error)
+
+// NewCall returns a Call that dials for each request. Unless clusterName is empty, a node
+// with another name refuses it. tlsConfig may be nil.
+func NewCall(tlsConfig *tls.Config, clusterName string) Call {
+	return func(ctx context.Context, address string, request *api.Bootstrap) (*api.BootstrapState, error) {
+		conn, err := transport.Dial(ctx, address, transport.DialOptions{TLS: tlsConfig, ClusterID: clusterName, AcceptsWaiting: true})
+		if err != nil {
+			return nil, err
+		}
+		defer conn.Close()
+		// A build of format version 1 lacks the request, but its handshake tells enough.
+		if remote := conn.GetRemote(); remote.FoundingDigest != "" && conn.GetAffiliation() == (api.Affiliation{}) {
+			return &api.BootstrapState{NodeId: remote.NodeID, Record: &api.ClusterRecord{FoundingDigest: remote.FoundingDigest}}, nil
+		}
+		response, err := conn.Exchange(ctx, &api.Request{Body: &api.Request_Bootstrap{Bootstrap: request}})
+		if failure := response.GetError(); failure != nil {
+			return nil, &router.ResponseError{Code: failure.Code, Message: failure.Message}
+		}
+		return response.GetBootstrapState(), err
+	}
+}

@@ -1,0 +1,60 @@
+package placement
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/platform"
+)
+
+// raiseFormat commits version. A cluster without an identity gets one in the same write,
+// with the data directories that were observed as its participants.
+func (c *controller) raiseFormat(ctx context.Context, version uint32, observed observation) error {
+	var upgrade *api.ClusterUpgrade
+	for _, member := range observed.membership.Members {
+		if report := observed.reports[member.Id]; version >= api.IdentityFormatVersion && !member.IsRemoved() && report.GetClusterIdentity() == "" {
+			if upgrade == nil {
+				upgrade = &api.ClusterUpgrade{Identity: api.NewRandomID(platform.FromContext(ctx).GetRandom)}
+			}
+			if !slices.Contains(upgrade.Lineages, report.GetLineage()) {
+				upgrade.Lineages = append(upgrade.Lineages, report.GetLineage())
+			}
+		}
+	}
+	return c.cluster.UpdateMembership(ctx, func(membership *api.Membership) error {
+		if len(membership.Members) != len(observed.membership.Members) {
+			return errors.New("a node has joined since the format versions were collected")
+		}
+		if membership.FormatVersion < api.IdentityFormatVersion {
+			membership.Upgrade = upgrade
+		}
+		membership.FormatVersion = max(membership.FormatVersion, version)
+		return nil
+	})
+}
+
+// announceFormat makes version active. Leaders may then replicate entries of that version
+// to any node, so every member must first have stored the identity, which locks out the
+// builds that would misread them.
+func (c *controller) announceFormat(ctx context.Context, nodeID uint64, version uint32, observed observation) error {
+	var pendingIDs []uint64
+	isActive := observed.membership.Upgrade == nil
+	for _, member := range observed.membership.Members {
+		report := observed.reports[member.Id]
+		if isActive = isActive || report.GetFormatVersion() >= api.IdentityFormatVersion; !member.IsRemoved() && report.GetClusterIdentity() == "" {
+			pendingIDs = append(pendingIDs, member.Id)
+		}
+	}
+	if !isActive {
+		errs := platform.RunTasks(ctx, actionTimeout, pendingIDs, func(ctx context.Context, index int) error {
+			return c.cluster.Announce(ctx, pendingIDs[index], &api.Announce{Upgrade: observed.membership.Upgrade})
+		})
+		if err := errors.Join(errs...); err != nil {
+			return fmt.Errorf("format version %d waits until every member has the cluster identity: %w", version, err)
+		}
+	}
+	return c.cluster.Announce(ctx, nodeID, &api.Announce{FormatVersion: version})
+}
