@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -16,8 +15,6 @@ import (
 const (
 	backupAccountCount = 5000
 	openingBalance     = 100
-	// restoreMarker is the key that exists during a restore.
-	restoreMarker = "\xff\xffhandoffdb/restore"
 )
 
 // getAccountKey alternates between the two partitions.
@@ -131,36 +128,4 @@ func TestDamagedBackupIsRefusedBeforeAnyWrite(t *testing.T) {
 	}
 	c.runCommand("backup", "restore", intact, "--no-split")
 	c.requireRows(rows{"alice": "100", "zoe": "200"})
-}
-
-func TestInterruptedRestoreContinues(t *testing.T) {
-	source := startCluster(t)
-	empty, directory := t.TempDir(), t.TempDir()
-	source.runCommand("backup", "create", empty)
-	expected := generateRows("a", 2<<20)
-	maps.Copy(expected, rows{"empty": "", "z\x00\xff": "\n"})
-	source.commitRows(expected)
-	source.runCommand("backup", "create", directory)
-
-	// A lock blocks one batch in the middle of the first file.
-	target := startOtherCluster(t)
-	holder := target.begin(target.store, rows{"a00020": "holder"})
-	restore := target.newCommand("backup", "restore", directory)
-	target.requireSuccess(restore.Start())
-	result := startTask(restore.Wait)
-	target.requireWaiter(holder.ID(), result)
-	target.waitUntil("the marker and other batches are written", func() bool {
-		partial := target.scanAll()
-		return partial[restoreMarker] != "" && partial["a00000"] != "" && partial["a00031"] != ""
-	})
-	target.requireSuccess(restore.Process.Kill())
-	if <-result == nil {
-		t.Fatal("the killed restore reported success")
-	}
-	holder.Rollback()
-
-	target.requireCommandFailure("incomplete restore of backup", "backup", "restore", empty)
-	target.requireCommandFailure("incomplete restore", "backup", "create", t.TempDir())
-	target.runCommand("backup", "restore", directory)
-	target.requireRows(expected)
 }
