@@ -111,7 +111,7 @@ func TestDamagedBackupIsRefusedBeforeAnyWrite(t *testing.T) {
 		{"000001.rows", "", "", "backup is damaged"},
 		{"manifest.json", `"row_count": 1`, `"row_count": 0`, "backup is damaged"},
 		{"manifest.json", "]", "", "backup is damaged"},
-		{"manifest.json", `"version": 1`, `"version": 2`, "format version 2"},
+		{"manifest.json", `"version": 2`, `"version": 3`, "format version 3"},
 		{"manifest.json", "", "", "no complete backup"},
 	} {
 		directory := t.TempDir()

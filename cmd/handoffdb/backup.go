@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/backup"
@@ -29,7 +28,7 @@ func init() {
 	command.AddCommand(
 		newBackupCommand("create", "Created", createBackup, "Write a consistent copy of all rows to an empty directory",
 			"It takes no locks, and includes every commit acknowledged before it began."),
-		newRestoreCommand(),
+		newRestoreCommand(), newRestoreStatusCommand(), newAbandonCommand(),
 		newBackupCommand("verify", "Verified", backup.Verify, "Check that a backup is complete and undamaged", "It needs no cluster."),
 	)
 	rootCommand.AddCommand(command)
@@ -55,7 +54,7 @@ func newBackupCommand(name, pastTense string, action backupAction, summary, deta
 			rowCount, byteCount := manifest.GetTotals()
 			seconds := time.Since(startTime).Seconds()
 			result := map[string]any{
-				"ok": true, "checksum": manifest.Checksum, "creation_time": manifest.CreationTime,
+				"ok": true, "checksum": manifest.Checksum, "creation_time": manifest.CreationTime, "cluster_identity": manifest.ClusterIdentity,
 				"file_count": len(manifest.Files), "row_count": rowCount, "bytes": byteCount, "seconds": seconds,
 			}
 			return printResult(command, result, func(output io.Writer) {
@@ -95,47 +94,32 @@ func connectWithinTimeout[Connection any](ctx context.Context, connect func(cont
 	return connect(ctx, config)
 }
 
-func listPartitions(ctx context.Context) ([]*api.Route, error) {
+func createBackup(ctx context.Context, options backup.Options) (*backup.Manifest, error) {
 	cluster, err := connectWithinTimeout(ctx, admin.Connect)
 	if err != nil {
 		return nil, err
 	}
 	defer cluster.Close()
-	return cluster.ListPartitions(ctx)
-}
-
-func createBackup(ctx context.Context, options backup.Options) (*backup.Manifest, error) {
-	routes, err := listPartitions(ctx)
-	if err != nil {
-		return nil, err
-	}
 	database, err := connectWithinTimeout(ctx, client.Connect)
 	if err != nil {
 		return nil, err
 	}
 	defer database.Close()
-	return backup.Create(ctx, database, routes, options)
+	return backup.Create(ctx, database, cluster, options)
 }
 
 func newRestoreCommand() *cobra.Command {
 	var keepsPartitions bool
 	restore := func(ctx context.Context, options backup.Options) (*backup.Manifest, error) {
-		database, err := connectWithinTimeout(ctx, client.Connect)
-		if err != nil {
-			return nil, err
-		}
-		defer database.Close()
-		if keepsPartitions {
-			return backup.Restore(ctx, database, nil, options)
-		}
 		cluster, err := connectWithinTimeout(ctx, admin.Connect)
 		if err != nil {
 			return nil, err
 		}
 		defer cluster.Close()
-		return backup.Restore(ctx, database, cluster, options)
+		return backup.Restore(ctx, cluster, !keepsPartitions, options)
 	}
-	command := newBackupCommand("restore", "Restored", restore, "Verify a backup, and write it into an empty cluster", "After an interruption, run it again.")
-	command.Flags().BoolVar(&keepsPartitions, "no-split", false, "do not split the cluster at the backup's split keys, which needs the admin role")
+	command := newBackupCommand("restore", "Restored", restore, "Verify a backup, and write it into an empty cluster",
+		"The cluster refuses applications until the restore is complete.\nAfter an interruption, run it again.")
+	command.Flags().BoolVar(&keepsPartitions, "no-split", false, "do not split the cluster at the backup's split keys")
 	return command
 }

@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/atomicfile"
 	"github.com/handoffdb/handoffdb/internal/splitkeys"
 	"github.com/handoffdb/handoffdb/internal/wait"
@@ -23,10 +23,13 @@ const (
 )
 
 // Create writes a snapshot of all rows to a directory that is absent or empty.
-// routes are the cluster's partitions in key order. They only divide the work, so
-// they may be stale.
-func Create(ctx context.Context, database *client.Client, routes []*api.Route, options Options) (*Manifest, error) {
-	m := &Manifest{Version: formatVersion, CreationTime: time.Now().UTC(), Files: make([]File, len(routes))}
+func Create(ctx context.Context, database *client.Client, cluster *admin.Admin, options Options) (*Manifest, error) {
+	// The routes only divide the work, so they may be stale.
+	routes, err := cluster.ListPartitions(ctx)
+	if err != nil {
+		return nil, err
+	}
+	m := &Manifest{Version: 1, CreationTime: time.Now().UTC(), Files: make([]File, len(routes))}
 	var splitKeys []string
 	for index := 1; index < len(routes); index++ {
 		m.Files[index].StartKey = routes[index].Partition.Start
@@ -50,6 +53,11 @@ func Create(ctx context.Context, database *client.Client, routes []*api.Route, o
 		rows := snapshot.Scan(ctx, m.Files[index].StartKey, m.getEndKey(index))
 		return writeRows(getDataPath(options.Directory, index), rows, &m.Files[index], options.Progress)
 	})
+	// A cluster of format version 1 may yet be downgraded, and must then read its backups.
+	if m.ClusterIdentity = cluster.GetClusterIdentity(); err == nil && m.ClusterIdentity != "" {
+		m.Version = formatVersion
+		m.StartTimeBound, err = cluster.GetStartTimeBound(ctx)
+	}
 	if err == nil {
 		// This also syncs the directory, so the manifest cannot outlast a data file.
 		err = splitkeys.WriteFile(filepath.Join(options.Directory, splitKeysFile), splitKeys)

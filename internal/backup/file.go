@@ -28,8 +28,16 @@ func writeRows(path string, rows iter.Seq2[client.Row, error], description *File
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
+	if err := encodeRows(io.MultiWriter(file, progress), rows, description); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+// encodeRows writes the content of a data file to destination, and fills in its description.
+func encodeRows(destination io.Writer, rows iter.Seq2[client.Row, error], description *File) error {
 	digest := sha256.New()
-	output := bufio.NewWriterSize(io.MultiWriter(file, digest, progress), bufferBytes)
+	output := bufio.NewWriterSize(io.MultiWriter(destination, digest), bufferBytes)
 	var encoded []byte
 	for row, err := range rows {
 		if err != nil {
@@ -47,7 +55,7 @@ func writeRows(path string, rows iter.Seq2[client.Row, error], description *File
 		return err
 	}
 	description.Checksum = fmt.Sprintf("%x", digest.Sum(nil))
-	return file.Sync()
+	return nil
 }
 
 // readRows passes each row of the file at path to visit, which may keep it. Only a

@@ -16,11 +16,13 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/atomicfile"
 )
 
 const (
-	formatVersion = 1
+	// formatVersion 2 adds Manifest.ClusterIdentity and Manifest.StartTimeBound.
+	formatVersion = 2
 	manifestFile  = "manifest.json"
 	// splitKeysFile repeats the manifest's split keys for --split-keys-file.
 	splitKeysFile = "split-keys.txt"
@@ -37,6 +39,11 @@ type Manifest struct {
 	Checksum string `json:"checksum,omitempty"`
 	// CreationTime is just before the snapshot, by the clock of the backup's process.
 	CreationTime time.Time `json:"creation_time"`
+	// ClusterIdentity is the identity of the original cluster.
+	ClusterIdentity api.ClusterIdentity `json:"cluster_identity,omitempty"`
+	// StartTimeBound exceeds the start time in the ID of every transaction whose effects
+	// are in the backup.
+	StartTimeBound int64 `json:"start_time_bound,omitempty"`
 	// Files are in key order, and their ranges cover the key space.
 	Files []File `json:"files"`
 }
@@ -97,8 +104,8 @@ func readManifest(directory string) (*Manifest, error) {
 	if err := json.Unmarshal(encoded, m); err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, path, err)
 	}
-	if m.Version != formatVersion {
-		return nil, fmt.Errorf("%s has format version %d, expected %d", path, m.Version, formatVersion)
+	if m.Version < 1 || m.Version > formatVersion {
+		return nil, fmt.Errorf("%s has format version %d, expected 1 to %d", path, m.Version, formatVersion)
 	}
 	if checksum, err := m.computeChecksum(); err != nil || checksum != m.Checksum {
 		return nil, fmt.Errorf("%w: %s has checksum %s, expected %q", ErrDamaged, path, checksum, m.Checksum)

@@ -1,35 +1,21 @@
 package backup
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
-	"github.com/handoffdb/handoffdb/internal/router"
 )
 
-const (
-	// maxBatchRows keeps a batch within the partitions of one transaction, however
-	// the cluster is divided.
-	maxBatchRows = api.MaxParticipants
-	// maxBatchBytes ends a batch after the row that reaches it.
-	maxBatchBytes = 512 << 10
-	// splitTimeout outlasts the move of an empty replica.
-	splitTimeout       = time.Minute
-	splitRetryInterval = 50 * time.Millisecond
-)
-
-// markerKey exists while a restore is incomplete, and identifies its batches.
-var markerKey = []byte("\xff\xffhandoffdb/restore")
+// errNotEmpty reports rows that a restore would overwrite or mix with its own.
+var errNotEmpty = errors.New("expected an empty cluster")
 
 // Verify reads a whole backup, and returns its manifest if it is intact.
 func Verify(ctx context.Context, options Options) (*Manifest, error) {
@@ -42,148 +28,162 @@ func Verify(ctx context.Context, options Options) (*Manifest, error) {
 	})
 }
 
-// Restore verifies a backup, and then writes its rows. The cluster must be empty, or
-// hold an interrupted restore of the same backup. Nothing else may write meanwhile.
-// If cluster is not nil, the backup's split keys are added to it first.
-func Restore(ctx context.Context, database *client.Client, cluster *admin.Admin, options Options) (*Manifest, error) {
+// Restore verifies a backup, writes its rows and reads them back, while the cluster
+// refuses applications. The cluster must be empty, or hold an interrupted restore of the
+// same backup. If shouldSplit, the backup's split keys are added to it.
+func Restore(ctx context.Context, cluster *admin.Admin, shouldSplit bool, options Options) (*Manifest, error) {
 	m, err := Verify(ctx, options)
 	if err != nil {
 		return nil, err
 	}
-	if err := claimCluster(ctx, database, m); err != nil {
+	r := &restoreRun{run: run{cluster: cluster}, Options: options, manifest: m, shouldSplit: shouldSplit}
+	if err := r.claimCluster(ctx); err != nil {
 		return nil, err
 	}
-	if cluster != nil {
-		err = splitPartitions(ctx, cluster, m.Files[1:], options.Progress.startPhase("splitting", len(m.Files)-1), options.Parallelism)
+	switch err := r.executePhases(ctx); {
+	case err == nil:
+		return m, nil
+	case errors.Is(err, errSuperseded), r.record.Phase == api.RestorePhase_RESTORE_PHASE_NONE:
+		return nil, err
+	default:
+		return nil, fmt.Errorf(`restore is incomplete; run it again, or run "handoffdb backup abandon": %w`, err)
 	}
-	if err == nil {
-		permits := semaphore.NewWeighted(int64(options.Parallelism))
-		err = options.processFiles(ctx, "restoring", m, func(ctx context.Context, index int) error {
-			return restoreFile(ctx, database, permits, getDataPath(options.Directory, index), m.Files[index], options.Progress)
-		})
-	}
-	if err == nil {
-		err = database.Delete(ctx, markerKey)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("restore is incomplete, and continues if it is run again: %w", err)
-	}
-	return m, nil
 }
 
-// claimCluster makes markerKey name the backup.
-func claimCluster(ctx context.Context, database *client.Client, m *Manifest) error {
-	// A rerun recognizes only batches with the same boundaries.
-	marker := fmt.Appendf(nil, "%s/%d/%d", m.Checksum, maxBatchRows, maxBatchBytes)
-	existing, isRestoring, err := database.Get(ctx, markerKey)
-	switch {
-	case err != nil:
+// restoreRun is one call of Restore.
+type restoreRun struct {
+	run
+	Options
+	manifest    *Manifest
+	shouldSplit bool
+}
+
+// claimCluster makes this run the owner of the restore record. It changes nothing in a
+// cluster that has rows of its own.
+func (r *restoreRun) claimCluster(ctx context.Context) error {
+	previous, err := r.cluster.GetRestoreRecord(ctx)
+	if err != nil {
 		return err
-	case isRestoring && !bytes.Equal(existing, marker):
-		return fmt.Errorf("cluster holds an incomplete restore of backup %.100q, not of %q", existing, marker)
-	case isRestoring:
-		return nil
 	}
-	for row, err := range database.Scan(ctx, nil, nil) {
+	switch {
+	case previous.Phase == api.RestorePhase_RESTORE_PHASE_NONE:
+		if err := r.checkEmpty(ctx); errors.Is(err, errNotEmpty) && previous.IsComplete && previous.BackupChecksum == r.manifest.Checksum {
+			return fmt.Errorf("%w: a restore of this backup is already complete", err)
+		} else if err != nil {
+			return err
+		}
+	case previous.Phase == api.RestorePhase_RESTORE_PHASE_DELETING:
+		return errors.New(`cluster holds an abandoned restore whose rows are not all deleted; run "handoffdb backup abandon" again`)
+	case previous.BackupChecksum != r.manifest.Checksum:
+		return fmt.Errorf(`cluster holds an incomplete restore of backup %s, not of %s; complete it, or run "handoffdb backup abandon"`,
+			previous.BackupChecksum, r.manifest.Checksum)
+	}
+	if r.cluster.GetClusterIdentity() == "" {
+		return errors.New("the cluster had format version 1 when the restore connected to it; run the restore again")
+	}
+	return r.takeOver(ctx, previous, func(record *api.RestoreRecord) {
+		if record.Phase == api.RestorePhase_RESTORE_PHASE_NONE {
+			record.Phase, record.IsComplete, record.BoundaryTime = api.RestorePhase_RESTORE_PHASE_CHECKING, false, 0
+			record.BackupChecksum, record.BackupTime = r.manifest.Checksum, r.manifest.CreationTime.UnixNano()
+		}
+	})
+}
+
+// executePhases continues from the phase of the record.
+func (r *restoreRun) executePhases(ctx context.Context) error {
+	if r.record.Phase == api.RestorePhase_RESTORE_PHASE_CHECKING {
+		if err := r.fencePartitions(ctx); err != nil {
+			return err
+		}
+		if err := r.checkEmpty(ctx); errors.Is(err, errNotEmpty) {
+			return errors.Join(err, r.liftFences(ctx))
+		} else if err != nil {
+			return err
+		}
+		if err := r.enterPhase(ctx, api.RestorePhase_RESTORE_PHASE_WRITING); err != nil {
+			return err
+		}
+	}
+	if r.record.Phase == api.RestorePhase_RESTORE_PHASE_WRITING {
+		if err := r.fillCluster(ctx); err != nil {
+			return err
+		}
+		if err := r.enterPhase(ctx, api.RestorePhase_RESTORE_PHASE_LIFTING); err != nil {
+			return err
+		}
+	}
+	return r.liftFences(ctx)
+}
+
+// enterPhase also moves the boundary past every transaction in the backup, and past those
+// that the original cluster has started so far if its clients' clocks are right.
+func (r *restoreRun) enterPhase(ctx context.Context, phase api.RestorePhase) error {
+	return r.updateRecord(ctx, func(record *api.RestoreRecord) {
+		record.Phase, record.IsComplete = phase, phase == api.RestorePhase_RESTORE_PHASE_LIFTING
+		record.BoundaryTime = max(record.BoundaryTime, r.manifest.StartTimeBound, record.BackupTime, time.Now().UnixNano())
+	})
+}
+
+// checkEmpty returns errNotEmpty if the cluster has rows, other than those that an
+// interrupted restore of format version 1 has copied from this backup.
+func (r *restoreRun) checkEmpty(ctx context.Context) error {
+	marker, err := readMarker(ctx, r.cluster, r.record.GetGeneration())
+	if err != nil {
+		return err
+	} else if marker != nil {
+		return r.checkMarkedCluster(ctx, marker)
+	}
+	for row, err := range r.cluster.ScanUnderFence(ctx, r.record.GetGeneration(), nil, nil) {
 		if err != nil {
 			return err
 		}
-		return fmt.Errorf("cluster has key %.64q, expected an empty cluster", row.Key)
-	}
-	return database.Apply(ctx, client.Insert(markerKey, marker))
-}
-
-// splitPartitions makes a partition start at each of files. It bisects them, so
-// concurrent splits are on different partitions.
-func splitPartitions(ctx context.Context, cluster *admin.Admin, files []File, progress *phase, parallelism int) error {
-	for sections := [][]File{files}; len(sections) > 0; {
-		var halves [][]File
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(parallelism)
-		for _, section := range sections {
-			if len(section) == 0 {
-				continue
-			}
-			middle := len(section) / 2
-			halves = append(halves, section[:middle], section[middle+1:])
-			group.Go(func() error {
-				defer progress.doneFileCount.Add(1)
-				return splitAtKey(ctx, cluster, section[middle].StartKey)
-			})
-		}
-		if err := group.Wait(); err != nil {
-			return err
-		}
-		sections = halves
+		return fmt.Errorf("cluster has key %.64q, %w", row.Key, errNotEmpty)
 	}
 	return nil
 }
 
-func splitAtKey(ctx context.Context, cluster *admin.Admin, key []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, splitTimeout)
-	defer cancel()
-	for ; ; time.Sleep(splitRetryInterval) {
-		// A partition refuses a split while its leader or a replica moves.
-		if _, err := cluster.SplitPartition(ctx, key); err == nil {
-			return nil
-		} else if router.GetErrorCode(err) != api.ErrorCode_ERROR_CODE_REFUSED {
-			return fmt.Errorf("split at key %.64q: %w", key, err)
-		}
+// fillCluster returns nil once the fenced cluster has exactly the rows of the backup.
+func (r *restoreRun) fillCluster(ctx context.Context) error {
+	m := r.manifest
+	if err := r.fencePartitions(ctx); err != nil {
+		return err
 	}
-}
-
-// restoreFile commits a file's batches concurrently, each under a permit of
-// permits, which all files share. One large file thus uses the whole parallelism.
-func restoreFile(ctx context.Context, database *client.Client, permits *semaphore.Weighted, path string, description File, progress *Progress) error {
-	var (
-		batch      []client.Row
-		batchBytes int
-	)
-	group, ctx := errgroup.WithContext(ctx)
-	startBatch := func() error {
-		if err := permits.Acquire(ctx, 1); err != nil {
+	if err := r.cluster.WriteUnderFence(ctx, r.record.Generation, []*api.RestoreWrite{{Key: markerKey, IsDelete: true}}); err != nil {
+		return err
+	}
+	if r.shouldSplit {
+		if err := splitPartitions(ctx, r.cluster, m.Files[1:], r.Progress.startPhase("splitting", len(m.Files)-1), r.Parallelism); err != nil {
 			return err
 		}
-		rows := batch
-		batch, batchBytes = nil, 0
-		group.Go(func() error {
-			defer permits.Release(1)
-			return writeBatch(ctx, database, rows)
+	}
+	permits := semaphore.NewWeighted(int64(r.Parallelism))
+	return r.processFiles(ctx, "restoring", m, func(ctx context.Context, index int) error {
+		// An earlier run may have written the whole file.
+		if err := r.compareFile(ctx, index); !errors.Is(err, errDifferent) {
+			return err
+		}
+		writer := r.newBatchWriter(ctx, permits)
+		err := readRows(writer.ctx, getDataPath(r.Directory, index), m.Files[index], r.Progress, func(row client.Row) error {
+			return writer.addWrite(row, &api.RestoreWrite{Key: row.Key, Value: row.Value})
 		})
-		return nil
-	}
-	err := readRows(ctx, path, description, progress, func(row client.Row) error {
-		batch, batchBytes = append(batch, row), batchBytes+len(row.Key)+len(row.Value)
-		if len(batch) < maxBatchRows && batchBytes < maxBatchBytes {
-			return nil
-		}
-		return startBatch()
-	})
-	if err == nil && len(batch) > 0 {
-		err = startBatch()
-	}
-	return cmp.Or(group.Wait(), err)
-}
-
-// writeBatch commits rows unless the last one exists, in which case an earlier run
-// has committed the same batch. This also keeps a delayed commit of that run from
-// overwriting anything later.
-func writeBatch(ctx context.Context, database *client.Client, rows []client.Row) error {
-	last := rows[len(rows)-1]
-	operations := append(make([]client.Operation, 0, len(rows)+1), client.RequireAbsent(last.Key))
-	for _, row := range rows {
-		operations = append(operations, client.Put(row.Key, row.Value))
-	}
-	for {
-		err := database.Apply(ctx, operations...)
-		if failed, isFailed := errors.AsType[*client.ConditionError](err); isFailed && bytes.Equal(failed.Key, last.Key) {
-			return nil
-		}
-		// A restore outlasts an overload, even after the client's retry budget is used up.
-		overloaded, isOverloaded := errors.AsType[*client.OverloadedError](err)
-		if !isOverloaded || ctx.Err() != nil {
+		if err := writer.finishWrites(err); err != nil {
 			return err
 		}
-		time.Sleep(overloaded.RetryAfter)
+		return r.compareFile(ctx, index)
+	})
+}
+
+var errDifferent = errors.New("the cluster differs from the backup")
+
+// compareFile returns errDifferent unless the cluster's rows in the range of a data
+// file have that file's checksum.
+func (r *restoreRun) compareFile(ctx context.Context, index int) error {
+	expected := r.manifest.Files[index]
+	var actual File
+	rows := r.cluster.ScanUnderFence(ctx, r.record.Generation, expected.StartKey, r.manifest.getEndKey(index))
+	if err := encodeRows(io.Discard, rows, &actual); err != nil || actual.Checksum == expected.Checksum {
+		return err
 	}
+	return fmt.Errorf("%w: it has %d rows with checksum %s in the range of %s, expected %d with %s",
+		errDifferent, actual.RowCount, actual.Checksum, getDataPath(r.Directory, index), expected.RowCount, expected.Checksum)
 }

@@ -1,0 +1,65 @@
+package backup
+
+import (
+	"context"
+	"errors"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin"
+)
+
+var errSuperseded = errors.New("another restore, or an abandon, has taken over the cluster")
+
+// run is one attempt to advance or abandon a restore. It takes the next generation of the
+// restore record, after which no earlier run can change the record, or a partition that
+// this one has fenced. So nothing depends on whether an earlier run is dead.
+type run struct {
+	cluster *admin.Admin
+	// record is the latest that this run has written, or nil before takeOver.
+	record *api.RestoreRecord
+}
+
+// takeOver replaces previous by the next generation, with change applied.
+func (r *run) takeOver(ctx context.Context, previous *api.RestoreRecord, change func(*api.RestoreRecord)) error {
+	return r.replaceRecord(ctx, previous, func(record *api.RestoreRecord) {
+		record.Generation++
+		change(record)
+	})
+}
+
+func (r *run) updateRecord(ctx context.Context, change func(*api.RestoreRecord)) error {
+	return r.replaceRecord(ctx, r.record, change)
+}
+
+func (r *run) replaceRecord(ctx context.Context, expected *api.RestoreRecord, change func(*api.RestoreRecord)) error {
+	record, err := r.cluster.UpdateRestoreRecord(ctx, func(record *api.RestoreRecord) error {
+		if record.Generation != expected.Generation || record.Phase != expected.Phase {
+			return errSuperseded
+		}
+		change(record)
+		return nil
+	})
+	if err == nil {
+		r.record = record
+	}
+	return err
+}
+
+func (r *run) newFence() *api.RestoreFence {
+	tag := api.NewTransactionTag(r.cluster.GetClusterIdentity())
+	return &api.RestoreFence{Boundary: &api.RestoreBoundary{TransactionTag: uint64(tag), StartTime: r.record.BoundaryTime}}
+}
+
+func (r *run) fencePartitions(ctx context.Context) error {
+	fence := &api.Restore_Fence{Fence: r.newFence()}
+	return r.cluster.BroadcastRestore(ctx, &api.Restore{Generation: r.record.Generation, Step: fence})
+}
+
+// liftFences admits applications, and ends the restore.
+func (r *run) liftFences(ctx context.Context) error {
+	lift := &api.Restore_Lift{Lift: r.newFence()}
+	if err := r.cluster.BroadcastRestore(ctx, &api.Restore{Generation: r.record.Generation, Step: lift}); err != nil {
+		return err
+	}
+	return r.updateRecord(ctx, func(record *api.RestoreRecord) { record.Phase = api.RestorePhase_RESTORE_PHASE_NONE })
+}
