@@ -40,8 +40,9 @@ var (
 	// closed.
 	ErrSnapshotExpired = errors.New("snapshot has expired")
 	// ErrOutcomeExpired is the cause of an OutcomeUnknownError for a transaction
-	// that, by its start time, is older than the cluster's retention.
-	ErrOutcomeExpired = errors.New("transaction is older than the outcome retention; check the client's clock")
+	// that, by its start time, is older than the cluster's retention, or that may
+	// belong to another cluster.
+	ErrOutcomeExpired = errors.New("transaction is older than the outcome retention, or from another cluster; check the client's clock")
 )
 
 // AbortedError reports that a transaction ended without effects. The caller may
