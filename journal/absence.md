@@ -52,3 +52,14 @@ recognize each problem, not as a baseline. The driver had `GOMAXPROCS=3`. `$LOAD
 | `rolling-upgrade --wipe --absence 0s --rounds 1 --accounts 4000000 $LOAD` | 76 s | 4,713/s. 487 MB in 19.8 s, or 25 MB/s. p99 10.1 s against 317 ms |
 | `failover --faults kill,delay --repeats 1 --settle-duration 3s $LOAD` | 44 s | 4,799/s. Kill: slowest 379 ms. Delay: slowest 10.1 s, 10,240 shed, and the node kept all 8 leaders |
 | `failover --faults outage --nodes 4 --fault-duration 5m --server-cores 1 --control-duration 20s --background-rate 500` | 347 s | 8 of 16 partitions down. On the others, 59% of the payments were shed (they share a client with the blocked ones), and p99 was 0.4 to 9.8 s against 29 ms. The largest node grew from 215 to 307 MB, and used no more CPU |
+
+At full size, with the servers of commit b945c4f:
+
+```sh
+handoffdb bench rolling-upgrade --accounts 40000000 --partitions 64 --server-cores 3 --load-fraction 0.6
+```
+
+It took 17.5 minutes, of which loading took 4.5 and verification 0.7, and under 20 GB of disk. The
+capacity was 6,853/s and the rate 4,112/s. The three returns needed 64, 60 and 64 snapshots of 64
+partitions, and 144, 172 and 165 s for about 5 GB each. 78,532 payments failed, the slowest
+committed one took 30.8 s, and p99 was 7.5 s against 57 ms. `--cache-dir` has run only at small sizes.
