@@ -27,8 +27,8 @@ const (
 	maxDeferredCount       = 8192
 	pressureDivisor        = 128
 	pausePollInterval      = time.Millisecond
-	// listingBytes is reserved for the answer to a request for routes, a status or
-	// transactions. Its true size counts from when it is sent.
+	// listingBytes is reserved for a request for routes, a status, transactions or a
+	// split key. The true size of its answer counts from when that is sent.
 	listingBytes = 256 << 10
 	// maxHoldDuration is how long a handled request keeps its reservation while it is
 	// unanswered. It may be waiting for a lock, which only a later request releases.
@@ -108,8 +108,13 @@ func (c *clientSession) receiveRequest() (request *api.Request, release func(), 
 }
 
 func isListing(request *api.Request) bool {
-	routes := request.GetGetRoutes()
-	return routes != nil && routes.PartitionId == 0 || request.GetGetNodeStatus() != nil || request.GetDrain() != nil || request.GetListTransactions() != nil
+	switch body := request.Body.(type) {
+	case *api.Request_GetRoutes:
+		return body.GetRoutes.GetPartitionId() == 0
+	case *api.Request_GetNodeStatus, *api.Request_Drain, *api.Request_ListTransactions, *api.Request_FindSplitKey:
+		return true
+	}
+	return false
 }
 
 func (c *clientSession) waitForQuota(account *quota.Account, byteCount int) (release func(), err error) {

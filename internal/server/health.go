@@ -49,8 +49,10 @@ func checkReadiness(status *api.NodeStatus) error {
 	switch {
 	case status.Draining:
 		return errors.New("node is draining")
+	case status.DiskState != api.DiskState_DISK_STATE_NORMAL:
+		return errors.New("disk is full")
 	case status.Stalled:
-		return errors.New("disk is full or makes no progress")
+		return errors.New("disk makes no progress")
 	}
 	for _, replica := range status.Replicas {
 		if len(replica.MarkedVoters) > 0 {
@@ -96,6 +98,7 @@ func writeCheckResult(writer http.ResponseWriter, err error) {
 }
 
 func (s *Server) getExporterState() (state exporter.State) {
+	state.Connections = s.limits.getConnectionStatistics()
 	if s.credentials != nil {
 		state.CertificateExpiry = s.credentials.GetExpiry()
 	}
