@@ -74,6 +74,7 @@ type nodeSummary struct {
 	// FormatVersion is the active version, and MaxFormatVersion the node's highest.
 	FormatVersion    uint32 `json:"format_version"`
 	MaxFormatVersion uint32 `json:"max_format_version"`
+	IsDiskFull       bool   `json:"disk_full,omitempty"`
 	// Detail says why the node is unreachable, or what its recovering replicas wait for.
 	Detail string `json:"detail,omitempty"`
 }
@@ -99,6 +100,11 @@ func fetchNodeSummary(ctx context.Context, cluster *admin.Admin, node *api.NodeI
 	}
 	summary.FormatVersion, summary.MaxFormatVersion = status.GetFormatVersion(), status.GetFormats().GetMax()
 	summary.addReplicas(status.GetReplicas())
+	if summary.IsDiskFull = status.GetDiskState() != api.DiskState_DISK_STATE_NORMAL; summary.IsDiskFull {
+		summary.Detail = strings.TrimSuffix("disk is full: delete rows or add space; "+summary.Detail, "; ")
+	} else if status.GetStalled() {
+		summary.Detail = strings.TrimSuffix("disk is full or makes no progress; "+summary.Detail, "; ")
+	}
 	for _, reason := range status.GetPeerRefusals() {
 		summary.Detail = strings.TrimPrefix(summary.Detail+"; refuses a peer: "+reason, "; ")
 	}

@@ -32,9 +32,8 @@ type Runtime interface {
 	GetWallTime() int64
 	// GetRandom returns a uniformly distributed number.
 	GetRandom() uint64
-	// IsDiskFull reports whether free space is so low that new writes should be
-	// refused. It is cheap.
-	IsDiskFull() bool
+	// GetDiskState reports how low the free space is. It is cheap.
+	GetDiskState() api.DiskState
 }
 
 // Sender is the sending half of a connection. Neither method blocks; a sender

@@ -190,7 +190,7 @@ func (n *Node) tick() {
 	}
 	n.loop.After(liveness.PingInterval, n.tick)
 	n.updateMonitoredPeers()
-	n.detector.Self.IsStalled = n.replicas.IsStalled(stallTickCount) || n.Runtime.IsDiskFull()
+	n.detector.Self.IsStalled, n.detector.Self.DiskState = n.replicas.IsStalled(stallTickCount), n.Runtime.GetDiskState()
 	n.detector.Self.IsDraining = n.isDrained || n.isStopping
 	n.detector.Tick(n.loop.Now())
 	n.publishView()

@@ -85,7 +85,7 @@ func (r *replica) compactLog() {
 	h, log := r.host, r.log
 	byteCount, budget := log.getBytesAfter(0), r.getLogBudget()
 	index := min(r.replicatedIndex, r.getAppliedIndex())
-	isArchiving := r.isRetainingLog() && !h.Runtime.IsDiskFull()
+	isArchiving := r.isRetainingLog() && !h.isDiskFull()
 	if isArchiving {
 		r.trimArchive(index)
 	} else {

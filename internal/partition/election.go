@@ -23,7 +23,7 @@ const (
 	voteDelay = 200 * time.Millisecond
 	// stalledLeaderDelay lets a leader with a stalled disk hand off by itself.
 	stalledLeaderDelay = 150 * time.Millisecond
-	// drainingDelay makes a draining node campaign only if no other voter can win.
+	// drainingDelay makes a draining or full node campaign only if no other voter can win.
 	drainingDelay = time.Second
 	// maxBackoffShift caps the doubling of delays after failed elections, which
 	// lets an election finish on a slow disk.
@@ -85,7 +85,7 @@ func (r *replica) getElectionDelay() time.Duration {
 	// The order rotates with the partition, so a failed node's leaders spread out.
 	candidates, step := voters, firstRankDelay
 	if r.log.term > 1 {
-		candidates, step = slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return id != self && !h.view[id].AcceptsLeaders() }), rankDelay
+		candidates, step = slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return id != self && !h.isRivalCandidate(id) }), rankDelay
 	}
 	for candidates[(r.id+uint64(rank))%uint64(len(candidates))] != self {
 		rank++
@@ -108,7 +108,8 @@ func (r *replica) getElectionDelay() time.Duration {
 		backoff := rankDelay << (shift - 1)
 		delay += backoff + time.Duration(h.Runtime.GetRandom()%uint64(backoff))
 	}
-	if h.view[self].IsDraining && len(candidates) > 1 {
+	acceptsLeaders := func(id uint64) bool { return h.view[id].AcceptsLeaders() }
+	if h.view[self].IsDraining && len(candidates) > 1 || h.view[self].IsDiskFull() && slices.ContainsFunc(voters, acceptsLeaders) {
 		delay += drainingDelay
 	}
 	return delay
@@ -171,7 +172,7 @@ func (r *replica) shouldIgnoreLeader(message *pb.Message) bool {
 		return h.Loop.Now()-r.election.campaignTime < rankDelay
 	}
 	// A learner counts in no quorum, so it can save its remaining disk space.
-	return len(message.Entries) > 0 && !r.isVoter() && h.Runtime.IsDiskFull()
+	return len(message.Entries) > 0 && !r.isVoter() && h.Runtime.GetDiskState() == api.DiskState_DISK_STATE_EXHAUSTED
 }
 
 // campaignIfAsked starts the election of a planned switch once the whole handoff

@@ -37,7 +37,7 @@ func (l *leader) reconcileMembership() (isBusy bool) {
 		isBusy = isBusy || l.isPromotable(id)
 	}
 	for _, id := range partition.Voters {
-		if h.view[id].IsDead && len(partition.Voters) > 2 {
+		if (h.view[id].IsDead || l.mustSpareDisk(id)) && len(partition.Voters) > 2 {
 			h.Metrics.Increment(metrics.VotersDemoted)
 			l.proposeMembership(pb.ConfChangeAddLearnerNode, id, partition.Leaving, nil)
 			return true
@@ -45,7 +45,7 @@ func (l *leader) reconcileMembership() (isBusy bool) {
 	}
 	// A dead learner is of no use. Removing it ends the move even if another replica
 	// is dead too, so that the next move can begin.
-	if slices.Contains(partition.Learners, partition.Leaving) && h.view[partition.Leaving].IsDead {
+	if slices.Contains(partition.Learners, partition.Leaving) && (h.view[partition.Leaving].IsDead || h.view[partition.Leaving].IsDiskExhausted()) {
 		l.proposeMembership(pb.ConfChangeRemoveNode, partition.Leaving, 0, nil)
 		return true
 	}
@@ -63,7 +63,7 @@ func (l *leader) reconcileMembership() (isBusy bool) {
 }
 
 func (l *leader) isPromotable(learnerID uint64) bool {
-	return learnerID != l.descriptor.Leaving && l.host.view[learnerID].IsHealthy()
+	return learnerID != l.descriptor.Leaving && l.host.view[learnerID].IsHealthy() && !l.host.view[learnerID].IsDiskExhausted()
 }
 
 // promoteIfCurrent makes a learner a voter if it keeps up with the log. A marked voter

@@ -181,7 +181,7 @@ func (l *leader) hasLaggingFollower() (isLagging bool) {
 	l.visitFollowers(func(f *follower) {
 		isReadingArchive := l.getRetainedBase() <= f.matchIndex && f.matchIndex < l.log.baseIndex && f.quietTickCount < int(transferTimeout/tickInterval)
 		isBehind := l.isReceivingSnapshot(f.nodeID) || isReadingArchive || l.log.getBytesAfter(f.matchIndex) > maxFollowerLagBytes && f.matchIndex >= l.log.baseIndex
-		isLagging = isLagging || isBehind && l.host.view[f.nodeID].IsHealthy()
+		isLagging = isLagging || isBehind && l.host.view[f.nodeID].IsHealthy() && !l.host.view[f.nodeID].IsDiskExhausted()
 	})
 	return isLagging
 }

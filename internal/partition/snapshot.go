@@ -47,7 +47,7 @@ type incomingSnapshot struct {
 
 func (r *replica) handleSnapshotOffer(fromNodeID uint64, offer *api.SnapshotOffer) {
 	h, message := r.host, &pb.Message{}
-	if r.processReady(); r.isPaused() || h.Runtime.IsDiskFull() || proto.Unmarshal(offer.Message, message) != nil || message.GetTerm() < r.log.term {
+	if r.processReady(); r.isPaused() || h.isDiskFull() || proto.Unmarshal(offer.Message, message) != nil || message.GetTerm() < r.log.term {
 		return
 	}
 	if message.GetSnapshot().GetMetadata().GetIndex() <= r.log.commit {

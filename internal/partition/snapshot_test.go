@@ -34,7 +34,7 @@ func (n *testNode) NewLoop() *eventloop.Loop {
 func (n *testNode) Go(func())                              {}
 func (n *testNode) GetWallTime() int64                     { return 1 }
 func (n *testNode) GetRandom() uint64                      { return 1 }
-func (n *testNode) IsDiskFull() bool                       { return false }
+func (n *testNode) GetDiskState() api.DiskState            { return api.DiskState_DISK_STATE_NORMAL }
 func (n *testNode) SetAddress(uint64, string)              {}
 func (n *testNode) GetSender(uint64, env.Class) env.Sender { return n }
 func (n *testNode) Send(proto.Message)                     {}

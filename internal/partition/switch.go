@@ -281,7 +281,7 @@ func (l *leader) abandonSwitch() {
 	l.host.Metrics.Increment(metrics.SwitchesAbandoned)
 	reason := "has not caught up with"
 	if peer := l.host.view[l.change.targetID]; !peer.AcceptsLeaders() {
-		reason = "is unreachable, stalled or drained and cannot lead"
+		reason = "is unreachable, stalled, full or drained and cannot lead"
 	}
 	for _, c := range l.change.calls {
 		refuseCall(c, "node %d %s partition %d", l.change.targetID, reason, l.id)

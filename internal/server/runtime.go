@@ -46,7 +46,3 @@ func (r *systemRuntime) GetWallTime() int64 { return time.Now().UnixNano() }
 func (r *systemRuntime) GetRandom() uint64 { return rand.Uint64() }
 
 func (r *systemRuntime) GetDiskState() api.DiskState { return r.disk.getState() }
-
-func (r *systemRuntime) IsDiskFull() bool {
-	return r.disk.getState() != api.DiskState_DISK_STATE_NORMAL
-}

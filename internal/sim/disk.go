@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/engine"
 )
 
@@ -64,7 +65,8 @@ type diskState struct {
 	slowdown time.Duration
 	// No operation completes before stallEnd.
 	stallEnd time.Duration
-	isFull   bool
+	// A full disk is exhausted, unless it hasReserve.
+	isFull, hasReserve bool
 }
 
 // scheduleDiskOperation runs complete once an operation that starts now has ended.
@@ -190,4 +192,14 @@ func (i simulatedIngestion) Commit() {
 	i.Ingestion.Commit()
 	i.process.writeTrace("n%d ingested a snapshot", i.process.machine.id)
 	i.process.observeLocalStep(stepAfterIngestion)
+}
+
+func (d *diskState) getState() api.DiskState {
+	switch {
+	case !d.isFull:
+		return api.DiskState_DISK_STATE_NORMAL
+	case d.hasReserve:
+		return api.DiskState_DISK_STATE_FULL
+	}
+	return api.DiskState_DISK_STATE_EXHAUSTED
 }

@@ -223,7 +223,7 @@ func (i *injector) addDiskLatency(target *machine) {
 func (i *injector) fillDisk(target *machine) {
 	duration := i.drawFaultDuration()
 	i.recordFault("full_disk", "n%d for %v", target.id, duration)
-	target.disk.isFull = true
+	target.disk.isFull, target.disk.hasReserve = true, duration%2 == 0
 	i.schedulePending(duration, func() { target.disk.isFull = false })
 }
 

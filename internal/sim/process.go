@@ -79,10 +79,10 @@ func (p *process) NewLoop() *eventloop.Loop {
 	return driver.loop
 }
 
-func (p *process) Go(job func())      { p.scheduleDiskOperation(job) }
-func (p *process) GetWallTime() int64 { return p.getWallTime(p.machine.clockOffset) }
-func (p *process) GetRandom() uint64  { return p.random.Uint64() }
-func (p *process) IsDiskFull() bool   { return p.machine.disk.isFull }
+func (p *process) Go(job func())               { p.scheduleDiskOperation(job) }
+func (p *process) GetWallTime() int64          { return p.getWallTime(p.machine.clockOffset) }
+func (p *process) GetRandom() uint64           { return p.random.Uint64() }
+func (p *process) GetDiskState() api.DiskState { return p.machine.disk.getState() }
 
 func (p *process) SetAddress(nodeID uint64, address string) {
 	if address != formatAddress(nodeID) {

@@ -40,8 +40,7 @@ func (m *Manager) executeCommit(c *context, commit *api.Commit) {
 		m.abort(c, api.AbortCause_ABORT_CAUSE_TIMEOUT)
 		return
 	}
-	if m.Runtime.IsDiskFull() {
-		m.shedCall(m.takeCall(c), "the node's disk is full")
+	if m.refuseIfDiskFull(c, commit.Mutations) {
 		return
 	}
 	hasLocks := c.uncheckedConditions != nil || m.checkParticipants(c, commit.Participants) && m.checkPromotionBacklog(c, commit) && m.lockCommit(c, commit)

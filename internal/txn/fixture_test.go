@@ -83,9 +83,10 @@ func newFixture(t testing.TB) *fixture {
 	return f
 }
 
-func (f *fixture) GetWallTime() int64 { return startTime + int64(f.now) }
-func (f *fixture) IsDiskFull() bool   { return false }
-func (f *fixture) GetLoad() Load      { return f.load }
+func (f *fixture) GetWallTime() int64            { return startTime + int64(f.now) }
+func (f *fixture) GetDiskState() api.DiskState   { return api.DiskState_DISK_STATE_NORMAL }
+func (f *fixture) GetDiskShortage() DiskShortage { return DiskShortage{} }
+func (f *fixture) GetLoad() Load                 { return f.load }
 
 func (f *fixture) IsKnownPartition(partitionID uint64) bool { return partitionID <= f.lastPartitionID }
 

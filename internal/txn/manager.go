@@ -95,6 +95,8 @@ type Replica interface {
 	IsKnownPartition(partitionID uint64) bool
 	// GetLoad reports how far the node is behind with its work.
 	GetLoad() Load
+	// GetDiskShortage reports whether the partition's replicas lack disk space.
+	GetDiskShortage() DiskShortage
 }
 
 // Load selects the requests that are shed.

@@ -122,7 +122,7 @@ func (m *Manager) proposeRestoreWrites(call Call, batch *api.RestoreWrites) {
 		mutation := &api.Mutation{Key: write.Key, Value: write.Value}
 		if write.IsDelete {
 			mutation.Kind = api.MutationKind_MUTATION_KIND_DELETE
-		} else if m.Runtime.IsDiskFull() {
+		} else if m.replica.GetDiskShortage().State != api.DiskState_DISK_STATE_NORMAL {
 			m.shedCall(call, "the node's disk is full")
 			return
 		}

@@ -215,7 +215,7 @@ func (m *Manager) shouldSpill(c *context) bool {
 // over their locks, and then continues the statement. Delaying the response
 // until then bounds the memory of a transaction and paces its client.
 func (m *Manager) spillWrites(c *context) {
-	if m.Runtime.IsDiskFull() {
+	if m.refuseIfDiskFull(c, nil) {
 		m.abort(c, api.AbortCause_ABORT_CAUSE_OVERLOADED)
 		return
 	}

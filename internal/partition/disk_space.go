@@ -1,0 +1,47 @@
+package partition
+
+import (
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn"
+)
+
+// GetDiskShortage implements txn.Replica. A write needs space on the leader and on a
+// majority, since a full voter that the quorum depends on could not stop replicating.
+func (l *leader) GetDiskShortage() (shortage txn.DiskShortage) {
+	h, spaceCount := l.host, 0
+	ownState := h.Runtime.GetDiskState()
+	for _, id := range l.descriptor.Voters {
+		peer := h.view[id]
+		if id == h.set.NodeID {
+			peer.DiskState = ownState
+		}
+		switch {
+		case !peer.IsReachable:
+		case peer.DiskState == api.DiskState_DISK_STATE_NORMAL:
+			spaceCount++
+		case peer.DiskState > shortage.State:
+			shortage.State, shortage.NodeID = peer.DiskState, id
+		}
+	}
+	shortage.IsTemporary = spaceCount > len(l.descriptor.Voters)/2
+	if shortage.IsTemporary && ownState == api.DiskState_DISK_STATE_NORMAL {
+		return txn.DiskShortage{}
+	}
+	return shortage
+}
+
+// mustSpareDisk reports whether further writes would fill the last space of a voter. It
+// then becomes a learner, which may drop them. Without such writes it stays, so that it
+// receives the deletes.
+func (l *leader) mustSpareDisk(voterID uint64) bool {
+	return l.host.view[voterID].IsDiskExhausted() && l.GetDiskShortage().State == api.DiskState_DISK_STATE_NORMAL
+}
+
+func (h *host) isDiskFull() bool { return h.Runtime.GetDiskState() != api.DiskState_DISK_STATE_NORMAL }
+
+// isRivalCandidate reports whether this node ranks its campaigns against those of a voter.
+// Full nodes rank themselves among each other, or they would all campaign at once.
+func (h *host) isRivalCandidate(voterID uint64) bool {
+	peer := h.view[voterID]
+	return peer.AcceptsLeaders() || peer.IsHealthy() && !peer.IsDraining && h.view[h.set.NodeID].IsDiskFull()
+}

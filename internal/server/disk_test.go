@@ -1,0 +1,118 @@
+package server_test
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/localcluster"
+)
+
+// startOnSmallDisk returns a cluster of one node, whose data directory is a file system of 768 MiB.
+func startOnSmallDisk(t *testing.T) *localcluster.Cluster {
+	cluster := startCluster(t, localcluster.Options{NodeCount: 1})
+	require.NoError(t, cluster.Stop())
+	directory, saved := cluster.Nodes[0].DataDirectory, filepath.Join(t.TempDir(), "saved")
+	require.NoError(t, os.CopyFS(saved, os.DirFS(directory)))
+	if output, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=768m", "tmpfs", directory).CombinedOutput(); err != nil {
+		t.Skipf("cannot mount a tmpfs: %v: %s", err, output)
+	}
+	t.Cleanup(func() {
+		require.NoError(t, cluster.Stop())
+		require.NoError(t, syscall.Unmount(directory, 0))
+	})
+	require.NoError(t, os.CopyFS(directory, os.DirFS(saved)))
+	require.NoError(t, cluster.Restart(1))
+	return cluster
+}
+
+func makeRowKey(index int) []byte { return fmt.Appendf(nil, "%03d/%d", index%997, index) }
+
+// putRandomRows writes rowCount incompressible rows from firstIndex in one transaction.
+func putRandomRows(ctx context.Context, store *client.Client, firstIndex, rowCount, valueBytes int) error {
+	var operations []client.Operation
+	for index := range rowCount {
+		value := make([]byte, valueBytes)
+		_, _ = rand.Read(value) // never fails
+		operations = append(operations, client.Put(makeRowKey(firstIndex+index), value))
+	}
+	return store.Apply(ctx, operations...)
+}
+
+func TestDeletesEmptyFullDiskAfterRestart(t *testing.T) {
+	// The engine stores values of 2 KiB or more in separate files.
+	for _, valueBytes := range []int{1 << 10, 64 << 10} {
+		t.Run(fmt.Sprint(valueBytes), func(t *testing.T) {
+			t.Parallel()
+			cluster := startOnSmallDisk(t)
+			ctx, store := connectClient(t, cluster)
+			batchRowCount, rowCount := 1<<20/valueBytes, 0
+			// A compaction can fill the disk for a moment.
+			for refusalCount := 0; refusalCount < 3; {
+				if err := putRandomRows(ctx, store, rowCount, batchRowCount, valueBytes); err == nil {
+					rowCount, refusalCount = rowCount+batchRowCount, 0
+				} else {
+					require.ErrorContains(t, err, "disk is full")
+					refusalCount++
+					time.Sleep(time.Second)
+				}
+			}
+			output, err := exec.Command(cluster.Nodes[0].Arguments[0], "node", "list", "--endpoints", cluster.Nodes[0].Address).CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			require.Contains(t, string(output), "disk is full")
+
+			require.NoError(t, cluster.Restart(1))
+			// Every fourth row remains, so that no file becomes obsolete as a whole.
+			for first := 0; first < rowCount; first += batchRowCount {
+				var deletes []client.Operation
+				for index := first; index < first+batchRowCount; index++ {
+					if index%4 != 0 {
+						deletes = append(deletes, client.Delete(makeRowKey(index)))
+					}
+				}
+				require.NoError(t, store.Apply(ctx, deletes...))
+			}
+			for first := rowCount; first < rowCount*5/4; first += batchRowCount {
+				for putRandomRows(ctx, store, first, batchRowCount, valueBytes) != nil {
+					require.NoError(t, ctx.Err(), "only %d of %d rows were written again", first-rowCount, rowCount/4)
+					time.Sleep(100 * time.Millisecond)
+				}
+			}
+			value, _, err := store.Get(ctx, makeRowKey(0))
+			require.NoError(t, err)
+			require.Len(t, value, valueBytes)
+		})
+	}
+}
+
+func TestNodeStartsOnDiskThatAnotherProgramHasFilled(t *testing.T) {
+	cluster := startOnSmallDisk(t)
+	ctx, store := connectClient(t, cluster)
+	require.NoError(t, putRandomRows(ctx, store, 0, 2, 1<<20))
+	require.NoError(t, cluster.Kill(1))
+	foreign, err := os.Create(filepath.Join(cluster.Nodes[0].DataDirectory, "foreign"))
+	require.NoError(t, err)
+	defer foreign.Close()
+	_, err = io.Copy(foreign, rand.Reader)
+	require.ErrorIs(t, err, syscall.ENOSPC)
+
+	require.NoError(t, cluster.Restart(1))
+	_, found, err := store.Get(ctx, makeRowKey(1))
+	require.NoError(t, err)
+	require.True(t, found)
+	require.NoError(t, store.Delete(ctx, makeRowKey(0)))
+	require.ErrorContains(t, store.Put(ctx, makeRowKey(0), nil), "disk is full")
+	require.NoError(t, foreign.Truncate(0))
+	waitForLog(t, cluster, 1, "disk has space again")
+	require.NoError(t, store.Put(ctx, makeRowKey(0), nil))
+}

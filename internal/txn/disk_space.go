@@ -1,0 +1,52 @@
+package txn
+
+import (
+	"slices"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/metrics"
+)
+
+// diskFullRetryDelay is what a client waits after a refusal that only freed space ends.
+const diskFullRetryDelay = time.Second
+
+// DiskShortage says why a partition admits no writes that need space. It is zero if it does.
+type DiskShortage struct {
+	// State is that of NodeID, the voter with the fullest disk.
+	State  api.DiskState
+	NodeID uint64
+	// IsTemporary is set if a majority has space, so that a new leader ends the shortage.
+	IsTemporary bool
+}
+
+// refuseIfDiskFull answers the request of c, and reports true, if logging its buffered
+// writes and mutations needs space that the partition lacks.
+//
+// Deletes are admitted, since they free space. While a snapshot is open they first copy
+// their rows, for which they may use only half of the reserve. The small writes of the
+// metadata partition are admitted too, so that nodes can be added.
+func (m *Manager) refuseIfDiskFull(c *context, mutations []*api.Mutation) (isRefused bool) {
+	shortage := m.replica.GetDiskShortage()
+	if shortage.State == api.DiskState_DISK_STATE_NORMAL || m.id == api.MetadataPartitionID {
+		return false
+	}
+	needsSpace := func(write *api.Mutation) bool { return write.Kind != api.MutationKind_MUTATION_KIND_DELETE }
+	remedy := "accepts only reads and deletes until space is freed"
+	if !slices.ContainsFunc(c.writes.writes, needsSpace) && !slices.ContainsFunc(mutations, needsSpace) {
+		hasDeletes := len(c.writes.writes)+len(mutations) > 0
+		if !hasDeletes || len(m.partition.State.Pins) == 0 || shortage.State != api.DiskState_DISK_STATE_EXHAUSTED {
+			return false
+		}
+		remedy = "accepts deletes only while no snapshot or scan is open"
+	}
+	if shortage.IsTemporary {
+		m.shedCall(m.takeCall(c), "the leader's disk is full, and another node is taking over")
+		return true
+	}
+	response := api.NewErrorResponse(api.ErrorCode_ERROR_CODE_OVERLOADED, "node %d has too little disk space, so partition %d %s", shortage.NodeID, m.id, remedy)
+	response.Error.DiskFull, response.Error.RetryAfterMs = true, uint32(diskFullRetryDelay.Milliseconds())
+	m.Metrics.Increment(metrics.RequestsShed)
+	m.respond(c, response)
+	return true
+}
