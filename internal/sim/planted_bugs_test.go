@@ -4,10 +4,12 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -66,6 +68,22 @@ var plantedBugs = []plantedBug{
 	}}},
 }
 
+// plantedMarkBugs need more lost disks than TestSeeds draws.
+var plantedMarkBugs = []plantedBug{
+	{"an empty replica without a mark", "partition/intact_ranges.go", []replacement{{
+		"	if partition == nil || partition.Id == api.MetadataPartitionID {\n		return false",
+		"	if true {\n		return true",
+	}}},
+	{"a snapshot that clears the mark", "partition/mark.go", []replacement{{
+		"if r.isBelowFloor(&api.LogPosition{",
+		"if false && r.isBelowFloor(&api.LogPosition{",
+	}}},
+	{"an abort for a lost record", "storage/resume.go", []replacement{{
+		"max(state.LostBefore, lostBefore), max(state.Watermark, lostBefore),",
+		"state.LostBefore, state.Watermark,",
+	}}},
+}
+
 // mutateSource returns the absolute path of the bug's file, and its mutated text.
 func (b plantedBug) mutateSource(t *testing.T) (path, text string) {
 	t.Helper()
@@ -112,7 +130,7 @@ func (b plantedBug) buildMutant(t *testing.T) string {
 }
 
 func TestPlantedBugsMatchSource(t *testing.T) {
-	for _, bug := range plantedBugs {
+	for _, bug := range slices.Concat(plantedBugs, plantedMarkBugs) {
 		t.Run(bug.name, func(t *testing.T) { bug.mutateSource(t) })
 	}
 }
@@ -121,10 +139,16 @@ func TestSimulatorFindsPlantedBugs(t *testing.T) {
 	if !*plantsBugs {
 		t.Skip("needs -sim.planted-bugs")
 	}
+	findPlantedBugs(t, plantedBugs, "TestSeeds", runSeed)
+	findPlantedBugs(t, plantedMarkBugs, "TestMistakeSeeds", runMistakeSeed)
+}
+
+// findPlantedBugs requires the test testName, whose scenario is run, to fail with each of bugs.
+func findPlantedBugs(t *testing.T, bugs []plantedBug, testName string, run func(uint64, io.Writer) result) {
 	failurePattern := regexp.MustCompile(`seed (\d+) failed .*`)
-	for _, bug := range plantedBugs {
+	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
-			output, err := exec.CommandContext(t.Context(), bug.buildMutant(t), "-test.run=^TestSeeds$", "-sim.max-failures=1",
+			output, err := exec.CommandContext(t.Context(), bug.buildMutant(t), "-test.run=^"+testName+"$", "-sim.max-failures=1",
 				fmt.Sprint("-sim.first-seed=", *firstSeed), fmt.Sprint("-sim.seed-count=", plantedBugSeedCount)).CombinedOutput()
 			match := failurePattern.FindSubmatch(output)
 			if match == nil {
@@ -135,7 +159,7 @@ func TestSimulatorFindsPlantedBugs(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if failure := runSeed(seed, nil).failure; failure != nil {
+			if failure := run(seed, nil).failure; failure != nil {
 				t.Errorf("seed %d also fails without the bug: %v", seed, failure)
 			}
 		})

@@ -1,0 +1,102 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/admin"
+)
+
+// ledger is a workload that can be checked after a loss of data, because each of its
+// transactions writes keys that no other does.
+type ledger struct {
+	*randomRun
+	entries []*ledgerEntry
+}
+
+type ledgerEntry struct {
+	id   client.TransactionID
+	keys [][]byte
+	// result is that of Commit.
+	result error
+}
+
+// startWriters returns tasks that end with the faults. No fault changes their clock.
+func (l *ledger) startWriters() (writers []*future) {
+	h := l.addHost()
+	for range 3 {
+		writers = append(writers, h.startTask(func() error {
+			store, err := client.Connect(h.newTimeoutContext(operationTimeout), l.getClientConfig())
+			for err == nil && l.now < l.endTime {
+				l.commitEntry(h, store)
+				err = h.Sleep(h.ctx, l.drawDuration(0, 100*time.Millisecond))
+			}
+			return nil // A fault may prevent the connection.
+		}))
+	}
+	return writers
+}
+
+func (l *ledger) commitEntry(h *host, store *client.Client) {
+	entry, ctx, txn := &ledgerEntry{}, h.newTimeoutContext(time.Second), store.Begin()
+	l.entries = append(l.entries, entry)
+	number := len(l.entries)
+	for index := range l.drawInt(1, 3) {
+		entry.keys = append(entry.keys, fmt.Appendf(nil, "%s/%d/%d", drawElement(l.scheduler, l.operator.splitKeys...), number, index))
+		// Commit returns an earlier error again.
+		_ = txn.Put(ctx, entry.keys[index], make([]byte, l.drawInt(1, 100)))
+	}
+	entry.result = txn.Commit(ctx)
+	entry.id = txn.ID()
+}
+
+// checkEntries verifies that every deviation from the commits' results is in the report.
+func (l *ledger) checkEntries(plan *admin.RecoveryPlan) {
+	store, rows := l.control.connectClient(l.getClientConfig()), map[string]bool{}
+	for row, err := range store.Scan(l.control.newTimeoutContext(livenessTimeout), nil, nil) {
+		l.requireSuccess("scan", err)
+		rows[string(row.Key)] = true
+	}
+	statuses, err := l.getPartitionStatuses(l.listOtherNodes(0)...)
+	l.requireSuccess("list the partitions", err)
+	isInLostRange := func(key []byte) bool {
+		return slices.ContainsFunc(plan.Partitions, func(p *admin.PartitionRecovery) bool {
+			return p.HasLoss() && p.Partition.Id != api.MetadataPartitionID && p.Partition.ContainsKey(key)
+		})
+	}
+	// No record shows which transactions from before a split wrote to the half that is empty now.
+	isInEmptyHalf := func(key []byte) bool {
+		return slices.ContainsFunc(plan.Partitions, func(p *admin.PartitionRecovery) bool {
+			return p.IsEmpty && p.Partition.RangeGeneration > 1 && p.Partition.ContainsKey(key)
+		})
+	}
+	for _, entry := range l.entries {
+		missing := slices.DeleteFunc(slices.Clone(entry.keys), func(key []byte) bool { return rows[string(key)] })
+		isAcknowledged, hasEffects := entry.result == nil, len(missing) < len(entry.keys)
+		isReported := slices.ContainsFunc(plan.Transactions, func(t *admin.IncompleteTransaction) bool { return t.ID == entry.id })
+		subject := fmt.Sprintf("transaction %s, with result %v and keys %q, of which %q are missing,", entry.id, entry.result, entry.keys, missing)
+		isAffected := slices.ContainsFunc(entry.keys, isInLostRange)
+		if len(missing) > 0 && (isAcknowledged || hasEffects) {
+			l.counters["ledger_damaged_transactions"]++
+			l.require(isAffected, "%s is in no reported range", subject)
+			isOutsideMissing := slices.ContainsFunc(missing, func(key []byte) bool { return !isInLostRange(key) })
+			l.require(isReported || slices.ContainsFunc(missing, isInEmptyHalf) || !hasEffects && !isOutsideMissing, "%s is not reported", subject)
+		}
+		if len(missing) > 0 && hasEffects {
+			l.counters["ledger_incomplete_transactions"]++
+		}
+		if !isAcknowledged && !errors.As(entry.result, new(*client.OutcomeUnknownError)) {
+			l.require(!hasEffects || isAffected, "%s has effects", subject)
+		} else if statuses[entry.id.HomePartitionID()] != nil {
+			status, err := store.GetStatus(l.control.newTimeoutContext(livenessTimeout), entry.id)
+			l.requireSuccess("get a status", err)
+			l.counters["ledger_status_"+string(status)]++
+			isContradicted := status == client.StatusAborted && (isAcknowledged || hasEffects) || status != client.StatusAborted && len(missing) > 0 && !plan.HasLoss()
+			l.require(!isContradicted, "%s has status %s", subject, status)
+		}
+	}
+}
