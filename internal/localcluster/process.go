@@ -42,7 +42,10 @@ func (c *child) kill() {
 
 // spawnNode starts a node, and calls onExit with its last output when it ends.
 func (c *Cluster) spawnNode(node *Node, onExit func(error)) (*child, error) {
-	logPath := c.GetLogPath(node.ID)
+	return c.spawnProcess(node, c.GetLogPath(node.ID), onExit)
+}
+
+func (c *Cluster) spawnProcess(node *Node, logPath string, onExit func(error)) (*child, error) {
 	output, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err

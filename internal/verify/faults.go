@@ -39,7 +39,20 @@ func listFaults() []fault {
 		{"kill_all", (*injector).killAllNodes, false},
 		{"wipe_disk", (*injector).wipeDisk, false},
 		{"roll_back_disk", (*injector).rollBackDisk, false},
+		{"unmount_disks", (*injector).unmountDisks, false},
+		{foreignNodesFault, (*injector).startForeignNodes, false},
+		{"omit_flags", (*injector).omitFlags, false},
+		{"clone_running_node", (*injector).cloneRunningNode, false},
+		{"clone_paused_node", (*injector).clonePausedNode, false},
 	}
+}
+
+// ListFaultNames returns the valid elements of Options.FaultNames.
+func ListFaultNames() (names []string) {
+	for _, f := range listFaults() {
+		names = append(names, f.name)
+	}
+	return names
 }
 
 func newStopFault(stop, start func(*localcluster.Cluster, uint64) error) func(*injector, context.Context, localcluster.Node) error {
@@ -115,16 +128,7 @@ func (i *injector) moveReplica(ctx context.Context, _ localcluster.Node) error {
 }
 
 func (i *injector) killAllNodes(context.Context, localcluster.Node) error {
-	for _, action := range []func(uint64) error{i.cluster.Kill, i.cluster.Restart} {
-		var group errgroup.Group
-		for _, node := range i.cluster.ListMembers() {
-			group.Go(func() error { return action(node.ID) })
-		}
-		if err := group.Wait(); err != nil {
-			return err
-		}
-	}
-	return nil
+	return i.changeDisks(i.cluster.ListMembers(), func(localcluster.Node) error { return nil })
 }
 
 func (i *injector) wipeDisk(ctx context.Context, node localcluster.Node) error {
@@ -159,11 +163,29 @@ func (i *injector) damageDisk(ctx context.Context, node localcluster.Node, damag
 
 // changeDisk calls change between a kill and a restart of node.
 func (i *injector) changeDisk(node localcluster.Node, change func() error) error {
-	if err := i.cluster.Kill(node.ID); err != nil {
+	return i.changeDisks([]localcluster.Node{node}, func(localcluster.Node) error { return change() })
+}
+
+// changeDisks kills all of nodes before it changes any, and changes all before it restarts any.
+func (i *injector) changeDisks(nodes []localcluster.Node, change func(localcluster.Node) error) error {
+	if err := i.killNodes(nodes); err != nil {
 		return err
 	}
-	if err := change(); err != nil {
+	if err := runOnNodes(nodes, change); err != nil {
 		return err
 	}
-	return i.cluster.Restart(node.ID)
+	return runOnNodes(nodes, func(node localcluster.Node) error { return i.cluster.Restart(node.ID) })
+}
+
+func (i *injector) killNodes(nodes []localcluster.Node) error {
+	return runOnNodes(nodes, func(node localcluster.Node) error { return i.cluster.Kill(node.ID) })
+}
+
+// runOnNodes calls action for all nodes at once.
+func runOnNodes(nodes []localcluster.Node, action func(localcluster.Node) error) error {
+	var group errgroup.Group
+	for _, node := range nodes {
+		group.Go(func() error { return action(node) })
+	}
+	return group.Wait()
 }

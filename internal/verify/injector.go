@@ -62,6 +62,11 @@ func (r *run) verifyLocalCluster(ctx context.Context, config history.Config) (er
 	}
 	defer i.mesh.Close()
 	defer func() { err = errors.Join(err, i.cluster.Stop(), CheckLogs(i.cluster)) }()
+	if r.isScheduled(foreignNodesFault) {
+		if err := i.createEarlierCluster(ctx); err != nil {
+			return err
+		}
+	}
 	if r.admin, err = admin.Connect(ctx, i.cluster.GetClientConfig()); err != nil {
 		return err
 	}
@@ -87,10 +92,14 @@ func (r *run) verifyLocalCluster(ctx context.Context, config history.Config) (er
 	return checkRunning(i.cluster, i.cluster.ListMembers()...)
 }
 
+func (o Options) isScheduled(faultName string) bool {
+	return len(o.FaultNames) == 0 || slices.Contains(o.FaultNames, faultName)
+}
+
 // drawScheduledFault returns every fault once before it repeats any.
 func (i *injector) drawScheduledFault() fault {
 	if len(i.schedule) == 0 {
-		i.schedule = listFaults()
+		i.schedule = slices.DeleteFunc(listFaults(), func(f fault) bool { return !i.isScheduled(f.name) })
 		i.random.Shuffle(len(i.schedule), func(a, b int) { i.schedule[a], i.schedule[b] = i.schedule[b], i.schedule[a] })
 	}
 	next := i.schedule[0]

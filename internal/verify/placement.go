@@ -3,6 +3,8 @@ package verify
 import (
 	"context"
 	"errors"
+	"slices"
+	"strings"
 
 	"github.com/handoffdb/handoffdb/internal/localcluster"
 	"github.com/handoffdb/handoffdb/internal/placement"
@@ -42,6 +44,19 @@ func (i *injector) replaceNode(ctx context.Context, node localcluster.Node) erro
 	}
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
+	defer i.updateSeedFlags()
 	return errors.Join(placement.WaitForDecommission(ctx, i.admin, node.ID), i.cluster.Kill(node.ID), i.cluster.MarkRemoved(node.ID),
 		i.gateways.connectNodes(i.cluster.ListMembers()))
+}
+
+// updateSeedFlags gives --join to each node whose flags name no other member. On an empty
+// disk, it would not find the cluster.
+func (i *injector) updateSeedFlags() {
+	endpoints := i.cluster.GetEndpoints()
+	for _, node := range i.cluster.ListMembers() {
+		seeds := node.Arguments[findSeedFlag(node.Arguments)+1]
+		if !slices.ContainsFunc(endpoints, func(address string) bool { return address != node.Address && strings.Contains(seeds, address) }) {
+			i.setArguments(node.ID, append(removeSeedFlag(node.Arguments), "--join", strings.Join(endpoints, ",")))
+		}
+	}
 }

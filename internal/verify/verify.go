@@ -13,6 +13,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/handoffdb/handoffdb/client"
@@ -45,6 +47,9 @@ type Options struct {
 	// running executable.
 	Binary          string
 	ServerArguments []string
+	// FaultNames, if not empty, selects the faults that are scheduled on the local cluster.
+	// Others may still overlap them.
+	FaultNames []string
 	// ShouldKeep keeps the history and the logs even after a successful run.
 	ShouldKeep bool
 	// Logger receives one line per fault.
@@ -85,6 +90,11 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	}
 	if options.WorkerCount < 1 || options.WorkerCount > maxWorkerCount {
 		return Result{}, fmt.Errorf("worker count is %d, expected 1 to %d", options.WorkerCount, maxWorkerCount)
+	}
+	for _, name := range options.FaultNames {
+		if !slices.Contains(ListFaultNames(), name) {
+			return Result{}, fmt.Errorf("fault is %q, expected one of %s", name, strings.Join(ListFaultNames(), ", "))
+		}
 	}
 	directory, err := os.MkdirTemp("", "handoffdb-verify-")
 	if err != nil {

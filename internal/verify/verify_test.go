@@ -24,8 +24,23 @@ func TestRunVerifiesLocalClusterUnderFaults(t *testing.T) {
 	}
 }
 
+func TestOperatorMistakesGiveReasonsAndLoseNothing(t *testing.T) {
+	for _, name := range []string{"unmount_disks", "foreign_nodes", "omit_flags", "clone_running_node", "clone_paused_node"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			result, err := Run(t.Context(), Options{
+				Seed: 1, Duration: 3 * time.Second, WorkerCount: 4, FaultNames: []string{name},
+				Binary: testbinary.GetPath(t), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+			})
+			if err != nil || !result.Verified || result.FaultCounts[name] == 0 {
+				t.Errorf("Run = %+v, %v, expected a verified run with that fault", result, err)
+			}
+		})
+	}
+}
+
 func TestRunRejectsInvalidOptions(t *testing.T) {
-	for _, options := range []Options{{WorkerCount: 1}, {Duration: time.Second}, {Duration: time.Second, WorkerCount: maxWorkerCount + 1}} {
+	for _, options := range []Options{{WorkerCount: 1}, {Duration: time.Second, WorkerCount: 1, FaultNames: []string{"unknown"}}, {Duration: time.Second}, {Duration: time.Second, WorkerCount: maxWorkerCount + 1}} {
 		if _, err := Run(t.Context(), options); err == nil {
 			t.Errorf("Run(%+v) succeeded, expected an error", options)
 		}
