@@ -40,6 +40,7 @@ The leader demotes a voter after 5 s so that this window is short. A shorter del
 the opposite window, in which a returning node is still a learner when a second one fails.
 `--trust-disk` skips the check for an operator who knows that the disk is current and that the
 missing voter will not return. With it, `verify` fails as soon as it rolls a disk back.
+`partition recover` has since replaced it; see `marked-replicas.md`.
 
 Demotion was the source of most simulator findings. With two voters, an entry committed by
 the leader and the departing voter is on one voter only, so the leader ignores that voter's

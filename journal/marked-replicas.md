@@ -1,0 +1,87 @@
+# Marked replicas
+
+## Problem
+
+Recovery asks the other voters for their logs, and trusts the answers. Kill node 1, commit a
+payment, wipe nodes 2 and 3, start all: two empty logs and a stale one confirmed each other, node 1
+was elected, and the credit was gone while every node reported ready. A live leader is no evidence
+either, since it may have been paused while the two others elected a successor.
+
+## The rule
+
+A replica is marked from its creation without state until it has applied the floor of its recovery.
+Recovery ends only if at most one voter is marked and an unmarked one can campaign. A blocked
+replica never starts Raft, so it neither votes nor acknowledges, and it keeps asking.
+
+| Option | Result |
+|---|---|
+| Count replicas without state, with no flag | The model finds a loss: a snapshot can precede the acknowledged entry, and then a second disk is wiped |
+| A flag in memory | The same loss after one restart |
+| A flag in the engine | Not built. Setting and clearing it each need a flush, twice per partition |
+| A flag in every log record (chosen) | Checkpoints repeat it for free, and format 1 ignores the field, so a downgrade works |
+| Allow two marked voters of four, which still intersect every quorum | Rejected by reasoning. Raft applies a configuration late, so an entry after the fourth voter's promotion can commit on two of the former three |
+
+A restarted voter used to lower the floor of the others. With two marked replicas that erases the only
+trace of the entry, which `model/recovery.pml` shows too. It checks 591,978 states with any number
+of restarts and wipes, for three fixed voters and one entry. Membership changes and splits are left
+to the simulator.
+
+The mark is cleared by the applied position, not by the log's end. Otherwise a split in the
+unapplied part would create an unmarked child whose earlier replica had acknowledged entries.
+
+## Empty replicas that were not wiped
+
+Two kinds would have turned one wiped disk into an outage.
+
+- The target of a move is marked, but as a learner it is not counted, and it is not promoted until
+  its mark is cleared. Unmarking learners at once was considered, but a learner of a parent can be
+  a voter of its child.
+- A child that missed its split is unmarked if the disk has an unmarked ancestor that covers it. A
+  snapshot or a removal ends that ancestor, so its descriptor is saved first.
+
+A peer of format 1 cannot say any of this. Its log counts as marked if it ends at index 0 or 1.
+
+## Rolled-back disks
+
+A replica remembers, per peer, a committed index that the peer has reported or acknowledged, and
+returns it in recovery replies. A shorter log proves a rollback, and is marked. The leader's
+existing test for a new term is no proof: it also fires for a follower that is partway through
+the entries of an older term.
+
+The simulator showed a limit. A disk that was rolled back to a time of two voters sees two wiped
+nodes as one voter and one learner, and serves. An intact disk would see the same, safely.
+
+## Resuming
+
+| Option | Result |
+|---|---|
+| Clear the marks and hold an election | Not built. The survivor may be a learner or precede the newest descriptor, and a learner with more applied entries would conflict with the new leader |
+| An epoch in the descriptor, and deletion of older replicas | Not built. Every Raft message would need the epoch |
+| Jump to a generation, term and index beyond all earlier ones (chosen) | Every other replica is then a follower that needs a snapshot. Raft needs no change |
+
+The source applies its whole log. A follower learns the commit index up to 500 ms late, so dropping
+the tail would lose acknowledged commits that have survived. It can revive an entry that a lost
+leader had overwritten.
+
+The loss advances the watermark, so earlier transactions without a record are `expired`, also for
+format-1 builds. A participant that is still prepared cannot tell whether the client saw a commit or
+an abort. Committing its half could pay out a transaction that failed a floor on the lost partition.
+Discarding it loses a two-partition transaction as a whole, so it does that, and records `expired`.
+
+The report needs no synchronized clocks. A commit timestamp is at least every prepare timestamp, so
+a commit above the survivor's clock is exactly one that it may lack.
+
+The same command replaces `--trust-disk`. A lost node counts as marked. If a majority remains, the
+replicas only stop waiting, and nothing is copied. One of two voters is resumed as above, without a loss.
+
+## What the simulator found in the command
+
+- A leader without a quorum still looks healthy to its learners, and to itself while its follower
+  waits for the lost node. The plan skipped both.
+- A replica that had heard from the lost node kept that log as its floor.
+- A child whose split was applied after the command waited for the lost node again.
+- The source could be the leaving replica of a move, and be gone before the report read it.
+- The watermark refused the repair of the metadata, whose client had a clock 0.5 s behind. The
+  metadata partition now gets none.
+- A transaction from before a split is not reported if one half resumes empty. No record names the
+  keys that it wrote, so this stays a documented limit.
