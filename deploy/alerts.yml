@@ -55,12 +55,24 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses new transactions."
-      - alert: HandoffDBNodeStalled
-        expr: handoffdb_stalled == 1
+      - alert: HandoffDBDiskFull
+        expr: handoffdb_disk_full == 1
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "The disk of {{ $labels.instance }} is full or makes no progress."
+          summary: "The disk of {{ $labels.instance }} is full. Delete rows or add space."
+      - alert: HandoffDBTooManyConnections
+        expr: handoffdb_connections > 0.8 * handoffdb_max_connections
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} connections. Look for a client that leaks them, or raise the limit of open files."
+      - alert: HandoffDBNodeStalled
+        expr: handoffdb_stalled == 1 unless handoffdb_disk_full == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} makes no progress."
       - alert: HandoffDBCertificateExpires
         expr: handoffdb_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}
