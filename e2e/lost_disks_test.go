@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/testbinary"
 )
 
 const lossReason = "have lost their data"
@@ -46,6 +47,13 @@ func (c *testCluster) loseCreditOfPayment() (id client.TransactionID, original s
 	original = filepath.Join(c.t.TempDir(), "original")
 	c.requireSuccess(errors.Join(c.Kill(2), c.Kill(3), os.RemoveAll(c.getDataDirectory(2)), os.Rename(c.getDataDirectory(3), original)))
 	c.requireSuccess(errors.Join(c.Restart(1), c.Restart(2), c.Restart(3)))
+	c.requireLossReported()
+	return txn.ID(), original
+}
+
+// requireLossReported waits until a read of partition 2 fails with lossReason.
+func (c *testCluster) requireLossReported() {
+	c.t.Helper()
 	c.waitUntil("partition 2 has a leader or gives the reason", func() bool {
 		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
 		defer cancel()
@@ -55,7 +63,6 @@ func (c *testCluster) loseCreditOfPayment() (id client.TransactionID, original s
 		}
 		return strings.Contains(err.Error(), lossReason)
 	})
-	return txn.ID(), original
 }
 
 func TestLossOfTwoDisksStopsPartitionUntilOneIsBack(t *testing.T) {
@@ -97,6 +104,36 @@ func TestAcceptedLossOfTwoDisksReportsIncompletePayment(t *testing.T) {
 	c.requireRows(rows{"alice": "90", "zoe": "0"})
 	c.commitRows(rows{"zoe": "10"})
 	c.waitUntilHealthy()
+}
+
+// The release founds its replicas again on an empty disk, and reports no mark.
+func TestWipedNodeOfReleaseCountsAsMarked(t *testing.T) {
+	c := startReleasedCluster(t)
+	c.attachToCluster()
+	restartWith := func(nodeID uint64, executable string) {
+		c.Nodes[nodeID-1].Arguments[0] = executable
+		c.requireSuccess(errors.Join(c.Kill(nodeID), c.Restart(nodeID)))
+		c.waitUntilHealthy()
+	}
+	restartWith(1, testbinary.GetPath(t))
+	restartWith(2, testbinary.GetPath(t))
+	c.requireSuccess(c.Kill(1))
+	expected, original := rows{"alice": "90", "zoe": "10"}, filepath.Join(t.TempDir(), "original")
+	c.commitRows(expected)
+	c.requireSuccess(errors.Join(c.Kill(2), c.Kill(3), os.Rename(c.getDataDirectory(2), original), os.RemoveAll(c.getDataDirectory(3))))
+	c.requireSuccess(errors.Join(c.Restart(1), c.Restart(2), c.Restart(3)))
+	c.requireLossReported()
+	c.requireCommandFailure("node 3 supports only format version 1", "partition", "recover")
+
+	c.requireSuccess(errors.Join(c.Kill(2), os.RemoveAll(c.getDataDirectory(2)), os.Rename(original, c.getDataDirectory(2)), c.Restart(2)))
+	c.requireRows(expected)
+	c.waitUntilHealthy()
+	// The release reads a log with marked records.
+	c.requireSuccess(errors.Join(c.Kill(1), os.RemoveAll(c.getDataDirectory(1)), c.Restart(1)))
+	c.waitUntilHealthy()
+	restartWith(1, c.release.GetPath(t))
+	c.switchLeaders(1)
+	c.requireRows(expected)
 }
 
 func TestOneCommandEndsWaitForNodeThatNeverReturns(t *testing.T) {

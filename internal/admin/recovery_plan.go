@@ -11,7 +11,8 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 )
 
-// recoveryFormatVersion is the first format version whose builds report their logs.
+// recoveryFormatVersion is the first format version whose builds report their logs, and
+// do not take a lost record for an abort. It need not be active, which takes the metadata group.
 const recoveryFormatVersion = 2
 
 // RecoveryPlan says how the partitions that have lost their majority can serve again.
@@ -50,6 +51,11 @@ func (a *Admin) PlanRecovery(ctx context.Context, lostNodeIDs []uint64) (*Recove
 	s, err := a.surveyCluster(ctx)
 	if err != nil {
 		return nil, err
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.nodes)) {
+		if version := s.nodes[id].Formats.GetMax(); version < recoveryFormatVersion {
+			return nil, fmt.Errorf("node %d supports only format version %d: restart it with a build that supports version %d", id, version, recoveryFormatVersion)
+		}
 	}
 	partitions := s.listPartitions()
 	for _, id := range lostNodeIDs {
@@ -98,11 +104,9 @@ func (p *RecoveryPlan) addPartition(partition *api.Descriptor) error {
 		return nil
 	}
 	for _, id := range nodeIDs {
-		switch status := p.survey.nodes[id]; {
-		case status == nil && !p.isLost(id):
+		switch {
+		case p.survey.nodes[id] == nil && !p.isLost(id):
 			return fmt.Errorf("node %d does not answer, and may have the best replica: start it, or name it in --lost-nodes", id)
-		case status != nil && status.Formats.GetMax() < recoveryFormatVersion:
-			return fmt.Errorf("node %d supports only format version %d: restart it with a build that supports version %d", id, status.Formats.GetMax(), recoveryFormatVersion)
 		case replicas[id] != nil && logs[id] == nil:
 			return fmt.Errorf("its replica on node %d still follows a leader: repeat the command in a few seconds", id)
 		}

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/platform"
 	"github.com/handoffdb/handoffdb/internal/router"
 )
 
@@ -25,16 +26,21 @@ type survey struct {
 // surveyNodes fails only if ctx ends or a node refuses the request.
 func (a *Admin) surveyNodes(ctx context.Context, nodeIDs []uint64) (*survey, error) {
 	s := &survey{map[uint64]*api.NodeStatus{}, map[uint64]error{}, map[uint64]*api.Descriptor{}, map[uint64]map[uint64]*api.ReplicaStatus{}}
-	for _, nodeID := range nodeIDs {
-		status, err := a.QueryNodeStatus(ctx, nodeID, &api.GetNodeStatus{})
+	statuses := make([]*api.NodeStatus, len(nodeIDs))
+	errs := platform.RunTasks(ctx, leaderTimeout, nodeIDs, func(ctx context.Context, index int) (err error) {
+		statuses[index], err = a.QueryNodeStatus(ctx, nodeIDs[index], &api.GetNodeStatus{})
+		return err
+	})
+	for index, nodeID := range nodeIDs {
+		err := errs[index]
 		if ctx.Err() != nil || router.GetErrorCode(err) == api.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
 			return nil, cmp.Or(err, ctx.Err())
 		} else if err != nil {
 			s.failures[nodeID] = err
 			continue
 		}
-		s.nodes[nodeID] = status
-		for _, replica := range status.Replicas {
+		s.nodes[nodeID] = statuses[index]
+		for _, replica := range statuses[index].Replicas {
 			partition := replica.Route.Partition
 			if s.addPartition(partition); s.replicas[partition.Id] == nil {
 				s.replicas[partition.Id] = map[uint64]*api.ReplicaStatus{}

@@ -104,7 +104,7 @@ func (h *host) checkResumption(r *replica, request *api.ResumePartition) error {
 	partition, last := request.Partition, &api.LogPosition{}
 	for _, resumed := range append([]*api.Descriptor{partition}, request.Children...) {
 		known := h.set.Directory.GetRoute(resumed.GetId()).GetPartition()
-		if known == nil || known.Generation != resumed.Generation || !slices.Equal(known.Start, resumed.Start) || !known.ContainsRange(resumed) {
+		if known == nil || known.Generation != resumed.Generation || !slices.Equal(known.Start, resumed.Start) || !known.ContainsRange(resumed) || !resumed.ContainsKey(resumed.Start) {
 			return fmt.Errorf("node %d has another descriptor of partition %d", h.set.NodeID, resumed.GetId())
 		}
 	}
