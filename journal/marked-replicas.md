@@ -85,3 +85,10 @@ replicas only stop waiting, and nothing is copied. One of two voters is resumed 
   metadata partition now gets none.
 - A transaction from before a split is not reported if one half resumes empty. No record names the
   keys that it wrote, so this stays a documented limit.
+
+## Empty voters and old snapshots
+
+A node creates every voter that its directory lists, or a partition whose disks are all wiped would
+have no replica to give a reason. One of about 2,000 seeds found the price. A leader with an unapplied
+split needed the wiped second voter to commit, and its snapshot covered the child's range, which that
+node had just given to an empty child. An empty child now gives way to such a snapshot.

@@ -54,6 +54,27 @@ func (h *host) createMissingVoter(partitionID uint64) {
 	})
 }
 
+// evictEmptyChildren frees the range for a snapshot from before a split, and calls evicted
+// after each child. Its sender may be unable to apply the split without this node.
+func (s *Set) evictEmptyChildren(parent *api.Descriptor, evicted func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.claimsByStart.AscendGreaterOrEqual(parent, func(claim *api.Descriptor) bool {
+		isInside := parent.ContainsKey(claim.Start)
+		if h := s.getHost(claim.Id); isInside && claim.Id != parent.Id {
+			h.Loop.Post(func() {
+				if r := h.replicasByID[claim.Id]; r != nil && r.state == nil && r.incoming == nil {
+					r.close()
+					s.releaseClaim(r.id)
+					h.Loop.After(claimRetryInterval, func() { h.createMissingVoter(r.id) })
+					evicted()
+				}
+			})
+		}
+		return isInside
+	})
+}
+
 // observeDirectory creates the missing voters after a start.
 func (s *Set) observeDirectory() {
 	for _, partition := range s.Directory.ListChanges(0, math.MaxInt).Partitions {

@@ -61,6 +61,9 @@ func (r *replica) handleSnapshotOffer(fromNodeID uint64, offer *api.SnapshotOffe
 	replaced := r.descriptor
 	if r.state == nil {
 		if replaced = offer.Partition; !h.set.claimRange(replaced, true) {
+			h.set.evictEmptyChildren(replaced, func() {
+				h.set.HandlePeerMessage(fromNodeID, &api.PeerMessage{PartitionId: r.id, Body: &api.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
+			})
 			return
 		}
 		r.descriptor = replaced

@@ -186,6 +186,26 @@ func TestWipedDiskBesideChildThatMissedSplitStaysAvailable(t *testing.T) {
 	}
 }
 
+// The leader has the split in its log, and needs the wiped voter to commit anything. That
+// voter has heard of the child, whose range the leader's snapshot still covers.
+func TestWipedVoterAcceptsSnapshotFromBeforeKnownSplit(t *testing.T) {
+	runScript(t, newScriptConfig(), func(s *script) {
+		s.putValue(firstKey, "acknowledged")
+		s.getMachine(3).crashProcess(crashKill)
+		s.sleepFor(settleDuration)
+		s.transferLeader(1, 2)
+		// Node 1 receives the split, but not the commit index.
+		cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+			return message.PartitionId == 1 && p.from == 2 && len(message.GetRaft().GetEntries()) == 0
+		})
+		_, _ = s.admin.SplitPartition(s.control.newTimeoutContext(time.Second), []byte("d")) // The child has no quorum yet.
+		s.wipeDisks(2)
+		s.sleepFor(time.Second)
+		s.network.removeFilter(cut)
+		s.requireValue(s.store, firstKey, "acknowledged")
+	})
+}
+
 func TestWipedDiskBesideTargetOfMoveStaysAvailable(t *testing.T) {
 	config := newScriptConfig()
 	config.nodeCount, config.splitKeys = 4, []string{"m"}

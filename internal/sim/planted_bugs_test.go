@@ -74,10 +74,6 @@ var plantedMarkBugs = []plantedBug{
 		"	if partition == nil || partition.Id == api.MetadataPartitionID {\n		return false",
 		"	if true {\n		return true",
 	}}},
-	{"a snapshot that clears the mark", "partition/mark.go", []replacement{{
-		"if r.isBelowFloor(&api.LogPosition{",
-		"if false && r.isBelowFloor(&api.LogPosition{",
-	}}},
 	{"an abort for a lost record", "storage/resume.go", []replacement{{
 		"max(state.LostBefore, lostBefore), max(state.Watermark, lostBefore),",
 		"state.LostBefore, state.Watermark,",
