@@ -1268,7 +1268,9 @@ type NodeStatus struct {
 	ClusterIdentity string `protobuf:"bytes,48,opt,name=cluster_identity,json=clusterIdentity,proto3" json:"cluster_identity,omitempty"`
 	Lineage         string `protobuf:"bytes,49,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// Why the node has just refused nodes that are not of its cluster.
-	PeerRefusals  []string `protobuf:"bytes,50,rep,name=peer_refusals,json=peerRefusals,proto3" json:"peer_refusals,omitempty"`
+	PeerRefusals []string `protobuf:"bytes,50,rep,name=peer_refusals,json=peerRefusals,proto3" json:"peer_refusals,omitempty"`
+	// The node has started without data, and not yet created all its replicas.
+	LacksReplicas bool `protobuf:"varint,51,opt,name=lacks_replicas,json=lacksReplicas,proto3" json:"lacks_replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1399,6 +1401,13 @@ func (x *NodeStatus) GetPeerRefusals() []string {
 		return x.PeerRefusals
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetLacksReplicas() bool {
+	if x != nil {
+		return x.LacksReplicas
+	}
+	return false
 }
 
 // Makes the node's replica the only voter of a partition that has no quorum, with
@@ -1796,7 +1805,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\bTakeover\x12\x15\n" +
 	"\x06age_us\x18\x01 \x01(\x03R\x05ageUs\x12\x1f\n" +
 	"\vis_failover\x18\x02 \x01(\bR\n" +
-	"isFailover\"\x8a\x05\n" +
+	"isFailover\"\xb1\x05\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.handoffdb.NodeInfoR\x04node\x12\x1a\n" +
@@ -1814,7 +1823,8 @@ const file_cluster_proto_rawDesc = "" +
 	" \x01(\rR\rformatVersion\x12)\n" +
 	"\x10cluster_identity\x180 \x01(\tR\x0fclusterIdentity\x12\x18\n" +
 	"\alineage\x181 \x01(\tR\alineage\x12#\n" +
-	"\rpeer_refusals\x182 \x03(\tR\fpeerRefusals\x1a;\n" +
+	"\rpeer_refusals\x182 \x03(\tR\fpeerRefusals\x12%\n" +
+	"\x0elacks_replicas\x183 \x01(\bR\rlacksReplicas\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc6\x01\n" +

@@ -105,6 +105,9 @@ func fetchNodeSummary(ctx context.Context, cluster *admin.Admin, node *api.NodeI
 	} else if status.GetStalled() {
 		summary.Detail = strings.TrimSuffix("disk is full or makes no progress; "+summary.Detail, "; ")
 	}
+	if status.GetLacksReplicas() {
+		summary.Detail = cmp.Or(summary.Detail, "has started without data, and has not heard of all its partitions yet")
+	}
 	for _, reason := range status.GetPeerRefusals() {
 		summary.Detail = strings.TrimPrefix(summary.Detail+"; refuses a peer: "+reason, "; ")
 	}

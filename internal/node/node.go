@@ -79,6 +79,8 @@ type Node struct {
 	sizes         map[uint64]sizeEstimate
 	// sizeRenewals holds the replicas whose old estimates are being renewed, in order.
 	sizeRenewals []*api.ReplicaStatus
+	// lacksReplicas is set from a start without descriptors until hasAllReplicas.
+	lacksReplicas bool
 	// adoptionWaiters is not empty while an identity is being saved.
 	adoptionWaiters []func(error)
 	// isDrained is the operator's persistent setting; isStopping lasts until exit.
@@ -94,6 +96,7 @@ func New(config Config, environment env.Environment) (*Node, error) {
 	}
 	n.record.Store(storage.LoadClusterRecord(n.Engine))
 	n.loadDirectory()
+	n.lacksReplicas = n.directory.GetRoute(api.MetadataPartitionID) == nil
 	err := n.checkMembership()
 	if err != nil {
 		return nil, err
@@ -195,6 +198,7 @@ func (n *Node) tick() {
 	n.detector.Tick(n.loop.Now())
 	n.publishView()
 	n.tickGossip()
+	n.lacksReplicas = n.lacksReplicas && !n.hasAllReplicas()
 }
 
 func (n *Node) announceDrain() {

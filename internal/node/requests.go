@@ -100,7 +100,7 @@ func (n *Node) buildStatus(replicas []*api.ReplicaStatus, hasLeadersOnly bool) *
 		Node: n.directory.GetNode(n.id), Formats: n.config.GetFormats(), LeaderCount: uint32(n.GetLeaderCount()),
 		Draining: n.detector.Self.IsDraining, FormatVersion: n.directory.GetFormatVersion(),
 		Stalled: n.detector.Self.IsStalled || n.detector.Self.IsDiskFull(), DiskState: n.detector.Self.DiskState,
-		ClusterIdentity: n.GetClusterRecord().GetIdentity(), Lineage: n.GetClusterRecord().GetLineage(),
+		ClusterIdentity: n.GetClusterRecord().GetIdentity(), Lineage: n.GetClusterRecord().GetLineage(), LacksReplicas: n.lacksReplicas,
 	}
 	if hasLeadersOnly {
 		replicas = slices.DeleteFunc(replicas, func(replica *api.ReplicaStatus) bool { return replica.Route.LeaderId != n.id })

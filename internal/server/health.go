@@ -51,6 +51,8 @@ func checkReadiness(status *api.NodeStatus) error {
 		return errors.New("node is draining")
 	case status.DiskState != api.DiskState_DISK_STATE_NORMAL:
 		return errors.New("disk is full")
+	case status.LacksReplicas:
+		return errors.New("node has started without data, and has not heard of all its partitions yet")
 	case status.Stalled:
 		return errors.New("disk makes no progress")
 	}
