@@ -41,7 +41,8 @@ type Founding struct {
 	Founders []*api.NodeInfo
 }
 
-// Initialize founds a cluster, if all its founders are reachable, empty and agree.
+// Initialize founds a cluster, if all its founders are reachable, empty and agree. It
+// returns once they accept clients.
 //
 // The founding takes effect in one step, when the founder with the lowest ID stores the
 // record, so at most one of several concurrent calls succeeds. A call that ends before
@@ -64,6 +65,10 @@ func Initialize(ctx context.Context, options InitOptions) (*Founding, error) {
 	}
 	if err := options.sendRecord(ctx, addresses[1:], record); err != nil {
 		return nil, fmt.Errorf("the cluster is founded with %v, and the remaining founders follow once they reach node %d: %w", record.GetAffiliation(), founders[0].Id, err)
+	}
+	// A founder answers nobody between storing the record and serving.
+	if err := options.sendRecord(ctx, addresses, record); err != nil {
+		return nil, fmt.Errorf("the cluster is founded with %v, but not all founders serve yet: %w", record.GetAffiliation(), err)
 	}
 	return &Founding{states[0].ClusterName, record, founders}, nil
 }
