@@ -24,9 +24,13 @@ type waitingProcess struct {
 // startWaiting starts the node once its engine is initialized.
 func (m *machine) startWaiting() {
 	m.writeTrace("n%d waits with an empty disk", m.id)
-	h := m.addHost()
+	h, config := m.addHost(), m.config
+	// The nodes that its flags name may all be decommissioned, so the operator passes --join.
+	if len(m.machines) > len(config.InitialNodes) {
+		config.JoinAddresses = m.listJoinAddresses()
+	}
 	waiting := &waitingProcess{host: h, Waiter: bootstrap.NewWaiter(h.ctx, bootstrap.Config{
-		Node: m.config, ClusterName: clusterName, Engine: m.image.engine, Call: h.newBootstrapCall(), Logger: m.newLogger(m.id),
+		Node: config, ClusterName: clusterName, Engine: m.image.engine, Call: h.newBootstrapCall(), Logger: m.newLogger(m.id),
 	})}
 	m.waiting, m.startError = waiting, nil
 	h.Go(func() {
@@ -40,6 +44,15 @@ func (m *machine) startWaiting() {
 			m.reportFailure("start node %d: %w", m.id, err)
 		}
 	})
+}
+
+func (c *cluster) listJoinAddresses() (addresses []string) {
+	// maxCount exceeds the node count of all but the scale runs.
+	const maxCount = 16
+	for _, m := range c.machines[max(len(c.machines)-maxCount, 0):] {
+		addresses = append(addresses, m.config.Node.Address)
+	}
+	return addresses
 }
 
 // stopWaiting ends the waiting process, if there is one. Its last steps go to an engine

@@ -15,9 +15,6 @@ import (
 	"github.com/handoffdb/handoffdb/internal/platform"
 )
 
-// maxJoinAddressCount exceeds the node count of all but the scale runs.
-const maxJoinAddressCount = 16
-
 // startController runs the placement controller of m on a host of its own. It
 // therefore finishes its round when the node crashes or is cut off, and overlaps
 // with its successor more than a real one does.
@@ -37,10 +34,7 @@ func (m *machine) startController(settings placement.Settings) *host {
 func (c *cluster) joinMachine(ctx context.Context, operator *admin.Admin, zone string) (*machine, error) {
 	id, config := uint64(len(c.machines)+1), c.machines[0].config
 	config.Node, config.SharedDirectory = &api.NodeInfo{Id: id, Address: formatAddress(id), Zone: zone}, nil
-	config.JoinAddresses = nil
-	for _, m := range c.machines[max(len(c.machines)-maxJoinAddressCount, 0):] {
-		config.JoinAddresses = append(config.JoinAddresses, m.config.Node.Address)
-	}
+	config.JoinAddresses = c.listJoinAddresses()
 	// The node registers by itself too, but only this request can fail before it exists.
 	if _, err := operator.Join(ctx, config.Node, config.GetFormats()); err != nil {
 		return nil, err
