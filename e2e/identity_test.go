@@ -118,6 +118,9 @@ func TestFoundersWithoutVolumesServeNoEmptyPartition(t *testing.T) {
 		t.Fatalf("Get returned %q, found %t, from a partition without any of its disks, expected an error", value, found)
 	}
 	c.requireCommandFailure("already initialized", "cluster", "init")
+	for _, nodeID := range voters {
+		c.requirePage(nodeID, "/readyz", http.StatusServiceUnavailable, "lost their data")
+	}
 
 	c.wipeNodes(voters...)
 	for _, nodeID := range voters {
@@ -184,10 +187,7 @@ func TestEmptyNodeWithoutFlagsTakesNoWrites(t *testing.T) {
 
 	// Even an operator who insists on a second cluster cannot mix the two.
 	c.requireSuccessAtNodes([]uint64{3}, "cluster", "init", "--ignore-existing-cluster")
-	c.waitUntil("node 3 serves", func() bool {
-		_, err := c.runAtNodes([]uint64{3}, "put", "stray", "1")
-		return err == nil
-	})
+	c.requireSuccessAtNodes([]uint64{3}, "put", "stray", "1")
 	c.requireCommandFailure("the endpoints disagree", "put", "refused", "1")
 	c.requireFailureAtNodes("belongs to another cluster", []uint64{3}, "get", "stray", "--cluster-identity", identity)
 	putRows("stray/", "--cluster-identity", identity)
@@ -212,7 +212,6 @@ func TestNodeOfEarlierClusterIsRefused(t *testing.T) {
 	c.wipeNodes(founders...)
 	c.restartNodes(founders...)
 	c.requireSuccessAtNodes(founders, "cluster", "init")
-	c.waitForNodeListText([]uint64{1}, "Cluster identity")
 	c.connectToNodes(founders...)
 	expected := rows{"alice": "new", "zoe": "new"}
 	c.commitRows(expected)
@@ -250,6 +249,20 @@ func TestJoiningNodeWaitsForItsPeers(t *testing.T) {
 	c.restartNodes(4, 1, 2, 3)
 	c.waitUntilLeading(4)
 	c.requireRows(rows{"alice": "1"})
+}
+
+func TestWipedNodeIsNotReadyBeforeItKnowsItsPartitions(t *testing.T) {
+	c := startCluster(t)
+	c.wipeNodes(3)
+	// The cut spares client connections, through which the node joins.
+	c.mesh.Isolate(3)
+	c.restartNodes(3)
+	c.requirePage(3, "/readyz", http.StatusServiceUnavailable, "has not heard of all its partitions")
+	c.mesh.Heal()
+	c.waitUntil("node 3 is ready", func() bool {
+		statusCode, _ := c.fetchPage(3, "/readyz")
+		return statusCode == http.StatusOK
+	})
 }
 
 func TestLogWithoutStateIsRefused(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/bootstrap"
@@ -167,7 +166,7 @@ func TestDelayedInitGivesWipedFounderNoReplicas(t *testing.T) {
 
 func TestInitNeedsAdminRole(t *testing.T) {
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout+time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	c := &testCluster{t: t, ctx: ctx}
 	var err error

@@ -127,6 +127,14 @@ func (s *scheduler) reportPanic() {
 
 // startNodes boots a new cluster and waits until it is healthy.
 func (c *cluster) startNodes(config clusterConfig) {
+	c.startEmptyFounders(config)
+	_, err := c.control.initializeCluster(true)
+	c.requireSuccess("initialize the cluster", err)
+	c.waitUntilHealthy()
+}
+
+// startEmptyFounders boots nodes that wait for their founding.
+func (c *cluster) startEmptyFounders(config clusterConfig) {
 	c.writeTrace("configuration %+v", config)
 	c.hasClones = config.hasClones
 	c.network.latency, c.replicaCount = config.networkLatency, min(config.nodeCount, api.ReplicaCount)
@@ -149,9 +157,6 @@ func (c *cluster) startNodes(config clusterConfig) {
 		c.schedule(c.drawDuration(0, bootDuration), m.startProcess)
 	}
 	c.sleepFor(bootDuration)
-	_, err := c.control.initializeCluster(true)
-	c.requireSuccess("initialize the cluster", err)
-	c.waitUntilHealthy()
 }
 
 // addMachine adds the machine with the next ID, without starting it.
