@@ -110,8 +110,8 @@ const (
 	// Adds delta to the decimal integer at the start of the value. An absent key
 	// counts as 0. Allowed only in Commit.
 	MutationKind_MUTATION_KIND_ADD MutationKind = 2
-	// Conditions that follow a write of their key in the same Commit, and see its
-	// result. They are never logged. A node without them refuses the request.
+	// Conditions between two writes of their key in one Commit, which see the result
+	// of the first. They are never logged. An older node refuses the request.
 	MutationKind_MUTATION_KIND_REQUIRE_ABSENT  MutationKind = 3
 	MutationKind_MUTATION_KIND_REQUIRE_PRESENT MutationKind = 4
 	MutationKind_MUTATION_KIND_REQUIRE_EQUAL   MutationKind = 5

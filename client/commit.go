@@ -117,7 +117,7 @@ func (t *Txn) sendCommit(batch *router.Batch, p *participant) {
 		ReadOnly: !t.hasWrites && !t.isIDRequested && len(t.participants) == 1,
 	}
 	for _, operation := range p.operations {
-		operation.appendToCommit(commit)
+		t.appendOperation(commit, operation)
 	}
 	p.call = router.Call{Request: &api.Request{Body: &api.Request_Commit{Commit: commit}}}
 	if len(commit.Participants) > 1 {

@@ -11,29 +11,41 @@ import (
 // one request together with its header and participant list.
 const maxOperationBytes = api.MaxRequestBytes - 64<<10
 
-// Operation is a condition, a write or both, executed during the commit, after the
-// transaction's Put and Delete calls. The operations on one key take effect in order,
-// and each sees the result of those before it. If a condition or floor fails, the
-// commit returns a *ConditionError.
+// Operation is a condition, a write or both, executed during the commit. All
+// conditions of a transaction are checked first, after its Put and Delete calls.
+// The writes follow in order. A condition between two writes of its key, such as that
+// of a second Insert, must also hold at its position. If a condition or floor fails,
+// the commit returns a *ConditionError.
 //
 // An Operation refers to the slices that it was built from. They must not change
 // until the commit has returned.
 type Operation struct {
 	condition *api.Condition
 	mutation  *api.Mutation
-	// followsWrite is set if an earlier operation of the transaction writes the key.
-	followsWrite bool
+	// earlierWriteCount counts the transaction's earlier operations that write the key.
+	earlierWriteCount int
 }
 
-// keyEffect is the strongest effect of a transaction's operations on one key.
-type keyEffect uint8
+// keyUsage summarizes the operations of a transaction on one key.
+type keyUsage struct {
+	writeCount int
+	hasAdd     bool
+	// trailingConditionBytes is the size of the conditions after the last write.
+	trailingConditionBytes int
+}
 
-const (
-	effectNone keyEffect = iota
-	effectCondition
-	effectWrite
-	effectAdd
-)
+// recordOperation returns the size of the conditions that operation puts between two writes.
+func (u *keyUsage) recordOperation(operation Operation) (repeatedBytes int) {
+	if u.writeCount > 0 {
+		u.trailingConditionBytes += getRowSize(operation.condition.GetKey(), operation.condition.GetValue())
+	}
+	if operation.mutation == nil {
+		return 0
+	}
+	repeatedBytes = u.trailingConditionBytes
+	*u = keyUsage{writeCount: u.writeCount + 1, hasAdd: u.hasAdd || operation.isAdd()}
+	return repeatedBytes
+}
 
 // Put sets key to value.
 func Put(key, value []byte) Operation {
@@ -91,26 +103,19 @@ func (o Operation) getKey() []byte {
 	return key
 }
 
-func (o Operation) getEffect() keyEffect {
-	switch {
-	case o.mutation == nil:
-		return effectCondition
-	case o.mutation.Kind == api.MutationKind_MUTATION_KIND_ADD:
-		return effectAdd
-	}
-	return effectWrite
-}
+func (o Operation) isAdd() bool { return o.mutation.GetKind() == api.MutationKind_MUTATION_KIND_ADD }
 
-// appendToCommit keeps the order of the operations on each key. A condition that no
-// write precedes is checked first, so that it is reported ahead of a failed floor.
-func (o Operation) appendToCommit(commit *api.Commit) {
-	if o.condition != nil && o.followsWrite {
-		commit.Mutations = append(commit.Mutations, o.condition.ConvertToMutation())
-	} else if o.condition != nil {
-		commit.Conditions = append(commit.Conditions, o.condition)
+// appendOperation repeats a condition among the mutations if it is between two writes of
+// its key. One that follows the last write guards the state before the commit only.
+func (t *Txn) appendOperation(commit *api.Commit, operation Operation) {
+	if condition := operation.condition; condition != nil {
+		commit.Conditions = append(commit.Conditions, condition)
+		if count := operation.earlierWriteCount; count > 0 && count < t.operationKeys[string(condition.Key)].writeCount {
+			commit.Mutations = append(commit.Mutations, condition.ConvertToMutation())
+		}
 	}
-	if o.mutation != nil {
-		commit.Mutations = append(commit.Mutations, o.mutation)
+	if operation.mutation != nil {
+		commit.Mutations = append(commit.Mutations, operation.mutation)
 	}
 }
 
@@ -142,16 +147,27 @@ func (t *Txn) Apply(ctx context.Context, operations ...Operation) error {
 	}
 	for _, operation := range operations {
 		key := operation.getKey()
-		p, earlierEffect := t.findParticipant(key), t.operationKeys[string(key)]
-		operation.followsWrite = earlierEffect >= effectWrite
+		p, usage := t.findParticipant(key), t.operationKeys[string(key)]
+		operation.earlierWriteCount = usage.writeCount
 		p.operations = append(p.operations, operation)
+		size += usage.recordOperation(operation)
 		if t.operationKeys == nil {
-			t.operationKeys = map[string]keyEffect{}
+			t.operationKeys = map[string]keyUsage{}
 		}
-		t.operationKeys[string(key)] = max(earlierEffect, operation.getEffect())
+		t.operationKeys[string(key)] = usage
 		t.hasWrites = true
 	}
+	if err := t.checkOperationBytes(size); err != nil {
+		return t.failCall(err)
+	}
 	t.operationBytes += size
+	return nil
+}
+
+func (t *Txn) checkOperationBytes(addedBytes int) error {
+	if total := t.operationBytes + addedBytes; total > maxOperationBytes {
+		return newInvalidError("operations have %d bytes, expected at most %d; write more with Txn.Put", total, maxOperationBytes)
+	}
 	return nil
 }
 
@@ -163,22 +179,19 @@ func (t *Txn) validateOperations(operations []Operation) (size int, err error) {
 		if err := api.ValidateRow(key, value); err != nil {
 			return 0, convertValidationError(err)
 		}
-		if effect := operation.getEffect(); effect == effectAdd {
+		if operation.isAdd() {
 			addedKeys[string(key)] = true
-		} else if effect == effectWrite && (addedKeys[string(key)] || t.operationKeys[string(key)] == effectAdd) {
+		} else if operation.mutation != nil && (addedKeys[string(key)] || t.operationKeys[string(key)].hasAdd) {
 			return 0, newInvalidError("key %q is written after Add in the same transaction", key)
 		}
 		size += operation.getSize()
 	}
-	if total := t.operationBytes + size; total > maxOperationBytes {
-		return 0, newInvalidError("operations have %d bytes, expected at most %d; write more with Txn.Put", total, maxOperationBytes)
-	}
-	return size, nil
+	return size, t.checkOperationBytes(size)
 }
 
 // validateAccess checks a row that a statement reads or writes.
 func (t *Txn) validateAccess(key, value []byte) error {
-	if t.operationKeys[string(key)] != effectNone {
+	if _, hasOperation := t.operationKeys[string(key)]; hasOperation {
 		return newInvalidError("key %q is accessed after Add or another operation in the same transaction", key)
 	}
 	return convertValidationError(api.ValidateRow(key, value))

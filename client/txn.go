@@ -62,7 +62,7 @@ type Txn struct {
 	participants []*participant
 	hasWrites    bool
 	// operationKeys holds the keys of all operations.
-	operationKeys map[string]keyEffect
+	operationKeys map[string]keyUsage
 	// The sizes of all participants' buffers, operations and logs.
 	bufferedBytes, operationBytes, logBytes int
 	// canRebuild is set while the participants' logs are complete.

@@ -25,15 +25,18 @@ func TestInvalidInputEndsTransaction(t *testing.T) {
 		added, other := []byte("b"), []byte("c")
 		largest := Put(other, make([]byte, api.MaxValueBytes))
 		for name, execute := range map[string]func(*Txn) error{
-			"empty key":             func(txn *Txn) error { return txn.Put(s.ctx, nil, nil) },
-			"long key":              func(txn *Txn) error { return txn.Delete(s.ctx, make([]byte, api.MaxKeyBytes+1)) },
-			"long value":            func(txn *Txn) error { return txn.Put(s.ctx, other, make([]byte, api.MaxValueBytes+1)) },
-			"reversed range":        func(txn *Txn) error { return getScanError(txn.Scan(s.ctx, []byte("z"), []byte("y"))) },
-			"read after Add":        func(txn *Txn) error { _, _, err := txn.Get(s.ctx, added); return err },
-			"scan after Add":        func(txn *Txn) error { return getScanError(txn.Scan(s.ctx, []byte("a"), nil)) },
-			"write after Add":       func(txn *Txn) error { return txn.Put(s.ctx, added, nil) },
-			"operation after Add":   func(txn *Txn) error { return txn.Apply(s.ctx, Add(other, 1), Delete(other)) },
-			"zero operation":        func(txn *Txn) error { return txn.Commit(s.ctx, Put(other, nil), Operation{}) },
+			"empty key":           func(txn *Txn) error { return txn.Put(s.ctx, nil, nil) },
+			"long key":            func(txn *Txn) error { return txn.Delete(s.ctx, make([]byte, api.MaxKeyBytes+1)) },
+			"long value":          func(txn *Txn) error { return txn.Put(s.ctx, other, make([]byte, api.MaxValueBytes+1)) },
+			"reversed range":      func(txn *Txn) error { return getScanError(txn.Scan(s.ctx, []byte("z"), []byte("y"))) },
+			"read after Add":      func(txn *Txn) error { _, _, err := txn.Get(s.ctx, added); return err },
+			"scan after Add":      func(txn *Txn) error { return getScanError(txn.Scan(s.ctx, []byte("a"), nil)) },
+			"write after Add":     func(txn *Txn) error { return txn.Put(s.ctx, added, nil) },
+			"operation after Add": func(txn *Txn) error { return txn.Apply(s.ctx, Add(other, 1), Delete(other)) },
+			"zero operation":      func(txn *Txn) error { return txn.Commit(s.ctx, Put(other, nil), Operation{}) },
+			"repeated condition over limit": func(txn *Txn) error {
+				return txn.Apply(s.ctx, largest, RequireEqual(other, largest.mutation.Value), largest)
+			},
 			"operations over limit": func(txn *Txn) error { return txn.Apply(s.ctx, largest, largest, largest, largest) },
 		} {
 			// The scenario expects no request, so a commit of the Add fails the test.

@@ -47,6 +47,23 @@ func (s keyStep) isStatement() bool { return s.verb != "" }
 
 func (s keyStep) isAdd() bool { return s.delta != 0 }
 
+func (s keyStep) isOverwrite() bool {
+	return s.kind == gateway.Operation_PUT || s.kind == gateway.Operation_DELETE || s.kind == gateway.Operation_INSERT
+}
+
+func (s keyStep) isWriteOperation() bool { return s.isAdd() || s.isOverwrite() }
+
+// isSatisfiedBy is true for a step without a condition.
+func (s keyStep) isSatisfiedBy(value string) bool {
+	switch s.kind {
+	case gateway.Operation_INSERT, gateway.Operation_REQUIRE_ABSENT:
+		return value == absentValue
+	case gateway.Operation_REQUIRE_PRESENT:
+		return value != absentValue
+	}
+	return s.kind != gateway.Operation_REQUIRE_EQUAL || value == s.value
+}
+
 // orderCase is one transaction, which executes steps on key and also writes witnessKey.
 type orderCase struct {
 	key, witnessKey, initialValue string
@@ -59,25 +76,31 @@ type orderResult struct {
 	code  codes.Code
 }
 
-// runModel executes the steps one by one, and returns the key's last value too.
+// runModel follows the manual, and returns the key's last value too.
 func (o orderCase) runModel() (result orderResult, value string) {
-	value = o.initialValue
-	var hasOperation, hasAdd bool
-	for _, step := range o.steps {
-		isOverwrite := step.kind == gateway.Operation_PUT || step.kind == gateway.Operation_DELETE || step.kind == gateway.Operation_INSERT
-		if hasOperation && step.isStatement() || hasAdd && isOverwrite {
+	value, operations := o.initialValue, o.steps
+	for ; len(operations) > 0 && operations[0].isStatement(); operations = operations[1:] {
+		if step := operations[0]; step.verb == "put" || step.verb == "delete" {
+			value = cmp.Or(step.value, absentValue)
+		} else {
+			result.reads = append(result.reads, value)
+		}
+	}
+	for index, step := range operations {
+		if step.isStatement() || step.isOverwrite() && slices.ContainsFunc(operations[:index], keyStep.isAdd) {
 			return orderResult{result.reads, codes.InvalidArgument}, value
 		}
-		hasOperation, hasAdd = hasOperation || !step.isStatement(), hasAdd || step.isAdd()
+		if !step.isSatisfiedBy(value) {
+			result.code = codes.FailedPrecondition
+		}
+	}
+	for index, step := range operations {
 		code := codes.OK
 		switch {
-		case step.kind == gateway.Operation_INSERT && value != absentValue, step.kind == gateway.Operation_REQUIRE_ABSENT && value != absentValue,
-			step.kind == gateway.Operation_REQUIRE_PRESENT && value == absentValue, step.kind == gateway.Operation_REQUIRE_EQUAL && value != step.value:
+		case !step.isSatisfiedBy(value) && slices.ContainsFunc(operations[index:], keyStep.isWriteOperation):
 			code = codes.FailedPrecondition
-		case isOverwrite, step.verb == "put", step.verb == "delete":
+		case step.isOverwrite():
 			value = cmp.Or(step.value, absentValue)
-		case step.isStatement():
-			result.reads = append(result.reads, value)
 		case step.isAdd():
 			value, code = addInModel(value, step)
 		}
@@ -179,6 +202,23 @@ func TestApplyExecutesOperationsOnOneKeyInOrder(t *testing.T) {
 		}
 		return orderResult{code: getResultCode(c.store.Apply(c.ctx, operations...))}
 	})
+}
+
+func TestConditionsGuardStateBeforeCommitAndBetweenWrites(t *testing.T) {
+	c := startCluster(t)
+	c.commitRows(rows{"alice": "100"})
+	key, ledger, before, after := []byte("alice"), []byte("ledger"), []byte("100"), []byte("90")
+	for name, operations := range map[string][]client.Operation{
+		"two inserts":         {client.Insert(ledger, before), client.Insert(ledger, after)},
+		"two compare-and-set": {client.RequireEqual(key, before), client.Put(key, after), client.RequireEqual(key, before), client.Put(key, after)},
+		"guard after write":   {client.Put(ledger, after), client.RequirePresent(ledger)},
+	} {
+		if err := c.store.Apply(c.ctx, operations...); getResultCode(err) != codes.FailedPrecondition {
+			t.Errorf("%s: Apply returned %v, expected a failed condition", name, err)
+		}
+	}
+	c.requireSuccess(c.store.Apply(c.ctx, client.Put(key, after), client.RequireEqual(key, before)))
+	c.requireRows(rows{"alice": "90"})
 }
 
 // runOnTxn ignores the errors of the steps, and passes a last operation to Commit.

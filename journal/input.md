@@ -2,22 +2,22 @@
 
 ## Order of operations
 
-Two `Insert`s of one key both succeeded, because a leader checked all conditions before all writes. A test now runs every pair and triple of 15 steps on an absent and a present key against a model that executes them one by one (7,200 transactions through `Txn`, and those that `Apply`, the gateway and `txn` can express). On the old code it failed for conditions after a write of the same key. My guess that two debits against one floor, or an intermediate overflow, were wrong too did not hold: the leader already applied `Add`s in order, and the fix did not touch them.
+Two `Insert`s of one key both succeeded, because a leader checked all conditions before all writes. A test now runs every pair and triple of 15 steps on an absent and a present key against a model (7,200 transactions through `Txn`, and those that `Apply`, the gateway and `txn` can express). On the old code it failed for conditions between writes of the same key. My guess that two debits against one floor, or an intermediate overflow, were wrong too did not hold: the leader already applied `Add`s in order, and the fix did not touch them.
 
 | Option | Result |
 |---|---|
-| Refuse a second `Insert` in the client | Leaves `Delete` then `Insert`, and two compare-and-set pairs in one batch, wrong |
+| Refuse a second `Insert` in the client | Two compare-and-set pairs in one batch still lose an update |
 | Evaluate such conditions in the client | Cannot decide `RequireEqual` after `Add` without a read, which a resent gateway commit cannot number |
 | A position field in `Condition` | An older leader ignores the field, and silently checks out of order during an upgrade |
 | Mutation kinds that are conditions (chosen) | An older leader refuses them. Nothing new is logged, and a payment's request is unchanged |
 
-Only a condition that follows a write of its own key moves. The others are still checked first, so a repeated payment reports its ledger key and not its floor.
+My first version (0a4d4b0) executed the operations of a key strictly one by one. That is the simplest rule, but it was wrong for existing programs: the manual allowed `Put(k)` before `RequirePresent(k)`, and that guard became always true without an error. Now every condition is still checked first, and one between two writes of its key is checked again there. Nothing that failed before succeeds, and only double guards newly fail. The price is that `Delete` then `Insert` of a present key still fails.
 
-The cost: a program that listed `Put(k)` before `RequirePresent(k)`, as the old manual allowed, loses its guard without an error. The changelog says so. A Go program built with the old client keeps the old order, since the request does not say where its conditions stood.
+A Go program built with the old client keeps the old behavior, since its request does not say where its conditions stood.
 
 ## After a refused statement
 
-`txn`, the Go client and the gateway all let a transaction commit after refusing one of its statements. All three now end it. I considered ending it only after a refused write, but a refused `Get` returns "not found", and a caller that misses the error computes a balance from that. The gateway has no state, so it logs the abort at the home partition before it answers. It cannot do that for a message that gRPC refuses as oversized; the caller's rules already forbid a commit then.
+`txn`, the Go client and the gateway all let a transaction commit after refusing one of its statements. All three now end it. For Go this breaks a documented behavior, with an error. I accepted that because all other errors end a transaction, so checking only `Commit` is safe in every test and fails on rare data. I considered ending it only after a refused write, but a refused `Get` returns "not found", and a caller that misses the error computes a balance from that. The gateway has no state, so it logs the abort at the home partition before it answers. It cannot do that for a message that gRPC refuses as oversized; the caller's rules already forbid a commit then.
 
 Input after `commit` cannot be found by reading to the end, because programs keep the pipe open and wait for the exit. `txn` polls instead. Before the commit, pending text rolls back, since `add p -10`, `commit`, `add q 10` is half a payment too. After it, pending text gives exit status 1. A later writer gets `EPIPE`. A last line without a newline stays valid: no statement has `commit` as a proper prefix, so cut-off input never commits.
 

@@ -695,8 +695,8 @@ func (x *Row) GetValue() []byte {
 type CommitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Token []byte                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	// The operations on one key take effect in order, and each sees the result of
-	// those before it.
+	// All conditions are checked first. The writes follow in order. A condition between
+	// two writes of its key, such as that of a second INSERT, must also hold there.
 	Operations    []*Operation `protobuf:"bytes,2,rep,name=operations,proto3" json:"operations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
