@@ -25,7 +25,7 @@ const (
 
 	lostDataReason       = "have lost their data"
 	emptyDirectoryReason = "has an empty data directory and waits"
-	foreignNodeReason    = "another cluster of the same name"
+	foreignNodeReason    = "belongs to another cluster"
 )
 
 // drawNodes returns first and further nodes of candidates, minCount to maxCount in all.
