@@ -103,14 +103,21 @@ func (d *Directory) LoadFoundingDigest() (string, error) {
 	return string(digest), err
 }
 
-// LoadFence returns the table of the newest process of each node.
-func (d *Directory) LoadFence() (*fence.Table, error) {
+// LoadFence returns the table of the newest process of each node. handleNoSpace is told
+// when the table does not fit on the disk, so that the next attempt to save it may.
+func (d *Directory) LoadFence(handleNoSpace func(error)) (*fence.Table, error) {
 	path := filepath.Join(d.path, processesFile)
 	content, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	table, err := fence.Load(content, func(content []byte) error { return atomicfile.Write(path, content, 0o644) })
+	table, err := fence.Load(content, func(content []byte) error {
+		err := atomicfile.Write(path, content, 0o644)
+		if errors.Is(err, unix.ENOSPC) {
+			handleNoSpace(err)
+		}
+		return err
+	})
 	if err != nil {
 		return nil, fmt.Errorf("%s is damaged: %w", path, err)
 	}

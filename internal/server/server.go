@@ -204,7 +204,7 @@ func (s *Server) startNode(ctx context.Context) (err error) {
 	}
 	s.acceptor.Local.FoundingDigest = record.FoundingDigest
 	s.config.Node.Fatal, s.config.Node.SaveClusterRecord = s.exitOnError, s.directory.SaveClusterRecord
-	if err := s.startNetwork(); err != nil {
+	if err := s.startNetwork(disk); err != nil {
 		return err
 	}
 	runtime := newRuntime(disk)
@@ -223,8 +223,8 @@ func (s *Server) startNode(ctx context.Context) (err error) {
 
 // startNetwork gives the process its epoch. The wall time usually spares a node with an
 // empty or old disk the second start that a low epoch would cost.
-func (s *Server) startNetwork() error {
-	table, err := s.directory.LoadFence()
+func (s *Server) startNetwork(disk *diskMonitor) error {
+	table, err := s.directory.LoadFence(disk.HandleNoSpace)
 	if err != nil {
 		return err
 	}
