@@ -12,10 +12,16 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
-// sampleCount is the number of connections among which the longest idle one is closed.
-const sampleCount = 64
+const (
+	// sampleCount is the number of connections among which the longest idle one is closed.
+	sampleCount = 64
+	// minLifetime lets a connection finish its handshake and a request, even if a burst
+	// of new ones exceeds the limit.
+	minLifetime = 250 * time.Millisecond
+)
 
 // Limiter holds the connections that count against one limit.
 type Limiter struct {
@@ -40,9 +46,10 @@ func (l *Limiter) GetUsage() (count, maxCount int) {
 	return len(l.conns), l.maxCount
 }
 
-// Add counts a new connection until its Close. At the limit it closes another.
+// Add counts a new connection until its Close. At the limit it closes another, for
+// which it may block for minLifetime.
 func (l *Limiter) Add(accepted net.Conn) *Conn {
-	conn := &Conn{Conn: accepted, limiter: l}
+	conn := &Conn{Conn: accepted, limiter: l, acceptTime: time.Now()}
 	conn.Context, conn.cancel = context.WithCancel(context.Background())
 	conn.activityTime.Store(l.acceptCount.Add(1))
 	l.mutex.Lock()
@@ -54,6 +61,7 @@ func (l *Limiter) Add(accepted net.Conn) *Conn {
 	l.conns[conn] = struct{}{}
 	l.mutex.Unlock()
 	if idle != nil {
+		time.Sleep(minLifetime - time.Since(idle.acceptTime))
 		idle.Close()
 		l.evicted(idle.RemoteAddr())
 	}
@@ -97,6 +105,7 @@ type Conn struct {
 
 	cancel       context.CancelFunc
 	limiter      *Limiter
+	acceptTime   time.Time
 	activityTime atomic.Uint64
 	isStalled    atomic.Pointer[func() bool]
 }
