@@ -24,6 +24,11 @@ who is calling. Closing needs neither. Clients of both builds dial again on thei
 transaction belongs to a connection. The node therefore always closes, and logs and counts it. If more
 clients are active than the limit admits, they take turns and pay for a handshake each time.
 
+With 1,200 clients of the first release on three nodes that admit 512 connections each, all 46,429 writes
+succeeded, the slowest in 760 ms. But 25 clients failed to connect, since the burst closed them during their
+handshake. A connection now lives for at least 250 ms, and the accepting goroutine waits for that. In two
+further runs nothing failed, with 30,311 and 32,095 writes, of which the slowest took 2.8 s and 0.8 s.
+
 Idleness is measured in accepted connections instead of time, which costs a request one atomic load. The
 victim is the oldest of 64 samples, since an exact order would need a lock on each request.
 
@@ -72,6 +77,10 @@ Deletes freed nothing, because Pebble compacts only when level 0 grows. One comp
 as much room as it keeps, so the node compacts the range of one bottom table at a time. On three disks of
 1 GiB, deleting half of 453 MB of rows left 226 MB on two nodes within 8 s. The third stopped at 302 MB, where
 it no longer was short of space.
+
+The first test of this passed even without those compactions, because its own later writes prompted Pebble's.
+Waiting for the space before writing again found a real fault: the deletes of 3,000 large rows are so small
+that they stayed in the loops' write buffers. Those are now flushed first.
 
 A compaction that does not fit must not take the log's last bytes, so it fails 8 MiB earlier and is repeated.
 The reserve was a tenth of a small disk, which is less than the unflushed writes of a bulk load. It is now a

@@ -7,3 +7,6 @@ import "time"
 func (n *Node) CallAfterHandling(partitionID uint64, delay time.Duration, done func()) {
 	n.replicas.CallAfterHandling(partitionID, delay, done)
 }
+
+// FlushWriteBuffers calls done, on some loop, once the engine has all applied writes.
+func (n *Node) FlushWriteBuffers(done func()) { n.replicas.FlushWriteBuffers(done) }

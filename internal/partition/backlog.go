@@ -8,3 +8,11 @@ func (s *Set) CallAfterHandling(partitionID uint64, delay time.Duration, done fu
 	loop := s.getHost(partitionID).Loop
 	loop.Post(func() { loop.After(delay, done) })
 }
+
+// FlushWriteBuffers calls done, on some loop, once the engine has all applied writes.
+func (s *Set) FlushWriteBuffers(done func()) {
+	s.runOnHosts(func(_ int, h *host, finished func()) {
+		h.store.Flush()
+		finished()
+	}, done)
+}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/engine"
+	"github.com/handoffdb/handoffdb/internal/node"
 )
 
 const (
@@ -115,9 +116,13 @@ func (m *diskMonitor) allocateReserveFile(byteCount int64) {
 }
 
 // reclaimSpace frees the space of deleted rows whenever it is needed, until the process ends.
-func (m *diskMonitor) reclaimSpace(store *engine.Pebble) {
+func (m *diskMonitor) reclaimSpace(replicas *node.Node, store *engine.Pebble) {
 	for {
 		if time.Sleep(reclaimInterval); m.IsSpaceLow() {
+			// The deletes of many large rows may be too small to leave the loops' buffers.
+			flushed := make(chan struct{})
+			replicas.FlushWriteBuffers(func() { close(flushed) })
+			<-flushed
 			store.ReclaimSpace()
 		}
 	}

@@ -12,19 +12,22 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/localcluster"
 )
 
-// startOnSmallDisk returns a cluster of one node, whose data directory is a file system of 768 MiB.
+const smallDiskBytes = 768 << 20
+
+// startOnSmallDisk returns a cluster of one node, whose data directory is a file system of smallDiskBytes.
 func startOnSmallDisk(t *testing.T) *localcluster.Cluster {
 	cluster := startCluster(t, localcluster.Options{NodeCount: 1})
 	require.NoError(t, cluster.Stop())
 	directory, saved := cluster.Nodes[0].DataDirectory, filepath.Join(t.TempDir(), "saved")
 	require.NoError(t, os.CopyFS(saved, os.DirFS(directory)))
-	if output, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=768m", "tmpfs", directory).CombinedOutput(); err != nil {
+	if output, err := exec.Command("mount", "-t", "tmpfs", "-o", fmt.Sprint("size=", smallDiskBytes), "tmpfs", directory).CombinedOutput(); err != nil {
 		t.Skipf("cannot mount a tmpfs: %v: %s", err, output)
 	}
 	t.Cleanup(func() {
@@ -34,6 +37,12 @@ func startOnSmallDisk(t *testing.T) *localcluster.Cluster {
 	require.NoError(t, os.CopyFS(directory, os.DirFS(saved)))
 	require.NoError(t, cluster.Restart(1))
 	return cluster
+}
+
+func getUsedBytes(t *testing.T, cluster *localcluster.Cluster) uint64 {
+	usage, err := vfs.Default.GetDiskUsage(cluster.Nodes[0].DataDirectory)
+	require.NoError(t, err)
+	return usage.UsedBytes
 }
 
 func makeRowKey(index int) []byte { return fmt.Appendf(nil, "%03d/%d", index%997, index) }
@@ -72,6 +81,7 @@ func TestDeletesEmptyFullDiskAfterRestart(t *testing.T) {
 			require.Contains(t, string(output), "disk is full")
 
 			require.NoError(t, cluster.Restart(1))
+			fullBytes := getUsedBytes(t, cluster)
 			// Every fourth row remains, so that no file becomes obsolete as a whole.
 			for first := 0; first < rowCount; first += batchRowCount {
 				var deletes []client.Operation
@@ -81,6 +91,11 @@ func TestDeletesEmptyFullDiskAfterRestart(t *testing.T) {
 					}
 				}
 				require.NoError(t, store.Apply(ctx, deletes...))
+			}
+			// No further write prompts the compactions. They may stop once half of the disk is free.
+			for getUsedBytes(t, cluster) > max(fullBytes-uint64(rowCount*valueBytes/3), smallDiskBytes/2) {
+				require.NoError(t, ctx.Err(), "the disk held %d bytes before the deletes, and holds %d", fullBytes, getUsedBytes(t, cluster))
+				time.Sleep(100 * time.Millisecond)
 			}
 			for first := rowCount; first < rowCount*5/4; first += batchRowCount {
 				for putRandomRows(ctx, store, first, batchRowCount, valueBytes) != nil {

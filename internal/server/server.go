@@ -197,7 +197,6 @@ func (s *Server) startNode(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	go disk.reclaimSpace(store)
 	record, err := s.establishMembership(ctx, store)
 	if err != nil {
 		return err
@@ -216,6 +215,7 @@ func (s *Server) startNode(ctx context.Context) (err error) {
 	s.network.Start(peerHandler{s.node, &s.successors})
 	runtime.start()
 	s.isReady.Store(true)
+	go disk.reclaimSpace(s.node, store)
 	go s.runController()
 	go s.runDiscovery()
 	return nil

@@ -23,7 +23,7 @@ func (s *script) waitUntilWritesAreRefused() {
 	for _, key := range []string{"b", "y"} {
 		s.waitUntil("writes are refused", func() error {
 			if err := s.store.Put(s.newContext(), []byte(key), nil); !errors.Is(err, client.ErrDiskFull) {
-				return fmt.Errorf("put returned %v", err)
+				return errors.Join(errors.New("put was not refused for a full disk"), err)
 			}
 			return nil
 		})
