@@ -241,6 +241,9 @@ func TestJoiningNodeWaitsForItsPeers(t *testing.T) {
 	c.commitRows(rows{"alice": "1"})
 	c.addNodeWithReplicas(1)
 	c.requireSuccess(c.Stop())
+	if _, err := c.AddNode(c.ctx); err == nil || !strings.Contains(err.Error(), "waits") {
+		t.Errorf("adding a node to the stopped local cluster returned %v, expected the reason for which it would wait", err)
+	}
 	c.wipeNodes(4)
 	c.restartNodes(4)
 	c.requirePage(4, "/readyz", http.StatusServiceUnavailable, "no node that its flags name answers")

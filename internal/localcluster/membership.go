@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/transport"
 )
 
 // AddNode joins a node with the next ID to the running cluster, and returns it once
@@ -31,6 +32,11 @@ func (c *Cluster) AddNode(ctx context.Context, arguments ...string) (Node, error
 		return node, err
 	}
 	c.Nodes = append(c.Nodes, node)
+	if _, err := c.getStatus(ctx, &node); transport.IsWaiting(err) {
+		err = errors.Join(err, c.Kill(node.ID))
+		c.Nodes = c.Nodes[:len(c.Nodes)-1]
+		return node, err
+	}
 	if err := c.saveLocked(); err != nil {
 		return node, err
 	}
