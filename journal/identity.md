@@ -47,3 +47,9 @@ A wiped node now learns its partitions by gossip, so its first recovery probe co
 In the same gap the node had no replica that could be recovering, and `/readyz` answered 200. It now waits until it has every replica that its directory lists.
 
 The first version refused a wiped founder at a new address, as `--join` does. The previous release allowed that, so a founder whose flags repeat the founding may still move.
+
+## Checks
+
+The real-process tests of the four runs above fail with the previous release's executable in the same ways. The simulator ran 5,000 seeds of interrupted and concurrent foundings with crashes, and 3,000 of an upgrade with crashes, wipes and joins, without a failure.
+
+`cluster start` with three nodes took 0.19 to 0.25 s, against 0.15 s before (three runs each, on a shared machine).

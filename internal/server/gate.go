@@ -76,7 +76,7 @@ func (g *clusterGate) checkMember(nodeID uint64) error {
 		membership, err = cluster.GetMembership(ctx)
 	}
 	if err != nil {
-		return fmt.Errorf("node %d is unknown, and its membership cannot be checked: %.500v", nodeID, err)
+		return fmt.Errorf("node %d is unknown, and its membership cannot be checked: %.500w", nodeID, err)
 	}
 	if membership.GetMember(nodeID) == nil {
 		return fmt.Errorf("node %d has data but never joined this cluster: it is from another cluster of the same name", nodeID)

@@ -181,3 +181,23 @@ func TestNodeOfEarlierClusterChangesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestDirectoryAdoptsNoUpgradeWithoutItsLineage(t *testing.T) {
+	config := newScriptConfig()
+	config.formatVersion = 1
+	runScript(t, config, func(s *script) {
+		m, fatal := s.getMachine(3), error(nil)
+		m.crashProcess(crashKill)
+		m.config.MaxFormatVersion, m.config.Fatal = 2, func(err error) { fatal = err }
+		m.startProcess()
+		s.waitUntilHealthy()
+		err := s.admin.Announce(s.newContext(), m.id, &api.Announce{FormatVersion: 2})
+		s.require(err != nil && strings.Contains(err.Error(), "needs the cluster identity"), "version 2 without an identity returned %v, expected a refusal", err)
+		upgrade := &api.ClusterUpgrade{Identity: api.NewRandomID(s.random.Uint64), Lineages: []string{"other"}}
+		err = s.admin.Announce(s.newContext(), m.id, &api.Announce{Upgrade: upgrade})
+		s.sleepFor(time.Second)
+		s.require(err != nil && fatal != nil && m.getStoredIdentity() == "", "the upgrade returned %v, and left the fatal error %v and identity %q, expected a refusal",
+			err, fatal, m.getStoredIdentity())
+		m.crashProcess(crashKill)
+	})
+}
