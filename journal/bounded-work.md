@@ -73,6 +73,7 @@ Each figure is one run on a 32-core machine whose load average was up to 50.
 | One node that the earlier build left crashing at every start, with 4,200 deletes | Served 16 s after the start, with a peak of 1,042 MiB. The snapshot had all 4,200 rows |
 | Three nodes with a prepare record of 36 MB, restarted one by one with the new build | Commits resumed, also after the earlier build had restarted all three |
 | The limits test, 12 rounds with 150 rows of 1 MiB per partition | Peak 570 MiB per node. The slowest of 18,846 small commits took 740 ms |
+| The same, 1 round with 4,200 rows per partition | Peak 485 MiB. The slowest of 110,761 small commits took 444 ms. 60,000 conditions over 4,200 rows, twice, took 15 s |
 | Payments per server core-second, alternately, 6 s each | 4,274, 4,250 and 5,306 before; 4,523, 5,345 and 3,717 after. The machine's load hides any difference |
 
 With 4,200 rows per partition, the delete under a snapshot and a scan of the remaining rows took 37 s. Writing the rows
