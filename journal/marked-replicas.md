@@ -92,3 +92,13 @@ A node creates every voter that its directory lists, or a partition whose disks 
 have no replica to give a reason. One of about 2,000 seeds found the price. A leader with an unapplied
 split needed the wiped second voter to commit, and its snapshot covered the child's range, which that
 node had just given to an empty child. An empty child now gives way to such a snapshot.
+
+## Findings of longer runs
+
+Five of the next 6,000 seeds failed.
+
+- Two had a leader whose pending demotion needed the lost node. It kept appending, so the command's
+  check for an unchanged log always failed. A longer log is now accepted.
+- One survivor had learnt a parent's new range, but nobody knew the child. The gap gets a new partition.
+- One leader dropped its reason at each message of a marked voter whose acknowledgements it ignored.
+- One child was split off between two wipes, so both original disks were old copies. That is a limit.

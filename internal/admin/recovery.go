@@ -166,11 +166,6 @@ func (a *Admin) repairMetadata(ctx context.Context, s *survey) error {
 	}
 	return a.updateMetadata(ctx, partitionIDKey, func(stored *api.Value) ([]byte, error) {
 		lastID, _ := binary.Uvarint(stored.Value)
-		for id := range s.partitions {
-			if id != api.MetadataPartitionID {
-				lastID = max(lastID, id)
-			}
-		}
-		return binary.AppendUvarint(nil, lastID), nil
+		return binary.AppendUvarint(nil, max(lastID, s.getLastPartitionID())), nil
 	})
 }

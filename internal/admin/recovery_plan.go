@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -68,14 +69,21 @@ func (a *Admin) PlanRecovery(ctx context.Context, lostNodeIDs []uint64) (*Recove
 	}
 	plan := &RecoveryPlan{survey: s, lostNodeIDs: lostNodeIDs}
 	for index, partition := range partitions {
-		// The lost replicas may have been the only ones to know how a split narrowed the range.
-		if index+1 < len(partitions) && partitions[index+1].Id != api.MetadataPartitionID && partition.ContainsKey(partitions[index+1].Start) {
+		var nextStart []byte
+		if index+1 < len(partitions) {
+			nextStart = partitions[index+1].Start
+		}
+		// The lost replicas may have been the only ones to know of either half of a split.
+		if len(nextStart) > 0 && partition.ContainsKey(nextStart) {
 			partition = proto.CloneOf(partition)
-			partition.End = partitions[index+1].Start
+			partition.End = nextStart
 			partition.RangeGeneration++
 		}
 		if err := plan.addPartition(partition); err != nil {
 			return nil, fmt.Errorf("partition %d: %w", partition.Id, err)
+		}
+		if !bytes.Equal(partition.End, nextStart) {
+			plan.addUnknownChild(partition, nextStart)
 		}
 	}
 	return plan, nil
@@ -96,7 +104,8 @@ func (p *RecoveryPlan) addPartition(partition *api.Descriptor) error {
 	}
 	// A leader does not notice that the follower on which it depends waits for a lost voter.
 	voterIDs := api.ListPossibleVoters(partition, logs)
-	if hasLeader && (!isRecovering || !slices.ContainsFunc(voterIDs, p.isLost)) {
+	hasLostMajority := slices.ContainsFunc(api.ListConfigurations(partition, logs), p.hasLostMajority)
+	if hasLeader && !hasLostMajority && (!isRecovering || !slices.ContainsFunc(voterIDs, p.isLost)) {
 		return nil
 	}
 	nodeIDs := append(voterIDs, partition.Learners...)
@@ -112,11 +121,29 @@ func (p *RecoveryPlan) addPartition(partition *api.Descriptor) error {
 		}
 	}
 	recovery := &PartitionRecovery{Partition: partition, LostVoters: api.FindLostVoters(partition, logs)}
-	if recovery.HasLoss() || slices.ContainsFunc(api.ListConfigurations(partition, logs), p.hasLostMajority) {
+	if recovery.HasLoss() || hasLostMajority {
 		p.selectSource(recovery)
 	}
 	p.Partitions = append(p.Partitions, recovery)
 	return nil
+}
+
+// addUnknownChild gives the keys from the end of parent to end a new partition, if parent
+// is the last one in the plan and has a loss. The child's descriptor was then lost too.
+func (p *RecoveryPlan) addUnknownChild(parent *api.Descriptor, end []byte) {
+	if len(p.Partitions) == 0 {
+		return
+	}
+	previous := p.Partitions[len(p.Partitions)-1]
+	if previous.Partition.Id != parent.Id || !previous.HasLoss() {
+		return
+	}
+	child := proto.CloneOf(previous.Partition)
+	child.Id, child.Start, child.End, child.Generation = p.survey.getLastPartitionID()+1, parent.End, end, 0
+	p.survey.addPartition(child)
+	recovery := &PartitionRecovery{Partition: child, LostVoters: previous.LostVoters, SourceID: previous.SourceID}
+	p.selectSource(recovery)
+	p.Partitions = append(p.Partitions, recovery)
 }
 
 func (p *RecoveryPlan) hasLostMajority(partition *api.Descriptor) bool {

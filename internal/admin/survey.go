@@ -57,6 +57,15 @@ func (s *survey) addPartition(partition *api.Descriptor) {
 	}
 }
 
+func (s *survey) getLastPartitionID() (lastID uint64) {
+	for id := range s.partitions {
+		if id != api.MetadataPartitionID {
+			lastID = max(lastID, id)
+		}
+	}
+	return lastID
+}
+
 // surveyCluster also finds the partitions that have no replica on a reachable node.
 func (a *Admin) surveyCluster(ctx context.Context) (*survey, error) {
 	nodes, err := a.ListNodes(ctx)

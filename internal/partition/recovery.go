@@ -116,13 +116,15 @@ func (r *replica) describeRemedy(nodeIDs []uint64) string {
 
 // describeMissingQuorum returns which dead voters the partition needs, or "".
 func (r *replica) describeMissingQuorum() string {
-	view, voters := r.host.view, r.getNewestDescriptor().Voters
-	remedy := r.describeRemedy(voters)
-	if remedy == "" || view.CanReachMajority(voters) {
-		return ""
+	view := r.host.view
+	// A pending demotion commits only on both of the remaining voters.
+	for _, partition := range append(r.listPendingDescriptors(), r.getNewestDescriptor()) {
+		if remedy := r.describeRemedy(partition.Voters); remedy != "" && !view.CanReachMajority(partition.Voters) {
+			unreachable := slices.DeleteFunc(slices.Clone(partition.Voters), func(id uint64) bool { return view[id].IsReachable })
+			return fmt.Sprintf("no majority without nodes %v%s", unreachable, remedy)
+		}
 	}
-	unreachable := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return view[id].IsReachable })
-	return fmt.Sprintf("no majority without nodes %v%s", unreachable, remedy)
+	return ""
 }
 
 // describeCatchUp names the command if the floor may be on dead nodes only.

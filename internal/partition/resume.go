@@ -104,6 +104,10 @@ func (h *host) checkResumption(r *replica, request *api.ResumePartition) error {
 	partition, last := request.Partition, &api.LogPosition{}
 	for _, resumed := range append([]*api.Descriptor{partition}, request.Children...) {
 		known := h.set.Directory.GetRoute(resumed.GetId()).GetPartition()
+		// Generation 0 creates a partition whose descriptor was lost too.
+		if known == nil && resumed.GetId() != 0 && resumed.Generation == 0 {
+			known = resumed
+		}
 		if known == nil || known.Generation != resumed.Generation || !slices.Equal(known.Start, resumed.Start) || !known.ContainsRange(resumed) || !resumed.ContainsKey(resumed.Start) {
 			return fmt.Errorf("node %d has another descriptor of partition %d", h.set.NodeID, resumed.GetId())
 		}
@@ -121,8 +125,8 @@ func (h *host) checkResumption(r *replica, request *api.ResumePartition) error {
 	if r.processReady(); r.state != nil {
 		last = r.log.getLastPosition()
 	}
-	isUnchanged := !last.IsOlderThan(request.Last) && !request.Last.IsOlderThan(last) && r.descriptor.ContainsRange(partition)
-	if !isUnchanged || r.isRemoved || r.isInstalling() {
+	// A leader without a quorum may have appended to its log since.
+	if last.IsOlderThan(request.Last) || !r.descriptor.ContainsRange(partition) || r.isRemoved || r.isInstalling() {
 		return fmt.Errorf("its replica on node %d has changed", h.set.NodeID)
 	}
 	return nil

@@ -317,6 +317,32 @@ func TestAcceptedLossKeepsRowsOfSplitThatSurvivorMissed(t *testing.T) {
 	})
 }
 
+// Node 1 learns the parent's new range from a recovery reply, and never hears of the child.
+func TestAcceptedLossCoversRangeOfUnknownChild(t *testing.T) {
+	config := newScriptConfig()
+	config.settings.DeadTimeout = time.Hour
+	runScript(t, config, func(s *script) {
+		childKey := []byte("d")
+		s.putValue(childKey, "old")
+		s.sleepFor(time.Second)
+		s.getMachine(1).crashProcess(crashKill)
+		_, err := s.admin.SplitPartition(s.newContext(), childKey)
+		s.requireSuccess("split", err)
+		cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+			return p.to == 1 && message.GetPing() == nil && (message.GetRecoveryReply() == nil || message.PartitionId != 1)
+		})
+		s.getMachine(1).startProcess()
+		s.sleepFor(time.Second)
+		s.wipeDisks(2, 3)
+		s.sleepFor(time.Second)
+		s.network.removeFilter(cut)
+		s.requireLossReported(firstKey)
+		plan := s.recoverPartitions()
+		s.require(plan.Partitions[1].Partition.Generation == 0, "the plan's second partition is %v, expected a new one", plan.Partitions[1].Partition)
+		s.requireValue(s.control.connectClient(s.getClientConfig()), childKey, "old")
+	})
+}
+
 func TestWipedSoleVoterDoesNotRestartEmpty(t *testing.T) {
 	config := newScriptConfig()
 	config.nodeCount = 1

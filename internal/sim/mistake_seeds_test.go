@@ -46,14 +46,29 @@ func runMistakeSeed(seed uint64, trace io.Writer) result {
 func (r *mistakeRun) runWithUndo() {
 	r.scheduleMistake(r.replaceDisks)
 	r.runWorkloadUnderFaults()
-	for len(r.waitForLostPartitions()) > 0 {
-		r.require(len(r.originals) > 0, "partitions are unavailable although all disks are back")
+	for lost := r.waitForLostPartitions(); len(lost) > 0; lost = r.waitForLostPartitions() {
+		if len(r.originals) == 0 {
+			r.recoverNewChildren(lost)
+			break
+		}
 		last := r.originals[len(r.originals)-1]
 		r.originals = r.originals[:len(r.originals)-1]
 		r.recordFault("original_disk", "n%d", last.machine.id)
 		last.machine.restartFrom(last.image)
 	}
 	r.checkResults()
+}
+
+// recoverNewChildren handles the only partitions that no original disk can help: those that
+// were split off between two wipes, and have never had a leader. They have nothing to lose.
+func (r *mistakeRun) recoverNewChildren(lost []*api.Descriptor) {
+	for _, partition := range lost {
+		isNew := partition.RangeGeneration > 1 && r.newestTerms[partition.Id] == 0
+		r.require(isNew, "partition %d is unavailable although all disks are back", partition.Id)
+	}
+	r.recoverPartitions()
+	// The earlier transactions of these partitions expire at once.
+	r.hasShortRetention = true
 }
 
 // runWithForeignNodes starts any subset of the nodes for a while from the disks of other
