@@ -1321,6 +1321,10 @@ type LogRecord struct {
 	// entries replace those at first_index and above.
 	FirstIndex uint64      `protobuf:"varint,6,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	Entries    []*LogEntry `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The term of the entry before first_index, which a checkpoint may have dropped.
+	PreviousTerm uint64 `protobuf:"varint,8,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"`
+	// An index that all replicas have. It only limits what is retained for them.
+	ReplicatedIndex uint64 `protobuf:"varint,9,opt,name=replicated_index,json=replicatedIndex,proto3" json:"replicated_index,omitempty"`
 	// The replica may lack entries that it has acknowledged.
 	Marked        bool `protobuf:"varint,10,opt,name=marked,proto3" json:"marked,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1404,6 +1408,20 @@ func (x *LogRecord) GetEntries() []*LogEntry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *LogRecord) GetPreviousTerm() uint64 {
+	if x != nil {
+		return x.PreviousTerm
+	}
+	return 0
+}
+
+func (x *LogRecord) GetReplicatedIndex() uint64 {
+	if x != nil {
+		return x.ReplicatedIndex
+	}
+	return 0
 }
 
 func (x *LogRecord) GetMarked() bool {
@@ -1571,7 +1589,7 @@ const file_log_proto_rawDesc = "" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\rconfiguration\x18\x02 \x01(\bR\rconfiguration\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xf3\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xc3\x02\n" +
 	"\tLogRecord\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1580,7 +1598,9 @@ const file_log_proto_rawDesc = "" +
 	"\treset_log\x18\x05 \x01(\bR\bresetLog\x12\x1f\n" +
 	"\vfirst_index\x18\x06 \x01(\x04R\n" +
 	"firstIndex\x12-\n" +
-	"\aentries\x18\a \x03(\v2\x13.handoffdb.LogEntryR\aentries\x12\x16\n" +
+	"\aentries\x18\a \x03(\v2\x13.handoffdb.LogEntryR\aentries\x12#\n" +
+	"\rprevious_term\x18\b \x01(\x04R\fpreviousTerm\x12)\n" +
+	"\x10replicated_index\x18\t \x01(\x04R\x0freplicatedIndex\x12\x16\n" +
 	"\x06marked\x18\n" +
 	" \x01(\bR\x06marked\"h\n" +
 	"\bLogBatch\x12.\n" +

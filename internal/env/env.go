@@ -18,6 +18,7 @@ type Environment struct {
 	Runtime Runtime
 	Network Network
 	Log     Log
+	Files   Files
 	Engine  engine.Engine
 	Logger  *slog.Logger
 }
@@ -98,4 +99,25 @@ type Log interface {
 	// Truncate allows the log to drop a prefix of the records before position.
 	// It may block on the disk.
 	Truncate(position uint64)
+}
+
+// Files is the disk space of the retained log: immutable files, named by number.
+// All methods but GetBudget may block on the disk.
+type Files interface {
+	// ListFiles returns the files in ID order. It is called once, before WriteFile.
+	ListFiles() ([]FileInfo, error)
+	// WriteFile creates a file, atomically and durably.
+	WriteFile(id uint64, data []byte) error
+	ReadFile(id uint64, offset, byteCount int64) ([]byte, error)
+	// RemoveFile deletes a file, which may reappear after a crash.
+	RemoveFile(id uint64) error
+	// GetBudget returns how large the files may be in total, if they now have usedBytes.
+	// It shrinks as the disk fills.
+	GetBudget(usedBytes int64) int64
+}
+
+// FileInfo describes one of Files.
+type FileInfo struct {
+	ID        uint64
+	ByteCount int64
 }

@@ -63,6 +63,9 @@ const (
 	LogEntries
 	LogWrites
 	Checkpoints
+	RetainedLogWrittenBytes
+	RetainedLogReadBytes
+	RetainedLogDiscardedBytes
 	eventCount
 )
 
@@ -122,6 +125,9 @@ var eventNames = [eventCount]string{
 	LogEntries:                 "log_entries",
 	LogWrites:                  "log_writes",
 	Checkpoints:                "checkpoints",
+	RetainedLogWrittenBytes:    "retained_log_written_bytes",
+	RetainedLogReadBytes:       "retained_log_read_bytes",
+	RetainedLogDiscardedBytes:  "retained_log_discarded_bytes",
 }
 
 // Counters holds one count per event. The zero value is ready for use.

@@ -40,6 +40,9 @@ type diskMonitor struct {
 	state     atomic.Int32
 	// isLow is set from twice the reserve, so that garbage is gone before writes are refused.
 	isLow atomic.Bool
+	// spareBytes is the free space beyond two and a half reserves, and may be negative.
+	// The retained log uses only that, so it is gone before space is low.
+	totalBytes, spareBytes atomic.Int64
 
 	mutex sync.Mutex
 	// hasReserveFile is set once this process has allocated the file, until it deletes it.
@@ -90,6 +93,8 @@ func (m *diskMonitor) checkDisk() {
 		m.allocateReserveFile(int64(fileBytes))
 	}
 	m.isLow.Store(freeBytes < 2*reserveBytes)
+	m.totalBytes.Store(int64(usage.TotalBytes))
+	m.spareBytes.Store(int64(freeBytes) - int64(5*reserveBytes/2))
 	switch previous := api.DiskState(m.state.Swap(int32(state))); {
 	case state > previous:
 		m.logger.Error("disk is full", "state", state, "free_bytes", freeBytes, "reserve_bytes", reserveBytes, "error", err)

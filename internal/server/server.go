@@ -206,9 +206,13 @@ func (s *Server) startNode(ctx context.Context) (err error) {
 	if err := s.startNetwork(disk); err != nil {
 		return err
 	}
+	files, err := openRetainedFiles(s.directory.GetLogPath(), disk)
+	if err != nil {
+		return err
+	}
 	runtime := newRuntime(disk)
 	s.node, err = node.New(s.config.Node,
-		env.Environment{Runtime: runtime, Network: s.network, Log: s.log, Engine: store, Logger: s.logger})
+		env.Environment{Runtime: runtime, Network: s.network, Log: s.log, Files: files, Engine: store, Logger: s.logger})
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ type diskImage struct {
 	endPosition uint64
 	// processes is the saved fence.Table.
 	processes []byte
+	// files holds the retained log, by file ID.
+	files map[uint64][]byte
 }
 
 type logRecord struct {
@@ -26,7 +29,9 @@ type logRecord struct {
 	data     []byte
 }
 
-func newDiskImage() *diskImage { return &diskImage{engine: engine.NewMemory()} }
+func newDiskImage() *diskImage {
+	return &diskImage{engine: engine.NewMemory(), files: map[uint64][]byte{}}
+}
 
 // countRecordsBefore returns the number of records that start before position.
 func (d *diskImage) countRecordsBefore(position uint64) int {
@@ -47,6 +52,7 @@ func (d *diskImage) drawCrashImage(s *scheduler) *diskImage {
 		syncedPosition: d.endPosition,
 		endPosition:    d.endPosition,
 		processes:      d.processes,
+		files:          maps.Clone(d.files),
 	}
 	if s.drawBool(0.25) {
 		image.engine = d.engine.Clone()

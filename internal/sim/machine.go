@@ -70,6 +70,7 @@ func (m *machine) startProcess() {
 		Runtime: p,
 		Network: p,
 		Log:     &simulatedLog{process: p, image: m.image},
+		Files:   simulatedFiles{p, m.image},
 		Engine:  simulatedEngine{m.image.engine, p},
 		Logger:  m.newLogger(m.id),
 	})
