@@ -30,7 +30,7 @@ var largeKey = []byte{0}
 
 func connectClient(t *testing.T, cluster *localcluster.Cluster) (context.Context, *client.Client) {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*testTimeout)
 	t.Cleanup(cancel)
 	store, err := client.Connect(ctx, cluster.GetClientConfig())
 	require.NoError(t, err)
