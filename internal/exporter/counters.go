@@ -72,4 +72,7 @@ var counterFamilies = []counterFamily{
 	newCounter("log_entries_total", "Entries appended to the log.", "log_entries"),
 	newCounter("log_writes_total", "Batches of records submitted to the log.", "log_writes"),
 	newCounter("checkpoints_total", "Flushes of the engine that allowed the log to be truncated.", "checkpoints"),
+	newCounter("retained_log_written_bytes_total", "Log entries written to the disk for replicas that lack them.", "retained_log_written_bytes"),
+	newCounter("retained_log_read_bytes_total", "Retained log entries read for replicas that catch up.", "retained_log_read_bytes"),
+	newCounter("retained_log_discarded_bytes_total", "Retained log entries given up for lack of disk space.", "retained_log_discarded_bytes"),
 }
