@@ -102,3 +102,7 @@ Five of the next 6,000 seeds failed.
 - One survivor had learnt a parent's new range, but nobody knew the child. The gap gets a new partition.
 - One leader dropped its reason at each message of a marked voter whose acknowledgements it ignored.
 - One child was split off between two wipes, so both original disks were old copies. That is a limit.
+
+A gateway seed then stopped a partition with one wiped disk. A replica was removed and added again on the
+same node, and a delayed acknowledgement of the old one promoted the new, empty one. That was possible
+before, and only the mark made it visible. A learner must now have applied the entry that added it.

@@ -28,6 +28,9 @@ type markState struct {
 	childCount int
 	// heldIndexes holds, by node ID, a committed index that the node's log once reached.
 	heldIndexes map[uint64]uint64
+	// additionIndex is at or above the last entry that added a replica. A learner's report
+	// of a lower applied index may come from an earlier replica on its node.
+	additionIndex uint64
 	// reportedVoters are the lost voters that another replica's recovery has reported.
 	reportedVoters []uint64
 	reportDeadline time.Duration

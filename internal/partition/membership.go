@@ -74,6 +74,10 @@ func (l *leader) promoteIfCurrent(learnerID uint64) (isProposed bool) {
 	if !isCurrent || f.isMarked || !l.isPromotable(learnerID) {
 		return false
 	}
+	if f.appliedIndex < l.mark.additionIndex {
+		f.needsHeartbeat = true
+		return false
+	}
 	l.host.Metrics.Increment(metrics.LearnersPromoted)
 	l.proposeMembership(pb.ConfChangeAddNode, learnerID, l.descriptor.Leaving, nil)
 	return true
@@ -138,6 +142,10 @@ func (r *replica) applyMembershipChange(change *pb.ConfChangeV2) {
 
 // setDescriptor adopts the applied descriptor. children are those of a split.
 func (r *replica) setDescriptor(partition *api.Descriptor, children ...*api.Descriptor) {
+	// A snapshot may skip both the removal and the addition of a replica.
+	if partition.Generation > r.descriptor.Generation+1 || len(partition.ListReplicas()) > len(r.descriptor.ListReplicas()) {
+		r.mark.additionIndex = r.getAppliedIndex()
+	}
 	r.descriptor = partition
 	r.host.set.updateClaims(append(children, partition)...)
 	r.removeIfExcluded(partition)

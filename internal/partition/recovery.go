@@ -44,7 +44,7 @@ func (r *replica) startRecovery() {
 		return
 	}
 	r.recovery.replies = make(map[uint64]*api.RecoveryReply)
-	r.recovery.newest = r.descriptor
+	r.recovery.newest, r.mark.additionIndex = r.descriptor, r.getAppliedIndex()
 	r.sendRecoveryProbes()
 	r.host.activateReplica(r)
 }

@@ -221,6 +221,34 @@ func TestWipedDiskBesideTargetOfMoveStaysAvailable(t *testing.T) {
 	})
 }
 
+// An empty voter would be a second marked one as soon as any disk is wiped.
+func TestDelayedAcknowledgementOfRemovedReplicaPromotesNoEmptyOne(t *testing.T) {
+	config := newScriptConfig()
+	config.nodeCount = 4
+	runScript(t, config, func(s *script) {
+		delay := s.network.addFilter(true, func(p *packet) bool {
+			message, _ := p.message.(*api.PeerMessage)
+			return p.from == 3 && message.GetPartitionId() == 1 && message.GetRaft() != nil && !message.GetRaft().Marked
+		})
+		s.putValue(firstKey, "acknowledged")
+		_, err := s.admin.MoveReplica(s.newContext(), 1, 3, 4)
+		s.requireSuccess("move", err)
+		_, err = s.admin.WaitForMove(s.newContext(), 1, 3, 4)
+		s.requireSuccess("wait for the move", err)
+		s.sleepFor(time.Second)
+		cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+			return message.PartitionId == 1 && (p.to == 3 || p.from == 3 && message.GetRaft() == nil)
+		})
+		_, err = s.admin.MoveReplica(s.newContext(), 1, 4, 3)
+		s.requireSuccess("move back", err)
+		s.network.removeFilter(delay)
+		s.sleepFor(time.Second)
+		partition := s.locatePartition(1).Partition
+		s.require(!partition.HasVoter(3), "the voters are %v, expected node 3 to be a learner", partition.Voters)
+		s.network.removeFilter(cut)
+	})
+}
+
 // runDisjointScript runs body on a cluster with a partition on nodes 1 to 3, and one on nodes 4 to 6.
 func runDisjointScript(t *testing.T, body func(s *script)) {
 	t.Helper()
