@@ -1262,6 +1262,8 @@ type NodeStatus struct {
 	// The disk is full or makes no progress.
 	Stalled   bool      `protobuf:"varint,9,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	DiskState DiskState `protobuf:"varint,20,opt,name=disk_state,json=diskState,proto3,enum=handoffdb.DiskState" json:"disk_state,omitempty"`
+	// What is much slower on the node than on its peers, or empty.
+	Degradation string `protobuf:"bytes,21,opt,name=degradation,proto3" json:"degradation,omitempty"`
 	// The cluster's active format version as far as the node knows.
 	FormatVersion uint32 `protobuf:"varint,10,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// From the node's ClusterRecord.
@@ -1373,6 +1375,13 @@ func (x *NodeStatus) GetDiskState() DiskState {
 		return x.DiskState
 	}
 	return DiskState_DISK_STATE_NORMAL
+}
+
+func (x *NodeStatus) GetDegradation() string {
+	if x != nil {
+		return x.Degradation
+	}
+	return ""
 }
 
 func (x *NodeStatus) GetFormatVersion() uint32 {
@@ -1805,7 +1814,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\bTakeover\x12\x15\n" +
 	"\x06age_us\x18\x01 \x01(\x03R\x05ageUs\x12\x1f\n" +
 	"\vis_failover\x18\x02 \x01(\bR\n" +
-	"isFailover\"\xb1\x05\n" +
+	"isFailover\"\xd3\x05\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.handoffdb.NodeInfoR\x04node\x12\x1a\n" +
@@ -1818,7 +1827,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\aformats\x18\b \x01(\v2\x16.handoffdb.FormatRangeR\aformats\x12\x18\n" +
 	"\astalled\x18\t \x01(\bR\astalled\x123\n" +
 	"\n" +
-	"disk_state\x18\x14 \x01(\x0e2\x14.handoffdb.DiskStateR\tdiskState\x12%\n" +
+	"disk_state\x18\x14 \x01(\x0e2\x14.handoffdb.DiskStateR\tdiskState\x12 \n" +
+	"\vdegradation\x18\x15 \x01(\tR\vdegradation\x12%\n" +
 	"\x0eformat_version\x18\n" +
 	" \x01(\rR\rformatVersion\x12)\n" +
 	"\x10cluster_identity\x180 \x01(\tR\x0fclusterIdentity\x12\x18\n" +

@@ -1042,6 +1042,15 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if len(m.Degradation) > 0 {
+		i -= len(m.Degradation)
+		copy(dAtA[i:], m.Degradation)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Degradation)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	}
 	if m.DiskState != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskState))
 		i--
@@ -1870,6 +1879,10 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.DiskState != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskState))
+	}
+	l = len(m.Degradation)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.ClusterIdentity)
 	if l > 0 {
@@ -4786,6 +4799,38 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Degradation", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Degradation = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 48:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterIdentity", wireType)
@@ -8544,6 +8589,42 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Degradation", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Degradation = stringValue
+			iNdEx = postIndex
 		case 48:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterIdentity", wireType)

@@ -397,6 +397,18 @@ type Ping struct {
 	DirectoryDigest  uint64 `protobuf:"fixed64,10,opt,name=directory_digest,json=directoryDigest,proto3" json:"directory_digest,omitempty"`
 	// The receiver answers with the upgrade, if its cluster has had one.
 	LacksIdentity bool `protobuf:"varint,48,opt,name=lacks_identity,json=lacksIdentity,proto3" json:"lacks_identity,omitempty"`
+	// The remaining fields are absent in format version 1. Durations are in
+	// nanoseconds, and 0 if unknown.
+	//
+	// How long ago the sender received the ping that it echoes.
+	EchoDelay int64 `protobuf:"varint,11,opt,name=echo_delay,json=echoDelay,proto3" json:"echo_delay,omitempty"`
+	// The sender's highest recent latencies: of its log, and of its typical link.
+	LogLatency  int64 `protobuf:"varint,12,opt,name=log_latency,json=logLatency,proto3" json:"log_latency,omitempty"`
+	LinkLatency int64 `protobuf:"varint,13,opt,name=link_latency,json=linkLatency,proto3" json:"link_latency,omitempty"`
+	// The lowest round trip to the receiver that the sender's process has measured.
+	MinRoundTrip int64 `protobuf:"varint,14,opt,name=min_round_trip,json=minRoundTrip,proto3" json:"min_round_trip,omitempty"`
+	// The sender's disk or links are much slower than those of its peers.
+	Degraded      bool `protobuf:"varint,16,opt,name=degraded,proto3" json:"degraded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +516,41 @@ func (x *Ping) GetDirectoryDigest() uint64 {
 func (x *Ping) GetLacksIdentity() bool {
 	if x != nil {
 		return x.LacksIdentity
+	}
+	return false
+}
+
+func (x *Ping) GetEchoDelay() int64 {
+	if x != nil {
+		return x.EchoDelay
+	}
+	return 0
+}
+
+func (x *Ping) GetLogLatency() int64 {
+	if x != nil {
+		return x.LogLatency
+	}
+	return 0
+}
+
+func (x *Ping) GetLinkLatency() int64 {
+	if x != nil {
+		return x.LinkLatency
+	}
+	return 0
+}
+
+func (x *Ping) GetMinRoundTrip() int64 {
+	if x != nil {
+		return x.MinRoundTrip
+	}
+	return 0
+}
+
+func (x *Ping) GetDegraded() bool {
+	if x != nil {
+		return x.Degraded
 	}
 	return false
 }
@@ -1048,7 +1095,7 @@ const file_peer_proto_rawDesc = "" +
 	"\vretains_log\x18\x04 \x01(\bR\n" +
 	"retainsLog\x12\x16\n" +
 	"\x06marked\x18\n" +
-	" \x01(\bR\x06marked\"\x9d\x03\n" +
+	" \x01(\bR\x06marked\"\xc2\x04\n" +
 	"\x04Ping\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12)\n" +
@@ -1064,7 +1111,14 @@ const file_peer_proto_rawDesc = "" +
 	"\x11directory_version\x18\t \x01(\x04R\x10directoryVersion\x12)\n" +
 	"\x10directory_digest\x18\n" +
 	" \x01(\x06R\x0fdirectoryDigest\x12%\n" +
-	"\x0elacks_identity\x180 \x01(\bR\rlacksIdentityJ\x04\b\a\x10\b\")\n" +
+	"\x0elacks_identity\x180 \x01(\bR\rlacksIdentity\x12\x1d\n" +
+	"\n" +
+	"echo_delay\x18\v \x01(\x03R\techoDelay\x12\x1f\n" +
+	"\vlog_latency\x18\f \x01(\x03R\n" +
+	"logLatency\x12!\n" +
+	"\flink_latency\x18\r \x01(\x03R\vlinkLatency\x12$\n" +
+	"\x0emin_round_trip\x18\x0e \x01(\x03R\fminRoundTrip\x12\x1a\n" +
+	"\bdegraded\x18\x10 \x01(\bR\bdegradedJ\x04\b\a\x10\b\")\n" +
 	"\rDirectoryPull\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"\x92\x02\n" +
 	"\x0fDirectoryUpdate\x12 \n" +

@@ -484,10 +484,42 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.Degraded {
+		i--
+		if m.Degraded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.DiskState != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskState))
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.MinRoundTrip != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinRoundTrip))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.LinkLatency != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinkLatency))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.LogLatency != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogLatency))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.EchoDelay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoDelay))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.DirectoryDigest != 0 {
 		i -= 8
@@ -1289,8 +1321,23 @@ func (m *Ping) SizeVT() (n int) {
 	if m.DirectoryDigest != 0 {
 		n += 9
 	}
+	if m.EchoDelay != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EchoDelay))
+	}
+	if m.LogLatency != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogLatency))
+	}
+	if m.LinkLatency != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LinkLatency))
+	}
+	if m.MinRoundTrip != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinRoundTrip))
+	}
 	if m.DiskState != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskState))
+	}
+	if m.Degraded {
+		n += 3
 	}
 	if m.LacksIdentity {
 		n += 3
@@ -2432,6 +2479,82 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DirectoryDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoDelay", wireType)
+			}
+			m.EchoDelay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoDelay |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogLatency", wireType)
+			}
+			m.LogLatency = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogLatency |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkLatency", wireType)
+			}
+			m.LinkLatency = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkLatency |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinRoundTrip", wireType)
+			}
+			m.MinRoundTrip = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinRoundTrip |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskState", wireType)
@@ -2451,6 +2574,26 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Degraded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Degraded = bool(v != 0)
 		case 48:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LacksIdentity", wireType)
@@ -4492,6 +4635,82 @@ func (m *Ping) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.DirectoryDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoDelay", wireType)
+			}
+			m.EchoDelay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoDelay |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogLatency", wireType)
+			}
+			m.LogLatency = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogLatency |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkLatency", wireType)
+			}
+			m.LinkLatency = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkLatency |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinRoundTrip", wireType)
+			}
+			m.MinRoundTrip = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinRoundTrip |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskState", wireType)
@@ -4511,6 +4730,26 @@ func (m *Ping) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Degraded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Degraded = bool(v != 0)
 		case 48:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LacksIdentity", wireType)
