@@ -1,11 +1,6 @@
 package partition
 
-import (
-	"time"
-
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
-)
+import "time"
 
 const (
 	// noticeTimeout is how long a notice shows that its sender is receiving a snapshot.
@@ -14,9 +9,6 @@ const (
 	// laggingBudgetFactor multiplies the memory budget of a leader's log while a
 	// follower lags, which would otherwise need a snapshot.
 	laggingBudgetFactor = 4
-	// catchUpWindowDivisor relates the bytes that a follower has acknowledged in a
-	// term to those that may be in flight to it.
-	catchUpWindowDivisor = 8
 )
 
 // catchUp is what a replica knows about other replicas that need a snapshot.
@@ -48,20 +40,6 @@ func (r *replica) extendRetention() {
 	if r.isRetainingLog() {
 		r.catchUp.retentionDeadline = r.host.Loop.Now() + transferTimeout
 	}
-}
-
-// isCatchUpWindowFull reports whether the follower that needs nextIndex must first
-// acknowledge earlier entries. It discards those in flight when the term ends, and on a
-// slow link Raft's own window can exceed all that a short term delivers.
-func (l *leader) isCatchUpWindowFull(nextIndex uint64) (isFull bool) {
-	l.raft.WithProgress(func(nodeID uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if progress.Next == nextIndex && progress.State == tracker.StateReplicate && nodeID != l.host.set.NodeID {
-			matchOffset := l.getRetainedOffset(progress.Match)
-			window := l.host.Settings.BulkBytes + max(0, matchOffset-l.getFollower(nodeID).startOffset)/catchUpWindowDivisor
-			isFull = isFull || l.getRetainedOffset(nextIndex-1)-matchOffset >= window
-		}
-	})
-	return isFull
 }
 
 // getLogBudget returns how many bytes of entries the replica may keep in memory.

@@ -47,6 +47,7 @@ type host struct {
 	progress     progressMonitor
 	senders      []env.Sender
 	senderIndex  map[env.Sender]struct{}
+	sendWindows  map[uint64]*sendWindow
 	bulk         bulkScheduler
 	load         loadMonitor
 	copies       copyScheduler
@@ -68,7 +69,7 @@ func newHost(set *Set) *host {
 		Resources: txn.Resources{Settings: set.Settings.Settings, Loop: set.Runtime.NewLoop(), Runtime: set.Runtime, Metrics: set.Metrics, Throttle: &set.throttle},
 		set:       set, store: storage.NewStore(set.Engine, set.Settings.WriteBufferBytes),
 		replicasByID: make(map[uint64]*replica), blockedVoterIDs: make(map[uint64]bool), senderIndex: make(map[env.Sender]struct{}),
-		lastCallID: set.Runtime.GetRandom() >> 1, relays: make(map[uint64]*call),
+		lastCallID: set.Runtime.GetRandom() >> 1, relays: make(map[uint64]*call), sendWindows: make(map[uint64]*sendWindow),
 	}
 	h.Loop.SetEndTurn(h.endTurn)
 	h.Loop.Post(h.wakeLeaders)

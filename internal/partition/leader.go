@@ -47,7 +47,7 @@ type leader struct {
 	needsRound    bool
 	callbacks     map[uint64]func(*api.Response)
 
-	followers []*follower
+	replication replication
 	// announcesCommit sends the commit index at once, not with the next entry.
 	announcesCommit bool
 
@@ -79,6 +79,9 @@ func newLeader(r *replica) *leader {
 	r.host.activateReplica(r)
 	r.takeOver = nil
 	l := &leader{replica: r, session: 1, callbacks: make(map[uint64]func(*api.Response)), announcesCommit: true}
+	l.replication.source = l
+	// The followers must exist before the log has the term's first entry.
+	l.visitFollowers(func(*follower) {})
 	l.excludedID = l.findDepartingVoter(r.listPendingDescriptors()...)
 	return l
 }
@@ -93,11 +96,6 @@ func (l *leader) takeOver(handoff [][]byte) {
 		l.closeStandby()
 	}
 	l.startManager(handoff)
-	// Appends to learners were withheld so far, and the term may end before a tick.
-	for _, nodeID := range l.descriptor.Learners {
-		l.getFollower(nodeID).needsHeartbeat = true
-		l.sendHeartbeats()
-	}
 }
 
 func (l *leader) startManager(handoff [][]byte) {
@@ -131,6 +129,7 @@ func (r *replica) closeLeader() {
 	r.leader = nil
 	l.closeManager()
 	l.session = 0
+	l.replication.close()
 	r.host.proposalCount -= len(l.proposals)
 	l.endSwitch()
 }

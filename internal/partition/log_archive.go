@@ -22,8 +22,8 @@ type logArchive struct {
 // logPage describes the entries in (baseIndex, lastIndex].
 type logPage struct {
 	baseIndex, baseTerm, lastIndex uint64
-	// baseOffset is raftLog.getOffset of baseIndex, and byteCount the encoded size.
-	baseOffset, byteCount int
+	// byteCount is the encoded size.
+	byteCount int
 }
 
 // countPagesThrough returns the number of pages without an entry above index.
@@ -50,12 +50,12 @@ func (r *replica) getRetainedTerm(index uint64) uint64 {
 	return r.readArchive(index)[0].GetTerm()
 }
 
-// getRetainedOffset is raftLog.getOffset, rounded down to a page inside the archive.
-func (r *replica) getRetainedOffset(index uint64) int {
-	if count := r.archive.countPagesThrough(index); count < len(r.archive.pages) {
-		return r.archive.pages[count].baseOffset
+// readEntries returns about maxBytes of entries from firstIndex, which must be retained.
+func (r *replica) readEntries(firstIndex uint64, maxBytes int) []*pb.Entry {
+	if firstIndex <= r.log.baseIndex {
+		return limitEntries(r.readArchive(firstIndex), maxBytes)
 	}
-	return r.log.getOffset(index)
+	return limitEntries(r.log.listAfter(firstIndex-1), maxBytes)
 }
 
 // readArchive returns the entry at index, which must be archived, and the rest of its page.
@@ -73,8 +73,8 @@ func (r *replica) readArchive(index uint64) []*pb.Entry {
 func (r *replica) archiveEntries(baseIndex, lastIndex uint64) {
 	h, log := r.host, r.log
 	for baseIndex < lastIndex {
-		page := logPage{baseIndex: baseIndex, baseTerm: log.getTerm(baseIndex), lastIndex: baseIndex + 1, baseOffset: log.getOffset(baseIndex)}
-		for page.lastIndex < lastIndex && log.getOffset(page.lastIndex)-page.baseOffset < h.Settings.BulkBytes {
+		page := logPage{baseIndex: baseIndex, baseTerm: log.getTerm(baseIndex), lastIndex: baseIndex + 1}
+		for page.lastIndex < lastIndex && log.getOffset(page.lastIndex)-log.getOffset(baseIndex) < h.Settings.BulkBytes {
 			page.lastIndex++
 		}
 		entries := encodeEntries(log.listAfter(baseIndex)[:page.lastIndex-baseIndex])

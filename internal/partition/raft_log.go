@@ -2,6 +2,7 @@ package partition
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -109,6 +110,16 @@ func (l *raftLog) makeRecord(partitionID uint64, entries []*pb.Entry) *api.LogRe
 	return record
 }
 
+// limitEntries returns the longest prefix of entries within maxBytes, or else the first.
+func limitEntries(entries []*pb.Entry, maxBytes int) []*pb.Entry {
+	for count, entry := range entries {
+		if maxBytes -= len(entry.Data) + entryOverheadBytes; maxBytes < 0 && count > 0 {
+			return slices.Clip(entries[:count])
+		}
+	}
+	return slices.Clip(entries)
+}
+
 func encodeEntries(entries []*pb.Entry) []*api.LogEntry {
 	values, encoded := make([]api.LogEntry, len(entries)), make([]*api.LogEntry, len(entries))
 	for index, entry := range entries {
@@ -166,7 +177,7 @@ func (l *raftLog) alignWith(state *api.PartitionState) (isDropped bool) {
 	return isDropped
 }
 
-// raftStorage presents a replica to Raft.
+// raftStorage presents a replica to Raft, which needs only the entries in memory.
 type raftStorage struct{ *replica }
 
 func (s raftStorage) InitialState() (*pb.HardState, *pb.ConfState, error) {
@@ -181,44 +192,28 @@ func (s raftStorage) getConfState() *pb.ConfState {
 }
 
 func (s raftStorage) Entries(low, high, maxSize uint64) ([]*pb.Entry, error) {
-	if low <= s.getRetainedBase() {
+	if low <= s.log.baseIndex {
 		return nil, raft.ErrCompacted
-	}
-	if s.leader != nil && low <= s.getAppliedIndex() && s.isRetainingLog() {
-		if s.leader.isCatchUpWindowFull(low) {
-			return nil, nil
-		}
-		maxSize = min(maxSize, uint64(s.host.Settings.BulkBytes))
 	}
 	if s.leader == nil && low > s.getAppliedIndex() {
 		high = min(high, low+maxFollowerApplyCount)
 	}
-	if low <= s.log.baseIndex {
-		// Raft asks again for the entries after the page.
-		entries := s.readArchive(low)
-		return slices.Clip(entries[:min(uint64(len(entries)), high-low)]), nil
-	}
-	entries, startOffset := s.log.listAfter(low - 1)[:high-low], s.log.getOffset(low-1)
-	count := min(1, len(entries))
-	for count < len(entries) && uint64(s.log.getOffset(low+uint64(count))-startOffset) <= maxSize {
-		count++
-	}
-	return entries[:count:count], nil
+	return limitEntries(s.log.listAfter(low - 1)[:high-low], int(min(maxSize, math.MaxInt))), nil
 }
 
 func (s raftStorage) Term(index uint64) (uint64, error) {
 	switch {
-	case index < s.getRetainedBase():
+	case index < s.log.baseIndex:
 		return 0, raft.ErrCompacted
 	case index > s.log.getLastIndex():
 		return 0, raft.ErrUnavailable
 	}
-	return s.getRetainedTerm(index), nil
+	return s.log.getTerm(index), nil
 }
 
 func (s raftStorage) LastIndex() (uint64, error) { return s.log.getLastIndex(), nil }
 
-func (s raftStorage) FirstIndex() (uint64, error) { return s.getRetainedBase() + 1, nil }
+func (s raftStorage) FirstIndex() (uint64, error) { return s.log.baseIndex + 1, nil }
 
 // Snapshot returns only metadata. The data is streamed from the engine.
 func (s raftStorage) Snapshot() (*pb.Snapshot, error) {

@@ -53,8 +53,8 @@ func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *api.RaftMessage
 			r.extendRetention()
 		}
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
-		if r.leader != nil && message.GetTerm() == r.log.term {
-			r.leader.observeResponse(fromNodeID, message, envelope)
+		if r.leader != nil && message.GetTerm() == r.log.term && !r.leader.observeResponse(fromNodeID, message, envelope) {
+			return
 		}
 	}
 	r.step(message)
@@ -107,7 +107,17 @@ func (r *replica) handleReady(ready raft.Ready) {
 		case pb.MsgStorageAppend:
 			r.appendEntries(message, ready.MustSync)
 		case pb.MsgStorageApply:
+			// An entry may end the leadership, and with it the announcements.
+			if r.leader != nil && r.leader.announcesCommit {
+				r.leader.sendAppends()
+			}
 			r.applyEntries(message)
+		case pb.MsgApp, pb.MsgSnap:
+			// The leader's replication sends its own.
+		case pb.MsgHeartbeat:
+			if r.leader != nil && r.leader.shouldSendHeartbeat(message.GetTo()) {
+				r.sendRaftMessage(message)
+			}
 		default:
 			r.sendRaftMessage(message)
 		}
@@ -162,16 +172,7 @@ func (r *replica) deliverResponses(responses []*pb.Message) {
 
 func (r *replica) sendRaftMessage(message *pb.Message) {
 	envelope := &api.RaftMessage{ProgressIndex: r.getAppliedIndex(), Marked: r.isMarked()}
-	switch message.GetType() {
-	case pb.MsgSnap:
-		if r.leader != nil {
-			r.leader.offerSnapshot(message)
-		}
-		return
-	case pb.MsgApp, pb.MsgHeartbeat:
-		if r.leader != nil && !r.leader.shouldSend(message) {
-			return
-		}
+	if message.GetType() == pb.MsgApp || message.GetType() == pb.MsgHeartbeat {
 		envelope.ProgressIndex, envelope.Entries, message.Entries = r.replicatedIndex, encodeEntries(message.Entries), nil
 		if envelope.RetainsLog = r.leader != nil && r.isRetainingLog() && r.leader.hasLaggingFollower(); envelope.RetainsLog {
 			r.extendRetention()

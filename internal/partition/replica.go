@@ -108,14 +108,15 @@ func (h *host) loadReplica(partitionID uint64, log *raftLog) (childIDs []uint64)
 
 // startRaft lets the replica take part in its partition.
 func (r *replica) startRaft() {
-	const maxMessageBytes = 1 << 20
+	const maxApplyBytes = 4 << 20
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: r.host.set.NodeID, Storage: raftStorage{r}, Applied: r.getAppliedIndex(), Logger: raftLogger{r.id},
 		// Only leaders tick, to send heartbeats. Elections follow the liveness view.
 		ElectionTick: math.MaxInt32 / 2, HeartbeatTick: 1, PreVote: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
-		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: 4 * maxMessageBytes,
-		MaxInflightMsgs: 1024, MaxInflightBytes: 8 * maxMessageBytes,
+		MaxCommittedSizePerReady: maxApplyBytes,
+		// Raft's appends are discarded, so it builds as few and as small ones as possible.
+		MaxSizePerMsg: 0, MaxInflightMsgs: 1,
 	})
 	if err != nil {
 		panic(fmt.Errorf("start Raft for partition %d: %w", r.id, err))

@@ -34,6 +34,9 @@ type Settings struct {
 	// ArchiveLogBytes bounds the older entries that a node keeps in its engine for
 	// the receivers of snapshots. All loops share it; see journal/learner-catch-up.md.
 	ArchiveLogBytes int64
+	// PeerWindowBytes bounds the live entries in flight to one node, and separately those
+	// of its catch-up; see journal/flow-control.md.
+	PeerWindowBytes int
 	// CheckpointBytes is how much is logged between truncations of the node's log.
 	// It bounds the replay after a restart.
 	CheckpointBytes uint64
@@ -54,6 +57,7 @@ func DefaultSettings() Settings {
 		WriteBufferBytes:  256 << 10,
 		ReplicaLogBytes:   16 << 20, NodeLogBytes: 96 << 20,
 		ArchiveLogBytes:    8 << 30,
+		PeerWindowBytes:    8 << 20,
 		CheckpointBytes:    128 << 20,
 		BulkBytesPerSecond: 100 << 20,
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -39,26 +38,20 @@ func (r *replica) findOutgoingSnapshot(nodeID uint64) *outgoingSnapshot {
 	return nil
 }
 
-// offerSnapshot carries out Raft's request for a snapshot, unless the follower is
-// receiving one or has installed one since Raft last probed its log.
-func (l *leader) offerSnapshot(message *pb.Message) {
-	h, f := l.host, l.getFollower(message.GetTo())
-	if term := l.getRetainedTerm(f.appliedIndex); term != 0 {
-		l.raft.ReportSnapshot(f.nodeID, raft.SnapshotFailure)
-		l.sendRaftMessage(&pb.Message{Type: pb.MsgApp.Enum(), From: message.From, To: message.To, Term: message.Term, Index: new(f.appliedIndex), LogTerm: &term})
-		return
-	}
+// offerSnapshot starts a transfer, unless the follower is receiving one or this node
+// has no capacity for it.
+func (l *leader) offerSnapshot(nodeID uint64) (isOffered bool) {
+	h, f := l.host, l.getFollower(nodeID)
 	if l.isReceivingSnapshot(f.nodeID) {
-		l.raft.ReportSnapshot(f.nodeID, raft.SnapshotFailure)
-		return
+		return false
 	}
 	l.closeOutgoingSnapshot(l.findOutgoingSnapshot(f.nodeID))
 	if h.set.outgoingCount.Add(1) > maxTransferCount {
 		h.set.outgoingCount.Add(-1)
-		l.raft.ReportSnapshot(f.nodeID, raft.SnapshotFailure)
-		return
+		return false
 	}
 	h.store.Flush()
+	message := &pb.Message{Type: pb.MsgSnap.Enum(), From: new(h.set.NodeID), To: new(nodeID), Term: new(l.log.term)}
 	message.Snapshot, _ = raftStorage{l.replica}.Snapshot()
 	transfer := &outgoingSnapshot{
 		id: h.Runtime.GetRandom(), toNodeID: f.nodeID, index: l.getAppliedIndex(), view: h.set.Engine.NewSnapshot(),
@@ -68,6 +61,7 @@ func (l *leader) offerSnapshot(message *pb.Message) {
 	offer := &api.SnapshotOffer{TransferId: transfer.id, Message: api.MustMarshal(message), Partition: l.descriptor}
 	l.send(f.nodeID, env.ClassBulk, &api.PeerMessage{Body: &api.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
 	h.activateReplica(l.replica)
+	return true
 }
 
 // closeOutgoingSnapshot releases transfer, which may be nil, and tells its receiver.
@@ -84,11 +78,11 @@ func (r *replica) closeOutgoingSnapshot(transfer *outgoingSnapshot) {
 	r.sendChunk(transfer.toNodeID, &api.SnapshotChunk{TransferId: transfer.id})
 }
 
-// endOutgoingSnapshot also lets a leader's Raft probe the follower again.
+// endOutgoingSnapshot also lets a leader probe the follower again.
 func (r *replica) endOutgoingSnapshot(transfer *outgoingSnapshot) {
 	r.closeOutgoingSnapshot(transfer)
 	if l := r.leader; l != nil {
-		l.raft.ReportSnapshot(transfer.toNodeID, raft.SnapshotFailure)
+		l.getFollower(transfer.toNodeID).restartProbing()
 		l.getFollower(transfer.toNodeID).needsHeartbeat = true
 		l.sendHeartbeats()
 	}

@@ -1,0 +1,234 @@
+package partition
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// commitDelayTicks is how long a follower that has all entries waits for the
+// commit index, which otherwise travels with the next entry.
+const commitDelayTicks = 5
+
+// creditTimeout is how long an append may hold credit. Its follower then gets no entries
+// until it answers a probe, so a replica that ignores appends cannot block its node's window.
+const creditTimeout = time.Second
+
+// follower sends a leader's log to one other replica, within the window of that node.
+//
+// A probe is an empty append after nextIndex-1. It travels behind all that was sent, so
+// only its rejection shows a loss, and no other reply causes an entry to be sent twice.
+//
+// Invariant: the window is charged for exactly the ticket and inFlight.
+type follower struct {
+	nodeID uint64
+	source replicationSource
+	window *sendWindow
+	ticket windowTicket
+
+	// matchIndex, appliedIndex and isMarked are the follower's last reports.
+	matchIndex, appliedIndex uint64
+	isMarked                 bool
+	responseCount            int
+	// quietTickCount counts the ticks since the follower's log last advanced.
+	quietTickCount int
+	// needsHeartbeat is set until the follower answers a heartbeat.
+	needsHeartbeat bool
+
+	// nextIndex is the first entry to send. Invariant: matchIndex < nextIndex.
+	nextIndex uint64
+	// sentCommitIndex is the highest commit index that an append has conveyed.
+	sentCommitIndex uint64
+	inFlight        []sentAppend
+	// isProbing holds back entries until the follower has acknowledged nextIndex-1.
+	isProbing, isProbeDue bool
+	// hasResponded is set from a response until the next sendAppends.
+	hasResponded       bool
+	isAwaitingSnapshot bool
+}
+
+// sentAppend holds credit until lastIndex is acknowledged and applyIndex is applied. An
+// acknowledgement precedes the apply, so applyIndex is that of the previous catch-up append.
+type sentAppend struct {
+	lastIndex, applyIndex uint64
+	class                 appendClass
+	byteCount             int
+	sendTime              time.Duration
+}
+
+// restartProbing returns all credit, and finds the end of the follower's log again.
+func (f *follower) restartProbing() {
+	f.window.cancelTicket(&f.ticket)
+	f.releaseAppends(len(f.inFlight))
+	f.isProbing, f.isProbeDue, f.isAwaitingSnapshot = true, true, false
+}
+
+func (f *follower) releaseAppends(count int) {
+	for _, sent := range f.inFlight[:count] {
+		f.window.releaseBytes(sent.class, sent.byteCount)
+	}
+	f.inFlight = slices.Delete(f.inFlight, 0, count)
+}
+
+// handleResponse processes an answer of the current term to an append or a heartbeat.
+func (f *follower) handleResponse(response *pb.Message, appliedIndex uint64, now time.Duration) {
+	previousMatchIndex, previousAppliedIndex := f.matchIndex, f.appliedIndex
+	f.appliedIndex, f.hasResponded = appliedIndex, true
+	f.responseCount++
+	switch {
+	case response.GetType() == pb.MsgHeartbeatResp:
+		f.needsHeartbeat = false
+	case response.GetReject():
+		f.handleRejection(response)
+	default:
+		f.handleAcknowledgement(response.GetIndex(), now)
+	}
+	count := 0
+	for count < len(f.inFlight) && f.inFlight[count].lastIndex <= f.matchIndex && f.inFlight[count].applyIndex <= appliedIndex {
+		count++
+	}
+	f.releaseAppends(count)
+	// Without progress the next tick asks, so that duplicate answers cannot multiply.
+	if f.isApplying() && (f.matchIndex > previousMatchIndex || appliedIndex > previousAppliedIndex) {
+		f.needsHeartbeat = true
+		f.source.sendHeartbeats()
+	}
+}
+
+// isApplying reports whether credit waits for an applied index that no acknowledgement will report.
+func (f *follower) isApplying() bool { return len(f.inFlight) > 0 && f.matchIndex == f.nextIndex-1 }
+
+func (f *follower) handleAcknowledgement(index uint64, now time.Duration) {
+	if index > f.matchIndex {
+		for _, sent := range f.inFlight {
+			if sent.lastIndex > index {
+				break
+			} else if sent.lastIndex > f.matchIndex {
+				f.window.observeAcknowledgement(sent, now)
+			}
+		}
+		f.matchIndex, f.quietTickCount = index, 0
+	}
+	if index >= f.nextIndex-1 {
+		if f.isProbing {
+			f.isProbing, f.isProbeDue, f.isAwaitingSnapshot = false, false, false
+		}
+		f.nextIndex = index + 1
+	}
+}
+
+func (f *follower) handleRejection(response *pb.Message) {
+	rejectedIndex := response.GetIndex()
+	if rejectedIndex <= f.matchIndex || rejectedIndex >= f.nextIndex || f.isProbing && rejectedIndex != f.nextIndex-1 {
+		return
+	}
+	commonIndex := f.findCommonIndex(min(response.GetRejectHint(), rejectedIndex-1), response.GetLogTerm())
+	f.nextIndex = max(commonIndex, f.matchIndex) + 1
+	f.restartProbing()
+}
+
+// findCommonIndex returns the highest index at which the follower's log can match, given
+// that it has hintTerm at hintIndex.
+func (f *follower) findCommonIndex(hintIndex, hintTerm uint64) uint64 {
+	baseIndex := f.source.getRetainedBase()
+	if hintTerm == 0 || hintIndex < baseIndex || f.source.getRetainedTerm(hintIndex) <= hintTerm {
+		return hintIndex
+	}
+	count := sort.Search(int(hintIndex-baseIndex), func(offset int) bool { return f.source.getRetainedTerm(baseIndex+uint64(offset)) > hintTerm })
+	return baseIndex + uint64(count) - 1
+}
+
+// isLive reports whether the follower has been sent all committed entries.
+func (f *follower) isLive(commitIndex uint64) bool { return !f.isProbing && f.nextIndex > commitIndex }
+
+// tick repairs lost messages. It reports false once the follower is unreachable or has
+// applied the whole log; a partition whose followers all do so is silent.
+func (f *follower) tick(log logBounds) (isBusy bool) {
+	if f.source.getSendPolicy(f.nodeID) == policyUnreachable {
+		f.needsHeartbeat = false
+		return false
+	}
+	if f.quietTickCount++; len(f.inFlight) > 0 && log.now-f.inFlight[0].sendTime >= creditTimeout {
+		f.restartProbing()
+	}
+	if f.isProbing || f.matchIndex < log.lastIndex && f.quietTickCount > 1 || f.appliedIndex < log.lastIndex && f.quietTickCount > commitDelayTicks {
+		f.needsHeartbeat, f.isProbeDue = true, true
+	}
+	f.needsHeartbeat = f.needsHeartbeat || f.isMarked || f.isApplying()
+	return f.needsHeartbeat || f.appliedIndex < log.lastIndex
+}
+
+// sendAppends sends the entries for which the window has credit, and any probe or
+// commit index that is due.
+func (f *follower) sendAppends(log logBounds, announcesCommit bool) {
+	policy, hasResponded := f.source.getSendPolicy(f.nodeID), f.hasResponded
+	f.hasResponded = false
+	switch {
+	case policy == policyUnreachable:
+		f.restartProbing()
+		return
+	case policy == policyWithheld:
+		f.window.cancelTicket(&f.ticket)
+		return
+	case f.nextIndex <= f.source.getRetainedBase():
+		if !f.isProbing {
+			f.restartProbing()
+		}
+		if !hasResponded {
+			return
+		}
+		// The follower may have installed a snapshot from an earlier leader.
+		if f.source.getRetainedTerm(f.appliedIndex) == 0 {
+			f.isAwaitingSnapshot = f.isAwaitingSnapshot || f.source.offerSnapshot(f.nodeID)
+			return
+		}
+		f.nextIndex = f.appliedIndex + 1
+		f.restartProbing()
+	}
+	// Only live entries are sent on the assumption that the follower has the log.
+	if !f.isProbing && f.responseCount == 0 && len(f.inFlight) == 0 && f.nextIndex <= log.commitIndex {
+		f.restartProbing()
+	}
+	if !f.isProbing {
+		f.sendEntries(log)
+	}
+	if f.isProbeDue || announcesCommit && !f.isProbing && f.sentCommitIndex < min(log.commitIndex, f.nextIndex-1) {
+		f.sendAppend(log, nil)
+	}
+}
+
+func (f *follower) sendEntries(log logBounds) {
+	for f.nextIndex <= log.lastIndex {
+		sent := sentAppend{class: classLive}
+		if f.nextIndex <= log.commitIndex {
+			if sent.class, sent.applyIndex = classBackground, f.sentCommitIndex; f.source.isAwaited(f.nodeID) {
+				sent.class = classUrgent
+			}
+		}
+		maxBytes := f.window.acquireGrant(&f.ticket, sent.class)
+		if maxBytes == 0 {
+			return
+		}
+		entries := f.source.readEntries(f.nextIndex, maxBytes)
+		if len(entries) == 0 {
+			return // The grant stays reserved until the read has ended.
+		}
+		f.sendAppend(log, entries)
+		sent.lastIndex, sent.sendTime = f.nextIndex-1, log.now
+		for _, entry := range entries {
+			sent.byteCount += len(entry.Data) + entryOverheadBytes
+		}
+		f.inFlight = append(f.inFlight, sent)
+		f.window.chargeBytes(sent.class, sent.byteCount)
+		f.window.cancelTicket(&f.ticket)
+	}
+	f.window.cancelTicket(&f.ticket)
+}
+
+func (f *follower) sendAppend(log logBounds, entries []*pb.Entry) {
+	f.source.sendAppend(f.nodeID, f.nextIndex-1, entries)
+	f.nextIndex += uint64(len(entries))
+	f.sentCommitIndex, f.isProbeDue = min(log.commitIndex, f.nextIndex-1), false
+}

@@ -1,0 +1,200 @@
+package partition
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/liveness"
+)
+
+// maxFollowerLagBytes is how far a healthy follower may be behind before bulk
+// writes wait for it.
+const maxFollowerLagBytes = 4 << 20
+
+func (l *leader) getFollower(nodeID uint64) *follower { return l.replication.getFollower(nodeID) }
+
+// visitFollowers calls visit for each other member of the partition.
+func (l *leader) visitFollowers(visit func(*follower)) {
+	for _, nodeIDs := range [2][]uint64{l.descriptor.Voters, l.descriptor.Learners} {
+		for _, nodeID := range nodeIDs {
+			if nodeID != l.host.set.NodeID {
+				visit(l.getFollower(nodeID))
+			}
+		}
+	}
+}
+
+func (l *leader) dropFollower(nodeID uint64) {
+	l.closeOutgoingSnapshot(l.findOutgoingSnapshot(nodeID))
+	l.replication.removeFollower(nodeID)
+}
+
+func (l *leader) getProgress(nodeID uint64) (progress tracker.Progress) {
+	l.raft.WithProgress(func(id uint64, _ raft.ProgressType, found tracker.Progress) {
+		if id == nodeID {
+			progress = found
+		}
+	})
+	return progress
+}
+
+func (l *leader) getLogBounds() logBounds {
+	return logBounds{commitIndex: l.log.commit, lastIndex: l.log.getLastIndex(), now: l.host.Loop.Now()}
+}
+
+func (l *leader) getSendWindow(nodeID uint64) *sendWindow {
+	h := l.host
+	if h.sendWindows[nodeID] == nil {
+		h.sendWindows[nodeID] = newSendWindow(h.Settings.BulkBytes/2, h.set.Settings.PeerWindowBytes/h.set.LoopCount)
+	}
+	return h.sendWindows[nodeID]
+}
+
+func (l *leader) getSendPolicy(nodeID uint64) sendPolicy {
+	switch {
+	case !l.host.view[nodeID].IsReachable:
+		return policyUnreachable
+	case l.isWithheldFrom(nodeID):
+		return policyWithheld
+	case (l.isChangingMembership || l.manager == nil) && !l.descriptor.HasVoter(nodeID):
+		// Invariant: a learner receives its promotion only once that is committed.
+		// Otherwise it could hold committed entries without knowing that it may campaign.
+		return policyWithheld
+	}
+	return policyOpen
+}
+
+func (l *leader) isAwaited(nodeID uint64) bool {
+	currentCount := 0
+	for _, id := range l.descriptor.Voters {
+		if l.host.view[id].IsHealthy() && id != l.excludedID && (id == l.host.set.NodeID || l.getFollower(id).isLive(l.log.commit)) {
+			currentCount++
+		}
+	}
+	isTarget := l.change != nil && l.change.targetID == nodeID
+	return isTarget || l.descriptor.HasVoter(nodeID) && currentCount <= len(l.descriptor.Voters)/2
+}
+
+func (l *leader) sendAppend(nodeID, previousIndex uint64, entries []*pb.Entry) {
+	fields := &struct {
+		message                          pb.Message
+		kind                             pb.MessageType
+		from, to, term                   uint64
+		index, previousTerm, commitIndex uint64
+	}{
+		kind: pb.MsgApp, from: l.host.set.NodeID, to: nodeID, term: l.log.term,
+		index: previousIndex, previousTerm: l.getRetainedTerm(previousIndex), commitIndex: l.log.commit,
+	}
+	message := &fields.message
+	message.Type, message.From, message.To, message.Term = &fields.kind, &fields.from, &fields.to, &fields.term
+	message.Index, message.LogTerm, message.Commit, message.Entries = &fields.index, &fields.previousTerm, &fields.commitIndex, entries
+	l.sendRaftMessage(message)
+}
+
+// observeResponse reports whether Raft needs response too.
+func (l *leader) observeResponse(nodeID uint64, response *pb.Message, envelope *api.RaftMessage) (isForRaft bool) {
+	// The last acknowledgements of a removed replica must not count for a later,
+	// empty one on the same node.
+	if !l.descriptor.HasReplica(nodeID) {
+		return false
+	}
+	f := l.getFollower(nodeID)
+	wasMarked, previousMatchIndex := f.isMarked, f.matchIndex
+	f.isMarked = envelope.Marked
+	f.handleResponse(response, envelope.ProgressIndex, l.host.Loop.Now())
+	l.markDirty()
+	if transfer := l.findOutgoingSnapshot(nodeID); transfer != nil && f.matchIndex > previousMatchIndex && f.matchIndex >= transfer.index {
+		l.endOutgoingSnapshot(transfer)
+	}
+	// The term may end before the next tick.
+	hasAdvanced := wasMarked && !f.isMarked || f.matchIndex > previousMatchIndex
+	if hasAdvanced && !l.descriptor.HasVoter(nodeID) && l.canChangeMembership() {
+		l.promoteIfCurrent(nodeID)
+	}
+	return !response.GetReject()
+}
+
+// sendAppends requires that the log holds all of Raft's entries.
+func (l *leader) sendAppends() {
+	log := l.getLogBounds()
+	l.visitFollowers(func(f *follower) { f.sendAppends(log, l.announcesCommit) })
+}
+
+func (l *leader) endReplicationTurn() {
+	l.sendAppends()
+	replicatedIndex := l.log.getLastIndex()
+	l.visitFollowers(func(f *follower) { replicatedIndex = min(replicatedIndex, f.matchIndex) })
+	l.replicatedIndex = replicatedIndex
+	if l.manager != nil && l.split == nil && l.change == nil && !l.isChangingMembership {
+		l.announcesCommit = false
+	}
+}
+
+// requestHeartbeats addresses the voters, for a confirmation round.
+func (l *leader) requestHeartbeats() {
+	l.visitFollowers(func(f *follower) { f.needsHeartbeat = f.needsHeartbeat || l.descriptor.HasVoter(f.nodeID) })
+}
+
+func (l *leader) shouldSendHeartbeat(nodeID uint64) bool {
+	return l.descriptor.HasReplica(nodeID) && l.host.view[nodeID].IsReachable && l.getFollower(nodeID).needsHeartbeat
+}
+
+func (l *leader) sendHeartbeats() {
+	if l.raft.BasicStatus().RaftState == raft.StateLeader {
+		l.raft.Tick()
+	}
+	l.markDirty()
+	l.host.activateReplica(l.replica)
+}
+
+func (l *leader) tickReplication() (isBusy bool) {
+	if len(l.confirmations) > 0 {
+		l.requestHeartbeats()
+	}
+	shouldSend, log := false, l.getLogBounds()
+	l.visitFollowers(func(f *follower) {
+		isBusy = f.tick(log) || isBusy
+		shouldSend = shouldSend || f.needsHeartbeat
+	})
+	if shouldSend {
+		l.sendHeartbeats()
+	}
+	return isBusy
+}
+
+// hasLaggingFollower reports whether a healthy follower is far behind, and can catch up.
+func (l *leader) hasLaggingFollower() (isLagging bool) {
+	l.visitFollowers(func(f *follower) {
+		isReadingArchive := l.getRetainedBase() <= f.matchIndex && f.matchIndex < l.log.baseIndex && f.quietTickCount < int(transferTimeout/tickInterval)
+		isBehind := l.isReceivingSnapshot(f.nodeID) || isReadingArchive || l.log.getBytesAfter(f.matchIndex) > maxFollowerLagBytes && f.matchIndex >= l.log.baseIndex
+		isLagging = isLagging || isBehind && l.host.view[f.nodeID].IsHealthy() && !l.host.view[f.nodeID].IsDiskExhausted()
+	})
+	return isLagging
+}
+
+// handleViewChange contacts returning followers, which is also how a deposed
+// leader learns of its successor. Without a quorum it stops answering.
+func (l *leader) handleViewChange(previous liveness.View) {
+	view := l.host.view
+	l.visitFollowers(func(f *follower) {
+		if view[f.nodeID].IsReachable && view[f.nodeID] != previous[f.nodeID] {
+			// Its last report may be from before a wipe, so it counts as marked until it answers.
+			f.needsHeartbeat, f.isProbeDue, f.isMarked = true, true, true
+		}
+	})
+	l.sendHeartbeats()
+	if !view.CanReachMajority(l.descriptor.Voters) {
+		l.redirectCalls()
+	}
+	l.switchIfDraining()
+}
+
+func (l *leader) redirectCalls() {
+	for _, c := range slices.Clone(l.calls.Members()) {
+		l.host.redirect(c, l.getRoute())
+	}
+}
