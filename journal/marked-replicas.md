@@ -106,3 +106,11 @@ Five of the next 6,000 seeds failed.
 A gateway seed then stopped a partition with one wiped disk. A replica was removed and added again on the
 same node, and a delayed acknowledgement of the old one promoted the new, empty one. That was possible
 before, and only the mark made it visible. A learner must now have applied the entry that added it.
+
+Two wrong answers took longer to find.
+
+- In one of 8,000 seeds the survivor had a transaction's spill but not its prepare. The next leader logged
+  an abort, as after any failover, and `GetStatus` repeated it. Resuming now ends such transactions as lost.
+- In one of about 2,000 seeds with clones, a superseded process got a heartbeat whose commit index rested on
+  its clone's acknowledgement, and applied another entry at that index. A follower now takes a heartbeat's
+  commit index only if its entry there has the leader's term.

@@ -28,6 +28,9 @@ func (s *Store) Resume(survivor *Partition, partitions []*api.Descriptor, lostBe
 		survivor.deleteRowsOutside(partitions)
 	}
 	survivor.discardHandoff()
+	if lostBefore != 0 {
+		survivor.discardUnpreparedWrites()
+	}
 	for index, partition := range partitions {
 		p := survivor
 		if index > 0 {
@@ -45,6 +48,16 @@ func (s *Store) Resume(survivor *Partition, partitions []*api.Descriptor, lostBe
 		p.markModified()
 	}
 	s.Flush()
+}
+
+// discardUnpreparedWrites ends the transactions that have only spilled. The next leader
+// would log their abort, although the lost entries may have prepared or committed them.
+func (p *Partition) discardUnpreparedWrites() {
+	for _, owner := range slices.Clone(p.State.Owners) {
+		if owner.CommitTimestamp == 0 && p.GetPrepared(api.TransactionID(owner.Id)) == nil {
+			p.applyFinish(&api.Finish{TransactionId: owner.Id, Outcome: api.NewLostOutcome(nil)})
+		}
+	}
 }
 
 // endTransactionsOutside prepares for a split that this replica has missed. The records
@@ -65,7 +78,7 @@ func (p *Partition) endTransactionsOutside(partition *api.Descriptor) {
 	}
 	for _, owner := range slices.Clone(p.State.Owners) {
 		if !partition.ContainsKey(owner.LastKey) {
-			p.discardProvisional(owner.Id)
+			p.applyFinish(&api.Finish{TransactionId: owner.Id, Outcome: api.NewLostOutcome(nil)})
 		}
 	}
 }
