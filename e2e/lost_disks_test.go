@@ -55,7 +55,8 @@ func (c *testCluster) loseCreditOfPayment() (id client.TransactionID, original s
 func (c *testCluster) requireLossReported() {
 	c.t.Helper()
 	c.waitUntil("partition 2 has a leader or gives the reason", func() bool {
-		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+		// A node of the release gives no reason, and holds a request for a second.
+		ctx, cancel := context.WithTimeout(c.ctx, 2500*time.Millisecond)
 		defer cancel()
 		value, _, err := c.store.Get(ctx, []byte("zoe"))
 		if err == nil {

@@ -253,10 +253,11 @@ func (s partitionStatus) findLoss() (newest *api.Descriptor) {
 	return newest
 }
 
+// hasCaughtUp ignores a learner without a replica, whose range an unavailable parent may hold.
 func (s partitionStatus) hasCaughtUp() bool {
 	partition := s.getLeader().GetRoute().GetPartition()
-	return partition != nil && len(partition.Learners) == 0 && !slices.ContainsFunc(partition.Voters, func(id uint64) bool {
-		return s[id] == nil || s[id].State == api.ReplicaState_REPLICA_STATE_RECOVERING
+	return partition != nil && !slices.ContainsFunc(partition.ListReplicas(), func(id uint64) bool {
+		return s[id] == nil && partition.HasVoter(id) || s[id].GetState() == api.ReplicaState_REPLICA_STATE_RECOVERING
 	})
 }
 
