@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -63,8 +64,9 @@ func (p *process) admitMessage(source *process, message *api.PeerMessage) bool {
 		if source.hasExited {
 			return false
 		}
-		if err := local.table.Admit(sourceID, remote.self, func() string { return p.findRival(source) }); err != nil {
-			source.scheduleCallback(p.network.latency, func() { source.handleConflict(err.(*fence.Conflict)) })
+		err := local.table.Admit(sourceID, remote.self, func() string { return p.findRival(source) })
+		if conflict, isRefused := errors.AsType[*fence.Conflict](err); isRefused {
+			source.scheduleCallback(p.network.latency, func() { source.handleConflict(conflict) })
 			return false
 		}
 		local.admitted[source], remote.history.WasAdmitted = true, true
