@@ -1,7 +1,8 @@
 // Package fence keeps two processes with one node ID from both counting in quorums.
 //
 // The processes of a node are totally ordered. Each node records the newest process of
-// every peer before it hears from that process, and never hears an older one again.
+// every peer before it hears from that process, and exchanges no message with an older one
+// again, in either direction.
 // A process votes only after all other voters have answered its recovery probes, so by
 // then they have fenced its predecessors. The order only has to be the same everywhere:
 // a process that is refused for its epoch starts again with a higher one.

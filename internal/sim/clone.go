@@ -57,7 +57,7 @@ func (m *machine) getDestination(senderID uint64) *machine {
 // admitMessage reports whether p may receive message from source.
 func (p *process) admitMessage(source *process, message *api.PeerMessage) bool {
 	local, remote, sourceID := p.admission, source.admission, source.machine.id
-	if source.machine.cutPeerIDs[p.machine.id] {
+	if source.machine.cutPeerIDs[p.machine.id] || remote.table.IsFenced(p.machine.id, local.self) {
 		return false
 	}
 	if !local.admitted[source] || local.table.IsFenced(sourceID, remote.self) {

@@ -168,18 +168,20 @@ func (l *link) connect(dialContext context.Context, conn *Conn, address string) 
 		return err
 	}
 	l.network.wasAdmitted.Store(true)
-	if err := conn.attach(session, 0); err != nil {
-		return err
-	}
-	defer context.AfterFunc(l.network.ctx, func() { conn.abort(net.ErrClosed) })()
 	l.mutex.Lock()
 	if l.conn == conn {
 		l.remote, l.isSilent = session.remote, false
 	}
 	l.mutex.Unlock()
+	// A superseded process would take a commit index that is meant for its successor's log.
+	// The check follows the update of remote, by which a later fence drops conn.
 	if l.network.isFenced(session.remote) {
-		return newRefusedError("the process at %s has been superseded", address)
+		conn.abort(newRefusedError("the process at %s has been superseded", address))
 	}
+	if err := conn.attach(session, 0); err != nil {
+		return err
+	}
+	defer context.AfterFunc(l.network.ctx, func() { conn.abort(net.ErrClosed) })()
 	l.logState(address, nil)
 	conn.Flush()
 	return l.waitForEnd(conn)

@@ -34,7 +34,7 @@ func (n *testNode) HandlePeerDisconnect(nodeID uint64) { n.disconnects <- nodeID
 
 func startNode(t *testing.T, nodeID, incarnation uint64, options NetworkOptions) *testNode {
 	const capacity = 4096
-	options.Local = Identity{ClusterID: "wallet", NodeID: nodeID, Incarnation: incarnation}
+	options.Local = Identity{ClusterID: "wallet", NodeID: nodeID, Incarnation: incarnation, Epoch: options.Local.Epoch}
 	options.Logger = slog.New(slog.DiscardHandler)
 	var err error
 	options.Fence, err = fence.Load(nil, func([]byte) error { return nil })
@@ -154,6 +154,21 @@ func TestNewProcessSupersedesPreviousOne(t *testing.T) {
 	}
 	current.sendMessage(1, env.ClassControl, 4)
 	receiver.expectMessage(t, 2, 4)
+}
+
+func TestNothingIsSentToSupersededProcess(t *testing.T) {
+	sender := startNode(t, 1, 1, NetworkOptions{})
+	superseded, current := startNode(t, 2, 1, NetworkOptions{Local: Identity{Epoch: 1}}), startNode(t, 2, 2, NetworkOptions{Local: Identity{Epoch: 2}})
+	require.NoError(t, sender.AdmitPeer(current.options.Local))
+	sender.SetAddress(2, superseded.getAddress())
+	sender.sendMessage(2, env.ClassControl, 1)
+	require.Error(t, receiveValue(t, superseded.serveErrors))
+	require.Empty(t, superseded.messages)
+	receiveValue(t, sender.disconnects)
+
+	sender.SetAddress(2, current.getAddress())
+	sender.sendMessage(2, env.ClassControl, 2)
+	current.expectMessage(t, 1, 2)
 }
 
 func TestOnlyIdleDataConnectionIsClosed(t *testing.T) {
