@@ -100,6 +100,9 @@ func (n *Node) HandleSeedEntries(seedID uint64, entries []*api.NodeInfo) {
 		if seedID == n.id || n.isExcluded() || n.directory.IsRemoved(seedID) {
 			return
 		}
+		// A seed also answers a superseded process, which must not supersede its successor's
+		// entry: clients would keep that address. A peer that admits this one sends the entry.
+		entries = slices.DeleteFunc(entries, func(entry *api.NodeInfo) bool { return entry.Id == n.id && !entry.Removed })
 		n.handleDirectoryUpdate(seedID, &api.DirectoryUpdate{Nodes: entries})
 		if self := n.directory.GetNode(n.id); self != nil && !n.view[seedID].IsReachable {
 			n.sendNodeEntry(seedID, self)
