@@ -38,7 +38,8 @@ func (c *controller) raiseFormat(ctx context.Context, version uint32, observed o
 
 // announceFormat makes version active. Leaders may then replicate entries of that version
 // to any node, so every member must first have stored the identity, which locks out the
-// builds that would misread them.
+// builds that would misread them. Only a member's report in a later round proves that: a
+// build of format version 1 acknowledges the announcement of an identity, and ignores it.
 func (c *controller) announceFormat(ctx context.Context, nodeID uint64, version uint32, observed observation) error {
 	var pendingIDs []uint64
 	isActive := observed.membership.Upgrade == nil
@@ -48,13 +49,14 @@ func (c *controller) announceFormat(ctx context.Context, nodeID uint64, version 
 			pendingIDs = append(pendingIDs, member.Id)
 		}
 	}
-	if !isActive {
-		errs := platform.RunTasks(ctx, actionTimeout, pendingIDs, func(ctx context.Context, index int) error {
-			return c.cluster.Announce(ctx, pendingIDs[index], &api.Announce{Upgrade: observed.membership.Upgrade})
-		})
-		if err := errors.Join(errs...); err != nil {
-			return fmt.Errorf("format version %d waits until every member has the cluster identity: %w", version, err)
-		}
+	if isActive || len(pendingIDs) == 0 {
+		return c.cluster.Announce(ctx, nodeID, &api.Announce{FormatVersion: version})
 	}
-	return c.cluster.Announce(ctx, nodeID, &api.Announce{FormatVersion: version})
+	errs := platform.RunTasks(ctx, actionTimeout, pendingIDs, func(ctx context.Context, index int) error {
+		return c.cluster.Announce(ctx, pendingIDs[index], &api.Announce{Upgrade: observed.membership.Upgrade})
+	})
+	if err := errors.Join(errs...); err != nil {
+		return fmt.Errorf("format version %d waits until every member has the cluster identity: %w", version, err)
+	}
+	return nil
 }

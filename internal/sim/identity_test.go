@@ -124,14 +124,7 @@ func TestUpgradeUnderFaultsGivesAllMembersOneIdentity(t *testing.T) {
 			s.joinNode()
 		}
 		c.sleepFor(6 * interval)
-		c.waitUntil("all nodes have format version 2", func() error {
-			for _, m := range c.machines {
-				if status, err := s.admin.GetNodeStatus(s.newContext(), m.id); status.GetFormatVersion() != 2 {
-					return errors.Join(fmt.Errorf("node %d has version %d", m.id, status.GetFormatVersion()), err)
-				}
-			}
-			return nil
-		})
+		s.waitForFormatVersion(2)
 		c.requireOneIdentity()
 		s.requireValue(s.store, firstKey, "1")
 	})
