@@ -77,6 +77,14 @@ func (a *Admin) allocatePartitionID(ctx context.Context) (id uint64, err error) 
 	return id, err
 }
 
+// reservePartitionIDs keeps allocatePartitionID from returning the IDs up to lastID.
+func (a *Admin) reservePartitionIDs(ctx context.Context, lastID uint64) error {
+	return a.updateMetadata(ctx, partitionIDKey, func(stored *api.Value) ([]byte, error) {
+		allocatedID, _ := binary.Uvarint(stored.Value)
+		return binary.AppendUvarint(nil, max(allocatedID, lastID)), nil
+	})
+}
+
 func (a *Admin) readMetadata(ctx context.Context, key string) (*api.Value, error) {
 	response, err := a.callMetadata(ctx, &api.Request{Body: &api.Request_Read{Read: &api.Read{Keys: [][]byte{[]byte(key)}}}})
 	if err != nil {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -108,6 +107,9 @@ func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error
 			return err
 		}
 	}
+	if slices.ContainsFunc(plan.Partitions, func(recovery *PartitionRecovery) bool { return recovery.isNew }) {
+		return a.reservePartitionIDs(ctx, plan.survey.getLastPartitionID())
+	}
 	return nil
 }
 
@@ -164,8 +166,5 @@ func (a *Admin) repairMetadata(ctx context.Context, s *survey) error {
 	if err != nil {
 		return err
 	}
-	return a.updateMetadata(ctx, partitionIDKey, func(stored *api.Value) ([]byte, error) {
-		lastID, _ := binary.Uvarint(stored.Value)
-		return binary.AppendUvarint(nil, max(lastID, s.getLastPartitionID())), nil
-	})
+	return a.reservePartitionIDs(ctx, s.getLastPartitionID())
 }

@@ -42,6 +42,8 @@ type PartitionRecovery struct {
 	// children were split off after the end of the source's log, and resume with it.
 	children []*api.Descriptor
 	isChild  bool
+	// isNew is set if the plan has chosen the partition's ID.
+	isNew bool
 }
 
 // HasLoss reports whether acknowledged commits may be lost.
@@ -141,7 +143,7 @@ func (p *RecoveryPlan) addUnknownChild(parent *api.Descriptor, end []byte) {
 	child := proto.CloneOf(previous.Partition)
 	child.Id, child.Start, child.End, child.Generation = p.survey.getLastPartitionID()+1, parent.End, end, 0
 	p.survey.addPartition(child)
-	recovery := &PartitionRecovery{Partition: child, LostVoters: previous.LostVoters, SourceID: previous.SourceID}
+	recovery := &PartitionRecovery{Partition: child, LostVoters: previous.LostVoters, SourceID: previous.SourceID, isNew: true}
 	p.selectSource(recovery)
 	p.Partitions = append(p.Partitions, recovery)
 }
