@@ -130,3 +130,16 @@ func TestRestoreFenceEndsTransactionsInProgress(t *testing.T) {
 			"row count is %d under the fence and %d after it, expected 2 for each of %d commits", fencedCount, finalCount, commitCount)
 	})
 }
+
+func TestRestoreOntoFullDisksFailsWithReason(t *testing.T) {
+	runScript(t, newScriptConfig(), func(s *script) {
+		s.requireSuccess("fence", s.broadcastFence(1))
+		s.setDisksFull(true, true, 1, 2, 3)
+		s.sleepFor(time.Second)
+		err := s.writeUnderFence(1, "restored")
+		s.require(router.IsDiskFull(err), "the write returned %v, expected a refusal for a full disk", err)
+		s.requireSuccess("delete", s.admin.WriteUnderFence(s.newContext(), 1, []*api.RestoreWrite{{Key: firstKey, IsDelete: true}}))
+		s.setDisksFull(false, false, 1, 2, 3)
+		s.requireSuccess("lift", s.broadcastLift(1))
+	})
+}

@@ -1,11 +1,11 @@
 package txn
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/metrics"
 )
 
 // diskFullRetryDelay is what a client waits after a refusal that only freed space ends.
@@ -22,31 +22,37 @@ type DiskShortage struct {
 
 // refuseIfDiskFull answers the request of c, and reports true, if logging its buffered
 // writes and mutations needs space that the partition lacks.
+func (m *Manager) refuseIfDiskFull(c *context, mutations []*api.Mutation) (isRefused bool) {
+	refusal := m.checkDiskSpace(c.writes.writes, mutations)
+	if refusal != nil {
+		m.respond(c, refusal)
+	}
+	return refusal != nil
+}
+
+// checkDiskSpace returns the refusal of a request with these writes, or nil.
 //
 // Deletes are admitted, since they free space. While a snapshot is open they first copy
 // their rows, for which they may use only half of the reserve. The small writes of the
 // metadata partition are admitted too, so that nodes can be added.
-func (m *Manager) refuseIfDiskFull(c *context, mutations []*api.Mutation) (isRefused bool) {
+func (m *Manager) checkDiskSpace(buffered, mutations []*api.Mutation) *api.Response {
 	shortage := m.replica.GetDiskShortage()
 	if shortage.State == api.DiskState_DISK_STATE_NORMAL || m.id == api.MetadataPartitionID {
-		return false
+		return nil
 	}
 	needsSpace := func(write *api.Mutation) bool { return write.Kind != api.MutationKind_MUTATION_KIND_DELETE }
 	remedy := "accepts only reads and deletes until space is freed"
-	if !slices.ContainsFunc(c.writes.writes, needsSpace) && !slices.ContainsFunc(mutations, needsSpace) {
-		hasDeletes := len(c.writes.writes)+len(mutations) > 0
+	if !slices.ContainsFunc(buffered, needsSpace) && !slices.ContainsFunc(mutations, needsSpace) {
+		hasDeletes := len(buffered)+len(mutations) > 0
 		if !hasDeletes || len(m.partition.State.Pins) == 0 || shortage.State != api.DiskState_DISK_STATE_EXHAUSTED {
-			return false
+			return nil
 		}
 		remedy = "accepts deletes only while no snapshot or scan is open"
 	}
 	if shortage.IsTemporary {
-		m.shedCall(m.takeCall(c), "the leader's disk is full, and another node is taking over")
-		return true
+		return m.newShedResponse("the leader's disk is full, and another node is taking over", minRetryDelay)
 	}
-	response := api.NewErrorResponse(api.ErrorCode_ERROR_CODE_OVERLOADED, "node %d has too little disk space, so partition %d %s", shortage.NodeID, m.id, remedy)
-	response.Error.DiskFull, response.Error.RetryAfterMs = true, uint32(diskFullRetryDelay.Milliseconds())
-	m.Metrics.Increment(metrics.RequestsShed)
-	m.respond(c, response)
-	return true
+	response := m.newShedResponse(fmt.Sprintf("node %d has too little disk space, so partition %d %s", shortage.NodeID, m.id, remedy), diskFullRetryDelay)
+	response.Error.DiskFull = true
+	return response
 }

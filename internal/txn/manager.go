@@ -369,9 +369,13 @@ func (m *Manager) shedIfLoaded(call Call, threshold Load) (isShed bool) {
 func (m *Manager) shedCall(call Call, reason string) { m.shedWithDelay(call, reason, minRetryDelay) }
 
 func (m *Manager) shedWithDelay(call Call, reason string, retryDelay time.Duration) {
-	retryAfterMs := uint32(retryDelay.Milliseconds())
+	call.Respond(m.newShedResponse(reason, retryDelay))
+}
+
+// newShedResponse also counts the request as shed.
+func (m *Manager) newShedResponse(reason string, retryDelay time.Duration) *api.Response {
 	m.Metrics.Increment(metrics.RequestsShed)
-	call.Respond(&api.Response{Error: &api.Error{Code: api.ErrorCode_ERROR_CODE_OVERLOADED, Message: reason, RetryAfterMs: retryAfterMs}})
+	return &api.Response{Error: &api.Error{Code: api.ErrorCode_ERROR_CODE_OVERLOADED, Message: reason, RetryAfterMs: uint32(retryDelay.Milliseconds())}}
 }
 
 // rejectIfSplit answers a call that was routed by an earlier range.

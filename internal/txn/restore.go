@@ -31,7 +31,7 @@ func (m *Manager) rejectIfFenced(call Call) (isRejected bool) {
 		return false
 	}
 	// The client's status query follows, and needs a context to report a definite abort.
-	if header := call.GetRequest().GetCommit().GetHeader(); header != nil && m.contextBytes < m.Settings.BufferBytes {
+	if header := call.GetRequest().GetCommit().GetHeader(); header != nil && !m.IsMemoryFull() {
 		if id := api.TransactionID(header.Id); m.contextsByID[id] == nil && m.mayBeForeign(id) {
 			m.abort(m.addContext(id, 0), api.AbortCause_ABORT_CAUSE_SETTLED)
 		}
@@ -122,11 +122,12 @@ func (m *Manager) proposeRestoreWrites(call Call, batch *api.RestoreWrites) {
 		mutation := &api.Mutation{Key: write.Key, Value: write.Value}
 		if write.IsDelete {
 			mutation.Kind = api.MutationKind_MUTATION_KIND_DELETE
-		} else if m.replica.GetDiskShortage().State != api.DiskState_DISK_STATE_NORMAL {
-			m.shedCall(call, "the node's disk is full")
-			return
 		}
 		record.Writes = append(record.Writes, mutation)
+	}
+	if refusal := m.checkDiskSpace(nil, record.Writes); refusal != nil {
+		call.Respond(refusal)
+		return
 	}
 	m.propose(&api.Command{Body: &api.Command_RestoreRows{RestoreRows: record}}, func(storage.Effects) { call.Respond(&api.Response{}) })
 }
