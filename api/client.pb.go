@@ -1001,7 +1001,10 @@ type Error struct {
 	RetryAfterMs uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// With OVERLOADED: the request needs disk space that the partition lacks, so a
 	// retry succeeds only after space has been freed.
-	DiskFull      bool `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	DiskFull bool `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	// With OVERLOADED: message names a limit that holds until other clients release
+	// something, which may take hours. The client stops resending after about a second.
+	LimitReached  bool `protobuf:"varint,9,opt,name=limit_reached,json=limitReached,proto3" json:"limit_reached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1067,6 +1070,13 @@ func (x *Error) GetRetryAfterMs() uint32 {
 func (x *Error) GetDiskFull() bool {
 	if x != nil {
 		return x.DiskFull
+	}
+	return false
+}
+
+func (x *Error) GetLimitReached() bool {
+	if x != nil {
+		return x.LimitReached
 	}
 	return false
 }
@@ -1974,10 +1984,12 @@ type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State TransactionState       `protobuf:"varint,1,opt,name=state,proto3,enum=handoffdb.TransactionState" json:"state,omitempty"`
 	// The prepare or commit timestamp.
-	Timestamp     int64      `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Participants  []uint64   `protobuf:"varint,3,rep,packed,name=participants,proto3" json:"participants,omitempty"`
-	Cause         AbortCause `protobuf:"varint,4,opt,name=cause,proto3,enum=handoffdb.AbortCause" json:"cause,omitempty"`
-	Key           []byte     `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
+	Timestamp    int64      `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Participants []uint64   `protobuf:"varint,3,rep,packed,name=participants,proto3" json:"participants,omitempty"`
+	Cause        AbortCause `protobuf:"varint,4,opt,name=cause,proto3,enum=handoffdb.AbortCause" json:"cause,omitempty"`
+	// The key that failed. With ABORT_CAUSE_OVERLOADED it is the text that names the
+	// limit instead, since a leader of format version 1 refuses a Finish with a new field.
+	Key           []byte `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3013,13 +3025,14 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"incomplete\x18\x1e \x01(\v2!.handoffdb.IncompleteTransactionsR\n" +
 	"incomplete\x12B\n" +
-	"\x0fbootstrap_state\x180 \x01(\v2\x19.handoffdb.BootstrapStateR\x0ebootstrapState\"\xb6\x01\n" +
+	"\x0fbootstrap_state\x180 \x01(\v2\x19.handoffdb.BootstrapStateR\x0ebootstrapState\"\xdb\x01\n" +
 	"\x05Error\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.handoffdb.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +
 	"\x05route\x18\x03 \x01(\v2\x10.handoffdb.RouteR\x05route\x12$\n" +
 	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12\x1b\n" +
-	"\tdisk_full\x18\b \x01(\bR\bdiskFull\"\xf0\x01\n" +
+	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12#\n" +
+	"\rlimit_reached\x18\t \x01(\bR\flimitReached\"\xf0\x01\n" +
 	"\x11TransactionHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x14\n" +

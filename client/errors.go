@@ -24,7 +24,8 @@ var (
 	// ErrContextLost means that a failover lost the transaction's locks and writes,
 	// and that the client could not rebuild them.
 	ErrContextLost = errors.New("transaction context lost in a failover")
-	// ErrNoCapacity means that a node had no memory or disk space for it.
+	// ErrNoCapacity means that a node had no memory or disk space for it. The
+	// AbortedError's text names the limit.
 	ErrNoCapacity = errors.New("node has no memory or disk space for the transaction")
 )
 
@@ -79,6 +80,8 @@ type OverloadedError struct {
 	RetryAfter time.Duration
 	// Cause is nil, or matches ErrDiskFull.
 	Cause error
+	// Reason is the node's explanation, which names the limit if one was reached. It may be empty.
+	Reason string
 }
 
 func (e *OverloadedError) Unwrap() error { return e.Cause }
@@ -86,6 +89,9 @@ func (e *OverloadedError) Unwrap() error { return e.Cause }
 func (e *OverloadedError) Error() string {
 	if e.Cause != nil {
 		return e.Cause.Error()
+	}
+	if e.Reason != "" {
+		return fmt.Sprintf("cluster is overloaded: %s; retry after %v", e.Reason, e.RetryAfter)
 	}
 	return fmt.Sprintf("cluster is overloaded; retry after %v", e.RetryAfter)
 }
@@ -136,6 +142,9 @@ func convertAbortedOutcome(id TransactionID, outcome *api.Outcome) error {
 		cause = ErrContextLost
 	case api.AbortCause_ABORT_CAUSE_OVERLOADED:
 		cause = ErrNoCapacity
+		if limit := outcome.GetLimitDescription(); limit != "" {
+			cause = fmt.Errorf("%w: %s", ErrNoCapacity, limit)
+		}
 	case api.AbortCause_ABORT_CAUSE_UNKNOWN_PARTICIPANT:
 		// The client names only partitions that exist, so the leader's routes were stale.
 		cause = fmt.Errorf("%w: a leader has no route to partitions %v", ErrSettled, outcome.Participants)
@@ -151,7 +160,7 @@ func convertResponseError(err error) error {
 	}
 	switch responseErr.Code {
 	case api.ErrorCode_ERROR_CODE_OVERLOADED:
-		overloaded := &OverloadedError{RetryAfter: responseErr.RetryAfter}
+		overloaded := &OverloadedError{RetryAfter: responseErr.RetryAfter, Reason: responseErr.Message}
 		if responseErr.IsDiskFull {
 			overloaded.Cause = fmt.Errorf("%w: %s", ErrDiskFull, responseErr.Message)
 		}

@@ -24,6 +24,9 @@ const (
 	// maxUnknownAttempts ends a call to a partition that no node has reported after
 	// about 3 seconds, which is ample for the news of a split to spread.
 	maxUnknownAttempts = 100
+	// maxLimitAttempts ends a call that a limit refuses after about a second, which
+	// outlasts a burst of short users.
+	maxLimitAttempts = 16
 )
 
 // ErrUnknownPartition ends a call to a partition that does not exist.
@@ -430,7 +433,10 @@ func (b *Batch) handleOverload(call *Call, err *ResponseError, now time.Duration
 		b.completeCall(call, nil, err)
 		return
 	}
-	call.failureCount++
+	if call.failureCount++; err.IsLimitReached && call.failureCount >= maxLimitAttempts {
+		b.completeCall(call, nil, err)
+		return
+	}
 	call.isOverloaded = true
 	b.backOff(call, now+max(b.router.AddJitter(err.RetryAfter), b.router.GetBackoff(call.failureCount)))
 }

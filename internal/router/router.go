@@ -49,6 +49,8 @@ type ResponseError struct {
 	RetryAfter time.Duration
 	// IsDiskFull marks an OVERLOADED that lasts until space is freed.
 	IsDiskFull bool
+	// IsLimitReached marks one that lasts until other clients release something.
+	IsLimitReached bool
 }
 
 func (e *ResponseError) Error() string {
@@ -76,7 +78,7 @@ func IsDiskFull(err error) bool {
 // getDeliveryError returns the connection failure or the node's error, if any.
 func getDeliveryError(delivery platform.Delivery) error {
 	if failure := delivery.Response.GetError(); failure != nil {
-		return &ResponseError{failure.Code, failure.Message, time.Duration(failure.RetryAfterMs) * time.Millisecond, failure.DiskFull}
+		return &ResponseError{failure.Code, failure.Message, time.Duration(failure.RetryAfterMs) * time.Millisecond, failure.DiskFull, failure.LimitReached}
 	}
 	return delivery.Err
 }

@@ -164,7 +164,7 @@ func (m *Manager) getPreparedOutcome(c *context) *api.Outcome {
 // abort ends an open transaction and releases its locks.
 func (m *Manager) abort(c *context, cause api.AbortCause) {
 	if c.spilledBytes > 0 {
-		m.logOutcome(c, api.NewAbortedOutcome(cause))
+		m.logOutcome(c, c.newAbortedOutcome(cause))
 		return
 	}
 	m.countAbort(cause)
@@ -180,7 +180,7 @@ func (m *Manager) abort(c *context, cause api.AbortCause) {
 // reportAbort answers the request of an aborted context. The answer to a commit
 // must be durable first, since a copy of that commit could reach a later leader.
 func (m *Manager) reportAbort(c *context) {
-	outcome := api.NewAbortedOutcome(c.abortCause)
+	outcome := c.newAbortedOutcome(c.abortCause)
 	if commit := c.call.GetRequest().GetCommit(); commit != nil && !commit.ReadOnly {
 		m.logOutcome(c, outcome)
 	} else {

@@ -37,6 +37,8 @@ type context struct {
 
 	state      state
 	abortCause api.AbortCause
+	// abortLimit names the limit behind ABORT_CAUSE_OVERLOADED. A handoff omits it.
+	abortLimit string
 	copyState  copyState
 	// backgroundCopyTime is when the context is due for a background copy, unless it changes.
 	backgroundCopyTime time.Duration
@@ -103,6 +105,14 @@ func (c *context) isExpired(now time.Duration) bool {
 
 // hasRecord reports whether the context's commit or outcome is in the log or proposed to it.
 func (c *context) hasRecord() bool { return c.state >= stateCommitting }
+
+// newAbortedOutcome returns the outcome of c for cause.
+func (c *context) newAbortedOutcome(cause api.AbortCause) *api.Outcome {
+	if cause == api.AbortCause_ABORT_CAUSE_OVERLOADED {
+		return api.NewLimitOutcome(c.abortLimit)
+	}
+	return api.NewAbortedOutcome(cause)
+}
 
 func newContext(id api.TransactionID, priority int64) *context {
 	c := &context{}

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -38,11 +39,29 @@ func (r *Resources) getMemoryBytes() int { return r.contextBytes + r.requestByte
 // IsMemoryFull reports whether the loop refuses new transactions and new waiters.
 func (r *Resources) IsMemoryFull() bool { return r.getMemoryBytes() >= r.Settings.BufferBytes }
 
-// exceedsMemoryLimit reports whether open transaction c may not execute its request.
-// Admitted transactions may grow by a quarter of the loop's memory, so that they can end.
-func (m *Manager) exceedsMemoryLimit(c *context) bool {
-	return c.getTotalLockBytes() > maxLockBytes ||
-		m.getMemoryBytes() > m.Settings.BufferBytes+m.Settings.BufferBytes/4 && c.accountedBytes+c.call.GetRequest().SizeVT() > smallContextBytes
+func (r *Resources) describeMemoryLimit() string {
+	return fmt.Sprintf("an event loop has reached its limit of %d bytes for locks, buffered writes and unanswered requests", r.Settings.BufferBytes)
+}
+
+// abortAtLimit aborts open transaction c, and tells its client the description of the limit.
+func (m *Manager) abortAtLimit(c *context, description string) {
+	c.abortLimit = description
+	m.abort(c, api.AbortCause_ABORT_CAUSE_OVERLOADED)
+}
+
+// checkMemoryLimits reports whether open transaction c may execute its request, and
+// otherwise aborts it. Admitted transactions may grow by a quarter of the loop's memory,
+// so that they can end.
+func (m *Manager) checkMemoryLimits(c *context) bool {
+	switch {
+	case c.getTotalLockBytes() > maxLockBytes:
+		m.abortAtLimit(c, fmt.Sprintf("its locks on partition %d exceed the limit of %d MiB", m.id, maxLockBytes>>20))
+	case m.getMemoryBytes() > m.Settings.BufferBytes+m.Settings.BufferBytes/4 && c.accountedBytes+c.call.GetRequest().SizeVT() > smallContextBytes:
+		m.abortAtLimit(c, m.describeMemoryLimit())
+	default:
+		return true
+	}
+	return false
 }
 
 func (c *context) getTotalLockBytes() int {
@@ -51,6 +70,15 @@ func (c *context) getTotalLockBytes() int {
 
 func (m *Manager) canSpill(c *context) bool {
 	return c.spilledBytes > 0 || len(m.partition.State.Owners) < maxOwnerCount
+}
+
+// checkOwnerLimit reports whether c can spill, and otherwise aborts it.
+func (m *Manager) checkOwnerLimit(c *context) bool {
+	if m.canSpill(c) {
+		return true
+	}
+	m.abortAtLimit(c, fmt.Sprintf("partition %d has reached its limit of %d large transactions", m.id, maxOwnerCount))
+	return false
 }
 
 // acquireLock reports whether c holds requested. Otherwise its call is executed again,
@@ -105,8 +133,7 @@ func (m *Manager) planCommitWrites(c *context, isPrepare bool) (writes []*api.Mu
 	if len(spilled) == 0 {
 		return writes, true
 	}
-	if !m.canSpill(c) {
-		m.abort(c, api.AbortCause_ABORT_CAUSE_OVERLOADED)
+	if !m.checkOwnerLimit(c) {
 		return nil, false
 	}
 	m.proposeSpill(c, spilled, c.writes.byteCount, func() {})

@@ -201,6 +201,15 @@ func TestUpgradedLocksAreEscalated(t *testing.T) {
 	txn.prepare(newPut("a", "1"))
 }
 
+// requireLimitAbort checks that call has aborted for lack of capacity, with the limit named.
+func (f *fixture) requireLimitAbort(call *testCall, limit string) {
+	f.Helper()
+	f.requireAbort(call, api.AbortCause_ABORT_CAUSE_OVERLOADED)
+	if actual := call.response.Outcome.GetLimitDescription(); !strings.Contains(actual, limit) {
+		f.Fatalf("the limit's description is %q, expected it to contain %q", actual, limit)
+	}
+}
+
 func TestLocksOfAbandonedRequestsAreLimited(t *testing.T) {
 	const requestCount, keyCount = 12, 900
 	f := newLargeRowFixture(t, 0)
@@ -216,7 +225,7 @@ func TestLocksOfAbandonedRequestsAreLimited(t *testing.T) {
 		call = txn.execute(statement)
 	}
 	f.switchLeader()
-	f.requireAbort(call, api.AbortCause_ABORT_CAUSE_OVERLOADED)
+	f.requireLimitAbort(call, "16 MiB")
 }
 
 func TestAdmittedTransactionsCannotOutgrowMemoryLimit(t *testing.T) {
@@ -228,9 +237,11 @@ func TestAdmittedTransactionsCannotOutgrowMemoryLimit(t *testing.T) {
 		transactions = append(transactions, f.begin())
 		transactions[len(transactions)-1].readKey("a")
 	}
+	var last *testCall
 	for _, txn := range transactions[1:] {
-		txn.execute(&api.Statement{Keys: listLongKeyReads(0, 200, false)})
+		last = txn.execute(&api.Statement{Keys: listLongKeyReads(0, 200, false)})
 	}
+	f.requireLimitAbort(last, fmt.Sprint(bufferBytes, " bytes"))
 	if f.resources.contextBytes > 3*bufferBytes/2 {
 		t.Errorf("contexts have %d bytes, expected at most %d", f.resources.contextBytes, 3*bufferBytes/2)
 	}
@@ -243,7 +254,7 @@ func TestProvisionalOwnersAreLimited(t *testing.T) {
 	for index := range limitCount {
 		f.requireResult(f.begin().execute(&api.Statement{Mutations: []*api.Mutation{newPut(formatRowKey(index), largeValue)}, Keys: []*api.KeyRead{{Key: []byte("a")}}}), "")
 	}
-	f.requireAbort(f.begin().putRow("b", largeValue), api.AbortCause_ABORT_CAUSE_OVERLOADED)
+	f.requireLimitAbort(f.begin().putRow("b", largeValue), "1024 large transactions")
 	f.requireState(f.begin().commit(newPut("b", "1")), committed)
 }
 

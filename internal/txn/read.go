@@ -38,7 +38,11 @@ func (m *Manager) handleRead(call Call, read *api.Read) {
 }
 
 func (m *Manager) shedWaitingRead(call Call) {
-	m.shedCall(call, "too many reads wait for the partition's prepared transactions")
+	reason := fmt.Sprintf("partition %d has reached its limit of %d reads that wait for prepared transactions", m.id, maxWaitingReadCount)
+	if m.IsMemoryFull() {
+		reason = m.describeMemoryLimit()
+	}
+	m.shedCall(call, reason)
 }
 
 // executeRead serves a read outside a transaction. It takes no locks: it reads at
@@ -137,7 +141,9 @@ func (m *Manager) handlePin(call Call, pin *api.Pin) {
 		return
 	}
 	if len(m.partition.State.Pins)+m.pendingPinCount >= maxPinCount && m.partition.GetPin(pin.SnapshotId) == nil {
-		m.shedCall(call, fmt.Sprintf("the partition has reached its limit of %d open snapshots", maxPinCount))
+		response := m.newShedResponse(fmt.Sprintf("partition %d has reached its limit of %d open snapshots", m.id, maxPinCount), minRetryDelay)
+		response.Error.LimitReached = true
+		call.Respond(response)
 		return
 	}
 	m.pendingPinCount++

@@ -55,7 +55,7 @@ func (m *Manager) fenceTransaction(call Call, id api.TransactionID, c *context) 
 		cause = api.AbortCause_ABORT_CAUSE_CONFLICT
 	}
 	c.addObserver(call)
-	m.logOutcome(c, api.NewAbortedOutcome(cause))
+	m.logOutcome(c, c.newAbortedOutcome(cause))
 }
 
 // resolveForObservers resolves c until its status queries are answered.

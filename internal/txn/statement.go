@@ -62,9 +62,7 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 	switch {
 	case c.state == stateAborted:
 		m.reportAbort(c)
-	case m.exceedsMemoryLimit(c):
-		m.abort(c, api.AbortCause_ABORT_CAUSE_OVERLOADED)
-	default:
+	case m.checkMemoryLimits(c):
 		m.executeCall(c)
 	}
 }
@@ -93,7 +91,7 @@ func (m *Manager) admitTransaction(call Call, header *api.TransactionHeader) *co
 		return nil
 	}
 	if m.IsMemoryFull() {
-		m.shedCall(call, "the node has no memory for more open transactions")
+		m.shedCall(call, m.describeMemoryLimit())
 		return nil
 	}
 	m.lastEpoch++
@@ -216,17 +214,13 @@ func (m *Manager) shouldSpill(c *context) bool {
 // until then bounds the memory of a transaction and paces its client.
 func (m *Manager) spillWrites(c *context) {
 	if m.refuseIfDiskFull(c, nil) {
-		m.abort(c, api.AbortCause_ABORT_CAUSE_OVERLOADED)
+		m.abortAtLimit(c, "a replica's disk is full")
 		return
 	}
 	c.isSpilling = true
 	m.locks.CancelWait(&c.Owner)
 	m.scheduleBulk(c.writes.byteCount, c.HasDependents(), func() {
-		if c.state != stateOpen {
-			return
-		}
-		if !m.canSpill(c) {
-			m.abort(c, api.AbortCause_ABORT_CAUSE_OVERLOADED)
+		if c.state != stateOpen || !m.checkOwnerLimit(c) {
 			return
 		}
 		spilled := c.writes
