@@ -219,17 +219,39 @@ func (r *limitsRun) sendBoundarySizes() {
 
 	r.requireRefusal(r.store.Begin(client.WithTimeout(api.MaxTimeout+1)).Put(r.ctx, key, nil), api.MaxTimeout)
 	r.requireSuccess(r.store.Run(r.ctx, func(txn *client.Txn) error { return txn.Delete(r.ctx, key) }, client.WithTimeout(api.MaxTimeout)))
+	_, err := r.store.OpenSnapshot(r.ctx, nil, nil, client.WithTimeout(api.MaxTimeout+1))
+	r.requireRefusal(err, api.MaxTimeout)
+	snapshot, err := r.store.OpenSnapshot(r.ctx, nil, nil, client.WithTimeout(api.MaxTimeout))
+	r.requireSuccess(err)
+	snapshot.Close()
 }
 
-// callLeader sends a request to partition 1 without the checks of package client.
-func (r *limitsRun) callLeader(request *api.Request) *api.Response {
+// sendBoundarySums adds up to and beyond both ends of the 64-bit range, and to a value
+// whose suffix is one byte too long.
+func (r *limitsRun) sendBoundarySums() {
+	key := []byte([]string{"sum", "balance"}[r.random.IntN(2)])
+	for _, bound := range []struct{ sum, delta int64 }{{math.MaxInt64, 1}, {math.MinInt64, -1}} {
+		r.requireSuccess(r.store.Put(r.ctx, key, formatLargeValue(bound.sum-bound.delta)))
+		r.requireSuccess(r.store.Apply(r.ctx, client.Add(key, bound.delta)))
+		r.requireRefusal(r.store.Apply(r.ctx, client.Add(key, bound.delta)), "overflows")
+		r.requireSuccess(r.store.Apply(r.ctx, client.RequireEqual(key, formatLargeValue(bound.sum))))
+	}
+	r.requireSuccess(r.store.Put(r.ctx, key, append(formatLargeValue(1), ' ')))
+	r.requireRefusal(r.store.Apply(r.ctx, client.Add(key, 1)), "too long")
+}
+
+// callLeader sends requests to partition 1 without the checks of package client, and
+// returns the first response.
+func (r *limitsRun) callLeader(requests ...*api.Request) *api.Response {
 	for {
 		route := r.locatePartition(1)
 		conn, err := transport.Dial(r.ctx, r.Nodes[route.LeaderId-1].Address, transport.DialOptions{ClusterID: r.ID})
 		r.requireSuccess(err)
-		request.Id, request.PartitionId, request.RangeGeneration = 1, 1, route.Partition.RangeGeneration
-		conn.Send(request)
-		conn.Flush()
+		for _, request := range requests {
+			request.Id, request.PartitionId, request.RangeGeneration = 1, 1, route.Partition.RangeGeneration
+			conn.Send(request)
+			conn.Flush()
+		}
 		response := &api.Response{}
 		r.requireSuccess(errors.Join(conn.Receive(response), conn.Close()))
 		if code := response.GetError().GetCode(); code != api.ErrorCode_ERROR_CODE_NOT_LEADER && code != api.ErrorCode_ERROR_CODE_OVERLOADED {
@@ -285,7 +307,7 @@ func (r *limitsRun) sendBoundaryCounts() {
 	}
 }
 
-// openAllSnapshots reaches the limit of partition 1, at which a further snapshot waits.
+// openAllSnapshots reaches the limit of partition 1, at which a further snapshot is refused.
 func (r *limitsRun) openAllSnapshots() {
 	const maxSnapshotCount = 1024
 	opened := make([]*client.Snapshot, maxSnapshotCount-len(r.snapshots))
@@ -299,15 +321,12 @@ func (r *limitsRun) openAllSnapshots() {
 	for _, result := range results {
 		r.requireSuccess(<-result)
 	}
-	r.waitUntil("a further snapshot fails with the limit named", func() bool {
-		ctx, cancel := context.WithTimeout(r.ctx, 300*time.Millisecond)
-		defer cancel()
-		_, err := r.store.OpenSnapshot(ctx, nil, largeRowStart)
-		if err == nil {
-			r.t.Fatalf("snapshot %d was opened", maxSnapshotCount+1)
-		}
-		return strings.Contains(err.Error(), strconv.Itoa(maxSnapshotCount))
-	})
+	ctx, cancel := context.WithTimeout(r.ctx, stallTimeout)
+	defer cancel()
+	_, err := r.store.OpenSnapshot(ctx, nil, largeRowStart)
+	if !errors.As(err, new(*client.OverloadedError)) || !strings.Contains(err.Error(), "1024 open snapshots") {
+		r.t.Fatalf("snapshot %d returned %v, expected an OverloadedError that names the limit", maxSnapshotCount+1, err)
+	}
 	for _, snapshot := range opened {
 		snapshot.Close()
 	}

@@ -59,6 +59,8 @@ func TestRequestsAtLimitsNeverCrashOrStallNodes(t *testing.T) {
 		{"deletes", r.deleteLargeRows}, {"adds", r.addToLargeRows}, {"conditions", r.checkManyConditions},
 		{"repeated reads", r.readRepeatedKeys}, {"lock upgrades", r.upgradeManyLocks}, {"waiting commits", r.queueLargeCommits},
 		{"sizes", r.sendBoundarySizes}, {"counts", r.sendBoundaryCounts}, {"snapshot count", r.openAllSnapshots},
+		{"sums", r.sendBoundarySums}, {"large transaction count", r.openAllLargeTransactions},
+		{"abandoned locks", r.abandonManyLocks}, {"concurrent reads", r.readLargeRowsConcurrently},
 		{"switch", func() { r.switchLeaders(1 + r.random.Uint64N(3)) }},
 	}
 	for round := range *limitsRoundCount {
