@@ -99,9 +99,9 @@ func (r *replica) recordLostVoters(voterIDs []uint64) {
 	}
 }
 
-// observeRaftSender withdraws a report of lost voters once one of them takes part in Raft.
-func (r *replica) observeRaftSender(nodeID uint64) {
-	if slices.Contains(r.mark.reportedVoters, nodeID) {
+// observeRaftSender withdraws a report of lost voters once one of them is unmarked.
+func (r *replica) observeRaftSender(nodeID uint64, isMarked bool) {
+	if !isMarked && slices.Contains(r.mark.reportedVoters, nodeID) {
 		r.mark.reportedVoters = nil
 	}
 }

@@ -35,7 +35,7 @@ func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *api.RaftMessage
 	if r.isPaused() || proto.Unmarshal(envelope.Message, message) != nil {
 		return
 	}
-	r.observeRaftSender(fromNodeID)
+	r.observeRaftSender(fromNodeID, envelope.Marked)
 	switch message.GetType() {
 	case pb.MsgPreVote, pb.MsgVote:
 		if !r.checkCandidate(message) {
@@ -48,6 +48,11 @@ func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *api.RaftMessage
 		}
 		if message.GetType() == pb.MsgHeartbeat && !r.checkAcknowledgedIndex(fromNodeID, message.GetCommit()) {
 			return
+		}
+		// A heartbeat's commit index rests on an acknowledgement, which may have come from a
+		// clone. Only an entry of the leader's term proves that this log is the same.
+		if message.GetType() == pb.MsgHeartbeat && r.log.getTerm(message.GetCommit()) != message.GetTerm() {
+			message.Commit = nil
 		}
 		if r.replicatedIndex = envelope.ProgressIndex; envelope.RetainsLog {
 			r.extendRetention()

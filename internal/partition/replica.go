@@ -182,7 +182,7 @@ func (r *replica) getStatus() *api.ReplicaStatus {
 		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, cmp.Or(status.Detail, r.describeCatchUp())
 	case r.leader != nil && r.leader.isServing() && status.Route.LeaderId != 0:
 		status.State, status.OpenTransactions = api.ReplicaState_REPLICA_STATE_LEADER, uint64(r.leader.manager.GetOpenCount())
-		status.Detail = r.describeBlockedGrowth()
+		status.Detail = cmp.Or(status.Detail, r.describeBlockedGrowth())
 		status.Takeover = &api.Takeover{AgeUs: (r.host.Loop.Now() - r.leader.takeoverTime).Microseconds(), IsFailover: r.leader.isFailover}
 	case r.leader != nil && r.leader.change != nil:
 		status.State = api.ReplicaState_REPLICA_STATE_SWITCHING
