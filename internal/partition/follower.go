@@ -221,8 +221,7 @@ func (f *follower) sendEntries(log logBounds) {
 			sent.byteCount += len(entry.Data) + entryOverheadBytes
 		}
 		f.inFlight = append(f.inFlight, sent)
-		f.window.chargeBytes(sent.class, sent.byteCount)
-		f.window.cancelTicket(&f.ticket)
+		f.window.consumeGrant(&f.ticket, sent.byteCount)
 	}
 	f.window.cancelTicket(&f.ticket)
 }

@@ -46,6 +46,8 @@ type sendWindow struct {
 	// liveBytes, and catchUpBytes in catchUpCount appends, are granted or in flight.
 	liveBytes, catchUpBytes, catchUpCount int
 	queues                                [appendClassCount][]*windowTicket
+	// ticketCounts are the tickets that are queued or granted.
+	ticketCounts [appendClassCount]int
 
 	// minDelays are the fastest acknowledgements of the current and the previous
 	// baseDelayPeriod, or 0.
@@ -62,6 +64,8 @@ type windowTicket struct {
 	grantedBytes int
 }
 
+func (t *windowTicket) isActive() bool { return t.isQueued || t.grantedBytes > 0 }
+
 func newSendWindow(minCatchUpLimit, maxLimit int) *sendWindow {
 	maxLimit = max(1, maxLimit)
 	minCatchUpLimit = min(max(1, minCatchUpLimit), maxLimit)
@@ -69,26 +73,31 @@ func newSendWindow(minCatchUpLimit, maxLimit int) *sendWindow {
 }
 
 func (w *sendWindow) hasRoom(class appendClass) bool {
-	if class == classLive {
+	switch {
+	case class == classLive:
 		return w.liveBytes < w.maxLimit
+	case len(w.queues[classLive]) > 0 || class == classBackground && w.ticketCounts[classUrgent] > 0:
+		return false
 	}
 	// Entries may exceed the limit. The link then carries one while the node applies another.
-	return (w.catchUpBytes < w.catchUpLimit || w.catchUpCount < 2) && len(w.queues[classLive]) == 0
+	return w.catchUpBytes < w.catchUpLimit || w.catchUpCount < 2
 }
 
 // acquireGrant returns the size of the next append that ticket may send, or queues it
-// and returns 0. The grant stays reserved until cancelTicket.
+// and returns 0. The grant stays reserved until consumeGrant or cancelTicket.
 func (w *sendWindow) acquireGrant(ticket *windowTicket, class appendClass) (byteCount int) {
 	if ticket.class != class {
 		w.cancelTicket(ticket)
 		ticket.class = class
 	}
-	switch {
-	case ticket.grantedBytes > 0 || ticket.isQueued:
-	case w.hasRoom(class):
+	if ticket.isActive() {
+		return ticket.grantedBytes
+	}
+	if w.ticketCounts[class]++; w.hasRoom(class) && len(w.queues[class]) == 0 {
 		w.grantTicket(ticket)
-	default:
+	} else {
 		ticket.isQueued, w.queues[class] = true, append(w.queues[class], ticket)
+		w.grantWaitingTickets()
 	}
 	return ticket.grantedBytes
 }
@@ -101,18 +110,25 @@ func (w *sendWindow) grantTicket(ticket *windowTicket) {
 	w.chargeBytes(ticket.class, ticket.grantedBytes)
 }
 
-// cancelTicket returns the grant of ticket, or removes it from its queue.
-func (w *sendWindow) cancelTicket(ticket *windowTicket) {
-	if !ticket.isQueued && ticket.grantedBytes == 0 {
-		return
-	}
-	w.queues[ticket.class] = slices.DeleteFunc(w.queues[ticket.class], func(other *windowTicket) bool { return other == ticket })
-	byteCount := ticket.grantedBytes
+// consumeGrant replaces the grant of ticket by byteCount in flight, until releaseBytes.
+// The caller continues with acquireGrant or cancelTicket, which pass on any free credit.
+func (w *sendWindow) consumeGrant(ticket *windowTicket, byteCount int) {
+	w.chargeBytes(ticket.class, -ticket.grantedBytes)
+	w.chargeBytes(ticket.class, byteCount)
+	w.ticketCounts[ticket.class]--
 	ticket.isQueued, ticket.grantedBytes = false, 0
-	w.releaseBytes(ticket.class, byteCount)
 }
 
-// chargeBytes counts byteCount as in flight until releaseBytes.
+// cancelTicket returns the grant of ticket, or removes it from its queue.
+func (w *sendWindow) cancelTicket(ticket *windowTicket) {
+	if ticket.isActive() {
+		w.queues[ticket.class] = slices.DeleteFunc(w.queues[ticket.class], func(other *windowTicket) bool { return other == ticket })
+		w.consumeGrant(ticket, 0)
+	}
+	w.grantWaitingTickets()
+}
+
+// chargeBytes adds an append or a grant, or removes one if byteCount is negative.
 func (w *sendWindow) chargeBytes(class appendClass, byteCount int) {
 	if class == classLive {
 		w.liveBytes += byteCount
@@ -159,7 +175,7 @@ func (w *sendWindow) observeAcknowledgement(sent sentAppend, now time.Duration) 
 	case sent.class == classLive:
 	case delay > w.minDelays[1]+targetQueueDelay:
 		w.catchUpLimit = max(w.catchUpLimit-sent.byteCount/2, w.minCatchUpLimit)
-	case len(w.queues[classUrgent])+len(w.queues[classBackground]) > 0:
+	case w.ticketCounts[classUrgent]+w.ticketCounts[classBackground] > 0:
 		w.catchUpLimit = min(w.catchUpLimit+sent.byteCount/2, w.maxLimit)
 		w.grantWaitingTickets()
 	}
