@@ -19,7 +19,7 @@ const NoDeadline = time.Duration(math.MaxInt64)
 // while the loop has a backlog.
 const maxTurnCallbacks = 512
 
-// Loop is a queue of callbacks and timers. Post and GetBacklog are safe for
+// Loop is a queue of callbacks and timers. Post, GetBacklog and ReadClock are safe for
 // concurrent use; all other methods must be called on the loop.
 type Loop struct {
 	clock func() time.Duration
@@ -75,6 +75,9 @@ func (l *Loop) GetBacklog() int {
 
 // Now returns the monotonic time at which the current turn began.
 func (l *Loop) Now() time.Duration { return l.now }
+
+// ReadClock returns the current monotonic time.
+func (l *Loop) ReadClock() time.Duration { return l.clock() }
 
 // GetQueueDelay returns an upper bound on how long the callbacks of the current
 // turn were queued.

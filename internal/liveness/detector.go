@@ -1,6 +1,6 @@
 // Package liveness detects failures per pair of nodes, so that idle partitions
-// need no heartbeats of their own. Its verdicts only time elections; no promise
-// depends on them.
+// need no heartbeats of their own, and finds nodes that are much slower than their
+// peers. Its verdicts only time elections and switches; no promise depends on them.
 //
 // A Detector performs no I/O and is not safe for concurrent use.
 package liveness
@@ -30,8 +30,11 @@ const (
 )
 
 type peerState struct {
-	// last is the newest ping from the peer, or nil.
-	last *api.Ping
+	// last is the newest ping from the peer, or nil. It arrived at receiveTime.
+	last        *api.Ping
+	receiveTime time.Duration
+	// roundTrip is the latest measurement and minRoundTrip the lowest, or 0.
+	roundTrip, minRoundTrip time.Duration
 	// echoTime is the send time of the newest of our pings that the peer echoed.
 	echoTime time.Duration
 	// disconnectTime makes echoes of earlier pings count for nothing.
@@ -44,7 +47,7 @@ type peerState struct {
 
 // Detector tracks the peers of one node.
 type Detector struct {
-	// Self is this node's own state, which the caller keeps current.
+	// Self is this node's own state. The caller keeps IsDraining and DiskState current.
 	Self Peer
 
 	nodeID      uint64
@@ -54,6 +57,7 @@ type Detector struct {
 	tickTime    time.Duration
 	tickCount   int
 	view        View
+	monitor     selfMonitor
 }
 
 // NewDetector returns a detector that sends pings through send, which may fill
@@ -84,8 +88,8 @@ func (d *Detector) SetMonitored(nodeIDs []uint64, now time.Duration) {
 	}
 }
 
-// Tick expires silent peers and pings all peers.
-func (d *Detector) Tick(now time.Duration) {
+// Tick expires silent peers, judges this node and pings all peers.
+func (d *Detector) Tick(progress Progress, now time.Duration) {
 	gap := now - d.tickTime
 	d.tickTime = now
 	d.tickCount++
@@ -101,6 +105,7 @@ func (d *Detector) Tick(now time.Duration) {
 			delete(d.peers, id)
 		}
 	}
+	d.judgeSelf(progress, gap-PingInterval, now)
 	d.PingPeers(now)
 }
 
@@ -118,7 +123,9 @@ func (d *Detector) sendPing(nodeID uint64, now time.Duration) {
 	ping := &api.Ping{
 		Incarnation: d.Self.Incarnation, SendTime: int64(now), Monitoring: peer.isMonitored,
 		EchoIncarnation: peer.last.GetIncarnation(), EchoTime: peer.last.GetSendTime(),
-		Stalled: d.Self.IsStalled || d.Self.IsDiskFull(), Draining: d.Self.IsDraining,
+		Stalled: d.Self.IsStalled || d.Self.IsDiskFull(), Draining: d.Self.IsDraining, Degraded: d.Self.IsDegraded,
+		EchoDelay: int64(max(now-peer.receiveTime, 1)), MinRoundTrip: int64(peer.minRoundTrip),
+		LogLatency: int64(d.monitor.log.getHighest()), LinkLatency: int64(d.monitor.link.getHighest()),
 	}
 	if !d.Self.IsStalled {
 		ping.DiskState = d.Self.DiskState
@@ -135,13 +142,16 @@ func (d *Detector) HandlePing(nodeID uint64, ping *api.Ping, now time.Duration) 
 	}
 	isAfterSilence := isNewProcess || time.Duration(ping.SendTime-peer.last.GetSendTime()) > lateTickDelay
 	wasReachable := peer.isReachable && !isNewProcess
-	peer.last, peer.isReachable = ping, wasReachable
+	peer.last, peer.receiveTime, peer.isReachable = ping, now, wasReachable
 	if ping.Monitoring {
 		peer.replyDeadline = now + replyDuration
 	}
 	echoTime := time.Duration(ping.EchoTime)
 	if ping.EchoIncarnation == d.Self.Incarnation && echoTime > peer.disconnectTime && now-echoTime < echoTimeout {
 		peer.echoTime, peer.isReachable = max(peer.echoTime, echoTime), true
+		if ping.EchoDelay > 0 {
+			peer.recordRoundTrip(now - echoTime - time.Duration(ping.EchoDelay))
+		}
 	}
 	// An early reply completes the exchange of echoes with a returning peer in two
 	// round trips instead of two intervals.
@@ -161,7 +171,7 @@ func (d *Detector) HandleDisconnect(nodeID uint64, now time.Duration) {
 func (d *Detector) evaluatePeer(peer *peerState, now time.Duration) Peer {
 	result := Peer{
 		Incarnation: peer.last.GetIncarnation(), IsReachable: peer.isReachable,
-		DiskState: peer.last.GetDiskState(), IsDraining: peer.last.GetDraining(),
+		DiskState: peer.last.GetDiskState(), IsDraining: peer.last.GetDraining(), IsDegraded: peer.last.GetDegraded(),
 	}
 	result.IsStalled = peer.last.GetStalled() && !result.IsDiskFull()
 	if result.IsHealthy() {

@@ -16,6 +16,7 @@ type pair struct {
 	detectors [3]*Detector
 	// isCut drops the pings to a node.
 	isCut    [3]bool
+	progress [3]Progress
 	inFlight []func()
 }
 
@@ -40,8 +41,8 @@ func (p *pair) startNode(nodeID, incarnation uint64) {
 func (p *pair) advanceTime(duration time.Duration) {
 	for end := p.now + duration; p.now < end; {
 		p.now += PingInterval
-		for _, detector := range p.detectors[1:] {
-			detector.Tick(p.now)
+		for index, detector := range p.detectors[1:] {
+			detector.Tick(p.progress[index+1], p.now)
 			detector.UpdateView(p.now)
 		}
 		for ; len(p.inFlight) > 0; p.inFlight = p.inFlight[1:] {
@@ -76,7 +77,7 @@ func TestOneWayCutMakesBothNodesUnreachableAndThenDead(t *testing.T) {
 func TestOwnPauseIsNotCountedAsPeerSilence(t *testing.T) {
 	p := newPair(t)
 	p.now += 2 * testDeadTimeout
-	p.detectors[1].Tick(p.now)
+	p.detectors[1].Tick(Progress{}, p.now)
 	p.requirePeer(1, Peer{Incarnation: 200, IsReachable: true})
 }
 
@@ -92,7 +93,7 @@ func TestDisconnectIgnoresEchoesOfEarlierPings(t *testing.T) {
 
 func TestStalledPeerBecomesDead(t *testing.T) {
 	p := newPair(t)
-	p.detectors[2].Self.IsStalled, p.detectors[2].Self.IsDraining = true, true
+	p.progress[2].StallDuration, p.detectors[2].Self.IsDraining = minStallDuration, true
 	p.advanceTime(testDeadTimeout + PingInterval)
 	p.requirePeer(1, Peer{Incarnation: 200, IsReachable: true, IsStalled: true, IsDraining: true, IsDead: true})
 }

@@ -10,7 +10,10 @@ type Peer struct {
 	// IsReachable is set while pings get through in both directions.
 	IsReachable bool
 	// IsStalled is set while the peer reports that its disk or a loop makes no progress.
-	IsStalled  bool
+	IsStalled bool
+	// IsDegraded is set while the peer reports that its disk or its links are much
+	// slower than those of its own peers.
+	IsDegraded bool
 	IsDraining bool
 	DiskState  api.DiskState
 	// IsDead is set once the peer has not been healthy for the dead timeout.
@@ -22,6 +25,9 @@ func (p Peer) IsHealthy() bool { return p.IsReachable && !p.IsStalled }
 
 // AcceptsLeaders reports whether leadership may move to the peer.
 func (p Peer) AcceptsLeaders() bool { return p.IsHealthy() && !p.IsDraining && !p.IsDiskFull() }
+
+// IsPreferredLeader reports whether the peer keeps leaders that another voter could take.
+func (p Peer) IsPreferredLeader() bool { return p.AcceptsLeaders() && !p.IsDegraded }
 
 // IsDiskFull reports whether the peer has begun to use its reserve of disk space.
 func (p Peer) IsDiskFull() bool { return p.DiskState != api.DiskState_DISK_STATE_NORMAL }
@@ -46,4 +52,9 @@ func (v View) hasMajority(nodeIDs []uint64, predicate func(Peer) bool) bool {
 // CanReachMajority reports whether more than half of nodeIDs are reachable.
 func (v View) CanReachMajority(nodeIDs []uint64) bool {
 	return v.hasMajority(nodeIDs, func(peer Peer) bool { return peer.IsReachable })
+}
+
+// NeedsDegradedNode reports whether each reachable majority of nodeIDs has a degraded node.
+func (v View) NeedsDegradedNode(nodeIDs []uint64) bool {
+	return v.CanReachMajority(nodeIDs) && !v.hasMajority(nodeIDs, func(peer Peer) bool { return peer.IsReachable && !peer.IsDegraded })
 }

@@ -23,10 +23,6 @@ import (
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
-// stallTickCount is the number of ping intervals without progress after which a
-// node reports itself stalled and loses its leaders.
-const stallTickCount = 5
-
 // Config describes a node.
 type Config struct {
 	Node *api.NodeInfo
@@ -193,9 +189,8 @@ func (n *Node) tick() {
 	}
 	n.loop.After(liveness.PingInterval, n.tick)
 	n.updateMonitoredPeers()
-	n.detector.Self.IsStalled, n.detector.Self.DiskState = n.replicas.IsStalled(stallTickCount), n.Runtime.GetDiskState()
-	n.detector.Self.IsDraining = n.isDrained || n.isStopping
-	n.detector.Tick(n.loop.Now())
+	n.detector.Self.DiskState, n.detector.Self.IsDraining = n.Runtime.GetDiskState(), n.isDrained || n.isStopping
+	n.detector.Tick(n.replicas.SampleProgress(), n.loop.Now())
 	n.publishView()
 	n.tickGossip()
 	n.lacksReplicas = n.lacksReplicas && !n.hasAllReplicas()
@@ -220,6 +215,11 @@ func (n *Node) logViewChange(view liveness.View) {
 		if previous := n.view[id]; peer.IsHealthy() != previous.IsHealthy() {
 			n.Logger.Info("node health changed", "peer_id", id, "reachable", peer.IsReachable, "stalled", peer.IsStalled)
 		}
+	}
+	if isDegraded := view[n.id].IsDegraded; isDegraded && !n.view[n.id].IsDegraded {
+		n.Logger.Warn("node is degraded, and gives up its leaders", "reason", n.detector.GetDegradation())
+	} else if !isDegraded && n.view[n.id].IsDegraded {
+		n.Logger.Info("node is no longer degraded")
 	}
 }
 

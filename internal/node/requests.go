@@ -99,7 +99,7 @@ func (n *Node) buildStatus(replicas []*api.ReplicaStatus, hasLeadersOnly bool) *
 	status := &api.NodeStatus{
 		Node: n.directory.GetNode(n.id), Formats: n.config.GetFormats(), LeaderCount: uint32(n.GetLeaderCount()),
 		Draining: n.detector.Self.IsDraining, FormatVersion: n.directory.GetFormatVersion(),
-		Stalled: n.detector.Self.IsStalled || n.detector.Self.IsDiskFull(), DiskState: n.detector.Self.DiskState,
+		Stalled: n.detector.Self.IsStalled || n.detector.Self.IsDiskFull(), DiskState: n.detector.Self.DiskState, Degradation: n.detector.GetDegradation(),
 		ClusterIdentity: n.GetClusterRecord().GetIdentity(), Lineage: n.GetClusterRecord().GetLineage(), LacksReplicas: n.lacksReplicas,
 	}
 	if hasLeadersOnly {

@@ -40,8 +40,8 @@ func (l *leader) mustSpareDisk(voterID uint64) bool {
 func (h *host) isDiskFull() bool { return h.Runtime.GetDiskState() != api.DiskState_DISK_STATE_NORMAL }
 
 // isRivalCandidate reports whether this node ranks its campaigns against those of a voter.
-// Full nodes rank themselves among each other, or they would all campaign at once.
+// Full or degraded nodes rank themselves among each other, or they would all campaign at once.
 func (h *host) isRivalCandidate(voterID uint64) bool {
-	peer := h.view[voterID]
-	return peer.AcceptsLeaders() || peer.IsHealthy() && !peer.IsDraining && h.view[h.set.NodeID].IsDiskFull()
+	peer, self := h.view[voterID], h.view[h.set.NodeID]
+	return peer.IsPreferredLeader() || peer.AcceptsLeaders() && self.IsDegraded || peer.IsHealthy() && !peer.IsDraining && self.IsDiskFull()
 }

@@ -23,8 +23,10 @@ const (
 	voteDelay = 200 * time.Millisecond
 	// stalledLeaderDelay lets a leader with a stalled disk hand off by itself.
 	stalledLeaderDelay = 150 * time.Millisecond
-	// drainingDelay makes a draining or full node campaign only if no other voter can win.
+	// drainingDelay makes a draining, full or degraded node campaign only if no other voter can win.
 	drainingDelay = time.Second
+	// slowVoteDelay is added to voteDelay if the majority needs a degraded voter.
+	slowVoteDelay = time.Second
 	// maxBackoffShift caps the doubling of delays after failed elections, which
 	// lets an election finish on a slow disk.
 	maxBackoffShift = 5
@@ -101,6 +103,9 @@ func (r *replica) getElectionDelay() time.Duration {
 	switch {
 	case isElecting:
 		delay += voteDelay << (shift * 2 / 3)
+		if h.view.NeedsDegradedNode(voters) {
+			delay += slowVoteDelay
+		}
 	case h.view[r.leaderID].IsReachable:
 		delay += stalledLeaderDelay
 	}
@@ -109,7 +114,9 @@ func (r *replica) getElectionDelay() time.Duration {
 		delay += backoff + time.Duration(h.Runtime.GetRandom()%uint64(backoff))
 	}
 	acceptsLeaders := func(id uint64) bool { return h.view[id].AcceptsLeaders() }
-	if h.view[self].IsDraining && len(candidates) > 1 || h.view[self].IsDiskFull() && slices.ContainsFunc(voters, acceptsLeaders) {
+	isPreferred := func(id uint64) bool { return h.view[id].IsPreferredLeader() }
+	if h.view[self].IsDraining && len(candidates) > 1 || h.view[self].IsDiskFull() && slices.ContainsFunc(voters, acceptsLeaders) ||
+		h.view[self].IsDegraded && slices.ContainsFunc(voters, isPreferred) {
 		delay += drainingDelay
 	}
 	return delay

@@ -122,11 +122,11 @@ func (l *leader) tickCopy() {
 }
 
 // isWithheldFrom reports whether nodeID gets no entries for now. The target and the
-// leader must be a majority, which they are not while the leader's log is stalled.
+// leader must be a majority, which they are not while the leader's log is slow.
 func (l *leader) isWithheldFrom(nodeID uint64) bool {
 	return l.change != nil && l.change.copy.isTargetOnly && nodeID != l.change.targetID &&
 		len(l.descriptor.Voters) == 3 && l.descriptor.HasVoter(nodeID) && !l.isChangingMembership &&
-		l.host.view[l.host.set.NodeID].IsHealthy()
+		l.host.view[l.host.set.NodeID].IsHealthy() && !l.host.view[l.host.set.NodeID].IsDegraded
 }
 
 // updateStandby builds a handoff's contexts on its target, one applied chunk at a time.

@@ -1,8 +1,6 @@
 package partition
 
 import (
-	"sync/atomic"
-
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/metrics"
 )
@@ -60,9 +58,9 @@ func (h *host) submitRecords() {
 	clear(w.batch.Records)
 	w.batch.Records, w.batchBytes, w.callbacks = w.batch.Records[:0], 0, nil
 	h.Metrics.Increment(metrics.LogWrites)
-	h.progress.submitCount.Add(1)
+	h.progress.recordSubmission(h.Loop.ReadClock())
 	h.set.Log.Append(w.buffer, func() {
-		h.progress.syncCount.Add(1)
+		h.progress.recordSync(h.Loop.ReadClock())
 		h.Loop.Post(h.handleSync)
 	})
 	if cap(w.buffer) > maxBatchBytes {
@@ -79,26 +77,4 @@ func (h *host) handleSync() {
 	for _, callback := range callbacks {
 		callback()
 	}
-}
-
-// progressMonitor lets another loop see whether a host or its log writes are stuck.
-type progressMonitor struct {
-	turnCount, submitCount, syncCount atomic.Uint64
-
-	// The remaining fields belong to the sampling loop.
-	lastTurnCount, lastSyncCount  uint64
-	loopStallCount, logStallCount int
-}
-
-// sample returns for how many consecutive samples work has waited without progress.
-func (m *progressMonitor) sample(hasBacklog bool) int {
-	turnCount, syncCount := m.turnCount.Load(), m.syncCount.Load()
-	if m.loopStallCount++; !hasBacklog || turnCount != m.lastTurnCount {
-		m.loopStallCount = 0
-	}
-	if m.logStallCount++; syncCount == m.submitCount.Load() || syncCount != m.lastSyncCount {
-		m.logStallCount = 0
-	}
-	m.lastTurnCount, m.lastSyncCount = turnCount, syncCount
-	return max(m.loopStallCount, m.logStallCount)
 }

@@ -211,17 +211,6 @@ func (s *Set) runOnHosts(task func(index int, h *host, finished func()), done fu
 	}
 }
 
-// IsStalled reports whether a loop or a log write has made no progress since
-// tickCount calls ago.
-func (s *Set) IsStalled(tickCount int) (isStalled bool) {
-	for _, h := range s.hosts {
-		if h.progress.sample(h.Loop.GetBacklog() > 0) >= tickCount {
-			isStalled = true
-		}
-	}
-	return isStalled
-}
-
 // claimRange registers the descriptor of a new replica or, if isUpdate, of an existing
 // one. It fails if the range overlaps that of another replica.
 func (s *Set) claimRange(partition *api.Descriptor, isUpdate bool) bool {

@@ -68,6 +68,8 @@ func (l *leader) handleTransferLeader(c *call, targetID uint64) {
 		refuseCall(c, "node %d has no replica of partition %d, whose voters are %v", targetID, l.id, l.descriptor.Voters)
 	case target.IsDraining && target.IsReachable:
 		refuseCall(c, "node %d is drained", targetID)
+	case target.IsDegraded && target.IsReachable && !l.canSucceed(targetID):
+		refuseCall(c, "node %d is degraded: its disk or network is much slower than those of its peers", targetID)
 	case l.change != nil && l.change.targetID != targetID:
 		refuseCall(c, "partition %d is switching to node %d", l.id, l.change.targetID)
 	default:
@@ -76,10 +78,10 @@ func (l *leader) handleTransferLeader(c *call, targetID uint64) {
 	}
 }
 
-// switchIfDraining moves leadership off a node that is drained or stalled, and
-// reports whether it has yet to move.
+// switchIfDraining moves leadership off a node that is drained, stalled or degraded,
+// and reports whether it has yet to move.
 func (l *leader) switchIfDraining() (isPending bool) {
-	if l.host.view[l.host.set.NodeID].AcceptsLeaders() {
+	if l.host.view[l.host.set.NodeID].IsPreferredLeader() {
 		return false
 	}
 	l.switchToOtherVoter()
@@ -111,7 +113,19 @@ func (l *leader) chooseSuccessor() (nodeID uint64) {
 	return targets[l.host.switchCount%len(targets)]
 }
 
+// canSucceed accepts a degraded voter only if this node cannot stay the leader, and
+// has no other choice.
 func (l *leader) canSucceed(nodeID uint64) bool {
+	view, self := l.host.view, l.host.set.NodeID
+	if !view[nodeID].IsDegraded {
+		return l.isAvailableVoter(nodeID)
+	}
+	isBetter := func(id uint64) bool { return l.isAvailableVoter(id) && !view[id].IsDegraded }
+	mustLeave := !view[self].AcceptsLeaders() || self == l.descriptor.Leaving
+	return mustLeave && l.isAvailableVoter(nodeID) && !slices.ContainsFunc(l.descriptor.Voters, isBetter)
+}
+
+func (l *leader) isAvailableVoter(nodeID uint64) bool {
 	isLeaving := nodeID == l.descriptor.Leaving && len(l.descriptor.Voters) > 2
 	return nodeID != l.host.set.NodeID && l.descriptor.HasVoter(nodeID) && !isLeaving && l.host.view[nodeID].AcceptsLeaders()
 }

@@ -59,7 +59,7 @@ func (p *planner) planTransfer(from *node, margin float64) (isPlanned bool) {
 		}
 		for _, to := range part.replicas {
 			surplus := from.weighLoad(from.leaderLoad-part.getLoad()/2) - to.weighLoad(to.leaderLoad+part.getLoad()/2)
-			if gain := surplus * part.getLoad(); surplus > margin && gain > maxGain && to.isEligible() && to.transferCount < maxTransfersPerNode {
+			if gain := surplus * part.getLoad(); surplus > margin && gain > maxGain && to.isEligible() && !to.IsDegraded && to.transferCount < maxTransfersPerNode {
 				selected, target, maxGain = part, to, gain
 			}
 		}

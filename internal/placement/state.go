@@ -71,8 +71,10 @@ type Node struct {
 	Penalty float64
 	// The remaining fields are set only if IsLive.
 	IsDraining, IsStalled bool
-	MaxFormatVersion      uint32
-	FormatVersion         uint32
+	// IsDegraded excludes the node from receiving leaders, but not replicas.
+	IsDegraded       bool
+	MaxFormatVersion uint32
+	FormatVersion    uint32
 }
 
 func (n *Node) isActive() bool { return n.State == api.MemberState_MEMBER_STATE_ACTIVE }

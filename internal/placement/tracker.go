@@ -80,7 +80,7 @@ func (t *tracker) buildState(observed observation) State {
 		state.Nodes = append(state.Nodes, Node{
 			ID: member.Id, Zone: zones[member.Id], State: member.State,
 			IsLive: report != nil, IsDead: report == nil && observed.time-t.silenceTimes[member.Id] >= t.ReplaceAfter,
-			IsDraining: report.GetDraining(), IsStalled: report.GetStalled(),
+			IsDraining: report.GetDraining(), IsStalled: report.GetStalled(), IsDegraded: report.GetDegradation() != "",
 			MaxFormatVersion: report.GetFormats().GetMax(), FormatVersion: report.GetFormatVersion(),
 		})
 		leaders = append(leaders, report.GetReplicas()...)

@@ -77,8 +77,10 @@ type network struct {
 	*scheduler
 	// latency is the mean one-way time of a packet.
 	latency time.Duration
-	faults  networkFaults
-	filters []*filter
+	// getDelay, if set, returns the time that a link adds to each packet.
+	getDelay func(link) time.Duration
+	faults   networkFaults
+	filters  []*filter
 	// arrivalTimes holds the arrival time of each link's last in-order packet.
 	arrivalTimes map[link]time.Duration
 }
@@ -144,6 +146,9 @@ func (n *network) transmitPacket(p *packet) {
 		return
 	}
 	latency := n.drawDuration(n.latency/2, n.latency*3/2)
+	if n.getDelay != nil {
+		latency += n.getDelay(p.link)
+	}
 	if !p.isSentOnce && n.drawBool(faults.duplication) {
 		n.counters["fault_message_duplication"]++
 		n.schedule(latency+n.drawDelay(), p.deliver)

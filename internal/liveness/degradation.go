@@ -1,0 +1,166 @@
+package liveness
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A node compares its own latencies with those that its peers report, and announces
+// the verdict in its pings. See journal/degraded-nodes.md.
+
+const (
+	// windowLength is the number of consecutive samples, one per tick, that must be slow.
+	windowLength = 4
+	// sampleLifetime is how long a window without new samples describes the node.
+	sampleLifetime = 2 * time.Second
+	// slowFactor is the ratio to the median latency above which a node is slow.
+	slowFactor = 4
+	// minSlowLatency is the latency up to which no node is slow, whatever that ratio.
+	minSlowLatency = 20 * time.Millisecond
+	// minComparedCount is the least number of nodes of which one can be a minority.
+	minComparedCount = 3
+	// recoveryDuration is how long a node stays degraded after it was last slow.
+	recoveryDuration = 5 * time.Second
+	// minStallDuration and maxStallDuration bound the time without progress that is a
+	// stall. Between them, it grows with the median latency of the logs.
+	minStallDuration = 500 * time.Millisecond
+	maxStallDuration = 3 * time.Second
+)
+
+// Progress is what a node has observed of its log and its loops since the previous tick.
+type Progress struct {
+	// LogLatency is the shortest time that a record took to become durable. If none did,
+	// it is the age of the oldest waiting record, or 0.
+	LogLatency time.Duration
+	// StallDuration is how long a loop or the log has had work without completing any.
+	StallDuration time.Duration
+}
+
+// latencyWindow holds the latest samples. A node's lowest is compared with its peers'
+// highest, so neither an outlier nor a change that reaches all nodes makes it slow.
+type latencyWindow struct {
+	samples  [windowLength]time.Duration
+	count    int
+	lastTime time.Duration
+	// peak outlasts the window until peakEndTime. When a common slowness ends, a peer's
+	// last slow write can end that much later than this node's.
+	peak, peakEndTime time.Duration
+}
+
+// addSample takes 0 for a tick without a measurement.
+func (w *latencyWindow) addSample(latency, now time.Duration) {
+	if endTime := now + min(2*latency, sampleLifetime); endTime >= w.peakEndTime {
+		w.peak, w.peakEndTime = latency, endTime
+	}
+	if latency > 0 {
+		w.samples[w.count%windowLength], w.lastTime = latency, now
+		w.count++
+	} else if now-w.lastTime > sampleLifetime {
+		*w = latencyWindow{}
+	}
+}
+
+// getLowest returns 0 until the window is full.
+func (w *latencyWindow) getLowest() time.Duration { return slices.Min(w.samples[:]) }
+
+func (w *latencyWindow) getHighest() time.Duration { return max(slices.Max(w.samples[:]), w.peak) }
+
+// getBaseline returns the upper median of a node's own latency and its peers' known
+// ones, or 0 if they are too few. Fewer than half of the nodes exceed it.
+func (w *latencyWindow) getBaseline(peerLatencies []time.Duration) time.Duration {
+	latencies := slices.DeleteFunc(append(peerLatencies, w.getHighest()), func(latency time.Duration) bool { return latency <= 0 })
+	if len(latencies) < minComparedCount {
+		return 0
+	}
+	slices.Sort(latencies)
+	return latencies[len(latencies)/2]
+}
+
+// isSlow reports whether the window far exceeds baseline, and also excused, which is a
+// latency with another known cause.
+func (w *latencyWindow) isSlow(baseline, excused time.Duration) bool {
+	return baseline > 0 && w.getLowest() > max(minSlowLatency, slowFactor*max(baseline, excused))
+}
+
+// getLowerMedian sorts latencies, and returns 0 if there are none.
+func getLowerMedian(latencies []time.Duration) time.Duration {
+	if len(latencies) == 0 {
+		return 0
+	}
+	slices.Sort(latencies)
+	return latencies[(len(latencies)-1)/2]
+}
+
+// selfMonitor is the state from which a node judges itself.
+type selfMonitor struct {
+	log, link latencyWindow
+	// scheduling holds the delays of the ticks. A lack of processor time lengthens all
+	// measurements, and moving leaders would only move the load.
+	scheduling   latencyWindow
+	degradation  string
+	recoveryTime time.Duration
+}
+
+// GetDegradation describes why this node is degraded, or returns "".
+func (d *Detector) GetDegradation() string { return d.monitor.degradation }
+
+// judgeSelf sets Self.IsStalled and Self.IsDegraded. tickDelay is how late the tick is.
+func (d *Detector) judgeSelf(progress Progress, tickDelay, now time.Duration) {
+	var logLatencies, linkLatencies, roundTrips, minRoundTrips []time.Duration
+	reachableCount, degradedCount := 1, 1
+	for _, peer := range d.peers {
+		if !peer.isReachable {
+			continue
+		}
+		if reachableCount++; peer.last.GetDegraded() {
+			degradedCount++
+		}
+		logLatencies = append(logLatencies, time.Duration(peer.last.GetLogLatency()))
+		linkLatencies = append(linkLatencies, time.Duration(peer.last.GetLinkLatency()))
+		if peer.roundTrip > 0 {
+			roundTrips, minRoundTrips = append(roundTrips, peer.roundTrip), append(minRoundTrips, peer.getUsualRoundTrip())
+		}
+	}
+	m := &d.monitor
+	m.scheduling.addSample(max(tickDelay, 1), now)
+	m.log.addSample(progress.LogLatency, now)
+	// The median ignores the links to a slow minority, which are the others' fault.
+	m.link.addSample(getLowerMedian(roundTrips), now)
+
+	logBaseline, linkBaseline := m.log.getBaseline(logLatencies), m.link.getBaseline(linkLatencies)
+	d.Self.IsStalled = progress.StallDuration >= min(max(minStallDuration, slowFactor*logBaseline), maxStallDuration)
+	schedulingDelay := m.scheduling.getHighest()
+	switch {
+	case m.log.isSlow(logBaseline, schedulingDelay):
+		m.recordDegradation("disk is slow: a log write", m.log.getLowest(), logBaseline, now)
+	// A link that was never faster is long, as between zones, and not slow.
+	case m.link.isSlow(linkBaseline, max(schedulingDelay, getLowerMedian(minRoundTrips))):
+		m.recordDegradation("network is slow: a round trip", m.link.getLowest(), linkBaseline, now)
+	case now >= m.recoveryTime, degradedCount > 1 && 2*degradedCount > reachableCount:
+		m.degradation = ""
+	}
+	d.Self.IsDegraded = m.degradation != ""
+}
+
+func (m *selfMonitor) recordDegradation(subject string, latency, baseline, now time.Duration) {
+	const precision = 100 * time.Microsecond
+	m.degradation = fmt.Sprintf("%s took %v, against %v on its peers", subject, latency.Round(precision), max(baseline.Round(precision), precision))
+	m.recoveryTime = now + recoveryDuration
+}
+
+// recordRoundTrip takes a measurement, which excludes the time that the peer held the ping.
+func (p *peerState) recordRoundTrip(roundTrip time.Duration) {
+	if p.roundTrip = max(roundTrip, 1); p.minRoundTrip == 0 || p.roundTrip < p.minRoundTrip {
+		p.minRoundTrip = p.roundTrip
+	}
+}
+
+// getUsualRoundTrip returns the lowest that either end has measured, so that a slow node
+// does not forget it in a restart.
+func (p *peerState) getUsualRoundTrip() time.Duration {
+	if reported := time.Duration(p.last.GetMinRoundTrip()); reported > 0 {
+		return min(reported, p.minRoundTrip)
+	}
+	return p.minRoundTrip
+}

@@ -1,0 +1,78 @@
+package partition
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/handoffdb/handoffdb/internal/liveness"
+)
+
+// progressMonitor lets another loop see how long a host's log writes take, and whether
+// they or the host are stuck. It is safe for concurrent use.
+type progressMonitor struct {
+	turnCount atomic.Uint64
+
+	mutex sync.Mutex
+	// submitTimes holds the start of each log write that is not yet durable, in order.
+	submitTimes []time.Duration
+	// minLatency is that of the writes that ended since the last sample, or 0.
+	minLatency    time.Duration
+	lastTurnCount uint64
+	// The stall counts are in samples, so that a pause of the process is not a stall.
+	loopStallCount, logStallCount int
+}
+
+func (m *progressMonitor) recordSubmission(now time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.submitTimes = append(m.submitTimes, now)
+}
+
+func (m *progressMonitor) recordSync(now time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.minLatency = getLowerLatency(m.minLatency, max(now-m.submitTimes[0], 1))
+	m.submitTimes = m.submitTimes[1:]
+}
+
+// getLowerLatency returns the lower of two latencies, of which 0 is unknown.
+func getLowerLatency(a, b time.Duration) time.Duration {
+	if a == 0 || b == 0 {
+		return max(a, b)
+	}
+	return min(a, b)
+}
+
+// takeSample returns the latency of the writes since the previous call, the age of the
+// oldest unfinished write, and for how many consecutive calls work has made no progress.
+func (m *progressMonitor) takeSample(hasBacklog bool, now time.Duration) (latency, age time.Duration, stallCount int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	turnCount := m.turnCount.Load()
+	if m.loopStallCount++; !hasBacklog || turnCount != m.lastTurnCount {
+		m.loopStallCount = 0
+	}
+	if m.logStallCount++; len(m.submitTimes) == 0 || m.minLatency != 0 {
+		m.logStallCount = 0
+	}
+	if len(m.submitTimes) > 0 {
+		age = max(now-m.submitTimes[0], 0)
+	}
+	latency, m.minLatency, m.lastTurnCount = m.minLatency, 0, turnCount
+	return latency, age, max(m.loopStallCount, m.logStallCount)
+}
+
+// SampleProgress must be called once per liveness.PingInterval.
+func (s *Set) SampleProgress() (progress liveness.Progress) {
+	var maxAge time.Duration
+	for _, h := range s.hosts {
+		latency, age, stallCount := h.progress.takeSample(h.Loop.GetBacklog() > 0, h.Loop.ReadClock())
+		progress.LogLatency, maxAge = getLowerLatency(progress.LogLatency, latency), max(maxAge, age)
+		progress.StallDuration = max(progress.StallDuration, time.Duration(stallCount)*liveness.PingInterval)
+	}
+	if progress.LogLatency == 0 {
+		progress.LogLatency = maxAge
+	}
+	return progress
+}
