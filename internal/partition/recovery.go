@@ -304,7 +304,8 @@ func (l *leader) checkRestartedFollower(nodeID uint64, probe *api.RecoveryProbe)
 	f := l.getFollower(nodeID)
 	f.appliedIndex, f.needsHeartbeat = probe.AppliedIndex, true
 	l.host.activateReplica(l.replica)
-	match := l.getProgress(nodeID).Match
+	// Raft does not see the acknowledgements of a voter whose demotion is pending.
+	match := max(l.getProgress(nodeID).Match, f.matchIndex)
 	l.recordHeldIndex(nodeID, min(match, l.log.commit))
 	if match <= probe.AppliedIndex || probe.Last.GetTerm() == l.log.term && probe.Last.GetIndex() >= match {
 		return true
