@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -68,10 +69,11 @@ func (l *ledger) checkEntries(plan *admin.RecoveryPlan) {
 			return p.HasLoss() && p.Partition.Id != api.MetadataPartitionID && p.Partition.ContainsKey(key)
 		})
 	}
-	// No record shows which transactions from before a split wrote to the half that is empty now.
-	isInEmptyHalf := func(key []byte) bool {
+	// A half of a split that resumes empty loses rows or records of the transactions from
+	// before that split, and nothing shows which. The other half follows the parent's start.
+	mayPrecedeEmptyHalf := func(key []byte) bool {
 		return slices.ContainsFunc(plan.Partitions, func(p *admin.PartitionRecovery) bool {
-			return p.IsEmpty && p.Partition.RangeGeneration > 1 && p.Partition.ContainsKey(key)
+			return p.IsEmpty && p.Partition.RangeGeneration > 1 && bytes.Compare(p.Partition.Start, key) <= 0
 		})
 	}
 	for _, entry := range l.entries {
@@ -84,7 +86,7 @@ func (l *ledger) checkEntries(plan *admin.RecoveryPlan) {
 			l.counters["ledger_damaged_transactions"]++
 			l.require(isAffected, "%s is in no reported range", subject)
 			isOutsideMissing := slices.ContainsFunc(missing, func(key []byte) bool { return !isInLostRange(key) })
-			l.require(isReported || slices.ContainsFunc(missing, isInEmptyHalf) || !hasEffects && !isOutsideMissing, "%s is not reported", subject)
+			l.require(isReported || slices.ContainsFunc(entry.keys, mayPrecedeEmptyHalf) || !hasEffects && !isOutsideMissing, "%s is not reported", subject)
 		}
 		if len(missing) > 0 && hasEffects {
 			l.counters["ledger_incomplete_transactions"]++
