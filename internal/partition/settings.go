@@ -34,6 +34,8 @@ type Settings struct {
 	// ArchiveLogBytes bounds the older entries that a node keeps in its engine for
 	// the receivers of snapshots. All loops share it; see journal/learner-catch-up.md.
 	ArchiveLogBytes int64
+	// RetainedLogBytes bounds the retained log.
+	RetainedLogBytes int64
 	// PeerWindowBytes bounds the live entries in flight to one node, and separately those
 	// of its catch-up; see journal/flow-control.md.
 	PeerWindowBytes int

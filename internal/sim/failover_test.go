@@ -18,6 +18,7 @@ const laggingRowCount = 20
 func newShortLogConfig() clusterConfig {
 	config := newScriptConfig()
 	config.settings.ReplicaLogBytes, config.settings.BulkBytes = 1000, 200
+	config.settings.RetainedLogBytes = 0
 	return config
 }
 

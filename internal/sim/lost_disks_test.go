@@ -155,6 +155,7 @@ func TestTwoRolledBackFollowersAreMarked(t *testing.T) {
 func TestWipedDiskBesideChildThatMissedSplitStaysAvailable(t *testing.T) {
 	config := newScriptConfig()
 	config.settings.ReplicaLogBytes, config.settings.DeadTimeout = 200, time.Hour
+	config.settings.RetainedLogBytes = 0
 	for _, hasParentSnapshot := range []bool{false, true} {
 		t.Run(fmt.Sprint("parent has a snapshot ", hasParentSnapshot), func(t *testing.T) {
 			runScript(t, config, func(s *script) {
