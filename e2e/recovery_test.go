@@ -101,7 +101,12 @@ func TestCorruptLogIsRefusedWithClearMessage(t *testing.T) {
 	c.requireRows(expected)
 }
 
-func TestLaggingNodeCatchesUpBySnapshotAfterLogTruncation(t *testing.T) {
+func TestLaggingNodeCatchesUpAfterLogTruncation(t *testing.T) {
+	t.Run("from the retained log", func(t *testing.T) { runCatchUpAfterLogTruncation(t, false) })
+	t.Run("by snapshot", func(t *testing.T) { runCatchUpAfterLogTruncation(t, true) })
+}
+
+func runCatchUpAfterLogTruncation(t *testing.T, deletesRetainedLog bool) {
 	c := startCluster(t)
 	c.commitRows(rows{"early": "logged before the truncation", "deleted": "1", "zoe": "idle partition"})
 	c.waitUntilHealthy()
@@ -114,10 +119,15 @@ func TestLaggingNodeCatchesUpBySnapshotAfterLogTruncation(t *testing.T) {
 	})
 	expected["early"], expected["zoe"] = "logged before the truncation", "idle partition"
 
+	if deletesRetainedLog {
+		for _, nodeID := range []uint64{1, 2} {
+			c.requireSuccess(os.RemoveAll(filepath.Join(c.getDataDirectory(nodeID), "wal", "retained")))
+		}
+	}
 	c.requireSuccess(c.Restart(3))
 	c.waitUntilHealthy()
-	if c.getNodeStatus(3).Counters["snapshots_installed"] == 0 {
-		t.Error("node 3 caught up without a snapshot")
+	if count := c.getNodeStatus(3).Counters["snapshots_installed"]; (count > 0) != deletesRetainedLog {
+		t.Errorf("node 3 installed %d snapshots, expected some: %t", count, deletesRetainedLog)
 	}
 	c.restartAllNodes()
 	c.waitUntilHealthy()

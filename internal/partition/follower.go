@@ -41,7 +41,9 @@ type follower struct {
 	nextIndex uint64
 	// sentCommitIndex is the highest commit index that an append has conveyed.
 	sentCommitIndex uint64
-	inFlight        []sentAppend
+	// announcedIndex is the last replicatedIndex sent. The follower retains the entries above it.
+	announcedIndex uint64
+	inFlight       []sentAppend
 	// isProbing holds back entries until the follower has acknowledged nextIndex-1.
 	isProbing, isProbeDue bool
 	// hasResponded is set from a response until the next sendAppends.
@@ -153,11 +155,12 @@ func (f *follower) tick(log logBounds) (isBusy bool) {
 	if f.quietTickCount++; len(f.inFlight) > 0 && log.now-f.inFlight[0].sendTime >= creditTimeout {
 		f.restartProbing()
 	}
-	if f.isProbing || f.matchIndex < log.lastIndex && f.quietTickCount > 1 || f.appliedIndex < log.lastIndex && f.quietTickCount > commitDelayTicks {
+	lacksProgress := f.appliedIndex < log.lastIndex || f.announcedIndex < log.replicatedIndex
+	if f.isProbing || f.matchIndex < log.lastIndex && f.quietTickCount > 1 || lacksProgress && f.quietTickCount > commitDelayTicks {
 		f.needsHeartbeat, f.isProbeDue = true, true
 	}
 	f.needsHeartbeat = f.needsHeartbeat || f.isMarked || f.isApplying()
-	return f.needsHeartbeat || f.appliedIndex < log.lastIndex
+	return f.needsHeartbeat || lacksProgress
 }
 
 // sendAppends sends the entries for which the window has credit, and any probe or

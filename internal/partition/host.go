@@ -44,6 +44,7 @@ type host struct {
 	hasTickTimer  bool
 
 	writer       logWriter
+	saver        logSaver
 	progress     progressMonitor
 	senders      []env.Sender
 	senderIndex  map[env.Sender]struct{}

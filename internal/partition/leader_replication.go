@@ -43,7 +43,7 @@ func (l *leader) getProgress(nodeID uint64) (progress tracker.Progress) {
 }
 
 func (l *leader) getLogBounds() logBounds {
-	return logBounds{commitIndex: l.log.commit, lastIndex: l.log.getLastIndex(), now: l.host.Loop.Now()}
+	return logBounds{commitIndex: l.log.commit, lastIndex: l.log.getLastIndex(), replicatedIndex: l.replicatedIndex, now: l.host.Loop.Now()}
 }
 
 func (l *leader) getSendWindow(nodeID uint64) *sendWindow {
@@ -169,8 +169,8 @@ func (l *leader) tickReplication() (isBusy bool) {
 // hasLaggingFollower reports whether a healthy follower is far behind, and can catch up.
 func (l *leader) hasLaggingFollower() (isLagging bool) {
 	l.visitFollowers(func(f *follower) {
-		isReadingArchive := l.getRetainedBase() <= f.matchIndex && f.matchIndex < l.log.baseIndex && f.quietTickCount < int(transferTimeout/tickInterval)
-		isBehind := l.isReceivingSnapshot(f.nodeID) || isReadingArchive || l.log.getBytesAfter(f.matchIndex) > maxFollowerLagBytes && f.matchIndex >= l.log.baseIndex
+		isReadingDisk := l.getRetainedBase() <= f.matchIndex && f.matchIndex < l.log.baseIndex && f.quietTickCount < int(transferTimeout/tickInterval)
+		isBehind := l.isReceivingSnapshot(f.nodeID) || isReadingDisk || l.log.getBytesAfter(f.matchIndex) > maxFollowerLagBytes && f.matchIndex >= l.log.baseIndex
 		isLagging = isLagging || isBehind && l.host.view[f.nodeID].IsHealthy() && !l.host.view[f.nodeID].IsDiskExhausted()
 	})
 	return isLagging

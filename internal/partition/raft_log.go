@@ -20,6 +20,8 @@ type raftLog struct {
 	term, vote, commit uint64
 	// isMarked is set while the replica may lack entries that it has acknowledged.
 	isMarked bool
+	// replayedReplicatedIndex is the replica's replicatedIndex before its restart.
+	replayedReplicatedIndex uint64
 
 	// base is the position before entries[0].
 	baseIndex, baseTerm uint64
@@ -106,6 +108,7 @@ func (l *raftLog) makeRecord(partitionID uint64, entries []*pb.Entry) *api.LogRe
 	record := &api.LogRecord{PartitionId: partitionID, Term: l.term, Vote: l.vote, Commit: l.commit, Marked: l.isMarked}
 	if len(entries) > 0 {
 		record.FirstIndex, record.Entries = entries[0].GetIndex(), encodeEntries(entries)
+		record.PreviousTerm = l.getTerm(record.FirstIndex - 1)
 	}
 	return record
 }
@@ -155,6 +158,9 @@ func (l *raftLog) replay(record *api.LogRecord) {
 		l.reset(0, 0)
 	}
 	l.append(decodeEntries(record.FirstIndex, record.Entries))
+	if l.replayedReplicatedIndex = record.ReplicatedIndex; l.baseTerm == 0 && record.FirstIndex == l.baseIndex+1 {
+		l.baseTerm = record.PreviousTerm
+	}
 }
 
 // alignWith makes a replayed log continue from state. It reports whether the

@@ -54,9 +54,7 @@ func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *api.RaftMessage
 		if message.GetType() == pb.MsgHeartbeat && r.log.getTerm(message.GetCommit()) != message.GetTerm() {
 			message.Commit = nil
 		}
-		if r.replicatedIndex = envelope.ProgressIndex; envelope.RetainsLog {
-			r.extendRetention()
-		}
+		r.replicatedIndex = envelope.ProgressIndex
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
 		if r.leader != nil && message.GetTerm() == r.log.term && !r.leader.observeResponse(fromNodeID, message, envelope) {
 			return
@@ -179,8 +177,8 @@ func (r *replica) sendRaftMessage(message *pb.Message) {
 	envelope := &api.RaftMessage{ProgressIndex: r.getAppliedIndex(), Marked: r.isMarked()}
 	if message.GetType() == pb.MsgApp || message.GetType() == pb.MsgHeartbeat {
 		envelope.ProgressIndex, envelope.Entries, message.Entries = r.replicatedIndex, encodeEntries(message.Entries), nil
-		if envelope.RetainsLog = r.leader != nil && r.isRetainingLog() && r.leader.hasLaggingFollower(); envelope.RetainsLog {
-			r.extendRetention()
+		if r.leader != nil {
+			r.leader.getFollower(message.GetTo()).announcedIndex = r.replicatedIndex
 		}
 	}
 	envelope.Message = api.MustMarshal(message)

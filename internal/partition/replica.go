@@ -12,6 +12,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/env"
 	"github.com/handoffdb/handoffdb/internal/indexset"
 	"github.com/handoffdb/handoffdb/internal/liveness"
+	"github.com/handoffdb/handoffdb/internal/logstore"
 	"github.com/handoffdb/handoffdb/internal/metrics"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn"
@@ -25,9 +26,10 @@ type replica struct {
 	// descriptor is that of state or, without state, the newest one known.
 	descriptor *api.Descriptor
 	// state is nil until the first snapshot is installed.
-	state   *storage.Partition
-	log     *raftLog
-	archive logArchive
+	state    *storage.Partition
+	log      *raftLog
+	retained retainedLog
+	reader   pageReader
 	// raft is nil until recovery has ended.
 	raft     *raft.RawNode
 	recovery recovery
@@ -70,6 +72,7 @@ type replica struct {
 
 func (h *host) addReplica(descriptor *api.Descriptor, state *storage.Partition, log *raftLog) *replica {
 	r := &replica{host: h, id: descriptor.Id, descriptor: descriptor, state: state, log: log}
+	r.initializeRetainedLog()
 	r.recovery.nonce = h.Runtime.GetRandom()
 	h.set.intactRanges.setReplica(r.id, !log.isMarked)
 	h.replicasByID[r.id] = r
@@ -86,10 +89,10 @@ func (h *host) addStoredReplica(descriptor *api.Descriptor, isMarked bool) *repl
 
 // loadReplica restores a replica at startup, and returns the IDs of the children
 // that replaying its committed entries created.
-func (h *host) loadReplica(partitionID uint64, log *raftLog) (childIDs []uint64) {
+func (h *host) loadReplica(partitionID uint64, log *raftLog, pages []logstore.Page) (childIDs []uint64) {
 	state := h.store.Load(partitionID, h.Loop.Now())
 	r := h.addReplica(state.State.Partition, state, log)
-	if log.alignWith(state.State) {
+	if r.replicatedIndex = log.replayedReplicatedIndex; log.alignWith(state.State) {
 		r.writeReset()
 	}
 	for _, entry := range log.listAfter(r.getAppliedIndex())[:log.commit-r.getAppliedIndex()] {
@@ -100,6 +103,7 @@ func (h *host) loadReplica(partitionID uint64, log *raftLog) (childIDs []uint64)
 	}
 	r.descriptor = state.State.Partition
 	r.eraseUnsendableEntries()
+	r.retained.addPages(pages)
 	r.compactLog()
 	h.set.updateClaims(r.descriptor)
 	h.Loop.Post(r.startRecovery)
@@ -205,7 +209,10 @@ func (r *replica) send(nodeID uint64, class env.Class, message *api.PeerMessage)
 	r.host.sendToPeer(nodeID, class, message)
 }
 
-func (r *replica) writeRecord(record *api.LogRecord) { r.syncCount = r.host.writeRecord(record) }
+func (r *replica) writeRecord(record *api.LogRecord) {
+	record.ReplicatedIndex = r.replicatedIndex
+	r.syncCount = r.host.writeRecord(record)
+}
 
 // writeReset makes replay ignore all entries that were logged so far.
 func (r *replica) writeReset() {
@@ -235,10 +242,6 @@ func (r *replica) tick() (isBusy bool) {
 	}
 	if len(r.outgoing) > 0 {
 		r.tickOutgoingSnapshots()
-		isBusy = true
-	}
-	if len(r.archive.pages) > 0 {
-		r.markDirty() // compactLog deletes the archive once the retention has ended.
 		isBusy = true
 	}
 	if r.leader != nil && r.leader.tick() {
@@ -310,7 +313,7 @@ func (r *replica) close() {
 	r.closeStandby()
 	r.updateCounted()
 	r.dispatchParked()
-	r.deleteArchive()
+	r.retained.clear()
 	h.logBytes -= r.logBytes
 	delete(h.replicasByID, r.id)
 	h.replicas.Remove(r)

@@ -20,8 +20,8 @@ const (
 
 // logBounds is the state of the leader's log at the time now.
 type logBounds struct {
-	commitIndex, lastIndex uint64
-	now                    time.Duration
+	commitIndex, lastIndex, replicatedIndex uint64
+	now                                     time.Duration
 }
 
 // replicationSource is what replication needs from its leader.

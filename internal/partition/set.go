@@ -21,6 +21,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/directory"
 	"github.com/handoffdb/handoffdb/internal/env"
 	"github.com/handoffdb/handoffdb/internal/liveness"
+	"github.com/handoffdb/handoffdb/internal/logstore"
 	"github.com/handoffdb/handoffdb/internal/metrics"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn"
@@ -50,10 +51,9 @@ type Set struct {
 	// outgoingCount and incomingCount are the snapshot transfers in progress.
 	outgoingCount, incomingCount atomic.Int32
 	prefetchCount                atomic.Int32
-	// archiveBytes is the size of all replicas' log archives.
-	archiveBytes atomic.Int64
-	throttle     txn.BulkThrottle
-	intactRanges intactRanges
+	logStore                     *logstore.Store
+	throttle                     txn.BulkThrottle
+	intactRanges                 intactRanges
 
 	mutex sync.Mutex
 	// claims holds the descriptor of each replica.
@@ -79,6 +79,10 @@ func NewSet(config Config) (*Set, error) {
 		s.hosts = append(s.hosts, newHost(s))
 	}
 	storage.DeleteAllLogPages(s.Engine)
+	logStore, pages, err := logstore.Open(s.Environment, s.Metrics, s.Settings.RetainedLogBytes)
+	if s.logStore = logStore; err != nil {
+		return nil, err
+	}
 	s.intactRanges.unmarkedIDs, s.intactRanges.ancestors = make(map[uint64]bool), storage.LoadIntactRanges(s.Engine)
 	logs, isLogged := make(map[uint64]*raftLog), make(map[uint64]bool)
 	getLog := func(partitionID uint64) *raftLog {
@@ -88,7 +92,7 @@ func NewSet(config Config) (*Set, error) {
 		return logs[partitionID]
 	}
 	var replayedBytes uint64
-	err := s.Log.Replay(func(encoded []byte) error {
+	err = s.Log.Replay(func(encoded []byte) error {
 		replayedBytes += uint64(len(encoded))
 		batch := &api.LogBatch{}
 		if err := api.Unmarshal(encoded, batch); err != nil {
@@ -109,8 +113,9 @@ func NewSet(config Config) (*Set, error) {
 	s.checkpointPosition.Store(s.Log.GetPosition() - replayedBytes)
 	// Replaying a split adds its child, whose own records are in the log already.
 	for ids := storage.ListPartitionIDs(s.Engine); len(ids) > 0; ids = ids[1:] {
-		ids = append(ids, s.getHost(ids[0]).loadReplica(ids[0], getLog(ids[0]))...)
+		ids = append(ids, s.getHost(ids[0]).loadReplica(ids[0], getLog(ids[0]), pages[ids[0]])...)
 	}
+	s.releaseOrphanedPages(pages)
 	s.markUnloggedChildren(isLogged)
 	s.observeDirectory()
 	return s, nil
@@ -266,7 +271,8 @@ func (s *Set) releaseClaim(partitionID uint64) {
 }
 
 // checkpointIfDue truncates the node's log. Every replica first logs its hard
-// state and unapplied entries again, so an idle one pins no old segment.
+// state and unapplied entries again, so an idle one pins no old segment, and saves
+// the applied ones that another replica lacks.
 func (s *Set) checkpointIfDue() {
 	position := s.Log.GetPosition()
 	if position-s.checkpointPosition.Load() < s.Settings.CheckpointBytes || !s.isCheckpointing.CompareAndSwap(false, true) {
@@ -277,7 +283,7 @@ func (s *Set) checkpointIfDue() {
 		for _, r := range h.replicas.Members() {
 			r.writeRecord(r.log.makeRecord(r.id, r.log.listAfter(r.getAppliedIndex())))
 		}
-		h.callAfterSync(finished)
+		h.callAfterSync(func() { h.saveLogs(finished) })
 	}, func() {
 		s.Runtime.Go(func() {
 			s.Engine.Flush()

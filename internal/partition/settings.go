@@ -29,12 +29,10 @@ type Settings struct {
 	// WriteBufferBytes is how much applied state one loop buffers for the engine.
 	WriteBufferBytes int
 	// ReplicaLogBytes and NodeLogBytes bound the applied entries kept in memory
-	// for lagging replicas, which otherwise need a snapshot.
+	// for lagging replicas. Older ones move to the disk.
 	ReplicaLogBytes, NodeLogBytes int
-	// ArchiveLogBytes bounds the older entries that a node keeps in its engine for
-	// the receivers of snapshots. All loops share it; see journal/learner-catch-up.md.
-	ArchiveLogBytes int64
-	// RetainedLogBytes bounds the retained log.
+	// RetainedLogBytes bounds those, also on a large disk, and with them the memory of
+	// their index. All loops share it. A replica that lacks more needs a snapshot.
 	RetainedLogBytes int64
 	// PeerWindowBytes bounds the live entries in flight to one node, and separately those
 	// of its catch-up; see journal/flow-control.md.
@@ -57,8 +55,8 @@ func DefaultSettings() Settings {
 		DeadTimeout:       5 * time.Second,
 		BusyProposalCount: 8,
 		WriteBufferBytes:  256 << 10,
-		ReplicaLogBytes:   16 << 20, NodeLogBytes: 96 << 20,
-		ArchiveLogBytes:    8 << 30,
+		ReplicaLogBytes:   16 << 20, NodeLogBytes: 32 << 20,
+		RetainedLogBytes:   32 << 30,
 		PeerWindowBytes:    8 << 20,
 		CheckpointBytes:    128 << 20,
 		BulkBytesPerSecond: 100 << 20,

@@ -208,7 +208,7 @@ func (r *replica) finishSnapshot(request *pb.Message) {
 	h.Metrics.Increment(metrics.SnapshotsInstalled)
 	r.closeStandby()
 	r.state = h.store.Load(r.id, h.Loop.Now())
-	r.deleteArchive()
+	r.retained.clear()
 	r.log.reset(r.state.State.AppliedIndex, r.state.State.AppliedTerm)
 	r.log.commit = r.getAppliedIndex()
 	r.writeReset()

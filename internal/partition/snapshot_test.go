@@ -21,6 +21,7 @@ import (
 // testNode is the environment of node 1. Its log syncs at once, its messages are
 // lost, and its background jobs never finish.
 type testNode struct {
+	env.Files
 	engine  *engine.Memory
 	records [][]byte
 	loop    *eventloop.Loop
@@ -40,6 +41,8 @@ func (n *testNode) GetSender(uint64, env.Class) env.Sender { return n }
 func (n *testNode) Send(proto.Message)                     {}
 func (n *testNode) Flush()                                 {}
 func (n *testNode) GetPosition() uint64                    { return uint64(len(n.records)) }
+func (n *testNode) ListFiles() ([]env.FileInfo, error)     { return nil, nil }
+func (n *testNode) GetBudget(int64) int64                  { return 0 }
 func (n *testNode) Truncate(uint64)                        {}
 
 func (n *testNode) Append(record []byte, done func()) {
@@ -65,7 +68,7 @@ func (n *testNode) runUntilIdle() {
 func (n *testNode) start(t testing.TB) *Set {
 	settings := DefaultSettings()
 	set, err := NewSet(Config{
-		Environment: env.Environment{Runtime: n, Network: n, Log: n, Engine: n.engine, Logger: slog.New(slog.DiscardHandler)},
+		Environment: env.Environment{Runtime: n, Network: n, Log: n, Files: n, Engine: n.engine, Logger: slog.New(slog.DiscardHandler)},
 		NodeID:      1, LoopCount: 1, Settings: settings, Directory: directory.New(), Metrics: &metrics.Counters{},
 	})
 	if err != nil {

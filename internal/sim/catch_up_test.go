@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/client"
-	"github.com/handoffdb/handoffdb/internal/engine"
 	"github.com/handoffdb/handoffdb/internal/env"
 )
 
@@ -61,14 +60,17 @@ func (s *script) limitEntryRate(nodeID uint64, bytesPerSecond int) *filter {
 	})
 }
 
-// getArchiveBytes returns the size of the log pages in a node's engine.
-func (s *script) getArchiveBytes(nodeID uint64) uint64 {
-	return s.getMachine(nodeID).image.engine.EstimateSize(engine.Span{Start: []byte("a"), End: []byte("b")})
+// getRetainedBytes returns the size of a node's retained log.
+func (s *script) getRetainedBytes(nodeID uint64) (byteCount int64) {
+	for _, data := range s.getMachine(nodeID).image.files {
+		byteCount += int64(len(data))
+	}
+	return byteCount
 }
 
-func (s *script) waitForEmptyArchives() {
-	s.waitUntil("the log archives are empty", func() error {
-		if byteCount := s.getArchiveBytes(1) + s.getArchiveBytes(2); byteCount > 0 {
+func (s *script) waitForEmptyRetainedLogs() {
+	s.waitUntil("the retained logs are empty", func() error {
+		if byteCount := s.getRetainedBytes(1) + s.getRetainedBytes(2); byteCount > 0 {
 			return fmt.Errorf("nodes 1 and 2 have %d bytes", byteCount)
 		}
 		return nil
@@ -85,54 +87,127 @@ func TestLearnerCatchesUpWhenSnapshotOutlastsLogInMemory(t *testing.T) {
 				s.require(len(transfers) == 1, "%d snapshots were started, expected 1", len(transfers))
 				stopLoad()
 				s.network.removeFilter(limit)
-				s.waitForEmptyArchives()
+				s.waitForEmptyRetainedLogs()
 			})
 		})
 	}
 }
 
-func TestLogArchiveStaysWithinItsLimit(t *testing.T) {
-	config := newCatchUpConfig()
-	config.settings.ArchiveLogBytes = catchUpLogRate / 2
-	runScript(t, config, func(s *script) {
-		s.startWipedLearner()
-		stopLoad, maxBytes := s.startCatchUpLoad(), uint64(0)
-		for deadline := s.now + 2*slowCopyDuration; s.now < deadline; s.sleepFor(pollInterval) {
-			maxBytes = max(maxBytes, s.getArchiveBytes(1), s.getArchiveBytes(2))
-		}
-		// The limit is checked before each write of pages.
-		limit := uint64(config.settings.ArchiveLogBytes) + uint64(config.settings.ReplicaLogBytes)
-		s.require(limit/2 < maxBytes && maxBytes <= limit, "the largest archive had %d bytes, expected %d to %d", maxBytes, limit/2, limit)
-		stopLoad()
-		s.waitForVoterCount(1, 3)
+// stopReplica kills node 3 once it has the whole log.
+func (s *script) stopReplica() {
+	s.putValue(firstKey, "before the absence")
+	s.waitUntilHealthy()
+	s.getMachine(3).crashProcess(crashKill)
+}
+
+// runCatchUpLoad returns the largest size of a retained log meanwhile.
+func (s *script) runCatchUpLoad(duration time.Duration) (maxBytes int64) {
+	stopLoad := s.startCatchUpLoad()
+	for deadline := s.now + duration; s.now < deadline; s.sleepFor(pollInterval) {
+		maxBytes = max(maxBytes, s.getRetainedBytes(1), s.getRetainedBytes(2))
+	}
+	stopLoad()
+	return maxBytes
+}
+
+// returnReplica starts node 3, lets it catch up and lead, and returns its snapshot count.
+func (s *script) returnReplica() uint64 {
+	s.putValue(firstKey, "during the absence")
+	s.getMachine(3).startProcess()
+	s.waitUntilHealthy()
+	s.transferLeader(1, 3)
+	s.requireValue(s.store, firstKey, "during the absence")
+	s.waitForEmptyRetainedLogs()
+	return s.getMetric(3, "snapshots_installed")
+}
+
+func TestAbsentReplicaCatchesUpFromDisk(t *testing.T) {
+	for name, testCase := range map[string]struct{ memoryBytes, leaderID uint64 }{
+		"memory is exceeded":            {catchUpLogRate / 10, 1},
+		"the restarted voter leads":     {catchUpLogRate / 10, 2},
+		"only checkpoints save entries": {100 * catchUpLogRate, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := newCatchUpConfig()
+			config.settings.ReplicaLogBytes, config.settings.CheckpointBytes = int(testCase.memoryBytes), catchUpLogRate/3
+			runScript(t, config, func(s *script) {
+				leaderID := testCase.leaderID
+				s.stopReplica()
+				s.runCatchUpLoad(2 * time.Second)
+				child, err := s.admin.SplitPartition(s.newContext(), []byte("b"))
+				s.requireSuccess("split", err)
+				s.loadPartition()
+				restarted := s.getMachine(2)
+				restarted.image.engine.Flush()
+				restarted.crashProcess(crashKill)
+				restarted.startProcess()
+				s.putValue(firstKey, "after the restart")
+				s.runCatchUpLoad(time.Second)
+				s.transferLeader(1, leaderID)
+				s.transferLeader(child.Partition.Id, leaderID)
+
+				snapshotCount := s.returnReplica()
+				s.require(snapshotCount == 0, "node 3 installed %d snapshots, expected 0", snapshotCount)
+				readBytes, writtenBytes := s.getMetric(leaderID, "retained_log_read_bytes"), s.getMetric(1, "retained_log_written_bytes")
+				s.require(0 < readBytes && readBytes < 2*writtenBytes, "the leader read %d of %d retained bytes, expected about one pass", readBytes, writtenBytes)
+			})
+		})
+	}
+}
+
+func TestHealthyPartitionWritesNoRetainedLog(t *testing.T) {
+	runScript(t, newCatchUpConfig(), func(s *script) {
+		s.loadPartition()
+		writtenBytes := s.getMetric(1, "retained_log_written_bytes") + s.getMetric(2, "retained_log_written_bytes")
+		s.require(writtenBytes == 0, "nodes 1 and 2 wrote %d bytes, expected 0", writtenBytes)
 	})
 }
 
-func TestLogArchiveIsDeleted(t *testing.T) {
-	for name, inject := range map[string]func(s *script){
-		"the receiver fails": func(s *script) { s.getMachine(3).crashProcess(crashKill) },
-		"the disks are full": func(s *script) { s.getMachine(1).disk.isFull, s.getMachine(2).disk.isFull = true, true },
-		"the nodes restart": func(s *script) {
-			for _, m := range s.machines {
-				m.image.engine.Flush()
-				m.crashProcess(crashKill)
+func TestAbsenceBeyondRetainedLogBudgetEndsWithSnapshot(t *testing.T) {
+	config := newCatchUpConfig()
+	limit := int64(catchUpLogRate / 2)
+	config.settings.RetainedLogBytes = limit
+	runScript(t, config, func(s *script) {
+		s.stopReplica()
+		// A file is deleted in the background, while its replacement is written.
+		maxBytes, maxExpected := s.runCatchUpLoad(2*time.Second), limit+int64(config.settings.ReplicaLogBytes)
+		s.require(limit/2 < maxBytes && maxBytes <= maxExpected, "the largest retained log had %d bytes, expected %d to %d", maxBytes, limit/2, maxExpected)
+		s.require(s.returnReplica() == 1, "node 3 did not install exactly one snapshot")
+	})
+}
+
+func TestLostRetainedLogIsReplacedBySnapshot(t *testing.T) {
+	damageFiles := func(s *script, getOffset func(size int) int) {
+		for _, m := range s.machines[:2] {
+			for _, data := range m.image.files {
+				data[getOffset(len(data))] ^= 1
 			}
-			s.getMachine(1).startProcess()
-			s.getMachine(2).startProcess()
+		}
+	}
+	for name, inject := range map[string]func(s *script){
+		"pages are damaged": func(s *script) { damageFiles(s, func(size int) int { return size - 1 }) },
+		"indexes are damaged": func(s *script) {
+			damageFiles(s, func(int) int { return 20 })
+			for _, m := range s.machines[:2] {
+				m.crashProcess(crashKill)
+				m.startProcess()
+			}
+		},
+		"the disks fill": func(s *script) {
+			s.getMachine(1).disk.isFull, s.getMachine(2).disk.isFull = true, true
+			s.requireMaxDuration("the deletion", time.Second, s.waitForEmptyRetainedLogs)
+			s.getMachine(1).disk.isFull, s.getMachine(2).disk.isFull = false, false
+			s.sleepFor(time.Second)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			config := newCatchUpConfig()
-			config.settings.BulkBytesPerSecond /= 10
+			config.settings.CheckpointBytes = catchUpLogRate / 3
 			runScript(t, config, func(s *script) {
-				s.startWipedLearner()
-				stopLoad := s.startCatchUpLoad()
-				s.sleepFor(time.Second)
-				stopLoad()
-				s.require(s.getArchiveBytes(1) > 0 && s.getArchiveBytes(2) > 0, "the archives have %d and %d bytes, expected pages in both", s.getArchiveBytes(1), s.getArchiveBytes(2))
+				s.stopReplica()
+				s.require(s.runCatchUpLoad(3*time.Second) > 0, "nothing was retained")
 				inject(s)
-				s.requireMaxDuration("the deletion", 8*time.Second, s.waitForEmptyArchives)
-				s.getMachine(1).disk.isFull, s.getMachine(2).disk.isFull = false, false
+				s.require(s.returnReplica() > 0, "node 3 installed no snapshot")
 			})
 		})
 	}

@@ -108,6 +108,8 @@ func (r *randomRun) drawSettings() partition.Settings {
 	if r.drawBool(0.2) {
 		settings.NodeLogBytes = r.drawInt(2000, 10000)
 	}
+	// Without a retained log, or with a small one, a lagging replica needs a snapshot.
+	settings.RetainedLogBytes = drawElement(r.scheduler, 0, int64(r.drawInt(1000, 20000)), settings.RetainedLogBytes)
 	settings.DrainWindow = drawElement(r.scheduler, 0, settings.DrainWindow, 20*time.Millisecond)
 	settings.BackgroundCopyDelay = drawElement(r.scheduler, 0, 10*time.Millisecond, settings.BackgroundCopyDelay)
 	settings.DeadTimeout = drawElement(r.scheduler, 300*time.Millisecond, time.Second, settings.DeadTimeout)

@@ -12,7 +12,7 @@ import (
 // The first byte of an engine key. Rows and undo records are keyed by user key
 // alone, so a split moves no data.
 const (
-	prefixLogPage    = 'a' // partition ID, first index: api.LogRecord
+	prefixLogPage    = 'a' // only in format version 1
 	prefixDescriptor = 'd' // partition ID: cached api.Descriptor
 	prefixLocal      = 'l' // name: a setting of this node
 	prefixNode       = 'n' // node ID: cached api.NodeInfo

@@ -1,0 +1,164 @@
+package partition
+
+import (
+	"maps"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/handoffdb/handoffdb/internal/logstore"
+)
+
+// Every replica keeps the applied entries above replicatedIndex, since any may lead when
+// an absent one returns. They move to the disk when they exceed their memory budget,
+// and before a checkpoint drops them from the node's log.
+
+// logSaver writes the entries of a host's replicas to the disk, one file at a time.
+type logSaver struct {
+	isBusy bool
+	// callbacks wait for a file that is yet to be started.
+	callbacks      []func()
+	hasBudgetTimer bool
+}
+
+func (r *replica) initializeRetainedLog() {
+	h := r.host
+	r.retained = retainedLog{store: h.set.logStore, log: r.log}
+	r.reader = pageReader{retained: &r.retained, loop: h.Loop, runtime: h.Runtime, handleRead: r.markDirty}
+}
+
+func (r *replica) getRetainedBase() uint64 { return r.retained.getBaseIndex() }
+
+func (r *replica) getRetainedTerm(index uint64) uint64 { return r.retained.getTerm(index) }
+
+// readEntries implements replicationSource.
+func (r *replica) readEntries(firstIndex uint64, maxBytes int) []*pb.Entry {
+	if firstIndex <= r.log.baseIndex {
+		return r.reader.takeEntries(firstIndex, maxBytes)
+	}
+	return limitEntries(r.log.listAfter(firstIndex-1), maxBytes)
+}
+
+// getLogBudget returns how many bytes of entries one replica may keep in memory.
+func (h *host) getLogBudget() int {
+	settings := &h.set.Settings
+	if h.logBytes > settings.NodeLogBytes {
+		return min(settings.ReplicaLogBytes, settings.NodeLogBytes/max(1, h.replicas.Len()))
+	}
+	return settings.ReplicaLogBytes
+}
+
+func (r *replica) compactLog() { r.compactLogWithin(r.host.getLogBudget()) }
+
+// compactLogWithin drops applied entries from memory once all replicas have them, or
+// once they exceed budget and are saved.
+func (r *replica) compactLogWithin(budget int) {
+	// Compacting copies the remaining entries, so it waits for a worthwhile prefix.
+	const minPrefixBytes = 16 << 10
+	h, log, appliedIndex := r.host, r.log, r.getAppliedIndex()
+	index, byteCount := min(r.replicatedIndex, appliedIndex), log.getBytesAfter(0)
+	r.retained.releaseThrough(index)
+	if r.reader.unloadThrough(index); r.leader == nil {
+		r.reader.unloadThrough(appliedIndex)
+	}
+	if remaining := log.getBytesAfter(index); byteCount > budget {
+		log.compact(max(index, min(log.findIndexForSize(budget/2), r.retained.savedIndex, appliedIndex)))
+	} else if byteCount-remaining >= max(minPrefixBytes, remaining) {
+		log.compact(index)
+	}
+	byteCount = log.getBytesAfter(0)
+	h.logBytes += byteCount - r.logBytes
+	r.logBytes = byteCount
+	if byteCount-log.getBytesAfter(appliedIndex) > budget && !h.saver.isBusy {
+		h.saveLogs(func() {})
+	}
+}
+
+// saveLogs calls done once the entries that are now applied need not stay in the node's log.
+func (h *host) saveLogs(done func()) {
+	h.saver.callbacks = append(h.saver.callbacks, done)
+	if !h.saver.isBusy {
+		h.saver.isBusy = true
+		h.Loop.Post(h.startSave)
+	}
+}
+
+func (h *host) startSave() {
+	callbacks := h.saver.callbacks
+	h.saver.callbacks = nil
+	var contents []logstore.Content
+	var entries [][]*pb.Entry
+	pageCounts := map[*replica]int{}
+	replicas := slices.Clone(h.replicas.Members())
+	for _, r := range replicas {
+		for _, unsaved := range r.retained.listUnsaved(r.id, r.replicatedIndex, r.getAppliedIndex(), h.Settings.BulkBytes) {
+			contents = append(contents, logstore.Content{Range: unsaved})
+			entries = append(entries, r.log.listAfter(unsaved.BaseIndex)[:unsaved.LastIndex-unsaved.BaseIndex])
+			pageCounts[r]++
+		}
+	}
+	if len(contents) == 0 {
+		h.finishSave(callbacks)
+		return
+	}
+	h.Runtime.Go(func() {
+		for index := range contents {
+			contents[index].Entries = encodeEntries(entries[index])
+		}
+		pages := h.set.logStore.Write(contents)
+		h.Loop.Post(func() {
+			end := 0
+			for _, r := range replicas {
+				start := end
+				switch end += pageCounts[r]; {
+				case start == end:
+				case pages == nil:
+					r.retained.discardThrough(contents[end-1].LastIndex)
+				default:
+					r.retained.addPages(pages[start:end])
+				}
+				if r.isRemoved {
+					r.retained.clear()
+				}
+			}
+			h.watchDiskBudget()
+			h.finishSave(callbacks)
+		})
+	})
+}
+
+func (h *host) finishSave(callbacks []func()) {
+	budget := h.getLogBudget()
+	for _, r := range h.replicas.Members() {
+		r.compactLogWithin(budget)
+	}
+	if h.saver.isBusy = len(h.saver.callbacks) > 0; h.saver.isBusy {
+		h.Loop.Post(h.startSave)
+	}
+	for _, done := range callbacks {
+		done()
+	}
+}
+
+// watchDiskBudget enforces the budget for as long as the node has retained entries.
+func (h *host) watchDiskBudget() {
+	if !h.saver.hasBudgetTimer && h.set.logStore.EnforceBudget() {
+		h.saver.hasBudgetTimer = true
+		h.Loop.After(tickInterval, func() {
+			h.saver.hasBudgetTimer = false
+			h.watchDiskBudget()
+		})
+	}
+}
+
+// releaseOrphanedPages releases the pages, by partition ID, that no replica took at startup.
+func (s *Set) releaseOrphanedPages(pages map[uint64][]logstore.Page) {
+	for _, id := range slices.Sorted(maps.Keys(pages)) {
+		if s.getHost(id).replicasByID[id] == nil {
+			for _, page := range pages[id] {
+				s.logStore.Release(page)
+			}
+		}
+	}
+	s.hosts[0].Loop.Post(s.hosts[0].watchDiskBudget)
+}
