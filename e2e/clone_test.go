@@ -116,8 +116,14 @@ func TestSupersededNodeWaitsAndReturnsOnceItsCloneStops(t *testing.T) {
 	c.waitUntilHealthy()
 
 	c.requireSuccess(c.Resume(3))
-	c.waitForLogText(3, "restarting")
-	c.waitForLogText(3, "peer handshake failed")
+	c.waitUntil("the restarted process listens", func() bool {
+		log, err := os.ReadFile(c.GetLogPath(3))
+		return err == nil && bytes.Count(log, []byte("msg=serving")) == 2
+	})
+	c.waitUntil("the original says why it waits", func() bool {
+		_, body := c.fetchPage(3, "/readyz")
+		return strings.Contains(body, "is running at "+cloneAddress+"; waiting until that process stops")
+	})
 	c.waitUntilLeading(3)
 	c.commitRows(rows{"x": "2"})
 	require.Equal(t, cloneAddress, c.getNodeStatus(3).Node.Address)
