@@ -108,10 +108,7 @@ func (i *injector) createEarlierCluster(ctx context.Context) error {
 	if output, err := i.runCommand(ctx, i.cluster.Nodes, "cluster", "init", "--timeout", recoveryTimeout.String()); err != nil {
 		return fmt.Errorf("cluster init: %w: %s", err, output)
 	}
-	return waitUntil(ctx, func() error {
-		_, err := i.runCommand(ctx, i.cluster.Nodes, "node", "list")
-		return err
-	})
+	return nil
 }
 
 // startForeignNodes starts founders on their directories from the earlier cluster. They are
