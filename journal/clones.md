@@ -41,6 +41,21 @@ In 2,000 simulator seeds with clones, none failed. With the fence removed, 58 di
 leaders in one term, and most of the others without recovery. Without only the file, none did, so
 random seeds do not replace the scripted test.
 
+Wrong guess: that it is harmless to send to a superseded process, and that the check on outgoing
+links was only a precaution. The simulator did not model it, and 2 of 2,000 later seeds failed: the
+original took a heartbeat's commit index that described the clone's log, and applied its own entry
+at that index. The real check had a gap too, between attaching the socket and testing the fence.
+With both mended, 4,000 seeds passed.
+
+Time from the start of a killed node until `/readyz`, in milliseconds, eight alternating runs each
+at a load average of 32. The new build also has the cluster identity and the reserve file. One
+synced replacement of the table took 6 ms there, and a restart waits for two.
+
+| | Released build | With the fence |
+|---|---|---|
+| Same address | Median 68 (42 to 153) | 91 (72 to 98) |
+| New address | 108 (74 to 174) | 143 (118 to 196) |
+
 ## Addresses
 
 Alternating a link between the directory's address and the flag's was considered first. It cannot
@@ -57,3 +72,18 @@ process and so accepts connections:
 - A link's dial outlasted the change of address by the handshake timeout, 10 s. It is now cancelled.
 - A client kept the old address for 3 to 23 s, since followers confirmed the leader it already
   knew. Their answer to a probe now includes the leader's address.
+
+The same test failed once in about 30 runs. A seed answers any process, so the superseded one
+learned the clone's entry, published its own address above it, and gave that to a client. A node
+now ignores a seed's entry for itself. Afterwards 75 runs passed.
+
+## Mistakes in `verify`
+
+Each mistake must give its reason before it is undone. All unmounted disks but one are put back:
+a returning disk is an old one wherever a partition went on without it, and two old disks are
+outside the guarantees. At most two nodes are foreign, since three would serve their own cluster
+through their gateways.
+
+Against the released binary, the run reported 7 violations with unmounted disks, 20 with missing
+flags and 1 with a running clone. With this build, 35 of 36 runs of 70 s verified. The other
+expected only the peers' wording for a foreign node, and passed once the command's own counted too.
