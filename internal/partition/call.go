@@ -103,8 +103,13 @@ func isOneWay(request *api.Request) bool {
 	return request.GetFinish() != nil || request.GetKeepAlive() != nil || request.GetUnpin() != nil
 }
 
+// sendToVoters skips those that have stopped answering pings. A paused node would
+// otherwise find all repetitions of each call, and forward them to the leaders.
 func (h *host) sendToVoters(partitionID uint64, call *api.Call) {
 	for _, nodeID := range h.set.Directory.GetRoute(partitionID).GetPartition().GetVoters() {
+		if peer := h.view[nodeID]; peer.Incarnation != 0 && !peer.IsReachable {
+			continue
+		}
 		h.sendToPeer(nodeID, env.ClassData, &api.PeerMessage{PartitionId: partitionID, Body: &api.PeerMessage_Call{Call: call}})
 	}
 }

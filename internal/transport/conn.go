@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -56,8 +57,10 @@ type Conn struct {
 	// TLS on top of it.
 	socket *socket
 	stream net.Conn
-	// pending holds encoded frames, and is nil if there are none.
-	pending *buffer
+	// pending holds pendingBytes of encoded frames. A buffer takes no further frame once
+	// it has maxInlineBytes, so that a sender never copies a long queue to grow it.
+	pending      []*buffer
+	pendingBytes int
 	// isWriting is set while one goroutine has the right to write to stream.
 	isWriting bool
 	// isFlushRequested tells that goroutine to write pending as well.
@@ -112,11 +115,13 @@ func (c *Conn) Enqueue(message proto.Message) error {
 	if c.getBufferedBytesLocked() >= maxBufferedBytes {
 		return ErrOverflow
 	}
-	if c.pending == nil {
-		c.pending = acquireBuffer()
+	if len(c.pending) == 0 || len(c.pending[len(c.pending)-1].data) >= maxInlineBytes {
+		c.pending = append(c.pending, acquireBuffer())
 	}
-	var err error
-	c.pending.data, err = appendFrame(c.pending.data, message, c.maxSendBytes)
+	last := c.pending[len(c.pending)-1]
+	data, err := appendFrame(last.data, message, c.maxSendBytes)
+	c.pendingBytes += len(data) - len(last.data)
+	last.data = data
 	c.updateChargeLocked()
 	return err
 }
@@ -129,10 +134,7 @@ func (c *Conn) GetBufferedBytes() int {
 }
 
 func (c *Conn) getBufferedBytesLocked() int {
-	byteCount := 0
-	if c.pending != nil {
-		byteCount = len(c.pending.data)
-	}
+	byteCount := c.pendingBytes
 	if c.socket != nil {
 		byteCount += c.socket.getBacklogBytes()
 	}
@@ -155,8 +157,8 @@ func (c *Conn) Flush() {
 // writePending writes until no flush is requested. It is entered with the mutex
 // locked and isWriting set, and releases both.
 func (c *Conn) writePending(isInline bool) {
-	for writeCount := 0; c.isFlushRequested && c.pending != nil; writeCount++ {
-		if isInline && (writeCount == maxInlineWrites || len(c.pending.data) > maxInlineBytes) {
+	for writeCount := 0; c.isFlushRequested && len(c.pending) > 0; writeCount++ {
+		if isInline && (writeCount == maxInlineWrites || c.pendingBytes > maxInlineBytes) {
 			c.mutex.Unlock()
 			go func() {
 				c.mutex.Lock()
@@ -164,8 +166,9 @@ func (c *Conn) writePending(isInline bool) {
 			}()
 			return
 		}
-		batch := c.pending
-		c.pending, c.isFlushRequested, c.writingBytes = nil, false, len(batch.data)
+		batch := c.pending[0]
+		c.pending, c.pendingBytes = slices.Delete(c.pending, 0, 1), c.pendingBytes-len(batch.data)
+		c.isFlushRequested, c.writingBytes = len(c.pending) > 0, len(batch.data)
 		c.mutex.Unlock()
 		if _, err := c.stream.Write(batch.data); err != nil {
 			c.abort(err)
@@ -212,7 +215,7 @@ func (c *Conn) abort(cause error) {
 	if c.err == nil {
 		c.err = cause
 	}
-	c.pending = nil
+	c.pending, c.pendingBytes = nil, 0
 	c.updateChargeLocked()
 	socket := c.socket
 	c.mutex.Unlock()

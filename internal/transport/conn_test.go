@@ -93,6 +93,26 @@ func TestOverflowClosesConnectionWithoutBlocking(t *testing.T) {
 	})
 }
 
+func TestLongSendQueueUsesBuffersOfBoundedSize(t *testing.T) {
+	const messageCount, messageBytes = 1000, 10_000
+	client, server := connectPair(t, nil)
+	for id := range uint64(messageCount) {
+		client.Send(newRequest(id, messageBytes))
+	}
+	for _, queued := range client.pending {
+		if cap(queued.data) > maxPooledBytes {
+			t.Fatalf("a buffer has grown to %d bytes, expected at most %d", cap(queued.data), maxPooledBytes)
+		}
+	}
+	client.Flush()
+	for id := range uint64(messageCount) {
+		var request api.Request
+		if err := server.Receive(&request); err != nil || request.Id != id {
+			t.Fatalf("Receive = request %d, %v, expected request %d", request.Id, err, id)
+		}
+	}
+}
+
 func TestEnqueueRejectsOversizedMessageOnly(t *testing.T) {
 	client, server := connectPair(t, nil)
 	if err := client.Enqueue(newRequest(1, api.MaxRequestBytes)); !errors.As(err, new(*FrameSizeError)) {
