@@ -103,6 +103,11 @@ func (l *leader) observeResponse(nodeID uint64, response *pb.Message, envelope *
 		return false
 	}
 	f := l.getFollower(nodeID)
+	if response.GetReject() {
+		// Recovery protects only the acknowledgements that Raft has counted. Those of a
+		// departing voter are not, so its disk may have lost them unnoticed.
+		f.matchIndex = min(f.matchIndex, l.getProgress(nodeID).Match)
+	}
 	wasMarked, previousMatchIndex := f.isMarked, f.matchIndex
 	f.isMarked = envelope.Marked
 	f.handleResponse(response, envelope.ProgressIndex, l.host.Loop.Now())
