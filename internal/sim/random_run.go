@@ -98,6 +98,7 @@ func (r *randomRun) drawSettings() partition.Settings {
 	lowerThreshold(&settings.EscalationBytes, 64, 400)
 	lowerThreshold(&settings.BulkBytes, 1, 1000)
 	lowerThreshold(&settings.StepBytes, 1, 2000)
+	lowerThreshold(&settings.PeerWindowBytes, 500, 20000)
 	lowerThreshold(&settings.CleanupCount, 1, 8)
 	lowerThreshold(&settings.BusyProposalCount, 1, 3)
 	lowerThreshold(&settings.WriteBufferBytes, 1, 2000)
