@@ -29,15 +29,18 @@ const (
 	// have streamWindowBytes of unread request.
 	maxCallCount      = 16384
 	streamWindowBytes = 64 << 10
-	// maxHoldDuration is how long an unanswered request keeps its reservation. It may
-	// be waiting for a lock, which only a later call releases.
-	maxHoldDuration = defaultTimeout / 2
+	// maxHoldDuration is how long an unanswered request keeps its reservation, for which
+	// all calls wait. It may be waiting for a lock, which only a later call releases.
+	maxHoldDuration = time.Second
+	// maxOverdueBytes is the size of the large requests that have outlasted their
+	// reservations, at which further ones are refused.
+	maxOverdueBytes = 128 << 20
 )
 
 // limits bounds the memory of a gateway's calls.
 type limits struct {
 	requests, responses, scans *quota.Pool
-	callCount                  atomic.Int64
+	callCount, overdueBytes    atomic.Int64
 }
 
 func newLimits() *limits {
@@ -89,13 +92,29 @@ func (c *connection) receiveRequest(ctx context.Context, request proto.Message, 
 		c.requests.Release(api.MaxRequestBytes)
 		return release, err
 	}
+	if c.limits.overdueBytes.Load() >= maxOverdueBytes {
+		c.requests.Release(api.MaxRequestBytes)
+		return release, status.Errorf(codes.Unavailable,
+			"the gateway has %d MiB of large requests that are unanswered after %v, which is its limit", maxOverdueBytes>>20, maxHoldDuration)
+	}
 	c.requests.Charge(byteCount - api.MaxRequestBytes)
-	releaseOnce := sync.OnceFunc(func() { c.requests.Release(byteCount) })
-	timer := time.AfterFunc(maxHoldDuration, releaseOnce)
+	return c.holdReservation(byteCount), err
+}
+
+// holdReservation keeps byteCount reserved bytes until release, or counts them as overdue
+// after maxHoldDuration.
+func (c *connection) holdReservation(byteCount int) (release func()) {
+	timer := time.AfterFunc(maxHoldDuration, func() {
+		c.limits.overdueBytes.Add(int64(byteCount))
+		c.requests.Release(byteCount)
+	})
 	return func() {
-		timer.Stop()
-		releaseOnce()
-	}, err
+		if timer.Stop() {
+			c.requests.Release(byteCount)
+		} else {
+			c.limits.overdueBytes.Add(-int64(byteCount))
+		}
+	}
 }
 
 // meterResponse discards a large response for which there is no memory, and repeats its
