@@ -40,6 +40,18 @@ func (c *call) ReserveResult(byteCount int, retry func()) (isGranted bool) {
 	return false
 }
 
+// WaitForResultMemory implements txn.Call.
+func (c *call) WaitForResultMemory(byteCount int, read func()) {
+	switch {
+	case !c.ReserveResult(byteCount, read):
+	case c.quota == nil || c.isAnswered:
+		read()
+	default:
+		c.quota.retry = read
+		c.retryWithGrant(byteCount)
+	}
+}
+
 // retryWithGrant returns a grant that the retry does not use, since the call may now
 // wait for a lock.
 func (c *call) retryWithGrant(byteCount int) {

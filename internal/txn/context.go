@@ -62,6 +62,8 @@ type context struct {
 
 	// call is the request that is executing or waiting for a lock.
 	call Call
+	// isReadConfirmed is set if call is a read that needs no further confirmation of leadership.
+	isReadConfirmed bool
 	// uncheckedConditions is not nil while call is a commit that holds all its locks and
 	// has checked the others. They are in key order.
 	uncheckedConditions []*api.Condition

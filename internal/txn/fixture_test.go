@@ -58,10 +58,18 @@ type testCall struct {
 	request    *api.Request
 	response   *api.Response
 	isAnswered bool
+	// reservedBytes is the size of the last result that the call has reserved.
+	reservedBytes int
 }
 
-func (c *testCall) GetRequest() *api.Request       { return c.request }
-func (c *testCall) ReserveResult(int, func()) bool { return true }
+func (c *testCall) GetRequest() *api.Request { return c.request }
+
+func (c *testCall) ReserveResult(byteCount int, _ func()) bool {
+	c.reservedBytes = byteCount
+	return true
+}
+
+func (c *testCall) WaitForResultMemory(_ int, read func()) { read() }
 
 func (c *testCall) Respond(response *api.Response) {
 	if !c.isAnswered {

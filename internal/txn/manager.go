@@ -73,6 +73,9 @@ type Call interface {
 	// ReserveResult reports whether the client has room for a result of byteCount bytes,
 	// until Respond. If not, it calls retry in a later callback, once it has.
 	ReserveResult(byteCount int, retry func()) (isGranted bool)
+	// WaitForResultMemory calls read, now or in a later callback, once the client has room
+	// for a result of byteCount bytes. A ReserveResult within read is granted.
+	WaitForResultMemory(byteCount int, read func())
 }
 
 // Replica is the leader under a Manager. It never calls a callback before the

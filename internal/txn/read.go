@@ -27,13 +27,19 @@ func (m *Manager) handleRead(call Call, read *api.Read) {
 	case len(read.Keys) == 0 && read.Range == nil:
 		m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{Result: &api.ReadResult{}, Timestamp: m.getStartTimeBound()}) })
 	default:
-		c := newContext(api.TransactionID{}, m.Runtime.GetWallTime())
-		c.call = call
-		m.waitingReadCount++
-		if m.executeCall(c); c.call != nil && (m.waitingReadCount > maxWaitingReadCount || m.IsMemoryFull()) {
-			m.waitingReadCount--
-			m.shedWaitingRead(m.takeCall(c))
-		}
+		m.startRead(call, false)
+	}
+}
+
+// startRead executes a linearizable read. isConfirmed is set if a quorum has confirmed
+// this leader since call arrived.
+func (m *Manager) startRead(call Call, isConfirmed bool) {
+	c := newContext(api.TransactionID{}, m.Runtime.GetWallTime())
+	c.call, c.isReadConfirmed = call, isConfirmed
+	m.waitingReadCount++
+	if m.executeCall(c); c.call != nil && (m.waitingReadCount > maxWaitingReadCount || m.IsMemoryFull()) {
+		m.waitingReadCount--
+		m.shedWaitingRead(m.takeCall(c))
 	}
 }
 
@@ -61,11 +67,25 @@ func (m *Manager) executeRead(c *context, read *api.Read) {
 	}
 	m.waitingReadCount--
 	call := m.takeCall(c)
-	if !m.reserveResult(call, result, (*Manager).retryRead) {
-		return
+	respond := func() {
+		m.Metrics.Increment(metrics.Reads)
+		m.respondWithResult(call, &api.Response{Result: result}, false)
 	}
-	m.Metrics.Increment(metrics.Reads)
-	m.replica.ConfirmLeadership(func() { m.respondWithResult(call, &api.Response{Result: result}, false) })
+	switch {
+	case c.isReadConfirmed:
+		if m.reserveResult(call, result, (*Manager).retryConfirmedRead) {
+			respond()
+		}
+	case isLargeResult(result):
+		// A partition without a quorum must not hold the memory that all partitions share,
+		// so the result is read again after the confirmation.
+		byteCount := result.SizeVT()
+		m.replica.ConfirmLeadership(m.skipIfFrozen(func() {
+			call.WaitForResultMemory(byteCount, m.skipIfFrozen(func() { m.retryConfirmedRead(call) }))
+		}))
+	default:
+		m.replica.ConfirmLeadership(respond)
+	}
 }
 
 func (m *Manager) readView(view storage.View, read *api.Read) *api.ReadResult {
@@ -96,7 +116,7 @@ func (m *Manager) readSnapshot(call Call, read *api.Read) {
 		// An empty read only advances the clock, so it waits for no prepared transaction.
 		call.Respond(&api.Response{Result: &api.ReadResult{}})
 	case !m.waitUntilClosed(call, timestamp, retry):
-		if result := m.readView(storage.View{Timestamp: timestamp}, read); m.reserveResult(call, result, (*Manager).retryRead) {
+		if result := m.readView(storage.View{Timestamp: timestamp}, read); m.reserveResult(call, result, (*Manager).retrySnapshotRead) {
 			m.Metrics.Increment(metrics.SnapshotReads)
 			m.respondWithResult(call, &api.Response{Result: result}, false)
 		}

@@ -4,12 +4,20 @@ import "github.com/handoffdb/handoffdb/api"
 
 // reserveResult reports whether result may be kept and sent to the client of call. If not,
 // the caller discards it, and retry reads it again once the client has taken earlier ones.
+// After true, the caller responds without waiting for a lock or a quorum.
 func (m *Manager) reserveResult(call Call, result *api.ReadResult, retry func(*Manager, Call)) bool {
-	byteCount := result.SizeVT()
-	return byteCount < api.LargeMessageBytes || call.ReserveResult(byteCount, m.skipIfFrozen(func() { retry(m, call) }))
+	return !isLargeResult(result) || call.ReserveResult(result.SizeVT(), m.skipIfFrozen(func() { retry(m, call) }))
 }
 
-func (m *Manager) retryRead(call Call) { m.handleRead(call, call.GetRequest().GetRead()) }
+func isLargeResult(result *api.ReadResult) bool { return result.SizeVT() >= api.LargeMessageBytes }
+
+func (m *Manager) retrySnapshotRead(call Call) { m.handleRead(call, call.GetRequest().GetRead()) }
+
+func (m *Manager) retryConfirmedRead(call Call) {
+	if !m.rejectIfFenced(call) {
+		m.startRead(call, true)
+	}
+}
 
 // retryStatement does nothing if a later request has replaced call.
 func (m *Manager) retryStatement(call Call) {
