@@ -56,7 +56,7 @@ func TestPythonTransactionSurvivesDrainAndStopOfGatewayAndLeader(t *testing.T) {
 	}
 	c.commitRows(rows{"alice/balance": "100"})
 
-	payment := newPayment("--confirm", "order-1", "alice", "zoe", "30")
+	payment := newPayment("--cluster-identity", string(c.store.GetClusterIdentity()), "--confirm", "order-1", "alice", "zoe", "30")
 	input, err := payment.StdinPipe()
 	c.requireSuccess(err)
 	pipe, err := payment.StdoutPipe()

@@ -32,8 +32,9 @@ RESENDABLE_CODES = {
 class Gateways:
     """Sends each request to the first gateway that answers, until a deadline."""
 
-    def __init__(self, channels: Sequence[grpc.Channel], timeout_seconds: float) -> None:
+    def __init__(self, channels: Sequence[grpc.Channel], cluster_identity: Optional[str], timeout_seconds: float) -> None:
         self._stubs = [GatewayStub(channel) for channel in channels]
+        self._headers = [] if cluster_identity is None else [("handoffdb-cluster-identity", cluster_identity)]
         self._deadline = time.monotonic() + timeout_seconds
 
     def send_request(self, select_method: Callable[[GatewayStub], Callable[..., Response]], request: object) -> Response:
@@ -41,7 +42,7 @@ class Gateways:
         failure = "no attempt was made"
         while time.monotonic() < self._deadline:
             try:
-                return select_method(self._stubs[0])(request, timeout=CALL_TIMEOUT_SECONDS)
+                return select_method(self._stubs[0])(request, timeout=CALL_TIMEOUT_SECONDS, metadata=self._headers)
             except grpc.RpcError as error:
                 if error.code() not in RESENDABLE_CODES:
                     raise
@@ -134,6 +135,7 @@ def open_channel(address: str, certificate_directory: Optional[pathlib.Path]) ->
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--gateways", required=True, help="comma-separated HOST:PORT of one or more gateways")
+    parser.add_argument("--cluster-identity", help="use only gateways of the cluster with this identity")
     parser.add_argument("--certs-dir", type=pathlib.Path, help="directory with ca.crt, tls.crt and tls.key")
     parser.add_argument("--timeout", type=float, default=30.0, help="seconds for the whole payment")
     parser.add_argument("--confirm", action="store_true", help="ask before the commit, while the accounts are locked")
@@ -151,7 +153,7 @@ def main() -> None:
     arguments = parse_arguments()
     channels = [open_channel(address, arguments.certs_dir) for address in arguments.gateways.split(",")]
     try:
-        result = run_payment(Gateways(channels, arguments.timeout), arguments)
+        result = run_payment(Gateways(channels, arguments.cluster_identity, arguments.timeout), arguments)
     except TimeoutError as error:
         sys.exit(f"{error}\nThe outcome is unknown. Repeating order {arguments.order} is safe.")
     print(result.value)

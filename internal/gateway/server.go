@@ -66,7 +66,7 @@ func NewServer(config Config) *Server {
 		options = append(options, grpc.Creds(credentials.NewTLS(config.TLS)))
 	}
 	server := grpc.NewServer(options...)
-	server.RegisterService(meterRequests(gatewayapi.Gateway_ServiceDesc), NewService(config.GetClient))
+	server.RegisterService(meterRequests(gatewayapi.Gateway_ServiceDesc), NewService(config.getClientOfCall))
 	healthapi.RegisterHealthServer(server, &healthService{isServing: config.IsServing})
 	reflection.Register(server)
 	return &Server{server, newLimits()}
