@@ -25,74 +25,74 @@ const (
 type backgroundCopy struct {
 	// targetID is the voter that builds the contexts, or 0 without a copy.
 	targetID uint64
-	// byteCount is the copy's share of copyScheduler.backgroundBytes.
+	// byteCount is the copy's share of switchScheduler.backgroundBytes.
 	byteCount int
 	// checkTime is when the contexts are examined next.
 	checkTime   time.Duration
 	isScheduled bool
 }
 
-func (l *leader) canCopyInBackground() bool {
-	return l.isServing() && l.change == nil && l.split == nil && !l.host.set.Settings.DisableHandoff
+func (s *switcher) canCopyInBackground() bool {
+	return s.source.isServing() && s.attempt == nil && !s.source.isSplitting() && !s.settings.DisableHandoff
 }
 
-func (h *host) hasBackgroundCapacity() bool {
-	return h.getLoad() == txn.LoadNormal && h.copies.backgroundBytes < h.Settings.BufferBytes/backgroundMemoryDivisor
+func (s *switcher) hasBackgroundCapacity() bool {
+	return s.source.GetLoad() == txn.LoadNormal && s.backgroundBytes < s.settings.BufferBytes/backgroundMemoryDivisor
 }
 
 // tickBackgroundCopy starts, extends or discards the copy, and reports whether one exists.
-func (l *leader) tickBackgroundCopy() (isBusy bool) {
-	h, state := l.host, &l.background
-	if now := h.Loop.Now(); now >= state.checkTime && !state.isScheduled && l.canCopyInBackground() {
-		state.checkTime = now + h.Settings.BackgroundCopyDelay/2
-		pendingBytes, validBytes := l.manager.MeasureBackgroundCopy()
+func (s *switcher) tickBackgroundCopy() (isBusy bool) {
+	state := &s.background
+	if now := s.loop.Now(); now >= state.checkTime && !state.isScheduled && s.canCopyInBackground() {
+		state.checkTime = now + s.settings.BackgroundCopyDelay/2
+		pendingBytes, validBytes := s.source.getManager().MeasureBackgroundCopy()
 		switch {
-		case state.targetID != 0 && (!l.canSucceed(state.targetID) || state.byteCount >= maxGarbageFactor*validBytes):
-			l.discardHandoff()
-		case (state.targetID != 0 && pendingBytes > 0 || pendingBytes > h.Settings.BulkBytes/4) && h.hasBackgroundCapacity():
-			l.scheduleBackgroundChunk(min(pendingBytes, h.Settings.BulkBytes))
+		case state.targetID != 0 && (!s.canSucceed(state.targetID) || state.byteCount >= maxGarbageFactor*validBytes):
+			s.discardHandoff()
+		case (state.targetID != 0 && pendingBytes > 0 || pendingBytes > s.settings.BulkBytes/4) && s.hasBackgroundCapacity():
+			s.scheduleBackgroundChunk(min(pendingBytes, s.settings.BulkBytes))
 		}
 	}
 	return state.targetID != 0
 }
 
 // scheduleBackgroundChunk waits outside the bulk queue, where it would delay spills.
-func (l *leader) scheduleBackgroundChunk(byteCount int) {
-	h, session := l.host, l.session
-	startTime := max(h.copies.backgroundTime, h.Loop.Now())
-	bytesPerSecond := h.set.Settings.BulkBytesPerSecond / backgroundRateDivisor / len(h.set.hosts)
-	h.copies.backgroundTime = startTime + time.Duration(byteCount)*time.Second/time.Duration(bytesPerSecond)
-	l.background.isScheduled = true
-	h.Loop.After(startTime-h.Loop.Now(), func() {
-		if l.session == session {
-			l.ScheduleBulk(byteCount, l.copyBackgroundChunk)
+func (s *switcher) scheduleBackgroundChunk(byteCount int) {
+	session := s.session
+	startTime := max(s.backgroundTime, s.loop.Now())
+	bytesPerSecond := s.settings.BulkBytesPerSecond / backgroundRateDivisor / s.loopCount
+	s.backgroundTime = startTime + time.Duration(byteCount)*time.Second/time.Duration(bytesPerSecond)
+	s.background.isScheduled = true
+	s.loop.After(startTime-s.loop.Now(), func() {
+		if s.session == session {
+			s.source.ScheduleBulk(byteCount, s.copyBackgroundChunk)
 		}
 	})
 }
 
-func (l *leader) copyBackgroundChunk() {
-	h, state := l.host, &l.background
+func (s *switcher) copyBackgroundChunk() {
+	state := &s.background
 	state.isScheduled = false
-	if !l.canCopyInBackground() || !h.hasBackgroundCapacity() {
+	if !s.canCopyInBackground() || !s.hasBackgroundCapacity() {
 		return
 	}
 	if state.targetID == 0 {
-		if state.targetID = l.chooseSuccessor(); state.targetID == 0 {
+		if state.targetID = s.chooseSuccessor(); state.targetID == 0 {
 			return
 		}
 	}
-	chunk, isComplete := l.manager.ExportBackgroundChunk(h.copies.buffer[:0])
-	chunk.TargetId, h.copies.buffer = state.targetID, chunk.Contexts
-	l.proposeChunk(chunk)
-	h.Metrics.Add(metrics.BackgroundCopyBytes, int64(len(chunk.Contexts)))
-	h.copies.backgroundBytes += l.manager.GetExportedBytes() - state.byteCount
-	state.byteCount = l.manager.GetExportedBytes()
+	chunk, isComplete := s.source.getManager().ExportBackgroundChunk(s.buffer[:0])
+	chunk.TargetId, s.buffer = state.targetID, chunk.Contexts
+	s.proposeChunk(chunk)
+	s.metrics.Add(metrics.BackgroundCopyBytes, int64(len(chunk.Contexts)))
+	s.backgroundBytes += s.source.getManager().GetExportedBytes() - state.byteCount
+	state.byteCount = s.source.getManager().GetExportedBytes()
 	if !isComplete {
-		l.scheduleBackgroundChunk(h.Settings.BulkBytes)
+		s.scheduleBackgroundChunk(s.settings.BulkBytes)
 	}
 }
 
-func (l *leader) endBackgroundCopy() {
-	l.host.copies.backgroundBytes -= l.background.byteCount
-	l.background = backgroundCopy{checkTime: l.background.checkTime}
+func (s *switcher) endBackgroundCopy() {
+	s.backgroundBytes -= s.background.byteCount
+	s.background = backgroundCopy{checkTime: s.background.checkTime}
 }

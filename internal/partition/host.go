@@ -51,16 +51,14 @@ type host struct {
 	sendWindows  map[uint64]*sendWindow
 	bulk         bulkScheduler
 	load         loadMonitor
-	copies       copyScheduler
+	switches     switchScheduler
 	spareBuffers [][]byte
 
 	// logBytes is the memory of all replicas' entries.
 	logBytes int
 	// proposalCount is the number of proposals that are not yet applied.
 	proposalCount int
-	// switchCount rotates the targets of a drain.
-	switchCount int
-	lastCallID  uint64
+	lastCallID    uint64
 	// relays holds the calls passed on to a leader, by their new ID.
 	relays map[uint64]*call
 }
@@ -72,6 +70,7 @@ func newHost(set *Set) *host {
 		replicasByID: make(map[uint64]*replica), blockedVoterIDs: make(map[uint64]bool), senderIndex: make(map[env.Sender]struct{}),
 		lastCallID: set.Runtime.GetRandom() >> 1, relays: make(map[uint64]*call), sendWindows: make(map[uint64]*sendWindow),
 	}
+	h.switches = switchScheduler{nodeID: set.NodeID, loopCount: set.LoopCount, settings: &set.Settings, loop: h.Loop, metrics: set.Metrics}
 	h.Loop.SetEndTurn(h.endTurn)
 	h.Loop.Post(h.wakeLeaders)
 	return h

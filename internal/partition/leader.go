@@ -51,10 +51,9 @@ type leader struct {
 	// announcesCommit sends the commit index at once, not with the next entry.
 	announcesCommit bool
 
-	// change is the planned switch in progress, and split the split in progress.
-	change     *leaderSwitch
-	split      *pendingSplit
-	background backgroundCopy
+	switcher switcher
+	// split is the split in progress, or nil.
+	split *pendingSplit
 	// isChangingMembership is set while a configuration entry is unapplied.
 	isChangingMembership bool
 	// excludedID is the voter whose acknowledgements are ignored, or 0.
@@ -80,6 +79,7 @@ func newLeader(r *replica) *leader {
 	r.takeOver = nil
 	l := &leader{replica: r, session: 1, callbacks: make(map[uint64]func(*api.Response)), announcesCommit: true}
 	l.replication.source = l
+	l.switcher = switcher{switchScheduler: &r.host.switches, source: l}
 	// The followers must exist before the log has the term's first entry.
 	l.visitFollowers(func(*follower) {})
 	l.excludedID = l.findDepartingVoter(r.listPendingDescriptors()...)
@@ -106,7 +106,7 @@ func (l *leader) startManager(handoff [][]byte) {
 	// The replica may have become idle while its own log was the last to sync.
 	l.host.activateReplica(l.replica)
 	l.dispatchParked()
-	l.switchIfDraining()
+	l.switcher.switchIfDraining()
 }
 
 // closeManager ends the manager and its callbacks, and parks its calls.
@@ -114,7 +114,7 @@ func (l *leader) closeManager() {
 	if l.manager != nil {
 		l.manager.Close()
 	}
-	l.endBackgroundCopy()
+	l.switcher.handleManagerClose()
 	l.manager, l.confirmations = nil, nil
 	l.session++
 	clear(l.callbacks)
@@ -131,11 +131,11 @@ func (r *replica) closeLeader() {
 	l.session = 0
 	l.replication.close()
 	r.host.proposalCount -= len(l.proposals)
-	l.endSwitch()
+	l.switcher.endSwitch()
 }
 
 func (l *leader) isFrozen() bool {
-	return l.change != nil && l.change.phase == phaseSealed || l.split != nil && l.split.isProposed
+	return l.switcher.isInPhase(phaseSealed) || l.split != nil && l.split.isProposed
 }
 
 func (l *leader) isServing() bool { return l.manager != nil && !l.isFrozen() }
@@ -145,7 +145,7 @@ func (l *leader) canExecute(request *api.Request) bool {
 	switch {
 	case !l.isServing():
 		return false
-	case l.change != nil && l.change.phase == phaseDraining:
+	case l.switcher.isInPhase(phaseDraining):
 		header := request.GetStatement().GetHeader()
 		if header == nil {
 			header = request.GetCommit().GetHeader()
@@ -221,7 +221,7 @@ func (l *leader) popProposal() proposal {
 func (l *leader) deferBatch() bool {
 	delay := l.submitTime + maxBatchDelay - l.host.Loop.Now()
 	isBusy := len(l.proposals) > len(l.unsubmitted) && l.host.proposalCount >= l.host.set.Settings.BusyProposalCount
-	if !isBusy || delay <= 0 || l.change != nil || l.split != nil || l.isChangingMembership {
+	if !isBusy || delay <= 0 || l.switcher.isActive() || l.split != nil || l.isChangingMembership {
 		return false
 	}
 	if !l.hasBatchTimer {
@@ -300,9 +300,7 @@ func (l *leader) GetLoad() txn.Load { return l.host.getLoad() }
 // endTurn runs after all of Raft's output has been carried out.
 func (l *leader) endTurn() {
 	l.endReplicationTurn()
-	if l.change != nil {
-		l.advanceSwitch()
-	}
+	l.switcher.advanceSwitch()
 	if l.split != nil {
 		l.advanceSplit()
 	}
@@ -310,15 +308,15 @@ func (l *leader) endTurn() {
 
 func (l *leader) tick() (isBusy bool) {
 	isBusy = l.tickReplication()
-	if l.change != nil || l.split != nil {
-		l.tickSwitch()
+	if l.switcher.isActive() || l.split != nil {
+		l.switcher.tickSwitch()
 		l.markDirty()
 		isBusy = true
 	}
 	if l.isServing() {
 		isManagerBusy, isMembershipBusy := l.manager.Tick(), l.reconcileMembership()
-		isBusy = l.switchIfDraining() || isManagerBusy || isMembershipBusy || isBusy
-		isBusy = l.tickBackgroundCopy() || isBusy
+		isBusy = l.switcher.switchIfDraining() || isManagerBusy || isMembershipBusy || isBusy
+		isBusy = l.switcher.tickBackgroundCopy() || isBusy
 	}
 	return isBusy
 }

@@ -58,7 +58,7 @@ func (l *leader) getSendPolicy(nodeID uint64) sendPolicy {
 	switch {
 	case !l.host.view[nodeID].IsReachable:
 		return policyUnreachable
-	case l.isWithheldFrom(nodeID):
+	case l.switcher.isWithheldFrom(nodeID):
 		return policyWithheld
 	case (l.isChangingMembership || l.manager == nil) && !l.descriptor.HasVoter(nodeID):
 		// Invariant: a learner receives its promotion only once that is committed.
@@ -75,8 +75,7 @@ func (l *leader) isAwaited(nodeID uint64) bool {
 			currentCount++
 		}
 	}
-	isTarget := l.change != nil && l.change.targetID == nodeID
-	return isTarget || l.descriptor.HasVoter(nodeID) && currentCount <= len(l.descriptor.Voters)/2
+	return l.switcher.isTarget(nodeID) || l.descriptor.HasVoter(nodeID) && currentCount <= len(l.descriptor.Voters)/2
 }
 
 func (l *leader) sendAppend(nodeID, previousIndex uint64, entries []*pb.Entry) {
@@ -134,7 +133,7 @@ func (l *leader) endReplicationTurn() {
 	replicatedIndex := l.log.getLastIndex()
 	l.visitFollowers(func(f *follower) { replicatedIndex = min(replicatedIndex, f.matchIndex) })
 	l.replicatedIndex = replicatedIndex
-	if l.manager != nil && l.split == nil && l.change == nil && !l.isChangingMembership {
+	if l.manager != nil && l.split == nil && !l.switcher.isActive() && !l.isChangingMembership {
 		l.announcesCommit = false
 	}
 }
@@ -195,7 +194,7 @@ func (l *leader) handleViewChange(previous liveness.View) {
 	if !view.CanReachMajority(l.descriptor.Voters) {
 		l.redirectCalls()
 	}
-	l.switchIfDraining()
+	l.switcher.switchIfDraining()
 }
 
 func (l *leader) redirectCalls() {

@@ -40,7 +40,7 @@ type loadMonitor struct {
 func (h *host) getLoad() txn.Load {
 	monitor, now, delay := &h.load, h.Loop.Now(), h.Loop.GetQueueDelay()
 	maxDelay := maxQueueDelay
-	if len(h.copies.running) > 0 {
+	if h.switches.isCopying() {
 		maxDelay = maxCopyQueueDelay
 	}
 	if delay > maxDelay && h.Loop.GetBacklog() < minBacklog {

@@ -15,8 +15,7 @@ import (
 // canChangeMembership reports whether no other change of the descriptor or the
 // leader is under way. Each entry carries a whole descriptor, so they must not overlap.
 func (l *leader) canChangeMembership() bool {
-	isSwitching := l.change != nil && l.change.phase != phaseCatchingUp
-	return l.isServing() && !l.isChangingMembership && l.split == nil && !isSwitching
+	return l.isServing() && !l.isChangingMembership && l.split == nil && !l.switcher.hasStartedHandoff()
 }
 
 // reconcileMembership takes the next step toward healthy voters and a completed
@@ -55,7 +54,7 @@ func (l *leader) reconcileMembership() (isBusy bool) {
 		return isBusy
 	}
 	if isLeaving(h.set.NodeID) {
-		l.switchToOtherVoter()
+		l.switcher.switchToOtherVoter()
 	} else {
 		l.proposeMembership(pb.ConfChangeRemoveNode, partition.Leaving, 0, nil)
 	}

@@ -188,7 +188,7 @@ func (r *replica) getStatus() *api.ReplicaStatus {
 		status.State, status.OpenTransactions = api.ReplicaState_REPLICA_STATE_LEADER, uint64(r.leader.manager.GetOpenCount())
 		status.Detail = cmp.Or(status.Detail, r.describeBlockedGrowth())
 		status.Takeover = &api.Takeover{AgeUs: (r.host.Loop.Now() - r.leader.takeoverTime).Microseconds(), IsFailover: r.leader.isFailover}
-	case r.leader != nil && r.leader.change != nil:
+	case r.leader != nil && r.leader.switcher.isActive():
 		status.State = api.ReplicaState_REPLICA_STATE_SWITCHING
 	case r.role != raft.StateFollower:
 		status.State = api.ReplicaState_REPLICA_STATE_CANDIDATE

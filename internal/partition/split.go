@@ -39,7 +39,7 @@ func (l *leader) handleSplit(c *call, split *api.Split) {
 	case l.split != nil && bytes.Equal(l.split.split.Key, split.Key):
 		l.split.call.Respond(nil)
 		l.split.call = c
-	case !l.canChangeMembership() || l.change != nil:
+	case !l.canChangeMembership() || l.switcher.isActive():
 		refuseCall(c, "partition %d is changing its leader, range or replicas", l.id)
 	default:
 		l.split = &pendingSplit{split: split, call: c, startTime: l.host.Loop.Now()}
@@ -56,10 +56,10 @@ func (l *leader) advanceSplit() {
 	}
 	if l.manager.CanSplit() {
 		pending.isProposed, l.announcesCommit = true, true
-		l.discardHandoff()
+		l.switcher.discardHandoff()
 		var handoff [][]byte
 		for _, chunk := range l.manager.Freeze() {
-			l.proposeChunk(chunk)
+			l.switcher.proposeChunk(chunk)
 			handoff = append(handoff, chunk.Contexts)
 		}
 		l.Propose(&api.Command{Body: &api.Command_Split{Split: pending.split}}, func(storage.Effects) {

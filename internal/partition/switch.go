@@ -1,14 +1,12 @@
 package partition
 
 import (
-	"slices"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/liveness"
 	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/txn"
 )
 
 const (
@@ -41,8 +39,53 @@ const (
 	phaseSealed
 )
 
-// leaderSwitch is a planned switch at the old leader.
-type leaderSwitch struct {
+// switchSource is what a switcher needs from its leader.
+type switchSource interface {
+	// The switcher only reads the view, the descriptor and the log.
+	getView() liveness.View
+	getDescriptor() *api.Descriptor
+	getLog() *raftLog
+	// getLastProposedIndex includes the proposals that are not in the log yet.
+	getLastProposedIndex() uint64
+	getFollower(nodeID uint64) *follower
+	isFarBehind(nodeID uint64) bool
+	// getManager returns the transactions, or nil before the leader has served.
+	getManager() *txn.Manager
+	isServing() bool
+	isSplitting() bool
+	hasMembershipChange() bool
+	GetLoad() txn.Load
+
+	// proposeHandoff does not retain chunk.
+	proposeHandoff(chunk *api.HandoffChunk)
+	ScheduleBulk(byteCount int, ready func())
+	sendHeartbeats()
+	// setCommitAnnouncements selects whether followers get the commit index at once.
+	setCommitAnnouncements(isEnabled bool)
+	// sendTakeOver asks targetID to campaign once it has the whole log.
+	sendTakeOver(targetID uint64)
+	forceElection()
+	dispatchParked()
+	// markDirty schedules a call of advanceSwitch.
+	markDirty()
+}
+
+// switcher hands the leadership and the open transactions of one term to another voter.
+// Between switches it keeps the background copy.
+//
+// It performs no I/O and is not safe for concurrent use.
+type switcher struct {
+	*switchScheduler
+	source switchSource
+	// attempt is the switch in progress, or nil.
+	attempt    *switchAttempt
+	background backgroundCopy
+	// session identifies the source's current manager to timers.
+	session int
+}
+
+// switchAttempt is the progress of one switch.
+type switchAttempt struct {
 	// targetID is this node if the switch only starts a new term.
 	targetID  uint64
 	phase     switchPhase
@@ -59,264 +102,232 @@ type leaderSwitch struct {
 	isAnnounced        bool
 }
 
-func (l *leader) handleTransferLeader(c *call, targetID uint64) {
-	target := l.host.view[targetID]
+func (s *switcher) isActive() bool { return s.attempt != nil }
+
+func (s *switcher) isInPhase(phase switchPhase) bool {
+	return s.attempt != nil && s.attempt.phase == phase
+}
+
+// hasStartedHandoff reports whether a switch has gone beyond waiting for its target.
+func (s *switcher) hasStartedHandoff() bool { return s.isActive() && !s.isInPhase(phaseCatchingUp) }
+
+func (s *switcher) isTarget(nodeID uint64) bool {
+	return s.attempt != nil && s.attempt.targetID == nodeID
+}
+
+// requestSwitch refuses c, or leaves it to the next leader. targetID is another node.
+func (s *switcher) requestSwitch(c *call, targetID uint64) {
+	partition, target := s.source.getDescriptor(), s.source.getView()[targetID]
 	switch {
-	case targetID == l.host.set.NodeID:
-		l.respondWithRoute(c)
-	case !l.descriptor.HasReplica(targetID):
-		refuseCall(c, "node %d has no replica of partition %d, whose voters are %v", targetID, l.id, l.descriptor.Voters)
+	case !partition.HasReplica(targetID):
+		refuseCall(c, "node %d has no replica of partition %d, whose voters are %v", targetID, partition.Id, partition.Voters)
 	case target.IsDraining && target.IsReachable:
 		refuseCall(c, "node %d is drained", targetID)
-	case target.IsDegraded && target.IsReachable && !l.canSucceed(targetID):
+	case target.IsDegraded && target.IsReachable && !s.canSucceed(targetID):
 		refuseCall(c, "node %d is degraded: its disk or network is much slower than those of its peers", targetID)
-	case l.change != nil && l.change.targetID != targetID:
-		refuseCall(c, "partition %d is switching to node %d", l.id, l.change.targetID)
+	case s.attempt != nil && s.attempt.targetID != targetID:
+		refuseCall(c, "partition %d is switching to node %d", partition.Id, s.attempt.targetID)
 	default:
-		l.startSwitch(targetID)
-		l.change.calls = append(l.change.calls, c)
+		s.startSwitch(targetID)
+		s.attempt.calls = append(s.attempt.calls, c)
 	}
 }
 
 // switchIfDraining moves leadership off a node that is drained, stalled or degraded,
 // and reports whether it has yet to move.
-func (l *leader) switchIfDraining() (isPending bool) {
-	if l.host.view[l.host.set.NodeID].IsPreferredLeader() {
+func (s *switcher) switchIfDraining() (isPending bool) {
+	if s.source.getView()[s.nodeID].IsPreferredLeader() {
 		return false
 	}
-	l.switchToOtherVoter()
+	s.switchToOtherVoter()
 	return true
 }
 
-func (l *leader) switchToOtherVoter() {
-	if l.change == nil && l.isServing() {
-		if targetID := l.chooseSuccessor(); targetID != 0 {
-			l.startSwitch(targetID)
+func (s *switcher) switchToOtherVoter() {
+	if s.attempt == nil && s.source.isServing() {
+		if targetID := s.chooseSuccessor(); targetID != 0 {
+			s.startSwitch(targetID)
 		}
 	}
 }
 
-// chooseSuccessor returns a voter with a recent log, or 0. It prefers the target of
-// the background copy, and otherwise rotates.
-func (l *leader) chooseSuccessor() (nodeID uint64) {
-	targets := slices.DeleteFunc(slices.Clone(l.descriptor.Voters), func(id uint64) bool { return !l.canSucceed(id) })
-	if current := slices.DeleteFunc(slices.Clone(targets), l.isFarBehind); len(current) > 0 {
-		targets = current
-	}
-	switch {
-	case len(targets) == 0:
-		return 0
-	case slices.Contains(targets, l.background.targetID):
-		return l.background.targetID
-	}
-	l.host.switchCount++
-	return targets[l.host.switchCount%len(targets)]
-}
-
-// canSucceed accepts a degraded voter only if this node cannot stay the leader, and
-// has no other choice.
-func (l *leader) canSucceed(nodeID uint64) bool {
-	view, self := l.host.view, l.host.set.NodeID
-	if !view[nodeID].IsDegraded {
-		return l.isAvailableVoter(nodeID)
-	}
-	isBetter := func(id uint64) bool { return l.isAvailableVoter(id) && !view[id].IsDegraded }
-	mustLeave := !view[self].AcceptsLeaders() || self == l.descriptor.Leaving
-	return mustLeave && l.isAvailableVoter(nodeID) && !slices.ContainsFunc(l.descriptor.Voters, isBetter)
-}
-
-func (l *leader) isAvailableVoter(nodeID uint64) bool {
-	isLeaving := nodeID == l.descriptor.Leaving && len(l.descriptor.Voters) > 2
-	return nodeID != l.host.set.NodeID && l.descriptor.HasVoter(nodeID) && !isLeaving && l.host.view[nodeID].AcceptsLeaders()
-}
-
-func (l *leader) isFarBehind(nodeID uint64) bool {
-	match := l.getFollower(nodeID).matchIndex
-	return match < max(l.log.baseIndex, 1) || l.log.getBytesAfter(match) > maxFollowerLagBytes
-}
-
-func (l *leader) startSwitch(targetID uint64) {
-	if l.change != nil {
+func (s *switcher) startSwitch(targetID uint64) {
+	if s.attempt != nil {
 		return
 	}
-	l.change = &leaderSwitch{targetID: targetID}
-	l.host.Metrics.Increment(metrics.SwitchesStarted)
-	l.enterPhase(phaseCatchingUp)
-	l.probeTarget()
+	s.attempt = &switchAttempt{targetID: targetID}
+	s.metrics.Increment(metrics.SwitchesStarted)
+	s.enterPhase(phaseCatchingUp)
+	s.probeTarget()
 }
 
-// startNewTerm hands the transactions off to this node's own next term.
-func (l *leader) startNewTerm() {
-	if l.isServing() {
-		l.endSwitch()
-		l.change = &leaderSwitch{targetID: l.host.set.NodeID}
-		l.sealHandoff()
-	}
-	l.processReady()
-	if l.session != 0 {
-		l.forceElection()
-	}
+// sealForOwnTerm hands the transactions off to this node's own next term.
+func (s *switcher) sealForOwnTerm() {
+	s.endSwitch()
+	s.attempt = &switchAttempt{targetID: s.nodeID}
+	s.sealHandoff()
 }
 
-func (l *leader) enterPhase(phase switchPhase) {
-	l.recordPhaseTime()
-	l.change.phase, l.change.phaseTime = phase, l.host.Loop.Now()
+func (s *switcher) enterPhase(phase switchPhase) {
+	s.recordPhaseTime()
+	s.attempt.phase, s.attempt.phaseTime = phase, s.loop.Now()
 	// Announcing doubles the messages of each commit, so the long phases do without.
-	l.announcesCommit = phase != phaseQueued && phase != phaseCopying || l.isChangingMembership
-	l.markDirty()
+	s.source.setCommitAnnouncements(phase != phaseQueued && phase != phaseCopying)
+	s.source.markDirty()
 }
 
-func (l *leader) recordPhaseTime() {
+func (s *switcher) recordPhaseTime() {
 	events := [...]metrics.Event{
 		phaseQueued: metrics.SwitchCatchUpMicroseconds, phaseCatchingUp: metrics.SwitchCatchUpMicroseconds,
 		phaseCopying: metrics.SwitchCopyMicroseconds, phaseDraining: metrics.SwitchDrainMicroseconds, phaseSealed: metrics.SwitchTransferMicroseconds,
 	}
-	if l.change.phaseTime != 0 {
-		l.host.Metrics.Add(events[l.change.phase], (l.host.Loop.Now() - l.change.phaseTime).Microseconds())
+	if s.attempt.phaseTime != 0 {
+		s.metrics.Add(events[s.attempt.phase], (s.loop.Now() - s.attempt.phaseTime).Microseconds())
 	}
 }
 
 // probeTarget also gives the target the commit index, so that it applies the log
 // before the pause.
-func (l *leader) probeTarget() {
-	change, target := l.change, l.getFollower(l.change.targetID)
-	change.probeIndex, change.probeResponseCount, change.probeTime = l.log.getLastIndex(), target.responseCount, l.host.Loop.Now()
+func (s *switcher) probeTarget() {
+	attempt, target := s.attempt, s.source.getFollower(s.attempt.targetID)
+	attempt.probeIndex, attempt.probeResponseCount, attempt.probeTime = s.source.getLog().getLastIndex(), target.responseCount, s.loop.Now()
 	target.needsHeartbeat = true
-	l.sendHeartbeats()
+	s.source.sendHeartbeats()
 }
 
-func (l *leader) advanceSwitch() {
-	h, change := l.host, l.change
-	isTargetReady := l.descriptor.HasVoter(change.targetID) && h.view[change.targetID].AcceptsLeaders()
-	if change.phase == phaseCatchingUp {
-		l.advanceCatchUp(isTargetReady)
-	} else if change.phase != phaseSealed && !isTargetReady {
-		l.abandonSwitch()
+// advanceSwitch runs at the end of each turn of the leader.
+func (s *switcher) advanceSwitch() {
+	attempt := s.attempt
+	if attempt == nil {
 		return
 	}
-	if change.phase == phaseCopying {
-		l.advanceCopy()
+	isTargetReady := s.source.getDescriptor().HasVoter(attempt.targetID) && s.source.getView()[attempt.targetID].AcceptsLeaders()
+	if attempt.phase == phaseCatchingUp {
+		s.advanceCatchUp(isTargetReady)
+	} else if attempt.phase != phaseSealed && !isTargetReady {
+		s.abandonSwitch()
+		return
 	}
-	if change.phase == phaseDraining {
-		window, elapsed := h.set.Settings.DrainWindow, h.Loop.Now()-change.phaseTime
-		if elapsed >= window || !l.manager.HasRecentContext(window+elapsed) {
-			l.sealHandoff()
+	if attempt.phase == phaseCopying {
+		s.advanceCopy()
+	}
+	if attempt.phase == phaseDraining {
+		window, elapsed := s.settings.DrainWindow, s.loop.Now()-attempt.phaseTime
+		if elapsed >= window || !s.source.getManager().HasRecentContext(window+elapsed) {
+			s.sealHandoff()
 		}
-	} else if change.phase == phaseSealed && change.targetID != h.set.NodeID && len(l.unsubmitted) == 0 {
-		l.announceSeal()
+	} else if attempt.phase == phaseSealed && attempt.targetID != s.nodeID && s.source.getLastProposedIndex() == s.source.getLog().getLastIndex() {
+		s.announceSeal()
 	}
 }
 
-func (l *leader) advanceCatchUp(isTargetReady bool) {
-	h, change, target := l.host, l.change, l.getFollower(l.change.targetID)
-	now := h.Loop.Now()
-	isCurrent := target.responseCount > change.probeResponseCount && target.matchIndex >= change.probeIndex
+func (s *switcher) advanceCatchUp(isTargetReady bool) {
+	attempt, target := s.attempt, s.source.getFollower(s.attempt.targetID)
+	now := s.loop.Now()
+	isCurrent := target.responseCount > attempt.probeResponseCount && target.matchIndex >= attempt.probeIndex
 	switch {
-	case now-change.phaseTime > catchUpTimeout:
-		l.abandonSwitch()
-	case !isCurrent || !isTargetReady || l.isChangingMembership || l.split != nil:
-	case now-change.probeTime > maxTargetLag+(now-change.phaseTime)/4 || l.log.getBytesAfter(target.appliedIndex) > 2*maxFollowerLagBytes:
-		l.probeTarget()
+	case now-attempt.phaseTime > catchUpTimeout:
+		s.abandonSwitch()
+	case !isCurrent || !isTargetReady || s.source.hasMembershipChange() || s.source.isSplitting():
+	case now-attempt.probeTime > maxTargetLag+(now-attempt.phaseTime)/4 || s.source.getLog().getBytesAfter(target.appliedIndex) > 2*maxFollowerLagBytes:
+		s.probeTarget()
 	default:
-		l.startHandoff()
+		s.startHandoff()
 	}
 }
 
 // startHandoff follows the catch-up, and skips the copy phase if little is uncopied.
-func (l *leader) startHandoff() {
-	if l.background.targetID != l.change.targetID {
-		l.discardHandoff()
+func (s *switcher) startHandoff() {
+	if s.background.targetID != s.attempt.targetID {
+		s.discardHandoff()
 	}
-	if settings := &l.host.set.Settings; settings.DisableHandoff || l.manager.GetUncopiedBytes() <= settings.BulkBytes {
-		l.startDrainPhase()
+	if settings := s.settings; settings.DisableHandoff || s.source.getManager().GetUncopiedBytes() <= settings.BulkBytes {
+		s.startDrainPhase()
 	} else {
-		l.queueCopy()
+		s.queueCopy()
 	}
 }
 
-func (l *leader) startDrainPhase() {
-	l.enterPhase(phaseDraining)
-	if window := l.host.set.Settings.DrainWindow; window > 0 {
-		l.host.Loop.After(window, l.markDirty)
+func (s *switcher) startDrainPhase() {
+	s.enterPhase(phaseDraining)
+	if window := s.settings.DrainWindow; window > 0 {
+		s.loop.After(window, s.source.markDirty)
 	}
 }
 
 // sealHandoff freezes the transactions and proposes the rest of their handoff.
-func (l *leader) sealHandoff() {
-	l.enterPhase(phaseSealed)
-	l.host.Metrics.Increment(metrics.SwitchesSealed)
-	for _, chunk := range l.manager.Freeze() {
-		if !l.host.set.Settings.DisableHandoff {
-			l.proposeChunk(chunk)
+func (s *switcher) sealHandoff() {
+	s.enterPhase(phaseSealed)
+	s.metrics.Increment(metrics.SwitchesSealed)
+	for _, chunk := range s.source.getManager().Freeze() {
+		if !s.settings.DisableHandoff {
+			s.proposeChunk(chunk)
 		}
 	}
 }
 
 // proposeChunk does not retain chunk.
-func (l *leader) proposeChunk(chunk *api.HandoffChunk) {
-	if l.change != nil && l.change.phase >= phaseCopying {
-		chunk.TargetId = l.change.targetID
+func (s *switcher) proposeChunk(chunk *api.HandoffChunk) {
+	if s.attempt != nil && s.attempt.phase >= phaseCopying {
+		chunk.TargetId = s.attempt.targetID
 	}
-	l.host.Metrics.Add(metrics.HandoffBytes, int64(len(chunk.Contexts)))
-	l.proposeEntry(l.encodeCommand(&api.Command{Body: &api.Command_Handoff{Handoff: chunk}}), proposal{})
+	s.metrics.Add(metrics.HandoffBytes, int64(len(chunk.Contexts)))
+	s.source.proposeHandoff(chunk)
 }
 
 // announceSeal sends TakeOver right behind the handoff's entries, so the target
 // makes them and its own vote durable with one sync.
-func (l *leader) announceSeal() {
-	h, change := l.host, l.change
-	timeout := takeOverTimeout + time.Duration(l.log.getBytesAfter(l.getFollower(change.targetID).matchIndex))*time.Second/takeOverBytesPerSecond
-	if h.Loop.Now()-change.phaseTime > timeout || !h.view[change.targetID].IsReachable {
-		h.Metrics.Increment(metrics.SwitchesTimedOut)
-		l.forceElection()
-	} else if !change.isAnnounced {
-		change.isAnnounced = true
-		request := &api.TakeOver{Term: l.log.term, SealIndex: l.log.getLastIndex()}
-		l.send(change.targetID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_TakeOver{TakeOver: request}})
+func (s *switcher) announceSeal() {
+	attempt := s.attempt
+	timeout := takeOverTimeout + time.Duration(s.source.getLog().getBytesAfter(s.source.getFollower(attempt.targetID).matchIndex))*time.Second/takeOverBytesPerSecond
+	if s.loop.Now()-attempt.phaseTime > timeout || !s.source.getView()[attempt.targetID].IsReachable {
+		s.metrics.Increment(metrics.SwitchesTimedOut)
+		s.source.forceElection()
+	} else if !attempt.isAnnounced {
+		attempt.isAnnounced = true
+		s.source.sendTakeOver(attempt.targetID)
 	}
 }
 
-func (l *leader) tickSwitch() {
-	if l.change != nil {
-		l.change.isAnnounced = false
-		l.tickCopy()
+func (s *switcher) tickSwitch() {
+	if s.attempt != nil {
+		s.attempt.isAnnounced = false
+		s.tickCopy()
 	}
 }
 
-// forceElection steps down and campaigns. Raft has no call for stepping down, so
-// the leader is shown a message from the next term.
-func (l *leader) forceElection() {
-	l.step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: new(l.host.set.NodeID), Term: new(l.log.term + 1)})
-	l.host.Metrics.Increment(metrics.Campaigns)
-	_ = l.raft.Campaign()
-}
-
-func (l *leader) abandonSwitch() {
-	l.host.Metrics.Increment(metrics.SwitchesAbandoned)
+func (s *switcher) abandonSwitch() {
+	s.metrics.Increment(metrics.SwitchesAbandoned)
 	reason := "has not caught up with"
-	if peer := l.host.view[l.change.targetID]; !peer.AcceptsLeaders() {
+	if peer := s.source.getView()[s.attempt.targetID]; !peer.AcceptsLeaders() {
 		reason = "is unreachable, stalled, full or drained and cannot lead"
 	}
-	for _, c := range l.change.calls {
-		refuseCall(c, "node %d %s partition %d", l.change.targetID, reason, l.id)
+	for _, c := range s.attempt.calls {
+		refuseCall(c, "node %d %s partition %d", s.attempt.targetID, reason, s.source.getDescriptor().Id)
 	}
-	l.endSwitch()
-	l.discardHandoff()
-	l.dispatchParked()
+	s.endSwitch()
+	s.discardHandoff()
+	s.source.dispatchParked()
 }
 
 // discardHandoff revokes the chunks that are logged so far, if any.
-func (l *leader) discardHandoff() {
-	l.endBackgroundCopy()
-	if chunk := l.manager.CancelExport(); chunk != nil {
-		l.proposeChunk(chunk)
+func (s *switcher) discardHandoff() {
+	s.endBackgroundCopy()
+	if chunk := s.source.getManager().CancelExport(); chunk != nil {
+		s.proposeChunk(chunk)
 	}
 }
 
-func (l *leader) endSwitch() {
-	if l.change != nil {
-		l.recordPhaseTime()
-		l.change = nil
-		l.releaseCopySlot()
+// handleManagerClose forgets the copy of the transactions of a manager that has ended.
+func (s *switcher) handleManagerClose() {
+	s.endBackgroundCopy()
+	s.session++
+}
+
+func (s *switcher) endSwitch() {
+	if s.attempt != nil {
+		s.recordPhaseTime()
+		s.attempt = nil
+		s.releaseCopySlot(s)
 	}
 }

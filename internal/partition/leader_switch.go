@@ -1,0 +1,67 @@
+package partition
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/liveness"
+	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/txn"
+)
+
+func (l *leader) getView() liveness.View         { return l.host.view }
+func (l *leader) getDescriptor() *api.Descriptor { return l.descriptor }
+func (l *leader) getLog() *raftLog               { return l.log }
+func (l *leader) getManager() *txn.Manager       { return l.manager }
+func (l *leader) isSplitting() bool              { return l.split != nil }
+func (l *leader) hasMembershipChange() bool      { return l.isChangingMembership }
+
+func (l *leader) getLastProposedIndex() uint64 {
+	return l.log.getLastIndex() + uint64(len(l.unsubmitted))
+}
+
+func (l *leader) isFarBehind(nodeID uint64) bool {
+	match := l.getFollower(nodeID).matchIndex
+	return match < max(l.log.baseIndex, 1) || l.log.getBytesAfter(match) > maxFollowerLagBytes
+}
+
+func (l *leader) proposeHandoff(chunk *api.HandoffChunk) {
+	l.proposeEntry(l.encodeCommand(&api.Command{Body: &api.Command_Handoff{Handoff: chunk}}), proposal{})
+}
+
+func (l *leader) setCommitAnnouncements(isEnabled bool) {
+	l.announcesCommit = isEnabled || l.isChangingMembership
+}
+
+func (l *leader) sendTakeOver(targetID uint64) {
+	request := &api.TakeOver{Term: l.log.term, SealIndex: l.log.getLastIndex()}
+	l.send(targetID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_TakeOver{TakeOver: request}})
+}
+
+func (l *leader) handleTransferLeader(c *call, targetID uint64) {
+	if targetID == l.host.set.NodeID {
+		l.respondWithRoute(c)
+	} else {
+		l.switcher.requestSwitch(c, targetID)
+	}
+}
+
+// startNewTerm hands the transactions off to this node's own next term.
+func (l *leader) startNewTerm() {
+	if l.isServing() {
+		l.switcher.sealForOwnTerm()
+	}
+	l.processReady()
+	if l.session != 0 {
+		l.forceElection()
+	}
+}
+
+// forceElection steps down and campaigns. Raft has no call for stepping down, so
+// the leader is shown a message from the next term.
+func (l *leader) forceElection() {
+	l.step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: new(l.host.set.NodeID), Term: new(l.log.term + 1)})
+	l.host.Metrics.Increment(metrics.Campaigns)
+	_ = l.raft.Campaign()
+}

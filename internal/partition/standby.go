@@ -1,0 +1,25 @@
+package partition
+
+import (
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn"
+)
+
+// updateStandby builds a handoff's contexts on its target, one applied chunk at a time.
+func (r *replica) updateStandby(chunk *api.HandoffChunk) {
+	if chunk.First {
+		if r.closeStandby(); chunk.TargetId == r.host.set.NodeID {
+			r.standby = txn.NewManager(&r.host.Resources, r.state)
+		}
+	}
+	if r.standby != nil {
+		r.standby.ImportChunk(chunk.Contexts)
+	}
+}
+
+func (r *replica) closeStandby() {
+	if r.standby != nil {
+		r.standby.Close()
+		r.standby = nil
+	}
+}

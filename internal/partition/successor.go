@@ -1,0 +1,38 @@
+package partition
+
+import "slices"
+
+// chooseSuccessor returns a voter with a recent log, or 0. It prefers the target of
+// the background copy, and otherwise rotates.
+func (s *switcher) chooseSuccessor() (nodeID uint64) {
+	targets := slices.DeleteFunc(slices.Clone(s.source.getDescriptor().Voters), func(id uint64) bool { return !s.canSucceed(id) })
+	if current := slices.DeleteFunc(slices.Clone(targets), s.source.isFarBehind); len(current) > 0 {
+		targets = current
+	}
+	switch {
+	case len(targets) == 0:
+		return 0
+	case slices.Contains(targets, s.background.targetID):
+		return s.background.targetID
+	}
+	s.switchCount++
+	return targets[s.switchCount%len(targets)]
+}
+
+// canSucceed accepts a degraded voter only if this node cannot stay the leader, and
+// has no other choice.
+func (s *switcher) canSucceed(nodeID uint64) bool {
+	view, self := s.source.getView(), s.nodeID
+	if !view[nodeID].IsDegraded {
+		return s.isAvailableVoter(nodeID)
+	}
+	isBetter := func(id uint64) bool { return s.isAvailableVoter(id) && !view[id].IsDegraded }
+	mustLeave := !view[self].AcceptsLeaders() || self == s.source.getDescriptor().Leaving
+	return mustLeave && s.isAvailableVoter(nodeID) && !slices.ContainsFunc(s.source.getDescriptor().Voters, isBetter)
+}
+
+func (s *switcher) isAvailableVoter(nodeID uint64) bool {
+	partition := s.source.getDescriptor()
+	isLeaving := nodeID == partition.Leaving && len(partition.Voters) > 2
+	return nodeID != s.nodeID && partition.HasVoter(nodeID) && !isLeaving && s.source.getView()[nodeID].AcceptsLeaders()
+}

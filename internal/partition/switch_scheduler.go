@@ -1,0 +1,61 @@
+package partition
+
+import (
+	"slices"
+	"time"
+
+	"github.com/handoffdb/handoffdb/internal/eventloop"
+	"github.com/handoffdb/handoffdb/internal/metrics"
+)
+
+// maxCopyCount bounds the switches of a node that copy at the same time, and so
+// how long their chunks delay its other work. Each loop has at least one.
+const maxCopyCount = 4
+
+// switchScheduler is what the switchers of one loop share. It orders their copies.
+type switchScheduler struct {
+	nodeID    uint64
+	loopCount int
+	settings  *Settings
+	loop      *eventloop.Loop
+	metrics   *metrics.Counters
+
+	queued, running []*switcher
+	// buffer holds the chunk being exported.
+	buffer []byte
+	// backgroundBytes is the size of all background copies.
+	backgroundBytes int
+	// backgroundTime is the time up to which their rate is reserved.
+	backgroundTime time.Duration
+	// switchCount rotates the targets of a drain.
+	switchCount int
+}
+
+func (s *switchScheduler) isCopying() bool { return len(s.running) > 0 }
+
+// requestCopySlot calls startCopy of requester, now or once another copy has ended.
+func (s *switchScheduler) requestCopySlot(requester *switcher) {
+	s.queued = append(s.queued, requester)
+	s.startQueuedCopies()
+}
+
+// releaseCopySlot ends the request or the slot of holder, if any.
+func (s *switchScheduler) releaseCopySlot(holder *switcher) {
+	isHolder := func(other *switcher) bool { return other == holder }
+	s.queued, s.running = slices.DeleteFunc(s.queued, isHolder), slices.DeleteFunc(s.running, isHolder)
+	s.startQueuedCopies()
+}
+
+// startQueuedCopies prefers a target that receives no copy yet, since targets build
+// their contexts in parallel.
+func (s *switchScheduler) startQueuedCopies() {
+	hasFreeTarget := func(waiting *switcher) bool {
+		return !slices.ContainsFunc(s.running, func(other *switcher) bool { return other.isTarget(waiting.attempt.targetID) })
+	}
+	for len(s.running) < max(1, maxCopyCount/s.loopCount) && len(s.queued) > 0 {
+		index := max(0, slices.IndexFunc(s.queued, hasFreeTarget))
+		next := s.queued[index]
+		s.queued, s.running = slices.Delete(s.queued, index, index+1), append(s.running, next)
+		next.startCopy()
+	}
+}
