@@ -112,12 +112,19 @@ func (c *Client) readKey(ctx context.Context, view readView, key []byte) (value 
 
 // readPage reads the first page of [start, end).
 func (c *Client) readPage(ctx context.Context, view readView, start, end []byte) (page, error) {
-	bounds := &api.RangeRead{}
-	result, err := c.executeRead(ctx, view, start, func(span *api.Descriptor) *api.Read {
-		bounds.Start, bounds.End = span.ClampRange(start, end)
+	first, _, err := c.readLimitedPage(ctx, view, &api.RangeRead{Start: start, End: end})
+	return first, err
+}
+
+// readLimitedPage reads the first page of requested. spanEnd is the end of that range on
+// the page's partition.
+func (c *Client) readLimitedPage(ctx context.Context, view readView, requested *api.RangeRead) (first page, spanEnd []byte, err error) {
+	bounds := &api.RangeRead{Limit: requested.Limit}
+	result, err := c.executeRead(ctx, view, requested.Start, func(span *api.Descriptor) *api.Read {
+		bounds.Start, bounds.End = span.ClampRange(requested.Start, requested.End)
 		return &api.Read{Range: bounds}
 	})
-	return newPage(bounds, result), err
+	return newPage(bounds, result), bounds.End, err
 }
 
 // executeRead sends the Read that newRead builds to the partition of key.

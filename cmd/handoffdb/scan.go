@@ -30,23 +30,12 @@ locks. An empty END is the end of the key space.`,
 				return err
 			}
 			return runWithClient(command, func(ctx context.Context, database *client.Client) error {
-				return printRows(command, limitRows(database.Scan(ctx, start, end), limit))
+				return printRows(command, database.ScanWithLimit(ctx, start, end, limit))
 			})
 		},
 	}
 	command.Flags().Uint64Var(&limit, "limit", 0, "maximum row count; 0 is unlimited")
 	addRequestCommand(addKeyFormatFlag(command))
-}
-
-func limitRows(rows iter.Seq2[client.Row, error], limit uint64) iter.Seq2[client.Row, error] {
-	return func(yield func(client.Row, error) bool) {
-		var rowCount uint64
-		for row, err := range rows {
-			if rowCount++; !yield(row, err) || rowCount == limit {
-				return
-			}
-		}
-	}
 }
 
 // printRows streams rows in text format, and collects them for JSON.

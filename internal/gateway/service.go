@@ -138,16 +138,12 @@ func (s *service) Scan(request *gatewayapi.ScanRequest, stream grpc.ServerStream
 	var (
 		page      = &gatewayapi.ScanResponse{}
 		pageBytes int
-		rowCount  uint64
 	)
-	for row, err := range database.Scan(stream.Context(), request.Range.GetStart(), request.Range.GetEnd()) {
+	for row, err := range database.ScanWithLimit(stream.Context(), request.Range.GetStart(), request.Range.GetEnd(), uint64(request.Range.GetLimit())) {
 		if err != nil {
 			return err
 		}
 		page.Rows = append(page.Rows, &gatewayapi.Row{Key: row.Key, Value: row.Value})
-		if rowCount++; rowCount == uint64(request.Range.GetLimit()) {
-			break
-		}
 		if pageBytes += len(row.Key) + len(row.Value); pageBytes >= api.MaxPageBytes || len(page.Rows) == api.MaxPageRows {
 			if err := stream.Send(page); err != nil {
 				return err
