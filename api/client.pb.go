@@ -289,7 +289,7 @@ const (
 	// The node had no memory or disk space for it.
 	AbortCause_ABORT_CAUSE_OVERLOADED AbortCause = 8
 	// Its Commit named the partitions in Outcome.participants, which the leader did
-	// not learn of within 2 seconds. Retryable only if they exist.
+	// not learn of or reach within 2 seconds. Retryable only if they exist.
 	AbortCause_ABORT_CAUSE_UNKNOWN_PARTICIPANT AbortCause = 9
 	// Only with the state EXPIRED: a participant's record of it may have been lost.
 	AbortCause_ABORT_CAUSE_RECORD_LOST AbortCause = 20
@@ -1004,9 +1004,12 @@ type Error struct {
 	DiskFull bool `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// With OVERLOADED: message names a limit that holds until other clients release
 	// something, which may take hours. The client stops resending after about a second.
-	LimitReached  bool `protobuf:"varint,9,opt,name=limit_reached,json=limitReached,proto3" json:"limit_reached,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LimitReached bool `protobuf:"varint,9,opt,name=limit_reached,json=limitReached,proto3" json:"limit_reached,omitempty"`
+	// With OVERLOADED: the node is not loaded. The request needs the end of a prepared
+	// transaction, and message names the unavailable partition that prevents it.
+	ParticipantUnavailable bool `protobuf:"varint,10,opt,name=participant_unavailable,json=participantUnavailable,proto3" json:"participant_unavailable,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -1077,6 +1080,13 @@ func (x *Error) GetDiskFull() bool {
 func (x *Error) GetLimitReached() bool {
 	if x != nil {
 		return x.LimitReached
+	}
+	return false
+}
+
+func (x *Error) GetParticipantUnavailable() bool {
+	if x != nil {
+		return x.ParticipantUnavailable
 	}
 	return false
 }
@@ -3025,14 +3035,16 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"incomplete\x18\x1e \x01(\v2!.handoffdb.IncompleteTransactionsR\n" +
 	"incomplete\x12B\n" +
-	"\x0fbootstrap_state\x180 \x01(\v2\x19.handoffdb.BootstrapStateR\x0ebootstrapState\"\xdb\x01\n" +
+	"\x0fbootstrap_state\x180 \x01(\v2\x19.handoffdb.BootstrapStateR\x0ebootstrapState\"\x94\x02\n" +
 	"\x05Error\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.handoffdb.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +
 	"\x05route\x18\x03 \x01(\v2\x10.handoffdb.RouteR\x05route\x12$\n" +
 	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12\x1b\n" +
 	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12#\n" +
-	"\rlimit_reached\x18\t \x01(\bR\flimitReached\"\xf0\x01\n" +
+	"\rlimit_reached\x18\t \x01(\bR\flimitReached\x127\n" +
+	"\x17participant_unavailable\x18\n" +
+	" \x01(\bR\x16participantUnavailable\"\xf0\x01\n" +
 	"\x11TransactionHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x14\n" +

@@ -27,10 +27,31 @@ func (t *Txn) exchangeWithParticipants(ctx context.Context) error {
 	if t.client.platform.GetMonotonicTime() >= t.deadline {
 		return &AbortedError{t.id, ErrTimeout}
 	}
+	if err := t.waitForRecipients(ctx); err != nil {
+		return err
+	}
 	if err := t.followKnownSplits(ctx); err != nil {
 		return err
 	}
 	return t.exchangeRequests(ctx)
+}
+
+// waitForRecipients delays an exchange while one of its partitions is unavailable. The others
+// would hold its locks meanwhile, and after a prepare they could not even release them.
+func (t *Txn) waitForRecipients(ctx context.Context) error {
+	for _, p := range t.participants {
+		if !t.isCommitting && !p.hasStatement() {
+			continue
+		}
+		if err := t.client.router.WaitUntilAvailable(ctx, p.span.Id, t.deadline); err != nil {
+			return t.convertRouterError(err)
+		}
+	}
+	return nil
+}
+
+func (p *participant) hasStatement() bool {
+	return p.isFlushing || p.mustReceiveStatement || len(p.reads) > 0 || p.page != nil
 }
 
 // followKnownSplits divides the participants whose splits the route cache knows.
@@ -75,7 +96,7 @@ func (t *Txn) sendNextRequests(batch *router.Batch, participants ...*participant
 			t.sendStatement(batch, p, newReplayStatement(p.replay))
 		case t.isCommitting:
 			t.sendCommit(batch, p)
-		case p.isFlushing || p.mustReceiveStatement || len(p.reads) > 0 || p.page != nil:
+		case p.hasStatement():
 			t.sendStatement(batch, p, p.newStatement())
 		}
 	}

@@ -146,8 +146,9 @@ func convertAbortedOutcome(id TransactionID, outcome *api.Outcome) error {
 			cause = fmt.Errorf("%w: %s", ErrNoCapacity, limit)
 		}
 	case api.AbortCause_ABORT_CAUSE_UNKNOWN_PARTICIPANT:
-		// The client names only partitions that exist, so the leader's routes were stale.
-		cause = fmt.Errorf("%w: a leader has no route to partitions %v", ErrSettled, outcome.Participants)
+		// The client names only partitions that exist, so the leader's routes were stale
+		// or those partitions are unavailable.
+		cause = fmt.Errorf("%w: a leader cannot reach partitions %v", ErrSettled, outcome.Participants)
 	}
 	return &AbortedError{id, cause}
 }

@@ -128,6 +128,7 @@ func (r *releaser) runRounds(overloadCount uint64) {
 //
 // While the cluster refuses requests, it takes only the batches whose route has changed.
 // The Finish of the others has almost certainly arrived, and Release would add to the load.
+// It takes none of an unavailable partition, which would delay the round.
 func (r *releaser) takeBatches(now time.Duration, isOverloaded bool) (batches []*releaseBatch, isRunning bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -135,7 +136,7 @@ func (r *releaser) takeBatches(now time.Duration, isOverloaded bool) (batches []
 		isDeferred := isOverloaded && batch.route == r.client.router.GetRoute(batch.span.Id)
 		r.pendingCount -= batch.removeExpired(now, isDeferred)
 		if len(batch.releases) > 0 {
-			if isDeferred || len(batches) == maxReleaseCalls {
+			if isDeferred || len(batches) == maxReleaseCalls || r.client.router.IsUnavailable(batch.span.Id) {
 				return false
 			}
 			batches = append(batches, batch)

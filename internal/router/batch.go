@@ -1,10 +1,12 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -53,6 +55,8 @@ type Call struct {
 	Shedding Shedding
 	// Owner is for the caller's use.
 	Owner any
+	// isSearch marks the call that searches for a leader during an outage.
+	isSearch bool
 
 	// A completed call has either Response or Err. RANGE_CHANGED is reported only
 	// once the cache has a later range generation than Request.
@@ -85,6 +89,9 @@ type callState struct {
 	lastFailure                   error
 	// hasProbeRoute is set if a probe has named a leader since the last resend.
 	hasProbeRoute bool
+	// isParked is set while the call waits for the end of an outage, and isResuming from
+	// then until its next copy.
+	isParked, isResuming bool
 	// watcher is set once the call has had to wait.
 	watcher *watcher
 }
@@ -173,7 +180,7 @@ func (b *Batch) Start(call *Call) {
 func (b *Batch) Wait(ctx context.Context) (*Call, error) {
 	for len(b.completed) == 0 {
 		if err := b.router.CheckUsable(ctx); err != nil {
-			return nil, b.calls[0].describeFailure(err)
+			return nil, b.findBlockedCall().describeFailure(err)
 		}
 		now := b.router.platform.GetMonotonicTime()
 		if now >= b.timerTime {
@@ -189,8 +196,19 @@ func (b *Batch) Wait(ctx context.Context) (*Call, error) {
 	return call, nil
 }
 
+// findBlockedCall returns the call in progress that best explains a wait. One without a
+// failure may only be waiting for the partition of another.
+func (b *Batch) findBlockedCall() *Call {
+	lacksLeader := func(call *Call) bool { return call.partition.outage.getReason() != nil }
+	index := slices.IndexFunc(b.calls, lacksLeader)
+	if index < 0 {
+		index = slices.IndexFunc(b.calls, func(call *Call) bool { return call.lastFailure != nil })
+	}
+	return b.calls[max(index, 0)]
+}
+
 func (c *Call) describeFailure(err error) error {
-	return describeFailure(fmt.Sprintf("partition %d", c.Request.PartitionId), err, c.lastFailure)
+	return describeFailure(fmt.Sprintf("partition %d", c.Request.PartitionId), err, cmp.Or(c.partition.outage.getReason(), c.lastFailure))
 }
 
 func (b *Batch) completeCall(call *Call, response *api.Response, err error) {
@@ -200,6 +218,7 @@ func (b *Batch) completeCall(call *Call, response *api.Response, err error) {
 }
 
 func (b *Batch) remove(call *Call) {
+	b.setParked(call, false)
 	if call.watcher != nil {
 		call.partition.watchers.remove(call.watcher)
 	}
@@ -228,7 +247,11 @@ func (b *Batch) sendToNextNode(call *Call, now time.Duration) {
 }
 
 func (b *Batch) sendCopy(call *Call, nodeID uint64, now time.Duration) {
-	call.nodeID, call.isAwaiting, call.isOverloaded = nodeID, false, false
+	call.isAwaiting, call.isOverloaded, call.isResuming = false, false, false
+	if b.parkIfUnavailable(call) {
+		return
+	}
+	call.nodeID = nodeID
 	address := b.router.cache.getAddress(nodeID)
 	if address == "" {
 		call.lastFailure = ErrUnknownPartition
@@ -279,6 +302,10 @@ func (b *Batch) checkCalls(now time.Duration) {
 			b.completeCall(call, nil, call.describeFailure(ErrDeadline))
 		case route.Partition == nil && call.failureCount >= maxUnknownAttempts:
 			b.completeCall(call, nil, fmt.Errorf("partition %d: %w", call.Request.PartitionId, ErrUnknownPartition))
+		case call.isParked:
+			b.checkParkedCall(call, now)
+		case call.isResuming && now < call.timerTime:
+			b.setTimer(call, call.timerTime)
 		case call.isAwaiting:
 			b.checkUnansweredCall(call, route, now)
 		case call.hasLaterLeader(route), now >= call.timerTime && !call.isOverloaded:
@@ -369,6 +396,7 @@ func (b *Batch) handleDelivery(delivery platform.Delivery) {
 			b.confirmLeader(call, record.nodeID)
 		}
 		call.nodeID = record.nodeID
+		call.partition.outage.recordLeader()
 		b.router.checkBacklog(call.partition)
 		b.completeCall(call, delivery.Response, nil)
 	} else if delivery.Tag == call.lastTag && call.isAwaiting {
@@ -394,6 +422,11 @@ func (b *Batch) handleFailure(call *Call, err error) {
 	responseErr, isResponse := errors.AsType[*ResponseError](err)
 	if isResponse {
 		call.disconnectCount = 0
+	}
+	if !isResponse || responseErr.Code == api.ErrorCode_ERROR_CODE_NOT_LEADER {
+		b.router.recordMissingLeader(call.partition, err, now)
+	} else {
+		call.partition.outage.recordLeader()
 	}
 	switch {
 	case !isResponse:
@@ -421,13 +454,17 @@ func (b *Batch) handleFailure(call *Call, err error) {
 		!isResponse && call.disconnectCount < len(route.Partition.GetVoters())
 	if isImmediate {
 		b.sendToNextNode(call, now)
+	} else if call.isSearch {
+		b.backOff(call, now+b.router.AddJitter(silenceInterval))
 	} else {
 		b.backOff(call, now+b.router.GetBackoff(call.failureCount))
 	}
 }
 
 func (b *Batch) handleOverload(call *Call, err *ResponseError, now time.Duration) {
-	b.router.overloadCount.Add(1)
+	if !err.isParticipantUnavailable {
+		b.router.overloadCount.Add(1)
+	}
 	if call.Shedding == ShedAlways || call.Shedding == ShedUnexecuted && !call.IsResent() {
 		b.router.recordOverload(call.partition, now)
 		b.completeCall(call, nil, err)

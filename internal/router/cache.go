@@ -32,6 +32,7 @@ type partition struct {
 	probedID    atomic.Uint64
 	unreachable unreachableReplica
 	admission   admission
+	outage      outage
 }
 
 // lease grants an action to one caller at a time, until it expires.

@@ -120,6 +120,9 @@ func (b *Batch) handleProbeResult(probe sentCopy, delivery platform.Delivery) {
 	p, now := probe.probed, b.router.platform.GetMonotonicTime()
 	if cmp.Or(delivery.Response.GetRoute(), delivery.Response.GetError().GetRoute()).GetLeaderId() != 0 {
 		probe.call.hasProbeRoute = true
+		p.outage.recordLeader()
+	} else if err := getDeliveryError(delivery); GetErrorCode(err) == api.ErrorCode_ERROR_CODE_NOT_LEADER {
+		b.router.recordMissingLeader(p, err, now)
 	}
 	roundTrip := now - probe.sendTime
 	if delivery.Err != nil {

@@ -51,6 +51,8 @@ type ResponseError struct {
 	IsDiskFull bool
 	// IsLimitReached marks one that lasts until other clients release something.
 	IsLimitReached bool
+	// isParticipantUnavailable marks one that an outage of another partition causes.
+	isParticipantUnavailable bool
 }
 
 func (e *ResponseError) Error() string {
@@ -78,7 +80,7 @@ func IsDiskFull(err error) bool {
 // getDeliveryError returns the connection failure or the node's error, if any.
 func getDeliveryError(delivery platform.Delivery) error {
 	if failure := delivery.Response.GetError(); failure != nil {
-		return &ResponseError{failure.Code, failure.Message, time.Duration(failure.RetryAfterMs) * time.Millisecond, failure.DiskFull, failure.LimitReached}
+		return &ResponseError{failure.Code, failure.Message, time.Duration(failure.RetryAfterMs) * time.Millisecond, failure.DiskFull, failure.LimitReached, failure.ParticipantUnavailable}
 	}
 	return delivery.Err
 }
@@ -91,8 +93,10 @@ type Router struct {
 	cache     *cache
 	redirects redirectHistory
 	isClosed  atomic.Bool
-	// backlogCount is the number of calls in progress.
+	// backlogCount is the number of calls in progress that are not parked.
 	backlogCount atomic.Int32
+	// outageCount is the number of unavailable partitions.
+	outageCount atomic.Int32
 	// backlogLimitEndTime is the monotonic time until which maxBacklogCalls applies.
 	backlogLimitEndTime atomic.Int64
 

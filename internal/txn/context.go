@@ -73,6 +73,10 @@ type context struct {
 	hasWaited     bool
 	waitStartTime time.Duration
 	hasWoundTimer bool
+	// isWaitStalled is set while the wait is not counted. blockingTime is when a sweep
+	// first found a waiter for this holder, or 0.
+	isWaitStalled bool
+	blockingTime  time.Duration
 	// homeQueryTime is the earliest time of the next queryHomes for this holder.
 	homeQueryTime time.Duration
 
@@ -85,6 +89,8 @@ type context struct {
 	// observers await the next record of the transaction.
 	observers  []Call
 	resolution *resolution
+	// hasSettled is set once this leader has started a settling round.
+	hasSettled bool
 	// peerVote is the other participant's prepare record, if requestPeerVote got it.
 	peerVote *api.Outcome
 }
@@ -193,6 +199,7 @@ func (m *Manager) takeCall(c *context) Call {
 	if c.hasWaited {
 		m.Metrics.Add(metrics.LockWaitMicroseconds, (m.Loop.Now() - c.waitStartTime).Microseconds())
 		c.hasWaited = false
+		m.setWaitStalled(c, false)
 		m.addWaiters(-1)
 	}
 	return call

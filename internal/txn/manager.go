@@ -135,7 +135,7 @@ type Resources struct {
 	fencePacer, releasePacer fencePacer
 }
 
-// GetWaiterCount returns the number of requests that wait for locks.
+// GetWaiterCount returns the number of requests that wait for locks, apart from stalled ones.
 func (r *Resources) GetWaiterCount() int { return r.waiterCount }
 
 // Manager holds the transactions of one partition's leader.
@@ -151,6 +151,7 @@ type Manager struct {
 	// released holds the committed transactions that gave up their locks early.
 	released []*context
 	wounds   woundHistory
+	outages  outageMonitor
 	// ownBytes and ownWaiterCount are this Manager's share of Resources.
 	ownBytes, ownWaiterCount int
 	// lastEpoch starts at a random number, so no two contexts of a transaction
@@ -270,19 +271,20 @@ func (m *Manager) GetOpenCount() int { return m.contexts.Len() }
 func (m *Manager) sweepContexts() {
 	m.ended[0], m.ended[1] = nil, m.ended[0]
 	now := m.Loop.Now()
-	var expired []*context
+	var expired, unresolved []*context
 	for _, c := range m.contexts.Members() {
 		switch c.state {
 		case stateOpen, stateAborted:
 			if c.isExpired(now) {
 				expired = append(expired, c)
+			} else if c.hasWaited {
+				m.updateStalledWait(c)
 			}
 		case statePrepared:
-			if age := now - m.partition.GetPrepared(c.ID).Time; age >= sweepInterval {
-				m.resolvePrepared(c, age >= abandonedDelay)
-			}
+			unresolved = append(unresolved, c)
 		}
 	}
+	m.sweepPrepared(unresolved)
 	for _, c := range expired {
 		if c.state == stateAborted {
 			m.discardContext(c)

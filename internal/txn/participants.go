@@ -14,14 +14,17 @@ const (
 	participantPollInterval = 10 * time.Millisecond
 )
 
-// checkParticipants reports whether all participants of c are known to exist.
-// Otherwise it repeats the call of c until they are, or aborts c.
+// checkParticipants reports whether all participants of c are known to exist, and
+// none to be unavailable. Otherwise it repeats the call of c until they are, or aborts c.
 //
 // A prepared transaction ends only with an answer from each participant, and a
 // missing route does not prove that a participant is unprepared. The check therefore
 // precedes the prepare record, while this partition can still abort by itself.
 func (m *Manager) checkParticipants(c *context, participants []uint64) bool {
-	unknownIDs := m.listUnknownPartitions(participants)
+	unknownIDs, pollInterval := m.listUnknownPartitions(participants), participantPollInterval
+	if len(unknownIDs) == 0 {
+		unknownIDs, pollInterval = m.listUnavailablePartitions(participants), retryInterval
+	}
 	if len(unknownIDs) == 0 {
 		return true
 	}
@@ -35,7 +38,7 @@ func (m *Manager) checkParticipants(c *context, participants []uint64) bool {
 		m.logOutcome(c, outcome)
 		return false
 	}
-	m.repeatCall(c, participantPollInterval)
+	m.repeatCall(c, pollInterval)
 	return false
 }
 

@@ -37,7 +37,10 @@ func (m *Manager) startRead(call Call, isConfirmed bool) {
 	c := newContext(api.TransactionID{}, m.Runtime.GetWallTime())
 	c.call, c.isReadConfirmed = call, isConfirmed
 	m.waitingReadCount++
-	if m.executeCall(c); c.call != nil && (m.waitingReadCount > maxWaitingReadCount || m.IsMemoryFull()) {
+	if m.executeCall(c); c.call != nil && m.refuseIfReadBlocked(c) {
+		m.waitingReadCount--
+		m.takeCall(c)
+	} else if c.call != nil && (m.waitingReadCount > maxWaitingReadCount || m.IsMemoryFull()) {
 		m.waitingReadCount--
 		m.shedWaitingRead(m.takeCall(c))
 	}
@@ -135,6 +138,7 @@ func (m *Manager) waitUntilClosed(call Call, timestamp int64, resume func()) (is
 	switch {
 	case timestamp <= m.partition.GetClosedTimestamp():
 		return false
+	case m.refuseIfSnapshotBlocked(call, timestamp):
 	case m.waitingReadCount >= maxWaitingReadCount || m.IsMemoryFull():
 		m.shedWaitingRead(call)
 	default:
@@ -160,7 +164,11 @@ func (m *Manager) handlePin(call Call, pin *api.Pin) {
 	if m.rejectIfSplit(call) || m.rejectIfFenced(call) || m.shedIfLoaded(call, LoadHigh) {
 		return
 	}
-	if len(m.partition.State.Pins)+m.pendingPinCount >= maxPinCount && m.partition.GetPin(pin.SnapshotId) == nil {
+	isNew := m.partition.GetPin(pin.SnapshotId) == nil
+	if isNew && m.refuseIfSnapshotBlocked(call, m.partition.State.Clock) {
+		return
+	}
+	if isNew && len(m.partition.State.Pins)+m.pendingPinCount >= maxPinCount {
 		response := m.newShedResponse(fmt.Sprintf("partition %d has reached its limit of %d open snapshots", m.id, maxPinCount), minRetryDelay)
 		response.Error.LimitReached = true
 		call.Respond(response)

@@ -58,9 +58,10 @@ func (m *Manager) fenceTransaction(call Call, id api.TransactionID, c *context) 
 	m.logOutcome(c, c.newAbortedOutcome(cause))
 }
 
-// resolveForObservers resolves c until its status queries are answered.
+// resolveForObservers resolves c until its status queries are answered, or an outage
+// leaves that to the sweep.
 func (m *Manager) resolveForObservers(c *context) {
-	if m.isFrozen || c.state != statePrepared || len(c.observers) == 0 {
+	if _, isBlocked := m.findUnavailableParticipant(c); isBlocked || m.isFrozen || c.state != statePrepared || len(c.observers) == 0 {
 		return
 	}
 	m.startResolution(c, slices.ContainsFunc(c.observers, isSettlingQuery), slices.ContainsFunc(c.observers, isConflictQuery))
@@ -86,16 +87,21 @@ func (m *Manager) resolvePrepared(c *context, shouldSettle bool) {
 // participants, and any other participant asks the home. With shouldSettle, a
 // participant that is not prepared refuses the transaction.
 func (m *Manager) startResolution(c *context, shouldSettle, isConflict bool) {
-	now := m.Loop.Now()
-	if last := c.resolution; last != nil && now-last.startTime < retryInterval && (last.isSettling || !shouldSettle) {
+	if last := c.resolution; last != nil && m.Loop.Now()-last.startTime < retryInterval && (last.isSettling || !shouldSettle) {
 		return
 	}
+	if _, isBlocked := m.findUnavailableParticipant(c); !isBlocked {
+		m.startRound(c, shouldSettle, isConflict)
+	}
+}
+
+func (m *Manager) startRound(c *context, shouldSettle, isConflict bool) {
 	m.Metrics.Increment(metrics.Resolutions)
 	round := &resolution{
-		startTime: now, isSettling: shouldSettle, isConflict: isConflict,
+		startTime: m.Loop.Now(), isSettling: shouldSettle, isConflict: isConflict,
 		participants: []uint64{m.id}, isListed: map[uint64]bool{m.id: true},
 	}
-	c.resolution = round
+	c.resolution, c.hasSettled = round, c.hasSettled || shouldSettle
 	if home := c.ID.HomePartitionID(); home != m.id {
 		m.queryStatus(c, round, home)
 	} else {
