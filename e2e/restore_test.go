@@ -141,6 +141,8 @@ func TestInterruptedRestoreRefusesApplicationsAndContinues(t *testing.T) {
 	target.requireCommandFailure("incomplete restore of backup", "backup", "restore", empty)
 	target.requireRestoreState("writing")
 
+	// An interruption can also leave a batch missing in the middle of a file.
+	target.requireSuccess(target.admin.WriteUnderFence(target.ctx, 1, []*api.RestoreWrite{{Key: []byte("a00020"), IsDelete: true}}))
 	target.runCommand("backup", "restore", directory)
 	target.requireRows(expected)
 	target.requireRestoreState("complete")

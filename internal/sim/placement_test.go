@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/placement"
 )
 
@@ -94,6 +95,34 @@ func TestControllerRepairsMoveWhoseSourceAndDestinationDie(t *testing.T) {
 }
 
 func TestRemovedNodeWithWipedDiskLearnsOfItsRemoval(t *testing.T) {
+	checkReturnOfRemovedNode(t, func(s *script, removed *machine) {
+		removed.image = newDiskImage()
+		removed.startProcess()
+		s.waitUntil("the node is refused", func() error {
+			if removed.startError == nil || !strings.Contains(removed.startError.Error(), "was decommissioned") {
+				return errors.Join(errors.New("it has no such error"), removed.startError)
+			}
+			return nil
+		})
+	})
+}
+
+func TestRemovedNodeWithOldDiskLearnsOfItsRemoval(t *testing.T) {
+	checkReturnOfRemovedNode(t, func(s *script, removed *machine) {
+		removed.startProcess()
+		s.waitUntil("the node refuses requests", func() error {
+			response, err := s.callNode(removed.id, &api.Request{Body: &api.Request_GetRoutes{GetRoutes: &api.GetRoutes{}}})
+			if !strings.Contains(response.GetError().GetMessage(), "was decommissioned") {
+				return errors.Join(errors.New("it answers"), err)
+			}
+			return nil
+		})
+	})
+}
+
+// checkReturnOfRemovedNode decommissions a node while it is down. After restart has started
+// it again, no node may keep sending to it.
+func checkReturnOfRemovedNode(t *testing.T, restart func(s *script, removed *machine)) {
 	runScript(t, newScriptConfig(), func(s *script) {
 		s.startControllers(placement.DefaultSettings())
 		s.joinNode().startController(placement.DefaultSettings())
@@ -105,14 +134,7 @@ func TestRemovedNodeWithWipedDiskLearnsOfItsRemoval(t *testing.T) {
 			s.getMachine(id).crashProcess(crashKill)
 			s.getMachine(id).startProcess()
 		}
-		removed.image = newDiskImage()
-		removed.startProcess()
-		s.waitUntil("the node is refused", func() error {
-			if removed.startError == nil || !strings.Contains(removed.startError.Error(), "was decommissioned") {
-				return errors.Join(errors.New("it has no such error"), removed.startError)
-			}
-			return nil
-		})
+		restart(s, removed)
 		s.sleepFor(5 * time.Second)
 		silence := s.network.addFilter(false, func(p *packet) bool {
 			if p.from < firstHostID && p.to == removed.id {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,17 +30,21 @@ func (s *script) ignoreUpgrades(m *machine) *filter {
 	})
 }
 
+func (s *script) restartWithMaxFormatVersion(version uint32, machines ...*machine) {
+	for _, m := range machines {
+		m.crashProcess(crashKill)
+		m.config.MaxFormatVersion = version
+		m.startProcess()
+		s.waitUntilHealthy()
+	}
+}
+
 // A node can be downgraded between its report and the announcement of the identity.
 func TestFormatVersionWaitsForMemberThatIgnoresIdentity(t *testing.T) {
 	config := newScriptConfig()
 	config.formatVersion = 1
 	runScript(t, config, func(s *script) {
-		for _, m := range s.machines {
-			m.crashProcess(crashKill)
-			m.config.MaxFormatVersion = 2
-			m.startProcess()
-			s.waitUntilHealthy()
-		}
+		s.restartWithMaxFormatVersion(2, s.machines...)
 		downgrade := s.ignoreUpgrades(s.getMachine(3))
 		s.startControllers(placement.DefaultSettings())
 		s.sleepFor(20 * time.Second)
@@ -49,6 +54,27 @@ func TestFormatVersionWaitsForMemberThatIgnoresIdentity(t *testing.T) {
 		s.network.removeFilter(downgrade)
 		s.waitForFormatVersion(2)
 		s.requireOneIdentity()
+	})
+}
+
+// The node has data and starts, so it can learn of the upgrade only from its peers.
+func TestRunningNodeThatLacksCommittedFormatVersionStops(t *testing.T) {
+	config := newScriptConfig()
+	config.formatVersion = 1
+	runScript(t, config, func(s *script) {
+		s.restartWithMaxFormatVersion(2, s.machines...)
+		limited, fatal := s.getMachine(3), error(nil)
+		delay := s.ignoreUpgrades(limited)
+		s.startControllers(placement.DefaultSettings())
+		s.sleepFor(20 * time.Second)
+		limited.crashProcess(crashKill)
+		s.network.removeFilter(delay)
+		limited.config.MaxFormatVersion, limited.config.Fatal = 1, func(err error) { fatal = err }
+		limited.startProcess()
+		s.sleepFor(time.Second)
+		s.require(fatal != nil && strings.Contains(fatal.Error(), "active format version is 2"), "the node has error %v, expected a refusal", fatal)
+		s.restartWithMaxFormatVersion(2, limited)
+		s.waitForFormatVersion(2)
 	})
 }
 
