@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/bootstrap"
 	"github.com/handoffdb/handoffdb/internal/platform"
 	"github.com/handoffdb/handoffdb/internal/router"
+	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
 // clusterName is that of all simulated nodes, so that only their identities tell clusters apart.
@@ -25,8 +27,8 @@ type waitingProcess struct {
 func (m *machine) startWaiting() {
 	m.writeTrace("n%d waits with an empty disk", m.id)
 	h, config := m.addHost(), m.config
-	// The nodes that its flags name may all be decommissioned, so the operator passes --join.
-	if len(m.machines) > len(config.InitialNodes) {
+	// The operator passes --join only if the flags no longer lead to the cluster.
+	if len(m.machines) > len(config.InitialNodes) && !slices.ContainsFunc(m.machines, m.canJoinThrough) {
 		config.JoinAddresses = m.listJoinAddresses()
 	}
 	waiting := &waitingProcess{host: h, Waiter: bootstrap.NewWaiter(h.ctx, bootstrap.Config{
@@ -44,6 +46,13 @@ func (m *machine) startWaiting() {
 			m.reportFailure("start node %d: %w", m.id, err)
 		}
 	})
+}
+
+// canJoinThrough reports whether the flags of m name other, and that is a member with data.
+func (m *machine) canJoinThrough(other *machine) bool {
+	isNamed := slices.Contains(m.config.JoinAddresses, other.config.Node.Address) || len(m.config.JoinAddresses) == 0 && int(other.id) <= len(m.config.InitialNodes)
+	isInitialized, _ := storage.IsInitialized(other.image.engine)
+	return isNamed && isInitialized && !other.mayBeRemoved
 }
 
 func (c *cluster) listJoinAddresses() (addresses []string) {
