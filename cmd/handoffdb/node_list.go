@@ -100,13 +100,9 @@ func fetchNodeSummary(ctx context.Context, cluster *admin.Admin, node *api.NodeI
 	}
 	summary.FormatVersion, summary.MaxFormatVersion = status.GetFormatVersion(), status.GetFormats().GetMax()
 	summary.addReplicas(status.GetReplicas())
-	if summary.IsDiskFull = status.GetDiskState() != api.DiskState_DISK_STATE_NORMAL; summary.IsDiskFull {
-		summary.Detail = strings.TrimSuffix("disk is full: delete rows or add space; "+summary.Detail, "; ")
-	} else if status.GetStalled() {
-		summary.Detail = strings.TrimSuffix("disk is full or makes no progress; "+summary.Detail, "; ")
-	}
-	if status.GetLacksReplicas() {
-		summary.Detail = cmp.Or(summary.Detail, "has started without data, and has not heard of all its partitions yet")
+	summary.IsDiskFull = status.GetDiskState() != api.DiskState_DISK_STATE_NORMAL
+	if reason := status.DescribeFault(); reason != "" {
+		summary.Detail = strings.TrimSuffix(reason+"; "+summary.Detail, "; ")
 	}
 	for _, reason := range status.GetPeerRefusals() {
 		summary.Detail = strings.TrimPrefix(summary.Detail+"; refuses a peer: "+reason, "; ")

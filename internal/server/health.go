@@ -46,15 +46,11 @@ func (s *Server) getStatus() (*api.NodeStatus, error) {
 
 // checkReadiness returns why a node cannot take over the leaders of another.
 func checkReadiness(status *api.NodeStatus) error {
-	switch {
-	case status.Draining:
+	if status.Draining {
 		return errors.New("node is draining")
-	case status.DiskState != api.DiskState_DISK_STATE_NORMAL:
-		return errors.New("disk is full")
-	case status.LacksReplicas:
-		return errors.New("node has started without data, and has not heard of all its partitions yet")
-	case status.Stalled:
-		return errors.New("disk makes no progress")
+	}
+	if reason := status.DescribeFault(); reason != "" {
+		return errors.New(reason)
 	}
 	for _, replica := range status.Replicas {
 		if len(replica.MarkedVoters) > 0 {
