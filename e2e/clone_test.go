@@ -15,21 +15,14 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/localcluster"
-	"github.com/handoffdb/handoffdb/internal/testbinary"
 )
 
 // startDirectCluster is like startCluster, but the nodes dial their advertised addresses.
 func startDirectCluster(t *testing.T, nodeCount int) *testCluster {
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	t.Cleanup(cancel)
-	c := &testCluster{t: t, ctx: ctx}
-	var err error
-	c.Cluster, err = localcluster.Start(ctx, localcluster.Options{
-		Directory: t.TempDir(), Binary: testbinary.GetPath(t), NodeCount: nodeCount, SplitKeys: []string{"m"},
-		ServerArguments: []string{"--placement-interval=100ms", "--loops=1"},
+	c := startLocalCluster(t.Context(), t, testTimeout, localcluster.Options{
+		NodeCount: nodeCount, SplitKeys: []string{"m"}, ServerArguments: []string{"--placement-interval=100ms", "--loops=1"},
 	})
-	c.requireSuccess(err)
 	c.attachToCluster()
 	return c
 }

@@ -64,6 +64,19 @@ func startOtherCluster(t *testing.T) *testCluster {
 	return c
 }
 
+// startLocalCluster starts nodes that dial each other directly, in a new directory. The
+// caller must stop them, usually through attachToCluster.
+func startLocalCluster(ctx context.Context, t *testing.T, timeout time.Duration, options localcluster.Options) *testCluster {
+	options.Directory, options.Binary = t.TempDir(), testbinary.GetPath(t)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	t.Cleanup(cancel)
+	c := &testCluster{t: t, ctx: ctx}
+	var err error
+	c.Cluster, err = localcluster.Start(ctx, options)
+	c.requireSuccess(err)
+	return c
+}
+
 // attachToCluster connects to the started cluster, and stops it when the test ends.
 func (c *testCluster) attachToCluster() {
 	c.t.Cleanup(c.stopAndCheckLogs)

@@ -166,12 +166,7 @@ func TestDelayedInitGivesWipedFounderNoReplicas(t *testing.T) {
 
 func TestInitNeedsAdminRole(t *testing.T) {
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	defer cancel()
-	c := &testCluster{t: t, ctx: ctx}
-	var err error
-	c.Cluster, err = localcluster.Start(ctx, localcluster.Options{Directory: t.TempDir(), Binary: testbinary.GetPath(t), NodeCount: 1, PartitionCount: 1, TLS: true})
-	c.requireSuccess(err)
+	c := startLocalCluster(t.Context(), t, testTimeout, localcluster.Options{NodeCount: 1, PartitionCount: 1, TLS: true})
 	t.Cleanup(c.stopAndCheckLogs)
 	c.wipeNodes(1)
 	c.removeFlag(1, "--initial-nodes")

@@ -13,7 +13,6 @@ import (
 
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/localcluster"
-	"github.com/handoffdb/handoffdb/internal/testbinary"
 )
 
 var (
@@ -41,13 +40,8 @@ type expectedSnapshot struct {
 }
 
 func TestRequestsAtLimitsNeverCrashOrStallNodes(t *testing.T) {
-	c := &testCluster{t: t}
-	var cancel context.CancelFunc
-	c.ctx, cancel = context.WithTimeout(t.Context(), time.Duration(*limitsRoundCount*(2+*limitsRowCount/100))*testTimeout)
-	t.Cleanup(cancel)
-	var err error
-	c.Cluster, err = localcluster.Start(c.ctx, localcluster.Options{Directory: t.TempDir(), Binary: testbinary.GetPath(t), SplitKeys: []string{"m"}})
-	c.requireSuccess(err)
+	timeout := time.Duration(*limitsRoundCount*(2+*limitsRowCount/100)) * testTimeout
+	c := startLocalCluster(t.Context(), t, timeout, localcluster.Options{SplitKeys: []string{"m"}})
 	c.attachToCluster()
 	r := &limitsRun{testCluster: c, random: rand.New(rand.NewPCG(*limitsSeed, 0)), numbers: map[string]int64{}}
 	defer r.startSmallCommits()()

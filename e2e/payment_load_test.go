@@ -12,7 +12,6 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/bench"
 	"github.com/handoffdb/handoffdb/internal/localcluster"
-	"github.com/handoffdb/handoffdb/internal/testbinary"
 	"github.com/handoffdb/handoffdb/internal/workload"
 )
 
@@ -35,7 +34,6 @@ type loadedCluster struct {
 // startLoadedCluster marks t as parallel. The controller runs fast rounds.
 func startLoadedCluster(t *testing.T, options localcluster.Options) *loadedCluster {
 	t.Parallel()
-	options.Directory, options.Binary = t.TempDir(), testbinary.GetPath(t)
 	options.ServerArguments = append(options.ServerArguments, "--placement-interval=100ms", "--loops=1")
 	var prefixes [][]byte
 	for index := range loadedPartitionCount {
@@ -43,12 +41,7 @@ func startLoadedCluster(t *testing.T, options localcluster.Options) *loadedClust
 		options.SplitKeys = append(options.SplitKeys, string(prefixes[index]))
 	}
 	options.SplitKeys = options.SplitKeys[1:]
-	ctx, cancel := context.WithTimeout(context.Background(), testTimeout+getMoveTimeout())
-	t.Cleanup(cancel)
-	c := &loadedCluster{testCluster: &testCluster{t: t, ctx: ctx}}
-	var err error
-	c.Cluster, err = localcluster.Start(ctx, options)
-	c.requireSuccess(err)
+	c := &loadedCluster{testCluster: startLocalCluster(context.Background(), t, testTimeout+getMoveTimeout(), options)}
 	c.attachToCluster()
 	c.startPayments(workload.NewLayout(prefixes, accountCount))
 	return c

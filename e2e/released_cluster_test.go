@@ -20,19 +20,12 @@ type releasedCluster struct {
 // startReleasedCluster marks t as parallel. The caller must call attachToCluster.
 func startReleasedCluster(t *testing.T) *releasedCluster {
 	t.Parallel()
-	c := &releasedCluster{&testCluster{t: t}, testbinary.GetRelease(t)}
-	// The builds precede the timeout.
-	c.release.GetPath(t)
-	testbinary.GetPath(t)
-	ctx, cancel := context.WithTimeout(context.Background(), 2*testTimeout)
-	t.Cleanup(cancel)
-	c.ctx = ctx
+	// The build precedes the timeout.
+	release := testbinary.GetRelease(t)
+	release.GetPath(t)
 	// This start only chooses the nodes' arguments, and reserves their ports.
-	var err error
-	c.Cluster, err = localcluster.Start(ctx, localcluster.Options{
-		Directory: t.TempDir(), Binary: testbinary.GetPath(t), SplitKeys: []string{"m"}, ServerArguments: []string{"--placement-interval=100ms", "--loops=1"},
-	})
-	c.requireSuccess(err)
+	options := localcluster.Options{SplitKeys: []string{"m"}, ServerArguments: []string{"--placement-interval=100ms", "--loops=1"}}
+	c := &releasedCluster{startLocalCluster(context.Background(), t, 2*testTimeout, options), release}
 	t.Cleanup(func() { c.requireSuccess(c.Stop()) })
 	c.foundWithRelease()
 	return c

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -14,19 +13,13 @@ import (
 	"github.com/handoffdb/handoffdb/internal/localcluster"
 )
 
-func (c *loadedCluster) wipeNode(nodeID uint64) {
-	c.t.Helper()
-	c.requireSuccess(c.Kill(nodeID))
-	c.requireSuccess(os.RemoveAll(c.Nodes[nodeID-1].DataDirectory))
-}
-
 func TestWipedNodeBecomesVoterWhileLeadersSwitch(t *testing.T) {
 	const switchInterval = 200 * time.Millisecond
 	// Snapshots are paced to 100 MiB/s, so this one takes longer than switchInterval.
 	megabytes := max(*moveMegabytes, 30)
 	c := startLoadedCluster(t, localcluster.Options{})
 	c.putRandomRows("p1/large/", megabytes)
-	c.wipeNode(3)
+	c.wipeNodes(3)
 	c.waitUntil("node 3 is a learner", func() bool { return !c.locatePartition(1).Partition.HasVoter(3) })
 
 	ctx, stop := context.WithCancel(c.ctx)
@@ -68,7 +61,7 @@ func TestSmallClusterGrowsToThreeReplicas(t *testing.T) {
 				c.requireSuccess(c.Restart(1))
 			}
 			c.waitForReplicas()
-			c.wipeNode(1)
+			c.wipeNodes(1)
 			c.requireSuccess(c.Restart(1))
 			c.waitForReplicas()
 			// Every partition now depends on the wiped founder and on a joined node.

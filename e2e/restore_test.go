@@ -378,12 +378,9 @@ func (c *testCluster) beginWithoutRequest(key string) client.TransactionID {
 
 func TestClusterOfFormatVersion1RefusesRestoreButCanBeRestoredElsewhere(t *testing.T) {
 	c := startCluster(t)
-	heldBack := &testCluster{t: t, ctx: c.ctx}
-	var err error
-	heldBack.Cluster, err = localcluster.Start(c.ctx, localcluster.Options{
-		Directory: t.TempDir(), Binary: testbinary.GetPath(t), NodeCount: 1, SplitKeys: []string{"m", "x"}, ServerArguments: []string{"--max-format-version", "1"},
+	heldBack := startLocalCluster(c.ctx, t, testTimeout, localcluster.Options{
+		NodeCount: 1, SplitKeys: []string{"m", "x"}, ServerArguments: []string{"--max-format-version", "1"},
 	})
-	c.requireSuccess(err)
 	heldBack.attachToCluster()
 	heldBack.requireCommandFailure("needs format version 2", "backup", "restore", c.createBackup())
 	heldBack.requireRestoreState("none")
@@ -394,12 +391,12 @@ func TestClusterOfFormatVersion1RefusesRestoreButCanBeRestoredElsewhere(t *testi
 	var commits []*gateway.CommitRequest
 	for _, key := range []string{"bob", "tom", "zoe"} {
 		commits = append(commits, heldBack.newGatewayCommit(source, key))
-		_, err = source.Commit(c.ctx, commits[len(commits)-1])
+		_, err := source.Commit(c.ctx, commits[len(commits)-1])
 		c.requireSuccess(err)
 	}
 	c.runCommand("backup", "restore", heldBack.createBackup(), "--no-split")
 	for _, commit := range commits {
-		_, err = c.connectGateways()[0].Commit(c.ctx, commit)
+		_, err := c.connectGateways()[0].Commit(c.ctx, commit)
 		c.requireCode(err, codes.NotFound)
 	}
 	c.requireRows(rows{"bob": "1", "tom": "1", "zoe": "1"})
