@@ -37,9 +37,9 @@ type commitState struct {
 // Commit applies operations as Apply does, and commits the transaction.
 //
 // It returns nil once the transaction is durable on a majority of the replicas of
-// each partition. While a partition is unavailable, it waits. If ctx ends after
-// the commit was sent, it returns an *OutcomeUnknownError. After any other error
-// the transaction has no effects.
+// each partition. While a partition is unavailable, it waits, unless another one
+// refuses to prepare for that reason. If ctx ends after the commit was sent, it
+// returns an *OutcomeUnknownError. After any other error the transaction has no effects.
 func (t *Txn) Commit(ctx context.Context, operations ...Operation) error {
 	if err := t.Apply(ctx, operations...); err != nil {
 		return err

@@ -87,6 +87,9 @@ func (h *host) redirect(c *call, route *api.Route) {
 	failure := &api.Error{Code: api.ErrorCode_ERROR_CODE_NOT_LEADER, Route: route}
 	if c.replica != nil {
 		failure.Message = c.replica.describeLoss()
+		if failure.Message == "" && route.LeaderId == 0 {
+			failure.Message = c.replica.describeMissingQuorum()
+		}
 	}
 	response := &api.Response{Error: failure}
 	// A client probes a follower when the leader is silent, as its previous address may be.

@@ -172,7 +172,7 @@ func TestBlockedReadNamesUnavailablePartition(t *testing.T) {
 			s.require(strings.Contains(fmt.Sprint(err), "partition 2 is unavailable"), "error is %q, expected it to name partition 2", err)
 		}
 		_, err := s.store.OpenSnapshot(s.control.newTimeoutContext(time.Second), nil, nil)
-		s.require(strings.HasPrefix(fmt.Sprint(err), "partition 2: ") && strings.Contains(fmt.Sprint(err), "no leader is available"),
+		s.require(strings.HasPrefix(fmt.Sprint(err), "partition 2: ") && strings.Contains(fmt.Sprint(err), "no majority without nodes"),
 			"error is %q, expected it to start with partition 2 and give the reason", err)
 	})
 }
