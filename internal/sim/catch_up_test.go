@@ -121,6 +121,14 @@ func (s *script) returnReplica() uint64 {
 	return s.getMetric(3, "snapshots_installed")
 }
 
+// restartWithFlushedEngine leaves the replay nothing to apply.
+func (s *script) restartWithFlushedEngine(nodeID uint64) {
+	m := s.getMachine(nodeID)
+	m.image.engine.Flush()
+	m.crashProcess(crashKill)
+	m.startProcess()
+}
+
 func TestAbsentReplicaCatchesUpFromDisk(t *testing.T) {
 	for name, testCase := range map[string]struct{ memoryBytes, leaderID uint64 }{
 		"memory is exceeded":            {catchUpLogRate / 10, 1},
@@ -137,10 +145,7 @@ func TestAbsentReplicaCatchesUpFromDisk(t *testing.T) {
 				child, err := s.admin.SplitPartition(s.newContext(), []byte("b"))
 				s.requireSuccess("split", err)
 				s.loadPartition()
-				restarted := s.getMachine(2)
-				restarted.image.engine.Flush()
-				restarted.crashProcess(crashKill)
-				restarted.startProcess()
+				s.restartWithFlushedEngine(2)
 				s.putValue(firstKey, "after the restart")
 				s.runCatchUpLoad(time.Second)
 				s.transferLeader(1, leaderID)
@@ -155,9 +160,48 @@ func TestAbsentReplicaCatchesUpFromDisk(t *testing.T) {
 	}
 }
 
+// A checkpoint has dropped the last entry that node 3 has, whose term its leader needs.
+func TestRestartedVoterContinuesLogThatWasIdleAtCheckpoint(t *testing.T) {
+	config := newCatchUpConfig()
+	config.settings.CheckpointBytes, config.settings.WriteBufferBytes = catchUpLogRate/5, 1
+	runScript(t, config, func(s *script) {
+		s.putValue(firstKey, "before the checkpoints")
+		s.sleepFor(time.Second)
+		for s.getMetric(2, "checkpoints") < 10 {
+			s.putValue(secondKey, string(make([]byte, loadedRowBytes)))
+		}
+		s.getMachine(3).crashProcess(crashKill)
+		s.putValue(firstKey, "the first entry after them")
+		s.waitForVoterCount(1, 2)
+		s.waitForVoterCount(2, 2)
+		s.sleepFor(time.Second)
+		s.restartWithFlushedEngine(2)
+		s.putValue(firstKey, "after the restart")
+		s.transferLeader(1, 2)
+		s.require(s.returnReplica() == 0, "node 3 installed a snapshot")
+	})
+}
+
+func TestIdleFollowerDeletesRetainedLog(t *testing.T) {
+	config := newCatchUpConfig()
+	config.settings.DeadTimeout = time.Hour
+	runScript(t, config, func(s *script) {
+		s.stopReplica()
+		s.loadPartition()
+		s.sleepFor(2 * time.Second)
+		s.require(s.getRetainedBytes(2) > 0, "node 2 retains nothing")
+		s.getMachine(3).startProcess()
+		s.sleepFor(5 * time.Second)
+		s.require(s.getRetainedBytes(2) == 0, "node 2 retains %d bytes, expected 0", s.getRetainedBytes(2))
+	})
+}
+
 func TestHealthyPartitionWritesNoRetainedLog(t *testing.T) {
 	runScript(t, newCatchUpConfig(), func(s *script) {
 		s.loadPartition()
+		s.require(s.getMetric(2, "retained_log_written_bytes") == 0, "node 2 wrote a retained log")
+		s.restartWithFlushedEngine(2)
+		s.waitUntilHealthy()
 		writtenBytes := s.getMetric(1, "retained_log_written_bytes") + s.getMetric(2, "retained_log_written_bytes")
 		s.require(writtenBytes == 0, "nodes 1 and 2 wrote %d bytes, expected 0", writtenBytes)
 	})
