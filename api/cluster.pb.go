@@ -1547,9 +1547,12 @@ type ListIncomplete struct {
 	// By ID of such a partition, the clock of its surviving replica, or 0.
 	Clocks map[uint64]int64 `protobuf:"bytes,2,rep,name=clocks,proto3" json:"clocks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// From the previous page.
-	Cursor        []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cursor []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Set if a range that was split off this partition resumes from before that split. It has
+	// lost the rows of this partition's commits with a later timestamp.
+	DescendantClock *int64 `protobuf:"varint,4,opt,name=descendant_clock,json=descendantClock,proto3,oneof" json:"descendant_clock,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListIncomplete) Reset() {
@@ -1601,6 +1604,13 @@ func (x *ListIncomplete) GetCursor() []byte {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *ListIncomplete) GetDescendantClock() int64 {
+	if x != nil && x.DescendantClock != nil {
+		return *x.DescendantClock
+	}
+	return 0
 }
 
 type IncompleteTransactions struct {
@@ -1845,14 +1855,16 @@ const file_cluster_proto_rawDesc = "" +
 	"lostBefore\x121\n" +
 	"\bchildren\x18\x04 \x03(\v2\x15.handoffdb.DescriptorR\bchildren\"*\n" +
 	"\rAbandonVoters\x12\x19\n" +
-	"\bnode_ids\x18\x01 \x03(\x04R\anodeIds\"\xc5\x01\n" +
+	"\bnode_ids\x18\x01 \x03(\x04R\anodeIds\"\x8a\x02\n" +
 	"\x0eListIncomplete\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12=\n" +
 	"\x06clocks\x18\x02 \x03(\v2%.handoffdb.ListIncomplete.ClocksEntryR\x06clocks\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x1a9\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x12.\n" +
+	"\x10descendant_clock\x18\x04 \x01(\x03H\x00R\x0fdescendantClock\x88\x01\x01\x1a9\n" +
 	"\vClocksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"v\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x13\n" +
+	"\x11_descendant_clock\"v\n" +
 	"\x16IncompleteTransactions\x12D\n" +
 	"\ftransactions\x18\x01 \x03(\v2 .handoffdb.IncompleteTransactionR\ftransactions\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"a\n" +
@@ -1956,6 +1968,7 @@ func file_cluster_proto_init() {
 	}
 	file_cluster_proto_msgTypes[10].OneofWrappers = []any{}
 	file_cluster_proto_msgTypes[12].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -84,7 +84,28 @@ replicas only stop waiting, and nothing is copied. One of two voters is resumed 
 - The watermark refused the repair of the metadata, whose client had a clock 0.5 s behind. The
   metadata partition now gets none.
 - A transaction from before a split is not reported if one half resumes empty. No record names the
-  keys that it wrote, so this stays a documented limit.
+  keys that it wrote. The next section narrows that limit.
+
+## Gaps in the report
+
+An independent check accepted a loss while an intact node was down. The report read each other partition
+from its best answering replica, which was stale, and missed 84 half-applied payments. A loss now needs
+every node to answer or to be declared lost.
+
+That is not enough, since a follower applies late, and without a leader not at all. Waiting for a leader
+was rejected: a child may get none until its parent has resumed. The report reads the serving leader of
+the highest term, or else every replica, and includes the unapplied end of each log.
+
+The simulator's check had exempted every key to the right of an empty half of a split. Options for those:
+
+| Option | Result |
+|---|---|
+| Record each split in the parent's state | Not built. It gives the split's time, but needs format version 2, so earlier splits would have none |
+| Report all transactions of all lower partitions | Hides the relevant ones in a large cluster. It remains for the case that a descriptor was lost |
+| Derive the ancestors from the range generations (chosen) | A generation is a depth in the tree of splits, so there are few. Their transactions after the split are reported needlessly |
+
+The check now exempts only a transaction of which no participant has a record or a row. Copying the
+records at a split would close that case too, at the price of a split that is no longer instant.
 
 ## Empty voters and old snapshots
 

@@ -92,7 +92,7 @@ func newRecoveryReport(plan *admin.RecoveryPlan, isRecovered bool) recoveryRepor
 			p.Partition.Id, p.Partition.Id == api.MetadataPartitionID, newRangeFields(p.Partition), p.HasLoss(), p.LostVoters, p.SourceID, p.IsEmpty,
 		})
 	}
-	for _, transaction := range plan.Transactions {
+	for _, transaction := range plan.ListTransactions() {
 		report.Transactions = append(report.Transactions, incompleteTransaction{transaction.ID.String(), transaction.Participants, transaction.States})
 	}
 	return report

@@ -1,10 +1,8 @@
 package admin
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -15,74 +13,13 @@ import (
 // resumeTimeout covers a flush of the node's engine.
 const resumeTimeout = time.Minute
 
-// IncompleteTransaction spans a partition that has lost data, and may have been acknowledged.
-type IncompleteTransaction struct {
-	ID           api.TransactionID
-	Participants []uint64
-	// States holds the state of api.IncompleteTransaction by partition ID.
-	States map[uint64]string
-}
-
 // HasLoss reports whether a partition may have lost acknowledged commits.
 func (p *RecoveryPlan) HasLoss() bool {
 	return slices.ContainsFunc(p.Partitions, (*PartitionRecovery).HasLoss)
 }
 
-// ListIncompleteTransactions sets plan.Transactions. If the plan has a loss, it reads the
-// retained outcomes of every partition.
-func (a *Admin) ListIncompleteTransactions(ctx context.Context, plan *RecoveryPlan) error {
-	for _, partition := range plan.survey.listPartitions() {
-		var nodeID, appliedIndex uint64
-		replicas := plan.survey.replicas[partition.Id]
-		for _, id := range slices.Sorted(maps.Keys(replicas)) {
-			if replicas[id].AppliedIndex > appliedIndex {
-				nodeID, appliedIndex = id, replicas[id].AppliedIndex
-			}
-		}
-		if nodeID == 0 {
-			continue
-		}
-		if err := a.readIncompleteTransactions(ctx, plan, partition.Id, nodeID); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (a *Admin) readIncompleteTransactions(ctx context.Context, plan *RecoveryPlan, partitionID, nodeID uint64) error {
-	clocks := map[uint64]int64{}
-	for _, recovery := range plan.Partitions {
-		if recovery.HasLoss() && recovery.Partition.Id != api.MetadataPartitionID {
-			clocks[recovery.Partition.Id] = recovery.source.GetClock()
-		}
-	}
-	var cursor []byte
-	for hasMore := len(clocks) > 0; hasMore; hasMore = len(cursor) > 0 {
-		request := &api.ListIncomplete{PartitionId: partitionID, Clocks: clocks, Cursor: cursor}
-		response, err := a.router.CallNode(ctx, nodeID, &api.Request{Body: &api.Request_ListIncomplete{ListIncomplete: request}}, nodeTimeout)
-		if err != nil {
-			return fmt.Errorf("list the transactions of partition %d: %w", partitionID, err)
-		}
-		for _, record := range response.GetIncomplete().GetTransactions() {
-			plan.addTransaction(partitionID, record)
-		}
-		cursor = response.GetIncomplete().GetCursor()
-	}
-	return nil
-}
-
-func (p *RecoveryPlan) addTransaction(partitionID uint64, record *api.IncompleteTransaction) {
-	index, found := slices.BinarySearchFunc(p.Transactions, record.Id, func(t *IncompleteTransaction, id []byte) int { return bytes.Compare(t.ID[:], id) })
-	if !found {
-		p.Transactions = slices.Insert(p.Transactions, index, &IncompleteTransaction{ID: api.TransactionID(record.Id), States: map[uint64]string{}})
-	}
-	transaction := p.Transactions[index]
-	transaction.Participants = slices.Compact(slices.Sorted(slices.Values(append(transaction.Participants, record.Participants...))))
-	transaction.States[partitionID] = record.State
-}
-
-// RecoverPartitions carries out plan, and returns once its partitions serve. It adds the
-// transactions that only the end of a surviving log shows. After a failure, a new plan
+// RecoverPartitions carries out plan, and returns once its partitions serve. It adds what has
+// become of their prepared transactions to the report. After a failure, a new plan
 // holds the partitions that remain.
 func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error {
 	for _, recovery := range plan.Partitions {

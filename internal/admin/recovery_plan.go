@@ -20,11 +20,10 @@ const recoveryFormatVersion = 2
 type RecoveryPlan struct {
 	// Partitions are in key order, with the metadata partition last.
 	Partitions []*PartitionRecovery
-	// Transactions are ordered by ID. They are known after ListIncompleteTransactions.
-	Transactions []*IncompleteTransaction
 
-	survey      *survey
-	lostNodeIDs []uint64
+	transactions map[api.TransactionID]*IncompleteTransaction
+	survey       *survey
+	lostNodeIDs  []uint64
 }
 
 // PartitionRecovery is the plan for one partition.
@@ -42,6 +41,9 @@ type PartitionRecovery struct {
 	// children were split off after the end of the source's log, and resume with it.
 	children []*api.Descriptor
 	isChild  bool
+	// ancestorIDs is set if the partition resumes from before its split. The records of
+	// the rows that it then loses are in these partitions.
+	ancestorIDs []uint64
 	// isNew is set if the plan has chosen the partition's ID.
 	isNew bool
 }
@@ -69,7 +71,7 @@ func (a *Admin) PlanRecovery(ctx context.Context, lostNodeIDs []uint64) (*Recove
 			return nil, fmt.Errorf("node %d is not a member of the cluster", id)
 		}
 	}
-	plan := &RecoveryPlan{survey: s, lostNodeIDs: lostNodeIDs}
+	plan := &RecoveryPlan{survey: s, lostNodeIDs: lostNodeIDs, transactions: map[api.TransactionID]*IncompleteTransaction{}}
 	for index, partition := range partitions {
 		var nextStart []byte
 		if index+1 < len(partitions) {
@@ -88,7 +90,29 @@ func (a *Admin) PlanRecovery(ctx context.Context, lostNodeIDs []uint64) (*Recove
 			plan.addUnknownChild(partition, nextStart)
 		}
 	}
+	if err := plan.checkAllNodesAnswer(); err != nil {
+		return nil, err
+	}
+	for _, recovery := range plan.Partitions {
+		if recovery.IsEmpty || recovery.isChild {
+			recovery.ancestorIDs = listAncestors(s.listPartitions(), recovery.Partition)
+		}
+	}
 	return plan, nil
+}
+
+// checkAllNodesAnswer refuses a loss whose report could miss the records on a silent node.
+func (p *RecoveryPlan) checkAllNodesAnswer() error {
+	nodeIDs := slices.Collect(maps.Keys(p.survey.failures))
+	for _, partition := range p.survey.partitions {
+		nodeIDs = append(nodeIDs, partition.ListReplicas()...)
+	}
+	nodeIDs = slices.DeleteFunc(nodeIDs, func(id uint64) bool { return p.survey.nodes[id] != nil || p.isLost(id) })
+	if !p.HasLoss() || len(nodeIDs) == 0 {
+		return nil
+	}
+	slices.Sort(nodeIDs)
+	return fmt.Errorf("nodes %v do not answer, and may have the only records of incomplete transactions: start them, or name them in --lost-nodes", slices.Compact(nodeIDs))
 }
 
 func (p *RecoveryPlan) isLost(nodeID uint64) bool { return slices.Contains(p.lostNodeIDs, nodeID) }

@@ -57,12 +57,20 @@ func (h *host) listIncomplete(request *api.ListIncomplete) *api.Response {
 	if r == nil || r.state == nil || r.isInstalling() {
 		return api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "node %d has no data of partition %d", h.set.NodeID, request.PartitionId)
 	}
-	getLoss := func(partitionID uint64) (clock int64, hasLoss bool) {
-		clock, hasLoss = request.Clocks[partitionID]
+	hasLoss := func(partitionID uint64) bool {
+		_, found := request.Clocks[partitionID]
 		// The loss may include the split that created the partition.
-		return clock, hasLoss || h.set.Directory.GetRoute(partitionID) == nil
+		return found || h.set.Directory.GetRoute(partitionID) == nil
 	}
-	return &api.Response{Incomplete: r.state.ListIncomplete(getLoss, request.Cursor)}
+	// A replica learns late, or without a leader never, that an entry is committed.
+	unapplied := func(yield func(*api.Command) bool) {
+		for _, entry := range r.log.listAfter(r.getAppliedIndex()) {
+			if decoded, _ := decodeEntry(entry); !yield(decoded.Command) {
+				return
+			}
+		}
+	}
+	return &api.Response{Incomplete: r.state.ListIncomplete(request, hasLoss, unapplied)}
 }
 
 func (r *replica) isInstalling() bool { return r.incoming != nil && r.incoming.isInstalling }

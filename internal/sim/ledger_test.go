@@ -79,7 +79,7 @@ func (l *ledger) checkEntries(plan *admin.RecoveryPlan) {
 	for _, entry := range l.entries {
 		missing := slices.DeleteFunc(slices.Clone(entry.keys), func(key []byte) bool { return rows[string(key)] })
 		isAcknowledged, hasEffects := entry.result == nil, len(missing) < len(entry.keys)
-		isReported := slices.ContainsFunc(plan.Transactions, func(t *admin.IncompleteTransaction) bool { return t.ID == entry.id })
+		isReported := slices.ContainsFunc(plan.ListTransactions(), func(t *admin.IncompleteTransaction) bool { return t.ID == entry.id })
 		subject := fmt.Sprintf("transaction %s, with result %v and keys %q, of which %q are missing,", entry.id, entry.result, entry.keys, missing)
 		isAffected := slices.ContainsFunc(entry.keys, isInLostRange)
 		if len(missing) > 0 && (isAcknowledged || hasEffects) {

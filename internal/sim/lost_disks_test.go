@@ -95,6 +95,23 @@ func TestTwoWipedDisksStopPartitionUntilOneIsBack(t *testing.T) {
 	}
 }
 
+// The client asks the replicas in turn, so the stopped node is often the last one.
+func TestStoppedNodeDoesNotHideLossFromClient(t *testing.T) {
+	config := newScriptConfig()
+	config.settings.DeadTimeout = time.Hour
+	runScript(t, config, func(s *script) {
+		original := s.wipeDisks(2, 3)[1]
+		s.requireLossReported(firstKey)
+		s.getMachine(2).crashProcess(crashKill)
+		for timeout := 200 * time.Millisecond; timeout < 3*time.Second; timeout += 200 * time.Millisecond {
+			_, _, err := s.store.Get(s.control.newTimeoutContext(timeout), firstKey)
+			s.require(err != nil && strings.Contains(err.Error(), lossReason), "a get with timeout %s returned %v, expected an error that says %q", timeout, err, lossReason)
+		}
+		s.getMachine(2).startProcess()
+		s.getMachine(3).restartFrom(original)
+	})
+}
+
 // Node 2 installs a snapshot that precedes the commit, and never receives the rest.
 func TestMarkOutlastsSnapshotCheckpointAndRestart(t *testing.T) {
 	config := newScriptConfig()
@@ -271,8 +288,9 @@ func runDisjointScript(t *testing.T, body func(s *script)) {
 }
 
 func (s *script) requireReported(plan *admin.RecoveryPlan, id client.TransactionID, expectedState string) {
-	s.require(len(plan.Transactions) == 1, "%d transactions are reported, expected 1", len(plan.Transactions))
-	actual := plan.Transactions[0]
+	transactions := plan.ListTransactions()
+	s.require(len(transactions) == 1, "%d transactions are reported, expected 1", len(transactions))
+	actual := transactions[0]
 	s.require(actual.ID == id && actual.States[2] == expectedState, "the report has %+v, expected %s as %s on partition 2", *actual, id, expectedState)
 }
 
@@ -304,6 +322,72 @@ func TestAcceptedLossReportsHalfOfCommittedTransaction(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Node 4 has missed the transaction, and is the only replica of partition 2 that runs.
+func TestLossIsRefusedWhileUndeclaredNodeIsDown(t *testing.T) {
+	runDisjointScript(t, func(s *script) {
+		s.getMachine(1).crashProcess(crashKill)
+		s.getMachine(4).crashProcess(crashKill)
+		id := s.commitPair(firstKey, secondKey, "new")
+		s.sleepFor(time.Second)
+		s.getMachine(5).crashProcess(crashKill)
+		s.getMachine(6).crashProcess(crashKill)
+		s.wipeDisks(2, 3)
+		s.getMachine(1).startProcess()
+		s.getMachine(4).startProcess()
+		s.requireLossReported(firstKey)
+		_, err := s.admin.PlanRecovery(s.newContext(), nil)
+		s.require(err != nil && strings.Contains(err.Error(), "nodes [5 6] do not answer"), "the plan returned %v, expected a refusal", err)
+		s.getMachine(5).startProcess()
+		s.getMachine(6).startProcess()
+		s.sleepFor(time.Second)
+		s.requireReported(s.recoverPartitions(), id, "committed")
+	})
+}
+
+// The only surviving record is a prepare that node 5 has logged, but not applied.
+func TestAcceptedLossReportsUnappliedRecordOfLeaderlessPartition(t *testing.T) {
+	runDisjointScript(t, func(s *script) {
+		s.transferLeader(2, 6)
+		s.getMachine(1).crashProcess(crashKill)
+		s.getMachine(4).crashProcess(crashKill)
+		s.requireValue(s.store, firstKey, "")
+		cut := s.dropFinishes()
+		id := s.commitPair(firstKey, secondKey, "new")
+		s.getMachine(6).crashProcess(crashKill)
+		s.getMachine(5).crashProcess(crashKill)
+		s.wipeDisks(2, 3)
+		s.network.removeFilter(cut)
+		for _, nodeID := range []uint64{1, 4, 5} {
+			s.getMachine(nodeID).startProcess()
+		}
+		s.requireLossReported(firstKey)
+		s.requireReported(s.recoverPartitions(6), id, "prepared")
+		s.getMachine(6).restartFrom(newDiskImage())
+	})
+}
+
+// The record is in the parent, which is intact, and names no other partition.
+func TestAcceptedLossReportsTransactionFromBeforeSplit(t *testing.T) {
+	runDisjointScript(t, func(s *script) {
+		childKey := []byte("z")
+		id := s.commitPair(secondKey, childKey, "old")
+		child, err := s.admin.SplitPartition(s.newContext(), childKey)
+		s.requireSuccess("split", err)
+		for from := uint64(4); from <= 6; from++ {
+			_, err = s.admin.MoveReplica(s.newContext(), child.Partition.Id, from, from-3)
+			s.requireSuccess("move", err)
+			_, err = s.admin.WaitForMove(s.newContext(), child.Partition.Id, from, from-3)
+			s.requireSuccess("wait for the move", err)
+		}
+		s.sleepFor(time.Second)
+		s.wipeDisks(1, 2, 3)
+		s.requireLossReported(childKey)
+		s.requireReported(s.recoverPartitions(), id, "committed")
+		s.requireValue(s.store, secondKey, "old")
+		s.requireValue(s.store, childKey, "")
+	})
 }
 
 func TestAcceptedLossDiscardsPreparedHalfWithoutClaimingAbort(t *testing.T) {

@@ -2,6 +2,8 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -10,44 +12,69 @@ import (
 // incompletePageCount is the number of outcomes that one page visits, in about a millisecond.
 const incompletePageCount = 2048
 
+// incompleteFilter collects the records that a request selects.
+type incompleteFilter struct {
+	partitionID uint64
+	request     *api.ListIncomplete
+	hasLoss     func(partitionID uint64) bool
+	page        *api.IncompleteTransactions
+}
+
 // ListIncomplete returns one page of the transactions that may be only partly applied,
-// because they involve a partition that has lost data. getLoss returns the clock of such a
-// partition's surviving replica. A commit at or below it was prepared in the surviving log.
-func (p *Partition) ListIncomplete(getLoss func(partitionID uint64) (clock int64, hasLoss bool), cursor []byte) *api.IncompleteTransactions {
-	page := &api.IncompleteTransactions{}
-	addIfAffected := func(id []byte, participants []uint64, state string, isAffected func(partitionID uint64) bool) {
-		if slices.ContainsFunc(participants, isAffected) {
-			page.Transactions = append(page.Transactions, &api.IncompleteTransaction{Id: bytes.Clone(id), Participants: participants, State: state})
-		}
-	}
-	hasLoss := func(partitionID uint64) bool {
-		_, found := getLoss(partitionID)
-		return found
-	}
-	if len(cursor) == 0 {
+// because they involve a partition that has lost data. The first page also covers unapplied,
+// the commands at the end of the log.
+func (p *Partition) ListIncomplete(request *api.ListIncomplete, hasLoss func(partitionID uint64) bool, unapplied iter.Seq[*api.Command]) *api.IncompleteTransactions {
+	filter := incompleteFilter{p.id, request, hasLoss, &api.IncompleteTransactions{}}
+	if len(request.Cursor) == 0 {
 		for prepared := range p.ListPrepared() {
-			addIfAffected(prepared.Record.Id, prepared.Record.Participants, "prepared", hasLoss)
+			filter.addUndecided(prepared.Record.Id, prepared.Record.Participants, "prepared")
+		}
+		for command := range unapplied {
+			if record := cmp.Or(command.GetPrepare(), command.GetCommit()); record != nil {
+				filter.addUndecided(record.Id, record.Participants, "prepared")
+			}
 		}
 	}
 	span := makePrefixSpan(p.makeKey(kindOutcome, nil))
-	span.Start = p.makeKey(kindOutcome, cursor)
+	span.Start = p.makeKey(kindOutcome, request.Cursor)
 	iterator := p.store.newIterator(span)
 	defer iterator.Close()
 	for count := 0; iterator.Next(); count++ {
 		id := iterator.Key()[len(iterator.Key())-api.TransactionIDBytes:]
 		if count == incompletePageCount {
-			page.Cursor = bytes.Clone(id)
+			filter.page.Cursor = bytes.Clone(id)
 			break
 		}
 		switch outcome := api.MustUnmarshal(iterator.Value(), &api.Outcome{}); {
 		case outcome.IsCommitted():
-			addIfAffected(id, outcome.Participants, "committed", func(partitionID uint64) bool {
-				clock, found := getLoss(partitionID)
-				return partitionID != p.id && found && outcome.Timestamp > clock
-			})
+			filter.addCommitted(id, outcome)
 		case outcome.IsLost():
-			addIfAffected(id, outcome.Participants, "discarded", hasLoss)
+			filter.addUndecided(id, outcome.Participants, "discarded")
 		}
 	}
-	return page
+	return filter.page
+}
+
+// addUndecided takes a transaction that has no commit timestamp here.
+func (f *incompleteFilter) addUndecided(id []byte, participants []uint64, state string) {
+	if f.request.DescendantClock != nil || slices.ContainsFunc(participants, f.hasLoss) {
+		f.addRecord(id, participants, state)
+	}
+}
+
+// addCommitted relies on the clocks: a commit at or below one is in that surviving replica.
+func (f *incompleteFilter) addCommitted(id []byte, outcome *api.Outcome) {
+	mayLackCommit := func(partitionID uint64) bool {
+		return partitionID != f.partitionID && f.hasLoss(partitionID) && outcome.Timestamp > f.request.Clocks[partitionID]
+	}
+	if clock := f.request.DescendantClock; clock != nil && outcome.Timestamp > *clock || slices.ContainsFunc(outcome.Participants, mayLackCommit) {
+		f.addRecord(id, outcome.Participants, "committed")
+	}
+}
+
+func (f *incompleteFilter) addRecord(id []byte, participants []uint64, state string) {
+	if len(participants) == 0 {
+		participants = []uint64{f.partitionID}
+	}
+	f.page.Transactions = append(f.page.Transactions, &api.IncompleteTransaction{Id: bytes.Clone(id), Participants: participants, State: state})
 }

@@ -1,0 +1,132 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// IncompleteTransaction spans a partition that has lost data, and may have been acknowledged.
+type IncompleteTransaction struct {
+	ID           api.TransactionID
+	Participants []uint64
+	// States holds the state of api.IncompleteTransaction by partition ID.
+	States map[uint64]string
+}
+
+// ListIncompleteTransactions prepares plan.ListTransactions. If the plan has a loss, it reads the
+// retained outcomes of every partition.
+func (a *Admin) ListIncompleteTransactions(ctx context.Context, plan *RecoveryPlan) error {
+	for _, partition := range plan.survey.listPartitions() {
+		for _, nodeID := range plan.survey.listRecordHolders(partition.Id) {
+			if err := a.readIncompleteTransactions(ctx, plan, partition.Id, nodeID); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// listRecordHolders returns nodes whose logs together hold every surviving commit of a
+// partition, provided that all surviving nodes have answered. That is the serving leader
+// of the highest term, or else every replica with data, the most advanced one last.
+func (s *survey) listRecordHolders(partitionID uint64) []uint64 {
+	replicas := s.replicas[partitionID]
+	nodeIDs := slices.Sorted(maps.Keys(replicas))
+	for _, id := range nodeIDs {
+		hasLaterTerm := func(otherID uint64) bool { return replicas[otherID].Route.Term > replicas[id].Route.Term }
+		if replicas[id].State == api.ReplicaState_REPLICA_STATE_LEADER && !slices.ContainsFunc(nodeIDs, hasLaterTerm) {
+			return []uint64{id}
+		}
+	}
+	slices.SortStableFunc(nodeIDs, func(a, b uint64) int { return cmp.Compare(replicas[a].AppliedIndex, replicas[b].AppliedIndex) })
+	return slices.DeleteFunc(nodeIDs, func(id uint64) bool { return replicas[id].AppliedIndex == 0 })
+}
+
+// newIncompleteQuery returns the request for the first page of a partition.
+func (p *RecoveryPlan) newIncompleteQuery(partitionID uint64) *api.ListIncomplete {
+	query := &api.ListIncomplete{PartitionId: partitionID, Clocks: map[uint64]int64{}}
+	for _, recovery := range p.Partitions {
+		if !recovery.HasLoss() || recovery.Partition.Id == api.MetadataPartitionID {
+			continue
+		}
+		clock := recovery.source.GetClock()
+		query.Clocks[recovery.Partition.Id] = clock
+		if slices.Contains(recovery.ancestorIDs, partitionID) && (query.DescendantClock == nil || clock < *query.DescendantClock) {
+			query.DescendantClock = &clock
+		}
+	}
+	return query
+}
+
+func (a *Admin) readIncompleteTransactions(ctx context.Context, plan *RecoveryPlan, partitionID, nodeID uint64) error {
+	query := plan.newIncompleteQuery(partitionID)
+	for hasMore := len(query.Clocks) > 0; hasMore; hasMore = len(query.Cursor) > 0 {
+		response, err := a.router.CallNode(ctx, nodeID, &api.Request{Body: &api.Request_ListIncomplete{ListIncomplete: query}}, nodeTimeout)
+		if err != nil {
+			return fmt.Errorf("list the transactions of partition %d: %w", partitionID, err)
+		}
+		for _, record := range response.GetIncomplete().GetTransactions() {
+			plan.addTransaction(partitionID, record)
+		}
+		query.Cursor = response.GetIncomplete().GetCursor()
+	}
+	return nil
+}
+
+func (p *RecoveryPlan) addTransaction(partitionID uint64, record *api.IncompleteTransaction) {
+	id := api.TransactionID(record.Id)
+	transaction := p.transactions[id]
+	if transaction == nil {
+		transaction = &IncompleteTransaction{ID: id, States: map[uint64]string{}}
+		p.transactions[id] = transaction
+	}
+	transaction.Participants = slices.Compact(slices.Sorted(slices.Values(append(transaction.Participants, record.Participants...))))
+	transaction.States[partitionID] = record.State
+}
+
+// ListTransactions returns, in ID order, what ListIncompleteTransactions and
+// RecoverPartitions have found.
+func (p *RecoveryPlan) ListTransactions() []*IncompleteTransaction {
+	return slices.SortedFunc(maps.Values(p.transactions), func(a, b *IncompleteTransaction) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+}
+
+// listAncestors returns the IDs of the partitions that have held the range of child before
+// a split. partitions is in key order.
+//
+// A split raises the range generation of both halves, and the lower half keeps the ID. The
+// generations are therefore the depths of the leaves of binary trees, which determine those
+// trees. If a descriptor was lost, they do not, and every earlier half may be an ancestor.
+func listAncestors(partitions []*api.Descriptor, child *api.Descriptor) (ancestorIDs []uint64) {
+	// The stacks hold the complete subtrees whose right siblings are incomplete.
+	var stackIDs, stackDepths, earlierIDs []uint64
+	var previousEnd []byte
+	isContiguous := true
+	for _, partition := range partitions {
+		if partition.Id == api.MetadataPartitionID {
+			continue
+		}
+		id, depth := partition.Id, partition.RangeGeneration
+		if id == child.Id {
+			ancestorIDs = slices.Clone(stackIDs)
+		} else if depth > 1 && bytes.Compare(partition.Start, child.Start) < 0 {
+			earlierIDs = append(earlierIDs, id)
+		}
+		isContiguous, previousEnd = isContiguous && bytes.Equal(partition.Start, previousEnd), partition.End
+		for top := len(stackIDs) - 1; top >= 0 && stackDepths[top] == depth; top-- {
+			id, depth, stackIDs, stackDepths = stackIDs[top], depth-1, stackIDs[:top], stackDepths[:top]
+		}
+		if depth > 1 {
+			stackIDs, stackDepths = append(stackIDs, id), append(stackDepths, depth)
+		}
+	}
+	if !isContiguous || len(stackIDs) > 0 {
+		return earlierIDs
+	}
+	return ancestorIDs
+}
