@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -17,6 +16,8 @@ import (
 type ledger struct {
 	*randomRun
 	entries []*ledgerEntry
+	// participants holds the partition IDs of each transaction's latest commit request.
+	participants map[client.TransactionID][]uint64
 }
 
 type ledgerEntry struct {
@@ -29,6 +30,14 @@ type ledgerEntry struct {
 // startWriters returns tasks that end with the faults. No fault changes their clock.
 func (l *ledger) startWriters() (writers []*future) {
 	h := l.addHost()
+	l.participants = map[client.TransactionID][]uint64{}
+	// The filter blocks nothing.
+	l.network.addFilter(false, func(p *packet) bool {
+		if request, _ := p.message.(*api.Request); request.GetCommit() != nil {
+			l.participants[client.TransactionID(request.GetCommit().Header.Id)] = request.GetCommit().Participants
+		}
+		return false
+	})
 	for range 3 {
 		writers = append(writers, h.startTask(func() error {
 			store, err := client.Connect(h.newTimeoutContext(operationTimeout), l.getClientConfig())
@@ -69,24 +78,29 @@ func (l *ledger) checkEntries(plan *admin.RecoveryPlan) {
 			return p.HasLoss() && p.Partition.Id != api.MetadataPartitionID && p.Partition.ContainsKey(key)
 		})
 	}
-	// A half of a split that resumes empty loses rows or records of the transactions from
-	// before that split, and nothing shows which. The other half follows the parent's start.
-	mayPrecedeEmptyHalf := func(key []byte) bool {
-		return slices.ContainsFunc(plan.Partitions, func(p *admin.PartitionRecovery) bool {
-			return p.IsEmpty && p.Partition.RangeGeneration > 1 && bytes.Compare(p.Partition.Start, key) <= 0
+	// Records stay in the parent. If all participants have lost theirs, nothing names the
+	// transaction whose rows a child has kept.
+	isOnlyInChildren := func(entry *ledgerEntry) bool {
+		return len(l.participants[entry.id]) > 0 && !slices.ContainsFunc(l.participants[entry.id], func(id uint64) bool {
+			index := slices.IndexFunc(plan.Partitions, func(p *admin.PartitionRecovery) bool { return p.Partition.Id == id && p.HasLoss() })
+			if index < 0 {
+				return statuses[id] != nil
+			}
+			return slices.ContainsFunc(entry.keys, func(key []byte) bool { return rows[string(key)] && plan.Partitions[index].Partition.ContainsKey(key) })
 		})
 	}
+	transactions := plan.ListTransactions()
 	for _, entry := range l.entries {
 		missing := slices.DeleteFunc(slices.Clone(entry.keys), func(key []byte) bool { return rows[string(key)] })
 		isAcknowledged, hasEffects := entry.result == nil, len(missing) < len(entry.keys)
-		isReported := slices.ContainsFunc(plan.ListTransactions(), func(t *admin.IncompleteTransaction) bool { return t.ID == entry.id })
+		isReported := slices.ContainsFunc(transactions, func(t *admin.IncompleteTransaction) bool { return t.ID == entry.id })
 		subject := fmt.Sprintf("transaction %s, with result %v and keys %q, of which %q are missing,", entry.id, entry.result, entry.keys, missing)
 		isAffected := slices.ContainsFunc(entry.keys, isInLostRange)
 		if len(missing) > 0 && (isAcknowledged || hasEffects) {
 			l.counters["ledger_damaged_transactions"]++
 			l.require(isAffected, "%s is in no reported range", subject)
 			isOutsideMissing := slices.ContainsFunc(missing, func(key []byte) bool { return !isInLostRange(key) })
-			l.require(isReported || slices.ContainsFunc(entry.keys, mayPrecedeEmptyHalf) || !hasEffects && !isOutsideMissing, "%s is not reported", subject)
+			l.require(isReported || hasEffects && isOnlyInChildren(entry) || !hasEffects && !isOutsideMissing, "%s is not reported", subject)
 		}
 		if len(missing) > 0 && hasEffects {
 			l.counters["ledger_incomplete_transactions"]++

@@ -24,6 +24,8 @@ type mistakeRun struct {
 	*randomRun
 	// originals holds the replaced disks, in the order of their replacement.
 	originals []originalDisk
+	// firstDiskPartitionIDs are the partitions that the first of those disks had.
+	firstDiskPartitionIDs []uint64
 }
 
 type originalDisk struct {
@@ -63,7 +65,7 @@ func (r *mistakeRun) runWithUndo() {
 // were split off between two wipes, and have never had a leader. They have nothing to lose.
 func (r *mistakeRun) recoverNewChildren(lost []*api.Descriptor) {
 	for _, partition := range lost {
-		isNew := partition.RangeGeneration > 1 && r.newestTerms[partition.Id] == 0
+		isNew := partition.RangeGeneration > 1 && r.newestTerms[partition.Id] == 0 && !slices.Contains(r.firstDiskPartitionIDs, partition.Id)
 		r.require(isNew, "partition %d is unavailable although all disks are back", partition.Id)
 	}
 	r.recoverPartitions()
@@ -188,6 +190,9 @@ func (r *mistakeRun) replaceDisks() {
 func (r *mistakeRun) replaceDisk(name string, m *machine, image *diskImage) {
 	r.recordFault(name, "n%d", m.id)
 	r.crashNode(m, r.drawCrashKind(), r.drawFaultDuration()>>r.drawInt(0, 6))
+	if len(r.originals) == 0 {
+		r.firstDiskPartitionIDs = storage.ListPartitionIDs(m.image.engine)
+	}
 	r.originals, m.image = append(r.originals, originalDisk{m, m.image}), image
 	if config := m.config; r.drawBool(0.2) {
 		r.recordFault("missing_flags", "n%d", m.id)
@@ -229,7 +234,7 @@ func (c *cluster) waitForLostPartitions() (lost []*api.Descriptor) {
 			for _, id := range slices.Sorted(maps.Keys(statuses)) {
 				if partition := statuses[id].findLoss(); partition != nil {
 					lost = append(lost, partition)
-				} else if !statuses[id].hasCaughtUp() {
+				} else if !hasCaughtUp(statuses, id) {
 					return fmt.Errorf("partition %d:%s", id, statuses[id])
 				}
 			}
@@ -253,12 +258,29 @@ func (s partitionStatus) findLoss() (newest *api.Descriptor) {
 	return newest
 }
 
-// hasCaughtUp ignores a learner without a replica, whose range an unavailable parent may hold.
-func (s partitionStatus) hasCaughtUp() bool {
+// hasCaughtUp requires that all replicas are current voters, unless a learner cannot be created.
+func hasCaughtUp(statuses map[uint64]partitionStatus, partitionID uint64) bool {
+	s := statuses[partitionID]
 	partition := s.getLeader().GetRoute().GetPartition()
+	isBlocked := func(nodeID uint64) bool {
+		return s[nodeID] == nil && !partition.HasVoter(nodeID) && isHeldByLostAncestor(statuses, partition, nodeID)
+	}
 	return partition != nil && !slices.ContainsFunc(partition.ListReplicas(), func(id uint64) bool {
-		return s[id] == nil && partition.HasVoter(id) || s[id].GetState() == api.ReplicaState_REPLICA_STATE_RECOVERING
+		// A move does not end while its target is blocked.
+		mayBeLearner := id == partition.Leaving && slices.ContainsFunc(partition.Learners, isBlocked)
+		return !isBlocked(id) && (s[id] == nil || s[id].State == api.ReplicaState_REPLICA_STATE_RECOVERING || !partition.HasVoter(id) && !mayBeLearner)
 	})
+}
+
+// isHeldByLostAncestor reports whether nodeID has the range of child in a replica that has
+// missed the split, and cannot catch up because its partition has lost too many disks.
+func isHeldByLostAncestor(statuses map[uint64]partitionStatus, child *api.Descriptor, nodeID uint64) bool {
+	for id, s := range statuses {
+		if held := s[nodeID].GetLog().GetPartition(); held != nil && id != api.MetadataPartitionID && held.ContainsKey(child.Start) && s.findLoss() != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // recoverPartitions does what "partition recover --accept-loss" does.
