@@ -44,7 +44,7 @@ func (c *Client) scanPrefix(ctx context.Context, start, end []byte, limit uint64
 		yieldPages(start, latest.last.end, yield, func([]byte) (page, error) { return latest.last, nil })
 		return nil
 	}
-	if latest.rowCount == limit {
+	if latest.last.rows = nil; latest.rowCount == limit {
 		snapshot, err := c.OpenSnapshot(ctx, start, latest.spanEnd)
 		if err != nil {
 			return err
@@ -75,6 +75,8 @@ type rowTally struct {
 // countRows reads the non-empty range [start, end) up to limit rows or maxCountedBytes.
 func (c *Client) countRows(ctx context.Context, view readView, start, end []byte, limit uint64) (tally rowTally, err error) {
 	for byteCount := 0; ; start = tally.last.end {
+		// The next read may wait for an outage, and must hold no rows meanwhile.
+		tally.last.rows = nil
 		bounds := &api.RangeRead{Start: start, End: end, Limit: uint32(min(limit-tally.rowCount, api.MaxPageRows))}
 		if tally.last, tally.spanEnd, err = c.readLimitedPage(ctx, view, bounds); err != nil {
 			return rowTally{}, err

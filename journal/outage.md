@@ -40,6 +40,9 @@ rows of its instant. Buffering would need memory in proportion to the limit. So 
 linearizable reads, and counts it again in a snapshot. If one page suffices, which is the usual case,
 it needs no snapshot at all. Otherwise it reads up to 16 MiB three times.
 
+**A gateway's scan gives up its slot while only an outage delays it.** Otherwise 64 such scans block all others
+of their connection. Failing or restarting them would pin the healthy partitions again on every attempt.
+
 ## Figures
 
 In the simulator, 300 prepared transactions with waiting callers cause 48,546 messages per second in

@@ -17,6 +17,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/internal/quota"
+	"github.com/handoffdb/handoffdb/internal/router"
 )
 
 const (
@@ -185,20 +186,38 @@ func limitScans(service any, stream grpc.ServerStream, info *grpc.StreamServerIn
 		if info.FullMethod != gatewayapi.Gateway_Scan_FullMethodName {
 			return handler(service, stream)
 		}
-		if err := c.scans.Wait(stream.Context(), 1); err != nil {
-			return err
+		scan := &scanStream{ServerStream: stream, scans: c.scans}
+		if scan.Resume(stream.Context()); !scan.isCounted {
+			return stream.Context().Err()
 		}
-		defer c.scans.Release(1)
-		return handler(service, scanStream{stream, c.scans})
+		defer scan.Suspend()
+		return handler(service, scan)
 	})
 }
 
-// scanStream records whether the caller takes the pages of a scan.
+// scanStream records whether the caller takes the pages of a scan. The scan is not counted
+// while it waits for an unavailable partition, which it mostly does before it holds a page.
 type scanStream struct {
 	grpc.ServerStream
-	scans *share
+	scans     *share
+	isCounted bool
 }
 
-func (s scanStream) SendMsg(page any) error {
+func (s *scanStream) Context() context.Context {
+	return router.WithSuspender(s.ServerStream.Context(), s)
+}
+
+// Suspend implements router.Suspender.
+func (s *scanStream) Suspend() {
+	if s.isCounted {
+		s.isCounted = false
+		s.scans.Release(1)
+	}
+}
+
+// Resume implements router.Suspender.
+func (s *scanStream) Resume(ctx context.Context) { s.isCounted = s.scans.Wait(ctx, 1) == nil }
+
+func (s *scanStream) SendMsg(page any) error {
 	return s.scans.runTransfer(func() error { return s.ServerStream.SendMsg(page) })
 }

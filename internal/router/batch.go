@@ -185,7 +185,7 @@ func (b *Batch) Wait(ctx context.Context) (*Call, error) {
 		now := b.router.platform.GetMonotonicTime()
 		if now >= b.timerTime {
 			b.checkCalls(now)
-		} else if delivery, ok := b.mailbox.Receive(ctx, b.timerTime-now); ok {
+		} else if delivery, ok := b.receiveDelivery(ctx, b.timerTime-now); ok {
 			b.handleDelivery(delivery)
 		} else {
 			b.timerTime = 0
