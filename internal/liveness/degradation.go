@@ -105,8 +105,8 @@ type selfMonitor struct {
 // GetDegradation describes why this node is degraded, or returns "".
 func (d *Detector) GetDegradation() string { return d.monitor.degradation }
 
-// judgeSelf sets Self.IsStalled and Self.IsDegraded. tickDelay is how late the tick is.
-func (d *Detector) judgeSelf(progress Progress, tickDelay, now time.Duration) {
+// judgeSelf sets Self.IsStalled and Self.IsDegraded.
+func (d *Detector) judgeSelf(progress Progress, now time.Duration) {
 	var logLatencies, linkLatencies, roundTrips, minRoundTrips []time.Duration
 	reachableCount, degradedCount := 1, 1
 	for _, peer := range d.peers {
@@ -123,7 +123,6 @@ func (d *Detector) judgeSelf(progress Progress, tickDelay, now time.Duration) {
 		}
 	}
 	m := &d.monitor
-	m.scheduling.addSample(max(tickDelay, 1), now)
 	m.log.addSample(progress.LogLatency, now)
 	// The median ignores the links to a slow minority, which are the others' fault.
 	m.link.addSample(getLowerMedian(roundTrips), now)

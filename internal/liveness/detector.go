@@ -16,9 +16,14 @@ import (
 const (
 	// PingInterval is how often the caller calls Tick.
 	PingInterval = 100 * time.Millisecond
-	// echoTimeout is the age at which a peer's last echo makes it unreachable. An
-	// echo is up to two intervals old in normal operation, so a peer is suspected
-	// after 450 to 650 ms of silence.
+	// minSilenceTimeout is the time since a peer's last ping that makes it unreachable,
+	// 350 to 450 ms after its failure. It allows for one retransmission timeout of TCP.
+	minSilenceTimeout = 450 * time.Millisecond
+	// silenceDelayFactor extends that timeout by a multiple of the recent delays, so
+	// that a lack of processor time causes no elections.
+	silenceDelayFactor = 8
+	// echoTimeout is the age at which a peer's last echo makes it unreachable. It finds
+	// one-way cuts, and limits the silence to between 500 and 700 ms.
 	echoTimeout = 650 * time.Millisecond
 	// lateTickDelay is the gap between ticks that shows that this process was
 	// paused or starved. Silence during such a gap is not held against peers.
@@ -33,6 +38,8 @@ type peerState struct {
 	// last is the newest ping from the peer, or nil. It arrived at receiveTime.
 	last        *api.Ping
 	receiveTime time.Duration
+	// silenceTime is receiveTime, plus any later pause of this process.
+	silenceTime time.Duration
 	// roundTrip is the latest measurement and minRoundTrip the lowest, or 0.
 	roundTrip, minRoundTrip time.Duration
 	// echoTime is the send time of the newest of our pings that the peer echoed.
@@ -93,20 +100,49 @@ func (d *Detector) Tick(progress Progress, now time.Duration) {
 	gap := now - d.tickTime
 	d.tickTime = now
 	d.tickCount++
+	d.monitor.scheduling.addSample(max(gap-PingInterval, 1), now)
 	for id, peer := range d.peers {
 		if gap > lateTickDelay {
 			peer.echoTime = min(peer.echoTime+gap, now)
+			peer.silenceTime = min(peer.silenceTime+gap, now)
 			peer.healthyTime = min(peer.healthyTime+gap, now)
 		}
-		if now-peer.echoTime >= echoTimeout {
+		if now-peer.echoTime >= echoTimeout || now >= d.getSilenceDeadline(peer) {
 			peer.isReachable = false
 		}
 		if !peer.isMonitored && now >= peer.replyDeadline {
 			delete(d.peers, id)
 		}
 	}
-	d.judgeSelf(progress, gap-PingInterval, now)
+	d.judgeSelf(progress, now)
 	d.PingPeers(now)
+}
+
+func (d *Detector) getSilenceDeadline(peer *peerState) time.Duration {
+	delay := max(d.monitor.scheduling.getHighest(), peer.roundTrip, time.Duration(peer.last.GetLinkLatency()))
+	return peer.silenceTime + minSilenceTimeout + silenceDelayFactor*min(delay, echoTimeout)
+}
+
+// ListSilenceDeadlines returns the times before the next tick at which to call
+// ExpireSilentPeers. All peers of a failed node then suspect it at about the same time,
+// which an election needs.
+func (d *Detector) ListSilenceDeadlines() (deadlines []time.Duration) {
+	for _, peer := range d.peers {
+		if deadline := d.getSilenceDeadline(peer); peer.isReachable && deadline < d.tickTime+PingInterval {
+			deadlines = append(deadlines, deadline)
+		}
+	}
+	slices.Sort(deadlines)
+	return deadlines
+}
+
+// ExpireSilentPeers leaves the peers to an overdue tick, which accounts for the delay.
+func (d *Detector) ExpireSilentPeers(now time.Duration) {
+	for _, peer := range d.peers {
+		if now < d.tickTime+PingInterval && now >= d.getSilenceDeadline(peer) {
+			peer.isReachable = false
+		}
+	}
 }
 
 // PingPeers sends this node's state to all peers.
@@ -142,7 +178,7 @@ func (d *Detector) HandlePing(nodeID uint64, ping *api.Ping, now time.Duration) 
 	}
 	isAfterSilence := isNewProcess || time.Duration(ping.SendTime-peer.last.GetSendTime()) > lateTickDelay
 	wasReachable := peer.isReachable && !isNewProcess
-	peer.last, peer.receiveTime, peer.isReachable = ping, now, wasReachable
+	peer.last, peer.receiveTime, peer.silenceTime, peer.isReachable = ping, now, now, wasReachable
 	if ping.Monitoring {
 		peer.replyDeadline = now + replyDuration
 	}

@@ -74,6 +74,21 @@ func TestOneWayCutMakesBothNodesUnreachableAndThenDead(t *testing.T) {
 	p.requirePeer(1, Peer{Incarnation: 200, IsReachable: true})
 }
 
+func TestSilenceTimeoutGrowsWithSchedulingDelay(t *testing.T) {
+	for tickDelay, isReachable := range map[time.Duration]bool{0: false, 20 * time.Millisecond: true} {
+		p := newPair(t)
+		p.advanceTime(time.Second)
+		detector, deadline := p.detectors[1], p.now+minSilenceTimeout+PingInterval/4
+		for p.now+PingInterval+tickDelay < deadline {
+			p.now += PingInterval + tickDelay
+			detector.Tick(Progress{}, p.now)
+		}
+		p.now = deadline
+		detector.ExpireSilentPeers(p.now)
+		p.requirePeer(1, Peer{Incarnation: 200, IsReachable: isReachable})
+	}
+}
+
 func TestOwnPauseIsNotCountedAsPeerSilence(t *testing.T) {
 	p := newPair(t)
 	p.now += 2 * testDeadTimeout

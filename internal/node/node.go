@@ -192,8 +192,16 @@ func (n *Node) tick() {
 	n.detector.Self.DiskState, n.detector.Self.IsDraining = n.Runtime.GetDiskState(), n.isDrained || n.isStopping
 	n.detector.Tick(n.replicas.SampleProgress(), n.loop.Now())
 	n.publishView()
+	for _, deadline := range n.detector.ListSilenceDeadlines() {
+		n.loop.After(deadline-n.loop.Now(), n.expireSilentPeers)
+	}
 	n.tickGossip()
 	n.lacksReplicas = n.lacksReplicas && !n.hasAllReplicas()
+}
+
+func (n *Node) expireSilentPeers() {
+	n.detector.ExpireSilentPeers(n.loop.Now())
+	n.publishView()
 }
 
 func (n *Node) announceDrain() {
