@@ -39,10 +39,10 @@ func (p Peer) IsDiskExhausted() bool { return p.DiskState == api.DiskState_DISK_
 type View map[uint64]Peer
 
 // hasMajority reports whether more than half of nodeIDs satisfy predicate.
-func (v View) hasMajority(nodeIDs []uint64, predicate func(Peer) bool) bool {
+func hasMajority(nodeIDs []uint64, predicate func(nodeID uint64) bool) bool {
 	count := 0
 	for _, id := range nodeIDs {
-		if predicate(v[id]) {
+		if predicate(id) {
 			count++
 		}
 	}
@@ -51,10 +51,15 @@ func (v View) hasMajority(nodeIDs []uint64, predicate func(Peer) bool) bool {
 
 // CanReachMajority reports whether more than half of nodeIDs are reachable.
 func (v View) CanReachMajority(nodeIDs []uint64) bool {
-	return v.hasMajority(nodeIDs, func(peer Peer) bool { return peer.IsReachable })
+	return hasMajority(nodeIDs, func(id uint64) bool { return v[id].IsReachable })
+}
+
+// CanReachMajorityWithout is CanReachMajority as if excludedID were unreachable.
+func (v View) CanReachMajorityWithout(nodeIDs []uint64, excludedID uint64) bool {
+	return hasMajority(nodeIDs, func(id uint64) bool { return v[id].IsReachable && id != excludedID })
 }
 
 // NeedsDegradedNode reports whether each reachable majority of nodeIDs has a degraded node.
 func (v View) NeedsDegradedNode(nodeIDs []uint64) bool {
-	return v.CanReachMajority(nodeIDs) && !v.hasMajority(nodeIDs, func(peer Peer) bool { return peer.IsReachable && !peer.IsDegraded })
+	return v.CanReachMajority(nodeIDs) && !hasMajority(nodeIDs, func(id uint64) bool { return v[id].IsReachable && !v[id].IsDegraded })
 }

@@ -165,10 +165,23 @@ func (r *replica) checkCandidate(request *pb.Message) bool {
 		return false
 	}
 	// The candidate cannot win this replica's vote, so waiting for it is pointless.
-	if r.election.failureCount == 0 && position.IsOlderThan(r.log.getLastPosition()) && !h.view[h.set.NodeID].IsDraining {
+	if r.election.failureCount == 0 && position.IsOlderThan(r.log.getLastPosition()) && !h.view[h.set.NodeID].IsDraining || r.shouldEndSplitVote(request, position) {
 		r.campaign()
 	}
 	return true
+}
+
+// shouldEndSplitVote reports whether request comes from a rival candidate whose vote this
+// replica needs. Neither can then win the term, so one of the two starts the next at once.
+func (r *replica) shouldEndSplitVote(request *pb.Message, rivalPosition *api.LogPosition) bool {
+	status, rivalID := r.raft.BasicStatus(), request.GetFrom()
+	if request.GetType() != pb.MsgVote || status.RaftState != raft.StateCandidate || request.GetTerm() != status.GetTerm() ||
+		r.host.view.CanReachMajorityWithout(r.descriptor.Voters, rivalID) {
+		return false
+	}
+	position := r.log.getLastPosition()
+	winsTie := (r.host.set.NodeID < rivalID) == (r.id%2 == 0)
+	return rivalPosition.IsOlderThan(position) || winsTie && !position.IsOlderThan(rivalPosition)
 }
 
 // shouldIgnoreLeader reports whether to drop a leader's append or heartbeat.

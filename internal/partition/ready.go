@@ -41,6 +41,11 @@ func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *api.RaftMessage
 		if !r.checkCandidate(message) {
 			return
 		}
+	case pb.MsgPreVoteResp:
+		// Raft counts a voter's first answer, and this one may be to an earlier campaign.
+		if message.GetReject() && message.GetTerm() <= r.log.term {
+			return
+		}
 	case pb.MsgApp, pb.MsgHeartbeat:
 		message.Entries = decodeEntries(message.GetIndex()+1, envelope.Entries)
 		if r.shouldIgnoreLeader(message) {
