@@ -1,0 +1,101 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// trio is node 1, and the pings that it receives from nodes 2 and 3.
+type trio struct {
+	detector *Detector
+	now      time.Duration
+}
+
+// tickInput is what node 1 observes in one interval.
+type tickInput struct {
+	progress             Progress
+	roundTrip, tickDelay time.Duration
+	// peerPings holds the reports of nodes 2 and 3.
+	peerPings [2]*api.Ping
+}
+
+func newTrio() *trio {
+	nodes := &trio{detector: NewDetector(1, 100, testDeadTimeout, func(uint64, *api.Ping) {})}
+	nodes.detector.SetMonitored([]uint64{2, 3}, 0)
+	nodes.runTicks(2*windowLength, newFastInput())
+	return nodes
+}
+
+func newFastInput() tickInput {
+	const latency = time.Millisecond
+	input := tickInput{progress: Progress{LogLatency: latency}, roundTrip: latency}
+	for index := range input.peerPings {
+		input.peerPings[index] = &api.Ping{EchoDelay: 1, LogLatency: int64(latency), LinkLatency: int64(latency)}
+	}
+	return input
+}
+
+func (n *trio) runTicks(count int, input tickInput) {
+	for range count {
+		for index, ping := range input.peerPings {
+			ping.Incarnation, ping.SendTime, ping.EchoIncarnation, ping.EchoTime = 200, int64(n.now), 100, int64(n.now)
+			n.detector.HandlePing(uint64(index+2), ping, n.now+input.roundTrip)
+		}
+		n.now += PingInterval + input.tickDelay
+		n.detector.Tick(input.progress, n.now)
+	}
+}
+
+func TestNodeJudgesItselfAgainstItsPeers(t *testing.T) {
+	const slow = 50 * time.Millisecond
+	slowDisk := func(input *tickInput) { input.progress.LogLatency = slow }
+	slowLinks := func(input *tickInput) { input.roundTrip = slow }
+	stall := func(input *tickInput) { input.progress = Progress{minStallDuration, minStallDuration} }
+	starvation := func(input *tickInput) { input.tickDelay = slow / 2 }
+	slowPeer := func(input *tickInput) {
+		input.peerPings[0].LogLatency, input.peerPings[0].LinkLatency = int64(minStallDuration), int64(slow)
+	}
+	formatOnePeer := func(input *tickInput) { input.peerPings[0] = &api.Ping{} }
+	type changes = []func(*tickInput)
+	testCases := []struct {
+		name                  string
+		tickCount             int
+		changes               changes
+		isDegraded, isStalled bool
+	}{
+		{"slow disk", windowLength, changes{slowDisk}, true, false},
+		{"slow links", windowLength, changes{slowLinks}, true, false},
+		{"brief slowness", windowLength - 1, changes{slowDisk, slowLinks}, false, false},
+		{"lack of processor time", 2 * windowLength, changes{slowDisk, slowLinks, starvation}, false, false},
+		{"slow majority", 2 * windowLength, changes{stall, slowLinks, slowPeer}, false, false},
+		{"stall", windowLength, changes{stall}, true, true},
+		{"stall beside a peer of format version 1", windowLength, changes{stall, slowLinks, formatOnePeer}, false, true},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			nodes, input := newTrio(), newFastInput()
+			for _, change := range testCase.changes {
+				change(&input)
+			}
+			nodes.runTicks(testCase.tickCount, input)
+			if self := nodes.detector.Self; self.IsDegraded != testCase.isDegraded || self.IsStalled != testCase.isStalled {
+				t.Errorf("the node is %+v, expected IsDegraded %t and IsStalled %t", self, testCase.isDegraded, testCase.isStalled)
+			}
+		})
+	}
+}
+
+func TestRecoveryDurationEndsEarlyIfMajorityIsDegraded(t *testing.T) {
+	nodes, input := newTrio(), newFastInput()
+	input.progress.LogLatency = time.Second
+	nodes.runTicks(windowLength, input)
+	input = newFastInput()
+	for _, isPeerDegraded := range []bool{false, true} {
+		input.peerPings[0].Degraded = isPeerDegraded
+		if nodes.runTicks(windowLength, input); nodes.detector.Self.IsDegraded == isPeerDegraded {
+			t.Errorf("the recovered node and its peer both have IsDegraded %t, expected exactly one to be degraded", isPeerDegraded)
+		}
+	}
+}
