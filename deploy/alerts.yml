@@ -73,6 +73,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The disk of {{ $labels.instance }} makes no progress."
+      - alert: HandoffDBNodeDegraded
+        expr: handoffdb_degraded == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk or network of {{ $labels.instance }} is much slower than those of its peers. `handoffdb node list` says which."
       - alert: HandoffDBCertificateExpires
         expr: handoffdb_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}

@@ -75,7 +75,8 @@ type nodeSummary struct {
 	FormatVersion    uint32 `json:"format_version"`
 	MaxFormatVersion uint32 `json:"max_format_version"`
 	IsDiskFull       bool   `json:"disk_full,omitempty"`
-	// Detail says why the node is unreachable, or what its recovering replicas wait for.
+	IsDegraded       bool   `json:"degraded,omitempty"`
+	// Detail says why the node is unreachable or degraded, or what its recovering replicas wait for.
 	Detail string `json:"detail,omitempty"`
 }
 
@@ -101,6 +102,9 @@ func fetchNodeSummary(ctx context.Context, cluster *admin.Admin, node *api.NodeI
 	summary.FormatVersion, summary.MaxFormatVersion = status.GetFormatVersion(), status.GetFormats().GetMax()
 	summary.addReplicas(status.GetReplicas())
 	summary.IsDiskFull = status.GetDiskState() != api.DiskState_DISK_STATE_NORMAL
+	if summary.IsDegraded = status.GetDegradation() != ""; summary.IsDegraded {
+		summary.Detail = strings.TrimSuffix("degraded, receives no leaders: "+status.Degradation+"; "+summary.Detail, "; ")
+	}
 	if reason := status.DescribeFault(); reason != "" {
 		summary.Detail = strings.TrimSuffix(reason+"; "+summary.Detail, "; ")
 	}

@@ -27,9 +27,10 @@ var (
 	leadersGauge        = newDescriptor("leaders", "Partitions that the node leads.")
 	replicasGauge       = newDescriptor("replicas", "Replicas on the node.", "state")
 	leaderlessGauge     = newDescriptor("leaderless_replicas", "Replicas that know no healthy leader.")
-	degradedGauge       = newDescriptor("partitions_with_learners", "Partitions led by the node in which a replica is down or catching up, and does not vote.")
+	withLearnersGauge   = newDescriptor("partitions_with_learners", "Partitions led by the node in which a replica is down or catching up, and does not vote.")
 	transactionsGauge   = newDescriptor("open_transactions", "Transaction contexts on the partitions that the node leads.")
 	stalledGauge        = newDescriptor("stalled", "1 if the node's disk is full or makes no progress.")
+	degradedGauge       = newDescriptor("degraded", "1 if the node's disk or network is much slower than those of its peers.")
 	diskFullGauge       = newDescriptor("disk_full", "1 if the node uses its reserve of disk space.")
 	connectionsGauge    = newDescriptor("connections", "Connections of clients on all ports.")
 	maxConnectionsGauge = newDescriptor("max_connections", "Their limit, at which each new one closes an idle one.")
@@ -92,7 +93,7 @@ func collectConnections(output chan<- prometheus.Metric, connections Connections
 }
 
 func collectGauges(output chan<- prometheus.Metric, status *api.NodeStatus) {
-	var leaderlessCount, degradedCount, transactionCount int64
+	var leaderlessCount, withLearnersCount, transactionCount int64
 	stateCounts := make([]int64, len(api.ReplicaState_name))
 	for _, replica := range status.Replicas {
 		stateCounts[replica.State]++
@@ -101,18 +102,19 @@ func collectGauges(output chan<- prometheus.Metric, status *api.NodeStatus) {
 			leaderlessCount++
 		}
 		if replica.State == api.ReplicaState_REPLICA_STATE_LEADER && len(replica.Route.GetPartition().GetLearners()) > 0 {
-			degradedCount++
+			withLearnersCount++
 		}
 	}
 	for state, count := range stateCounts {
 		output <- newGauge(replicasGauge, count, api.ReplicaState(state).GetName())
 	}
 	output <- newFlag(stalledGauge, status.Stalled)
+	output <- newFlag(degradedGauge, status.Degradation != "")
 	output <- newFlag(diskFullGauge, status.DiskState != api.DiskState_DISK_STATE_NORMAL)
 	output <- newFlag(drainingGauge, status.Draining)
 	output <- newGauge(leadersGauge, int64(status.LeaderCount))
 	output <- newGauge(leaderlessGauge, leaderlessCount)
-	output <- newGauge(degradedGauge, degradedCount)
+	output <- newGauge(withLearnersGauge, withLearnersCount)
 	output <- newGauge(transactionsGauge, transactionCount)
 }
 
