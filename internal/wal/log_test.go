@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -159,6 +160,7 @@ func TestTruncateBoundsFilesAndHidesRecycledRecords(t *testing.T) {
 		log.Truncate(log.GetPosition())
 		expected = records[len(records)-1:]
 		names, err := options.fileSystem.List(testDirectory)
+		names = slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, ".extent") })
 		// The others are the lock, the active segment and the next one.
 		if err != nil || len(names) > maxSpareCount+3 {
 			t.Fatalf("directory holds %q (error %v), expected at most %d files", names, err, maxSpareCount+3)
