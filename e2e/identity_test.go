@@ -268,11 +268,14 @@ func TestWipedNodeIsNotReadyBeforeItKnowsItsPartitions(t *testing.T) {
 	})
 }
 
-func TestLogWithoutStateIsRefused(t *testing.T) {
+func TestPartOfDataDirectoryIsRefused(t *testing.T) {
 	c := startDirectCluster(t, 3)
 	c.commitRows(rows{"alice": "1"})
-	c.requireSuccess(errors.Join(c.Kill(3), os.RemoveAll(c.getDataDirectory(3)+"/state")))
-	if err := c.Restart(3); err == nil || !strings.Contains(err.Error(), "empty the whole data directory") {
-		t.Errorf("the restart returned %v, expected a refusal", err)
+	for index, deletedPath := range []string{"state", "wal", "wal/000000000002.log"} {
+		nodeID := uint64(index + 1)
+		c.requireSuccess(errors.Join(c.Kill(nodeID), os.RemoveAll(c.getDataDirectory(nodeID)+"/"+deletedPath)))
+		if err := c.Restart(nodeID); err == nil || !strings.Contains(err.Error(), "empty the whole data directory") {
+			t.Errorf("the restart without %s returned %v, expected a refusal", deletedPath, err)
+		}
 	}
 }

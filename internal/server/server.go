@@ -29,6 +29,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/node"
 	"github.com/handoffdb/handoffdb/internal/placement"
 	"github.com/handoffdb/handoffdb/internal/security"
+	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/transport"
 	"github.com/handoffdb/handoffdb/internal/wal"
 )
@@ -189,12 +190,12 @@ func (s *Server) resolveAddress(address string) (*net.TCPAddr, error) {
 
 func (s *Server) startNode(ctx context.Context) (err error) {
 	disk := startDiskMonitor(s.config.DataDirectory, s.logger)
-	if s.log, err = wal.Open(s.directory.GetLogPath(), wal.Options{Fatal: s.exitOnError, HandleNoSpace: disk.HandleNoSpace}); err != nil {
-		return err
-	}
 	store, err := engine.OpenPebble(s.directory.GetStatePath(),
 		engine.PebbleOptions{CacheBytes: s.config.CacheBytes, Logger: s.logger, Fatal: s.exitOnError, Space: disk, OpenFileCount: s.limits.engineFileCount})
 	if err != nil {
+		return err
+	}
+	if err := s.openLog(store, disk); err != nil {
 		return err
 	}
 	record, err := s.establishMembership(ctx, store)
@@ -244,6 +245,23 @@ func (s *Server) startNetwork(disk *diskMonitor) error {
 	})
 	s.acceptor.Gate, s.acceptor.Admit = s.gate, s.network.AdmitPeer
 	return nil
+}
+
+// openLog refuses a log that has lost files. The engine would otherwise pass for a
+// current replica, without the entries that it has acknowledged since its last flush.
+func (s *Server) openLog(store engine.Engine, disk *diskMonitor) error {
+	hasState, err := storage.IsInitialized(store)
+	if err != nil {
+		return err
+	}
+	s.log, err = wal.Open(s.directory.GetLogPath(), wal.Options{
+		Fatal: s.exitOnError, HandleNoSpace: disk.HandleNoSpace,
+		MustExist: hasState, MustBeWhole: hasState && storage.LoadClusterRecord(store).GetClusterIdentity() != "",
+	})
+	if errors.Is(err, wal.ErrIncomplete) {
+		return fmt.Errorf("%w: restore them, or empty the whole data directory", err)
+	}
+	return err
 }
 
 // Close ends the log cleanly, so that the next start can tell damage in its last

@@ -49,7 +49,9 @@ func (r *crashRecorder) setBound(bound *int, index int) {
 // checkImage verifies that the image holds a contiguous part of written that
 // includes the required records.
 func checkImage(t *rapid.T, image crashImage, written [][]byte) {
-	recovered := readRecords(t, testDirectory, getTestOptions(image.fileSystem.CrashClone(vfs.CrashCloneCfg{})))
+	options := getTestOptions(image.fileSystem.CrashClone(vfs.CrashCloneCfg{}))
+	options.MustExist, options.MustBeWhole = image.requiredEnd > 0, image.requiredEnd > 0
+	recovered := readRecords(t, testDirectory, options)
 	start := image.requiredStart
 	if len(recovered) > 0 {
 		start = slices.IndexFunc(written, func(record []byte) bool { return bytes.Equal(record, recovered[0]) })

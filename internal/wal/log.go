@@ -37,6 +37,11 @@ type Options struct {
 	// HandleNoSpace, if set, is told when a new segment does not fit on the disk.
 	// The log then extends the current one, and tries again.
 	HandleNoSpace func(error)
+	// MustExist makes Open return ErrIncomplete instead of starting a new log.
+	MustExist bool
+	// MustBeWhole does so too if the oldest or newest segment is missing. It must not be
+	// set while a build of format version 1, which records no extent, may have used the log.
+	MustBeWhole bool
 
 	// Tests replace these.
 	fileSystem   vfs.FS
@@ -60,6 +65,7 @@ type Log struct {
 	options   Options
 	directory logDirectory
 	lock      io.Closer
+	extent    extentFile
 	// recoveredSequences lists the segments that Replay reads.
 	recoveredSequences []uint64
 
@@ -109,7 +115,7 @@ func Open(directory string, options Options) (*Log, error) {
 		nextSegment: make(chan *openSegment),
 		stop:        make(chan struct{}),
 	}
-	l.hasWork.L = &l.mutex
+	l.hasWork.L, l.extent.directory = &l.mutex, l.directory
 	var err error
 	if l.lock, err = l.directory.createAndLock(); err != nil {
 		return nil, wrapError("open "+directory, err)

@@ -2,12 +2,16 @@ package wal
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 )
 
 // recoverSegments finds the end of the log and continues it there.
 func (l *Log) recoverSegments() error {
 	sequences, err := l.directory.listSequences(segmentSuffix)
+	if err = errors.Join(err, l.extent.loadExtent()); err == nil && l.options.MustBeWhole {
+		err = l.extent.checkSequences(sequences)
+	}
 	if err != nil {
 		return err
 	}
@@ -15,13 +19,24 @@ func (l *Log) recoverSegments() error {
 	if err != nil {
 		return err
 	}
+	for len(segments) > 0 && !segments[len(segments)-1].hasGroups() {
+		segments = segments[:len(segments)-1]
+	}
+	used := extent{firstSequence, firstSequence}
+	if len(segments) > 0 {
+		used = extent{segments[0].sequence, segments[len(segments)-1].sequence}
+	} else if l.options.MustExist {
+		return fmt.Errorf("%w: no %s file holds data", ErrIncomplete, segmentSuffix)
+	}
+	if err := l.extent.updateExtent(func(e *extent) { *e = used }); err != nil {
+		return err
+	}
 	// An unused segment may hold a torn group, which must not outlive this
 	// recovery: its position is about to be used again.
-	for len(segments) > 0 && !segments[len(segments)-1].hasGroups() {
-		if err := l.directory.removeFile(segments[len(segments)-1].sequence, segmentSuffix); err != nil {
+	for _, sequence := range slices.Backward(sequences[len(segments):]) {
+		if err := l.directory.removeFile(sequence, segmentSuffix); err != nil {
 			return err
 		}
-		segments = segments[:len(segments)-1]
 	}
 	if err := l.removeSpares(); err != nil {
 		return err

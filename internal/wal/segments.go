@@ -56,6 +56,9 @@ func (l *Log) prepareWhenSpaceIsFree(sequence uint64) (*openSegment, error) {
 		default:
 		}
 		next, err := l.directory.prepareSegment(spareSequence, sequence, l.getSegmentCapacity(sequence), l.stop)
+		if err == nil {
+			err = l.extent.updateExtent(func(e *extent) { e.last = sequence })
+		}
 		if !errors.Is(err, syscall.ENOSPC) {
 			return next, err
 		}
@@ -104,6 +107,9 @@ func (l *Log) takeSegmentBefore(position uint64) (segment, bool) {
 // dropSegment keeps a segment's file as a spare, unless there are enough or
 // large groups have extended it far beyond its capacity.
 func (l *Log) dropSegment(dropped segment) error {
+	if err := l.extent.updateExtent(func(e *extent) { e.first = dropped.sequence + 1 }); err != nil {
+		return err
+	}
 	if len(l.spares) == maxSpareCount || max(dropped.capacity, dropped.endOffset) > 2*l.options.segmentBytes {
 		return l.directory.removeFile(dropped.sequence, segmentSuffix)
 	}
