@@ -388,6 +388,7 @@ type Request struct {
 	//	*Request_ResumePartition
 	//	*Request_AbandonVoters
 	//	*Request_ListIncomplete
+	//	*Request_AcceptLoss
 	//	*Request_Bootstrap
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -677,6 +678,15 @@ func (x *Request) GetListIncomplete() *ListIncomplete {
 	return nil
 }
 
+func (x *Request) GetAcceptLoss() *AcceptLoss {
+	if x != nil {
+		if x, ok := x.Body.(*Request_AcceptLoss); ok {
+			return x.AcceptLoss
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetBootstrap() *Bootstrap {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Bootstrap); ok {
@@ -792,6 +802,10 @@ type Request_ListIncomplete struct {
 	ListIncomplete *ListIncomplete `protobuf:"bytes,52,opt,name=list_incomplete,json=listIncomplete,proto3,oneof"`
 }
 
+type Request_AcceptLoss struct {
+	AcceptLoss *AcceptLoss `protobuf:"bytes,53,opt,name=accept_loss,json=acceptLoss,proto3,oneof"`
+}
+
 type Request_Bootstrap struct {
 	Bootstrap *Bootstrap `protobuf:"bytes,48,opt,name=bootstrap,proto3,oneof"`
 }
@@ -845,6 +859,8 @@ func (*Request_ResumePartition) isRequest_Body() {}
 func (*Request_AbandonVoters) isRequest_Body() {}
 
 func (*Request_ListIncomplete) isRequest_Body() {}
+
+func (*Request_AcceptLoss) isRequest_Body() {}
 
 func (*Request_Bootstrap) isRequest_Body() {}
 
@@ -2984,7 +3000,7 @@ var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
-	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\xec\v\n" +
+	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\xa6\f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12)\n" +
@@ -3016,7 +3032,9 @@ const file_client_proto_rawDesc = "" +
 	"\x05leave\x18% \x01(\v2\x10.handoffdb.LeaveH\x00R\x05leave\x12G\n" +
 	"\x10resume_partition\x182 \x01(\v2\x1a.handoffdb.ResumePartitionH\x00R\x0fresumePartition\x12A\n" +
 	"\x0eabandon_voters\x183 \x01(\v2\x18.handoffdb.AbandonVotersH\x00R\rabandonVoters\x12D\n" +
-	"\x0flist_incomplete\x184 \x01(\v2\x19.handoffdb.ListIncompleteH\x00R\x0elistIncomplete\x124\n" +
+	"\x0flist_incomplete\x184 \x01(\v2\x19.handoffdb.ListIncompleteH\x00R\x0elistIncomplete\x128\n" +
+	"\vaccept_loss\x185 \x01(\v2\x15.handoffdb.AcceptLossH\x00R\n" +
+	"acceptLoss\x124\n" +
 	"\tbootstrap\x180 \x01(\v2\x14.handoffdb.BootstrapH\x00R\tbootstrapB\x06\n" +
 	"\x04body\"\xc2\x04\n" +
 	"\bResponse\x12\x0e\n" +
@@ -3279,13 +3297,14 @@ var file_client_proto_goTypes = []any{
 	(*ResumePartition)(nil),        // 40: handoffdb.ResumePartition
 	(*AbandonVoters)(nil),          // 41: handoffdb.AbandonVoters
 	(*ListIncomplete)(nil),         // 42: handoffdb.ListIncomplete
-	(*Bootstrap)(nil),              // 43: handoffdb.Bootstrap
-	(*Route)(nil),                  // 44: handoffdb.Route
-	(*Routes)(nil),                 // 45: handoffdb.Routes
-	(*NodeStatus)(nil),             // 46: handoffdb.NodeStatus
-	(*IncompleteTransactions)(nil), // 47: handoffdb.IncompleteTransactions
-	(*BootstrapState)(nil),         // 48: handoffdb.BootstrapState
-	(*ClusterUpgrade)(nil),         // 49: handoffdb.ClusterUpgrade
+	(*AcceptLoss)(nil),             // 43: handoffdb.AcceptLoss
+	(*Bootstrap)(nil),              // 44: handoffdb.Bootstrap
+	(*Route)(nil),                  // 45: handoffdb.Route
+	(*Routes)(nil),                 // 46: handoffdb.Routes
+	(*NodeStatus)(nil),             // 47: handoffdb.NodeStatus
+	(*IncompleteTransactions)(nil), // 48: handoffdb.IncompleteTransactions
+	(*BootstrapState)(nil),         // 49: handoffdb.BootstrapState
+	(*ClusterUpgrade)(nil),         // 50: handoffdb.ClusterUpgrade
 }
 var file_client_proto_depIdxs = []int32{
 	16, // 0: handoffdb.Request.statement:type_name -> handoffdb.Statement
@@ -3313,39 +3332,40 @@ var file_client_proto_depIdxs = []int32{
 	40, // 22: handoffdb.Request.resume_partition:type_name -> handoffdb.ResumePartition
 	41, // 23: handoffdb.Request.abandon_voters:type_name -> handoffdb.AbandonVoters
 	42, // 24: handoffdb.Request.list_incomplete:type_name -> handoffdb.ListIncomplete
-	43, // 25: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
-	7,  // 26: handoffdb.Response.error:type_name -> handoffdb.Error
-	15, // 27: handoffdb.Response.result:type_name -> handoffdb.ReadResult
-	21, // 28: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
-	44, // 29: handoffdb.Response.route:type_name -> handoffdb.Route
-	45, // 30: handoffdb.Response.routes:type_name -> handoffdb.Routes
-	46, // 31: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
-	32, // 32: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
-	47, // 33: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
-	48, // 34: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
-	0,  // 35: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
-	44, // 36: handoffdb.Error.route:type_name -> handoffdb.Route
-	1,  // 37: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
-	2,  // 38: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
-	13, // 39: handoffdb.ReadResult.values:type_name -> handoffdb.Value
-	14, // 40: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
-	8,  // 41: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
-	9,  // 42: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
-	11, // 43: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
-	12, // 44: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
-	8,  // 45: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
-	10, // 46: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
-	9,  // 47: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
-	21, // 48: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
-	3,  // 49: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
-	4,  // 50: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
-	12, // 51: handoffdb.Read.range:type_name -> handoffdb.RangeRead
-	49, // 52: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	43, // 25: handoffdb.Request.accept_loss:type_name -> handoffdb.AcceptLoss
+	44, // 26: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
+	7,  // 27: handoffdb.Response.error:type_name -> handoffdb.Error
+	15, // 28: handoffdb.Response.result:type_name -> handoffdb.ReadResult
+	21, // 29: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
+	45, // 30: handoffdb.Response.route:type_name -> handoffdb.Route
+	46, // 31: handoffdb.Response.routes:type_name -> handoffdb.Routes
+	47, // 32: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
+	32, // 33: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
+	48, // 34: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
+	49, // 35: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
+	0,  // 36: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
+	45, // 37: handoffdb.Error.route:type_name -> handoffdb.Route
+	1,  // 38: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
+	2,  // 39: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
+	13, // 40: handoffdb.ReadResult.values:type_name -> handoffdb.Value
+	14, // 41: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
+	8,  // 42: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
+	9,  // 43: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
+	11, // 44: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
+	12, // 45: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
+	8,  // 46: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
+	10, // 47: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
+	9,  // 48: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
+	21, // 49: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
+	3,  // 50: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
+	4,  // 51: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
+	12, // 52: handoffdb.Read.range:type_name -> handoffdb.RangeRead
+	50, // 53: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -3382,6 +3402,7 @@ func file_client_proto_init() {
 		(*Request_ResumePartition)(nil),
 		(*Request_AbandonVoters)(nil),
 		(*Request_ListIncomplete)(nil),
+		(*Request_AcceptLoss)(nil),
 		(*Request_Bootstrap)(nil),
 	}
 	file_client_proto_msgTypes[4].OneofWrappers = []any{}

@@ -1494,6 +1494,43 @@ func (x *ResumePartition) GetChildren() []*Descriptor {
 	return nil
 }
 
+// Sets ClusterRecord.has_accepted_loss durably, unless the cluster has an identity.
+type AcceptLoss struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptLoss) Reset() {
+	*x = AcceptLoss{}
+	mi := &file_cluster_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptLoss) ProtoMessage() {}
+
+func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptLoss.ProtoReflect.Descriptor instead.
+func (*AcceptLoss) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{16}
+}
+
 // Ends the wait of the node's recovering replicas for voters that will never return.
 type AbandonVoters struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1504,7 +1541,7 @@ type AbandonVoters struct {
 
 func (x *AbandonVoters) Reset() {
 	*x = AbandonVoters{}
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1553,7 @@ func (x *AbandonVoters) String() string {
 func (*AbandonVoters) ProtoMessage() {}
 
 func (x *AbandonVoters) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1566,7 @@ func (x *AbandonVoters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonVoters.ProtoReflect.Descriptor instead.
 func (*AbandonVoters) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AbandonVoters) GetNodeIds() []uint64 {
@@ -1557,7 +1594,7 @@ type ListIncomplete struct {
 
 func (x *ListIncomplete) Reset() {
 	*x = ListIncomplete{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1606,7 @@ func (x *ListIncomplete) String() string {
 func (*ListIncomplete) ProtoMessage() {}
 
 func (x *ListIncomplete) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1619,7 @@ func (x *ListIncomplete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIncomplete.ProtoReflect.Descriptor instead.
 func (*ListIncomplete) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListIncomplete) GetPartitionId() uint64 {
@@ -1624,7 +1661,7 @@ type IncompleteTransactions struct {
 
 func (x *IncompleteTransactions) Reset() {
 	*x = IncompleteTransactions{}
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1673,7 @@ func (x *IncompleteTransactions) String() string {
 func (*IncompleteTransactions) ProtoMessage() {}
 
 func (x *IncompleteTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1686,7 @@ func (x *IncompleteTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncompleteTransactions.ProtoReflect.Descriptor instead.
 func (*IncompleteTransactions) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *IncompleteTransactions) GetTransactions() []*IncompleteTransaction {
@@ -1679,7 +1716,7 @@ type IncompleteTransaction struct {
 
 func (x *IncompleteTransaction) Reset() {
 	*x = IncompleteTransaction{}
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1728,7 @@ func (x *IncompleteTransaction) String() string {
 func (*IncompleteTransaction) ProtoMessage() {}
 
 func (x *IncompleteTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1741,7 @@ func (x *IncompleteTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncompleteTransaction.ProtoReflect.Descriptor instead.
 func (*IncompleteTransaction) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *IncompleteTransaction) GetId() []byte {
@@ -1853,7 +1890,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04last\x18\x02 \x01(\v2\x16.handoffdb.LogPositionR\x04last\x12\x1f\n" +
 	"\vlost_before\x18\x03 \x01(\x03R\n" +
 	"lostBefore\x121\n" +
-	"\bchildren\x18\x04 \x03(\v2\x15.handoffdb.DescriptorR\bchildren\"*\n" +
+	"\bchildren\x18\x04 \x03(\v2\x15.handoffdb.DescriptorR\bchildren\"\f\n" +
+	"\n" +
+	"AcceptLoss\"*\n" +
 	"\rAbandonVoters\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\x04R\anodeIds\"\x8a\x02\n" +
 	"\x0eListIncomplete\x12!\n" +
@@ -1900,7 +1939,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_cluster_proto_goTypes = []any{
 	(MemberState)(0),               // 0: handoffdb.MemberState
 	(ReplicaState)(0),              // 1: handoffdb.ReplicaState
@@ -1921,12 +1960,13 @@ var file_cluster_proto_goTypes = []any{
 	(*Takeover)(nil),               // 16: handoffdb.Takeover
 	(*NodeStatus)(nil),             // 17: handoffdb.NodeStatus
 	(*ResumePartition)(nil),        // 18: handoffdb.ResumePartition
-	(*AbandonVoters)(nil),          // 19: handoffdb.AbandonVoters
-	(*ListIncomplete)(nil),         // 20: handoffdb.ListIncomplete
-	(*IncompleteTransactions)(nil), // 21: handoffdb.IncompleteTransactions
-	(*IncompleteTransaction)(nil),  // 22: handoffdb.IncompleteTransaction
-	nil,                            // 23: handoffdb.NodeStatus.CountersEntry
-	nil,                            // 24: handoffdb.ListIncomplete.ClocksEntry
+	(*AcceptLoss)(nil),             // 19: handoffdb.AcceptLoss
+	(*AbandonVoters)(nil),          // 20: handoffdb.AbandonVoters
+	(*ListIncomplete)(nil),         // 21: handoffdb.ListIncomplete
+	(*IncompleteTransactions)(nil), // 22: handoffdb.IncompleteTransactions
+	(*IncompleteTransaction)(nil),  // 23: handoffdb.IncompleteTransaction
+	nil,                            // 24: handoffdb.NodeStatus.CountersEntry
+	nil,                            // 25: handoffdb.ListIncomplete.ClocksEntry
 }
 var file_cluster_proto_depIdxs = []int32{
 	3,  // 0: handoffdb.Route.partition:type_name -> handoffdb.Descriptor
@@ -1946,14 +1986,14 @@ var file_cluster_proto_depIdxs = []int32{
 	13, // 14: handoffdb.ReplicaStatus.log:type_name -> handoffdb.RecoveryReply
 	5,  // 15: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
 	15, // 16: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
-	23, // 17: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
+	24, // 17: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
 	9,  // 18: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
 	2,  // 19: handoffdb.NodeStatus.disk_state:type_name -> handoffdb.DiskState
 	3,  // 20: handoffdb.ResumePartition.partition:type_name -> handoffdb.Descriptor
 	12, // 21: handoffdb.ResumePartition.last:type_name -> handoffdb.LogPosition
 	3,  // 22: handoffdb.ResumePartition.children:type_name -> handoffdb.Descriptor
-	24, // 23: handoffdb.ListIncomplete.clocks:type_name -> handoffdb.ListIncomplete.ClocksEntry
-	22, // 24: handoffdb.IncompleteTransactions.transactions:type_name -> handoffdb.IncompleteTransaction
+	25, // 23: handoffdb.ListIncomplete.clocks:type_name -> handoffdb.ListIncomplete.ClocksEntry
+	23, // 24: handoffdb.IncompleteTransactions.transactions:type_name -> handoffdb.IncompleteTransaction
 	25, // [25:25] is the sub-list for method output_type
 	25, // [25:25] is the sub-list for method input_type
 	25, // [25:25] is the sub-list for extension type_name
@@ -1968,14 +2008,14 @@ func file_cluster_proto_init() {
 	}
 	file_cluster_proto_msgTypes[10].OneofWrappers = []any{}
 	file_cluster_proto_msgTypes[12].OneofWrappers = []any{}
-	file_cluster_proto_msgTypes[17].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -56,11 +56,13 @@ func (r *ClusterRecord) GetAffiliation() Affiliation {
 }
 
 // CheckNode returns an error if a node with this record must not communicate with
-// nodeID. A node without an identity refuses nobody: both ends of a connection check,
+// nodeID. A node without an identity refuses no cluster: both ends of a connection check,
 // and only one with an identity knows the participants of the upgrade.
 func (r *ClusterRecord) CheckNode(nodeID uint64, remote Affiliation) error {
 	local := r.GetAffiliation()
 	switch {
+	case local.Identity == "" && r.GetHasAcceptedLoss() && remote == Affiliation{}:
+		return fmt.Errorf("the cluster needs format version %d since it has accepted a loss, but node %d runs a build that supports only version 1", IdentityFormatVersion, nodeID)
 	case local.Identity == "" || local.Identity == remote.Identity:
 		return nil
 	case remote.Identity != "":
@@ -77,7 +79,7 @@ func (r *ClusterRecord) CheckNode(nodeID uint64, remote Affiliation) error {
 
 // GetMinFormatVersion returns the format version that a build needs to be a member.
 func (r *ClusterRecord) GetMinFormatVersion() uint32 {
-	if r.GetIdentity() == "" {
+	if r.GetIdentity() == "" && !r.GetHasAcceptedLoss() {
 		return 1
 	}
 	return IdentityFormatVersion

@@ -39,8 +39,11 @@ type ClusterRecord struct {
 	// The tickets of the data directories that may create founding replicas.
 	FounderTickets        []uint64 `protobuf:"fixed64,5,rep,packed,name=founder_tickets,json=founderTickets,proto3" json:"founder_tickets,omitempty"`
 	FoundingFormatVersion uint32   `protobuf:"varint,6,opt,name=founding_format_version,json=foundingFormatVersion,proto3" json:"founding_format_version,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// An operator has accepted a loss before the upgrade. A build of format version 1 would
+	// take the lost transactions for aborted ones, so none may be a member.
+	HasAcceptedLoss bool `protobuf:"varint,7,opt,name=has_accepted_loss,json=hasAcceptedLoss,proto3" json:"has_accepted_loss,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterRecord) Reset() {
@@ -113,6 +116,13 @@ func (x *ClusterRecord) GetFoundingFormatVersion() uint32 {
 		return x.FoundingFormatVersion
 	}
 	return 0
+}
+
+func (x *ClusterRecord) GetHasAcceptedLoss() bool {
+	if x != nil {
+		return x.HasAcceptedLoss
+	}
+	return false
 }
 
 // Answered with bootstrap_state, also by a node without data.
@@ -287,14 +297,15 @@ var File_identity_proto protoreflect.FileDescriptor
 
 const file_identity_proto_rawDesc = "" +
 	"\n" +
-	"\x0eidentity.proto\x12\thandoffdb\x1a\rcluster.proto\"\x82\x02\n" +
+	"\x0eidentity.proto\x12\thandoffdb\x1a\rcluster.proto\"\xae\x02\n" +
 	"\rClusterRecord\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12'\n" +
 	"\x0ffounding_digest\x18\x02 \x01(\tR\x0efoundingDigest\x12\x18\n" +
 	"\alineage\x18\x03 \x01(\tR\alineage\x121\n" +
 	"\x14participant_lineages\x18\x04 \x03(\tR\x13participantLineages\x12'\n" +
 	"\x0ffounder_tickets\x18\x05 \x03(\x06R\x0efounderTickets\x126\n" +
-	"\x17founding_format_version\x18\x06 \x01(\rR\x15foundingFormatVersion\"[\n" +
+	"\x17founding_format_version\x18\x06 \x01(\rR\x15foundingFormatVersion\x12*\n" +
+	"\x11has_accepted_loss\x18\a \x01(\bR\x0fhasAcceptedLoss\"[\n" +
 	"\tBootstrap\x12\x18\n" +
 	"\aprepare\x18\x01 \x01(\bR\aprepare\x124\n" +
 	"\bfounding\x18\x02 \x01(\v2\x18.handoffdb.ClusterRecordR\bfounding\"\xe2\x02\n" +

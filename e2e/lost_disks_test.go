@@ -137,6 +137,30 @@ func TestWipedNodeOfReleaseCountsAsMarked(t *testing.T) {
 	c.requireRows(expected)
 }
 
+// Node 3 never returns, so format version 2 is not activated.
+func TestAcceptedLossEndsDowngrade(t *testing.T) {
+	c := startReleasedCluster(t)
+	c.attachToCluster()
+	c.commitRows(rows{"zoe": "10"})
+	c.requireSuccess(errors.Join(c.Kill(1), c.Kill(2), c.Kill(3), os.RemoveAll(c.getDataDirectory(2))))
+	c.Nodes[0].Arguments[0], c.Nodes[1].Arguments[0] = testbinary.GetPath(t), testbinary.GetPath(t)
+	c.requireSuccess(errors.Join(c.Restart(1), c.Restart(2)))
+	c.waitUntil("the loss is reported", func() bool { return strings.Contains(c.runCommand("node", "list"), "--lost-nodes 3") })
+	c.runCommand("partition", "recover", "--lost-nodes", "3", "--accept-loss")
+	c.commitRows(rows{"zoe": "20"})
+
+	c.wipeNodes(3)
+	c.restartNodes(3)
+	c.waitForNodeListText([]uint64{1, 2}, "since it has accepted a loss, but node 3 runs a build")
+	for index := range 2 {
+		c.Nodes[index].Arguments[0] = c.release.GetPath(t)
+		c.requireSuccess(c.Kill(c.Nodes[index].ID))
+		if err := c.Restart(c.Nodes[index].ID); err == nil || !strings.Contains(err.Error(), "format version is 2, but this build supports 1") {
+			t.Errorf("the downgrade of node %d returned %v, expected a refusal of the directory", index+1, err)
+		}
+	}
+}
+
 func TestOneCommandEndsWaitForNodeThatNeverReturns(t *testing.T) {
 	c := startCluster(t)
 	expected := rows{"alice": "1", "zoe": "2"}

@@ -22,6 +22,14 @@ func (p *RecoveryPlan) HasLoss() bool {
 // become of their prepared transactions to the report. After a failure, a new plan
 // holds the partitions that remain.
 func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error {
+	// Any node may log a lost outcome, which a build of format version 1 would misread.
+	if slices.ContainsFunc(plan.Partitions, (*PartitionRecovery).expiresTransactions) {
+		for _, nodeID := range slices.Sorted(maps.Keys(plan.survey.nodes)) {
+			if _, err := a.router.CallNode(ctx, nodeID, &api.Request{Body: &api.Request_AcceptLoss{AcceptLoss: &api.AcceptLoss{}}}, resumeTimeout); err != nil {
+				return err
+			}
+		}
+	}
 	for _, recovery := range plan.Partitions {
 		if recovery.SourceID != 0 && !recovery.isChild {
 			if err := a.resumePartition(ctx, recovery); err != nil {
@@ -50,10 +58,15 @@ func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error
 	return nil
 }
 
+// expiresTransactions excludes the metadata partition. Nobody asks for the status of its
+// updates, whose conditions make a repetition harmless.
+func (p *PartitionRecovery) expiresTransactions() bool {
+	return p.Partition.Id != api.MetadataPartitionID && (p.HasLoss() || len(p.children) > 0)
+}
+
 func (a *Admin) resumePartition(ctx context.Context, recovery *PartitionRecovery) error {
 	resume := &api.ResumePartition{Partition: recovery.Partition, Last: recovery.source.GetLog().GetLast(), Children: recovery.children}
-	// Nobody asks for the status of a metadata update, whose condition makes a repetition harmless.
-	if recovery.Partition.Id != api.MetadataPartitionID && (recovery.HasLoss() || len(recovery.children) > 0) {
+	if recovery.expiresTransactions() {
 		resume.LostBefore = a.platform.GetWallTime()
 	}
 	_, err := a.router.CallNode(ctx, recovery.SourceID, &api.Request{Body: &api.Request_ResumePartition{ResumePartition: resume}}, resumeTimeout)

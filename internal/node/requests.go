@@ -40,6 +40,8 @@ func (n *Node) handleNodeRequest(request *api.Request, client env.Sender) {
 		n.loop.Post(func() { n.handleLeave(body.Leave.NodeId, respond) })
 	case *api.Request_ResumePartition, *api.Request_AbandonVoters, *api.Request_ListIncomplete:
 		n.replicas.HandleRecoveryRequest(request, respond)
+	case *api.Request_AcceptLoss:
+		n.loop.Post(func() { n.handleAcceptLoss(respond) })
 	case *api.Request_FindSplitKey:
 		n.Runtime.Go(func() { respond(n.handleFindSplitKey(body.FindSplitKey.PartitionId)) })
 	default:

@@ -75,18 +75,54 @@ func (n *Node) adoptUpgrade(upgrade *api.ClusterUpgrade, done func(error)) {
 		done(err)
 		return
 	}
-	if n.adoptionWaiters = append(n.adoptionWaiters, done); len(n.adoptionWaiters) == 1 {
-		n.Runtime.Go(func() {
-			err := n.saveClusterRecord(record)
-			n.loop.Post(func() { n.finishAdoption(record, err) })
-		})
+	n.replaceRecord(record, func() { n.adoptUpgrade(upgrade, done) }, func(err error) {
+		if err != nil {
+			n.Logger.Error("cannot adopt the cluster identity", "error", err)
+		} else {
+			n.Logger.Info("adopted the cluster identity; a downgrade to format version 1 is no longer possible", "cluster_identity", record.Identity)
+		}
+		done(err)
+	})
+}
+
+// handleAcceptLoss ends the possibility of a downgrade, which the identity does too.
+func (n *Node) handleAcceptLoss(respond func(*api.Response)) {
+	if !n.lacksIdentity() {
+		respond(&api.Response{})
+		return
 	}
+	record := proto.CloneOf(n.GetClusterRecord())
+	record.HasAcceptedLoss = true
+	n.replaceRecord(record, func() { n.handleAcceptLoss(respond) }, newErrorResponder(respond))
+}
+
+// replaceRecord calls done once record is durable. During another replacement, which
+// makes record outdated, it calls retry after that one instead.
+func (n *Node) replaceRecord(record *api.ClusterRecord, retry func(), done func(error)) {
+	if len(n.adoptionWaiters) > 0 {
+		n.adoptionWaiters = append(n.adoptionWaiters, func(error) { retry() })
+		return
+	}
+	n.adoptionWaiters = append(n.adoptionWaiters, done)
+	n.Runtime.Go(func() {
+		err := n.saveClusterRecord(record)
+		n.loop.Post(func() {
+			if err == nil {
+				n.record.Store(record)
+			}
+			waiters := n.adoptionWaiters
+			n.adoptionWaiters = nil
+			for _, waiter := range waiters {
+				waiter(err)
+			}
+		})
+	})
 }
 
 func (n *Node) saveClusterRecord(record *api.ClusterRecord) error {
 	if n.config.SaveClusterRecord != nil {
 		if err := n.config.SaveClusterRecord(record); err != nil {
-			return fmt.Errorf("save the cluster identity: %w", err)
+			return fmt.Errorf("save the cluster record: %w", err)
 		}
 	}
 	storage.SaveClusterRecord(n.Engine, record)
@@ -94,26 +130,16 @@ func (n *Node) saveClusterRecord(record *api.ClusterRecord) error {
 	return nil
 }
 
-func (n *Node) finishAdoption(record *api.ClusterRecord, err error) {
-	if err != nil {
-		n.Logger.Error("cannot adopt the cluster identity", "error", err)
-	} else {
-		n.record.Store(record)
-		n.Logger.Info("adopted the cluster identity; a downgrade to format version 1 is no longer possible", "cluster_identity", record.Identity)
-	}
-	waiters := n.adoptionWaiters
-	n.adoptionWaiters = nil
-	for _, done := range waiters {
-		done(err)
-	}
+func (n *Node) handleUpgrade(upgrade *api.ClusterUpgrade, respond func(*api.Response)) {
+	n.adoptUpgrade(upgrade, newErrorResponder(respond))
 }
 
-func (n *Node) handleUpgrade(upgrade *api.ClusterUpgrade, respond func(*api.Response)) {
-	n.adoptUpgrade(upgrade, func(err error) {
+func newErrorResponder(respond func(*api.Response)) func(error) {
+	return func(err error) {
 		if err != nil {
 			respond(newRefusal("%v", err))
 		} else {
 			respond(&api.Response{})
 		}
-	})
+	}
 }
