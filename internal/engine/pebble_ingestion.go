@@ -1,12 +1,12 @@
 package engine
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -15,8 +15,32 @@ import (
 // that the final sync of a file does not delay the log's syncs.
 const stagingSyncBytes = 512 << 10
 
+// stagingBufferBytes is the size of a write to a staged file. Pebble's own buffer has
+// the size of one block, and its system calls then cost as much as building the table.
+const stagingBufferBytes = 256 << 10
+
+// stagedFile implements objstorage.Writable.
+type stagedFile struct {
+	file   vfs.File
+	buffer *bufio.Writer
+}
+
+func (f *stagedFile) Write(data []byte) error {
+	_, err := f.buffer.Write(data)
+	return err
+}
+
+func (f *stagedFile) Finish() error {
+	return errors.Join(f.buffer.Flush(), f.file.Sync(), f.file.Close())
+}
+
+func (f *stagedFile) Abort() { _ = f.file.Close() }
+
 // pebbleIngestion writes tables that hold the new keys and range deletions for
 // the old ones. Pebble's excise would be cheaper, but changes open snapshots.
+//
+// No table covers two spans. It would overlap all keys between them, and so enter
+// level 0 and be compacted with them, instead of going to the bottom level.
 type pebbleIngestion struct {
 	engine    *Pebble
 	validator keyValidator
@@ -39,8 +63,15 @@ func (i *pebbleIngestion) Add(key, value []byte) error {
 	if err := i.validator.validateKey(key); err != nil {
 		return err
 	}
+	// The validator has dropped the spans before key.
+	if err := i.finishSpans(len(i.undeletedSpans) - len(i.validator.spans)); err != nil {
+		return err
+	}
 	if i.writer != nil && i.writer.Raw().EstimatedSize() >= i.engine.options.ingestionFileBytes {
-		if err := i.finishFile(i.takeSpansBefore(key)); err != nil {
+		// The files of an ingestion must not overlap.
+		head := Span{Start: i.undeletedSpans[0].Start, End: bytes.Clone(key)}
+		i.undeletedSpans[0].Start = head.End
+		if err := i.finishFile(head); err != nil {
 			return err
 		}
 	}
@@ -50,20 +81,18 @@ func (i *pebbleIngestion) Add(key, value []byte) error {
 	return i.writer.Set(key, value)
 }
 
-// takeSpansBefore removes the part before key from undeletedSpans and returns
-// it, because the files of an ingestion must not overlap. One of undeletedSpans
-// contains key.
-func (i *pebbleIngestion) takeSpansBefore(key []byte) []Span {
-	var taken []Span
-	for bytes.Compare(i.undeletedSpans[0].End, key) <= 0 {
-		taken = append(taken, i.undeletedSpans[0])
+// finishSpans completes the files of the first spanCount of undeletedSpans.
+func (i *pebbleIngestion) finishSpans(spanCount int) error {
+	for range spanCount {
+		if err := i.ensureFile(); err != nil {
+			return err
+		}
+		if err := i.finishFile(i.undeletedSpans[0]); err != nil {
+			return err
+		}
 		i.undeletedSpans = i.undeletedSpans[1:]
 	}
-	if head := (Span{Start: i.undeletedSpans[0].Start, End: bytes.Clone(key)}); !head.isEmpty() {
-		taken = append(taken, head)
-		i.undeletedSpans[0].Start = head.End
-	}
-	return taken
+	return nil
 }
 
 func (i *pebbleIngestion) ensureFile() error {
@@ -78,26 +107,21 @@ func (i *pebbleIngestion) ensureFile() error {
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: stagingSyncBytes})
 	i.paths = append(i.paths, path)
-	i.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), i.engine.writerOptions)
+	i.writer = sstable.NewWriter(&stagedFile{file, bufio.NewWriterSize(file, stagingBufferBytes)}, i.engine.writerOptions)
 	return nil
 }
 
-// finishFile adds deletions of spans to the open file, and syncs and closes
+// finishFile adds a deletion of span to the open file, and syncs and closes
 // it. A range deletion does not affect the keys in its own file.
-func (i *pebbleIngestion) finishFile(spans []Span) error {
-	var err error
-	for _, span := range spans {
-		err = errors.Join(err, i.writer.DeleteRange(span.Start, span.End))
-	}
-	err = errors.Join(err, i.writer.Close())
+func (i *pebbleIngestion) finishFile(span Span) error {
+	err := errors.Join(i.writer.DeleteRange(span.Start, span.End), i.writer.Close())
 	i.writer = nil
 	return err
 }
 
 func (i *pebbleIngestion) Commit() {
 	options := i.engine.options
-	options.checkError("stage ingestion", i.ensureFile())
-	options.checkError("stage ingestion", i.finishFile(i.undeletedSpans))
+	options.checkError("stage ingestion", i.finishSpans(len(i.undeletedSpans)))
 	// The flush makes earlier batches durable first. It also keeps Ingest from
 	// flushing a memtable that overlaps the spans, which blocks all writers.
 	i.engine.Flush()
@@ -111,7 +135,7 @@ func (i *pebbleIngestion) Commit() {
 func (i *pebbleIngestion) Discard() {
 	var err error
 	if i.writer != nil {
-		err = i.finishFile(nil)
+		err, i.writer = i.writer.Close(), nil
 	}
 	for _, path := range i.paths {
 		err = errors.Join(err, i.engine.options.fileSystem.Remove(path))
