@@ -43,6 +43,8 @@ type clusterConfig struct {
 	networkLatency time.Duration
 	diskLatency    time.Duration
 	hasClones      bool
+	// bulkLinkBytesPerSecond, if not 0, is the bandwidth of each link of env.ClassBulk.
+	bulkLinkBytesPerSecond int
 	// formatVersion, if not 0, is the nodes' highest format version, and so the active one.
 	formatVersion uint32
 }
@@ -137,6 +139,7 @@ func (c *cluster) startNodes(config clusterConfig) {
 func (c *cluster) startEmptyFounders(config clusterConfig) {
 	c.writeTrace("configuration %+v", config)
 	c.hasClones = config.hasClones
+	c.network.bulkBytesPerSecond = config.bulkLinkBytesPerSecond
 	c.network.latency, c.replicaCount = config.networkLatency, min(config.nodeCount, api.ReplicaCount)
 	var nodes []*api.NodeInfo
 	for id := range uint64(config.nodeCount) {

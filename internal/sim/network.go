@@ -51,6 +51,7 @@ type packet struct {
 	blocker *filter
 	// isSentOnce exempts the packet from duplication.
 	isSentOnce bool
+	byteCount  int
 }
 
 // filter blocks the packets that match it, until it is removed.
@@ -77,6 +78,8 @@ type network struct {
 	*scheduler
 	// latency is the mean one-way time of a packet.
 	latency time.Duration
+	// bulkBytesPerSecond, if not 0, is the bandwidth of each link of env.ClassBulk.
+	bulkBytesPerSecond int
 	// getDelay, if set, returns the time that a link adds to each packet.
 	getDelay func(link) time.Duration
 	faults   networkFaults
@@ -121,13 +124,15 @@ func (n *network) encodePacket(route link, message proto.Message, receive func(p
 	}
 	n.updateTraceHash(data)
 	messageType := message.ProtoReflect().Type()
-	return n.newPacket(route, message, func() {
+	p := n.newPacket(route, message, func() {
 		decoded := messageType.New().Interface()
 		if err := api.Unmarshal(data, decoded); err != nil {
 			n.reportFailure("decode %T: %w", decoded, err)
 		}
 		receive(decoded)
 	})
+	p.byteCount = len(data)
+	return p
 }
 
 func (n *network) transmitPacket(p *packet) {
@@ -163,6 +168,9 @@ func (n *network) transmitPacket(p *packet) {
 		latency += n.drawDelay()
 	}
 	arrivalTime := max(n.now+latency, n.arrivalTimes[p.link])
+	if p.class == env.ClassBulk && n.bulkBytesPerSecond > 0 {
+		arrivalTime += time.Duration(p.byteCount) * time.Second / time.Duration(n.bulkBytesPerSecond)
+	}
 	n.arrivalTimes[p.link] = arrivalTime
 	n.schedule(arrivalTime-n.now, p.deliver)
 }

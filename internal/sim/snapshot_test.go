@@ -20,7 +20,7 @@ const loadedRowCount, loadedRowBytes = 200, 1000
 
 func newSlowCopyConfig() clusterConfig {
 	config := newScriptConfig()
-	config.settings.BulkBytes, config.settings.BulkBytesPerSecond = 2*loadedRowBytes, loadedRowCount*loadedRowBytes/int(slowCopyDuration/time.Second)
+	config.settings.BulkBytes, config.bulkLinkBytesPerSecond = 2*loadedRowBytes, loadedRowCount*loadedRowBytes/int(slowCopyDuration/time.Second)
 	config.settings.ReplicaLogBytes, config.settings.DeadTimeout = 40_000, time.Second
 	return config
 }
