@@ -163,7 +163,7 @@ func (x *PeerMessage) GetSnapshotPull() *SnapshotPull {
 	return nil
 }
 
-func (x *PeerMessage) GetSnapshotChunk() *SnapshotChunk {
+func (x *PeerMessage) GetSnapshotChunk() []byte {
 	if x != nil {
 		if x, ok := x.Body.(*PeerMessage_SnapshotChunk); ok {
 			return x.SnapshotChunk
@@ -246,7 +246,9 @@ type PeerMessage_SnapshotPull struct {
 }
 
 type PeerMessage_SnapshotChunk struct {
-	SnapshotChunk *SnapshotChunk `protobuf:"bytes,10,opt,name=snapshot_chunk,json=snapshotChunk,proto3,oneof"`
+	// An encoded SnapshotChunk, so that its rows are neither allocated nor decoded
+	// on an event loop.
+	SnapshotChunk []byte `protobuf:"bytes,10,opt,name=snapshot_chunk,json=snapshotChunk,proto3,oneof"`
 }
 
 type PeerMessage_Call struct {
@@ -873,11 +875,14 @@ func (x *SnapshotOffer) GetPartition() *Descriptor {
 type SnapshotPull struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	TransferId uint64                 `protobuf:"fixed64,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
-	// The requested chunk, from 1. With 0, the message is a notice to all other
-	// replicas that the transfer is in progress.
+	// The first chunk that the receiver lacks, from 1. With 0, the message is a notice
+	// to all other replicas that the transfer is in progress.
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The receiver has installed or discarded the snapshot.
-	Ended         bool `protobuf:"varint,3,opt,name=ended,proto3" json:"ended,omitempty"`
+	Ended bool `protobuf:"varint,3,opt,name=ended,proto3" json:"ended,omitempty"`
+	// The last chunk that the receiver has room for. With 0, it requests only the chunk
+	// at sequence, even if that was sent before. Format version 1 ignores the field.
+	MaxSequence   uint64 `protobuf:"varint,4,opt,name=max_sequence,json=maxSequence,proto3" json:"max_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -931,6 +936,13 @@ func (x *SnapshotPull) GetEnded() bool {
 		return x.Ended
 	}
 	return false
+}
+
+func (x *SnapshotPull) GetMaxSequence() uint64 {
+	if x != nil {
+		return x.MaxSequence
+	}
+	return 0
 }
 
 type SnapshotChunk struct {
@@ -1061,7 +1073,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tlog.proto\"\xaa\x06\n" +
+	"peer.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tlog.proto\"\x90\x06\n" +
 	"\vPeerMessage\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12,\n" +
 	"\x04raft\x18\x02 \x01(\v2\x16.handoffdb.RaftMessageH\x00R\x04raft\x12%\n" +
@@ -1071,9 +1083,9 @@ const file_peer_proto_rawDesc = "" +
 	"\x0erecovery_reply\x18\x06 \x01(\v2\x18.handoffdb.RecoveryReplyH\x00R\rrecoveryReply\x125\n" +
 	"\tpartition\x18\a \x01(\v2\x15.handoffdb.DescriptorH\x00R\tpartition\x12A\n" +
 	"\x0esnapshot_offer\x18\b \x01(\v2\x18.handoffdb.SnapshotOfferH\x00R\rsnapshotOffer\x12>\n" +
-	"\rsnapshot_pull\x18\t \x01(\v2\x17.handoffdb.SnapshotPullH\x00R\fsnapshotPull\x12A\n" +
+	"\rsnapshot_pull\x18\t \x01(\v2\x17.handoffdb.SnapshotPullH\x00R\fsnapshotPull\x12'\n" +
 	"\x0esnapshot_chunk\x18\n" +
-	" \x01(\v2\x18.handoffdb.SnapshotChunkH\x00R\rsnapshotChunk\x12%\n" +
+	" \x01(\fH\x00R\rsnapshotChunk\x12%\n" +
 	"\x04call\x18\v \x01(\v2\x0f.handoffdb.CallH\x00R\x04call\x121\n" +
 	"\bresponse\x18\f \x01(\v2\x13.handoffdb.ResponseH\x00R\bresponse\x12A\n" +
 	"\x0edirectory_pull\x18\r \x01(\v2\x18.handoffdb.DirectoryPullH\x00R\rdirectoryPull\x12G\n" +
@@ -1133,12 +1145,13 @@ const file_peer_proto_rawDesc = "" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x123\n" +
-	"\tpartition\x18\x03 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\"a\n" +
+	"\tpartition\x18\x03 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\"\x84\x01\n" +
 	"\fSnapshotPull\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05ended\x18\x03 \x01(\bR\x05ended\"\x84\x01\n" +
+	"\x05ended\x18\x03 \x01(\bR\x05ended\x12!\n" +
+	"\fmax_sequence\x18\x04 \x01(\x04R\vmaxSequence\"\x84\x01\n" +
 	"\rSnapshotChunk\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x1a\n" +
@@ -1194,25 +1207,24 @@ var file_peer_proto_depIdxs = []int32{
 	12, // 5: handoffdb.PeerMessage.partition:type_name -> handoffdb.Descriptor
 	7,  // 6: handoffdb.PeerMessage.snapshot_offer:type_name -> handoffdb.SnapshotOffer
 	8,  // 7: handoffdb.PeerMessage.snapshot_pull:type_name -> handoffdb.SnapshotPull
-	9,  // 8: handoffdb.PeerMessage.snapshot_chunk:type_name -> handoffdb.SnapshotChunk
-	10, // 9: handoffdb.PeerMessage.call:type_name -> handoffdb.Call
-	13, // 10: handoffdb.PeerMessage.response:type_name -> handoffdb.Response
-	3,  // 11: handoffdb.PeerMessage.directory_pull:type_name -> handoffdb.DirectoryPull
-	4,  // 12: handoffdb.PeerMessage.directory_update:type_name -> handoffdb.DirectoryUpdate
-	14, // 13: handoffdb.RaftMessage.entries:type_name -> handoffdb.LogEntry
-	15, // 14: handoffdb.Ping.disk_state:type_name -> handoffdb.DiskState
-	12, // 15: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
-	16, // 16: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
-	17, // 17: handoffdb.DirectoryUpdate.upgrade:type_name -> handoffdb.ClusterUpgrade
-	18, // 18: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
-	12, // 19: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
-	19, // 20: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
-	20, // 21: handoffdb.Call.request:type_name -> handoffdb.Request
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	10, // 8: handoffdb.PeerMessage.call:type_name -> handoffdb.Call
+	13, // 9: handoffdb.PeerMessage.response:type_name -> handoffdb.Response
+	3,  // 10: handoffdb.PeerMessage.directory_pull:type_name -> handoffdb.DirectoryPull
+	4,  // 11: handoffdb.PeerMessage.directory_update:type_name -> handoffdb.DirectoryUpdate
+	14, // 12: handoffdb.RaftMessage.entries:type_name -> handoffdb.LogEntry
+	15, // 13: handoffdb.Ping.disk_state:type_name -> handoffdb.DiskState
+	12, // 14: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
+	16, // 15: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
+	17, // 16: handoffdb.DirectoryUpdate.upgrade:type_name -> handoffdb.ClusterUpgrade
+	18, // 17: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
+	12, // 18: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
+	19, // 19: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
+	20, // 20: handoffdb.Call.request:type_name -> handoffdb.Request
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

@@ -257,20 +257,11 @@ func (m *PeerMessage_SnapshotChunk) MarshalToVT(dAtA []byte) (int, error) {
 
 func (m *PeerMessage_SnapshotChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.SnapshotChunk != nil {
-		size, err := m.SnapshotChunk.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x52
-	} else {
-		i = protohelpers.EncodeVarint(dAtA, i, 0)
-		i--
-		dAtA[i] = 0x52
-	}
+	i -= len(m.SnapshotChunk)
+	copy(dAtA[i:], m.SnapshotChunk)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SnapshotChunk)))
+	i--
+	dAtA[i] = 0x52
 	return len(dAtA) - i, nil
 }
 func (m *PeerMessage_Call) MarshalToVT(dAtA []byte) (int, error) {
@@ -913,6 +904,11 @@ func (m *SnapshotPull) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxSequence))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Ended {
 		i--
 		if m.Ended {
@@ -1185,12 +1181,8 @@ func (m *PeerMessage_SnapshotChunk) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.SnapshotChunk != nil {
-		l = m.SnapshotChunk.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	} else {
-		n += 3
-	}
+	l = len(m.SnapshotChunk)
+	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
 func (m *PeerMessage_Call) SizeVT() (n int) {
@@ -1462,6 +1454,9 @@ func (m *SnapshotPull) SizeVT() (n int) {
 	}
 	if m.Ended {
 		n += 2
+	}
+	if m.MaxSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1889,7 +1884,7 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotChunk", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1899,32 +1894,24 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*PeerMessage_SnapshotChunk); ok {
-				if err := oneof.SnapshotChunk.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &SnapshotChunk{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Body = &PeerMessage_SnapshotChunk{SnapshotChunk: v}
-			}
+			v := make([]byte, postIndex-iNdEx)
+			copy(v, dAtA[iNdEx:postIndex])
+			m.Body = &PeerMessage_SnapshotChunk{SnapshotChunk: v}
 			iNdEx = postIndex
 		case 11:
 			if wireType != 2 {
@@ -3386,6 +3373,25 @@ func (m *SnapshotPull) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Ended = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxSequence", wireType)
+			}
+			m.MaxSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4028,7 +4034,7 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotChunk", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4038,32 +4044,23 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*PeerMessage_SnapshotChunk); ok {
-				if err := oneof.SnapshotChunk.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &SnapshotChunk{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Body = &PeerMessage_SnapshotChunk{SnapshotChunk: v}
-			}
+			v := dAtA[iNdEx:postIndex]
+			m.Body = &PeerMessage_SnapshotChunk{SnapshotChunk: v}
 			iNdEx = postIndex
 		case 11:
 			if wireType != 2 {
@@ -5519,6 +5516,25 @@ func (m *SnapshotPull) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Ended = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxSequence", wireType)
+			}
+			m.MaxSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

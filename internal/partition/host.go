@@ -53,6 +53,9 @@ type host struct {
 	load         loadMonitor
 	switches     switchScheduler
 	spareBuffers [][]byte
+	// snapshotReads and snapshotWrites are separate, since each may wait for the disk.
+	snapshotReads, snapshotWrites jobQueue
+	acceptedOfferCount            uint64
 
 	// logBytes is the memory of all replicas' entries.
 	logBytes int
@@ -71,6 +74,8 @@ func newHost(set *Set) *host {
 		lastCallID: set.Runtime.GetRandom() >> 1, relays: make(map[uint64]*call), sendWindows: make(map[uint64]*sendWindow),
 	}
 	h.switches = switchScheduler{nodeID: set.NodeID, loopCount: set.LoopCount, settings: &set.Settings, loop: h.Loop, metrics: set.Metrics}
+	h.snapshotReads = jobQueue{runInBackground: h.Runtime.Go, post: h.Loop.Post, maxRunningCount: snapshotReadCount}
+	h.snapshotWrites = jobQueue{runInBackground: h.Runtime.Go, post: h.Loop.Post, maxRunningCount: snapshotWriteCount}
 	h.Loop.SetEndTurn(h.endTurn)
 	h.Loop.Post(h.wakeLeaders)
 	return h

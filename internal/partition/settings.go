@@ -40,7 +40,7 @@ type Settings struct {
 	// CheckpointBytes is how much is logged between truncations of the node's log.
 	// It bounds the replay after a restart.
 	CheckpointBytes uint64
-	// BulkBytesPerSecond paces a node's spills, cleanup and outgoing snapshots.
+	// BulkBytesPerSecond paces a node's spills and cleanup.
 	BulkBytesPerSecond int
 }
 

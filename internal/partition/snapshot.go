@@ -7,21 +7,29 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/engine"
 	"github.com/handoffdb/handoffdb/internal/env"
 	"github.com/handoffdb/handoffdb/internal/metrics"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
-// The leader offers a snapshot, and the follower pulls one chunk at a time, which
-// paces the transfer to the slower side.
+// The leader offers a snapshot, and the follower pulls its chunks within a window, which
+// paces the transfer to the slower side. A snapshotSender and a snapshotReceiver move the
+// chunks. The replica starts and ends them, and installs the result.
 //
 // A snapshot holds only committed state, so a transfer outlives its sender's term.
 // The receiver sends notices to all other replicas meanwhile. Whichever of them
 // leads then offers no second snapshot, and has the entries that follow this one.
 const (
-	// maxTransferCount bounds a node's outgoing, and its incoming, snapshots.
-	maxTransferCount = 4
+	// maxOutgoingCount and maxIncomingCount bound a node's transfers. A node that is
+	// rebuilt has at least two senders, and an offer that it ignores costs offerTimeout.
+	maxOutgoingCount = 4
+	maxIncomingCount = 2 * maxOutgoingCount
+	// maxWindowChunkCount bounds the chunks that each side holds for one transfer.
+	maxWindowChunkCount = 8
+	// snapshotReadCount and snapshotWriteCount bound the chunks that are read, and staged,
+	// at once for one loop. Staging costs more CPU, and waits for syncs.
+	snapshotReadCount  = 1
+	snapshotWriteCount = 2
 	// offerTimeout is how long an offer waits for its first pull, and
 	// transferTimeout how long a transfer may make no progress.
 	offerTimeout    = 500 * time.Millisecond
@@ -32,15 +40,10 @@ const (
 
 // incomingSnapshot is a transfer at the follower.
 type incomingSnapshot struct {
-	id, fromNodeID uint64
-	message        *pb.Message
-	partition      *api.Descriptor
-	ingestion      engine.Ingestion
-	nextSequence   uint64
-	// isComplete is set once the last chunk has arrived.
-	isComplete   bool
-	progressTime time.Duration
-	pullTime     time.Duration
+	snapshotReceiver
+	fromNodeID uint64
+	message    *pb.Message
+	partition  *api.Descriptor
 	// isInstalling pauses the replica while the engine replaces its data.
 	isInstalling bool
 }
@@ -68,15 +71,19 @@ func (r *replica) handleSnapshotOffer(fromNodeID uint64, offer *api.SnapshotOffe
 		}
 		r.descriptor = replaced
 	}
-	if h.set.incomingCount.Add(1) > maxTransferCount {
+	if h.set.incomingCount.Add(1) > maxIncomingCount {
 		h.set.incomingCount.Add(-1)
 		return
 	}
+	h.acceptedOfferCount++
 	r.incoming = &incomingSnapshot{
-		id: offer.TransferId, fromNodeID: fromNodeID, message: message, partition: offer.Partition,
-		ingestion: h.set.Engine.NewIngestion(storage.ListSpans(replaced)), nextSequence: 1, progressTime: h.Loop.Now(),
+		fromNodeID: fromNodeID, message: message, partition: offer.Partition,
+		snapshotReceiver: snapshotReceiver{
+			id: offer.TransferId, ingestion: h.set.Engine.NewIngestion(storage.ListSpans(replaced)), jobs: &h.snapshotWrites, rank: h.acceptedOfferCount,
+			getTime: h.Loop.Now, sendPull: func(pull *api.SnapshotPull) { r.sendPull(fromNodeID, pull) }, finish: r.handleStagedSnapshot,
+		},
 	}
-	r.pullChunk()
+	r.incoming.start()
 	r.sendSnapshotNotices()
 	h.activateReplica(r)
 }
@@ -93,23 +100,12 @@ func (r *replica) sendSnapshotNotices() {
 	}
 }
 
-func (r *replica) pullChunk() {
-	transfer := r.incoming
-	transfer.pullTime = r.host.Loop.Now()
-	r.sendPull(transfer.fromNodeID, &api.SnapshotPull{TransferId: transfer.id, Sequence: transfer.nextSequence})
-}
-
 func (r *replica) tickIncomingSnapshot() {
-	switch transfer, now := r.incoming, r.host.Loop.Now(); {
+	switch transfer := r.incoming; {
 	case transfer.isInstalling:
-	case now-transfer.progressTime > transferTimeout:
-		r.cancelIncomingSnapshot()
-	case transfer.isComplete:
+	case transfer.isComplete && r.host.Loop.Now()-transfer.progressTime <= transferTimeout:
 		r.submitSnapshot()
-	case now-transfer.pullTime <= pullRetryDelay:
-	case r.host.view[transfer.fromNodeID].IsReachable:
-		r.pullChunk()
-	default:
+	case transfer.isComplete || !transfer.tick(r.host.view[transfer.fromNodeID].IsReachable):
 		r.cancelIncomingSnapshot()
 	}
 	if r.incoming != nil {
@@ -119,7 +115,7 @@ func (r *replica) tickIncomingSnapshot() {
 
 func (r *replica) cancelIncomingSnapshot() {
 	if r.incoming != nil {
-		r.incoming.ingestion.Discard()
+		r.incoming.discard()
 		r.endIncomingSnapshot()
 	}
 }
@@ -130,33 +126,24 @@ func (r *replica) endIncomingSnapshot() {
 	r.host.set.incomingCount.Add(-1)
 }
 
-func (r *replica) handleSnapshotChunk(chunk *api.SnapshotChunk) {
-	transfer := r.incoming
-	if transfer == nil || transfer.id != chunk.TransferId || transfer.isComplete {
-		return
-	}
-	if chunk.Sequence == 0 {
+func (r *replica) handleSnapshotChunk(chunk []byte) {
+	switch transferID, sequence := decodeChunkHeader(chunk); {
+	case r.incoming == nil || r.incoming.id != transferID:
+	case sequence > 0:
+		r.incoming.handleChunk(sequence, chunk)
+	case r.incoming.isWaiting():
+		// The sender has ended the transfer.
 		r.cancelIncomingSnapshot()
 	}
-	if chunk.Sequence != transfer.nextSequence {
+}
+
+func (r *replica) handleStagedSnapshot(err error) {
+	if err != nil {
+		r.host.set.Logger.Warn("snapshot discarded", "partition_id", r.id, "error", err)
+		r.cancelIncomingSnapshot()
 		return
 	}
-	transfer.nextSequence++
-	transfer.progressTime = r.host.Loop.Now()
-	if !chunk.Last {
-		r.pullChunk()
-	}
-	for _, row := range chunk.Rows {
-		if err := transfer.ingestion.Add(row.Key, row.Value); err != nil {
-			r.host.set.Logger.Warn("snapshot discarded", "partition_id", r.id, "error", err)
-			r.cancelIncomingSnapshot()
-			return
-		}
-	}
-	if chunk.Last {
-		transfer.isComplete = true
-		r.submitSnapshot()
-	}
+	r.submitSnapshot()
 }
 
 // submitSnapshot passes the complete snapshot to Raft. After its sender's term, it

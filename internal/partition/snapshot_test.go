@@ -19,12 +19,13 @@ import (
 )
 
 // testNode is the environment of node 1. Its log syncs at once, its messages are
-// lost, and its background jobs never finish.
+// lost, and its background jobs run only when a test calls them.
 type testNode struct {
 	env.Files
 	engine  *engine.Memory
 	records [][]byte
 	loop    *eventloop.Loop
+	jobs    []func()
 }
 
 func (n *testNode) NewLoop() *eventloop.Loop {
@@ -32,7 +33,7 @@ func (n *testNode) NewLoop() *eventloop.Loop {
 	return n.loop
 }
 
-func (n *testNode) Go(func())                              {}
+func (n *testNode) Go(job func())                          { n.jobs = append(n.jobs, job) }
 func (n *testNode) GetWallTime() int64                     { return 1 }
 func (n *testNode) GetRandom() uint64                      { return 1 }
 func (n *testNode) GetDiskState() api.DiskState            { return api.DiskState_DISK_STATE_NORMAL }
@@ -113,7 +114,9 @@ func TestCrashWhileInstallingSnapshotAppliesNoUncommittedEntry(t *testing.T) {
 	deliver(3, &api.PeerMessage{Body: &api.PeerMessage_SnapshotOffer{SnapshotOffer: &api.SnapshotOffer{
 		TransferId: 7, Message: api.MustMarshal(snapshotRequest), Partition: descriptor,
 	}}})
-	deliver(3, &api.PeerMessage{Body: &api.PeerMessage_SnapshotChunk{SnapshotChunk: &api.SnapshotChunk{TransferId: 7, Sequence: 1, Last: true}}})
+	deliver(3, &api.PeerMessage{Body: &api.PeerMessage_SnapshotChunk{SnapshotChunk: api.MustMarshal(&api.SnapshotChunk{TransferId: 7, Sequence: 1, Last: true})}})
+	node.jobs[len(node.jobs)-1]() // stages the chunk
+	node.runUntilIdle()
 	if transfer := set.hosts[0].replicasByID[1].incoming; transfer == nil || !transfer.isInstalling {
 		t.Fatal("the replica is not installing the snapshot")
 	}

@@ -103,13 +103,18 @@ func (p *process) observeMessage(route link, message proto.Message) {
 		p.observeRaftMessage(route, peerMessage.PartitionId, decodeRaftMessage(peerMessage))
 		return
 	}
-	if peerMessage, _ := message.(*api.PeerMessage); peerMessage.GetSnapshotChunk().GetLast() {
+	if peerMessage, _ := message.(*api.PeerMessage); decodeSnapshotChunk(peerMessage).Last {
 		newest := partitionTerm{peerMessage.PartitionId, p.newestTerms[peerMessage.PartitionId]}
 		if p.leaders[newest] != p {
 			p.counters["snapshots_completed_by_former_leader"]++
 		}
 	}
 	p.cluster.observeMessage(route, message)
+}
+
+// decodeSnapshotChunk returns an empty chunk for any other message.
+func decodeSnapshotChunk(message *api.PeerMessage) *api.SnapshotChunk {
+	return api.MustUnmarshal(message.GetSnapshotChunk(), &api.SnapshotChunk{})
 }
 
 func (p *process) observeRaftMessage(route link, partitionID uint64, message *raftpb.Message) {

@@ -56,8 +56,8 @@ func (s *script) waitForVoterCount(partitionID uint64, expected int) {
 func (s *script) recordTransfers() map[uint64]int {
 	chunkCounts := map[uint64]int{}
 	s.network.addFilter(false, func(p *packet) bool {
-		if message, _ := p.message.(*api.PeerMessage); message.GetPartitionId() == 1 && len(message.GetSnapshotChunk().GetRows()) > 0 {
-			chunkCounts[message.GetSnapshotChunk().TransferId]++
+		if message, _ := p.message.(*api.PeerMessage); message.GetPartitionId() == 1 && len(decodeSnapshotChunk(message).Rows) > 0 {
+			chunkCounts[decodeSnapshotChunk(message).TransferId]++
 		}
 		return false
 	})

@@ -16,10 +16,11 @@ import (
 
 // embeddedMessages gives the type of each bytes field that holds a message.
 var embeddedMessages = map[protoreflect.FullName]proto.Message{
-	"handoffdb.RaftMessage.message":   (*raftpb.Message)(nil),
-	"handoffdb.SnapshotOffer.message": (*raftpb.Message)(nil),
-	"handoffdb.HandoffChunk.contexts": (*api.TransactionContexts)(nil),
-	"handoffdb.LogEntry.data":         (*api.Command)(nil),
+	"handoffdb.RaftMessage.message":        (*raftpb.Message)(nil),
+	"handoffdb.SnapshotOffer.message":      (*raftpb.Message)(nil),
+	"handoffdb.PeerMessage.snapshot_chunk": (*api.SnapshotChunk)(nil),
+	"handoffdb.HandoffChunk.contexts":      (*api.TransactionContexts)(nil),
+	"handoffdb.LogEntry.data":              (*api.Command)(nil),
 }
 
 // traceMessage traces any message but a ping.

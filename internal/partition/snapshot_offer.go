@@ -1,0 +1,113 @@
+package partition
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/storage"
+)
+
+// outgoingSnapshot is a transfer at its sender, which may no longer be the leader.
+type outgoingSnapshot struct {
+	snapshotSender
+	toNodeID, index uint64
+}
+
+// findOutgoingSnapshot returns the transfer to nodeID, or nil.
+func (r *replica) findOutgoingSnapshot(nodeID uint64) *outgoingSnapshot {
+	for _, transfer := range r.outgoing {
+		if transfer.toNodeID == nodeID {
+			return transfer
+		}
+	}
+	return nil
+}
+
+// offerSnapshot starts a transfer, unless the follower is receiving one or this node
+// has no capacity for it.
+func (l *leader) offerSnapshot(nodeID uint64) (isOffered bool) {
+	h, r := l.host, l.replica
+	if l.isReceivingSnapshot(nodeID) {
+		return false
+	}
+	l.closeOutgoingSnapshot(l.findOutgoingSnapshot(nodeID))
+	if h.set.outgoingCount.Add(1) > maxOutgoingCount {
+		h.set.outgoingCount.Add(-1)
+		return false
+	}
+	h.store.Flush()
+	message := &pb.Message{Type: pb.MsgSnap.Enum(), From: new(h.set.NodeID), To: new(nodeID), Term: new(l.log.term)}
+	message.Snapshot, _ = raftStorage{r}.Snapshot()
+	transfer := &outgoingSnapshot{
+		toNodeID: nodeID, index: l.getAppliedIndex(),
+		snapshotSender: snapshotSender{
+			id: h.Runtime.GetRandom(), reader: chunkReader{h.set.Engine.NewSnapshot(), storage.ListSpans(l.descriptor)}, chunkBytes: h.Settings.BulkBytes,
+			jobs: &h.snapshotReads, sendChunk: func(chunk []byte) { r.sendChunk(nodeID, chunk) }, deadline: h.Loop.Now() + offerTimeout,
+		},
+	}
+	l.outgoing = append(l.outgoing, transfer)
+	offer := &api.SnapshotOffer{TransferId: transfer.id, Message: api.MustMarshal(message), Partition: l.descriptor}
+	l.send(nodeID, env.ClassBulk, &api.PeerMessage{Body: &api.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
+	h.activateReplica(r)
+	return true
+}
+
+// closeOutgoingSnapshot releases transfer, which may be nil, and tells its receiver.
+func (r *replica) closeOutgoingSnapshot(transfer *outgoingSnapshot) {
+	if transfer == nil {
+		return
+	}
+	transfer.close()
+	r.outgoing = slices.DeleteFunc(r.outgoing, func(other *outgoingSnapshot) bool { return other == transfer })
+	r.host.set.outgoingCount.Add(-1)
+	if transfer.hasSentLast {
+		r.host.Metrics.Increment(metrics.SnapshotsSent)
+	}
+	r.sendTransferEnd(transfer.toNodeID, transfer.id)
+}
+
+// endOutgoingSnapshot also lets a leader probe the follower again.
+func (r *replica) endOutgoingSnapshot(transfer *outgoingSnapshot) {
+	r.closeOutgoingSnapshot(transfer)
+	if l := r.leader; l != nil {
+		l.getFollower(transfer.toNodeID).restartProbing()
+		l.getFollower(transfer.toNodeID).needsHeartbeat = true
+		l.sendHeartbeats()
+	}
+}
+
+func (r *replica) tickOutgoingSnapshots() {
+	for _, transfer := range slices.Clone(r.outgoing) {
+		if r.host.Loop.Now() >= transfer.deadline || !r.host.view[transfer.toNodeID].IsReachable {
+			r.endOutgoingSnapshot(transfer)
+		}
+	}
+}
+
+func (r *replica) sendChunk(nodeID uint64, chunk []byte) {
+	r.send(nodeID, env.ClassBulk, &api.PeerMessage{Body: &api.PeerMessage_SnapshotChunk{SnapshotChunk: chunk}})
+}
+
+func (r *replica) sendTransferEnd(nodeID, transferID uint64) {
+	r.sendChunk(nodeID, api.MustMarshal(&api.SnapshotChunk{TransferId: transferID}))
+}
+
+func (r *replica) handleSnapshotPull(fromNodeID uint64, pull *api.SnapshotPull) {
+	if !pull.Ended {
+		r.recordSnapshotProgress(fromNodeID)
+	}
+	switch transfer := r.findOutgoingSnapshot(fromNodeID); {
+	case transfer == nil || transfer.id != pull.TransferId:
+		if pull.Sequence > 0 {
+			r.sendTransferEnd(fromNodeID, pull.TransferId)
+		}
+	case pull.Ended:
+		r.endOutgoingSnapshot(transfer)
+	default:
+		transfer.handlePull(pull, r.host.Loop.Now())
+	}
+}

@@ -1,0 +1,117 @@
+package partition
+
+import (
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/engine"
+)
+
+// snapshotReceiver pulls the chunks of one transfer, and stages them in an ingestion.
+//
+// Each chunk that arrives in order widens the window, and a timeout shrinks it to one
+// chunk, so a slow link queues little more than it carries in pullRetryDelay. A sequence
+// is pulled a second time only after a timeout. That suits a sender of format version 1,
+// which answers each pull with one chunk.
+//
+// It is not safe for concurrent use. Only its job uses ingestion while isStaging is set.
+type snapshotReceiver struct {
+	id        uint64
+	ingestion engine.Ingestion
+	jobs      *jobQueue
+	// rank lets older transfers stage first. They then end one after another, and the
+	// installation of each overlaps the staging of the next.
+	rank     uint64
+	getTime  func() time.Duration
+	sendPull func(*api.SnapshotPull)
+	// finish reports that all chunks are staged, or why they cannot be.
+	finish func(error)
+
+	// chunks holds those that have arrived after stagedSequence, at
+	// sequence % maxWindowChunkCount. All up to receivedSequence have arrived.
+	chunks                           [maxWindowChunkCount][]byte
+	stagedSequence, receivedSequence uint64
+	// pulledSequence is that of the last pull.
+	pulledSequence   uint64
+	windowChunkCount uint64
+	// progressTime is when the last chunk was staged.
+	progressTime, pullTime time.Duration
+
+	isStaging, isComplete, isClosed bool
+}
+
+func (r *snapshotReceiver) start() {
+	r.windowChunkCount, r.progressTime = 1, r.getTime()
+	r.pullChunks()
+}
+
+// isWaiting reports whether the transfer needs its sender. Until a chunk is staged, it may
+// be the last.
+func (r *snapshotReceiver) isWaiting() bool { return !r.isComplete && !r.isStaging }
+
+func (r *snapshotReceiver) pullChunks() {
+	maxSequence := min(r.receivedSequence+r.windowChunkCount, r.stagedSequence+maxWindowChunkCount)
+	if r.pulledSequence > r.receivedSequence || maxSequence == r.receivedSequence {
+		return
+	}
+	r.pulledSequence, r.pullTime = r.receivedSequence+1, r.getTime()
+	r.sendPull(&api.SnapshotPull{TransferId: r.id, Sequence: r.pulledSequence, MaxSequence: maxSequence})
+}
+
+// tick repeats an unanswered pull. It reports false if the transfer should be given up.
+func (r *snapshotReceiver) tick(isSenderReachable bool) (isAlive bool) {
+	now := r.getTime()
+	if !r.isWaiting() || now-r.pullTime <= pullRetryDelay {
+		return true
+	}
+	if !isSenderReachable || now-r.progressTime > transferTimeout {
+		return false
+	}
+	r.pullTime, r.windowChunkCount = now, 1
+	r.sendPull(&api.SnapshotPull{TransferId: r.id, Sequence: r.pulledSequence})
+	return true
+}
+
+// handleChunk takes ownership of chunk.
+func (r *snapshotReceiver) handleChunk(sequence uint64, chunk []byte) {
+	if r.isComplete || sequence <= r.receivedSequence || sequence > r.stagedSequence+maxWindowChunkCount {
+		return
+	}
+	r.chunks[sequence%maxWindowChunkCount] = chunk
+	for r.receivedSequence < r.stagedSequence+maxWindowChunkCount && r.chunks[(r.receivedSequence+1)%maxWindowChunkCount] != nil {
+		r.receivedSequence++
+		r.windowChunkCount++
+	}
+	r.pullChunks()
+	r.stageNextChunk()
+}
+
+func (r *snapshotReceiver) stageNextChunk() {
+	if r.isStaging || r.stagedSequence == r.receivedSequence {
+		return
+	}
+	r.isStaging = true
+	index := (r.stagedSequence + 1) % maxWindowChunkCount
+	chunk, isLast, err := r.chunks[index], false, error(nil)
+	r.jobs.addJob(r.rank, func() { isLast, err = stageChunk(r.ingestion, chunk) }, func() {
+		r.isStaging, r.chunks[index], r.progressTime = false, nil, r.getTime()
+		r.stagedSequence++
+		switch {
+		case r.isClosed:
+			r.discard()
+		case isLast || err != nil:
+			r.isComplete = true
+			r.finish(err)
+		default:
+			r.pullChunks()
+			r.stageNextChunk()
+		}
+	})
+}
+
+// discard deletes the staged data, after the job in progress. It must be the last call.
+func (r *snapshotReceiver) discard() {
+	if r.isClosed = true; !r.isStaging {
+		r.jobs.addJob(0, r.ingestion.Discard, func() {})
+	}
+}
