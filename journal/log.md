@@ -54,3 +54,22 @@ as restarting with an old disk, which replica recovery handles.
 `TestPowerLoss` takes a crash image before every write, with random unsynced blocks and directory entries.
 Five planted bugs each failed a test: no data sync, no directory sync after a rename, no empty group at Open,
 a constant salt, and truncating 8 KiB too far.
+
+## Deleted files
+
+The independent promise check deleted the `*.log` files of two nodes, as an operator who
+frees a full disk might. Both started as current replicas with the state of their last
+flush, and 576 keys lost acknowledged writes while the cluster reported no fault. The chain
+of group positions finds a gap, but not a missing end.
+
+| Option | Verdict |
+|---|---|
+| Refuse an engine with state beside a new log | Kept, and the only check at format 1. It misses the likelier mistake of deleting the oldest files |
+| Store the checkpoint's position in the engine | Finds a missing start, but not a missing end |
+| A small file with the first and last sequence number | Its rewrite needs space, and truncation must work on a full disk |
+| The same numbers in the name of an empty file | Chosen. One rename per segment, outside the writer |
+
+The first version assumed that a rename leaves exactly one name. The power-loss test's file
+system keeps both, and the stale one later refused a whole log. Both names are valid at the
+crash, so recovery keeps one and deletes the other. The released build does not maintain
+the file, so it is enforced only once the cluster has an identity.
