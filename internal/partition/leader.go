@@ -95,7 +95,6 @@ func (l *leader) takeOver(handoff [][]byte) {
 		l.host.Metrics.Increment(metrics.TakeoversUnplanned)
 		l.closeStandby()
 	}
-	l.host.expectBacklog(l.descriptor.Voters)
 	l.startManager(handoff)
 }
 

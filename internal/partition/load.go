@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"slices"
 	"time"
 
 	"github.com/handoffdb/handoffdb/internal/txn"
@@ -12,13 +11,10 @@ const (
 	// minBacklog callbacks are queued. A single slow turn leaves fewer.
 	maxQueueDelay = 10 * time.Millisecond
 	minBacklog    = 512
-	// maxTransientQueueDelay replaces maxQueueDelay under a load that ends by itself: the
-	// copy of a handoff, or the backlog of a failed leader. A payment passes the queue
-	// three times, and must stay below a second.
-	maxTransientQueueDelay = 250 * time.Millisecond
-	// backlogDuration is how long the requests that waited for a failed or slow leader
-	// count as such a load. A client would defer the refused ones for seconds.
-	backlogDuration = 1500 * time.Millisecond
+	// maxCopyQueueDelay replaces maxQueueDelay while handoffs are copied. That load
+	// ends by itself, and takes the partitions with it. A payment passes the queue three
+	// times, and must stay below a second.
+	maxCopyQueueDelay = 250 * time.Millisecond
 	// maxProposalCount bounds the entries that wait for the log and the followers.
 	maxProposalCount = 4096
 	// maxWaiterCount is the number of lock waiters from which their queues count as
@@ -39,23 +35,13 @@ type loadMonitor struct {
 	firstTime, lastTime time.Duration
 	// elevatedEndTime is when long lock queues admit new transactions again.
 	elevatedEndTime time.Duration
-	// backlogEndTime is backlogDuration after the last takeover from a failed or slow node.
-	backlogEndTime time.Duration
-}
-
-// expectBacklog prepares the host for the requests that waited for a partition's
-// previous leader, if that may have been one of the voters that are failed or slow.
-func (h *host) expectBacklog(voterIDs []uint64) {
-	if slices.ContainsFunc(voterIDs, func(id uint64) bool { return !h.view[id].IsHealthy() || h.view[id].IsDegraded }) {
-		h.load.backlogEndTime = h.Loop.Now() + backlogDuration
-	}
 }
 
 func (h *host) getLoad() txn.Load {
 	monitor, now, delay := &h.load, h.Loop.Now(), h.Loop.GetQueueDelay()
 	maxDelay := maxQueueDelay
-	if h.switches.isCopying() || now < monitor.backlogEndTime {
-		maxDelay = maxTransientQueueDelay
+	if h.switches.isCopying() {
+		maxDelay = maxCopyQueueDelay
 	}
 	if delay > maxDelay && h.Loop.GetBacklog() < minBacklog {
 		delay = 0
