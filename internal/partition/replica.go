@@ -51,7 +51,7 @@ type replica struct {
 	incoming *incomingSnapshot
 	// outgoing holds at most one transfer per receiver.
 	outgoing []*outgoingSnapshot
-	catchUp  catchUp
+	notices  snapshotNotices
 	// recentChildIDs are the partitions that were split off within api.IdleTimeout.
 	recentChildIDs []uint64
 
