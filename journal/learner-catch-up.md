@@ -1,5 +1,7 @@
 # A learner that never caught up
 
+The archive described here has been replaced by the [retained log](retained-log.md).
+
 Finding 4 of [the promise check](promise-check.md): a 300 MB partition with 1.5 MB of open
 transactions and two planned switches a second was copied six times. There were two causes, and
 the second was visible only after the first was fixed.
