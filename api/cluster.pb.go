@@ -869,6 +869,8 @@ type RecoveryReply struct {
 	CommitIndex uint64 `protobuf:"varint,9,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// The receiver is known to have had the committed entries up to here.
 	HeldIndex uint64 `protobuf:"varint,10,opt,name=held_index,json=heldIndex,proto3" json:"held_index,omitempty"`
+	// As in RaftMessage.
+	LaggingVoters []uint64 `protobuf:"varint,11,rep,packed,name=lagging_voters,json=laggingVoters,proto3" json:"lagging_voters,omitempty"`
 	// The newest process of each replica's node that the sender knows.
 	Processes     []*NodeProcess `protobuf:"bytes,15,rep,name=processes,proto3" json:"processes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -975,6 +977,13 @@ func (x *RecoveryReply) GetHeldIndex() uint64 {
 	return 0
 }
 
+func (x *RecoveryReply) GetLaggingVoters() []uint64 {
+	if x != nil {
+		return x.LaggingVoters
+	}
+	return nil
+}
+
 func (x *RecoveryReply) GetProcesses() []*NodeProcess {
 	if x != nil {
 		return x.Processes
@@ -1066,7 +1075,9 @@ type ReplicaStatus struct {
 	// Set with log. Every prepare that the replica has not applied has a later timestamp.
 	Clock int64 `protobuf:"varint,21,opt,name=clock,proto3" json:"clock,omitempty"`
 	// Set while the partition does not serve because these voters have lost their data.
-	MarkedVoters  []uint64 `protobuf:"varint,22,rep,packed,name=marked_voters,json=markedVoters,proto3" json:"marked_voters,omitempty"`
+	MarkedVoters []uint64 `protobuf:"varint,22,rep,packed,name=marked_voters,json=markedVoters,proto3" json:"marked_voters,omitempty"`
+	// The voters that have not caught up since their promotion.
+	LaggingVoters []uint64 `protobuf:"varint,23,rep,packed,name=lagging_voters,json=laggingVoters,proto3" json:"lagging_voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1188,6 +1199,13 @@ func (x *ReplicaStatus) GetClock() int64 {
 func (x *ReplicaStatus) GetMarkedVoters() []uint64 {
 	if x != nil {
 		return x.MarkedVoters
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetLaggingVoters() []uint64 {
+	if x != nil {
+		return x.LaggingVoters
 	}
 	return nil
 }
@@ -1821,7 +1839,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa9\x03\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xd0\x03\n" +
 	"\rRecoveryReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12*\n" +
@@ -1834,13 +1852,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\fcommit_index\x18\t \x01(\x04R\vcommitIndex\x12\x1d\n" +
 	"\n" +
 	"held_index\x18\n" +
-	" \x01(\x04R\theldIndex\x124\n" +
+	" \x01(\x04R\theldIndex\x12%\n" +
+	"\x0elagging_voters\x18\v \x03(\x04R\rlaggingVoters\x124\n" +
 	"\tprocesses\x18\x0f \x03(\v2\x16.handoffdb.NodeProcessR\tprocessesB\t\n" +
 	"\a_marked\"^\n" +
 	"\vNodeProcess\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\x88\x04\n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\xaf\x04\n" +
 	"\rReplicaStatus\x12&\n" +
 	"\x05route\x18\x01 \x01(\v2\x10.handoffdb.RouteR\x05route\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.handoffdb.ReplicaStateR\x05state\x12#\n" +
@@ -1856,7 +1875,8 @@ const file_cluster_proto_rawDesc = "" +
 	" \x01(\v2\x13.handoffdb.TakeoverR\btakeover\x12*\n" +
 	"\x03log\x18\x14 \x01(\v2\x18.handoffdb.RecoveryReplyR\x03log\x12\x14\n" +
 	"\x05clock\x18\x15 \x01(\x03R\x05clock\x12#\n" +
-	"\rmarked_voters\x18\x16 \x03(\x04R\fmarkedVotersB\x12\n" +
+	"\rmarked_voters\x18\x16 \x03(\x04R\fmarkedVoters\x12%\n" +
+	"\x0elagging_voters\x18\x17 \x03(\x04R\rlaggingVotersB\x12\n" +
 	"\x10_transfer_age_ms\"B\n" +
 	"\bTakeover\x12\x15\n" +
 	"\x06age_us\x18\x01 \x01(\x03R\x05ageUs\x12\x1f\n" +

@@ -304,7 +304,9 @@ type RaftMessage struct {
 	// The entries of an append. Outside message, they are copied once less.
 	Entries []*LogEntry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
 	// From a follower: it may lack entries that it has acknowledged.
-	Marked        bool `protobuf:"varint,10,opt,name=marked,proto3" json:"marked,omitempty"`
+	Marked bool `protobuf:"varint,10,opt,name=marked,proto3" json:"marked,omitempty"`
+	// From a leader: the voters that have not caught up since their promotion.
+	LaggingVoters []uint64 `protobuf:"varint,11,rep,packed,name=lagging_voters,json=laggingVoters,proto3" json:"lagging_voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -365,6 +367,13 @@ func (x *RaftMessage) GetMarked() bool {
 		return x.Marked
 	}
 	return false
+}
+
+func (x *RaftMessage) GetLaggingVoters() []uint64 {
+	if x != nil {
+		return x.LaggingVoters
+	}
+	return nil
 }
 
 type Ping struct {
@@ -1090,13 +1099,14 @@ const file_peer_proto_rawDesc = "" +
 	"\bresponse\x18\f \x01(\v2\x13.handoffdb.ResponseH\x00R\bresponse\x12A\n" +
 	"\x0edirectory_pull\x18\r \x01(\v2\x18.handoffdb.DirectoryPullH\x00R\rdirectoryPull\x12G\n" +
 	"\x10directory_update\x18\x0e \x01(\v2\x1a.handoffdb.DirectoryUpdateH\x00R\x0fdirectoryUpdateB\x06\n" +
-	"\x04body\"\x9b\x01\n" +
+	"\x04body\"\xc2\x01\n" +
 	"\vRaftMessage\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\fR\amessage\x12%\n" +
 	"\x0eprogress_index\x18\x02 \x01(\x04R\rprogressIndex\x12-\n" +
 	"\aentries\x18\x03 \x03(\v2\x13.handoffdb.LogEntryR\aentries\x12\x16\n" +
 	"\x06marked\x18\n" +
-	" \x01(\bR\x06markedJ\x04\b\x04\x10\x05\"\xc2\x04\n" +
+	" \x01(\bR\x06marked\x12%\n" +
+	"\x0elagging_voters\x18\v \x03(\x04R\rlaggingVotersJ\x04\b\x04\x10\x05\"\xc2\x04\n" +
 	"\x04Ping\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12)\n" +

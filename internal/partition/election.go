@@ -87,7 +87,7 @@ func (r *replica) getElectionDelay() time.Duration {
 	// The order rotates with the partition, so a failed node's leaders spread out.
 	candidates, step := voters, firstRankDelay
 	if r.log.term > 1 {
-		candidates, step = slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return id != self && !h.isRivalCandidate(id) }), rankDelay
+		candidates, step = slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return id != self && (!h.isRivalCandidate(id) || r.isLagging(id)) }), rankDelay
 	}
 	for candidates[(r.id+uint64(rank))%uint64(len(candidates))] != self {
 		rank++
@@ -192,7 +192,7 @@ func (r *replica) shouldIgnoreLeader(message *pb.Message) bool {
 		return h.Loop.Now()-r.election.campaignTime < rankDelay
 	}
 	// A learner counts in no quorum, so it can save its remaining disk space.
-	return len(message.Entries) > 0 && !r.isVoter() && h.Runtime.GetDiskState() == api.DiskState_DISK_STATE_EXHAUSTED
+	return len(message.Entries) > 0 && !r.isVoter() && !r.isLagging(h.set.NodeID) && h.Runtime.GetDiskState() == api.DiskState_DISK_STATE_EXHAUSTED
 }
 
 // campaignIfAsked starts the election of a planned switch once the whole handoff

@@ -60,6 +60,9 @@ func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *api.RaftMessage
 			message.Commit = nil
 		}
 		r.replicatedIndex = envelope.ProgressIndex
+		if message.GetTerm() >= r.log.term {
+			r.setLaggingVoters(envelope.LaggingVoters)
+		}
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
 		if r.leader != nil && message.GetTerm() == r.log.term && !r.leader.observeResponse(fromNodeID, message, envelope) {
 			return
@@ -182,6 +185,7 @@ func (r *replica) sendRaftMessage(message *pb.Message) {
 	envelope := &api.RaftMessage{ProgressIndex: r.getAppliedIndex(), Marked: r.isMarked()}
 	if message.GetType() == pb.MsgApp || message.GetType() == pb.MsgHeartbeat {
 		envelope.ProgressIndex, envelope.Entries, message.Entries = r.replicatedIndex, encodeEntries(message.Entries), nil
+		envelope.LaggingVoters = r.lagging.nodeIDs
 		if r.leader != nil {
 			r.leader.getFollower(message.GetTo()).announcedIndex = r.replicatedIndex
 		}

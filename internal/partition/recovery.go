@@ -64,6 +64,7 @@ func (r *replica) describeLog() *api.RecoveryReply {
 	return &api.RecoveryReply{
 		SenderNonce: r.recovery.nonce, Term: r.log.term, Last: r.log.getLastPosition(), CommitIndex: min(r.log.commit, r.log.getLastIndex()),
 		Partition: r.descriptor, Pending: r.listPendingDescriptors(), Marked: new(r.isMarked()), IsVoter: r.isVoter(),
+		LaggingVoters: r.lagging.nodeIDs,
 	}
 }
 
@@ -249,6 +250,9 @@ func (r *replica) handleRecoveryReply(fromNodeID uint64, reply *api.RecoveryRepl
 	}
 	r.recovery.replies[fromNodeID] = reply
 	r.recordHeldIndex(fromNodeID, reply.CommitIndex)
+	if len(reply.LaggingVoters) > 0 {
+		r.setLaggingVoters(reply.LaggingVoters)
+	}
 	if reply.HeldIndex > r.log.getLastIndex() && !r.log.isMarked {
 		r.writeMark(true)
 	}

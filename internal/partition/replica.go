@@ -34,6 +34,7 @@ type replica struct {
 	raft     *raft.RawNode
 	recovery recovery
 	mark     markState
+	lagging  laggingVoters
 
 	// role and leaderID are Raft's as of the last processReady.
 	role     raft.StateType
@@ -170,7 +171,7 @@ func (r *replica) canReachQuorum() bool {
 func (r *replica) getStatus() *api.ReplicaStatus {
 	status := &api.ReplicaStatus{Route: r.getRoute(), AppliedIndex: r.getAppliedIndex(), CommitCount: r.commitCount}
 	isUnreachable := func(nodeID uint64) bool { return !r.host.view[nodeID].IsReachable }
-	status.MarkedVoters = r.listLostVoters()
+	status.MarkedVoters, status.LaggingVoters = r.listLostVoters(), r.lagging.nodeIDs
 	if status.Route.LeaderId == 0 || status.MarkedVoters != nil || !r.isVoter() || slices.ContainsFunc(status.Route.Partition.ListReplicas(), isUnreachable) {
 		status.Log, status.Detail = r.describeLog(), r.describeMissingQuorum()
 		if r.state != nil {
@@ -182,7 +183,7 @@ func (r *replica) getStatus() *api.ReplicaStatus {
 		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, r.describeLoss()
 	case r.raft == nil:
 		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, r.describeRecovery()
-	case r.state == nil || r.isMarked() || r.isBelowFloor(r.log.getLastPosition()):
+	case r.state == nil || r.isMarked() || r.isBelowFloor(r.log.getLastPosition()) || r.leader == nil && r.isLagging(r.host.set.NodeID):
 		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, cmp.Or(status.Detail, r.describeCatchUp())
 	case r.leader != nil && r.leader.isServing() && status.Route.LeaderId != 0:
 		status.State, status.OpenTransactions = api.ReplicaState_REPLICA_STATE_LEADER, uint64(r.leader.manager.GetOpenCount())
@@ -233,6 +234,7 @@ func (r *replica) callAfterSync(callback func()) {
 // tick runs retries and timeouts, and reports whether more are pending.
 func (r *replica) tick() (isBusy bool) {
 	isBusy = r.expireParked()
+	isBusy = r.tickLaggingVoters() || isBusy
 	if r.raft == nil {
 		return r.tickRecovery() || isBusy
 	}
@@ -311,6 +313,7 @@ func (r *replica) close() {
 		r.closeOutgoingSnapshot(r.outgoing[0])
 	}
 	r.closeStandby()
+	r.setLaggingVoters(nil)
 	r.updateCounted()
 	r.dispatchParked()
 	r.retained.clear()

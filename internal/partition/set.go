@@ -54,6 +54,8 @@ type Set struct {
 	logStore                     *logstore.Store
 	throttle                     txn.BulkThrottle
 	intactRanges                 intactRanges
+	// laggingVoters holds the non-empty lists of node IDs, by partition ID.
+	laggingVoters sync.Map
 
 	mutex sync.Mutex
 	// claims holds the descriptor of each replica.

@@ -1,0 +1,88 @@
+package partition
+
+import (
+	"slices"
+	"time"
+)
+
+// A returned replica is promoted before it has caught up, so that the partition survives
+// the crash of another voter meanwhile. It is a lagging voter until it has. Raft treats it
+// like any voter, and whatever would make the partition depend on it must wait.
+//
+// The leader keeps the list, and sends it with every append and heartbeat, so that its
+// successor has it too. No commit depends on it. See journal/early-promotion.md.
+
+const (
+	// earlyPromotionFormatVersion is the first whose builds know of lagging voters.
+	earlyPromotionFormatVersion = 2
+	// laggingLeaseTicks is how long a follower keeps the list without a message from a
+	// leader. It spans an election.
+	laggingLeaseTicks = int(2 * time.Second / tickInterval)
+)
+
+// laggingVoters is a replica's copy of the list.
+type laggingVoters struct {
+	// nodeIDs is immutable, since messages and other loops share it.
+	nodeIDs []uint64
+	// ageTickCount counts the ticks since the list was set.
+	ageTickCount int
+}
+
+func (r *replica) isLagging(nodeID uint64) bool { return slices.Contains(r.lagging.nodeIDs, nodeID) }
+
+func (r *replica) setLaggingVoters(nodeIDs []uint64) {
+	if r.lagging.ageTickCount = 0; slices.Equal(r.lagging.nodeIDs, nodeIDs) {
+		return
+	}
+	r.lagging.nodeIDs = nodeIDs
+	if len(nodeIDs) == 0 {
+		r.host.set.laggingVoters.Delete(r.id)
+	} else {
+		r.host.set.laggingVoters.Store(r.id, nodeIDs)
+		r.host.activateReplica(r)
+	}
+}
+
+// IsLagging reports whether nodeID votes in a partition with which it has not caught up.
+func (s *Set) IsLagging(partitionID, nodeID uint64) bool {
+	nodeIDs, found := s.laggingVoters.Load(partitionID)
+	return found && slices.Contains(nodeIDs.([]uint64), nodeID)
+}
+
+// tickLaggingVoters ends the lease of a follower, which may have missed the empty list.
+func (r *replica) tickLaggingVoters() (isBusy bool) {
+	if r.lagging.ageTickCount++; r.leader == nil && r.lagging.ageTickCount > laggingLeaseTicks {
+		r.setLaggingVoters(nil)
+	}
+	return len(r.lagging.nodeIDs) > 0
+}
+
+// updateLaggingVoters drops the nodes that have caught up or no longer vote, and renews
+// the followers' leases. No change of members may be in progress.
+func (l *leader) updateLaggingVoters() {
+	if len(l.lagging.nodeIDs) > 0 {
+		l.announceLaggingVoters(slices.DeleteFunc(slices.Clone(l.lagging.nodeIDs), func(id uint64) bool {
+			return id == l.host.set.NodeID || !l.descriptor.HasVoter(id) || l.hasCaughtUp(id)
+		}))
+	}
+}
+
+func (l *leader) announceLaggingVoters(nodeIDs []uint64) {
+	l.setLaggingVoters(nodeIDs)
+	l.visitFollowers(func(f *follower) { f.needsHeartbeat = true })
+	l.sendHeartbeats()
+}
+
+// hasCaughtUp reports whether a follower keeps up with the log.
+func (l *leader) hasCaughtUp(nodeID uint64) bool {
+	f := l.getFollower(nodeID)
+	return !l.isFarBehind(nodeID) && f.quietTickCount <= 1 || f.matchIndex == l.log.getLastIndex()
+}
+
+// canPromoteEarly reports whether a learner may vote before it has caught up. The two
+// voters remain a majority. A second or a fourth voter would make the quorum larger.
+func (l *leader) canPromoteEarly(learnerID uint64) bool {
+	f := l.getFollower(learnerID)
+	return len(l.descriptor.Voters) == 2 && f.responseCount > 0 && f.appliedIndex > 0 &&
+		l.host.set.Directory.GetFormatVersion() >= earlyPromotionFormatVersion
+}
