@@ -40,7 +40,7 @@ of an idle partition needs. Without the replicated index, every restart would co
 **An idle leader announces the final replicated index.** Otherwise the other follower keeps its pages,
 and one page keeps a whole file. Removing any of these three makes one simulator test fail.
 
-**No read-ahead.** I wrote one, and removed it when [flow control](flow-control.md) began to reserve credit
+**No read-ahead.** I wrote one, and removed it when flow control began to reserve credit
 during a read. Other partitions use the link meanwhile. It was not measured.
 
 **32 MiB of entries in memory per node, instead of 96.** `storm` wrote no file, and `large-txn` 0.5 MB per node.
