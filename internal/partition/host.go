@@ -138,6 +138,9 @@ func (h *host) handlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
 	}
 	switch body := message.Body.(type) {
 	case *api.PeerMessage_Raft:
+		if window := h.sendWindows[fromNodeID]; window != nil {
+			window.senderDelay = h.Loop.GetQueueDelay()
+		}
 		r.handleRaftMessage(fromNodeID, body.Raft)
 	case *api.PeerMessage_TakeOver:
 		r.takeOver = body.TakeOver

@@ -206,6 +206,12 @@ func TestCatchUpLimitFollowsReceiverDelay(t *testing.T) {
 		s.deliverAppends()
 	}
 	requireCount(t, "the limit of a slow receiver", s.window.catchUpLimit, testMinLimit)
+	s.window.senderDelay = targetQueueDelay
+	for range 20 {
+		s.log.now += 2 * targetQueueDelay
+		s.deliverAppends()
+	}
+	requireCount(t, "the limit of a busy sender", s.window.catchUpLimit, testMaxLimit)
 }
 
 func TestCatchUpWaitsForReceiverToApply(t *testing.T) {

@@ -53,6 +53,10 @@ type sendWindow struct {
 	// baseDelayPeriod, or 0.
 	minDelays   [2]time.Duration
 	periodStart time.Duration
+	// senderDelay is how long the response being handled has waited for this node's loop.
+	// Its append has waited about as long for the end of a turn. Counting those delays
+	// against the receiver would starve the catch-up from a saturated leader.
+	senderDelay time.Duration
 }
 
 // windowTicket is one follower's request for credit.
@@ -173,7 +177,7 @@ func (w *sendWindow) observeAcknowledgement(sent sentAppend, now time.Duration) 
 	}
 	switch {
 	case sent.class == classLive:
-	case delay > w.minDelays[1]+targetQueueDelay:
+	case delay > w.minDelays[1]+2*w.senderDelay+targetQueueDelay:
 		w.catchUpLimit = max(w.catchUpLimit-sent.byteCount/2, w.minCatchUpLimit)
 	case w.ticketCounts[classUrgent]+w.ticketCounts[classBackground] > 0:
 		w.catchUpLimit = min(w.catchUpLimit+sent.byteCount/2, w.maxLimit)
