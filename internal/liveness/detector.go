@@ -178,6 +178,7 @@ func (d *Detector) HandlePing(nodeID uint64, ping *api.Ping, now time.Duration) 
 	}
 	isAfterSilence := isNewProcess || time.Duration(ping.SendTime-peer.last.GetSendTime()) > lateTickDelay
 	wasReachable := peer.isReachable && !isNewProcess
+	isReturning := !wasReachable || now-peer.receiveTime > lateTickDelay
 	peer.last, peer.receiveTime, peer.silenceTime, peer.isReachable = ping, now, now, wasReachable
 	if ping.Monitoring {
 		peer.replyDeadline = now + replyDuration
@@ -185,6 +186,11 @@ func (d *Detector) HandlePing(nodeID uint64, ping *api.Ping, now time.Duration) 
 	echoTime := time.Duration(ping.EchoTime)
 	if ping.EchoIncarnation == d.Self.Incarnation && echoTime > peer.disconnectTime && now-echoTime < echoTimeout {
 		peer.echoTime, peer.isReachable = max(peer.echoTime, echoTime), true
+		// The echo of a returning peer is as old as its absence. It gets a whole timeout
+		// for a newer one, or it would be suspected just after it has accepted leaders.
+		if isReturning {
+			peer.echoTime = now
+		}
 		if ping.EchoDelay > 0 {
 			peer.recordRoundTrip(now - echoTime - time.Duration(ping.EchoDelay))
 		}

@@ -123,3 +123,16 @@ func TestPingsEndOnceNeitherNodeMonitors(t *testing.T) {
 	p.requirePeer(1, Peer{})
 	p.requirePeer(2, Peer{})
 }
+
+func TestReturnedPeerGetsWholeTimeoutForNewerEcho(t *testing.T) {
+	p := newPair(t)
+	p.isCut = [3]bool{1: true, 2: true}
+	p.advanceTime(4 * PingInterval)
+	p.isCut[1] = false
+	for range 5 {
+		p.advanceTime(PingInterval)
+		p.requirePeer(1, Peer{Incarnation: 200, IsReachable: true})
+	}
+	p.advanceTime(echoTimeout)
+	p.requirePeer(1, Peer{Incarnation: 200})
+}
