@@ -43,6 +43,7 @@ type election struct {
 	isPreferred bool
 	// failoverTerm is the term sought by the last campaign for lack of a healthy leader.
 	failoverTerm uint64
+	planned      plannedElection
 }
 
 func (r *replica) shouldCampaign() bool {
@@ -54,6 +55,9 @@ func (r *replica) shouldCampaign() bool {
 func (r *replica) restartElectionTimer(isNewTerm bool) {
 	if isNewTerm {
 		r.election.deadline = 0
+	}
+	if r.leaderID != 0 {
+		r.election.planned = plannedElection{}
 	}
 	r.scheduleElection()
 }
@@ -152,7 +156,7 @@ func (r *replica) checkCandidate(request *pb.Message) bool {
 		r.send(candidateID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_Partition{Partition: newest}})
 	}
 	// A candidate that only lacks a link or a heartbeat must not depose a healthy leader.
-	if request.GetType() == pb.MsgPreVote && request.GetTerm() <= r.log.term+1 && candidateID != r.leaderID && r.getRoute().LeaderId != 0 {
+	if r.isDisruptiveCandidate(request) {
 		if r.leader != nil {
 			r.leader.getFollower(candidateID).needsHeartbeat = true
 			r.leader.sendHeartbeats()
@@ -163,6 +167,9 @@ func (r *replica) checkCandidate(request *pb.Message) bool {
 	if r.isBelowFloor(position) {
 		h.Metrics.Increment(metrics.VotesWithheld)
 		return false
+	}
+	if request.GetTerm() > r.log.term && (isTransferVote(request) || candidateID == r.leaderID) {
+		r.expectLeader(candidateID)
 	}
 	// The candidate cannot win this replica's vote, so waiting for it is pointless.
 	if r.election.failureCount == 0 && position.IsOlderThan(r.log.getLastPosition()) && !h.view[h.set.NodeID].IsDraining || r.shouldEndSplitVote(request, position) {
@@ -205,6 +212,7 @@ func (r *replica) campaignIfAsked() {
 	r.takeOver = nil
 	if request.Term == r.log.term && r.role != raft.StateCandidate && !r.isBelowFloor(r.log.getLastPosition()) {
 		r.election.failoverTerm = 0
+		r.expectLeader(r.host.set.NodeID)
 		r.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(r.leaderID), Term: new(request.Term)})
 	}
 }

@@ -27,6 +27,8 @@ type leader struct {
 	manager *txn.Manager
 	// session identifies manager to callbacks, and is 0 once the leader is closed.
 	session int
+	// electionTime is when the term's leadership began.
+	electionTime time.Duration
 	// takeoverTime and isFailover are reported as api.Takeover.
 	takeoverTime time.Duration
 	isFailover   bool
@@ -77,7 +79,7 @@ type confirmation struct {
 func newLeader(r *replica) *leader {
 	r.host.activateReplica(r)
 	r.takeOver = nil
-	l := &leader{replica: r, session: 1, callbacks: make(map[uint64]func(*api.Response)), announcesCommit: true}
+	l := &leader{replica: r, session: 1, electionTime: r.host.Loop.Now(), callbacks: make(map[uint64]func(*api.Response)), announcesCommit: true}
 	l.replication.source = l
 	l.switcher = switcher{switchScheduler: &r.host.switches, source: l}
 	// The followers must exist before the log has the term's first entry.

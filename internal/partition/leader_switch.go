@@ -47,21 +47,25 @@ func (l *leader) handleTransferLeader(c *call, targetID uint64) {
 	}
 }
 
-// startNewTerm hands the transactions off to this node's own next term.
-func (l *leader) startNewTerm() {
+// startTermAfter hands the transactions off to this node's own leadership after term, which
+// must exceed the current one.
+func (l *leader) startTermAfter(term uint64) {
 	if l.isServing() {
 		l.switcher.sealForOwnTerm()
 	}
 	l.processReady()
 	if l.session != 0 {
-		l.forceElection()
+		l.campaignFromTerm(term)
 	}
 }
 
-// forceElection steps down and campaigns. Raft has no call for stepping down, so
-// the leader is shown a message from the next term.
-func (l *leader) forceElection() {
-	l.step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: new(l.host.set.NodeID), Term: new(l.log.term + 1)})
+func (l *leader) forceElection() { l.campaignFromTerm(l.log.term + 1) }
+
+// campaignFromTerm steps down and campaigns. Raft has no call for stepping down, so
+// the leader is shown a message from term, which must exceed its own.
+func (l *leader) campaignFromTerm(term uint64) {
+	l.expectLeader(l.host.set.NodeID)
+	l.step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: new(l.host.set.NodeID), Term: new(term)})
 	l.host.Metrics.Increment(metrics.Campaigns)
 	_ = l.raft.Campaign()
 }

@@ -36,6 +36,9 @@ func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *api.RaftMessage
 		return
 	}
 	r.observeRaftSender(fromNodeID, envelope.Marked)
+	if r.leader != nil && r.leader.interceptNewerTerm(message) {
+		return
+	}
 	switch message.GetType() {
 	case pb.MsgPreVote, pb.MsgVote:
 		if !r.checkCandidate(message) {

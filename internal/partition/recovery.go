@@ -315,6 +315,6 @@ func (l *leader) checkRestartedFollower(nodeID uint64, probe *api.RecoveryProbe)
 		return true
 	}
 	l.host.Metrics.Increment(metrics.DiskRollbacksDetected)
-	l.startNewTerm()
+	l.startTermAfter(l.log.term + 1)
 	return false
 }
