@@ -176,9 +176,8 @@ func (d *Detector) HandlePing(nodeID uint64, ping *api.Ping, now time.Duration) 
 	if !isNewProcess && ping.SendTime < peer.last.GetSendTime() {
 		return false
 	}
-	isAfterSilence := isNewProcess || time.Duration(ping.SendTime-peer.last.GetSendTime()) > lateTickDelay
+	isAfterSilence := isNewProcess || max(time.Duration(ping.SendTime-peer.last.GetSendTime()), now-peer.receiveTime) > lateTickDelay
 	wasReachable := peer.isReachable && !isNewProcess
-	isReturning := !wasReachable || now-peer.receiveTime > lateTickDelay
 	peer.last, peer.receiveTime, peer.silenceTime, peer.isReachable = ping, now, now, wasReachable
 	if ping.Monitoring {
 		peer.replyDeadline = now + replyDuration
@@ -188,7 +187,7 @@ func (d *Detector) HandlePing(nodeID uint64, ping *api.Ping, now time.Duration) 
 		peer.echoTime, peer.isReachable = max(peer.echoTime, echoTime), true
 		// The echo of a returning peer is as old as its absence. It gets a whole timeout
 		// for a newer one, or it would be suspected just after it has accepted leaders.
-		if isReturning {
+		if isAfterSilence || !wasReachable {
 			peer.echoTime = now
 		}
 		if ping.EchoDelay > 0 {
