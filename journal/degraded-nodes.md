@@ -87,8 +87,26 @@ Payments of seconds come with refusals: the successors shed part of the backlog,
 the reruns beyond its budget by 200 ms, then 400, then 800. Commit fe934dd let a loop queue for 250 ms
 during 1.5 s after such a takeover. In six simultaneous pairs at 9,000/s it gave 547, 720, 5,194, 3,338,
 3,510 and 2,363 ms, against 688, 664, 2,339, 3,402, 4,633 and 5,177, and it still shed thousands in the
-same four pairs. Two starved nodes probably could not carry that rate at all, so it was removed. It
-deserves a test on a quiet machine.
+same four pairs. Two starved nodes probably could not carry that rate at all, so I removed it.
+
+That was wrong: the machine had hidden the gain. At load averages of 22 to 45, with one fault per run:
+
+| Slowest payment, ms | Shedding the backlog | Queueing it |
+|---|---|---|
+| Pause at 11,500/s, alternating | 644, 946, 2,433, 998, 2,191 | 588, 628, 653, 667, 774 |
+| Pause at `--load-fraction 0.6` | 2,744, 2,345, 911 | 729, 673, 862 |
+| Cut at `--load-fraction 0.6` | 847, 2,621, 2,585 | 850, 1,182, 1,205 |
+| Kill at `--load-fraction 0.6` | 167, 118, 150 | Not measured |
+
+The rows at a fraction did not alternate, and their rates were 8,700 to 13,500/s on the left and 7,000
+to 11,100/s on the right. Also lifting the limit on lock waiters gained nothing (617 to 767 ms). The
+queueing is back, and now starts when a peer fails or becomes degraded.
+
+**Repeated faults still miss the targets.** `bench failover` does not return a node's leaders between
+rounds, and the balancer waits a minute. Elections spread leaders without regard to how many a node
+has, so one two-core node soon leads 12 to 16 of 16 partitions, more than it can serve at this rate.
+Two such runs without the queueing, at load averages of 43 to 93, had payments of up to 10 s, shed
+16,692 and 347,949, and one catch-up took 92 s. Ranking candidates by their leader counts is untried.
 
 ## The switch as a type
 

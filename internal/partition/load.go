@@ -3,6 +3,7 @@ package partition
 import (
 	"time"
 
+	"github.com/handoffdb/handoffdb/internal/liveness"
 	"github.com/handoffdb/handoffdb/internal/txn"
 )
 
@@ -11,10 +12,13 @@ const (
 	// minBacklog callbacks are queued. A single slow turn leaves fewer.
 	maxQueueDelay = 10 * time.Millisecond
 	minBacklog    = 512
-	// maxCopyQueueDelay replaces maxQueueDelay while handoffs are copied. That load
-	// ends by itself, and takes the partitions with it. A payment passes the queue three
-	// times, and must stay below a second.
-	maxCopyQueueDelay = 250 * time.Millisecond
+	// maxTransientQueueDelay replaces maxQueueDelay under a load that ends by itself: the
+	// copy of a handoff, or the backlog of a failed leader. A payment passes the queue
+	// three times, and must stay below a second.
+	maxTransientQueueDelay = 250 * time.Millisecond
+	// backlogDuration is how long the requests that waited for a failed or slow leader
+	// count as such a load. A client would defer the refused ones for seconds.
+	backlogDuration = 1500 * time.Millisecond
 	// maxProposalCount bounds the entries that wait for the log and the followers.
 	maxProposalCount = 4096
 	// maxWaiterCount is the number of lock waiters from which their queues count as
@@ -35,13 +39,24 @@ type loadMonitor struct {
 	firstTime, lastTime time.Duration
 	// elevatedEndTime is when long lock queues admit new transactions again.
 	elevatedEndTime time.Duration
+	// backlogEndTime is backlogDuration after a peer last failed or became degraded.
+	backlogEndTime time.Duration
+}
+
+// observeViewChange expects the requests that have waited for a peer's leaders.
+func (m *loadMonitor) observeViewChange(previous, view liveness.View, now time.Duration) {
+	for id, peer := range view {
+		if previous[id].IsHealthy() && !previous[id].IsDegraded && (!peer.IsHealthy() || peer.IsDegraded) {
+			m.backlogEndTime = now + backlogDuration
+		}
+	}
 }
 
 func (h *host) getLoad() txn.Load {
 	monitor, now, delay := &h.load, h.Loop.Now(), h.Loop.GetQueueDelay()
 	maxDelay := maxQueueDelay
-	if h.switches.isCopying() {
-		maxDelay = maxCopyQueueDelay
+	if h.switches.isCopying() || now < monitor.backlogEndTime {
+		maxDelay = maxTransientQueueDelay
 	}
 	if delay > maxDelay && h.Loop.GetBacklog() < minBacklog {
 		delay = 0

@@ -141,7 +141,10 @@ func (s *Set) HandlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
 // SetView distributes a changed view of the peers.
 func (s *Set) SetView(view liveness.View) {
 	for _, h := range s.hosts {
-		h.Loop.Post(func() { h.setView(view) })
+		h.Loop.Post(func() {
+			h.load.observeViewChange(h.view, view, h.Loop.Now())
+			h.setView(view)
+		})
 	}
 }
 
