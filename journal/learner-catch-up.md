@@ -71,7 +71,7 @@ learner is not promoted within 60 simulated seconds. Without the window, its slo
 
 ## What remains
 
-- A snapshot still moves one chunk per round trip, and begins again if its sender fails.
+- A snapshot begins again if its sender fails. It moved one chunk per round trip until [it was streamed](snapshots.md).
 - A voter that restarts loses its archive. If it leads before the catch-up ends, it sends a new snapshot.
 - Links with a long round trip, and several partitions that catch up at once, were not measured.
 - In three early runs, 10 to 20 of the 24 open transactions were lost, and the two runs whose

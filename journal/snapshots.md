@@ -1,59 +1,73 @@
-# The timestamp of a snapshot
+# Streaming snapshots
 
-Problem: a snapshot included commits that began after `OpenSnapshot` had returned (finding 3
-of `promise-check.md`).
+A wiped node was rebuilt at 25 MB/s, and payments suffered meanwhile ([absence](absence.md)). The
+goal was 200 MB/s with a p99 within twice the control. **The rate is about four times what it was,
+but at 60% of capacity the goal is not reached.**
 
-The timestamp is the highest clock of the pinned partitions. A partition with a lower clock
-advanced it only at the snapshot's first read there, and until then gave its commits timestamps
-below the snapshot's. `TestSnapshotExcludesCommitsThatBeginAfterItIsOpen` puts one clock an hour
-ahead, and failed in all eight cases: with no event, a switch, a failover or a split, each
-between the pins and the return or after the return.
+## Causes
 
-The checker bounded a snapshot's reads only by the time at which each read returned. It now records
-when the snapshot was opened. With that rule and the old client, 1 of 200 seeds of `TestSeeds`
-failed. Three runs of `verify` on one machine did not, since all nodes share a clock there.
-
-## Options
-
-Only the last was built.
-
-| Option | Verdict |
+| Cause | Change |
 |---|---|
-| Wait until all clocks have passed the timestamp | Needs a bound on the skew |
-| The client proposes a timestamp slightly in the future with `Pin`, and a second round follows only if a clock is above it | Saves a round and one entry of four. But a client's clock would move every partition's, and `Pin` is logged as it is, so a new field needs a new format version |
-| Send `Pin` again with the timestamp | The same new field, and an entry even where the clock has passed |
-| A second round of reads without keys (chosen) | No new field, and an older server handles it correctly |
+| One chunk of 256 KiB per round trip | The receiver grants up to eight chunks beyond those that it has staged |
+| The sender's loop read every row, and the receiver's loop built the tables and synced them | Background jobs do both |
+| Three allocations per row on each side | A chunk is `bytes` in `PeerMessage`, and is encoded and decoded in place. The wire format is unchanged |
+| The bulk pacer allowed 100 MiB/s per sender | It no longer applies. The loop starts one read at a time, so long turns slow the copy |
+| Two senders offered eight snapshots for four slots, and an ignored offer cost 500 ms | Eight slots, which share two jobs per loop |
+| A staged table covered several spans, so it overlapped the keys of other partitions | Each span has its own tables. I found this by reading the code, and did not measure it |
+| One `write` per 4 KiB block took 40% of the staging CPU | A buffer of 256 KiB: from 147 and 151 MB/s to 195 and 204 MB/s for one stream |
 
-The round is skipped if all pins report the same clock, as one partition does. A partition
-logs an entry only if its clock is below the timestamp. The first read would have logged the same
-entry, so a scan or a backup logs nothing more than before. The clock is replicated state that a
-split's child inherits, and the round follows splits as the pins do. An empty read does not wait
-for prepared transactions, whose commits began earlier.
+Only the last was measured alone (`BenchmarkSnapshot`, which reads at 720 to 920 MB/s). In the
+simulator, 108 chunks over a round trip of 40 ms took 4.5 s before, and now take under 1 s.
 
-Two commits during `OpenSnapshot` can still be ordered against real time.
+## Decisions
 
-## What `verify` cost on a large cluster
+**Rows, not tables.** Sending tables would save most CPU on both sides. It needs a cut of each level
+at the partition's bounds, blob files, and a second implementation for version 1. It was not built.
+Rows cost a sender about 4.7 ms per MB, of which 40% is loading blocks through the cache.
 
-`verify --endpoints` raised the payments' median from 12 to 36 ms on 3,000 partitions (`scale.md`).
-At its start it sends each partition two `Locate` requests and one `ListTransactions`, and logs
-nothing. The cost came from the 5% of its steps that open a snapshot from its first key to its last.
-Its four prefixes were spread evenly, so each snapshot pinned three quarters of all partitions to
-read a few keys on four. Each partition logged a pin, an unpin and an undo trim, and saved undo records
-for its payments meanwhile. The prefixes are now on four adjacent partitions.
+**Only the missing chunk is repeated.** Repeating the whole window after a timeout would flood a
+slow link with duplicates, which then cause the next timeout. The receiver keeps chunks that arrive
+early, and each lost one costs 300 ms, as before. A broken connection can thus cost eight times that.
 
-Three nodes with 1,000 partitions, `bench payments --rate 500` for 12 s and `verify` with its default
-workers, all on the same 4 cores. The rows alternated, three times. The servers were the same
-processes throughout.
+**Older transfers stage first.** With equal shares, all eight ended together, and staging stopped for
+130 to 200 ms of installations and new offers. Reads keep equal shares, since a starved receiver
+gives up. When the senders are the limit, transfers therefore still end in groups.
 
-| `verify` | Log entries | Payments' p50, ms | p99, ms | Commits of `verify` |
-|---|---|---|---|---|
-| Not running | 9,414 to 9,875 | 2.4, 2.9, 3.1 | 7, 12, 16 | |
-| Spread, without the second round | 212,595 to 247,440 | 19, 19, 26 | 84, 90, 109 | 1,864 to 2,084 |
-| Spread, with it | 231,552 to 279,726 | 24, 24, 29 | 101, 113, 130 | 1,494 to 1,712 |
-| Adjacent, with it | 31,733 to 34,745 | 3.6, 4.5, 4.6 | 20, 24, 44 | 5,712 to 6,393 |
+**One read per loop.** Two reached 79 and 115 MB/s against 86 MB/s at 8,000 payments/s on two cores,
+with p99s of 6.6 s and 254 ms against 322 ms. That is within the noise, and two reads can take
+both cores from the loop.
 
-The second round alone costs such a wide, sparsely read snapshot about a fifth of its throughput.
-The run on 3,000 partitions has not been repeated.
+## Figures
 
-Not tried: an unpin starts an undo trim even if the partition wrote nothing while it was pinned.
-Skipping that would save one entry of four, but changes what applying an entry does.
+All runs verified their data. **The 32-core machine was shared, at load averages of 23 to 120,** and the
+capacity varied from 5,400 to 15,900 payments/s. Before is commit 3ecb38b. The command was
+
+```sh
+handoffdb bench rolling-upgrade --wipe --absence 0s --rounds 1 --accounts 4000000 --round-trip 2ms
+```
+
+Each cell has the MB/s of a run, and its p99 during the return relative to its control.
+
+| Cores | Load | Before | After |
+|---|---|---|---|
+| 2 | 4,000/s | 13 (51×), 55 (5.1×) | 173 (7.7×); instrumented: 44 (3.1×, with an overloaded control), 217 (1.4×) |
+| 2 | 60% | 33 (77×), 27 (68×), 53 (17×) | 108 (13×), 115 (36×), 120 (6.4×); instrumented: 111 (3.4×) |
+| 2 | 60%, `--hot-payee-rate 20` | 30 (2.5×), 33 (2.0×), 32 (2.2×) | 110 (3.9×), 128 (2.2×), 56 (24×) |
+| 2 | 8,000/s, `--hot-payee-rate 20` | Not run | 86 (7.1×); instrumented: 154 (1.6×) |
+| 3 | 60%, `--hot-payee-rate 20` | 26 (2.3×) | 120 (0.9×), 109 (3.3×), 180 (1.5×) |
+
+An earlier version with one staging job and Pebble's buffer reached 99 MB/s at 4,000/s, and one with
+equal shares 140 MB/s.
+
+## What remains
+
+- I expected the p99s of seconds to be stalls of the loops. In an instrumented run, loops waited at
+  most 23 ms and syncs 57 ms, and the p99 was 1.6 s in the control and 6.8 s in an absence without any
+  copy. Lock queues of payees just below the rate for `Add` are the likely cause, since
+  `--hot-payee-rate 20` removed most of it.
+- With that flag, the p99 on two cores is higher than before, for a shorter time. The two
+  remaining nodes lead everything and use about 1.6 cores each without a copy. Reads add 0.45 cores at
+  75 MB/s each, and their back-off starts only once turns are long. Cheaper reads, such as whole
+  tables, are the next step.
+- An offer waits for its leader's next tick, up to 100 ms after a slot is free.
+- A transfer begins again if its sender fails. Full-size data was not measured.
