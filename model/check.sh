@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Verifies handoff.pml for each workload, and recovery.pml, exhaustively. Requires each
-# planted bug to violate the property that should detect it. Needs spin and a C compiler.
+# Verifies handoff.pml for each workload, recovery.pml and membership.pml exhaustively. Requires
+# each planted bug to violate the property that should detect it. Needs spin and a C compiler.
 set -euo pipefail
 
 model_directory=$(cd "$(dirname "$0")" && pwd)
@@ -53,6 +53,11 @@ require_violation MARKS_IGNORED recovery DURABILITY
 require_violation SNAPSHOT_CLEARS_MARK recovery DURABILITY
 require_violation MARK_NOT_DURABLE recovery DURABILITY
 require_violation MARKED_FLOOR_LOWERED recovery DURABILITY
+
+verify_model MEMBERSHIP membership
+require_violation PENDING_VOTER_NOT_ASKED membership DURABILITY
+require_violation DEPARTING_VOTER_COUNTED membership REDUNDANCY
+require_violation MARKED_LEARNER_PROMOTED membership ONE_MARK
 
 verify_workload TRANSFER
 verify_workload PAYMENT

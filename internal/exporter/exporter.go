@@ -101,7 +101,7 @@ func collectGauges(output chan<- prometheus.Metric, status *api.NodeStatus) {
 		if replica.Route.GetLeaderId() == 0 {
 			leaderlessCount++
 		}
-		if replica.State == api.ReplicaState_REPLICA_STATE_LEADER && len(replica.Route.GetPartition().GetLearners()) > 0 {
+		if replica.State == api.ReplicaState_REPLICA_STATE_LEADER && len(replica.Route.GetPartition().GetLearners())+len(replica.LaggingVoters) > 0 {
 			withLearnersCount++
 		}
 	}

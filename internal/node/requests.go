@@ -139,9 +139,11 @@ func (n *Node) handleDrain(isEnabled bool, respond func(*api.Response)) {
 func (n *Node) checkDrain() (refusal *api.Response) {
 	partitions, _ := n.replicas.ListDescriptors()
 	for _, partition := range partitions {
-		remaining := slices.DeleteFunc(slices.Clone(partition.Voters), func(id uint64) bool { return id == n.id || !n.view[id].AcceptsLeaders() })
+		remaining := slices.DeleteFunc(slices.Clone(partition.Voters), func(id uint64) bool {
+			return id == n.id || !n.view[id].AcceptsLeaders() || n.replicas.IsLagging(partition.Id, id)
+		})
 		if partition.HasVoter(n.id) && len(remaining) <= len(partition.Voters)/2 {
-			return newRefusal("draining node %d would cost partition %d its majority: of voters %v, only %v would be healthy and undrained",
+			return newRefusal("draining node %d would cost partition %d its majority: of voters %v, only %v would be healthy, caught up and undrained",
 				n.id, partition.Id, partition.Voters, remaining)
 		}
 	}

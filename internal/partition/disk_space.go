@@ -16,7 +16,7 @@ func (l *leader) GetDiskShortage() (shortage txn.DiskShortage) {
 			peer.DiskState = ownState
 		}
 		switch {
-		case !peer.IsReachable:
+		case !peer.IsReachable || l.isLagging(id):
 		case peer.DiskState == api.DiskState_DISK_STATE_NORMAL:
 			spaceCount++
 		case peer.DiskState > shortage.State:

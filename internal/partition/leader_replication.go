@@ -117,7 +117,7 @@ func (l *leader) observeResponse(nodeID uint64, response *pb.Message, envelope *
 	// The term may end before the next tick.
 	hasAdvanced := wasMarked && !f.isMarked || f.matchIndex > previousMatchIndex
 	if hasAdvanced && !l.descriptor.HasVoter(nodeID) && l.canChangeMembership() {
-		l.promoteIfCurrent(nodeID)
+		l.promoteIfReady(nodeID)
 	}
 	return !response.GetReject()
 }

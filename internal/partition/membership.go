@@ -29,14 +29,17 @@ func (l *leader) reconcileMembership() (isBusy bool) {
 	}
 	h, partition := l.host, l.descriptor
 	isLeaving := func(id uint64) bool { return id == partition.Leaving }
+	l.updateLaggingVoters()
 	for _, id := range partition.Learners {
-		if l.promoteIfCurrent(id) {
+		if l.promoteIfReady(id) {
 			return true
 		}
 		isBusy = isBusy || l.isPromotable(id)
 	}
 	for _, id := range partition.Voters {
-		if (h.view[id].IsDead || l.mustSpareDisk(id)) && len(partition.Voters) > 2 {
+		// A demotion commits only on both remaining voters, even if this one returns meanwhile.
+		awaitsOther := slices.ContainsFunc(l.lagging.nodeIDs, func(laggingID uint64) bool { return laggingID != id })
+		if (h.view[id].IsDead || l.mustSpareDisk(id)) && len(partition.Voters) > 2 && !awaitsOther {
 			h.Metrics.Increment(metrics.VotersDemoted)
 			l.proposeMembership(pb.ConfChangeAddLearnerNode, id, partition.Leaving, nil)
 			return true
@@ -48,9 +51,9 @@ func (l *leader) reconcileMembership() (isBusy bool) {
 		l.proposeMembership(pb.ConfChangeRemoveNode, partition.Leaving, 0, nil)
 		return true
 	}
-	// A move is complete when the replicas that stay are all healthy voters.
+	// A move is complete when the replicas that stay are all healthy voters that have caught up.
 	staying := slices.DeleteFunc(partition.ListReplicas(), isLeaving)
-	if partition.Leaving == 0 || slices.ContainsFunc(staying, func(id uint64) bool { return !partition.HasVoter(id) || !h.view[id].IsHealthy() }) {
+	if partition.Leaving == 0 || slices.ContainsFunc(staying, func(id uint64) bool { return !partition.HasVoter(id) || l.isLagging(id) || !h.view[id].IsHealthy() }) {
 		return isBusy
 	}
 	if isLeaving(h.set.NodeID) {
@@ -65,12 +68,11 @@ func (l *leader) isPromotable(learnerID uint64) bool {
 	return learnerID != l.descriptor.Leaving && l.host.view[learnerID].IsHealthy() && !l.host.view[learnerID].IsDiskExhausted()
 }
 
-// promoteIfCurrent makes a learner a voter if it keeps up with the log. A marked voter
-// would use up the partition's tolerance for the loss of one disk.
-func (l *leader) promoteIfCurrent(learnerID uint64) (isProposed bool) {
-	f := l.getFollower(learnerID)
-	isCurrent := !l.isFarBehind(learnerID) && f.quietTickCount <= 1 || f.matchIndex == l.log.getLastIndex()
-	if !isCurrent || f.isMarked || !l.isPromotable(learnerID) {
+// promoteIfReady makes a learner a voter if that adds to the partition's availability. A
+// marked voter would use up the partition's tolerance for the loss of one disk.
+func (l *leader) promoteIfReady(learnerID uint64) (isProposed bool) {
+	f, hasCaughtUp := l.getFollower(learnerID), l.hasCaughtUp(learnerID)
+	if !hasCaughtUp && !l.canPromoteEarly(learnerID) || f.isMarked || !l.isPromotable(learnerID) {
 		return false
 	}
 	if f.appliedIndex < l.mark.additionIndex {
@@ -79,6 +81,9 @@ func (l *leader) promoteIfCurrent(learnerID uint64) (isProposed bool) {
 	}
 	l.host.Metrics.Increment(metrics.LearnersPromoted)
 	l.proposeMembership(pb.ConfChangeAddNode, learnerID, l.descriptor.Leaving, nil)
+	if !hasCaughtUp {
+		l.announceLaggingVoters(append(slices.Clone(l.lagging.nodeIDs), learnerID))
+	}
 	return true
 }
 

@@ -34,5 +34,5 @@ func (s *switcher) canSucceed(nodeID uint64) bool {
 func (s *switcher) isAvailableVoter(nodeID uint64) bool {
 	partition := s.source.getDescriptor()
 	isLeaving := nodeID == partition.Leaving && len(partition.Voters) > 2
-	return nodeID != s.nodeID && partition.HasVoter(nodeID) && !isLeaving && s.source.getView()[nodeID].AcceptsLeaders()
+	return nodeID != s.nodeID && partition.HasVoter(nodeID) && !isLeaving && !s.source.isLagging(nodeID) && s.source.getView()[nodeID].AcceptsLeaders()
 }

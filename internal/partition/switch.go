@@ -49,6 +49,7 @@ type switchSource interface {
 	getLastProposedIndex() uint64
 	getFollower(nodeID uint64) *follower
 	isFarBehind(nodeID uint64) bool
+	isLagging(nodeID uint64) bool
 	// getManager returns the transactions, or nil before the leader has served.
 	getManager() *txn.Manager
 	isServing() bool

@@ -68,7 +68,7 @@ func (p *partition) isMetadata() bool { return p.Id == api.MetadataPartitionID }
 
 // isSettled reports whether optional changes are safe.
 func (p *partition) isSettled() bool {
-	return !p.hasAction && p.leaving == nil && len(p.Learners) == 0 &&
+	return !p.hasAction && p.leaving == nil && p.hasCaughtUp() &&
 		!slices.ContainsFunc(p.replicas, func(n *node) bool { return !n.IsLive || n.IsStalled })
 }
 
@@ -99,7 +99,7 @@ func newPlanner(state State, settings Settings) *planner {
 			}
 			added.replicas = append(added.replicas, n)
 			// A move from a dead node has no leaving replica, only its learner.
-			if n.IsLive && !added.HasVoter(id) {
+			if n.IsLive && (!added.HasVoter(id) || slices.Contains(added.LaggingVoters, id)) {
 				n.moveCount++
 				added.leader.moveCount++
 			}

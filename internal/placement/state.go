@@ -56,7 +56,7 @@ type State struct {
 // isQuiet reports whether all members are up and no change is in progress.
 func (s *State) isQuiet() bool {
 	return s.IsComplete && !slices.ContainsFunc(s.Nodes, func(n Node) bool { return !n.isRemoved() && (!n.IsLive || !n.isActive()) }) &&
-		!slices.ContainsFunc(s.Partitions, func(p Partition) bool { return p.Leaving != 0 || len(p.Learners) > 0 })
+		!slices.ContainsFunc(s.Partitions, func(p Partition) bool { return p.Leaving != 0 || !p.hasCaughtUp() })
 }
 
 // Node is a member.
@@ -91,6 +91,8 @@ func (n *Node) isLost() bool { return n.IsDead || !n.IsLive && !n.isActive() }
 type Partition struct {
 	*api.Descriptor
 	LeaderID uint64
+	// LaggingVoters have not caught up since their promotion.
+	LaggingVoters []uint64
 	// CommitRate is the smoothed number of commits and prepares per second.
 	CommitRate float64
 	RowBytes   uint64
@@ -99,6 +101,8 @@ type Partition struct {
 	// HasFailedSplit is set for a while after a split failed.
 	HasFailedSplit bool
 }
+
+func (p *Partition) hasCaughtUp() bool { return len(p.Learners) == 0 && len(p.LaggingVoters) == 0 }
 
 // ActionKind is what an action does.
 type ActionKind string

@@ -93,7 +93,7 @@ func (t *tracker) buildState(observed observation) State {
 	for _, leader := range leaders {
 		_, hasFailedSplit := t.splitFailureTimes[leader.Route.Partition.Id]
 		state.Partitions = append(state.Partitions, Partition{
-			Descriptor: leader.Route.Partition, LeaderID: leader.Route.LeaderId, RowBytes: leader.RowBytes,
+			Descriptor: leader.Route.Partition, LeaderID: leader.Route.LeaderId, LaggingVoters: leader.LaggingVoters, RowBytes: leader.RowBytes,
 			CommitRate: t.updateRate(leader, observed.time), HasFailedSplit: hasFailedSplit,
 			IsPinned: leader.TransferAgeMs != nil && *leader.TransferAgeMs < uint64(t.TransferCooldown.Milliseconds()),
 		})

@@ -89,6 +89,9 @@ func (c *cluster) listHealthyLeaders() ([]*api.ReplicaStatus, error) {
 		if descriptor := leader.GetRoute().GetPartition(); len(descriptor.GetVoters()) != c.replicaCount || len(descriptor.Learners) > 0 {
 			return nil, fmt.Errorf("partition %d has no leader with exactly %d replicas, all voters:%s", id, c.replicaCount, before[id])
 		}
+		if len(leader.LaggingVoters) > 0 {
+			return nil, fmt.Errorf("partition %d has the lagging voters %v:%s", id, leader.LaggingVoters, before[id])
+		}
 		// The leader's answer shows that it has applied all entries of earlier terms.
 		if response, err := c.callNode(leader.Route.LeaderId, router.NewLocateRequest(id)); err != nil || response.Error != nil {
 			return nil, fmt.Errorf("partition %d does not serve:%s", id, before[id])

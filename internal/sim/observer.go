@@ -100,6 +100,9 @@ func (c *cluster) observeMessage(route link, message proto.Message) {
 func (p *process) observeMessage(route link, message proto.Message) {
 	if peerMessage, ok := message.(*api.PeerMessage); ok && peerMessage.GetRaft() != nil {
 		p.traceMessage("send", route, message)
+		if len(peerMessage.GetRaft().LaggingVoters) > 0 {
+			p.counters["messages_with_lagging_voter"]++
+		}
 		p.observeRaftMessage(route, peerMessage.PartitionId, decodeRaftMessage(peerMessage))
 		return
 	}
