@@ -130,7 +130,7 @@ func (p *RecoveryPlan) addPartition(partition *api.Descriptor) error {
 	}
 	// A leader does not notice that the follower on which it depends waits for a lost voter.
 	voterIDs := api.ListPossibleVoters(partition, logs)
-	hasLostMajority := slices.ContainsFunc(api.ListConfigurations(partition, logs), p.hasLostMajority)
+	hasLostMajority := slices.ContainsFunc(api.ListConfigurations(partition, logs), p.hasLostMajority) || !hasLeader && p.hasBlockedCandidate(logs)
 	if hasLeader && !hasLostMajority && (!isRecovering || !slices.ContainsFunc(voterIDs, p.isLost)) {
 		return nil
 	}
@@ -174,6 +174,18 @@ func (p *RecoveryPlan) addUnknownChild(parent *api.Descriptor, end []byte) {
 
 func (p *RecoveryPlan) hasLostMajority(partition *api.Descriptor) bool {
 	return len(slices.DeleteFunc(slices.Clone(partition.Voters), p.isLost)) <= len(partition.Voters)/2
+}
+
+// hasBlockedCandidate reports whether the newest log, which alone can win an election, has
+// applied a descriptor without a majority. It may never learn that a promotion has committed.
+func (p *RecoveryPlan) hasBlockedCandidate(logs map[uint64]*api.RecoveryReply) bool {
+	var newest *api.RecoveryReply
+	for _, nodeID := range slices.Sorted(maps.Keys(logs)) {
+		if newest == nil || newest.Last.IsOlderThan(logs[nodeID].Last) {
+			newest = logs[nodeID]
+		}
+	}
+	return newest.GetIsVoter() && p.hasLostMajority(newest.Partition)
 }
 
 // selectSource takes the newest log, as an election would. Without any, it takes the rows
