@@ -25,7 +25,7 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} partitions have a replica that does not vote."
+          summary: "{{ $value }} partitions have a replica that is down or catching up."
       - alert: HandoffDBSlowCommits
         expr: histogram_quantile(0.99, sum by (le) (rate(handoffdb_commit_duration_seconds_bucket[5m]))) > 0.1
         for: 5m

@@ -44,7 +44,7 @@ missing voter will not return. With it, `verify` fails as soon as it rolls a dis
 
 Demotion was the source of most simulator findings. With two voters, an entry committed by
 the leader and the departing voter is on one voter only, so the leader ignores that voter's
-acknowledgements while the demotion is pending.
+acknowledgements while the demotion is pending. `early-promotion.md` has the present rule for promotion.
 
 ## A sole voter's old disk
 

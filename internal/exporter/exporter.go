@@ -27,7 +27,7 @@ var (
 	leadersGauge        = newDescriptor("leaders", "Partitions that the node leads.")
 	replicasGauge       = newDescriptor("replicas", "Replicas on the node.", "state")
 	leaderlessGauge     = newDescriptor("leaderless_replicas", "Replicas that know no healthy leader.")
-	withLearnersGauge   = newDescriptor("partitions_with_learners", "Partitions led by the node in which a replica is down or catching up, and does not vote.")
+	withLearnersGauge   = newDescriptor("partitions_with_learners", "Partitions led by the node in which a replica is down or catching up.")
 	transactionsGauge   = newDescriptor("open_transactions", "Transaction contexts on the partitions that the node leads.")
 	stalledGauge        = newDescriptor("stalled", "1 if the node's disk is full or makes no progress.")
 	degradedGauge       = newDescriptor("degraded", "1 if the node's disk or network is much slower than those of its peers.")

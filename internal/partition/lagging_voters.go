@@ -30,6 +30,12 @@ type laggingVoters struct {
 
 func (r *replica) isLagging(nodeID uint64) bool { return slices.Contains(r.lagging.nodeIDs, nodeID) }
 
+// isCatchingUp reports whether this replica is a lagging voter, or a learner that is to stay.
+func (r *replica) isCatchingUp() bool {
+	self, partition := r.host.set.NodeID, r.getNewestDescriptor()
+	return r.leader == nil && (r.isLagging(self) || !partition.HasVoter(self) && partition.Leaving != self)
+}
+
 func (r *replica) setLaggingVoters(nodeIDs []uint64) {
 	if r.lagging.ageTickCount = 0; slices.Equal(r.lagging.nodeIDs, nodeIDs) {
 		return
