@@ -119,7 +119,12 @@ func (r *replica) describeRemedy(nodeIDs []uint64) string {
 func (r *replica) describeMissingQuorum() string {
 	view := r.host.view
 	// A pending demotion commits only on both of the remaining voters.
-	for _, partition := range append(r.listPendingDescriptors(), r.getNewestDescriptor()) {
+	partitions := append(r.listPendingDescriptors(), r.getNewestDescriptor())
+	// A campaign needs a majority of the applied descriptor, although a promotion has committed.
+	if r.isVoter() && !r.hasHealthyLeader() {
+		partitions = append(partitions, r.descriptor)
+	}
+	for _, partition := range partitions {
 		if remedy := r.describeRemedy(partition.Voters); remedy != "" && !view.CanReachMajority(partition.Voters) {
 			unreachable := slices.DeleteFunc(slices.Clone(partition.Voters), func(id uint64) bool { return view[id].IsReachable })
 			return fmt.Sprintf("no majority without nodes %v%s", unreachable, remedy)

@@ -113,3 +113,28 @@ func TestOldDiskBesideLaggingVoterLosesNothing(t *testing.T) {
 		})
 	}
 }
+
+// Node 2 has the promotion in its log, and only its directory knows that it has committed.
+func TestOperatorResumesPartitionWhoseFollowerMissedCommitOfPromotion(t *testing.T) {
+	runScript(t, newCatchUpConfig(), func(s *script) {
+		s.stopReplica()
+		var cut *filter
+		limit := s.returnWithBacklog(func() {
+			commitIndex := s.getReplicaStatus(1, 1).AppliedIndex
+			cut = s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+				return p.to == 2 && message.PartitionId == 1 && message.GetRaft() != nil && decodeRaftMessage(message).GetCommit() > commitIndex
+			})
+			s.getMachine(3).startProcess()
+		})
+		s.require(s.getReplicaStatus(1, 2).Route.Partition.HasVoter(3), "node 2 has not heard of the promotion")
+		s.getMachine(1).crashProcess(crashKill)
+		s.sleepFor(settleDuration)
+		s.network.removeFilter(cut)
+		s.network.removeFilter(limit)
+		detail := s.getReplicaStatus(1, 2).GetDetail()
+		s.require(strings.Contains(detail, "partition recover --lost-nodes 1"), "the detail is %q, expected it to name the command", detail)
+		s.require(!s.recoverPartitions(1).HasLoss(), "the plan has a loss, expected none")
+		s.requireValue(s.store, firstKey, "during the absence")
+		s.getMachine(1).restartFrom(newDiskImage())
+	})
+}
