@@ -84,7 +84,7 @@ alternating, with two pauses in each run:
 | Also queueing the backlog | 484, 638; 577, 1,363; 536, 558 | 592, 781; 1,079, 6,492; 584, 609 |
 
 Payments of seconds come with refusals: the successors shed part of the backlog, and the client defers
-the reruns beyond its budget by 200 ms, then 400, then 800. Commit fe934dd let a loop queue for 250 ms
+the reruns beyond its budget by 200 ms, then 400, then 800. Commit 6d792e0 let a loop queue for 250 ms
 during 1.5 s after such a takeover. In six simultaneous pairs at 9,000/s it gave 547, 720, 5,194, 3,338,
 3,510 and 2,363 ms, against 688, 664, 2,339, 3,402, 4,633 and 5,177, and it still shed thousands in the
 same four pairs. Two starved nodes probably could not carry that rate at all, so I removed it.

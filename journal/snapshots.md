@@ -40,7 +40,7 @@ both cores from the loop.
 ## Figures
 
 All runs verified their data. **The 32-core machine was shared, at load averages of 23 to 120,** and the
-capacity varied from 5,400 to 15,900 payments/s. Before is commit 3ecb38b. The command was
+capacity varied from 5,400 to 15,900 payments/s. Before is commit 17f0b1c. The command was
 
 ```sh
 handoffdb bench rolling-upgrade --wipe --absence 0s --rounds 1 --accounts 4000000 --round-trip 2ms
