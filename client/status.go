@@ -28,8 +28,9 @@ const (
 	// StatusAborted is final. The transaction has no effects.
 	StatusAborted Status = "aborted"
 	// StatusExpired means that the transaction is older than the cluster's
-	// retention, which is 24 hours by default, or may belong to the cluster from whose
-	// backup this one was restored. It may have committed.
+	// retention, which is 24 hours by default, may belong to the cluster from whose
+	// backup this one was restored, or may have had its record on lost disks. It may
+	// have committed.
 	StatusExpired Status = "expired"
 	// StatusUndecided means that the home partition has no record of a commit.
 	StatusUndecided Status = "undecided"

@@ -1,6 +1,6 @@
 # Review of identity, fences and limits
 
-These features were built in parallel, and then read together by someone who had written none of them.
+A model that had written none of these features read them together.
 Each suspicion became a test before the code changed.
 
 ## Faults

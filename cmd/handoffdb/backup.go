@@ -63,7 +63,7 @@ func newBackupCommand(name, pastTense string, action backupAction, summary, deta
 			})
 		},
 	}
-	command.Flags().IntVar(&options.Parallelism, "parallelism", defaultBackupParallelism, "`count` of files or commits in progress at once")
+	command.Flags().IntVar(&options.Parallelism, "parallelism", defaultBackupParallelism, "`count` of files or write batches in progress at once")
 	return command
 }
 

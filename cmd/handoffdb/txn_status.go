@@ -15,7 +15,8 @@ func newTxnStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status ID",
 		Short: "Report the definite outcome of a transaction",
-		Long: `Report committed, aborted or, past the retention, expired. A transaction that is
+		Long: `Report committed, aborted or expired. Expired means that the outcome is no longer
+known: after the retention, a restore or an accepted loss. A transaction that is
 still undecided is aborted, so that the answer is final.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
