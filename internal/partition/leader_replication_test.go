@@ -23,3 +23,23 @@ func TestFollowerGetsEntriesAgainWhoseAcknowledgementRaftIgnored(t *testing.T) {
 	respond(&pb.Message{Index: new(uint64(2)), Reject: new(true), RejectHint: new(uint64(1))})
 	requireCount(t, "nextIndex", int(r.leader.getFollower(2).nextIndex), 2)
 }
+
+// The window is shared, so credit that stays charged would hold back other partitions.
+func TestRemovalByEarlierLeaderReturnsCredit(t *testing.T) {
+	r, deliver := startFollower(t)
+	removal := &pb.ConfChangeV2{
+		Changes: []*pb.ConfChangeSingle{{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(3))}},
+		Context: api.MustMarshal(&api.Descriptor{Id: r.id, Generation: 2, RangeGeneration: 1, Voters: []uint64{1, 2}}),
+	}
+	deliver(pb.MsgApp, 2, 2, &api.LogEntry{Term: 2, Configuration: true, Data: api.MustMarshal(removal)})
+	deliver(pb.MsgTimeoutNow, 2, 2)
+	deliver(pb.MsgVoteResp, 2, 3)
+	window := r.leader.getSendWindow(3)
+	requireCount(t, "liveBytes before the removal", window.liveBytes, entryOverheadBytes)
+
+	response := &pb.Message{Type: pb.MsgAppResp.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(uint64(3)), Index: new(uint64(3))}
+	r.handleRaftMessage(2, &api.RaftMessage{Message: api.MustMarshal(response)})
+	r.processReady()
+	requireCount(t, "voters", len(r.descriptor.Voters), 2)
+	requireCount(t, "liveBytes after the removal", window.liveBytes, 0)
+}

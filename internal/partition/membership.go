@@ -109,10 +109,6 @@ func (l *leader) proposeMembership(kind pb.ConfChangeType, nodeID, leaving uint6
 	l.excludedID = l.findDepartingVoter(next)
 	l.proposeEntry(&pb.Entry{Type: pb.EntryConfChangeV2.Enum(), Data: api.MustMarshal(change)}, proposal{applied: func(storage.Effects) {
 		l.isChangingMembership = false
-		if kind == pb.ConfChangeRemoveNode {
-			l.dropFollower(nodeID)
-			l.send(nodeID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_Partition{Partition: l.descriptor}})
-		}
 		if c != nil {
 			l.respondWithRoute(c)
 		}
@@ -139,8 +135,14 @@ func (r *replica) applyMembershipChange(change *pb.ConfChangeV2) {
 	// change has excluded.
 	r.writeRecord(r.log.makeRecord(r.id, nil))
 	r.setDescriptor(r.state.State.Partition)
-	if r.leader != nil {
-		r.leader.excludedID = r.findDepartingVoter(r.listPendingDescriptors()...)
+	if r.leader == nil {
+		return
+	}
+	r.leader.excludedID = r.findDepartingVoter(r.listPendingDescriptors()...)
+	// An earlier leader may have proposed the removal.
+	if single := change.Changes[0]; single.GetType() == pb.ConfChangeRemoveNode {
+		r.leader.dropFollower(single.GetNodeId())
+		r.send(single.GetNodeId(), env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_Partition{Partition: r.descriptor}})
 	}
 }
 
