@@ -42,10 +42,16 @@ func (s *script) startWipedLearner() {
 	wiped.startProcess()
 }
 
+// waitForVoterCount also waits until all voters have caught up, since a learner may be
+// promoted before it has.
 func (s *script) waitForVoterCount(partitionID uint64, expected int) {
 	s.waitUntil(fmt.Sprintf("partition %d has %d voters", partitionID, expected), func() error {
-		if partition := s.locatePartition(partitionID).Partition; len(partition.Voters) != expected {
-			return fmt.Errorf("descriptor is %v", partition)
+		route := s.locatePartition(partitionID)
+		if len(route.Partition.Voters) != expected {
+			return fmt.Errorf("descriptor is %v", route.Partition)
+		}
+		if status := s.getReplicaStatus(partitionID, route.LeaderId); status == nil || len(status.LaggingVoters) > 0 {
+			return fmt.Errorf("the leader reports %v", status)
 		}
 		return nil
 	})
