@@ -2,9 +2,11 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/env"
 )
@@ -194,6 +196,35 @@ func TestIdleFollowerDeletesRetainedLog(t *testing.T) {
 		s.sleepFor(5 * time.Second)
 		s.require(s.getRetainedBytes(2) == 0, "node 2 retains %d bytes, expected 0", s.getRetainedBytes(2))
 	})
+}
+
+func TestRetainedLogIsDeletedOnceAbsentReplicaIsReplaced(t *testing.T) {
+	for name, restartsVoter := range map[string]bool{"without a restart": false, "after a restart": true} {
+		t.Run(name, func(t *testing.T) {
+			config := newCatchUpConfig()
+			config.nodeCount = 4
+			runScript(t, config, func(s *script) {
+				s.stopReplica()
+				s.loadPartition()
+				partitionIDs := slices.DeleteFunc([]uint64{1, 2, api.MetadataPartitionID}, func(id uint64) bool { return !s.locatePartition(id).Partition.HasReplica(3) })
+				// A voter that restarts before the demotion would wait for node 3.
+				for _, partitionID := range partitionIDs {
+					s.waitForVoterCount(partitionID, 2)
+				}
+				if restartsVoter {
+					s.restartWithFlushedEngine(2)
+					s.putValue(firstKey, "after the restart")
+				}
+				s.require(s.getRetainedBytes(1) > 0 && s.getRetainedBytes(2) > 0, "nodes 1 and 2 retain %d and %d bytes, expected some on both", s.getRetainedBytes(1), s.getRetainedBytes(2))
+				for _, partitionID := range partitionIDs {
+					targetID := slices.DeleteFunc(s.listOtherNodes(3), s.locatePartition(partitionID).Partition.HasReplica)[0]
+					_, err := s.admin.MoveReplica(s.newContext(), partitionID, 3, targetID)
+					s.requireSuccess("move", err)
+				}
+				s.requireMaxDuration("the deletion", 8*time.Second, s.waitForEmptyRetainedLogs)
+			})
+		})
+	}
 }
 
 func TestHealthyPartitionWritesNoRetainedLog(t *testing.T) {
