@@ -160,7 +160,9 @@ func TestTruncateBoundsFilesAndHidesRecycledRecords(t *testing.T) {
 		log.Truncate(log.GetPosition())
 		expected = records[len(records)-1:]
 		names, err := options.fileSystem.List(testDirectory)
-		names = slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, ".extent") })
+		if index := slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".extent") }); index >= 0 {
+			names = slices.Delete(names, index, index+1)
+		}
 		// The others are the lock, the active segment and the next one.
 		if err != nil || len(names) > maxSpareCount+3 {
 			t.Fatalf("directory holds %q (error %v), expected at most %d files", names, err, maxSpareCount+3)
