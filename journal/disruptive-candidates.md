@@ -41,6 +41,8 @@ An earlier form of the test also delayed the pings of a paused or cut node separ
 
 ## What remains
 
-A target whose data connection works while its pings stay away for the whole timeout is suspected after it has taken over. That is a failover by definition, and it caused the last two failures above, so the test now resumes both connections of a running node together. Counting Raft messages as pings would remove the case.
+A target whose data connection works while its pings stay away for the whole timeout is suspected after it has taken over. That is a failover by definition, and it caused the last two failures above, so the test resumes both connections together after a pause of less than 700 ms. With separate delays after every fault, 3 of 400 pause seeds and 0 of 400 cut seeds fail. With that one exception, 0 of 400 pause seeds fail. `docs/guarantees.md` states the case.
+
+Counting Raft messages as pings would remove it, and was not built. The partitions' loops would have to report each message to the detector on the payment path, and a peer whose pings alone are lost would count as healthy with an outdated state.
 
 A leader whose return coincides with an election that a majority has already granted loses that election, and its contexts.

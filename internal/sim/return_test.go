@@ -55,6 +55,7 @@ func (s *script) delayConnections(nodeID uint64, maxDelay time.Duration, isPerCl
 
 func TestIdleTransactionsSurviveSwitchesWhileNodesReturn(t *testing.T) {
 	const roundCount, switchDuration, maxDialDelay = 6, 500 * time.Millisecond, 300 * time.Millisecond
+	const maxDetectionDelay = 700 * time.Millisecond
 	// Each fault but SIGTERM hits a node without leaders, so that it causes no failover.
 	faults := []struct {
 		name        string
@@ -87,9 +88,12 @@ func TestIdleTransactionsSurviveSwitchesWhileNodesReturn(t *testing.T) {
 				for round := range roundCount {
 					m := s.machines[round%len(s.machines)]
 					endFault := fault.injectFault(s, m)
-					s.sleepFor(s.drawDuration(0, 1500*time.Millisecond))
-					// A running node whose pings alone stay away has not returned, but is about to fail.
-					s.delayConnections(m.id, maxDialDelay, m.process == nil)
+					absence := s.drawDuration(0, 1500*time.Millisecond)
+					s.sleepFor(absence)
+					// After a pause that its peers have not detected, delayed pings can make them suspect
+					// the node just after it has taken over. docs/guarantees.md states that case.
+					isShortPause := m.process != nil && m.process.isPaused && absence < maxDetectionDelay
+					s.delayConnections(m.id, maxDialDelay, !isShortPause)
 					endFault()
 					endTime := s.now + switchDuration
 					for _, task := range []*future{s.startRandomSwitches(1, endTime), s.startRandomSwitches(2, endTime)} {
