@@ -77,3 +77,10 @@ Four pairs on one-core nodes differed by under 2% in payments per core-second. T
 after the other were 11 to 16% lower after the change, under a load that I did not control. The storm's
 pause was longer in five of six pairs. That may be real, since the third voter now needs a probe and
 credit after a switch.
+
+## Credit of a removed replica
+
+At first, only the leader that proposed a removal returned the follower's credit. A successor that applied
+the entry no longer visited that follower, so its appends and its ticket stayed in the shared window until
+the term ended. An urgent ticket would have held back all background catch-up from that loop to that node.
+The credit now returns wherever a leader applies a removal.
