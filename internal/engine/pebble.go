@@ -40,6 +40,8 @@ func OpenPebble(directory string, options PebbleOptions) (*Pebble, error) {
 	databaseOptions := options.buildDatabaseOptions()
 	databaseOptions.FS = monitoredFileSystem{&pacedFileSystem{&reservingFileSystem{FS: options.fileSystem}, runtime.GOMAXPROCS(0), backlog.isUrgent}, reads}
 	databaseOptions.AddEventListener(backlog.buildListener())
+	databaseOptions.Cache = newBlockCache(options.CacheBytes + reservedCacheBytes)
+	defer databaseOptions.Cache.Unref()
 	database, err := pebble.Open(directory, databaseOptions)
 	if err != nil {
 		return nil, fmt.Errorf("open storage engine in %s: %w", directory, err)

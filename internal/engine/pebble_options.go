@@ -16,9 +16,6 @@ import (
 
 // The measurements behind these values are in journal/engine.md.
 const (
-	// DefaultCacheBytes is small because one large transaction fills the cache,
-	// and may add only 256 MB to a node's memory.
-	DefaultCacheBytes = 64 << 20
 	// valueCacheFraction sizes the value cache relative to the block cache. By default
 	// it then holds about 180,000 rows of 100 bytes.
 	valueCacheFraction = 0.375
@@ -55,7 +52,7 @@ const (
 // PebbleOptions configures OpenPebble. The zero value is valid.
 type PebbleOptions struct {
 	// CacheBytes is the size of the block cache, without the memtables. The value
-	// cache adds up to half to it. The default is DefaultCacheBytes.
+	// cache adds up to half to it. The default is GetDefaultCacheBytes.
 	CacheBytes int64
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
@@ -73,7 +70,7 @@ type PebbleOptions struct {
 }
 
 func (o PebbleOptions) applyDefaults() PebbleOptions {
-	o.CacheBytes = cmp.Or(o.CacheBytes, DefaultCacheBytes)
+	o.CacheBytes = cmp.Or(o.CacheBytes, GetDefaultCacheBytes())
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.Space = cmp.Or[SpaceMonitor](o.Space, unmonitoredSpace{})
 	o.OpenFileCount = min(cmp.Or(o.OpenFileCount, maxOpenFileCount), maxOpenFileCount)
@@ -100,7 +97,6 @@ func (o *PebbleOptions) buildDatabaseOptions() *pebble.Options {
 		FS:                          o.fileSystem,
 		Logger:                      pebbleLogger{o},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
-		CacheSize:                   o.CacheBytes + reservedCacheBytes,
 		MaxOpenFiles:                o.OpenFileCount,
 		DisableWAL:                  true, // the Raft log is the write-ahead log
 		MemTableSize:                memtableBytes,
