@@ -1,10 +1,132 @@
 # Checking the promises
 
+Three independent checks, newest first. Each was made by a model that wrote neither the product nor its tests.
+
+| Commit | Where | Result |
+|---|---|---|
+| b8e1754 | Five machines | No wrong answer in 1,934,086 attempts. A compaction can delay a node's start by over 10 s |
+| cff9ea1 | One machine, 28 scenarios | No wrong answer in 480,038 attempts. Four faults were found up to that commit |
+| 2526d38 | Several machines, and one | No wrong answer. Four findings about delays |
+
+## Check of b8e1754, on five machines
+
+### Problem
+
+The check of cff9ea1, below, had no power loss, network cut, slow disk or clock skew. It also preceded parts of the
+new replication path, such as the early promotion of a returning replica.
+
+### Method
+
+The recorder and checker are those of that check. Four servers with 3 cores ran two clusters with default settings,
+so each fault hit both: one of three nodes at 1,000 requests per second, and one of four nodes at 500. Each began
+with 12 partitions. A fifth machine recorded and checked. Throughout, the recorder requested a switch every 250 ms, a drain
+every 7 s, a split every 10 s and, on four nodes, a replica move every 6 s. A power loss drops unsynced writes.
+The servers' processors were 50 to 90% busy, in part with the machines' network tunnels. Each run was made once.
+
+| Run | Faults |
+|---|---|
+| Power, 372 s | 17 power losses of one node and 8 of all. Of these, four hit a catch-up after 60 s of absence, from 26 to 57 MiB of retained files per founder: the receiver, a sender, and twice all. Three hit the rebuild of a wiped node in the same way. The receiver's link was limited, and metrics confirmed that the transfers were in progress |
+| Network, 290 s | Six cuts: two-way, outgoing, incoming, of one pair, two against two, and of all. Six pauses of 0.5 to 8 s. A disk at 20 operations/s, twice, the second time until a power loss of all. 50 ms of delay on one node. Server clocks at +2 h, −2 h and +10 s, with a power loss of all, and a restart with a clock that had gone back 2 h |
+| Return, 225 s | Eight power losses of one node, three cuts and a pause, mostly as another node returned. A slow disk during a cut. Five power losses of all within 7 s, during their starts |
+| Promotion, 147 s | Five power losses of one node, two of them within 2 s after another served again. Four of all, a few seconds apart. A start of over 6 s was ended with a stack dump and repeated |
+
+### Results
+
+| Run | Attempts | Commits | Unknown at first | Status answers | Switches | Drains | Splits | Moves | Wrong answers |
+|---|---|---|---|---|---|---|---|---|---|
+| Power | 714,069 | 674,288 | 12,823 | 54,638 | 2,430 | 53 | 65 | 43 | 0 |
+| Network | 586,456 | 551,764 | 9,952 | 44,727 | 1,767 | 56 | 41 | 42 | 0 |
+| Return | 381,391 | 344,464 | 8,433 | 31,705 | 1,259 | 15 | 23 | 17 | 0 |
+| Promotion | 252,170 | 228,369 | 5,495 | 20,607 | 794 | 10 | 20 | 7 | 0 |
+
+In 211 starts, no node refused its data directory, logged an error or exited by itself. Every partition resumed
+without an operator. The three-node cluster's catch-up needed no snapshot, despite its four power losses. Before the
+first fault of each run, all 285 idle transactions committed, and no partition refused writes for over 0.18 s.
+Six histories have a snapshot that orders two commits against real time. In the example that the checker prints for each, both
+happened while it was being opened, which the guarantees allow.
+
+### Findings
+
+| Finding | Evidence | State |
+|---|---|---|
+| A node's start waits for a paced compaction | Most starts took under 4 s, but some took 6 to 15.4 s. After a power loss of all, every partition waited 18 s for one such node. All nine stack dumps have a running compaction, and in six `pebble.Open` is waiting for it in `scanObsoleteFiles`. On fewer than eight cores `pacedFileSystem` slows it. After a crash the next start waits again | Open at b8e1754 |
+| A voter's failure right after another's return can stop partitions until it is back | A failure about 0.6 s after the returning node served stopped 6 of 12 key ranges for up to 11 s. A one-way cut 0.5 s after a pause stopped one for 8 s. Failures about 1 s after a return cost at most 1.3 s | The guarantees allow it before the promotion. Whether a promotion was due was not established |
+
+Alternating failures with no time for a start between them stopped partitions for up to 31 s, until all voters were running, as documented.
+The stack dumps prolonged such outages of the four-node cluster to 48 s.
+
+### Wrong guesses
+
+- The first slow start was on a node whose disk had just been slow, so a long log seemed to be the cause. Other nodes then had it too, and their logs had only three or four segments.
+- The Return run took an answer from `/metrics` as the end of a start, but a node answers before it is ready. Its faults therefore came earlier than intended, and the Promotion run was added.
+
+### Not checked
+
+- That commits resume when a voter fails while a promoted replica still has a long backlog. The outcomes were checked, but that timing was not achieved without a second fault.
+- Torn 4 KiB blocks, a skewed client clock, skew beyond the retention, TLS, and retained files beyond their disk budget.
+- Commits after b8e1754.
+
+## Check of cff9ea1, on one machine
+
+### Problem
+
+`verify` and the simulator were written by the authors of the code, so they test the failures that those authors thought of. A model that wrote none of it listed the promises of the requirements and the manual, and checked them from the outside, on real processes.
+
+### Promises and their checks
+
+| Promise | Check |
+|---|---|
+| An acknowledged commit survives (P1), also from a deposed leader (P4) | Each key's versions form one chain that ends in the final state. That state is read three times, after transferring all leaders to each voter in turn |
+| One outcome, on all partitions; an abort has no effects; a definite status (P2) | All results, status answers and gateway rollbacks agree. Sums of `Add`s equal the committed ones |
+| Strict serializability, with ranges and deletes (P3) | No cycle of dependencies and real time. A scan returns exactly the rows of the last writer of its set |
+| Snapshots include all earlier commits and no later ones | Counters within their bounds, and a balance sum of 0 |
+| Idle transactions survive planned switches, and refusals last at most 2 s (P5) | Idle transactions without rebuild, and a probe per partition every 100 ms |
+| A request beyond a limit has no effect | An oversized key, value or commit, or an overflow, beside valid writes |
+| Identity, `cluster init`, clones, addresses, full disks, upgrade | The manual's procedure and its stated messages, and the checks above |
+| An accepted loss is confined and reported | No loss outside the reported ranges, every half payment listed, and no `aborted` for an acknowledged commit |
+| A restore is one instant, excludes writers and answers `expired` | The restored rows against the original's history |
+
+Not checked: the sizes and latencies of P6 and P7 (the largest transaction wrote 4.4 MiB), thousands of clients (P8), power loss, network cuts, skewed clocks, TLS, and the limits on connections and memory. After a loss during splits, only the recovery and the later history were checked.
+
+### Method
+
+The recorder shares no code with `internal/history`. It sends about 300 requests per second through the Go client and the gateways, and shortens some deadlines to get unknown outcomes. It also switches leaders, drains, splits and moves replicas. The checker rejected all 23 doctored histories; its checks of a loss and of a restore have no such test.
+
+28 scenarios run on one to six nodes:
+
+- **Failures:** SIGTERM, kills of one, two or all nodes, pauses, and absences of 10 to 60 s.
+- **Disks:** one wiped or rolled back, successive wipes, wiped majorities that are put back, missing files, a corrupt log and full disks.
+- **Recovery:** a node that never returns, and accepted losses. One replica is stopped first, so that a wrong decision really loses commits.
+- **Mistakes:** clones, nodes of an earlier cluster, missing flags, and repeated or concurrent `cluster init`.
+- **Changes:** new and exchanged addresses, growth from one node, upgrades from 2b5ac65 with clients of both builds, and interrupted restores.
+
+The machine was shared, with a load of 45 to 220 on 32 cores, so no latency is reported.
+
+### Results
+
+At cff9ea1, no scenario had a wrong answer: 480,038 attempts, 460,929 commits, 7,470 unknown outcomes and 46,768 status answers. Earlier commits had the first three of these faults.
+
+| Fault | Evidence | State |
+|---|---|---|
+| A node without its log files, but with its rows, started unmarked | With two such nodes and a lagging third, 576 keys lost acknowledged writes while the cluster reported no problem | It refuses to start since e000983 |
+| `partition recover --accept-loss` ran while an undeclared node was down, and read stale replicas for its report | 73 to 88 half-applied payments were in no report, in 4 of 4 runs | The command refuses, and names the node, since b813e72 |
+| The gateway of an earlier cluster's node answered for that cluster | An old row, `aborted` for a commit, and a commit into the wrong cluster | A caller can send the identity since 0e70160. The guarantees list the case without it |
+| A leader transfer to a node that is just restarting takes several terms, and aborts the partition's idle transactions retryably | 6 of 11 rolling restarts with transfers, and 0 of 2 without | A third voter deposed the new leader. Fixed by d6a62fb; see [disruptive-candidates.md](disruptive-candidates.md) |
+
+### Wrong guesses
+
+- A restored cluster seemed never to answer a status query for a partition that it lacks. It answers `expired` after about 3 s, and the checker's queries had shared one deadline.
+- `partition recover` seemed to resume partitions without one of their voters. It had resumed only those whose voters all answered, but reading that path led to the incomplete report.
+- The first replica moves took 3 ms, because the recorder did not wait for their completion.
+
+## Check of 2526d38
+
 An independent check of commit 2526d38, by a model that wrote neither the product nor its
 tests. No record contains a lost commit, a stale read, a lost lock or a transaction that is not
-serializable. Three findings about delays remain open (7 to 9).
+serializable. Three findings about delays (7 to 9) were open then;
+[client.md](client.md) has the fix of 8 and 9.
 
-## Method
+### Method
 
 The recorder and its checker are not in the repository, and share no code with
 `internal/history`. They use the Go client, the gateway (a random node for each call) and the
@@ -44,7 +166,7 @@ client machine with 4 cores. The machines' network tunnels use the same cores. E
 | G, 90 s | Frequent switches only, with 20,606 rollbacks. Added to explain finding 8 |
 | Local, 6 runs of 40 to 100 s | At 2ce80c5 and 6f2d444. Follower faults, kills, pauses, SIGTERM, 13 replica moves, kills after drains, and 11 faults aimed at a switch |
 
-## Counts
+### Counts
 
 | Run | Committed writes | Aborted | Unknown at first | Switches | Snapshots | Long transactions that survived | Wrong answers |
 |---|---|---|---|---|---|---|---|
@@ -63,7 +185,7 @@ repair. In A and C that includes those open during the faults of followers. D's 
 conflicts: ages come from clocks, so the skew made a later transaction the older one.
 `verify` passed E with 34,956 commits. Apart from the port conflict, no server exited by itself.
 
-## Result per promise
+### Result per promise
 
 | Promise | Evidence | Result |
 |---|---|---|
@@ -83,7 +205,7 @@ conflicts: ages come from clocks, so the skew made a later transaction the older
 | Abandoned locks expire | After at most 12.7 s under frequent switches, and 15.6 s in F. The documented 10 s exclude the time of the switches, which was not measured | Plausible |
 | A rollback releases the locks | In G all did within 2 s | Mostly; findings 6, 8 and 9 |
 
-## Findings of this check
+### Findings of this check
 
 6. **A rollback was lost after a split or a replica move.** At 6f2d444 its locks stayed for 9.3 to
    9.8 s in 6 of 6 tries: put a key in `handoffdb txn`, split at that key or move the leader's replica,
@@ -103,7 +225,7 @@ conflicts: ages come from clocks, so the skew made a later transaction the older
    The inferred cause is that the client repeats a rollback only where a statement was answered.
    `docs/guarantees.md` says that it repeats it "if a statement timed out".
 
-## Findings of earlier checks
+### Findings of earlier checks
 
 The checks of 74ef62e, 4c6c1bf, b8a21a2 and d874c66 found no lost commit either.
 
@@ -115,7 +237,7 @@ The checks of 74ef62e, 4c6c1bf, b8a21a2 and d874c66 found no lost commit either.
 | 4 | A 300 MB partition under frequent switches was copied six times, and kept two voters until the load ended | 8243369; see `learner-catch-up.md` |
 | 5 | A former leader reported its successor's context as lost, and locks outlasted an outage by over 10 s | 87cb4ce, and in part 99c2abd; see `commit-protocol.md` |
 
-## Tests that were changed instead of the product
+### Tests that were changed instead of the product
 
 | Change | Verdict | Limit in `docs/guarantees.md` |
 |---|---|---|
@@ -133,7 +255,7 @@ with `--join` before the cluster grows, and made the simulator wait for the grow
 replaces nodes. That is justified: it follows a product change that `docs/operations.md` states.
 The simulator damages no disk while a partition has one voter, which is a documented limit too.
 
-## Not checked
+### Not checked
 
 - Production scale, and thousands of requests in flight at once.
 - Expiry of outcomes, and clocks that stay wrong for long or are behind by more than the retention.
