@@ -25,7 +25,7 @@ The servers' processors were 50 to 90% busy, in part with the machines' network 
 
 | Run | Faults |
 |---|---|
-| Power, 372 s | 17 power losses of one node and 8 of all. Of these, four hit a catch-up after 60 s of absence, from 26 to 57 MiB of retained files per founder: the receiver, a sender, and twice all. Three hit the rebuild of a wiped node in the same way. The receiver's link was limited, and metrics confirmed that the transfers were in progress |
+| Power, 372 s | 17 power losses of one node and 8 of all. Of these, four hit a catch-up after 60 s of absence, from up to 57 MiB of retained files per node: the receiver, a sender, and twice all. Three hit the rebuild of a wiped node in the same way. The receiver's link was limited, and on three nodes the metrics show a transfer in progress at each of these but the first, which came just after the start |
 | Network, 290 s | Six cuts: two-way, outgoing, incoming, of one pair, two against two, and of all. Six pauses of 0.5 to 8 s. A disk at 20 operations/s, twice, the second time until a power loss of all. 50 ms of delay on one node. Server clocks at +2 h, −2 h and +10 s, with a power loss of all, and a restart with a clock that had gone back 2 h |
 | Return, 225 s | Eight power losses of one node, three cuts and a pause, mostly as another node returned. A slow disk during a cut. Five power losses of all within 7 s, during their starts |
 | Promotion, 147 s | Five power losses of one node, two of them within 2 s after another served again. Four of all, a few seconds apart. A start of over 6 s was ended with a stack dump and repeated |
