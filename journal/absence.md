@@ -63,3 +63,29 @@ It took 17.5 minutes, of which loading took 4.5 and verification 0.7, and under 
 capacity was 6,853/s and the rate 4,112/s. The three returns needed 64, 60 and 64 snapshots of 64
 partitions, and 144, 172 and 165 s for about 5 GB each. 78,532 payments failed, the slowest
 committed one took 30.8 s, and p99 was 7.5 s against 57 ms. `--cache-dir` has run only at small sizes.
+
+## After the changes
+
+07ac7a9 and 430fd08 ran alternately, three times each, on an otherwise idle machine with two
+clusters at a time. The flags are those of `docs/performance.md`. Cells are the slowest payment in
+ms, in the order of the runs.
+
+| Fault | During, before | During, after | Return, before | Return, after |
+|---|---|---|---|---|
+| Kill | 307, 117, 191 | 84, 79, 102 | 137, 160, 103 | 46, 36, 111 |
+| Pause of 12 s | 3,072, 5,394, 3,740 | 4,176, 871, 1,397 | 3,453, 3,029, 2,044 | 122, 68, 127 |
+| Cut of 12 s | 3,772, 2,791, 4,067 | 1,415, 1,139, 1,254 | 5,149, 3,138, 2,337 | 74, 1,866, 102 |
+| Delay of 50 ms | 4,391, 4,276, 4,051 | 778, 1,093, 728 | 1,091, 1,010, 304 | 65, 70, 73 |
+
+Five of these runs failed payments before, and none after. A wiped node's rebuild went from 33, 22 and 24 MB/s
+to 71, 102 and 120. The failover itself takes 0.6 to 0.8 s after a pause or cut, so the rest is the
+backlog on two nodes; the 4.2 s and the 1.9 s were not traced.
+
+At full size the first obstacle was the [block cache](engine.md#shards-of-the-block-cache). What
+remains is the return of the leaders: seven of nine took 1.0 to 2.5 s for their slowest payment,
+and the other two 141 and 278 ms. That phase has not been profiled. Cold caches and the
+compactions that the catch-up leaves behind are candidates.
+
+Saturated payments per core-second with 200,000 accounts, alternating, were 4,457, 4,213 and 4,455 at
+2b5ac65, and 4,140, 4,192 and 4,148 at fb02d08. The loss of about 7% at the median has not been
+attributed to a change.

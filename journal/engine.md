@@ -173,3 +173,29 @@ compaction and ingestion. Pebble's own stall limits are far above both threshold
 
 A snapshot is a copy-on-write clone. The engine keeps the flushed tree and the list of later batches, and a
 crash replays a prefix of them, so a commit clones nothing. `NewMemory` takes 0.8 µs.
+
+## Shards of the block cache
+
+With the retained log and flow control in place, a rolling restart with 40 million accounts on an
+idle 32-core machine still shed 267,657 and 685,871 payments in two runs, mostly during the
+absences. The two remaining nodes then used 6.4 to 8.2 cores, against 11 in an absence that went well, so
+they were waiting. The first guesses, from contended runs, had been point reads and the machine's
+other load. Stack dumps showed three of four loops in `shard.getWithMaybeReadEntry`, behind a
+fourth in `runHandCold`, which was 11% of the profile. Pebble gives a cache four shards per core,
+but four in all if a shard would be below 4 MiB. Our 128 MiB reached that at nine cores.
+
+| Option | Verdict |
+|---|---|
+| A default of 16 MiB per core | Not run. It would shard, but a large transaction fills the cache, which breaks its memory target |
+| Lower `GOMAXPROCS` while the cache is created | Not run. It changes the whole process to steer one constructor |
+| Create the larger cache, and reserve the surplus | Chosen. The same memory in 128 shards |
+
+| `rolling-upgrade`, 40 million accounts, 60% of capacity | Capacity per second | Failed | Slowest |
+|---|---|---|---|
+| Four shards | 17,908; 19,038; 18,447 (interrupted) | 267,657; 685,871 | 16.8 s; 13.8 s |
+| 128 shards | 27,262; 33,530; 35,065 | 0; 0; 0 | 1.1 s; 2.1 s; 2.5 s |
+
+The runs did not alternate, and other work ran on the machine during the first capacity measurement. The
+newer build also has one fix to the return of send credit. `runHandCold` fell to 5%. Nodes with at most
+eight cores had enough shards before. A shard must hold several filters, so the default size
+grows beyond 32 cores; that was not measured.
