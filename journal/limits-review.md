@@ -25,6 +25,13 @@ client repeats an abort's outcome in its `Finish`, and the release refuses one w
 A refused snapshot is resent for about a second. Refusing at once would fail a burst of over 1,024 short
 scans, and a program that closes one snapshot and opens the next, since `Close` is one-way.
 
+## A scan's last page
+
+gRPC's `SendMsg` only enqueues a page, so a gateway's scan released its slot while its last page was still in
+memory. On two cores, 1,000 scans of 1 MiB peaked at 406, 1,640 and 1,699 MiB. A scan now keeps its slot until
+gRPC frees its last large page, and four runs peaked at 285 to 304 MiB. The first guesses, the release of slots
+during an outage and the repeated read after a confirmation, were wrong.
+
 ## Suspicions that were wrong
 
 - Entries that wait behind 32 MiB of unapplied ones keep their order with membership changes, which use the same queue.

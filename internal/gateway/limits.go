@@ -191,6 +191,7 @@ func limitScans(service any, stream grpc.ServerStream, info *grpc.StreamServerIn
 			return stream.Context().Err()
 		}
 		defer scan.Suspend()
+		defer scan.waitForTransmission()
 		return handler(service, scan)
 	})
 }
@@ -201,6 +202,8 @@ type scanStream struct {
 	grpc.ServerStream
 	scans     *share
 	isCounted bool
+	// transmitted is closed when gRPC has freed the latest large page. It is nil before the first.
+	transmitted chan struct{}
 }
 
 func (s *scanStream) Context() context.Context {
@@ -219,5 +222,23 @@ func (s *scanStream) Suspend() {
 func (s *scanStream) Resume(ctx context.Context) { s.isCounted = s.scans.Wait(ctx, 1) == nil }
 
 func (s *scanStream) SendMsg(page any) error {
+	if message := page.(proto.Message); proto.Size(message) >= api.LargeMessageBytes {
+		transmitted := make(chan struct{})
+		page = &meteredResponse{message: message, release: func() { close(transmitted) }}
+		s.transmitted = transmitted
+	}
 	return s.scans.runTransfer(func() error { return s.ServerStream.SendMsg(page) })
+}
+
+// waitForTransmission blocks while gRPC holds a large page, which SendMsg only enqueues.
+func (s *scanStream) waitForTransmission() {
+	if s.transmitted == nil {
+		return
+	}
+	s.scans.startCount.Add(1)
+	defer s.scans.endCount.Add(1)
+	select {
+	case <-s.transmitted:
+	case <-s.ServerStream.Context().Done():
+	}
 }
