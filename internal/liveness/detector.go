@@ -202,6 +202,17 @@ func (d *Detector) HandlePing(nodeID uint64, ping *api.Ping, now time.Duration) 
 	return d.evaluatePeer(peer, now) != d.view[nodeID]
 }
 
+// HavePeersEchoed reports whether every reachable peer has received a ping that was
+// sent at sendTime or later.
+func (d *Detector) HavePeersEchoed(sendTime time.Duration) bool {
+	for _, peer := range d.peers {
+		if peer.isReachable && time.Duration(peer.last.GetEchoTime()) < sendTime {
+			return false
+		}
+	}
+	return true
+}
+
 // HandleDisconnect makes a peer unreachable until it echoes a later ping.
 func (d *Detector) HandleDisconnect(nodeID uint64, now time.Duration) {
 	if peer := d.peers[nodeID]; peer != nil {

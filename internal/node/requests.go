@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/env"
@@ -11,6 +12,9 @@ import (
 
 // maxLeaderHints keeps an answer below 2.5 MB. It is far above a node's replica count.
 const maxLeaderHints = 1 << 16
+
+// echoPollInterval is a small part of the ping interval, within which an echo arrives.
+const echoPollInterval = 10 * time.Millisecond
 
 // handleNodeRequest runs on the caller's goroutine. A route lookup is answered
 // right there, so a storm of them never reaches an event loop.
@@ -128,10 +132,18 @@ func (n *Node) handleDrain(isEnabled bool, respond func(*api.Response)) {
 		}
 	}
 	n.isDrained = isEnabled
+	announceTime := n.loop.Now()
 	n.announceDrain()
-	n.replicas.SaveDraining(isEnabled, func() {
-		n.loop.Post(func() { n.respondWithStatus(nil, respond) })
-	})
+	var finish func()
+	finish = func() {
+		// A leader that has not heard of an undrain would refuse a switch to this node.
+		if !isEnabled && !n.isExcluded() && !n.detector.HavePeersEchoed(announceTime) {
+			n.loop.After(echoPollInterval, finish)
+		} else {
+			n.respondWithStatus(nil, respond)
+		}
+	}
+	n.replicas.SaveDraining(isEnabled, func() { n.loop.Post(finish) })
 }
 
 // checkDrain refuses a drain if stopping this node would leave a partition
