@@ -121,7 +121,10 @@ func runCatchUpAfterLogTruncation(t *testing.T, deletesRetainedLog bool) {
 
 	if deletesRetainedLog {
 		for _, nodeID := range []uint64{1, 2} {
+			// A running node could add a file during the deletion.
+			c.pauseNodes(nodeID)
 			c.requireSuccess(os.RemoveAll(filepath.Join(c.getDataDirectory(nodeID), "wal", "retained")))
+			c.requireSuccess(c.Resume(nodeID))
 		}
 	}
 	c.requireSuccess(c.Restart(3))
