@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/handoffdb/handoffdb/internal/admin"
-	"github.com/handoffdb/handoffdb/internal/localcluster"
+	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
 )
 
 // moveNodes stops all nodes, replaces addresses in all their flags, and starts them again.

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/testbinary"
+	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
 )
 
 var transactionIDField = regexp.MustCompile(`,"txn_id":"[0-9a-f]{48}"`)

@@ -11,10 +11,10 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
-	"github.com/handoffdb/handoffdb/internal/linkproxy"
-	"github.com/handoffdb/handoffdb/internal/localcluster"
-	"github.com/handoffdb/handoffdb/internal/testbinary"
-	"github.com/handoffdb/handoffdb/internal/verify"
+	"github.com/handoffdb/handoffdb/internal/harness/linkproxy"
+	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
+	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
+	"github.com/handoffdb/handoffdb/internal/harness/verify"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/testbinary"
+	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
 )
 
 func TestTxnCommandCommitsNothingWithoutAllOfItsInput(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/handoffdb/handoffdb/internal/testbinary"
-	"github.com/handoffdb/handoffdb/internal/verify"
+	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
+	"github.com/handoffdb/handoffdb/internal/harness/verify"
 )
 
 // reply is the JSON that answers a statement, "get" or "txn status".

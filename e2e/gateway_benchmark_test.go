@@ -9,8 +9,8 @@ import (
 
 	"github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/client"
-	"github.com/handoffdb/handoffdb/internal/localcluster"
-	"github.com/handoffdb/handoffdb/internal/testbinary"
+	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
+	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
 )
 
 // BenchmarkPaymentLatency times sequential payments between two partitions, which read

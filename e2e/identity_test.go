@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/client"
-	"github.com/handoffdb/handoffdb/internal/testbinary"
+	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
 )
 
 // absenceTimeout is how long a request that must get no answer is given.

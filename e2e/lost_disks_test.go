@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/client"
-	"github.com/handoffdb/handoffdb/internal/testbinary"
+	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
 )
 
 const lossReason = "have lost their data"

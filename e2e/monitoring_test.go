@@ -9,7 +9,7 @@ import (
 
 	healthapi "google.golang.org/grpc/health/grpc_health_v1"
 
-	"github.com/handoffdb/handoffdb/internal/localcluster"
+	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
 )
 
 func (c *testCluster) fetchPage(nodeID uint64, path string) (statusCode int, body string) {

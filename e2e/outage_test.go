@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/handoffdb/handoffdb/api/gateway"
-	"github.com/handoffdb/handoffdb/internal/localcluster"
-	"github.com/handoffdb/handoffdb/internal/testbinary"
+	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
+	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
 )
 
 // startPartialOutage returns a cluster in which only partition 2 has no majority.

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/handoffdb/handoffdb/internal/testbinary"
+	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
 )
 
 // payerOpeningBalance exceeds the payments of a test.

@@ -10,9 +10,9 @@ import (
 	"testing"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/bench"
-	"github.com/handoffdb/handoffdb/internal/localcluster"
-	"github.com/handoffdb/handoffdb/internal/workload"
+	"github.com/handoffdb/handoffdb/internal/harness/bench"
+	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
+	"github.com/handoffdb/handoffdb/internal/harness/workload"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/internal/localcluster"
+	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
 )
 
 func TestWipedNodeBecomesVoterWhileLeadersSwitch(t *testing.T) {

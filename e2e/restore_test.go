@@ -19,9 +19,9 @@ import (
 	"github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/backup"
-	"github.com/handoffdb/handoffdb/internal/localcluster"
+	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
+	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
 	"github.com/handoffdb/handoffdb/internal/router"
-	"github.com/handoffdb/handoffdb/internal/testbinary"
 )
 
 const fenceMessage = "until its restore is complete"

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/handoffdb/handoffdb/internal/localcluster"
-	"github.com/handoffdb/handoffdb/internal/testbinary"
+	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
+	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
 )
 
 // upgradeFounders restarts one founder after another with the working tree's build.

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/handoffdb/handoffdb/internal/testbinary"
+	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
 )
 
 func TestSnapshotPassesBetweenReleaseAndCurrentBuild(t *testing.T) {

@@ -14,8 +14,8 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/client"
-	"github.com/handoffdb/handoffdb/internal/localcluster"
-	"github.com/handoffdb/handoffdb/internal/testbinary"
+	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
+	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
 )
 
 // listPartitionLayout returns the start key and the voters of each partition.

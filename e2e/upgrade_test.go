@@ -13,8 +13,8 @@ import (
 	"testing"
 
 	"github.com/handoffdb/handoffdb/api/gateway"
-	"github.com/handoffdb/handoffdb/internal/localcluster"
-	"github.com/handoffdb/handoffdb/internal/testbinary"
+	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
+	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
 )
 
 // replaceCluster ends the cluster and founds another with the same arguments. It returns

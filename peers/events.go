@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/handoffdb/handoffdb/internal/harness/workload"
 	"github.com/handoffdb/handoffdb/internal/wait"
-	"github.com/handoffdb/handoffdb/internal/workload"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/harness/workload"
 	"github.com/handoffdb/handoffdb/internal/wait"
-	"github.com/handoffdb/handoffdb/internal/workload"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"io"
 	"testing"
 
-	"github.com/handoffdb/handoffdb/internal/workload"
+	"github.com/handoffdb/handoffdb/internal/harness/workload"
 )
 
 func TestRetryPaymentStopsAtExistingLedgerRow(t *testing.T) {

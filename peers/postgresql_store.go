@@ -9,7 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/handoffdb/handoffdb/internal/workload"
+	"github.com/handoffdb/handoffdb/internal/harness/workload"
 )
 
 // The fill factor leaves room for heap-only updates, which write no index entry.

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/handoffdb/handoffdb/internal/bench"
-	"github.com/handoffdb/handoffdb/internal/workload"
+	"github.com/handoffdb/handoffdb/internal/harness/bench"
+	"github.com/handoffdb/handoffdb/internal/harness/workload"
 )
 
 // dataSet is a set of accounts with all streams that have run on it.

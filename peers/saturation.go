@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/handoffdb/handoffdb/internal/harness/workload"
 	"github.com/handoffdb/handoffdb/internal/wait"
-	"github.com/handoffdb/handoffdb/internal/workload"
 )
 
 // warmUpDivisor sets the unmeasured start of a closed loop, in which connections

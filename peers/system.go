@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/handoffdb/handoffdb/internal/localcluster"
+	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
+	"github.com/handoffdb/handoffdb/internal/harness/workload"
 	"github.com/handoffdb/handoffdb/internal/wait"
-	"github.com/handoffdb/handoffdb/internal/workload"
 )
 
 const (

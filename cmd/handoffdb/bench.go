@@ -15,10 +15,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/handoffdb/handoffdb/internal/bench"
-	"github.com/handoffdb/handoffdb/internal/localcluster"
+	"github.com/handoffdb/handoffdb/internal/harness/bench"
+	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
+	"github.com/handoffdb/handoffdb/internal/harness/workload"
 	"github.com/handoffdb/handoffdb/internal/splitkeys"
-	"github.com/handoffdb/handoffdb/internal/workload"
 )
 
 // zeroAllowedFlags are the numeric benchmark flags that need not be positive.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/handoffdb/handoffdb/internal/bench"
-	"github.com/handoffdb/handoffdb/internal/localcluster"
-	"github.com/handoffdb/handoffdb/internal/workload"
+	"github.com/handoffdb/handoffdb/internal/harness/bench"
+	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
+	"github.com/handoffdb/handoffdb/internal/harness/workload"
 )
 
 func newBenchPaymentsCommand() *cobra.Command {

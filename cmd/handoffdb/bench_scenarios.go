@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/handoffdb/handoffdb/internal/bench"
-	"github.com/handoffdb/handoffdb/internal/localcluster"
+	"github.com/handoffdb/handoffdb/internal/harness/bench"
+	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
 )
 
 func newBenchStormCommand() *cobra.Command {

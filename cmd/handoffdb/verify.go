@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/handoffdb/handoffdb/internal/verify"
+	"github.com/handoffdb/handoffdb/internal/harness/verify"
 )
 
 func init() {

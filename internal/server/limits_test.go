@@ -21,7 +21,7 @@ import (
 	"github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
-	"github.com/handoffdb/handoffdb/internal/localcluster"
+	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
 	"github.com/handoffdb/handoffdb/internal/transport"
 )
 

@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/handoffdb/handoffdb/internal/localcluster"
+	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
+	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
 	"github.com/handoffdb/handoffdb/internal/security"
-	"github.com/handoffdb/handoffdb/internal/testbinary"
 )
 
 // TestAuthorityRotationRefusesNoClient follows the steps of docs/security.md.

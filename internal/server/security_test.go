@@ -21,7 +21,7 @@ import (
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/env"
 	"github.com/handoffdb/handoffdb/internal/fence"
-	"github.com/handoffdb/handoffdb/internal/localcluster"
+	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
 	"github.com/handoffdb/handoffdb/internal/security"
 	"github.com/handoffdb/handoffdb/internal/transport"
 )

@@ -1,0 +1,79 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/handoffdb/handoffdb/internal/harness/workload"
+	"github.com/handoffdb/handoffdb/internal/wait"
+)
+
+// BackgroundOptions configures the standard payments that accompany a benchmark.
+type BackgroundOptions struct {
+	AccountCount int
+	// BackgroundRate is in payments per second, and positive.
+	BackgroundRate float64
+	// LoadFraction, unless it is 0, replaces BackgroundRate by that fraction of the
+	// rate that saturating payments reach in CapacityDuration.
+	LoadFraction     float64
+	CapacityDuration time.Duration
+	// HotPayeeRate replaces that of the standard payment, unless it is 0.
+	HotPayeeRate float64
+
+	// recordSample, if not nil, also receives each background payment.
+	recordSample func(workload.Sample)
+}
+
+// LoadFigures is set if the background rate was derived from the capacity.
+type LoadFigures struct {
+	CapacityPerSecond float64 `json:"capacity_per_second,omitempty"`
+	OfferedPerSecond  float64 `json:"background_per_second,omitempty"`
+}
+
+func (o BackgroundOptions) newSpecification() workload.Specification {
+	specification := workload.NewSpecification(workload.PatternZipf, StandardCrossPartitionFraction)
+	specification.HotPayeeRate = o.HotPayeeRate
+	return specification
+}
+
+// startBackground loads accounts, then starts the measurement and the
+// background payments.
+func (h *Harness) startBackground(ctx context.Context, partitions []partition, options BackgroundOptions, rebuild rebuildPolicy) (*paymentLoad, error) {
+	data, err := h.loadDataSet(ctx, partitions, options.AccountCount)
+	if err != nil {
+		return nil, err
+	}
+	rate := options.BackgroundRate
+	if options.LoadFraction > 0 {
+		capacity, err := h.measureCapacity(ctx, data, options)
+		if err != nil {
+			return nil, err
+		}
+		rate = options.LoadFraction * capacity
+		h.load = LoadFigures{CapacityPerSecond: capacity, OfferedPerSecond: roundFigure(rate)}
+		h.logProgress("the capacity is %.0f payments/s; offering %.0f/s", capacity, rate)
+	}
+	payments, err := h.connectStore(ctx, rebuild)
+	if err != nil {
+		return nil, err
+	}
+	h.startMeasurement()
+	return h.startPayments(ctx, data, payments, options.newSpecification(), workload.RunOptions{Rate: rate, RecordSample: options.recordSample}), nil
+}
+
+// measureCapacity returns the payments per second of a closed loop. It uses the
+// maintenance client, whose aborts are not reported.
+func (h *Harness) measureCapacity(ctx context.Context, data *dataSet, options BackgroundOptions) (float64, error) {
+	h.logProgress("measuring the capacity for %v", options.CapacityDuration)
+	load := h.startPayments(ctx, data, NewStore(h.maintenanceClient), options.newSpecification(), workload.RunOptions{Concurrency: saturationConcurrency})
+	defer load.stopPayments()
+	if err := wait.Sleep(ctx, options.CapacityDuration); err != nil {
+		return 0, err
+	}
+	capacity := load.total.getFigures().PaymentsPerSecond
+	if capacity == 0 {
+		return 0, fmt.Errorf("no payment committed in the capacity phase of %v", options.CapacityDuration)
+	}
+	return capacity, nil
+}

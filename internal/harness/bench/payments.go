@@ -1,0 +1,259 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/harness/workload"
+	"github.com/handoffdb/handoffdb/internal/wait"
+)
+
+// The phases of RunPayments.
+const (
+	PhaseLoad   = "load"
+	PhaseRun    = "run"
+	PhaseVerify = "verify"
+)
+
+// PaymentsOptions configures RunPayments.
+type PaymentsOptions struct {
+	AccountCount int
+	// Rate is in payments per second. With 0, Concurrency workers saturate.
+	Rate                   float64
+	Concurrency            int
+	Duration               time.Duration
+	SwitchInterval         time.Duration
+	CrossPartitionFraction float64
+	IsOneShot              bool
+	HasUniformPayees       bool
+	// HotPayeeRate replaces that of the standard payment, unless it is 0.
+	HotPayeeRate float64
+
+	// SeriesInterval is the period of the time series, or 0 for none.
+	SeriesInterval time.Duration
+	// ReportInterval, if not nil, receives each point of the series.
+	ReportInterval func(Interval)
+
+	// DataSet names accounts that several processes share. If it is empty, the
+	// accounts are private to the call.
+	DataSet string
+	Phases  []string
+	Shard   workload.Shard
+	// StartTime delays the run phase, unless it is zero.
+	StartTime time.Time
+	// IsColdStart leaves dials and route lookups to the measured payments.
+	IsColdStart bool
+}
+
+// Validate reports contradictory options.
+func (o PaymentsOptions) Validate() error {
+	allPhases := []string{PhaseLoad, PhaseRun, PhaseVerify}
+	switch {
+	case o.CrossPartitionFraction > 1:
+		return fmt.Errorf("cross-partition fraction is %g, expected 0 to 1", o.CrossPartitionFraction)
+	case o.Shard.Index >= o.Shard.Count:
+		return fmt.Errorf("shard index %d is not below shard count %d", o.Shard.Index, o.Shard.Count)
+	case o.DataSet == "" && (o.Shard.Count > 1 || !slices.Contains(o.Phases, PhaseLoad)):
+		return errors.New("several shards, or a run without the load phase, require a data set name")
+	}
+	return checkChoices("phase", o.Phases, allPhases)
+}
+
+// Interval is one point of a time series.
+type Interval struct {
+	ElapsedSeconds float64 `json:"elapsed_seconds"`
+	PaymentFigures
+	// SwitchCount is cumulative.
+	SwitchCount int64   `json:"switch_count"`
+	ServerCores float64 `json:"server_cores"`
+	// MemoryMegabytes is the largest resident set of a node.
+	MemoryMegabytes float64 `json:"memory_mb"`
+	// ReplicaMegabytes and DirectoryMegabytes are sums over all nodes.
+	ReplicaMegabytes   float64 `json:"replica_mb"`
+	DirectoryMegabytes float64 `json:"directory_mb,omitempty"`
+	// StatusError explains absent server figures.
+	StatusError string `json:"status_error,omitempty"`
+}
+
+// PaymentsReport is the result of RunPayments.
+type PaymentsReport struct {
+	Summary
+	SwitchFigures
+	AbortFigures
+	SetupFigures
+	ServerCPUSeconds float64 `json:"server_cpu_seconds"`
+	// The next two figures are absent if other shards share the servers.
+	PaymentsPerCoreSecond     float64 `json:"payments_per_core_second,omitempty"`
+	CPUMillisecondsPerPayment float64 `json:"cpu_ms_per_payment,omitempty"`
+	MemoryMegabytes           float64 `json:"memory_mb"`
+	// StatusError explains absent server figures.
+	StatusError string      `json:"status_error,omitempty"`
+	Series      []Interval  `json:"series,omitempty"`
+	Histograms  *Histograms `json:"histograms,omitempty"`
+}
+
+// RunPayments measures the standard payment, optionally while leaders move.
+func RunPayments(ctx context.Context, h *Harness, options PaymentsOptions) (*PaymentsReport, error) {
+	name := cmp.Or(options.DataSet, h.name)
+	data, err := h.preparePaymentsDataSet(ctx, name, options)
+	if err != nil {
+		return nil, err
+	}
+	report := &PaymentsReport{}
+	report.Summary, report.SwitchFigures = h.finishMeasurement()
+	if slices.Contains(options.Phases, PhaseRun) {
+		if err := h.runSharedStream(ctx, data, options, report); err != nil {
+			return nil, err
+		}
+	}
+	if slices.Contains(options.Phases, PhaseVerify) {
+		receipts := data.listReceipts()
+		if options.DataSet != "" {
+			if receipts, err = h.waitForReceipts(ctx, name); err != nil {
+				return nil, err
+			}
+		}
+		h.logProgress("verifying balances and ledger")
+		h.verifyReceipts(ctx, &report.Summary, data, options.Shard, receipts)
+	}
+	return report, nil
+}
+
+func (h *Harness) preparePaymentsDataSet(ctx context.Context, name string, options PaymentsOptions) (*dataSet, error) {
+	if options.DataSet == "" {
+		return h.loadDataSet(ctx, h.partitions, options.AccountCount)
+	}
+	if !slices.Contains(options.Phases, PhaseLoad) {
+		return h.openDataSet(ctx, name)
+	}
+	if err := h.createManifest(ctx, name, options.AccountCount); err != nil {
+		return nil, fmt.Errorf("create data set %q: %w", name, err)
+	}
+	data, err := h.openDataSet(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return data, h.loadAccounts(ctx, data, options.Shard)
+}
+
+// runSharedStream is measurePayments with the records that a named data set needs.
+func (h *Harness) runSharedStream(ctx context.Context, data *dataSet, options PaymentsOptions, report *PaymentsReport) error {
+	specification := workload.NewSpecification(workload.PatternZipf, options.CrossPartitionFraction)
+	specification.HotPayeeRate = options.HotPayeeRate
+	if options.HasUniformPayees {
+		specification.Pattern = workload.PatternUniform
+	}
+	if options.DataSet == "" {
+		return h.measurePayments(ctx, data, specification, options, report)
+	}
+	if err := h.storeStreamRecord(ctx, options.DataSet, specification.StreamID, streamRecord{}); err != nil {
+		return err
+	}
+	runErr := h.measurePayments(ctx, data, specification, options, report)
+
+	// An interrupted run stores its receipt too, so the data set stays verifiable.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), operationTimeout)
+	defer cancel()
+	receipt := workload.Receipt{Specification: specification}
+	if receipts := data.listReceipts(); len(receipts) > 0 {
+		receipt = receipts[0]
+	}
+	return errors.Join(runErr, h.storeStreamRecord(ctx, options.DataSet, specification.StreamID, streamRecord{&receipt}))
+}
+
+func (h *Harness) measurePayments(ctx context.Context, data *dataSet, specification workload.Specification, options PaymentsOptions, report *PaymentsReport) error {
+	payments, err := h.connectStore(ctx, rebuildPolicy(options.SwitchInterval == 0))
+	if err != nil {
+		return err
+	}
+	payments.isOneShot, payments.tracer = options.IsOneShot, &abortTracer{harness: h}
+	if !options.IsColdStart {
+		report.preloadClients(ctx, payments.client, h.probeClient)
+	}
+	before, err := h.waitForStart(ctx, options.StartTime)
+	if err != nil {
+		return err
+	}
+
+	h.logProgress("running payments for %v", options.Duration)
+	h.startMeasurement()
+	if !options.StartTime.IsZero() {
+		report.StartDelayMilliseconds = convertToMilliseconds(time.Since(options.StartTime))
+	}
+	load := h.startPayments(ctx, data, payments, specification,
+		workload.RunOptions{Rate: options.Rate, Concurrency: options.Concurrency, ProcessCount: options.Shard.Count})
+	stopSeries := h.startTask(ctx, func(ctx context.Context) { report.Series = h.recordSeries(ctx, load, before, options) })
+	err = h.switchPeriodically(ctx, data.partitions, options.Shard, options.SwitchInterval, time.Now().Add(options.Duration))
+	load.stopPayments()
+	report.Summary, report.SwitchFigures = h.finishMeasurement()
+	stopSeries()
+	report.AbortFigures = payments.tracer.waitForFigures()
+	report.SwitchAborts -= report.FailoverAborts
+	if err != nil {
+		return err
+	}
+	report.Histograms = &Histograms{h.payments.latency, h.switches.paymentLatency, h.switches.pauses, h.switches.successorLatency}
+
+	// A node that failed during the run costs the server figures, not the result.
+	after, err := h.fetchClusterStatus(ctx)
+	if err != nil {
+		report.StatusError = err.Error()
+		return nil
+	}
+	report.ServerCPUSeconds = roundFigure(after.getCPUSeconds() - before.getCPUSeconds())
+	report.MemoryMegabytes = convertToMegabytes(after.getMaxResidentBytes())
+	if options.Shard.Count == 1 {
+		report.computeEfficiency()
+	}
+	return nil
+}
+
+func (r *PaymentsReport) computeEfficiency() {
+	if r.ServerCPUSeconds > 0 && r.Committed > 0 {
+		r.PaymentsPerCoreSecond = roundFigure(float64(r.Committed) / r.ServerCPUSeconds)
+		r.CPUMillisecondsPerPayment = roundFigure(1000 * r.ServerCPUSeconds / float64(r.Committed))
+	}
+}
+
+func selectShard(partitions []partition, shard workload.Shard) (selected []partition) {
+	for index, partition := range partitions {
+		if shard.Contains(index) {
+			selected = append(selected, partition)
+		}
+	}
+	return selected
+}
+
+// recordSeries returns one point per SeriesInterval until ctx is done.
+func (h *Harness) recordSeries(ctx context.Context, load *paymentLoad, previous clusterStatus, options PaymentsOptions) (series []Interval) {
+	startTime := load.total.startTime
+	previousTime := startTime
+	for options.SeriesInterval > 0 && wait.SleepUntil(ctx, startTime.Add(time.Duration(len(series)+1)*options.SeriesInterval)) == nil {
+		point := Interval{
+			ElapsedSeconds:     roundFigure(time.Since(startTime).Seconds()),
+			PaymentFigures:     load.finishInterval(),
+			SwitchCount:        h.switches.pauses.GetSummary().Count,
+			DirectoryMegabytes: convertToMegabytes(h.measureDirectoryBytes()),
+		}
+		statusCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), options.SeriesInterval)
+		if status, err := h.queryClusterStatus(statusCtx, &api.GetNodeStatus{WithSizes: true}); err != nil {
+			point.StatusError = err.Error()
+		} else {
+			point.ServerCores = roundFigure((status.getCPUSeconds() - previous.getCPUSeconds()) / time.Since(previousTime).Seconds())
+			point.MemoryMegabytes = convertToMegabytes(status.getMaxResidentBytes())
+			point.ReplicaMegabytes = convertToMegabytes(status.getReplicaBytes())
+			previous, previousTime = status, time.Now()
+		}
+		cancel()
+		series = append(series, point)
+		if options.ReportInterval != nil {
+			options.ReportInterval(point)
+		}
+	}
+	return series
+}

@@ -1,0 +1,234 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/handoffdb/handoffdb/internal/harness/workload"
+)
+
+// The modes of RunStorm.
+const (
+	// StormAfter commits once the node is drained and stopped.
+	StormAfter = "after"
+	// StormRace starts the commits together with the drain.
+	StormRace = "race"
+	// StormSigterm is StormRace with a drain that SIGTERM starts.
+	StormSigterm = "sigterm"
+)
+
+// StormOptions configures RunStorm.
+type StormOptions struct {
+	BackgroundOptions
+	Mode             string
+	LeaderCount      int
+	TransactionCount int
+	// WriteBytes is the size of the values that each open transaction writes.
+	WriteBytes int
+	// CommitRate is in commits per second.
+	CommitRate float64
+	// ProbeDelay keeps the probers of all partitions from saturating the nodes.
+	ProbeDelay time.Duration
+}
+
+// Validate reports contradictory options.
+func (o StormOptions) Validate() error {
+	if minimum := 2*workload.AccountBytes + workload.LedgerBytes; o.WriteBytes < minimum {
+		return fmt.Errorf("write size is %d bytes, expected at least the %d of a standard payment", o.WriteBytes, minimum)
+	}
+	return checkChoices("mode", []string{o.Mode}, []string{StormAfter, StormRace, StormSigterm})
+}
+
+// StormReport is the result of RunStorm.
+type StormReport struct {
+	Summary
+	SwitchFigures
+	OpenFigures
+	DrainMilliseconds float64 `json:"drain_ms"`
+	// NodeStopped is false on a cluster whose processes are not local.
+	NodeStopped                 bool           `json:"node_stopped"`
+	UnmovedPartitionCount       int            `json:"unmoved_partition_count"`
+	UnmovedPauseMaxMilliseconds float64        `json:"unmoved_pause_max_ms"`
+	OpenCommits                 PaymentFigures `json:"open_commits"`
+	Background                  PaymentFigures `json:"background"`
+}
+
+// storm is the state of one RunStorm.
+type storm struct {
+	*Harness
+	options        StormOptions
+	report         StormReport
+	nodeID         uint64
+	moved, unmoved []partition
+}
+
+// RunStorm drains and stops a node whose partitions hold many open transactions.
+func RunStorm(ctx context.Context, h *Harness, options StormOptions) (*StormReport, error) {
+	if options.Mode == StormSigterm && h.processes == nil {
+		return nil, fmt.Errorf("mode %s: %w", options.Mode, errRemoteCluster)
+	}
+	s := &storm{Harness: h, options: options}
+	if err := s.assignLeaders(ctx); err != nil {
+		return nil, err
+	}
+	data, err := h.loadDataSet(ctx, s.moved, 2*(options.TransactionCount+len(s.moved)))
+	if err != nil {
+		return nil, err
+	}
+	paymentStore, err := h.connectStore(ctx, rebuildDisabled)
+	if err != nil {
+		return nil, err
+	}
+	specification := workload.NewSpecification(workload.PatternDisjoint, StandardCrossPartitionFraction)
+	specification.LedgerBytes = options.WriteBytes - 2*workload.AccountBytes
+	stream := data.addStream(specification)
+	h.logProgress("opening %d transactions on the %d partitions of node %d", options.TransactionCount, len(s.moved), s.nodeID)
+	payments, err := openPayments(ctx, stream, []store{paymentStore}, options.TransactionCount)
+	if err != nil {
+		return nil, err
+	}
+	background, err := h.startBackground(ctx, h.partitions, options.BackgroundOptions, rebuildDisabled)
+	if err != nil {
+		return nil, err
+	}
+
+	var commits errgroup.Group
+	commitCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	err = s.removeNode(ctx, func() {
+		h.logProgress("committing at %g/s", options.CommitRate)
+		commits.Go(func() error {
+			recorder := newRecorder()
+			s.report.OpenFigures = h.commitPayments(commitCtx, data, stream, payments, newCommitSchedule(len(payments), options.CommitRate), recorder)
+			s.report.OpenCommits = recorder.getFigures()
+			return commitCtx.Err()
+		})
+	})
+	if err != nil {
+		cancel()
+	}
+	if err := errors.Join(err, commits.Wait()); err != nil {
+		return nil, err
+	}
+	s.report.Background = background.stopPayments()
+	s.report.Summary, s.report.SwitchFigures = h.finishMeasurement()
+	h.verifyDataSets(ctx, &s.report.Summary)
+	return &s.report, nil
+}
+
+// assignLeaders makes one node lead up to LeaderCount partitions and no
+// others. At least one partition is left as a control that does not move.
+func (s *storm) assignLeaders(ctx context.Context) error {
+	if err := s.requirePartitions(2); err != nil {
+		return err
+	}
+	// The busiest payees and the first periodic switches of a concurrent payments
+	// run are in the first partitions, so the storm takes the last.
+	for _, target := range slices.Backward(s.partitions) {
+		// Another driver's switch of the same partition makes the leader refuse.
+		var isMoved bool
+		err := waitUntil(ctx, fmt.Sprintf("partition %d has its leader", target.id), slowPollInterval, func(ctx context.Context) (err error) {
+			isMoved, err = s.placeLeader(ctx, target)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if isMoved {
+			s.moved = append(s.moved, target)
+		} else if len(s.unmoved) < s.options.LeaderCount {
+			// As many controls as moved partitions suffice, on any cluster size.
+			s.unmoved = append(s.unmoved, target)
+		}
+	}
+	slices.Reverse(s.moved)
+	return nil
+}
+
+// placeLeader moves the partition's leader to the storm's node, or away from it
+// once that node leads enough partitions.
+func (s *storm) placeLeader(ctx context.Context, target partition) (isOnNode bool, err error) {
+	if s.nodeID != 0 && !slices.Contains(target.replicas, s.nodeID) {
+		return false, nil
+	}
+	route, err := s.locatePartition(ctx, target)
+	if err != nil {
+		return false, err
+	}
+	s.nodeID = cmp.Or(s.nodeID, route.LeaderId)
+	switch {
+	case route.Partition.HasVoter(s.nodeID) && len(s.moved) < min(s.options.LeaderCount, len(s.partitions)-1):
+		return true, s.transferLeader(ctx, target, s.nodeID)
+	case route.LeaderId == s.nodeID:
+		return false, s.transferToNextVoter(ctx, target, route)
+	}
+	return false, nil
+}
+
+// removeNode drains and stops the node under probes, and calls startCommits at
+// the point that the mode selects.
+func (s *storm) removeNode(ctx context.Context, startCommits func()) error {
+	if err := s.checkLeader(ctx, s.moved, s.nodeID); err != nil {
+		return fmt.Errorf("leaders moved before the drain: %w", err)
+	}
+	if !s.isTemporary {
+		s.addCleanup(s.restoreNode)
+	}
+	gaps, err := measureGaps(ctx, slices.Concat(s.moved, s.unmoved), s.probeWithStatement, s.options.ProbeDelay, func() error {
+		if s.options.Mode != StormAfter {
+			startCommits()
+		}
+		return s.drainAndStopNode(ctx)
+	})
+	if err != nil {
+		return err
+	}
+	for _, gap := range gaps[:len(s.moved)] {
+		s.switches.pauses.RecordDuration(gap)
+	}
+	s.report.UnmovedPartitionCount = len(s.unmoved)
+	s.report.UnmovedPauseMaxMilliseconds = convertToMilliseconds(slices.Max(gaps[len(s.moved):]))
+	if s.options.Mode == StormAfter {
+		startCommits()
+	}
+	return nil
+}
+
+func (s *storm) drainAndStopNode(ctx context.Context) error {
+	s.logProgress("draining and stopping node %d", s.nodeID)
+	var removal errgroup.Group
+	startTime := time.Now()
+	err := s.switches.trackSwitch(s.moved, func() error {
+		removal.Go(func() error {
+			if s.options.Mode != StormSigterm {
+				ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+				defer cancel()
+				if err := s.admin.Drain(ctx, s.nodeID); err != nil || s.processes == nil {
+					return err
+				}
+			}
+			s.report.NodeStopped = true
+			return s.processes.Terminate(s.nodeID)
+		})
+		return s.waitForNewLeaders(ctx, s.moved, s.nodeID)
+	})
+	s.report.DrainMilliseconds = convertToMilliseconds(time.Since(startTime))
+	return errors.Join(err, removal.Wait())
+}
+
+// restoreNode returns the node to service.
+func (s *storm) restoreNode(ctx context.Context) error {
+	if s.report.NodeStopped {
+		if err := s.processes.Restart(s.nodeID); err != nil {
+			return err
+		}
+	}
+	return waitUntil(ctx, fmt.Sprintf("node %d is undrained", s.nodeID), slowPollInterval,
+		func(ctx context.Context) error { return s.admin.Undrain(ctx, s.nodeID) })
+}
