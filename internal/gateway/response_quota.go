@@ -1,0 +1,74 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// meterResponse discards a large response for which there is no memory, and repeats its
+// call once there is. Every call may be repeated.
+func meterResponse(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	response, err := handler(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	byteCount := proto.Size(response.(proto.Message))
+	if byteCount < api.LargeMessageBytes {
+		return response, nil
+	}
+	c := getConnection(ctx)
+	if !c.responses.TryReserve(byteCount) {
+		if err := c.responses.Wait(ctx, byteCount); err != nil {
+			return nil, err
+		}
+		if response, err = handler(ctx, request); err != nil {
+			c.responses.Release(byteCount)
+			return nil, err
+		}
+	}
+	c.responses.startCount.Add(1)
+	release := sync.OnceFunc(func() {
+		c.responses.endCount.Add(1)
+		c.responses.Release(byteCount)
+	})
+	// gRPC does not free the buffers that are queued on a connection when it closes.
+	stop := context.AfterFunc(c.ctx, release)
+	return &meteredResponse{message: response.(proto.Message), release: func() {
+		stop()
+		release()
+	}}, nil
+}
+
+// meteredResponse is a response with a reservation. It is the mem.BufferPool of its
+// own encoding, and so learns when gRPC has transmitted that.
+type meteredResponse struct {
+	mem.NopBufferPool
+	message proto.Message
+	release func()
+}
+
+func (r *meteredResponse) Put(*[]byte) { r.release() }
+
+// meteringCodec adds the encoding of a *meteredResponse to a codec.
+type meteringCodec struct{ encoding.CodecV2 }
+
+func (c meteringCodec) Marshal(message any) (mem.BufferSlice, error) {
+	response, isMetered := message.(*meteredResponse)
+	if !isMetered {
+		return c.CodecV2.Marshal(message)
+	}
+	// A repeated call may have a small response, and gRPC returns no small buffer to its pool.
+	data, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, 0, api.LargeMessageBytes), response.message)
+	if response.message = nil; err != nil {
+		response.release()
+		return nil, err
+	}
+	return mem.BufferSlice{mem.NewBuffer(&data, response)}, nil
+}
