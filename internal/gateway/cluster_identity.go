@@ -22,13 +22,15 @@ func (c Config) getClientOfCall(ctx context.Context) (*client.Client, error) {
 		return nil, err
 	}
 	for _, text := range metadata.ValueFromIncomingContext(ctx, ClusterIdentityHeader) {
+		actual := database.GetClusterIdentity()
+		if actual != "" && text == string(actual) {
+			continue
+		}
 		expected, err := api.ParseClusterIdentity(text)
 		if err != nil {
 			return nil, status.Errorf(codes.InvalidArgument, "header %s: %v", ClusterIdentityHeader, err)
 		}
-		if actual := database.GetClusterIdentity(); actual != expected {
-			return nil, status.Errorf(codes.Unavailable, "the gateway belongs to another cluster: it has identity %q, expected %q", actual, expected)
-		}
+		return nil, status.Errorf(codes.Unavailable, "the gateway belongs to another cluster: it has identity %q, expected %q", actual, expected)
 	}
 	return database, nil
 }
