@@ -39,6 +39,8 @@ type Loop struct {
 	timers        timerHeap
 	timerSequence uint64
 	endTurn       func()
+	// observeCallback may be nil.
+	observeCallback func()
 }
 
 // New returns a loop that reads the monotonic time from clock. It calls wake,
@@ -50,6 +52,17 @@ func New(clock func() time.Duration, wake func()) *Loop {
 // SetEndTurn registers the function that ends every turn. It lets the owner
 // batch the output of all callbacks in the turn.
 func (l *Loop) SetEndTurn(endTurn func()) { l.endTurn = endTurn }
+
+// SetCallbackObserver registers a function that precedes every callback and timer.
+// The simulator advances its clock in it.
+func (l *Loop) SetCallbackObserver(observe func()) { l.observeCallback = observe }
+
+func (l *Loop) runCallback(callback func()) {
+	if l.observeCallback != nil {
+		l.observeCallback()
+	}
+	callback()
+}
 
 // Post queues callback.
 func (l *Loop) Post(callback func()) {
@@ -81,7 +94,7 @@ func (l *Loop) ReadClock() time.Duration { return l.clock() }
 
 // GetQueueDelay returns an upper bound on how long the callbacks of the current
 // turn were queued.
-func (l *Loop) GetQueueDelay() time.Duration { return l.now - l.runningTime }
+func (l *Loop) GetQueueDelay() time.Duration { return max(0, l.now-l.runningTime) }
 
 // After runs callback once, after delay. A timer cannot be cancelled: its
 // callback checks whether it still applies.
@@ -106,10 +119,10 @@ func (l *Loop) RunTurn() (deadline time.Duration) {
 	}
 	l.runningIndex += len(callbacks)
 	for _, callback := range callbacks {
-		callback()
+		l.runCallback(callback)
 	}
 	for len(l.timers) > 0 && l.timers[0].deadline <= l.now {
-		heap.Pop(&l.timers).(timer).callback()
+		l.runCallback(heap.Pop(&l.timers).(timer).callback)
 	}
 	l.endTurn()
 

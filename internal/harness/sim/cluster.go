@@ -43,6 +43,8 @@ type clusterConfig struct {
 	networkLatency time.Duration
 	diskLatency    time.Duration
 	hasClones      bool
+	// cpuSlowdown is how many times slower than a real core the loops are. At 0, work takes no time.
+	cpuSlowdown int
 	// bulkLinkBytesPerSecond, if not 0, is the bandwidth of each link of env.ClassBulk.
 	bulkLinkBytesPerSecond int
 	// formatVersion, if not 0, is the nodes' highest format version, and so the active one.
@@ -153,7 +155,7 @@ func (c *cluster) startEmptyFounders(config clusterConfig) {
 		c.addMachine(node.Config{
 			Node: info, InitialNodes: nodes, SplitKeys: splitKeys, LoopCount: config.loopCount, Settings: config.settings,
 			MaxFormatVersion: config.formatVersion,
-		}, config.diskLatency)
+		}, config.diskLatency).cpuSlowdown = config.cpuSlowdown
 	}
 	const bootDuration = 100 * time.Millisecond
 	for _, m := range c.machines {

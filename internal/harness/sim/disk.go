@@ -117,6 +117,7 @@ func (l *simulatedLog) Append(record []byte, done func()) {
 	if l.process.hasExited {
 		return
 	}
+	l.process.chargeCPU(messageCost, len(record))
 	l.image.records = append(l.image.records, logRecord{l.image.endPosition, bytes.Clone(record)})
 	l.image.endPosition += uint64(headerBytes + len(record))
 	l.waiting = append(l.waiting, done)

@@ -27,6 +27,9 @@ type machine struct {
 	image       *diskImage
 	disk        diskState
 	clockOffset time.Duration
+	// cpuSlowdown multiplies the CPU costs, and busyTime is their sum on all loops.
+	cpuSlowdown int
+	busyTime    time.Duration
 	// isDecommissioned exempts the node from health checks. mayBeRemoved is set
 	// earlier, with the request, and lets the node refuse to start.
 	isDecommissioned, mayBeRemoved bool

@@ -31,6 +31,8 @@ type process struct {
 	startTime   time.Duration
 	hasExited   bool
 	isPaused    bool
+	// isInTurn is set while one of the process's loops runs.
+	isInTurn bool
 	// deferred holds the callbacks that became due during a pause.
 	deferred []func()
 
@@ -75,6 +77,7 @@ func (p *process) getMonotonicTime() time.Duration { return p.now - p.startTime 
 func (p *process) NewLoop() *eventloop.Loop {
 	driver := &loopDriver{process: p, alarmTime: eventloop.NoDeadline}
 	driver.loop = eventloop.New(p.getMonotonicTime, driver.scheduleTurn)
+	driver.loop.SetCallbackObserver(func() { p.chargeCPU(callbackCost, 0) })
 	driver.scheduleTurn()
 	return driver.loop
 }
@@ -130,12 +133,15 @@ func (s *sender) Send(message proto.Message) {
 	if peerMessage, _ := message.(*api.PeerMessage); s.process.hasClones && peerMessage.GetRecoveryReply() != nil {
 		s.process.admission.table.ExportProcesses(peerMessage.GetRecoveryReply())
 	}
-	s.buffer = append(s.buffer, s.process.network.encodePacket(s.link, message, s.receive))
+	encoded := s.process.network.encodePacket(s.link, message, s.receive)
+	s.buffer = append(s.buffer, encoded)
+	s.process.chargeCPU(messageCost, encoded.byteCount)
 	s.process.observeMessage(s.link, message)
 }
 
 func (s *sender) Flush() {
 	if !s.process.hasExited {
+		s.process.chargeCPU(flushCost, 0)
 		for _, p := range s.buffer {
 			s.process.network.transmitPacket(p)
 		}
@@ -150,6 +156,8 @@ type loopDriver struct {
 	isTurnScheduled bool
 	// alarmTime is the earliest pending wakeup for a timer, on the loop's clock.
 	alarmTime time.Duration
+	// turnEndTime is the simulated time until which the last turn occupies the loop.
+	turnEndTime time.Duration
 }
 
 func (d *loopDriver) scheduleTurn() {
@@ -160,8 +168,12 @@ func (d *loopDriver) scheduleTurn() {
 }
 
 func (d *loopDriver) runTurn() {
+	if busyDuration := d.turnEndTime - d.process.now; busyDuration > 0 {
+		d.process.scheduleCallback(busyDuration, d.runTurn)
+		return
+	}
 	d.isTurnScheduled = false
-	deadline := d.loop.RunTurn()
+	deadline := d.runChargedTurn()
 	if deadline >= d.alarmTime {
 		return
 	}

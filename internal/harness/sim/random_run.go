@@ -83,6 +83,7 @@ func (r *randomRun) drawClusterConfig() clusterConfig {
 		settings:       r.drawSettings(),
 		networkLatency: drawElement(r.scheduler, 100*time.Microsecond, time.Millisecond, 5*time.Millisecond),
 		diskLatency:    drawElement(r.scheduler, 100*time.Microsecond, 2*time.Millisecond, 10*time.Millisecond),
+		cpuSlowdown:    drawElement(r.scheduler, 0, 1, 30),
 	}
 }
 

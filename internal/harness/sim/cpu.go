@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/handoffdb/handoffdb/internal/engine"
+)
+
+// The CPU time of a loop's operations at a cpuSlowdown of 1. They are rounded from
+// profiles of the server: a payment costs its leader's loop about 100 µs, and a loop
+// spills about 200 MB/s.
+const (
+	// callbackCost is charged for each posted callback and each timer.
+	callbackCost = 5 * time.Microsecond
+	// messageCost is charged for each sent message, and for each append to the log.
+	messageCost = 2 * time.Microsecond
+	// flushCost is charged for each write to a connection.
+	flushCost = 5 * time.Microsecond
+	// lookupCost is charged for each point read and each new iterator.
+	lookupCost = 4 * time.Microsecond
+	// rowCost is charged for each row that an iterator returns or a batch writes.
+	rowCost = time.Microsecond
+	// byteCost is charged for each byte that is sent, logged, read or written.
+	byteCost = time.Nanosecond
+)
+
+// chargeCPU advances the time of the running turn. Work outside the loops is free.
+func (p *process) chargeCPU(cost time.Duration, byteCount int) {
+	if p.isInTurn {
+		p.now += (cost + time.Duration(byteCount)*byteCost) * time.Duration(p.machine.cpuSlowdown)
+	}
+}
+
+// runChargedTurn runs a turn on a core of its own. The simulated time advances during
+// the turn, so the loop's clock and the times of its output include the work before them.
+// It then returns to the start of the turn, where all other loops and hosts still are.
+func (d *loopDriver) runChargedTurn() (deadline time.Duration) {
+	p := d.process
+	startTime := p.now
+	p.isInTurn = true
+	deadline = d.loop.RunTurn()
+	p.isInTurn = false
+	p.machine.busyTime += p.now - startTime
+	d.turnEndTime, p.now = p.now, startTime
+	return deadline
+}
+
+// chargedReader charges the reads of an engine or one of its snapshots.
+type chargedReader struct {
+	reader  engine.Reader
+	process *process
+}
+
+func (r chargedReader) Get(key []byte) ([]byte, bool) {
+	value, found := r.reader.Get(key)
+	r.process.chargeCPU(lookupCost, len(value))
+	return value, found
+}
+
+func (r chargedReader) NewIterator(span engine.Span) engine.Iterator {
+	r.process.chargeCPU(lookupCost, 0)
+	return chargedIterator{r.reader.NewIterator(span), r.process}
+}
+
+type chargedIterator struct {
+	engine.Iterator
+	process *process
+}
+
+func (i chargedIterator) Next() bool {
+	if !i.Iterator.Next() {
+		return false
+	}
+	i.process.chargeCPU(rowCost, len(i.Key())+len(i.Value()))
+	return true
+}
+
+type chargedBatch struct {
+	engine.Batch
+	process *process
+}
+
+func (b chargedBatch) Set(key, value []byte) {
+	b.process.chargeCPU(rowCost, len(key)+len(value))
+	b.Batch.Set(key, value)
+}
+
+func (b chargedBatch) Delete(key []byte) {
+	b.process.chargeCPU(rowCost, len(key))
+	b.Batch.Delete(key)
+}
+
+func (e simulatedEngine) Get(key []byte) ([]byte, bool) {
+	return chargedReader{e.Memory, e.process}.Get(key)
+}
+
+func (e simulatedEngine) NewIterator(span engine.Span) engine.Iterator {
+	return chargedReader{e.Memory, e.process}.NewIterator(span)
+}
+
+func (s simulatedSnapshot) Get(key []byte) ([]byte, bool) {
+	return chargedReader{s.Snapshot, s.process}.Get(key)
+}
+
+func (s simulatedSnapshot) NewIterator(span engine.Span) engine.Iterator {
+	return chargedReader{s.Snapshot, s.process}.NewIterator(span)
+}
