@@ -26,6 +26,7 @@ var zeroAllowedFlags = []string{
 	"rate", "switch-interval", "cross-partition", "series-interval", "shard-index",
 	"no-backoff-fraction", "commit-spread", "cleanup-duration", "server-cores", "round-trip",
 	"load-fraction", "absence", "rounds", "fault-duration", "control-duration", "settle-duration",
+	"idle-time", "statement-interval", "drain-interval",
 }
 
 // temporaryClusterFlags have no effect on a running cluster.
@@ -107,9 +108,13 @@ func (b *benchmark) addLoadFlags(options *bench.BackgroundOptions, rateFlag stri
 	flags := b.Flags()
 	// The production load is 250 payments per second on each of three machines.
 	flags.Float64Var(&options.BackgroundRate, rateFlag, 750, "background payments per second")
-	flags.Float64Var(&options.LoadFraction, "load-fraction", 0, "background payments as a `fraction` of the measured capacity, in place of --"+rateFlag)
-	flags.DurationVar(&options.CapacityDuration, "capacity-duration", 20*time.Second, "how long --load-fraction measures the capacity")
+	b.addLoadFractionFlags(&options.LoadFraction, &options.CapacityDuration, rateFlag)
 	flags.Float64Var(&options.HotPayeeRate, "hot-payee-rate", workload.StandardHotPayeeRate, "background payments per second above which a payee is credited with Add")
+}
+
+func (b *benchmark) addLoadFractionFlags(loadFraction *float64, capacityDuration *time.Duration, rateFlag string) {
+	b.Flags().Float64Var(loadFraction, "load-fraction", 0, "payments as a `fraction` of the measured capacity, in place of --"+rateFlag)
+	b.Flags().DurationVar(capacityDuration, "capacity-duration", 20*time.Second, "how long the capacity is measured")
 	b.MarkFlagsMutuallyExclusive(rateFlag, "load-fraction")
 }
 

@@ -24,6 +24,11 @@ func newBenchStormCommand() *cobra.Command {
 	flags.IntVar(&options.WriteBytes, "write-bytes", 1000, "bytes that each open transaction has written")
 	flags.Float64Var(&options.CommitRate, "commit-rate", 3000, "commits of open transactions per second")
 	flags.DurationVar(&options.ProbeDelay, "probe-delay", 5*time.Millisecond, "time between the probes of one partition, which its pause includes")
+	flags.DurationVar(&options.IdleTime, "idle-time", 0, "time between the opening of the last transaction and the drain")
+	flags.DurationVar(&options.StatementInterval, "statement-interval", 0, "time between the 100-byte writes of each open transaction; 0 leaves them idle")
+	flags.Float64Var(&options.MaxStatementLoad, "max-statement-load", 0.5, "`fraction` of the node's measured statement capacity above which --statement-interval is lengthened")
+	flags.IntVar(&options.DrainCount, "drains", 1, "drains of the node, which gets its leaders back between them")
+	flags.DurationVar(&options.DrainInterval, "drain-interval", 3*time.Second, "time between the starts of two drains")
 	b.prepareOptions = func() error { return options.Validate() }
 	return b.Command
 }

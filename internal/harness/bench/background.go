@@ -40,40 +40,49 @@ func (o BackgroundOptions) newSpecification() workload.Specification {
 // startBackground loads accounts, then starts the measurement and the
 // background payments.
 func (h *Harness) startBackground(ctx context.Context, partitions []partition, options BackgroundOptions, rebuild rebuildPolicy) (*paymentLoad, error) {
+	start, err := h.prepareBackground(ctx, partitions, options, rebuild)
+	if err != nil {
+		return nil, err
+	}
+	return start(), nil
+}
+
+// prepareBackground does the setup of startBackground, and returns the rest, which takes no time.
+func (h *Harness) prepareBackground(ctx context.Context, partitions []partition, options BackgroundOptions, rebuild rebuildPolicy) (start func() *paymentLoad, err error) {
 	data, err := h.loadDataSet(ctx, partitions, options.AccountCount)
 	if err != nil {
 		return nil, err
 	}
 	rate := options.BackgroundRate
 	if options.LoadFraction > 0 {
-		capacity, err := h.measureCapacity(ctx, data, options)
-		if err != nil {
+		if rate, err = h.deriveRate(ctx, data, NewStore(h.maintenanceClient), options.newSpecification(), options.LoadFraction, options.CapacityDuration); err != nil {
 			return nil, err
 		}
-		rate = options.LoadFraction * capacity
-		h.load = LoadFigures{CapacityPerSecond: capacity, OfferedPerSecond: roundFigure(rate)}
-		h.logProgress("the capacity is %.0f payments/s; offering %.0f/s", capacity, rate)
 	}
 	payments, err := h.connectStore(ctx, rebuild)
 	if err != nil {
 		return nil, err
 	}
-	h.startMeasurement()
-	return h.startPayments(ctx, data, payments, options.newSpecification(), workload.RunOptions{Rate: rate, RecordSample: options.recordSample}), nil
+	return func() *paymentLoad {
+		h.startMeasurement()
+		return h.startPayments(ctx, data, payments, options.newSpecification(), workload.RunOptions{Rate: rate, RecordSample: options.recordSample})
+	}, nil
 }
 
-// measureCapacity returns the payments per second of a closed loop. It uses the
-// maintenance client, whose aborts are not reported.
-func (h *Harness) measureCapacity(ctx context.Context, data *dataSet, options BackgroundOptions) (float64, error) {
-	h.logProgress("measuring the capacity for %v", options.CapacityDuration)
-	load := h.startPayments(ctx, data, NewStore(h.maintenanceClient), options.newSpecification(), workload.RunOptions{Concurrency: saturationConcurrency})
+// deriveRate returns loadFraction of the payments per second that a closed loop reaches in
+// duration. payments should use the maintenance client, whose aborts are not reported.
+func (h *Harness) deriveRate(ctx context.Context, data *dataSet, payments workload.Store, specification workload.Specification, loadFraction float64, duration time.Duration) (float64, error) {
+	h.logProgress("measuring the capacity for %v", duration)
+	load := h.startPayments(ctx, data, payments, specification, workload.RunOptions{Concurrency: saturationConcurrency})
 	defer load.stopPayments()
-	if err := wait.Sleep(ctx, options.CapacityDuration); err != nil {
+	if err := wait.Sleep(ctx, duration); err != nil {
 		return 0, err
 	}
 	capacity := load.total.getFigures().PaymentsPerSecond
 	if capacity == 0 {
-		return 0, fmt.Errorf("no payment committed in the capacity phase of %v", options.CapacityDuration)
+		return 0, fmt.Errorf("no payment committed in the capacity phase of %v", duration)
 	}
-	return capacity, nil
+	h.load = LoadFigures{CapacityPerSecond: capacity, OfferedPerSecond: roundFigure(loadFraction * capacity)}
+	h.logProgress("the capacity is %.0f payments/s; offering %.0f/s", capacity, h.load.OfferedPerSecond)
+	return h.load.OfferedPerSecond, nil
 }

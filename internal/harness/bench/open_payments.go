@@ -23,7 +23,14 @@ const openConcurrency = 128
 type openPayment struct {
 	store   store
 	request workload.Request
-	txn     *client.Txn
+	// isCommitting ends the statements of runStatements.
+	isCommitting atomic.Bool
+
+	// mutex is held during a statement or commit, and guards the remaining fields.
+	mutex          sync.Mutex
+	txn            *client.Txn
+	statementCount int
+	hasSurvived    bool
 }
 
 // openPayments opens count payments of stream, using the stores in turn.
@@ -79,7 +86,8 @@ func newCommitSchedule(count int, rate float64) commitSchedule {
 func (h *Harness) commitPayments(ctx context.Context, data *dataSet, stream *workload.Stream, payments []openPayment, schedule commitSchedule, commits *recorder) OpenFigures {
 	var survivedCount atomic.Int64
 	var group sync.WaitGroup
-	for index, payment := range payments {
+	for index := range payments {
+		payment := &payments[index]
 		arrivalTime := schedule.startTime.Add(schedule.duration / time.Duration(len(payments)) * time.Duration(index))
 		if wait.SleepUntil(ctx, arrivalTime) != nil {
 			break
@@ -87,8 +95,11 @@ func (h *Harness) commitPayments(ctx context.Context, data *dataSet, stream *wor
 		group.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, workload.DefaultTimeout)
 			defer cancel()
+			payment.isCommitting.Store(true)
+			payment.mutex.Lock()
+			defer payment.mutex.Unlock()
 			err := settleOutcome(ctx, payment.store.client, payment.txn.Commit(ctx))
-			if err == nil {
+			if payment.hasSurvived = err == nil; payment.hasSurvived {
 				survivedCount.Add(1)
 			} else if client.IsRetryable(err) {
 				err = payment.store.ExecutePayment(ctx, payment.request)

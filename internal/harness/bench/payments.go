@@ -33,6 +33,11 @@ type PaymentsOptions struct {
 	HasUniformPayees       bool
 	// HotPayeeRate replaces that of the standard payment, unless it is 0.
 	HotPayeeRate float64
+	// LoadFraction and CapacityDuration replace Rate, as in BackgroundOptions.
+	LoadFraction     float64
+	CapacityDuration time.Duration
+	// DrainInterval is the time between the starts of two drains, or 0 for none. It excludes SwitchInterval.
+	DrainInterval time.Duration
 
 	// SeriesInterval is the period of the time series, or 0 for none.
 	SeriesInterval time.Duration
@@ -60,8 +65,19 @@ func (o PaymentsOptions) Validate() error {
 		return fmt.Errorf("shard index %d is not below shard count %d", o.Shard.Index, o.Shard.Count)
 	case o.DataSet == "" && (o.Shard.Count > 1 || !slices.Contains(o.Phases, PhaseLoad)):
 		return errors.New("several shards, or a run without the load phase, require a data set name")
+	case o.DataSet != "" && o.LoadFraction > 0:
+		return errors.New("a load fraction requires private accounts, not a data set name")
 	}
 	return checkChoices("phase", o.Phases, allPhases)
+}
+
+func (o PaymentsOptions) newSpecification() workload.Specification {
+	specification := workload.NewSpecification(workload.PatternZipf, o.CrossPartitionFraction)
+	specification.HotPayeeRate = o.HotPayeeRate
+	if o.HasUniformPayees {
+		specification.Pattern = workload.PatternUniform
+	}
+	return specification
 }
 
 // Interval is one point of a time series.
@@ -84,6 +100,7 @@ type Interval struct {
 type PaymentsReport struct {
 	Summary
 	SwitchFigures
+	DrainFigures
 	AbortFigures
 	SetupFigures
 	ServerCPUSeconds float64 `json:"server_cpu_seconds"`
@@ -142,12 +159,14 @@ func (h *Harness) preparePaymentsDataSet(ctx context.Context, name string, optio
 }
 
 // runSharedStream is measurePayments with the records that a named data set needs.
-func (h *Harness) runSharedStream(ctx context.Context, data *dataSet, options PaymentsOptions, report *PaymentsReport) error {
-	specification := workload.NewSpecification(workload.PatternZipf, options.CrossPartitionFraction)
-	specification.HotPayeeRate = options.HotPayeeRate
-	if options.HasUniformPayees {
-		specification.Pattern = workload.PatternUniform
+func (h *Harness) runSharedStream(ctx context.Context, data *dataSet, options PaymentsOptions, report *PaymentsReport) (err error) {
+	if options.LoadFraction > 0 {
+		payments := store{client: h.maintenanceClient, isOneShot: options.IsOneShot}
+		if options.Rate, err = h.deriveRate(ctx, data, payments, options.newSpecification(), options.LoadFraction, options.CapacityDuration); err != nil {
+			return err
+		}
 	}
+	specification := options.newSpecification()
 	if options.DataSet == "" {
 		return h.measurePayments(ctx, data, specification, options, report)
 	}
@@ -167,7 +186,7 @@ func (h *Harness) runSharedStream(ctx context.Context, data *dataSet, options Pa
 }
 
 func (h *Harness) measurePayments(ctx context.Context, data *dataSet, specification workload.Specification, options PaymentsOptions, report *PaymentsReport) error {
-	payments, err := h.connectStore(ctx, rebuildPolicy(options.SwitchInterval == 0))
+	payments, err := h.connectStore(ctx, rebuildPolicy(options.SwitchInterval == 0 && options.DrainInterval == 0))
 	if err != nil {
 		return err
 	}
@@ -188,7 +207,11 @@ func (h *Harness) measurePayments(ctx context.Context, data *dataSet, specificat
 	load := h.startPayments(ctx, data, payments, specification,
 		workload.RunOptions{Rate: options.Rate, Concurrency: options.Concurrency, ProcessCount: options.Shard.Count})
 	stopSeries := h.startTask(ctx, func(ctx context.Context) { report.Series = h.recordSeries(ctx, load, before, options) })
-	err = h.switchPeriodically(ctx, data.partitions, options.Shard, options.SwitchInterval, time.Now().Add(options.Duration))
+	if endTime := time.Now().Add(options.Duration); options.DrainInterval > 0 {
+		err = h.drainPeriodically(ctx, options.DrainInterval, endTime, &report.DrainFigures)
+	} else {
+		err = h.switchPeriodically(ctx, data.partitions, options.Shard, options.SwitchInterval, endTime)
+	}
 	load.stopPayments()
 	report.Summary, report.SwitchFigures = h.finishMeasurement()
 	stopSeries()

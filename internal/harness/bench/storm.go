@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/handoffdb/handoffdb/internal/harness/workload"
+	"github.com/handoffdb/handoffdb/internal/wait"
 )
 
 // The modes of RunStorm.
@@ -35,6 +36,15 @@ type StormOptions struct {
 	CommitRate float64
 	// ProbeDelay keeps the probers of all partitions from saturating the nodes.
 	ProbeDelay time.Duration
+	// IdleTime separates the opening of the last transaction from the drain. It may be 0.
+	IdleTime time.Duration
+	// StatementInterval is the time between the writes of each open transaction, or 0 for none.
+	// It is lengthened until the writes take at most MaxStatementLoad of the node's capacity.
+	StatementInterval time.Duration
+	MaxStatementLoad  float64
+	// DrainCount drains start DrainInterval apart, which may be 0. Only the last stops the node.
+	DrainCount    int
+	DrainInterval time.Duration
 }
 
 // Validate reports contradictory options.
@@ -50,7 +60,11 @@ type StormReport struct {
 	Summary
 	SwitchFigures
 	OpenFigures
+	// DrainMilliseconds is that of the longest drain.
 	DrainMilliseconds float64 `json:"drain_ms"`
+	// DrainSpanMilliseconds runs from the start of the first drain to the end of the last.
+	DrainSpanMilliseconds float64           `json:"drain_span_ms"`
+	Statements            *StatementFigures `json:"statements,omitempty"`
 	// NodeStopped is false on a cluster whose processes are not local.
 	NodeStopped                 bool           `json:"node_stopped"`
 	UnmovedPartitionCount       int            `json:"unmoved_partition_count"`
@@ -81,6 +95,15 @@ func RunStorm(ctx context.Context, h *Harness, options StormOptions) (*StormRepo
 	if err != nil {
 		return nil, err
 	}
+	// All setup precedes the transactions, so that the nodes get no unreported time.
+	startBackground, err := h.prepareBackground(ctx, h.partitions, options.BackgroundOptions, rebuildDisabled)
+	if err != nil {
+		return nil, err
+	}
+	statementInterval, err := s.planStatements(ctx)
+	if err != nil {
+		return nil, err
+	}
 	paymentStore, err := h.connectStore(ctx, rebuildDisabled)
 	if err != nil {
 		return nil, err
@@ -93,8 +116,13 @@ func RunStorm(ctx context.Context, h *Harness, options StormOptions) (*StormRepo
 	if err != nil {
 		return nil, err
 	}
-	background, err := h.startBackground(ctx, h.partitions, options.BackgroundOptions, rebuildDisabled)
-	if err != nil {
+	background, stopStatements := startBackground(), func() {}
+	if statementInterval > 0 {
+		stopStatements = h.startTask(ctx, func(ctx context.Context) {
+			h.runStatements(ctx, data, payments, statementInterval, s.report.Statements)
+		})
+	}
+	if err := wait.Sleep(ctx, options.IdleTime); err != nil {
 		return nil, err
 	}
 
@@ -116,10 +144,29 @@ func RunStorm(ctx context.Context, h *Harness, options StormOptions) (*StormRepo
 	if err := errors.Join(err, commits.Wait()); err != nil {
 		return nil, err
 	}
+	stopStatements()
 	s.report.Background = background.stopPayments()
 	s.report.Summary, s.report.SwitchFigures = h.finishMeasurement()
 	h.verifyDataSets(ctx, &s.report.Summary)
+	s.report.recordVerification(h.verifyStatementRows(ctx, s.moved, payments))
 	return &s.report, nil
+}
+
+// planStatements returns the time between the statements of one transaction, or 0 for none.
+func (s *storm) planStatements(ctx context.Context) (interval time.Duration, err error) {
+	if s.options.StatementInterval == 0 {
+		return 0, nil
+	}
+	capacity, err := s.measureStatementCapacity(ctx, s.moved, s.options.CapacityDuration)
+	if err != nil {
+		return 0, err
+	}
+	transactionCount := float64(s.options.TransactionCount)
+	rate := min(transactionCount/s.options.StatementInterval.Seconds(), s.options.MaxStatementLoad*capacity)
+	interval = time.Duration(transactionCount / rate * float64(time.Second))
+	s.report.Statements = &StatementFigures{CapacityPerSecond: capacity, OfferedPerSecond: roundFigure(rate), IntervalMilliseconds: convertToMilliseconds(interval)}
+	s.logProgress("the capacity is %.0f statements/s; offering %.0f/s", capacity, rate)
+	return interval, nil
 }
 
 // assignLeaders makes one node lead up to LeaderCount partitions and no
@@ -184,7 +231,7 @@ func (s *storm) removeNode(ctx context.Context, startCommits func()) error {
 		if s.options.Mode != StormAfter {
 			startCommits()
 		}
-		return s.drainAndStopNode(ctx)
+		return s.drainRepeatedly(ctx)
 	})
 	if err != nil {
 		return err
@@ -200,16 +247,48 @@ func (s *storm) removeNode(ctx context.Context, startCommits func()) error {
 	return nil
 }
 
-func (s *storm) drainAndStopNode(ctx context.Context) error {
-	s.logProgress("draining and stopping node %d", s.nodeID)
+// drainRepeatedly performs all drains. Each moves all of the storm's partitions.
+func (s *storm) drainRepeatedly(ctx context.Context) error {
+	startTime := time.Now()
+	for drainNumber := 1; ; drainNumber++ {
+		isLast := drainNumber == s.options.DrainCount
+		endTime, err := s.measureDrain(ctx, isLast)
+		if err != nil || isLast {
+			s.report.DrainSpanMilliseconds = convertToMilliseconds(endTime.Sub(startTime))
+			return err
+		}
+		if err := s.returnLeaders(ctx); err != nil {
+			return err
+		}
+		if err := wait.SleepUntil(ctx, startTime.Add(time.Duration(drainNumber)*s.options.DrainInterval)); err != nil {
+			return err
+		}
+	}
+}
+
+// returnLeaders undrains the node, and moves all of the storm's partitions to it at once.
+func (s *storm) returnLeaders(ctx context.Context) error {
+	if err := s.undrainNode(ctx, s.nodeID); err != nil {
+		return err
+	}
+	return s.switches.trackSwitch(s.moved, func() error {
+		var transfers errgroup.Group
+		for _, target := range s.moved {
+			transfers.Go(func() error { return s.transferLeader(ctx, target, s.nodeID) })
+		}
+		return transfers.Wait()
+	})
+}
+
+// measureDrain drains the node, and returns when other nodes began to serve all its partitions.
+func (s *storm) measureDrain(ctx context.Context, stopsNode bool) (endTime time.Time, err error) {
+	s.logProgress("draining node %d", s.nodeID)
 	var removal errgroup.Group
 	startTime := time.Now()
-	err := s.switches.trackSwitch(s.moved, func() error {
+	err = s.switches.trackSwitch(s.moved, func() error {
 		removal.Go(func() error {
-			if s.options.Mode != StormSigterm {
-				ctx, cancel := context.WithTimeout(ctx, operationTimeout)
-				defer cancel()
-				if err := s.admin.Drain(ctx, s.nodeID); err != nil || s.processes == nil {
+			if s.options.Mode != StormSigterm || !stopsNode {
+				if err := s.drainNode(ctx, s.nodeID); err != nil || s.processes == nil || !stopsNode {
 					return err
 				}
 			}
@@ -218,8 +297,9 @@ func (s *storm) drainAndStopNode(ctx context.Context) error {
 		})
 		return s.waitForNewLeaders(ctx, s.moved, s.nodeID)
 	})
-	s.report.DrainMilliseconds = convertToMilliseconds(time.Since(startTime))
-	return errors.Join(err, removal.Wait())
+	endTime = time.Now()
+	s.report.DrainMilliseconds = max(s.report.DrainMilliseconds, convertToMilliseconds(endTime.Sub(startTime)))
+	return endTime, errors.Join(err, removal.Wait())
 }
 
 // restoreNode returns the node to service.
@@ -229,6 +309,5 @@ func (s *storm) restoreNode(ctx context.Context) error {
 			return err
 		}
 	}
-	return waitUntil(ctx, fmt.Sprintf("node %d is undrained", s.nodeID), slowPollInterval,
-		func(ctx context.Context) error { return s.admin.Undrain(ctx, s.nodeID) })
+	return s.undrainNode(ctx, s.nodeID)
 }
