@@ -281,7 +281,7 @@ const (
 	AbortCause_ABORT_CAUSE_SETTLED AbortCause = 4
 	// Its context was lost in a failover.
 	AbortCause_ABORT_CAUSE_CONTEXT_LOST AbortCause = 5
-	// A condition or floor on Outcome.key failed. Not retryable.
+	// A condition, floor or ceiling on Outcome.key failed. Not retryable.
 	AbortCause_ABORT_CAUSE_CONDITION_FAILED AbortCause = 6
 	// The value of Outcome.key is no integer, the sum overflows, or the changed
 	// values exceed 16 MiB. Not retryable.
@@ -1230,7 +1230,10 @@ type Mutation struct {
 	Value []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	Delta int64                  `protobuf:"zigzag64,4,opt,name=delta,proto3" json:"delta,omitempty"`
 	// The transaction aborts if the sum is below floor.
-	Floor         *int64 `protobuf:"zigzag64,5,opt,name=floor,proto3,oneof" json:"floor,omitempty"`
+	Floor *int64 `protobuf:"zigzag64,5,opt,name=floor,proto3,oneof" json:"floor,omitempty"`
+	// The transaction aborts if the sum is above ceiling. Needs format version 2. A leader
+	// of the format-1 release refuses it as an unknown field.
+	Ceiling       *int64 `protobuf:"zigzag64,6,opt,name=ceiling,proto3,oneof" json:"ceiling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1296,6 +1299,13 @@ func (x *Mutation) GetDelta() int64 {
 func (x *Mutation) GetFloor() int64 {
 	if x != nil && x.Floor != nil {
 		return *x.Floor
+	}
+	return 0
+}
+
+func (x *Mutation) GetCeiling() int64 {
+	if x != nil && x.Ceiling != nil {
+		return *x.Ceiling
 	}
 	return 0
 }
@@ -3072,14 +3082,17 @@ const file_client_proto_rawDesc = "" +
 	"timeout_ms\x18\x05 \x01(\rR\ttimeoutMs\x12*\n" +
 	"\x11expires_when_idle\x18\x06 \x01(\bR\x0fexpiresWhenIdle\x12\x18\n" +
 	"\astarted\x18\a \x01(\bR\astarted\x12\x18\n" +
-	"\arebuild\x18\b \x01(\bR\arebuild\"\x9a\x01\n" +
+	"\arebuild\x18\b \x01(\bR\arebuild\"\xc5\x01\n" +
 	"\bMutation\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.handoffdb.MutationKindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x14\n" +
 	"\x05delta\x18\x04 \x01(\x12R\x05delta\x12\x19\n" +
-	"\x05floor\x18\x05 \x01(\x12H\x00R\x05floor\x88\x01\x01B\b\n" +
-	"\x06_floor\"a\n" +
+	"\x05floor\x18\x05 \x01(\x12H\x00R\x05floor\x88\x01\x01\x12\x1d\n" +
+	"\aceiling\x18\x06 \x01(\x12H\x01R\aceiling\x88\x01\x01B\b\n" +
+	"\x06_floorB\n" +
+	"\n" +
+	"\b_ceiling\"a\n" +
 	"\tCondition\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.handoffdb.ConditionKindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +

@@ -100,20 +100,26 @@ const (
 	Operation_REQUIRE_PRESENT Operation_Kind = 7
 	// The condition that key has value.
 	Operation_REQUIRE_EQUAL Operation_Kind = 8
+	// Like ADD, on the condition that the sum is at most ceiling.
+	Operation_ADD_WITH_CEILING Operation_Kind = 9
+	// Like ADD, on the condition that the sum is at least floor and at most ceiling.
+	Operation_ADD_WITH_BOUNDS Operation_Kind = 10
 )
 
 // Enum value maps for Operation_Kind.
 var (
 	Operation_Kind_name = map[int32]string{
-		0: "KIND_UNSPECIFIED",
-		1: "PUT",
-		2: "DELETE",
-		3: "INSERT",
-		4: "ADD",
-		5: "ADD_WITH_FLOOR",
-		6: "REQUIRE_ABSENT",
-		7: "REQUIRE_PRESENT",
-		8: "REQUIRE_EQUAL",
+		0:  "KIND_UNSPECIFIED",
+		1:  "PUT",
+		2:  "DELETE",
+		3:  "INSERT",
+		4:  "ADD",
+		5:  "ADD_WITH_FLOOR",
+		6:  "REQUIRE_ABSENT",
+		7:  "REQUIRE_PRESENT",
+		8:  "REQUIRE_EQUAL",
+		9:  "ADD_WITH_CEILING",
+		10: "ADD_WITH_BOUNDS",
 	}
 	Operation_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -125,6 +131,8 @@ var (
 		"REQUIRE_ABSENT":   6,
 		"REQUIRE_PRESENT":  7,
 		"REQUIRE_EQUAL":    8,
+		"ADD_WITH_CEILING": 9,
+		"ADD_WITH_BOUNDS":  10,
 	}
 )
 
@@ -782,8 +790,8 @@ func (*CommitResponse) Descriptor() ([]byte, []int) {
 	return file_gateway_gateway_proto_rawDescGZIP(), []int{10}
 }
 
-// A field that the kind does not use must be empty or 0. A floor of 0 cannot be told
-// from no floor, so only the kind ADD_WITH_FLOOR makes it a condition.
+// A field that the kind does not use must be empty or 0. A floor or ceiling of 0 cannot
+// be told from none, so the kind decides which of them are conditions.
 type Operation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          Operation_Kind         `protobuf:"varint,1,opt,name=kind,proto3,enum=handoffdb.gateway.v1.Operation_Kind" json:"kind,omitempty"`
@@ -791,6 +799,7 @@ type Operation struct {
 	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	Delta         int64                  `protobuf:"zigzag64,4,opt,name=delta,proto3" json:"delta,omitempty"`
 	Floor         int64                  `protobuf:"zigzag64,5,opt,name=floor,proto3" json:"floor,omitempty"`
+	Ceiling       int64                  `protobuf:"zigzag64,6,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -856,6 +865,13 @@ func (x *Operation) GetDelta() int64 {
 func (x *Operation) GetFloor() int64 {
 	if x != nil {
 		return x.Floor
+	}
+	return 0
+}
+
+func (x *Operation) GetCeiling() int64 {
+	if x != nil {
+		return x.Ceiling
 	}
 	return 0
 }
@@ -1276,13 +1292,14 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x02 \x03(\v2\x1f.handoffdb.gateway.v1.OperationR\n" +
 	"operations\"\x10\n" +
-	"\x0eCommitResponse\"\xb2\x02\n" +
+	"\x0eCommitResponse\"\xf7\x02\n" +
 	"\tOperation\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.handoffdb.gateway.v1.Operation.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x14\n" +
 	"\x05delta\x18\x04 \x01(\x12R\x05delta\x12\x14\n" +
-	"\x05floor\x18\x05 \x01(\x12R\x05floor\"\x96\x01\n" +
+	"\x05floor\x18\x05 \x01(\x12R\x05floor\x12\x18\n" +
+	"\aceiling\x18\x06 \x01(\x12R\aceiling\"\xc1\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +
@@ -1294,7 +1311,10 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\x0eADD_WITH_FLOOR\x10\x05\x12\x12\n" +
 	"\x0eREQUIRE_ABSENT\x10\x06\x12\x13\n" +
 	"\x0fREQUIRE_PRESENT\x10\a\x12\x11\n" +
-	"\rREQUIRE_EQUAL\x10\b\"'\n" +
+	"\rREQUIRE_EQUAL\x10\b\x12\x14\n" +
+	"\x10ADD_WITH_CEILING\x10\t\x12\x13\n" +
+	"\x0fADD_WITH_BOUNDS\x10\n" +
+	"\"'\n" +
 	"\x0fRollbackRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\"H\n" +
 	"\x10RollbackResponse\x124\n" +
