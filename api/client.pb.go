@@ -361,6 +361,14 @@ type Request struct {
 	// The Descriptor.range_generation that the client routed by. Checked for
 	// Statement, Commit, Read, Pin, Release and Restore.
 	RangeGeneration uint64 `protobuf:"varint,3,opt,name=range_generation,json=rangeGeneration,proto3" json:"range_generation,omitempty"`
+	// How long the caller waits for the response, counted from the sending of this copy.
+	// A leader does not execute a Statement, Commit, Read or Pin after that. A caller without a
+	// deadline sends MaxTimeout. 0 marks a sender that does not know the field or Response.busy_key.
+	TimeoutMs uint32 `protobuf:"varint,15,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// With Pin: the keys that the snapshot may read, which can extend beyond the partition.
+	// Absent means all. It is not part of Pin, since a leader of format version 1 refuses a
+	// Pin with a new field.
+	PinRange *RangeRead `protobuf:"bytes,64,opt,name=pin_range,json=pinRange,proto3" json:"pin_range,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Request_Statement
@@ -444,6 +452,20 @@ func (x *Request) GetRangeGeneration() uint64 {
 		return x.RangeGeneration
 	}
 	return 0
+}
+
+func (x *Request) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *Request) GetPinRange() *RangeRead {
+	if x != nil {
+		return x.PinRange
+	}
+	return nil
 }
 
 func (x *Request) GetBody() isRequest_Body {
@@ -875,8 +897,10 @@ type Response struct {
 	Epoch uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The partition's clock, in response to Pin. In response to a Read without keys, range
 	// or snapshot: a time after the start of every transaction that it has committed.
-	Timestamp      int64                   `protobuf:"varint,6,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Route          *Route                  `protobuf:"bytes,7,opt,name=route,proto3" json:"route,omitempty"`
+	Timestamp int64  `protobuf:"varint,6,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Route     *Route `protobuf:"bytes,7,opt,name=route,proto3" json:"route,omitempty"`
+	// With an aborted outcome: the leader ended the request's wait for a lock.
+	BusyKey        *BusyKey                `protobuf:"bytes,64,opt,name=busy_key,json=busyKey,proto3" json:"busy_key,omitempty"`
 	Routes         *Routes                 `protobuf:"bytes,16,opt,name=routes,proto3" json:"routes,omitempty"`
 	NodeStatus     *NodeStatus             `protobuf:"bytes,17,opt,name=node_status,json=nodeStatus,proto3" json:"node_status,omitempty"`
 	Transactions   []*TransactionInfo      `protobuf:"bytes,18,rep,name=transactions,proto3" json:"transactions,omitempty"`
@@ -966,6 +990,13 @@ func (x *Response) GetRoute() *Route {
 	return nil
 }
 
+func (x *Response) GetBusyKey() *BusyKey {
+	if x != nil {
+		return x.BusyKey
+	}
+	return nil
+}
+
 func (x *Response) GetRoutes() *Routes {
 	if x != nil {
 		return x.Routes
@@ -1008,6 +1039,79 @@ func (x *Response) GetBootstrapState() *BootstrapState {
 	return nil
 }
 
+// Names the lock that a request would not have got in time.
+type BusyKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The key, or the start of the range.
+	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// When a rerun is expected to find room in the key's queue.
+	RetryAfterMs uint32 `protobuf:"varint,2,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	// The leader has reserved that time for the rerun. See TransactionHeader.rerun_timeout_ms.
+	RerunScheduled bool `protobuf:"varint,3,opt,name=rerun_scheduled,json=rerunScheduled,proto3" json:"rerun_scheduled,omitempty"`
+	// The request waited for as long as Request.timeout_ms permits.
+	TimedOut      bool `protobuf:"varint,4,opt,name=timed_out,json=timedOut,proto3" json:"timed_out,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BusyKey) Reset() {
+	*x = BusyKey{}
+	mi := &file_client_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BusyKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BusyKey) ProtoMessage() {}
+
+func (x *BusyKey) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BusyKey.ProtoReflect.Descriptor instead.
+func (*BusyKey) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BusyKey) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *BusyKey) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
+	}
+	return 0
+}
+
+func (x *BusyKey) GetRerunScheduled() bool {
+	if x != nil {
+		return x.RerunScheduled
+	}
+	return false
+}
+
+func (x *BusyKey) GetTimedOut() bool {
+	if x != nil {
+		return x.TimedOut
+	}
+	return false
+}
+
 type Error struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Code    ErrorCode              `protobuf:"varint,1,opt,name=code,proto3,enum=handoffdb.ErrorCode" json:"code,omitempty"`
@@ -1030,7 +1134,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_client_proto_msgTypes[2]
+	mi := &file_client_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1146,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[2]
+	mi := &file_client_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1159,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{2}
+	return file_client_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -1132,14 +1236,19 @@ type TransactionHeader struct {
 	Started bool `protobuf:"varint,7,opt,name=started,proto3" json:"started,omitempty"`
 	// With epoch 0: discard any context of a lower sequence number. Set on the
 	// first statement of a client-side rebuild.
-	Rebuild       bool `protobuf:"varint,8,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rebuild bool `protobuf:"varint,8,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
+	// If not 0, the client reruns the transaction after a BusyKey with rerun_scheduled, and
+	// needs that rerun to end within this time.
+	RerunTimeoutMs uint32 `protobuf:"varint,14,opt,name=rerun_timeout_ms,json=rerunTimeoutMs,proto3" json:"rerun_timeout_ms,omitempty"`
+	// Marks such a rerun, which may join a longer queue.
+	ScheduledRerun bool `protobuf:"varint,15,opt,name=scheduled_rerun,json=scheduledRerun,proto3" json:"scheduled_rerun,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TransactionHeader) Reset() {
 	*x = TransactionHeader{}
-	mi := &file_client_proto_msgTypes[3]
+	mi := &file_client_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1260,7 @@ func (x *TransactionHeader) String() string {
 func (*TransactionHeader) ProtoMessage() {}
 
 func (x *TransactionHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[3]
+	mi := &file_client_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1273,7 @@ func (x *TransactionHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionHeader.ProtoReflect.Descriptor instead.
 func (*TransactionHeader) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{3}
+	return file_client_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TransactionHeader) GetId() []byte {
@@ -1223,6 +1332,20 @@ func (x *TransactionHeader) GetRebuild() bool {
 	return false
 }
 
+func (x *TransactionHeader) GetRerunTimeoutMs() uint32 {
+	if x != nil {
+		return x.RerunTimeoutMs
+	}
+	return 0
+}
+
+func (x *TransactionHeader) GetScheduledRerun() bool {
+	if x != nil {
+		return x.ScheduledRerun
+	}
+	return false
+}
+
 type Mutation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  MutationKind           `protobuf:"varint,1,opt,name=kind,proto3,enum=handoffdb.MutationKind" json:"kind,omitempty"`
@@ -1240,7 +1363,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_client_proto_msgTypes[4]
+	mi := &file_client_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1375,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[4]
+	mi := &file_client_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1388,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{4}
+	return file_client_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Mutation) GetKind() MutationKind {
@@ -1322,7 +1445,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1457,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1470,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{5}
+	return file_client_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Condition) GetKind() ConditionKind {
@@ -1381,7 +1504,7 @@ type KeyRead struct {
 
 func (x *KeyRead) Reset() {
 	*x = KeyRead{}
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1516,7 @@ func (x *KeyRead) String() string {
 func (*KeyRead) ProtoMessage() {}
 
 func (x *KeyRead) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1529,7 @@ func (x *KeyRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRead.ProtoReflect.Descriptor instead.
 func (*KeyRead) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{6}
+	return file_client_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeyRead) GetKey() []byte {
@@ -1437,7 +1560,7 @@ type RangeRead struct {
 
 func (x *RangeRead) Reset() {
 	*x = RangeRead{}
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1572,7 @@ func (x *RangeRead) String() string {
 func (*RangeRead) ProtoMessage() {}
 
 func (x *RangeRead) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1585,7 @@ func (x *RangeRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRead.ProtoReflect.Descriptor instead.
 func (*RangeRead) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{7}
+	return file_client_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RangeRead) GetStart() []byte {
@@ -1496,7 +1619,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1631,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1644,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{8}
+	return file_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Value) GetFound() bool {
@@ -1548,7 +1671,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1683,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1696,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{9}
+	return file_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Row) GetKey() []byte {
@@ -1604,7 +1727,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1739,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1752,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{10}
+	return file_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadResult) GetValues() []*Value {
@@ -1668,7 +1791,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_client_proto_msgTypes[11]
+	mi := &file_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1803,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[11]
+	mi := &file_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +1816,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{11}
+	return file_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Statement) GetHeader() *TransactionHeader {
@@ -1754,7 +1877,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_client_proto_msgTypes[12]
+	mi := &file_client_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1889,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[12]
+	mi := &file_client_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1902,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{12}
+	return file_client_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Commit) GetHeader() *TransactionHeader {
@@ -1832,7 +1955,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_client_proto_msgTypes[13]
+	mi := &file_client_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1967,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[13]
+	mi := &file_client_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1980,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{13}
+	return file_client_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Finish) GetTransactionId() []byte {
@@ -1888,7 +2011,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_client_proto_msgTypes[14]
+	mi := &file_client_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +2023,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[14]
+	mi := &file_client_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +2036,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{14}
+	return file_client_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Release) GetTransactionIds() [][]byte {
@@ -1953,7 +2076,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_client_proto_msgTypes[15]
+	mi := &file_client_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2088,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[15]
+	mi := &file_client_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2101,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{15}
+	return file_client_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Status) GetTransactionId() []byte {
@@ -2032,7 +2155,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_client_proto_msgTypes[16]
+	mi := &file_client_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2167,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[16]
+	mi := &file_client_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2180,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{16}
+	return file_client_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Outcome) GetState() TransactionState {
@@ -2110,7 +2233,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2245,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2258,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{17}
+	return file_client_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Read) GetKeys() [][]byte {
@@ -2176,7 +2299,7 @@ type KeepAlive struct {
 
 func (x *KeepAlive) Reset() {
 	*x = KeepAlive{}
-	mi := &file_client_proto_msgTypes[18]
+	mi := &file_client_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2311,7 @@ func (x *KeepAlive) String() string {
 func (*KeepAlive) ProtoMessage() {}
 
 func (x *KeepAlive) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[18]
+	mi := &file_client_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2324,7 @@ func (x *KeepAlive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAlive.ProtoReflect.Descriptor instead.
 func (*KeepAlive) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{18}
+	return file_client_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *KeepAlive) GetTransactionIds() [][]byte {
@@ -2226,7 +2349,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_client_proto_msgTypes[19]
+	mi := &file_client_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2361,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[19]
+	mi := &file_client_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2374,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{19}
+	return file_client_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Pin) GetSnapshotId() uint64 {
@@ -2277,7 +2400,7 @@ type Unpin struct {
 
 func (x *Unpin) Reset() {
 	*x = Unpin{}
-	mi := &file_client_proto_msgTypes[20]
+	mi := &file_client_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2412,7 @@ func (x *Unpin) String() string {
 func (*Unpin) ProtoMessage() {}
 
 func (x *Unpin) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[20]
+	mi := &file_client_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2425,7 @@ func (x *Unpin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unpin.ProtoReflect.Descriptor instead.
 func (*Unpin) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{20}
+	return file_client_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Unpin) GetSnapshotId() uint64 {
@@ -2321,7 +2444,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_client_proto_msgTypes[21]
+	mi := &file_client_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2456,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[21]
+	mi := &file_client_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2469,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{21}
+	return file_client_proto_rawDescGZIP(), []int{22}
 }
 
 // Succeeds if no transaction that started before start_time is prepared on the
@@ -2360,7 +2483,7 @@ type CheckFinished struct {
 
 func (x *CheckFinished) Reset() {
 	*x = CheckFinished{}
-	mi := &file_client_proto_msgTypes[22]
+	mi := &file_client_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +2495,7 @@ func (x *CheckFinished) String() string {
 func (*CheckFinished) ProtoMessage() {}
 
 func (x *CheckFinished) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[22]
+	mi := &file_client_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2508,7 @@ func (x *CheckFinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckFinished.ProtoReflect.Descriptor instead.
 func (*CheckFinished) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{22}
+	return file_client_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CheckFinished) GetStartTime() int64 {
@@ -2406,7 +2529,7 @@ type TransferLeader struct {
 
 func (x *TransferLeader) Reset() {
 	*x = TransferLeader{}
-	mi := &file_client_proto_msgTypes[23]
+	mi := &file_client_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2541,7 @@ func (x *TransferLeader) String() string {
 func (*TransferLeader) ProtoMessage() {}
 
 func (x *TransferLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[23]
+	mi := &file_client_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2554,7 @@ func (x *TransferLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeader.ProtoReflect.Descriptor instead.
 func (*TransferLeader) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{23}
+	return file_client_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TransferLeader) GetNodeId() uint64 {
@@ -2453,7 +2576,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_client_proto_msgTypes[24]
+	mi := &file_client_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2588,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[24]
+	mi := &file_client_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2601,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{24}
+	return file_client_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Split) GetKey() []byte {
@@ -2507,7 +2630,7 @@ type MoveReplica struct {
 
 func (x *MoveReplica) Reset() {
 	*x = MoveReplica{}
-	mi := &file_client_proto_msgTypes[25]
+	mi := &file_client_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2642,7 @@ func (x *MoveReplica) String() string {
 func (*MoveReplica) ProtoMessage() {}
 
 func (x *MoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[25]
+	mi := &file_client_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2655,7 @@ func (x *MoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplica.ProtoReflect.Descriptor instead.
 func (*MoveReplica) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{25}
+	return file_client_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MoveReplica) GetFromNodeId() uint64 {
@@ -2559,7 +2682,7 @@ type ListTransactions struct {
 
 func (x *ListTransactions) Reset() {
 	*x = ListTransactions{}
-	mi := &file_client_proto_msgTypes[26]
+	mi := &file_client_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2694,7 @@ func (x *ListTransactions) String() string {
 func (*ListTransactions) ProtoMessage() {}
 
 func (x *ListTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[26]
+	mi := &file_client_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2707,7 @@ func (x *ListTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactions.ProtoReflect.Descriptor instead.
 func (*ListTransactions) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{26}
+	return file_client_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListTransactions) GetLimit() uint32 {
@@ -2609,7 +2732,7 @@ type TransactionInfo struct {
 
 func (x *TransactionInfo) Reset() {
 	*x = TransactionInfo{}
-	mi := &file_client_proto_msgTypes[27]
+	mi := &file_client_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +2744,7 @@ func (x *TransactionInfo) String() string {
 func (*TransactionInfo) ProtoMessage() {}
 
 func (x *TransactionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[27]
+	mi := &file_client_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +2757,7 @@ func (x *TransactionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionInfo.ProtoReflect.Descriptor instead.
 func (*TransactionInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{27}
+	return file_client_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TransactionInfo) GetId() []byte {
@@ -2696,7 +2819,7 @@ type GetRoutes struct {
 
 func (x *GetRoutes) Reset() {
 	*x = GetRoutes{}
-	mi := &file_client_proto_msgTypes[28]
+	mi := &file_client_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2708,7 +2831,7 @@ func (x *GetRoutes) String() string {
 func (*GetRoutes) ProtoMessage() {}
 
 func (x *GetRoutes) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[28]
+	mi := &file_client_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2721,7 +2844,7 @@ func (x *GetRoutes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutes.ProtoReflect.Descriptor instead.
 func (*GetRoutes) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{28}
+	return file_client_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetRoutes) GetStart() []byte {
@@ -2765,7 +2888,7 @@ type GetNodeStatus struct {
 
 func (x *GetNodeStatus) Reset() {
 	*x = GetNodeStatus{}
-	mi := &file_client_proto_msgTypes[29]
+	mi := &file_client_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +2900,7 @@ func (x *GetNodeStatus) String() string {
 func (*GetNodeStatus) ProtoMessage() {}
 
 func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[29]
+	mi := &file_client_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +2913,7 @@ func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatus.ProtoReflect.Descriptor instead.
 func (*GetNodeStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{29}
+	return file_client_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetNodeStatus) GetWithSizes() bool {
@@ -2820,7 +2943,7 @@ type Announce struct {
 
 func (x *Announce) Reset() {
 	*x = Announce{}
-	mi := &file_client_proto_msgTypes[30]
+	mi := &file_client_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2832,7 +2955,7 @@ func (x *Announce) String() string {
 func (*Announce) ProtoMessage() {}
 
 func (x *Announce) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[30]
+	mi := &file_client_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2845,7 +2968,7 @@ func (x *Announce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announce.ProtoReflect.Descriptor instead.
 func (*Announce) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{30}
+	return file_client_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Announce) GetRemovedNodeIds() []uint64 {
@@ -2880,7 +3003,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_client_proto_msgTypes[31]
+	mi := &file_client_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2892,7 +3015,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[31]
+	mi := &file_client_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +3028,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{31}
+	return file_client_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Leave) GetNodeId() uint64 {
@@ -2925,7 +3048,7 @@ type FindSplitKey struct {
 
 func (x *FindSplitKey) Reset() {
 	*x = FindSplitKey{}
-	mi := &file_client_proto_msgTypes[32]
+	mi := &file_client_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2937,7 +3060,7 @@ func (x *FindSplitKey) String() string {
 func (*FindSplitKey) ProtoMessage() {}
 
 func (x *FindSplitKey) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[32]
+	mi := &file_client_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2950,7 +3073,7 @@ func (x *FindSplitKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindSplitKey.ProtoReflect.Descriptor instead.
 func (*FindSplitKey) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{32}
+	return file_client_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FindSplitKey) GetPartitionId() uint64 {
@@ -2971,7 +3094,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_client_proto_msgTypes[33]
+	mi := &file_client_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2983,7 +3106,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[33]
+	mi := &file_client_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2996,7 +3119,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{33}
+	return file_client_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Drain) GetEnabled() bool {
@@ -3010,11 +3133,14 @@ var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
-	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\xa6\f\n" +
+	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\xf8\f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12)\n" +
-	"\x10range_generation\x18\x03 \x01(\x04R\x0frangeGeneration\x124\n" +
+	"\x10range_generation\x18\x03 \x01(\x04R\x0frangeGeneration\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x0f \x01(\rR\ttimeoutMs\x121\n" +
+	"\tpin_range\x18@ \x01(\v2\x14.handoffdb.RangeReadR\bpinRange\x124\n" +
 	"\tstatement\x18\x04 \x01(\v2\x14.handoffdb.StatementH\x00R\tstatement\x12+\n" +
 	"\x06commit\x18\x05 \x01(\v2\x11.handoffdb.CommitH\x00R\x06commit\x12+\n" +
 	"\x06finish\x18\x06 \x01(\v2\x11.handoffdb.FinishH\x00R\x06finish\x12+\n" +
@@ -3046,7 +3172,7 @@ const file_client_proto_rawDesc = "" +
 	"\vaccept_loss\x185 \x01(\v2\x15.handoffdb.AcceptLossH\x00R\n" +
 	"acceptLoss\x124\n" +
 	"\tbootstrap\x180 \x01(\v2\x14.handoffdb.BootstrapH\x00R\tbootstrapB\x06\n" +
-	"\x04body\"\xc2\x04\n" +
+	"\x04body\"\xf1\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.handoffdb.ErrorR\x05error\x12-\n" +
@@ -3054,7 +3180,8 @@ const file_client_proto_rawDesc = "" +
 	"\aoutcome\x18\x04 \x01(\v2\x12.handoffdb.OutcomeR\aoutcome\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\ttimestamp\x18\x06 \x01(\x03R\ttimestamp\x12&\n" +
-	"\x05route\x18\a \x01(\v2\x10.handoffdb.RouteR\x05route\x12)\n" +
+	"\x05route\x18\a \x01(\v2\x10.handoffdb.RouteR\x05route\x12-\n" +
+	"\bbusy_key\x18@ \x01(\v2\x12.handoffdb.BusyKeyR\abusyKey\x12)\n" +
 	"\x06routes\x18\x10 \x01(\v2\x11.handoffdb.RoutesR\x06routes\x126\n" +
 	"\vnode_status\x18\x11 \x01(\v2\x15.handoffdb.NodeStatusR\n" +
 	"nodeStatus\x12>\n" +
@@ -3063,7 +3190,12 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"incomplete\x18\x1e \x01(\v2!.handoffdb.IncompleteTransactionsR\n" +
 	"incomplete\x12B\n" +
-	"\x0fbootstrap_state\x180 \x01(\v2\x19.handoffdb.BootstrapStateR\x0ebootstrapState\"\x94\x02\n" +
+	"\x0fbootstrap_state\x180 \x01(\v2\x19.handoffdb.BootstrapStateR\x0ebootstrapState\"\x87\x01\n" +
+	"\aBusyKey\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12$\n" +
+	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12'\n" +
+	"\x0frerun_scheduled\x18\x03 \x01(\bR\x0ererunScheduled\x12\x1b\n" +
+	"\ttimed_out\x18\x04 \x01(\bR\btimedOut\"\x94\x02\n" +
 	"\x05Error\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.handoffdb.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +
@@ -3072,7 +3204,7 @@ const file_client_proto_rawDesc = "" +
 	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12#\n" +
 	"\rlimit_reached\x18\t \x01(\bR\flimitReached\x127\n" +
 	"\x17participant_unavailable\x18\n" +
-	" \x01(\bR\x16participantUnavailable\"\xf0\x01\n" +
+	" \x01(\bR\x16participantUnavailable\"\xc3\x02\n" +
 	"\x11TransactionHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x14\n" +
@@ -3082,7 +3214,9 @@ const file_client_proto_rawDesc = "" +
 	"timeout_ms\x18\x05 \x01(\rR\ttimeoutMs\x12*\n" +
 	"\x11expires_when_idle\x18\x06 \x01(\bR\x0fexpiresWhenIdle\x12\x18\n" +
 	"\astarted\x18\a \x01(\bR\astarted\x12\x18\n" +
-	"\arebuild\x18\b \x01(\bR\arebuild\"\xc5\x01\n" +
+	"\arebuild\x18\b \x01(\bR\arebuild\x12(\n" +
+	"\x10rerun_timeout_ms\x18\x0e \x01(\rR\x0ererunTimeoutMs\x12'\n" +
+	"\x0fscheduled_rerun\x18\x0f \x01(\bR\x0escheduledRerun\"\xc5\x01\n" +
 	"\bMutation\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.handoffdb.MutationKindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -3265,7 +3399,7 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_client_proto_goTypes = []any{
 	(ErrorCode)(0),                 // 0: handoffdb.ErrorCode
 	(MutationKind)(0),              // 1: handoffdb.MutationKind
@@ -3274,111 +3408,114 @@ var file_client_proto_goTypes = []any{
 	(AbortCause)(0),                // 4: handoffdb.AbortCause
 	(*Request)(nil),                // 5: handoffdb.Request
 	(*Response)(nil),               // 6: handoffdb.Response
-	(*Error)(nil),                  // 7: handoffdb.Error
-	(*TransactionHeader)(nil),      // 8: handoffdb.TransactionHeader
-	(*Mutation)(nil),               // 9: handoffdb.Mutation
-	(*Condition)(nil),              // 10: handoffdb.Condition
-	(*KeyRead)(nil),                // 11: handoffdb.KeyRead
-	(*RangeRead)(nil),              // 12: handoffdb.RangeRead
-	(*Value)(nil),                  // 13: handoffdb.Value
-	(*Row)(nil),                    // 14: handoffdb.Row
-	(*ReadResult)(nil),             // 15: handoffdb.ReadResult
-	(*Statement)(nil),              // 16: handoffdb.Statement
-	(*Commit)(nil),                 // 17: handoffdb.Commit
-	(*Finish)(nil),                 // 18: handoffdb.Finish
-	(*Release)(nil),                // 19: handoffdb.Release
-	(*Status)(nil),                 // 20: handoffdb.Status
-	(*Outcome)(nil),                // 21: handoffdb.Outcome
-	(*Read)(nil),                   // 22: handoffdb.Read
-	(*KeepAlive)(nil),              // 23: handoffdb.KeepAlive
-	(*Pin)(nil),                    // 24: handoffdb.Pin
-	(*Unpin)(nil),                  // 25: handoffdb.Unpin
-	(*Locate)(nil),                 // 26: handoffdb.Locate
-	(*CheckFinished)(nil),          // 27: handoffdb.CheckFinished
-	(*TransferLeader)(nil),         // 28: handoffdb.TransferLeader
-	(*Split)(nil),                  // 29: handoffdb.Split
-	(*MoveReplica)(nil),            // 30: handoffdb.MoveReplica
-	(*ListTransactions)(nil),       // 31: handoffdb.ListTransactions
-	(*TransactionInfo)(nil),        // 32: handoffdb.TransactionInfo
-	(*GetRoutes)(nil),              // 33: handoffdb.GetRoutes
-	(*GetNodeStatus)(nil),          // 34: handoffdb.GetNodeStatus
-	(*Announce)(nil),               // 35: handoffdb.Announce
-	(*Leave)(nil),                  // 36: handoffdb.Leave
-	(*FindSplitKey)(nil),           // 37: handoffdb.FindSplitKey
-	(*Drain)(nil),                  // 38: handoffdb.Drain
-	(*Restore)(nil),                // 39: handoffdb.Restore
-	(*ResumePartition)(nil),        // 40: handoffdb.ResumePartition
-	(*AbandonVoters)(nil),          // 41: handoffdb.AbandonVoters
-	(*ListIncomplete)(nil),         // 42: handoffdb.ListIncomplete
-	(*AcceptLoss)(nil),             // 43: handoffdb.AcceptLoss
-	(*Bootstrap)(nil),              // 44: handoffdb.Bootstrap
-	(*Route)(nil),                  // 45: handoffdb.Route
-	(*Routes)(nil),                 // 46: handoffdb.Routes
-	(*NodeStatus)(nil),             // 47: handoffdb.NodeStatus
-	(*IncompleteTransactions)(nil), // 48: handoffdb.IncompleteTransactions
-	(*BootstrapState)(nil),         // 49: handoffdb.BootstrapState
-	(*ClusterUpgrade)(nil),         // 50: handoffdb.ClusterUpgrade
+	(*BusyKey)(nil),                // 7: handoffdb.BusyKey
+	(*Error)(nil),                  // 8: handoffdb.Error
+	(*TransactionHeader)(nil),      // 9: handoffdb.TransactionHeader
+	(*Mutation)(nil),               // 10: handoffdb.Mutation
+	(*Condition)(nil),              // 11: handoffdb.Condition
+	(*KeyRead)(nil),                // 12: handoffdb.KeyRead
+	(*RangeRead)(nil),              // 13: handoffdb.RangeRead
+	(*Value)(nil),                  // 14: handoffdb.Value
+	(*Row)(nil),                    // 15: handoffdb.Row
+	(*ReadResult)(nil),             // 16: handoffdb.ReadResult
+	(*Statement)(nil),              // 17: handoffdb.Statement
+	(*Commit)(nil),                 // 18: handoffdb.Commit
+	(*Finish)(nil),                 // 19: handoffdb.Finish
+	(*Release)(nil),                // 20: handoffdb.Release
+	(*Status)(nil),                 // 21: handoffdb.Status
+	(*Outcome)(nil),                // 22: handoffdb.Outcome
+	(*Read)(nil),                   // 23: handoffdb.Read
+	(*KeepAlive)(nil),              // 24: handoffdb.KeepAlive
+	(*Pin)(nil),                    // 25: handoffdb.Pin
+	(*Unpin)(nil),                  // 26: handoffdb.Unpin
+	(*Locate)(nil),                 // 27: handoffdb.Locate
+	(*CheckFinished)(nil),          // 28: handoffdb.CheckFinished
+	(*TransferLeader)(nil),         // 29: handoffdb.TransferLeader
+	(*Split)(nil),                  // 30: handoffdb.Split
+	(*MoveReplica)(nil),            // 31: handoffdb.MoveReplica
+	(*ListTransactions)(nil),       // 32: handoffdb.ListTransactions
+	(*TransactionInfo)(nil),        // 33: handoffdb.TransactionInfo
+	(*GetRoutes)(nil),              // 34: handoffdb.GetRoutes
+	(*GetNodeStatus)(nil),          // 35: handoffdb.GetNodeStatus
+	(*Announce)(nil),               // 36: handoffdb.Announce
+	(*Leave)(nil),                  // 37: handoffdb.Leave
+	(*FindSplitKey)(nil),           // 38: handoffdb.FindSplitKey
+	(*Drain)(nil),                  // 39: handoffdb.Drain
+	(*Restore)(nil),                // 40: handoffdb.Restore
+	(*ResumePartition)(nil),        // 41: handoffdb.ResumePartition
+	(*AbandonVoters)(nil),          // 42: handoffdb.AbandonVoters
+	(*ListIncomplete)(nil),         // 43: handoffdb.ListIncomplete
+	(*AcceptLoss)(nil),             // 44: handoffdb.AcceptLoss
+	(*Bootstrap)(nil),              // 45: handoffdb.Bootstrap
+	(*Route)(nil),                  // 46: handoffdb.Route
+	(*Routes)(nil),                 // 47: handoffdb.Routes
+	(*NodeStatus)(nil),             // 48: handoffdb.NodeStatus
+	(*IncompleteTransactions)(nil), // 49: handoffdb.IncompleteTransactions
+	(*BootstrapState)(nil),         // 50: handoffdb.BootstrapState
+	(*ClusterUpgrade)(nil),         // 51: handoffdb.ClusterUpgrade
 }
 var file_client_proto_depIdxs = []int32{
-	16, // 0: handoffdb.Request.statement:type_name -> handoffdb.Statement
-	17, // 1: handoffdb.Request.commit:type_name -> handoffdb.Commit
-	18, // 2: handoffdb.Request.finish:type_name -> handoffdb.Finish
-	20, // 3: handoffdb.Request.status:type_name -> handoffdb.Status
-	22, // 4: handoffdb.Request.read:type_name -> handoffdb.Read
-	23, // 5: handoffdb.Request.keep_alive:type_name -> handoffdb.KeepAlive
-	24, // 6: handoffdb.Request.pin:type_name -> handoffdb.Pin
-	25, // 7: handoffdb.Request.unpin:type_name -> handoffdb.Unpin
-	26, // 8: handoffdb.Request.locate:type_name -> handoffdb.Locate
-	27, // 9: handoffdb.Request.check_finished:type_name -> handoffdb.CheckFinished
-	19, // 10: handoffdb.Request.release:type_name -> handoffdb.Release
-	28, // 11: handoffdb.Request.transfer_leader:type_name -> handoffdb.TransferLeader
-	29, // 12: handoffdb.Request.split:type_name -> handoffdb.Split
-	30, // 13: handoffdb.Request.move_replica:type_name -> handoffdb.MoveReplica
-	31, // 14: handoffdb.Request.list_transactions:type_name -> handoffdb.ListTransactions
-	39, // 15: handoffdb.Request.restore:type_name -> handoffdb.Restore
-	33, // 16: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
-	34, // 17: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
-	38, // 18: handoffdb.Request.drain:type_name -> handoffdb.Drain
-	35, // 19: handoffdb.Request.announce:type_name -> handoffdb.Announce
-	37, // 20: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
-	36, // 21: handoffdb.Request.leave:type_name -> handoffdb.Leave
-	40, // 22: handoffdb.Request.resume_partition:type_name -> handoffdb.ResumePartition
-	41, // 23: handoffdb.Request.abandon_voters:type_name -> handoffdb.AbandonVoters
-	42, // 24: handoffdb.Request.list_incomplete:type_name -> handoffdb.ListIncomplete
-	43, // 25: handoffdb.Request.accept_loss:type_name -> handoffdb.AcceptLoss
-	44, // 26: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
-	7,  // 27: handoffdb.Response.error:type_name -> handoffdb.Error
-	15, // 28: handoffdb.Response.result:type_name -> handoffdb.ReadResult
-	21, // 29: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
-	45, // 30: handoffdb.Response.route:type_name -> handoffdb.Route
-	46, // 31: handoffdb.Response.routes:type_name -> handoffdb.Routes
-	47, // 32: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
-	32, // 33: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
-	48, // 34: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
-	49, // 35: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
-	0,  // 36: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
-	45, // 37: handoffdb.Error.route:type_name -> handoffdb.Route
-	1,  // 38: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
-	2,  // 39: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
-	13, // 40: handoffdb.ReadResult.values:type_name -> handoffdb.Value
-	14, // 41: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
-	8,  // 42: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
-	9,  // 43: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
-	11, // 44: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
-	12, // 45: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
-	8,  // 46: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
-	10, // 47: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
-	9,  // 48: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
-	21, // 49: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
-	3,  // 50: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
-	4,  // 51: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
-	12, // 52: handoffdb.Read.range:type_name -> handoffdb.RangeRead
-	50, // 53: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	13, // 0: handoffdb.Request.pin_range:type_name -> handoffdb.RangeRead
+	17, // 1: handoffdb.Request.statement:type_name -> handoffdb.Statement
+	18, // 2: handoffdb.Request.commit:type_name -> handoffdb.Commit
+	19, // 3: handoffdb.Request.finish:type_name -> handoffdb.Finish
+	21, // 4: handoffdb.Request.status:type_name -> handoffdb.Status
+	23, // 5: handoffdb.Request.read:type_name -> handoffdb.Read
+	24, // 6: handoffdb.Request.keep_alive:type_name -> handoffdb.KeepAlive
+	25, // 7: handoffdb.Request.pin:type_name -> handoffdb.Pin
+	26, // 8: handoffdb.Request.unpin:type_name -> handoffdb.Unpin
+	27, // 9: handoffdb.Request.locate:type_name -> handoffdb.Locate
+	28, // 10: handoffdb.Request.check_finished:type_name -> handoffdb.CheckFinished
+	20, // 11: handoffdb.Request.release:type_name -> handoffdb.Release
+	29, // 12: handoffdb.Request.transfer_leader:type_name -> handoffdb.TransferLeader
+	30, // 13: handoffdb.Request.split:type_name -> handoffdb.Split
+	31, // 14: handoffdb.Request.move_replica:type_name -> handoffdb.MoveReplica
+	32, // 15: handoffdb.Request.list_transactions:type_name -> handoffdb.ListTransactions
+	40, // 16: handoffdb.Request.restore:type_name -> handoffdb.Restore
+	34, // 17: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
+	35, // 18: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
+	39, // 19: handoffdb.Request.drain:type_name -> handoffdb.Drain
+	36, // 20: handoffdb.Request.announce:type_name -> handoffdb.Announce
+	38, // 21: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
+	37, // 22: handoffdb.Request.leave:type_name -> handoffdb.Leave
+	41, // 23: handoffdb.Request.resume_partition:type_name -> handoffdb.ResumePartition
+	42, // 24: handoffdb.Request.abandon_voters:type_name -> handoffdb.AbandonVoters
+	43, // 25: handoffdb.Request.list_incomplete:type_name -> handoffdb.ListIncomplete
+	44, // 26: handoffdb.Request.accept_loss:type_name -> handoffdb.AcceptLoss
+	45, // 27: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
+	8,  // 28: handoffdb.Response.error:type_name -> handoffdb.Error
+	16, // 29: handoffdb.Response.result:type_name -> handoffdb.ReadResult
+	22, // 30: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
+	46, // 31: handoffdb.Response.route:type_name -> handoffdb.Route
+	7,  // 32: handoffdb.Response.busy_key:type_name -> handoffdb.BusyKey
+	47, // 33: handoffdb.Response.routes:type_name -> handoffdb.Routes
+	48, // 34: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
+	33, // 35: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
+	49, // 36: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
+	50, // 37: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
+	0,  // 38: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
+	46, // 39: handoffdb.Error.route:type_name -> handoffdb.Route
+	1,  // 40: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
+	2,  // 41: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
+	14, // 42: handoffdb.ReadResult.values:type_name -> handoffdb.Value
+	15, // 43: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
+	9,  // 44: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
+	10, // 45: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
+	12, // 46: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
+	13, // 47: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
+	9,  // 48: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
+	11, // 49: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
+	10, // 50: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
+	22, // 51: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
+	3,  // 52: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
+	4,  // 53: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
+	13, // 54: handoffdb.Read.range:type_name -> handoffdb.RangeRead
+	51, // 55: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -3418,14 +3555,14 @@ func file_client_proto_init() {
 		(*Request_AcceptLoss)(nil),
 		(*Request_Bootstrap)(nil),
 	}
-	file_client_proto_msgTypes[4].OneofWrappers = []any{}
+	file_client_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
