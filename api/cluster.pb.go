@@ -197,7 +197,9 @@ type Descriptor struct {
 	// Replicas that are catching up or unreachable. They count in no quorum.
 	Learners []uint64 `protobuf:"varint,7,rep,packed,name=learners,proto3" json:"learners,omitempty"`
 	// A replica that is removed once the others are all voters, or 0.
-	Leaving       uint64 `protobuf:"varint,8,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Leaving uint64 `protobuf:"varint,8,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// The learners that were voters before. Empty at format version 1.
+	Demoted       []uint64 `protobuf:"varint,9,rep,packed,name=demoted,proto3" json:"demoted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,6 +288,13 @@ func (x *Descriptor) GetLeaving() uint64 {
 		return x.Leaving
 	}
 	return 0
+}
+
+func (x *Descriptor) GetDemoted() []uint64 {
+	if x != nil {
+		return x.Demoted
+	}
+	return nil
 }
 
 type Route struct {
@@ -1787,7 +1796,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\rcluster.proto\x12\thandoffdb\"\xdd\x01\n" +
+	"\rcluster.proto\x12\thandoffdb\"\xf7\x01\n" +
 	"\n" +
 	"Descriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1799,7 +1808,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x10range_generation\x18\x05 \x01(\x04R\x0frangeGeneration\x12\x16\n" +
 	"\x06voters\x18\x06 \x03(\x04R\x06voters\x12\x1a\n" +
 	"\blearners\x18\a \x03(\x04R\blearners\x12\x18\n" +
-	"\aleaving\x18\b \x01(\x04R\aleaving\"m\n" +
+	"\aleaving\x18\b \x01(\x04R\aleaving\x12\x18\n" +
+	"\ademoted\x18\t \x03(\x04R\ademoted\"m\n" +
 	"\x05Route\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12\x1b\n" +
 	"\tleader_id\x18\x02 \x01(\x04R\bleaderId\x12\x12\n" +
