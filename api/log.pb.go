@@ -44,6 +44,8 @@ type Command struct {
 	//	*Command_TrimUndoCount
 	//	*Command_RestoreState
 	//	*Command_RestoreRows
+	//	*Command_ResolvedBefore
+	//	*Command_KeptOutcomes
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -221,6 +223,24 @@ func (x *Command) GetRestoreRows() *TransactionRecord {
 	return nil
 }
 
+func (x *Command) GetResolvedBefore() int64 {
+	if x != nil {
+		if x, ok := x.Body.(*Command_ResolvedBefore); ok {
+			return x.ResolvedBefore
+		}
+	}
+	return 0
+}
+
+func (x *Command) GetKeptOutcomes() *KeptOutcomes {
+	if x != nil {
+		if x, ok := x.Body.(*Command_KeptOutcomes); ok {
+			return x.KeptOutcomes
+		}
+	}
+	return nil
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -293,6 +313,16 @@ type Command_RestoreRows struct {
 	RestoreRows *TransactionRecord `protobuf:"bytes,21,opt,name=restore_rows,json=restoreRows,proto3,oneof"`
 }
 
+type Command_ResolvedBefore struct {
+	// Raises PartitionState.resolved_before. Needs format version 2.
+	ResolvedBefore int64 `protobuf:"varint,30,opt,name=resolved_before,json=resolvedBefore,proto3,oneof"`
+}
+
+type Command_KeptOutcomes struct {
+	// Needs format version 2.
+	KeptOutcomes *KeptOutcomes `protobuf:"bytes,31,opt,name=kept_outcomes,json=keptOutcomes,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_Prepare) isCommand_Body() {}
@@ -322,6 +352,10 @@ func (*Command_TrimUndoCount) isCommand_Body() {}
 func (*Command_RestoreState) isCommand_Body() {}
 
 func (*Command_RestoreRows) isCommand_Body() {}
+
+func (*Command_ResolvedBefore) isCommand_Body() {}
+
+func (*Command_KeptOutcomes) isCommand_Body() {}
 
 type Lock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -835,6 +869,60 @@ func (x *RetentionTick) GetRetention() int64 {
 	return 0
 }
 
+// Changes the set of outcomes that outlast purge_outcomes, because a partition that
+// they name may still ask for them.
+type KeptOutcomes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Added         []*Finish              `protobuf:"bytes,1,rep,name=added,proto3" json:"added,omitempty"`
+	DeletedIds    [][]byte               `protobuf:"bytes,2,rep,name=deleted_ids,json=deletedIds,proto3" json:"deleted_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptOutcomes) Reset() {
+	*x = KeptOutcomes{}
+	mi := &file_log_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptOutcomes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptOutcomes) ProtoMessage() {}
+
+func (x *KeptOutcomes) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptOutcomes.ProtoReflect.Descriptor instead.
+func (*KeptOutcomes) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *KeptOutcomes) GetAdded() []*Finish {
+	if x != nil {
+		return x.Added
+	}
+	return nil
+}
+
+func (x *KeptOutcomes) GetDeletedIds() [][]byte {
+	if x != nil {
+		return x.DeletedIds
+	}
+	return nil
+}
+
 // IDs below start_time were in use age nanoseconds ago.
 type RetentionMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -846,7 +934,7 @@ type RetentionMark struct {
 
 func (x *RetentionMark) Reset() {
 	*x = RetentionMark{}
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +946,7 @@ func (x *RetentionMark) String() string {
 func (*RetentionMark) ProtoMessage() {}
 
 func (x *RetentionMark) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +959,7 @@ func (x *RetentionMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionMark.ProtoReflect.Descriptor instead.
 func (*RetentionMark) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{8}
+	return file_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RetentionMark) GetStartTime() int64 {
@@ -902,7 +990,7 @@ type ProvisionalOwner struct {
 
 func (x *ProvisionalOwner) Reset() {
 	*x = ProvisionalOwner{}
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1002,7 @@ func (x *ProvisionalOwner) String() string {
 func (*ProvisionalOwner) ProtoMessage() {}
 
 func (x *ProvisionalOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1015,7 @@ func (x *ProvisionalOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvisionalOwner.ProtoReflect.Descriptor instead.
 func (*ProvisionalOwner) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{9}
+	return file_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProvisionalOwner) GetId() []byte {
@@ -971,7 +1059,7 @@ type UndoRecord struct {
 
 func (x *UndoRecord) Reset() {
 	*x = UndoRecord{}
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1071,7 @@ func (x *UndoRecord) String() string {
 func (*UndoRecord) ProtoMessage() {}
 
 func (x *UndoRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1084,7 @@ func (x *UndoRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoRecord.ProtoReflect.Descriptor instead.
 func (*UndoRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{10}
+	return file_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UndoRecord) GetTimestamp() int64 {
@@ -1031,7 +1119,7 @@ type SnapshotPin struct {
 
 func (x *SnapshotPin) Reset() {
 	*x = SnapshotPin{}
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1131,7 @@ func (x *SnapshotPin) String() string {
 func (*SnapshotPin) ProtoMessage() {}
 
 func (x *SnapshotPin) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1144,7 @@ func (x *SnapshotPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPin.ProtoReflect.Descriptor instead.
 func (*SnapshotPin) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{11}
+	return file_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotPin) GetPin() *Pin {
@@ -1093,7 +1181,7 @@ type PartitionState struct {
 	UndoCursor []byte `protobuf:"bytes,10,opt,name=undo_cursor,json=undoCursor,proto3" json:"undo_cursor,omitempty"`
 	// IDs with an earlier start time can no longer prepare or commit.
 	Watermark int64 `protobuf:"varint,12,opt,name=watermark,proto3" json:"watermark,omitempty"`
-	// Outcomes with an earlier start time are deleted.
+	// Outcomes with an earlier start time are deleted, apart from KeptOutcomes.
 	PurgedBefore int64 `protobuf:"varint,13,opt,name=purged_before,json=purgedBefore,proto3" json:"purged_before,omitempty"`
 	// The latest start time of any recorded transaction.
 	LatestStartTime int64            `protobuf:"varint,14,opt,name=latest_start_time,json=latestStartTime,proto3" json:"latest_start_time,omitempty"`
@@ -1101,14 +1189,16 @@ type PartitionState struct {
 	// An operator has accepted that records of IDs with an earlier start time are lost.
 	LostBefore int64 `protobuf:"varint,30,opt,name=lost_before,json=lostBefore,proto3" json:"lost_before,omitempty"`
 	// Absent until a restore reaches the partition. A split copies it to the child.
-	Restore       *RestoreState `protobuf:"bytes,20,opt,name=restore,proto3" json:"restore,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Restore *RestoreState `protobuf:"bytes,20,opt,name=restore,proto3" json:"restore,omitempty"`
+	// No ID with an earlier start time is prepared, or ever will be.
+	ResolvedBefore int64 `protobuf:"varint,40,opt,name=resolved_before,json=resolvedBefore,proto3" json:"resolved_before,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PartitionState) Reset() {
 	*x = PartitionState{}
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1210,7 @@ func (x *PartitionState) String() string {
 func (*PartitionState) ProtoMessage() {}
 
 func (x *PartitionState) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1223,7 @@ func (x *PartitionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionState.ProtoReflect.Descriptor instead.
 func (*PartitionState) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{12}
+	return file_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PartitionState) GetPartition() *Descriptor {
@@ -1248,6 +1338,13 @@ func (x *PartitionState) GetRestore() *RestoreState {
 	return nil
 }
 
+func (x *PartitionState) GetResolvedBefore() int64 {
+	if x != nil {
+		return x.ResolvedBefore
+	}
+	return 0
+}
+
 type LogEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -1260,7 +1357,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1369,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1382,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13}
+	return file_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -1333,7 +1430,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1442,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1455,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogRecord) GetPartitionId() uint64 {
@@ -1443,7 +1540,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1552,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1565,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15}
+	return file_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LogBatch) GetRecords() []*LogRecord {
@@ -1489,7 +1586,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\rrestore.proto\"\xfa\x05\n" +
+	"\tlog.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\rrestore.proto\"\xe5\x06\n" +
 	"\aCommand\x126\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\x06commit\x128\n" +
 	"\aprepare\x18\x02 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\aprepare\x12+\n" +
@@ -1506,7 +1603,9 @@ const file_log_proto_rawDesc = "" +
 	"\x0epurge_outcomes\x18\f \x01(\x03H\x00R\rpurgeOutcomes\x12(\n" +
 	"\x0ftrim_undo_count\x18\r \x01(\rH\x00R\rtrimUndoCount\x12>\n" +
 	"\rrestore_state\x18\x14 \x01(\v2\x17.handoffdb.RestoreStateH\x00R\frestoreState\x12A\n" +
-	"\frestore_rows\x18\x15 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\vrestoreRowsB\x06\n" +
+	"\frestore_rows\x18\x15 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\vrestoreRows\x12)\n" +
+	"\x0fresolved_before\x18\x1e \x01(\x03H\x00R\x0eresolvedBefore\x12>\n" +
+	"\rkept_outcomes\x18\x1f \x01(\v2\x17.handoffdb.KeptOutcomesH\x00R\fkeptOutcomesB\x06\n" +
 	"\x04body\"Y\n" +
 	"\x04Lock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
@@ -1548,7 +1647,11 @@ const file_log_proto_rawDesc = "" +
 	"\rRetentionTick\x12\x18\n" +
 	"\aelapsed\x18\x01 \x01(\x03R\aelapsed\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x03R\bwallTime\x12\x1c\n" +
-	"\tretention\x18\x03 \x01(\x03R\tretention\"@\n" +
+	"\tretention\x18\x03 \x01(\x03R\tretention\"X\n" +
+	"\fKeptOutcomes\x12'\n" +
+	"\x05added\x18\x01 \x03(\v2\x11.handoffdb.FinishR\x05added\x12\x1f\n" +
+	"\vdeleted_ids\x18\x02 \x03(\fR\n" +
+	"deletedIds\"@\n" +
 	"\rRetentionMark\x12\x1d\n" +
 	"\n" +
 	"start_time\x18\x01 \x01(\x03R\tstartTime\x12\x10\n" +
@@ -1565,7 +1668,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05delta\x18\x03 \x01(\x12R\x05delta\"M\n" +
 	"\vSnapshotPin\x12 \n" +
 	"\x03pin\x18\x01 \x01(\v2\x0e.handoffdb.PinR\x03pin\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"\x94\x05\n" +
+	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"\xbd\x05\n" +
 	"\x0ePartitionState\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
@@ -1585,7 +1688,8 @@ const file_log_proto_rawDesc = "" +
 	"\x05marks\x18\x0f \x03(\v2\x18.handoffdb.RetentionMarkR\x05marks\x12\x1f\n" +
 	"\vlost_before\x18\x1e \x01(\x03R\n" +
 	"lostBefore\x121\n" +
-	"\arestore\x18\x14 \x01(\v2\x17.handoffdb.RestoreStateR\arestore\"X\n" +
+	"\arestore\x18\x14 \x01(\v2\x17.handoffdb.RestoreStateR\arestore\x12'\n" +
+	"\x0fresolved_before\x18( \x01(\x03R\x0eresolvedBefore\"X\n" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\rconfiguration\x18\x02 \x01(\bR\rconfiguration\x12\x12\n" +
@@ -1620,7 +1724,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_log_proto_goTypes = []any{
 	(*Command)(nil),             // 0: handoffdb.Command
 	(*Lock)(nil),                // 1: handoffdb.Lock
@@ -1630,59 +1734,62 @@ var file_log_proto_goTypes = []any{
 	(*ContextTimers)(nil),       // 5: handoffdb.ContextTimers
 	(*HandoffChunk)(nil),        // 6: handoffdb.HandoffChunk
 	(*RetentionTick)(nil),       // 7: handoffdb.RetentionTick
-	(*RetentionMark)(nil),       // 8: handoffdb.RetentionMark
-	(*ProvisionalOwner)(nil),    // 9: handoffdb.ProvisionalOwner
-	(*UndoRecord)(nil),          // 10: handoffdb.UndoRecord
-	(*SnapshotPin)(nil),         // 11: handoffdb.SnapshotPin
-	(*PartitionState)(nil),      // 12: handoffdb.PartitionState
-	(*LogEntry)(nil),            // 13: handoffdb.LogEntry
-	(*LogRecord)(nil),           // 14: handoffdb.LogRecord
-	(*LogBatch)(nil),            // 15: handoffdb.LogBatch
-	(*Finish)(nil),              // 16: handoffdb.Finish
-	(*Split)(nil),               // 17: handoffdb.Split
-	(*Pin)(nil),                 // 18: handoffdb.Pin
-	(*Unpin)(nil),               // 19: handoffdb.Unpin
-	(*RestoreState)(nil),        // 20: handoffdb.RestoreState
-	(*Mutation)(nil),            // 21: handoffdb.Mutation
-	(*TransactionHeader)(nil),   // 22: handoffdb.TransactionHeader
-	(AbortCause)(0),             // 23: handoffdb.AbortCause
-	(*Value)(nil),               // 24: handoffdb.Value
-	(*Descriptor)(nil),          // 25: handoffdb.Descriptor
+	(*KeptOutcomes)(nil),        // 8: handoffdb.KeptOutcomes
+	(*RetentionMark)(nil),       // 9: handoffdb.RetentionMark
+	(*ProvisionalOwner)(nil),    // 10: handoffdb.ProvisionalOwner
+	(*UndoRecord)(nil),          // 11: handoffdb.UndoRecord
+	(*SnapshotPin)(nil),         // 12: handoffdb.SnapshotPin
+	(*PartitionState)(nil),      // 13: handoffdb.PartitionState
+	(*LogEntry)(nil),            // 14: handoffdb.LogEntry
+	(*LogRecord)(nil),           // 15: handoffdb.LogRecord
+	(*LogBatch)(nil),            // 16: handoffdb.LogBatch
+	(*Finish)(nil),              // 17: handoffdb.Finish
+	(*Split)(nil),               // 18: handoffdb.Split
+	(*Pin)(nil),                 // 19: handoffdb.Pin
+	(*Unpin)(nil),               // 20: handoffdb.Unpin
+	(*RestoreState)(nil),        // 21: handoffdb.RestoreState
+	(*Mutation)(nil),            // 22: handoffdb.Mutation
+	(*TransactionHeader)(nil),   // 23: handoffdb.TransactionHeader
+	(AbortCause)(0),             // 24: handoffdb.AbortCause
+	(*Value)(nil),               // 25: handoffdb.Value
+	(*Descriptor)(nil),          // 26: handoffdb.Descriptor
 }
 var file_log_proto_depIdxs = []int32{
 	2,  // 0: handoffdb.Command.commit:type_name -> handoffdb.TransactionRecord
 	2,  // 1: handoffdb.Command.prepare:type_name -> handoffdb.TransactionRecord
-	16, // 2: handoffdb.Command.finish:type_name -> handoffdb.Finish
+	17, // 2: handoffdb.Command.finish:type_name -> handoffdb.Finish
 	2,  // 3: handoffdb.Command.spill:type_name -> handoffdb.TransactionRecord
 	6,  // 4: handoffdb.Command.handoff:type_name -> handoffdb.HandoffChunk
-	17, // 5: handoffdb.Command.split:type_name -> handoffdb.Split
-	18, // 6: handoffdb.Command.pin:type_name -> handoffdb.Pin
-	19, // 7: handoffdb.Command.unpin:type_name -> handoffdb.Unpin
+	18, // 5: handoffdb.Command.split:type_name -> handoffdb.Split
+	19, // 6: handoffdb.Command.pin:type_name -> handoffdb.Pin
+	20, // 7: handoffdb.Command.unpin:type_name -> handoffdb.Unpin
 	7,  // 8: handoffdb.Command.retention_tick:type_name -> handoffdb.RetentionTick
-	20, // 9: handoffdb.Command.restore_state:type_name -> handoffdb.RestoreState
+	21, // 9: handoffdb.Command.restore_state:type_name -> handoffdb.RestoreState
 	2,  // 10: handoffdb.Command.restore_rows:type_name -> handoffdb.TransactionRecord
-	21, // 11: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
-	1,  // 12: handoffdb.TransactionRecord.locks:type_name -> handoffdb.Lock
-	22, // 13: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
-	21, // 14: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
-	1,  // 15: handoffdb.TransactionContext.locks:type_name -> handoffdb.Lock
-	23, // 16: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
-	3,  // 17: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
-	5,  // 18: handoffdb.TransactionContexts.timers:type_name -> handoffdb.ContextTimers
-	24, // 19: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
-	18, // 20: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
-	25, // 21: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
-	9,  // 22: handoffdb.PartitionState.owners:type_name -> handoffdb.ProvisionalOwner
-	11, // 23: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
-	8,  // 24: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
-	20, // 25: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
-	13, // 26: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
-	14, // 27: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	8,  // 11: handoffdb.Command.kept_outcomes:type_name -> handoffdb.KeptOutcomes
+	22, // 12: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
+	1,  // 13: handoffdb.TransactionRecord.locks:type_name -> handoffdb.Lock
+	23, // 14: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
+	22, // 15: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
+	1,  // 16: handoffdb.TransactionContext.locks:type_name -> handoffdb.Lock
+	24, // 17: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
+	3,  // 18: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
+	5,  // 19: handoffdb.TransactionContexts.timers:type_name -> handoffdb.ContextTimers
+	17, // 20: handoffdb.KeptOutcomes.added:type_name -> handoffdb.Finish
+	25, // 21: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
+	19, // 22: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
+	26, // 23: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
+	10, // 24: handoffdb.PartitionState.owners:type_name -> handoffdb.ProvisionalOwner
+	12, // 25: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
+	9,  // 26: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
+	21, // 27: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
+	14, // 28: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
+	15, // 29: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1709,15 +1816,17 @@ func file_log_proto_init() {
 		(*Command_TrimUndoCount)(nil),
 		(*Command_RestoreState)(nil),
 		(*Command_RestoreRows)(nil),
+		(*Command_ResolvedBefore)(nil),
+		(*Command_KeptOutcomes)(nil),
 	}
-	file_log_proto_msgTypes[15].OneofWrappers = []any{}
+	file_log_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

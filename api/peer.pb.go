@@ -42,6 +42,8 @@ type PeerMessage struct {
 	//	*PeerMessage_Response
 	//	*PeerMessage_DirectoryPull
 	//	*PeerMessage_DirectoryUpdate
+	//	*PeerMessage_PurgeReport
+	//	*PeerMessage_PurgeReply
 	Body          isPeerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -208,6 +210,24 @@ func (x *PeerMessage) GetDirectoryUpdate() *DirectoryUpdate {
 	return nil
 }
 
+func (x *PeerMessage) GetPurgeReport() *PurgeSummary {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_PurgeReport); ok {
+			return x.PurgeReport
+		}
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetPurgeReply() *PurgeSummary {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_PurgeReply); ok {
+			return x.PurgeReply
+		}
+	}
+	return nil
+}
+
 type isPeerMessage_Body interface {
 	isPeerMessage_Body()
 }
@@ -268,6 +288,16 @@ type PeerMessage_DirectoryUpdate struct {
 	DirectoryUpdate *DirectoryUpdate `protobuf:"bytes,14,opt,name=directory_update,json=directoryUpdate,proto3,oneof"`
 }
 
+type PeerMessage_PurgeReport struct {
+	// Summarizes the replicas of the sender and of the nodes that report to it.
+	PurgeReport *PurgeSummary `protobuf:"bytes,30,opt,name=purge_report,json=purgeReport,proto3,oneof"`
+}
+
+type PeerMessage_PurgeReply struct {
+	// Answers a purge_report with the latest summary of the whole cluster.
+	PurgeReply *PurgeSummary `protobuf:"bytes,31,opt,name=purge_reply,json=purgeReply,proto3,oneof"`
+}
+
 func (*PeerMessage_Raft) isPeerMessage_Body() {}
 
 func (*PeerMessage_Ping) isPeerMessage_Body() {}
@@ -293,6 +323,10 @@ func (*PeerMessage_Response) isPeerMessage_Body() {}
 func (*PeerMessage_DirectoryPull) isPeerMessage_Body() {}
 
 func (*PeerMessage_DirectoryUpdate) isPeerMessage_Body() {}
+
+func (*PeerMessage_PurgeReport) isPeerMessage_Body() {}
+
+func (*PeerMessage_PurgeReply) isPeerMessage_Body() {}
 
 type RaftMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -687,6 +721,71 @@ func (x *DirectoryUpdate) GetUpgrade() *ClusterUpgrade {
 	return nil
 }
 
+// States which partitions will never ask for the outcomes of old transactions. Once
+// true, it stays true.
+type PurgeSummary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest PartitionState.watermark, toward which all raise their resolved_before.
+	MaxWatermark int64 `protobuf:"varint,1,opt,name=max_watermark,json=maxWatermark,proto3" json:"max_watermark,omitempty"`
+	// Each listed partition has reached this PartitionState.resolved_before.
+	ResolvedBefore int64 `protobuf:"varint,2,opt,name=resolved_before,json=resolvedBefore,proto3" json:"resolved_before,omitempty"`
+	// The listed IDs, from 0: alternately the lengths of a run of absent and of listed ones.
+	RunLengths    []uint64 `protobuf:"varint,3,rep,packed,name=run_lengths,json=runLengths,proto3" json:"run_lengths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeSummary) Reset() {
+	*x = PurgeSummary{}
+	mi := &file_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeSummary) ProtoMessage() {}
+
+func (x *PurgeSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeSummary.ProtoReflect.Descriptor instead.
+func (*PurgeSummary) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PurgeSummary) GetMaxWatermark() int64 {
+	if x != nil {
+		return x.MaxWatermark
+	}
+	return 0
+}
+
+func (x *PurgeSummary) GetResolvedBefore() int64 {
+	if x != nil {
+		return x.ResolvedBefore
+	}
+	return 0
+}
+
+func (x *PurgeSummary) GetRunLengths() []uint64 {
+	if x != nil {
+		return x.RunLengths
+	}
+	return nil
+}
+
 // Asks the target of a planned switch to campaign once it has the entry at
 // seal_index.
 type TakeOver struct {
@@ -699,7 +798,7 @@ type TakeOver struct {
 
 func (x *TakeOver) Reset() {
 	*x = TakeOver{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +810,7 @@ func (x *TakeOver) String() string {
 func (*TakeOver) ProtoMessage() {}
 
 func (x *TakeOver) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +823,7 @@ func (x *TakeOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOver.ProtoReflect.Descriptor instead.
 func (*TakeOver) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TakeOver) GetTerm() uint64 {
@@ -757,7 +856,7 @@ type RecoveryProbe struct {
 
 func (x *RecoveryProbe) Reset() {
 	*x = RecoveryProbe{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +868,7 @@ func (x *RecoveryProbe) String() string {
 func (*RecoveryProbe) ProtoMessage() {}
 
 func (x *RecoveryProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +881,7 @@ func (x *RecoveryProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryProbe.ProtoReflect.Descriptor instead.
 func (*RecoveryProbe) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecoveryProbe) GetNonce() uint64 {
@@ -832,7 +931,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +943,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +956,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotOffer) GetTransferId() uint64 {
@@ -898,7 +997,7 @@ type SnapshotPull struct {
 
 func (x *SnapshotPull) Reset() {
 	*x = SnapshotPull{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1009,7 @@ func (x *SnapshotPull) String() string {
 func (*SnapshotPull) ProtoMessage() {}
 
 func (x *SnapshotPull) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1022,7 @@ func (x *SnapshotPull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPull.ProtoReflect.Descriptor instead.
 func (*SnapshotPull) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotPull) GetTransferId() uint64 {
@@ -968,7 +1067,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1079,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1092,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotChunk) GetTransferId() uint64 {
@@ -1035,7 +1134,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1146,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1159,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Call) GetRequest() *Request {
@@ -1082,7 +1181,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tlog.proto\"\x90\x06\n" +
+	"peer.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tlog.proto\"\x8a\a\n" +
 	"\vPeerMessage\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12,\n" +
 	"\x04raft\x18\x02 \x01(\v2\x16.handoffdb.RaftMessageH\x00R\x04raft\x12%\n" +
@@ -1098,7 +1197,10 @@ const file_peer_proto_rawDesc = "" +
 	"\x04call\x18\v \x01(\v2\x0f.handoffdb.CallH\x00R\x04call\x121\n" +
 	"\bresponse\x18\f \x01(\v2\x13.handoffdb.ResponseH\x00R\bresponse\x12A\n" +
 	"\x0edirectory_pull\x18\r \x01(\v2\x18.handoffdb.DirectoryPullH\x00R\rdirectoryPull\x12G\n" +
-	"\x10directory_update\x18\x0e \x01(\v2\x1a.handoffdb.DirectoryUpdateH\x00R\x0fdirectoryUpdateB\x06\n" +
+	"\x10directory_update\x18\x0e \x01(\v2\x1a.handoffdb.DirectoryUpdateH\x00R\x0fdirectoryUpdate\x12<\n" +
+	"\fpurge_report\x18\x1e \x01(\v2\x17.handoffdb.PurgeSummaryH\x00R\vpurgeReport\x12:\n" +
+	"\vpurge_reply\x18\x1f \x01(\v2\x17.handoffdb.PurgeSummaryH\x00R\n" +
+	"purgeReplyB\x06\n" +
 	"\x04body\"\xc2\x01\n" +
 	"\vRaftMessage\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\fR\amessage\x12%\n" +
@@ -1140,7 +1242,12 @@ const file_peer_proto_rawDesc = "" +
 	"partitions\x18\x04 \x03(\v2\x15.handoffdb.DescriptorR\n" +
 	"partitions\x12)\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x13.handoffdb.NodeInfoR\x05nodes\x123\n" +
-	"\aupgrade\x180 \x01(\v2\x19.handoffdb.ClusterUpgradeR\aupgrade\"=\n" +
+	"\aupgrade\x180 \x01(\v2\x19.handoffdb.ClusterUpgradeR\aupgrade\"}\n" +
+	"\fPurgeSummary\x12#\n" +
+	"\rmax_watermark\x18\x01 \x01(\x03R\fmaxWatermark\x12'\n" +
+	"\x0fresolved_before\x18\x02 \x01(\x03R\x0eresolvedBefore\x12\x1f\n" +
+	"\vrun_lengths\x18\x03 \x03(\x04R\n" +
+	"runLengths\"=\n" +
 	"\bTakeOver\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
@@ -1184,57 +1291,60 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_peer_proto_goTypes = []any{
 	(*PeerMessage)(nil),     // 0: handoffdb.PeerMessage
 	(*RaftMessage)(nil),     // 1: handoffdb.RaftMessage
 	(*Ping)(nil),            // 2: handoffdb.Ping
 	(*DirectoryPull)(nil),   // 3: handoffdb.DirectoryPull
 	(*DirectoryUpdate)(nil), // 4: handoffdb.DirectoryUpdate
-	(*TakeOver)(nil),        // 5: handoffdb.TakeOver
-	(*RecoveryProbe)(nil),   // 6: handoffdb.RecoveryProbe
-	(*SnapshotOffer)(nil),   // 7: handoffdb.SnapshotOffer
-	(*SnapshotPull)(nil),    // 8: handoffdb.SnapshotPull
-	(*SnapshotChunk)(nil),   // 9: handoffdb.SnapshotChunk
-	(*Call)(nil),            // 10: handoffdb.Call
-	(*RecoveryReply)(nil),   // 11: handoffdb.RecoveryReply
-	(*Descriptor)(nil),      // 12: handoffdb.Descriptor
-	(*Response)(nil),        // 13: handoffdb.Response
-	(*LogEntry)(nil),        // 14: handoffdb.LogEntry
-	(DiskState)(0),          // 15: handoffdb.DiskState
-	(*NodeInfo)(nil),        // 16: handoffdb.NodeInfo
-	(*ClusterUpgrade)(nil),  // 17: handoffdb.ClusterUpgrade
-	(*LogPosition)(nil),     // 18: handoffdb.LogPosition
-	(*Row)(nil),             // 19: handoffdb.Row
-	(*Request)(nil),         // 20: handoffdb.Request
+	(*PurgeSummary)(nil),    // 5: handoffdb.PurgeSummary
+	(*TakeOver)(nil),        // 6: handoffdb.TakeOver
+	(*RecoveryProbe)(nil),   // 7: handoffdb.RecoveryProbe
+	(*SnapshotOffer)(nil),   // 8: handoffdb.SnapshotOffer
+	(*SnapshotPull)(nil),    // 9: handoffdb.SnapshotPull
+	(*SnapshotChunk)(nil),   // 10: handoffdb.SnapshotChunk
+	(*Call)(nil),            // 11: handoffdb.Call
+	(*RecoveryReply)(nil),   // 12: handoffdb.RecoveryReply
+	(*Descriptor)(nil),      // 13: handoffdb.Descriptor
+	(*Response)(nil),        // 14: handoffdb.Response
+	(*LogEntry)(nil),        // 15: handoffdb.LogEntry
+	(DiskState)(0),          // 16: handoffdb.DiskState
+	(*NodeInfo)(nil),        // 17: handoffdb.NodeInfo
+	(*ClusterUpgrade)(nil),  // 18: handoffdb.ClusterUpgrade
+	(*LogPosition)(nil),     // 19: handoffdb.LogPosition
+	(*Row)(nil),             // 20: handoffdb.Row
+	(*Request)(nil),         // 21: handoffdb.Request
 }
 var file_peer_proto_depIdxs = []int32{
 	1,  // 0: handoffdb.PeerMessage.raft:type_name -> handoffdb.RaftMessage
 	2,  // 1: handoffdb.PeerMessage.ping:type_name -> handoffdb.Ping
-	5,  // 2: handoffdb.PeerMessage.take_over:type_name -> handoffdb.TakeOver
-	6,  // 3: handoffdb.PeerMessage.recovery_probe:type_name -> handoffdb.RecoveryProbe
-	11, // 4: handoffdb.PeerMessage.recovery_reply:type_name -> handoffdb.RecoveryReply
-	12, // 5: handoffdb.PeerMessage.partition:type_name -> handoffdb.Descriptor
-	7,  // 6: handoffdb.PeerMessage.snapshot_offer:type_name -> handoffdb.SnapshotOffer
-	8,  // 7: handoffdb.PeerMessage.snapshot_pull:type_name -> handoffdb.SnapshotPull
-	10, // 8: handoffdb.PeerMessage.call:type_name -> handoffdb.Call
-	13, // 9: handoffdb.PeerMessage.response:type_name -> handoffdb.Response
+	6,  // 2: handoffdb.PeerMessage.take_over:type_name -> handoffdb.TakeOver
+	7,  // 3: handoffdb.PeerMessage.recovery_probe:type_name -> handoffdb.RecoveryProbe
+	12, // 4: handoffdb.PeerMessage.recovery_reply:type_name -> handoffdb.RecoveryReply
+	13, // 5: handoffdb.PeerMessage.partition:type_name -> handoffdb.Descriptor
+	8,  // 6: handoffdb.PeerMessage.snapshot_offer:type_name -> handoffdb.SnapshotOffer
+	9,  // 7: handoffdb.PeerMessage.snapshot_pull:type_name -> handoffdb.SnapshotPull
+	11, // 8: handoffdb.PeerMessage.call:type_name -> handoffdb.Call
+	14, // 9: handoffdb.PeerMessage.response:type_name -> handoffdb.Response
 	3,  // 10: handoffdb.PeerMessage.directory_pull:type_name -> handoffdb.DirectoryPull
 	4,  // 11: handoffdb.PeerMessage.directory_update:type_name -> handoffdb.DirectoryUpdate
-	14, // 12: handoffdb.RaftMessage.entries:type_name -> handoffdb.LogEntry
-	15, // 13: handoffdb.Ping.disk_state:type_name -> handoffdb.DiskState
-	12, // 14: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
-	16, // 15: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
-	17, // 16: handoffdb.DirectoryUpdate.upgrade:type_name -> handoffdb.ClusterUpgrade
-	18, // 17: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
-	12, // 18: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
-	19, // 19: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
-	20, // 20: handoffdb.Call.request:type_name -> handoffdb.Request
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	5,  // 12: handoffdb.PeerMessage.purge_report:type_name -> handoffdb.PurgeSummary
+	5,  // 13: handoffdb.PeerMessage.purge_reply:type_name -> handoffdb.PurgeSummary
+	15, // 14: handoffdb.RaftMessage.entries:type_name -> handoffdb.LogEntry
+	16, // 15: handoffdb.Ping.disk_state:type_name -> handoffdb.DiskState
+	13, // 16: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
+	17, // 17: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
+	18, // 18: handoffdb.DirectoryUpdate.upgrade:type_name -> handoffdb.ClusterUpgrade
+	19, // 19: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
+	13, // 20: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
+	20, // 21: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
+	21, // 22: handoffdb.Call.request:type_name -> handoffdb.Request
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1259,6 +1369,8 @@ func file_peer_proto_init() {
 		(*PeerMessage_Response)(nil),
 		(*PeerMessage_DirectoryPull)(nil),
 		(*PeerMessage_DirectoryUpdate)(nil),
+		(*PeerMessage_PurgeReport)(nil),
+		(*PeerMessage_PurgeReply)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1266,7 +1378,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
