@@ -24,6 +24,64 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// An event loop admits a limited number of transactions and reads. Only their first
+// request to a partition needs a permit.
+type Permit int32
+
+const (
+	// The client does not know of permits. Its first requests count as ASSUMED.
+	Permit_PERMIT_UNSPECIFIED Permit = 0
+	// The loop last reported free permits. It refuses the request if it is overloaded.
+	Permit_PERMIT_ASSUMED Permit = 1
+	// The permit came from AcquirePermits.
+	Permit_PERMIT_GRANTED Permit = 2
+	// The request continues a started transaction, or is resent.
+	Permit_PERMIT_EXEMPT Permit = 3
+)
+
+// Enum value maps for Permit.
+var (
+	Permit_name = map[int32]string{
+		0: "PERMIT_UNSPECIFIED",
+		1: "PERMIT_ASSUMED",
+		2: "PERMIT_GRANTED",
+		3: "PERMIT_EXEMPT",
+	}
+	Permit_value = map[string]int32{
+		"PERMIT_UNSPECIFIED": 0,
+		"PERMIT_ASSUMED":     1,
+		"PERMIT_GRANTED":     2,
+		"PERMIT_EXEMPT":      3,
+	}
+)
+
+func (x Permit) Enum() *Permit {
+	p := new(Permit)
+	*p = x
+	return p
+}
+
+func (x Permit) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Permit) Descriptor() protoreflect.EnumDescriptor {
+	return file_client_proto_enumTypes[0].Descriptor()
+}
+
+func (Permit) Type() protoreflect.EnumType {
+	return &file_client_proto_enumTypes[0]
+}
+
+func (x Permit) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Permit.Descriptor instead.
+func (Permit) EnumDescriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{0}
+}
+
 type ErrorCode int32
 
 const (
@@ -86,11 +144,11 @@ func (x ErrorCode) String() string {
 }
 
 func (ErrorCode) Descriptor() protoreflect.EnumDescriptor {
-	return file_client_proto_enumTypes[0].Descriptor()
+	return file_client_proto_enumTypes[1].Descriptor()
 }
 
 func (ErrorCode) Type() protoreflect.EnumType {
-	return &file_client_proto_enumTypes[0]
+	return &file_client_proto_enumTypes[1]
 }
 
 func (x ErrorCode) Number() protoreflect.EnumNumber {
@@ -99,7 +157,7 @@ func (x ErrorCode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ErrorCode.Descriptor instead.
 func (ErrorCode) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{0}
+	return file_client_proto_rawDescGZIP(), []int{1}
 }
 
 type MutationKind int32
@@ -148,11 +206,11 @@ func (x MutationKind) String() string {
 }
 
 func (MutationKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_client_proto_enumTypes[1].Descriptor()
+	return file_client_proto_enumTypes[2].Descriptor()
 }
 
 func (MutationKind) Type() protoreflect.EnumType {
-	return &file_client_proto_enumTypes[1]
+	return &file_client_proto_enumTypes[2]
 }
 
 func (x MutationKind) Number() protoreflect.EnumNumber {
@@ -161,7 +219,7 @@ func (x MutationKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MutationKind.Descriptor instead.
 func (MutationKind) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{1}
+	return file_client_proto_rawDescGZIP(), []int{2}
 }
 
 type ConditionKind int32
@@ -197,11 +255,11 @@ func (x ConditionKind) String() string {
 }
 
 func (ConditionKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_client_proto_enumTypes[2].Descriptor()
+	return file_client_proto_enumTypes[3].Descriptor()
 }
 
 func (ConditionKind) Type() protoreflect.EnumType {
-	return &file_client_proto_enumTypes[2]
+	return &file_client_proto_enumTypes[3]
 }
 
 func (x ConditionKind) Number() protoreflect.EnumNumber {
@@ -210,7 +268,7 @@ func (x ConditionKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ConditionKind.Descriptor instead.
 func (ConditionKind) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{2}
+	return file_client_proto_rawDescGZIP(), []int{3}
 }
 
 type TransactionState int32
@@ -252,11 +310,11 @@ func (x TransactionState) String() string {
 }
 
 func (TransactionState) Descriptor() protoreflect.EnumDescriptor {
-	return file_client_proto_enumTypes[3].Descriptor()
+	return file_client_proto_enumTypes[4].Descriptor()
 }
 
 func (TransactionState) Type() protoreflect.EnumType {
-	return &file_client_proto_enumTypes[3]
+	return &file_client_proto_enumTypes[4]
 }
 
 func (x TransactionState) Number() protoreflect.EnumNumber {
@@ -265,7 +323,7 @@ func (x TransactionState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TransactionState.Descriptor instead.
 func (TransactionState) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{3}
+	return file_client_proto_rawDescGZIP(), []int{4}
 }
 
 type AbortCause int32
@@ -336,11 +394,11 @@ func (x AbortCause) String() string {
 }
 
 func (AbortCause) Descriptor() protoreflect.EnumDescriptor {
-	return file_client_proto_enumTypes[4].Descriptor()
+	return file_client_proto_enumTypes[5].Descriptor()
 }
 
 func (AbortCause) Type() protoreflect.EnumType {
-	return &file_client_proto_enumTypes[4]
+	return &file_client_proto_enumTypes[5]
 }
 
 func (x AbortCause) Number() protoreflect.EnumNumber {
@@ -349,7 +407,7 @@ func (x AbortCause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AbortCause.Descriptor instead.
 func (AbortCause) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{4}
+	return file_client_proto_rawDescGZIP(), []int{5}
 }
 
 type Request struct {
@@ -369,8 +427,10 @@ type Request struct {
 	// Absent means all. It is not part of Pin, since a leader of format version 1 refuses a
 	// Pin with a new field.
 	PinRange *RangeRead `protobuf:"bytes,64,opt,name=pin_range,json=pinRange,proto3" json:"pin_range,omitempty"`
+	Permit   Permit     `protobuf:"varint,60,opt,name=permit,proto3,enum=handoffdb.Permit" json:"permit,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
+	//	*Request_AcquirePermits
 	//	*Request_Statement
 	//	*Request_Commit
 	//	*Request_Finish
@@ -468,9 +528,25 @@ func (x *Request) GetPinRange() *RangeRead {
 	return nil
 }
 
+func (x *Request) GetPermit() Permit {
+	if x != nil {
+		return x.Permit
+	}
+	return Permit_PERMIT_UNSPECIFIED
+}
+
 func (x *Request) GetBody() isRequest_Body {
 	if x != nil {
 		return x.Body
+	}
+	return nil
+}
+
+func (x *Request) GetAcquirePermits() *AcquirePermits {
+	if x != nil {
+		if x, ok := x.Body.(*Request_AcquirePermits); ok {
+			return x.AcquirePermits
+		}
 	}
 	return nil
 }
@@ -722,6 +798,11 @@ type isRequest_Body interface {
 	isRequest_Body()
 }
 
+type Request_AcquirePermits struct {
+	// To the event loop of partition_id, whether or not the node leads that partition.
+	AcquirePermits *AcquirePermits `protobuf:"bytes,61,opt,name=acquire_permits,json=acquirePermits,proto3,oneof"`
+}
+
 type Request_Statement struct {
 	// Requests to a partition's leader.
 	Statement *Statement `protobuf:"bytes,4,opt,name=statement,proto3,oneof"`
@@ -832,6 +913,8 @@ type Request_Bootstrap struct {
 	Bootstrap *Bootstrap `protobuf:"bytes,48,opt,name=bootstrap,proto3,oneof"`
 }
 
+func (*Request_AcquirePermits) isRequest_Body() {}
+
 func (*Request_Statement) isRequest_Body() {}
 
 func (*Request_Commit) isRequest_Body() {}
@@ -907,8 +990,15 @@ type Response struct {
 	SplitKey       []byte                  `protobuf:"bytes,19,opt,name=split_key,json=splitKey,proto3" json:"split_key,omitempty"`
 	Incomplete     *IncompleteTransactions `protobuf:"bytes,30,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	BootstrapState *BootstrapState         `protobuf:"bytes,48,opt,name=bootstrap_state,json=bootstrapState,proto3" json:"bootstrap_state,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In response to AcquirePermits, or to a request whose permit is ASSUMED or GRANTED.
+	// Partition P runs on the loop P % loop_count. 0 means that the node has no permits.
+	LoopCount uint32 `protobuf:"varint,60,opt,name=loop_count,json=loopCount,proto3" json:"loop_count,omitempty"`
+	// With loop_count: how many permits of that loop the client may now assume.
+	FreePermitCount uint32 `protobuf:"varint,61,opt,name=free_permit_count,json=freePermitCount,proto3" json:"free_permit_count,omitempty"`
+	// In response to AcquirePermits.
+	GrantedPermitCount uint32 `protobuf:"varint,62,opt,name=granted_permit_count,json=grantedPermitCount,proto3" json:"granted_permit_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -1039,6 +1129,84 @@ func (x *Response) GetBootstrapState() *BootstrapState {
 	return nil
 }
 
+func (x *Response) GetLoopCount() uint32 {
+	if x != nil {
+		return x.LoopCount
+	}
+	return 0
+}
+
+func (x *Response) GetFreePermitCount() uint32 {
+	if x != nil {
+		return x.FreePermitCount
+	}
+	return 0
+}
+
+func (x *Response) GetGrantedPermitCount() uint32 {
+	if x != nil {
+		return x.GrantedPermitCount
+	}
+	return 0
+}
+
+// Answered once the loop has room for at least one request. A loop leaves it
+// unanswered if it has waited for longer than PermitRequestTimeout.
+type AcquirePermits struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of calls that wait in the client.
+	Count uint32 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// The number of calls that the client has refused since its last request, for the
+	// node's metrics.
+	RefusedCount  uint32 `protobuf:"varint,2,opt,name=refused_count,json=refusedCount,proto3" json:"refused_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcquirePermits) Reset() {
+	*x = AcquirePermits{}
+	mi := &file_client_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcquirePermits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcquirePermits) ProtoMessage() {}
+
+func (x *AcquirePermits) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcquirePermits.ProtoReflect.Descriptor instead.
+func (*AcquirePermits) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AcquirePermits) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *AcquirePermits) GetRefusedCount() uint32 {
+	if x != nil {
+		return x.RefusedCount
+	}
+	return 0
+}
+
 // Names the lock that a request would not have got in time.
 type BusyKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1056,7 +1224,7 @@ type BusyKey struct {
 
 func (x *BusyKey) Reset() {
 	*x = BusyKey{}
-	mi := &file_client_proto_msgTypes[2]
+	mi := &file_client_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1236,7 @@ func (x *BusyKey) String() string {
 func (*BusyKey) ProtoMessage() {}
 
 func (x *BusyKey) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[2]
+	mi := &file_client_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1249,7 @@ func (x *BusyKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BusyKey.ProtoReflect.Descriptor instead.
 func (*BusyKey) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{2}
+	return file_client_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BusyKey) GetKey() []byte {
@@ -1134,7 +1302,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_client_proto_msgTypes[3]
+	mi := &file_client_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1314,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[3]
+	mi := &file_client_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1327,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{3}
+	return file_client_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -1248,7 +1416,7 @@ type TransactionHeader struct {
 
 func (x *TransactionHeader) Reset() {
 	*x = TransactionHeader{}
-	mi := &file_client_proto_msgTypes[4]
+	mi := &file_client_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1428,7 @@ func (x *TransactionHeader) String() string {
 func (*TransactionHeader) ProtoMessage() {}
 
 func (x *TransactionHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[4]
+	mi := &file_client_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1441,7 @@ func (x *TransactionHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionHeader.ProtoReflect.Descriptor instead.
 func (*TransactionHeader) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{4}
+	return file_client_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TransactionHeader) GetId() []byte {
@@ -1363,7 +1531,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1543,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1556,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{5}
+	return file_client_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Mutation) GetKind() MutationKind {
@@ -1445,7 +1613,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1625,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1638,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{6}
+	return file_client_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Condition) GetKind() ConditionKind {
@@ -1504,7 +1672,7 @@ type KeyRead struct {
 
 func (x *KeyRead) Reset() {
 	*x = KeyRead{}
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1684,7 @@ func (x *KeyRead) String() string {
 func (*KeyRead) ProtoMessage() {}
 
 func (x *KeyRead) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1697,7 @@ func (x *KeyRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRead.ProtoReflect.Descriptor instead.
 func (*KeyRead) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{7}
+	return file_client_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *KeyRead) GetKey() []byte {
@@ -1560,7 +1728,7 @@ type RangeRead struct {
 
 func (x *RangeRead) Reset() {
 	*x = RangeRead{}
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1740,7 @@ func (x *RangeRead) String() string {
 func (*RangeRead) ProtoMessage() {}
 
 func (x *RangeRead) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1753,7 @@ func (x *RangeRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRead.ProtoReflect.Descriptor instead.
 func (*RangeRead) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{8}
+	return file_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RangeRead) GetStart() []byte {
@@ -1619,7 +1787,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1799,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1812,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{9}
+	return file_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Value) GetFound() bool {
@@ -1671,7 +1839,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1851,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1864,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{10}
+	return file_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Row) GetKey() []byte {
@@ -1727,7 +1895,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_client_proto_msgTypes[11]
+	mi := &file_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1907,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[11]
+	mi := &file_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1920,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{11}
+	return file_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadResult) GetValues() []*Value {
@@ -1791,7 +1959,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_client_proto_msgTypes[12]
+	mi := &file_client_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1971,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[12]
+	mi := &file_client_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1984,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{12}
+	return file_client_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Statement) GetHeader() *TransactionHeader {
@@ -1877,7 +2045,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_client_proto_msgTypes[13]
+	mi := &file_client_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +2057,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[13]
+	mi := &file_client_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +2070,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{13}
+	return file_client_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Commit) GetHeader() *TransactionHeader {
@@ -1955,7 +2123,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_client_proto_msgTypes[14]
+	mi := &file_client_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2135,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[14]
+	mi := &file_client_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2148,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{14}
+	return file_client_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Finish) GetTransactionId() []byte {
@@ -2011,7 +2179,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_client_proto_msgTypes[15]
+	mi := &file_client_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2191,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[15]
+	mi := &file_client_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2204,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{15}
+	return file_client_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Release) GetTransactionIds() [][]byte {
@@ -2076,7 +2244,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_client_proto_msgTypes[16]
+	mi := &file_client_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2256,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[16]
+	mi := &file_client_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2269,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{16}
+	return file_client_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Status) GetTransactionId() []byte {
@@ -2155,7 +2323,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2335,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2348,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{17}
+	return file_client_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Outcome) GetState() TransactionState {
@@ -2233,7 +2401,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_client_proto_msgTypes[18]
+	mi := &file_client_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2413,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[18]
+	mi := &file_client_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2426,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{18}
+	return file_client_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Read) GetKeys() [][]byte {
@@ -2299,7 +2467,7 @@ type KeepAlive struct {
 
 func (x *KeepAlive) Reset() {
 	*x = KeepAlive{}
-	mi := &file_client_proto_msgTypes[19]
+	mi := &file_client_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2479,7 @@ func (x *KeepAlive) String() string {
 func (*KeepAlive) ProtoMessage() {}
 
 func (x *KeepAlive) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[19]
+	mi := &file_client_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2492,7 @@ func (x *KeepAlive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAlive.ProtoReflect.Descriptor instead.
 func (*KeepAlive) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{19}
+	return file_client_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *KeepAlive) GetTransactionIds() [][]byte {
@@ -2349,7 +2517,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_client_proto_msgTypes[20]
+	mi := &file_client_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2529,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[20]
+	mi := &file_client_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2542,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{20}
+	return file_client_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Pin) GetSnapshotId() uint64 {
@@ -2400,7 +2568,7 @@ type Unpin struct {
 
 func (x *Unpin) Reset() {
 	*x = Unpin{}
-	mi := &file_client_proto_msgTypes[21]
+	mi := &file_client_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2412,7 +2580,7 @@ func (x *Unpin) String() string {
 func (*Unpin) ProtoMessage() {}
 
 func (x *Unpin) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[21]
+	mi := &file_client_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2425,7 +2593,7 @@ func (x *Unpin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unpin.ProtoReflect.Descriptor instead.
 func (*Unpin) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{21}
+	return file_client_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Unpin) GetSnapshotId() uint64 {
@@ -2444,7 +2612,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_client_proto_msgTypes[22]
+	mi := &file_client_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2624,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[22]
+	mi := &file_client_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2637,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{22}
+	return file_client_proto_rawDescGZIP(), []int{23}
 }
 
 // Succeeds if no transaction that started before start_time is prepared on the
@@ -2483,7 +2651,7 @@ type CheckFinished struct {
 
 func (x *CheckFinished) Reset() {
 	*x = CheckFinished{}
-	mi := &file_client_proto_msgTypes[23]
+	mi := &file_client_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +2663,7 @@ func (x *CheckFinished) String() string {
 func (*CheckFinished) ProtoMessage() {}
 
 func (x *CheckFinished) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[23]
+	mi := &file_client_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2676,7 @@ func (x *CheckFinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckFinished.ProtoReflect.Descriptor instead.
 func (*CheckFinished) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{23}
+	return file_client_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CheckFinished) GetStartTime() int64 {
@@ -2529,7 +2697,7 @@ type TransferLeader struct {
 
 func (x *TransferLeader) Reset() {
 	*x = TransferLeader{}
-	mi := &file_client_proto_msgTypes[24]
+	mi := &file_client_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2541,7 +2709,7 @@ func (x *TransferLeader) String() string {
 func (*TransferLeader) ProtoMessage() {}
 
 func (x *TransferLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[24]
+	mi := &file_client_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2554,7 +2722,7 @@ func (x *TransferLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeader.ProtoReflect.Descriptor instead.
 func (*TransferLeader) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{24}
+	return file_client_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TransferLeader) GetNodeId() uint64 {
@@ -2576,7 +2744,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_client_proto_msgTypes[25]
+	mi := &file_client_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2756,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[25]
+	mi := &file_client_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2769,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{25}
+	return file_client_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Split) GetKey() []byte {
@@ -2630,7 +2798,7 @@ type MoveReplica struct {
 
 func (x *MoveReplica) Reset() {
 	*x = MoveReplica{}
-	mi := &file_client_proto_msgTypes[26]
+	mi := &file_client_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2642,7 +2810,7 @@ func (x *MoveReplica) String() string {
 func (*MoveReplica) ProtoMessage() {}
 
 func (x *MoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[26]
+	mi := &file_client_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2655,7 +2823,7 @@ func (x *MoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplica.ProtoReflect.Descriptor instead.
 func (*MoveReplica) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{26}
+	return file_client_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MoveReplica) GetFromNodeId() uint64 {
@@ -2682,7 +2850,7 @@ type ListTransactions struct {
 
 func (x *ListTransactions) Reset() {
 	*x = ListTransactions{}
-	mi := &file_client_proto_msgTypes[27]
+	mi := &file_client_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2694,7 +2862,7 @@ func (x *ListTransactions) String() string {
 func (*ListTransactions) ProtoMessage() {}
 
 func (x *ListTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[27]
+	mi := &file_client_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2707,7 +2875,7 @@ func (x *ListTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactions.ProtoReflect.Descriptor instead.
 func (*ListTransactions) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{27}
+	return file_client_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListTransactions) GetLimit() uint32 {
@@ -2732,7 +2900,7 @@ type TransactionInfo struct {
 
 func (x *TransactionInfo) Reset() {
 	*x = TransactionInfo{}
-	mi := &file_client_proto_msgTypes[28]
+	mi := &file_client_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2744,7 +2912,7 @@ func (x *TransactionInfo) String() string {
 func (*TransactionInfo) ProtoMessage() {}
 
 func (x *TransactionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[28]
+	mi := &file_client_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2757,7 +2925,7 @@ func (x *TransactionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionInfo.ProtoReflect.Descriptor instead.
 func (*TransactionInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{28}
+	return file_client_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TransactionInfo) GetId() []byte {
@@ -2819,7 +2987,7 @@ type GetRoutes struct {
 
 func (x *GetRoutes) Reset() {
 	*x = GetRoutes{}
-	mi := &file_client_proto_msgTypes[29]
+	mi := &file_client_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2831,7 +2999,7 @@ func (x *GetRoutes) String() string {
 func (*GetRoutes) ProtoMessage() {}
 
 func (x *GetRoutes) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[29]
+	mi := &file_client_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2844,7 +3012,7 @@ func (x *GetRoutes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutes.ProtoReflect.Descriptor instead.
 func (*GetRoutes) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{29}
+	return file_client_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetRoutes) GetStart() []byte {
@@ -2888,7 +3056,7 @@ type GetNodeStatus struct {
 
 func (x *GetNodeStatus) Reset() {
 	*x = GetNodeStatus{}
-	mi := &file_client_proto_msgTypes[30]
+	mi := &file_client_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2900,7 +3068,7 @@ func (x *GetNodeStatus) String() string {
 func (*GetNodeStatus) ProtoMessage() {}
 
 func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[30]
+	mi := &file_client_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +3081,7 @@ func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatus.ProtoReflect.Descriptor instead.
 func (*GetNodeStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{30}
+	return file_client_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetNodeStatus) GetWithSizes() bool {
@@ -2943,7 +3111,7 @@ type Announce struct {
 
 func (x *Announce) Reset() {
 	*x = Announce{}
-	mi := &file_client_proto_msgTypes[31]
+	mi := &file_client_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +3123,7 @@ func (x *Announce) String() string {
 func (*Announce) ProtoMessage() {}
 
 func (x *Announce) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[31]
+	mi := &file_client_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3136,7 @@ func (x *Announce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announce.ProtoReflect.Descriptor instead.
 func (*Announce) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{31}
+	return file_client_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Announce) GetRemovedNodeIds() []uint64 {
@@ -3003,7 +3171,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_client_proto_msgTypes[32]
+	mi := &file_client_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3183,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[32]
+	mi := &file_client_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3196,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{32}
+	return file_client_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Leave) GetNodeId() uint64 {
@@ -3048,7 +3216,7 @@ type FindSplitKey struct {
 
 func (x *FindSplitKey) Reset() {
 	*x = FindSplitKey{}
-	mi := &file_client_proto_msgTypes[33]
+	mi := &file_client_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +3228,7 @@ func (x *FindSplitKey) String() string {
 func (*FindSplitKey) ProtoMessage() {}
 
 func (x *FindSplitKey) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[33]
+	mi := &file_client_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3241,7 @@ func (x *FindSplitKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindSplitKey.ProtoReflect.Descriptor instead.
 func (*FindSplitKey) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{33}
+	return file_client_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FindSplitKey) GetPartitionId() uint64 {
@@ -3094,7 +3262,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_client_proto_msgTypes[34]
+	mi := &file_client_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3106,7 +3274,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[34]
+	mi := &file_client_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3119,7 +3287,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{34}
+	return file_client_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Drain) GetEnabled() bool {
@@ -3133,14 +3301,16 @@ var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
-	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\xf8\f\n" +
+	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\xe9\r\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12)\n" +
 	"\x10range_generation\x18\x03 \x01(\x04R\x0frangeGeneration\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x0f \x01(\rR\ttimeoutMs\x121\n" +
-	"\tpin_range\x18@ \x01(\v2\x14.handoffdb.RangeReadR\bpinRange\x124\n" +
+	"\tpin_range\x18@ \x01(\v2\x14.handoffdb.RangeReadR\bpinRange\x12)\n" +
+	"\x06permit\x18< \x01(\x0e2\x11.handoffdb.PermitR\x06permit\x12D\n" +
+	"\x0facquire_permits\x18= \x01(\v2\x19.handoffdb.AcquirePermitsH\x00R\x0eacquirePermits\x124\n" +
 	"\tstatement\x18\x04 \x01(\v2\x14.handoffdb.StatementH\x00R\tstatement\x12+\n" +
 	"\x06commit\x18\x05 \x01(\v2\x11.handoffdb.CommitH\x00R\x06commit\x12+\n" +
 	"\x06finish\x18\x06 \x01(\v2\x11.handoffdb.FinishH\x00R\x06finish\x12+\n" +
@@ -3172,7 +3342,7 @@ const file_client_proto_rawDesc = "" +
 	"\vaccept_loss\x185 \x01(\v2\x15.handoffdb.AcceptLossH\x00R\n" +
 	"acceptLoss\x124\n" +
 	"\tbootstrap\x180 \x01(\v2\x14.handoffdb.BootstrapH\x00R\tbootstrapB\x06\n" +
-	"\x04body\"\xf1\x04\n" +
+	"\x04body\"\xee\x05\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.handoffdb.ErrorR\x05error\x12-\n" +
@@ -3190,7 +3360,14 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"incomplete\x18\x1e \x01(\v2!.handoffdb.IncompleteTransactionsR\n" +
 	"incomplete\x12B\n" +
-	"\x0fbootstrap_state\x180 \x01(\v2\x19.handoffdb.BootstrapStateR\x0ebootstrapState\"\x87\x01\n" +
+	"\x0fbootstrap_state\x180 \x01(\v2\x19.handoffdb.BootstrapStateR\x0ebootstrapState\x12\x1d\n" +
+	"\n" +
+	"loop_count\x18< \x01(\rR\tloopCount\x12*\n" +
+	"\x11free_permit_count\x18= \x01(\rR\x0ffreePermitCount\x120\n" +
+	"\x14granted_permit_count\x18> \x01(\rR\x12grantedPermitCount\"K\n" +
+	"\x0eAcquirePermits\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\x12#\n" +
+	"\rrefused_count\x18\x02 \x01(\rR\frefusedCount\"\x87\x01\n" +
 	"\aBusyKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12'\n" +
@@ -3344,7 +3521,12 @@ const file_client_proto_rawDesc = "" +
 	"\fFindSplitKey\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\"!\n" +
 	"\x05Drain\x12\x18\n" +
-	"\aenabled\x18\x01 \x01(\bR\aenabled*\x8b\x02\n" +
+	"\aenabled\x18\x01 \x01(\bR\aenabled*[\n" +
+	"\x06Permit\x12\x16\n" +
+	"\x12PERMIT_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0ePERMIT_ASSUMED\x10\x01\x12\x12\n" +
+	"\x0ePERMIT_GRANTED\x10\x02\x12\x11\n" +
+	"\rPERMIT_EXEMPT\x10\x03*\x8b\x02\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15ERROR_CODE_NOT_LEADER\x10\x01\x12\x1c\n" +
@@ -3398,124 +3580,128 @@ func file_client_proto_rawDescGZIP() []byte {
 	return file_client_proto_rawDescData
 }
 
-var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_client_proto_goTypes = []any{
-	(ErrorCode)(0),                 // 0: handoffdb.ErrorCode
-	(MutationKind)(0),              // 1: handoffdb.MutationKind
-	(ConditionKind)(0),             // 2: handoffdb.ConditionKind
-	(TransactionState)(0),          // 3: handoffdb.TransactionState
-	(AbortCause)(0),                // 4: handoffdb.AbortCause
-	(*Request)(nil),                // 5: handoffdb.Request
-	(*Response)(nil),               // 6: handoffdb.Response
-	(*BusyKey)(nil),                // 7: handoffdb.BusyKey
-	(*Error)(nil),                  // 8: handoffdb.Error
-	(*TransactionHeader)(nil),      // 9: handoffdb.TransactionHeader
-	(*Mutation)(nil),               // 10: handoffdb.Mutation
-	(*Condition)(nil),              // 11: handoffdb.Condition
-	(*KeyRead)(nil),                // 12: handoffdb.KeyRead
-	(*RangeRead)(nil),              // 13: handoffdb.RangeRead
-	(*Value)(nil),                  // 14: handoffdb.Value
-	(*Row)(nil),                    // 15: handoffdb.Row
-	(*ReadResult)(nil),             // 16: handoffdb.ReadResult
-	(*Statement)(nil),              // 17: handoffdb.Statement
-	(*Commit)(nil),                 // 18: handoffdb.Commit
-	(*Finish)(nil),                 // 19: handoffdb.Finish
-	(*Release)(nil),                // 20: handoffdb.Release
-	(*Status)(nil),                 // 21: handoffdb.Status
-	(*Outcome)(nil),                // 22: handoffdb.Outcome
-	(*Read)(nil),                   // 23: handoffdb.Read
-	(*KeepAlive)(nil),              // 24: handoffdb.KeepAlive
-	(*Pin)(nil),                    // 25: handoffdb.Pin
-	(*Unpin)(nil),                  // 26: handoffdb.Unpin
-	(*Locate)(nil),                 // 27: handoffdb.Locate
-	(*CheckFinished)(nil),          // 28: handoffdb.CheckFinished
-	(*TransferLeader)(nil),         // 29: handoffdb.TransferLeader
-	(*Split)(nil),                  // 30: handoffdb.Split
-	(*MoveReplica)(nil),            // 31: handoffdb.MoveReplica
-	(*ListTransactions)(nil),       // 32: handoffdb.ListTransactions
-	(*TransactionInfo)(nil),        // 33: handoffdb.TransactionInfo
-	(*GetRoutes)(nil),              // 34: handoffdb.GetRoutes
-	(*GetNodeStatus)(nil),          // 35: handoffdb.GetNodeStatus
-	(*Announce)(nil),               // 36: handoffdb.Announce
-	(*Leave)(nil),                  // 37: handoffdb.Leave
-	(*FindSplitKey)(nil),           // 38: handoffdb.FindSplitKey
-	(*Drain)(nil),                  // 39: handoffdb.Drain
-	(*Restore)(nil),                // 40: handoffdb.Restore
-	(*ResumePartition)(nil),        // 41: handoffdb.ResumePartition
-	(*AbandonVoters)(nil),          // 42: handoffdb.AbandonVoters
-	(*ListIncomplete)(nil),         // 43: handoffdb.ListIncomplete
-	(*AcceptLoss)(nil),             // 44: handoffdb.AcceptLoss
-	(*Bootstrap)(nil),              // 45: handoffdb.Bootstrap
-	(*Route)(nil),                  // 46: handoffdb.Route
-	(*Routes)(nil),                 // 47: handoffdb.Routes
-	(*NodeStatus)(nil),             // 48: handoffdb.NodeStatus
-	(*IncompleteTransactions)(nil), // 49: handoffdb.IncompleteTransactions
-	(*BootstrapState)(nil),         // 50: handoffdb.BootstrapState
-	(*ClusterUpgrade)(nil),         // 51: handoffdb.ClusterUpgrade
+	(Permit)(0),                    // 0: handoffdb.Permit
+	(ErrorCode)(0),                 // 1: handoffdb.ErrorCode
+	(MutationKind)(0),              // 2: handoffdb.MutationKind
+	(ConditionKind)(0),             // 3: handoffdb.ConditionKind
+	(TransactionState)(0),          // 4: handoffdb.TransactionState
+	(AbortCause)(0),                // 5: handoffdb.AbortCause
+	(*Request)(nil),                // 6: handoffdb.Request
+	(*Response)(nil),               // 7: handoffdb.Response
+	(*AcquirePermits)(nil),         // 8: handoffdb.AcquirePermits
+	(*BusyKey)(nil),                // 9: handoffdb.BusyKey
+	(*Error)(nil),                  // 10: handoffdb.Error
+	(*TransactionHeader)(nil),      // 11: handoffdb.TransactionHeader
+	(*Mutation)(nil),               // 12: handoffdb.Mutation
+	(*Condition)(nil),              // 13: handoffdb.Condition
+	(*KeyRead)(nil),                // 14: handoffdb.KeyRead
+	(*RangeRead)(nil),              // 15: handoffdb.RangeRead
+	(*Value)(nil),                  // 16: handoffdb.Value
+	(*Row)(nil),                    // 17: handoffdb.Row
+	(*ReadResult)(nil),             // 18: handoffdb.ReadResult
+	(*Statement)(nil),              // 19: handoffdb.Statement
+	(*Commit)(nil),                 // 20: handoffdb.Commit
+	(*Finish)(nil),                 // 21: handoffdb.Finish
+	(*Release)(nil),                // 22: handoffdb.Release
+	(*Status)(nil),                 // 23: handoffdb.Status
+	(*Outcome)(nil),                // 24: handoffdb.Outcome
+	(*Read)(nil),                   // 25: handoffdb.Read
+	(*KeepAlive)(nil),              // 26: handoffdb.KeepAlive
+	(*Pin)(nil),                    // 27: handoffdb.Pin
+	(*Unpin)(nil),                  // 28: handoffdb.Unpin
+	(*Locate)(nil),                 // 29: handoffdb.Locate
+	(*CheckFinished)(nil),          // 30: handoffdb.CheckFinished
+	(*TransferLeader)(nil),         // 31: handoffdb.TransferLeader
+	(*Split)(nil),                  // 32: handoffdb.Split
+	(*MoveReplica)(nil),            // 33: handoffdb.MoveReplica
+	(*ListTransactions)(nil),       // 34: handoffdb.ListTransactions
+	(*TransactionInfo)(nil),        // 35: handoffdb.TransactionInfo
+	(*GetRoutes)(nil),              // 36: handoffdb.GetRoutes
+	(*GetNodeStatus)(nil),          // 37: handoffdb.GetNodeStatus
+	(*Announce)(nil),               // 38: handoffdb.Announce
+	(*Leave)(nil),                  // 39: handoffdb.Leave
+	(*FindSplitKey)(nil),           // 40: handoffdb.FindSplitKey
+	(*Drain)(nil),                  // 41: handoffdb.Drain
+	(*Restore)(nil),                // 42: handoffdb.Restore
+	(*ResumePartition)(nil),        // 43: handoffdb.ResumePartition
+	(*AbandonVoters)(nil),          // 44: handoffdb.AbandonVoters
+	(*ListIncomplete)(nil),         // 45: handoffdb.ListIncomplete
+	(*AcceptLoss)(nil),             // 46: handoffdb.AcceptLoss
+	(*Bootstrap)(nil),              // 47: handoffdb.Bootstrap
+	(*Route)(nil),                  // 48: handoffdb.Route
+	(*Routes)(nil),                 // 49: handoffdb.Routes
+	(*NodeStatus)(nil),             // 50: handoffdb.NodeStatus
+	(*IncompleteTransactions)(nil), // 51: handoffdb.IncompleteTransactions
+	(*BootstrapState)(nil),         // 52: handoffdb.BootstrapState
+	(*ClusterUpgrade)(nil),         // 53: handoffdb.ClusterUpgrade
 }
 var file_client_proto_depIdxs = []int32{
-	13, // 0: handoffdb.Request.pin_range:type_name -> handoffdb.RangeRead
-	17, // 1: handoffdb.Request.statement:type_name -> handoffdb.Statement
-	18, // 2: handoffdb.Request.commit:type_name -> handoffdb.Commit
-	19, // 3: handoffdb.Request.finish:type_name -> handoffdb.Finish
-	21, // 4: handoffdb.Request.status:type_name -> handoffdb.Status
-	23, // 5: handoffdb.Request.read:type_name -> handoffdb.Read
-	24, // 6: handoffdb.Request.keep_alive:type_name -> handoffdb.KeepAlive
-	25, // 7: handoffdb.Request.pin:type_name -> handoffdb.Pin
-	26, // 8: handoffdb.Request.unpin:type_name -> handoffdb.Unpin
-	27, // 9: handoffdb.Request.locate:type_name -> handoffdb.Locate
-	28, // 10: handoffdb.Request.check_finished:type_name -> handoffdb.CheckFinished
-	20, // 11: handoffdb.Request.release:type_name -> handoffdb.Release
-	29, // 12: handoffdb.Request.transfer_leader:type_name -> handoffdb.TransferLeader
-	30, // 13: handoffdb.Request.split:type_name -> handoffdb.Split
-	31, // 14: handoffdb.Request.move_replica:type_name -> handoffdb.MoveReplica
-	32, // 15: handoffdb.Request.list_transactions:type_name -> handoffdb.ListTransactions
-	40, // 16: handoffdb.Request.restore:type_name -> handoffdb.Restore
-	34, // 17: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
-	35, // 18: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
-	39, // 19: handoffdb.Request.drain:type_name -> handoffdb.Drain
-	36, // 20: handoffdb.Request.announce:type_name -> handoffdb.Announce
-	38, // 21: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
-	37, // 22: handoffdb.Request.leave:type_name -> handoffdb.Leave
-	41, // 23: handoffdb.Request.resume_partition:type_name -> handoffdb.ResumePartition
-	42, // 24: handoffdb.Request.abandon_voters:type_name -> handoffdb.AbandonVoters
-	43, // 25: handoffdb.Request.list_incomplete:type_name -> handoffdb.ListIncomplete
-	44, // 26: handoffdb.Request.accept_loss:type_name -> handoffdb.AcceptLoss
-	45, // 27: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
-	8,  // 28: handoffdb.Response.error:type_name -> handoffdb.Error
-	16, // 29: handoffdb.Response.result:type_name -> handoffdb.ReadResult
-	22, // 30: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
-	46, // 31: handoffdb.Response.route:type_name -> handoffdb.Route
-	7,  // 32: handoffdb.Response.busy_key:type_name -> handoffdb.BusyKey
-	47, // 33: handoffdb.Response.routes:type_name -> handoffdb.Routes
-	48, // 34: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
-	33, // 35: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
-	49, // 36: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
-	50, // 37: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
-	0,  // 38: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
-	46, // 39: handoffdb.Error.route:type_name -> handoffdb.Route
-	1,  // 40: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
-	2,  // 41: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
-	14, // 42: handoffdb.ReadResult.values:type_name -> handoffdb.Value
-	15, // 43: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
-	9,  // 44: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
-	10, // 45: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
-	12, // 46: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
-	13, // 47: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
-	9,  // 48: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
-	11, // 49: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
-	10, // 50: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
-	22, // 51: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
-	3,  // 52: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
-	4,  // 53: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
-	13, // 54: handoffdb.Read.range:type_name -> handoffdb.RangeRead
-	51, // 55: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	15, // 0: handoffdb.Request.pin_range:type_name -> handoffdb.RangeRead
+	0,  // 1: handoffdb.Request.permit:type_name -> handoffdb.Permit
+	8,  // 2: handoffdb.Request.acquire_permits:type_name -> handoffdb.AcquirePermits
+	19, // 3: handoffdb.Request.statement:type_name -> handoffdb.Statement
+	20, // 4: handoffdb.Request.commit:type_name -> handoffdb.Commit
+	21, // 5: handoffdb.Request.finish:type_name -> handoffdb.Finish
+	23, // 6: handoffdb.Request.status:type_name -> handoffdb.Status
+	25, // 7: handoffdb.Request.read:type_name -> handoffdb.Read
+	26, // 8: handoffdb.Request.keep_alive:type_name -> handoffdb.KeepAlive
+	27, // 9: handoffdb.Request.pin:type_name -> handoffdb.Pin
+	28, // 10: handoffdb.Request.unpin:type_name -> handoffdb.Unpin
+	29, // 11: handoffdb.Request.locate:type_name -> handoffdb.Locate
+	30, // 12: handoffdb.Request.check_finished:type_name -> handoffdb.CheckFinished
+	22, // 13: handoffdb.Request.release:type_name -> handoffdb.Release
+	31, // 14: handoffdb.Request.transfer_leader:type_name -> handoffdb.TransferLeader
+	32, // 15: handoffdb.Request.split:type_name -> handoffdb.Split
+	33, // 16: handoffdb.Request.move_replica:type_name -> handoffdb.MoveReplica
+	34, // 17: handoffdb.Request.list_transactions:type_name -> handoffdb.ListTransactions
+	42, // 18: handoffdb.Request.restore:type_name -> handoffdb.Restore
+	36, // 19: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
+	37, // 20: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
+	41, // 21: handoffdb.Request.drain:type_name -> handoffdb.Drain
+	38, // 22: handoffdb.Request.announce:type_name -> handoffdb.Announce
+	40, // 23: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
+	39, // 24: handoffdb.Request.leave:type_name -> handoffdb.Leave
+	43, // 25: handoffdb.Request.resume_partition:type_name -> handoffdb.ResumePartition
+	44, // 26: handoffdb.Request.abandon_voters:type_name -> handoffdb.AbandonVoters
+	45, // 27: handoffdb.Request.list_incomplete:type_name -> handoffdb.ListIncomplete
+	46, // 28: handoffdb.Request.accept_loss:type_name -> handoffdb.AcceptLoss
+	47, // 29: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
+	10, // 30: handoffdb.Response.error:type_name -> handoffdb.Error
+	18, // 31: handoffdb.Response.result:type_name -> handoffdb.ReadResult
+	24, // 32: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
+	48, // 33: handoffdb.Response.route:type_name -> handoffdb.Route
+	9,  // 34: handoffdb.Response.busy_key:type_name -> handoffdb.BusyKey
+	49, // 35: handoffdb.Response.routes:type_name -> handoffdb.Routes
+	50, // 36: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
+	35, // 37: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
+	51, // 38: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
+	52, // 39: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
+	1,  // 40: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
+	48, // 41: handoffdb.Error.route:type_name -> handoffdb.Route
+	2,  // 42: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
+	3,  // 43: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
+	16, // 44: handoffdb.ReadResult.values:type_name -> handoffdb.Value
+	17, // 45: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
+	11, // 46: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
+	12, // 47: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
+	14, // 48: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
+	15, // 49: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
+	11, // 50: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
+	13, // 51: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
+	12, // 52: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
+	24, // 53: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
+	4,  // 54: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
+	5,  // 55: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
+	15, // 56: handoffdb.Read.range:type_name -> handoffdb.RangeRead
+	53, // 57: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -3527,6 +3713,7 @@ func file_client_proto_init() {
 	file_identity_proto_init()
 	file_restore_proto_init()
 	file_client_proto_msgTypes[0].OneofWrappers = []any{
+		(*Request_AcquirePermits)(nil),
 		(*Request_Statement)(nil),
 		(*Request_Commit)(nil),
 		(*Request_Finish)(nil),
@@ -3555,14 +3742,14 @@ func file_client_proto_init() {
 		(*Request_AcceptLoss)(nil),
 		(*Request_Bootstrap)(nil),
 	}
-	file_client_proto_msgTypes[5].OneofWrappers = []any{}
+	file_client_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   35,
+			NumEnums:      6,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
