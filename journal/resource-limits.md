@@ -47,6 +47,13 @@ comes too late. Three options were considered, and only the last was built:
 A quota per node needs a way out: enough clients that never read would hold all of it. Only then, and only
 after a second without progress, is such a connection closed.
 
+That second first applied to incomplete requests too, and closed healthy clients: with six copies of the test of
+300 large requests on two cores, 13 of 13 runs failed. A build that only logged its verdicts, in 18 runs of three
+copies, found 228 stalls. In 14 the ticker had shortened the interval to 0.6 s or less after a delayed check. In 47 the
+bytes were in the node's own receive queue. Most were real: the client, which encodes 1.2 GB at once, sent nothing on a
+connection for up to 4 s. The checks are now a full second apart, and a request may pause for the 10 s after which a
+client counts as gone. Responses keep the second, since route listings wait for their quota.
+
 The gateway repeats the whole call in the same way, which its callers may do too. gRPC reports neither the
 size of a request before it is read nor when a response has left. Calls therefore reserve 4 MiB for the
 moment of the read, and a large response is the buffer pool of its own encoding.

@@ -50,6 +50,9 @@ type clientSession struct {
 	// stalledReadBytes and stalledWrittenBytes belong to isStalled. They are the
 	// transferred bytes at its previous call, or 0 if that found nothing to transfer.
 	stalledReadBytes, stalledWrittenBytes int64
+	// readStallDuration is how long stalledReadBytes has been unchanged and not 0. It counts
+	// intervals, so a pause of the node does not add to it.
+	readStallDuration time.Duration
 }
 
 // serveClient passes requests to the node until the connection ends.
@@ -149,8 +152,8 @@ func (c *clientSession) isBehind() bool {
 	return c.GetBufferedBytes() > maxUnreadResponseBytes/divisor || c.GetWaiterCount() > maxDeferredCount/divisor
 }
 
-// isStalled reports whether the connection has held memory of a full quota since the
-// previous call, without transferring a byte of it.
+// isStalled reports whether the connection holds memory of a full quota, and has not
+// transferred a byte of it for too long. It must be called once per stallInterval.
 func (c *clientSession) isStalled() bool {
 	limits := &c.server.limits
 	readBytes, writtenBytes := c.GetTransferredBytes()
@@ -160,7 +163,10 @@ func (c *clientSession) isStalled() bool {
 	if c.GetBufferedBytes() < api.LargeMessageBytes {
 		writtenBytes = 0
 	}
-	isStalled := readBytes != 0 && readBytes == c.stalledReadBytes && limits.requests.IsFull() ||
+	if c.readStallDuration += stallInterval; readBytes == 0 || readBytes != c.stalledReadBytes {
+		c.readStallDuration = 0
+	}
+	isStalled := c.readStallDuration >= requestStallTimeout && limits.requests.IsFull() ||
 		writtenBytes != 0 && writtenBytes == c.stalledWrittenBytes && limits.responses.IsFull()
 	c.stalledReadBytes, c.stalledWrittenBytes = readBytes, writtenBytes
 	return isStalled

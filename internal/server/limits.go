@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/connlimit"
 	"github.com/handoffdb/handoffdb/internal/exporter"
 	"github.com/handoffdb/handoffdb/internal/quota"
@@ -27,9 +28,12 @@ const (
 	// These are one connection's parts. The responses' fills a link of 2 GB/s at a round
 	// trip of 2 ms. The requests' is larger, since small requests queue behind one that waits.
 	connectionRequestBytes, connectionResponseBytes = 32 << 20, 4 << 20
-	// stallInterval is how long a connection may hold memory without transferring a
-	// byte, while others wait for that memory.
+	// stallInterval is how long a connection may hold memory of responses without
+	// transferring a byte, while others wait for that memory.
 	stallInterval = time.Second
+	// requestStallTimeout is the same for an incomplete request, for which only other large
+	// requests wait. A client that encodes many at once pauses for seconds inside each.
+	requestStallTimeout = api.IdleTimeout
 )
 
 // clientLimits bounds the descriptors and the memory that a node's clients take.
@@ -64,7 +68,9 @@ func (s *Server) startLimits() error {
 
 // closeStalledConnections keeps clients that have stopped from holding all of a quota.
 func (s *Server) closeStalledConnections() {
-	for range time.Tick(stallInterval) {
+	for {
+		// A ticker would shorten the interval after a delayed check.
+		time.Sleep(stallInterval)
 		for _, remote := range s.limits.connections.CloseStalled() {
 			s.limits.stalledCloseCount.Add(1)
 			s.warn("closed a connection that has stopped transferring large messages while others wait", "remote", remote)
