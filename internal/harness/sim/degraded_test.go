@@ -93,9 +93,7 @@ func (s *script) requireNoLeaders(nodeID uint64) {
 }
 
 func TestSlowNodeHandsOffItsLeaders(t *testing.T) {
-	config := newCopyConfig()
-	config.settings.BackgroundCopyDelay = maxRunDuration
-	runSlowdownScripts(t, config, func(s *script, fault slowdown) {
+	runSlowdownScripts(t, newCopyConfig(), func(s *script, fault slowdown) {
 		commitAll := s.openCopiedTransactions()
 		failoverCount := s.sumNodeMetric("takeovers_unplanned")
 		fault.apply(s, 1, 1)

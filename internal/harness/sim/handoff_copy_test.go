@@ -108,9 +108,7 @@ func TestLeaderWithStalledDiskCopiesToBothVoters(t *testing.T) {
 func TestRenewalDuringSwitchReachesSuccessor(t *testing.T) {
 	// The renewal arrives during the copy, around the seal, or after the takeover.
 	for delay := 15 * time.Millisecond; delay <= 120*time.Millisecond; delay += 15 * time.Millisecond {
-		config := newCopyConfig()
-		config.settings.BackgroundCopyDelay = maxRunDuration
-		runScript(t, config, func(s *script) {
+		runScript(t, newCopyConfig(), func(s *script) {
 			commitAll := s.openCopiedTransactions()
 			delayRenewals := s.network.addFilter(false, func(p *packet) bool {
 				if request, _ := p.message.(*api.Request); request.GetKeepAlive() == nil {
@@ -125,4 +123,42 @@ func TestRenewalDuringSwitchReachesSuccessor(t *testing.T) {
 			commitAll()
 		})
 	}
+}
+
+func TestCopyDoesNotExtendTimeout(t *testing.T) {
+	const timeout = 8 * time.Second
+	runScript(t, newCopyConfig(), func(s *script) {
+		startTime := s.now
+		txn := s.store.Begin(client.WithTimeout(timeout), client.WithoutIdleExpiry())
+		s.requireSuccess("put", txn.Put(s.newContext(), firstKey, make([]byte, copiedTransactionCount*copiedValueBytes)))
+		s.requireSuccess("flush", txn.Flush(s.newContext()))
+		s.sleepFor(timeout / 2)
+		s.waitUntil("node 1 is drained", func() error { return s.admin.Drain(s.newContext(), 1) })
+		s.putValue(firstKey, "after the timeout")
+		elapsed := s.now - startTime
+		s.require(elapsed >= timeout && elapsed < timeout+time.Second, "the lock was held for %v, expected its timeout of %v", elapsed, timeout)
+	})
+}
+
+func (s *script) getMetric(nodeID uint64, name string) uint64 {
+	return s.getMachine(nodeID).process.node.GetMetrics().Snapshot()[name]
+}
+
+func TestDrainSurvivesPowerLoss(t *testing.T) {
+	runScript(t, newScriptConfig(), func(s *script) {
+		for _, expected := range []bool{true, false} {
+			change := s.admin.Undrain
+			if expected {
+				change = s.admin.Drain
+			}
+			s.waitUntil("the drain has changed", func() error { return change(s.newContext(), 1) })
+			s.getMachine(1).crashProcess(crashPowerLoss)
+			s.getMachine(1).startProcess()
+			s.waitUntil("node 1 answers", func() error {
+				status, err := s.admin.GetNodeStatus(s.newContext(), 1)
+				s.require(err != nil || status.Draining == expected, "draining is %t after the restart, expected %t", status.GetDraining(), expected)
+				return err
+			})
+		}
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/env"
 	"github.com/handoffdb/handoffdb/internal/gateway"
 )
 
@@ -271,15 +272,23 @@ func TestDeposedLeaderDoesNotAcknowledgeRelease(t *testing.T) {
 	})
 }
 
-func TestBackgroundCopyDoesNotRestoreReleasedLocks(t *testing.T) {
+func TestCopyDoesNotRestoreReleasedLocks(t *testing.T) {
 	runScript(t, newCopyConfig(), func(s *script) {
 		txn, commitAll := s.beginWithLocks(firstKey), s.openCopiedTransactions()
-		s.waitForBackgroundCopy(1)
+		// The copy stops after its first chunks, which hold txn.
+		isCopying := false
+		stall := s.network.addFilter(true, func(p *packet) bool {
+			isCopying = isCopying || getEntryBytes(p) >= copiedValueBytes
+			return isCopying && p.from == 3 && p.to == 1 && p.class == env.ClassData
+		})
+		transfer := s.startTransfer(1, 3)
+		s.waitForMetric("handoff_bytes")
 		s.dropFinishes()
 		txn.Rollback()
 		// The client has its acknowledgement by then, and sends nothing more.
 		s.sleepFor(maxRollbackDelay)
-		s.requireSmallDrain()
+		s.network.removeFilter(stall)
+		s.requireSuccess("transfer", s.waitForTask("the transfer", transfer))
 		s.requireReleased(firstKey)
 		commitAll()
 	})
