@@ -56,7 +56,6 @@ var counterFamilies = []counterFamily{
 		"drain": "switch_drain_microseconds", "transfer": "switch_transfer_microseconds",
 	}),
 	newCounter("handoff_bytes_total", "Transaction contexts written to the log for handoffs.", "handoff_bytes"),
-	newCounter("handoff_background_bytes_total", "The part of them that was written for idle transactions, ahead of any switch.", "background_copy_bytes"),
 	newLabeledCounter("takeovers_total", "Times that this node became the leader of a partition.", "kind",
 		map[string]string{"planned": "takeovers_planned", "unplanned": "takeovers_unplanned"}),
 	newCounter("campaigns_total", "Elections started.", "campaigns"),

@@ -47,7 +47,6 @@ const (
 	SwitchDrainMicroseconds
 	SwitchTransferMicroseconds
 	HandoffBytes
-	BackgroundCopyBytes
 	TakeoversPlanned
 	TakeoversUnplanned
 	Campaigns
@@ -109,7 +108,6 @@ var eventNames = [eventCount]string{
 	SwitchDrainMicroseconds:    "switch_drain_microseconds",
 	SwitchTransferMicroseconds: "switch_transfer_microseconds",
 	HandoffBytes:               "handoff_bytes",
-	BackgroundCopyBytes:        "background_copy_bytes",
 	TakeoversPlanned:           "takeovers_planned",
 	TakeoversUnplanned:         "takeovers_unplanned",
 	Campaigns:                  "campaigns",

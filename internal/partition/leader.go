@@ -116,7 +116,6 @@ func (l *leader) closeManager() {
 	if l.manager != nil {
 		l.manager.Close()
 	}
-	l.switcher.handleManagerClose()
 	l.manager, l.confirmations = nil, nil
 	l.session++
 	clear(l.callbacks)
@@ -318,7 +317,6 @@ func (l *leader) tick() (isBusy bool) {
 	if l.isServing() {
 		isManagerBusy, isMembershipBusy := l.manager.Tick(), l.reconcileMembership()
 		isBusy = l.switcher.switchIfDraining() || isManagerBusy || isMembershipBusy || isBusy
-		isBusy = l.switcher.tickBackgroundCopy() || isBusy
 	}
 	return isBusy
 }

@@ -49,7 +49,7 @@ func DefaultSettings() Settings {
 	return Settings{
 		Settings: txn.Settings{
 			SpillBytes: 256 << 10, EscalationBytes: 1 << 20, BulkBytes: 256 << 10, StepBytes: 4 << 20, CleanupCount: 1024,
-			BufferBytes: 4 << 30, BackgroundCopyDelay: time.Second, Retention: 24 * time.Hour,
+			BufferBytes: 4 << 30, Retention: 24 * time.Hour,
 		},
 		DrainWindow:       time.Millisecond,
 		DeadTimeout:       5 * time.Second,

@@ -2,18 +2,14 @@ package partition
 
 import "slices"
 
-// chooseSuccessor returns a voter with a recent log, or 0. It prefers the target of
-// the background copy, and otherwise rotates.
+// chooseSuccessor returns a voter with a recent log, or 0. Successive calls rotate among them.
 func (s *switcher) chooseSuccessor() (nodeID uint64) {
 	targets := slices.DeleteFunc(slices.Clone(s.source.getDescriptor().Voters), func(id uint64) bool { return !s.canSucceed(id) })
 	if current := slices.DeleteFunc(slices.Clone(targets), s.source.isFarBehind); len(current) > 0 {
 		targets = current
 	}
-	switch {
-	case len(targets) == 0:
+	if len(targets) == 0 {
 		return 0
-	case slices.Contains(targets, s.background.targetID):
-		return s.background.targetID
 	}
 	s.switchCount++
 	return targets[s.switchCount%len(targets)]

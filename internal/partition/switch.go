@@ -55,11 +55,9 @@ type switchSource interface {
 	isServing() bool
 	isSplitting() bool
 	hasMembershipChange() bool
-	GetLoad() txn.Load
 
 	// proposeHandoff does not retain chunk.
 	proposeHandoff(chunk *api.HandoffChunk)
-	ScheduleBulk(byteCount int, ready func())
 	sendHeartbeats()
 	// setCommitAnnouncements selects whether followers get the commit index at once.
 	setCommitAnnouncements(isEnabled bool)
@@ -72,17 +70,13 @@ type switchSource interface {
 }
 
 // switcher hands the leadership and the open transactions of one term to another voter.
-// Between switches it keeps the background copy.
 //
 // It performs no I/O and is not safe for concurrent use.
 type switcher struct {
 	*switchScheduler
 	source switchSource
 	// attempt is the switch in progress, or nil.
-	attempt    *switchAttempt
-	background backgroundCopy
-	// session identifies the source's current manager to timers.
-	session int
+	attempt *switchAttempt
 }
 
 // switchAttempt is the progress of one switch.
@@ -239,9 +233,6 @@ func (s *switcher) advanceCatchUp(isTargetReady bool) {
 
 // startHandoff follows the catch-up, and skips the copy phase if little is uncopied.
 func (s *switcher) startHandoff() {
-	if s.background.targetID != s.attempt.targetID {
-		s.discardHandoff()
-	}
 	if settings := s.settings; settings.DisableHandoff || s.source.getManager().GetUncopiedBytes() <= settings.BulkBytes {
 		s.startDrainPhase()
 	} else {
@@ -313,16 +304,9 @@ func (s *switcher) abandonSwitch() {
 
 // discardHandoff revokes the chunks that are logged so far, if any.
 func (s *switcher) discardHandoff() {
-	s.endBackgroundCopy()
 	if chunk := s.source.getManager().CancelExport(); chunk != nil {
 		s.proposeChunk(chunk)
 	}
-}
-
-// handleManagerClose forgets the copy of the transactions of a manager that has ended.
-func (s *switcher) handleManagerClose() {
-	s.endBackgroundCopy()
-	s.session++
 }
 
 func (s *switcher) endSwitch() {

@@ -2,7 +2,6 @@ package partition
 
 import (
 	"slices"
-	"time"
 
 	"github.com/handoffdb/handoffdb/internal/eventloop"
 	"github.com/handoffdb/handoffdb/internal/metrics"
@@ -23,10 +22,6 @@ type switchScheduler struct {
 	queued, running []*switcher
 	// buffer holds the chunk being exported.
 	buffer []byte
-	// backgroundBytes is the size of all background copies.
-	backgroundBytes int
-	// backgroundTime is the time up to which their rate is reserved.
-	backgroundTime time.Duration
 	// switchCount rotates the targets of a drain.
 	switchCount int
 }

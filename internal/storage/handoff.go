@@ -35,7 +35,7 @@ func (p *Partition) applyHandoffChunk(chunk *api.HandoffChunk) {
 	}
 	p.handoffChunks = append(p.handoffChunks, chunk.Contexts)
 	p.State.HandoffSealed = chunk.Seal
-	if p.unsavedHandoffBytes += len(chunk.Contexts); chunk.Background || p.unsavedHandoffBytes > maxUnsavedHandoffBytes {
+	if p.unsavedHandoffBytes += len(chunk.Contexts); p.unsavedHandoffBytes > maxUnsavedHandoffBytes {
 		// Deferring the chunks would only make one later flush write them all.
 		p.saveHandoff()
 	}

@@ -40,8 +40,6 @@ type context struct {
 	// abortLimit names the limit behind ABORT_CAUSE_OVERLOADED. A handoff omits it.
 	abortLimit string
 	copyState  copyState
-	// backgroundCopyTime is when the context is due for a background copy, unless it changes.
-	backgroundCopyTime time.Duration
 	// epoch changes whenever the context starts empty. A client that presents it
 	// knows that all its answered statements are in effect.
 	epoch uint64
@@ -148,7 +146,6 @@ func (m *Manager) openContext(header *api.TransactionHeader, epoch uint64) *cont
 // recordChange must follow every change to what a handoff would hold for c. It
 // also updates the memory accounting.
 func (m *Manager) recordChange(c *context) {
-	c.backgroundCopyTime = m.Loop.Now() + m.Settings.BackgroundCopyDelay
 	if c.copyState != copyAbsent {
 		c.copyState = copyStale
 	}

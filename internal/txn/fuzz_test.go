@@ -92,7 +92,7 @@ func FuzzManager(f *testing.F) {
 				leader.switchLeader()
 				calls = nil
 			case 2:
-				chunk, _ := drawElement(g, leader.manager.ExportChunk, leader.manager.ExportBackgroundChunk)(nil)
+				chunk, _ := leader.manager.ExportChunk(nil)
 				leader.logChunk(chunk)
 			case 3, 4:
 				leader.advanceTime(woundDelay)

@@ -15,24 +15,17 @@ type copyState uint8
 const (
 	copyAbsent copyState = iota
 	copyCurrent
-	// copyAged is current except for its timers: it precedes the switch, or a renewal.
+	// copyAged is current except for its timers: it precedes a renewal.
 	copyAged
 	copyStale
 )
 
-const (
-	// timerBytes is the estimated size of an api.ContextTimers.
-	timerBytes = 40
-	// importedDelayFactor multiplies Settings.BackgroundCopyDelay for a context that has been
-	// handed off. Otherwise a copy of the same size would directly follow a drain.
-	importedDelayFactor = 15
-)
+// timerBytes is the estimated size of an api.ContextTimers.
+const timerBytes = 40
 
 // handoffExport is the progress of a handoff at the old leader.
 type handoffExport struct {
 	chunkCount int
-	// byteCount is the estimated size of the contexts in those chunks.
-	byteCount int
 	// nextIndex is where the search for uncopied contexts continues.
 	nextIndex int
 	// endedIDs are copied transactions that the next chunk must remove.
@@ -58,10 +51,6 @@ func (c *context) getUncopiedBytes() int {
 	return c.accountedBytes
 }
 
-func (m *Manager) needsBackgroundCopy(c *context) bool {
-	return !c.hasRecord() && c.copyState != copyAged && m.Loop.Now() >= c.backgroundCopyTime
-}
-
 // GetUncopiedBytes estimates the size of the chunks that Freeze would return.
 func (m *Manager) GetUncopiedBytes() (byteCount int) {
 	for _, c := range m.contexts.Members() {
@@ -69,22 +58,6 @@ func (m *Manager) GetUncopiedBytes() (byteCount int) {
 	}
 	return byteCount
 }
-
-// MeasureBackgroundCopy estimates the size of the contexts that ExportBackgroundChunk has yet
-// to export, and of those whose copies are still valid.
-func (m *Manager) MeasureBackgroundCopy() (pendingBytes, validBytes int) {
-	for _, c := range m.contexts.Members() {
-		if m.needsBackgroundCopy(c) {
-			pendingBytes += c.accountedBytes
-		} else if c.copyState == copyAged {
-			validBytes += c.accountedBytes
-		}
-	}
-	return pendingBytes, validBytes
-}
-
-// GetExportedBytes estimates the size of all copies in the handoff, valid or not.
-func (m *Manager) GetExportedBytes() int { return m.export.byteCount }
 
 // HasRecentContext reports whether a transaction that began here within maxAge
 // is still open.
@@ -106,19 +79,6 @@ func (m *Manager) CanSplit() bool {
 // buffer, and whether it leaves nothing uncopied. The Manager keeps serving; a
 // context that changes is exported again.
 func (m *Manager) ExportChunk(buffer []byte) (chunk *api.HandoffChunk, isComplete bool) {
-	return m.exportMatching(buffer, copyCurrent, func(c *context) bool { return c.getUncopiedBytes() > 0 })
-}
-
-// ExportBackgroundChunk is like ExportChunk, but precedes the switch by any time. It skips
-// the contexts that have changed within Settings.BackgroundCopyDelay.
-func (m *Manager) ExportBackgroundChunk(buffer []byte) (chunk *api.HandoffChunk, isComplete bool) {
-	chunk, isComplete = m.exportMatching(buffer, copyAged, m.needsBackgroundCopy)
-	chunk.Background = true
-	return chunk, isComplete
-}
-
-// exportMatching exports contexts for which isDue holds, and gives them newState.
-func (m *Manager) exportMatching(buffer []byte, newState copyState, isDue func(*context) bool) (chunk *api.HandoffChunk, isComplete bool) {
 	// Concatenated encodings decode as one message, so one context at a time is built.
 	exported := &api.TransactionContext{Header: &api.TransactionHeader{}}
 	single := &api.TransactionContexts{Contexts: []*api.TransactionContext{exported}}
@@ -131,7 +91,7 @@ func (m *Manager) exportMatching(buffer []byte, newState copyState, isDue func(*
 		c := contexts[export.nextIndex]
 		if c.hasRecord() {
 			export.revokeCopy(c)
-		} else if isDue(c) {
+		} else if c.getUncopiedBytes() > 0 {
 			if len(buffer)+overheadBytes >= m.Settings.BulkBytes {
 				isComplete = false
 				break
@@ -144,9 +104,8 @@ func (m *Manager) exportMatching(buffer []byte, newState copyState, isDue func(*
 				exportContext(c, timers, exported)
 				buffer = api.MustAppend(buffer, single)
 				overheadBytes += contextOverheadBytes + keyOverheadBytes*(len(exported.Writes)+len(exported.Locks))
-				export.byteCount += c.accountedBytes
 			}
-			c.copyState = newState
+			c.copyState = copyCurrent
 		}
 		export.nextIndex++
 	}
@@ -268,7 +227,6 @@ func (m *Manager) ImportChunk(chunk []byte) {
 
 func (m *Manager) importTimers(c *context, timeoutMs, idleMs uint32) {
 	c.deadline = m.Loop.Now() + time.Duration(timeoutMs)*time.Millisecond
-	c.backgroundCopyTime = m.Loop.Now() + importedDelayFactor*m.Settings.BackgroundCopyDelay
 	// Start makes this absolute. A renewal reaches a copy late, so it must not age.
 	c.activityTime = -time.Duration(idleMs) * time.Millisecond
 }

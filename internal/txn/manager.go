@@ -58,9 +58,6 @@ type Settings struct {
 	// BufferBytes bounds the memory of all contexts and unanswered requests on one event
 	// loop. Past half of it transactions spill earlier; past all of it new ones are refused.
 	BufferBytes int
-	// BackgroundCopyDelay is how long a context must be unchanged before it is copied in the
-	// background, ahead of any switch.
-	BackgroundCopyDelay time.Duration
 	// Retention is how long outcomes are kept.
 	Retention time.Duration
 }

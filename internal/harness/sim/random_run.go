@@ -113,7 +113,6 @@ func (r *randomRun) drawSettings() partition.Settings {
 	// Without a retained log, or with a small one, a lagging replica needs a snapshot.
 	settings.RetainedLogBytes = drawElement(r.scheduler, 0, int64(r.drawInt(1000, 20000)), settings.RetainedLogBytes)
 	settings.DrainWindow = drawElement(r.scheduler, 0, settings.DrainWindow, 20*time.Millisecond)
-	settings.BackgroundCopyDelay = drawElement(r.scheduler, 0, 10*time.Millisecond, settings.BackgroundCopyDelay)
 	settings.DeadTimeout = drawElement(r.scheduler, 300*time.Millisecond, time.Second, settings.DeadTimeout)
 	if r.stressesMembership {
 		settings.DeadTimeout, settings.ReplicaLogBytes = r.drawDuration(time.Millisecond, 200*time.Millisecond), r.drawInt(200, 4000)
