@@ -26,7 +26,7 @@ var zeroAllowedFlags = []string{
 	"rate", "switch-interval", "cross-partition", "series-interval", "shard-index",
 	"no-backoff-fraction", "commit-spread", "cleanup-duration", "server-cores", "round-trip",
 	"load-fraction", "absence", "rounds", "fault-duration", "control-duration", "settle-duration",
-	"idle-time", "statement-interval", "drain-interval",
+	"burst", "flood-concurrency", "idle-time", "statement-interval", "drain-interval",
 }
 
 // temporaryClusterFlags have no effect on a running cluster.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/handoffdb/handoffdb/internal/harness/bench"
 	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
@@ -29,10 +30,7 @@ func newBenchPaymentsCommand() *cobra.Command {
 	flags.DurationVar(&options.DrainInterval, "drain-interval", 0, "time between the drains of the nodes in turn, each of which is undrained at once; 0 makes none")
 	b.MarkFlagsMutuallyExclusive("switch-interval", "drain-interval")
 	b.addLoadFractionFlags(&options.LoadFraction, &options.CapacityDuration, "rate")
-	flags.Float64Var(&options.CrossPartitionFraction, "cross-partition", bench.StandardCrossPartitionFraction, "`fraction` of payees on another partition")
-	flags.BoolVar(&options.IsOneShot, "one-shot", false, "send each payment as one request")
-	flags.BoolVar(&options.HasUniformPayees, "uniform-payees", false, "draw payees uniformly instead of from a Zipf distribution")
-	flags.Float64Var(&options.HotPayeeRate, "hot-payee-rate", workload.StandardHotPayeeRate, "payments per second above which a payee is credited with Add")
+	addPaymentKindFlags(flags, &options.PaymentKind)
 	flags.DurationVar(&options.SeriesInterval, "series-interval", 0, "period of the time series; 0 records none")
 	flags.StringVar(&options.DataSet, "data-set", "", "`name` of accounts that several processes or runs share")
 	flags.StringSliceVar(&options.Phases, "phases", []string{bench.PhaseLoad, bench.PhaseRun, bench.PhaseVerify}, "comma-separated `phases` to execute")
@@ -53,6 +51,13 @@ func newBenchPaymentsCommand() *cobra.Command {
 		return options.Validate()
 	}
 	return b.Command
+}
+
+func addPaymentKindFlags(flags *pflag.FlagSet, kind *bench.PaymentKind) {
+	flags.Float64Var(&kind.CrossPartitionFraction, "cross-partition", bench.StandardCrossPartitionFraction, "`fraction` of payees on another partition")
+	flags.BoolVar(&kind.IsOneShot, "one-shot", false, "send each payment as one request")
+	flags.BoolVar(&kind.HasUniformPayees, "uniform-payees", false, "draw payees uniformly instead of from a Zipf distribution")
+	flags.Float64Var(&kind.HotPayeeRate, "hot-payee-rate", workload.StandardHotPayeeRate, "payments per second above which a payee is credited with Add")
 }
 
 func printInterval(output io.Writer, point bench.Interval) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/internal/harness/bench"
 	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
+	"github.com/handoffdb/handoffdb/internal/harness/workload"
 )
 
 func newBenchStormCommand() *cobra.Command {
@@ -129,7 +130,12 @@ func newBenchOverloadCommand() *cobra.Command {
 	b.serverCoreCount, flags.Lookup("server-cores").DefValue = 1, "1"
 	flags.IntVar(&options.Concurrency, "concurrency", 512, "payments in flight while capacity is measured")
 	flags.Float64Var(&options.Factor, "factor", 4, "offered load as a multiple of the capacity")
-	flags.DurationVar(&options.PhaseDuration, "duration", 10*time.Second, "length of each of the four phases")
-	flags.IntVar(&options.FloodConcurrency, "flood-concurrency", 4096, "status queries in flight during the flood")
+	flags.DurationVar(&options.PhaseDuration, "duration", 10*time.Second, "length of each phase")
+	flags.DurationVar(&options.Timeout, "timeout", workload.DefaultTimeout, "deadline of each payment")
+	flags.IntVar(&options.ClientCount, "clients", 1, "clients that share the payments, each with its own connections")
+	flags.IntVar(&options.BurstCount, "burst", 0, "payments that start at once after the recovery; 0 omits the phase")
+	addPaymentKindFlags(flags, &options.PaymentKind)
+	b.prepareOptions = func() error { return options.Validate() }
+	flags.IntVar(&options.FloodConcurrency, "flood-concurrency", 4096, "status queries in flight during the flood; 0 omits the phase")
 	return b.Command
 }

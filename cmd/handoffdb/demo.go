@@ -18,13 +18,13 @@ func init() {
 	// The sizes leave two cores enough for three nodes and the driver.
 	cluster := localcluster.Options{NodeCount: localcluster.DefaultNodeCount, PartitionCount: 8}
 	options := bench.PaymentsOptions{
-		AccountCount:           10_000,
-		Rate:                   300,
-		SwitchInterval:         250 * time.Millisecond,
-		CrossPartitionFraction: bench.StandardCrossPartitionFraction,
-		SeriesInterval:         time.Second,
-		Phases:                 []string{bench.PhaseLoad, bench.PhaseRun, bench.PhaseVerify},
-		Shard:                  workload.AllPartitions,
+		AccountCount:   10_000,
+		Rate:           300,
+		SwitchInterval: 250 * time.Millisecond,
+		PaymentKind:    bench.PaymentKind{CrossPartitionFraction: bench.StandardCrossPartitionFraction},
+		SeriesInterval: time.Second,
+		Phases:         []string{bench.PhaseLoad, bench.PhaseRun, bench.PhaseVerify},
+		Shard:          workload.AllPartitions,
 	}
 	command := &cobra.Command{
 		Use:   "demo",

@@ -18,21 +18,24 @@ import (
 const (
 	// normalLoadFactor is the share of capacity offered after the overload.
 	normalLoadFactor = 0.5
-	// A cluster has recovered once the payments of one recoveryWindow all commit,
-	// with a 99th percentile of at most recoveredLatency.
-	recoveryWindow   = 250 * time.Millisecond
-	recoveredLatency = 100 * time.Millisecond
+	// maxWarmUpDuration bounds the closed loop whose rate selects the hot payees.
+	maxWarmUpDuration = time.Second
 )
 
 // OverloadOptions configures RunOverload.
 type OverloadOptions struct {
-	AccountCount int
+	PaymentKind
+	AccountCount, ClientCount int
 	// Concurrency is that of the closed loop that measures capacity.
 	Concurrency int
 	// Factor is the offered load as a multiple of capacity.
 	Factor        float64
 	PhaseDuration time.Duration
-	// FloodConcurrency is the number of status queries kept in flight.
+	// Timeout bounds each payment.
+	Timeout time.Duration
+	// BurstCount is the number of payments that start at once, or 0.
+	BurstCount int
+	// FloodConcurrency is the number of status queries kept in flight, or 0.
 	FloodConcurrency int
 }
 
@@ -52,14 +55,17 @@ type OverloadReport struct {
 	// GoodputRatio divides the overload's goodput by the capacity.
 	GoodputRatio float64 `json:"goodput_ratio"`
 	// RecoveryMilliseconds is absent if the cluster did not recover in its phase.
-	RecoveryMilliseconds   float64 `json:"recovery_ms,omitempty"`
-	Recovered              bool    `json:"recovered"`
+	RecoveryMilliseconds *float64 `json:"recovery_ms,omitempty"`
+	Recovered            bool     `json:"recovered"`
+	// UnknownOutcomes includes those that a status query then settled.
+	UnknownOutcomes        uint64  `json:"unknown_outcomes"`
 	StatusQueriesPerSecond float64 `json:"status_queries_per_second"`
 
-	Capacity OverloadPhase `json:"capacity"`
-	Overload OverloadPhase `json:"overload"`
-	Recovery OverloadPhase `json:"recovery"`
-	Flood    OverloadPhase `json:"status_flood"`
+	Capacity OverloadPhase   `json:"capacity"`
+	Overload OverloadPhase   `json:"overload"`
+	Recovery OverloadPhase   `json:"recovery"`
+	Burst    *PaymentFigures `json:"burst,omitempty"`
+	Flood    OverloadPhase   `json:"status_flood,omitzero"`
 }
 
 // overloadRun is the state of one RunOverload.
@@ -67,21 +73,27 @@ type overloadRun struct {
 	*Harness
 	options OverloadOptions
 	data    *dataSet
-	store   store
+	stores  storeGroup
 	memory  *memoryMonitor
+	// referenceRate selects the hot payees, so that all phases have the same workload.
+	referenceRate float64
 }
 
-// RunOverload measures capacity, offers a multiple of it, observes the recovery,
-// and then floods the cluster with status queries beside payments.
+// storeGroup executes payments on its members in turn, and everything else on the first.
+type storeGroup struct {
+	workload.Store
+	members []store
+}
+
+func (g storeGroup) ExecutePayment(ctx context.Context, request workload.Request) error {
+	return g.members[request.Sequence%uint64(len(g.members))].ExecutePayment(ctx, request)
+}
+
+// RunOverload measures capacity, offers a multiple of it and observes the recovery. It
+// then starts a burst of payments, and floods the cluster with status queries.
 func RunOverload(ctx context.Context, h *Harness, options OverloadOptions) (report *OverloadReport, err error) {
 	r := &overloadRun{Harness: h, options: options}
-	if r.data, err = h.loadDataSet(ctx, h.partitions, options.AccountCount); err != nil {
-		return nil, err
-	}
-	if r.store, err = h.connectStore(ctx, rebuildEnabled); err != nil {
-		return nil, err
-	}
-	if r.memory, err = h.startMemoryMonitor(ctx); err != nil {
+	if err := r.prepareRun(ctx); err != nil {
 		return nil, err
 	}
 	h.startMeasurement()
@@ -98,37 +110,81 @@ func RunOverload(ctx context.Context, h *Harness, options OverloadOptions) (repo
 		return nil, err
 	}
 	report.GoodputRatio = roundFigure(report.Overload.GoodputPerSecond / capacity)
-	normalLoad := workload.RunOptions{Rate: normalLoadFactor * capacity}
-	if report.Recovery, err = r.runPhase(ctx, "recovery", normalLoad, report.measureRecovery); err != nil {
+	arrivals := newArrivalSeries(time.Now(), options.PhaseDuration)
+	if report.Recovery, err = r.runPhase(ctx, "recovery", workload.RunOptions{Rate: normalLoadFactor * capacity, RecordSample: arrivals.recordSample}, nil); err != nil {
 		return nil, err
 	}
-
-	floodStore, err := h.connectStore(ctx, rebuildEnabled)
-	if err != nil {
-		return nil, err
+	if options.BurstCount > 0 {
+		report.Burst = new(r.runBurst(ctx))
 	}
-	report.Flood, err = r.runPhase(ctx, "status flood", normalLoad, func(ctx context.Context, _ *paymentLoad) {
-		report.StatusQueriesPerSecond = r.floodStatusQueries(ctx, floodStore.client)
-	})
-	if err != nil {
+	if options.FloodConcurrency > 0 {
+		floodStore, err := h.connectStore(ctx, rebuildEnabled)
+		if err != nil {
+			return nil, err
+		}
+		report.Flood, err = r.runPhase(ctx, "status flood", workload.RunOptions{Rate: normalLoadFactor * capacity}, func(ctx context.Context) {
+			report.StatusQueriesPerSecond = r.floodStatusQueries(ctx, floodStore.client)
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	if report.MemoryFigures, err = r.memory.getPeak(); err != nil {
 		return nil, err
 	}
 	r.memory.stopSampling()
 	r.stopTasks()
-	report.MemoryFigures = report.Flood.MemoryFigures
+	if recoveryTime, isRecovered := arrivals.findRecoveryTime(); isRecovered {
+		report.Recovered, report.RecoveryMilliseconds = true, new(convertToMilliseconds(recoveryTime))
+	}
+	for _, member := range r.stores.members {
+		report.UnknownOutcomes += member.client.GetStatistics().UnknownOutcomes
+	}
 	report.Summary, _ = h.finishMeasurement()
 	h.verifyDataSets(ctx, &report.Summary)
 	return report, nil
 }
 
+// prepareRun loads the accounts, connects the clients and measures referenceRate.
+func (r *overloadRun) prepareRun(ctx context.Context) (err error) {
+	if r.data, err = r.loadDataSet(ctx, r.partitions, r.options.AccountCount); err != nil {
+		return err
+	}
+	for range r.options.ClientCount {
+		member, err := r.connectStore(ctx, rebuildEnabled)
+		if err == nil {
+			err = member.client.Preload(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		member.isOneShot = r.options.IsOneShot
+		r.stores.members = append(r.stores.members, member)
+	}
+	r.stores.Store = r.stores.members[0]
+	load := r.startPayments(ctx, r.data, r.stores, r.options.newSpecification(), workload.RunOptions{Concurrency: r.options.Concurrency})
+	if err := wait.Sleep(ctx, min(r.options.PhaseDuration, maxWarmUpDuration)); err != nil {
+		return err
+	}
+	r.referenceRate = load.total.getFigures().PaymentsPerSecond
+	load.stopPayments()
+	r.memory, err = r.startMemoryMonitor(ctx)
+	return err
+}
+
+func (r *overloadRun) startLoad(ctx context.Context, options workload.RunOptions) *paymentLoad {
+	options.ReferenceRate, options.Timeout = r.referenceRate, r.options.Timeout
+	return r.startPayments(ctx, r.data, r.stores, r.options.newSpecification(), options)
+}
+
 // runPhase applies a load for PhaseDuration, with observe running beside it. The
 // payments still in flight at the end continue into the next phase.
-func (r *overloadRun) runPhase(ctx context.Context, name string, options workload.RunOptions, observe func(context.Context, *paymentLoad)) (phase OverloadPhase, err error) {
+func (r *overloadRun) runPhase(ctx context.Context, name string, options workload.RunOptions, observe func(context.Context)) (phase OverloadPhase, err error) {
 	phaseCtx, cancel := context.WithTimeout(ctx, r.options.PhaseDuration)
 	defer cancel()
-	load := r.startStandardPayments(phaseCtx, r.data, r.store, options)
+	load := r.startLoad(phaseCtx, options)
 	if observe != nil {
-		observe(phaseCtx, load)
+		observe(phaseCtx)
 	}
 	<-phaseCtx.Done()
 	phase.PaymentFigures = load.total.getFigures()
@@ -138,13 +194,11 @@ func (r *overloadRun) runPhase(ctx context.Context, name string, options workloa
 	return phase, cmp.Or(ctx.Err(), err)
 }
 
-func (r *OverloadReport) measureRecovery(ctx context.Context, load *paymentLoad) {
-	for !r.Recovered && wait.Sleep(ctx, recoveryWindow) == nil {
-		window := load.finishInterval()
-		if window.Committed > 0 && window.Failed == 0 && window.Latency.P99 <= convertToMilliseconds(recoveredLatency) {
-			r.Recovered, r.RecoveryMilliseconds = true, convertToMilliseconds(time.Since(load.total.startTime))
-		}
-	}
+// runBurst starts BurstCount payments at once, and returns when all have ended.
+func (r *overloadRun) runBurst(ctx context.Context) PaymentFigures {
+	figures := r.startLoad(ctx, workload.RunOptions{BurstCount: r.options.BurstCount}).stopPayments()
+	r.logProgress("burst: %d committed, %d failed, slowest %.0f ms", figures.Committed, figures.Failed, figures.Latency.Max)
+	return figures
 }
 
 // floodStatusQueries returns the answers per second until ctx is done. Each query

@@ -20,19 +20,41 @@ const (
 	PhaseVerify = "verify"
 )
 
-// PaymentsOptions configures RunPayments.
-type PaymentsOptions struct {
-	AccountCount int
-	// Rate is in payments per second. With 0, Concurrency workers saturate.
-	Rate                   float64
-	Concurrency            int
-	Duration               time.Duration
-	SwitchInterval         time.Duration
+// PaymentKind selects a variant of the standard payment.
+type PaymentKind struct {
 	CrossPartitionFraction float64
 	IsOneShot              bool
 	HasUniformPayees       bool
 	// HotPayeeRate replaces that of the standard payment, unless it is 0.
 	HotPayeeRate float64
+}
+
+// Validate reports a fraction above 1.
+func (k PaymentKind) Validate() error {
+	if k.CrossPartitionFraction > 1 {
+		return fmt.Errorf("cross-partition fraction is %g, expected 0 to 1", k.CrossPartitionFraction)
+	}
+	return nil
+}
+
+func (k PaymentKind) newSpecification() workload.Specification {
+	specification := workload.NewSpecification(workload.PatternZipf, k.CrossPartitionFraction)
+	specification.HotPayeeRate = k.HotPayeeRate
+	if k.HasUniformPayees {
+		specification.Pattern = workload.PatternUniform
+	}
+	return specification
+}
+
+// PaymentsOptions configures RunPayments.
+type PaymentsOptions struct {
+	PaymentKind
+	AccountCount int
+	// Rate is in payments per second. With 0, Concurrency workers saturate.
+	Rate           float64
+	Concurrency    int
+	Duration       time.Duration
+	SwitchInterval time.Duration
 	// LoadFraction and CapacityDuration replace Rate, as in BackgroundOptions.
 	LoadFraction     float64
 	CapacityDuration time.Duration
@@ -59,8 +81,6 @@ type PaymentsOptions struct {
 func (o PaymentsOptions) Validate() error {
 	allPhases := []string{PhaseLoad, PhaseRun, PhaseVerify}
 	switch {
-	case o.CrossPartitionFraction > 1:
-		return fmt.Errorf("cross-partition fraction is %g, expected 0 to 1", o.CrossPartitionFraction)
 	case o.Shard.Index >= o.Shard.Count:
 		return fmt.Errorf("shard index %d is not below shard count %d", o.Shard.Index, o.Shard.Count)
 	case o.DataSet == "" && (o.Shard.Count > 1 || !slices.Contains(o.Phases, PhaseLoad)):
@@ -68,16 +88,7 @@ func (o PaymentsOptions) Validate() error {
 	case o.DataSet != "" && o.LoadFraction > 0:
 		return errors.New("a load fraction requires private accounts, not a data set name")
 	}
-	return checkChoices("phase", o.Phases, allPhases)
-}
-
-func (o PaymentsOptions) newSpecification() workload.Specification {
-	specification := workload.NewSpecification(workload.PatternZipf, o.CrossPartitionFraction)
-	specification.HotPayeeRate = o.HotPayeeRate
-	if o.HasUniformPayees {
-		specification.Pattern = workload.PatternUniform
-	}
-	return specification
+	return cmp.Or(o.PaymentKind.Validate(), checkChoices("phase", o.Phases, allPhases))
 }
 
 // Interval is one point of a time series.

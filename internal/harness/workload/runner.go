@@ -3,6 +3,7 @@ package workload
 import (
 	"cmp"
 	"context"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -14,9 +15,11 @@ const (
 	// DefaultTimeout bounds a payment with its retries. It is far above any
 	// failover time, so that a slow payment appears as latency, not as a failure.
 	DefaultTimeout = 30 * time.Second
-	// maxInFlight bounds the goroutines of an open loop, at about 1 GB. Arrivals
+	// maxInFlight bounds the goroutines of an open loop, at about 6 GB. Arrivals
 	// beyond it start late, and the delay counts as latency.
-	maxInFlight = 1 << 16
+	maxInFlight = 1 << 19
+	// maxGeneratorRate is the number of arrivals per second that one goroutine schedules.
+	maxGeneratorRate = 50_000
 )
 
 // Sample is the result of one payment.
@@ -35,9 +38,13 @@ type RunOptions struct {
 	// Concurrency workers run a closed loop.
 	Rate        float64
 	Concurrency int
+	// BurstCount, unless it is 0, replaces both by that many payments that arrive at once.
+	BurstCount int
 	// ProcessCount is the number of processes that apply this load to the layout.
 	// 0 means 1.
 	ProcessCount int
+	// ReferenceRate, unless it is 0, selects the hot payees in place of the load's own rate.
+	ReferenceRate float64
 	// Timeout bounds each payment. 0 means DefaultTimeout.
 	Timeout time.Duration
 	// RecordSample is called concurrently, once per payment.
@@ -50,9 +57,20 @@ func Run(ctx context.Context, store Store, stream *Stream, options RunOptions) {
 	r := &runner{RunOptions: options, store: store, stream: stream}
 	r.ProcessCount = max(r.ProcessCount, 1)
 	r.Timeout = cmp.Or(r.Timeout, DefaultTimeout)
-	if r.Rate > 0 {
-		r.runOpenLoop(ctx)
-	} else {
+	var group sync.WaitGroup
+	defer group.Wait()
+	switch {
+	case r.BurstCount > 0:
+		arrivalTime := time.Now()
+		for range r.BurstCount {
+			group.Go(func() { r.executePayment(ctx, arrivalTime, 0) })
+		}
+	case r.Rate > 0:
+		generatorCount := int(math.Ceil(r.Rate / maxGeneratorRate))
+		for range generatorCount {
+			group.Go(func() { r.runOpenLoop(ctx, r.Rate/float64(generatorCount), maxInFlight/generatorCount) })
+		}
+	default:
 		r.runClosedLoop(ctx)
 	}
 }
@@ -64,13 +82,13 @@ type runner struct {
 }
 
 // runOpenLoop reuses idle workers, since a new goroutine has to grow its stack.
-func (r *runner) runOpenLoop(ctx context.Context) {
+func (r *runner) runOpenLoop(ctx context.Context, rate float64, maxWorkerCount int) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	arrivalTimes, workerCount := make(chan time.Time), 0
 	defer close(arrivalTimes)
-	for arrivalTime := time.Now(); wait.SleepUntil(ctx, arrivalTime) == nil; arrivalTime = arrivalTime.Add(r.drawInterval()) {
-		if workerCount == maxInFlight {
+	for arrivalTime := time.Now(); wait.SleepUntil(ctx, arrivalTime) == nil; arrivalTime = arrivalTime.Add(drawInterval(rate)) {
+		if workerCount == maxWorkerCount {
 			arrivalTimes <- arrivalTime
 			continue
 		}
@@ -88,8 +106,8 @@ func (r *runner) runOpenLoop(ctx context.Context) {
 	}
 }
 
-func (r *runner) drawInterval() time.Duration {
-	return time.Duration(rand.ExpFloat64() / r.Rate * float64(time.Second))
+func drawInterval(rate float64) time.Duration {
+	return time.Duration(rand.ExpFloat64() / rate * float64(time.Second))
 }
 
 // runClosedLoop has no configured rate, so it selects hot payees by the mean
@@ -111,7 +129,7 @@ func (r *runner) runClosedLoop(ctx context.Context) {
 func (r *runner) executePayment(ctx context.Context, arrivalTime time.Time, rate float64) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), r.Timeout)
 	defer cancel()
-	request := r.stream.IssueRequest(rate * float64(r.ProcessCount))
+	request := r.stream.IssueRequest(cmp.Or(r.ReferenceRate, rate*float64(r.ProcessCount)))
 	err := r.store.ExecutePayment(ctx, request)
 	if err != nil {
 		r.stream.RecordFailure(request.Payment, err)
