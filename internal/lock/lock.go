@@ -161,13 +161,28 @@ func (o *Owner[T]) GetCover(mode Mode) Lock {
 	return cover
 }
 
-// entry is a key with holders or waiters.
+// entry is a key with holders or waiters. With one holder it is a single allocation.
 type entry[T any] struct {
+	indexset.Link
 	key []byte
 	// Invariant: the holders are compatible, so several holders have one mode.
 	holders indexset.Set[*hold[T]]
 	// queue is nil without waiters.
 	queue *keyQueue[T]
+
+	// inlineHold is in use while it is among the holders.
+	inlineHold    hold[T]
+	holderStorage [1]*hold[T]
+}
+
+func (e *entry[T]) addHold(owner *Owner[T], mode Mode) *hold[T] {
+	held := &e.inlineHold
+	if held.IsLinked() {
+		held = &hold[T]{}
+	}
+	held.owner, held.entry, held.mode = owner, e, mode
+	e.holders.Add(held)
+	return held
 }
 
 // findHold searches whichever list is shorter, because both a hot key and a

@@ -4,16 +4,11 @@ import (
 	"bytes"
 	"iter"
 	"slices"
-
-	"github.com/google/btree"
-
-	"github.com/handoffdb/handoffdb/api"
 )
 
 // Table holds the locks of one partition.
 type Table[T any] struct {
-	entries   *btree.BTreeG[*entry[T]]
-	searchKey entry[T]
+	entries   keyIndex[T]
 	ranges    rangeIndex[T]
 	externals []externalHold[T]
 
@@ -23,11 +18,7 @@ type Table[T any] struct {
 }
 
 // NewTable returns an empty table.
-func NewTable[T any]() *Table[T] {
-	const degree = 16
-	isLess := func(a, b *entry[T]) bool { return bytes.Compare(a.key, b.key) < 0 }
-	return &Table[T]{entries: btree.NewG(degree, isLess)}
-}
+func NewTable[T any]() *Table[T] { return &Table[T]{entries: newKeyIndex[T]()} }
 
 // Acquire grants lock and reports true, or queues owner for it. A queued owner
 // is returned by PopWoken when another attempt may succeed, and stays queued
@@ -167,20 +158,14 @@ func (t *Table[T]) findEntry(lock Lock) *entry[T] {
 	if lock.IsRange {
 		return nil
 	}
-	t.searchKey.key = lock.Key
-	found, _ := t.entries.Get(&t.searchKey)
-	return found
+	return t.entries.find(lock.Key)
 }
 
-func (t *Table[T]) addEntry(key []byte) *entry[T] {
-	added := &entry[T]{key: key}
-	t.entries.ReplaceOrInsert(added)
-	return added
-}
+func (t *Table[T]) addEntry(key []byte) *entry[T] { return t.entries.add(key) }
 
 func (t *Table[T]) deleteIfUnused(e *entry[T]) {
 	if e.holders.Len() == 0 && e.queue == nil {
-		t.entries.Delete(e)
+		t.entries.remove(e)
 	}
 }
 
@@ -207,8 +192,11 @@ func (t *Table[T]) grant(owner *Owner[T], lock Lock, e *entry[T]) {
 		owner.countLock(held.getLock(), 1)
 		return
 	}
-	held := &hold[T]{owner: owner, entry: e, mode: lock.Mode}
-	e.holders.Add(held)
+	held := e.addHold(owner, lock.Mode)
+	if owner.holds == nil {
+		const typicalLockCount = 4
+		owner.holds = make([]*hold[T], 0, typicalLockCount)
+	}
 	owner.holds = append(owner.holds, held)
 	owner.countLock(held.getLock(), 1)
 }
@@ -263,12 +251,7 @@ func (t *Table[T]) searchEntries(request *waiter[T], search func(*entry[T]) *Own
 	if !request.lock.IsRange {
 		return nil
 	}
-	end := request.lock.End
-	t.searchKey.key = request.lock.Key
-	t.entries.AscendGreaterOrEqual(&t.searchKey, func(e *entry[T]) bool {
-		if !api.IsBeforeEnd(e.key, end) {
-			return false
-		}
+	t.entries.visitRange(request.lock.Key, request.lock.End, func(e *entry[T]) bool {
 		found = search(e)
 		return found == nil
 	})
