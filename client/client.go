@@ -116,8 +116,13 @@ func (c *Client) Close() error {
 // tenth of the client's commits, Run waits for the overload to end. It returns the
 // overload error after 10 seconds of that, or earlier if over 4,096 calls would wait.
 // It returns ErrDiskFull at once.
+//
+// After a *BusyKeyError, Run waits without locks until the key's leader expects room for
+// it. If that is after the deadline of ctx, or in over 5 minutes without one, Run returns
+// the error at once.
 func (c *Client) Run(ctx context.Context, body func(*Txn) error, options ...TxnOption) error {
 	txn := c.Begin(options...)
+	txn.rerunState = c.newRerunState(ctx, nil)
 	deferralTimeout := maxDeferralDuration
 	for attemptCount := 1; ; attemptCount++ {
 		err := txn.runAttempt(ctx, body)
@@ -129,6 +134,11 @@ func (c *Client) Run(ctx context.Context, body func(*Txn) error, options ...TxnO
 			return err
 		}
 		delay := c.router.GetBackoff(attemptCount)
+		if busy, isBusy := errors.AsType[*BusyKeyError](txn.err); isBusy {
+			if delay = busy.RetryAfter; !txn.canRerun(busy, c.platform.GetMonotonicTime()) {
+				return err
+			}
+		}
 		overloaded, isOverloaded := errors.AsType[*OverloadedError](txn.err)
 		if isOverloaded {
 			delay = max(delay, c.router.AddJitter(overloaded.RetryAfter))
@@ -144,9 +154,9 @@ func (c *Client) Run(ctx context.Context, body func(*Txn) error, options ...TxnO
 			}
 			return fmt.Errorf("%w after %d attempts: %w", err, attemptCount, txn.err)
 		}
-		priority := txn.priority
+		previous := txn
 		txn = c.Begin(options...)
-		txn.priority = priority
+		txn.priority, txn.rerunState = previous.priority, c.newRerunState(ctx, previous.err)
 	}
 }
 

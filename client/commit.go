@@ -211,7 +211,9 @@ func (t *Txn) finishCommitted() {
 func (t *Txn) abort(err error) error {
 	t.client.counters.countAbort(err)
 	if slices.ContainsFunc(t.participants, func(p *participant) bool { return p.mayHaveContext }) {
-		_, isShed := errors.AsType[*OverloadedError](err)
+		_, isOverloaded := errors.AsType[*OverloadedError](err)
+		busy, isBusy := errors.AsType[*BusyKeyError](err)
+		isShed := isOverloaded || isBusy && !busy.isTimedOut
 		t.releaseContexts(t.participants, cmp.Or(t.reportedAbort, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_ROLLBACK)), isShed)
 	}
 	return t.end(err)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -75,6 +74,7 @@ func (t *Txn) exchangeRequests(ctx context.Context) error {
 	}
 	batch := t.client.router.NewBatch()
 	defer batch.Close()
+	batch.SetCallerDeadline(ctx)
 	t.sendNextRequests(batch, t.participants...)
 	for !batch.IsEmpty() && t.outcome == nil {
 		call, err := batch.Wait(ctx)
@@ -135,21 +135,19 @@ func (t *Txn) newHeader(p *participant) *api.TransactionHeader {
 	if !t.isDetached() {
 		t.sequence++
 	}
+	now := t.client.platform.GetMonotonicTime()
 	return &api.TransactionHeader{
 		Id:              t.id[:],
 		Priority:        t.priority,
 		Epoch:           p.epoch,
 		Sequence:        t.sequence,
-		TimeoutMs:       convertToMilliseconds(t.deadline - t.client.platform.GetMonotonicTime()),
+		TimeoutMs:       api.ConvertToMilliseconds(t.deadline - now),
 		ExpiresWhenIdle: t.expiresWhenIdle,
 		Started:         t.isStarted,
 		Rebuild:         p.epoch == 0 && p.lossCount > 0,
+		RerunTimeoutMs:  t.getRerunTimeoutMs(now),
+		ScheduledRerun:  t.isScheduledRerun,
 	}
-}
-
-// convertToMilliseconds rounds a timeout up to a positive number of milliseconds.
-func convertToMilliseconds(timeout time.Duration) uint32 {
-	return uint32(max((timeout + time.Millisecond - 1).Milliseconds(), 1))
 }
 
 func (t *Txn) startCall(batch *router.Batch, p *participant) {
@@ -191,6 +189,8 @@ func (t *Txn) handleCall(ctx context.Context, batch *router.Batch, p *participan
 		return t.convertRouterError(p.call.Err)
 	case p.call.Err != nil:
 		return t.convertRouterError(p.call.Err)
+	case p.call.Response.BusyKey != nil:
+		return t.handleBusyKey(p, statement == nil)
 	case statement == nil:
 		return t.handleVote(batch, p, p.call.Response.Outcome)
 	default:

@@ -51,7 +51,8 @@ var (
 type AbortedError struct {
 	TransactionID TransactionID
 	// Cause matches, with errors.Is, ErrConflict, ErrTimeout, ErrRolledBack,
-	// ErrSettled, ErrContextLost, ErrNoCapacity or the error of a context.
+	// ErrSettled, ErrContextLost, ErrNoCapacity or the error of a context. With
+	// ErrConflict it may be a *BusyKeyError.
 	Cause error
 }
 

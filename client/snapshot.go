@@ -58,7 +58,10 @@ func (s *Snapshot) pinPartitions(ctx context.Context) (minClock, maxClock int64,
 		return 0, 0, nil
 	}
 	minClock = math.MaxInt64
-	pin := &api.Request{Body: &api.Request_Pin{Pin: &api.Pin{SnapshotId: s.view.snapshotID, TimeoutMs: convertToMilliseconds(s.timeout)}}}
+	pin := &api.Request{
+		PinRange: &api.RangeRead{Start: s.bounds.Start, End: s.bounds.End},
+		Body:     &api.Request_Pin{Pin: &api.Pin{SnapshotId: s.view.snapshotID, TimeoutMs: api.ConvertToMilliseconds(s.timeout)}},
+	}
 	err = s.client.router.VisitRange(ctx, s.bounds.Start, s.bounds.End, pin, 0, func(call *router.Call) error {
 		clock := call.Response.GetTimestamp()
 		minClock, maxClock = min(minClock, clock), max(maxClock, clock)

@@ -48,7 +48,7 @@ func (e *foreignTokenError) Error() string {
 func (e *foreignTokenError) Unwrap() error { return ErrOutcomeExpired }
 
 func (t *Txn) encodeToken() (Token, error) {
-	state := &api.TransactionToken{Id: t.id[:], Priority: t.priority, TimeoutMs: convertToMilliseconds(t.detachedTimeout), Sequence: t.sequence}
+	state := &api.TransactionToken{Id: t.id[:], Priority: t.priority, TimeoutMs: api.ConvertToMilliseconds(t.detachedTimeout), Sequence: t.sequence}
 	state.ClusterIdentity = string(t.client.GetClusterIdentity())
 	for _, p := range t.participants {
 		state.Participants = append(state.Participants, &api.TokenParticipant{

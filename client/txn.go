@@ -69,6 +69,7 @@ type Txn struct {
 	canRebuild bool
 
 	commitState
+	rerunState
 	// err is set once the transaction has ended.
 	err error
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strconv"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -17,7 +18,7 @@ import (
 // Trailers carry the details of an error, because every gRPC library reads them
 // without further packages.
 const (
-	// FailedKeyTrailer holds the key whose condition failed.
+	// FailedKeyTrailer holds the key whose condition failed, or that was busy.
 	FailedKeyTrailer  = "handoffdb-key-bin"
 	retryAfterTrailer = "handoffdb-retry-after-ms"
 )
@@ -56,6 +57,10 @@ func shortenMessage(message string) string {
 	return strings.ToValidUTF8(message[:partBytes]+ellipsis+message[len(message)-partBytes:], "")
 }
 
+func newRetryTrailer(delay time.Duration) metadata.MD {
+	return metadata.Pairs(retryAfterTrailer, strconv.FormatInt(delay.Milliseconds(), 10))
+}
+
 // ClassifyError returns the status code and trailers of an error of the client. It falls
 // back to UNAVAILABLE, which promises nothing about the outcome.
 func ClassifyError(err error) (codes.Code, metadata.MD) {
@@ -63,8 +68,12 @@ func ClassifyError(err error) (codes.Code, metadata.MD) {
 		unknown    *client.OutcomeUnknownError
 		failed     *client.ConditionError
 		overloaded *client.OverloadedError
+		busy       *client.BusyKeyError
 	)
 	switch {
+	case errors.As(err, &busy):
+		// It may match the deadline too, whose code would not say that the transaction has ended.
+		return codes.Aborted, metadata.Join(metadata.Pairs(FailedKeyTrailer, string(busy.Key)), newRetryTrailer(busy.RetryAfter))
 	case errors.Is(err, context.DeadlineExceeded):
 		return codes.DeadlineExceeded, nil
 	case errors.Is(err, context.Canceled):
@@ -80,7 +89,7 @@ func ClassifyError(err error) (codes.Code, metadata.MD) {
 	case errors.As(err, &failed):
 		return codes.FailedPrecondition, metadata.Pairs(FailedKeyTrailer, string(failed.Key))
 	case errors.As(err, &overloaded):
-		return codes.ResourceExhausted, metadata.Pairs(retryAfterTrailer, strconv.FormatInt(overloaded.RetryAfter.Milliseconds(), 10))
+		return codes.ResourceExhausted, newRetryTrailer(overloaded.RetryAfter)
 	case errors.As(err, new(*client.InvalidError)):
 		return codes.InvalidArgument, nil
 	}

@@ -4,7 +4,8 @@
 //
 // The simulator runs client code in coroutines on one thread. Code that uses a
 // Platform therefore blocks only in Platform.Sleep and Mailbox.Receive, never
-// does so while it holds a mutex, and consults its context only through Err.
+// does so while it holds a mutex, and consults its context only through Err and
+// Platform.GetRemainingTime.
 package platform
 
 import (
@@ -26,6 +27,10 @@ type Platform interface {
 	GetRandom() uint64
 	// Sleep blocks until duration has passed or ctx ends, and returns ctx.Err().
 	Sleep(ctx context.Context, duration time.Duration) error
+	// WithTimeout is context.WithTimeout on the platform's clock.
+	WithTimeout(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc)
+	// GetRemainingTime returns the time until the deadline of ctx, if it has one.
+	GetRemainingTime(ctx context.Context) (remaining time.Duration, hasDeadline bool)
 	// Go runs task in the background.
 	Go(task func())
 	// NewNetwork returns an independent set of connections. A nil tlsConfig

@@ -33,6 +33,18 @@ func (system) Sleep(ctx context.Context, duration time.Duration) error {
 	return wait.Sleep(ctx, duration)
 }
 
+func (system) WithTimeout(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(parent, timeout)
+}
+
+func (system) GetRemainingTime(ctx context.Context) (remaining time.Duration, hasDeadline bool) {
+	deadline, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
+		return 0, false
+	}
+	return time.Until(deadline), true
+}
+
 func (system) Go(task func()) { go task() }
 
 func (system) NewNetwork(tlsConfig *tls.Config) Network { return newNetwork(tlsConfig) }

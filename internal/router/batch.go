@@ -131,6 +131,8 @@ type Batch struct {
 	copies    []sentCopy
 	// timerTime is at or before the timer of every call.
 	timerTime time.Duration
+	// callerDeadline is when the caller stops waiting, or 0.
+	callerDeadline time.Duration
 
 	// The slices start in these arrays, which hold a two-partition transaction.
 	callStorage, completedStorage [2]*Call
@@ -260,6 +262,7 @@ func (b *Batch) sendCopy(call *Call, nodeID uint64, now time.Duration) {
 		b.backOff(call, now+b.router.GetBackoff(call.failureCount))
 		return
 	}
+	call.Request.TimeoutMs = b.getTimeoutMs(now)
 	call.lastTag = b.send(address, call.Request, sentCopy{call: call, nodeID: nodeID})
 	call.copyCount++
 	call.isAwaiting, call.sendTime = true, now

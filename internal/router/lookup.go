@@ -91,10 +91,11 @@ func (r *Router) VisitRange(ctx context.Context, start, end []byte, request *api
 	}
 	batch := r.NewBatch()
 	defer batch.Close()
+	batch.SetCallerDeadline(ctx)
 	for len(spans) > 0 || !batch.IsEmpty() {
 		for ; len(spans) > 0 && len(batch.calls) < maxParallelVisits; spans = spans[1:] {
 			call := &Call{Owner: spans[0], Request: &api.Request{
-				PartitionId: spans[0].Id, RangeGeneration: spans[0].RangeGeneration, Body: request.Body,
+				PartitionId: spans[0].Id, RangeGeneration: spans[0].RangeGeneration, Body: request.Body, PinRange: request.PinRange,
 			}}
 			if callTimeout != 0 {
 				call.Deadline = r.platform.GetMonotonicTime() + callTimeout

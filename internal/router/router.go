@@ -204,6 +204,7 @@ func (r *Router) Call(ctx context.Context, request *api.Request, deadline time.D
 	}
 	batch := r.NewBatch()
 	defer batch.Close()
+	batch.SetCallerDeadline(ctx)
 	batch.Start(&Call{Request: request, Deadline: deadline})
 	call, err := batch.Wait(ctx)
 	if err != nil {

@@ -130,13 +130,7 @@ func (w *Workload) getAllocatedCount(counts map[string]int, prefix string) int {
 
 // withTimeout is context.WithTimeout on the platform's clock.
 func withTimeout(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(parent)
-	host := platform.FromContext(ctx)
-	host.Go(func() {
-		_ = host.Sleep(ctx, timeout) // An error means that ctx has already ended.
-		cancel()
-	})
-	return ctx, cancel
+	return platform.FromContext(parent).WithTimeout(parent, timeout)
 }
 
 // retryStep repeats step until it succeeds or ctx ends, and returns its last result.

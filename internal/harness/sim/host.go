@@ -114,13 +114,34 @@ func (h *host) wakeCancelledTasks() {
 	}
 }
 
-// newTimeoutContext returns a context that ends after timeout of simulated time.
-func (h *host) newTimeoutContext(timeout time.Duration) context.Context {
-	ctx, cancel := context.WithCancel(h.ctx)
+// deadlineContext has a deadline in simulated time, which it expresses as a Unix time.
+type deadlineContext struct {
+	context.Context
+	deadline time.Duration
+}
+
+func (c deadlineContext) Deadline() (time.Time, bool) { return time.Unix(0, int64(c.deadline)), true }
+
+func (h *host) WithTimeout(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if remaining, hasDeadline := h.GetRemainingTime(parent); hasDeadline {
+		timeout = max(min(timeout, remaining), 0)
+	}
+	ctx, cancel := context.WithCancel(deadlineContext{parent, h.now + timeout})
 	h.schedule(timeout, func() {
 		cancel()
 		h.wakeCancelledTasks()
 	})
+	return ctx, cancel
+}
+
+func (h *host) GetRemainingTime(ctx context.Context) (remaining time.Duration, hasDeadline bool) {
+	deadline, hasDeadline := ctx.Deadline()
+	return time.Duration(deadline.UnixNano()) - h.now, hasDeadline
+}
+
+// newTimeoutContext returns a context that ends after timeout of simulated time.
+func (h *host) newTimeoutContext(timeout time.Duration) context.Context {
+	ctx, _ := h.WithTimeout(h.ctx, timeout) // The timeout cancels it.
 	return ctx
 }
 
