@@ -1158,7 +1158,9 @@ type AcquirePermits struct {
 	Count uint32 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
 	// The number of calls that the client has refused since its last request, for the
 	// node's metrics.
-	RefusedCount  uint32 `protobuf:"varint,2,opt,name=refused_count,json=refusedCount,proto3" json:"refused_count,omitempty"`
+	RefusedCount uint32 `protobuf:"varint,2,opt,name=refused_count,json=refusedCount,proto3" json:"refused_count,omitempty"`
+	// The calls have waited for so long that they get only spare capacity.
+	Stale         bool `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1205,6 +1207,13 @@ func (x *AcquirePermits) GetRefusedCount() uint32 {
 		return x.RefusedCount
 	}
 	return 0
+}
+
+func (x *AcquirePermits) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
 }
 
 // Names the lock that a request would not have got in time.
@@ -3364,10 +3373,11 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"loop_count\x18< \x01(\rR\tloopCount\x12*\n" +
 	"\x11free_permit_count\x18= \x01(\rR\x0ffreePermitCount\x120\n" +
-	"\x14granted_permit_count\x18> \x01(\rR\x12grantedPermitCount\"K\n" +
+	"\x14granted_permit_count\x18> \x01(\rR\x12grantedPermitCount\"a\n" +
 	"\x0eAcquirePermits\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12#\n" +
-	"\rrefused_count\x18\x02 \x01(\rR\frefusedCount\"\x87\x01\n" +
+	"\rrefused_count\x18\x02 \x01(\rR\frefusedCount\x12\x14\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\"\x87\x01\n" +
 	"\aBusyKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12'\n" +
