@@ -40,17 +40,19 @@ func (m *Manager) executeCommit(c *context, commit *api.Commit) {
 		m.abort(c, api.AbortCause_ABORT_CAUSE_TIMEOUT)
 		return
 	}
-	if m.refuseIfDiskFull(c, commit.Mutations) {
+	if m.refuseEarlyCeiling(c, commit) || m.refuseIfDiskFull(c, commit.Mutations) {
 		return
 	}
-	hasLocks := c.uncheckedConditions != nil || m.checkParticipants(c, commit.Participants) && m.checkPromotionBacklog(c, commit) && m.lockCommit(c, commit)
-	if !hasLocks || !m.checkConditions(c, commit) {
+	adds := m.combineAdds(commit)
+	hasLocks := c.uncheckedConditions != nil || m.checkParticipants(c, commit.Participants) && m.checkPromotionBacklog(c, commit) && m.lockCommit(c, commit, adds)
+	if !hasLocks || !m.checkConditions(c, commit) || !m.checkAdds(c, adds) {
 		return
 	}
 	if failure := m.evaluateCommit(c, commit); failure != nil {
 		m.logOutcome(c, failure)
 		return
 	}
+	m.reserveAdds(c, adds, len(commit.Participants) > 1)
 	writes, ok := m.planCommitWrites(c, len(commit.Participants) > 1)
 	if !ok {
 		return
@@ -168,7 +170,7 @@ func (m *Manager) abort(c *context, cause api.AbortCause) {
 		return
 	}
 	m.countAbort(cause)
-	m.locks.ReleaseAll(&c.Owner)
+	m.releaseLocks(c)
 	c.state, c.abortCause, c.writes = stateAborted, cause, writeSet{}
 	c.deadline = m.Loop.Now() + api.IdleTimeout
 	m.recordChange(c)
@@ -194,7 +196,7 @@ func (m *Manager) logOutcome(c *context, outcome *api.Outcome) {
 		if c.state != stateAborted {
 			m.countAbort(outcome.Cause)
 		}
-		m.locks.ReleaseAll(&c.Owner)
+		m.releaseLocks(c)
 	} else {
 		m.releaseEarly(c)
 	}

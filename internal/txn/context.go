@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/escrow"
 	"github.com/handoffdb/handoffdb/internal/indexset"
 	"github.com/handoffdb/handoffdb/internal/lock"
 	"github.com/handoffdb/handoffdb/internal/metrics"
@@ -84,6 +85,8 @@ type context struct {
 
 	// participants is the logged list, from stateCommitting on.
 	participants []uint64
+	// reservations are the pending Adds of the record.
+	reservations []*escrow.Reservation
 	// observers await the next record of the transaction.
 	observers  []Call
 	resolution *resolution
@@ -160,7 +163,7 @@ func (m *Manager) recordChange(c *context) {
 
 // removeContext releases everything that c holds.
 func (m *Manager) removeContext(c *context) {
-	m.locks.ReleaseAll(&c.Owner)
+	m.releaseLocks(c)
 	delete(m.contextsByID, c.ID)
 	m.contexts.Remove(c)
 	m.export.revokeCopy(c)

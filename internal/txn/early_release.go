@@ -15,17 +15,16 @@ const maxEarlyReleaseCount = 16
 // releaseEarly lets the next writer of a contended key run as soon as the commit
 // of prepared transaction c is certain, a replication round before it is applied.
 // That commit is durable already, and the writer's own entry follows it in the
-// log. Shared, credit and range requests still wait for the apply.
+// log. Shared and range requests still wait for the apply.
 func (m *Manager) releaseEarly(c *context) {
 	writes := c.writes.writes
-	isCredit := func(write *api.Mutation) bool { return getWriteMode(write) == lock.Credit }
-	if !c.HasDependents() || c.spilledBytes > 0 || max(len(writes), len(m.released)) >= maxEarlyReleaseCount || slices.ContainsFunc(writes, isCredit) {
+	if !c.HasDependents() || c.spilledBytes > 0 || max(len(writes), len(m.released)) >= maxEarlyReleaseCount || slices.ContainsFunc(writes, isAdd) {
 		return
 	}
 	m.Metrics.Increment(metrics.EarlyReleases)
 	m.released = append(m.released, c)
 	m.locks.ReplaceByExternal(&c.Owner, func(requested lock.Lock) bool {
-		isWriter := !requested.IsRange && requested.Mode == lock.Exclusive
+		isWriter := !requested.IsRange && requested.Mode != lock.Shared
 		return !isWriter && slices.ContainsFunc(writes, func(write *api.Mutation) bool { return requested.ContainsKey(write.Key) })
 	})
 }

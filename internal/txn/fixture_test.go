@@ -39,6 +39,8 @@ type fixture struct {
 	term        uint64
 	randomCount uint64
 	load        Load
+	// formatVersion is the cluster's active version.
+	formatVersion uint32
 	// lastPartitionID is the highest ID in the node's directory.
 	lastPartitionID uint64
 	// expediteCount counts the calls of ExpediteProposals.
@@ -81,7 +83,7 @@ func newFixture(t testing.TB) *fixture {
 	memory := &meteredEngine{Engine: engine.NewMemory()}
 	descriptor := &api.Descriptor{Id: 1, RangeGeneration: 1, Voters: []uint64{1}}
 	storage.Initialize(memory, 1, &api.DirectoryUpdate{Partitions: []*api.Descriptor{descriptor}})
-	f := &fixture{TB: t, engine: memory, store: storage.NewStore(memory, 1<<10), now: time.Second, term: 1, lastPartitionID: 3}
+	f := &fixture{TB: t, engine: memory, store: storage.NewStore(memory, 1<<10), now: time.Second, term: 1, formatVersion: 2, lastPartitionID: 3}
 	f.resources = Resources{
 		Settings: Settings{SpillBytes: 1 << 10, EscalationBytes: 1 << 10, BulkBytes: 1 << 10, StepBytes: 4 << 20, CleanupCount: 4, BufferBytes: 1 << 30, Retention: time.Minute},
 		Loop:     eventloop.New(func() time.Duration { return f.now }, func() {}), Runtime: f, Metrics: &metrics.Counters{}, Throttle: &BulkThrottle{},
@@ -97,6 +99,8 @@ func (f *fixture) GetDiskShortage() DiskShortage { return DiskShortage{} }
 func (f *fixture) GetLoad() Load                 { return f.load }
 
 func (f *fixture) IsKnownPartition(partitionID uint64) bool { return partitionID <= f.lastPartitionID }
+
+func (f *fixture) GetFormatVersion() uint32 { return f.formatVersion }
 
 func (f *fixture) ExpediteProposals() { f.expediteCount++ }
 

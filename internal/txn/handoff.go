@@ -194,6 +194,7 @@ func (m *Manager) restorePrepared() {
 		c := m.addContext(api.TransactionID(record.Id), record.Priority)
 		c.state, c.IsCommitting, c.participants = statePrepared, true, record.Participants
 		m.restoreLocks(c, record.Writes, record.Locks)
+		m.restoreReservations(c, record.Writes)
 	}
 }
 

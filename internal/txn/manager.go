@@ -97,6 +97,8 @@ type Replica interface {
 	GetLoad() Load
 	// GetDiskShortage reports whether the partition's replicas lack disk space.
 	GetDiskShortage() DiskShortage
+	// GetFormatVersion returns the cluster's active format version, or an earlier one.
+	GetFormatVersion() uint32
 }
 
 // Load selects the requests that are shed.
@@ -142,6 +144,7 @@ type Manager struct {
 	partition *storage.Partition
 	id        uint64
 	locks     *lock.Table[*context]
+	escrow    escrowState
 
 	contextsByID map[api.TransactionID]*context
 	contexts     indexset.Set[*context]

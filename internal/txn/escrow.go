@@ -1,0 +1,196 @@
+package txn
+
+import (
+	"slices"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/escrow"
+	"github.com/handoffdb/handoffdb/internal/lock"
+)
+
+// A transaction that only adds to a key takes its credit lock, and reserves the total in
+// the escrow table. See journal/escrow.md.
+//
+// Invariant: a context has reservations exactly from the proposal of its record until it
+// releases its locks. A handoff or a split therefore has none to export, and a new leader
+// finds them all in the prepare records.
+
+const (
+	// ceilingFormatVersion is the first format version whose leaders know a ceiling.
+	ceilingFormatVersion = 2
+	// maxFormat1Delta bounds a pending Add until then. A leader of format version 1 admits
+	// credits beside it, and relies on this bound to exclude an overflow.
+	maxFormat1Delta = 1 << 38
+)
+
+// escrowState holds the pending Adds of a partition, and the commits that they leave undecided.
+type escrowState struct {
+	escrow.Table
+	// waiters holds those commits by key. It may also hold some that no longer wait.
+	waiters map[string][]escrowWaiter
+}
+
+type escrowWaiter struct {
+	context *context
+	add     *api.Mutation
+}
+
+func isAdd(mutation *api.Mutation) bool {
+	return mutation.GetKind() == api.MutationKind_MUTATION_KIND_ADD
+}
+
+func hasCeiling(mutation *api.Mutation) bool { return mutation.Ceiling != nil }
+
+// refuseEarlyCeiling answers a commit with a ceiling while the next leader might not know one.
+func (m *Manager) refuseEarlyCeiling(c *context, commit *api.Commit) (isRefused bool) {
+	if !slices.ContainsFunc(commit.Mutations, hasCeiling) || m.replica.GetFormatVersion() >= ceilingFormatVersion {
+		return false
+	}
+	m.respond(c, api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED,
+		"a ceiling needs format version %d, which is not yet active: finish the upgrade of all nodes first", ceilingFormatVersion))
+	return true
+}
+
+// combineAdds returns, for each key that commit adds to, one Add with the effect of all.
+// It holds a put instead for a key that needs the exclusive lock.
+func (m *Manager) combineAdds(commit *api.Commit) (adds writeSet) {
+	exclude := func(key []byte) { adds.put(&api.Mutation{Key: key}) }
+	for _, add := range commit.Mutations {
+		if !isAdd(add) {
+			continue
+		}
+		combined := add
+		if earlier := adds.get(add.Key); isAdd(earlier) {
+			combined = escrow.Combine(earlier, add)
+		} else if earlier != nil {
+			continue
+		}
+		if combined != nil && m.isReservable(combined) {
+			adds.put(combined)
+		} else {
+			exclude(add.Key)
+		}
+	}
+	for _, mutation := range commit.Mutations {
+		if !isAdd(mutation) && isAdd(adds.get(mutation.Key)) {
+			exclude(mutation.Key)
+		}
+	}
+	for _, condition := range commit.Conditions {
+		if isAdd(adds.get(condition.Key)) {
+			exclude(condition.Key)
+		}
+	}
+	return adds
+}
+
+func (m *Manager) isReservable(add *api.Mutation) bool {
+	_, canSucceed := escrow.NewAddition(add)
+	return canSucceed && (add.Delta <= maxFormat1Delta && !hasCeiling(add) || m.replica.GetFormatVersion() >= ceilingFormatVersion)
+}
+
+// hasProvisionalWrite reports whether an Add of c to key would follow a write that is not
+// in the rows. Applying it would promote all such writes at once, however many there are.
+func (m *Manager) hasProvisionalWrite(c *context, key []byte) bool {
+	return m.partition.HasUnpromotedKey(key) || c.spilledBytes > 0 && m.partition.HasProvisionalKey(m.partition.GetOwner(c.ID[:]), key)
+}
+
+// checkAdds reports whether each of adds has the same result however the pending Adds end.
+// That is then its result on the applied value. Otherwise c waits. It holds the keys' locks.
+func (m *Manager) checkAdds(c *context, adds writeSet) bool {
+	readBytes := 0
+	for _, add := range adds.writes {
+		// Beyond MaxAddedBytes, evaluateCommit fails before it reaches the remaining keys.
+		if !m.escrow.HasReservations(add.Key) || readBytes > api.MaxAddedBytes {
+			continue
+		}
+		value := m.readKey(c, add.Key)
+		if readBytes += len(value.Value); m.isUndecided(add, value) {
+			m.waitForPendingAdds(c, add)
+			return false
+		}
+	}
+	return true
+}
+
+func (m *Manager) isUndecided(add *api.Mutation, value *api.Value) bool {
+	balance, _, _ := parseBalance(value)
+	addition, _ := escrow.NewAddition(add)
+	return m.escrow.Check(add.Key, balance, addition) == escrow.Undecided
+}
+
+// waitForPendingAdds queues c for the exclusive lock, which the pending Adds deny it. Younger
+// Adds then cannot starve it, and wounds break its deadlocks. It gives up its credit lock,
+// or two such waiters would block each other. Once woken, it asks for that lock again.
+func (m *Manager) waitForPendingAdds(c *context, add *api.Mutation) {
+	c.uncheckedConditions = nil
+	m.locks.ReleaseKey(&c.Owner, add.Key)
+	m.locks.Acquire(&c.Owner, lock.Lock{Key: add.Key, Mode: lock.Exclusive})
+	if m.escrow.waiters == nil {
+		m.escrow.waiters = map[string][]escrowWaiter{}
+	}
+	isObsolete := func(waiter escrowWaiter) bool { return waiter.context == c || !waiter.context.IsWaiting() }
+	key := string(add.Key)
+	m.escrow.waiters[key] = append(slices.DeleteFunc(m.escrow.waiters[key], isObsolete), escrowWaiter{c, add})
+}
+
+// wakeDecidedWaiters wakes the commits whose Add to key no longer depends on a pending one.
+// The lock table would keep them waiting until all have ended.
+func (m *Manager) wakeDecidedWaiters(key string) {
+	waiters := m.escrow.waiters[key]
+	if len(waiters) == 0 {
+		return
+	}
+	value := m.readKey(&context{}, waiters[0].add.Key)
+	m.escrow.waiters[key] = slices.DeleteFunc(waiters, func(waiter escrowWaiter) bool {
+		isDecided := !m.isUndecided(waiter.add, value)
+		if isDecided {
+			m.locks.Wake(&waiter.context.Owner)
+		}
+		return isDecided
+	})
+	if len(m.escrow.waiters[key]) == 0 {
+		delete(m.escrow.waiters, key)
+	}
+}
+
+// reserveAdds makes the adds pending for which c has only the credit lock. c.writes holds
+// their results on the applied values. Such a result is final only if no other Add can commit
+// earlier, and the replicas then need not read the row. Otherwise the Add replaces it.
+func (m *Manager) reserveAdds(c *context, adds writeSet, isPrepare bool) {
+	for _, add := range adds.writes {
+		if m.locks.GetMode(&c.Owner, add.Key) != lock.Credit || !isAdd(add) {
+			continue
+		}
+		if isPrepare || m.escrow.HasReservations(add.Key) {
+			c.writes.put(add)
+		}
+		m.reserveAdd(c, add)
+	}
+}
+
+func (m *Manager) reserveAdd(c *context, add *api.Mutation) {
+	reservation := &escrow.Reservation{}
+	addition, _ := escrow.NewAddition(add)
+	m.escrow.Reserve(reservation, add.Key, addition)
+	c.reservations = append(c.reservations, reservation)
+}
+
+// restoreReservations reserves the Adds among the writes of a prepare record.
+func (m *Manager) restoreReservations(c *context, writes []*api.Mutation) {
+	for _, write := range writes {
+		if isAdd(write) {
+			m.reserveAdd(c, write)
+		}
+	}
+}
+
+// releaseLocks drops the locks and reservations of c, which has aborted or been applied.
+func (m *Manager) releaseLocks(c *context) {
+	m.locks.ReleaseAll(&c.Owner)
+	for _, reservation := range c.reservations {
+		m.escrow.Release(reservation)
+		m.wakeDecidedWaiters(reservation.GetKey())
+	}
+	c.reservations = nil
+}
