@@ -14,8 +14,8 @@ const maxOperationBytes = api.MaxRequestBytes - 64<<10
 // Operation is a condition, a write or both, executed during the commit. All
 // conditions of a transaction are checked first, after its Put and Delete calls.
 // The writes follow in order. A condition between two writes of its key, such as that
-// of a second Insert, must also hold at its position. If a condition or floor fails,
-// the commit returns a *ConditionError.
+// of a second Insert, must also hold at its position. If a condition, floor or ceiling
+// fails, the commit returns a *ConditionError.
 //
 // An Operation refers to the slices that it was built from. They must not change
 // until the commit has returned.
@@ -63,8 +63,9 @@ func Insert(key, value []byte) Operation {
 }
 
 // Add adds delta to the decimal integer that is the value of key, or that precedes
-// its first space. An absent key counts as 0. Concurrent transactions that only
-// add positive amounts to a key do not wait for each other.
+// its first space. An absent key counts as 0. Concurrent transactions that only add to
+// a key wait for each other only while a floor, a ceiling or an overflow depends on
+// which of them commit.
 func Add(key []byte, delta int64) Operation {
 	return Operation{mutation: &api.Mutation{Kind: api.MutationKind_MUTATION_KIND_ADD, Key: key, Delta: delta}}
 }
@@ -72,6 +73,22 @@ func Add(key []byte, delta int64) Operation {
 // AddWithFloor is like Add, on the condition that the sum is at least floor.
 func AddWithFloor(key []byte, delta, floor int64) Operation {
 	operation := Add(key, delta)
+	operation.mutation.Floor = &floor
+	return operation
+}
+
+// AddWithCeiling is like Add, on the condition that the sum is at most ceiling. Until the
+// cluster's format version is 2, the commit returns an *InvalidError.
+func AddWithCeiling(key []byte, delta, ceiling int64) Operation {
+	operation := Add(key, delta)
+	operation.mutation.Ceiling = &ceiling
+	return operation
+}
+
+// AddWithBounds has the conditions of both AddWithFloor and AddWithCeiling. A floor above
+// the ceiling is an *InvalidError.
+func AddWithBounds(key []byte, delta, floor, ceiling int64) Operation {
+	operation := AddWithCeiling(key, delta, ceiling)
 	operation.mutation.Floor = &floor
 	return operation
 }
@@ -180,6 +197,9 @@ func (t *Txn) validateOperations(operations []Operation) (size int, err error) {
 			return 0, convertValidationError(err)
 		}
 		if operation.isAdd() {
+			if add := operation.mutation; add.Floor != nil && add.Ceiling != nil && *add.Floor > *add.Ceiling {
+				return 0, newInvalidError("Add to key %q has floor %d, expected at most its ceiling %d", key, *add.Floor, *add.Ceiling)
+			}
 			addedKeys[string(key)] = true
 		} else if operation.mutation != nil && (addedKeys[string(key)] || t.operationKeys[string(key)].hasAdd) {
 			return 0, newInvalidError("key %q is written after Add in the same transaction", key)

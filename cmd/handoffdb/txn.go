@@ -30,7 +30,9 @@ once and answered with one line of JSON:
   get KEY [for update]   read under a shared or an exclusive lock
   put KEY VALUE          VALUE is the rest of the line
   delete KEY
-  add KEY INTEGER        add to a decimal integer, during the commit
+  add KEY INTEGER [floor INTEGER] [ceiling INTEGER]
+                         add to a decimal integer, during the commit, which fails
+                         if the sum is below the floor or above the ceiling
   scan START END         read and lock [START, END); "" is unbounded
   commit
   rollback
@@ -39,7 +41,7 @@ A key is one word or a quoted Go string. A failed statement, the end of the inpu
 or a signal rolls back. The exit status is 0 only if every statement succeeded and the
 last was commit or rollback. --timeout applies to each statement.`,
 		Example: `  printf 'get alice for update\nput alice 90\ncommit\n' | handoffdb txn --cluster D
-  handoffdb txn --cluster D -e 'add alice -10' -e 'add bob 10'`,
+  handoffdb txn --cluster D -e 'add alice -10 floor 0' -e 'add bob 10'`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return runConnected(command, client.Connect, func(_ context.Context, database *client.Client) error {
@@ -166,7 +168,7 @@ func (s *txnSession) executeLine(text string) (result reply, err error) {
 	case "delete":
 		err = s.txn.Delete(ctx, parsed.key)
 	case "add":
-		err = s.txn.Add(ctx, parsed.key, parsed.delta)
+		err = s.txn.Apply(ctx, parsed.newAddOperation())
 	case "commit":
 		err = s.txn.Commit(ctx)
 	case "rollback":

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/keytext"
 )
 
@@ -27,7 +28,7 @@ var statementSyntax = map[string]string{
 	"get":      "get KEY [for update]",
 	"put":      "put KEY VALUE",
 	"delete":   "delete KEY",
-	"add":      "add KEY INTEGER",
+	"add":      "add KEY INTEGER [floor INTEGER] [ceiling INTEGER]",
 	"scan":     "scan START END",
 	"commit":   "commit",
 	"rollback": "rollback",
@@ -39,7 +40,20 @@ type statement struct {
 	// key is also the start of a scan.
 	key, end, value []byte
 	delta           int64
+	floor, ceiling  *int64
 	forUpdate       bool
+}
+
+func (s statement) newAddOperation() client.Operation {
+	switch {
+	case s.floor != nil && s.ceiling != nil:
+		return client.AddWithBounds(s.key, s.delta, *s.floor, *s.ceiling)
+	case s.floor != nil:
+		return client.AddWithFloor(s.key, s.delta, *s.floor)
+	case s.ceiling != nil:
+		return client.AddWithCeiling(s.key, s.delta, *s.ceiling)
+	}
+	return client.Add(s.key, s.delta)
 }
 
 func (s statement) isEnd() bool { return s.verb == "commit" || s.verb == "rollback" }
@@ -66,8 +80,9 @@ func parseStatement(line string) (statement, error) {
 	case parsed.verb == "scan":
 		parsed.end, rest, isValid = cutKey(rest)
 	case parsed.verb == "add":
-		delta, err := strconv.ParseInt(strings.Trim(rest, blanks), 10, 64)
-		parsed.delta, rest, isValid = delta, "", err == nil
+		parsed.delta, rest, isValid = cutInteger(rest)
+		parsed.floor, rest = cutBound(rest, "floor")
+		parsed.ceiling, rest = cutBound(rest, "ceiling")
 	}
 	if !isValid || strings.Trim(rest, blanks) != "" {
 		return parsed, fmt.Errorf("malformed statement, expected %q", syntax)
@@ -82,6 +97,23 @@ func cutWord(text string) (word, rest string) {
 		return text[:index], text[index:]
 	}
 	return text, ""
+}
+
+// cutInteger is cutWord for a decimal int64.
+func cutInteger(text string) (number int64, rest string, isValid bool) {
+	word, rest := cutWord(text)
+	number, err := strconv.ParseInt(word, 10, 64)
+	return number, rest, err == nil
+}
+
+// cutBound returns the integer after keyword, or nil and text if text does not begin with both.
+func cutBound(text, keyword string) (bound *int64, rest string) {
+	word, rest := cutWord(text)
+	number, rest, isValid := cutInteger(rest)
+	if !isValid || !strings.EqualFold(word, keyword) {
+		return nil, text
+	}
+	return &number, rest
 }
 
 // cutKey is like cutWord, but also accepts a quoted Go string.

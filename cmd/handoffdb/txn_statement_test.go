@@ -12,15 +12,18 @@ import (
 
 func TestParseStatement(t *testing.T) {
 	for line, expected := range map[string]statement{
-		"get k":                 {verb: "get", key: []byte("k")},
-		" GET\tk  For  Update ": {verb: "get", key: []byte("k"), forUpdate: true},
-		"put k  two  words ":    {verb: "put", key: []byte("k"), value: []byte("two  words ")},
-		"put k ":                {verb: "put", key: []byte("k"), value: []byte{}},
-		`put "a b\xff" "v"`:     {verb: "put", key: []byte("a b\xff"), value: []byte(`"v"`)},
-		"delete k":              {verb: "delete", key: []byte("k")},
-		"add k -5":              {verb: "add", key: []byte("k"), delta: -5},
-		`scan a ""`:             {verb: "scan", key: []byte("a"), end: []byte{}},
-		"commit ":               {verb: "commit"},
+		"get k":                      {verb: "get", key: []byte("k")},
+		" GET\tk  For  Update ":      {verb: "get", key: []byte("k"), forUpdate: true},
+		"put k  two  words ":         {verb: "put", key: []byte("k"), value: []byte("two  words ")},
+		"put k ":                     {verb: "put", key: []byte("k"), value: []byte{}},
+		`put "a b\xff" "v"`:          {verb: "put", key: []byte("a b\xff"), value: []byte(`"v"`)},
+		"delete k":                   {verb: "delete", key: []byte("k")},
+		"add k -5":                   {verb: "add", key: []byte("k"), delta: -5},
+		"add k -5 floor 0":           {verb: "add", key: []byte("k"), delta: -5, floor: new(int64(0))},
+		"add k 5 Ceiling 9 ":         {verb: "add", key: []byte("k"), delta: 5, ceiling: new(int64(9))},
+		"add k 5 floor -1 ceiling 0": {verb: "add", key: []byte("k"), delta: 5, floor: new(int64(-1)), ceiling: new(int64(0))},
+		`scan a ""`:                  {verb: "scan", key: []byte("a"), end: []byte{}},
+		"commit ":                    {verb: "commit"},
 	} {
 		if actual, err := parseStatement(line); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("parseStatement(%q) = %+v, %v, expected %+v", line, actual, err, expected)
@@ -32,6 +35,7 @@ func TestParseStatementRejectsMalformedLines(t *testing.T) {
 	for _, line := range []string{
 		"select 1", "get", "get a b", "get a for", "put k", `put "k v`, `put "k"v`, "delete a b",
 		"add k", "add k 1.5", "add k 9223372036854775808", "scan a", "scan a b c", "commit now",
+		"add k 1 floor", "add k 1 floor x", "add k 1 floor 0 floor 1", "add k floor 0", "add k 1 limit 5", "add k 1 ceiling 9223372036854775808",
 	} {
 		if actual, err := parseStatement(line); err == nil {
 			t.Errorf("parseStatement(%q) = %+v, expected an error", line, actual)

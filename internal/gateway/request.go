@@ -12,7 +12,7 @@ import (
 )
 
 // operandSet is a set of the fields of an Operation besides its kind and key.
-type operandSet struct{ hasValue, hasDelta, hasFloor bool }
+type operandSet struct{ hasValue, hasDelta, hasFloor, hasCeiling bool }
 
 func newInvalidError(format string, arguments ...any) error {
 	return &client.InvalidError{Reason: fmt.Sprintf(format, arguments...)}
@@ -81,7 +81,9 @@ func ConvertOperations(operations []*gatewayapi.Operation) ([]client.Operation, 
 		case operation.Delta != 0 && !operands.hasDelta:
 			return nil, newInvalidError("operations[%d] has a delta, which kind %s does not use", index, operation.Kind)
 		case operation.Floor != 0 && !operands.hasFloor:
-			return nil, newInvalidError("operations[%d] has a floor, which kind %s does not use; only ADD_WITH_FLOOR does", index, operation.Kind)
+			return nil, newInvalidError("operations[%d] has a floor, which kind %s does not use; only ADD_WITH_FLOOR and ADD_WITH_BOUNDS do", index, operation.Kind)
+		case operation.Ceiling != 0 && !operands.hasCeiling:
+			return nil, newInvalidError("operations[%d] has a ceiling, which kind %s does not use; only ADD_WITH_CEILING and ADD_WITH_BOUNDS do", index, operation.Kind)
 		}
 		converted[index] = result
 	}
@@ -100,6 +102,10 @@ func convertOperation(operation *gatewayapi.Operation) (converted client.Operati
 		return client.Add(key, operation.Delta), operandSet{hasDelta: true}, true
 	case gatewayapi.Operation_ADD_WITH_FLOOR:
 		return client.AddWithFloor(key, operation.Delta, operation.Floor), operandSet{hasDelta: true, hasFloor: true}, true
+	case gatewayapi.Operation_ADD_WITH_CEILING:
+		return client.AddWithCeiling(key, operation.Delta, operation.Ceiling), operandSet{hasDelta: true, hasCeiling: true}, true
+	case gatewayapi.Operation_ADD_WITH_BOUNDS:
+		return client.AddWithBounds(key, operation.Delta, operation.Floor, operation.Ceiling), operandSet{hasDelta: true, hasFloor: true, hasCeiling: true}, true
 	case gatewayapi.Operation_REQUIRE_ABSENT:
 		return client.RequireAbsent(key), operandSet{}, true
 	case gatewayapi.Operation_REQUIRE_PRESENT:
