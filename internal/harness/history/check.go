@@ -81,7 +81,7 @@ type checker struct {
 // Check verifies history in time about linear in its size. Every violation that
 // it reports is real. It may miss one that depends on a read of an absent key
 // for which neither real time nor dependencies determine the version read, and
-// it checks floors and failed conditions against real-time order only.
+// it checks bounds and failed conditions against real-time order only.
 func Check(history *History) Report {
 	c := &checker{transactions: history.Transactions, keys: map[string]*keyHistory{}}
 	c.resolutions = make([]resolution, len(c.transactions))
@@ -96,6 +96,9 @@ func Check(history *History) Report {
 	c.buildKeyHistories()
 	for _, transaction := range c.transactions {
 		c.checkOperations(transaction)
+	}
+	for _, history := range c.sortedKeys {
+		c.checkBounds(history)
 	}
 	if len(c.report.Violations) == 0 {
 		c.graph.addRealTimeEdges(c.resolutions)

@@ -26,6 +26,10 @@ func newDebit(delta, floor int64) Operation {
 	return Operation{Kind: OperationAdd, Key: "c", Delta: delta, Floor: &floor}
 }
 
+func newCappedCredit(delta, ceiling int64) Operation {
+	return Operation{Kind: OperationAdd, Key: "c", Delta: delta, Ceiling: &ceiling}
+}
+
 // newCommit returns a committed transaction whose reads and commit span [start, end].
 func newCommit(start, end Tick, operations ...Operation) *Transaction {
 	for index := range operations {
@@ -141,6 +145,20 @@ func TestCheckClassifiesHistories(t *testing.T) {
 			newCommit(1, 2, newAdd(65)), newCommit(3, 5, newDebit(-68, -32)), newCommit(4, 6, newDebit(-80, -32))), AnomalyCondition},
 		{"floor fails without cause", newHistory(
 			newCommit(1, 2, newAdd(65)), newCommit(3, 4, newDebit(-68, -32)).withFailedKey("c")), AnomalyCondition},
+		{"floor fails because of an aborted debit", newHistory(
+			newCommit(1, 2, newAdd(65)), newCommit(3, 6, newDebit(-68, -32)).withOutcome(OutcomeAborted),
+			newCommit(4, 5, newDebit(-80, -32)).withFailedKey("c")), AnomalyCondition},
+		{"floor fails because of a concurrent debit", newHistory(
+			newCommit(1, 2, newAdd(65)), newCommit(3, 6, newDebit(-68, -32)), newCommit(4, 5, newDebit(-80, -32)).withFailedKey("c")), valid},
+		{"debit relies on a later credit", newHistory(newCommit(1, 2, newDebit(-68, -32)), newCommit(3, 4, newAdd(65))), AnomalyCondition},
+		{"unbounded debit follows a bounded one", newHistory(
+			newCommit(1, 2, newAdd(65)), newCommit(3, 6, newAdd(-80)), newCommit(4, 5, newDebit(-68, -32)), newCommit(7, 8, newGet("c", "-83"))), valid},
+		{"snapshot sees a debit without its credit", newHistory(
+			newCommit(1, 9, newAdd(65)), newCommit(2, 8, newDebit(-68, -32)), newSnapshot(3, 4, newGet("c", "-68"))), AnomalyCondition},
+		{"credits exceed the ceiling", newHistory(newCommit(1, 3, newCappedCredit(65, 100)), newCommit(2, 4, newCappedCredit(68, 100))), AnomalyCondition},
+		{"ceiling fails", newHistory(newCommit(1, 3, newAdd(65)), newCommit(2, 4, newCappedCredit(68, 100)).withFailedKey("c")), valid},
+		{"ceiling fails because of a later credit", newHistory(
+			newCommit(1, 2, newCappedCredit(68, 100)).withFailedKey("c"), newCommit(3, 4, newAdd(65))), AnomalyCondition},
 		{"condition fails without cause", newHistory(
 			newCommit(1, 2, Operation{Kind: OperationRequire, Key: "x"}).withFailedKey("x")), AnomalyCondition},
 		{"condition fails", newHistory(writeX(), newCommit(3, 4, Operation{Kind: OperationRequire, Key: "x"}).withFailedKey("x")), valid},

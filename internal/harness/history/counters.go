@@ -29,14 +29,11 @@ func (c *checker) checkCounterRead(observed observation) {
 		c.addViolation(AnomalyUnwrittenValue, "%s, expected an integer", observed)
 		return
 	}
-	remainder, lowestFloor := sum, int64(0)
+	remainder, included := sum, addSet(0)
 	for _, add := range history.adds {
 		isIncluded := remainder&add.getTagBit() != 0
 		if isIncluded {
-			remainder -= add.Delta
-		}
-		if add.Floor != nil {
-			lowestFloor = min(lowestFloor, *add.Floor)
+			remainder, included = remainder-add.Delta, included|addSet(add.getTagBit())
 		}
 		switch {
 		case add.transaction == reader:
@@ -61,37 +58,7 @@ func (c *checker) checkCounterRead(observed observation) {
 	}
 	if remainder != 0 {
 		c.addViolation(AnomalyCounter, "%s, which is not a sum of distinct deltas", observed)
-	} else if sum < lowestFloor {
-		c.addViolation(AnomalyCondition, "%s, which is below the floor %d", observed, lowestFloor)
-	}
-}
-
-// checkFloor compares a floor's result with the sums that real-time order allows.
-// All debits of a key have the same floor, so the sum is never below it.
-func (c *checker) checkFloor(history *keyHistory, debit addition) {
-	start, end := debit.transaction.Start, c.getAcknowledged(debit.transaction)
-	if !c.isCommitted(debit.transaction) {
-		end = debit.transaction.End
-	}
-	var lowestSum, highestSumAtEnd int64
-	for _, add := range history.adds {
-		if !c.isCommitted(add.transaction) || add.transaction.CommitStart > end {
-			continue
-		}
-		acknowledged := c.getAcknowledged(add.transaction)
-		if add.Delta < 0 || acknowledged < start {
-			lowestSum += add.Delta
-		}
-		if add.Delta > 0 || acknowledged <= end {
-			highestSumAtEnd += add.Delta
-		}
-	}
-	if c.isCommitted(debit.transaction) && highestSumAtEnd < *debit.Floor {
-		c.addViolation(AnomalyCondition, "%s passed the floor %d of %q, leaving a sum of at most %d",
-			debit.transaction, *debit.Floor, debit.Key, highestSumAtEnd)
-	}
-	if debit.transaction.FailedKey == debit.Key && lowestSum+debit.Delta >= *debit.Floor {
-		c.addViolation(AnomalyCondition, "%s failed the floor %d of %q, but would have left a sum of at least %d",
-			debit.transaction, *debit.Floor, debit.Key, lowestSum+debit.Delta)
+	} else {
+		c.checkObservedBounds(observed, included)
 	}
 }

@@ -7,8 +7,8 @@
 //
 //   - No two puts of a key have the same value.
 //   - Operation.Version orders the committed writes of a key.
-//   - A key that receives Add receives no other write, the deltas of a key differ
-//     in their lowest set bit, and its negative deltas all have the same floor.
+//   - A key that receives Add receives no other write, and the deltas of a key
+//     differ in their lowest set bit.
 //
 // The package takes time and background tasks only from package platform, so it
 // is deterministic under the simulator.
@@ -86,6 +86,7 @@ type Operation struct {
 	Version int64  `json:"version,omitempty"`
 	Delta   int64  `json:"delta,omitempty"`
 	Floor   *int64 `json:"floor,omitempty"`
+	Ceiling *int64 `json:"ceiling,omitempty"`
 	// Returned is when a get or scan returned.
 	Returned Tick `json:"returned,omitempty"`
 }
@@ -119,7 +120,7 @@ type Transaction struct {
 	// Outcome is the client's result. A transaction without a commit is aborted.
 	Outcome Outcome `json:"outcome"`
 	Error   string  `json:"error,omitempty"`
-	// FailedKey is the key of the condition or floor that the store reported as failed.
+	// FailedKey is the key of the condition or bound that the store reported as failed.
 	FailedKey string         `json:"failed_key,omitempty"`
 	Statuses  []StatusAnswer `json:"statuses,omitempty"`
 }

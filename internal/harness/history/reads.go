@@ -50,10 +50,6 @@ func (c *checker) checkOperations(transaction *Transaction) {
 			} else if transaction.FailedKey == operation.Key {
 				c.checkFailedCondition(observed)
 			}
-		case OperationAdd:
-			if operation.Floor != nil {
-				c.checkFloor(observed.history, addition{transaction, operation})
-			}
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // creditUnit is the amount of every credit and debit, apart from the low bits that
-// identify it. A debit passes its floor exactly if an unspent credit precedes it.
+// identify it. The floor is half a unit below 0, and the ceiling half a unit above one credit.
 const creditUnit = 1 << 30
 
 // statement is a few related operations of an attempt.
@@ -183,18 +183,45 @@ func (a *attempt) buildSlotWrite(key string) *commitOperation {
 	return &commitOperation{Kind: gatewayapi.Operation_DELETE, Key: []byte(key)}
 }
 
+// buildAdd returns a credit or a debit. Most debits have a floor, and some credits a ceiling.
+// Unbounded ones may not pass a pending add that they would push across its bound.
 func (a *attempt) buildAdd() []*commitOperation {
 	prefix := a.drawPrefix()
 	number := a.allocateIndex(a.addCounts, prefix)
-	key, amount := formatCounter(prefix, number/addsPerCounter), int64(creditUnit+1<<(2*(number%addsPerCounter)))
-	switch floor := int64(-creditUnit / 2); {
-	case !a.isUnused(key):
+	add := Operation{Kind: OperationAdd, Key: formatCounter(prefix, number/addsPerCounter), Delta: creditUnit + 1<<(2*(number%addsPerCounter))}
+	if !a.isUnused(add.Key) {
 		return nil
-	case a.drawChance(3):
-		a.recordOperation(Operation{Kind: OperationAdd, Key: key, Delta: -amount, Floor: &floor})
-		return []*commitOperation{{Kind: gatewayapi.Operation_ADD_WITH_FLOOR, Key: []byte(key), Delta: -amount, Floor: floor}}
-	default:
-		a.recordOperation(Operation{Kind: OperationAdd, Key: key, Delta: amount})
-		return []*commitOperation{{Kind: gatewayapi.Operation_ADD, Key: []byte(key), Delta: amount}}
 	}
+	isDebit := a.drawChance(2)
+	if isDebit {
+		add.Delta = -add.Delta
+	}
+	if isDebit != a.drawChance(6) {
+		add.Floor = new(int64(-creditUnit / 2))
+	}
+	if !isDebit && a.drawChance(2) || a.drawChance(8) {
+		add.Ceiling = new(int64(3 * creditUnit / 2))
+	}
+	a.recordOperation(add)
+	if !a.drawChance(4) {
+		return []*commitOperation{convertAdd(add)}
+	}
+	// Two operations with the same total and the same final bounds are equivalent.
+	first := Operation{Key: add.Key, Delta: a.random.Int64N(4*creditUnit) - 2*creditUnit}
+	add.Delta -= first.Delta
+	return []*commitOperation{convertAdd(first), convertAdd(add)}
+}
+
+func convertAdd(add Operation) *commitOperation {
+	converted := &commitOperation{Kind: gatewayapi.Operation_ADD, Key: []byte(add.Key), Delta: add.Delta}
+	if add.Floor != nil {
+		converted.Kind, converted.Floor = gatewayapi.Operation_ADD_WITH_FLOOR, *add.Floor
+	}
+	if add.Ceiling != nil {
+		converted.Kind, converted.Ceiling = gatewayapi.Operation_ADD_WITH_CEILING, *add.Ceiling
+	}
+	if add.Floor != nil && add.Ceiling != nil {
+		converted.Kind = gatewayapi.Operation_ADD_WITH_BOUNDS
+	}
+	return converted
 }
