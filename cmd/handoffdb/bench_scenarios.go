@@ -108,15 +108,16 @@ func newBenchRollingUpgradeCommand() *cobra.Command {
 
 func newBenchHotAccountCommand() *cobra.Command {
 	var options bench.HotAccountOptions
-	b := newBenchmark("hot-account", "Credit one account from other partitions while its leader moves",
+	b := newBenchmark("hot-account", "Credit or debit one account from other partitions while its leader moves",
 		localcluster.DefaultPartitionCount, &options, bench.RunHotAccount)
 	b.addBackgroundFlags(&options.BackgroundOptions)
 	flags := b.Flags()
-	flags.Float64Var(&options.Rate, "rate", 0, "credits per second; 0 saturates")
-	flags.IntVar(&options.Concurrency, "concurrency", 512, "credits in flight with --rate 0")
+	flags.Float64Var(&options.Rate, "rate", 0, "payments per second; 0 saturates")
+	flags.IntVar(&options.Concurrency, "concurrency", 512, "payments in flight with --rate 0")
 	flags.DurationVar(&options.Duration, "duration", 20*time.Second, "length of the run")
 	flags.DurationVar(&options.SwitchInterval, "switch-interval", time.Second, "time between switches of the account's partition; 0 makes none")
-	flags.BoolVar(&options.IsOneShot, "one-shot", false, "send each credit as one request")
+	flags.BoolVar(&options.IsOneShot, "one-shot", false, "send each payment as one request")
+	flags.BoolVar(&options.IsDebit, "debit", false, "pay from the account with AddWithFloor, and then run it down to its floor")
 	return b.Command
 }
 

@@ -100,6 +100,8 @@ func TestBenchmarksOnTemporaryCluster(t *testing.T) {
 			fields{"failed": 0, "open_transactions": 60}, "survived failover_max_ms"},
 		{"hot-account", "hot-account --concurrency 8 --duration 1s --switch-interval 200ms" + background,
 			fields{"failed": 0, "switch_aborts": 0}, "credits_per_second switch_count"},
+		{"hot-account debits", "hot-account --debit --concurrency 32 --duration 1s --switch-interval 200ms" + background,
+			fields{"failed": 0, "switch_aborts": 0}, "debits_per_second switch_count"},
 		{"overload", "overload --concurrency 4 --duration 500ms --flood-concurrency 16", fields{"unknown": 0}, "status_queries_per_second"},
 	}
 	for _, testCase := range testCases {

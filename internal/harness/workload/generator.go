@@ -9,7 +9,7 @@ import (
 const (
 	// StandardHotPayeeRate is the Specification.HotPayeeRate of the standard payment.
 	StandardHotPayeeRate = 100
-	// HotAccount receives every payment of PatternHotAccount.
+	// HotAccount receives every payment of PatternHotAccount, and makes those of PatternHotPayer.
 	HotAccount = 0
 
 	maxAmount = 100
@@ -28,6 +28,8 @@ const (
 	// PatternHotAccount credits HotAccount from uniform payers in the other
 	// partitions.
 	PatternHotAccount Pattern = "hot-account"
+	// PatternHotPayer pays uniform payees in the other partitions from HotAccount.
+	PatternHotPayer Pattern = "hot-payer"
 	// PatternDisjoint is free of conflicts: consecutive payments share no account
 	// until half as many payments as accounts have been generated.
 	PatternDisjoint Pattern = "disjoint"
@@ -89,7 +91,9 @@ func (g *generator) generatePayment(sequence uint64) Payment {
 	payment := Payment{Sequence: sequence, Amount: 1 + random.Int64N(maxAmount)}
 	switch g.Pattern {
 	case PatternHotAccount:
-		payment.Payer, payment.Payee = g.drawHotAccountPayer(random), HotAccount
+		payment.Payer, payment.Payee = g.drawHotAccountPeer(random), HotAccount
+	case PatternHotPayer:
+		payment.Payer, payment.Payee = HotAccount, g.drawHotAccountPeer(random)
 	case PatternDisjoint:
 		payment.Payer, payment.Payee = g.selectDisjointAccounts(int(sequence))
 	default:
@@ -119,12 +123,12 @@ func (g *generator) drawPayee(random *rand.Rand, payer int) int {
 	}
 }
 
-func (g *generator) drawHotAccountPayer(random *rand.Rand) int {
+func (g *generator) drawHotAccountPeer(random *rand.Rand) int {
 	for {
-		payer := random.IntN(g.layout.GetAccountCount())
-		isElsewhere := g.layout.GetPartition(payer) != g.layout.GetPartition(HotAccount)
-		if isElsewhere || (len(g.layout.Prefixes) == 1 && payer != HotAccount) {
-			return payer
+		account := random.IntN(g.layout.GetAccountCount())
+		isElsewhere := g.layout.GetPartition(account) != g.layout.GetPartition(HotAccount)
+		if isElsewhere || (len(g.layout.Prefixes) == 1 && account != HotAccount) {
+			return account
 		}
 	}
 }
@@ -148,7 +152,7 @@ func (g *generator) getPayeeShare(payee int) float64 {
 	switch g.Pattern {
 	case PatternHotAccount:
 		return 1
-	case PatternDisjoint, PatternUniform:
+	case PatternDisjoint, PatternUniform, PatternHotPayer:
 		return 0
 	default:
 		localShare := g.localZipf.getProbability(g.layout.getSlot(payee)) / float64(len(g.layout.Prefixes))
