@@ -27,7 +27,7 @@ func (s *script) measureWriteRate(workerCount int, duration time.Duration) float
 }
 
 func TestSaturatedRateIsInverseToCPUCost(t *testing.T) {
-	const workerCount, slowdown, duration = 40, 100, time.Second
+	const workerCount, slowdown, duration = 100, 15, 200 * time.Millisecond
 	runScript(t, newScriptConfig(), func(s *script) {
 		var rates []float64
 		for _, factor := range []int{slowdown, 2 * slowdown} {
