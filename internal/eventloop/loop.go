@@ -1,4 +1,5 @@
-// Package eventloop runs callbacks and timers one at a time.
+// Package eventloop runs callbacks and timers one at a time, and divides its time among
+// classes of work.
 //
 // A Loop has no goroutine or clock of its own. Run drives it in production and
 // the simulator calls RunTurn, so the code on a loop is the same in both.
@@ -15,36 +16,38 @@ import (
 // NoDeadline is the deadline of a loop without timers.
 const NoDeadline = time.Duration(math.MaxInt64)
 
-// maxTurnCallbacks bounds a turn, so that output leaves at short intervals
-// while the loop has a backlog.
-const maxTurnCallbacks = 512
+const (
+	// maxTurnCallbacks bounds a turn, so that output leaves, and urgent input is seen, at
+	// short intervals while the loop has a backlog. Unlike a duration, it spreads the cost of
+	// ending a turn equally on a slow machine. maxTurnDuration ends a turn of long callbacks.
+	maxTurnCallbacks = 512
+	maxTurnDuration  = 10 * time.Millisecond
+	// bulkTurnDuration is how long a turn starts bulk callbacks, for which all input waits.
+	bulkTurnDuration = 500 * time.Microsecond
+)
 
-// Loop is a queue of callbacks and timers. Post, GetBacklog and ReadClock are safe for
-// concurrent use; all other methods must be called on the loop.
+// Loop schedules callbacks and timers. Post, Schedule, GetBacklog, GetClassDelay and
+// ReadClock are safe for concurrent use; all other methods must be called on the loop.
 type Loop struct {
 	clock func() time.Duration
 	wake  func()
 
-	mutex sync.Mutex
-	queue []func()
-	// queueTime is when the first callback of queue was posted.
-	queueTime time.Duration
-	// backlog counts the callbacks in queue and running.
-	backlog int
+	mutex   sync.Mutex
+	inboxes [classCount]inbox
 
-	running       []func()
-	runningIndex  int
-	runningTime   time.Duration
-	now           time.Duration
-	timers        timerHeap
-	timerSequence uint64
-	endTurn       func()
+	queues [classCount]runQueue
+	// now is the start of the turn, and callbackTime that of the running or next callback.
+	now, callbackTime time.Duration
+	queueDelay        time.Duration
+	timers            timerHeap
+	timerSequence     uint64
+	endTurn           func()
 	// observeCallback may be nil.
 	observeCallback func()
 }
 
 // New returns a loop that reads the monotonic time from clock. It calls wake,
-// on the poster's goroutine, when a callback is posted to an empty queue.
+// on the poster's goroutine, when a callback is posted to a loop without a backlog.
 func New(clock func() time.Duration, wake func()) *Loop {
 	return &Loop{clock: clock, wake: wake, now: clock(), endTurn: func() {}}
 }
@@ -64,17 +67,20 @@ func (l *Loop) runCallback(callback func()) {
 	callback()
 }
 
-// Post queues callback.
-func (l *Loop) Post(callback func()) {
+// Post queues callback in ClassUrgent.
+func (l *Loop) Post(callback func()) { l.Schedule(ClassUrgent, callback) }
+
+// Schedule queues callback in class. It runs in a later turn.
+func (l *Loop) Schedule(class Class, callback func()) {
+	postTime := l.clock()
 	l.mutex.Lock()
-	wasEmpty := len(l.queue) == 0
-	if wasEmpty {
-		l.queueTime = l.clock()
+	wasIdle, target := l.sumBacklogs() == 0, &l.inboxes[class]
+	if target.backlog++; target.backlog == 1 {
+		target.oldestTime = postTime
 	}
-	l.queue = append(l.queue, callback)
-	l.backlog++
+	target.callbacks = append(target.callbacks, queuedCallback{callback, postTime})
 	l.mutex.Unlock()
-	if wasEmpty {
+	if wasIdle {
 		l.wake()
 	}
 }
@@ -83,7 +89,34 @@ func (l *Loop) Post(callback func()) {
 func (l *Loop) GetBacklog() int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.backlog
+	return l.sumBacklogs()
+}
+
+func (l *Loop) sumBacklogs() (backlog int) {
+	for class := range l.inboxes {
+		backlog += l.inboxes[class].backlog
+	}
+	return backlog
+}
+
+// GetClassDelay returns the age of the oldest callback of class whose turn has not ended,
+// or 0 without one.
+func (l *Loop) GetClassDelay(class Class) time.Duration {
+	now := l.clock()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.inboxes[class].backlog == 0 {
+		return 0
+	}
+	return max(0, now-l.inboxes[class].oldestTime)
+}
+
+// ChargeBulk counts duration against the share of ClassBulk. It is for bulk work that
+// cannot be postponed, such as applying a committed entry. The resulting debt is at most a
+// turn, so the entries of other nodes cannot starve this loop's own bulk callbacks.
+func (l *Loop) ChargeBulk(duration time.Duration) {
+	bulk := &l.queues[ClassBulk]
+	bulk.credit = min(bulk.credit, max(bulk.credit-duration, -maxTurnDuration))
 }
 
 // Now returns the monotonic time at which the current turn began.
@@ -92,9 +125,9 @@ func (l *Loop) Now() time.Duration { return l.now }
 // ReadClock returns the current monotonic time.
 func (l *Loop) ReadClock() time.Duration { return l.clock() }
 
-// GetQueueDelay returns an upper bound on how long the callbacks of the current
-// turn were queued.
-func (l *Loop) GetQueueDelay() time.Duration { return max(0, l.now-l.runningTime) }
+// GetQueueDelay returns how long the running callback, or the turn's last one, was queued
+// before the turn.
+func (l *Loop) GetQueueDelay() time.Duration { return l.queueDelay }
 
 // After runs callback once, after delay. A timer cannot be cancelled: its
 // callback checks whether it still applies.
@@ -105,38 +138,94 @@ func (l *Loop) After(delay time.Duration, callback func()) {
 
 // RunTurn runs queued callbacks, due timers and the end-of-turn function. It
 // returns the time of the next turn, unless wake is called earlier.
+//
+// Bulk callbacks have turns of their own, so they never hold back the output of others.
 func (l *Loop) RunTurn() (deadline time.Duration) {
-	if l.runningIndex == len(l.running) {
-		clear(l.running)
-		l.mutex.Lock()
-		l.running, l.queue, l.runningIndex, l.runningTime = l.queue, l.running[:0], 0, l.queueTime
-		l.mutex.Unlock()
+	l.mutex.Lock()
+	for class := range l.queues {
+		l.queues[class].takeCallbacks(&l.inboxes[class])
 	}
+	l.mutex.Unlock()
 	l.now = l.clock()
-	callbacks := l.running[l.runningIndex:min(len(l.running), l.runningIndex+maxTurnCallbacks)]
-	if len(callbacks) == 0 {
-		l.runningTime = l.now
-	}
-	l.runningIndex += len(callbacks)
-	for _, callback := range callbacks {
-		l.runCallback(callback)
+	l.callbackTime, l.queueDelay = l.now, 0
+	isBulk := l.selectBulkTurn()
+	if isBulk {
+		l.runClass(ClassBulk, l.now+bulkTurnDuration, maxTurnCallbacks)
+	} else {
+		l.runForeground()
 	}
 	for len(l.timers) > 0 && l.timers[0].deadline <= l.now {
 		l.runCallback(heap.Pop(&l.timers).(timer).callback)
 	}
 	l.endTurn()
 
-	l.mutex.Lock()
-	l.backlog -= len(callbacks)
-	hasBacklog := l.backlog > 0
-	l.mutex.Unlock()
 	switch {
-	case hasBacklog:
+	case l.recordTurn(isBulk) > 0:
 		return l.now
 	case len(l.timers) > 0:
 		return l.timers[0].deadline
 	}
 	return NoDeadline
+}
+
+// selectBulkTurn reports whether ClassBulk has work, and either credit or an idle loop.
+func (l *Loop) selectBulkTurn() bool {
+	bulk := &l.queues[ClassBulk]
+	if l.queues[ClassUrgent].getLength()+l.queues[ClassStarted].getLength()+l.queues[ClassNew].getLength() == 0 {
+		// Idle time is free, so earlier use of it is no debt.
+		bulk.credit = 0
+		return bulk.getLength() > 0
+	}
+	return bulk.getLength() > 0 && bulk.credit > 0
+}
+
+// runForeground serves the classes in order until the turn is over, and then those whose
+// share that has not covered.
+func (l *Loop) runForeground() {
+	remainingCount := maxTurnCallbacks
+	for class := ClassUrgent; class < ClassBulk; class++ {
+		queue := &l.queues[class]
+		count := min(remainingCount, queue.getLength())
+		remainingCount -= count
+		// Time that the earlier classes leave counts towards the share, but causes no debt.
+		queue.credit -= min(l.runClass(class, l.now+maxTurnDuration, count), max(queue.credit, 0))
+		queue.credit -= l.runClass(class, l.callbackTime+queue.credit, maxTurnCallbacks)
+	}
+}
+
+// runClass starts up to maxCount callbacks of class until endTime.
+func (l *Loop) runClass(class Class, endTime time.Duration, maxCount int) (usedTime time.Duration) {
+	queue, startTime := &l.queues[class], l.callbackTime
+	for count := min(maxCount, queue.getLength()); count > 0 && l.callbackTime < endTime; count-- {
+		callback := queue.popCallback()
+		l.queueDelay = max(0, l.now-callback.postTime)
+		l.runCallback(callback.run)
+		l.callbackTime = l.clock()
+	}
+	return l.callbackTime - startTime
+}
+
+// recordTurn divides the turn's duration into shares, and publishes the remaining backlog.
+func (l *Loop) recordTurn(isBulk bool) (backlog int) {
+	duration := l.clock() - l.now
+	if isBulk {
+		l.queues[ClassBulk].credit -= duration
+	}
+	for class := ClassStarted; class < classCount; class++ {
+		l.queues[class].addCredit(duration / shareDivisors[class])
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for class := range l.queues {
+		queue, published := &l.queues[class], &l.inboxes[class]
+		published.backlog = queue.getLength() + len(published.callbacks)
+		if queue.getLength() > 0 {
+			published.oldestTime = queue.callbacks[queue.nextIndex].postTime
+		} else if published.backlog > 0 {
+			published.oldestTime = published.callbacks[0].postTime
+		}
+	}
+	return l.sumBacklogs()
 }
 
 // Run drives the loop in real time until ctx ends. wakeups has a buffer of one

@@ -1,12 +1,16 @@
 package partition
 
-import "time"
+import (
+	"time"
 
-// CallAfterHandling calls done, on some loop, delay after the requests that are now
+	"github.com/handoffdb/handoffdb/internal/eventloop"
+)
+
+// CallAfterHandling calls done, on some loop, delay after the bulk requests that are now
 // queued for partitionID have been handled.
 func (s *Set) CallAfterHandling(partitionID uint64, delay time.Duration, done func()) {
 	loop := s.getHost(partitionID).Loop
-	loop.Post(func() { loop.After(delay, done) })
+	loop.Schedule(eventloop.ClassBulk, func() { loop.After(delay, done) })
 }
 
 // FlushWriteBuffers calls done, on some loop, once the engine has all applied writes.

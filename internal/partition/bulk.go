@@ -3,92 +3,108 @@ package partition
 import (
 	"slices"
 	"time"
+
+	"github.com/handoffdb/handoffdb/internal/eventloop"
+	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
-const (
-	// bulkRetryDelay is how long bulk work waits for a backlog to clear. It is
-	// short compared with the replication round of a bulk entry.
-	bulkRetryDelay = time.Millisecond
-	// bulkBurst is how much unused bulk budget accumulates.
-	bulkBurst = 10 * time.Millisecond
-)
+// bulkWindowFactor times Settings.SpillBytes bounds the unapplied bulk entries of a loop.
+const bulkWindowFactor = 4
 
-// bulkScheduler paces a host's bulk work before it is proposed or sent. Once in
-// the ordered log, it would delay the payments behind it.
+// bulkRetryDelay is how often blocked bulk work checks the engine and the followers.
+const bulkRetryDelay = 5 * time.Millisecond
+
+// bulkScheduler is the flow control of a host's bulk entries. The loop gives them their CPU
+// time, but sees neither the disk, the network nor the followers. Once they are in the log,
+// no payment can overtake them.
 type bulkScheduler struct {
-	queue    []bulkJob
-	hasTimer bool
+	waiting []*bulkJob
+	// unapplied holds the jobs whose entries count against the window.
+	unapplied             []*bulkJob
+	isScheduled, hasTimer bool
 }
 
 type bulkJob struct {
+	leader    *leader
+	session   int
 	byteCount int
-	// isBlocked reports whether the job's replicas are too far behind for it.
-	isBlocked func() bool
-	run       func()
+	propose   func()
 }
 
-// scheduleBulk runs job in a later callback, within the node's bulk rate.
-func (h *host) scheduleBulk(job bulkJob) {
-	h.bulk.queue = append(h.bulk.queue, job)
-	h.startBulkTimer(0)
-}
-
-func (h *host) startBulkTimer(delay time.Duration) {
-	if !h.bulk.hasTimer && len(h.bulk.queue) > 0 {
-		h.bulk.hasTimer = true
-		h.Loop.After(delay, h.runBulkJob)
-	}
-}
-
-func (h *host) runBulkJob() {
-	h.bulk.hasTimer = false
-	index := slices.IndexFunc(h.bulk.queue, func(job bulkJob) bool { return !job.isBlocked() })
-	if index < 0 || h.set.Engine.IsBacklogged() {
-		h.startBulkTimer(bulkRetryDelay)
-		return
-	}
-	job := h.bulk.queue[index]
-	if delay := h.set.reserveBulk(job.byteCount, h.Loop.Now()); delay > 0 {
-		h.startBulkTimer(delay)
-		return
-	}
-	h.bulk.queue = slices.Delete(h.bulk.queue, index, index+1)
-	// The shortest delay still ends the turn between two jobs.
-	h.startBulkTimer(time.Nanosecond)
-	job.run()
-}
-
-// reserveBulk charges byteCount to the node's bulk budget, or returns how long
-// the budget is overdrawn.
-func (s *Set) reserveBulk(byteCount int, now time.Duration) (delay time.Duration) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.bulkTime > now {
-		return s.bulkTime - now
-	}
-	s.bulkTime = max(s.bulkTime, now-bulkBurst) + time.Duration(byteCount)*time.Second/time.Duration(s.Settings.BulkBytesPerSecond)
-	return 0
-}
+func (j *bulkJob) isCancelled() bool { return j.leader.session != j.session }
 
 // ScheduleBulk implements txn.Replica.
 func (l *leader) ScheduleBulk(byteCount int, ready func()) {
-	session := l.session
-	l.host.scheduleBulk(bulkJob{
-		byteCount: byteCount,
-		isBlocked: func() bool { return l.session == session && (l.hasLaggingFollower() || l.hasBulkProposal()) },
-		run: func() {
-			if l.session == session {
-				ready()
-			}
-		},
-	})
+	l.host.bulk.waiting = append(l.host.bulk.waiting, &bulkJob{l, l.session, byteCount, ready})
+	l.host.scheduleBulkJob()
 }
 
-// hasBulkProposal reports whether a spill or promotion is unapplied. The next one
-// waits for it. Otherwise a slow loop would apply the entries of all large
-// transactions in one turn, and a payment waits for several turns.
-func (l *leader) hasBulkProposal() bool {
-	return slices.ContainsFunc(l.proposals, func(pending proposal) bool {
-		return pending.command.GetSpill() != nil || pending.command.GetPromoteBytes() > 0
-	})
+func (h *host) scheduleBulkJob() {
+	if s := &h.bulk; !s.isScheduled && len(s.waiting) > 0 {
+		s.isScheduled = true
+		h.Loop.Schedule(eventloop.ClassBulk, h.runBulkJob)
+	}
+}
+
+// runBulkJob runs the oldest job that the window admits.
+func (h *host) runBulkJob() {
+	s := &h.bulk
+	s.isScheduled = false
+	s.waiting, s.unapplied = slices.DeleteFunc(s.waiting, (*bulkJob).isCancelled), slices.DeleteFunc(s.unapplied, (*bulkJob).isCancelled)
+	index := slices.IndexFunc(s.waiting, func(job *bulkJob) bool { return s.hasRoom(job.leader) })
+	if index < 0 || h.set.Engine.IsBacklogged() {
+		h.startBulkTimer()
+		return
+	}
+	job := s.waiting[index]
+	s.waiting = slices.Delete(s.waiting, index, index+1)
+	proposalCount := len(job.leader.proposals)
+	if job.propose(); len(job.leader.proposals) > proposalCount {
+		h.holdBulkWindow(job, &job.leader.proposals[len(job.leader.proposals)-1])
+	}
+	h.scheduleBulkJob()
+}
+
+// hasRoom gives a partition half of the window, so that a slow one does not stop the
+// others. Those without a quorum do not count at all.
+func (s *bulkScheduler) hasRoom(l *leader) bool {
+	var ownBytes, totalBytes int
+	for _, job := range s.unapplied {
+		if job.leader == l {
+			ownBytes += job.byteCount
+		}
+		if job.leader.canReachQuorum() {
+			totalBytes += job.byteCount
+		}
+	}
+	windowBytes := bulkWindowFactor * l.host.Settings.SpillBytes
+	return 2*ownBytes < windowBytes && totalBytes < windowBytes && !l.hasLaggingFollower()
+}
+
+func (h *host) startBulkTimer() {
+	if s := &h.bulk; !s.hasTimer && len(s.waiting) > 0 {
+		s.hasTimer = true
+		h.Loop.After(bulkRetryDelay, func() {
+			s.hasTimer = false
+			h.scheduleBulkJob()
+		})
+	}
+}
+
+// holdBulkWindow counts job in the window until its last proposal is applied.
+func (h *host) holdBulkWindow(job *bulkJob, last *proposal) {
+	s, applied := &h.bulk, last.applied
+	s.unapplied = append(s.unapplied, job)
+	last.applied = func(effects storage.Effects) {
+		s.unapplied = slices.DeleteFunc(s.unapplied, func(other *bulkJob) bool { return other == job })
+		h.scheduleBulkJob()
+		if applied != nil {
+			applied(effects)
+		}
+	}
+}
+
+// chargeBulkSince counts the time since startTime against the loop's share of bulk work.
+func (h *host) chargeBulkSince(startTime time.Duration) {
+	h.Loop.ChargeBulk(h.Loop.ReadClock() - startTime)
 }

@@ -18,19 +18,20 @@ const (
 // delays all its partitions. Later requests may then overtake request, as they
 // do when a client reconnects. See journal/engine.md.
 func (s *Set) postAfterPrefetch(h *host, request *api.Request, handle func()) {
+	class := classifyRequest(request)
 	var keys [][]byte
 	if s.Engine.IsReadingFromDisk() && s.prefetchCount.Load() < maxPrefetchCount {
 		keys = listReadKeys(request)
 	}
 	if len(keys) == 0 {
-		h.Loop.Post(handle)
+		h.Loop.Schedule(class, handle)
 		return
 	}
 	s.prefetchCount.Add(1)
 	s.Runtime.Go(func() {
 		storage.PrefetchRows(s.Engine, request.PartitionId, keys[:min(len(keys), maxPrefetchKeys)])
 		s.prefetchCount.Add(-1)
-		h.Loop.Post(handle)
+		h.Loop.Schedule(class, handle)
 	})
 }
 

@@ -233,6 +233,9 @@ func (r *replica) applyEntry(entry *pb.Entry) {
 	if own.command == nil {
 		decoded, change = decodeEntry(entry)
 	}
+	if isBulkCommand(decoded.Command) {
+		defer r.host.chargeBulkSince(r.host.Loop.ReadClock())
+	}
 	handoff := r.state.GetSealedHandoff()
 	effects := r.state.Apply(decoded, r.host.Loop.Now())
 	if effects.Timestamp != 0 {
