@@ -18,9 +18,6 @@ type Set[T interface{ getLink() *Link }] struct {
 	members []T
 }
 
-// SetStorage makes the empty set keep its members in storage until they outgrow it.
-func (s *Set[T]) SetStorage(storage []T) { s.members = storage[:0] }
-
 // Add inserts member unless it is present.
 func (s *Set[T]) Add(member T) {
 	if link := member.getLink(); link.position == 0 {

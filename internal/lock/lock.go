@@ -80,9 +80,12 @@ type Owner[T any] struct {
 	// IsCommitting marks an owner whose commit may already be acknowledged.
 	IsCommitting bool
 
+	thin   thinLocks
 	holds  []*hold[T]
 	ranges []*rangeNode[T]
-	// byteCounts holds the estimated memory of holds and ranges, by mode.
+	// The first keptHoldCount holds and keptThinBytes of thin records are not tentative.
+	keptHoldCount, keptThinBytes int
+	// byteCounts holds the estimated memory of all locks, by mode.
 	byteCounts [modeCount]int
 	waiter     *waiter[T]
 	// dependents are the waiters that are tested again when the locks are released.
@@ -112,7 +115,7 @@ func (o *Owner[T]) ListDependents() (values []T) {
 }
 
 // GetLockCount returns the number of held locks.
-func (o *Owner[T]) GetLockCount() int { return len(o.holds) + len(o.ranges) }
+func (o *Owner[T]) GetLockCount() int { return o.thin.count + len(o.holds) + len(o.ranges) }
 
 // GetLockBytes estimates the memory of the held locks of exactly the given mode. It
 // exceeds their encoded size.
@@ -124,9 +127,20 @@ func (o *Owner[T]) countLock(held Lock, sign int) {
 	o.byteCounts[held.Mode] += sign * (len(held.Key) + len(held.End) + overheadBytes)
 }
 
+func (o *Owner[T]) addHold(e *entry[T], mode Mode) {
+	held := &hold[T]{owner: o, entry: e, mode: mode}
+	e.holders.Add(held)
+	o.holds = append(o.holds, held)
+}
+
 // ListLocks returns the held locks.
 func (o *Owner[T]) ListLocks() iter.Seq[Lock] {
 	return func(yield func(Lock) bool) {
+		for _, record := range o.thin.listRecords(0) {
+			if !yield(record.getLock()) {
+				return
+			}
+		}
 		for _, held := range o.holds {
 			if !yield(held.getLock()) {
 				return
@@ -161,28 +175,13 @@ func (o *Owner[T]) GetCover(mode Mode) Lock {
 	return cover
 }
 
-// entry is a key with holders or waiters. With one holder it is a single allocation.
+// entry is a key with holders or waiters.
 type entry[T any] struct {
-	indexset.Link
 	key []byte
 	// Invariant: the holders are compatible, so several holders have one mode.
 	holders indexset.Set[*hold[T]]
 	// queue is nil without waiters.
 	queue *keyQueue[T]
-
-	// inlineHold is in use while it is among the holders.
-	inlineHold    hold[T]
-	holderStorage [1]*hold[T]
-}
-
-func (e *entry[T]) addHold(owner *Owner[T], mode Mode) *hold[T] {
-	held := &e.inlineHold
-	if held.IsLinked() {
-		held = &hold[T]{}
-	}
-	held.owner, held.entry, held.mode = owner, e, mode
-	e.holders.Add(held)
-	return held
 }
 
 // findHold searches whichever list is shorter, because both a hot key and a

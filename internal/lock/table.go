@@ -4,11 +4,17 @@ import (
 	"bytes"
 	"iter"
 	"slices"
+
+	"github.com/google/btree"
+
+	"github.com/handoffdb/handoffdb/api"
 )
 
 // Table holds the locks of one partition.
 type Table[T any] struct {
-	entries   keyIndex[T]
+	thin      thinIndex[T]
+	entries   *btree.BTreeG[*entry[T]]
+	searchKey entry[T]
 	ranges    rangeIndex[T]
 	externals []externalHold[T]
 
@@ -18,14 +24,18 @@ type Table[T any] struct {
 }
 
 // NewTable returns an empty table.
-func NewTable[T any]() *Table[T] { return &Table[T]{entries: newKeyIndex[T]()} }
+func NewTable[T any]() *Table[T] {
+	const degree = 16
+	isLess := func(a, b *entry[T]) bool { return bytes.Compare(a.key, b.key) < 0 }
+	return &Table[T]{thin: thinIndex[T]{positionsByHash: make(map[uint64]thinPosition)}, entries: btree.NewG(degree, isLess)}
+}
 
 // Acquire grants lock and reports true, or queues owner for it. A queued owner
 // is returned by PopWoken when another attempt may succeed, and stays queued
 // until it calls Acquire with a lock that it lacks, CancelWait or ReleaseAll.
 func (t *Table[T]) Acquire(owner *Owner[T], lock Lock) bool {
-	request := waiter[T]{owner: owner, lock: lock, entry: t.findEntry(lock)}
-	heldMode := t.getMode(owner, lock, request.entry)
+	e, record := t.findKeyState(owner, lock)
+	request, heldMode := waiter[T]{owner: owner, lock: lock, entry: e}, t.getMode(owner, lock, e, record)
 	if heldMode.includes(lock.Mode) {
 		return true
 	}
@@ -36,7 +46,7 @@ func (t *Table[T]) Acquire(owner *Owner[T], lock Lock) bool {
 	if t.enqueueIfBlocked(&request) {
 		return false
 	}
-	t.grant(owner, request.lock, request.entry)
+	t.grant(owner, request.lock, e, record)
 	t.CancelWait(owner)
 	return true
 }
@@ -49,12 +59,16 @@ func (t *Table[T]) CheckRead(owner *Owner[T], lock Lock) bool {
 }
 
 // Restore grants a lock that owner held under a previous leader.
-func (t *Table[T]) Restore(owner *Owner[T], lock Lock) { t.grant(owner, lock, t.findEntry(lock)) }
+func (t *Table[T]) Restore(owner *Owner[T], lock Lock) {
+	e, record := t.findKeyState(owner, lock)
+	t.grant(owner, lock, e, record)
+}
 
 // GetMode returns the rights of owner on key, apart from external locks.
 func (t *Table[T]) GetMode(owner *Owner[T], key []byte) Mode {
 	lock := Lock{Key: key}
-	return t.getMode(owner, lock, t.findEntry(lock))
+	e, record := t.findKeyState(owner, lock)
+	return t.getMode(owner, lock, e, record)
 }
 
 // GetWaiterCount returns the number of requests that are queued for key.
@@ -84,6 +98,8 @@ func (t *Table[T]) SetExternal(owner *Owner[T], overlaps func(Lock) bool) {
 // ReleaseRedundant drops the locks of owner that isRedundant selects. Each must
 // be implied by another of its locks, so no waiter is woken.
 func (t *Table[T]) ReleaseRedundant(owner *Owner[T], isRedundant func(Lock) bool) {
+	defer owner.KeepLocks()
+	t.releaseThinLocks(owner, isRedundant)
 	owner.holds = slices.DeleteFunc(owner.holds, func(held *hold[T]) bool {
 		if !isRedundant(held.getLock()) {
 			return false
@@ -114,7 +130,7 @@ func (t *Table[T]) Escalate(owner *Owner[T], mode Mode) bool {
 		return false
 	}
 	t.ReleaseRedundant(owner, func(held Lock) bool { return held.Mode == mode })
-	t.grant(owner, cover, nil)
+	t.grantRange(owner, cover)
 	return true
 }
 
@@ -140,7 +156,9 @@ func (t *Table[T]) releaseInternal(owner *Owner[T]) {
 		held.entry.holders.Remove(held)
 		t.deleteIfUnused(held.entry)
 	}
+	t.releaseThinLocks(owner, func(Lock) bool { return true })
 	owner.holds, owner.ranges, owner.byteCounts = nil, nil, [modeCount]int{}
+	owner.KeepLocks()
 	t.retestDependents(&owner.dependents)
 }
 
@@ -154,24 +172,41 @@ func (t *Table[T]) ListBlockers(owner *Owner[T]) iter.Seq[*Owner[T]] {
 	}
 }
 
+// findEntry returns the entry of a key lock, or nil if the key is free.
 func (t *Table[T]) findEntry(lock Lock) *entry[T] {
-	if lock.IsRange {
-		return nil
-	}
-	return t.entries.find(lock.Key)
+	e, _ := t.findKeyState(nil, lock)
+	return e
 }
 
-func (t *Table[T]) addEntry(key []byte) *entry[T] { return t.entries.add(key) }
+// findKeyState is findEntry, but leaves a thin lock of owner as it is, and returns that instead.
+func (t *Table[T]) findKeyState(owner *Owner[T], lock Lock) (e *entry[T], record thinRecord) {
+	if lock.IsRange {
+		return nil, nil
+	}
+	if record = t.findThinLock(owner, lock.Key); record == nil {
+		t.searchKey.key = lock.Key
+		e, _ = t.entries.Get(&t.searchKey)
+	}
+	return e, record
+}
+
+func (t *Table[T]) addEntry(key []byte) *entry[T] {
+	added := &entry[T]{key: key}
+	t.entries.ReplaceOrInsert(added)
+	return added
+}
 
 func (t *Table[T]) deleteIfUnused(e *entry[T]) {
 	if e.holders.Len() == 0 && e.queue == nil {
-		t.entries.remove(e)
+		t.entries.Delete(e)
 	}
 }
 
-func (t *Table[T]) getMode(owner *Owner[T], lock Lock, e *entry[T]) Mode {
+func (t *Table[T]) getMode(owner *Owner[T], lock Lock, e *entry[T], record thinRecord) Mode {
 	mode := t.ranges.getMode(owner, lock)
-	if e != nil {
+	if record != nil {
+		mode |= record.getMode()
+	} else if e != nil {
 		if held := e.findHold(owner); held != nil {
 			mode |= held.mode
 		}
@@ -179,26 +214,32 @@ func (t *Table[T]) getMode(owner *Owner[T], lock Lock, e *entry[T]) Mode {
 	return mode
 }
 
-func (t *Table[T]) grant(owner *Owner[T], lock Lock, e *entry[T]) {
-	if lock.IsRange {
+// grant takes e and record from findKeyState.
+func (t *Table[T]) grant(owner *Owner[T], lock Lock, e *entry[T], record thinRecord) {
+	var held *hold[T]
+	if e != nil {
+		held = e.findHold(owner)
+	}
+	switch {
+	case lock.IsRange:
 		t.grantRange(owner, lock)
 		return
-	}
-	if e == nil {
-		e = t.addEntry(lock.Key)
-	} else if held := e.findHold(owner); held != nil {
+	case record != nil:
+		owner.countLock(record.getLock(), -1)
+		lock.Mode |= record.getMode()
+		record[0] = byte(lock.Mode)
+	case held != nil:
 		owner.countLock(held.getLock(), -1)
-		held.mode |= lock.Mode
-		owner.countLock(held.getLock(), 1)
-		return
+		lock.Mode |= held.mode
+		held.mode = lock.Mode
+	case e != nil:
+		owner.addHold(e, lock.Mode)
+	case len(t.thin.positionsByHash) < maxThinCount:
+		t.thin.add(owner, lock)
+	default:
+		owner.addHold(t.addEntry(lock.Key), lock.Mode)
 	}
-	held := e.addHold(owner, lock.Mode)
-	if owner.holds == nil {
-		const typicalLockCount = 4
-		owner.holds = make([]*hold[T], 0, typicalLockCount)
-	}
-	owner.holds = append(owner.holds, held)
-	owner.countLock(held.getLock(), 1)
+	owner.countLock(lock, 1)
 }
 
 func (t *Table[T]) grantRange(owner *Owner[T], lock Lock) {
@@ -251,7 +292,13 @@ func (t *Table[T]) searchEntries(request *waiter[T], search func(*entry[T]) *Own
 	if !request.lock.IsRange {
 		return nil
 	}
-	t.entries.visitRange(request.lock.Key, request.lock.End, func(e *entry[T]) bool {
+	t.inflateAll()
+	end := request.lock.End
+	t.searchKey.key = request.lock.Key
+	t.entries.AscendGreaterOrEqual(&t.searchKey, func(e *entry[T]) bool {
+		if !api.IsBeforeEnd(e.key, end) {
+			return false
+		}
 		found = search(e)
 		return found == nil
 	})
