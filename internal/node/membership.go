@@ -50,6 +50,7 @@ func (n *Node) exclude(err error) {
 	if !n.exclusion.CompareAndSwap(nil, &err) {
 		return
 	}
+	n.completeEchoWaiters()
 	n.saveDirectory()
 	n.Runtime.Go(func() {
 		n.Engine.Flush()

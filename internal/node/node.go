@@ -79,6 +79,7 @@ type Node struct {
 	lacksReplicas bool
 	// adoptionWaiters is not empty while an identity is being saved.
 	adoptionWaiters []func(error)
+	echoWaiters     []echoWaiter
 	// isDrained is the operator's persistent setting; isStopping lasts until exit.
 	isDrained, isStopping bool
 }
@@ -142,6 +143,7 @@ func (n *Node) HandlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
 			if n.detector.HandlePing(fromNodeID, body.Ping, n.loop.Now()) {
 				n.publishView()
 			}
+			n.completeEchoWaiters()
 			n.offerUpgrade(fromNodeID, body.Ping)
 			n.pullDirectory(fromNodeID, body.Ping)
 		case *api.PeerMessage_DirectoryPull:
@@ -215,6 +217,7 @@ func (n *Node) publishView() {
 		n.logViewChange(view)
 		n.view = view
 		n.replicas.SetView(view)
+		n.completeEchoWaiters()
 	}
 }
 

@@ -13,9 +13,6 @@ import (
 // maxLeaderHints keeps an answer below 2.5 MB. It is far above a node's replica count.
 const maxLeaderHints = 1 << 16
 
-// echoPollInterval is a small part of the ping interval, within which an echo arrives.
-const echoPollInterval = 10 * time.Millisecond
-
 // handleNodeRequest runs on the caller's goroutine. A route lookup is answered
 // right there, so a storm of them never reaches an event loop.
 func (n *Node) handleNodeRequest(request *api.Request, client env.Sender) {
@@ -134,16 +131,32 @@ func (n *Node) handleDrain(isEnabled bool, respond func(*api.Response)) {
 	n.isDrained = isEnabled
 	announceTime := n.loop.Now()
 	n.announceDrain()
-	var finish func()
-	finish = func() {
-		// A leader that has not heard of an undrain would refuse a switch to this node.
-		if !isEnabled && !n.isExcluded() && !n.detector.HavePeersEchoed(announceTime) {
-			n.loop.After(echoPollInterval, finish)
-		} else {
-			n.respondWithStatus(nil, respond)
-		}
+	finish := func() { n.respondWithStatus(nil, respond) }
+	n.replicas.SaveDraining(isEnabled, func() {
+		n.loop.Post(func() {
+			if isEnabled {
+				finish()
+				return
+			}
+			// A leader that has not heard of an undrain would refuse a switch to this node.
+			n.echoWaiters = append(n.echoWaiters, echoWaiter{announceTime, finish})
+			n.completeEchoWaiters()
+		})
+	})
+}
+
+// echoWaiter waits until the reachable peers have received a ping from sendTime or later.
+type echoWaiter struct {
+	sendTime time.Duration
+	done     func()
+}
+
+func (n *Node) completeEchoWaiters() {
+	for len(n.echoWaiters) > 0 && (n.isExcluded() || n.detector.HavePeersEchoed(n.echoWaiters[0].sendTime)) {
+		done := n.echoWaiters[0].done
+		n.echoWaiters = n.echoWaiters[1:]
+		done()
 	}
-	n.replicas.SaveDraining(isEnabled, func() { n.loop.Post(finish) })
 }
 
 // checkDrain refuses a drain if stopping this node would leave a partition
