@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -21,15 +22,17 @@ import (
 const (
 	// redialInterval is the least time between two dials of one link.
 	redialInterval = 50 * time.Millisecond
-	// peerConnectTimeout replaces a lost SYN sooner than the kernel's one second.
-	// It also bounds the round-trip time between nodes.
+	// peerConnectTimeout bounds the round-trip time between nodes.
 	peerConnectTimeout = 700 * time.Millisecond
 	// peerUserTimeout ends a connection before its retransmissions back off to
 	// more than a second, so a healed network is in use again within one.
 	peerUserTimeout = time.Second
 )
 
-var errAddressChanged = errors.New("address changed")
+var (
+	errAddressChanged = errors.New("address changed")
+	errDialRestarted  = errors.New("dial restarted")
+)
 
 // link is the sender of one class to one peer. It dials when it has something to
 // send and buffers meanwhile. A failed dial or connection drops the buffer.
@@ -47,7 +50,7 @@ type link struct {
 	conn *Conn
 	// cancelDial ends the last dial, which a paused process at a previous address would
 	// otherwise prolong until handshakeTimeout.
-	cancelDial context.CancelFunc
+	cancelDial context.CancelCauseFunc
 	// remote is the process at the other end of conn, once that is known.
 	remote Identity
 	// isRunning is set while a goroutine executes run.
@@ -111,12 +114,22 @@ func (l *link) dropProcess(isObsolete func(Identity) bool) {
 	}
 }
 
+// restartDial keeps the buffer. A handshake that an outage has interrupted would otherwise
+// wait for its timeout, long after the peer has returned.
+func (l *link) restartDial() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.cancelDial != nil {
+		l.cancelDial(errDialRestarted)
+	}
+}
+
 func (l *link) dropLocked(cause error) {
 	if l.conn != nil {
 		l.conn.abort(cause)
 	}
 	if l.cancelDial != nil {
-		l.cancelDial()
+		l.cancelDial(cause)
 	}
 	l.conn, l.remote = nil, Identity{}
 }
@@ -134,11 +147,14 @@ func (l *link) run() {
 			l.mutex.Unlock()
 			return
 		}
-		ctx, cancel := context.WithCancel(l.network.ctx)
+		ctx, cancel := context.WithCancelCause(l.network.ctx)
 		l.cancelDial = cancel
 		l.mutex.Unlock()
 		dialTime := time.Now()
 		err := l.connect(ctx, conn, address)
+		if errors.Is(err, errDialRestarted) {
+			continue
+		}
 		l.mutex.Lock()
 		isDropped := l.conn != conn
 		if !isDropped {
@@ -160,12 +176,12 @@ func (l *link) connect(dialContext context.Context, conn *Conn, address string) 
 	}
 	options := &l.network.options
 	greeting := hello{Kind: kindPeer, Class: l.class, Source: options.Local, DestinationID: l.nodeID, gate: options.Gate}
-	session, err := dialSession(dialContext, newDialer(peerConnectTimeout, peerUserTimeout), address, l.network.getTLSConfig(), greeting)
+	session, err := dialSession(dialContext, connectToPeer, address, l.network.getTLSConfig(), greeting)
 	if conflict, isConflict := errors.AsType[*fence.Conflict](err); isConflict {
 		options.HandleConflict(l.nodeID, conflict, l.network.wasAdmitted.Load())
 		return &RefusedError{Reason: conflict.Error()}
 	} else if err != nil {
-		return err
+		return cmp.Or(context.Cause(dialContext), err)
 	}
 	l.network.wasAdmitted.Store(true)
 	l.mutex.Lock()

@@ -183,6 +183,11 @@ func (n *Network) admitConnection(p *peer, conn *Conn) {
 	if previous := p.inbound[conn.hello.Class]; previous == nil || previous.handshakeIndex < conn.handshakeIndex {
 		p.replaceInbound(conn.hello.Class, conn)
 	}
+	if conn.hello.Class == env.ClassControl {
+		for class := range p.links {
+			p.links[class].restartDial()
+		}
+	}
 }
 
 func (p *peer) replaceInbound(class env.Class, conn *Conn) {

@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"net"
+	"syscall"
 	"testing"
 	"time"
 
@@ -12,9 +14,9 @@ import (
 )
 
 // dropInput makes the kernel discard every packet for conn, without an answer.
-func dropInput(t *testing.T, conn *Conn) {
+func dropInput(t *testing.T, conn syscall.RawConn) {
 	program := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-	require.NoError(t, conn.socket.raw.Control(func(descriptor uintptr) {
+	require.NoError(t, conn.Control(func(descriptor uintptr) {
 		require.NoError(t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, program))
 	}))
 }
@@ -24,7 +26,7 @@ func TestSilentConnectionIsReplacedWithoutDisconnectReport(t *testing.T) {
 	sender.SetAddress(2, receiver.getAddress())
 	sender.sendMessage(2, env.ClassControl, 1)
 	receiver.expectMessage(t, 1, 1)
-	dropInput(t, receiver.getPeer(1).inbound[env.ClassControl])
+	dropInput(t, receiver.getPeer(1).inbound[env.ClassControl].socket.raw)
 
 	for deadline := time.Now().Add(testTimeout); len(receiver.messages) == 0; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
@@ -35,4 +37,56 @@ func TestSilentConnectionIsReplacedWithoutDisconnectReport(t *testing.T) {
 	if len(sender.disconnects) > 0 {
 		t.Error("a timeout was reported as a disconnect")
 	}
+}
+
+// newListener returns a listener that supports dropInput, which one of Multipath TCP does not.
+func newListener(t *testing.T) *net.TCPListener {
+	config := net.ListenConfig{}
+	config.SetMultipathTCP(false)
+	listener, err := config.Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	return listener.(*net.TCPListener)
+}
+
+func (n *testNode) serveListener(listener *net.TCPListener) {
+	acceptor := &Acceptor{Local: n.options.Local}
+	for tcp, err := listener.AcceptTCP(); err == nil; tcp, err = listener.AcceptTCP() {
+		go func() {
+			if conn, err := acceptor.Accept(n.ctx, tcp); err == nil {
+				n.serveErrors <- n.Serve(conn)
+			}
+		}()
+	}
+}
+
+// The dial fails, and drops the message, unless it repeats its SYN before peerConnectTimeout.
+func TestDialThatBeganDuringCutDeliversItsMessages(t *testing.T) {
+	sender, receiver, listener := startNode(t, 1, 1, NetworkOptions{}), startNode(t, 2, 1, NetworkOptions{}), newListener(t)
+	go receiver.serveListener(listener)
+	sender.SetAddress(2, listener.Addr().String())
+	raw, err := listener.SyscallConn()
+	require.NoError(t, err)
+	dropInput(t, raw)
+	sender.sendMessage(2, env.ClassControl, 1)
+	time.Sleep(redialInterval)
+	require.NoError(t, raw.Control(func(descriptor uintptr) {
+		require.NoError(t, unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0))
+	}))
+	receiver.expectMessage(t, 1, 1)
+}
+
+// The first connection stands for one to a machine that lost power during the handshake.
+func TestReturnOfPeerRestartsInterruptedHandshake(t *testing.T) {
+	sender, returning, listener := startNode(t, 1, 1, NetworkOptions{}), startNode(t, 2, 1, NetworkOptions{}), newListener(t)
+	sender.SetAddress(2, listener.Addr().String())
+	sender.sendMessage(2, env.ClassData, 1)
+	interrupted, err := listener.AcceptTCP()
+	require.NoError(t, err)
+	defer interrupted.Close()
+	go returning.serveListener(listener)
+
+	returning.SetAddress(1, sender.getAddress())
+	returning.sendMessage(1, env.ClassControl, 2)
+	returning.expectMessage(t, 1, 1)
 }

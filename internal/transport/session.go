@@ -54,7 +54,7 @@ func Dial(ctx context.Context, address string, options DialOptions) (*Conn, erro
 
 func dialClient(ctx context.Context, address string, config *tls.Config, greeting hello) (*Conn, error) {
 	greeting.Kind = kindClient
-	session, err := dialSession(ctx, newDialer(handshakeTimeout, clientUserTimeout), address, config, greeting)
+	session, err := dialSession(ctx, newDialer(handshakeTimeout, clientUserTimeout).DialContext, address, config, greeting)
 	if err != nil {
 		return nil, err
 	}
@@ -70,8 +70,8 @@ func newDialer(connectTimeout, userTimeout time.Duration) *net.Dialer {
 	}}
 }
 
-func dialSession(ctx context.Context, dialer *net.Dialer, address string, config *tls.Config, greeting hello) (*session, error) {
-	tcp, err := dialer.DialContext(ctx, "tcp", address)
+func dialSession(ctx context.Context, connect connectFunction, address string, config *tls.Config, greeting hello) (*session, error) {
+	tcp, err := connect(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
