@@ -33,6 +33,8 @@ func runRollbackSeed(seed uint64, trace io.Writer) result {
 		for _, worker := range workers {
 			r.requireSuccess("run a worker", r.waitForTask("a worker", worker))
 		}
+		// A release queues behind the delayed packets of its link, which are a fault too.
+		r.sleepFor(max(0, slices.Max(slices.Collect(maps.Values(r.network.arrivalTimes)))-r.now))
 		r.waitUntilHealthy()
 		r.sleepFor(maxRollbackDelay)
 		// Pings that are still delayed can demote a voter, so only the leaders matter yet.
