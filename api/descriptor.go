@@ -50,5 +50,8 @@ func (d *Descriptor) HasReplica(nodeID uint64) bool {
 	return d.HasVoter(nodeID) || slices.Contains(d.GetLearners(), nodeID)
 }
 
+// HasDemoted reports whether nodeID is a learner that was a voter before.
+func (d *Descriptor) HasDemoted(nodeID uint64) bool { return slices.Contains(d.GetDemoted(), nodeID) }
+
 // GetKeySuccessor returns the smallest key above key.
 func GetKeySuccessor(key []byte) []byte { return slices.Concat(key, []byte{0}) }

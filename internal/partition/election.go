@@ -198,6 +198,10 @@ func (r *replica) shouldIgnoreLeader(message *pb.Message) bool {
 	if r.role == raft.StatePreCandidate && message.GetTerm() == r.log.term && !h.view[message.GetFrom()].IsHealthy() {
 		return h.Loop.Now()-r.election.campaignTime < rankDelay
 	}
+	// A rejection would make the leader offer a snapshot, which the split will make needless.
+	if message.GetType() == pb.MsgApp && r.findBlockingAncestor() != nil {
+		return true
+	}
 	// A learner counts in no quorum, so it can save its remaining disk space.
 	return len(message.Entries) > 0 && !r.isVoter() && !r.isLagging(h.set.NodeID) && h.Runtime.GetDiskState() == api.DiskState_DISK_STATE_EXHAUSTED
 }

@@ -1,15 +1,16 @@
 package partition
 
 import (
+	"fmt"
 	"math"
-	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/env"
 )
 
-// claimRetryInterval spaces the attempts to create a voter whose range another replica has.
-const claimRetryInterval = 500 * time.Millisecond
+// An empty replica has no state. It gets one from a snapshot, or from the split of its
+// parent's replica on this node. It recovers and votes meanwhile, so a partition that was
+// split off during a node's absence regains its third voter as early as the others do.
 
 // handleMessageWithoutReplica answers probes, and creates an empty replica when
 // another replica addresses one that the directory expects here.
@@ -20,66 +21,63 @@ func (h *host) handleMessageWithoutReplica(fromNodeID uint64, message *api.PeerM
 		reply := &api.RecoveryReply{Nonce: body.RecoveryProbe.Nonce, Partition: partition, Marked: new(!h.set.isIntact(partition))}
 		h.sendToPeer(fromNodeID, env.ClassData, &api.PeerMessage{PartitionId: message.PartitionId, Body: &api.PeerMessage_RecoveryReply{RecoveryReply: reply}})
 	case *api.PeerMessage_Partition:
-		if fromNodeID == h.set.NodeID {
-			h.createMissingVoter(message.PartitionId)
+		// No other message would create a voter if all voters have lost their disks.
+		if fromNodeID != h.set.NodeID || !h.set.isExpectedToVote(partition) {
+			return
 		}
-		return
 	case *api.PeerMessage_Raft, *api.PeerMessage_SnapshotOffer:
 	default:
 		return
 	}
-	if partition.HasReplica(h.set.NodeID) {
-		h.createEmptyReplica(partition)
-	}
-}
-
-func (h *host) createEmptyReplica(partition *api.Descriptor) (isCreated bool) {
-	if isCreated = h.set.claimRange(partition, false); isCreated {
+	if partition.HasReplica(h.set.NodeID) && h.set.claims.addEmptyReplica(partition) {
 		h.addReplica(partition, nil, &raftLog{isMarked: !h.set.isIntact(partition)}).startRecovery()
 	}
-	return isCreated
 }
 
-// createMissingVoter creates the voter that the directory expects here, as soon as its
-// range is free. No message would do that if all voters have lost their disks.
-func (h *host) createMissingVoter(partitionID uint64) {
-	partition := h.set.Directory.GetRoute(partitionID).GetPartition()
-	if h.blockedVoterIDs[partitionID] || h.replicasByID[partitionID] != nil || !partition.HasVoter(h.set.NodeID) || h.createEmptyReplica(partition) {
-		return
+func (s *Set) isExpectedToVote(partition *api.Descriptor) bool {
+	return partition.HasVoter(s.NodeID) || partition.HasDemoted(s.NodeID)
+}
+
+// ObserveDescriptor shows a committed descriptor to the local replica, which may
+// have been removed, have lost its leader or be missing.
+func (s *Set) ObserveDescriptor(partition *api.Descriptor) {
+	if s.claims.hasReplica(partition.Id) || s.isExpectedToVote(partition) {
+		s.HandlePeerMessage(s.NodeID, &api.PeerMessage{PartitionId: partition.Id, Body: &api.PeerMessage_Partition{Partition: partition}})
 	}
-	h.blockedVoterIDs[partitionID] = true
-	h.Loop.After(claimRetryInterval, func() {
-		delete(h.blockedVoterIDs, partitionID)
-		h.createMissingVoter(partitionID)
-	})
-}
-
-// evictEmptyChildren frees the range for a snapshot from before a split, and calls evicted
-// after each child. Its sender may be unable to apply the split without this node.
-func (s *Set) evictEmptyChildren(parent *api.Descriptor, evicted func()) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.claimsByStart.AscendGreaterOrEqual(parent, func(claim *api.Descriptor) bool {
-		isInside := parent.ContainsKey(claim.Start)
-		if h := s.getHost(claim.Id); isInside && claim.Id != parent.Id {
-			h.Loop.Post(func() {
-				if r := h.replicasByID[claim.Id]; r != nil && r.state == nil && r.incoming == nil {
-					r.close()
-					s.releaseClaim(r.id)
-					h.Loop.After(claimRetryInterval, func() { h.createMissingVoter(r.id) })
-					evicted()
-				}
-			})
-		}
-		return isInside
-	})
 }
 
 // observeDirectory creates the missing voters after a start.
 func (s *Set) observeDirectory() {
 	for _, partition := range s.Directory.ListChanges(0, math.MaxInt).Partitions {
-		if partition.HasVoter(s.NodeID) && s.claims[partition.Id] == nil {
+		if !s.claims.hasReplica(partition.Id) {
 			s.ObserveDescriptor(partition)
 		}
 	}
+}
+
+// findBlockingAncestor returns the descriptor of the replica that holds this one's range, or nil.
+func (r *replica) findBlockingAncestor() *api.Descriptor {
+	if r.state != nil {
+		return nil
+	}
+	return r.host.set.claims.findAncestor(r.descriptor)
+}
+
+// describeBlockingAncestor returns why an empty replica cannot get its state, or "".
+func (r *replica) describeBlockingAncestor() string {
+	if ancestor := r.findBlockingAncestor(); ancestor != nil {
+		return fmt.Sprintf("waiting for this node's replica of partition %d to catch up with its split", ancestor.Id)
+	}
+	return ""
+}
+
+// continueFrom starts a replica that replaces empty, which has recovered and may have voted.
+func (r *replica) continueFrom(empty *replica) {
+	if empty.log.term >= r.log.term {
+		r.log.term, r.log.vote = empty.log.term, empty.log.vote
+	}
+	r.recovery = empty.recovery
+	r.writeReset()
+	r.startRaft()
+	r.markDirty()
 }

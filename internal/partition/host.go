@@ -37,8 +37,6 @@ type host struct {
 
 	replicasByID map[uint64]*replica
 	replicas     indexset.Set[*replica]
-	// blockedVoterIDs holds the missing voters whose creation is to be tried again.
-	blockedVoterIDs map[uint64]bool
 	// dirty holds the replicas that may have Raft output, and active those to tick.
 	dirty, active []*replica
 	hasTickTimer  bool
@@ -70,7 +68,7 @@ func newHost(set *Set) *host {
 	h := &host{
 		Resources: txn.Resources{Settings: set.Settings.Settings, Loop: set.Runtime.NewLoop(), Runtime: set.Runtime, Metrics: set.Metrics, Throttle: &set.throttle},
 		set:       set, store: storage.NewStore(set.Engine, set.Settings.WriteBufferBytes),
-		replicasByID: make(map[uint64]*replica), blockedVoterIDs: make(map[uint64]bool), senderIndex: make(map[env.Sender]struct{}),
+		replicasByID: make(map[uint64]*replica), senderIndex: make(map[env.Sender]struct{}),
 		lastCallID: set.Runtime.GetRandom() >> 1, relays: make(map[uint64]*call), sendWindows: make(map[uint64]*sendWindow),
 	}
 	h.switches = switchScheduler{nodeID: set.NodeID, loopCount: set.LoopCount, settings: &set.Settings, loop: h.Loop, metrics: set.Metrics}

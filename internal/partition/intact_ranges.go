@@ -35,20 +35,11 @@ func (s *Set) isIntact(partition *api.Descriptor) bool {
 	if partition == nil || partition.Id == api.MetadataPartitionID {
 		return false
 	}
-	var preceding *api.Descriptor
-	s.mutex.Lock()
-	s.claimsByStart.DescendLessOrEqual(partition, func(claim *api.Descriptor) bool {
-		preceding = claim
-		return false
-	})
-	s.mutex.Unlock()
-	isAncestor := func(other *api.Descriptor) bool {
-		return other.Id != partition.Id && other.ContainsKey(partition.Start)
-	}
+	claim := s.claims.findAncestor(partition)
 	i := &s.intactRanges
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	return preceding != nil && i.unmarkedIDs[preceding.Id] && isAncestor(preceding) || slices.ContainsFunc(i.ancestors, isAncestor)
+	return claim != nil && i.unmarkedIDs[claim.Id] || slices.ContainsFunc(i.ancestors, func(other *api.Descriptor) bool { return isAncestor(other, partition) })
 }
 
 // saveIntactRange must precede a snapshot or a removal that replaces the descriptor with

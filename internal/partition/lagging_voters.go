@@ -73,6 +73,12 @@ func (l *leader) updateLaggingVoters() {
 	}
 }
 
+func (l *leader) addLaggingVoter(nodeID uint64) {
+	if !l.isLagging(nodeID) {
+		l.announceLaggingVoters(append(slices.Clone(l.lagging.nodeIDs), nodeID))
+	}
+}
+
 func (l *leader) announceLaggingVoters(nodeIDs []uint64) {
 	l.setLaggingVoters(nodeIDs)
 	l.visitFollowers(func(f *follower) { f.needsHeartbeat = true })
@@ -89,6 +95,6 @@ func (l *leader) hasCaughtUp(nodeID uint64) bool {
 // voters remain a majority. A second or a fourth voter would make the quorum larger.
 func (l *leader) canPromoteEarly(learnerID uint64) bool {
 	f := l.getFollower(learnerID)
-	return len(l.descriptor.Voters) == 2 && f.responseCount > 0 && f.appliedIndex > 0 &&
+	return len(l.descriptor.Voters) == 2 && f.responseCount > 0 && (f.appliedIndex > 0 || l.descriptor.HasDemoted(learnerID)) &&
 		l.host.set.Directory.GetFormatVersion() >= earlyPromotionFormatVersion
 }

@@ -107,16 +107,17 @@ func (l *leader) observeResponse(nodeID uint64, response *pb.Message, envelope *
 		// departing voter are not, so its disk may have lost them unnoticed.
 		f.matchIndex = min(f.matchIndex, l.getProgress(nodeID).Match)
 	}
-	wasMarked, previousMatchIndex := f.isMarked, f.matchIndex
+	previousMatchIndex := f.matchIndex
 	f.isMarked = envelope.Marked
 	f.handleResponse(response, envelope.ProgressIndex, l.host.Loop.Now())
 	l.markDirty()
 	if transfer := l.findOutgoingSnapshot(nodeID); transfer != nil && f.matchIndex > previousMatchIndex && f.matchIndex >= transfer.index {
 		l.endOutgoingSnapshot(transfer)
 	}
-	// The term may end before the next tick.
-	hasAdvanced := wasMarked && !f.isMarked || f.matchIndex > previousMatchIndex
-	if hasAdvanced && !l.descriptor.HasVoter(nodeID) && l.canChangeMembership() {
+	if isVoter := l.descriptor.HasVoter(nodeID); isVoter && f.appliedIndex == 0 {
+		l.addLaggingVoter(nodeID)
+	} else if !isVoter && l.canChangeMembership() {
+		// The term may end, or another voter fail, before the next tick.
 		l.promoteIfReady(nodeID)
 	}
 	return !response.GetReject()

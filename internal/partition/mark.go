@@ -73,7 +73,7 @@ func (r *replica) retainMarkForChild() (release func()) {
 // does not. A crash leaves a child in that state, and its parent precedes it.
 func (s *Set) markUnloggedChildren(isLogged map[uint64]bool) {
 	var previous *replica
-	s.claimsByStart.Ascend(func(partition *api.Descriptor) bool {
+	s.claims.byStart.Ascend(func(partition *api.Descriptor) bool {
 		r := s.getHost(partition.Id).replicasByID[partition.Id]
 		if !isLogged[r.id] && previous != nil && previous.log.isMarked && slices.Equal(previous.descriptor.End, partition.Start) {
 			r.writeMark(true)

@@ -75,14 +75,15 @@ func (l *leader) promoteIfReady(learnerID uint64) (isProposed bool) {
 	if !hasCaughtUp && !l.canPromoteEarly(learnerID) || f.isMarked || !l.isPromotable(learnerID) {
 		return false
 	}
-	if f.appliedIndex < l.mark.additionIndex {
+	// A former voter has applied the entry that added it.
+	if f.appliedIndex < l.mark.additionIndex && !l.descriptor.HasDemoted(learnerID) {
 		f.needsHeartbeat = true
 		return false
 	}
 	l.host.Metrics.Increment(metrics.LearnersPromoted)
 	l.proposeMembership(pb.ConfChangeAddNode, learnerID, l.descriptor.Leaving, nil)
 	if !hasCaughtUp {
-		l.announceLaggingVoters(append(slices.Clone(l.lagging.nodeIDs), learnerID))
+		l.addLaggingVoter(learnerID)
 	}
 	return true
 }
@@ -95,6 +96,7 @@ func (l *leader) proposeMembership(kind pb.ConfChangeType, nodeID, leaving uint6
 	if kind != pb.ConfChangeUpdateNode {
 		isChanged := func(id uint64) bool { return id == nodeID }
 		next.Voters, next.Learners = slices.DeleteFunc(next.Voters, isChanged), slices.DeleteFunc(next.Learners, isChanged)
+		next.Demoted = slices.DeleteFunc(next.Demoted, isChanged)
 	}
 	switch kind {
 	case pb.ConfChangeAddNode:
@@ -103,6 +105,9 @@ func (l *leader) proposeMembership(kind pb.ConfChangeType, nodeID, leaving uint6
 	case pb.ConfChangeAddLearnerNode:
 		next.Learners = append(next.Learners, nodeID)
 		slices.Sort(next.Learners)
+		if l.descriptor.HasVoter(nodeID) && l.host.set.Directory.GetFormatVersion() >= earlyPromotionFormatVersion {
+			next.Demoted = append(next.Demoted, nodeID)
+		}
 	}
 	change := &pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{{Type: kind.Enum(), NodeId: new(nodeID)}}, Context: api.MustMarshal(next)}
 	l.isChangingMembership, l.announcesCommit = true, true

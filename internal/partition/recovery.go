@@ -161,20 +161,15 @@ func (r *replica) sendRecoveryProbes() {
 
 // advanceRecovery ends the recovery if it can, and returns the nodes that have yet to answer.
 func (r *replica) advanceRecovery() (unanswered []uint64) {
-	h := r.host
-	if known := h.set.Directory.GetRoute(r.id).GetPartition(); known.GetGeneration() > r.recovery.newest.Generation {
+	if known := r.host.set.Directory.GetRoute(r.id).GetPartition(); known.GetGeneration() > r.recovery.newest.Generation {
 		r.recovery.newest = known
 	}
 	unanswered, r.recovery.lostVoters = r.listUnansweredVoters(), nil
 	if _, unknownAddresses := r.listWitnesses(); len(unanswered) > 0 || len(unknownAddresses) > 0 {
 		return unanswered
 	}
-	newest := r.recovery.newest
-	if r.recovery.lostVoters = api.FindLostVoters(newest, r.listKnownLogs()); r.recovery.lostVoters == nil {
+	if r.recovery.lostVoters = api.FindLostVoters(r.recovery.newest, r.listKnownLogs()); r.recovery.lostVoters == nil {
 		r.finishRecovery()
-	} else if r.state == nil && newest.RangeGeneration > r.descriptor.RangeGeneration && h.set.claimRange(newest, true) {
-		// No snapshot will narrow the range, and the children need theirs.
-		r.descriptor = newest
 	}
 	return nil
 }
@@ -293,6 +288,17 @@ func (r *replica) finishRecovery() {
 	}
 	r.host.Metrics.Increment(metrics.Recoveries)
 	r.startRaft()
+	r.announceRecovery()
+}
+
+// announceRecovery answers the heartbeat that the replica may have ignored meanwhile, so
+// that its promotion does not wait for the leader's next tick. Only a leader reads it.
+func (r *replica) announceRecovery() {
+	for _, id := range r.recovery.newest.Voters {
+		if r.recovery.replies[id].GetTerm() == r.log.term && !r.recovery.newest.HasVoter(r.host.set.NodeID) {
+			r.sendRaftMessage(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(r.host.set.NodeID), To: new(id), Term: new(r.log.term)})
+		}
+	}
 }
 
 // isBelowFloor reports whether a log that ends at position could lack an entry

@@ -82,7 +82,11 @@ func (h *host) addReplica(descriptor *api.Descriptor, state *storage.Partition, 
 }
 
 // addStoredReplica adds a replica whose state is in the engine, and that has no log yet.
+// It replaces an empty one.
 func (h *host) addStoredReplica(descriptor *api.Descriptor, isMarked bool) *replica {
+	if empty := h.replicasByID[descriptor.Id]; empty != nil {
+		empty.close()
+	}
 	state, log := h.store.Load(descriptor.Id, h.Loop.Now()), &raftLog{isMarked: isMarked}
 	log.alignWith(state.State)
 	return h.addReplica(descriptor, state, log)
@@ -184,7 +188,7 @@ func (r *replica) getStatus() *api.ReplicaStatus {
 	case r.raft == nil:
 		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, r.describeRecovery()
 	case r.state == nil || r.isMarked() || r.isBelowFloor(r.log.getLastPosition()) || r.isCatchingUp():
-		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, cmp.Or(status.Detail, r.describeCatchUp())
+		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, cmp.Or(status.Detail, r.describeBlockingAncestor(), r.describeCatchUp())
 	case r.leader != nil && r.leader.isServing() && status.Route.LeaderId != 0:
 		status.State, status.OpenTransactions = api.ReplicaState_REPLICA_STATE_LEADER, uint64(r.leader.manager.GetOpenCount())
 		status.Detail = cmp.Or(status.Detail, r.describeBlockedGrowth())
@@ -297,7 +301,10 @@ func (r *replica) removeIfExcluded(successor *api.Descriptor) {
 	r.saveIntactRange(successor)
 	r.close()
 	h.store.Remove(r.state, successor)
-	h.set.releaseClaim(r.id)
+	if r.state != nil {
+		h.set.claims.releaseClaim(r.id)
+	}
+	h.set.claims.removeReplica(r.id)
 	h.Metrics.Increment(metrics.ReplicasRemoved)
 }
 

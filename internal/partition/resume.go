@@ -78,8 +78,13 @@ func (r *replica) isInstalling() bool { return r.incoming != nil && r.incoming.i
 func (h *host) resumePartition(request *api.ResumePartition, respond func(*api.Response)) {
 	r := h.replicasByID[request.GetPartition().GetId()]
 	err := h.checkResumption(r, request)
-	if err == nil && r == nil && !h.set.claimRange(request.Partition, false) {
-		err = fmt.Errorf("node %d has another replica in its range", h.set.NodeID)
+	if err == nil && (r == nil || r.state == nil) {
+		if r != nil {
+			r.cancelIncomingSnapshot()
+		}
+		if !h.set.claims.claimRange(request.Partition) {
+			err = fmt.Errorf("node %d has another replica in its range", h.set.NodeID)
+		}
 	}
 	if err != nil {
 		respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "cannot resume partition %d: %v", request.GetPartition().GetId(), err))
@@ -157,7 +162,7 @@ func (r *replica) applyWholeLog() *storage.Partition {
 func newResumedDescriptor(partition *api.Descriptor, voterID uint64) *api.Descriptor {
 	resumed := proto.CloneOf(partition)
 	resumed.Generation = (partition.Generation/generationsPerResume + 1) * generationsPerResume
-	resumed.Voters = []uint64{voterID}
+	resumed.Voters, resumed.Demoted = []uint64{voterID}, nil
 	resumed.Learners = slices.DeleteFunc(partition.ListReplicas(), func(id uint64) bool { return id == voterID })
 	slices.Sort(resumed.Learners)
 	return resumed

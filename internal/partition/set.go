@@ -7,15 +7,11 @@
 package partition
 
 import (
-	"bytes"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/google/btree"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/directory"
@@ -53,28 +49,19 @@ type Set struct {
 	prefetchCount                atomic.Int32
 	logStore                     *logstore.Store
 	throttle                     txn.BulkThrottle
+	claims                       *claimTable
 	intactRanges                 intactRanges
 	// laggingVoters holds the non-empty lists of node IDs, by partition ID.
 	laggingVoters sync.Map
 
 	mutex sync.Mutex
-	// claims holds the descriptor of each replica.
-	//
-	// Invariant: claimed ranges are disjoint, because replicas share the engine's
-	// key space. A child's replica waits until its parent's has split.
-	claims       map[uint64]*api.Descriptor
-	claimVersion uint64
-	// claimsByStart holds the claims in the user's key space.
-	claimsByStart *btree.BTreeG[*api.Descriptor]
 	// bulkTime is the time up to which the bulk budget is spent.
 	bulkTime time.Duration
 }
 
 // NewSet loads the replicas from the engine and the log.
 func NewSet(config Config) (*Set, error) {
-	s := &Set{Config: config, claims: make(map[uint64]*api.Descriptor)}
-	const degree = 16
-	s.claimsByStart = btree.NewG(degree, func(a, b *api.Descriptor) bool { return bytes.Compare(a.Start, b.Start) < 0 })
+	s := &Set{Config: config, claims: newClaimTable()}
 	s.Settings.BufferBytes /= config.LoopCount
 	s.Settings.NodeLogBytes /= config.LoopCount
 	for range config.LoopCount {
@@ -148,17 +135,6 @@ func (s *Set) SetView(view liveness.View) {
 	}
 }
 
-// ObserveDescriptor shows a committed descriptor to the local replica, which may
-// have been removed, have lost its leader or be missing.
-func (s *Set) ObserveDescriptor(partition *api.Descriptor) {
-	s.mutex.Lock()
-	isClaimed := s.claims[partition.Id] != nil
-	s.mutex.Unlock()
-	if isClaimed || partition.HasVoter(s.NodeID) {
-		s.HandlePeerMessage(s.NodeID, &api.PeerMessage{PartitionId: partition.Id, Body: &api.PeerMessage_Partition{Partition: partition}})
-	}
-}
-
 // SaveDraining records whether the node is drained, and calls done, on any goroutine,
 // once that is durable. It uses the log, since flushing the engine can take seconds.
 func (s *Set) SaveDraining(isDraining bool, done func()) {
@@ -176,24 +152,6 @@ func (s *Set) GetBacklog() (backlog int) {
 		backlog += h.Loop.GetBacklog()
 	}
 	return backlog
-}
-
-// ListDescriptors returns the descriptors of the replicas in ID order, and a
-// number that changes whenever they do.
-func (s *Set) ListDescriptors() (partitions []*api.Descriptor, version uint64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, id := range slices.Sorted(maps.Keys(s.claims)) {
-		partitions = append(partitions, s.claims[id])
-	}
-	return partitions, s.claimVersion
-}
-
-// GetDescriptorVersion returns the version of ListDescriptors.
-func (s *Set) GetDescriptorVersion() uint64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.claimVersion
 }
 
 // CollectStatus calls done, on some loop, with the status of all replicas.
@@ -219,60 +177,6 @@ func (s *Set) runOnHosts(task func(index int, h *host, finished func()), done fu
 	for index, h := range s.hosts {
 		h.Loop.Post(func() { task(index, h, finished) })
 	}
-}
-
-// claimRange registers the descriptor of a new replica or, if isUpdate, of an existing
-// one. It fails if the range overlaps that of another replica.
-func (s *Set) claimRange(partition *api.Descriptor, isUpdate bool) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.claims[partition.Id] != nil && !isUpdate || s.overlapsOtherClaim(partition) {
-		return false
-	}
-	s.storeClaim(partition)
-	s.claimVersion++
-	return true
-}
-
-// overlapsOtherClaim checks the nearest claim on each side, since claims are disjoint.
-func (s *Set) overlapsOtherClaim(partition *api.Descriptor) (overlaps bool) {
-	check := func(other *api.Descriptor) bool {
-		overlaps = overlaps || other.Id != partition.Id && other.Overlaps(partition.Start, partition.End)
-		return other.Id == partition.Id
-	}
-	if partition.Id != api.MetadataPartitionID {
-		s.claimsByStart.DescendLessOrEqual(partition, check)
-		s.claimsByStart.AscendGreaterOrEqual(partition, check)
-	}
-	return overlaps
-}
-
-func (s *Set) storeClaim(partition *api.Descriptor) {
-	if s.claims[partition.Id] = partition; partition.Id != api.MetadataPartitionID {
-		s.claimsByStart.ReplaceOrInsert(partition)
-	}
-}
-
-// updateClaims atomically stores descriptors whose ranges are claimed already,
-// and publishes them in the directory.
-func (s *Set) updateClaims(partitions ...*api.Descriptor) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, partition := range partitions {
-		s.storeClaim(partition)
-		s.Directory.AddPartition(partition)
-	}
-	s.claimVersion++
-}
-
-func (s *Set) releaseClaim(partitionID uint64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if partition := s.claims[partitionID]; partition != nil && partitionID != api.MetadataPartitionID {
-		s.claimsByStart.Delete(partition)
-	}
-	delete(s.claims, partitionID)
-	s.claimVersion++
 }
 
 // checkpointIfDue truncates the node's log. Every replica first logs its hard

@@ -60,26 +60,19 @@ func (r *replica) handleSnapshotOffer(fromNodeID uint64, offer *api.SnapshotOffe
 	if r.incoming != nil {
 		return
 	}
-	// The snapshot replaces the replica's whole range, which a split may have narrowed.
-	replaced := r.descriptor
-	if r.state == nil {
-		if replaced = offer.Partition; !h.set.claimRange(replaced, true) {
-			h.set.evictEmptyChildren(replaced, func() {
-				h.set.HandlePeerMessage(fromNodeID, &api.PeerMessage{PartitionId: r.id, Body: &api.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
-			})
-			return
-		}
-		r.descriptor = replaced
-	}
-	if h.set.incomingCount.Add(1) > maxIncomingCount {
+	if h.set.incomingCount.Add(1) > maxIncomingCount || r.state == nil && !h.set.claims.claimRange(offer.Partition) {
 		h.set.incomingCount.Add(-1)
 		return
+	}
+	// The snapshot replaces the replica's whole range, which a split may have narrowed.
+	if r.state == nil {
+		r.descriptor = offer.Partition
 	}
 	h.acceptedOfferCount++
 	r.incoming = &incomingSnapshot{
 		fromNodeID: fromNodeID, message: message, partition: offer.Partition,
 		snapshotReceiver: snapshotReceiver{
-			id: offer.TransferId, ingestion: h.set.Engine.NewIngestion(storage.ListSpans(replaced)), jobs: &h.snapshotWrites, rank: h.acceptedOfferCount,
+			id: offer.TransferId, ingestion: h.set.Engine.NewIngestion(storage.ListSpans(r.descriptor)), jobs: &h.snapshotWrites, rank: h.acceptedOfferCount,
 			getTime: h.Loop.Now, sendPull: func(pull *api.SnapshotPull) { r.sendPull(fromNodeID, pull) }, finish: r.handleStagedSnapshot,
 		},
 	}
@@ -116,7 +109,9 @@ func (r *replica) tickIncomingSnapshot() {
 func (r *replica) cancelIncomingSnapshot() {
 	if r.incoming != nil {
 		r.incoming.discard()
-		r.endIncomingSnapshot()
+		if r.endIncomingSnapshot(); r.state == nil {
+			r.host.set.claims.releaseClaim(r.id)
+		}
 	}
 }
 

@@ -120,8 +120,17 @@ func (r *replica) applySplit(child *api.Descriptor, index uint64) {
 	}
 	childHost, abandonedIDs := h.set.getHost(child.Id), r.recovery.abandonedIDs
 	childHost.Loop.Post(func() {
-		added := childHost.addStoredReplica(child, isMarked)
-		if !isNew {
+		empty := childHost.replicasByID[child.Id]
+		hasRecovered := empty != nil && empty.raft != nil
+		added := childHost.addStoredReplica(child, isMarked || hasRecovered && empty.log.isMarked)
+		if hasRecovered {
+			added.continueFrom(empty)
+			added.callAfterSync(releaseMark)
+			added.checkDirectory()
+			return
+		}
+		// After a change of members, an empty replica may have voted here, and been removed.
+		if !isNew || added.getNewestDescriptor() != child {
 			added.writeReset()
 			added.callAfterSync(releaseMark)
 			added.recovery.abandonedIDs = abandonedIDs

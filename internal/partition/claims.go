@@ -1,0 +1,148 @@
+package partition
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/google/btree"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// claimTable lists a node's replicas, and the key ranges that they occupy in the engine. A
+// replica claims its range while it has state or receives a snapshot. One without a claim
+// can still recover and vote. The table is safe for concurrent use.
+//
+// Invariant: claimed ranges are disjoint, because replicas share the engine's key space. A
+// child gets no state until its parent's replica has split, or has been replaced.
+type claimTable struct {
+	mutex       sync.Mutex
+	descriptors map[uint64]*api.Descriptor
+	// version changes whenever descriptors does.
+	version    uint64
+	claimedIDs map[uint64]bool
+	// byStart holds the claims in the user's key space.
+	byStart *btree.BTreeG[*api.Descriptor]
+}
+
+func newClaimTable() *claimTable {
+	const degree = 16
+	return &claimTable{
+		descriptors: make(map[uint64]*api.Descriptor), claimedIDs: make(map[uint64]bool),
+		byStart: btree.NewG(degree, func(a, b *api.Descriptor) bool { return bytes.Compare(a.Start, b.Start) < 0 }),
+	}
+}
+
+// ListDescriptors returns the descriptors of the replicas in ID order, and a
+// number that changes whenever they do.
+func (s *Set) ListDescriptors() (partitions []*api.Descriptor, version uint64) {
+	t := s.claims
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(t.descriptors)) {
+		partitions = append(partitions, t.descriptors[id])
+	}
+	return partitions, t.version
+}
+
+// GetDescriptorVersion returns the version of ListDescriptors.
+func (s *Set) GetDescriptorVersion() uint64 {
+	s.claims.mutex.Lock()
+	defer s.claims.mutex.Unlock()
+	return s.claims.version
+}
+
+// updateClaims atomically stores descriptors whose ranges are claimed already,
+// and publishes them in the directory.
+func (s *Set) updateClaims(partitions ...*api.Descriptor) {
+	s.claims.mutex.Lock()
+	defer s.claims.mutex.Unlock()
+	for _, partition := range partitions {
+		s.claims.storeClaim(partition)
+		s.Directory.AddPartition(partition)
+	}
+}
+
+func (t *claimTable) hasReplica(partitionID uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.descriptors[partitionID] != nil
+}
+
+// addEmptyReplica fails if a split or a resumption is about to start that replica.
+func (t *claimTable) addEmptyReplica(partition *api.Descriptor) (isAdded bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if isAdded = t.descriptors[partition.Id] == nil; isAdded {
+		t.descriptors[partition.Id] = partition
+		t.version++
+	}
+	return isAdded
+}
+
+// removeReplica keeps a replica that has a claim.
+func (t *claimTable) removeReplica(partitionID uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !t.claimedIDs[partitionID] {
+		delete(t.descriptors, partitionID)
+		t.version++
+	}
+}
+
+// claimRange fails if the partition has a claim, or its range overlaps another claim.
+func (t *claimTable) claimRange(partition *api.Descriptor) (isClaimed bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	isClaimed = !t.claimedIDs[partition.Id]
+	// Claims are disjoint, so only the nearest on each side can overlap.
+	check := func(other *api.Descriptor) bool {
+		isClaimed = isClaimed && !other.Overlaps(partition.Start, partition.End)
+		return false
+	}
+	if partition.Id != api.MetadataPartitionID {
+		t.byStart.DescendLessOrEqual(partition, check)
+		t.byStart.AscendGreaterOrEqual(partition, check)
+	}
+	if isClaimed {
+		t.storeClaim(partition)
+	}
+	return isClaimed
+}
+
+func (t *claimTable) storeClaim(partition *api.Descriptor) {
+	t.descriptors[partition.Id], t.claimedIDs[partition.Id] = partition, true
+	t.version++
+	if partition.Id != api.MetadataPartitionID {
+		t.byStart.ReplaceOrInsert(partition)
+	}
+}
+
+// releaseClaim requires that the partition has a claim.
+func (t *claimTable) releaseClaim(partitionID uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if delete(t.claimedIDs, partitionID); partitionID != api.MetadataPartitionID {
+		t.byStart.Delete(t.descriptors[partitionID])
+	}
+}
+
+// findAncestor returns the claim of another partition that contains the start of partition, or nil.
+func (t *claimTable) findAncestor(partition *api.Descriptor) (ancestor *api.Descriptor) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.byStart.DescendLessOrEqual(partition, func(claim *api.Descriptor) bool {
+		if isAncestor(claim, partition) {
+			ancestor = claim
+		}
+		return false
+	})
+	return ancestor
+}
+
+// isAncestor reports whether other predates the split that created partition.
+func isAncestor(other, partition *api.Descriptor) bool {
+	return partition.Id != api.MetadataPartitionID && other.Id != partition.Id && other.ContainsKey(partition.Start)
+}
