@@ -258,12 +258,13 @@ func (s partitionStatus) findLoss() (newest *api.Descriptor) {
 	return newest
 }
 
-// hasCaughtUp requires that all replicas are current voters, unless a learner cannot be created.
+// hasCaughtUp requires that all replicas are current voters, unless one says that it waits for a
+// split that its node cannot apply.
 func hasCaughtUp(statuses map[uint64]partitionStatus, partitionID uint64) bool {
 	s := statuses[partitionID]
 	partition := s.getLeader().GetRoute().GetPartition()
 	isBlocked := func(nodeID uint64) bool {
-		return s[nodeID] == nil && !partition.HasVoter(nodeID) && isHeldByLostAncestor(statuses, partition, nodeID)
+		return strings.Contains(s[nodeID].GetDetail(), "to catch up with its split") && isHeldByLostAncestor(statuses, partition, nodeID)
 	}
 	return partition != nil && !slices.ContainsFunc(partition.ListReplicas(), func(id uint64) bool {
 		// A move does not end while its target is blocked.
