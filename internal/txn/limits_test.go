@@ -213,8 +213,9 @@ func (f *fixture) requireLimitAbort(call *testCall, limit string) {
 func TestLocksOfAbandonedRequestsAreLimited(t *testing.T) {
 	const requestCount, keyCount = 12, 900
 	f := newLargeRowFixture(t, 0)
-	f.begin().putRow("held", "1")
+	// Only a transaction that is older than the holder keeps the locks of a waiting request.
 	txn := f.begin()
+	f.begin().putRow("held", "1")
 	var call *testCall
 	for index := range requestCount {
 		statement := &api.Statement{}
