@@ -52,7 +52,8 @@ func (q *keyQueue[T]) countOlder(mode Mode, owner *Owner[T]) int {
 // remove deletes owner, and reports whether the queue is then empty.
 func (q *keyQueue[T]) remove(mode Mode, owner *Owner[T]) (isEmpty bool) {
 	index := q.countOlder(mode, owner)
-	if index += slices.Index(q[mode][index:], owner); index == 0 {
+	if index += slices.Index(q[mode][index:], owner); index < len(q[mode])/2 {
+		copy(q[mode][1:], q[mode][:index])
 		q[mode][0], q[mode] = nil, q[mode][1:]
 	} else {
 		q[mode] = slices.Delete(q[mode], index, index+1)

@@ -22,6 +22,8 @@ const (
 	AbortsCondition
 	LockWaits
 	LockWaitMicroseconds
+	BusyKeyRefusals
+	RequestsLate
 	LockEscalations
 	EarlyReleases
 	DuplicateCommits
@@ -83,6 +85,8 @@ var eventNames = [eventCount]string{
 	AbortsCondition:            "aborts_condition",
 	LockWaits:                  "lock_waits",
 	LockWaitMicroseconds:       "lock_wait_microseconds",
+	BusyKeyRefusals:            "busy_key_refusals",
+	RequestsLate:               "requests_late",
 	EarlyReleases:              "early_lock_releases",
 	LockEscalations:            "lock_escalations",
 	DuplicateCommits:           "duplicate_commits",

@@ -41,6 +41,8 @@ type call struct {
 
 func (c *call) GetRequest() *api.Request { return c.request }
 
+func (c *call) GetArrivalTime() time.Duration { return c.arrivalTime }
+
 func (c *call) Respond(response *api.Response) {
 	if c.isAnswered {
 		return

@@ -216,7 +216,7 @@ func (m *Manager) removeFinishedContext(c *context, outcome *api.Outcome) {
 		call.Respond(&api.Response{Outcome: outcome})
 	}
 	c.observers = nil
-	m.resumeSnapshotWaiters()
+	c.resumeSnapshotWaiters()
 	if c.spilledBytes > 0 {
 		m.startCleanup()
 	}

@@ -72,6 +72,12 @@ type context struct {
 	hasWaited     bool
 	waitStartTime time.Duration
 	hasWoundTimer bool
+	// keptLockCount is set by keepLocks.
+	keptLockCount int
+	// queue is that of the key for which call waits, or nil.
+	queue *keyQueue
+	// deadlineTimerTime is when the latest timer of watchLockDeadline fires.
+	deadlineTimerTime time.Duration
 	// isWaitStalled is set while the wait is not counted. blockingTime is when a sweep
 	// first found a waiter for this holder, or 0.
 	isWaitStalled bool
@@ -90,6 +96,8 @@ type context struct {
 	// observers await the next record of the transaction.
 	observers  []Call
 	resolution *resolution
+	// snapshotWaiters continue the snapshot reads and pins that await the outcome.
+	snapshotWaiters []func()
 	// hasSettled is set once this leader has started a settling round.
 	hasSettled bool
 	// peerVote is the other participant's prepare record, if requestPeerVote got it.
@@ -194,7 +202,7 @@ func (m *Manager) hasEnded(id api.TransactionID) bool {
 // takeCall removes and returns the executing request of c, if any.
 func (m *Manager) takeCall(c *context) Call {
 	call := c.call
-	c.call, c.uncheckedConditions = nil, nil
+	c.call, c.uncheckedConditions, c.queue = nil, nil, nil
 	m.locks.CancelWait(&c.Owner)
 	if c.hasWaited {
 		m.Metrics.Add(metrics.LockWaitMicroseconds, (m.Loop.Now() - c.waitStartTime).Microseconds())
@@ -244,6 +252,8 @@ func (m *Manager) executeCall(c *context) {
 	if c.call == nil || c.isSpilling {
 		return
 	}
+	queue := c.queue
+	c.keepLocks()
 	switch body := c.call.GetRequest().Body.(type) {
 	case *api.Request_Statement:
 		m.executeStatement(c, body.Statement)
@@ -252,7 +262,7 @@ func (m *Manager) executeCall(c *context) {
 	case *api.Request_Read:
 		m.executeRead(c, body.Read)
 	}
-	if !c.IsWaiting() {
+	if m.updateQueues(c, queue); !c.IsWaiting() {
 		return
 	}
 	if !c.hasWaited {

@@ -57,14 +57,17 @@ type peerCall struct {
 }
 
 type testCall struct {
-	request    *api.Request
-	response   *api.Response
-	isAnswered bool
+	request     *api.Request
+	response    *api.Response
+	isAnswered  bool
+	arrivalTime time.Duration
 	// reservedBytes is the size of the last result that the call has reserved.
 	reservedBytes int
 }
 
 func (c *testCall) GetRequest() *api.Request { return c.request }
+
+func (c *testCall) GetArrivalTime() time.Duration { return c.arrivalTime }
 
 func (c *testCall) ReserveResult(byteCount int, _ func()) bool {
 	c.reservedBytes = byteCount
@@ -182,7 +185,7 @@ func (f *fixture) switchLeader() {
 
 // submit validates and handles a copy of request, without applying the log.
 func (f *fixture) submit(request *api.Request) *testCall {
-	call := &testCall{request: proto.CloneOf(request)}
+	call := &testCall{request: proto.CloneOf(request), arrivalTime: f.now}
 	call.request.RangeGeneration = 1
 	if err := call.request.Validate(f.partition.State.Partition); err != nil {
 		call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "%v", err))

@@ -65,6 +65,8 @@ type Settings struct {
 // Call is a client's request that awaits its response.
 type Call interface {
 	GetRequest() *api.Request
+	// GetArrivalTime returns when the request reached the node, on the clock of the loop.
+	GetArrivalTime() time.Duration
 	// Respond sends response, or nothing if it is nil. Later calls are ignored.
 	Respond(response *api.Response)
 	// ReserveResult reports whether the client has room for a result of byteCount bytes,
@@ -150,8 +152,10 @@ type Manager struct {
 	contexts     indexset.Set[*context]
 	// released holds the committed transactions that gave up their locks early.
 	released []*context
-	wounds   woundHistory
-	outages  outageMonitor
+	// queuesByKey holds the keys for which transactions have recently waited.
+	queuesByKey map[string]*keyQueue
+	wounds      woundHistory
+	outages     outageMonitor
 	// ownBytes and ownWaiterCount are this Manager's share of Resources.
 	ownBytes, ownWaiterCount int
 	// lastEpoch starts at a random number, so no two contexts of a transaction
@@ -163,9 +167,6 @@ type Manager struct {
 
 	// waitingReadCount counts the reads and pins that wait for prepared transactions.
 	waitingReadCount int
-	// snapshotWaiters are those of them that wait for a timestamp to close, in
-	// ascending order of it.
-	snapshotWaiters []snapshotWaiter
 	// pendingPinCount counts the pins that are proposed and not yet applied.
 	pendingPinCount int
 
@@ -220,6 +221,9 @@ func (m *Manager) Close() {
 
 // Handle executes a valid request. It must not be called after Freeze.
 func (m *Manager) Handle(call Call) {
+	if m.dropIfLate(call) {
+		return
+	}
 	switch body := call.GetRequest().Body.(type) {
 	case *api.Request_Statement:
 		m.handleTransactional(call, body.Statement.Header)
@@ -260,9 +264,10 @@ func (m *Manager) Tick() (isBusy bool) {
 	if now := m.Loop.Now(); now-m.sweepTime >= sweepInterval {
 		m.sweepTime = now
 		m.sweepContexts()
+		m.sweepQueues()
 	}
 	m.startCleanup()
-	return m.contexts.Len()+len(m.ended[0])+len(m.ended[1])+len(m.partition.State.Pins) > 0
+	return m.contexts.Len()+len(m.ended[0])+len(m.ended[1])+len(m.queuesByKey)+len(m.partition.State.Pins) > 0
 }
 
 // GetOpenCount returns the number of transactions with a context.

@@ -24,10 +24,9 @@ const (
 type outageMonitor struct {
 	// silenceTimes holds, by partition ID, the time of the first unanswered probe.
 	silenceTimes map[uint64]time.Duration
-	// oldestBlocked is the blocked transaction with the lowest timestamp at the last
-	// sweep, or nil.
-	oldestBlocked *context
 }
+
+func (m *Manager) hasSilentPartition() bool { return len(m.outages.silenceTimes) > 0 }
 
 func (m *Manager) isUnavailable(partitionID uint64) bool {
 	silenceTime, isSilent := m.outages.silenceTimes[partitionID]
@@ -55,7 +54,7 @@ func (m *Manager) listDependencies(c *context) []uint64 {
 // findUnavailableParticipant returns a partition that blocks c, if c is prepared and a
 // settling round has asked the others.
 func (m *Manager) findUnavailableParticipant(c *context) (partitionID uint64, isBlocked bool) {
-	if len(m.outages.silenceTimes) == 0 || c.state != statePrepared || !c.hasSettled {
+	if !m.hasSilentPartition() || c.state != statePrepared || !c.hasSettled {
 		return 0, false
 	}
 	dependencies := m.listDependencies(c)
@@ -70,7 +69,7 @@ func (m *Manager) findUnavailableParticipant(c *context) (partitionID uint64, is
 // a lost message may have hidden an abort by a third participant.
 func (m *Manager) sweepPrepared(prepared []*context) {
 	now, awaitedIDs := m.Loop.Now(), map[uint64]bool{}
-	var oldest, next *context
+	var next *context
 	for _, c := range prepared {
 		if c.resolution != nil {
 			for _, partitionID := range m.listDependencies(c) {
@@ -84,14 +83,11 @@ func (m *Manager) sweepPrepared(prepared []*context) {
 			}
 			continue
 		}
-		if oldest == nil || record.Record.Timestamp < m.partition.GetPrepared(oldest.ID).Record.Timestamp {
-			oldest = c
-		}
 		if next == nil || c.resolution.startTime < next.resolution.startTime {
 			next = c
 		}
 	}
-	if m.outages.oldestBlocked = oldest; next != nil {
+	if next != nil {
 		m.startRound(next, true, false)
 	}
 	m.probePartitions(awaitedIDs)
@@ -136,15 +132,9 @@ func (m *Manager) refuseIfBlocked(call Call, holder *context) (isRefused bool) {
 	return isBlocked
 }
 
-// refuseIfSnapshotBlocked is refuseIfBlocked for a call that needs timestamp to be closed.
-func (m *Manager) refuseIfSnapshotBlocked(call Call, timestamp int64) (isRefused bool) {
-	oldest := m.outages.oldestBlocked
-	return oldest != nil && oldest.state == statePrepared && m.partition.GetPrepared(oldest.ID).Record.Timestamp <= timestamp && m.refuseIfBlocked(call, oldest)
-}
-
 // refuseIfReadBlocked is refuseIfBlocked for the waiting read of c.
 func (m *Manager) refuseIfReadBlocked(c *context) (isRefused bool) {
-	if m.outages.oldestBlocked == nil {
+	if !m.hasSilentPartition() {
 		return false
 	}
 	for holder := range m.locks.ListBlockers(&c.Owner) {

@@ -2,8 +2,6 @@ package txn
 
 import (
 	"fmt"
-	"slices"
-	"sort"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/lock"
@@ -100,7 +98,7 @@ func (m *Manager) readView(view storage.View, read *api.Read) *api.ReadResult {
 }
 
 // readSnapshot needs no confirmation of leadership: once the clock has reached
-// the timestamp and no earlier prepare is pending, those versions never change.
+// the timestamp and no earlier prepare of these keys is pending, those versions never change.
 func (m *Manager) readSnapshot(call Call, read *api.Read) {
 	retry := m.skipIfFrozen(func() { m.readSnapshot(call, read) })
 	pin, timestamp := m.partition.GetPin(read.SnapshotId), max(read.Timestamp, 1)
@@ -118,7 +116,7 @@ func (m *Manager) readSnapshot(call Call, read *api.Read) {
 	case len(read.Keys) == 0 && read.Range == nil:
 		// An empty read only advances the clock, so it waits for no prepared transaction.
 		call.Respond(&api.Response{Result: &api.ReadResult{}})
-	case !m.waitUntilClosed(call, timestamp, retry):
+	case !m.waitForWriters(call, newReadScope(read, timestamp), retry):
 		if result := m.readView(storage.View{Timestamp: timestamp}, read); m.reserveResult(call, result, (*Manager).retrySnapshotRead) {
 			m.Metrics.Increment(metrics.SnapshotReads)
 			m.respondWithResult(call, &api.Response{Result: result}, false)
@@ -126,46 +124,14 @@ func (m *Manager) readSnapshot(call Call, read *api.Read) {
 	}
 }
 
-// snapshotWaiter is a snapshot read or a pin that waits for prepared transactions.
-type snapshotWaiter struct {
-	timestamp int64
-	resume    func()
-}
-
-// waitUntilClosed reports whether transactions are prepared at or before timestamp.
-// If so, it calls resume after they have all ended, or sheds call.
-func (m *Manager) waitUntilClosed(call Call, timestamp int64, resume func()) (isOpen bool) {
-	switch {
-	case timestamp <= m.partition.GetClosedTimestamp():
-		return false
-	case m.refuseIfSnapshotBlocked(call, timestamp):
-	case m.waitingReadCount >= maxWaitingReadCount || m.IsMemoryFull():
-		m.shedWaitingRead(call)
-	default:
-		m.waitingReadCount++
-		index := sort.Search(len(m.snapshotWaiters), func(index int) bool { return m.snapshotWaiters[index].timestamp > timestamp })
-		m.snapshotWaiters = slices.Insert(m.snapshotWaiters, index, snapshotWaiter{timestamp, resume})
-	}
-	return true
-}
-
-func (m *Manager) resumeSnapshotWaiters() {
-	for len(m.snapshotWaiters) > 0 && m.snapshotWaiters[0].timestamp <= m.partition.GetClosedTimestamp() {
-		resume := m.snapshotWaiters[0].resume
-		m.snapshotWaiters[0], m.snapshotWaiters = snapshotWaiter{}, m.snapshotWaiters[1:]
-		m.waitingReadCount--
-		resume()
-	}
-}
-
-// handlePin waits for the prepared transactions, because one of them may be
-// acknowledged already, with a timestamp from a participant whose clock is ahead.
+// handlePin waits for the prepared writers of the snapshot's range, because one of them may
+// be acknowledged already, with a timestamp from a participant whose clock is ahead.
 func (m *Manager) handlePin(call Call, pin *api.Pin) {
 	if m.rejectIfSplit(call) || m.rejectIfFenced(call) || m.shedIfLoaded(call, LoadHigh) {
 		return
 	}
 	isNew := m.partition.GetPin(pin.SnapshotId) == nil
-	if isNew && m.refuseIfSnapshotBlocked(call, m.partition.State.Clock) {
+	if isNew && m.hasSilentPartition() && m.refuseIfAnyBlocked(call, m.listPreparedWriters(newPinScope(call.GetRequest(), m.partition.State.Clock))) {
 		return
 	}
 	if isNew && len(m.partition.State.Pins)+m.pendingPinCount >= maxPinCount {
@@ -178,7 +144,7 @@ func (m *Manager) handlePin(call Call, pin *api.Pin) {
 	m.propose(&api.Command{Body: &api.Command_Pin{Pin: pin}}, func(storage.Effects) {
 		m.pendingPinCount--
 		respond := func() { call.Respond(&api.Response{Timestamp: m.partition.State.Clock}) }
-		if !m.waitUntilClosed(call, m.partition.State.Clock, respond) {
+		if !m.waitForWriters(call, newPinScope(call.GetRequest(), m.partition.State.Clock), respond) {
 			respond()
 		}
 	})

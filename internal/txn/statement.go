@@ -129,6 +129,7 @@ func (m *Manager) executeStatement(c *context, statement *api.Statement) {
 			c.writes.put(mutation)
 		}
 		c.bufferedSequence = c.sequence
+		c.keepLocks()
 	}
 	if m.shouldSpill(c) {
 		m.spillWrites(c)
@@ -195,6 +196,7 @@ func (m *Manager) acquireReadLock(c *context, requested lock.Lock) bool {
 		if !m.locks.Escalate(&c.Owner, requested.Mode) {
 			return false
 		}
+		c.keepLocks()
 		m.Metrics.Increment(metrics.LockEscalations)
 	}
 	return m.acquireLock(c, requested)

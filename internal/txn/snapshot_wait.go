@@ -1,0 +1,92 @@
+package txn
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/lock"
+)
+
+// snapshotScope is what a snapshot read or a pin may see.
+type snapshotScope struct {
+	timestamp int64
+	// keys is sorted.
+	keys   [][]byte
+	bounds *api.RangeRead
+}
+
+func newPinScope(request *api.Request, timestamp int64) snapshotScope {
+	if request.PinRange == nil {
+		return snapshotScope{timestamp: timestamp, bounds: &api.RangeRead{}}
+	}
+	return snapshotScope{timestamp: timestamp, bounds: request.PinRange}
+}
+
+func newReadScope(read *api.Read, timestamp int64) snapshotScope {
+	return snapshotScope{timestamp, slices.SortedFunc(slices.Values(read.Keys), bytes.Compare), read.Range}
+}
+
+func (s snapshotScope) containsWrite(write *api.Mutation) bool {
+	_, isListed := slices.BinarySearchFunc(s.keys, write.Key, bytes.Compare)
+	return isListed || s.bounds != nil && lock.Lock{Key: s.bounds.Start, End: s.bounds.End, IsRange: true}.ContainsKey(write.Key)
+}
+
+// isWriterIn reports whether the prepared transaction of record writes a key of scope.
+func (m *Manager) isWriterIn(scope snapshotScope, record *api.TransactionRecord) bool {
+	if slices.ContainsFunc(record.Writes, scope.containsWrite) {
+		return true
+	}
+	owner := m.partition.GetOwner(record.Id)
+	return owner != nil && (scope.bounds != nil && m.partition.HasProvisionalRange(owner, scope.bounds.Start, scope.bounds.End) ||
+		slices.ContainsFunc(scope.keys, func(key []byte) bool { return m.partition.HasProvisionalKey(owner, key) }))
+}
+
+// listPreparedWriters returns the transactions that may yet commit a write that scope
+// includes, in the order of their prepare records.
+func (m *Manager) listPreparedWriters(scope snapshotScope) (writers []*context) {
+	for prepared := range m.partition.ListPrepared() {
+		if prepared.Record.Timestamp > scope.timestamp {
+			break
+		}
+		if m.isWriterIn(scope, prepared.Record) {
+			writers = append(writers, m.contextsByID[api.TransactionID(prepared.Record.Id)])
+		}
+	}
+	return writers
+}
+
+// waitForWriters reports whether scope has prepared writers. If so, it calls resume after
+// they have all ended, or refuses call.
+func (m *Manager) waitForWriters(call Call, scope snapshotScope, resume func()) (hasWriters bool) {
+	writers := m.listPreparedWriters(scope)
+	switch {
+	case len(writers) == 0:
+		return false
+	case m.refuseIfAnyBlocked(call, writers):
+	case m.waitingReadCount >= maxWaitingReadCount || m.IsMemoryFull():
+		m.shedWaitingRead(call)
+	default:
+		m.waitingReadCount++
+		// The last one is likely to end last, so few searches are repeated.
+		last := writers[len(writers)-1]
+		last.snapshotWaiters = append(last.snapshotWaiters, func() {
+			if m.waitingReadCount--; !m.waitForWriters(call, scope, resume) {
+				resume()
+			}
+		})
+	}
+	return true
+}
+
+// resumeSnapshotWaiters follows the apply of the outcome of c.
+func (c *context) resumeSnapshotWaiters() {
+	for _, resume := range c.snapshotWaiters {
+		resume()
+	}
+	c.snapshotWaiters = nil
+}
+
+func (m *Manager) refuseIfAnyBlocked(call Call, holders []*context) (isRefused bool) {
+	return slices.ContainsFunc(holders, func(holder *context) bool { return m.refuseIfBlocked(call, holder) })
+}
