@@ -1,0 +1,155 @@
+package txn
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+const testTurnTime = 10 * time.Millisecond
+
+// submitWithTimeout sends a commit that writes key. A timeout of 0 stands for a client of format version 1.
+func (t *transaction) submitWithTimeout(key string, timeout time.Duration) *testCall {
+	t.header.Sequence++
+	commit := &api.Commit{Header: t.header, Participants: []uint64{1}, Mutations: []*api.Mutation{newPut(key, "1")}}
+	return t.submit(&api.Request{TimeoutMs: uint32(timeout.Milliseconds()), Body: &api.Request_Commit{Commit: commit}})
+}
+
+// measureTurns lets transactions hold key for testTurnTime each, and leaves one as its holder.
+func (f *fixture) measureTurns(key string) {
+	var transactions []*transaction
+	for range minTurnSampleCount + 2 {
+		transactions = append(transactions, f.begin())
+		transactions[len(transactions)-1].putRow(key, "1")
+	}
+	for _, holder := range transactions[:len(transactions)-1] {
+		f.advanceTime(testTurnTime)
+		f.requireState(holder.commit(), committed)
+	}
+}
+
+// fillQueue adds waiters for key until one is answered, and returns their number and that answer.
+func (f *fixture) fillQueue(key string, timeout time.Duration) (waiterCount int, refused *testCall) {
+	for ; waiterCount < 2000; waiterCount++ {
+		call := f.begin().submitWithTimeout(key, timeout)
+		if f.runPending(); call.isAnswered {
+			return waiterCount, call
+		}
+	}
+	f.Fatalf("%d transactions wait for key %q, expected a refusal", waiterCount, key)
+	return 0, nil
+}
+
+func TestKeyQueueIsBoundedByExpectedWait(t *testing.T) {
+	testCases := []struct {
+		name          string
+		timeout       time.Duration
+		expectedCount int
+	}{
+		{"long timeout", time.Minute, 11},
+		{"short timeout", 80 * time.Millisecond, 7},
+		{"timeout below the least queue", 10 * time.Millisecond, minTurnCount},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			f := newFixture(t)
+			oldest := f.begin()
+			f.measureTurns("busy")
+			waiterCount, refused := f.fillQueue("busy", testCase.timeout)
+			f.requireAbort(refused, api.AbortCause_ABORT_CAUSE_CONFLICT)
+			if busy := refused.response.BusyKey; waiterCount != testCase.expectedCount || string(busy.GetKey()) != "busy" || busy.RerunScheduled {
+				t.Errorf("the refusal after %d waiters is {%v}, expected one after %d that names the key", waiterCount, busy, testCase.expectedCount)
+			}
+			f.requireState(f.begin().commit(newPut("idle", "1")), committed)
+			f.requireWaiting(oldest.submitWithTimeout("busy", testCase.timeout))
+		})
+	}
+}
+
+func TestClientWithoutTimeoutsJoinsLongerQueue(t *testing.T) {
+	f := newFixture(t)
+	f.measureTurns("busy")
+	waiterCount, refused := f.fillQueue("busy", 0)
+	f.requireLimitAbort(refused, `key "busy"`)
+	if expected := int(maxUnscheduledQueueWait/testTurnTime) + 1; waiterCount != expected {
+		t.Errorf("the queue admitted %d waiters, expected %d", waiterCount, expected)
+	}
+}
+
+func TestRerunsAreSpacedByTurnTimeWithinTheirTimeout(t *testing.T) {
+	key := strings.Repeat("\xff", api.MaxKeyBytes)
+	f := newFixture(t)
+	f.resources.Settings.SpillBytes = 1 << 20
+	f.measureTurns(key)
+	f.fillQueue(key, time.Minute)
+	var previousMs uint32
+	for {
+		txn := f.begin()
+		txn.header.RerunTimeoutMs = 1000
+		call := txn.submitWithTimeout(key, time.Second)
+		f.runPending()
+		busy := call.response.GetBusyKey()
+		if string(busy.GetKey()) != key || time.Duration(busy.RetryAfterMs-previousMs)*time.Millisecond < testTurnTime {
+			t.Fatalf("the delay after %d ms is %d ms, expected a refusal at least %v later", previousMs, busy.GetRetryAfterMs(), testTurnTime)
+		}
+		if !busy.RerunScheduled {
+			break
+		}
+		previousMs = busy.RetryAfterMs
+	}
+	if previousMs < 500 || previousMs > 750 {
+		t.Errorf("the last rerun is in %d ms, expected 500 to 750", previousMs)
+	}
+}
+
+func TestCompatibleWaitersCountAsOneTurn(t *testing.T) {
+	f := newFixture(t)
+	f.measureTurns("busy")
+	for range 100 {
+		txn := f.begin()
+		txn.header.Sequence++
+		commit := &api.Commit{Header: txn.header, Participants: []uint64{1}, Mutations: []*api.Mutation{newAdd("busy", 1)}}
+		f.requireWaiting(f.send(&api.Request{TimeoutMs: 1000, Body: &api.Request_Commit{Commit: commit}}))
+	}
+}
+
+func TestLateRequestTakesNoLock(t *testing.T) {
+	f := newFixture(t)
+	late := f.begin()
+	late.header.Sequence++
+	statement := &api.Statement{Header: late.header, Mutations: []*api.Mutation{newPut("a", "1")}}
+	call := &testCall{request: &api.Request{RangeGeneration: 1, TimeoutMs: 100, Body: &api.Request_Statement{Statement: statement}}, arrivalTime: f.now}
+	f.advanceTime(100 * time.Millisecond)
+	f.manager.Handle(call)
+	f.requireError(call, api.ErrorCode_ERROR_CODE_OVERLOADED)
+	f.requireState(f.begin().commit(newPut("a", "2")), committed)
+}
+
+func TestQueuedStatementGivesUpOnlyItsOwnUnreturnedLocks(t *testing.T) {
+	f := newFixture(t)
+	holder := f.begin()
+	holder.putRow("busy", "1")
+	waiter := f.begin()
+	waiter.readKey("returned")
+	waiting := f.requireWaiting(waiter.execute(&api.Statement{
+		Mutations: []*api.Mutation{newPut("buffered", "1")},
+		Keys:      []*api.KeyRead{{Key: []byte("other"), ForUpdate: true}, {Key: []byte("returned")}, {Key: []byte("busy")}},
+	}))
+	f.requireState(f.begin().commit(newPut("other", "new")), committed)
+	f.requireWaiting(f.begin().putRow("returned", "2"))
+	f.requireWaiting(f.begin().putRow("buffered", "2"))
+
+	f.requireState(holder.commit(), committed)
+	f.requireResult(waiting, "new")
+	f.requireWaiting(f.begin().putRow("other", "2"))
+}
+
+func TestOldestStatementKeepsItsLocksWhileItWaits(t *testing.T) {
+	f := newFixture(t)
+	oldest := f.begin()
+	f.begin().putRow("busy", "1")
+	f.requireWaiting(oldest.execute(&api.Statement{Keys: []*api.KeyRead{{Key: []byte("other")}, {Key: []byte("busy")}}}))
+	f.requireWaiting(f.begin().putRow("other", "1"))
+}
