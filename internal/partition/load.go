@@ -21,9 +21,6 @@ const (
 	backlogDuration = 1500 * time.Millisecond
 	// maxProposalCount bounds the entries that wait for the log and the followers.
 	maxProposalCount = 4096
-	// maxWaiterCount is the number of lock waiters from which their queues count as
-	// growing without bound. Hundreds of clients may still contend for one key.
-	maxWaiterCount = 1024
 	// burstDuration is how long a loop may be behind before it sheds, so that a
 	// burst of requests is served rather than refused.
 	burstDuration = 100 * time.Millisecond
@@ -37,8 +34,6 @@ const (
 type loadMonitor struct {
 	// The loop was behind at firstTime and lastTime, with no long gap between them.
 	firstTime, lastTime time.Duration
-	// elevatedEndTime is when long lock queues admit new transactions again.
-	elevatedEndTime time.Duration
 	// backlogEndTime is backlogDuration after a peer last failed or became degraded.
 	backlogEndTime time.Duration
 }
@@ -69,16 +64,11 @@ func (h *host) getLoad() txn.Load {
 		}
 	}
 	isSustained := monitor.lastTime-monitor.firstTime >= burstDuration
-	if isBehind && isSustained || h.GetWaiterCount() > maxWaiterCount {
-		monitor.elevatedEndTime = now + elevatedDuration
-	}
 	switch {
 	case delay > criticalFactor*maxDelay || h.proposalCount > criticalFactor*maxProposalCount:
 		return txn.LoadCritical
 	case isBehind && isSustained:
 		return txn.LoadHigh
-	case now < monitor.elevatedEndTime:
-		return txn.LoadElevated
 	}
 	return txn.LoadNormal
 }

@@ -78,10 +78,6 @@ type context struct {
 	queue *keyQueue
 	// deadlineTimerTime is when the latest timer of watchLockDeadline fires.
 	deadlineTimerTime time.Duration
-	// isWaitStalled is set while the wait is not counted. blockingTime is when a sweep
-	// first found a waiter for this holder, or 0.
-	isWaitStalled bool
-	blockingTime  time.Duration
 	// homeQueryTime is the earliest time of the next queryHomes for this holder.
 	homeQueryTime time.Duration
 
@@ -207,15 +203,8 @@ func (m *Manager) takeCall(c *context) Call {
 	if c.hasWaited {
 		m.Metrics.Add(metrics.LockWaitMicroseconds, (m.Loop.Now() - c.waitStartTime).Microseconds())
 		c.hasWaited = false
-		m.setWaitStalled(c, false)
-		m.addWaiters(-1)
 	}
 	return call
-}
-
-func (m *Manager) addWaiters(delta int) {
-	m.waiterCount += delta
-	m.ownWaiterCount += delta
 }
 
 func (m *Manager) respond(c *context, response *api.Response) {
@@ -267,7 +256,6 @@ func (m *Manager) executeCall(c *context) {
 	}
 	if !c.hasWaited {
 		c.hasWaited, c.waitStartTime = true, m.Loop.Now()
-		m.addWaiters(1)
 		m.Metrics.Increment(metrics.LockWaits)
 	}
 	if !c.hasWoundTimer {

@@ -158,8 +158,8 @@ func (f *fixture) startTerm() {
 	if f.manager != nil {
 		f.manager.Close()
 	}
-	if f.resources.contextBytes != 0 || f.resources.waiterCount != 0 {
-		f.Fatalf("contextBytes is %d and waiterCount is %d without a Manager, expected 0", f.resources.contextBytes, f.resources.waiterCount)
+	if f.resources.contextBytes != 0 {
+		f.Fatalf("contextBytes is %d without a Manager, expected 0", f.resources.contextBytes)
 	}
 	f.store.Flush()
 	f.partition, f.pending, f.peerCalls = f.store.Load(1, f.now), nil, nil

@@ -112,9 +112,9 @@ func FuzzManager(f *testing.F) {
 			}
 		}
 		m, state := leader.manager, leader.partition.State
-		if m.Tick() || m.contextBytes+m.waiterCount+m.waitingReadCount+m.pendingPinCount+len(state.Owners)+len(state.UndoCursor) != 0 {
-			t.Errorf("state remains: %d contexts of %d bytes, %d fences, %d waiting reads, %d pending pins, {%v}",
-				m.GetOpenCount(), m.contextBytes, m.waiterCount, m.waitingReadCount, m.pendingPinCount, state)
+		if m.Tick() || m.contextBytes+len(m.queuesByKey)+m.waitingReadCount+m.pendingPinCount+len(state.Owners)+len(state.UndoCursor) != 0 {
+			t.Errorf("state remains: %d contexts of %d bytes, %d key queues, %d waiting reads, %d pending pins, {%v}",
+				m.GetOpenCount(), m.contextBytes, len(m.queuesByKey), m.waitingReadCount, m.pendingPinCount, state)
 		}
 	})
 }

@@ -109,9 +109,6 @@ type Load int
 const (
 	// LoadNormal sheds nothing.
 	LoadNormal Load = iota
-	// LoadElevated follows recent overload. It sheds the new transactions that would
-	// join a long lock queue.
-	LoadElevated
 	// LoadHigh sheds new transactions and reads.
 	LoadHigh
 	// LoadCritical also refuses new contexts of started transactions, and status queries.
@@ -129,15 +126,9 @@ type Resources struct {
 	// contextBytes is the estimated memory of all contexts, and requestBytes that of all
 	// unanswered requests.
 	contextBytes, requestBytes int
-	// waiterCount is the number of requests that have had to wait for a lock and
-	// are not yet answered.
-	waiterCount int
 	// Status queries and releases have separate limits, since a caller waits for the former.
 	fencePacer, releasePacer fencePacer
 }
-
-// GetWaiterCount returns the number of requests that wait for locks, apart from stalled ones.
-func (r *Resources) GetWaiterCount() int { return r.waiterCount }
 
 // Manager holds the transactions of one partition's leader.
 type Manager struct {
@@ -156,8 +147,8 @@ type Manager struct {
 	queuesByKey map[string]*keyQueue
 	wounds      woundHistory
 	outages     outageMonitor
-	// ownBytes and ownWaiterCount are this Manager's share of Resources.
-	ownBytes, ownWaiterCount int
+	// ownBytes is this Manager's share of contextBytes.
+	ownBytes int
 	// lastEpoch starts at a random number, so no two contexts of a transaction
 	// have the same epoch, whichever leader or half of a split created them.
 	lastEpoch uint64
@@ -216,7 +207,6 @@ func (m *Manager) Start(replica Replica, handoff [][]byte) {
 func (m *Manager) Close() {
 	m.isFrozen = true
 	m.contextBytes -= m.ownBytes
-	m.waiterCount -= m.ownWaiterCount
 }
 
 // Handle executes a valid request. It must not be called after Freeze.
@@ -282,8 +272,6 @@ func (m *Manager) sweepContexts() {
 		case stateOpen, stateAborted:
 			if c.isExpired(now) {
 				expired = append(expired, c)
-			} else if c.hasWaited {
-				m.updateStalledWait(c)
 			}
 		case statePrepared:
 			unresolved = append(unresolved, c)

@@ -2,7 +2,6 @@ package txn
 
 import (
 	"cmp"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -87,9 +86,6 @@ func (m *Manager) admitTransaction(call Call, header *api.TransactionHeader) *co
 	if m.shedIfLoaded(call, threshold) {
 		return nil
 	}
-	if !header.Started && m.hasLongQueue(call.GetRequest()) && m.shedIfLoaded(call, LoadElevated) {
-		return nil
-	}
 	if m.IsMemoryFull() {
 		m.shedCall(call, m.describeMemoryLimit())
 		return nil
@@ -102,18 +98,6 @@ func (m *Manager) admitTransaction(call Call, header *api.TransactionHeader) *co
 		c.state, c.abortCause, c.deadline = stateAborted, api.AbortCause_ABORT_CAUSE_ROLLBACK, m.Loop.Now()
 	}
 	return c
-}
-
-// hasLongQueue reports whether many transactions wait for a key that request reads
-// or writes. Overload lengthens the time that locks are held, so the queue of a busy
-// key would grow without bound, and its members hold locks of their own.
-func (m *Manager) hasLongQueue(request *api.Request) bool {
-	const maxWaiterCount = 4
-	isBusy := func(key []byte) bool { return m.locks.GetWaiterCount(key) >= maxWaiterCount }
-	writesBusyKey := func(write *api.Mutation) bool { return isBusy(write.Key) }
-	return slices.ContainsFunc(request.GetStatement().GetKeys(), func(read *api.KeyRead) bool { return isBusy(read.Key) }) ||
-		slices.ContainsFunc(request.GetStatement().GetMutations(), writesBusyKey) ||
-		slices.ContainsFunc(request.GetCommit().GetMutations(), writesBusyKey)
 }
 
 // executeStatement needs no recorded result for a repeated statement: its locks
