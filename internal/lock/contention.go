@@ -2,23 +2,13 @@ package lock
 
 import "slices"
 
-// GetKeyLockCount returns the number of held locks on single keys.
-func (o *Owner[T]) GetKeyLockCount() int { return len(o.holds) }
-
-// ReleaseTentative drops the key locks that queued owner has taken after its first keptCount, if it
+// ReleaseTentative drops the key locks that queued owner has taken since KeepLocks, if it
 // waits for an older owner. The oldest owner thus keeps its locks, and cannot be starved by
 // keys that are never free at the same time.
-func (t *Table[T]) ReleaseTentative(owner *Owner[T], keptCount int) {
-	if len(owner.holds) <= keptCount || !t.isWaitingForOlder(owner) {
-		return
+func (t *Table[T]) ReleaseTentative(owner *Owner[T]) {
+	if t.isWaitingForOlder(owner) && t.releaseTentative(owner) {
+		t.retestDependents(&owner.dependents)
 	}
-	for _, held := range owner.holds[keptCount:] {
-		owner.countLock(held.getLock(), -1)
-		held.entry.holders.Remove(held)
-		t.deleteIfUnused(held.entry)
-	}
-	owner.holds = slices.Delete(owner.holds, keptCount, len(owner.holds))
-	t.retestDependents(&owner.dependents)
 }
 
 func (t *Table[T]) isWaitingForOlder(owner *Owner[T]) bool {

@@ -72,8 +72,6 @@ type context struct {
 	hasWaited     bool
 	waitStartTime time.Duration
 	hasWoundTimer bool
-	// keptLockCount is set by keepLocks.
-	keptLockCount int
 	// queue is that of the key for which call waits, or nil.
 	queue *keyQueue
 	// deadlineTimerTime is when the latest timer of watchLockDeadline fires.
@@ -242,7 +240,8 @@ func (m *Manager) executeCall(c *context) {
 		return
 	}
 	queue := c.queue
-	c.keepLocks()
+	// A request that has to queue has returned nothing under its own locks, so it gives them up.
+	c.KeepLocks()
 	switch body := c.call.GetRequest().Body.(type) {
 	case *api.Request_Statement:
 		m.executeStatement(c, body.Statement)

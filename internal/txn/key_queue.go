@@ -75,15 +75,11 @@ func (q *keyQueue) getRerunInterval() time.Duration {
 	return q.turnTime + q.turnTime/slackDivisor
 }
 
-// keepLocks marks the locks of c as relied on. It gives up the later ones if its request has
-// to queue, since that has returned and buffered nothing under them.
-func (c *context) keepLocks() { c.keptLockCount = c.GetKeyLockCount() }
-
 // updateQueues follows each execution of the call of c, which had waited in previous if that
 // is not nil. It may abort c and other waiters.
 func (m *Manager) updateQueues(c *context, previous *keyQueue) {
 	if c.queue = nil; c.IsWaiting() && c.IsLinked() {
-		m.locks.ReleaseTentative(&c.Owner, c.keptLockCount)
+		m.locks.ReleaseTentative(&c.Owner)
 		switch awaited := c.GetAwaitedLock(); {
 		case awaited.IsRange:
 		case previous != nil && bytes.Equal(previous.key, awaited.Key):

@@ -113,7 +113,7 @@ func (m *Manager) executeStatement(c *context, statement *api.Statement) {
 			c.writes.put(mutation)
 		}
 		c.bufferedSequence = c.sequence
-		c.keepLocks()
+		c.KeepLocks()
 	}
 	if m.shouldSpill(c) {
 		m.spillWrites(c)
@@ -180,7 +180,6 @@ func (m *Manager) acquireReadLock(c *context, requested lock.Lock) bool {
 		if !m.locks.Escalate(&c.Owner, requested.Mode) {
 			return false
 		}
-		c.keepLocks()
 		m.Metrics.Increment(metrics.LockEscalations)
 	}
 	return m.acquireLock(c, requested)
