@@ -167,11 +167,14 @@ func TestBlockedReadNamesUnavailablePartition(t *testing.T) {
 		s.commitWithUnknownOutcome(client.Put(firstKey, []byte("debit")), client.Put(secondKey, []byte("credit")))
 		s.sleepFor(outageDetectionDelay)
 		_, _, getErr := s.store.Get(s.control.newTimeoutContext(time.Second), firstKey)
-		_, pinErr := s.store.OpenSnapshot(s.control.newTimeoutContext(time.Second), []byte("b"), []byte("c"))
+		_, pinErr := s.store.OpenSnapshot(s.control.newTimeoutContext(time.Second), firstKey, []byte("c"))
 		for _, err := range []error{getErr, pinErr} {
 			s.require(strings.Contains(fmt.Sprint(err), "partition 2 is unavailable"), "error is %q, expected it to name partition 2", err)
 		}
-		_, err := s.store.OpenSnapshot(s.control.newTimeoutContext(time.Second), nil, nil)
+		untouched, err := s.store.OpenSnapshot(s.control.newTimeoutContext(time.Second), []byte("b"), []byte("c"))
+		s.requireSuccess("open a snapshot of other keys", err)
+		untouched.Close()
+		_, err = s.store.OpenSnapshot(s.control.newTimeoutContext(time.Second), nil, nil)
 		s.require(strings.HasPrefix(fmt.Sprint(err), "partition 2: ") && strings.Contains(fmt.Sprint(err), "no majority without nodes"),
 			"error is %q, expected it to start with partition 2 and give the reason", err)
 	})
@@ -181,7 +184,6 @@ func TestQueueBehindBlockedTransactionShedsNoOthers(t *testing.T) {
 	runOutageScript(t, func(s *script, stopPartition func() func()) {
 		stopPartition()
 		s.commitWithUnknownOutcome(client.Put(firstKey, []byte("debit")), client.Put(secondKey, []byte("credit")))
-		// The queue exceeds the 1,024 waiters at which a node counts as overloaded.
 		for range 12 {
 			for range 100 {
 				s.control.startTask(func() error { return s.store.Put(s.control.newTimeoutContext(outageDetectionDelay), firstKey, nil) })
