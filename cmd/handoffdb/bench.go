@@ -40,7 +40,7 @@ func init() {
 			"--endpoints it runs on a temporary cluster. docs/benchmarks.md defines the figures.",
 	}
 	command.AddCommand(newBenchPaymentsCommand(), newBenchStormCommand(), newBenchLargeTxnCommand(), newBenchDoubleSwitchCommand(),
-		newBenchFailoverCommand(), newBenchRollingUpgradeCommand(), newBenchHotAccountCommand(), newBenchOverloadCommand(),
+		newBenchFailoverCommand(), newBenchRollingUpgradeCommand(), newBenchHotAccountCommand(), newBenchHotKeyCommand(), newBenchOverloadCommand(),
 		newBenchMergeCommand(), newBenchSplitKeysCommand())
 	rootCommand.AddCommand(command)
 }
