@@ -60,6 +60,17 @@ func TestFailoverHoldsFaultsForTheirDuration(t *testing.T) {
 	require.Len(t, report.Outage.Series[len(report.Outage.Series)-1].ExtraMemoryByNode, 2)
 }
 
+func TestFailoverReportsStallOfSecondCrashAndRestoresLeaders(t *testing.T) {
+	report := runForReport[bench.FailoverReport](t,
+		"failover --faults kill,second-crash --fault-duration 500ms --crash-delay 1s --repeats 2 --transactions 10 --background-rate 100"+shortPhases)
+	require.Equal(t, report.Rounds[0].LeaderCount, report.Rounds[1].LeaderCount)
+	require.Len(t, report.SecondCrashes, 2)
+	for _, round := range report.SecondCrashes {
+		require.NotEqual(t, round.NodeID, round.CrashedID)
+		require.Positive(t, round.StallMilliseconds)
+	}
+}
+
 func TestAbsenceBenchmarksRejectInvalidFlags(t *testing.T) {
 	for arguments, expected := range map[string]string{
 		"rolling-upgrade --rate 0":                     "--rate is 0",

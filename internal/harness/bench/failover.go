@@ -40,15 +40,17 @@ type FailoverOptions struct {
 	RepeatCount        int
 	TransactionCount   int
 	SaturationDuration time.Duration
+	// CrashDelay runs from the first answer of the returning node to FaultSecondCrash.
+	CrashDelay time.Duration
 }
 
 // Validate reports contradictory options.
 func (o FailoverOptions) Validate() error {
-	return checkChoices("fault", o.Faults, []string{FaultKill, FaultPause, FaultCut, FaultDelay, FaultOutage, FaultCPU})
+	return checkChoices("fault", o.Faults, []string{FaultKill, FaultPause, FaultCut, FaultDelay, FaultSecondCrash, FaultOutage, FaultCPU})
 }
 
 func (o FailoverOptions) getFaultDuration(fault string) time.Duration {
-	if o.FaultDuration == 0 && (fault == FaultDelay || fault == FaultOutage) {
+	if o.FaultDuration == 0 && (fault == FaultDelay || fault == FaultSecondCrash || fault == FaultOutage) {
 		return defaultFaultDuration
 	}
 	return o.FaultDuration
@@ -82,6 +84,7 @@ type FailoverReport struct {
 	Control                 *Phase             `json:"control,omitempty"`
 	Outage                  *OutageFigures     `json:"outage,omitempty"`
 	Rounds                  []FailoverRound    `json:"rounds"`
+	SecondCrashes           []SecondCrashRound `json:"second_crashes,omitempty"`
 	Saturation              *SaturationFigures `json:"saturation,omitempty"`
 	Background              PaymentFigures     `json:"background"`
 }
@@ -108,16 +111,9 @@ func RunFailover(ctx context.Context, h *Harness, options FailoverOptions) (*Fai
 	report := &FailoverReport{FailoverMaxByFault: map[string]float64{}, Control: r.control}
 	for _, fault := range options.Faults {
 		for index := 0; fault != FaultCPU && fault != FaultOutage && index < options.RepeatCount; index++ {
-			round, err := r.runFailoverRound(ctx, fault, paymentStore, options)
-			if err != nil {
-				return nil, fmt.Errorf("fault %s on node %d: %w", fault, round.NodeID, err)
+			if err := r.addRound(ctx, report, fault, paymentStore, options); err != nil {
+				return nil, fmt.Errorf("fault %s: %w", fault, err)
 			}
-			h.logProgress("%s of node %d: failover in %.0f ms, %d of %d survived",
-				fault, round.NodeID, round.FailoverMilliseconds, round.Survived, round.OpenTransactions)
-			report.Rounds = append(report.Rounds, round)
-			report.addFigures(round.OpenFigures)
-			report.FailoverMaxByFault[fault] = max(report.FailoverMaxByFault[fault], round.FailoverMilliseconds)
-			report.FailoverMaxMilliseconds = max(report.FailoverMaxMilliseconds, round.FailoverMilliseconds)
 		}
 	}
 	if slices.Contains(options.Faults, FaultOutage) {
@@ -136,8 +132,35 @@ func RunFailover(ctx context.Context, h *Harness, options FailoverOptions) (*Fai
 	return report, nil
 }
 
-func (r *faultRun) runFailoverRound(ctx context.Context, fault string, paymentStore store, options FailoverOptions) (FailoverRound, error) {
+// addRound injects fault once, with the leaders as they were in the control phase.
+func (r *faultRun) addRound(ctx context.Context, report *FailoverReport, fault string, paymentStore store, options FailoverOptions) error {
 	r.timeline.startPhase("setup")
+	if err := r.restoreLeaders(ctx); err != nil {
+		return err
+	}
+	if fault == FaultSecondCrash {
+		round, err := r.runSecondCrashRound(ctx, options)
+		if err != nil {
+			return fmt.Errorf("node %d, and then node %d: %w", round.NodeID, round.CrashedID, err)
+		}
+		r.logProgress("crash of node %d after the return of node %d: a stall of %.0f ms", round.CrashedID, round.NodeID, round.StallMilliseconds)
+		report.SecondCrashes = append(report.SecondCrashes, round)
+		return nil
+	}
+	round, err := r.runFailoverRound(ctx, fault, paymentStore, options)
+	if err != nil {
+		return fmt.Errorf("node %d: %w", round.NodeID, err)
+	}
+	r.logProgress("%s of node %d: failover in %.0f ms, %d of %d survived",
+		fault, round.NodeID, round.FailoverMilliseconds, round.Survived, round.OpenTransactions)
+	report.Rounds = append(report.Rounds, round)
+	report.addFigures(round.OpenFigures)
+	report.FailoverMaxByFault[fault] = max(report.FailoverMaxByFault[fault], round.FailoverMilliseconds)
+	report.FailoverMaxMilliseconds = max(report.FailoverMaxMilliseconds, round.FailoverMilliseconds)
+	return nil
+}
+
+func (r *faultRun) runFailoverRound(ctx context.Context, fault string, paymentStore store, options FailoverOptions) (FailoverRound, error) {
 	nodeID, partitions, err := r.findBusiestLeader(ctx)
 	round := FailoverRound{Fault: fault, NodeID: nodeID, LeaderCount: len(partitions)}
 	if err != nil {

@@ -14,6 +14,8 @@ const (
 	FaultCut = "cut"
 	// FaultDelay adds faultDelay to everything that a node sends.
 	FaultDelay = "delay"
+	// FaultSecondCrash kills a node just after another one has returned.
+	FaultSecondCrash = "second-crash"
 	// FaultOutage kills two nodes, so that about half the partitions have no majority.
 	FaultOutage = "outage"
 	// FaultCPU saturates this machine's processors. No node fails.

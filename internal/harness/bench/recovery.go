@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/handoffdb/handoffdb/internal/wait"
@@ -34,6 +35,8 @@ type faultRun struct {
 	// control is nil if ControlDuration is 0.
 	control   *Phase
 	snapshots *snapshotCounter
+	// leaderIDs is parallel to Harness.partitions, and restored after each round.
+	leaderIDs []uint64
 	// reportedSnapshotCount is the sum over all RecoveryFigures so far.
 	reportedSnapshotCount uint64
 }
@@ -50,6 +53,13 @@ func (h *Harness) startFaultRun(ctx context.Context, options BackgroundOptions, 
 	}
 	if r.control, err = r.timeline.runControl(ctx, phases.ControlDuration); err != nil {
 		return nil, err
+	}
+	for _, target := range h.partitions {
+		route, err := h.locatePartition(ctx, target)
+		if err != nil {
+			return nil, err
+		}
+		r.leaderIDs = append(r.leaderIDs, route.LeaderId)
 	}
 	r.snapshots, err = h.startSnapshotCounter(ctx)
 	return r, err
@@ -76,4 +86,23 @@ func (r *faultRun) measureRecovery(ctx context.Context, phases *timeline) (Recov
 
 func (r *faultRun) waitUntilSettled(ctx context.Context) error {
 	return wait.Sleep(ctx, r.SettleDuration)
+}
+
+// restoreLeaders transfers every partition to its initial leader, one at a time.
+func (r *faultRun) restoreLeaders(ctx context.Context) error {
+	for index, target := range r.partitions {
+		leaderID := r.leaderIDs[index]
+		err := waitUntil(ctx, fmt.Sprintf("node %d leads partition %d", leaderID, target.id), slowPollInterval, func(ctx context.Context) error {
+			route, err := r.locatePartition(ctx, target)
+			// Placement may have moved the replica during a long absence.
+			if err != nil || route.LeaderId == leaderID || !route.Partition.HasReplica(leaderID) {
+				return err
+			}
+			return r.measureSwitch(ctx, target, func() error { return r.transferLeader(ctx, target, leaderID) })
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -68,8 +68,6 @@ type RollingUpgradeReport struct {
 type upgradeRun struct {
 	*faultRun
 	options RollingUpgradeOptions
-	// leaderIDs is parallel to Harness.partitions, and restored after each round.
-	leaderIDs []uint64
 }
 
 // RunRollingUpgrade stops and restarts one node after another, under load.
@@ -85,13 +83,6 @@ func RunRollingUpgrade(ctx context.Context, h *Harness, options RollingUpgradeOp
 	r := &upgradeRun{options: options}
 	if r.faultRun, err = h.startFaultRun(ctx, options.BackgroundOptions, options.PhaseOptions, rebuildDisabled); err != nil {
 		return nil, err
-	}
-	for _, target := range h.partitions {
-		route, err := h.locatePartition(ctx, target)
-		if err != nil {
-			return nil, err
-		}
-		r.leaderIDs = append(r.leaderIDs, route.LeaderId)
 	}
 	report = &RollingUpgradeReport{Control: r.control}
 	for index, nodeID := range h.nodeIDs {
@@ -219,24 +210,5 @@ func (r *upgradeRun) restartVoter(ctx context.Context, round *UpgradeRound, endT
 		}
 	}
 	round.AfterVoterRestart = r.timeline.startPhase("after_voter_restart")
-	return nil
-}
-
-// restoreLeaders transfers every partition to its initial leader, one at a time.
-func (r *upgradeRun) restoreLeaders(ctx context.Context) error {
-	for index, target := range r.partitions {
-		leaderID := r.leaderIDs[index]
-		err := waitUntil(ctx, fmt.Sprintf("node %d leads partition %d", leaderID, target.id), slowPollInterval, func(ctx context.Context) error {
-			route, err := r.locatePartition(ctx, target)
-			// Placement may have moved the replica during a long absence.
-			if err != nil || route.LeaderId == leaderID || !route.Partition.HasReplica(leaderID) {
-				return err
-			}
-			return r.measureSwitch(ctx, target, func() error { return r.transferLeader(ctx, target, leaderID) })
-		})
-		if err != nil {
-			return err
-		}
-	}
 	return nil
 }
