@@ -730,7 +730,12 @@ type PurgeSummary struct {
 	// Each listed partition has reached this PartitionState.resolved_before.
 	ResolvedBefore int64 `protobuf:"varint,2,opt,name=resolved_before,json=resolvedBefore,proto3" json:"resolved_before,omitempty"`
 	// The listed IDs, from 0: alternately the lengths of a run of absent and of listed ones.
-	RunLengths    []uint64 `protobuf:"varint,3,rep,packed,name=run_lengths,json=runLengths,proto3" json:"run_lengths,omitempty"`
+	RunLengths []uint64 `protobuf:"varint,3,rep,packed,name=run_lengths,json=runLengths,proto3" json:"run_lengths,omitempty"`
+	// If not 0, run_lengths lists only the IDs that were added to or removed from the
+	// previous report, whose IDs have this hash.
+	BaseDigest uint64 `protobuf:"fixed64,4,opt,name=base_digest,json=baseDigest,proto3" json:"base_digest,omitempty"`
+	// In a reply: the next report must not have a base.
+	LacksBase     bool `protobuf:"varint,5,opt,name=lacks_base,json=lacksBase,proto3" json:"lacks_base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -784,6 +789,20 @@ func (x *PurgeSummary) GetRunLengths() []uint64 {
 		return x.RunLengths
 	}
 	return nil
+}
+
+func (x *PurgeSummary) GetBaseDigest() uint64 {
+	if x != nil {
+		return x.BaseDigest
+	}
+	return 0
+}
+
+func (x *PurgeSummary) GetLacksBase() bool {
+	if x != nil {
+		return x.LacksBase
+	}
+	return false
 }
 
 // Asks the target of a planned switch to campaign once it has the entry at
@@ -1242,12 +1261,16 @@ const file_peer_proto_rawDesc = "" +
 	"partitions\x18\x04 \x03(\v2\x15.handoffdb.DescriptorR\n" +
 	"partitions\x12)\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x13.handoffdb.NodeInfoR\x05nodes\x123\n" +
-	"\aupgrade\x180 \x01(\v2\x19.handoffdb.ClusterUpgradeR\aupgrade\"}\n" +
+	"\aupgrade\x180 \x01(\v2\x19.handoffdb.ClusterUpgradeR\aupgrade\"\xbd\x01\n" +
 	"\fPurgeSummary\x12#\n" +
 	"\rmax_watermark\x18\x01 \x01(\x03R\fmaxWatermark\x12'\n" +
 	"\x0fresolved_before\x18\x02 \x01(\x03R\x0eresolvedBefore\x12\x1f\n" +
 	"\vrun_lengths\x18\x03 \x03(\x04R\n" +
-	"runLengths\"=\n" +
+	"runLengths\x12\x1f\n" +
+	"\vbase_digest\x18\x04 \x01(\x06R\n" +
+	"baseDigest\x12\x1d\n" +
+	"\n" +
+	"lacks_base\x18\x05 \x01(\bR\tlacksBase\"=\n" +
 	"\bTakeOver\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
