@@ -2,6 +2,8 @@ package partition
 
 import (
 	"slices"
+
+	"github.com/handoffdb/handoffdb/internal/eventloop"
 )
 
 const (
@@ -20,6 +22,7 @@ type handoffCopy struct {
 	// pendingIndexes are the chunks that the target has not acknowledged.
 	pendingIndexes []uint64
 	lastIndex      uint64
+	isScheduled    bool
 	// isTargetOnly withholds the log from the third voter, which then gets the chunks
 	// from the new leader. That halves what a drained node sends.
 	isTargetOnly bool
@@ -41,14 +44,14 @@ func (s *switcher) startCopy() {
 	s.enterPhase(phaseCopying)
 }
 
-// advanceCopy logs one chunk whenever the window has room, and ends the phase when
+// advanceCopy schedules one chunk whenever the window has room, and ends the phase when
 // the target has applied the last.
 func (s *switcher) advanceCopy() {
 	attempt, progress, target := s.attempt, &s.attempt.copy, s.source.getFollower(s.attempt.targetID)
 	progress.pendingIndexes = slices.DeleteFunc(progress.pendingIndexes, func(index uint64) bool { return index <= target.matchIndex })
 	switch {
 	case progress.remainingChunks > 0 && len(progress.pendingIndexes) < copyWindowChunks:
-		s.copyChunk()
+		s.scheduleChunk()
 	case progress.remainingChunks == 0 && target.appliedIndex >= progress.lastIndex:
 		s.startDrainPhase()
 	case s.loop.Now()-attempt.probeTime > catchUpTimeout:
@@ -58,6 +61,20 @@ func (s *switcher) advanceCopy() {
 		target.needsHeartbeat = true
 		s.source.sendHeartbeats()
 	}
+}
+
+// scheduleChunk gives the copy the loop's share for bulk work, and all its idle time.
+func (s *switcher) scheduleChunk() {
+	attempt := s.attempt
+	if attempt.copy.isScheduled {
+		return
+	}
+	attempt.copy.isScheduled = true
+	s.loop.Schedule(eventloop.ClassBulk, func() {
+		if attempt.copy.isScheduled = false; s.attempt == attempt {
+			s.copyChunk()
+		}
+	})
 }
 
 func (s *switcher) copyChunk() {
