@@ -23,7 +23,7 @@ type DiskShortage struct {
 // refuseIfDiskFull answers the request of c, and reports true, if logging its buffered
 // writes and mutations needs space that the partition lacks.
 func (m *Manager) refuseIfDiskFull(c *context, mutations []*api.Mutation) (isRefused bool) {
-	refusal := m.checkDiskSpace(c.writes.writes, mutations)
+	refusal := m.checkDiskSpace(c.writes.list(), mutations)
 	if refusal != nil {
 		m.respond(c, refusal)
 	}

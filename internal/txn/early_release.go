@@ -17,7 +17,7 @@ const maxEarlyReleaseCount = 16
 // That commit is durable already, and the writer's own entry follows it in the
 // log. Shared and range requests still wait for the apply.
 func (m *Manager) releaseEarly(c *context) {
-	writes := c.writes.writes
+	writes := c.writes.list()
 	if !c.HasDependents() || c.spilledBytes > 0 || max(len(writes), len(m.released)) >= maxEarlyReleaseCount || slices.ContainsFunc(writes, isAdd) {
 		return
 	}

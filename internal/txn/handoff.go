@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/lock"
 	"github.com/handoffdb/handoffdb/internal/storage"
@@ -81,7 +83,6 @@ func (m *Manager) CanSplit() bool {
 func (m *Manager) ExportChunk(buffer []byte) (chunk *api.HandoffChunk, isComplete bool) {
 	// Concatenated encodings decode as one message, so one context at a time is built.
 	exported := &api.TransactionContext{Header: &api.TransactionHeader{}}
-	single := &api.TransactionContexts{Contexts: []*api.TransactionContext{exported}}
 	timers := &api.ContextTimers{}
 	singleTimers := &api.TransactionContexts{Timers: []*api.ContextTimers{timers}}
 	export, contexts, overheadBytes := &m.export, m.contexts.Members(), 0
@@ -102,8 +103,10 @@ func (m *Manager) ExportChunk(buffer []byte) (chunk *api.HandoffChunk, isComplet
 				buffer = api.MustAppend(buffer, singleTimers)
 			} else {
 				exportContext(c, timers, exported)
-				buffer = api.MustAppend(buffer, single)
-				overheadBytes += contextOverheadBytes + keyOverheadBytes*(len(exported.Writes)+len(exported.Locks))
+				buffer = protowire.AppendTag(buffer, contextsField, protowire.BytesType)
+				buffer = protowire.AppendVarint(buffer, uint64(exported.SizeVT()+len(c.writes.packed)))
+				buffer = append(api.MustAppend(buffer, exported), c.writes.packed...)
+				overheadBytes += contextOverheadBytes + keyOverheadBytes*c.GetLockCount()
 			}
 			c.copyState = copyCurrent
 		}
@@ -145,6 +148,7 @@ func (m *Manager) Freeze() (chunks []*api.HandoffChunk) {
 	}
 }
 
+// exportContext omits the packed writes.
 func exportContext(c *context, timers *api.ContextTimers, exported *api.TransactionContext) {
 	*exported.Header = api.TransactionHeader{
 		Id: c.ID[:], Priority: c.Priority, Epoch: c.epoch, Sequence: c.sequence,
@@ -202,28 +206,73 @@ func (m *Manager) restorePrepared() {
 // different times can hold conflicting locks, but a sealed handoff cannot.
 func (m *Manager) ImportChunk(chunk []byte) {
 	m.importedCount++
-	batch := api.MustUnmarshalShared(chunk, &api.TransactionContexts{})
-	removeCopy := func(id []byte) {
-		if c := m.contextsByID[api.TransactionID(id)]; c != nil {
-			m.removeContext(c)
-		}
-	}
+	batch := &api.TransactionContexts{}
+	contexts := decodeExcept(chunk, contextsField, batch)
 	for _, id := range batch.EndedIds {
-		removeCopy(id)
+		m.removeCopy(id)
 	}
-	for _, exported := range batch.Contexts {
-		removeCopy(exported.Header.Id)
-		c := m.openContext(exported.Header, exported.Header.Epoch)
-		c.sequence = exported.Header.Sequence
-		if c.abortCause = exported.AbortCause; c.abortCause != api.AbortCause_ABORT_CAUSE_UNSPECIFIED {
-			c.state = stateAborted
+	exported := &api.TransactionContext{Header: &api.TransactionHeader{}}
+	for field := range listFields(contexts) {
+		if field.number == contextsField {
+			*exported.Header = api.TransactionHeader{}
+			*exported = api.TransactionContext{Header: exported.Header}
+			m.importContext(exported, decodeExcept(field.content, writesField, exported))
 		}
-		m.restoreLocks(c, exported.Writes, exported.Locks)
-		m.importTimers(c, exported.Header.TimeoutMs, exported.IdleMs)
 	}
 	for _, timers := range batch.Timers {
 		m.importTimers(m.contextsByID[api.TransactionID(timers.Id)], timers.TimeoutMs, timers.IdleMs)
 	}
+}
+
+// decodeExcept merges all fields of encoded but one into message, which shares their bytes. It
+// returns the part of encoded from the first to the last occurrence of the skipped field.
+func decodeExcept(encoded []byte, skipped protowire.Number, message interface{ UnmarshalVTUnsafe([]byte) error }) []byte {
+	start, end := len(encoded), 0
+	for field := range listFields(encoded) {
+		if field.number == skipped {
+			start, end = min(start, field.start), field.end
+		} else {
+			api.MustUnmarshalShared(encoded[field.start:field.end], message)
+		}
+	}
+	return encoded[min(start, end):end:end]
+}
+
+func (m *Manager) removeCopy(id []byte) {
+	if c := m.contextsByID[api.TransactionID(id)]; c != nil {
+		m.removeContext(c)
+	}
+}
+
+// importContext takes the encoded writes apart from exported, which it does not retain.
+func (m *Manager) importContext(exported *api.TransactionContext, writes []byte) {
+	m.removeCopy(exported.Header.Id)
+	c := m.openContext(exported.Header, exported.Header.Epoch)
+	c.sequence = exported.Header.Sequence
+	if c.abortCause = exported.AbortCause; c.abortCause != api.AbortCause_ABORT_CAUSE_UNSPECIFIED {
+		c.state = stateAborted
+	}
+	if !m.restorePackedWrites(c, writes) {
+		exported.Writes = api.MustUnmarshalShared(writes, &api.TransactionContext{}).Writes
+	}
+	m.restoreLocks(c, exported.Writes, exported.Locks)
+	m.importTimers(c, exported.Header.TimeoutMs, exported.IdleMs)
+}
+
+// restorePackedWrites gives c the writes as they are, with their locks. It reports false, without
+// a change, if they are too large for that or a split has moved one.
+func (m *Manager) restorePackedWrites(c *context, writes packedWrites) (isRestored bool) {
+	byteCount := 0
+	for field := range listFields(writes) {
+		if byteCount += getEncodedWriteBytes(field.content); byteCount > maxPackedBytes || !m.partition.State.Partition.ContainsKey(findField(field.content, keyField)) {
+			return false
+		}
+	}
+	c.writes = writeSet{packed: writes, byteCount: byteCount}
+	for field := range listFields(writes) {
+		m.locks.Restore(&c.Owner, lock.Lock{Key: findField(field.content, keyField), Mode: lock.Exclusive})
+	}
+	return true
 }
 
 func (m *Manager) importTimers(c *context, timeoutMs, idleMs uint32) {

@@ -122,7 +122,7 @@ func (m *Manager) mayHavePin() bool { return len(m.partition.State.Pins)+m.pendi
 // are proposed in one callback, so no handoff separates them. It reports false if it
 // has aborted c.
 func (m *Manager) planCommitWrites(c *context, isPrepare bool) (writes []*api.Mutation, ok bool) {
-	writes = c.writes.writes
+	writes = c.writes.list()
 	// A pin can be applied between a prepare and its outcome.
 	hasPin := isPrepare || m.mayHavePin()
 	if c.writes.byteCount+c.getTotalLockBytes() <= api.MaxEntryBytes/2 && !m.partition.ReplacesMoreThan(m.Settings.StepBytes, c.ID[:], writes, hasPin) {

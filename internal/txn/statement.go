@@ -109,9 +109,7 @@ func (m *Manager) executeStatement(c *context, statement *api.Statement) {
 				return
 			}
 		}
-		for _, mutation := range statement.Mutations {
-			c.writes.put(mutation)
-		}
+		c.writes.putPacked(statement.Mutations)
 		c.bufferedSequence = c.sequence
 		c.KeepLocks()
 	}
@@ -211,7 +209,7 @@ func (m *Manager) spillWrites(c *context) {
 		spilled := c.writes
 		c.writes = writeSet{}
 		m.recordChange(c)
-		m.proposeSpill(c, spilled.writes, spilled.byteCount, func() {
+		m.proposeSpill(c, spilled.list(), spilled.byteCount, func() {
 			if c.state != stateOpen || m.isFrozen {
 				return
 			}

@@ -13,6 +13,8 @@ const maxUnindexedWrites = 8
 
 // writeSet holds the last buffered write of each key.
 type writeSet struct {
+	// Invariant: packed or writes is empty. Callers use list.
+	packed     packedWrites
 	writes     []*api.Mutation
 	indexByKey map[string]int
 	byteCount  int
@@ -42,13 +44,23 @@ func (s *writeSet) findIndex(key []byte) int {
 
 // get returns the write of key, or nil.
 func (s *writeSet) get(key []byte) *api.Mutation {
+	if field, isFound := s.packed.findWrite(key); isFound {
+		return api.MustUnmarshalShared(field.content, &api.Mutation{})
+	}
 	if index := s.findIndex(key); index >= 0 {
 		return s.writes[index]
 	}
 	return nil
 }
 
+// list returns all writes.
+func (s *writeSet) list() []*api.Mutation {
+	s.unpack()
+	return s.writes
+}
+
 func (s *writeSet) put(write *api.Mutation) {
+	s.unpack()
 	s.byteCount += getWriteBytes(write)
 	if index := s.findIndex(write.Key); index >= 0 {
 		s.byteCount -= getWriteBytes(s.writes[index])
@@ -56,6 +68,10 @@ func (s *writeSet) put(write *api.Mutation) {
 		return
 	}
 	s.writes = append(s.writes, write)
+	s.extendIndex()
+}
+
+func (s *writeSet) extendIndex() {
 	if len(s.writes) <= maxUnindexedWrites {
 		return
 	}
@@ -69,7 +85,7 @@ func (s *writeSet) put(write *api.Mutation) {
 
 // listRange returns the writes in [start, end), in key order.
 func (s *writeSet) listRange(start, end []byte) (writes []*api.Mutation) {
-	for _, write := range s.writes {
+	for _, write := range s.list() {
 		if bytes.Compare(start, write.Key) <= 0 && api.IsBeforeEnd(write.Key, end) {
 			writes = append(writes, write)
 		}
@@ -82,6 +98,9 @@ func (s *writeSet) listRange(start, end []byte) (writes []*api.Mutation) {
 func (s *writeSet) implies(held lock.Lock) bool {
 	if held.IsRange {
 		return false
+	}
+	if _, isFound := s.packed.findWrite(held.Key); isFound {
+		return held.Mode == lock.Exclusive
 	}
 	write := s.get(held.Key)
 	return write != nil && getWriteMode(write) == held.Mode
