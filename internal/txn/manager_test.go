@@ -148,6 +148,7 @@ func TestImpossibleFinishIsRefused(t *testing.T) {
 
 func TestOutcomeIsKeptUntilParticipantsHaveFinished(t *testing.T) {
 	f := newFixture(t)
+	f.formatVersion = 1
 	txn := f.begin()
 	txn.finishCommitted(txn.prepare(newPut("a", "1")))
 	f.advanceTime(2 * f.resources.Settings.Retention)
