@@ -47,6 +47,7 @@ var counterFamilies = []counterFamily{
 	newCounter("bulk_throttle_seconds_total", "Time for which spills, cleanup batches and large scan pages yielded to long lock queues.", "bulk_throttle_microseconds"),
 	newLabeledCounter("cleanup_batches_total", "Batches of background cleanup.", "kind",
 		map[string]string{"promotion": "promotions", "outcome_purge": "outcome_purges", "undo_trim": "undo_trims"}),
+	newCounter("outcomes_kept_total", "Expired outcomes that were kept, because a partition that they name may still ask for them.", "outcomes_kept"),
 	newCounter("requests_shed_total", "Requests refused for lack of CPU, memory or disk space.", "requests_shed"),
 	newCounter("redirects_total", "Requests for a partition that another node leads.", "redirects"),
 

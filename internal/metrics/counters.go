@@ -37,6 +37,7 @@ const (
 	BulkThrottleMicroseconds
 	Promotions
 	OutcomePurges
+	OutcomesKept
 	UndoTrims
 	RequestsShed
 	Redirects
@@ -100,6 +101,7 @@ var eventNames = [eventCount]string{
 	BulkThrottleMicroseconds:   "bulk_throttle_microseconds",
 	Promotions:                 "promotions",
 	OutcomePurges:              "outcome_purges",
+	OutcomesKept:               "outcomes_kept",
 	UndoTrims:                  "undo_trims",
 	RequestsShed:               "requests_shed",
 	Redirects:                  "redirects",

@@ -20,6 +20,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/liveness"
 	"github.com/handoffdb/handoffdb/internal/metrics"
 	"github.com/handoffdb/handoffdb/internal/partition"
+	"github.com/handoffdb/handoffdb/internal/purge"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -64,9 +65,10 @@ type Node struct {
 	isFenced atomic.Bool
 
 	// The remaining fields belong to the control loop.
-	detector *liveness.Detector
-	view     liveness.View
-	gossip   gossip
+	detector        *liveness.Detector
+	view            liveness.View
+	gossip          gossip
+	purgeAggregator *purge.Aggregator
 	// monitoredVersions are the versions of the replicas' descriptors and of the
 	// directory from which the monitored peers were derived.
 	monitoredVersions [2]uint64
@@ -109,6 +111,7 @@ func New(config Config, environment env.Environment) (*Node, error) {
 	n.isDrained = storage.LoadDraining(n.Engine)
 	n.detector = liveness.NewDetector(n.id, n.Runtime.GetRandom()|1, config.Settings.DeadTimeout, n.sendPing)
 	n.loop.Post(n.tick)
+	n.startPurgeAggregator()
 	return n, nil
 }
 
@@ -150,6 +153,10 @@ func (n *Node) HandlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
 			n.handleDirectoryPull(fromNodeID, body.DirectoryPull)
 		case *api.PeerMessage_DirectoryUpdate:
 			n.handleDirectoryUpdate(fromNodeID, body.DirectoryUpdate)
+		case *api.PeerMessage_PurgeReport:
+			n.purgeAggregator.HandleReport(fromNodeID, body.PurgeReport)
+		case *api.PeerMessage_PurgeReply:
+			n.handlePurgeReply(fromNodeID, body.PurgeReply)
 		}
 	})
 }

@@ -45,7 +45,7 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 	case *api.Command_Commit:
 		effects.Timestamp = p.assignTimestamp(body.Commit)
 		p.commitWrites(body.Commit, effects.Timestamp)
-		p.saveOutcome(body.Commit.Id, &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED, Timestamp: effects.Timestamp})
+		p.addOutcome(api.TransactionID(body.Commit.Id), &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED, Timestamp: effects.Timestamp})
 	case *api.Command_Prepare:
 		effects.Timestamp = p.assignTimestamp(body.Prepare)
 		p.addPrepared(&Prepared{Record: body.Prepare, Time: now})
@@ -74,12 +74,17 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 		p.applyRetentionTick(body.RetentionTick, now)
 	case *api.Command_PurgeOutcomes:
 		p.purgeOutcomes(body.PurgeOutcomes)
+	case *api.Command_ResolvedBefore:
+		p.State.ResolvedBefore = max(p.State.ResolvedBefore, body.ResolvedBefore)
+	case *api.Command_KeptOutcomes:
+		p.applyKeptOutcomes(body.KeptOutcomes)
 	case *api.Command_TrimUndoCount:
 		p.trimUndoRecords(int(body.TrimUndoCount))
 	}
 	p.State.AppliedIndex, p.State.AppliedTerm, p.entryPosition = entry.Index, entry.Term, 0
 	p.markModified()
-	if effects.Child != nil {
+	// A PurgePlanner reads kept outcomes from the engine.
+	if effects.Child != nil || entry.Command.GetKeptOutcomes() != nil {
 		p.store.Flush()
 	}
 	p.store.endEntry()
@@ -119,14 +124,7 @@ func (p *Partition) applyFinish(finish *api.Finish) {
 	if prepared != nil {
 		p.removePrepared(prepared)
 	}
-	p.saveOutcome(id[:], outcome)
-}
-
-func (p *Partition) saveOutcome(id []byte, outcome *api.Outcome) {
-	if startTime := api.TransactionID(id).StartTime(); startTime >= p.State.PurgedBefore {
-		p.State.LatestStartTime = max(p.State.LatestStartTime, startTime)
-		p.store.set(p.makeKey(kindOutcome, id), api.MustMarshal(outcome))
-	}
+	p.addOutcome(id, outcome)
 }
 
 // applySplit creates the child. It inherits the clock, the pins, the restore state and
@@ -142,7 +140,7 @@ func (p *Partition) applySplit(split *api.Split, now time.Duration) *api.Descrip
 	state := newState(child)
 	state.Clock, state.UndoSequence = p.State.Clock, p.State.UndoSequence
 	state.Watermark, state.PurgedBefore = p.State.Watermark, p.State.Watermark
-	state.Restore = p.State.Restore
+	state.Restore, state.ResolvedBefore = p.State.Restore, p.State.ResolvedBefore
 	state.Pins = append(state.Pins, p.State.Pins...)
 	childPartition := p.store.newPartition(state, now)
 	childPartition.handoffChunks = p.handoffChunks

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/engine"
 )
 
 // incompletePageCount is the number of outcomes that one page visits, in about a millisecond.
@@ -35,22 +36,23 @@ func (p *Partition) ListIncomplete(request *api.ListIncomplete, hasLoss func(par
 			}
 		}
 	}
-	span := makePrefixSpan(p.makeKey(kindOutcome, nil))
-	span.Start = p.makeKey(kindOutcome, request.Cursor)
-	iterator := p.store.newIterator(span)
-	defer iterator.Close()
-	for count := 0; iterator.Next(); count++ {
-		id := iterator.Key()[len(iterator.Key())-api.TransactionIDBytes:]
-		if count == incompletePageCount {
-			filter.page.Cursor = bytes.Clone(id)
-			break
-		}
-		switch outcome := api.MustUnmarshal(iterator.Value(), &api.Outcome{}); {
+	p.store.Flush()
+	span := engine.Span{Start: p.makeKey(kindKeptOutcome, nil), End: p.makeKey(kindOutcome+1, nil)}
+	if len(request.Cursor) > 0 {
+		span.Start = p.makeKey(min(max(request.Cursor[0], kindKeptOutcome), kindOutcome), request.Cursor[1:])
+	}
+	scan := outcomeScan{p.store.engine, []engine.Span{span}}
+	isDone := scan.visitPage(incompletePageCount, maxVisitedBytes, func(id api.TransactionID, outcome *api.Outcome, isKept bool) {
+		switch {
+		case isKept != (id.StartTime() < p.State.PurgedBefore):
 		case outcome.IsCommitted():
-			filter.addCommitted(id, outcome)
+			filter.addCommitted(id[:], outcome)
 		case outcome.IsLost():
-			filter.addUndecided(id, outcome.Participants, "discarded")
+			filter.addUndecided(id[:], outcome.Participants, "discarded")
 		}
+	})
+	if !isDone {
+		filter.page.Cursor = scan.spans[0].Start[partitionKeyPrefixBytes-1:]
 	}
 	return filter.page
 }

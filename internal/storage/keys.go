@@ -25,10 +25,13 @@ const (
 
 // The kinds of key under prefixPartition.
 const (
-	kindHandoff     = 'h' // chunk index: api.TransactionContexts
-	kindOutcome     = 'o' // transaction ID: api.Outcome
-	kindPrepared    = 'p' // transaction ID: api.TransactionRecord
-	kindProvisional = 'w' // transaction ID, key: api.MutationKind, value
+	kindHandoff = 'h' // chunk index: api.TransactionContexts
+	// The three kinds of outcome are adjacent.
+	kindKeptOutcome  = 'm' // transaction ID: api.Outcome that outlasts a purge
+	kindOutcomeBlock = 'n' // see outcome_block.go
+	kindOutcome      = 'o' // transaction ID: api.Outcome, written at format version 1
+	kindPrepared     = 'p' // transaction ID: api.TransactionRecord
+	kindProvisional  = 'w' // transaction ID, key: api.MutationKind, value
 )
 
 const (
@@ -47,8 +50,13 @@ func makeIDKey(prefix byte, id uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{prefix}, id)
 }
 
+// partitionKeyPrefixBytes is the length of prefixPartition, a partition ID and a kind.
+const partitionKeyPrefixBytes = 1 + 8 + 1
+
+func getKind(partitionKey []byte) byte { return partitionKey[partitionKeyPrefixBytes-1] }
+
 func makePartitionKey(partitionID uint64, kind byte, suffix, userKey []byte) []byte {
-	key := append(make([]byte, 0, 10+len(suffix)+len(userKey)), prefixPartition)
+	key := append(make([]byte, 0, partitionKeyPrefixBytes+len(suffix)+len(userKey)), prefixPartition)
 	key = append(binary.BigEndian.AppendUint64(key, partitionID), kind)
 	return append(append(key, suffix...), userKey...)
 }

@@ -30,6 +30,9 @@ type Partition struct {
 	prepared map[api.TransactionID]*Prepared
 	// prepareOrder holds the values of prepared by ascending timestamp.
 	prepareOrder list.List
+	outcomes     outcomeBuffer
+	// maxUnfilteredTime bounds the start times of the outcomes that the store's filter lacks.
+	maxUnfilteredTime int64
 	// handoffChunks is the handoff. The engine has State.HandoffChunkCount of them.
 	handoffChunks [][]byte
 	// unsavedHandoffBytes is the size of the others.
@@ -59,7 +62,7 @@ func (s *Store) newPartition(state *api.PartitionState, now time.Duration) *Part
 	p := &Partition{
 		State: state, RetentionTickTime: now, pinDeadlines: make(map[uint64]time.Duration),
 		store: s, id: state.Partition.Id, table: getTable(state.Partition.Id),
-		prepared: make(map[api.TransactionID]*Prepared),
+		prepared: make(map[api.TransactionID]*Prepared), maxUnfilteredTime: state.LatestStartTime,
 	}
 	for _, pin := range state.Pins {
 		p.setPinDeadline(pin.Pin, now)
@@ -73,6 +76,7 @@ func (s *Store) Load(partitionID uint64, now time.Duration) *Partition {
 	state, entryPosition := decodeState(encoded)
 	p := s.newPartition(state, now)
 	p.entryPosition = entryPosition
+	p.preloadOutcomeFilter()
 	var records []*api.TransactionRecord
 	visitValues(s.engine, p.makeKey(kindPrepared, nil), func(value []byte) {
 		records = append(records, api.MustUnmarshal(value, &api.TransactionRecord{}))
@@ -115,6 +119,7 @@ func (p *Partition) markModified() {
 func (p *Partition) saveState() {
 	p.isModified = false
 	p.saveHandoff()
+	p.saveOutcomes()
 	p.store.set(makeIDKey(prefixState, p.id), encodeState(p.State, p.entryPosition))
 	for prepared := range p.ListPrepared() {
 		if !prepared.isStored {
@@ -161,16 +166,4 @@ func (p *Partition) GetClosedTimestamp() int64 {
 		return first.Value.(*Prepared).Record.Timestamp - 1
 	}
 	return p.State.Clock
-}
-
-// GetOutcome returns the recorded outcome of id, or nil.
-func (p *Partition) GetOutcome(id api.TransactionID) *api.Outcome {
-	if id.StartTime() > p.State.LatestStartTime {
-		return nil
-	}
-	encoded, found := p.store.get(p.makeKey(kindOutcome, id[:]))
-	if !found {
-		return nil
-	}
-	return api.MustUnmarshal(encoded, &api.Outcome{})
 }

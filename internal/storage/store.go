@@ -21,8 +21,12 @@ const maxDeferredFactor = 4
 // Invariant: Flush runs only between entries, before an entry's first write, or in
 // savePartialEntry. Otherwise a crash could leave an entry half applied.
 type Store struct {
-	engine      engine.Engine
-	bufferLimit int
+	// GetFormatVersion returns the cluster's active format version. The default is 1.
+	GetFormatVersion func() uint32
+
+	outcomeFilter outcomeFilter
+	engine        engine.Engine
+	bufferLimit   int
 	// maxBatchBytes is the size of the buffer at which it is flushed inside an entry.
 	maxBatchBytes int
 	// readBytes is the total behind every Meter.
@@ -44,7 +48,10 @@ type bufferedWrite struct {
 
 // NewStore returns a store that buffers about bufferLimit bytes.
 func NewStore(target engine.Engine, bufferLimit int) *Store {
-	return &Store{engine: target, bufferLimit: bufferLimit, maxBatchBytes: defaultMaxBatchBytes, writes: make(map[string]bufferedWrite)}
+	return &Store{
+		GetFormatVersion: func() uint32 { return 1 }, outcomeFilter: newOutcomeFilter(bufferLimit / 2),
+		engine: target, bufferLimit: bufferLimit, maxBatchBytes: defaultMaxBatchBytes, writes: make(map[string]bufferedWrite),
+	}
 }
 
 // Flush commits the buffered writes to the engine, together with the applied

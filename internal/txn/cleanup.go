@@ -1,8 +1,6 @@
 package txn
 
 import (
-	"time"
-
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/metrics"
 	"github.com/handoffdb/handoffdb/internal/storage"
@@ -12,8 +10,6 @@ const (
 	// RetentionTickCount is the number of retention ticks per retention period.
 	// An outcome outlives the retention by at most a few of them.
 	RetentionTickCount = 32
-	// purgeTimeout is how long a purge waits for other partitions before it asks again.
-	purgeTimeout = 5 * time.Second
 	// cleanupRecordBytes is the bulk budget charged for visiting one record.
 	cleanupRecordBytes = 128
 )
@@ -22,8 +18,6 @@ const (
 // All progress is replicated state, so any leader continues it.
 type cleanupState struct {
 	isProposing bool
-	// purgeDeadline is the time until which a purge awaits other partitions.
-	purgeDeadline time.Duration
 }
 
 func (m *Manager) startCleanup() {
@@ -44,8 +38,6 @@ func (m *Manager) startCleanup() {
 	case len(state.UndoCursor) > 0:
 		m.Metrics.Increment(metrics.UndoTrims)
 		m.planCleanup(m.Settings.CleanupCount*cleanupRecordBytes, m.planUndoTrim)
-	case m.hasExpiredOutcomes() && now >= m.cleanup.purgeDeadline:
-		m.startPurge()
 	}
 }
 
@@ -62,37 +54,4 @@ func (m *Manager) planCleanup(byteCount int, plan func() *api.Command) {
 			m.startCleanup()
 		})
 	})
-}
-
-// startPurge deletes a batch of expired outcomes, once every partition that
-// could still ask for one of them has confirmed that it will not.
-func (m *Manager) startPurge() {
-	state := m.partition.State
-	limit := state.Watermark
-	for _, c := range m.contexts.Members() {
-		if c.hasRecord() {
-			limit = min(limit, c.ID.StartTime())
-		}
-	}
-	if limit <= state.PurgedBefore {
-		return
-	}
-	const outcomesPerRecord = 8 // Outcomes are only read, which is cheaper than deleting records one by one.
-	endTime, peerIDs := m.partition.PlanPurge(limit, outcomesPerRecord*m.Settings.CleanupCount)
-	m.cleanup.purgeDeadline = m.Loop.Now() + purgeTimeout
-	pendingCount := len(peerIDs) + 1
-	confirm := func(*api.Response) {
-		if pendingCount--; pendingCount > 0 || m.isFrozen {
-			return
-		}
-		m.cleanup.purgeDeadline = 0
-		if !m.cleanup.isProposing {
-			m.Metrics.Increment(metrics.OutcomePurges)
-			m.proposeCleanup(m.Settings.BulkBytes, &api.Command{Body: &api.Command_PurgeOutcomes{PurgeOutcomes: endTime}})
-		}
-	}
-	for _, peerID := range peerIDs {
-		m.replica.CallPartition(peerID, &api.Request{Body: &api.Request_CheckFinished{CheckFinished: &api.CheckFinished{StartTime: endTime}}}, confirm)
-	}
-	confirm(nil)
 }

@@ -107,6 +107,8 @@ func (f *fixture) GetFormatVersion() uint32 { return f.formatVersion }
 
 func (f *fixture) ExpediteProposals() { f.expediteCount++ }
 
+func (f *fixture) Go(job func()) { f.pending = append(f.pending, job) }
+
 func (f *fixture) GetRandom() uint64 {
 	f.randomCount++
 	return f.randomCount << 32

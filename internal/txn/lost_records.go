@@ -22,10 +22,3 @@ func (m *Manager) countLostRecord(c *context, round *resolution) {
 	round.hasLostRecord = true
 	m.countPrepared(c, round, &api.Outcome{})
 }
-
-// hasExpiredOutcomes reports whether a purge is due. A loss advances the watermark too,
-// but the surviving outcomes are kept until the retention has passed it.
-func (m *Manager) hasExpiredOutcomes() bool {
-	state := m.partition.State
-	return max(state.PurgedBefore, state.LostBefore) < state.Watermark
-}

@@ -18,6 +18,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/indexset"
 	"github.com/handoffdb/handoffdb/internal/lock"
 	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/purge"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -121,7 +122,9 @@ type Resources struct {
 	Loop     *eventloop.Loop
 	Runtime  env.Runtime
 	Metrics  *metrics.Counters
-	Throttle *BulkThrottle
+	// PurgeSummary is the node's latest, or nil.
+	PurgeSummary *purge.Summary
+	Throttle     *BulkThrottle
 
 	// contextBytes is the estimated memory of all contexts, and requestBytes that of all
 	// unanswered requests.
@@ -166,6 +169,7 @@ type Manager struct {
 
 	sweepTime time.Duration
 	cleanup   cleanupState
+	purge     purgeState
 	export    handoffExport
 	// importedCount is the number of handoff chunks that are imported.
 	importedCount int
@@ -254,6 +258,7 @@ func (m *Manager) Tick() (isBusy bool) {
 	if now := m.Loop.Now(); now-m.sweepTime >= sweepInterval {
 		m.sweepTime = now
 		m.sweepContexts()
+		m.tickPurge()
 		m.sweepQueues()
 	}
 	m.startCleanup()

@@ -226,14 +226,22 @@ func (c *cluster) checkEqualContent(route *api.Route) error {
 	return nil
 }
 
-// listRows returns the engine keys and values of a replica.
-func listRows(source engine.Reader, descriptor *api.Descriptor) (rows [][2]string) {
+// listRows returns the engine keys and values of a replica. It lists the outcomes one by
+// one, since each replica cuts them into blocks at its own flushes.
+func listRows(source engine.Engine, descriptor *api.Descriptor) (rows [][2]string) {
+	var outcomeIDs []api.TransactionID
 	for _, span := range storage.ListSpans(descriptor) {
 		iterator := source.NewIterator(span)
 		for iterator.Next() {
-			rows = append(rows, [2]string{string(iterator.Key()), string(iterator.Value())})
+			if !storage.IsOutcomeKey(iterator.Key()) {
+				rows = append(rows, [2]string{string(iterator.Key()), string(iterator.Value())})
+				continue
+			}
+			for id := range storage.DecodeOutcomes(iterator.Key(), iterator.Value()) {
+				outcomeIDs = append(outcomeIDs, id)
+			}
 		}
 		iterator.Close()
 	}
-	return rows
+	return append(rows, listOutcomeRows(source, descriptor.Id, outcomeIDs)...)
 }

@@ -1,14 +1,13 @@
 package sim
 
 import (
+	"slices"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/engine"
 	"github.com/handoffdb/handoffdb/internal/harness/history"
+	"github.com/handoffdb/handoffdb/internal/storage"
 )
-
-// outcomeKeyPrefixBytes is the length of 'p', a partition ID and 'o', which
-// precede the transaction ID in the engine key of an outcome.
-const outcomeKeyPrefixBytes = 10
 
 // observedBatch records the commits that a replica applies.
 type observedBatch struct {
@@ -22,10 +21,29 @@ func (e simulatedEngine) NewBatch() engine.Batch {
 
 func (b observedBatch) Set(key, value []byte) {
 	b.Batch.Set(key, value)
-	isOutcome := len(key) == outcomeKeyPrefixBytes+api.TransactionIDBytes && key[0] == 'p' && key[outcomeKeyPrefixBytes-1] == 'o'
-	if isOutcome && api.MustUnmarshal(value, &api.Outcome{}).IsCommitted() {
-		b.cluster.appliedCommits[api.TransactionID(key[outcomeKeyPrefixBytes:])] = true
+	if !storage.IsOutcomeKey(key) {
+		return
 	}
+	for id, outcome := range storage.DecodeOutcomes(key, value) {
+		if outcome.IsCommitted() {
+			b.cluster.appliedCommits[id] = true
+		}
+	}
+}
+
+// listOutcomeRows returns the outcomes that a replica reports for ids, in their order.
+func listOutcomeRows(source engine.Engine, partitionID uint64, ids []api.TransactionID) (rows [][2]string) {
+	if len(ids) == 0 {
+		return nil
+	}
+	slices.SortFunc(ids, func(a, b api.TransactionID) int { return slices.Compare(a[:], b[:]) })
+	replica := storage.NewStore(source, 0).Load(partitionID, 0)
+	for _, id := range slices.Compact(ids) {
+		if outcome := replica.GetOutcome(id); outcome != nil {
+			rows = append(rows, [2]string{"outcome " + id.String(), string(api.MustMarshal(outcome))})
+		}
+	}
+	return rows
 }
 
 // resolveExpiredOutcomes adds a last status answer to each transaction whose

@@ -80,6 +80,18 @@ var plantedMarkBugs = []plantedBug{
 	}}},
 }
 
+// plantedPurgeBugs need a transaction that stays prepared for longer than the retention.
+var plantedPurgeBugs = []plantedBug{
+	{"purging the outcomes that name a silent partition", "purge/summary.go", []replacement{{
+		"startTime >= s.ResolvedBefore || s.IsSilent(partitionID)",
+		"startTime >= s.ResolvedBefore",
+	}}},
+	{"resolved before a prepared transaction", "txn/purge.go", []replacement{{
+		"if c.hasRecord() {",
+		"if false {",
+	}}},
+}
+
 // mutateSource returns the absolute path of the bug's file, and its mutated text.
 func (b plantedBug) mutateSource(t *testing.T) (path, text string) {
 	t.Helper()
@@ -126,7 +138,7 @@ func (b plantedBug) buildMutant(t *testing.T) string {
 }
 
 func TestPlantedBugsMatchSource(t *testing.T) {
-	for _, bug := range slices.Concat(plantedBugs, plantedMarkBugs) {
+	for _, bug := range slices.Concat(plantedBugs, plantedMarkBugs, plantedPurgeBugs) {
 		t.Run(bug.name, func(t *testing.T) { bug.mutateSource(t) })
 	}
 }
@@ -137,6 +149,7 @@ func TestSimulatorFindsPlantedBugs(t *testing.T) {
 	}
 	findPlantedBugs(t, plantedBugs, "TestSeeds", runSeed)
 	findPlantedBugs(t, plantedMarkBugs, "TestMistakeSeeds", runMistakeSeed)
+	findPlantedBugs(t, plantedPurgeBugs, "TestPurgeSeeds", runPurgeSeed)
 }
 
 // findPlantedBugs requires the test testName, whose scenario is run, to fail with each of bugs.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -35,7 +36,9 @@ type scaleRun struct {
 	t              *testing.T
 	partitionCount int
 	controllerIDs  []uint64
-	traffic        traffic
+	// retention, if not 0, replaces the default.
+	retention time.Duration
+	traffic   traffic
 }
 
 // traffic counts what was sent during one phase.
@@ -108,8 +111,10 @@ func (r *scaleRun) startFounders(nodeCount int) {
 	for _, info := range nodes {
 		shared.AddNode(info)
 	}
+	nodeSettings := partition.DefaultSettings()
+	nodeSettings.Retention = cmp.Or(r.retention, nodeSettings.Retention)
 	for _, info := range nodes {
-		m := r.addMachine(node.Config{Node: info, SharedDirectory: shared, LoopCount: 1, Settings: partition.DefaultSettings()}, time.Millisecond)
+		m := r.addMachine(node.Config{Node: info, SharedDirectory: shared, LoopCount: 1, Settings: nodeSettings}, time.Millisecond)
 		storage.SaveClusterRecord(m.image.engine, &api.ClusterRecord{Identity: identity})
 		storage.Initialize(m.image.engine, m.id, &replicas[m.id])
 		r.schedule(r.drawDuration(0, 100*time.Millisecond), m.startProcess)

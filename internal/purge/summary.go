@@ -1,0 +1,57 @@
+// Package purge tells every node which partitions will never again ask for the outcomes
+// of old transactions. See journal/outcomes.md.
+//
+// Each partition logs a start time before which nothing is or will be prepared there.
+// The nodes form a tree, which merges these statements on the way up and returns the result
+// on the way down. A statement stays true, so a lost, late or repeated message, a wrong
+// clock or a second root can only keep outcomes longer.
+package purge
+
+import "github.com/handoffdb/handoffdb/api"
+
+// Summary is a decoded api.PurgeSummary. It is immutable once shared.
+type Summary struct {
+	// MaxWatermark is the start time before which some partition has expired outcomes.
+	MaxWatermark int64
+	// ResolvedBefore has been reached by all of partitionIDs. Any other partition is silent.
+	ResolvedBefore int64
+	partitionIDs   idSet
+}
+
+// DecodeSummary decodes a message without a base.
+func DecodeSummary(message *api.PurgeSummary) *Summary {
+	return &Summary{message.MaxWatermark, message.ResolvedBefore, decodeIDSet(message.RunLengths)}
+}
+
+// encodeChanges lists the partitions that differ from base, which may be empty.
+func (s *Summary) encodeChanges(base idSet) *api.PurgeSummary {
+	return &api.PurgeSummary{
+		MaxWatermark: s.MaxWatermark, ResolvedBefore: s.ResolvedBefore,
+		RunLengths: toggleIDs(base, s.partitionIDs).encode(), BaseDigest: base.getDigest(),
+	}
+}
+
+// IsSilent reports whether ResolvedBefore says nothing about partitionID.
+func (s *Summary) IsSilent(partitionID uint64) bool { return !s.partitionIDs.containsID(partitionID) }
+
+// MayAsk reports whether a transaction with startTime may be prepared on partitionID, now or later.
+func (s *Summary) MayAsk(partitionID uint64, startTime int64) bool {
+	return startTime >= s.ResolvedBefore || s.IsSilent(partitionID)
+}
+
+// mergeSummaries lists the partitions of all summaries, at their lowest ResolvedBefore.
+func mergeSummaries(summaries []*Summary) *Summary {
+	merged, sets := &Summary{}, []idSet(nil)
+	for _, s := range summaries {
+		merged.MaxWatermark = max(merged.MaxWatermark, s.MaxWatermark)
+		if len(s.partitionIDs) == 0 {
+			continue
+		}
+		if len(sets) == 0 || s.ResolvedBefore < merged.ResolvedBefore {
+			merged.ResolvedBefore = s.ResolvedBefore
+		}
+		sets = append(sets, s.partitionIDs)
+	}
+	merged.partitionIDs = uniteSets(sets)
+	return merged
+}

@@ -1,0 +1,210 @@
+package storage
+
+import (
+	"bytes"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/engine"
+)
+
+const (
+	testStartTime = int64(1e18)
+	// silentID is the partition for which a purge keeps outcomes.
+	silentID = 3
+)
+
+// readCountingEngine counts the reads.
+type readCountingEngine struct {
+	engine.Engine
+	readCount int
+}
+
+func (e *readCountingEngine) Get(key []byte) ([]byte, bool) {
+	e.readCount++
+	return e.Engine.Get(key)
+}
+
+func (e *readCountingEngine) NewIterator(span engine.Span) engine.Iterator {
+	e.readCount++
+	return e.Engine.NewIterator(span)
+}
+
+func loadAtVersion(source engine.Engine, bufferLimit int, version uint32) *Partition {
+	store := NewStore(source, bufferLimit)
+	store.GetFormatVersion = func() uint32 { return version }
+	return store.Load(1, 0)
+}
+
+// applyOutcome prepares id first if it commits.
+func applyOutcome(p *Partition, id api.TransactionID, outcome *api.Outcome) {
+	if outcome.IsCommitted() {
+		applyCommand(p, &api.Command{Body: &api.Command_Prepare{Prepare: &api.TransactionRecord{Id: id[:]}}})
+	}
+	applyCommand(p, &api.Command{Body: &api.Command_Finish{Finish: &api.Finish{TransactionId: id[:], Outcome: outcome}}})
+}
+
+func commitAt(p *Partition, id api.TransactionID, wallTime int64) {
+	applyCommand(p, &api.Command{Body: &api.Command_Commit{Commit: &api.TransactionRecord{Id: id[:], Timestamp: wallTime}}})
+}
+
+func applyPurge(p *Partition, endTime int64, isSilent bool) {
+	planner := p.NewPurgePlanner(endTime, true)
+	for isDone := false; !isDone; {
+		var changes *api.KeptOutcomes
+		changes, isDone = planner.PlanPage(3, math.MaxInt, func(partitionID uint64, _ int64) bool { return isSilent && partitionID == silentID })
+		applyCommand(p, &api.Command{Body: &api.Command_KeptOutcomes{KeptOutcomes: changes}})
+	}
+	applyCommand(p, &api.Command{Body: &api.Command_PurgeOutcomes{PurgeOutcomes: endTime}})
+}
+
+// measureOutcomes returns the number and the size of the keys that hold outcomes, with their values.
+func measureOutcomes(reader engine.Reader) (keyCount, byteCount int) {
+	iterator := reader.NewIterator(MakeRecordSpan(1))
+	defer iterator.Close()
+	for iterator.Next() {
+		if IsOutcomeKey(iterator.Key()) {
+			keyCount, byteCount = keyCount+1, byteCount+len(iterator.Key())+len(iterator.Value())
+		}
+	}
+	return keyCount, byteCount
+}
+
+func drawOutcome(t *rapid.T) *api.Outcome {
+	participants := rapid.SliceOfN(rapid.SampledFrom([]uint64{1, 2, silentID, math.MaxUint64}), 0, 70).Draw(t, "participants")
+	return rapid.SampledFrom([]*api.Outcome{
+		{State: api.TransactionState_TRANSACTION_STATE_COMMITTED, Timestamp: rapid.Int64Range(0, 2*testStartTime).Draw(t, "timestamp"), Participants: participants},
+		{State: api.TransactionState_TRANSACTION_STATE_ABORTED, Cause: api.AbortCause_ABORT_CAUSE_CONDITION_FAILED, Key: make([]byte, rapid.IntRange(0, maxBlockBytes).Draw(t, "key"))},
+		api.NewLostOutcome(participants),
+	}).Draw(t, "outcome")
+}
+
+func TestOutcomesSurviveFlushesRestartsUpgradesAndPurges(t *testing.T) {
+	startTimes := rapid.OneOf(rapid.Int64Range(testStartTime, testStartTime+3*blockWindowMask), rapid.SampledFrom([]int64{0, testStartTime | blockWindowMask, math.MaxInt64}))
+	rapid.Check(t, func(t *rapid.T) {
+		memory, _, p := newTestPartition(1 << 20)
+		var ids []api.TransactionID
+		expected := make(map[api.TransactionID]*api.Outcome)
+		addOutcomes := func(t *rapid.T) {
+			for range rapid.IntRange(1, 10).Draw(t, "count") {
+				id := api.NewTransactionID(startTimes.Draw(t, "start time"), uint64(len(ids)), rapid.Uint64Range(1, silentID).Draw(t, "home"))
+				if ids = append(ids, id); id.StartTime() >= p.State.PurgedBefore && rapid.IntRange(0, 4).Draw(t, "has outcome") > 0 {
+					expected[id] = drawOutcome(t)
+					applyOutcome(p, id, expected[id])
+				}
+			}
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"add": addOutcomes,
+			"restart": func(t *rapid.T) {
+				p.store.Flush()
+				p = loadAtVersion(memory, rapid.SampledFrom([]int{0, 200, 1 << 20}).Draw(t, "buffer"), rapid.SampledFrom([]uint32{2, 2, 1}).Draw(t, "version"))
+			},
+			"purge": func(t *rapid.T) {
+				endTime, isSilent := max(p.State.PurgedBefore, rapid.Int64Range(testStartTime, testStartTime+2*blockWindowMask).Draw(t, "end time")), rapid.Bool().Draw(t, "is silent")
+				applyPurge(p, endTime, isSilent)
+				for id, outcome := range expected {
+					isNamed := id.HomePartitionID() == silentID || id.HomePartitionID() == 1 && slices.Contains(outcome.Participants, silentID)
+					if id.StartTime() < endTime && !(isSilent && isNamed && outcome.IsCommitted()) {
+						delete(expected, id)
+					}
+				}
+			},
+			"": func(t *rapid.T) {
+				for _, id := range ids {
+					if actual := p.GetOutcome(id); !proto.Equal(actual, expected[id]) {
+						t.Fatalf("transaction %s has outcome {%v}, expected {%v}", id, actual, expected[id])
+					}
+				}
+			},
+		})
+	})
+}
+
+// commitPayments commits count transactions at 10,000 a second, and returns the wall time after them.
+func commitPayments(p *Partition, count int) (wallTime int64) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for index := range count {
+		wallTime = testStartTime + int64(index)*int64(100*time.Microsecond)
+		commitAt(p, api.NewTransactionID(wallTime-random.Int64N(int64(10*time.Millisecond)), random.Uint64(), 1), wallTime)
+	}
+	p.store.Flush()
+	return wallTime
+}
+
+func TestOutcomesTakeFewBytesAndExpireWhole(t *testing.T) {
+	const count = 10_000
+	memory, _, _ := newTestPartition(0)
+	p := loadAtVersion(memory, 64<<10, OutcomeFormatVersion)
+	wallTime := commitPayments(p, count)
+	keyCount, byteCount := measureOutcomes(memory)
+	require.Less(t, keyCount, count/100)
+	require.Less(t, byteCount, 18*count)
+	applyPurge(p, wallTime, false)
+	keyCount, _ = measureOutcomes(memory)
+	require.Zero(t, keyCount)
+}
+
+func TestFormatVersion1StoresEachOutcomeUnderItsID(t *testing.T) {
+	memory, store, p := newTestPartition(1 << 20)
+	id := api.NewTransactionID(testStartTime, 1, 1)
+	commitAt(p, id, testStartTime+1)
+	store.Flush()
+	actual, _ := memory.Get(slices.Concat([]byte("p\x00\x00\x00\x00\x00\x00\x00\x01o"), id[:]))
+	require.Equal(t, api.MustMarshal(&api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED, Timestamp: testStartTime + 1}), actual)
+}
+
+func TestNewTransactionsSeldomReadTheEngine(t *testing.T) {
+	const count = 1000
+	memory, _, _ := newTestPartition(0)
+	counting := &readCountingEngine{Engine: memory}
+	p := loadAtVersion(counting, 256<<10, OutcomeFormatVersion)
+	futureID := api.NewTransactionID(testStartTime+int64(time.Hour), 1, 1)
+	commitAt(p, futureID, testStartTime)
+	wallTime := commitPayments(p, 10_000)
+	requireFewReads := func(startTime int64) {
+		counting.readCount = 0
+		for random := range uint64(count) {
+			require.Nil(t, p.GetOutcome(api.NewTransactionID(startTime, random, 1)))
+		}
+		require.Less(t, counting.readCount, count/100)
+		require.NotNil(t, p.GetOutcome(futureID))
+	}
+	// About 1,000 outcomes have overtaken these transactions.
+	requireFewReads(wallTime - int64(100*time.Millisecond))
+	p = loadAtVersion(counting, 256<<10, OutcomeFormatVersion)
+	requireFewReads(wallTime + 1)
+}
+
+func TestIncompleteTransactionsAreListedOnceFromAllKindsOfKey(t *testing.T) {
+	memory, _, p := newTestPartition(1 << 10)
+	var expected, actual [][]byte
+	for index := range int64(3 * incompletePageCount) {
+		if index == incompletePageCount {
+			p.store.Flush()
+			p = loadAtVersion(memory, 1<<10, OutcomeFormatVersion)
+		}
+		id := api.NewTransactionID(testStartTime+index%1000*int64(time.Millisecond), uint64(index), 1)
+		applyOutcome(p, id, &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED, Timestamp: testStartTime, Participants: []uint64{1, silentID}})
+		expected = append(expected, id[:])
+	}
+	applyPurge(p, testStartTime+int64(300*time.Millisecond), true)
+	for request := (&api.ListIncomplete{}); actual == nil || len(request.Cursor) > 0; {
+		page := p.ListIncomplete(request, func(partitionID uint64) bool { return partitionID == silentID }, slices.Values([]*api.Command{}))
+		for _, transaction := range page.Transactions {
+			actual = append(actual, transaction.Id)
+		}
+		request.Cursor = page.Cursor
+	}
+	slices.SortFunc(expected, bytes.Compare)
+	slices.SortFunc(actual, bytes.Compare)
+	require.Equal(t, expected, actual)
+}

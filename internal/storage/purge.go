@@ -1,0 +1,75 @@
+package storage
+
+import (
+	"slices"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// purgeOutcomes reads nothing. A block that also has later outcomes stays until those expire.
+func (p *Partition) purgeOutcomes(endTime int64) {
+	if endTime > p.State.PurgedBefore {
+		p.store.deleteSpan(p.makeOutcomeSpan(kindOutcomeBlock, p.State.PurgedBefore, endTime-1))
+		p.store.deleteSpan(p.makeOutcomeSpan(kindOutcome, p.State.PurgedBefore, endTime-1))
+		p.State.PurgedBefore = endTime
+	}
+}
+
+func (p *Partition) applyKeptOutcomes(changes *api.KeptOutcomes) {
+	for _, id := range changes.DeletedIds {
+		p.store.delete(p.makeKey(kindKeptOutcome, id))
+	}
+	for _, added := range changes.Added {
+		p.store.set(p.makeKey(kindKeptOutcome, added.TransactionId), api.MustMarshal(added.Outcome))
+	}
+}
+
+// PurgePlanner finds the expired outcomes that must be kept, and the kept ones that can
+// be deleted. It may be used outside the event loop, by one goroutine at a time.
+type PurgePlanner struct {
+	scan        outcomeScan
+	partitionID uint64
+	// The purge covers the start times [minTime, endTime).
+	minTime, endTime int64
+}
+
+// NewPurgePlanner covers the outcomes before endTime, among which no commit may be
+// added later. With includesKept, it also covers those that earlier purges have kept.
+func (p *Partition) NewPurgePlanner(endTime int64, includesKept bool) *PurgePlanner {
+	planner := &PurgePlanner{outcomeScan{reader: p.store.engine}, p.id, p.State.PurgedBefore, endTime}
+	if includesKept {
+		planner.scan.spans = append(planner.scan.spans, makePrefixSpan(p.makeKey(kindKeptOutcome, nil)))
+	}
+	if endTime > p.State.PurgedBefore {
+		p.store.Flush()
+		planner.scan.spans = append(planner.scan.spans, p.listOutcomeSpans(p.State.PurgedBefore, endTime-1)...)
+	}
+	return planner
+}
+
+// PlanPage reads about maxCount outcomes or maxBytes, and returns the changes that must be
+// logged before the purge. mayAsk reports whether a transaction may be prepared on a partition.
+func (p *PurgePlanner) PlanPage(maxCount, maxBytes int, mayAsk func(partitionID uint64, startTime int64) bool) (changes *api.KeptOutcomes, isDone bool) {
+	changes = &api.KeptOutcomes{}
+	isDone = p.scan.visitPage(maxCount, maxBytes, func(id api.TransactionID, outcome *api.Outcome, isKept bool) {
+		// A prepared participant takes a missing outcome for an abort.
+		if !isKept && (!outcome.IsCommitted() || id.StartTime() < p.minTime || id.StartTime() >= p.endTime) {
+			return
+		}
+		// The home asks all participants, and they ask the home.
+		askerIDs := outcome.Participants
+		if id.HomePartitionID() != p.partitionID {
+			askerIDs = []uint64{id.HomePartitionID()}
+		}
+		isNeeded := false
+		for _, askerID := range askerIDs {
+			isNeeded = askerID != p.partitionID && mayAsk(askerID, id.StartTime()) || isNeeded
+		}
+		if isNeeded && !isKept {
+			changes.Added = append(changes.Added, &api.Finish{TransactionId: slices.Clone(id[:]), Outcome: outcome})
+		} else if !isNeeded && isKept {
+			changes.DeletedIds = append(changes.DeletedIds, slices.Clone(id[:]))
+		}
+	})
+	return changes, isDone
+}
