@@ -22,6 +22,8 @@ const (
 type outcomeBuffer struct {
 	unsaved []unsavedOutcome
 	bodies  []byte
+	// filteredCount is the number of unsaved outcomes that the store's filter has.
+	filteredCount int
 }
 
 // unsavedOutcome has the body [start, end) of outcomeBuffer.bodies.
@@ -40,15 +42,24 @@ func (p *Partition) addOutcome(id api.TransactionID, outcome *api.Outcome) {
 		return
 	}
 	p.State.LatestStartTime = max(p.State.LatestStartTime, id.StartTime())
-	p.store.outcomeFilter.addOutcome(p.id, id)
 	buffer, start := &p.outcomes, len(p.outcomes.bodies)
 	buffer.bodies = appendOutcomeBody(buffer.bodies, id, outcome)
 	buffer.unsaved = append(buffer.unsaved, unsavedOutcome{id, uint32(start), uint32(len(buffer.bodies))})
 	p.store.bufferedBytes += len(id) + len(buffer.bodies) - start
 }
 
+// updateOutcomeFilter is deferred until a flush or a lookup, since the cache misses of
+// consecutive additions overlap.
+func (p *Partition) updateOutcomeFilter() {
+	for _, outcome := range p.outcomes.unsaved[p.outcomes.filteredCount:] {
+		p.store.outcomeFilter.addOutcome(p.id, outcome.id)
+	}
+	p.outcomes.filteredCount = len(p.outcomes.unsaved)
+}
+
 // saveOutcomes is part of a flush.
 func (p *Partition) saveOutcomes() {
+	p.updateOutcomeFilter()
 	buffer := &p.outcomes
 	if p.store.GetFormatVersion() < OutcomeFormatVersion {
 		for _, outcome := range buffer.unsaved {
@@ -62,7 +73,7 @@ func (p *Partition) saveOutcomes() {
 			remaining = remaining[count:]
 		}
 	}
-	if buffer.unsaved, buffer.bodies = buffer.unsaved[:0], buffer.bodies[:0]; cap(buffer.bodies) > maxSpareOutcomeBytes {
+	if *buffer = (outcomeBuffer{unsaved: buffer.unsaved[:0], bodies: buffer.bodies[:0]}); cap(buffer.bodies) > maxSpareOutcomeBytes {
 		*buffer = outcomeBuffer{}
 	}
 }
@@ -89,8 +100,12 @@ func (p *Partition) GetOutcome(id api.TransactionID) *api.Outcome {
 	switch startTime := id.StartTime(); {
 	case startTime < p.State.PurgedBefore:
 		return p.getSingleOutcome(kindKeptOutcome, id)
-	case startTime > p.State.LatestStartTime, startTime > p.maxUnfilteredTime && !p.store.outcomeFilter.mayContain(p.id, id):
+	case startTime > p.State.LatestStartTime:
 		return nil
+	case startTime > p.maxUnfilteredTime:
+		if p.updateOutcomeFilter(); !p.store.outcomeFilter.mayContain(p.id, id) {
+			return nil
+		}
 	}
 	for _, outcome := range slices.Backward(p.outcomes.unsaved) {
 		if outcome.id == id {
