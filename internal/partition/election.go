@@ -44,6 +44,8 @@ type election struct {
 	// failoverTerm is the term sought by the last campaign for lack of a healthy leader.
 	failoverTerm uint64
 	planned      plannedElection
+	// deferredPreVote is the last one that came while the leader seemed healthy, or nil.
+	deferredPreVote *pb.Message
 }
 
 func (r *replica) shouldCampaign() bool {
@@ -160,6 +162,8 @@ func (r *replica) checkCandidate(request *pb.Message) bool {
 		if r.leader != nil {
 			r.leader.getFollower(candidateID).needsHeartbeat = true
 			r.leader.sendHeartbeats()
+		} else if request.GetType() == pb.MsgPreVote {
+			r.election.deferredPreVote = request
 		}
 		return false
 	}
@@ -176,6 +180,18 @@ func (r *replica) checkCandidate(request *pb.Message) bool {
 		r.campaign()
 	}
 	return true
+}
+
+// answerDeferredPreVote yields to a voter that suspected the leader earlier, unless this one
+// ranks first. The voter that suspects a node last would otherwise win all its partitions.
+func (r *replica) answerDeferredPreVote() {
+	request := r.election.deferredPreVote
+	if request == nil || !r.shouldCampaign() {
+		return
+	}
+	if r.election.deferredPreVote = nil; request.GetTerm() > r.log.term && r.getElectionDelay() > 0 && r.checkCandidate(request) {
+		r.step(request)
+	}
 }
 
 // shouldEndSplitVote reports whether request comes from a rival candidate whose vote this

@@ -272,6 +272,7 @@ func (r *replica) handleViewChange(previous liveness.View) {
 	}
 	r.updateCounted()
 	r.scheduleElection()
+	r.answerDeferredPreVote()
 	r.dispatchParked()
 }
 

@@ -63,6 +63,8 @@ type FailoverRound struct {
 	LeaderCount          int     `json:"leader_count"`
 	FailoverMilliseconds float64 `json:"failover_ms"`
 	OpenFigures
+	// MaxLeaderCount is the most partitions that one node leads after the failover.
+	MaxLeaderCount int `json:"max_leader_count"`
 	// RemainingLeaderCount is the part of LeaderCount that the node kept during FaultDelay.
 	RemainingLeaderCount int    `json:"remaining_leader_count,omitempty"`
 	During               *Phase `json:"during"`
@@ -203,6 +205,10 @@ func (r *faultRun) runFailoverRound(ctx context.Context, fault string, paymentSt
 			return round, err
 		}
 	}
+	if _, partitions, err = r.findBusiestLeader(ctx); err != nil {
+		return round, err
+	}
+	round.MaxLeaderCount = len(partitions)
 	round.OpenFigures = r.commitPayments(ctx, data, stream, payments, newCommitSchedule(len(payments), failoverCommitRate), newRecorder())
 	if err := wait.SleepUntil(ctx, endTime); err != nil {
 		return round, err
