@@ -41,6 +41,7 @@ type Partition struct {
 	// count of writes, or the bytes of a promotion. See savePartialEntry.
 	entryPosition int
 	isModified    bool
+	journal       writeJournal
 }
 
 // Prepared is a transaction that has a prepare record and no outcome.

@@ -127,6 +127,7 @@ func (p *Partition) removeOwner(owner *api.ProvisionalOwner) {
 func (p *Partition) commitProvisional(id []byte, timestamp int64) {
 	if owner := p.GetOwner(id); owner != nil {
 		owner.CommitTimestamp = timestamp
+		p.journal.recordUnknownKeys()
 		p.removeOwner(owner)
 		p.State.Owners = append(p.State.Owners, owner)
 	}

@@ -14,6 +14,8 @@ import (
 
 func (p *Partition) writeRow(write *api.Mutation, timestamp int64) {
 	rowKey := makeRowKey(p.table, write.Key)
+	// write.Key would retain the whole entry.
+	p.journal.recordKey(rowKey[len(rowKey)-len(write.Key):])
 	isCredit := write.Kind == api.MutationKind_MUTATION_KIND_ADD
 	var previous *api.Value
 	if isCredit || len(p.State.Pins) > 0 {

@@ -11,8 +11,8 @@ import (
 const (
 	// maxVisitedKeys ends a page that skips many deleted keys, to bound its time.
 	maxVisitedKeys = 4 * api.MaxPageRows
-	// maxScanBytes ends a page after the row that reaches it. The event loop reads
-	// that much in about 1 ms, for which payments wait.
+	// maxScanBytes ends a page after the row that reaches it. Reading and sending
+	// that much takes about 1 ms.
 	maxScanBytes = api.MaxPageBytes / 4
 )
 
@@ -73,15 +73,19 @@ func (p *Partition) Scan(view View, page *api.RangeRead, buffered []*api.Mutatio
 	if !api.IsBeforeEnd(page.Start, page.End) {
 		return nil, nil
 	}
-	sources := p.openSources(view, page, buffered)
+	return p.mergeSources(page.Limit, p.openSources(view, page, buffered))
+}
+
+// mergeSources returns one page of sources, highest precedence first, and closes them.
+func (p *Partition) mergeSources(limit uint32, sources []*source) (rows []*api.Row, resumeKey []byte) {
 	for _, opened := range sources {
 		defer opened.close()
 	}
 	sources = slices.DeleteFunc(sources, func(s *source) bool { return !s.advance() })
 
 	rowLimit := api.MaxPageRows
-	if page.Limit > 0 {
-		rowLimit = min(rowLimit, int(page.Limit))
+	if limit > 0 {
+		rowLimit = min(rowLimit, int(limit))
 	}
 	var key []byte
 	meter := p.StartMeter()
@@ -126,7 +130,7 @@ func (s *source) setWrite(write *api.Mutation) {
 
 // openSources returns the inputs of a scan, highest precedence first.
 func (p *Partition) openSources(view View, page *api.RangeRead, buffered []*api.Mutation) []*source {
-	sources := []*source{newBufferSource(buffered)}
+	sources := []*source{newSliceSource(buffered, (*source).setWrite)}
 	if view.Timestamp != 0 {
 		sources = append(sources, p.newUndoSource(page.Start, page.End, view.Timestamp))
 	}
@@ -141,14 +145,14 @@ func (p *Partition) openSources(view View, page *api.RangeRead, buffered []*api.
 	return append(sources, p.newEngineSource(rowSpan, len(makeRowKey(p.table, nil)), func(s *source, value []byte) { s.value = value }))
 }
 
-func newBufferSource(writes []*api.Mutation) *source {
+func newSliceSource[T any](elements []T, decode func(*source, T)) *source {
 	result := &source{close: func() {}}
 	result.advance = func() bool {
-		if len(writes) == 0 {
+		if len(elements) == 0 {
 			return false
 		}
-		result.setWrite(writes[0])
-		writes = writes[1:]
+		decode(result, elements[0])
+		elements = elements[1:]
 		return true
 	}
 	return result

@@ -1,0 +1,154 @@
+package storage
+
+import (
+	"bytes"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/engine"
+)
+
+// A scan may wait for the disk, or skip any number of deleted rows, so it runs outside the
+// event loop on a fixed view. The loop then reads again only the keys that were written meanwhile.
+
+// maxJournalKeyCount is the number of writes after which a page is read again whole.
+const maxJournalKeyCount = 4096
+
+// writeJournal holds a partition's latest written keys, while a Page may need them.
+type writeJournal struct {
+	keys [][]byte
+	// endPosition counts all writes, and stopPosition is that count when recording stops.
+	endPosition, stopPosition uint64
+}
+
+func (j *writeJournal) recordKey(key []byte) {
+	if j.endPosition >= j.stopPosition {
+		j.recordUnknownKeys()
+		return
+	}
+	if len(j.keys) == 2*maxJournalKeyCount {
+		j.keys = slices.Delete(j.keys, 0, maxJournalKeyCount)
+	}
+	j.keys = append(j.keys, key)
+	j.endPosition++
+}
+
+func (j *writeJournal) recordUnknownKeys() {
+	j.keys = nil
+	j.endPosition++
+}
+
+// listKeys returns the keys in [start, end) that were written from position on, in order.
+func (j *writeJournal) listKeys(position uint64, start, end []byte) (keys [][]byte, isKnown bool) {
+	count := j.endPosition - position
+	if count > uint64(len(j.keys)) {
+		return nil, false
+	}
+	for _, key := range j.keys[len(j.keys)-int(count):] {
+		if bytes.Compare(start, key) <= 0 && api.IsBeforeEnd(key, end) {
+			keys = append(keys, key)
+		}
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	return slices.CompactFunc(keys, bytes.Equal), true
+}
+
+// snapshotEngine serves the reads of a Store from a snapshot. It has no other methods.
+type snapshotEngine struct {
+	engine.Engine
+	snapshot engine.Snapshot
+}
+
+func (e snapshotEngine) Get(key []byte) ([]byte, bool) { return e.snapshot.Get(key) }
+
+func (e snapshotEngine) NewIterator(span engine.Span) engine.Iterator {
+	return e.snapshot.NewIterator(span)
+}
+
+// Detach returns a copy of the current rows, which supports Get, Scan and StartMeter on any
+// one goroutine. The caller must call release after the last read.
+func (p *Partition) Detach() (detached *Partition, release func()) {
+	p.store.Flush()
+	state := &api.PartitionState{Partition: p.State.Partition}
+	for _, owner := range p.State.Owners {
+		state.Owners = append(state.Owners, proto.CloneOf(owner))
+	}
+	snapshot := p.store.engine.NewSnapshot()
+	return &Partition{State: state, store: &Store{engine: snapshotEngine{snapshot: snapshot}}, id: p.id, table: p.table}, snapshot.Close
+}
+
+// Page is a scan of the latest rows that is read outside the event loop.
+type Page struct {
+	partition *Partition
+	view      View
+	bounds    *api.RangeRead
+	buffered  []*api.Mutation
+	// journalPosition is the journal's end at the time of rows.
+	journalPosition uint64
+	hasRows         bool
+	rows            []*api.Row
+	resumeKey       []byte
+}
+
+// OpenPage prepares a Scan with these arguments. read must be called once, on any
+// goroutine, before the page's methods. It returns the size of the rows.
+func (p *Partition) OpenPage(view View, bounds *api.RangeRead, buffered []*api.Mutation) (page *Page, read func() (byteCount int)) {
+	detached, release := p.Detach()
+	p.journal.stopPosition = p.journal.endPosition + maxJournalKeyCount
+	page = &Page{partition: p, view: view, bounds: bounds, buffered: buffered, journalPosition: p.journal.endPosition, hasRows: true}
+	return page, func() int {
+		defer release()
+		page.rows, page.resumeKey = detached.Scan(view, bounds, buffered)
+		return page.getRowBytes()
+	}
+}
+
+func (g *Page) getRowBytes() (byteCount int) {
+	for _, row := range g.rows {
+		byteCount += len(row.Key) + len(row.Value)
+	}
+	return byteCount
+}
+
+// GetRows returns the current rows from the page's start up to resumeKey. The transaction of
+// the view must not have written since OpenPage. A large page does not keep its rows, since
+// its request may go on to wait for a lock or for memory. A further call then scans on the loop.
+func (g *Page) GetRows() (rows []*api.Row, resumeKey []byte) {
+	covered := &api.RangeRead{Start: g.bounds.Start, End: g.bounds.End, Limit: g.bounds.Limit}
+	if len(g.resumeKey) > 0 {
+		covered.End = g.resumeKey
+	}
+	writtenKeys, isKnown := g.partition.journal.listKeys(g.journalPosition, covered.Start, covered.End)
+	if !g.hasRows || !isKnown {
+		g.rows = nil
+		return g.partition.Scan(g.view, g.bounds, g.buffered)
+	}
+	rows, resumeKey = g.rows, g.resumeKey
+	if len(writtenKeys) > 0 {
+		rows, resumeKey = g.updateRows(covered, writtenKeys)
+	}
+	if g.getRowBytes() >= api.LargeMessageBytes {
+		g.rows, g.hasRows = nil, false
+	}
+	return rows, resumeKey
+}
+
+func (g *Page) updateRows(covered *api.RangeRead, writtenKeys [][]byte) (rows []*api.Row, resumeKey []byte) {
+	isUncovered := func(write *api.Mutation) bool { return !api.IsBeforeEnd(write.Key, covered.End) }
+	written := newSliceSource(writtenKeys, func(s *source, key []byte) { s.key = key })
+	written.load = func() {
+		value := g.partition.Get(g.view, written.key)
+		written.value, written.isDeleted = value.Value, !value.Found
+	}
+	rows, resumeKey = g.partition.mergeSources(covered.Limit, []*source{
+		newSliceSource(slices.DeleteFunc(slices.Clone(g.buffered), isUncovered), (*source).setWrite),
+		written,
+		newSliceSource(g.rows, func(s *source, row *api.Row) { s.key, s.value = row.Key, row.Value }),
+	})
+	if len(resumeKey) == 0 {
+		resumeKey = g.resumeKey
+	}
+	return rows, resumeKey
+}
