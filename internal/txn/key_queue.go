@@ -2,8 +2,10 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -32,6 +34,8 @@ const (
 	// before minTurnSampleCount.
 	turnSampleCount    = 32
 	minTurnSampleCount = 4
+	// maxGracePeriod bounds getGracePeriod.
+	maxGracePeriod = 1 << 30 * time.Nanosecond
 )
 
 // keyQueue holds what a leader knows of a key for which transactions have recently waited.
@@ -40,6 +44,10 @@ type keyQueue struct {
 	key []byte
 	// isUsed is set by each waiter, and cleared by each sweep.
 	isUsed bool
+	// idleEndTime is when the key last had neither waiters nor assigned reruns.
+	idleEndTime time.Duration
+	// reviewTime is when limitWait is due for the waiters that it has let pass, or 0.
+	reviewTime time.Duration
 	// turnStartTime is that of the current turn, or 0 if it is unknown. turnMode is its mode.
 	turnStartTime time.Duration
 	turnMode      lock.Mode
@@ -49,30 +57,42 @@ type keyQueue struct {
 	turnTime time.Duration
 	// lastRerunTime is the latest time that a rerun has been assigned.
 	lastRerunTime time.Duration
+	// overflowTimeout is the longest rerun timeout that no time has fitted since the key was last idle.
+	overflowTimeout time.Duration
 }
 
-// addSample updates turnTime. The first turns of a burst are slow, since the burst also
-// delays the holders, so the shortest one counts until there are enough. From then on the mean
-// counts, without the longest turn, which may span a failover.
-func (q *keyQueue) addSample(duration time.Duration) {
-	q.samples[q.sampleCount%turnSampleCount] = duration
-	switch q.sampleCount++; {
-	case q.sampleCount >= turnSampleCount:
-		total := -slices.Max(q.samples[:])
-		for _, sample := range q.samples {
-			total += sample
-		}
-		q.turnTime = total / (turnSampleCount - 1)
-	case q.sampleCount >= minTurnSampleCount:
-		q.turnTime = slices.Min(q.samples[:q.sampleCount])
+// endTurn updates turnTime to the mean of the samples without the longest, which may span a failover.
+func (q *keyQueue) endTurn(now time.Duration) {
+	q.samples[q.sampleCount%turnSampleCount] = now - q.turnStartTime
+	if q.sampleCount++; q.sampleCount < minTurnSampleCount {
+		return
 	}
+	samples := q.samples[:min(q.sampleCount, turnSampleCount)]
+	total := -slices.Max(samples)
+	for _, sample := range samples {
+		total += sample
+	}
+	q.turnTime = total / time.Duration(len(samples)-1)
 }
 
-// getRerunInterval returns the time between two assigned reruns. They use less than the whole
-// key, or the errors of turnTime would accumulate in its queue.
-func (q *keyQueue) getRerunInterval() time.Duration {
+// getNextRerunTime returns the first time that is free for a rerun, and before the queue is
+// empty. Reruns use less than the whole key, or the errors of turnTime would accumulate in its queue.
+func (q *keyQueue) getNextRerunTime(now, queueWait time.Duration) time.Duration {
 	const slackDivisor = 8
-	return q.turnTime + q.turnTime/slackDivisor
+	return max(q.lastRerunTime, now+queueWait/2) + q.turnTime + q.turnTime/slackDivisor
+}
+
+// admitRerun reports whether the first refusal of a transaction may assign it a time that is
+// delay away. A quarter of timeout is left for the error of turnTime, so that a refusal comes
+// at once rather than after the wait.
+//
+// Assigned times absorb a burst. An overload that outlasts timeout would only make every commit
+// that late, so from then on similar timeouts get no time until the key has been idle.
+func (q *keyQueue) admitRerun(delay, timeout time.Duration) bool {
+	if delay > api.GetLockWaitTimeout(timeout)*3/4 {
+		q.overflowTimeout = max(q.overflowTimeout, timeout)
+	}
+	return timeout > 2*q.overflowTimeout
 }
 
 // updateQueues follows each execution of the call of c, which had waited in previous if that
@@ -106,8 +126,11 @@ func (m *Manager) joinQueue(key []byte) *keyQueue {
 		queue = &keyQueue{key: bytes.Clone(key)}
 		m.queuesByKey[string(key)] = queue
 	}
-	if queue.isUsed = true; m.locks.GetWaiterCount(key) == 1 {
-		queue.turnStartTime = 0
+	queue.isUsed = true
+	if now := m.Loop.Now(); m.locks.GetWaiterCount(key) == 1 {
+		if queue.turnStartTime = 0; queue.lastRerunTime < now {
+			queue.idleEndTime, queue.reviewTime, queue.overflowTimeout = now, 0, 0
+		}
 	}
 	return queue
 }
@@ -118,12 +141,12 @@ func (m *Manager) recordGrant(c *context, queue *keyQueue) {
 	if mode == 0 || mode != lock.Exclusive && mode == queue.turnMode && queue.turnStartTime != 0 {
 		return
 	}
-	wasUnknown := queue.turnTime == 0
 	if queue.turnStartTime != 0 && now > queue.turnStartTime {
-		queue.addSample(now - queue.turnStartTime)
+		queue.endTurn(now)
 	}
 	queue.turnStartTime, queue.turnMode, queue.isUsed = now, mode, true
-	if wasUnknown && queue.turnTime != 0 {
+	if queue.turnTime != 0 && queue.reviewTime != 0 && now >= queue.reviewTime {
+		queue.reviewTime = 0
 		for _, waiter := range m.locks.ListWaiters(queue.key) {
 			if waiter.queue == queue {
 				m.limitWait(waiter)
@@ -132,15 +155,28 @@ func (m *Manager) recordGrant(c *context, queue *keyQueue) {
 	}
 }
 
-// limitWait aborts c if it is expected to wait too long in c.queue. Assigned reruns are
-// older than a new transaction, so they count as waiting in front of it.
+// getGracePeriod returns how long a key's queue may grow before a transaction with rerunTimeout
+// is refused. The requests of a burst also delay the holders, so times that were assigned
+// during its arrival would leave the key idle. The result is a power of two, so that similar
+// timeouts share a review, and is too short for ten times the key's rate to fill rerunTimeout.
+func getGracePeriod(rerunTimeout time.Duration) time.Duration {
+	const divisor = 16
+	return min(time.Duration(1)<<bits.Len64(uint64(rerunTimeout/divisor))>>1, maxGracePeriod)
+}
+
+// limitWait aborts c if it is expected to wait too long in c.queue.
 func (m *Manager) limitWait(c *context) {
 	queue, now, turnCount := c.queue, m.Loop.Now(), c.CountTurnsAhead()
-	if turnCount < minTurnCount || queue.turnTime == 0 {
+	if turnCount < minTurnCount {
 		return
 	}
 	request, queueWait := c.call.GetRequest(), time.Duration(turnCount)*queue.turnTime
 	header := getHeader(request)
+	rerunTimeout := time.Duration(header.RerunTimeoutMs) * time.Millisecond
+	if graceEndTime := queue.idleEndTime + getGracePeriod(rerunTimeout); now < graceEndTime || queue.turnTime == 0 {
+		queue.reviewTime = min(cmp.Or(queue.reviewTime, graceEndTime), graceEndTime)
+		return
+	}
 	if request.TimeoutMs == 0 {
 		if queueWait > maxUnscheduledQueueWait {
 			m.Metrics.Increment(metrics.BusyKeyRefusals)
@@ -148,21 +184,27 @@ func (m *Manager) limitWait(c *context) {
 		}
 		return
 	}
-	expectedWait, maxWait := queueWait+max(queue.lastRerunTime-now, 0), maxQueueWait
+	waitTimeout := getLockDeadline(c.call) - now
+	delay := queue.getNextRerunTime(now, queueWait) - now
+	rerunTimeout -= now - c.call.GetArrivalTime()
+	var isScheduled bool
 	if header.ScheduledRerun {
-		expectedWait, maxWait = queueWait, maxRerunQueueWait
+		// It has waited already, so it is refused only for another time, or for its deadline.
+		isScheduled = delay+maxRerunQueueWait <= api.GetLockWaitTimeout(rerunTimeout)
+		if queueWait <= waitTimeout && (queueWait <= maxRerunQueueWait || !isScheduled) {
+			return
+		}
+	} else {
+		// Assigned reruns are older, so they count as waiting in front of it.
+		if queueWait+max(queue.lastRerunTime-now, 0) <= min(maxQueueWait, waitTimeout) {
+			return
+		}
+		isScheduled = queue.admitRerun(delay+min(queueWait, maxQueueWait), rerunTimeout)
 	}
-	if expectedWait <= min(maxWait, getLockDeadline(c.call)-now) {
-		return
-	}
-	// The rerun arrives before the queue is empty.
-	rerunTime := max(queue.lastRerunTime, now+queueWait/2) + queue.getRerunInterval()
-	rerunDeadline := c.call.GetArrivalTime() + api.GetLockWaitTimeout(time.Duration(header.RerunTimeoutMs)*time.Millisecond)
-	isScheduled := rerunTime+min(queueWait, maxQueueWait) <= rerunDeadline
 	if isScheduled {
-		queue.lastRerunTime = rerunTime
+		queue.lastRerunTime = now + delay
 	}
-	m.refuseWaiter(c, &api.BusyKey{Key: queue.key, RetryAfterMs: api.ConvertToMilliseconds(rerunTime - now), RerunScheduled: isScheduled})
+	m.refuseWaiter(c, &api.BusyKey{Key: queue.key, RetryAfterMs: api.ConvertToMilliseconds(delay), RerunScheduled: isScheduled})
 }
 
 func getHeader(request *api.Request) *api.TransactionHeader {

@@ -78,19 +78,41 @@ func TestClientWithoutTimeoutsJoinsLongerQueue(t *testing.T) {
 	}
 }
 
+// sendAttempt sends a commit of Client.Run that writes key.
+func (f *fixture) sendAttempt(key string, timeout time.Duration) *testCall {
+	txn := f.begin()
+	txn.header.RerunTimeoutMs = uint32(timeout.Milliseconds())
+	call := txn.submitWithTimeout(key, timeout)
+	f.runPending()
+	return call
+}
+
+func TestLastingOverloadGetsNoFurtherRerunTimes(t *testing.T) {
+	f := newFixture(t)
+	f.measureTurns("busy")
+	f.fillQueue("busy", time.Minute)
+	f.advanceTime(getGracePeriod(time.Second))
+	for f.sendAttempt("busy", time.Second).response.BusyKey.RerunScheduled {
+	}
+	f.advanceTime(time.Second)
+	if busy := f.sendAttempt("busy", time.Second).response.BusyKey; busy.RerunScheduled {
+		t.Errorf("the refusal is {%v} although the queue has stayed full, expected no rerun", busy)
+	}
+	if busy := f.sendAttempt("busy", 10*time.Second).response.BusyKey; !busy.RerunScheduled {
+		t.Errorf("the refusal is {%v} for a much longer timeout, expected a rerun", busy)
+	}
+}
+
 func TestRerunsAreSpacedByTurnTimeWithinTheirTimeout(t *testing.T) {
 	key := strings.Repeat("\xff", api.MaxKeyBytes)
 	f := newFixture(t)
 	f.resources.Settings.SpillBytes = 1 << 20
 	f.measureTurns(key)
 	f.fillQueue(key, time.Minute)
+	f.advanceTime(getGracePeriod(time.Second))
 	var previousMs uint32
 	for {
-		txn := f.begin()
-		txn.header.RerunTimeoutMs = 1000
-		call := txn.submitWithTimeout(key, time.Second)
-		f.runPending()
-		busy := call.response.GetBusyKey()
+		busy := f.sendAttempt(key, time.Second).response.GetBusyKey()
 		if string(busy.GetKey()) != key || time.Duration(busy.RetryAfterMs-previousMs)*time.Millisecond < testTurnTime {
 			t.Fatalf("the delay after %d ms is %d ms, expected a refusal at least %v later", previousMs, busy.GetRetryAfterMs(), testTurnTime)
 		}
@@ -99,8 +121,8 @@ func TestRerunsAreSpacedByTurnTimeWithinTheirTimeout(t *testing.T) {
 		}
 		previousMs = busy.RetryAfterMs
 	}
-	if previousMs < 500 || previousMs > 750 {
-		t.Errorf("the last rerun is in %d ms, expected 500 to 750", previousMs)
+	if previousMs < 400 || previousMs > 560 {
+		t.Errorf("the last rerun is in %d ms, expected 400 to 560", previousMs)
 	}
 }
 

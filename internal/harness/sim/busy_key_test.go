@@ -209,6 +209,20 @@ func TestBurstOnOneKeyCompletesWithFewReruns(t *testing.T) {
 	}
 }
 
+func TestBurstIsNotPacedByTurnsThatItsArrivalDelayed(t *testing.T) {
+	const count, timeout = 300, 10 * time.Second
+	runScript(t, newScriptConfig(), func(s *script) {
+		// At the turn time of the first 300 ms, the burst would exceed its timeout.
+		latency := s.network.latency
+		s.network.latency = 10 * latency
+		s.control.Go(func() {
+			s.sleepFor(300 * time.Millisecond)
+			s.network.latency = latency
+		})
+		s.newHotKeyStream(timeout, true).runBurst(count).requireAllCommitted()
+	})
+}
+
 func TestCommitThatWaitsForLockIsRefusedBeforeItsDeadline(t *testing.T) {
 	const timeout = 2 * time.Second
 	commits := map[string]func(ctx context.Context, s *script, operations ...client.Operation) error{
