@@ -211,14 +211,22 @@ func (m *Manager) respond(c *context, response *api.Response) {
 	}
 }
 
-// runWoken retries the requests whose locks may have become free.
+// runWoken retries the requests whose locks may have become free. Adds without a bound come
+// last: once pending, they could leave the next bounded one undecided, and stop the queue there.
 func (m *Manager) runWoken() {
+	var deferred []*context
 	for !m.isFrozen {
-		owner := m.locks.PopWoken()
-		if owner == nil {
+		switch owner := m.locks.PopWoken(); {
+		case owner != nil && owner.Value.awaitsUnboundedAdd():
+			deferred = append(deferred, owner.Value)
+		case owner != nil:
+			m.resumeWaiter(owner.Value)
+		case len(deferred) > 0:
+			m.resumeWaiter(deferred[0])
+			deferred = deferred[1:]
+		default:
 			return
 		}
-		m.resumeWaiter(owner.Value)
 	}
 }
 

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -40,6 +41,14 @@ func isAdd(mutation *api.Mutation) bool {
 }
 
 func hasCeiling(mutation *api.Mutation) bool { return mutation.Ceiling != nil }
+
+// awaitsUnboundedAdd reports whether queued context c waits to add to a key without a floor or ceiling.
+func (c *context) awaitsUnboundedAdd() bool {
+	awaited := c.GetAwaitedLock()
+	return awaited.Mode == lock.Credit && !slices.ContainsFunc(c.call.GetRequest().GetCommit().GetMutations(), func(add *api.Mutation) bool {
+		return (add.Floor != nil || hasCeiling(add)) && bytes.Equal(add.Key, awaited.Key)
+	})
+}
 
 // refuseEarlyCeiling answers a commit with a ceiling while the next leader might not know one.
 func (m *Manager) refuseEarlyCeiling(c *context, commit *api.Commit) (isRefused bool) {

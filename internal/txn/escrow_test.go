@@ -136,6 +136,21 @@ func TestSmallDebitsDoNotStarveUndecidedOne(t *testing.T) {
 	f.requireAbort(small, conditionFailed)
 }
 
+func TestQueuedCreditsDoNotLeaveQueuedDebitsUndecided(t *testing.T) {
+	f := newAccountFixture(t, 0)
+	finish := f.prepareAdds(newAdd("a", 1))
+	var debits, credits []*testCall
+	for range 10 {
+		debits = append(debits, f.requireWaiting(f.begin().sendCommit([]uint64{1, 2}, []*api.Mutation{newDebit(1)})))
+		credits = append(credits, f.requireWaiting(f.begin().sendCommit([]uint64{1, 2}, []*api.Mutation{newAdd("a", 1)})))
+	}
+	finish(aborted)
+	for index := range debits {
+		f.requireAbort(debits[index], conditionFailed)
+		f.requireState(credits[index], prepared)
+	}
+}
+
 func TestUndecidedAddSettlesYoungerPendingTransaction(t *testing.T) {
 	f := newAccountFixture(t, 10)
 	older := f.begin()
