@@ -45,10 +45,14 @@ func (m *Manager) executeCommit(c *context, commit *api.Commit) {
 	}
 	adds := m.combineAdds(commit)
 	hasLocks := c.uncheckedConditions != nil || m.checkParticipants(c, commit.Participants) && m.checkPromotionBacklog(c, commit) && m.lockCommit(c, commit, adds)
-	if !hasLocks || !m.checkConditions(c, commit) || !m.checkAdds(c, adds) {
+	if !hasLocks || !m.checkConditions(c, commit) {
 		return
 	}
-	if failure := m.evaluateCommit(c, commit); failure != nil {
+	areDecided, areAdmitted := m.checkAdds(c, adds)
+	if !areDecided {
+		return
+	}
+	if failure := m.evaluateCommit(c, commit, areAdmitted); failure != nil {
 		m.logOutcome(c, failure)
 		return
 	}

@@ -105,27 +105,32 @@ func (m *Manager) hasProvisionalWrite(c *context, key []byte) bool {
 }
 
 // checkAdds reports whether each of adds has the same result however the pending Adds end.
-// That is then its result on the applied value. Otherwise c waits. It holds the keys' locks.
-func (m *Manager) checkAdds(c *context, adds writeSet) bool {
-	readBytes := 0
+// That is then its result on the applied value. Otherwise c, which holds the keys' locks, waits.
+// areAdmitted is set if all succeed beside pending Adds, and so need no evaluation.
+func (m *Manager) checkAdds(c *context, adds writeSet) (areDecided, areAdmitted bool) {
+	readBytes, admittedCount := 0, 0
 	for _, add := range adds.writes {
 		// Beyond MaxAddedBytes, evaluateCommit fails before it reaches the remaining keys.
 		if !m.escrow.HasReservations(add.Key) || readBytes > api.MaxAddedBytes {
 			continue
 		}
 		value := m.readKey(c, add.Key)
-		if readBytes += len(value.Value); m.isUndecided(add, value) {
+		readBytes += len(value.Value)
+		switch m.checkAdd(add, value) {
+		case escrow.Undecided:
 			m.waitForPendingAdds(c, add)
-			return false
+			return false, false
+		case escrow.Admitted:
+			admittedCount++
 		}
 	}
-	return true
+	return true, admittedCount == len(adds.writes) && readBytes <= api.MaxAddedBytes
 }
 
-func (m *Manager) isUndecided(add *api.Mutation, value *api.Value) bool {
+func (m *Manager) checkAdd(add *api.Mutation, value *api.Value) escrow.Verdict {
 	balance, _, _ := parseBalance(value)
 	addition, _ := escrow.NewAddition(add)
-	return m.escrow.Check(add.Key, balance, addition) == escrow.Undecided
+	return m.escrow.Check(add.Key, balance, addition)
 }
 
 // waitForPendingAdds queues c for the exclusive lock, which the pending Adds deny it. Younger
@@ -152,7 +157,7 @@ func (m *Manager) wakeDecidedWaiters(key string) {
 	}
 	value := m.readKey(&context{}, waiters[0].add.Key)
 	m.escrow.waiters[key] = slices.DeleteFunc(waiters, func(waiter escrowWaiter) bool {
-		isDecided := !m.isUndecided(waiter.add, value)
+		isDecided := m.checkAdd(waiter.add, value) != escrow.Undecided
 		if isDecided {
 			m.locks.Wake(&waiter.context.Owner)
 		}
@@ -163,9 +168,9 @@ func (m *Manager) wakeDecidedWaiters(key string) {
 	}
 }
 
-// reserveAdds makes the adds pending for which c has only the credit lock. c.writes holds
-// their results on the applied values. Such a result is final only if no other Add can commit
-// earlier, and the replicas then need not read the row. Otherwise the Add replaces it.
+// reserveAdds makes the adds pending for which c has only the credit lock. If no other Add
+// can commit earlier, the result that evaluateCommit has put into c.writes is final, and the
+// replicas need not read the row. Otherwise the Add itself is logged.
 func (m *Manager) reserveAdds(c *context, adds writeSet, isPrepare bool) {
 	for _, add := range adds.writes {
 		if m.locks.GetMode(&c.Owner, add.Key) != lock.Credit || !isAdd(add) {

@@ -34,7 +34,7 @@ func parseBalance(value *api.Value) (balance int64, suffix []byte, ok bool) {
 
 // evaluateCommit adds the results of commit's mutations to the writes of c, which holds their locks.
 // It returns nil, or the reason to abort.
-func (m *Manager) evaluateCommit(c *context, commit *api.Commit) *api.Outcome {
+func (m *Manager) evaluateCommit(c *context, commit *api.Commit, skipsAdds bool) *api.Outcome {
 	addedBytes := 0
 	for _, mutation := range commit.Mutations {
 		if condition := mutation.GetCondition(); condition != nil {
@@ -53,6 +53,9 @@ func (m *Manager) evaluateCommit(c *context, commit *api.Commit) *api.Outcome {
 		}
 		if !isAdd(mutation) {
 			c.writes.put(mutation)
+			continue
+		}
+		if skipsAdds {
 			continue
 		}
 		value := m.readKey(c, mutation.Key)
