@@ -62,6 +62,14 @@ var plantedBugs = []plantedBug{
 		"case slices.ContainsFunc(deferredSpans,",
 		"case false && slices.ContainsFunc(deferredSpans,",
 	}}},
+	{"a new leader without reservations", "txn/escrow.go", []replacement{{
+		"if isAdd(write) {",
+		"if false {",
+	}}},
+	{"refusing an undecided Add", "txn/escrow.go", []replacement{{
+		"m.waitForPendingAdds(c, add)",
+		"m.logOutcome(c, newKeyAbort(api.AbortCause_ABORT_CAUSE_CONDITION_FAILED, add.Key))",
+	}}},
 	{"voting from an old disk", "partition/election.go", []replacement{{
 		"if r.isBelowFloor(position) {",
 		"if false {",
