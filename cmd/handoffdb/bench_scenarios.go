@@ -114,7 +114,7 @@ func newBenchHotAccountCommand() *cobra.Command {
 	b.addBackgroundFlags(&options.BackgroundOptions)
 	flags := b.Flags()
 	flags.Float64Var(&options.Rate, "rate", 0, "payments per second; 0 saturates")
-	flags.IntVar(&options.Concurrency, "concurrency", 512, "payments in flight with --rate 0")
+	flags.IntVar(&options.Concurrency, "concurrency", 1024, "payments in flight with --rate 0")
 	flags.DurationVar(&options.Duration, "duration", 20*time.Second, "length of the run")
 	flags.DurationVar(&options.SwitchInterval, "switch-interval", time.Second, "time between switches of the account's partition; 0 makes none")
 	flags.BoolVar(&options.IsOneShot, "one-shot", false, "send each payment as one request")
