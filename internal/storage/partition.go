@@ -122,11 +122,11 @@ func (p *Partition) saveState() {
 	p.saveHandoff()
 	p.saveOutcomes()
 	p.store.set(makeIDKey(prefixState, p.id), encodeState(p.State, p.entryPosition))
-	for prepared := range p.ListPrepared() {
-		if !prepared.isStored {
-			prepared.isStored = true
-			p.store.set(p.makeKey(kindPrepared, prepared.Record.Id), api.MustMarshal(prepared.Record))
-		}
+	// The records that are not stored yet are the newest.
+	for element := p.prepareOrder.Back(); element != nil && !element.Value.(*Prepared).isStored; element = element.Prev() {
+		prepared := element.Value.(*Prepared)
+		prepared.isStored = true
+		p.store.set(p.makeKey(kindPrepared, prepared.Record.Id), api.MustMarshal(prepared.Record))
 	}
 }
 
