@@ -102,6 +102,7 @@ func TestBenchmarksOnTemporaryCluster(t *testing.T) {
 			fields{"failed": 0, "switch_aborts": 0}, "credits_per_second switch_count"},
 		{"hot-account debits", "hot-account --debit --concurrency 32 --duration 1s --switch-interval 200ms" + background,
 			fields{"failed": 0, "switch_aborts": 0}, "debits_per_second switch_count"},
+		{"hot-key", "hot-key --duration 500ms --other-rate 100 --factor 2 --timeout 30s --burst 50", fields{"unknown_outcomes": 0}, "rate_ratio background_p99_ratio"},
 		{"overload", "overload --concurrency 4 --duration 500ms --flood-concurrency 16", fields{"unknown": 0}, "status_queries_per_second"},
 	}
 	for _, testCase := range testCases {

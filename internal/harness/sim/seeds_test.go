@@ -31,7 +31,7 @@ func listRarePaths() []string {
 	names := strings.Fields(`
 		aborts_condition aborts_conflict aborts_context_lost aborts_settled aborts_timeout
 		checkpoints contexts_handed_off contexts_lost contexts_rebuilt disk_rollbacks_detected
-		duplicate_commits early_lock_releases learners_promoted lock_escalations log_records_truncated outcome_purges
+		busy_key_refusals duplicate_commits early_lock_releases learners_promoted lock_escalations log_records_truncated outcome_purges
 		messages_with_lagging_voter
 		promotions read_only_commits replicas_removed requests_shed resolved_aborts resolved_commits
 		retained_log_discarded_bytes retained_log_read_bytes
