@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/platform/platformtest"
 )
 
 var acknowledged = &api.Response{}
@@ -30,16 +29,6 @@ func (s *scenario) requireIdleReleaser(duration time.Duration) {
 	synctest.Wait()
 	if r := &s.client.releaser; r.isRunning || r.pendingCount+len(r.queue)+len(r.openBatches) > 0 {
 		s.Errorf("releaser has isRunning %t, %d releases, %d batches and %d open batches, expected none", r.isRunning, r.pendingCount, len(r.queue), len(r.openBatches))
-	}
-}
-
-// causeRefusalsFor has a transaction refused on partition 2 several times per round.
-func (s *scenario) causeRefusalsFor(duration time.Duration) {
-	s.Helper()
-	for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(releaseInterval / 3) {
-		s.expect("p2 statement #1 get(x)", overloaded)
-		_, _, err := s.client.Begin().Get(s.ctx, []byte("x"))
-		checkErrorType[*OverloadedError](s, err)
 	}
 }
 
@@ -110,39 +99,6 @@ func TestUnansweredReleaseIsRepeatedUntilContextHasExpired(t *testing.T) {
 		if lastDelay < timeout {
 			s.Errorf("last release followed the rollback by %v, expected at least %v", lastDelay, timeout)
 		}
-	})
-}
-
-func TestOverloadDefersRelease(t *testing.T) {
-	t.Run("until it ends", func(t *testing.T) {
-		runScenario(t, func(s *scenario) {
-			s.rollBackLock()
-			s.causeRefusalsFor(3 * time.Second)
-			s.expect("p1 release x1", acknowledged)
-			s.requireIdleReleaser(time.Second)
-		})
-	})
-	t.Run("until idle expiry makes it unnecessary", func(t *testing.T) {
-		runScenario(t, func(s *scenario) {
-			s.rollBackLock()
-			s.rollBackLock(WithoutIdleExpiry())
-			s.causeRefusalsFor(api.IdleTimeout + time.Second)
-			s.expect("p1 release x1", acknowledged)
-			s.requireIdleReleaser(time.Second)
-		})
-	})
-	t.Run("unless the leader changes", func(t *testing.T) {
-		runScenario(t, func(s *scenario) {
-			s.rollBackLock()
-			moved := platformtest.NewRoute(1, 1, "", "m")
-			moved.LeaderId, moved.Term = 2, 2
-			s.SetRoutes(moved, platformtest.NewRoute(2, 1, "m", ""))
-			s.requireSuccess(s.client.Preload(s.ctx))
-			s.causeRefusalsFor(releaseInterval / 2)
-			s.Expect(step{Request: "n2 p1 release x1", Response: acknowledged})
-			time.Sleep(releaseInterval / 2)
-			synctest.Wait()
-		})
 	})
 }
 

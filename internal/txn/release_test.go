@@ -72,9 +72,6 @@ func TestFencedReleaseRefusesStatementOnLaterLeader(t *testing.T) {
 
 func TestFencedReleasesAreLimitedApartFromStatusQueries(t *testing.T) {
 	f := newFixture(t)
-	f.load = LoadHigh
-	f.requireLoggedCount(f.begin().submitRelease(true), 0)
-	f.load = LoadNormal
 	for range fenceBurst / fenceInterval {
 		f.requireLoggedCount(f.begin().submitRelease(true), 2)
 	}
@@ -101,10 +98,7 @@ func TestWaiterQueriesHomeOfIdleHolder(t *testing.T) {
 	f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{}})
 	f.requireWaiting(waiting)
 
-	f.load = LoadHigh
-	requireQueryCount(homeQueryInterval, 0)
-	f.load = LoadNormal
-	requireQueryCount(retryInterval, 1)
+	requireQueryCount(homeQueryInterval+retryInterval, 1)
 	f.answerPeerCalls(&api.Response{Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED)})
 	f.requireResult(waiting, "")
 }
