@@ -1150,8 +1150,8 @@ func (x *Response) GetGrantedPermitCount() uint32 {
 	return 0
 }
 
-// Answered once the loop has room for at least one request. A loop leaves it
-// unanswered if it has waited for longer than PermitRequestTimeout.
+// Answered once the loop has room for at least one request, or without a permit
+// after MaxPermitRequestDelay.
 type AcquirePermits struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of calls that wait in the client.

@@ -46,13 +46,12 @@ type Config struct {
 
 // Client is a connection to a cluster.
 type Client struct {
-	config      Config
-	platform    platform.Platform
-	router      *router.Router
-	renewer     renewer
-	releaser    releaser
-	retryBudget retryBudget
-	counters    counters
+	config   Config
+	platform platform.Platform
+	router   *router.Router
+	renewer  renewer
+	releaser releaser
+	counters counters
 	// background bounds the client's background tasks, and ends in Close.
 	background     context.Context
 	stopBackground context.CancelFunc
@@ -112,10 +111,11 @@ func (c *Client) Close() error {
 // If the transaction aborts retryably, Run calls body again, until ctx ends. body
 // must therefore have no other side effects. A rerun keeps the age of the first
 // attempt, so it eventually wins every lock conflict. Run never reruns a
-// transaction that may have committed. Once reruns after overload errors exceed a
-// tenth of the client's commits, Run waits for the overload to end. It returns the
-// overload error after 10 seconds of that, or earlier if over 4,096 calls would wait.
-// It returns ErrDiskFull at once.
+// transaction that may have committed.
+//
+// In an overload each attempt first waits for a permit, and Run returns an *OverloadedError
+// if it gets none. After a node's refusal or ErrNoCapacity, Run tries again at growing
+// intervals for 10 seconds. It returns ErrDiskFull at once.
 //
 // After a *BusyKeyError, Run waits without locks until the key's leader expects room for
 // it. If that is after the deadline of ctx, or in over 5 minutes without one, Run returns
@@ -123,14 +123,13 @@ func (c *Client) Close() error {
 func (c *Client) Run(ctx context.Context, body func(*Txn) error, options ...TxnOption) error {
 	txn := c.Begin(options...)
 	txn.rerunState = c.newRerunState(ctx, nil)
-	deferralTimeout := maxDeferralDuration
+	var refusals refusalBackoff
 	for attemptCount := 1; ; attemptCount++ {
 		err := txn.runAttempt(ctx, body)
 		if err == nil {
-			c.retryBudget.recordCommit()
 			return nil
 		}
-		if !IsRetryable(txn.err) || errors.Is(txn.err, ErrDiskFull) {
+		if !IsRetryable(txn.err) || errors.Is(txn.err, ErrDiskFull) || isQueueRefusal(txn.err) {
 			return err
 		}
 		delay := c.router.GetBackoff(attemptCount)
@@ -139,17 +138,12 @@ func (c *Client) Run(ctx context.Context, body func(*Txn) error, options ...TxnO
 				return err
 			}
 		}
-		overloaded, isOverloaded := errors.AsType[*OverloadedError](txn.err)
-		if isOverloaded {
-			delay = max(delay, c.router.AddJitter(overloaded.RetryAfter))
+		refusalDelay, canRetry := refusals.getDelay(txn.err, c.platform.GetMonotonicTime())
+		if !canRetry {
+			return txn.err
 		}
-		if (isOverloaded || errors.Is(txn.err, ErrNoCapacity)) && !c.retryBudget.reserveRetry(c.platform.GetMonotonicTime()) {
-			err = c.deferRetry(ctx, delay, &deferralTimeout)
-		} else {
-			err = c.platform.Sleep(ctx, delay)
-		}
-		if err != nil {
-			if errors.Is(err, errRetryDenied) || errors.Is(txn.err, err) {
+		if err = c.platform.Sleep(ctx, max(delay, c.router.AddJitter(refusalDelay))); err != nil {
+			if errors.Is(txn.err, err) {
 				return txn.err
 			}
 			return fmt.Errorf("%w after %d attempts: %w", err, attemptCount, txn.err)

@@ -120,9 +120,9 @@ func (t *Txn) sendCommit(batch *router.Batch, p *participant) {
 		t.appendOperation(commit, operation)
 	}
 	p.call = router.Call{Request: &api.Request{Body: &api.Request_Commit{Commit: commit}}}
-	if len(commit.Participants) > 1 {
-		commit.Header.Started = true
-	} else if t.sequence == 1 && !t.isDetached() {
+	isDistributed := len(commit.Participants) > 1
+	commit.Header.Started = commit.Header.Started || isDistributed
+	if !t.isDetached() && (!isDistributed && t.sequence == 1 || p.permit == api.Permit_PERMIT_ASSUMED) {
 		p.call.Shedding = router.ShedUnexecuted
 	}
 	if commit.ReadOnly {

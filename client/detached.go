@@ -173,7 +173,10 @@ func (c *Client) CommitDetached(ctx context.Context, token Token, operations ...
 		return c.RefuseDetached(ctx, token, err)
 	}
 	t.sequence++
-	if err := t.commitDetached(ctx, operations); err != nil {
+	if err := t.commitDetached(ctx, operations); isQueueRefusal(err) {
+		// A status query would cost the overloaded node as much as the commit.
+		return err
+	} else if err != nil {
 		return t.settleOutcome(ctx, err)
 	}
 	t.finishCommitted()

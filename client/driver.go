@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,7 +67,7 @@ func (t *Txn) followKnownSplits(ctx context.Context) error {
 }
 
 func (t *Txn) exchangeRequests(ctx context.Context) error {
-	if err := t.checkAdmission(); err != nil {
+	if err := t.acquirePermits(ctx); err != nil {
 		return err
 	}
 	if t.isCommitting {
@@ -83,6 +84,23 @@ func (t *Txn) exchangeRequests(ctx context.Context) error {
 		}
 		if err := t.handleCall(ctx, batch, call.Owner.(*participant)); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// acquirePermits gates the first requests of a transaction. None is sent before all have a permit.
+func (t *Txn) acquirePermits(ctx context.Context) (err error) {
+	if t.isStarted {
+		return nil
+	}
+	permits := t.client.router.NewPermits(t.deadline)
+	for _, p := range t.participants {
+		if !t.isCommitting && !p.hasStatement() {
+			continue
+		}
+		if p.permit, err = permits.Acquire(ctx, p.span.Id); err != nil {
+			return t.convertRouterError(err)
 		}
 	}
 	return nil
@@ -153,9 +171,9 @@ func (t *Txn) newHeader(p *participant) *api.TransactionHeader {
 func (t *Txn) startCall(batch *router.Batch, p *participant) {
 	p.isFirstCall, p.mayHaveContext = !p.mayHaveContext, true
 	p.call.Owner, p.call.Request.PartitionId, p.call.Request.RangeGeneration = p, p.span.Id, p.span.RangeGeneration
+	p.call.Request.Permit, p.permit = cmp.Or(p.permit, api.Permit_PERMIT_EXEMPT), api.Permit_PERMIT_UNSPECIFIED
 	batch.Start(&p.call)
-	// Only an admitted call may wait for the renewer's mutex, which bounds its queue.
-	if p.isFirstCall && t.expiresWhenIdle && p.call.Err == nil {
+	if p.isFirstCall && t.expiresWhenIdle {
 		p.registration = t.client.renewer.register(t.id, p.span, t.deadline)
 	}
 }
@@ -180,7 +198,7 @@ func (t *Txn) handleCall(ctx context.Context, batch *router.Batch, p *participan
 		}
 		return t.convertRouterError(p.call.Err)
 	case code == api.ErrorCode_ERROR_CODE_OVERLOADED && statement == nil:
-		// The only copy of the transaction's only request was not executed.
+		// The only copy of the transaction's only request to p was not executed, so p never prepares.
 		t.isCommitSent, p.mayHaveContext = false, false
 		return t.convertRouterError(p.call.Err)
 	case code == api.ErrorCode_ERROR_CODE_OVERLOADED:

@@ -83,6 +83,8 @@ type OverloadedError struct {
 	Cause error
 	// Reason is the node's explanation, which names the limit if one was reached. It may be empty.
 	Reason string
+	// isQueueRefusal is set if the call got no permit, and so sent nothing.
+	isQueueRefusal bool
 }
 
 func (e *OverloadedError) Unwrap() error { return e.Cause }
@@ -124,6 +126,11 @@ func IsRetryable(err error) bool {
 	return (isAborted || isOverloaded) && !isUnknown
 }
 
+func isQueueRefusal(err error) bool {
+	overloaded, isOverloaded := errors.AsType[*OverloadedError](err)
+	return isOverloaded && overloaded.isQueueRefusal
+}
+
 // convertAbortedOutcome returns the error that describes an aborted outcome.
 func convertAbortedOutcome(id TransactionID, outcome *api.Outcome) error {
 	cause := ErrSettled
@@ -162,7 +169,7 @@ func convertResponseError(err error) error {
 	}
 	switch responseErr.Code {
 	case api.ErrorCode_ERROR_CODE_OVERLOADED:
-		overloaded := &OverloadedError{RetryAfter: responseErr.RetryAfter, Reason: responseErr.Message}
+		overloaded := &OverloadedError{RetryAfter: responseErr.RetryAfter, Reason: responseErr.Message, isQueueRefusal: responseErr.IsQueueRefusal}
 		if responseErr.IsDiskFull {
 			overloaded.Cause = fmt.Errorf("%w: %s", ErrDiskFull, responseErr.Message)
 		}

@@ -27,6 +27,8 @@ type participant struct {
 	// registration keeps the context alive. A participant that was split from
 	// another has none, because that of its parent covers it.
 	registration *registration
+	// permit is set from its acquisition until the first request is sent.
+	permit api.Permit
 	// call is the participant's only request in flight.
 	call router.Call
 

@@ -53,66 +53,52 @@ func newSpanKey(span *api.Descriptor) spanKey {
 // pendingRelease is an aborted transaction that may have contexts on a span.
 type pendingRelease struct {
 	id TransactionID
-	// The contexts have expired by the monotonic time deadline. They have by
-	// idleDeadline too, unless an outage has interrupted a switch.
-	deadline, idleDeadline time.Duration
-	needsFence             bool
+	// The contexts have expired by the monotonic time deadline.
+	deadline   time.Duration
+	needsFence bool
 }
 
 // releaseBatch is the content of one Release.
 type releaseBatch struct {
-	span *api.Descriptor
-	// route was cached when the first release was added, or is nil after a split.
-	route    *api.Route
+	span     *api.Descriptor
 	releases []pendingRelease
 }
 
 func (t *Txn) newRelease(needsFence bool) pendingRelease {
-	now := t.client.platform.GetMonotonicTime()
-	release := pendingRelease{id: t.id, deadline: max(t.deadline, now) + api.IdleTimeout, needsFence: needsFence}
-	if release.idleDeadline = release.deadline; t.expiresWhenIdle {
-		release.idleDeadline = now + api.IdleTimeout
-	}
-	return release
+	return pendingRelease{id: t.id, deadline: max(t.deadline, t.client.platform.GetMonotonicTime()) + api.IdleTimeout, needsFence: needsFence}
 }
 
-// addRelease does not block. It must precede the transaction's Finish.
+// addRelease does not block.
 func (r *releaser) addRelease(span *api.Descriptor, release pendingRelease) {
-	route := r.client.router.GetRoute(span.Id)
 	r.mutex.Lock()
-	r.enqueueLocked(span, route, release)
+	r.enqueueLocked(span, release)
 	wasRunning := r.isRunning
 	r.isRunning = true
 	r.mutex.Unlock()
 	if !wasRunning {
-		overloadCount := r.client.router.GetOverloadCount()
-		r.client.platform.Go(func() { r.runRounds(overloadCount) })
+		r.client.platform.Go(r.runRounds)
 	}
 }
 
 // enqueueLocked adds releases to the open batch of span, as far as maxPendingReleases permits.
-func (r *releaser) enqueueLocked(span *api.Descriptor, route *api.Route, releases ...pendingRelease) {
+func (r *releaser) enqueueLocked(span *api.Descriptor, releases ...pendingRelease) {
 	key := newSpanKey(span)
 	for _, release := range releases[:min(len(releases), maxPendingReleases-r.pendingCount)] {
 		batch := r.openBatches[key]
 		if batch == nil || len(batch.releases) == api.MaxReleaseIDs {
-			batch = &releaseBatch{span: span, route: route}
+			batch = &releaseBatch{span: span}
 			r.queue, r.openBatches[key] = append(r.queue, batch), batch
-		} else if batch.route != route {
-			batch.route = nil
 		}
 		batch.releases = append(batch.releases, release)
 		r.pendingCount++
 	}
 }
 
-// runRounds runs until nothing is pending. overloadCount is the router's, at the start.
-func (r *releaser) runRounds(overloadCount uint64) {
+// runRounds runs until nothing is pending.
+func (r *releaser) runRounds() {
 	c := r.client
 	for delay := releaseInterval; c.platform.Sleep(c.background, delay) == nil; {
-		previousCount := overloadCount
-		overloadCount = c.router.GetOverloadCount()
-		batches, isRunning := r.takeBatches(c.platform.GetMonotonicTime(), overloadCount != previousCount)
+		batches, isRunning := r.takeBatches(c.platform.GetMonotonicTime())
 		if !isRunning {
 			return
 		}
@@ -125,18 +111,14 @@ func (r *releaser) runRounds(overloadCount uint64) {
 
 // takeBatches removes the batches of a round from the queue. If nothing is pending, it
 // marks the task as ended.
-//
-// While the cluster refuses requests, it takes only the batches whose route has changed.
-// The Finish of the others has almost certainly arrived, and Release would add to the load.
 // It takes none of an unavailable partition, which would delay the round.
-func (r *releaser) takeBatches(now time.Duration, isOverloaded bool) (batches []*releaseBatch, isRunning bool) {
+func (r *releaser) takeBatches(now time.Duration) (batches []*releaseBatch, isRunning bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.queue = slices.DeleteFunc(r.queue, func(batch *releaseBatch) bool {
-		isDeferred := isOverloaded && batch.route == r.client.router.GetRoute(batch.span.Id)
-		r.pendingCount -= batch.removeExpired(now, isDeferred)
+		r.pendingCount -= batch.removeExpired(now)
 		if len(batch.releases) > 0 {
-			if isDeferred || len(batches) == maxReleaseCalls || r.client.router.IsUnavailable(batch.span.Id) {
+			if len(batches) == maxReleaseCalls || r.client.router.IsUnavailable(batch.span.Id) {
 				return false
 			}
 			batches = append(batches, batch)
@@ -150,11 +132,9 @@ func (r *releaser) takeBatches(now time.Duration, isOverloaded bool) (batches []
 	return batches, r.isRunning
 }
 
-func (b *releaseBatch) removeExpired(now time.Duration, isDeferred bool) (removedCount int) {
+func (b *releaseBatch) removeExpired(now time.Duration) (removedCount int) {
 	previousCount := len(b.releases)
-	b.releases = slices.DeleteFunc(b.releases, func(release pendingRelease) bool {
-		return now >= release.deadline || isDeferred && now >= release.idleDeadline
-	})
+	b.releases = slices.DeleteFunc(b.releases, func(release pendingRelease) bool { return now >= release.deadline })
 	return previousCount - len(b.releases)
 }
 
@@ -189,7 +169,7 @@ func (r *releaser) sendBatches(batches []*releaseBatch) {
 		if errors.Is(call.Err, router.ErrDeadline) {
 			remainingSpans = []*api.Descriptor{batch.span}
 		} else if router.GetErrorCode(call.Err) == api.ErrorCode_ERROR_CODE_RANGE_CHANGED {
-			batch.route, remainingSpans = nil, r.listParts(batch.span, deadline)
+			remainingSpans = r.listParts(batch.span, deadline)
 		}
 		r.finishBatch(batch, remainingSpans)
 	}
@@ -211,6 +191,6 @@ func (r *releaser) finishBatch(batch *releaseBatch, remainingSpans []*api.Descri
 	defer r.mutex.Unlock()
 	r.pendingCount -= len(batch.releases)
 	for _, span := range remainingSpans {
-		r.enqueueLocked(span, batch.route, batch.releases...)
+		r.enqueueLocked(span, batch.releases...)
 	}
 }

@@ -143,9 +143,6 @@ func (t *Txn) readKeys(ctx context.Context, keys [][]byte, forUpdate bool) ([]Va
 			return nil, err
 		}
 	}
-	if err := t.checkAdmission(); err != nil {
-		return nil, t.abort(err)
-	}
 	values, reads, keyCopies := make([]Value, len(keys)), make([]api.KeyRead, len(keys)), slices.Concat(keys...)
 	for index, key := range keys {
 		reads[index].Key, reads[index].ForUpdate = keyCopies[:len(key)], forUpdate

@@ -60,6 +60,9 @@ func (c *call) Respond(response *api.Response) {
 	if response.Outcome != nil && c.request.GetCommit() != nil {
 		c.host.Metrics.ObserveCommitLatency(c.host.Loop.Now() - c.arrivalTime)
 	}
+	if c.request.HasPermit() || c.request.GetAcquirePermits() != nil {
+		c.host.permits.describeWindow(response)
+	}
 	if c.client != nil {
 		c.host.send(c.client, response)
 	} else if response.Error == nil {

@@ -48,7 +48,7 @@ type host struct {
 	senderIndex  map[env.Sender]struct{}
 	sendWindows  map[uint64]*sendWindow
 	bulk         bulkScheduler
-	load         loadMonitor
+	permits      permitWindow
 	switches     switchScheduler
 	spareBuffers [][]byte
 	// snapshotReads and snapshotWrites are separate, since each may wait for the disk.
@@ -56,10 +56,8 @@ type host struct {
 	acceptedOfferCount            uint64
 
 	// logBytes is the memory of all replicas' entries.
-	logBytes int
-	// proposalCount is the number of proposals that are not yet applied.
-	proposalCount int
-	lastCallID    uint64
+	logBytes   int
+	lastCallID uint64
 	// relays holds the calls passed on to a leader, by their new ID.
 	relays map[uint64]*call
 }
@@ -74,6 +72,7 @@ func newHost(set *Set) *host {
 	h.switches = switchScheduler{nodeID: set.NodeID, loopCount: set.LoopCount, settings: &set.Settings, loop: h.Loop, metrics: set.Metrics}
 	h.snapshotReads = jobQueue{runInBackground: h.Runtime.Go, post: h.Loop.Post, maxRunningCount: snapshotReadCount}
 	h.snapshotWrites = jobQueue{runInBackground: h.Runtime.Go, post: h.Loop.Post, maxRunningCount: snapshotWriteCount}
+	h.permits.loop, h.permits.metrics, h.permits.minSize, h.permits.loopCount = h.Loop, set.Metrics, set.Settings.MinPermitCount, set.LoopCount
 	h.Loop.SetEndTurn(h.endTurn)
 	h.Loop.Post(h.wakeLeaders)
 	return h
@@ -88,6 +87,7 @@ func (h *host) endTurn() {
 	clear(h.dirty)
 	h.dirty = h.dirty[:0]
 	h.submitRecords()
+	h.permits.grantPermits()
 	for _, sender := range h.senders {
 		sender.Flush()
 	}

@@ -69,6 +69,7 @@ type proposal struct {
 	// command is nil if it must be decoded from the entry.
 	command *api.Command
 	applied func(storage.Effects)
+	time    time.Duration
 }
 
 type confirmation struct {
@@ -131,7 +132,7 @@ func (r *replica) closeLeader() {
 	l.closeManager()
 	l.session = 0
 	l.replication.close()
-	r.host.proposalCount -= len(l.proposals)
+	r.host.permits.proposalCount -= len(l.proposals)
 	l.switcher.endSwitch()
 }
 
@@ -176,7 +177,11 @@ func (l *leader) execute(c *call) {
 		l.handleMoveReplica(c, body.MoveReplica)
 	default:
 		l.forwardRollbackToChildren(c.request)
-		l.manager.Handle(c)
+		if c.client != nil && l.host.permits.isOverloaded(c.request) {
+			l.manager.Refuse(c)
+		} else {
+			l.manager.Handle(c)
+		}
 	}
 	l.host.activateReplica(l.replica)
 }
@@ -189,7 +194,7 @@ func refuseCall(c *call, format string, arguments ...any) {
 
 // Propose implements txn.Replica.
 func (l *leader) Propose(command *api.Command, applied func(storage.Effects)) {
-	l.proposeEntry(l.encodeCommand(command), proposal{command, applied})
+	l.proposeEntry(l.encodeCommand(command), proposal{command: command, applied: applied})
 }
 
 func (l *leader) encodeCommand(command *api.Command) *pb.Entry {
@@ -203,8 +208,9 @@ func (l *leader) encodeCommand(command *api.Command) *pb.Entry {
 
 func (l *leader) proposeEntry(entry *pb.Entry, pending proposal) {
 	l.unsubmitted = append(l.unsubmitted, entry)
+	pending.time = l.host.Loop.Now()
 	l.proposals = append(l.proposals, pending)
-	l.host.proposalCount++
+	l.host.permits.proposalCount++
 	l.markDirty()
 	l.host.activateReplica(l.replica)
 }
@@ -212,7 +218,7 @@ func (l *leader) proposeEntry(entry *pb.Entry, pending proposal) {
 func (l *leader) popProposal() proposal {
 	first := l.proposals[0]
 	l.proposals[0], l.proposals = proposal{}, l.proposals[1:]
-	l.host.proposalCount--
+	l.host.permits.recordApply(first.time)
 	return first
 }
 
@@ -221,7 +227,7 @@ func (l *leader) popProposal() proposal {
 // membership changes never wait.
 func (l *leader) deferBatch() bool {
 	delay := l.submitTime + maxBatchDelay - l.host.Loop.Now()
-	isBusy := len(l.proposals) > len(l.unsubmitted) && l.host.proposalCount >= l.host.set.Settings.BusyProposalCount
+	isBusy := len(l.proposals) > len(l.unsubmitted) && l.host.permits.proposalCount >= l.host.set.Settings.BusyProposalCount
 	if !isBusy || delay <= 0 || l.switcher.isActive() || l.split != nil || l.isChangingMembership {
 		return false
 	}
@@ -294,9 +300,6 @@ func (l *leader) handleResponse(response *api.Response) {
 		answered(response)
 	}
 }
-
-// GetLoad implements txn.Replica.
-func (l *leader) GetLoad() txn.Load { return l.host.getLoad() }
 
 // endTurn runs after all of Raft's output has been carried out.
 func (l *leader) endTurn() {

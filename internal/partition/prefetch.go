@@ -2,6 +2,7 @@ package partition
 
 import (
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/eventloop"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -17,8 +18,7 @@ const (
 // it first reads those of request in the background, since a read on the loop
 // delays all its partitions. Later requests may then overtake request, as they
 // do when a client reconnects. See journal/engine.md.
-func (s *Set) postAfterPrefetch(h *host, request *api.Request, handle func()) {
-	class := classifyRequest(request)
+func (s *Set) postAfterPrefetch(h *host, class eventloop.Class, request *api.Request, handle func()) {
 	var keys [][]byte
 	if s.Engine.IsReadingFromDisk() && s.prefetchCount.Load() < maxPrefetchCount {
 		keys = listReadKeys(request)

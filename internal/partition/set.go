@@ -16,6 +16,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/directory"
 	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/eventloop"
 	"github.com/handoffdb/handoffdb/internal/liveness"
 	"github.com/handoffdb/handoffdb/internal/logstore"
 	"github.com/handoffdb/handoffdb/internal/metrics"
@@ -116,7 +117,18 @@ func (s *Set) getHost(partitionID uint64) *host { return s.hosts[partitionID%uin
 func (s *Set) HandleRequest(request *api.Request, client env.Sender) {
 	h := s.getHost(request.PartitionId)
 	received := &call{host: h, request: request, client: client}
-	s.postAfterPrefetch(h, request, func() { h.handleCall(received) })
+	switch class := classifyRequest(request); {
+	case request.GetAcquirePermits() != nil:
+		h.Loop.Post(func() { h.permits.handleAcquire(received) })
+	case class == eventloop.ClassStarted || class == eventloop.ClassNew:
+		h.permits.queuedCount.Add(1)
+		s.postAfterPrefetch(h, class, request, func() {
+			h.permits.recordDequeue(request)
+			h.handleCall(received)
+		})
+	default:
+		s.postAfterPrefetch(h, class, request, func() { h.handleCall(received) })
+	}
 }
 
 // HandlePeerMessage queues a message to a replica.
@@ -128,10 +140,7 @@ func (s *Set) HandlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
 // SetView distributes a changed view of the peers.
 func (s *Set) SetView(view liveness.View) {
 	for _, h := range s.hosts {
-		h.Loop.Post(func() {
-			h.load.observeViewChange(h.view, view, h.Loop.Now())
-			h.setView(view)
-		})
+		h.Loop.Post(func() { h.setView(view) })
 	}
 }
 

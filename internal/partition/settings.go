@@ -26,6 +26,9 @@ type Settings struct {
 	// its leaders batch them. A lower one adds latency at moderate load and saves no
 	// CPU; see journal/cpu.md.
 	BusyProposalCount int
+	// MinPermitCount is the window of an idle loop, from which it grows. On one core it
+	// is about 10 ms of payments; see journal/admission.md.
+	MinPermitCount int
 	// WriteBufferBytes is how much applied state one loop buffers for the engine.
 	WriteBufferBytes int
 	// ReplicaLogBytes and NodeLogBytes bound the applied entries kept in memory
@@ -54,6 +57,7 @@ func DefaultSettings() Settings {
 		DrainWindow:       time.Millisecond,
 		DeadTimeout:       5 * time.Second,
 		BusyProposalCount: 8,
+		MinPermitCount:    64,
 		WriteBufferBytes:  256 << 10,
 		ReplicaLogBytes:   16 << 20, NodeLogBytes: 32 << 20,
 		RetainedLogBytes:   32 << 30,

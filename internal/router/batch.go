@@ -157,7 +157,7 @@ func (b *Batch) Close() {
 // IsEmpty reports whether Wait has returned every started call.
 func (b *Batch) IsEmpty() bool { return len(b.calls)+len(b.completed) == 0 }
 
-// Start sends the first copy of call.Request, or sheds the call.
+// Start sends the first copy of call.Request.
 func (b *Batch) Start(call *Call) {
 	call.Response, call.Err = nil, nil
 	call.callState = callState{
@@ -167,14 +167,7 @@ func (b *Batch) Start(call *Call) {
 		resendInterval: minResendInterval,
 	}
 	b.calls = append(b.calls, call)
-	b.router.backlogCount.Add(1)
-	now := b.router.platform.GetMonotonicTime()
-	if call.Shedding != ShedNever && !b.router.acquireAdmission(call.partition, now) {
-		b.router.overloadCount.Add(1)
-		b.completeCall(call, nil, errTooManyCalls)
-		return
-	}
-	b.sendToNextNode(call, now)
+	b.sendToNextNode(call, b.router.platform.GetMonotonicTime())
 }
 
 // Wait returns the next completed call. It fails if ctx ends or the router is
@@ -224,10 +217,6 @@ func (b *Batch) remove(call *Call) {
 	if call.watcher != nil {
 		call.partition.watchers.remove(call.watcher)
 	}
-	if call.Shedding != ShedNever {
-		call.partition.admission.release()
-	}
-	b.router.backlogCount.Add(-1)
 	b.router.cache.releasePartition(call.Request.PartitionId, call.partition)
 	last := b.calls[len(b.calls)-1]
 	b.calls[call.index], last.index = last, call.index
@@ -263,6 +252,9 @@ func (b *Batch) sendCopy(call *Call, nodeID uint64, now time.Duration) {
 		return
 	}
 	call.Request.TimeoutMs = b.getTimeoutMs(now)
+	if call.copyCount > 0 && call.Request.HasPermit() {
+		call.Request.Permit = api.Permit_PERMIT_EXEMPT
+	}
 	call.lastTag = b.send(address, call.Request, sentCopy{call: call, nodeID: nodeID})
 	call.copyCount++
 	call.isAwaiting, call.sendTime = true, now
@@ -394,13 +386,15 @@ func (b *Batch) handleDelivery(delivery platform.Delivery) {
 	if call == nil || call.partition == nil || delivery.Tag < call.firstTag {
 		return
 	}
+	if delivery.Response != nil && call.Request.HasPermit() {
+		b.router.loops.getLoop(call.partition, call.Request.PartitionId, record.nodeID).observeWindow(delivery.Response)
+	}
 	if err := getDeliveryError(delivery); err == nil {
 		if delivery.Tag == call.lastTag || call.route.LeaderId == 0 {
 			b.confirmLeader(call, record.nodeID)
 		}
 		call.nodeID = record.nodeID
 		call.partition.outage.recordLeader()
-		b.router.checkBacklog(call.partition)
 		b.completeCall(call, delivery.Response, nil)
 	} else if delivery.Tag == call.lastTag && call.isAwaiting {
 		b.handleFailure(call, err)
@@ -469,7 +463,6 @@ func (b *Batch) handleOverload(call *Call, err *ResponseError, now time.Duration
 		b.router.overloadCount.Add(1)
 	}
 	if call.Shedding == ShedAlways || call.Shedding == ShedUnexecuted && !call.IsResent() {
-		b.router.recordOverload(call.partition, now)
 		b.completeCall(call, nil, err)
 		return
 	}

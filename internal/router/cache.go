@@ -31,8 +31,9 @@ type partition struct {
 	// probedID is the replica that was probed last.
 	probedID    atomic.Uint64
 	unreachable unreachableReplica
-	admission   admission
 	outage      outage
+	// loop is the latest result of loopTable.getLoop.
+	loop atomic.Pointer[remoteLoop]
 }
 
 // lease grants an action to one caller at a time, until it expires.

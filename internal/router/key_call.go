@@ -7,7 +7,8 @@ import (
 )
 
 // CallByKey executes the request that newRequest builds on the partition of key. After
-// a split it calls newRequest again, with the new span.
+// a split it calls newRequest again, with the new span. A read outside a snapshot first
+// waits for a permit.
 func (r *Router) CallByKey(ctx context.Context, key []byte, newRequest func(span *api.Descriptor) *api.Request) (*api.Response, error) {
 	for {
 		span, err := r.Lookup(ctx, key, 0)
@@ -16,6 +17,14 @@ func (r *Router) CallByKey(ctx context.Context, key []byte, newRequest func(span
 		}
 		request := newRequest(span)
 		request.PartitionId, request.RangeGeneration = span.Id, span.RangeGeneration
+		if read := request.GetRead(); read.GetSnapshotId() != 0 {
+			request.Permit = api.Permit_PERMIT_EXEMPT
+		} else if read != nil {
+			permits := r.NewPermits(0)
+			if request.Permit, err = permits.Acquire(ctx, span.Id); err != nil {
+				return nil, err
+			}
+		}
 		if response, err := r.Call(ctx, request, 0); GetErrorCode(err) != api.ErrorCode_ERROR_CODE_RANGE_CHANGED {
 			return response, err
 		}

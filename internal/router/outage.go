@@ -26,8 +26,7 @@ const (
 )
 
 // outage tracks a partition without a leader. While it is unavailable, one task searches
-// for the leader, and all other calls are parked: they send nothing, and are not
-// part of the client's backlog. See journal/outage.md.
+// for the leader, and all other calls are parked: they send nothing. See journal/outage.md.
 type outage struct {
 	// isFailing is set from a failure until the next sign of a leader.
 	isFailing, isUnavailable atomic.Bool
@@ -151,7 +150,6 @@ func (b *Batch) setParked(call *Call, isParked bool) {
 		delta = 1
 	}
 	call.partition.outage.parkedCount.Add(delta)
-	b.router.backlogCount.Add(-delta)
 }
 
 // checkParkedCall resumes call after the outage. The delay is in proportion to the calls

@@ -51,6 +51,8 @@ type ResponseError struct {
 	IsDiskFull bool
 	// IsLimitReached marks one that lasts until other clients release something.
 	IsLimitReached bool
+	// IsQueueRefusal marks one by the client itself, for lack of a permit.
+	IsQueueRefusal bool
 	// isParticipantUnavailable marks one that an outage of another partition causes.
 	isParticipantUnavailable bool
 }
@@ -80,7 +82,7 @@ func IsDiskFull(err error) bool {
 // getDeliveryError returns the connection failure or the node's error, if any.
 func getDeliveryError(delivery platform.Delivery) error {
 	if failure := delivery.Response.GetError(); failure != nil {
-		return &ResponseError{failure.Code, failure.Message, time.Duration(failure.RetryAfterMs) * time.Millisecond, failure.DiskFull, failure.LimitReached, failure.ParticipantUnavailable}
+		return &ResponseError{failure.Code, failure.Message, time.Duration(failure.RetryAfterMs) * time.Millisecond, failure.DiskFull, failure.LimitReached, false, failure.ParticipantUnavailable}
 	}
 	return delivery.Err
 }
@@ -92,13 +94,13 @@ type Router struct {
 	pin       *platform.ClusterPin
 	cache     *cache
 	redirects redirectHistory
+	loops     loopTable
 	isClosed  atomic.Bool
-	// backlogCount is the number of calls in progress that are not parked.
-	backlogCount atomic.Int32
+	// background bounds the tasks that request permits, and ends in Close.
+	background     context.Context
+	stopBackground context.CancelFunc
 	// outageCount is the number of unavailable partitions.
 	outageCount atomic.Int32
-	// backlogLimitEndTime is the monotonic time until which maxBacklogCalls applies.
-	backlogLimitEndTime atomic.Int64
 
 	redirectCount, overloadCount atomic.Uint64
 }
@@ -122,6 +124,8 @@ func Connect(ctx context.Context, endpoints []string, tlsConfig *tls.Config, ide
 	}
 	r := &Router{platform: platform.FromContext(ctx), cache: newCache(endpoints)}
 	r.redirects.nodes = map[uint64]nodeRedirects{}
+	r.background, r.stopBackground = context.WithCancel(context.Background())
+	r.loops.router, r.loops.nodes = r, map[uint64]*remoteNode{}
 	r.network = r.platform.NewNetwork(tlsConfig)
 	var err error
 	if r.pin, err = r.network.PinCluster(ctx, endpoints, identity); err == nil {
@@ -162,6 +166,7 @@ func (r *Router) fetchFromAny(ctx context.Context, endpoints []string, query *ap
 func (r *Router) Close() {
 	if !r.isClosed.Swap(true) {
 		r.network.Close()
+		r.stopBackground()
 	}
 }
 

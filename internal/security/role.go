@@ -64,7 +64,7 @@ func AuthorizeRequest(role Role, request *api.Request) error {
 	case *api.Request_Finish:
 		participants = body.Finish.GetOutcome().GetParticipants()
 	case *api.Request_Statement, *api.Request_Status, *api.Request_Read, *api.Request_KeepAlive, *api.Request_Release,
-		*api.Request_Pin, *api.Request_Unpin, *api.Request_Locate, *api.Request_GetRoutes:
+		*api.Request_Pin, *api.Request_Unpin, *api.Request_Locate, *api.Request_GetRoutes, *api.Request_AcquirePermits:
 	default:
 		return fmt.Errorf("certificate has role %q, but this request requires %q", role, RoleAdmin)
 	}

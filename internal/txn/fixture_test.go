@@ -38,7 +38,6 @@ type fixture struct {
 	now         time.Duration
 	term        uint64
 	randomCount uint64
-	load        Load
 	// formatVersion is the cluster's active version.
 	formatVersion uint32
 	// lastPartitionID is the highest ID in the node's directory.
@@ -99,7 +98,6 @@ func newFixture(t testing.TB) *fixture {
 func (f *fixture) GetWallTime() int64            { return startTime + int64(f.now) }
 func (f *fixture) GetDiskState() api.DiskState   { return api.DiskState_DISK_STATE_NORMAL }
 func (f *fixture) GetDiskShortage() DiskShortage { return DiskShortage{} }
-func (f *fixture) GetLoad() Load                 { return f.load }
 
 func (f *fixture) IsKnownPartition(partitionID uint64) bool { return partitionID <= f.lastPartitionID }
 

@@ -96,25 +96,11 @@ type Replica interface {
 	// IsKnownPartition reports whether CallPartition has a route to partitionID.
 	// The route of a recent split may still be missing.
 	IsKnownPartition(partitionID uint64) bool
-	// GetLoad reports how far the node is behind with its work.
-	GetLoad() Load
 	// GetDiskShortage reports whether the partition's replicas lack disk space.
 	GetDiskShortage() DiskShortage
 	// GetFormatVersion returns the cluster's active format version, or an earlier one.
 	GetFormatVersion() uint32
 }
-
-// Load selects the requests that are shed.
-type Load int
-
-const (
-	// LoadNormal sheds nothing.
-	LoadNormal Load = iota
-	// LoadHigh sheds new transactions and reads.
-	LoadHigh
-	// LoadCritical also refuses new contexts of started transactions, and status queries.
-	LoadCritical
-)
 
 // Resources are shared by the Managers of one event loop.
 type Resources struct {
@@ -358,15 +344,6 @@ func (m *Manager) skipIfFrozen(callback func()) func() {
 // getMaxTimestamp returns the highest timestamp that is accepted from a client.
 func (m *Manager) getMaxTimestamp() int64 {
 	return max(m.partition.State.Clock, m.Runtime.GetWallTime()+int64(maxClockLead))
-}
-
-// shedIfLoaded answers call with an overload error if the load reaches threshold.
-func (m *Manager) shedIfLoaded(call Call, threshold Load) (isShed bool) {
-	if m.replica.GetLoad() < threshold {
-		return false
-	}
-	m.shedCall(call, "the node is overloaded")
-	return true
 }
 
 func (m *Manager) shedCall(call Call, reason string) { m.shedWithDelay(call, reason, minRetryDelay) }

@@ -19,7 +19,7 @@ const (
 
 func (m *Manager) handleRead(call Call, read *api.Read) {
 	switch {
-	case m.rejectIfSplit(call) || m.rejectIfFenced(call) || m.shedIfLoaded(call, LoadHigh):
+	case m.rejectIfSplit(call) || m.rejectIfFenced(call):
 	case read.SnapshotId != 0:
 		m.readSnapshot(call, read)
 	case len(read.Keys) == 0 && read.Range == nil:
@@ -127,7 +127,7 @@ func (m *Manager) readSnapshot(call Call, read *api.Read) {
 // handlePin waits for the prepared writers of the snapshot's range, because one of them may
 // be acknowledged already, with a timestamp from a participant whose clock is ahead.
 func (m *Manager) handlePin(call Call, pin *api.Pin) {
-	if m.rejectIfSplit(call) || m.rejectIfFenced(call) || m.shedIfLoaded(call, LoadHigh) {
+	if m.rejectIfSplit(call) || m.rejectIfFenced(call) {
 		return
 	}
 	isNew := m.partition.GetPin(pin.SnapshotId) == nil

@@ -61,7 +61,7 @@ func (m *Manager) handleRelease(call Call, release *api.Release) {
 // refuseLateStatements logs outcome for a transaction without a context or record.
 // Unlike Manager.ended, that lasts for the retention and reaches later leaders.
 func (m *Manager) refuseLateStatements(id api.TransactionID, outcome *api.Outcome) {
-	if m.contextsByID[id] != nil || m.replica.GetLoad() >= LoadHigh {
+	if m.contextsByID[id] != nil {
 		return
 	}
 	if id.StartTime() >= m.partition.State.Watermark && m.partition.GetOutcome(id) == nil && m.releasePacer.admit(m.Loop.Now()) {
@@ -82,7 +82,7 @@ func (m *Manager) queryHomes(holders []*context) {
 		if !isIdle || now < c.homeQueryTime || c.ID.HomePartitionID() == m.id {
 			continue
 		}
-		if queryCount++; queryCount > maxHomeQueryCount || m.replica.GetLoad() >= LoadHigh {
+		if queryCount++; queryCount > maxHomeQueryCount {
 			return
 		}
 		c.homeQueryTime = now + homeQueryInterval

@@ -30,7 +30,6 @@ func (m *Manager) handleStatus(call Call, status *api.Status) {
 		m.replica.ExpediteProposals()
 	}
 	switch {
-	case c == nil && m.shedIfLoaded(call, LoadCritical):
 	case m.reportRecord(call, id, c):
 	case !status.Settle:
 		m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{Outcome: &api.Outcome{}}) })

@@ -114,7 +114,7 @@ func (m *Manager) readForRestore(call Call, read *api.RestoreRead) {
 // proposeRestoreWrites takes no locks and records no outcome: the fence excludes all
 // transactions, and a repeated request writes the same rows.
 func (m *Manager) proposeRestoreWrites(call Call, batch *api.RestoreWrites) {
-	if m.shedIfUnsettled(call) || m.shedIfLoaded(call, LoadHigh) {
+	if m.shedIfUnsettled(call) {
 		return
 	}
 	record := &api.TransactionRecord{Timestamp: m.Runtime.GetWallTime()}

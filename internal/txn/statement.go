@@ -79,13 +79,6 @@ func (m *Manager) reportLostContext(call Call, header *api.TransactionHeader) {
 // admitTransaction creates the context for a transaction's first request here, or answers
 // call and returns nil.
 func (m *Manager) admitTransaction(call Call, header *api.TransactionHeader) *context {
-	threshold := LoadHigh
-	if header.Started {
-		threshold = LoadCritical
-	}
-	if m.shedIfLoaded(call, threshold) {
-		return nil
-	}
 	if m.IsMemoryFull() {
 		m.shedCall(call, m.describeMemoryLimit())
 		return nil

@@ -54,10 +54,10 @@ func (n *clientNetwork) sendRequest(target *machine, request *api.Request) {
 		target.receiveRequest(n, message.(*api.Request))
 	})
 	// A client connection never duplicates a request. The client relies on that
-	// only when a node sheds the sole request of a transaction, so the simulator
+	// only when a node sheds a commit that is its transaction's first request there, so the simulator
 	// duplicates all others, as if the client had resent them.
 	commit := request.GetCommit()
-	sent.isSentOnce = commit.GetHeader().GetSequence() == 1 && len(commit.Participants) == 1
+	sent.isSentOnce = commit.GetHeader().GetSequence() == 1 && len(commit.Participants) == 1 || commit != nil && request.Permit == api.Permit_PERMIT_ASSUMED
 	network.transmitPacket(sent)
 	n.host.observeMessage(route, request)
 }

@@ -102,6 +102,7 @@ func (r *randomRun) drawSettings() partition.Settings {
 	lowerThreshold(&settings.PeerWindowBytes, 500, 20000)
 	lowerThreshold(&settings.CleanupCount, 1, 8)
 	lowerThreshold(&settings.BusyProposalCount, 1, 3)
+	lowerThreshold(&settings.MinPermitCount, 1, 3)
 	lowerThreshold(&settings.WriteBufferBytes, 1, 2000)
 	lowerThreshold(&settings.ReplicaLogBytes, 200, 4000)
 	if r.drawBool(0.6) {

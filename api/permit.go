@@ -1,0 +1,31 @@
+package api
+
+import "time"
+
+// MaxPermitRequestDelay is how long a node leaves an AcquirePermits unanswered.
+const MaxPermitRequestDelay = time.Second
+
+// HasPermit reports whether the request used a permit, so that its response describes the loop's window.
+func (r *Request) HasPermit() bool {
+	return r.Permit == Permit_PERMIT_ASSUMED || r.Permit == Permit_PERMIT_GRANTED
+}
+
+// IsUngranted reports whether the request begins a transaction or a read, without a permit
+// that the node has granted.
+func (r *Request) IsUngranted() bool {
+	if r.Permit != Permit_PERMIT_UNSPECIFIED {
+		return r.Permit == Permit_PERMIT_ASSUMED
+	}
+	switch body := r.Body.(type) {
+	case *Request_Statement:
+		return !body.Statement.GetHeader().GetStarted()
+	case *Request_Commit:
+		// Every commit on several partitions is marked as started. Only those of a one-shot
+		// transaction have the first sequence numbers.
+		header := body.Commit.GetHeader()
+		return !header.GetStarted() || header.Epoch == 0 && header.Sequence <= uint64(len(body.Commit.Participants))
+	case *Request_Read, *Request_Pin:
+		return true
+	}
+	return false
+}

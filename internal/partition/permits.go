@@ -1,0 +1,167 @@
+package partition
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/eventloop"
+	"github.com/handoffdb/handoffdb/internal/metrics"
+)
+
+const (
+	// targetLoopDelay is how long a request or a proposal waits on a saturated loop, beyond the
+	// base latency of replication. It holds several turns, so the loop never runs out of work.
+	targetLoopDelay = 10 * time.Millisecond
+	// smoothingFactor is the number of target delays over which completions are averaged.
+	smoothingFactor = 10
+	// The base latency is the lowest of one or two baseLatencyPeriods. A lasting queue for the
+	// disk or a link raises it, so maxBaseLatency keeps a payment below a second.
+	baseLatencyPeriod = 5 * time.Second
+	maxBaseLatency    = 100 * time.Millisecond
+	// burstFactor is the number of requests beyond the window, in units of
+	// Settings.MinPermitCount, that clients may send before they learn that it is full.
+	burstFactor = 16
+)
+
+// permitWindow bounds the work in progress on one event loop. See journal/admission.md.
+//
+// That work is the queued requests, the unapplied proposals and the unused grants, so a slow
+// processor, log, follower or apply fills the window alike. Idle transactions and lock waiters
+// are none of these. By Little's law, a window of what the loop completes in targetLoopDelay
+// holds the queue delay at that target.
+type permitWindow struct {
+	loop      *eventloop.Loop
+	metrics   *metrics.Counters
+	minSize   int
+	loopCount int
+
+	// queuedCount is the number of requests that the loop has yet to handle. It alone is
+	// used outside the loop.
+	queuedCount atomic.Int64
+	// proposalCount is the number of proposals that are not yet applied.
+	proposalCount int
+	// grantCount decays with the target delay, since a client need not use its grants.
+	// completedCount, of requests and proposals, decays smoothingFactor times slower.
+	grantCount, completedCount float64
+	decayTime                  time.Duration
+	// minLatencies are those of the proposals since periodTime, and of the period before.
+	minLatencies [2]time.Duration
+	periodTime   time.Duration
+
+	// requests and staleRequests hold the unanswered AcquirePermits, oldest first.
+	requests, staleRequests []*call
+	// grantTime is when requests was last served or empty.
+	grantTime time.Duration
+	hasTimer  bool
+}
+
+func (w *permitWindow) getTargetDelay() time.Duration {
+	return targetLoopDelay + min(w.minLatencies[0], w.minLatencies[1])
+}
+
+func (w *permitWindow) getSize() int {
+	return w.minSize + int(w.completedCount/smoothingFactor)
+}
+
+// getFreeCount returns a negative number if the window is exceeded.
+func (w *permitWindow) getFreeCount() int {
+	return w.getSize() - int(w.queuedCount.Load()) - w.proposalCount - int(w.grantCount)
+}
+
+// isOverloaded reports whether the loop refuses request, if that is new work. A client that cannot
+// ask for permits gets no advantage over those that wait for one.
+func (w *permitWindow) isOverloaded(request *api.Request) bool {
+	freeCount := w.getFreeCount()
+	isFull := freeCount <= -burstFactor*w.minSize || freeCount <= 0 && len(w.requests) > 0 && request.Permit == api.Permit_PERMIT_UNSPECIFIED
+	return isFull && request.IsUngranted()
+}
+
+// recordDequeue must follow each increment of queuedCount, on the loop.
+func (w *permitWindow) recordDequeue(request *api.Request) {
+	w.queuedCount.Add(-1)
+	if request.Permit == api.Permit_PERMIT_GRANTED {
+		w.grantCount = max(w.grantCount-1, 0)
+	}
+	if !w.isOverloaded(request) {
+		w.completedCount++
+	}
+}
+
+func (w *permitWindow) recordApply(proposalTime time.Duration) {
+	now := w.loop.Now()
+	if now-w.periodTime >= baseLatencyPeriod {
+		w.periodTime, w.minLatencies = now, [2]time.Duration{maxBaseLatency, w.minLatencies[0]}
+	}
+	w.minLatencies[0] = min(w.minLatencies[0], now-proposalTime)
+	w.proposalCount--
+	w.completedCount++
+}
+
+// describeWindow tells a client how many permits it may assume.
+func (w *permitWindow) describeWindow(response *api.Response) {
+	response.LoopCount = uint32(w.loopCount)
+	if len(w.requests) == 0 {
+		response.FreePermitCount = uint32(max(w.getFreeCount(), 0))
+	}
+}
+
+func (w *permitWindow) handleAcquire(c *call) {
+	acquire := c.request.GetAcquirePermits()
+	c.arrivalTime = w.loop.Now()
+	w.metrics.Add(metrics.RequestsShed, int64(acquire.GetRefusedCount()))
+	if acquire.GetStale() {
+		w.staleRequests = append(w.staleRequests, c)
+		return
+	}
+	if len(w.requests) == 0 {
+		w.grantTime = w.loop.Now()
+	}
+	w.requests = append(w.requests, c)
+}
+
+// grantPermits runs at the end of each turn. Stale calls get only the lower half of the
+// window, so that they delay no others.
+func (w *permitWindow) grantPermits() {
+	now := w.loop.Now()
+	elapsed := float64(now-w.decayTime) / float64(w.getTargetDelay())
+	w.completedCount /= 1 + elapsed/smoothingFactor
+	w.grantCount /= 1 + elapsed
+	w.decayTime = now
+	if len(w.requests)+len(w.staleRequests) == 0 {
+		return
+	}
+	freeCount, previousCount := w.getFreeCount(), len(w.requests)
+	if now-w.grantTime >= smoothingFactor*targetLoopDelay {
+		// Started transactions alone can fill the window, and must not stop all others.
+		freeCount = max(freeCount, 1)
+	}
+	if w.serveRequests(&w.requests, freeCount); len(w.requests) < previousCount {
+		w.grantTime = now
+	}
+	if len(w.requests) == 0 {
+		w.serveRequests(&w.staleRequests, w.getFreeCount()-w.getSize()/2)
+	}
+	if !w.hasTimer {
+		// Grants decay without any event.
+		w.hasTimer = true
+		w.loop.After(targetLoopDelay/2, func() { w.hasTimer = false })
+	}
+}
+
+// serveRequests divides freeCount permits among the oldest of requests. An overdue one is answered without any.
+func (w *permitWindow) serveRequests(requests *[]*call, freeCount int) {
+	share, answeredCount := max(freeCount/max(len(*requests), 1), 1), 0
+	for _, c := range *requests {
+		if freeCount <= 0 && w.loop.Now()-c.arrivalTime < api.MaxPermitRequestDelay {
+			break
+		}
+		count := max(min(share, freeCount, int(c.request.GetAcquirePermits().GetCount())), 0)
+		freeCount -= count
+		w.grantCount += float64(count)
+		c.Respond(&api.Response{GrantedPermitCount: uint32(count)})
+		answeredCount++
+	}
+	*requests = slices.Delete(*requests, 0, answeredCount)
+}

@@ -1,0 +1,24 @@
+package txn
+
+import "github.com/handoffdb/handoffdb/api"
+
+const overloadReason = "the node is overloaded"
+
+// Refuse is Handle for a request that would add new work to an overloaded loop.
+func (m *Manager) Refuse(call Call) {
+	request := call.GetRequest()
+	if len(request.GetCommit().GetParticipants()) < 2 || request.Permit != api.Permit_PERMIT_UNSPECIFIED {
+		m.shedCall(call, overloadReason)
+		return
+	}
+	// A client without permits would repeat this commit, while the other participants hold its locks.
+	id := api.TransactionID(request.GetCommit().Header.Id)
+	c := m.contextsByID[id]
+	if c != nil {
+		m.Handle(call)
+	} else if !m.reportRecord(call, id, nil) && !m.rejectIfSplit(call) && !m.rejectIfFenced(call) {
+		c = m.addContext(id, 0)
+		c.addObserver(call)
+		m.logOutcome(c, api.NewLimitOutcome(overloadReason))
+	}
+}
