@@ -112,3 +112,28 @@ Two such runs without the queueing, at load averages of 43 to 93, had payments o
 
 `switcher` reaches its leader only through `switchSource`, and the switchers of a loop share a
 `switchScheduler`. The trace hashes of 150 simulator seeds were equal before and after the move.
+
+## Who wins a failed node's partitions
+
+I expected to need leader counts in the pings. A trace on virtual machines showed another cause: of three
+failovers, the survivors took 7 and 1, 9 and 3, and 8 and 1 partitions. They suspect a silent node up to a
+ping interval apart. The later one dropped the earlier one's pre-votes, since it still trusted the leader,
+and then won every election before the other's backoff had ended. It now keeps the last such pre-vote, and
+answers it once it suspects the leader too, unless it ranks first. In the simulator, 8 and 0 became 4 and 4,
+or 5 and 3 when two pre-votes cross.
+
+Two-core nodes at 60% of capacity (15,100 to 17,200 payments/s), with faults of 7 s, alternating on an
+otherwise idle machine that ran a second cluster on other cores:
+
+| Slowest payment, ms | Before | After |
+|---|---|---|
+| Pause | 5,583, 2,585, 2,865 | 907, 766, 1,240 |
+| Its return | 337, 258, 300 | 112, 146, 229 |
+| Cut | 1,541, 4,596, 3,682 | 1,002, 690, 801 |
+| Its return | 126, 99, 103 | 81, 53, 117 |
+| Failed payments | 5,134, 175, 0 | 0, 0, 0 |
+
+Each survivor led 8 of 16 partitions in all six failovers after the change. A planned switch from the winner
+to the voter with fewer leaders was not built. It would also correct for a longer log, but it adds a pause
+during the backlog, and makes the failover's aborts look like those of a switch. `bench failover` now moves
+the leaders back between rounds.

@@ -136,7 +136,7 @@ Two wrong answers took longer to find.
   its clone's acknowledgement, and applied another entry at that index. A follower now takes a heartbeat's
   commit index only if its entry there has the leader's term.
 
-## Open: a voter behind a blocked parent
+## A voter behind a blocked parent
 
 Seed 200527 of `TestMistakeSeeds`, one of 3,000, fails its liveness check at e272cbd. Partition 1 is
 blocked by two marked voters. Node 3 has a replica of it from before a split, which holds the range of
@@ -144,3 +144,4 @@ the child, partition 4. The child serves on nodes 1 and 2, but node 3 cannot cre
 never answers, and stays a voter because the node is healthy. The run stopped at that check,
 before the ledger was verified. The check exempts a learner in this position and not a voter,
 and it was left so: a leader should demote a voter that answers nothing, or the node should give a reason.
+It now gives a reason; see [second-failure.md](second-failure.md).

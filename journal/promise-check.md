@@ -50,7 +50,7 @@ happened while it was being opened, which the guarantees allow.
 | Finding | Evidence | State |
 |---|---|---|
 | A node's start waits for a paced compaction | Most starts took under 4 s, but some took 6 to 15.4 s. After a power loss of all, every partition waited 18 s for one such node. All nine stack dumps have a running compaction, and in six `pebble.Open` is waiting for it in `scanObsoleteFiles`. On fewer than eight cores `pacedFileSystem` slows it. After a crash the next start waits again | Open at b8e1754 |
-| A voter's failure right after another's return can stop partitions until it is back | A failure about 0.6 s after the returning node served stopped 6 of 12 key ranges for up to 11 s. A one-way cut 0.5 s after a pause stopped one for 8 s. Failures about 1 s after a return cost at most 1.3 s | The guarantees allow it before the promotion. Whether a promotion was due was not established |
+| A voter's failure right after another's return can stop partitions until it is back | A failure about 0.6 s after the returning node served stopped 6 of 12 key ranges for up to 11 s. A one-way cut 0.5 s after a pause stopped one for 8 s. Failures about 1 s after a return cost at most 1.3 s | The guarantees allow it before the promotion. Whether a promotion was due was not established. [Five causes of a late one](second-failure.md) have been fixed since |
 
 Alternating failures with no time for a start between them stopped partitions for up to 31 s, until all voters were running, as documented.
 The stack dumps prolonged such outages of the four-node cluster to 48 s.

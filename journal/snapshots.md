@@ -71,3 +71,26 @@ equal shares 140 MB/s.
   tables, are the next step.
 - An offer waits for its leader's next tick, up to 100 ms after a slot is free.
 - A transfer begins again if its sender fails. Full-size data was not measured.
+
+## A faster reader
+
+A timeline of one rebuild showed that the senders are the limit. Each read a chunk in about 1.6 ms, and
+then waited about 3 ms for its loop to start the next. The receiver used one of its two cores.
+
+Commit d73fe4f lets the reader take the next transfer's chunk without the loop. The runs alternated on an
+otherwise idle machine, with 4 million accounts on two-core nodes at 60% of capacity (9,800 to 11,700/s).
+
+| Reader | MB/s | p99 relative to the control | Slowest payment, ms |
+|---|---|---|---|
+| Started by the loop (kept) | 151, 89, 84 | 2.4, 3.2, 3.6 | 79, 213, 325 |
+| Without waiting | 183, 160, 175 | 5.9, 7.6, 5.4 | 415, 471, 338 |
+
+It reaches neither target, and I removed it, since it buys the rate with the payments' latency and an
+idle loop causes no wait anyway. The two senders lead everything and use about 1.4 of their 2 cores
+without a copy. Rows cost them 4.7 to 6.5 ms per MB, of which 60% is loading blocks through the cache,
+so 100 MB/s each takes all the rest. Both targets together need a sender that does not decode rows.
+
+| Design | Why it was not built |
+|---|---|
+| Ingest the sender's bottom-level tables | Pebble ingests only tables without sequence numbers or blob references, and iterates the other levels alone only if the bottom is on shared storage |
+| Send the files of a checkpoint of the range, and let the receiver merge them | The most promising, at an estimated 1 ms per MB for the sender. It needs a flush per snapshot, an offer that waits for the checkpoint's applied index, a second wire format, and space for two copies on the receiver |
