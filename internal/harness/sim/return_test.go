@@ -34,20 +34,16 @@ func (s *script) stopGracefully(m *machine) {
 	m.crashProcess(crashKill)
 }
 
-// delayConnections holds back each direction between nodeID and a peer for its own time, as
-// dialing and retransmission do. With isPerClass, each connection has its own time too.
-func (s *script) delayConnections(nodeID uint64, maxDelay time.Duration, isPerClass bool) {
+// delayConnections holds back each direction of each connection between nodeID and a peer for
+// its own time, as dialing and retransmission do.
+func (s *script) delayConnections(nodeID uint64, maxDelay time.Duration) {
 	drawDelay := func() time.Duration { return s.drawDuration(0, maxDelay>>s.drawInt(0, 4)) }
 	for _, peerID := range s.listOtherNodes(nodeID) {
 		for _, route := range []link{{from: nodeID, to: peerID}, {from: peerID, to: nodeID}} {
-			delay := drawDelay()
 			for _, route.class = range []env.Class{env.ClassControl, env.ClassData} {
 				delayed := route
 				hold := s.network.addFilter(true, func(p *packet) bool { return p.link == delayed })
-				s.schedule(delay, func() { s.network.removeFilter(hold) })
-				if isPerClass {
-					delay = drawDelay()
-				}
+				s.schedule(drawDelay(), func() { s.network.removeFilter(hold) })
 			}
 		}
 	}
@@ -55,7 +51,6 @@ func (s *script) delayConnections(nodeID uint64, maxDelay time.Duration, isPerCl
 
 func TestIdleTransactionsSurviveSwitchesWhileNodesReturn(t *testing.T) {
 	const roundCount, switchDuration, maxDialDelay = 6, 500 * time.Millisecond, 300 * time.Millisecond
-	const maxDetectionDelay = 700 * time.Millisecond
 	// Each fault but SIGTERM hits a node without leaders, so that it causes no failover.
 	faults := []struct {
 		name        string
@@ -88,12 +83,8 @@ func TestIdleTransactionsSurviveSwitchesWhileNodesReturn(t *testing.T) {
 				for round := range roundCount {
 					m := s.machines[round%len(s.machines)]
 					endFault := fault.injectFault(s, m)
-					absence := s.drawDuration(0, 1500*time.Millisecond)
-					s.sleepFor(absence)
-					// After a pause that its peers have not detected, delayed pings can make them suspect
-					// the node just after it has taken over. docs/guarantees.md states that case.
-					isShortPause := m.process != nil && m.process.isPaused && absence < maxDetectionDelay
-					s.delayConnections(m.id, maxDialDelay, !isShortPause)
+					s.sleepFor(s.drawDuration(0, 1500*time.Millisecond))
+					s.delayConnections(m.id, maxDialDelay)
 					endFault()
 					endTime := s.now + switchDuration
 					for _, task := range []*future{s.startRandomSwitches(1, endTime), s.startRandomSwitches(2, endTime)} {
@@ -107,6 +98,27 @@ func TestIdleTransactionsSurviveSwitchesWhileNodesReturn(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The pause is too short for the peers to detect, but their silence timeouts keep running while
+// only the data connections have resumed.
+func TestSwitchToNodeWithDelayedPingsKeepsTransactions(t *testing.T) {
+	const pause, pingDelay = 300 * time.Millisecond, 400 * time.Millisecond
+	runScript(t, newScriptConfig(), func(s *script) {
+		txn, target := s.beginIdleTransaction(firstKey), s.getMachine(3)
+		s.moveLeadersAway(target)
+		s.sleepFor(time.Second)
+		target.process.isPaused = true
+		s.sleepFor(pause)
+		pings := s.network.addFilter(true, func(p *packet) bool { return p.from == target.id && p.class == env.ClassControl })
+		target.process.resumeExecution()
+		transfer := s.startTransfer(1, target.id)
+		s.sleepFor(pingDelay)
+		s.network.removeFilter(pings)
+		// The leader may refuse the target once it suspects it.
+		_ = s.waitForTask("the transfer", transfer)
+		s.requireSuccess("commit", txn.Commit(s.newContext()))
+	})
 }
 
 func (s *script) moveLeadersAway(m *machine) {
