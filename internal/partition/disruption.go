@@ -4,6 +4,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/handoffdb/handoffdb/internal/env"
 )
 
 // The nodes' views differ whenever a node returns, so a voter may campaign against a leader
@@ -16,6 +18,16 @@ const transferContext = "CampaignTransfer"
 
 func isTransferVote(message *pb.Message) bool {
 	return message.GetType() == pb.MsgVote && string(message.Context) == transferContext
+}
+
+// getConnectionClass sends votes and their requests behind the pings, so a node wins only
+// if its pings and those of a majority get through. Otherwise the target of a switch could take
+// over with pings that are still delayed by a pause or cut, and be suspected at once.
+func getConnectionClass(message *pb.Message) env.Class {
+	if message.GetType() == pb.MsgVote || message.GetType() == pb.MsgVoteResp {
+		return env.ClassControl
+	}
+	return env.ClassData
 }
 
 // plannedElection is an election that the previous leader has started.

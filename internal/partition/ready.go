@@ -6,7 +6,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/env"
 	"github.com/handoffdb/handoffdb/internal/metrics"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
@@ -72,6 +71,10 @@ func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *api.RaftMessage
 		}
 	}
 	r.step(message)
+	if message.GetType() == pb.MsgVoteResp {
+		// The winner must be protected as a leader from the turn's next message on.
+		r.processReady()
+	}
 }
 
 // processReady carries out all of Raft's output.
@@ -194,7 +197,7 @@ func (r *replica) sendRaftMessage(message *pb.Message) {
 		}
 	}
 	envelope.Message = api.MustMarshal(message)
-	r.send(message.GetTo(), env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_Raft{Raft: envelope}})
+	r.send(message.GetTo(), getConnectionClass(message), &api.PeerMessage{Body: &api.PeerMessage_Raft{Raft: envelope}})
 }
 
 // decodeEntry returns entry for the storage, and its configuration change, if any.
