@@ -36,7 +36,13 @@ func newScriptConfig() clusterConfig {
 // runScript runs body, and then requires the cluster to converge.
 func runScript(t *testing.T, config clusterConfig, body func(s *script)) {
 	t.Helper()
-	for seed := *firstSeed; seed < *firstSeed+min(*seedCount, scriptSeedCount); seed++ {
+	runScriptSeeds(t, config, scriptSeedCount, body)
+}
+
+// runScriptSeeds is runScript with at most maxSeedCount seeds.
+func runScriptSeeds(t *testing.T, config clusterConfig, maxSeedCount uint64, body func(s *script)) {
+	t.Helper()
+	for seed := *firstSeed; seed < *firstSeed+min(*seedCount, maxSeedCount); seed++ {
 		actual := runScenario(seed, getTraceWriter(), func(c *cluster) {
 			c.startNodes(config)
 			s := &script{c, c.control.connectClient(c.getClientConfig()), c.control.connectAdmin()}
