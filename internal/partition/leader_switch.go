@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -27,6 +29,8 @@ func (l *leader) isFarBehind(nodeID uint64) bool {
 }
 
 func (l *leader) proposeHandoff(chunk *api.HandoffChunk) {
+	// The largest spare buffer comes next. Growing another for each chunk would cost its page faults.
+	slices.SortFunc(l.host.spareBuffers, func(a, b []byte) int { return cap(a) - cap(b) })
 	l.proposeEntry(l.encodeCommand(&api.Command{Body: &api.Command_Handoff{Handoff: chunk}}), proposal{})
 }
 
