@@ -3,7 +3,7 @@ package partition
 import (
 	"slices"
 
-	"github.com/handoffdb/handoffdb/internal/eventloop"
+	"github.com/handoffdb/handoffdb/api"
 )
 
 const (
@@ -22,7 +22,6 @@ type handoffCopy struct {
 	// pendingIndexes are the chunks that the target has not acknowledged.
 	pendingIndexes []uint64
 	lastIndex      uint64
-	isScheduled    bool
 	// isTargetOnly withholds the log from the third voter, which then gets the chunks
 	// from the new leader. That halves what a drained node sends.
 	isTargetOnly bool
@@ -50,7 +49,7 @@ func (s *switcher) advanceCopy() {
 	attempt, progress, target := s.attempt, &s.attempt.copy, s.source.getFollower(s.attempt.targetID)
 	progress.pendingIndexes = slices.DeleteFunc(progress.pendingIndexes, func(index uint64) bool { return index <= target.matchIndex })
 	switch {
-	case progress.remainingChunks > 0 && len(progress.pendingIndexes) < copyWindowChunks:
+	case s.canCopyChunk():
 		s.scheduleChunk()
 	case progress.remainingChunks == 0 && target.appliedIndex >= progress.lastIndex:
 		s.startDrainPhase()
@@ -63,18 +62,15 @@ func (s *switcher) advanceCopy() {
 	}
 }
 
-// scheduleChunk gives the copy the loop's share for bulk work, and all its idle time.
-func (s *switcher) scheduleChunk() {
-	attempt := s.attempt
-	if attempt.copy.isScheduled {
-		return
-	}
-	attempt.copy.isScheduled = true
-	s.loop.Schedule(eventloop.ClassBulk, func() {
-		if attempt.copy.isScheduled = false; s.attempt == attempt {
-			s.copyChunk()
-		}
-	})
+func (s *switcher) canCopyChunk() bool {
+	progress := &s.attempt.copy
+	return s.isInPhase(phaseCopying) && progress.remainingChunks > 0 && len(progress.pendingIndexes) < copyWindowChunks
+}
+
+// admitStatement reports whether request may execute. Otherwise it waits for the next leader, so
+// that the pause stays short even if contexts change faster than they can be copied.
+func (s *switcher) admitStatement(request *api.Request) bool {
+	return s.attempt == nil || request.GetStatement() == nil || s.source.getManager().ReserveExport(request.GetStatement().GetHeader().GetId())
 }
 
 func (s *switcher) copyChunk() {

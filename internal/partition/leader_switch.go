@@ -23,6 +23,18 @@ func (l *leader) getLastProposedIndex() uint64 {
 	return l.log.getLastIndex() + uint64(len(l.unsubmitted))
 }
 
+func (l *leader) countLeaders() map[uint64]int {
+	counts := make(map[uint64]int)
+	for _, r := range l.host.replicas.Members() {
+		if r.leader != nil && r.leader.switcher.isActive() {
+			counts[r.leader.switcher.attempt.targetID]++
+		} else {
+			counts[r.leaderID]++
+		}
+	}
+	return counts
+}
+
 func (l *leader) isFarBehind(nodeID uint64) bool {
 	match := l.getFollower(nodeID).matchIndex
 	return match < max(l.log.baseIndex, 1) || l.log.getBytesAfter(match) > maxFollowerLagBytes

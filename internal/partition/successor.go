@@ -2,7 +2,8 @@ package partition
 
 import "slices"
 
-// chooseSuccessor returns a voter with a recent log, or 0. Successive calls rotate among them.
+// chooseSuccessor returns a voter with a recent log, or 0. It takes the one that leads the fewest of
+// the loop's partitions, and rotates among equal ones.
 func (s *switcher) chooseSuccessor() (nodeID uint64) {
 	targets := slices.DeleteFunc(slices.Clone(s.source.getDescriptor().Voters), func(id uint64) bool { return !s.canSucceed(id) })
 	if current := slices.DeleteFunc(slices.Clone(targets), s.source.isFarBehind); len(current) > 0 {
@@ -12,7 +13,14 @@ func (s *switcher) chooseSuccessor() (nodeID uint64) {
 		return 0
 	}
 	s.switchCount++
-	return targets[s.switchCount%len(targets)]
+	// A drain chooses all successors in one turn, which therefore counts only once.
+	if s.leaderCounts == nil || s.leaderCountTime != s.loop.Now() {
+		s.leaderCounts, s.leaderCountTime = s.source.countLeaders(), s.loop.Now()
+	}
+	first := s.switchCount % len(targets)
+	nodeID = slices.MinFunc(slices.Concat(targets[first:], targets[:first]), func(a, b uint64) int { return s.leaderCounts[a] - s.leaderCounts[b] })
+	s.leaderCounts[nodeID]++
+	return nodeID
 }
 
 // canSucceed accepts a degraded voter only if this node cannot stay the leader, and

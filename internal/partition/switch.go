@@ -55,6 +55,8 @@ type switchSource interface {
 	isServing() bool
 	isSplitting() bool
 	hasMembershipChange() bool
+	// countLeaders returns how many of the loop's partitions each node leads or is taking over.
+	countLeaders() map[uint64]int
 
 	// proposeHandoff does not retain chunk.
 	proposeHandoff(chunk *api.HandoffChunk)

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"slices"
+	"time"
 
 	"github.com/handoffdb/handoffdb/internal/eventloop"
 	"github.com/handoffdb/handoffdb/internal/metrics"
@@ -21,12 +22,32 @@ type switchScheduler struct {
 
 	queued, running []*switcher
 	// buffer holds the chunk being exported.
-	buffer []byte
+	buffer           []byte
+	isChunkScheduled bool
 	// switchCount rotates the targets of a drain.
 	switchCount int
+	// leaderCounts is the result of countLeaders at leaderCountTime, plus the successors chosen since.
+	leaderCounts    map[uint64]int
+	leaderCountTime time.Duration
 }
 
 func (s *switchScheduler) isCopying() bool { return len(s.running) > 0 }
+
+// scheduleChunk gives the copies the loop's share for bulk work, and all its idle time. The oldest
+// goes first: only a finished copy relieves this node, and a short one exports few contexts twice.
+func (s *switchScheduler) scheduleChunk() {
+	if s.isChunkScheduled {
+		return
+	}
+	s.isChunkScheduled = true
+	s.loop.Schedule(eventloop.ClassBulk, func() {
+		s.isChunkScheduled = false
+		if index := slices.IndexFunc(s.running, (*switcher).canCopyChunk); index >= 0 {
+			s.running[index].copyChunk()
+			s.scheduleChunk()
+		}
+	})
+}
 
 // requestCopySlot calls startCopy of requester, now or once another copy has ended.
 func (s *switchScheduler) requestCopySlot(requester *switcher) {

@@ -32,6 +32,8 @@ type handoffExport struct {
 	nextIndex int
 	// endedIDs are copied transactions that the next chunk must remove.
 	endedIDs [][]byte
+	// repeatedBytes is the size of the copies that statements have outdated.
+	repeatedBytes int
 }
 
 // revokeCopy removes the copy of c, which has ended or has a record in the log.
@@ -59,6 +61,23 @@ func (m *Manager) GetUncopiedBytes() (byteCount int) {
 		byteCount += c.getUncopiedBytes()
 	}
 	return byteCount
+}
+
+// ReserveExport reports whether a statement may change the context of id, which then has to be
+// exported again. That is limited to one step per handoff, since Freeze may have to do it all.
+func (m *Manager) ReserveExport(id []byte) (isReserved bool) {
+	if len(id) != api.TransactionIDBytes {
+		return true
+	}
+	c := m.contextsByID[api.TransactionID(id)]
+	if c == nil || c.hasRecord() || c.copyState == copyAbsent || c.copyState == copyStale {
+		return true
+	}
+	if m.export.repeatedBytes >= m.Settings.StepBytes {
+		return false
+	}
+	m.export.repeatedBytes += c.accountedBytes
+	return true
 }
 
 // HasRecentContext reports whether a transaction that began here within maxAge
