@@ -113,7 +113,7 @@ func TestOutcomesSurviveFlushesRestartsUpgradesAndPurges(t *testing.T) {
 				applyPurge(p, endTime, isSilent)
 				for id, outcome := range expected {
 					isNamed := id.HomePartitionID() == silentID || id.HomePartitionID() == 1 && slices.Contains(outcome.Participants, silentID)
-					if id.StartTime() < endTime && !(isSilent && isNamed && outcome.IsCommitted()) {
+					if isKept := isSilent && isNamed && outcome.IsCommitted(); id.StartTime() < endTime && !isKept {
 						delete(expected, id)
 					}
 				}

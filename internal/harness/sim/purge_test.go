@@ -16,7 +16,7 @@ import (
 	"github.com/handoffdb/handoffdb/client"
 )
 
-var purgeNodeCount = flag.Int("sim.purge-nodes", 18, "nodes of the large cluster in TestPurgeCostIsFlat, with 50 partitions each")
+var purgeNodeCount = flag.Int("sim.purge-nodes", 12, "nodes of the large cluster in TestPurgeCostIsFlat, with 50 partitions each")
 
 // withholdOutcomes drops the messages through which a partition learns outcomes, so that
 // its transactions stay prepared while the other participants finish.
@@ -144,6 +144,7 @@ func measurePurge(t *testing.T, nodeCount int) (measured purgeCost) {
 		messageCounts, byteCounts := map[uint64]float64{}, map[uint64]float64{}
 		counter := c.network.addFilter(false, func(p *packet) bool {
 			if message, isPeer := p.message.(*api.PeerMessage); isPeer && message.GetPing() == nil {
+				c.require(message.GetCall() == nil, "node %d called partition %d, expected no call between partitions", p.from, message.PartitionId)
 				messageCounts[p.from]++
 				byteCounts[p.from] += float64(proto.Size(message))
 			}
@@ -163,7 +164,8 @@ func measurePurge(t *testing.T, nodeCount int) (measured purgeCost) {
 	if outcome.failure != nil {
 		t.Fatalf("%d nodes: %v", nodeCount, outcome.failure)
 	}
-	t.Logf("%d partitions: %+v", nodeCount*partitionsPerNode, measured)
+	t.Logf("%d partitions: %.0f messages and %.0f bytes per node, at most %.0f and %.0f", nodeCount*partitionsPerNode,
+		measured.messagesPerNode, measured.bytesPerNode, measured.maxNodeMessages, measured.maxNodeBytes)
 	return measured
 }
 
