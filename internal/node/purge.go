@@ -8,7 +8,6 @@ import (
 )
 
 func (n *Node) startPurgeAggregator() {
-	n.replicas.EnableOutcomeBlocks()
 	n.purgeAggregator = purge.NewAggregator(n.id, func(nodeID uint64, message *api.PeerMessage) { n.sendToPeer(nodeID, env.ClassData, message) })
 	n.loop.Post(n.schedulePurgeStep)
 }

@@ -73,6 +73,7 @@ func newHost(set *Set) *host {
 	h.snapshotReads = jobQueue{runInBackground: h.Runtime.Go, post: h.Loop.Post, maxRunningCount: snapshotReadCount}
 	h.snapshotWrites = jobQueue{runInBackground: h.Runtime.Go, post: h.Loop.Post, maxRunningCount: snapshotWriteCount}
 	h.permits.loop, h.permits.metrics, h.permits.minSize, h.permits.loopCount = h.Loop, set.Metrics, set.Settings.MinPermitCount, set.LoopCount
+	h.store.GetFormatVersion = set.Directory.GetFormatVersion
 	h.Loop.SetEndTurn(h.endTurn)
 	h.Loop.Post(h.wakeLeaders)
 	return h

@@ -6,14 +6,6 @@ import (
 	"github.com/handoffdb/handoffdb/internal/purge"
 )
 
-// EnableOutcomeBlocks makes the stores follow the active format version. It must precede
-// the first turn of the loops.
-func (s *Set) EnableOutcomeBlocks() {
-	for _, h := range s.hosts {
-		h.store.GetFormatVersion = s.Directory.GetFormatVersion
-	}
-}
-
 // CollectPurgeProgress calls done, on some loop, with the progress of all replicas that have data.
 func (s *Set) CollectPurgeProgress(done func([]purge.Progress)) {
 	results := make([][]purge.Progress, len(s.hosts))
