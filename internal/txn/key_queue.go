@@ -59,20 +59,24 @@ type keyQueue struct {
 	lastRerunTime time.Duration
 	// overflowTimeout is the longest rerun timeout that no time has fitted since the key was last idle.
 	overflowTimeout time.Duration
+	promotion       readPromotion
 }
 
-// endTurn updates turnTime to the mean of the samples without the longest, which may span a failover.
+// endTurn updates turnTime to the mean of the samples. Each counts as at most twice their
+// median, since the turns of a failover or a stall say nothing about the following ones.
 func (q *keyQueue) endTurn(now time.Duration) {
 	q.samples[q.sampleCount%turnSampleCount] = now - q.turnStartTime
 	if q.sampleCount++; q.sampleCount < minTurnSampleCount {
 		return
 	}
-	samples := q.samples[:min(q.sampleCount, turnSampleCount)]
-	total := -slices.Max(samples)
-	for _, sample := range samples {
-		total += sample
+	buffer := q.samples
+	sorted := buffer[:min(q.sampleCount, turnSampleCount)]
+	slices.Sort(sorted)
+	var total time.Duration
+	for _, sample := range sorted {
+		total += min(sample, 2*sorted[(len(sorted)-1)/2])
 	}
-	q.turnTime = total / time.Duration(len(samples)-1)
+	q.turnTime = total / time.Duration(len(sorted))
 }
 
 // getNextRerunTime returns the first time that is free for a rerun, and before the queue is
@@ -105,7 +109,9 @@ func (m *Manager) updateQueues(c *context, previous *keyQueue) {
 		case previous != nil && bytes.Equal(previous.key, awaited.Key):
 			c.queue, previous = previous, nil
 		default:
-			c.queue = m.joinQueue(awaited.Key)
+			if c.queue = m.joinQueue(awaited.Key); m.locks.GetMode(&c.Owner, awaited.Key) == lock.Shared {
+				c.queue.promotion.recordUpgrade(c)
+			}
 			m.limitWait(c)
 		}
 		if c.IsWaiting() {
@@ -140,6 +146,9 @@ func (m *Manager) recordGrant(c *context, queue *keyQueue) {
 	mode, now := m.locks.GetMode(&c.Owner, queue.key), m.Loop.Now()
 	if mode == 0 || mode != lock.Exclusive && mode == queue.turnMode && queue.turnStartTime != 0 {
 		return
+	}
+	if mode == lock.Exclusive {
+		m.recordExclusiveGrant(c, queue)
 	}
 	if queue.turnStartTime != 0 && now > queue.turnStartTime {
 		queue.endTurn(now)

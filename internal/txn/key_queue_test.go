@@ -175,3 +175,27 @@ func TestOldestStatementKeepsItsLocksWhileItWaits(t *testing.T) {
 	f.requireWaiting(oldest.execute(&api.Statement{Keys: []*api.KeyRead{{Key: []byte("other")}, {Key: []byte("busy")}}}))
 	f.requireWaiting(f.begin().putRow("other", "1"))
 }
+
+func TestReadersQueueAfterUpgradeDeadlockUntilOneDoesNotWrite(t *testing.T) {
+	f := newFixture(t)
+	older, younger := f.begin(), f.begin()
+	older.readKey("a")
+	younger.readKey("a")
+	f.requireWaiting(older.putRow("a", "1"))
+	f.requireWaiting(younger.putRow("a", "2"))
+	f.advanceTime(woundDelay)
+
+	readers, reads := []*transaction{f.begin(), f.begin(), f.begin(), f.begin()}, []*testCall{}
+	for _, reader := range readers {
+		reads = append(reads, f.requireWaiting(reader.readKey("a")))
+	}
+	f.requireState(older.commit(), committed)
+	f.requireResult(reads[0], "1")
+	f.requireWaiting(reads[1])
+
+	for _, reader := range readers[:2] {
+		f.requireState(reader.commit(), committed)
+	}
+	f.requireResult(reads[2], "1")
+	f.requireResult(reads[3], "1")
+}

@@ -111,11 +111,7 @@ func (m *Manager) executeStatement(c *context, statement *api.Statement) {
 		return
 	}
 	for _, read := range statement.Keys {
-		mode := lock.Shared
-		if read.ForUpdate {
-			mode = lock.Exclusive
-		}
-		if !m.acquireReadLock(c, lock.Lock{Key: read.Key, Mode: mode}) {
+		if !m.acquireReadLock(c, lock.Lock{Key: read.Key, Mode: m.getReadMode(c, read)}) {
 			return
 		}
 	}

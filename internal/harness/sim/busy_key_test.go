@@ -31,6 +31,8 @@ type paymentStream struct {
 	timeout    time.Duration
 	// isRerun selects Client.Run instead of a single attempt.
 	isRerun bool
+	// usesSharedLocks reads the keys without "for update".
+	usesSharedLocks bool
 
 	payments []*payment
 	tasks    []*future
@@ -42,8 +44,12 @@ func (s *script) newHotKeyStream(timeout time.Duration, isRerun bool) *paymentSt
 	return &paymentStream{script: s, selectKeys: selectKeys, timeout: timeout, isRerun: isRerun}
 }
 
-func incrementValues(ctx context.Context, txn *client.Txn, keys [][]byte) error {
-	values, err := txn.GetManyForUpdate(ctx, keys...)
+func (p *paymentStream) incrementValues(ctx context.Context, txn *client.Txn, keys [][]byte) error {
+	readKeys := txn.GetManyForUpdate
+	if p.usesSharedLocks {
+		readKeys = txn.GetMany
+	}
+	values, err := readKeys(ctx, keys...)
 	for index, value := range values {
 		count, _ := strconv.Atoi(string(value.Value)) // An absent key counts as 0.
 		err = errors.Join(err, txn.Put(ctx, keys[index], []byte(strconv.Itoa(count+1))))
@@ -58,7 +64,7 @@ func (p *paymentStream) startPayment() {
 	started, keys, ctx := &payment{startTime: p.now}, p.selectKeys(len(p.payments)), p.control.newTimeoutContext(p.timeout)
 	attempt := func(txn *client.Txn) error {
 		started.attemptCount++
-		return incrementValues(ctx, txn, keys)
+		return p.incrementValues(ctx, txn, keys)
 	}
 	p.payments = append(p.payments, started)
 	p.tasks = append(p.tasks, p.control.startTask(func() error {
@@ -185,6 +191,15 @@ func TestOverloadedKeyKeepsItsRateAndSparesOtherPayments(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOverloadedKeyThatIsReadUnderSharedLocksCausesNoRetryStorm(t *testing.T) {
+	runScript(t, newScriptConfig(), func(s *script) {
+		hot := s.newHotKeyStream(time.Second, true)
+		hot.usesSharedLocks = true
+		hot.runOpenLoop(1000, time.Second).requireMaxMeanAttempts(1.5)
+		s.require(s.store.GetStatistics().UnknownOutcomes == 0, "%d outcomes are unknown, expected none", s.store.GetStatistics().UnknownOutcomes)
+	})
 }
 
 func TestBurstOnOneKeyCompletesWithFewReruns(t *testing.T) {
