@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -111,7 +112,7 @@ func newInvalidError(format string, arguments ...any) error {
 }
 
 // ConditionError reports that a transaction ended without effects, because a
-// condition or floor on Key failed.
+// condition, floor or ceiling on Key failed.
 type ConditionError struct {
 	Key []byte
 }
@@ -178,6 +179,10 @@ func convertResponseError(err error) error {
 		return ErrSnapshotExpired
 	case api.ErrorCode_ERROR_CODE_PERMISSION_DENIED:
 		return fmt.Errorf("%w: %s", ErrPermissionDenied, responseErr.Message)
+	}
+	// This is how a leader of the format-1 release refuses a ceiling, the only field that it lacks.
+	if strings.HasPrefix(responseErr.Message, "Mutation has ") && strings.HasSuffix(responseErr.Message, " unknown fields") {
+		return newInvalidError("a ceiling needs format version 2, but a leader runs a release of version 1: finish the upgrade of all nodes first")
 	}
 	return &InvalidError{responseErr.Error()}
 }

@@ -1,0 +1,75 @@
+package e2e
+
+import (
+	"errors"
+	"strconv"
+	"strings"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/handoffdb/handoffdb/api/gateway"
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
+)
+
+func TestBoundsHoldInGatewayAndCommandLine(t *testing.T) {
+	c := startCluster(t)
+	target := c.connectGateways()[0]
+	for _, testCase := range []struct {
+		kind                  gateway.Operation_Kind
+		delta, floor, ceiling int64
+		expected              codes.Code
+	}{
+		{gateway.Operation_ADD_WITH_CEILING, 1, 0, 0, codes.FailedPrecondition},
+		{gateway.Operation_ADD_WITH_CEILING, 10, 0, 10, codes.OK},
+		{gateway.Operation_ADD_WITH_BOUNDS, 1, 0, 10, codes.FailedPrecondition},
+		{gateway.Operation_ADD_WITH_BOUNDS, -11, 0, 10, codes.FailedPrecondition},
+		{gateway.Operation_ADD_WITH_BOUNDS, -3, 7, 7, codes.OK},
+		{gateway.Operation_ADD_WITH_BOUNDS, 0, 8, 7, codes.InvalidArgument},
+		{gateway.Operation_ADD_WITH_CEILING, 1, 1, 10, codes.InvalidArgument},
+		{gateway.Operation_ADD_WITH_FLOOR, 1, 0, 10, codes.InvalidArgument},
+	} {
+		add := &gateway.Operation{Kind: testCase.kind, Key: []byte("alice"), Delta: testCase.delta, Floor: testCase.floor, Ceiling: testCase.ceiling}
+		_, err := target.Commit(c.ctx, &gateway.CommitRequest{Token: c.beginOnGateway(target, "alice").Token, Operations: []*gateway.Operation{add}})
+		if status.Code(err) != testCase.expected {
+			t.Errorf("Commit of {%v} returned %v, expected code %s", add, err, testCase.expected)
+		}
+
+		statement := "add bob " + strconv.FormatInt(add.Delta, 10)
+		if testCase.kind == gateway.Operation_ADD_WITH_BOUNDS {
+			statement += " floor " + strconv.FormatInt(add.Floor, 10)
+		} else if testCase.expected == codes.InvalidArgument {
+			continue
+		}
+		output, err := c.newCommand("txn", "-e", statement+" ceiling "+strconv.FormatInt(add.Ceiling, 10)).Output()
+		if (err == nil) != (testCase.expected == codes.OK) || strings.Contains(string(output), "condition") != (testCase.expected == codes.FailedPrecondition) {
+			t.Errorf("txn with {%v} returned %v and %s, expected the result %s", add, err, output, testCase.expected)
+		}
+	}
+	c.requireRows(rows{"alice": "7", "bob": "7"})
+}
+
+func TestCeilingIsRefusedUntilUpgradeIsComplete(t *testing.T) {
+	c := startReleasedCluster(t)
+	c.attachToCluster()
+	addWithCeiling := func() error {
+		return c.store.Apply(c.ctx, client.AddWithCeiling([]byte("alice"), 5, 5), client.Add([]byte("zoe"), -5))
+	}
+	requireRefusal := func() {
+		t.Helper()
+		if invalid, isInvalid := errors.AsType[*client.InvalidError](addWithCeiling()); !isInvalid || !strings.Contains(invalid.Reason, "ceiling needs format version 2") {
+			t.Fatalf("Apply returned %v, expected an *InvalidError that names format version 2", invalid)
+		}
+	}
+	requireRefusal()
+	c.restartWithBuild(1, testbinary.Current)
+	c.switchLeaders(1)
+	requireRefusal()
+	c.restartWithBuild(2, testbinary.Current)
+	c.restartWithBuild(3, testbinary.Current)
+	c.waitForFormatVersion(2)
+	c.requireSuccess(addWithCeiling())
+	c.requireRows(rows{"alice": "5", "zoe": "-5", "a-restarted": "1", "z-restart-count": "3"})
+}
