@@ -145,7 +145,7 @@ func (l *leader) isServing() bool { return l.manager != nil && !l.isFrozen() }
 // canExecute reports whether request can execute now. Otherwise it is parked.
 func (l *leader) canExecute(request *api.Request) bool {
 	switch {
-	case !l.isServing():
+	case !l.isServing() || !l.switcher.admitStatement(request):
 		return false
 	case l.switcher.isInPhase(phaseDraining):
 		header := request.GetStatement().GetHeader()

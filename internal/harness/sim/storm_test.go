@@ -187,3 +187,35 @@ func TestDrainKeepsAllTransactionsWithShortCommits(t *testing.T) {
 		})
 	}
 }
+
+// Each statement changes a large context faster than the copy can export it again.
+func TestSwitchPauseIsBoundedWhileLargeContextsChange(t *testing.T) {
+	const transactionCount, valueBytes, statementInterval = 100, 200_000, 200 * time.Millisecond
+	config := newStormConfig()
+	config.settings.StepBytes /= stormScale
+	runScriptSeeds(t, config, 1, func(script *script) {
+		s := &storm{script: script}
+		for index := range transactionCount {
+			s.transactions = append(s.transactions, &stormTransaction{Txn: s.store.Begin(client.WithoutRebuild()), prefix: fmt.Sprintf("b%d/", index)})
+			s.startWrite(s.transactions[index], valueBytes)
+			s.waitForTasks()
+		}
+		for _, m := range s.machines {
+			m.cpuSlowdown = stormScale
+		}
+		s.startArrivals(statementInterval/transactionCount, func(txn *stormTransaction) {
+			if txn.lastTask.isDone {
+				s.startWrite(txn, 1)
+			}
+		})
+		transfer := s.control.startTask(func() error {
+			_, err := s.admin.TransferLeader(s.newContext(), 1, 3)
+			return err
+		})
+		for !transfer.isDone {
+			s.requireMaxDuration("a new transaction", time.Second, func() { s.putValue(firstKey, "during the switch") })
+		}
+		s.requireSuccess("transfer", s.waitForTask("the transfer", transfer))
+		s.commitRemaining()
+	})
+}
