@@ -1,8 +1,6 @@
 package partition
 
 import (
-	"slices"
-
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -40,10 +38,24 @@ func (l *leader) isFarBehind(nodeID uint64) bool {
 	return match < max(l.log.baseIndex, 1) || l.log.getBytesAfter(match) > maxFollowerLagBytes
 }
 
+// chunkBuffer holds the command of a loop's latest handoff chunk. One of the spare buffers would
+// have to grow for each chunk, and cost its page faults.
+type chunkBuffer struct {
+	encoded []byte
+	// proposer needs encoded until Raft has copied its proposals.
+	proposer *leader
+}
+
 func (l *leader) proposeHandoff(chunk *api.HandoffChunk) {
-	// The largest spare buffer comes next. Growing another for each chunk would cost its page faults.
-	slices.SortFunc(l.host.spareBuffers, func(a, b []byte) int { return cap(a) - cap(b) })
-	l.proposeEntry(l.encodeCommand(&api.Command{Body: &api.Command_Handoff{Handoff: chunk}}), proposal{})
+	buffer := &l.host.switches.commandBuffer
+	if buffer.proposer != nil && len(buffer.proposer.unsubmitted) > 0 {
+		buffer.encoded = nil
+	}
+	encoded := api.MustAppend(buffer.encoded[:0], &api.Command{Body: &api.Command_Handoff{Handoff: chunk}})
+	if cap(encoded) <= maxSpareBufferBytes {
+		*buffer = chunkBuffer{encoded, l}
+	}
+	l.proposeEntry(&pb.Entry{Data: encoded}, proposal{})
 }
 
 func (l *leader) setCommitAnnouncements(isEnabled bool) {

@@ -23,6 +23,7 @@ type switchScheduler struct {
 	queued, running []*switcher
 	// buffer holds the chunk being exported.
 	buffer           []byte
+	commandBuffer    chunkBuffer
 	isChunkScheduled bool
 	// switchCount rotates the targets of a drain.
 	switchCount int
@@ -30,8 +31,6 @@ type switchScheduler struct {
 	leaderCounts    map[uint64]int
 	leaderCountTime time.Duration
 }
-
-func (s *switchScheduler) isCopying() bool { return len(s.running) > 0 }
 
 // scheduleChunk gives the copies the loop's share for bulk work, and all its idle time. The oldest
 // goes first: only a finished copy relieves this node, and a short one exports few contexts twice.
