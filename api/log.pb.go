@@ -729,9 +729,7 @@ type HandoffChunk struct {
 	// Set on the first chunk, which discards those of an abandoned handoff.
 	First bool `protobuf:"varint,4,opt,name=first,proto3" json:"first,omitempty"`
 	// The node that should build the contexts as the chunks arrive, or 0.
-	TargetId uint64 `protobuf:"varint,5,opt,name=target_id,json=targetId,proto3" json:"target_id,omitempty"`
-	// Set if no switch is in progress, so the takeover is not imminent.
-	Background    bool `protobuf:"varint,6,opt,name=background,proto3" json:"background,omitempty"`
+	TargetId      uint64 `protobuf:"varint,5,opt,name=target_id,json=targetId,proto3" json:"target_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -799,13 +797,6 @@ func (x *HandoffChunk) GetTargetId() uint64 {
 		return x.TargetId
 	}
 	return 0
-}
-
-func (x *HandoffChunk) GetBackground() bool {
-	if x != nil {
-		return x.Background
-	}
-	return false
 }
 
 type RetentionTick struct {
@@ -1634,16 +1625,13 @@ const file_log_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12\x17\n" +
-	"\aidle_ms\x18\x03 \x01(\rR\x06idleMs\"\xb8\x01\n" +
+	"\aidle_ms\x18\x03 \x01(\rR\x06idleMs\"\x9e\x01\n" +
 	"\fHandoffChunk\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bcontexts\x18\x02 \x01(\fR\bcontexts\x12\x12\n" +
 	"\x04seal\x18\x03 \x01(\bR\x04seal\x12\x14\n" +
 	"\x05first\x18\x04 \x01(\bR\x05first\x12\x1b\n" +
-	"\ttarget_id\x18\x05 \x01(\x04R\btargetId\x12\x1e\n" +
-	"\n" +
-	"background\x18\x06 \x01(\bR\n" +
-	"background\"d\n" +
+	"\ttarget_id\x18\x05 \x01(\x04R\btargetIdJ\x04\b\x06\x10\a\"d\n" +
 	"\rRetentionTick\x12\x18\n" +
 	"\aelapsed\x18\x01 \x01(\x03R\aelapsed\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x03R\bwallTime\x12\x1c\n" +
