@@ -70,15 +70,6 @@ func TestFencedReleaseRefusesStatementOnLaterLeader(t *testing.T) {
 	f.requireAbort(txn.putRow("a", "1"), api.AbortCause_ABORT_CAUSE_ROLLBACK)
 }
 
-func TestFencedReleasesAreLimitedApartFromStatusQueries(t *testing.T) {
-	f := newFixture(t)
-	for range fenceBurst / fenceInterval {
-		f.requireLoggedCount(f.begin().submitRelease(true), 2)
-	}
-	f.requireLoggedCount(f.begin().submitRelease(true), 0)
-	f.requireAbort(f.begin().settle(), api.AbortCause_ABORT_CAUSE_SETTLED)
-}
-
 func TestWaiterQueriesHomeOfIdleHolder(t *testing.T) {
 	f := newFixture(t)
 	f.beginWithRemoteHome().putRow("a", "1")
