@@ -44,7 +44,6 @@ var counterFamilies = []counterFamily{
 	newLabeledCounter("resolutions_total", "Prepared transactions finished without their client.", "outcome",
 		map[string]string{"committed": "resolved_commits", "aborted": "resolved_aborts"}),
 	newCounter("spills_total", "Chunks of large write sets moved to provisional storage.", "spills"),
-	newCounter("bulk_throttle_seconds_total", "Time for which spills, cleanup batches and large scan pages yielded to long lock queues.", "bulk_throttle_microseconds"),
 	newLabeledCounter("cleanup_batches_total", "Batches of background cleanup.", "kind",
 		map[string]string{"promotion": "promotions", "outcome_purge": "outcome_purges", "undo_trim": "undo_trims"}),
 	newCounter("outcomes_kept_total", "Expired outcomes that were kept, because a partition that they name may still ask for them.", "outcomes_kept"),

@@ -34,7 +34,6 @@ const (
 	ResolvedCommits
 	ResolvedAborts
 	Spills
-	BulkThrottleMicroseconds
 	Promotions
 	OutcomePurges
 	OutcomesKept
@@ -98,7 +97,6 @@ var eventNames = [eventCount]string{
 	ResolvedCommits:            "resolved_commits",
 	ResolvedAborts:             "resolved_aborts",
 	Spills:                     "spills",
-	BulkThrottleMicroseconds:   "bulk_throttle_microseconds",
 	Promotions:                 "promotions",
 	OutcomePurges:              "outcome_purges",
 	OutcomesKept:               "outcomes_kept",

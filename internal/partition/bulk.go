@@ -8,9 +8,6 @@ import (
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
-// bulkWindowFactor times Settings.SpillBytes bounds the unapplied bulk entries of a loop.
-const bulkWindowFactor = 4
-
 // bulkRetryDelay is how often blocked bulk work checks the engine and the followers.
 const bulkRetryDelay = 5 * time.Millisecond
 
@@ -18,71 +15,85 @@ const bulkRetryDelay = 5 * time.Millisecond
 // time, but sees neither the disk, the network nor the followers. Once they are in the log,
 // no payment can overtake them.
 type bulkScheduler struct {
-	waiting []*bulkJob
-	// unapplied holds the jobs whose entries count against the window.
-	unapplied             []*bulkJob
+	// streams take turns. Each has a waiting job or an unapplied entry.
+	streams               []*bulkStream
 	isScheduled, hasTimer bool
 }
 
+// bulkStream is the bulk work of one transaction manager.
+type bulkStream struct {
+	leader         *leader
+	session        int
+	jobs           []bulkJob
+	unappliedBytes int
+}
+
 type bulkJob struct {
-	leader    *leader
-	session   int
 	byteCount int
 	propose   func()
 }
 
-func (j *bulkJob) isCancelled() bool { return j.leader.session != j.session }
+func (s *bulkStream) isFinished() bool {
+	return s.leader.session != s.session || len(s.jobs) == 0 && s.unappliedBytes == 0
+}
 
 // ScheduleBulk implements txn.Replica.
 func (l *leader) ScheduleBulk(byteCount int, ready func()) {
-	l.host.bulk.waiting = append(l.host.bulk.waiting, &bulkJob{l, l.session, byteCount, ready})
+	s := &l.host.bulk
+	index := slices.IndexFunc(s.streams, func(stream *bulkStream) bool { return stream.leader == l && stream.session == l.session })
+	if index < 0 {
+		index, s.streams = len(s.streams), append(s.streams, &bulkStream{leader: l, session: l.session})
+	}
+	s.streams[index].jobs = append(s.streams[index].jobs, bulkJob{byteCount, ready})
 	l.host.scheduleBulkJob()
 }
 
 func (h *host) scheduleBulkJob() {
-	if s := &h.bulk; !s.isScheduled && len(s.waiting) > 0 {
-		s.isScheduled = true
-		h.Loop.Schedule(eventloop.ClassBulk, h.runBulkJob)
+	if !h.bulk.isScheduled {
+		h.bulk.isScheduled = true
+		h.postBulk(h.runBulkJob)
 	}
 }
 
-// runBulkJob runs the oldest job that the window admits.
 func (h *host) runBulkJob() {
 	s := &h.bulk
-	s.isScheduled = false
-	s.waiting, s.unapplied = slices.DeleteFunc(s.waiting, (*bulkJob).isCancelled), slices.DeleteFunc(s.unapplied, (*bulkJob).isCancelled)
-	index := slices.IndexFunc(s.waiting, func(job *bulkJob) bool { return s.hasRoom(job.leader) })
-	if index < 0 || h.set.Engine.IsBacklogged() {
+	s.isScheduled, s.streams = false, slices.DeleteFunc(s.streams, (*bulkStream).isFinished)
+	index := h.selectBulkStream()
+	if index < 0 {
 		h.startBulkTimer()
 		return
 	}
-	job := s.waiting[index]
-	s.waiting = slices.Delete(s.waiting, index, index+1)
-	proposalCount := len(job.leader.proposals)
-	if job.propose(); len(job.leader.proposals) > proposalCount {
-		h.holdBulkWindow(job, &job.leader.proposals[len(job.leader.proposals)-1])
+	stream := s.streams[index]
+	s.streams = append(slices.Delete(s.streams, index, index+1), stream)
+	job, l := stream.jobs[0], stream.leader
+	stream.jobs[0], stream.jobs = bulkJob{}, stream.jobs[1:]
+	proposalCount := len(l.proposals)
+	if job.propose(); len(l.proposals) > proposalCount {
+		stream.holdWindow(job.byteCount, &l.proposals[len(l.proposals)-1])
 	}
 	h.scheduleBulkJob()
 }
 
-// hasRoom gives a partition half of the window, so that a slow one does not stop the
-// others. Those without a quorum do not count at all.
-func (s *bulkScheduler) hasRoom(l *leader) bool {
-	var ownBytes, totalBytes int
-	for _, job := range s.unapplied {
-		if job.leader == l {
-			ownBytes += job.byteCount
-		}
-		if job.leader.canReachQuorum() {
-			totalBytes += job.byteCount
+// selectBulkStream returns the index of the first stream that may propose, or -1. A loop's
+// window is twice that of a partition, so one slow partition does not stop the others.
+// Those without a quorum do not count at all.
+func (h *host) selectBulkStream() (index int) {
+	windowBytes, totalBytes := h.Settings.SpillBytes, 0
+	for _, stream := range h.bulk.streams {
+		if stream.unappliedBytes > 0 && stream.leader.canReachQuorum() {
+			totalBytes += stream.unappliedBytes
 		}
 	}
-	windowBytes := bulkWindowFactor * l.host.Settings.SpillBytes
-	return 2*ownBytes < windowBytes && totalBytes < windowBytes && !l.hasLaggingFollower()
+	if totalBytes >= 2*windowBytes || h.set.Engine.IsBacklogged() {
+		return -1
+	}
+	return slices.IndexFunc(h.bulk.streams, func(stream *bulkStream) bool {
+		return len(stream.jobs) > 0 && stream.unappliedBytes < windowBytes && !stream.leader.hasLaggingFollower()
+	})
 }
 
 func (h *host) startBulkTimer() {
-	if s := &h.bulk; !s.hasTimer && len(s.waiting) > 0 {
+	if s := &h.bulk; !s.hasTimer && len(s.streams) > 0 {
 		s.hasTimer = true
 		h.Loop.After(bulkRetryDelay, func() {
 			s.hasTimer = false
@@ -91,18 +102,22 @@ func (h *host) startBulkTimer() {
 	}
 }
 
-// holdBulkWindow counts job in the window until its last proposal is applied.
-func (h *host) holdBulkWindow(job *bulkJob, last *proposal) {
-	s, applied := &h.bulk, last.applied
-	s.unapplied = append(s.unapplied, job)
+// holdWindow counts byteCount until last is applied. The window paces last, so it does not
+// wait for a batch as well.
+func (s *bulkStream) holdWindow(byteCount int, last *proposal) {
+	applied := last.applied
+	s.unappliedBytes += byteCount
+	s.leader.ExpediteProposals()
 	last.applied = func(effects storage.Effects) {
-		s.unapplied = slices.DeleteFunc(s.unapplied, func(other *bulkJob) bool { return other == job })
-		h.scheduleBulkJob()
+		s.unappliedBytes -= byteCount
+		s.leader.host.scheduleBulkJob()
 		if applied != nil {
 			applied(effects)
 		}
 	}
 }
+
+func (h *host) postBulk(callback func()) { h.Loop.Schedule(eventloop.ClassBulk, callback) }
 
 // chargeBulkSince counts the time since startTime against the loop's share of bulk work.
 func (h *host) chargeBulkSince(startTime time.Duration) {

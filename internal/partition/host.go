@@ -64,14 +64,14 @@ type host struct {
 
 func newHost(set *Set) *host {
 	h := &host{
-		Resources: txn.Resources{Settings: set.Settings.Settings, Loop: set.Runtime.NewLoop(), Runtime: set.Runtime, Metrics: set.Metrics, Throttle: &set.throttle},
+		Resources: txn.Resources{Settings: set.Settings.Settings, Loop: set.Runtime.NewLoop(), Runtime: set.Runtime, Metrics: set.Metrics},
 		set:       set, store: storage.NewStore(set.Engine, set.Settings.WriteBufferBytes),
 		replicasByID: make(map[uint64]*replica), senderIndex: make(map[env.Sender]struct{}),
 		lastCallID: set.Runtime.GetRandom() >> 1, relays: make(map[uint64]*call), sendWindows: make(map[uint64]*sendWindow),
 	}
 	h.switches = switchScheduler{nodeID: set.NodeID, loopCount: set.LoopCount, settings: &set.Settings, loop: h.Loop, metrics: set.Metrics}
-	h.snapshotReads = jobQueue{runInBackground: h.Runtime.Go, post: h.Loop.Post, maxRunningCount: snapshotReadCount}
-	h.snapshotWrites = jobQueue{runInBackground: h.Runtime.Go, post: h.Loop.Post, maxRunningCount: snapshotWriteCount}
+	h.snapshotReads = jobQueue{runInBackground: h.Runtime.Go, post: h.postBulk, maxRunningCount: snapshotReadCount}
+	h.snapshotWrites = jobQueue{runInBackground: h.Runtime.Go, post: h.postBulk, maxRunningCount: snapshotWriteCount}
 	h.permits.loop, h.permits.metrics, h.permits.minSize, h.permits.loopCount = h.Loop, set.Metrics, set.Settings.MinPermitCount, set.LoopCount
 	h.store.GetFormatVersion = set.Directory.GetFormatVersion
 	h.Loop.SetEndTurn(h.endTurn)

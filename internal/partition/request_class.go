@@ -49,3 +49,11 @@ func isBulkCommand(command *api.Command) bool {
 	}
 	return true
 }
+
+// classifyPeerMessage returns the scheduling class of a peer's message.
+func classifyPeerMessage(message *api.PeerMessage) eventloop.Class {
+	if message.GetSnapshotPull() != nil || message.GetSnapshotChunk() != nil {
+		return eventloop.ClassBulk
+	}
+	return eventloop.ClassUrgent
+}

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/directory"
@@ -21,7 +20,6 @@ import (
 	"github.com/handoffdb/handoffdb/internal/logstore"
 	"github.com/handoffdb/handoffdb/internal/metrics"
 	"github.com/handoffdb/handoffdb/internal/storage"
-	"github.com/handoffdb/handoffdb/internal/txn"
 )
 
 // Config describes the node around a Set.
@@ -49,15 +47,12 @@ type Set struct {
 	outgoingCount, incomingCount atomic.Int32
 	prefetchCount                atomic.Int32
 	logStore                     *logstore.Store
-	throttle                     txn.BulkThrottle
 	claims                       *claimTable
 	intactRanges                 intactRanges
 	// laggingVoters holds the non-empty lists of node IDs, by partition ID.
 	laggingVoters sync.Map
 
 	mutex sync.Mutex
-	// bulkTime is the time up to which the bulk budget is spent.
-	bulkTime time.Duration
 }
 
 // NewSet loads the replicas from the engine and the log.
@@ -134,7 +129,7 @@ func (s *Set) HandleRequest(request *api.Request, client env.Sender) {
 // HandlePeerMessage queues a message to a replica.
 func (s *Set) HandlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
 	h := s.getHost(message.PartitionId)
-	h.Loop.Post(func() { h.handlePeerMessage(fromNodeID, message) })
+	h.Loop.Schedule(classifyPeerMessage(message), func() { h.handlePeerMessage(fromNodeID, message) })
 }
 
 // SetView distributes a changed view of the peers.

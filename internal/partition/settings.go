@@ -43,8 +43,6 @@ type Settings struct {
 	// CheckpointBytes is how much is logged between truncations of the node's log.
 	// It bounds the replay after a restart.
 	CheckpointBytes uint64
-	// BulkBytesPerSecond paces a node's spills and cleanup.
-	BulkBytesPerSecond int
 }
 
 // DefaultSettings returns the settings for production.
@@ -60,9 +58,8 @@ func DefaultSettings() Settings {
 		MinPermitCount:    64,
 		WriteBufferBytes:  256 << 10,
 		ReplicaLogBytes:   16 << 20, NodeLogBytes: 32 << 20,
-		RetainedLogBytes:   32 << 30,
-		PeerWindowBytes:    8 << 20,
-		CheckpointBytes:    128 << 20,
-		BulkBytesPerSecond: 100 << 20,
+		RetainedLogBytes: 32 << 30,
+		PeerWindowBytes:  8 << 20,
+		CheckpointBytes:  128 << 20,
 	}
 }

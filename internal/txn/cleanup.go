@@ -48,7 +48,7 @@ func (m *Manager) proposeCleanup(byteCount int, command *api.Command) {
 // planCleanup calls plan directly before the proposal, so that it knows all earlier entries.
 func (m *Manager) planCleanup(byteCount int, plan func() *api.Command) {
 	m.cleanup.isProposing = true
-	m.scheduleBulk(byteCount, len(m.partition.State.Owners) > maxThrottledOwnerCount, func() {
+	m.scheduleBulk(byteCount, func() {
 		m.propose(plan(), func(storage.Effects) {
 			m.cleanup.isProposing = false
 			m.startCleanup()

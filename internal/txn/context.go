@@ -61,6 +61,8 @@ type context struct {
 
 	// call is the request that is executing or waiting for a lock.
 	call Call
+	// scan is not nil once call has started to read its range.
+	scan *pendingPage
 	// isReadConfirmed is set if call is a read that needs no further confirmation of leadership.
 	isReadConfirmed bool
 	// uncheckedConditions is not nil while call is a commit that holds all its locks and
@@ -196,6 +198,7 @@ func (m *Manager) hasEnded(id api.TransactionID) bool {
 // takeCall removes and returns the executing request of c, if any.
 func (m *Manager) takeCall(c *context) Call {
 	call := c.call
+	c.scan = nil
 	c.call, c.uncheckedConditions, c.queue = nil, nil, nil
 	m.locks.CancelWait(&c.Owner)
 	if c.hasWaited {
@@ -220,9 +223,9 @@ func (m *Manager) runWoken() {
 		case owner != nil && owner.Value.awaitsUnboundedAdd():
 			deferred = append(deferred, owner.Value)
 		case owner != nil:
-			m.resumeWaiter(owner.Value)
+			m.executeCall(owner.Value)
 		case len(deferred) > 0:
-			m.resumeWaiter(deferred[0])
+			m.executeCall(deferred[0])
 			deferred = deferred[1:]
 		default:
 			return

@@ -88,7 +88,7 @@ func newFixture(t testing.TB) *fixture {
 	f := &fixture{TB: t, engine: memory, store: storage.NewStore(memory, 1<<10), now: time.Second, term: 1, formatVersion: 2, lastPartitionID: 3}
 	f.resources = Resources{
 		Settings: Settings{SpillBytes: 1 << 10, EscalationBytes: 1 << 10, BulkBytes: 1 << 10, StepBytes: 4 << 20, CleanupCount: 4, BufferBytes: 1 << 30, Retention: time.Minute},
-		Loop:     eventloop.New(func() time.Duration { return f.now }, func() {}), Runtime: f, Metrics: &metrics.Counters{}, Throttle: &BulkThrottle{},
+		Loop:     eventloop.New(func() time.Duration { return f.now }, func() {}), Runtime: f, Metrics: &metrics.Counters{},
 	}
 	f.partition = f.store.Load(1, f.now)
 	f.startTerm()
@@ -137,7 +137,11 @@ func (f *fixture) applyCommand(command *api.Command) storage.Effects {
 }
 
 func (f *fixture) runPending() {
-	for len(f.pending) > 0 {
+	for len(f.pending)+f.resources.Loop.GetBacklog() > 0 {
+		if len(f.pending) == 0 {
+			f.resources.Loop.RunTurn()
+			continue
+		}
 		callback := f.pending[0]
 		f.pending = f.pending[1:]
 		callback()

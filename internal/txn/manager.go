@@ -110,13 +110,11 @@ type Resources struct {
 	Metrics  *metrics.Counters
 	// PurgeSummary is the node's latest, or nil.
 	PurgeSummary *purge.Summary
-	Throttle     *BulkThrottle
 
 	// contextBytes is the estimated memory of all contexts, and requestBytes that of all
 	// unanswered requests.
 	contextBytes, requestBytes int
-	// Status queries and releases have separate limits, since a caller waits for the former.
-	fencePacer, releasePacer fencePacer
+	reads                      readQueue
 }
 
 // Manager holds the transactions of one partition's leader.
@@ -255,7 +253,10 @@ func (m *Manager) Tick() (isBusy bool) {
 func (m *Manager) GetOpenCount() int { return m.contexts.Len() }
 
 func (m *Manager) sweepContexts() {
-	m.ended[0], m.ended[1] = nil, m.ended[0]
+	// A rollback overtakes a first statement for as long as that is queued.
+	if max(m.Loop.GetClassDelay(eventloop.ClassStarted), m.Loop.GetClassDelay(eventloop.ClassNew), m.Loop.GetClassDelay(eventloop.ClassBulk)) < sweepInterval {
+		m.ended[0], m.ended[1] = nil, m.ended[0]
+	}
 	now := m.Loop.Now()
 	var expired, unresolved []*context
 	for _, c := range m.contexts.Members() {
@@ -329,6 +330,11 @@ func (m *Manager) propose(command *api.Command, applied func(storage.Effects)) {
 		applied(effects)
 		m.runWoken()
 	})
+}
+
+// scheduleBulk calls propose when an entry of byteCount bytes may be proposed.
+func (m *Manager) scheduleBulk(byteCount int, propose func()) {
+	m.replica.ScheduleBulk(byteCount, m.skipIfFrozen(propose))
 }
 
 // skipIfFrozen wraps a callback that may change contexts or propose.

@@ -148,7 +148,7 @@ func (m *Manager) runPurgePlanner(planner *storage.PurgePlanner, mayAsk func(par
 				next()
 				return
 			}
-			m.scheduleBulk(changes.SizeVT(), false, func() {
+			m.scheduleBulk(changes.SizeVT(), func() {
 				m.Metrics.Add(metrics.OutcomesKept, int64(len(changes.Added)))
 				m.propose(&api.Command{Body: &api.Command_KeptOutcomes{KeptOutcomes: changes}}, func(storage.Effects) { m.skipIfFrozen(next)() })
 			})

@@ -21,19 +21,21 @@ func (m *Manager) handleRead(call Call, read *api.Read) {
 	switch {
 	case m.rejectIfSplit(call) || m.rejectIfFenced(call):
 	case read.SnapshotId != 0:
-		m.readSnapshot(call, read)
+		m.readSnapshot(call, read, false)
 	case len(read.Keys) == 0 && read.Range == nil:
 		m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{Result: &api.ReadResult{}, Timestamp: m.getStartTimeBound()}) })
+	case read.Range != nil:
+		m.startScan(call, read.Range)
 	default:
-		m.startRead(call, false)
+		m.startRead(call, false, nil)
 	}
 }
 
 // startRead executes a linearizable read. isConfirmed is set if a quorum has confirmed
-// this leader since call arrived.
-func (m *Manager) startRead(call Call, isConfirmed bool) {
+// this leader since call arrived. Without scan, it reads any range on the loop.
+func (m *Manager) startRead(call Call, isConfirmed bool, scan *pendingPage) {
 	c := newContext(api.TransactionID{}, m.Runtime.GetWallTime())
-	c.call, c.isReadConfirmed = call, isConfirmed
+	c.call, c.isReadConfirmed, c.scan = call, isConfirmed, scan
 	m.waitingReadCount++
 	if m.executeCall(c); c.call != nil && m.refuseIfReadBlocked(c) {
 		m.waitingReadCount--
@@ -44,8 +46,14 @@ func (m *Manager) startRead(call Call, isConfirmed bool) {
 	}
 }
 
+func (m *Manager) startConfirmedRead(call Call, scan *pendingPage) {
+	if !m.rejectIfFenced(call) {
+		m.startRead(call, true, scan)
+	}
+}
+
 func (m *Manager) shedWaitingRead(call Call) {
-	reason := fmt.Sprintf("partition %d has reached its limit of %d reads that wait for prepared transactions", m.id, maxWaitingReadCount)
+	reason := fmt.Sprintf("partition %d has reached its limit of %d reads that wait for prepared transactions or the disk", m.id, maxWaitingReadCount)
 	if m.IsMemoryFull() {
 		reason = m.describeMemoryLimit()
 	}
@@ -60,7 +68,13 @@ func (m *Manager) executeRead(c *context, read *api.Read) {
 			return
 		}
 	}
-	result := m.readView(storage.View{}, read)
+	var result *api.ReadResult
+	if c.scan == nil {
+		result = m.readView(m.partition, storage.View{}, read)
+	} else {
+		result = m.readView(m.partition, storage.View{}, &api.Read{Keys: read.Keys})
+		result.Rows, result.ResumeKey = c.scan.page.GetRows()
+	}
 	if read.Range != nil {
 		if covered, ok := getPageLock(read.Range, result.ResumeKey); ok && !m.locks.CheckRead(&c.Owner, covered) {
 			return
@@ -70,7 +84,7 @@ func (m *Manager) executeRead(c *context, read *api.Read) {
 	call := m.takeCall(c)
 	respond := func() {
 		m.Metrics.Increment(metrics.Reads)
-		m.respondWithResult(call, &api.Response{Result: result}, false)
+		call.Respond(&api.Response{Result: result})
 	}
 	switch {
 	case c.isReadConfirmed:
@@ -89,22 +103,23 @@ func (m *Manager) executeRead(c *context, read *api.Read) {
 	}
 }
 
-func (m *Manager) readView(view storage.View, read *api.Read) *api.ReadResult {
-	result := &api.ReadResult{Values: readValues(m, read.Keys, func(key []byte) *api.Value { return m.partition.Get(view, key) })}
+// readView may run outside the loop if partition is detached.
+func (m *Manager) readView(partition *storage.Partition, view storage.View, read *api.Read) *api.ReadResult {
+	result := &api.ReadResult{Values: readValues(partition, m.Settings.StepBytes, read.Keys, func(key []byte) *api.Value { return partition.Get(view, key) })}
 	if read.Range != nil {
-		result.Rows, result.ResumeKey = m.partition.Scan(view, read.Range, nil)
+		result.Rows, result.ResumeKey = partition.Scan(view, read.Range, nil)
 	}
 	return result
 }
 
 // readSnapshot needs no confirmation of leadership: once the clock has reached
 // the timestamp and no earlier prepare of these keys is pending, those versions never change.
-func (m *Manager) readSnapshot(call Call, read *api.Read) {
-	retry := m.skipIfFrozen(func() { m.readSnapshot(call, read) })
+// isRepeated is set if the rows were just read, and memory for them is now reserved.
+func (m *Manager) readSnapshot(call Call, read *api.Read, isRepeated bool) {
+	retry := m.skipIfFrozen(func() { m.readSnapshot(call, read, false) })
 	pin, timestamp := m.partition.GetPin(read.SnapshotId), max(read.Timestamp, 1)
 	switch {
-	case pin == nil || read.Timestamp < pin.Timestamp:
-		// A later pin is a renewal that came after the expiry.
+	case !m.isPinned(read):
 		m.replica.ConfirmLeadership(func() {
 			call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_SNAPSHOT_EXPIRED, "partition %d has no pin for snapshot %x", m.id, read.SnapshotId))
 		})
@@ -116,11 +131,25 @@ func (m *Manager) readSnapshot(call Call, read *api.Read) {
 	case len(read.Keys) == 0 && read.Range == nil:
 		// An empty read only advances the clock, so it waits for no prepared transaction.
 		call.Respond(&api.Response{Result: &api.ReadResult{}})
-	case !m.waitForWriters(call, newReadScope(read, timestamp), retry):
-		if result := m.readView(storage.View{Timestamp: timestamp}, read); m.reserveResult(call, result, (*Manager).retrySnapshotRead) {
-			m.Metrics.Increment(metrics.SnapshotReads)
-			m.respondWithResult(call, &api.Response{Result: result}, false)
-		}
+	case m.waitForWriters(call, newReadScope(read, timestamp), retry):
+	case isRepeated:
+		m.respondToSnapshotRead(call, m.readView(m.partition, storage.View{Timestamp: timestamp}, read))
+	default:
+		m.startSnapshotRead(call, read, storage.View{Timestamp: timestamp})
+	}
+}
+
+// isPinned reports whether the versions of read are retained. A later pin is a renewal that
+// came after the expiry.
+func (m *Manager) isPinned(read *api.Read) bool {
+	pin := m.partition.GetPin(read.SnapshotId)
+	return pin != nil && read.Timestamp >= pin.Timestamp
+}
+
+func (m *Manager) respondToSnapshotRead(call Call, result *api.ReadResult) {
+	if m.reserveResult(call, result, (*Manager).retrySnapshotRead) {
+		m.Metrics.Increment(metrics.SnapshotReads)
+		call.Respond(&api.Response{Result: result})
 	}
 }
 

@@ -64,7 +64,7 @@ func (m *Manager) refuseLateStatements(id api.TransactionID, outcome *api.Outcom
 	if m.contextsByID[id] != nil {
 		return
 	}
-	if id.StartTime() >= m.partition.State.Watermark && m.partition.GetOutcome(id) == nil && m.releasePacer.admit(m.Loop.Now()) {
+	if id.StartTime() >= m.partition.State.Watermark && m.partition.GetOutcome(id) == nil {
 		c := m.addContext(id, 0)
 		// The abort of an actual context is already counted.
 		c.state = stateAborted

@@ -33,8 +33,6 @@ func (m *Manager) handleStatus(call Call, status *api.Status) {
 	case m.reportRecord(call, id, c):
 	case !status.Settle:
 		m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{Outcome: &api.Outcome{}}) })
-	case c == nil && !m.fencePacer.admit(m.Loop.Now()):
-		m.shedWithDelay(call, "the node has too many status queries", m.fencePacer.reserveRetry(m.Loop.Now()))
 	case c == nil && m.refuseIfForeign(call, id):
 	default:
 		m.fenceTransaction(call, id, c)

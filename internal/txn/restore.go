@@ -107,7 +107,7 @@ func (m *Manager) shedIfUnsettled(call Call) (isShed bool) {
 }
 
 func (m *Manager) readForRestore(call Call, read *api.RestoreRead) {
-	result := m.readView(storage.View{}, &api.Read{Range: &api.RangeRead{Start: read.Start, End: read.End}})
+	result := m.readView(m.partition, storage.View{}, &api.Read{Range: &api.RangeRead{Start: read.Start, End: read.End}})
 	m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{Result: result}) })
 }
 

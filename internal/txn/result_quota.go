@@ -11,13 +11,13 @@ func (m *Manager) reserveResult(call Call, result *api.ReadResult, retry func(*M
 
 func isLargeResult(result *api.ReadResult) bool { return result.SizeVT() >= api.LargeMessageBytes }
 
-func (m *Manager) retrySnapshotRead(call Call) { m.handleRead(call, call.GetRequest().GetRead()) }
-
-func (m *Manager) retryConfirmedRead(call Call) {
+func (m *Manager) retrySnapshotRead(call Call) {
 	if !m.rejectIfFenced(call) {
-		m.startRead(call, true)
+		m.readSnapshot(call, call.GetRequest().GetRead(), true)
 	}
 }
+
+func (m *Manager) retryConfirmedRead(call Call) { m.startConfirmedRead(call, nil) }
 
 // retryStatement does nothing if a later request has replaced call.
 func (m *Manager) retryStatement(call Call) {

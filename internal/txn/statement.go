@@ -110,6 +110,9 @@ func (m *Manager) executeStatement(c *context, statement *api.Statement) {
 		m.spillWrites(c)
 		return
 	}
+	if statement.Range != nil && !m.preparePage(c, statement.Range) {
+		return
+	}
 	for _, read := range statement.Keys {
 		if !m.acquireReadLock(c, lock.Lock{Key: read.Key, Mode: m.getReadMode(c, read)}) {
 			return
@@ -117,17 +120,15 @@ func (m *Manager) executeStatement(c *context, statement *api.Statement) {
 	}
 	result := &api.ReadResult{}
 	if page := statement.Range; page != nil {
-		// The page's extent is known only after reading it. If the lock is not
-		// free, the rows are discarded and read again later.
-		view := storage.View{TransactionID: c.ID[:]}
-		result.Rows, result.ResumeKey = m.partition.Scan(view, page, c.writes.listRange(page.Start, page.End))
+		// The page's extent is known only after reading it.
+		result.Rows, result.ResumeKey = c.scan.page.GetRows()
 		if covered, ok := getPageLock(page, result.ResumeKey); ok && !m.acquireReadLock(c, covered) {
 			return
 		}
 	}
-	result.Values = readValues(m, statement.Keys, func(read *api.KeyRead) *api.Value { return m.readKey(c, read.Key) })
+	result.Values = readValues(m.partition, m.Settings.StepBytes, statement.Keys, func(read *api.KeyRead) *api.Value { return m.readKey(c, read.Key) })
 	if m.reserveResult(c.call, result, (*Manager).retryStatement) {
-		m.respondWithResult(m.takeCall(c), &api.Response{Result: result, Epoch: c.epoch}, c.HasDependents())
+		m.takeCall(c).Respond(&api.Response{Result: result, Epoch: c.epoch})
 	}
 }
 
@@ -142,9 +143,9 @@ func getPageLock(page *api.RangeRead, resumeKey []byte) (lock.Lock, bool) {
 }
 
 // readValues reads keys until the response is full or a step's bytes are read.
-func readValues[T any](m *Manager, keys []T, read func(T) *api.Value) []*api.Value {
-	values, meter := make([]*api.Value, 0, len(keys)), m.partition.StartMeter()
-	for byteCount := 0; len(values) < len(keys) && byteCount < api.MaxPageBytes && meter.GetBytes() < m.Settings.StepBytes; {
+func readValues[T any](partition *storage.Partition, stepBytes int, keys []T, read func(T) *api.Value) []*api.Value {
+	values, meter := make([]*api.Value, 0, len(keys)), partition.StartMeter()
+	for byteCount := 0; len(values) < len(keys) && byteCount < api.MaxPageBytes && meter.GetBytes() < stepBytes; {
 		value := read(keys[len(values)])
 		values = append(values, value)
 		byteCount += len(value.Value)
@@ -170,52 +171,4 @@ func (m *Manager) acquireReadLock(c *context, requested lock.Lock) bool {
 		m.Metrics.Increment(metrics.LockEscalations)
 	}
 	return m.acquireLock(c, requested)
-}
-
-func (m *Manager) shouldSpill(c *context) bool {
-	const pressureDivisor = 16
-	threshold := m.Settings.SpillBytes
-	if m.getMemoryBytes() > m.Settings.BufferBytes/2 && m.canSpill(c) {
-		threshold /= pressureDivisor
-	}
-	return c.writes.byteCount > threshold
-}
-
-// spillWrites moves the buffered writes of c into provisional storage, which also takes
-// over their locks, and then continues the statement. Delaying the response
-// until then bounds the memory of a transaction and paces its client.
-func (m *Manager) spillWrites(c *context) {
-	if m.refuseIfDiskFull(c, nil) {
-		m.abortAtLimit(c, "a replica's disk is full")
-		return
-	}
-	c.isSpilling = true
-	m.locks.CancelWait(&c.Owner)
-	m.scheduleBulk(c.writes.byteCount, c.HasDependents(), func() {
-		if c.state != stateOpen || !m.checkOwnerLimit(c) {
-			return
-		}
-		spilled := c.writes
-		c.writes = writeSet{}
-		m.recordChange(c)
-		m.proposeSpill(c, spilled.list(), spilled.byteCount, func() {
-			if c.state != stateOpen || m.isFrozen {
-				return
-			}
-			m.registerProvisionalLocks(c)
-			m.locks.ReleaseRedundant(&c.Owner, spilled.implies)
-			c.isSpilling = false
-			m.executeCall(c)
-		})
-	})
-}
-
-func (m *Manager) registerProvisionalLocks(c *context) {
-	owner := m.partition.GetOwner(c.ID[:])
-	m.locks.SetExternal(&c.Owner, func(requested lock.Lock) bool {
-		if requested.IsRange {
-			return m.partition.HasProvisionalRange(owner, requested.Key, requested.End)
-		}
-		return m.partition.HasProvisionalKey(owner, requested.Key)
-	})
 }

@@ -52,6 +52,7 @@ type chargedReader struct {
 }
 
 func (r chargedReader) Get(key []byte) ([]byte, bool) {
+	r.process.waitForRow(key)
 	value, found := r.reader.Get(key)
 	r.process.chargeCPU(lookupCost, len(value))
 	return value, found
@@ -71,6 +72,7 @@ func (i chargedIterator) Next() bool {
 	if !i.Iterator.Next() {
 		return false
 	}
+	i.process.waitForRow(i.Key())
 	i.process.chargeCPU(rowCost, len(i.Key())+len(i.Value()))
 	return true
 }

@@ -27,6 +27,7 @@ type machine struct {
 	image       *diskImage
 	disk        diskState
 	clockOffset time.Duration
+	coldRows    coldRows
 	// cpuSlowdown multiplies the CPU costs, and busyTime is their sum on all loops.
 	cpuSlowdown int
 	busyTime    time.Duration

@@ -16,7 +16,7 @@ type observedBatch struct {
 }
 
 func (e simulatedEngine) NewBatch() engine.Batch {
-	return observedBatch{e.Memory.NewBatch(), e.process.cluster}
+	return observedBatch{chargedBatch{e.Memory.NewBatch(), e.process}, e.process.cluster}
 }
 
 func (b observedBatch) Set(key, value []byte) {

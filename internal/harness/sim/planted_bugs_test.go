@@ -46,7 +46,7 @@ var plantedBugs = []plantedBug{
 		"if false {",
 	}}},
 	{"a status answer without a fence", "txn/resolution.go", []replacement{{
-		"case c == nil && !m.fencePacer.admit(m.Loop.Now()):",
+		"case c == nil && m.refuseIfForeign(call, id):",
 		`case c == nil:
 			aborted := api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED)
 			m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{Outcome: aborted}) })

@@ -33,6 +33,8 @@ type process struct {
 	isPaused    bool
 	// isInTurn is set while one of the process's loops runs.
 	isInTurn bool
+	// suspendJob is set while a job runs that can wait for a cold row.
+	suspendJob func(time.Duration) bool
 	// deferred holds the callbacks that became due during a pause.
 	deferred []func()
 
@@ -82,7 +84,7 @@ func (p *process) NewLoop() *eventloop.Loop {
 	return driver.loop
 }
 
-func (p *process) Go(job func())               { p.scheduleDiskOperation(job) }
+func (p *process) Go(job func())               { p.scheduleDiskOperation(func() { p.runJob(job) }) }
 func (p *process) GetWallTime() int64          { return p.getWallTime(p.machine.clockOffset) }
 func (p *process) GetRandom() uint64           { return p.random.Uint64() }
 func (p *process) GetDiskState() api.DiskState { return p.machine.disk.getState() }

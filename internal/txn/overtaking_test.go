@@ -1,0 +1,25 @@
+package txn
+
+import (
+	"testing"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/eventloop"
+)
+
+func TestRollbackEndsStatementThatItOvertakes(t *testing.T) {
+	f := newFixture(t)
+	txn := f.begin()
+	txn.header.Sequence++
+	var queued *testCall
+	f.resources.Loop.Schedule(eventloop.ClassNew, func() {
+		queued = f.submit(&api.Request{Body: &api.Request_Statement{Statement: &api.Statement{Header: txn.header, Mutations: []*api.Mutation{newPut("a", "1")}}}})
+	})
+	f.submit(&api.Request{Body: &api.Request_Finish{Finish: &api.Finish{TransactionId: txn.header.Id, Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_ROLLBACK)}}})
+	for range 3 {
+		f.now += sweepInterval
+		f.manager.sweepContexts()
+	}
+	f.runPending()
+	f.requireAbort(queued, api.AbortCause_ABORT_CAUSE_ROLLBACK)
+}

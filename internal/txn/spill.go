@@ -1,0 +1,77 @@
+package txn
+
+import (
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/lock"
+)
+
+// spillEntryDivisor divides Settings.SpillBytes into entries. Each stage of replication
+// handles an entry whole, so a payment behind a large one would wait for it at every stage.
+const spillEntryDivisor = 4
+
+func (m *Manager) shouldSpill(c *context) bool {
+	const pressureDivisor = 16
+	threshold := m.Settings.SpillBytes
+	if m.getMemoryBytes() > m.Settings.BufferBytes/2 && m.canSpill(c) {
+		threshold /= pressureDivisor
+	}
+	return c.writes.byteCount > threshold
+}
+
+// spillWrites moves the buffered writes of c into provisional storage, which also takes
+// over their locks, and then continues the statement. Delaying the response
+// until then bounds the memory of a transaction and paces its client.
+//
+// The writes stay buffered until the last entry is proposed, so a handoff between two
+// entries has them all, and its successor spills them again.
+func (m *Manager) spillWrites(c *context) {
+	if m.refuseIfDiskFull(c, nil) {
+		m.abortAtLimit(c, "a replica's disk is full")
+		return
+	}
+	c.isSpilling = true
+	m.locks.CancelWait(&c.Owner)
+	for writes := c.writes.list(); len(writes) > 0; {
+		count, byteCount := 1, getWriteBytes(writes[0])
+		for ; count < len(writes) && byteCount+getWriteBytes(writes[count]) <= m.Settings.SpillBytes/spillEntryDivisor; count++ {
+			byteCount += getWriteBytes(writes[count])
+		}
+		m.scheduleSpill(c, writes[:count], byteCount, count == len(writes))
+		writes = writes[count:]
+	}
+}
+
+func (m *Manager) scheduleSpill(c *context, writes []*api.Mutation, byteCount int, isLast bool) {
+	m.scheduleBulk(byteCount, func() {
+		if c.state != stateOpen || !m.checkOwnerLimit(c) {
+			return
+		}
+		applied := func() {}
+		if isLast {
+			spilled := c.writes
+			c.writes, applied = writeSet{}, func() { m.finishSpill(c, &spilled) }
+		}
+		m.recordChange(c)
+		m.proposeSpill(c, writes, byteCount, applied)
+	})
+}
+
+func (m *Manager) finishSpill(c *context, spilled *writeSet) {
+	if c.state != stateOpen || m.isFrozen {
+		return
+	}
+	m.registerProvisionalLocks(c)
+	m.locks.ReleaseRedundant(&c.Owner, spilled.implies)
+	c.isSpilling = false
+	m.executeCall(c)
+}
+
+func (m *Manager) registerProvisionalLocks(c *context) {
+	owner := m.partition.GetOwner(c.ID[:])
+	m.locks.SetExternal(&c.Owner, func(requested lock.Lock) bool {
+		if requested.IsRange {
+			return m.partition.HasProvisionalRange(owner, requested.Key, requested.End)
+		}
+		return m.partition.HasProvisionalKey(owner, requested.Key)
+	})
+}
