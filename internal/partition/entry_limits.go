@@ -18,7 +18,7 @@ const maxUnappliedBytes = 32 << 20
 const maxFollowerApplyCount = 32
 
 // deferOutput reports whether a follower has read a step's bytes in this turn. It then
-// continues in the next one.
+// continues in the next one. A replica also waits for the rows of its latest entries.
 func (r *replica) deferOutput(meter storage.Meter) bool {
 	if r.leader == nil && !r.isOutputDeferred && meter.GetBytes() >= r.host.Settings.StepBytes {
 		r.isOutputDeferred = true
@@ -27,7 +27,7 @@ func (r *replica) deferOutput(meter storage.Meter) bool {
 			r.markDirty()
 		})
 	}
-	return r.isOutputDeferred
+	return r.isOutputDeferred || r.prefetchCount > 0
 }
 
 // submitBatch passes proposals to Raft, up to maxUnappliedBytes.

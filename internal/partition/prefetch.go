@@ -1,18 +1,16 @@
 package partition
 
 import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/eventloop"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
-const (
-	// maxPrefetchCount bounds a node's concurrent prefetches, each of which blocks a
-	// thread. A solid-state disk gains little from a deeper queue.
-	maxPrefetchCount = 256
-	// maxPrefetchKeys bounds the reads of one prefetch, and with them its duration.
-	maxPrefetchKeys = 16
-)
+// maxPrefetchCount bounds a node's concurrent prefetches, each of which blocks a
+// thread. A solid-state disk gains little from a deeper queue.
+const maxPrefetchCount = 256
 
 // postAfterPrefetch posts handle to the loop of h. While rows come from the disk,
 // it first reads those of request in the background, since a read on the loop
@@ -29,27 +27,58 @@ func (s *Set) postAfterPrefetch(h *host, class eventloop.Class, request *api.Req
 	}
 	s.prefetchCount.Add(1)
 	s.Runtime.Go(func() {
-		storage.PrefetchRows(s.Engine, request.PartitionId, keys[:min(len(keys), maxPrefetchKeys)])
+		storage.PrefetchRows(s.Engine, request.PartitionId, keys, s.Settings.StepBytes)
 		s.prefetchCount.Add(-1)
 		h.Loop.Schedule(class, handle)
 	})
 }
 
-// listReadKeys returns the keys whose rows request reads. The commit of an
-// existing context is exempt, because it holds locks and has read most of its rows.
+// listReadKeys returns the keys whose rows request reads. A snapshot read runs
+// outside the loop anyway.
 func listReadKeys(request *api.Request) (keys [][]byte) {
 	for _, read := range request.GetStatement().GetKeys() {
 		keys = append(keys, read.GetKey())
 	}
-	if commit := request.GetCommit(); commit != nil && commit.GetHeader().GetEpoch() == 0 {
-		for _, condition := range commit.Conditions {
-			keys = append(keys, condition.GetKey())
-		}
-		for _, mutation := range commit.Mutations {
-			if mutation.GetKind() == api.MutationKind_MUTATION_KIND_ADD {
-				keys = append(keys, mutation.Key)
-			}
+	for _, condition := range request.GetCommit().GetConditions() {
+		keys = append(keys, condition.GetKey())
+	}
+	for _, mutation := range request.GetCommit().GetMutations() {
+		if mutation.GetKind() == api.MutationKind_MUTATION_KIND_ADD {
+			keys = append(keys, mutation.Key)
 		}
 	}
-	return append(keys, request.GetRead().GetKeys()...)
+	if read := request.GetRead(); read.GetSnapshotId() == 0 {
+		keys = append(keys, read.GetKeys()...)
+	}
+	return keys
+}
+
+// prefetchEntries reads in the background what applying entries will read, while rows come
+// from the disk. deferOutput holds the replica back meanwhile. A leader has read the rows of
+// its additions already.
+func (r *replica) prefetchEntries(entries []*pb.Entry) {
+	s := r.host.set
+	if len(entries) == 0 || r.isPaused() || !s.Engine.IsReadingFromDisk() {
+		return
+	}
+	hasPin := len(r.state.State.Pins) > 0
+	if r.leader != nil && !hasPin {
+		return
+	}
+	var keys [][]byte
+	for _, entry := range entries {
+		decoded, _ := decodeEntry(entry)
+		keys = storage.AppendReadKeys(keys, decoded.Command, hasPin)
+	}
+	if len(keys) == 0 {
+		return
+	}
+	r.prefetchCount++
+	s.Runtime.Go(func() {
+		storage.PrefetchRows(s.Engine, r.id, keys, s.Settings.StepBytes)
+		r.host.Loop.Post(func() {
+			r.prefetchCount--
+			r.markDirty()
+		})
+	})
 }

@@ -139,6 +139,7 @@ func (r *replica) handleReady(ready raft.Ready) {
 			r.sendRaftMessage(message)
 		}
 	}
+	r.prefetchEntries(ready.Entries)
 	for _, readState := range ready.ReadStates {
 		if r.leader != nil {
 			r.leader.handleConfirmation(readState.RequestCtx)

@@ -69,6 +69,8 @@ type replica struct {
 	isDirty, isActive, isRemoved bool
 	// isOutputDeferred holds back Raft's output until the next turn.
 	isOutputDeferred bool
+	// prefetchCount is the number of running calls of prefetchEntries.
+	prefetchCount int
 }
 
 func (h *host) addReplica(descriptor *api.Descriptor, state *storage.Partition, log *raftLog) *replica {
