@@ -20,6 +20,8 @@ const (
 	// disk or a link raises it, so maxBaseLatency keeps a payment below a second.
 	baseLatencyPeriod = 5 * time.Second
 	maxBaseLatency    = 100 * time.Millisecond
+	// minGrantCount spreads the cost of an AcquirePermits, a tenth of a payment's, over several.
+	minGrantCount = 4
 	// burstFactor is the number of requests beyond the window, in units of
 	// Settings.MinPermitCount, that clients may send before they learn that it is full.
 	burstFactor = 16
@@ -152,12 +154,14 @@ func (w *permitWindow) grantPermits() {
 
 // serveRequests divides freeCount permits among the oldest of requests. An overdue one is answered without any.
 func (w *permitWindow) serveRequests(requests *[]*call, freeCount int) {
-	share, answeredCount := max(freeCount/max(len(*requests), 1), 1), 0
+	share, answeredCount := max(freeCount/max(len(*requests), 1), minGrantCount), 0
 	for _, c := range *requests {
-		if freeCount <= 0 && w.loop.Now()-c.arrivalTime < api.MaxPermitRequestDelay {
+		count := 0
+		if freeCount > 0 {
+			count = min(share, int(c.request.GetAcquirePermits().GetCount()))
+		} else if w.loop.Now()-c.arrivalTime < api.MaxPermitRequestDelay {
 			break
 		}
-		count := max(min(share, freeCount, int(c.request.GetAcquirePermits().GetCount())), 0)
 		freeCount -= count
 		w.grantCount += float64(count)
 		c.Respond(&api.Response{GrantedPermitCount: uint32(count)})

@@ -1,7 +1,7 @@
 package router
 
 import (
-	"container/list"
+	"errors"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -15,19 +15,19 @@ const (
 	// maxFreshWait is how long a call waits before it is stale. A fresh call can still commit
 	// within a second.
 	maxFreshWait = 500 * time.Millisecond
-	// overloadDuration tells a lasting overload from a burst. Calls have become stale for that
-	// long, with no gap of that length.
+	// overloadDuration tells a lasting overload from a burst. Fresh calls have been left
+	// unserved for that long, with no gap of that length.
 	overloadDuration = 2 * time.Second
-	// maxWaiterCount bounds each queue. It exceeds the 60,000 transactions that a node may have open.
+	// maxWaiterCount bounds the waiting calls of a client, apart from shortQueueLength for each
+	// loop. It exceeds the 60,000 transactions that a node may have open.
 	maxWaiterCount = 1 << 16
-	// maxPermitRequestCount bounds the concurrent AcquirePermits of a long queue. Each can
-	// fill the window once per round trip.
-	maxPermitRequestCount = 8
+	// shortQueueLength is the number of fresh calls that keep a loop busy.
+	shortQueueLength = 512
 )
 
 var (
 	errLastingOverload = newQueueRefusal("a node has had more new transactions than it can serve for over 2s")
-	errQueueFull       = newQueueRefusal("the client has reached its limit of 65536 calls that wait for one event loop of a node")
+	errQueueFull       = newQueueRefusal("the client has reached its limit of 65536 calls that wait for a permit")
 	errLatePermit      = newQueueRefusal("a node cannot start the call in time for its deadline")
 )
 
@@ -36,6 +36,7 @@ func newQueueRefusal(reason string) error {
 }
 
 // remoteLoop holds a client's permits for one event loop of a node, and the calls that wait for one.
+// A call takes mutex only to wait, so neither refused nor admitted calls queue for it.
 type remoteLoop struct {
 	router    *Router
 	node      *remoteNode
@@ -44,27 +45,30 @@ type remoteLoop struct {
 	// the loop last reported none.
 	freeCount atomic.Int64
 	isFull    atomic.Bool
+	// Fresh calls were left unserved at both times, with no gap of overloadDuration between
+	// them. lastExcessTime is 0 before the first.
+	firstExcessTime, lastExcessTime atomic.Int64
+	// refusedCount is reported with the next AcquirePermits.
+	refusedCount atomic.Uint32
 
 	mutex        sync.Mutex
 	fresh, stale permitQueue
-	// Calls became stale at both times, with no gap of overloadDuration between them.
-	// lastStaleTime is 0 before the first.
-	firstStaleTime, lastStaleTime time.Duration
-	// refusedCount is reported with the next AcquirePermits.
-	refusedCount uint32
 }
 
 // permitQueue is guarded by the mutex of its loop.
 type permitQueue struct {
 	loop *remoteLoop
 	// holders are the waiters that have a permit of another loop. They precede the others.
-	holders, waiters list.List
-	// count is the length of both lists. It may be read without the mutex.
+	holders, waiters waiterList
+	// count is the number of both. It may be read without the mutex.
 	count atomic.Int64
 	// spareCount is the number of grants that arrived after their waiters had left.
 	spareCount   int
 	isRequesting bool
 }
+
+// waiterList is in the order of arrival. A waiter that has left stays until it is at an end.
+type waiterList []*permitWaiter
 
 type permitWaiter struct {
 	mailbox                       platform.Mailbox
@@ -72,11 +76,13 @@ type permitWaiter struct {
 	joinTime, staleTime, deadline time.Duration
 	hasOtherPermit                bool
 
-	// queue and element are nil once the waiter has a permit or an error.
-	queue   *permitQueue
-	element *list.Element
-	permit  api.Permit
-	err     error
+	// queue is nil once the waiter has left it.
+	queue *permitQueue
+	// isEnding is set before the last use of mailbox, and hasEnded after it. The result may
+	// then be read without the mutex.
+	isEnding, hasEnded atomic.Bool
+	permit             api.Permit
+	err                error
 }
 
 func newRemoteLoop(router *Router, node *remoteNode, loopCount uint32) *remoteLoop {
@@ -106,116 +112,152 @@ func (l *remoteLoop) takeFreePermit() api.Permit {
 	return api.Permit_PERMIT_UNSPECIFIED
 }
 
-// isNewestFirst reports whether not all fresh calls can be served. The newest are then
-// preferred, whose callers are the least likely to have given up.
-func (l *remoteLoop) isNewestFirst(now time.Duration) bool {
-	return l.lastStaleTime != 0 && now-l.lastStaleTime < maxFreshWait
+// recordExcess records that a fresh call was not served.
+func (l *remoteLoop) recordExcess(now time.Duration) {
+	if !l.hasExcessWithin(overloadDuration, now) {
+		l.firstExcessTime.Store(int64(now))
+	}
+	l.lastExcessTime.Store(int64(now))
+}
+
+func (l *remoteLoop) hasExcessWithin(duration, now time.Duration) bool {
+	lastTime := time.Duration(l.lastExcessTime.Load())
+	return lastTime != 0 && now-lastTime < duration
+}
+
+func (l *remoteLoop) hasLastingOverload(now time.Duration) bool {
+	return l.hasExcessWithin(overloadDuration, now) && time.Duration(l.lastExcessTime.Load()-l.firstExcessTime.Load()) >= overloadDuration
+}
+
+// checkQueueLength refuses a new call at once if the queue must stay short.
+func (l *remoteLoop) checkQueueLength(now time.Duration) (err error) {
+	switch {
+	case l.fresh.count.Load() < shortQueueLength:
+		return nil
+	case l.hasLastingOverload(now):
+		err = errLastingOverload
+	case l.router.loops.waiterCount.Load() >= maxWaiterCount:
+		err = errQueueFull
+	default:
+		return nil
+	}
+	l.recordExcess(now)
+	l.countRefusal()
+	return err
+}
+
+func (l *remoteLoop) countRefusal() {
+	l.refusedCount.Add(1)
+	l.router.overloadCount.Add(1)
 }
 
 func (l *remoteLoop) addWaiter(w *permitWaiter) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	oldest := l.fresh.waiters.Front()
+	oldest := l.fresh.waiters.findNext(false)
 	switch {
+	case w.joinTime >= w.staleTime:
+		l.stale.pushWaiter(w)
 	case l.fresh.spareCount > 0:
 		l.fresh.spareCount--
-		w.permit = api.Permit_PERMIT_GRANTED
-	case oldest != nil && !l.isNewestFirst(w.joinTime) && w.joinTime-oldest.Value.(*permitWaiter).joinTime > w.deadline-w.joinTime:
+		w.endWait(api.Permit_PERMIT_GRANTED, nil)
+	case oldest != nil && !w.hasOtherPermit && !l.isNewestFirst(w.joinTime) && w.joinTime-oldest.joinTime > w.deadline-w.joinTime:
 		l.refuseWaiter(w, errLatePermit)
 	default:
 		l.fresh.pushWaiter(w)
 	}
 }
 
-func (l *remoteLoop) removeWaiter(w *permitWaiter) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	w.leaveQueue()
+// isNewestFirst reports whether not all fresh calls can be served. The newest are then
+// preferred, whose callers are the least likely to have given up.
+func (l *remoteLoop) isNewestFirst(now time.Duration) bool {
+	return l.hasExcessWithin(maxFreshWait, now)
 }
 
-// checkWaiter returns the result of w, or else the time of its next check.
-func (l *remoteLoop) checkWaiter(w *permitWaiter, now time.Duration) (permit api.Permit, checkTime time.Duration, err error) {
+// cancelWait ends the wait of w with err, unless it has ended.
+func (l *remoteLoop) cancelWait(w *permitWaiter, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	switch {
-	case w.queue == nil:
-	case now >= w.deadline:
-		l.refuseWaiter(w, errLatePermit)
-	case w.queue == &l.stale:
-	case now < w.staleTime:
-		return w.permit, min(w.staleTime, w.deadline), nil
-	default:
-		l.markStale(w, now)
-	}
-	return w.permit, w.deadline, w.err
-}
-
-// markStale leaves w to the spare capacity. A lasting overload has none, so it refuses all stale calls.
-func (l *remoteLoop) markStale(w *permitWaiter, now time.Duration) {
-	if l.lastStaleTime == 0 || now-l.lastStaleTime >= overloadDuration {
-		l.firstStaleTime = now
-	}
-	if l.lastStaleTime = now; now-l.firstStaleTime < overloadDuration {
-		w.leaveQueue()
-		l.stale.pushWaiter(w)
+	if w.queue == nil {
 		return
 	}
-	for ; w != nil; w = l.stale.getNextWaiter(false) {
-		l.refuseWaiter(w, errLastingOverload)
+	if errors.Is(err, errLatePermit) {
+		l.countRefusal()
+	}
+	w.endWait(api.Permit_PERMIT_UNSPECIFIED, err)
+}
+
+// demoteStaleWaiters leaves the calls that have become stale to the spare capacity. A lasting
+// overload has none and refuses them, in steps that do not occupy the client's processors.
+func (l *remoteLoop) demoteStaleWaiters(now time.Duration) {
+	for _, list := range []*waiterList{&l.fresh.holders, &l.fresh.waiters} {
+		for w := list.findNext(false); w != nil && now >= w.staleTime; w = list.findNext(false) {
+			(*list)[0], *list = nil, (*list)[1:]
+			l.recordExcess(now)
+			w.leaveQueue()
+			l.stale.pushWaiter(w)
+		}
+	}
+	for count := 0; count < assumedPermitCount && l.stale.count.Load() > 0 && l.hasLastingOverload(now); count++ {
+		l.refuseWaiter(l.stale.findNext(false), errLastingOverload)
 	}
 }
 
 func (l *remoteLoop) refuseWaiter(w *permitWaiter, err error) {
-	l.refusedCount++
-	l.router.overloadCount.Add(1)
+	l.countRefusal()
 	w.endWait(api.Permit_PERMIT_UNSPECIFIED, err)
 }
 
 func (w *permitWaiter) endWait(permit api.Permit, err error) {
 	w.leaveQueue()
 	w.permit, w.err = permit, err
+	w.isEnding.Store(true)
 	w.mailbox.Wake()
+	w.hasEnded.Store(true)
 }
 
 func (w *permitWaiter) leaveQueue() {
-	if w.queue != nil {
-		w.queue.getList(w).Remove(w.element)
-		w.queue.count.Add(-1)
-		w.queue, w.element = nil, nil
+	if q := w.queue; q != nil {
+		w.queue = nil
+		q.count.Add(-1)
+		q.loop.router.loops.waiterCount.Add(-1)
 	}
 }
 
-func (q *permitQueue) getList(w *permitWaiter) *list.List {
-	if w.hasOtherPermit {
-		return &q.holders
+// findNext returns the oldest or the newest waiter, or nil.
+func (list *waiterList) findNext(isNewest bool) *permitWaiter {
+	for len(*list) > 0 {
+		index, rest := 0, (*list)[1:]
+		if isNewest {
+			index, rest = len(*list)-1, (*list)[:len(*list)-1]
+		}
+		if w := (*list)[index]; w.queue != nil {
+			return w
+		}
+		(*list)[index], *list = nil, rest
 	}
-	return &q.waiters
+	return nil
+}
+
+func (q *permitQueue) findNext(isNewest bool) *permitWaiter {
+	if w := q.holders.findNext(false); w != nil {
+		return w
+	}
+	return q.waiters.findNext(isNewest)
 }
 
 func (q *permitQueue) pushWaiter(w *permitWaiter) {
-	w.queue, w.element = q, q.getList(w).PushBack(w)
-	if q.count.Add(1) > maxWaiterCount {
-		q.loop.refuseWaiter(q.getNextWaiter(false), errQueueFull)
+	if w.queue = q; w.hasOtherPermit {
+		q.holders = append(q.holders, w)
+	} else {
+		q.waiters = append(q.waiters, w)
 	}
+	q.count.Add(1)
+	q.loop.router.loops.waiterCount.Add(1)
 	if !q.isRequesting {
 		q.isRequesting = true
 		q.loop.router.platform.Go(q.requestPermits)
 	}
-}
-
-// getNextWaiter returns nil if q is empty.
-func (q *permitQueue) getNextWaiter(isNewestFirst bool) *permitWaiter {
-	next := &q.holders
-	if next.Len() == 0 {
-		next = &q.waiters
-	}
-	switch {
-	case next.Len() == 0:
-		return nil
-	case isNewestFirst:
-		return next.Back().Value.(*permitWaiter)
-	}
-	return next.Front().Value.(*permitWaiter)
 }
 
 // distributePermits passes count permits to the next waiters.
@@ -223,80 +265,12 @@ func (q *permitQueue) distributePermits(count int64, permit api.Permit) {
 	l := q.loop
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	isNewestFirst := q == &l.fresh && l.isNewestFirst(l.router.platform.GetMonotonicTime())
-	for ; count > 0 && q.count.Load() > 0; count-- {
-		q.getNextWaiter(isNewestFirst).endWait(permit, nil)
+	now := l.router.platform.GetMonotonicTime()
+	l.demoteStaleWaiters(now)
+	for isNewestFirst := q == &l.fresh && l.isNewestFirst(now); count > 0 && q.count.Load() > 0; count-- {
+		q.findNext(isNewestFirst).endWait(permit, nil)
 	}
 	if permit == api.Permit_PERMIT_GRANTED {
 		q.spareCount = min(q.spareCount+int(count), assumedPermitCount)
 	}
-}
-
-// planRequest returns the next AcquirePermits, or nil if pendingCount of them suffice.
-// If q is empty, it marks the task as ended.
-func (q *permitQueue) planRequest(pendingCount int) (request *api.Request, isRequesting bool) {
-	l := q.loop
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	count := int(q.count.Load())
-	if q.isRequesting = count+pendingCount > 0; pendingCount == maxPermitRequestCount || pendingCount*assumedPermitCount >= count {
-		return nil, q.isRequesting
-	}
-	acquire := &api.AcquirePermits{Count: uint32(count), RefusedCount: l.refusedCount, Stale: q == &l.stale}
-	l.refusedCount = 0
-	return &api.Request{PartitionId: q.getNextWaiter(false).partitionID, Body: &api.Request_AcquirePermits{AcquirePermits: acquire}}, true
-}
-
-// requestPermits asks the node for permits until q is empty.
-func (q *permitQueue) requestPermits() {
-	r := q.loop.router
-	for failureCount := 1; !q.exchangeRequests(); failureCount++ {
-		_ = r.platform.Sleep(r.background, r.GetBackoff(failureCount)) // The next exchange notices the end.
-	}
-}
-
-// exchangeRequests returns once q is empty or a request has failed. While the node is unreachable
-// or silent, it lets some calls proceed, which find its successors.
-func (q *permitQueue) exchangeRequests() (isEmpty bool) {
-	l, r := q.loop, q.loop.router
-	address := r.cache.getAddress(l.node.id)
-	mailbox := r.network.NewMailbox()
-	defer mailbox.Close()
-	answerTime := r.platform.GetMonotonicTime()
-	for pendingCount := 0; r.platform.GetMonotonicTime()-answerTime < 2*api.MaxPermitRequestDelay; {
-		request, isRequesting := q.planRequest(pendingCount)
-		switch {
-		case !isRequesting:
-			return true
-		case r.isClosed.Load():
-			q.distributePermits(math.MaxInt64, api.Permit_PERMIT_ASSUMED)
-			return false
-		case address == "":
-			q.distributePermits(assumedPermitCount, api.Permit_PERMIT_ASSUMED)
-			return false
-		case request != nil:
-			mailbox.Send(address, 0, request)
-			pendingCount++
-			continue
-		}
-		delivery, ok := mailbox.Receive(r.background, silenceInterval)
-		switch response := delivery.Response; {
-		case response.GetLoopCount() != 0:
-			pendingCount--
-			answerTime = r.platform.GetMonotonicTime()
-			l.observeWindow(response)
-			q.distributePermits(int64(response.GrantedPermitCount), api.Permit_PERMIT_GRANTED)
-		case response != nil:
-			l.observeWindow(response)
-			q.distributePermits(math.MaxInt64, api.Permit_PERMIT_ASSUMED)
-			return false
-		case ok:
-			q.distributePermits(assumedPermitCount, api.Permit_PERMIT_ASSUMED)
-			return false
-		case q == &l.fresh && !l.isFull.Load():
-			q.distributePermits(assumedPermitCount, api.Permit_PERMIT_ASSUMED)
-		}
-	}
-	q.distributePermits(assumedPermitCount, api.Permit_PERMIT_ASSUMED)
-	return false
 }

@@ -80,6 +80,11 @@ func (s *Permits) recordPermit(loop *remoteLoop, permit api.Permit) {
 func (s *Permits) waitForPermit(ctx context.Context, loop *remoteLoop, p *partition, partitionID uint64) (api.Permit, error) {
 	r := s.router
 	now := r.platform.GetMonotonicTime()
+	if len(s.granted) == 0 {
+		if err := loop.checkQueueLength(now); err != nil {
+			return api.Permit_PERMIT_UNSPECIFIED, err
+		}
+	}
 	if s.staleTime == 0 {
 		s.staleTime = now + maxFreshWait
 		if deadline := getEarlierDeadline(s.deadline, r.GetDeadline(ctx)); deadline != 0 {
@@ -92,22 +97,25 @@ func (s *Permits) waitForPermit(ctx context.Context, loop *remoteLoop, p *partit
 	}
 	defer w.mailbox.Close()
 	defer p.watchers.remove(p.watchers.add(w.mailbox))
-	defer loop.removeWaiter(w)
-	for loop.addWaiter(w); ; now = r.platform.GetMonotonicTime() {
-		if err := r.CheckUsable(ctx); err != nil {
-			return api.Permit_PERMIT_UNSPECIFIED, err
+	for loop.addWaiter(w); !w.hasEnded.Load(); now = r.platform.GetMonotonicTime() {
+		switch err := r.CheckUsable(ctx); {
+		case err != nil:
+			loop.cancelWait(w, err)
+		case r.loops.getLeaderLoop(p, partitionID) != loop || p.outage.isUnavailable.Load():
+			if loop.cancelWait(w, nil); !loop.isFull.Load() {
+				// The wait for a failed leader says nothing about the load of its successor.
+				s.staleTime = 0
+			}
+		case now >= w.deadline:
+			loop.cancelWait(w, errLatePermit)
+		case w.isEnding.Load():
+			// This returns once the wakeup is complete.
+			loop.cancelWait(w, nil)
+		default:
+			w.mailbox.Receive(ctx, min(w.deadline-now, parkedCheckInterval))
 		}
-		if r.loops.getLeaderLoop(p, partitionID) != loop || p.outage.isUnavailable.Load() {
-			// The wait for a failed leader says nothing about the load of its successor.
-			s.staleTime = 0
-			return api.Permit_PERMIT_UNSPECIFIED, nil
-		}
-		permit, checkTime, err := loop.checkWaiter(w, now)
-		if permit != api.Permit_PERMIT_UNSPECIFIED || err != nil {
-			return permit, err
-		}
-		w.mailbox.Receive(ctx, min(checkTime-now, parkedCheckInterval))
 	}
+	return w.permit, w.err
 }
 
 func getEarlierDeadline(first, second time.Duration) time.Duration {
@@ -121,8 +129,11 @@ func getEarlierDeadline(first, second time.Duration) time.Duration {
 // every unknown leader.
 type loopTable struct {
 	router *Router
-	mutex  sync.Mutex
-	nodes  map[uint64]*remoteNode
+	// waiterCount is the number of calls in all queues.
+	waiterCount atomic.Int64
+
+	mutex sync.Mutex
+	nodes map[uint64]*remoteNode
 }
 
 type remoteNode struct {

@@ -1,0 +1,79 @@
+package router
+
+import (
+	"math"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// planRequest returns the next AcquirePermits, or nil if pendingCount of them suffice. A long
+// queue has several pending, since each can fill the window only once per round trip.
+// If q is empty, it marks the task as ended.
+func (q *permitQueue) planRequest(pendingCount int) (request *api.Request, isRequesting bool) {
+	l := q.loop
+	l.mutex.Lock()
+	l.demoteStaleWaiters(l.router.platform.GetMonotonicTime())
+	count, next := int(q.count.Load()), q.findNext(false)
+	isRequesting = count+pendingCount > 0
+	q.isRequesting = isRequesting
+	l.mutex.Unlock()
+	if pendingCount*assumedPermitCount >= min(count, shortQueueLength) {
+		return nil, isRequesting
+	}
+	acquire := &api.AcquirePermits{Count: uint32(count), RefusedCount: l.refusedCount.Swap(0), Stale: q == &l.stale}
+	return &api.Request{PartitionId: next.partitionID, Body: &api.Request_AcquirePermits{AcquirePermits: acquire}}, true
+}
+
+// requestPermits asks the node for permits until q is empty.
+func (q *permitQueue) requestPermits() {
+	r := q.loop.router
+	for failureCount := 1; !q.exchangeRequests(); failureCount++ {
+		_ = r.platform.Sleep(r.background, r.GetBackoff(failureCount)) // The next exchange notices the end.
+	}
+}
+
+// exchangeRequests returns once q is empty or a request has failed. While the node is unreachable
+// or silent, it lets some calls proceed, which find its successors.
+func (q *permitQueue) exchangeRequests() (isEmpty bool) {
+	l, r := q.loop, q.loop.router
+	address := r.cache.getAddress(l.node.id)
+	mailbox := r.network.NewMailbox()
+	defer mailbox.Close()
+	answerTime := r.platform.GetMonotonicTime()
+	for pendingCount := 0; r.platform.GetMonotonicTime()-answerTime < 2*api.MaxPermitRequestDelay; {
+		request, isRequesting := q.planRequest(pendingCount)
+		switch {
+		case !isRequesting:
+			return true
+		case r.isClosed.Load():
+			q.distributePermits(math.MaxInt64, api.Permit_PERMIT_ASSUMED)
+			return false
+		case address == "":
+			q.distributePermits(assumedPermitCount, api.Permit_PERMIT_ASSUMED)
+			return false
+		case request != nil:
+			mailbox.Send(address, 0, request)
+			pendingCount++
+			continue
+		}
+		delivery, ok := mailbox.Receive(r.background, silenceInterval)
+		switch response := delivery.Response; {
+		case response.GetLoopCount() != 0:
+			pendingCount--
+			answerTime = r.platform.GetMonotonicTime()
+			l.observeWindow(response)
+			q.distributePermits(int64(response.GrantedPermitCount), api.Permit_PERMIT_GRANTED)
+		case response != nil:
+			l.observeWindow(response)
+			q.distributePermits(math.MaxInt64, api.Permit_PERMIT_ASSUMED)
+			return false
+		case ok:
+			q.distributePermits(assumedPermitCount, api.Permit_PERMIT_ASSUMED)
+			return false
+		case q == &l.fresh && !l.isFull.Load():
+			q.distributePermits(assumedPermitCount, api.Permit_PERMIT_ASSUMED)
+		}
+	}
+	q.distributePermits(assumedPermitCount, api.Permit_PERMIT_ASSUMED)
+	return false
+}
