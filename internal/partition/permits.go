@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,9 +17,9 @@ const (
 	targetLoopDelay = 10 * time.Millisecond
 	// smoothingFactor is the number of target delays over which completions are averaged.
 	smoothingFactor = 10
-	// The base latency is the lowest of one or two baseLatencyPeriods. A lasting queue for the
-	// disk or a link raises it, so maxBaseLatency keeps a payment below a second.
-	baseLatencyPeriod = 5 * time.Second
+	// The base latency is the lowest of one or two baseLatencyPeriods. A lasting queue
+	// raises it, so maxBaseLatency keeps a payment below a second.
+	baseLatencyPeriod = time.Minute
 	maxBaseLatency    = 100 * time.Millisecond
 	// minGrantCount spreads the cost of an AcquirePermits, a tenth of a payment's, over several.
 	minGrantCount = 4
@@ -48,9 +49,9 @@ type permitWindow struct {
 	// completedCount, of requests and proposals, decays smoothingFactor times slower.
 	grantCount, completedCount float64
 	decayTime                  time.Duration
-	// minLatencies are those of the proposals since periodTime, and of the period before.
-	minLatencies [2]time.Duration
-	periodTime   time.Duration
+	// minLatencies are those of the proposals in the current and the previous period.
+	minLatencies  [2]time.Duration
+	periodEndTime time.Duration
 
 	// requests and staleRequests hold the unanswered AcquirePermits, oldest first.
 	requests, staleRequests []*call
@@ -93,8 +94,8 @@ func (w *permitWindow) recordDequeue(request *api.Request) {
 
 func (w *permitWindow) recordApply(proposalTime time.Duration) {
 	now := w.loop.Now()
-	if now-w.periodTime >= baseLatencyPeriod {
-		w.periodTime, w.minLatencies = now, [2]time.Duration{maxBaseLatency, w.minLatencies[0]}
+	if now >= w.periodEndTime {
+		w.periodEndTime, w.minLatencies = now+baseLatencyPeriod, [2]time.Duration{maxBaseLatency, cmp.Or(w.minLatencies[0], maxBaseLatency)}
 	}
 	w.minLatencies[0] = min(w.minLatencies[0], now-proposalTime)
 	w.proposalCount--
@@ -142,9 +143,7 @@ func (w *permitWindow) grantPermits() {
 	if w.serveRequests(&w.requests, freeCount); len(w.requests) < previousCount {
 		w.grantTime = now
 	}
-	if len(w.requests) == 0 {
-		w.serveRequests(&w.staleRequests, w.getFreeCount()-w.getSize()/2)
-	}
+	w.serveRequests(&w.staleRequests, w.getFreeCount()-w.getSize()/2)
 	if !w.hasTimer {
 		// Grants decay without any event.
 		w.hasTimer = true

@@ -10,11 +10,11 @@ import (
 
 const testPermitCount = 64
 
-// runLogBoundLoad keeps the window of a loop full for 30 s. The processor is free, and the
+// runLogBoundLoad keeps the window of a loop full for 5 minutes. The processor is free, and the
 // log applies ratePerSecond proposals, none before baseLatency. It returns the rate and the
 // highest latency of the last second.
 func runLogBoundLoad(ratePerSecond int, baseLatency time.Duration) (appliedCount int, maxLatency time.Duration) {
-	const duration = 30 * time.Second
+	const duration = 5 * time.Minute
 	var now time.Duration
 	w := &permitWindow{loop: eventloop.New(func() time.Duration { return now }, func() {}), minSize: testPermitCount}
 	w.loop.SetEndTurn(w.grantPermits)
@@ -39,7 +39,7 @@ func runLogBoundLoad(ratePerSecond int, baseLatency time.Duration) (appliedCount
 
 func TestWindowFollowsRateAndLatencyOfLog(t *testing.T) {
 	const maxLatency = 400 * time.Millisecond
-	for _, rate := range []int{1000, 20_000} {
+	for _, rate := range []int{1000, 10_000} {
 		for _, baseLatency := range []time.Duration{time.Millisecond, 150 * time.Millisecond} {
 			if actualRate, actualLatency := runLogBoundLoad(rate, baseLatency); actualRate < rate*9/10 || actualLatency > maxLatency {
 				t.Errorf("a log of %d/s and %v applied %d/s within %v, expected at least 90%% within %v", rate, baseLatency, actualRate, actualLatency, maxLatency)

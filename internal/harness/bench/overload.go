@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,10 @@ const (
 	normalLoadFactor = 0.5
 	// maxWarmUpDuration bounds the closed loop whose rate selects the hot payees.
 	maxWarmUpDuration = time.Second
+	// The driver stands for many application processes. It collects garbage rarely, since each
+	// collection scans the stacks of all waiting payments and delays those in progress.
+	driverGCPercent   = 800
+	driverMemoryBytes = 8 << 30
 )
 
 // OverloadOptions configures RunOverload.
@@ -92,6 +97,8 @@ func (g storeGroup) ExecutePayment(ctx context.Context, request workload.Request
 // RunOverload measures capacity, offers a multiple of it and observes the recovery. It
 // then starts a burst of payments, and floods the cluster with status queries.
 func RunOverload(ctx context.Context, h *Harness, options OverloadOptions) (report *OverloadReport, err error) {
+	defer debug.SetGCPercent(debug.SetGCPercent(driverGCPercent))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(driverMemoryBytes))
 	r := &overloadRun{Harness: h, options: options}
 	if err := r.prepareRun(ctx); err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/handoffdb/handoffdb/internal/wait"
@@ -18,6 +19,8 @@ const (
 	// maxInFlight bounds the goroutines of an open loop, at about 6 GB. Arrivals
 	// beyond it start late, and the delay counts as latency.
 	maxInFlight = 1 << 19
+	// maxIdleWorkerCount bounds the stacks that the garbage collector scans after a peak.
+	maxIdleWorkerCount = 1024
 	// maxGeneratorRate is the number of arrivals per second that one goroutine schedules.
 	maxGeneratorRate = 50_000
 )
@@ -85,23 +88,29 @@ type runner struct {
 func (r *runner) runOpenLoop(ctx context.Context, rate float64, maxWorkerCount int) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	arrivalTimes, workerCount := make(chan time.Time), 0
+	arrivalTimes, workers := make(chan time.Time), make(chan struct{}, maxWorkerCount)
 	defer close(arrivalTimes)
+	var idleCount atomic.Int32
+	runWorker := func(arrivalTime time.Time) {
+		defer func() { <-workers }()
+		for isOpen := true; isOpen; idleCount.Add(-1) {
+			r.executePayment(ctx, arrivalTime, r.Rate)
+			if isOpen = idleCount.Add(1) <= maxIdleWorkerCount; isOpen {
+				arrivalTime, isOpen = <-arrivalTimes
+			}
+		}
+	}
 	for arrivalTime := time.Now(); wait.SleepUntil(ctx, arrivalTime) == nil; arrivalTime = arrivalTime.Add(drawInterval(rate)) {
-		if workerCount == maxWorkerCount {
-			arrivalTimes <- arrivalTime
+		select {
+		case arrivalTimes <- arrivalTime:
 			continue
+		default:
 		}
 		select {
 		case arrivalTimes <- arrivalTime:
-		default:
-			workerCount++
-			group.Go(func() {
-				r.executePayment(ctx, arrivalTime, r.Rate)
-				for nextTime := range arrivalTimes {
-					r.executePayment(ctx, nextTime, r.Rate)
-				}
-			})
+		case workers <- struct{}{}:
+			firstTime := arrivalTime
+			group.Go(func() { runWorker(firstTime) })
 		}
 	}
 }
