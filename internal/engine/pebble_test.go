@@ -180,15 +180,22 @@ func TestBlockedFlushReportsBacklogWithoutBlockingWrites(t *testing.T) {
 	waitForBacklog(t, engine, false)
 }
 
+// blockedCompactionFileSystem blocks each compaction until resumed is closed.
+type blockedCompactionFileSystem struct {
+	vfs.FS
+	resumed chan struct{}
+}
+
+func (s blockedCompactionFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == "pebble-compaction" {
+		<-s.resumed
+	}
+	return s.FS.Create(name, category)
+}
+
 func TestBlockedCompactionReportsBacklog(t *testing.T) {
 	diskResumed := make(chan struct{})
-	// Compactions read tables, and flushes do not.
-	engine := openTestPebble(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpOpen && strings.HasSuffix(operation.Path, ".sst") {
-			<-diskResumed
-		}
-		return nil
-	})))
+	engine := openTestPebble(t, blockedCompactionFileSystem{vfs.NewMem(), diskResumed})
 	defer closeTestPebble(t, engine)
 	// The first table moves to a lower level without being read.
 	for range 2 * backlogSublevelCount {

@@ -96,10 +96,14 @@ func TestGetSeesWritesToCachedKey(t *testing.T) {
 			require.NoError(t, err)
 			t.Cleanup(func() { require.NoError(t, target.Close()) })
 			commitBatch(target, func(b Batch) { b.Set(key, []byte("old")) })
+			target.Flush()
 			target.Get(key)
 			testCase.write(target)
-			actual, _ := target.Get(key)
-			require.Equal(t, testCase.expected, string(actual))
+			for range 2 {
+				actual, _ := target.Get(key)
+				require.Equal(t, testCase.expected, string(actual))
+				target.Flush()
+			}
 		})
 	}
 }
