@@ -1283,9 +1283,11 @@ type NodeStatus struct {
 	// Event counts since the process started, by name.
 	Counters map[string]uint64 `protobuf:"bytes,5,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// User plus system time of the process.
-	CpuNanoseconds int64        `protobuf:"varint,6,opt,name=cpu_nanoseconds,json=cpuNanoseconds,proto3" json:"cpu_nanoseconds,omitempty"`
-	ResidentBytes  uint64       `protobuf:"varint,7,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
-	Formats        *FormatRange `protobuf:"bytes,8,opt,name=formats,proto3" json:"formats,omitempty"`
+	CpuNanoseconds int64  `protobuf:"varint,6,opt,name=cpu_nanoseconds,json=cpuNanoseconds,proto3" json:"cpu_nanoseconds,omitempty"`
+	ResidentBytes  uint64 `protobuf:"varint,7,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
+	// The part of resident_bytes that --cache-size bounds, without the block cache.
+	CacheBytes uint64       `protobuf:"varint,60,opt,name=cache_bytes,json=cacheBytes,proto3" json:"cache_bytes,omitempty"`
+	Formats    *FormatRange `protobuf:"bytes,8,opt,name=formats,proto3" json:"formats,omitempty"`
 	// The disk is full or makes no progress.
 	Stalled   bool      `protobuf:"varint,9,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	DiskState DiskState `protobuf:"varint,20,opt,name=disk_state,json=diskState,proto3,enum=handoffdb.DiskState" json:"disk_state,omitempty"`
@@ -1379,6 +1381,13 @@ func (x *NodeStatus) GetCpuNanoseconds() int64 {
 func (x *NodeStatus) GetResidentBytes() uint64 {
 	if x != nil {
 		return x.ResidentBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetCacheBytes() uint64 {
+	if x != nil {
+		return x.CacheBytes
 	}
 	return 0
 }
@@ -1891,7 +1900,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\bTakeover\x12\x15\n" +
 	"\x06age_us\x18\x01 \x01(\x03R\x05ageUs\x12\x1f\n" +
 	"\vis_failover\x18\x02 \x01(\bR\n" +
-	"isFailover\"\xd3\x05\n" +
+	"isFailover\"\xf4\x05\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.handoffdb.NodeInfoR\x04node\x12\x1a\n" +
@@ -1900,7 +1909,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\v2\x18.handoffdb.ReplicaStatusR\breplicas\x12?\n" +
 	"\bcounters\x18\x05 \x03(\v2#.handoffdb.NodeStatus.CountersEntryR\bcounters\x12'\n" +
 	"\x0fcpu_nanoseconds\x18\x06 \x01(\x03R\x0ecpuNanoseconds\x12%\n" +
-	"\x0eresident_bytes\x18\a \x01(\x04R\rresidentBytes\x120\n" +
+	"\x0eresident_bytes\x18\a \x01(\x04R\rresidentBytes\x12\x1f\n" +
+	"\vcache_bytes\x18< \x01(\x04R\n" +
+	"cacheBytes\x120\n" +
 	"\aformats\x18\b \x01(\v2\x16.handoffdb.FormatRangeR\aformats\x12\x18\n" +
 	"\astalled\x18\t \x01(\bR\astalled\x123\n" +
 	"\n" +

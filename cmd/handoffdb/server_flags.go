@@ -56,7 +56,7 @@ func (f *serverFlags) register(command *cobra.Command) {
 	flags.StringVar(&config.GatewayAddress, "gateway-address", "", "`address` of the gRPC gateway (default: none)")
 	flags.StringVar(&config.CertificateDirectory, "certs-dir", "", "`directory` created by \"cert node\"; requires mutual TLS on all ports")
 	flags.BoolVar(&config.Insecure, "insecure", false, "allow addresses other than loopback without TLS")
-	flags.StringVar(&f.cacheSize, "cache-size", fmt.Sprintf("%dMiB", engine.GetDefaultCacheBytes()>>20), "`size` of the block cache, in MiB or GiB; a cache of row values adds up to half")
+	flags.StringVar(&f.cacheSize, "cache-size", fmt.Sprintf("%dMiB", engine.GetDefaultCacheBytes()>>20), "`size` up to which the caches and write buffers grow, in MiB or GiB; by default a quarter of the memory")
 	flags.IntVar(&config.Node.LoopCount, "loops", server.GetDefaultLoopCount(), "`count` of event loops for partitions")
 
 	settings := &config.Node.Settings

@@ -26,7 +26,7 @@ type pacedFileSystem struct {
 
 func (s *pacedFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := s.FS.Create(name, category)
-	if err != nil || s.coreCount >= unpacedCoreCount || category != "pebble-compaction" && category != "pebble-memtable-flush" {
+	if err != nil || s.coreCount >= unpacedCoreCount || category != compactionCategory && category != flushCategory {
 		return file, err
 	}
 	return &pacedFile{File: file, pacer: s, sliceStartTime: time.Now()}, nil

@@ -42,12 +42,18 @@ func newMemorySubject(memory *Memory) subject {
 	}
 }
 
+// smallTableOptions makes a few rows fill several tables, which a flush ingests.
+var smallTableOptions = PebbleOptions{ingestionFileBytes: 200, maxBatchFlushBytes: 100}
+
 func openTestPebble(t rapid.TB, fileSystem vfs.FS) *Pebble {
-	engine, err := OpenPebble("engine", PebbleOptions{
-		Logger:             slog.New(slog.DiscardHandler),
-		fileSystem:         fileSystem,
-		ingestionFileBytes: 200,
-	})
+	options := smallTableOptions
+	options.fileSystem = fileSystem
+	return openTestPebbleWith(t, options)
+}
+
+func openTestPebbleWith(t rapid.TB, options PebbleOptions) *Pebble {
+	options.Logger = slog.New(slog.DiscardHandler)
+	engine, err := OpenPebble("engine", options)
 	if err != nil {
 		t.Fatalf("OpenPebble: %v", err)
 	}
@@ -64,8 +70,16 @@ func cloneAfterCrash(fileSystem *vfs.MemFS, random uint64) *vfs.MemFS {
 	return fileSystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: int(random % 3 * 50), RNG: rand.New(rand.NewPCG(random, 0))})
 }
 
-func newPebbleSubject(t rapid.TB, fileSystem *vfs.MemFS) subject {
-	engine := openTestPebble(t, fileSystem)
+func newPebbleSubject(t *rapid.T, fileSystem *vfs.MemFS) subject {
+	// The low limits fill memtables, and leave tables without an index in memory or a reader.
+	engine := openTestPebbleWith(t, PebbleOptions{
+		CacheBytes:         rapid.SampledFrom([]int64{1 << 20, 1 << 20, 400}).Draw(t, "cacheBytes"),
+		MemtableBytes:      rapid.SampledFrom([]int{1 << 20, 1 << 10}).Draw(t, "memtableBytes"),
+		OpenFileCount:      rapid.SampledFrom([]int{0, 0, minPebbleFileCount + 2}).Draw(t, "openFileCount"),
+		maxBatchFlushBytes: rapid.SampledFrom([]int{1, 0}).Draw(t, "maxBatchFlushBytes"),
+		ingestionFileBytes: smallTableOptions.ingestionFileBytes,
+		fileSystem:         fileSystem,
+	})
 	return subject{
 		Engine: engine,
 		crash:  func(random uint64) subject { return newPebbleSubject(t, cloneAfterCrash(fileSystem, random)) },
@@ -167,6 +181,21 @@ func (m *conformanceMachine) CommitBatch(t *rapid.T) {
 	}
 	batch.Commit()
 	m.versions = append(m.versions, content)
+}
+
+// CommitBatches makes a memtable merge its runs.
+func (m *conformanceMachine) CommitBatches(t *rapid.T) {
+	for range rapid.SampledFrom([]int{0, 0, mergedRunCount + 1}).Draw(t, "batchCount") {
+		m.CommitBatch(t)
+	}
+}
+
+func (m *conformanceMachine) Compact(t *rapid.T) {
+	if engine, ok := m.engine.Engine.(*Pebble); ok {
+		if err := engine.database.Compact(t.Context(), firstKey, append(keyGenerator.Draw(t, "end"), 0), false); err != nil {
+			t.Fatalf("Compact: %v", err)
+		}
+	}
 }
 
 func (m *conformanceMachine) Ingest(t *rapid.T) {

@@ -2,79 +2,56 @@ package engine
 
 import (
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
 // backlogSublevelCount is the depth of level 0 from which compactions count as
-// behind. Every sublevel adds a filter probe to each point read.
-const backlogSublevelCount = 12
+// behind. Every sublevel adds a filter probe to each point read, and a seek to each scan.
+const backlogSublevelCount = 2 * compactionSublevelCount
 
-// bulkBytesPerSecond is the rate of writes from which flushes are urgent. Payments
-// that saturate two cores write less than half of it.
-const bulkBytesPerSecond = 16 << 20
-
-// backlogMonitor tracks how far flushes and compactions are behind.
-type backlogMonitor struct {
-	isFlushing atomic.Bool
-	// bytesSinceFlushBegin is the size of the batches committed since the
-	// latest flush began. Pebble has no event for a queued memtable.
-	bytesSinceFlushBegin atomic.Int64
-	flushBeginTime       atomic.Pointer[time.Time]
-	sublevelCount        atomic.Int32
-
+// levelWatcher follows the changes to the database's tables.
+type levelWatcher struct {
+	sublevelCount atomic.Int32
 	// levelsChanged wakes watchLevels. Listeners run under Pebble's mutex, so
 	// they cannot read the metrics themselves.
 	levelsChanged chan struct{}
 	stop          chan struct{}
 }
 
-func newBacklogMonitor() *backlogMonitor {
-	return &backlogMonitor{levelsChanged: make(chan struct{}, 1), stop: make(chan struct{})}
+func newLevelWatcher() *levelWatcher {
+	return &levelWatcher{levelsChanged: make(chan struct{}, 1), stop: make(chan struct{})}
 }
 
-func (m *backlogMonitor) isBacklogged() bool {
-	return m.isFlushing.Load() && m.bytesSinceFlushBegin.Load() >= memtableBytes ||
-		m.sublevelCount.Load() >= backlogSublevelCount
-}
+func (w *levelWatcher) isBacklogged() bool { return w.sublevelCount.Load() >= backlogSublevelCount }
 
-// isUrgent reports whether slowing down flushes or compactions would make them fall behind.
-func (m *backlogMonitor) isUrgent() bool {
-	beginTime := m.flushBeginTime.Load()
-	return m.isBacklogged() || beginTime != nil && float64(m.bytesSinceFlushBegin.Load()) > bulkBytesPerSecond*time.Since(*beginTime).Seconds()
-}
-
-func (m *backlogMonitor) buildListener() pebble.EventListener {
+func (w *levelWatcher) buildListener() pebble.EventListener {
 	return pebble.EventListener{
-		FlushBegin: func(pebble.FlushInfo) {
-			m.bytesSinceFlushBegin.Store(0)
-			m.flushBeginTime.Store(new(time.Now()))
-			m.isFlushing.Store(true)
-		},
-		FlushEnd: func(pebble.FlushInfo) {
-			m.isFlushing.Store(false)
-			m.notifyLevelsChanged()
-		},
-		CompactionEnd: func(pebble.CompactionInfo) { m.notifyLevelsChanged() },
-		TableIngested: func(pebble.TableIngestInfo) { m.notifyLevelsChanged() },
+		FlushEnd:      func(pebble.FlushInfo) { w.notifyLevelsChanged() },
+		CompactionEnd: func(pebble.CompactionInfo) { w.notifyLevelsChanged() },
+		TableIngested: func(pebble.TableIngestInfo) { w.notifyLevelsChanged() },
+		// The file's space is free only once its reader is closed too.
+		TableDeleted: func(pebble.TableDeleteInfo) { w.notifyLevelsChanged() },
 	}
 }
 
-func (m *backlogMonitor) notifyLevelsChanged() {
+func (w *levelWatcher) notifyLevelsChanged() {
 	select {
-	case m.levelsChanged <- struct{}{}:
+	case w.levelsChanged <- struct{}{}:
 	default:
 	}
 }
 
-// watchLevels keeps sublevelCount current until stop is closed.
-func (m *backlogMonitor) watchLevels(database *pebble.DB) {
+// watchLevels keeps sublevelCount and tables current until stop is closed.
+func (w *levelWatcher) watchLevels(database *pebble.DB, tables *tableIndex) {
 	for {
-		m.sublevelCount.Store(database.Metrics().Levels[0].Sublevels)
+		w.sublevelCount.Store(database.Metrics().Levels[0].Sublevels)
+		if tables.refresh() {
+			w.notifyLevelsChanged()
+		}
 		select {
-		case <-m.levelsChanged:
-		case <-m.stop:
+		case <-w.levelsChanged:
+		case <-w.stop:
 			return
 		}
 	}

@@ -126,6 +126,7 @@ func (i *pebbleIngestion) Commit() {
 	// flushing a memtable that overlaps the spans, which blocks all writers.
 	i.engine.Flush()
 	options.checkError("ingest", i.engine.database.Ingest(context.Background(), i.paths))
+	i.engine.tables.refresh()
 	for _, span := range i.spans {
 		i.engine.values.invalidateSpan(span)
 	}

@@ -5,35 +5,28 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"runtime"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// The measurements behind these values are in journal/engine.md.
+// The measurements behind these values are in journal/engine.md and journal/storage-cost.md.
 const (
-	// valueCacheFraction sizes the value cache relative to the block cache. By default
-	// it then holds about 180,000 rows of 100 bytes.
-	valueCacheFraction = 0.375
-	// memtableBytes is small so that the memtables queued during a bulk write
-	// fit in that write's memory budget of 256 MB. A smaller one costs more CPU in
-	// flushes and compactions; see journal/cpu.md.
-	memtableBytes = 32 << 20
-	// reservedCacheBytes is what Pebble deducts from its cache for the current memtable
-	// and the one that it keeps for reuse.
-	reservedCacheBytes = 2 * memtableBytes
+	// maxBatchFlushBytes is the size up to which a memtable is flushed as a batch of Pebble.
+	maxBatchFlushBytes = 4 << 20
+	// reservedCacheBytes is what Pebble deducts from its cache for its own memtable and the
+	// one that it keeps for reuse. They hold only such batches.
+	reservedCacheBytes = 2 * maxBatchFlushBytes
 	// compactionSublevelCount is the depth at which level 0 is compacted. Writes are
 	// scattered, so each such compaction rewrites the whole next level, whereas a
-	// sublevel costs a read only a filter probe. See journal/cpu.md.
-	compactionSublevelCount = 6
-	// Pebble blocks Batch.Commit, and with it an event loop, at these limits.
-	// They are far above those of IsBacklogged, so only a stalled disk reaches
-	// them.
-	stopWritesMemtableCount = 32
+	// sublevel costs a point read only a filter probe.
+	compactionSublevelCount = 10
+	// stopWritesSublevelCount is where Pebble blocks flushes. It is far above the limit of
+	// IsBacklogged, so only a stalled disk reaches it.
 	stopWritesSublevelCount = 1000
 	// separatedValueBytes is the size from which values live in blob files,
 	// which compactions do not rewrite.
@@ -41,19 +34,22 @@ const (
 	// maxCompactionCount bounds concurrent compactions, which also never take
 	// more than half of the cores from the event loops.
 	maxCompactionCount = 3
-	// maxTableBytes bounds a table's filter, which a point read loads whole, to
-	// about 150 KB. maxOpenFileCount then keeps 160 GB of tables open.
-	maxTableBytes    = 16 << 20
-	maxOpenFileCount = 10_000
+	// maxTableBytes bounds the work and the free space that one compaction takes.
+	maxTableBytes = 16 << 20
+	// Pebble keeps half of PebbleOptions.OpenFileCount open, within these bounds. Point reads
+	// use the rest.
+	minPebbleFileCount, maxPebbleFileCount = 64, 10_000
 	// bloomBitsPerKey gives 1% false positives.
 	bloomBitsPerKey = 10
 )
 
 // PebbleOptions configures OpenPebble. The zero value is valid.
 type PebbleOptions struct {
-	// CacheBytes is the size of the block cache, without the memtables. The value
-	// cache adds up to half to it. The default is GetDefaultCacheBytes.
+	// CacheBytes bounds the caches and memtables together, unless it is below 512 MiB. They
+	// take memory only as they fill. The default is GetDefaultCacheBytes.
 	CacheBytes int64
+	// MemtableBytes bounds the writes that are flushed together; see GetMemtableBytes.
+	MemtableBytes int
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// Fatal receives I/O errors and corruption, on any goroutine, and ends the
@@ -61,22 +57,29 @@ type PebbleOptions struct {
 	Fatal func(error)
 	// Space is optional.
 	Space SpaceMonitor
-	// OpenFileCount, if not 0, lowers the number of descriptors that the engine keeps.
+	// OpenFileCount, if not 0, bounds the descriptors that the engine keeps.
 	OpenFileCount int
 
 	// Tests replace these.
 	fileSystem         vfs.FS
 	ingestionFileBytes uint64
+	maxBatchFlushBytes int
 }
 
 func (o PebbleOptions) applyDefaults() PebbleOptions {
 	o.CacheBytes = cmp.Or(o.CacheBytes, GetDefaultCacheBytes())
+	o.MemtableBytes = cmp.Or(o.MemtableBytes, minMemtableBytes)
+	o.maxBatchFlushBytes = cmp.Or(o.maxBatchFlushBytes, maxBatchFlushBytes)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.Space = cmp.Or[SpaceMonitor](o.Space, unmonitoredSpace{})
-	o.OpenFileCount = min(cmp.Or(o.OpenFileCount, maxOpenFileCount), maxOpenFileCount)
+	o.OpenFileCount = cmp.Or(o.OpenFileCount, 2*maxPebbleFileCount)
 	o.fileSystem = cmp.Or(o.fileSystem, vfs.Default)
 	o.ingestionFileBytes = cmp.Or(o.ingestionFileBytes, maxTableBytes)
 	return o
+}
+
+func (o *PebbleOptions) getPebbleFileCount() int {
+	return min(max(o.OpenFileCount/2, minPebbleFileCount), maxPebbleFileCount)
 }
 
 // checkError does not return if err is set.
@@ -97,15 +100,15 @@ func (o *PebbleOptions) buildDatabaseOptions() *pebble.Options {
 		FS:                          o.fileSystem,
 		Logger:                      pebbleLogger{o},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
-		MaxOpenFiles:                o.OpenFileCount,
+		MaxOpenFiles:                o.getPebbleFileCount(),
 		DisableWAL:                  true, // the Raft log is the write-ahead log
-		MemTableSize:                memtableBytes,
-		MemTableStopWritesThreshold: stopWritesMemtableCount,
+		MemTableSize:                maxBatchFlushBytes,
 		L0CompactionThreshold:       2 * compactionSublevelCount, // Pebble counts each sublevel twice
 		L0StopWritesThreshold:       stopWritesSublevelCount,
+		MemTableStopWritesThreshold: math.MaxInt16, // the write buffer commits one batch at a time
 		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), maxCompactionCount) },
-		// Range deletions in a memtable slow down every read and free no space.
-		FlushDelayDeleteRange: 10 * time.Second,
+		// A compaction of level 0 then rewrites about as much as it adds.
+		LBaseMaxBytes: compactionSublevelCount * int64(o.MemtableBytes),
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
 				if errors.Is(err, syscall.ENOSPC) {
@@ -136,10 +139,10 @@ func (o *PebbleOptions) buildDatabaseOptions() *pebble.Options {
 	// The other levels inherit the filter policy.
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
-	options.EnsureDefaults()
-	for level, tableBytes := range options.TargetFileSizes {
-		options.TargetFileSizes[level] = min(tableBytes, maxTableBytes)
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = maxTableBytes
 	}
+	options.EnsureDefaults()
 	return options
 }
 

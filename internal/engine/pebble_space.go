@@ -103,7 +103,7 @@ type reservingFileSystem struct {
 }
 
 func (s *reservingFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category != "pebble-compaction" && category != "pebble-memtable-flush" && category != "pebble-blob-file-rewrite" {
+	if category != compactionCategory && category != flushCategory && category != "pebble-blob-file-rewrite" {
 		return s.FS.Create(name, category)
 	}
 	if retryTime := s.retryTime.Load(); retryTime != nil {

@@ -54,21 +54,43 @@ func listStagedFiles(t *testing.T, engine *Pebble) []string {
 	return names
 }
 
-func TestIngestionIsAtomicAtEveryCrashPoint(t *testing.T) {
-	fileSystem := vfs.NewCrashableMem()
-	var mutex sync.Mutex
-	var images []*vfs.MemFS
-	var isRecording atomic.Bool
-	engine := openTestPebble(t, errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isRecording.Load() && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-			mutex.Lock()
-			defer mutex.Unlock()
+// crashRecorder copies a file system as a power loss would leave it.
+type crashRecorder struct {
+	fileSystem  vfs.FS
+	memory      *vfs.MemFS
+	isRecording atomic.Bool
+	mutex       sync.Mutex
+	images      []*vfs.MemFS
+}
+
+func newCrashRecorder() *crashRecorder {
+	r := &crashRecorder{memory: vfs.NewCrashableMem()}
+	r.fileSystem = errorfs.Wrap(r.memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if r.isRecording.Load() && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
 			for range 3 {
-				images = append(images, cloneAfterCrash(fileSystem, uint64(len(images))))
+				r.images = append(r.images, cloneAfterCrash(r.memory, uint64(len(r.images))))
 			}
 		}
 		return nil
-	})))
+	}))
+	return r
+}
+
+// recordImages returns images from before each write of work, and one from after it.
+func (r *crashRecorder) recordImages(work func()) []*vfs.MemFS {
+	r.isRecording.Store(true)
+	work()
+	r.isRecording.Store(false)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return append(slices.Clone(r.images), cloneAfterCrash(r.memory, 0))
+}
+
+func TestIngestionIsAtomicAtEveryCrashPoint(t *testing.T) {
+	recorder := newCrashRecorder()
+	engine := openTestPebble(t, recorder.fileSystem)
 	flushed, ingested := makeRows(20, "old"), makeRows(10, "new")
 	commitRows(engine, flushed)
 	engine.Flush()
@@ -79,19 +101,16 @@ func TestIngestionIsAtomicAtEveryCrashPoint(t *testing.T) {
 	if names := listStagedFiles(t, engine); len(names) < 2 {
 		t.Fatalf("staged files are %q, expected several", names)
 	}
-	isRecording.Store(true)
-	ingestion.Commit()
-	isRecording.Store(false)
-	finalImage := cloneAfterCrash(fileSystem, 0)
+	images := recorder.recordImages(ingestion.Commit)
 	closeTestPebble(t, engine)
 
 	versions := []model{flushed, maps.Clone(flushed), ingested}
 	maps.Copy(versions[1], earlierBatch)
 	maps.Copy(versions[2], earlierBatch)
-	for index, image := range append(images, finalImage) {
+	for index, image := range images {
 		recovered := openTestPebble(t, image)
 		actual := readRows(t, recovered.NewIterator(fullSpan))
-		if image == finalImage {
+		if index == len(images)-1 {
 			versions = versions[2:]
 		}
 		if !slices.ContainsFunc(versions, func(version model) bool { return maps.Equal(version, actual) }) {
@@ -171,26 +190,13 @@ func TestBlockedFlushReportsBacklogWithoutBlockingWrites(t *testing.T) {
 	waitForBacklog(t, engine, false)
 
 	value := strings.Repeat("v", 1<<20)
-	for index := range 3 * memtableBytes / len(value) {
+	for index := range 3 * minMemtableBytes / len(value) {
 		commitRows(engine, model{fmt.Sprint(index): value})
 	}
 	waitForBacklog(t, engine, true)
 	close(diskResumed)
 	flusher.Wait()
 	waitForBacklog(t, engine, false)
-}
-
-// blockedCompactionFileSystem blocks each compaction until resumed is closed.
-type blockedCompactionFileSystem struct {
-	vfs.FS
-	resumed chan struct{}
-}
-
-func (s blockedCompactionFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == "pebble-compaction" {
-		<-s.resumed
-	}
-	return s.FS.Create(name, category)
 }
 
 func TestBlockedCompactionReportsBacklog(t *testing.T) {
@@ -264,15 +270,15 @@ func TestMemtablesDoNotDisplaceTheBlockCache(t *testing.T) {
 	commitRows(engine, makeRows(100, "v"))
 	// Memtables start small, and double until they have their full size.
 	filler := model{"filler": strings.Repeat("f", 64<<10)}
-	for range 4 * memtableBytes / len(filler["filler"]) {
+	for range 4 * minMemtableBytes / len(filler["filler"]) {
 		commitRows(engine, filler)
 	}
 	if err := engine.database.Compact(t.Context(), nil, []byte("z"), false); err != nil {
 		t.Fatal(err)
 	}
-	engine.pebbleReader.Get([]byte("row007"))
+	engine.readThroughBlockCache([]byte("row007"))
 	hitCount := engine.database.Metrics().BlockCache.Hits
-	engine.pebbleReader.Get([]byte("row007"))
+	engine.readThroughBlockCache([]byte("row007"))
 	const expectedCount = 2 // The index and the row's block. The last level's filter is not read.
 	if actual := engine.database.Metrics().BlockCache.Hits - hitCount; actual < expectedCount {
 		t.Errorf("a repeated read had %d cache hits, expected at least %d", actual, expectedCount)

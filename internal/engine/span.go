@@ -23,12 +23,17 @@ func (s Span) isEmpty() bool {
 	return bytes.Compare(s.getStartKey(), s.End) >= 0
 }
 
+// clone returns a deep copy whose start is a key.
+func (s Span) clone() Span {
+	return Span{Start: bytes.Clone(s.getStartKey()), End: bytes.Clone(s.End)}
+}
+
 // cloneSpans returns a deep copy of spans, without the empty ones.
 func cloneSpans(spans []Span) []Span {
 	var clones []Span
 	for _, span := range spans {
 		if !span.isEmpty() {
-			clones = append(clones, Span{Start: bytes.Clone(span.getStartKey()), End: bytes.Clone(span.End)})
+			clones = append(clones, span.clone())
 		}
 	}
 	return clones

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"hash/maphash"
 	"math"
+	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,10 +22,11 @@ const (
 	maxRecordBytes = 1 << 10
 	// A record is the 16-bit lengths of its key and value, followed by both.
 	recordHeaderBytes = 2 + 2
-	// A slot is a 64-bit position. One per ringBytesPerSlot gives a record of a 100-byte
-	// row four slots, so few keys collide.
-	slotBytes        = 8
+	// One slot per ringBytesPerSlot gives a record of a 100-byte row four, so few keys collide.
 	ringBytesPerSlot = 32
+	// A slot holds a position above tagBits of its key's hash, which save a miss the read
+	// of another key's record.
+	tagBits = 8
 )
 
 // valueCache holds the current values of recently read keys, and evicts the oldest.
@@ -43,7 +46,9 @@ type valueShard struct {
 	// ring holds the records. The one at a position begins at position % len(ring).
 	ring []byte
 	// slots holds the position of the latest record for each hash of a key, or 0.
-	slots []byte
+	// Only the first slotCount, a power of two, are in use, so that few keys take few pages.
+	slots     []atomic.Uint64
+	slotCount atomic.Uint64
 	// end is the position of the next record. It starts at 1 and only increases.
 	end uint64
 	// writeCount counts the calls of update and invalidateSpan.
@@ -53,36 +58,54 @@ type valueShard struct {
 	invalidatedPositions [math.MaxUint8 + 1]uint64
 }
 
-// newValueCache returns a cache for about byteCount bytes of records.
+// newValueCache returns a cache that takes up to about byteCount bytes.
 func newValueCache(byteCount int) (*valueCache, error) {
-	ringBytes := max(byteCount/valueShardCount, maxRecordBytes)
+	ringBytes := max(byteCount/valueShardCount/(ringBytesPerSlot+slotBytes)*ringBytesPerSlot, maxRecordBytes)
 	shardBytes := ringBytes + ringBytes/ringBytesPerSlot*slotBytes
-	memory, err := unix.Mmap(-1, 0, valueShardCount*shardBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	memory, err := mapMemory(valueShardCount * shardBytes)
 	if err != nil {
-		return nil, fmt.Errorf("allocate value cache of %d bytes: %w", byteCount, err)
+		return nil, fmt.Errorf("create value cache: %w", err)
 	}
 	cache := &valueCache{memory: memory, seed: maphash.MakeSeed()}
 	for index := range cache.shards {
 		region := memory[index*shardBytes:][:shardBytes]
-		cache.shards[index] = valueShard{ring: region[:ringBytes], slots: region[ringBytes:], end: 1}
+		cache.shards[index] = valueShard{ring: region[:ringBytes], slots: castToSlots(region[ringBytes:]), end: 1}
+		cache.shards[index].slotCount.Store(maxRecordBytes / ringBytesPerSlot)
 	}
 	return cache, nil
 }
 
 func (c *valueCache) close() error { return unix.Munmap(c.memory) }
 
-func (c *valueCache) locateKey(key []byte) (shard *valueShard, slot []byte) {
+func (c *valueCache) getUsedBytes() (byteCount int64) {
+	for index := range c.shards {
+		shard := &c.shards[index]
+		shard.mutex.Lock()
+		byteCount += int64(min(shard.end, uint64(len(shard.ring))) + shard.slotCount.Load()*slotBytes)
+		shard.mutex.Unlock()
+	}
+	return byteCount
+}
+
+// keyHash selects a key's slot in its shard, and its tag.
+type keyHash uint64
+
+func (h keyHash) getTag() uint8 { return uint8(h >> (64 - tagBits)) }
+
+func (c *valueCache) locateKey(key []byte) (*valueShard, keyHash) {
 	hash := maphash.Bytes(c.seed, key)
-	shard = &c.shards[hash%valueShardCount]
-	slotIndex := hash / valueShardCount % uint64(len(shard.slots)/slotBytes)
-	return shard, shard.slots[slotIndex*slotBytes:][:slotBytes]
+	return &c.shards[hash%valueShardCount], keyHash(hash)
+}
+
+func (s *valueShard) getSlot(hash keyHash) *atomic.Uint64 {
+	return &s.slots[uint64(hash)/valueShardCount&(s.slotCount.Load()-1)]
 }
 
 // get returns a copy of the value of key. On a miss it caches the result of read.
 func (c *valueCache) get(key []byte, read func(key []byte) ([]byte, bool)) (value []byte, found bool) {
-	shard, slot := c.locateKey(key)
+	shard, hash := c.locateKey(key)
 	shard.mutex.Lock()
-	value, found = shard.findValue(slot, key)
+	value, found = shard.findValue(hash, key)
 	value, writeCount := bytes.Clone(value), shard.writeCount
 	shard.mutex.Unlock()
 	if found {
@@ -93,7 +116,7 @@ func (c *valueCache) get(key []byte, read func(key []byte) ([]byte, bool)) (valu
 		defer shard.mutex.Unlock()
 		// A write during read may have replaced value.
 		if shard.writeCount == writeCount {
-			shard.appendRecord(slot, key, value)
+			shard.appendRecord(hash, key, value)
 		}
 	}
 	return value, found
@@ -101,16 +124,40 @@ func (c *valueCache) get(key []byte, read func(key []byte) ([]byte, bool)) (valu
 
 // update applies a write to the record of key, if there is one.
 func (c *valueCache) update(key, value []byte, isDelete bool) {
-	shard, slot := c.locateKey(key)
+	shard, hash := c.locateKey(key)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	shard.writeCount++
-	switch cached, found := shard.findValue(slot, key); {
+	switch cached, found := shard.findValue(hash, key); {
 	case !found:
 	case isDelete || len(value) != len(cached):
-		clear(slot)
+		shard.getSlot(hash).Store(0)
 	default:
 		copy(cached, value)
+	}
+}
+
+// applyMemtable applies the writes of view, which the database has stored.
+func (c *valueCache) applyMemtable(view memtableView) {
+	defer runtime.KeepAlive(view.table)
+	for _, span := range view.deleted {
+		c.invalidateSpan(span.Span)
+	}
+	source := view.table.records
+	var slots [prefetchCount]*atomic.Uint64
+	for offsets := range view.table.listNewestRecords() {
+		for index, offset := range offsets {
+			shard, hash := c.locateKey(source.getKey(offset))
+			slots[index] = shard.getSlot(hash)
+		}
+		for _, slot := range slots[:len(offsets)] {
+			slot.Load()
+		}
+		for _, offset := range offsets {
+			key := source.getKey(offset)
+			value, found := source.getValue(offset)
+			c.update(key, value, !found || view.deleted.deletesRecord(key, offset))
+		}
 	}
 }
 
@@ -129,9 +176,10 @@ func (c *valueCache) invalidateSpan(span Span) {
 }
 
 // findValue returns the value of key inside the ring.
-func (s *valueShard) findValue(slot, key []byte) (value []byte, found bool) {
-	position, ringBytes := binary.LittleEndian.Uint64(slot), uint64(len(s.ring))
-	if len(key) == 0 || position <= s.invalidatedPositions[key[0]] || s.end-position > ringBytes {
+func (s *valueShard) findValue(hash keyHash, key []byte) (value []byte, found bool) {
+	content := s.getSlot(hash).Load()
+	position, ringBytes := content>>tagBits, uint64(len(s.ring))
+	if uint8(content) != hash.getTag() || len(key) == 0 || position <= s.invalidatedPositions[key[0]] || s.end-position > ringBytes {
 		return nil, false
 	}
 	record := s.ring[position%ringBytes:]
@@ -142,7 +190,7 @@ func (s *valueShard) findValue(slot, key []byte) (value []byte, found bool) {
 	return record[keyEnd:][:binary.LittleEndian.Uint16(record[2:])], true
 }
 
-func (s *valueShard) appendRecord(slot, key, value []byte) {
+func (s *valueShard) appendRecord(hash keyHash, key, value []byte) {
 	recordBytes, ringBytes := uint64(recordHeaderBytes+len(key)+len(value)), uint64(len(s.ring))
 	if recordBytes > maxRecordBytes {
 		return
@@ -155,6 +203,11 @@ func (s *valueShard) appendRecord(slot, key, value []byte) {
 	binary.LittleEndian.PutUint16(record[2:], uint16(len(value)))
 	copy(record[recordHeaderBytes:], key)
 	copy(record[recordHeaderBytes+len(key):], value)
-	binary.LittleEndian.PutUint64(slot, s.end)
+	s.getSlot(hash).Store(s.end<<tagBits | uint64(hash.getTag()))
 	s.end += recordBytes
+	if count := s.slotCount.Load(); s.end > count*ringBytesPerSlot && 2*count <= uint64(len(s.slots)) {
+		// Each key finds its position in either half. No key with that record uses the other copy.
+		copy(s.slots[count:], s.slots[:count])
+		s.slotCount.Store(2 * count)
+	}
 }

@@ -83,9 +83,9 @@ func TestGetSeesWritesToCachedKey(t *testing.T) {
 		{"delete", func(e Engine) { commitBatch(e, func(b Batch) { b.Delete(key) }) }, ""},
 		{"range deletion", func(e Engine) { commitBatch(e, func(b Batch) { b.DeleteRange(span) }) }, ""},
 		{"ingestion", func(e Engine) { e.NewIngestion([]Span{span}).Commit() }, ""},
-		{"batch that bypasses the memtable", func(e Engine) {
+		{"batch larger than a memtable", func(e Engine) {
 			commitBatch(e, func(b Batch) {
-				b.Set([]byte("large"), make([]byte, memtableBytes/2))
+				b.Set([]byte("large"), make([]byte, minMemtableBytes))
 				b.Set(key, []byte("new"))
 			})
 		}, "new"},

@@ -176,6 +176,7 @@ func (c *clientSession) isStalled() bool {
 func (c *clientSession) Send(message proto.Message) {
 	if status := message.(*api.Response).NodeStatus; status != nil {
 		status.CpuNanoseconds, status.ResidentBytes = getCPUTime().Nanoseconds(), getResidentBytes()
+		status.CacheBytes = uint64(c.server.store.GetCacheBytes())
 		status.PeerRefusals = c.server.gate.listRefusals()
 	}
 	c.Conn.Send(message)

@@ -64,6 +64,7 @@ type Server struct {
 	// credentials is nil without TLS.
 	credentials *security.NodeCredentials
 	acceptor    transport.Acceptor
+	store       *engine.Pebble
 	log         *wal.Log
 	network     *transport.Network
 	successors  successorSet
@@ -190,11 +191,17 @@ func (s *Server) resolveAddress(address string) (*net.TCPAddr, error) {
 
 func (s *Server) startNode(ctx context.Context) (err error) {
 	disk := startDiskMonitor(s.config.DataDirectory, s.logger)
-	store, err := engine.OpenPebble(s.directory.GetStatePath(),
-		engine.PebbleOptions{CacheBytes: s.config.CacheBytes, Logger: s.logger, Fatal: s.exitOnError, Space: disk, OpenFileCount: s.limits.engineFileCount})
+	memtableBytes, settings := engine.GetMemtableBytes(s.config.CacheBytes, disk.totalBytes.Load()), &s.config.Node.Settings
+	// A checkpoint flushes the memtable, however little it holds.
+	settings.CheckpointBytes = max(settings.CheckpointBytes, uint64(memtableBytes))
+	store, err := engine.OpenPebble(s.directory.GetStatePath(), engine.PebbleOptions{
+		CacheBytes: s.config.CacheBytes, MemtableBytes: memtableBytes,
+		Logger: s.logger, Fatal: s.exitOnError, Space: disk, OpenFileCount: s.limits.engineFileCount,
+	})
 	if err != nil {
 		return err
 	}
+	s.store = store
 	if err := s.openLog(store, disk); err != nil {
 		return err
 	}
@@ -255,7 +262,7 @@ func (s *Server) openLog(store engine.Engine, disk *diskMonitor) error {
 		return err
 	}
 	s.log, err = wal.Open(s.directory.GetLogPath(), wal.Options{
-		Fatal: s.exitOnError, HandleNoSpace: disk.HandleNoSpace,
+		Fatal: s.exitOnError, HandleNoSpace: disk.HandleNoSpace, TruncationBytes: int(s.config.Node.Settings.CheckpointBytes),
 		MustExist: hasState, MustBeWhole: hasState && storage.LoadClusterRecord(store).GetClusterIdentity() != "",
 	})
 	if errors.Is(err, wal.ErrIncomplete) {

@@ -42,6 +42,8 @@ type Options struct {
 	// MustBeWhole does so too if the oldest or newest segment is missing. It must not be
 	// set while a build of format version 1, which records no extent, may have used the log.
 	MustBeWhole bool
+	// TruncationBytes is about how much one Truncate frees, which the log keeps for reuse.
+	TruncationBytes int
 
 	// Tests replace these.
 	fileSystem   vfs.FS
@@ -111,7 +113,7 @@ func Open(directory string, options Options) (*Log, error) {
 		options:     options,
 		directory:   logDirectory{fileSystem: options.fileSystem, path: directory},
 		pending:     pendingGroup{data: startGroup(nil)},
-		spares:      make(chan uint64, maxSpareCount),
+		spares:      make(chan uint64, max(maxSpareCount, options.TruncationBytes/options.segmentBytes+1)),
 		nextSegment: make(chan *openSegment),
 		stop:        make(chan struct{}),
 	}

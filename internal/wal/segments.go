@@ -14,7 +14,8 @@ const (
 	// defaultSegmentBytes is the largest capacity, and the granularity of
 	// truncation.
 	defaultSegmentBytes = 32 << 20
-	// maxSpareCount covers the segments that one truncation of 128 MB frees.
+	// maxSpareCount covers the segments that one truncation of 128 MB frees, unless
+	// Options.TruncationBytes is larger.
 	maxSpareCount = 5
 	// noSpaceDelay spaces the attempts to prepare a segment on a full disk.
 	noSpaceDelay = time.Second
@@ -110,7 +111,7 @@ func (l *Log) dropSegment(dropped segment) error {
 	if err := l.extent.updateExtent(func(e *extent) { e.first = dropped.sequence + 1 }); err != nil {
 		return err
 	}
-	if len(l.spares) == maxSpareCount || max(dropped.capacity, dropped.endOffset) > 2*l.options.segmentBytes {
+	if len(l.spares) == cap(l.spares) || max(dropped.capacity, dropped.endOffset) > 2*l.options.segmentBytes {
 		return l.directory.removeFile(dropped.sequence, segmentSuffix)
 	}
 	err := l.directory.renameFile(l.directory.getPath(dropped.sequence, segmentSuffix), l.directory.getPath(dropped.sequence, spareSuffix))

@@ -58,6 +58,11 @@ func (s clusterStatus) getMaxResidentBytes() (residentBytes uint64) {
 	return residentBytes
 }
 
+// getUncachedBytes returns a node's resident set without its configured caches.
+func getUncachedBytes(node *api.NodeStatus) uint64 {
+	return node.ResidentBytes - min(node.CacheBytes, node.ResidentBytes)
+}
+
 // getReplicaBytes returns the nodes' own estimate of the size of all replicas.
 func (s clusterStatus) getReplicaBytes() (byteCount uint64) {
 	for _, node := range s {
@@ -112,7 +117,7 @@ func getClientBytes() uint64 {
 
 // MemoryFigures holds peak growth above the start of a memoryMonitor.
 type MemoryFigures struct {
-	// ExtraMegabytes is the largest growth of any node's resident set.
+	// ExtraMegabytes is the largest growth of any node's resident set, without its caches.
 	ExtraMegabytes       float64 `json:"extra_memory_mb"`
 	ClientExtraMegabytes float64 `json:"client_extra_memory_mb"`
 }
@@ -154,7 +159,7 @@ func (m *memoryMonitor) recordStatus(status clusterStatus, err error) {
 	}
 	getGrowth := func(current, baseline uint64) float64 { return convertToMegabytes(max(current, baseline) - baseline) }
 	for index, node := range status {
-		m.peak.ExtraMegabytes = max(m.peak.ExtraMegabytes, getGrowth(node.ResidentBytes, m.baseline[index].ResidentBytes))
+		m.peak.ExtraMegabytes = max(m.peak.ExtraMegabytes, getGrowth(getUncachedBytes(node), getUncachedBytes(m.baseline[index])))
 	}
 	m.peak.ClientExtraMegabytes = max(m.peak.ClientExtraMegabytes, getGrowth(getClientBytes(), m.clientBaseline))
 }

@@ -1,0 +1,164 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// readStoredValue reads the database alone.
+func (p *Pebble) readStoredValue(key []byte) ([]byte, bool) {
+	if value, result := p.tables.lookUpKey(key); result != lookupUnsupported {
+		return value, result == lookupFound
+	}
+	return p.readThroughBlockCache(key)
+}
+
+func (p *Pebble) readThroughBlockCache(key []byte) ([]byte, bool) {
+	value, closer, err := p.database.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false
+	}
+	p.options.checkError("get", err)
+	value = append([]byte{}, value...)
+	p.options.checkError("get", closer.Close())
+	return value, true
+}
+
+// openConsistently returns the memtables that complete the result of open, which fixes a
+// view of the database. That view may include them, but nothing newer.
+func openConsistently[T interface{ Close() error }](p *Pebble, open func() T) (T, []memtableView) {
+	for {
+		before := p.buffer.state.Load()
+		opened := open()
+		if after := p.buffer.state.Load(); after.frozenCount == before.frozenCount && after.flushedCount == before.flushedCount {
+			return opened, before.views
+		}
+		p.options.checkError("close view", opened.Close())
+	}
+}
+
+func (p *Pebble) openStoredIterator(source pebble.Reader, span Span) *pebble.Iterator {
+	if span.isEmpty() {
+		// Pebble does not accept inverted bounds, and treats nil as unbounded.
+		span = Span{Start: firstKey, End: firstKey}
+	}
+	iterator, err := source.NewIter(&pebble.IterOptions{LowerBound: span.getStartKey(), UpperBound: span.End})
+	p.options.checkError("create iterator", err)
+	return iterator
+}
+
+// NewIterator implements Engine.
+func (p *Pebble) NewIterator(span Span) Iterator {
+	stored, views := openConsistently(p, func() *pebble.Iterator { return p.openStoredIterator(p.database, span) })
+	return &pebbleIterator{engine: p, span: span.clone(), stored: stored, views: views}
+}
+
+// NewSnapshot implements Engine.
+func (p *Pebble) NewSnapshot() Snapshot {
+	stored, views := openConsistently(p, p.database.NewSnapshot)
+	return &pebbleSnapshot{engine: p, stored: stored, views: views}
+}
+
+type pebbleSnapshot struct {
+	engine *Pebble
+	stored *pebble.Snapshot
+	views  []memtableView
+}
+
+// Get uses an iterator, because a memtable's hash table knows only the newest records.
+func (s *pebbleSnapshot) Get(key []byte) ([]byte, bool) {
+	iterator := s.NewIterator(Span{Start: key, End: append(bytes.Clone(key), 0)})
+	defer iterator.Close()
+	if !iterator.Next() {
+		return nil, false
+	}
+	return append([]byte{}, iterator.Value()...), true
+}
+
+func (s *pebbleSnapshot) NewIterator(span Span) Iterator {
+	return &pebbleIterator{engine: s.engine, span: span.clone(), stored: s.engine.openStoredIterator(s.stored, span), views: s.views}
+}
+
+func (s *pebbleSnapshot) Close() {
+	s.engine.options.checkError("close snapshot", s.stored.Close())
+	s.views = nil
+}
+
+// pebbleIterator merges memtables with the database.
+type pebbleIterator struct {
+	engine *Pebble
+	span   Span
+	stored *pebble.Iterator
+	views  []memtableView
+	// buffered is nil until the first call of Next.
+	buffered *runMerger
+	// At most one is set, for the source of the current key.
+	isAtStored, isAtBuffered bool
+}
+
+func (i *pebbleIterator) Next() bool {
+	switch {
+	case i.buffered == nil:
+		i.buffered = newRunMerger(i.views, i.span.Start)
+		i.stored.First()
+	case i.isAtStored:
+		i.stored.Next()
+	case i.isAtBuffered:
+		i.buffered.skipKey()
+	}
+	for {
+		i.skipDeletedSpans()
+		i.isAtStored, i.isAtBuffered = i.stored.Valid(), false
+		if !i.buffered.hasRecord() || bytes.Compare(i.buffered.getKey(), i.span.End) >= 0 {
+			return i.isAtStored
+		}
+		if i.isAtStored {
+			if order := bytes.Compare(i.stored.Key(), i.buffered.getKey()); order < 0 {
+				return true
+			} else if order == 0 {
+				i.stored.Next()
+			}
+		}
+		if _, found := i.buffered.getValue(); found && !i.buffered.isInDeletedSpan() {
+			i.isAtStored, i.isAtBuffered = false, true
+			return true
+		}
+		i.buffered.skipKey()
+	}
+}
+
+// skipDeletedSpans moves stored to a key that no memtable's DeleteRange covers.
+func (i *pebbleIterator) skipDeletedSpans() {
+	for i.stored.Valid() {
+		span := findDeletedSpan(i.views, i.stored.Key())
+		if span == nil {
+			return
+		}
+		i.stored.SeekGE(span.End)
+	}
+	i.engine.options.checkError("iterate", i.stored.Error())
+}
+
+func (i *pebbleIterator) Key() []byte {
+	if i.isAtBuffered {
+		return i.buffered.getKey()
+	}
+	return i.stored.Key()
+}
+
+func (i *pebbleIterator) Value() []byte {
+	if i.isAtBuffered {
+		value, _ := i.buffered.getValue()
+		return value
+	}
+	value, err := i.stored.ValueAndErr()
+	i.engine.options.checkError("read value", err)
+	return value
+}
+
+func (i *pebbleIterator) Close() {
+	i.engine.options.checkError("close iterator", i.stored.Close())
+	i.views, i.buffered = nil, nil
+}

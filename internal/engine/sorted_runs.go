@@ -1,0 +1,160 @@
+package engine
+
+import (
+	"bytes"
+	"runtime"
+	"slices"
+	"sort"
+)
+
+// mergedRunCount runs of one tier are merged into one of the next. A thousand batches then
+// leave an iterator about 20 runs to seek, and each record is merged twice.
+const mergedRunCount = 16
+
+// sortedRun orders some records of a memtable. Each batch adds one, of tier 0.
+type sortedRun struct {
+	// offsets is immutable, and ascends strictly by key.
+	offsets []uint32
+	tier    int
+}
+
+// selectSpan returns the offsets of the keys in span.
+func (r sortedRun) selectSpan(source records, span Span) []uint32 {
+	offsets := skipBefore(source, r.offsets, span.Start)
+	return offsets[:len(offsets)-len(skipBefore(source, offsets, span.End))]
+}
+
+func skipBefore(source records, offsets []uint32, key []byte) []uint32 {
+	return offsets[sort.Search(len(offsets), func(index int) bool { return bytes.Compare(source.getKey(offsets[index]), key) >= 0 }):]
+}
+
+// findMergeStart returns the index of the first of mergedRunCount runs of one tier, or -1.
+// Tiers never ascend along runs.
+func findMergeStart(runs []sortedRun) int {
+	for start := 0; start+mergedRunCount <= len(runs); start++ {
+		if runs[start].tier == runs[start+mergedRunCount-1].tier {
+			return start
+		}
+	}
+	return -1
+}
+
+// mergeRuns returns one run with the newest record of each key.
+func mergeRuns(table *memtable, runs []sortedRun) sortedRun {
+	defer runtime.KeepAlive(table)
+	recordCount := 0
+	for _, run := range runs {
+		recordCount += len(run.offsets)
+	}
+	merged := sortedRun{offsets: make([]uint32, 0, recordCount), tier: runs[0].tier + 1}
+	for merger := newRunMerger([]memtableView{{table: table, runs: runs}}, nil); merger.hasRecord(); merger.skipKey() {
+		merged.offsets = append(merged.offsets, merger.cursors[0].offsets[0])
+	}
+	return merged
+}
+
+// runCursor is the unread part of a run.
+type runCursor struct {
+	records records
+	offsets []uint32
+	// key is that of offsets[0].
+	key []byte
+	// age is the index of the run's memtable, which is 0 for the newest.
+	age int
+	// readCount counts the records that the cursor has passed.
+	readCount int
+}
+
+func (c *runCursor) isBefore(other *runCursor) bool {
+	if order := bytes.Compare(c.key, other.key); order != 0 {
+		return order < 0
+	}
+	return c.age < other.age || c.age == other.age && c.offsets[0] > other.offsets[0]
+}
+
+// advance reports whether there is another record.
+func (c *runCursor) advance() bool {
+	if c.offsets = c.offsets[1:]; len(c.offsets) == 0 {
+		return false
+	}
+	if c.readCount++; c.readCount%prefetchCount == 0 {
+		c.records.prefetchKeys(c.offsets[:min(prefetchCount, len(c.offsets))])
+	}
+	c.key = c.records.getKey(c.offsets[0])
+	return true
+}
+
+// runMerger yields the newest record of each key in some memtables, in key order.
+type runMerger struct {
+	// views is newest first, and keeps the memtables alive.
+	views []memtableView
+	// cursors is a heap. container/heap would double the cost of a merge.
+	cursors []*runCursor
+}
+
+// newRunMerger returns a merger at the first key that is not before start.
+func newRunMerger(views []memtableView, start []byte) *runMerger {
+	merger := &runMerger{views: views}
+	var cursors []runCursor
+	for age, view := range views {
+		cursors = slices.Grow(cursors, len(view.runs))
+		for _, run := range view.runs {
+			if offsets := skipBefore(view.table.records, run.offsets, start); len(offsets) > 0 {
+				cursors = append(cursors, runCursor{records: view.table.records, offsets: offsets, key: view.table.records.getKey(offsets[0]), age: age})
+			}
+		}
+	}
+	merger.cursors = make([]*runCursor, len(cursors))
+	for index := range slices.Backward(cursors) {
+		merger.cursors[index] = &cursors[index]
+		merger.siftDown(index)
+	}
+	return merger
+}
+
+func (m *runMerger) hasRecord() bool { return len(m.cursors) > 0 }
+
+func (m *runMerger) getKey() []byte { return m.cursors[0].key }
+
+// getValue returns the value of the current key, unless its record is a deletion.
+func (m *runMerger) getValue() (value []byte, found bool) {
+	return m.cursors[0].records.getValue(m.cursors[0].offsets[0])
+}
+
+// isInDeletedSpan reports whether a later DeleteRange covers the current record.
+func (m *runMerger) isInDeletedSpan() bool {
+	cursor := m.cursors[0]
+	return m.views[cursor.age].deleted.deletesRecord(cursor.key, cursor.offsets[0]) || findDeletedSpan(m.views[:cursor.age], cursor.key) != nil
+}
+
+// findDeletedSpan returns a deleted span of any of views that contains key, or nil.
+func findDeletedSpan(views []memtableView, key []byte) *deletedSpan {
+	for index := range views {
+		if span := views[index].deleted.findSpan(key); span != nil {
+			return span
+		}
+	}
+	return nil
+}
+
+// skipKey moves past all records of the current key.
+func (m *runMerger) skipKey() {
+	for key := m.getKey(); m.hasRecord() && bytes.Equal(m.getKey(), key); m.siftDown(0) {
+		if last := len(m.cursors) - 1; !m.cursors[0].advance() {
+			m.cursors[0], m.cursors = m.cursors[last], m.cursors[:last]
+		}
+	}
+}
+
+func (m *runMerger) siftDown(index int) {
+	for cursors := m.cursors; ; {
+		child := 2*index + 1
+		if child+1 < len(cursors) && cursors[child+1].isBefore(cursors[child]) {
+			child++
+		}
+		if child >= len(cursors) || !cursors[child].isBefore(cursors[index]) {
+			return
+		}
+		cursors[index], cursors[child], index = cursors[child], cursors[index], child
+	}
+}

@@ -1,0 +1,189 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"math"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// maxOpenedTableCount bounds the tables that one refresh opens, since a flush waits for it.
+// It covers the tables of a flush, which come first.
+const maxOpenedTableCount = 64
+
+// indexedTable is a table's key range, and its reader or nil.
+type indexedTable struct {
+	Span
+	reader *tableReader
+}
+
+// tableSet is the tables of the database at one time.
+type tableSet struct {
+	// mutex is held for reading during a lookup, and for writing once the set is replaced.
+	mutex sync.RWMutex
+	// layers is newest first. The tables of each ascend, and are disjoint.
+	layers [][]indexedTable
+}
+
+// tableIndex answers point reads from the database's tables, with one probe of a filter
+// per layer and one read of a file. Pebble's Get opens an iterator on each layer, ignores the
+// last one's filters, and passes data blocks through a cache whose evictions cost more than
+// the read. See journal/storage-cost.md. It is safe for concurrent use.
+//
+// Invariant: every write to the database is flushed and followed by refresh before anything
+// relies on it. Compactions change no value, and an open file outlives its deletion, so
+// the set may lag behind them.
+type tableIndex struct {
+	database      *pebble.DB
+	directory     string
+	fileSystem    vfs.FS
+	options       *PebbleOptions
+	readerOptions sstable.ReaderOptions
+	// metadata holds the readers' indexes and filters. refresh bounds it, not evictions.
+	metadata      *pebble.Cache
+	current       atomic.Pointer[tableSet]
+	residentBytes atomic.Int64
+
+	// mutex serializes refresh, and guards readers.
+	mutex   sync.Mutex
+	readers map[pebble.TableNum]*tableReader
+}
+
+func newTableIndex(database *pebble.DB, directory string, databaseOptions *pebble.Options, options *PebbleOptions) *tableIndex {
+	index := &tableIndex{
+		database: database, directory: directory, fileSystem: databaseOptions.FS, options: options,
+		readerOptions: databaseOptions.MakeReaderOptions(), metadata: pebble.NewCache(math.MaxInt64 / 2),
+	}
+	index.current.Store(&tableSet{})
+	return index
+}
+
+// close requires that no other call runs or follows.
+func (x *tableIndex) close() {
+	x.replaceSet(&tableSet{}, nil)
+	x.metadata.Unref()
+}
+
+// lookUpKey returns a copy of the value of key if the result is lookupFound.
+func (x *tableIndex) lookUpKey(key []byte) (value []byte, result lookupResult) {
+	set := x.current.Load()
+	for !set.mutex.TryRLock() {
+		set = x.current.Load()
+	}
+	defer set.mutex.RUnlock()
+	for _, layer := range set.layers {
+		index := countTablesBefore(layer, key)
+		if index == len(layer) || bytes.Compare(layer[index].Start, key) > 0 {
+			continue
+		}
+		if layer[index].reader == nil {
+			return nil, lookupUnsupported
+		}
+		value, result, err := layer[index].reader.lookUpKey(key)
+		x.options.checkError("get", err)
+		if result != lookupContinues {
+			return value, result
+		}
+	}
+	return nil, lookupAbsent
+}
+
+func countTablesBefore(layer []indexedTable, key []byte) int {
+	return sort.Search(len(layer), func(index int) bool { return bytes.Compare(layer[index].End, key) > 0 })
+}
+
+// refresh adopts the database's current tables. The newest ones get the memory and the
+// descriptors, if not all fit. It reports whether another call would open more.
+func (x *tableIndex) refresh() (hasMore bool) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	levels, err := x.database.SSTables()
+	x.options.checkError("list tables", err)
+	// Level 0 is ordered by age, and each other level by key.
+	slices.Reverse(levels[0])
+	set, readers := &tableSet{}, map[pebble.TableNum]*tableReader{}
+	var residentBytes int64
+	openedCount := 0
+	for level, infos := range levels {
+		firstLayer := len(set.layers)
+		for index := range infos {
+			info, reader := &infos[index], x.readers[infos[index].FileNum]
+			isResident := residentBytes < x.options.CacheBytes/indexDivisor
+			switch {
+			case info.Virtual || len(readers) >= x.options.OpenFileCount-x.options.getPebbleFileCount():
+				reader = nil
+			case reader != nil && reader.isResident == isResident:
+			case openedCount == maxOpenedTableCount:
+				hasMore = true
+			default:
+				reader = x.openReader(info, isResident)
+				openedCount++
+			}
+			if reader != nil {
+				readers[info.FileNum] = reader
+				residentBytes += reader.residentBytes
+			}
+			table := indexedTable{getTableSpan(info), reader}
+			if level > 0 && index > 0 {
+				set.layers[firstLayer] = append(set.layers[firstLayer], table)
+			} else {
+				set.insertTable(table, firstLayer)
+			}
+		}
+	}
+	x.residentBytes.Store(residentBytes)
+	x.replaceSet(set, readers)
+	return hasMore
+}
+
+func getTableSpan(info *pebble.SSTableInfo) Span {
+	if info.Largest.IsExclusiveSentinel() {
+		return Span{info.Smallest.UserKey, info.Largest.UserKey}
+	}
+	return Span{info.Smallest.UserKey, append(slices.Clip(info.Largest.UserKey), 0)}
+}
+
+// insertTable adds table, which is older than all others, behind those that it overlaps
+// and not before firstLayer.
+func (s *tableSet) insertTable(table indexedTable, firstLayer int) {
+	target := len(s.layers)
+	for ; target > firstLayer; target-- {
+		layer := s.layers[target-1]
+		if index := countTablesBefore(layer, table.Start); index < len(layer) && bytes.Compare(layer[index].Start, table.End) < 0 {
+			break
+		}
+	}
+	if target == len(s.layers) {
+		s.layers = append(s.layers, nil)
+	}
+	s.layers[target] = slices.Insert(s.layers[target], countTablesBefore(s.layers[target], table.Start), table)
+}
+
+// openReader returns nil if a compaction has deleted the table, and so causes another refresh.
+func (x *tableIndex) openReader(info *pebble.SSTableInfo, isResident bool) *tableReader {
+	path := x.fileSystem.PathJoin(x.directory, info.BackingSSTNum.String()+".sst")
+	reader, err := openTableReader(x.fileSystem, path, info, x.readerOptions, x.metadata, isResident)
+	if !errors.Is(err, fs.ErrNotExist) {
+		x.options.checkError("open table", err)
+	}
+	return reader
+}
+
+func (x *tableIndex) replaceSet(set *tableSet, readers map[pebble.TableNum]*tableReader) {
+	// This waits for the lookups in the old set, and refuses later ones.
+	x.current.Swap(set).mutex.Lock()
+	for number, reader := range x.readers {
+		if readers[number] != reader {
+			x.options.checkError("close table", reader.close())
+		}
+	}
+	x.readers = readers
+}

@@ -1,0 +1,73 @@
+package engine
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestColdPointReadCostsOneFileReadAndMissNone(t *testing.T) {
+	const rowCount, readCount = 50_000, 500
+	var fileReadCount atomic.Int64
+	fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			fileReadCount.Add(1)
+		}
+		return nil
+	}))
+	engine := openTestPebbleWith(t, PebbleOptions{fileSystem: fileSystem})
+	for index := 0; index < rowCount; index += 3 {
+		writeScatteredRows(engine, index)
+	}
+	closeTestPebble(t, engine)
+
+	engine = openPebbleWith(t, PebbleOptions{fileSystem: fileSystem})
+	for _, testCase := range []struct{ firstIndex, maxFileReadCount int }{{0, readCount}, {2 * rowCount, 0}} {
+		startCount := fileReadCount.Load()
+		for index := testCase.firstIndex; index < testCase.firstIndex+readCount; index++ {
+			_, found := engine.Get(makeScatteredKey(index))
+			require.Equal(t, index < rowCount, found)
+		}
+		// A filter passes 1% of the absent keys, and Pebble reads a table's statistics meanwhile.
+		const slackCount = readCount / 20
+		require.LessOrEqual(t, fileReadCount.Load()-startCount, int64(testCase.maxFileReadCount+slackCount), "from row %d", testCase.firstIndex)
+	}
+}
+
+// blockedCompactionFileSystem blocks each compaction until resumed is closed.
+type blockedCompactionFileSystem struct {
+	vfs.FS
+	resumed chan struct{}
+}
+
+func (s blockedCompactionFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == compactionCategory {
+		<-s.resumed
+	}
+	return s.FS.Create(name, category)
+}
+
+func TestOpenDoesNotWaitForCompaction(t *testing.T) {
+	memory, resumed := vfs.NewCrashableMem(), make(chan struct{})
+	engine := openTestPebble(t, blockedCompactionFileSystem{memory, resumed})
+	for index := range backlogSublevelCount {
+		commitRows(engine, makeRows(2, fmt.Sprint(index)))
+		engine.Flush()
+	}
+	image := cloneAfterCrash(memory, 0)
+	close(resumed)
+	closeTestPebble(t, engine)
+
+	resumed = make(chan struct{})
+	timer := time.AfterFunc(10*time.Second, func() { close(resumed) })
+	engine = openTestPebble(t, blockedCompactionFileSystem{image, resumed})
+	require.True(t, timer.Stop(), "OpenPebble returned only after the compaction")
+	close(resumed)
+	waitForBacklog(t, engine, false)
+	closeTestPebble(t, engine)
+}
