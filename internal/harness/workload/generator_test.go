@@ -130,8 +130,8 @@ func TestRowFormats(t *testing.T) {
 	if !bytes.HasPrefix(request.Ledger.Key, request.PayerKey) || len(request.Ledger.Value) != LedgerBytes {
 		t.Errorf("ledger row %q, expected key prefix %q and %d value bytes", request.Ledger, request.PayerKey, LedgerBytes)
 	}
-	value, err := AdjustBalance(formatAccountValue(3, InitialBalance), -1)
-	if expected := formatAccountValue(3, InitialBalance-1); err != nil || !bytes.Equal(value, expected) || len(value) != AccountBytes {
+	value, err := AdjustBalance(FormatAccountValue(3, InitialBalance), -1)
+	if expected := FormatAccountValue(3, InitialBalance-1); err != nil || !bytes.Equal(value, expected) || len(value) != AccountBytes {
 		t.Errorf("AdjustBalance = %q, %v, expected %q with %d bytes", value, err, expected, AccountBytes)
 	}
 	for _, value := range []string{"", "text", "0 padding"} {

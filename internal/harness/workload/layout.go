@@ -91,8 +91,8 @@ func cutLastSegment(key []byte) (rest, segment []byte, ok bool) {
 	return key[:max(index, 0)], key[index+1:], index >= 0
 }
 
-// formatAccountValue returns "BALANCE padding".
-func formatAccountValue(account int, balance int64) []byte {
+// FormatAccountValue returns "BALANCE padding".
+func FormatAccountValue(account int, balance int64) []byte {
 	const balanceDigitCount = 10
 	return api.FormatInteger(balance, appendPadding([]byte{' '}, AccountBytes-balanceDigitCount, uint64(account)))
 }

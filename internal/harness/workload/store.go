@@ -66,7 +66,7 @@ func loadBatch(ctx context.Context, store Store, layout Layout, partition, first
 	rows := make([]Row, min(loadBatchRows, layout.AccountsPerPartition-firstSlot))
 	for index := range rows {
 		account := layout.getAccount(partition, firstSlot+index)
-		rows[index] = Row{Key: layout.FormatAccountKey(account), Value: formatAccountValue(account, InitialBalance)}
+		rows[index] = Row{Key: layout.FormatAccountKey(account), Value: FormatAccountValue(account, InitialBalance)}
 	}
 	if err := store.InsertRows(ctx, rows); err != nil {
 		return fmt.Errorf("load %d accounts from key %q: %w", len(rows), rows[0].Key, err)

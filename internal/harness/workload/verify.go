@@ -152,7 +152,7 @@ func (v *verifier) checkPartition(ctx context.Context, index int) error {
 }
 
 func (v *verifier) checkAccountRow(row Row, account int, balance int64) error {
-	return CompareRows(row, Row{Key: v.layout.FormatAccountKey(account), Value: formatAccountValue(account, balance)})
+	return CompareRows(row, Row{Key: v.layout.FormatAccountKey(account), Value: FormatAccountValue(account, balance)})
 }
 
 func (v *verifier) checkLedgerRow(row Row) error {
