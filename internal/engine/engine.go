@@ -74,6 +74,7 @@ type Engine interface {
 	// IsReadingFromDisk reports whether many recent calls of Get waited for the
 	// disk. It is cheap and does not block.
 	IsReadingFromDisk() bool
-	// EstimateSize returns the approximate stored bytes in span.
+	// EstimateSize returns the approximate bytes of the keys and values in span, before
+	// compression. It may read the disk.
 	EstimateSize(span Span) uint64
 }

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -31,8 +32,9 @@ type memtable struct {
 	// unreachable. A reader must keep it alive.
 	records records
 	// A slot is 0, or 32 bits of a key's hash followed by its record's offset plus 1.
-	slots []atomic.Uint64
-	seed  maphash.Seed
+	slots        []atomic.Uint64
+	seed         maphash.Seed
+	creationTime time.Time
 
 	// The remaining fields belong to the appender.
 	usedBytes, recordCount int
@@ -48,7 +50,7 @@ func newMemtable(capacityBytes int, firstBatch *writeBatch, mappedBytes *atomic.
 	if err != nil {
 		return nil, err
 	}
-	table := &memtable{records: memory[slotCount*slotBytes:], slots: castToSlots(memory[:slotCount*slotBytes]), seed: maphash.MakeSeed()}
+	table := &memtable{records: memory[slotCount*slotBytes:], slots: castToSlots(memory[:slotCount*slotBytes]), seed: maphash.MakeSeed(), creationTime: time.Now()}
 	adviseHugePages(memory)
 	residentBytes := new(atomic.Int64)
 	table.addResidentBytes = func(byteCount int) {
@@ -132,9 +134,10 @@ func (m *memtable) listNewestRecords() iter.Seq[[]uint32] {
 type memtableView struct {
 	table *memtable
 	// runs holds every record that a later one had not replaced when they were merged.
-	runs       []sortedRun
-	deleted    deletedSpans
-	isHalfFull bool
+	runs                       []sortedRun
+	deleted                    deletedSpans
+	isHalfFull                 bool
+	recordCount, deletionCount int
 }
 
 // getValue returns a copy of the value of key, which may be newer than the view.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"runtime"
@@ -19,15 +20,15 @@ const stagingDirectoryName = "staging"
 type Pebble struct {
 	options *PebbleOptions
 	// fileSystem is that of options, as the database sees it.
-	fileSystem vfs.FS
-	database   *pebble.DB
-	buffer     *writeBuffer
-	values     *valueCache
-	tables     *tableIndex
-	levels     *levelWatcher
-	reads      *readMonitor
-	// workers waits for the goroutines that end with levels.stop.
-	workers sync.WaitGroup
+	fileSystem  vfs.FS
+	database    *pebble.DB
+	buffer      *writeBuffer
+	values      *valueCache
+	tables      *tableIndex
+	levels      *levelWatcher
+	reads       *readMonitor
+	workers     sync.WaitGroup
+	stopWorkers context.CancelFunc
 
 	stagingDirectory string
 	stagedFileCount  atomic.Uint64
@@ -65,7 +66,10 @@ func OpenPebble(directory string, options PebbleOptions) (_ *Pebble, err error) 
 	p.tables = newTableIndex(p.database, directory, databaseOptions, &options)
 	p.tables.refresh()
 	p.buffer.start(p.writeMemtable)
-	p.workers.Go(func() { p.levels.watchLevels(p.database, p.tables) })
+	var ctx context.Context
+	ctx, p.stopWorkers = context.WithCancel(context.Background())
+	p.workers.Go(func() { p.levels.watchLevels(ctx, p.database, p.tables) })
+	p.workers.Go(func() { p.collectGarbage(ctx) })
 	return p, nil
 }
 
@@ -86,9 +90,9 @@ func (s *openingFileSystem) Create(name string, category vfs.DiskWriteCategory) 
 // Close flushes and closes the engine. The caller must have closed its
 // iterators and snapshots, and must make no concurrent or later call.
 func (p *Pebble) Close() error {
-	p.buffer.close()
-	close(p.levels.stop)
+	p.stopWorkers()
 	p.workers.Wait()
+	p.buffer.close()
 	p.tables.close()
 	return errors.Join(p.database.Close(), p.values.close())
 }
@@ -124,14 +128,12 @@ func (p *Pebble) GetCacheBytes() int64 {
 	return p.buffer.mappedBytes.Load() + p.values.getUsedBytes() + p.tables.residentBytes.Load()
 }
 
-// EstimateSize implements Engine. It counts flushed bytes after their compression, and
-// may read index blocks from the disk.
+// EstimateSize implements Engine. It counts a replaced or deleted row until it is compacted away.
 func (p *Pebble) EstimateSize(span Span) uint64 {
 	if span.isEmpty() {
 		return 0
 	}
-	size, err := p.database.EstimateDiskUsage(span.getStartKey(), span.End)
-	p.options.checkError("estimate size", err)
+	size := p.tables.estimateSize(span)
 	for _, view := range p.buffer.state.Load().views {
 		size += view.estimateSize(span)
 	}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,11 +17,10 @@ type levelWatcher struct {
 	// levelsChanged wakes watchLevels. Listeners run under Pebble's mutex, so
 	// they cannot read the metrics themselves.
 	levelsChanged chan struct{}
-	stop          chan struct{}
 }
 
 func newLevelWatcher() *levelWatcher {
-	return &levelWatcher{levelsChanged: make(chan struct{}, 1), stop: make(chan struct{})}
+	return &levelWatcher{levelsChanged: make(chan struct{}, 1)}
 }
 
 func (w *levelWatcher) isBacklogged() bool { return w.sublevelCount.Load() >= backlogSublevelCount }
@@ -42,8 +42,8 @@ func (w *levelWatcher) notifyLevelsChanged() {
 	}
 }
 
-// watchLevels keeps sublevelCount and tables current until stop is closed.
-func (w *levelWatcher) watchLevels(database *pebble.DB, tables *tableIndex) {
+// watchLevels keeps sublevelCount and tables current until ctx is done.
+func (w *levelWatcher) watchLevels(ctx context.Context, database *pebble.DB, tables *tableIndex) {
 	for {
 		w.sublevelCount.Store(database.Metrics().Levels[0].Sublevels)
 		if tables.refresh() {
@@ -51,7 +51,7 @@ func (w *levelWatcher) watchLevels(database *pebble.DB, tables *tableIndex) {
 		}
 		select {
 		case <-w.levelsChanged:
-		case <-w.stop:
+		case <-ctx.Done():
 			return
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"math"
 	"runtime"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -61,15 +62,17 @@ type PebbleOptions struct {
 	OpenFileCount int
 
 	// Tests replace these.
-	fileSystem         vfs.FS
-	ingestionFileBytes uint64
-	maxBatchFlushBytes int
+	fileSystem           vfs.FS
+	ingestionFileBytes   uint64
+	maxBatchFlushBytes   int
+	garbageCheckInterval time.Duration
 }
 
 func (o PebbleOptions) applyDefaults() PebbleOptions {
 	o.CacheBytes = cmp.Or(o.CacheBytes, GetDefaultCacheBytes())
 	o.MemtableBytes = cmp.Or(o.MemtableBytes, minMemtableBytes)
 	o.maxBatchFlushBytes = cmp.Or(o.maxBatchFlushBytes, maxBatchFlushBytes)
+	o.garbageCheckInterval = cmp.Or(o.garbageCheckInterval, garbageCheckInterval)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.Space = cmp.Or[SpaceMonitor](o.Space, unmonitoredSpace{})
 	o.OpenFileCount = cmp.Or(o.OpenFileCount, 2*maxPebbleFileCount)

@@ -51,36 +51,43 @@ func (o *PebbleOptions) getGarbageRatio() float64 {
 	return normalGarbageRatio
 }
 
-// ReclaimSpace compacts deleted keys away, for as long as space is low. Pebble compacts
-// only in response to further writes, which a full disk does not admit. It blocks.
-//
-// A compaction needs room for its output before it frees its input, so each covers
-// the range of only one table of the bottom level.
+// ReclaimSpace compacts all deleted keys away, however scattered, for as long as space is
+// low. It blocks.
 func (p *Pebble) ReclaimSpace() {
 	p.Flush()
 	levels, err := p.database.SSTables(pebble.WithProperties())
 	p.options.checkError("list tables", err)
-	bottom, upper := levels[len(levels)-1], slices.Concat(levels[:len(levels)-1]...)
+	upper := slices.Concat(levels[:len(levels)-1]...)
 	slices.SortFunc(upper, func(a, b pebble.SSTableInfo) int {
 		return cmp.Compare(b.Properties.NumDeletions, a.Properties.NumDeletions)
 	})
 	for _, table := range upper {
-		if table.Properties.NumDeletions == 0 {
+		if table.Properties.NumDeletions == 0 || !p.options.Space.IsSpaceLow() {
+			return
+		}
+		p.compactSpan(context.Background(), Span{table.Smallest.UserKey, append(bytes.Clone(table.Largest.UserKey), 0)}, p.options.Space.IsSpaceLow)
+	}
+}
+
+// compactSpan moves span, and its end, to the bottom level for as long as isNeeded. A
+// compaction needs room for its output before it frees its input, so each covers the range of
+// only one table of that level.
+func (p *Pebble) compactSpan(ctx context.Context, span Span, isNeeded func() bool) {
+	levels, err := p.database.SSTables()
+	p.options.checkError("list tables", err)
+	start := span.Start
+	for _, boundary := range listBoundaries(levels[len(levels)-1], start, span.End) {
+		if !isNeeded() {
 			return
 		}
 		// Compact includes its end, which must lie after its start.
-		start, end := table.Smallest.UserKey, append(bytes.Clone(table.Largest.UserKey), 0)
-		for _, boundary := range listBoundaries(bottom, start, end) {
-			if !p.options.Space.IsSpaceLow() {
-				return
-			}
-			err := p.database.Compact(context.Background(), start, boundary, false)
-			if errors.Is(err, syscall.ENOSPC) {
-				break
-			}
-			p.options.checkError("reclaim space", err)
-			start = append(bytes.Clone(boundary), 0)
+		err := p.database.Compact(ctx, start, boundary, false)
+		if errors.Is(err, syscall.ENOSPC) || ctx.Err() != nil {
+			return
+		} else if !errors.Is(err, pebble.ErrCancelledCompaction) {
+			p.options.checkError("compact deleted rows", err)
 		}
+		start = append(bytes.Clone(boundary), 0)
 	}
 }
 

@@ -22,7 +22,8 @@ const maxOpenedTableCount = 64
 // indexedTable is a table's key range, and its reader or nil.
 type indexedTable struct {
 	Span
-	reader *tableReader
+	reader    *tableReader
+	fileBytes uint64
 }
 
 // tableSet is the tables of the database at one time.
@@ -72,12 +73,61 @@ func (x *tableIndex) close() {
 	x.metadata.Unref()
 }
 
+// acquireSet returns the current set, locked for reading.
+func (x *tableIndex) acquireSet() *tableSet {
+	for {
+		if set := x.current.Load(); set.mutex.TryRLock() {
+			return set
+		}
+	}
+}
+
+// estimateSize returns about how many bytes of keys and values the tables hold in span.
+func (x *tableIndex) estimateSize(span Span) (byteCount uint64) {
+	set := x.acquireSet()
+	defer set.mutex.RUnlock()
+	for _, layer := range set.layers {
+		for _, table := range layer[countTablesBefore(layer, span.Start):] {
+			isInside := bytes.Compare(span.Start, table.Start) <= 0 && bytes.Compare(table.End, span.End) <= 0
+			if bytes.Compare(table.Start, span.End) >= 0 {
+				break
+			}
+			switch {
+			case table.reader == nil && isInside:
+				byteCount += table.fileBytes
+			case table.reader == nil:
+			case isInside:
+				byteCount += table.reader.rowBytes
+			default:
+				tableBytes, err := table.reader.estimateSize(span)
+				x.options.checkError("estimate size", err)
+				byteCount += tableBytes
+			}
+		}
+	}
+	return byteCount
+}
+
+// sampleDeletions returns the range deletions of a table, and a sample of its deleted keys
+// that includes the first and the last. It reads the whole file.
+func (x *tableIndex) sampleDeletions(info *pebble.SSTableInfo) ([][]byte, deletedSpans, error) {
+	cache := pebble.NewCache(0)
+	defer cache.Unref()
+	reader, err := openTableReader(x.fileSystem, x.getPath(info), info, x.readerOptions, cache, false)
+	if err != nil {
+		return nil, nil, err
+	}
+	keys, err := reader.sampleDeletedKeys()
+	return keys, reader.deleted, errors.Join(err, reader.close())
+}
+
+func (x *tableIndex) getPath(info *pebble.SSTableInfo) string {
+	return x.fileSystem.PathJoin(x.directory, info.BackingSSTNum.String()+".sst")
+}
+
 // lookUpKey returns a copy of the value of key if the result is lookupFound.
 func (x *tableIndex) lookUpKey(key []byte) (value []byte, result lookupResult) {
-	set := x.current.Load()
-	for !set.mutex.TryRLock() {
-		set = x.current.Load()
-	}
+	set := x.acquireSet()
 	defer set.mutex.RUnlock()
 	for _, layer := range set.layers {
 		index := countTablesBefore(layer, key)
@@ -131,7 +181,7 @@ func (x *tableIndex) refresh() (hasMore bool) {
 				readers[info.FileNum] = reader
 				residentBytes += reader.residentBytes
 			}
-			table := indexedTable{getTableSpan(info), reader}
+			table := indexedTable{getTableSpan(info), reader, info.Size}
 			if level > 0 && index > 0 {
 				set.layers[firstLayer] = append(set.layers[firstLayer], table)
 			} else {
@@ -169,8 +219,7 @@ func (s *tableSet) insertTable(table indexedTable, firstLayer int) {
 
 // openReader returns nil if a compaction has deleted the table, and so causes another refresh.
 func (x *tableIndex) openReader(info *pebble.SSTableInfo, isResident bool) *tableReader {
-	path := x.fileSystem.PathJoin(x.directory, info.BackingSSTNum.String()+".sst")
-	reader, err := openTableReader(x.fileSystem, path, info, x.readerOptions, x.metadata, isResident)
+	reader, err := openTableReader(x.fileSystem, x.getPath(info), info, x.readerOptions, x.metadata, isResident)
 	if !errors.Is(err, fs.ErrNotExist) {
 		x.options.checkError("open table", err)
 	}

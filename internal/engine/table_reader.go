@@ -39,7 +39,9 @@ type tableReader struct {
 	deletionNumbers []pebble.SeqNum
 	reader          *sstable.Reader
 	options         sstable.ReaderOptions
-	residentBytes   int64
+	// rowBytes of keys and values, those in blob files included, take dataBytes in the file.
+	rowBytes, dataBytes uint64
+	residentBytes       int64
 }
 
 // openTableReader opens the table at path. With isResident, it loads the index and filter
@@ -60,11 +62,57 @@ func openTableReader(fileSystem vfs.FS, path string, info *pebble.SSTableInfo, o
 		return nil, errors.Join(err, readable.Close())
 	}
 	previousBytes := metadata.Size()
-	if err := errors.Join(table.loadIndexAndFilter(), table.loadDeletedSpans()); err != nil {
+	if err := errors.Join(table.loadSizes(), table.loadIndexAndFilter(), table.loadDeletedSpans()); err != nil {
 		return nil, errors.Join(err, table.close())
 	}
 	table.residentBytes = metadata.Size() - previousBytes
 	return table, nil
+}
+
+func (t *tableReader) loadSizes() error {
+	var buffers block.BufferPool
+	buffers.Init(1)
+	defer buffers.Release()
+	properties, err := t.reader.ReadPropertiesBlock(context.Background(), &buffers)
+	const trailerBytes = 8 // Pebble counts each key's sequence number.
+	t.rowBytes, t.dataBytes = properties.RawKeySize+properties.RawValueSize-min(trailerBytes*properties.NumEntries, properties.RawKeySize), properties.DataSize
+	return err
+}
+
+// estimateSize spreads rowBytes evenly over the table's blocks.
+func (t *tableReader) estimateSize(span Span) (uint64, error) {
+	if !t.reader.Attributes.Has(sstable.AttributePointKeys) {
+		return 0, nil
+	}
+	blockBytes, err := t.reader.EstimateDiskUsage(span.getStartKey(), span.End, sstable.NoReadEnv)
+	return uint64(float64(t.rowBytes) * min(float64(blockBytes)/float64(max(t.dataBytes, 1)), 1)), err
+}
+
+func (t *tableReader) sampleDeletedKeys() (keys [][]byte, err error) {
+	// This context leaves values in their blob files.
+	iterator, err := t.reader.NewIter(sstable.NoTransforms, nil, nil, sstable.DebugHandlesBlobContext)
+	if err != nil {
+		return nil, err
+	}
+	var lastKey []byte
+	deletionCount := 0
+	for row := iterator.First(); row != nil; row = iterator.Next() {
+		if row.Kind() != pebble.InternalKeyKindDelete {
+			continue
+		}
+		// Each kind of data begins and ends its own sample.
+		if len(lastKey) > 0 && lastKey[0] != row.K.UserKey[0] {
+			keys, deletionCount = append(keys, bytes.Clone(lastKey)), 0
+		}
+		if lastKey = append(lastKey[:0], row.K.UserKey...); deletionCount%deletionSampleInterval == 0 {
+			keys = append(keys, bytes.Clone(lastKey))
+		}
+		deletionCount++
+	}
+	if deletionCount > 0 {
+		keys = append(keys, lastKey)
+	}
+	return keys, iterator.Close()
 }
 
 func (t *tableReader) loadIndexAndFilter() error {

@@ -133,6 +133,7 @@ func (b *writeBuffer) commitBatch(batch *writeBatch) {
 		}
 		// Earlier views never read beyond their own length.
 		active.runs = append(active.runs, sortedRun{offsets: active.table.appendBatch(batch)})
+		active.recordCount, active.deletionCount = active.table.recordCount, active.table.statistics.deletionCount
 		active.isHalfFull = active.table.getUsedFraction() > 0.5 || active.table.statistics.separatedBytes > maxSeparatedBytes/2
 	})
 	active := b.state.Load().getActive()

@@ -9,4 +9,6 @@ func (n *Node) CallAfterHandling(partitionID uint64, delay time.Duration, done f
 }
 
 // FlushWriteBuffers calls done, on some loop, once the engine has all applied writes.
-func (n *Node) FlushWriteBuffers(done func()) { n.replicas.FlushWriteBuffers(done) }
+func (n *Node) FlushWriteBuffers(withHandoffs bool, done func()) {
+	n.replicas.FlushWriteBuffers(withHandoffs, done)
+}

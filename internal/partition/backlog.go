@@ -14,9 +14,14 @@ func (s *Set) CallAfterHandling(partitionID uint64, delay time.Duration, done fu
 }
 
 // FlushWriteBuffers calls done, on some loop, once the engine has all applied writes.
-func (s *Set) FlushWriteBuffers(done func()) {
+// Without withHandoffs, a partition that is receiving a handoff keeps its own.
+func (s *Set) FlushWriteBuffers(withHandoffs bool, done func()) {
 	s.runOnHosts(func(_ int, h *host, finished func()) {
-		h.store.Flush()
+		if withHandoffs {
+			h.store.Flush()
+		} else {
+			h.store.FlushWithoutHandoffs()
+		}
 		finished()
 	}, done)
 }

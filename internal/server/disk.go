@@ -27,7 +27,7 @@ const (
 	reserveFileName     = "reserve"
 	// diskCheckInterval is much shorter than the time in which writes use the reserve.
 	diskCheckInterval = 100 * time.Millisecond
-	// reclaimInterval spaces the searches for deleted rows while space is low.
+	// reclaimInterval spaces the searches for deleted rows.
 	reclaimInterval = 2 * time.Second
 )
 
@@ -120,14 +120,15 @@ func (m *diskMonitor) allocateReserveFile(byteCount int64) {
 	}
 }
 
-// reclaimSpace frees the space of deleted rows whenever it is needed, until the process ends.
+// reclaimSpace frees the space of deleted rows, until the process ends.
 func (m *diskMonitor) reclaimSpace(replicas *node.Node, store *engine.Pebble) {
 	for {
-		if time.Sleep(reclaimInterval); m.IsSpaceLow() {
-			// The deletes of many large rows may be too small to leave the loops' buffers.
-			flushed := make(chan struct{})
-			replicas.FlushWriteBuffers(func() { close(flushed) })
-			<-flushed
+		time.Sleep(reclaimInterval)
+		// The deletes of many large rows may be too small to leave the loops' buffers.
+		flushed := make(chan struct{})
+		replicas.FlushWriteBuffers(m.IsSpaceLow(), func() { close(flushed) })
+		<-flushed
+		if m.IsSpaceLow() {
 			store.ReclaimSpace()
 		}
 	}
