@@ -12,11 +12,9 @@ import (
 )
 
 const (
-	// maxSplitKeyBytes bounds the search for a split key, which takes 9 estimates per byte.
-	maxSplitKeyBytes = 256
 	// maxScanBytes is the size up to which a partition's rows are read to split it. The
 	// engine spreads the bytes of large values over a whole table, so its estimates are
-	// wrong by up to tens of megabytes.
+	// wrong by tens of megabytes, or more if the values compress well.
 	maxScanBytes = 128 << 20
 	// sampleCount is about how many keys a scan keeps.
 	sampleCount = 1024
@@ -29,7 +27,7 @@ func (n *Node) handleFindSplitKey(partitionID uint64) *api.Response {
 	}
 	key := findSplitKey(n.Engine, partition)
 	if key == nil {
-		return newRefusal("partition %d is far smaller than its estimate, or no key of at most %d bytes divides its rows", partitionID, maxSplitKeyBytes)
+		return newRefusal("partition %d is far smaller than its estimate, or no key divides its rows", partitionID)
 	}
 	return &api.Response{SplitKey: key}
 }
@@ -60,23 +58,20 @@ func getRowSpan(start, end []byte) engine.Span {
 // measureRows returns the size of the partition's rows, and a function that returns
 // the size of those before a key inside it.
 func measureRows(source engine.Engine, partition *api.Descriptor, estimatedBytes uint64) (totalBytes uint64, getBytesBefore func(key []byte) uint64) {
-	if estimatedBytes <= maxScanBytes {
-		// Compression may hide that the rows are too large to scan.
-		if samples, scannedBytes := sampleRows(source, partition, estimatedBytes/sampleCount); scannedBytes <= maxScanBytes {
-			return scannedBytes, func(key []byte) uint64 {
-				count, _ := slices.BinarySearchFunc(samples, getRowSpan(key, nil).Start, func(s rowSample, key []byte) int { return bytes.Compare(s.key, key) })
-				if count == 0 {
-					return 0
-				}
-				return samples[count-1].byteCount
+	if samples, scannedBytes := sampleRows(source, partition, min(estimatedBytes, maxScanBytes)/sampleCount); scannedBytes <= maxScanBytes {
+		return scannedBytes, func(key []byte) uint64 {
+			count, _ := slices.BinarySearchFunc(samples, getRowSpan(key, nil).Start, func(s rowSample, key []byte) int { return bytes.Compare(s.key, key) })
+			if count == 0 {
+				return 0
 			}
+			return samples[count-1].byteCount
 		}
 	}
 	return estimatedBytes, func(key []byte) uint64 { return estimateRowSize(source, partition.Start, key) }
 }
 
 // findSplitKey returns the shortest key that has a third to a half of the
-// partition's bytes before it, or nil. It extends the key by one byte at a time,
+// partition's bytes before it, or the nearest that the sizes allow, or nil. It extends the key by one byte at a time,
 // with a binary search over sizes. A short key tends to keep rows with a common
 // prefix together.
 func findSplitKey(source engine.Engine, partition *api.Descriptor) (key []byte) {
@@ -96,16 +91,37 @@ func findSplitKey(source engine.Engine, partition *api.Descriptor) (key []byte) 
 		}
 		return getBytesBefore(key)
 	}
-	for totalBytes > 0 && len(key) < maxSplitKeyBytes {
+	isFarEnough := func(key []byte) bool { return estimateBytesBefore(key) > totalBytes/3 }
+	for len(key) < api.MaxKeyBytes {
 		key = append(key, 0)
 		last := &key[len(key)-1]
 		*last = byte(sort.Search(math.MaxUint8, func(value int) bool {
 			*last = byte(value + 1)
 			return estimateBytesBefore(key) > totalBytes/2
 		}))
-		if byteCount := estimateBytesBefore(key); byteCount > totalBytes/3 && byteCount < totalBytes {
+		next := findFirstKey(source, slices.MaxFunc([][]byte{key, partition.Start}, bytes.Compare), partition.End)
+		if isFarEnough(key) || !bytes.HasPrefix(next, key) {
+			// Without rows that extend key, the estimates are too coarse for a better one.
+			if next == nil || findFirstKey(source, partition.Start, key) == nil {
+				return nil
+			}
 			return key
 		}
+		// Skip the prefix that the rows around the middle share with next.
+		key = next[:len(key)+sort.Search(len(next)-len(key), func(extension int) bool {
+			prefix := next[:len(key)+extension+1]
+			return isFarEnough(prefix) || estimateBytesBefore(append(slices.Clip(prefix), bytes.Repeat([]byte{math.MaxUint8}, 8)...)) <= totalBytes/2
+		})]
 	}
 	return nil
+}
+
+// findFirstKey returns the key of the first row in [start, end), or nil.
+func findFirstKey(source engine.Engine, start, end []byte) []byte {
+	iterator := source.NewIterator(getRowSpan(start, end))
+	defer iterator.Close()
+	if !iterator.Next() {
+		return nil
+	}
+	return bytes.Clone(iterator.Key()[len(getRowSpan(nil, nil).Start):])
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"crypto/rand"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -17,6 +18,7 @@ func TestFindSplitKey(t *testing.T) {
 	}{
 		{"whole key space", "", "", "%04d", 1000, true},
 		{"long common prefix", "wallet/", "wallet0", "wallet/accounts/eu/%012d", 1000, true},
+		{"common prefix of 4,000 bytes", "", "", strings.Repeat("prefix/!", 500) + "%04d", 1000, true},
 		{"rows on both sides of the range", "0300", "0500", "%04d", 1000, true},
 		{"high bytes", "", "", "\xff\xff%c", 100, true},
 		{"one row", "", "", "%d", 1, false},
@@ -70,5 +72,28 @@ func TestFindSplitKeyDividesLargeValuesThatShareTable(t *testing.T) {
 	}
 	if key := findSplitKey(source, &api.Descriptor{Id: 1, End: []byte("b")}); key != nil {
 		t.Errorf("the small rows have split key %q, expected none", key)
+	}
+}
+
+func TestFindSplitKeyDividesCompressibleRowsBeyondTheScanLimit(t *testing.T) {
+	const rowBytes = 256 << 10
+	const rowCount = 5 * maxScanBytes / 4 / rowBytes
+	source, err := engine.OpenPebble(t.TempDir(), engine.PebbleOptions{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer source.Close()
+	formatKey := func(index int) string { return fmt.Sprintf("%s%04d", strings.Repeat("p", 300), index) }
+	for index := range rowCount {
+		batch := source.NewBatch()
+		batch.Set(getRowSpan([]byte(formatKey(index)), nil).Start, make([]byte, rowBytes))
+		batch.Commit()
+	}
+	source.Flush()
+	if size := estimateRowSize(source, nil, nil); size < rowCount*rowBytes {
+		t.Errorf("the estimate is %d bytes, expected at least %d", size, rowCount*rowBytes)
+	}
+	if key := string(findSplitKey(source, &api.Descriptor{Id: 1})); key < formatKey(rowCount/4) || key > formatKey(rowCount/2) {
+		t.Errorf("the split key is %q, expected one after a quarter to a half of %d rows", key, rowCount)
 	}
 }
