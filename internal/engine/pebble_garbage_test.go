@@ -91,5 +91,7 @@ func TestSizeEstimateIgnoresCompression(t *testing.T) {
 		batch.Commit()
 		engine.Flush()
 		require.InEpsilon(t, totalBytes, engine.EstimateSize(ingestedSpan), 0.1, "values of %d bytes", valueBytes)
+		quarter := Span{formatRowKey(0), formatRowKey(totalBytes / valueBytes / 4)}
+		require.InEpsilon(t, totalBytes/4, engine.EstimateSize(quarter), 0.1, "values of %d bytes", valueBytes)
 	}
 }

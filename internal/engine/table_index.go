@@ -117,7 +117,7 @@ func (x *tableIndex) sampleDeletions(info *pebble.SSTableInfo) ([][]byte, delete
 	if err != nil {
 		return nil, nil, err
 	}
-	keys, err := reader.sampleDeletedKeys()
+	keys, err := reader.sampleDeletedKeys(getTableSpan(info))
 	return keys, reader.deleted, errors.Join(err, reader.close())
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -39,9 +40,9 @@ type tableReader struct {
 	deletionNumbers []pebble.SeqNum
 	reader          *sstable.Reader
 	options         sstable.ReaderOptions
-	// rowBytes of keys and values, those in blob files included, take dataBytes in the file.
-	rowBytes, dataBytes uint64
-	residentBytes       int64
+	// rowCount rows have rowBytes, with their values in blob files, and take dataBytes in the file.
+	rowCount, rowBytes, dataBytes uint64
+	residentBytes                 int64
 }
 
 // openTableReader opens the table at path. With isResident, it loads the index and filter
@@ -74,45 +75,83 @@ func (t *tableReader) loadSizes() error {
 	buffers.Init(1)
 	defer buffers.Release()
 	properties, err := t.reader.ReadPropertiesBlock(context.Background(), &buffers)
+	t.rowCount = properties.NumEntries
 	const trailerBytes = 8 // Pebble counts each key's sequence number.
 	t.rowBytes, t.dataBytes = properties.RawKeySize+properties.RawValueSize-min(trailerBytes*properties.NumEntries, properties.RawKeySize), properties.DataSize
 	return err
 }
 
-// estimateSize spreads rowBytes evenly over the table's blocks.
-func (t *tableReader) estimateSize(span Span) (uint64, error) {
+// estimateSize spreads rowBytes evenly over the table's blocks. One block may refer to many
+// megabytes in blob files, so it reads a table of mostly such rows instead.
+func (t *tableReader) estimateSize(span Span) (byteCount uint64, err error) {
 	if !t.reader.Attributes.Has(sstable.AttributePointKeys) {
 		return 0, nil
+	}
+	if t.reader.Attributes.Has(sstable.AttributeBlobValues) && t.rowBytes > t.rowCount*separatedValueBytes/4 {
+		err = t.visitRows(span, func(key []byte, _ pebble.InternalKeyKind, valueBytes int) { byteCount += uint64(len(key) + valueBytes) })
+		return byteCount, err
 	}
 	blockBytes, err := t.reader.EstimateDiskUsage(span.getStartKey(), span.End, sstable.NoReadEnv)
 	return uint64(float64(t.rowBytes) * min(float64(blockBytes)/float64(max(t.dataBytes, 1)), 1)), err
 }
 
-func (t *tableReader) sampleDeletedKeys() (keys [][]byte, err error) {
-	// This context leaves values in their blob files.
-	iterator, err := t.reader.NewIter(sstable.NoTransforms, nil, nil, sstable.DebugHandlesBlobContext)
+// visitRows calls visit with each version of each key in span. It reads no blob file.
+func (t *tableReader) visitRows(span Span, visit func(key []byte, kind pebble.InternalKeyKind, valueBytes int)) error {
+	var buffers block.BufferPool
+	buffers.Init(1)
+	defer buffers.Release()
+	var blobBytes int
+	options := t.makeIteratorOptions(&buffers)
+	options.Upper, options.BlobContext.BlobHandleFn = span.End, makeLengthRecorder(&blobBytes, options.BlobContext.BlobHandleFn)
+	iterator, err := t.reader.NewPointIter(context.Background(), options)
 	if err != nil {
-		return nil, err
+		return err
 	}
+	for row := iterator.SeekGE(span.getStartKey(), 0); row != nil; row = iterator.Next() {
+		visit(row.K.UserKey, row.Kind(), row.V.Len()+blobBytes)
+		blobBytes = 0
+	}
+	return iterator.Close()
+}
+
+// makeLengthRecorder returns a function that replaces a value in a blob file by an empty one,
+// and sets length. The second parameter only supplies a type that Pebble does not export.
+func makeLengthRecorder[Value any](length *int, _ func(blob.InlineHandlePreface, []byte) Value) func(blob.InlineHandlePreface, []byte) Value {
+	return func(preface blob.InlineHandlePreface, _ []byte) (empty Value) {
+		*length = int(preface.ValueLen)
+		return empty
+	}
+}
+
+// makeIteratorOptions lets an iterator find the index in the cache, but add no block to it.
+func (t *tableReader) makeIteratorOptions(buffers *block.BufferPool) sstable.IterOptions {
+	return sstable.IterOptions{
+		FilterBlockSizeLimit: sstable.NeverUseFilterBlock,
+		Env:                  sstable.ReadEnv{Block: block.ReadEnv{BufferPool: buffers}},
+		ReaderProvider:       sstable.MakeTrivialReaderProvider(t.reader),
+	}
+}
+
+func (t *tableReader) sampleDeletedKeys(span Span) (keys [][]byte, err error) {
 	var lastKey []byte
 	deletionCount := 0
-	for row := iterator.First(); row != nil; row = iterator.Next() {
-		if row.Kind() != pebble.InternalKeyKindDelete {
-			continue
+	err = t.visitRows(span, func(key []byte, kind pebble.InternalKeyKind, _ int) {
+		if kind != pebble.InternalKeyKindDelete {
+			return
 		}
 		// Each kind of data begins and ends its own sample.
-		if len(lastKey) > 0 && lastKey[0] != row.K.UserKey[0] {
+		if len(lastKey) > 0 && lastKey[0] != key[0] {
 			keys, deletionCount = append(keys, bytes.Clone(lastKey)), 0
 		}
-		if lastKey = append(lastKey[:0], row.K.UserKey...); deletionCount%deletionSampleInterval == 0 {
-			keys = append(keys, bytes.Clone(lastKey))
+		if lastKey = append(lastKey[:0], key...); deletionCount%deletionSampleInterval == 0 {
+			keys = append(keys, bytes.Clone(key))
 		}
 		deletionCount++
-	}
+	})
 	if deletionCount > 0 {
 		keys = append(keys, lastKey)
 	}
-	return keys, iterator.Close()
+	return keys, err
 }
 
 func (t *tableReader) loadIndexAndFilter() error {
@@ -169,15 +208,10 @@ func (t *tableReader) lookUpKey(key []byte) (value []byte, result lookupResult, 
 	if t.reader.Attributes.Has(sstable.AttributeBlobValues) {
 		return nil, lookupUnsupported, nil
 	}
-	// With a pool, the iterator finds the index in the cache but adds no data block to it.
 	var buffers block.BufferPool
 	buffers.Init(1)
 	defer buffers.Release()
-	iterator, err := t.reader.NewPointIter(context.Background(), sstable.IterOptions{
-		FilterBlockSizeLimit: sstable.NeverUseFilterBlock,
-		Env:                  sstable.ReadEnv{Block: block.ReadEnv{BufferPool: &buffers}},
-		ReaderProvider:       sstable.MakeTrivialReaderProvider(t.reader),
-	})
+	iterator, err := t.reader.NewPointIter(context.Background(), t.makeIteratorOptions(&buffers))
 	if err != nil {
 		return nil, result, err
 	}

@@ -13,8 +13,7 @@ import (
 
 const (
 	// maxScanBytes is the size up to which a partition's rows are read to split it. The
-	// engine spreads the bytes of large values over a whole table, so its estimates are
-	// wrong by tens of megabytes, or more if the values compress well.
+	// engine's estimates count replaced and deleted rows too.
 	maxScanBytes = 128 << 20
 	// sampleCount is about how many keys a scan keeps.
 	sampleCount = 1024
