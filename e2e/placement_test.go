@@ -174,16 +174,18 @@ func TestMoveLargePartition(t *testing.T) {
 func TestLargePartitionSplitsByItself(t *testing.T) {
 	c := startLoadedCluster(t, localcluster.Options{ServerArguments: []string{"--split-size=2MiB"}})
 	c.putRandomRows("p1/large/", 6)
-	// Only flushed rows count. These 40 MB exceed a memtable, and compress to far less
-	// than the split size.
-	for index := range 400 {
-		c.requireSuccess(c.store.Put(c.ctx, fmt.Appendf(nil, "p0/zeros/%d", index), make([]byte, 100_000)))
+	// These 6 MB compress to far less than the split size, and share a long prefix.
+	zerosPrefix := "p0/" + strings.Repeat("z", 300)
+	for index := range 60 {
+		c.requireSuccess(c.store.Put(c.ctx, fmt.Appendf(nil, "%s%d", zerosPrefix, index), make([]byte, 100_000)))
 	}
-	c.waitUntil("the rows are in at least three partitions", func() bool {
-		return len(slices.DeleteFunc(c.listPartitions(), func(route *api.Route) bool {
-			return !strings.HasPrefix(string(route.Partition.Start), "p1/large/")
-		})) >= 2
-	})
+	for _, prefix := range []string{"p1/large/", zerosPrefix} {
+		c.waitUntil(fmt.Sprintf("the rows under %.10q are in at least three partitions", prefix), func() bool {
+			return len(slices.DeleteFunc(c.listPartitions(), func(route *api.Route) bool {
+				return !strings.HasPrefix(string(route.Partition.Start), prefix)
+			})) >= 2
+		})
+	}
 }
 
 func TestRollingUpgradeRaisesFormatVersion(t *testing.T) {

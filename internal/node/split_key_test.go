@@ -70,8 +70,8 @@ func TestFindSplitKeyDividesLargeValuesThatShareTable(t *testing.T) {
 	if key := string(findSplitKey(source, &api.Descriptor{Id: 1})); key < "large/1" || key > "large/15" {
 		t.Errorf("the split key is %q, expected one after 10 to 15 of the %d large rows", key, largeRowCount)
 	}
-	if key := findSplitKey(source, &api.Descriptor{Id: 1, End: []byte("b")}); key != nil {
-		t.Errorf("the small rows have split key %q, expected none", key)
+	if size := estimateRowSize(source, nil, []byte("b")); size > 2*smallRowCount*100 {
+		t.Errorf("the %d small rows are estimated at %d bytes, expected none of the large rows to count", smallRowCount, size)
 	}
 }
 
