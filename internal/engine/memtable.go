@@ -134,8 +134,10 @@ func (m *memtable) listNewestRecords() iter.Seq[[]uint32] {
 type memtableView struct {
 	table *memtable
 	// runs holds every record that a later one had not replaced when they were merged.
-	runs                       []sortedRun
-	deleted                    deletedSpans
+	runs    []sortedRun
+	deleted deletedSpans
+	// largeOffsets holds the records with at least separatedValueBytes.
+	largeOffsets               []uint32
 	isHalfFull                 bool
 	recordCount, deletionCount int
 }
@@ -155,17 +157,32 @@ func (v *memtableView) getValue(key []byte) (value []byte, found, isKnown bool) 
 	return append([]byte{}, value...), true, true
 }
 
-// estimateSize returns the bytes of the records in span, from a sample of each run.
+// estimateSize returns about how many bytes of keys and values the memtable holds in span.
+// It samples the small rows of each run. A large row in a sample would distort it.
 func (v *memtableView) estimateSize(span Span) (byteCount uint64) {
 	defer runtime.KeepAlive(v.table)
 	const sampleCount = 32
+	measureRow := func(offset uint32) (rowBytes int, isLarge bool) {
+		key := v.table.records.getKey(offset)
+		value, found := v.table.records.getValue(offset)
+		// Only the newest record of a key counts.
+		if _, content := v.table.findSlot(key, maphash.Bytes(v.table.seed, key)); !found || uint32(content)-1 != offset || v.deleted.deletesRecord(key, offset) {
+			return 0, false
+		}
+		return len(key) + len(value), len(value) >= separatedValueBytes
+	}
 	for _, run := range v.runs {
 		offsets := run.selectSpan(v.table.records, span)
 		for chunk := range slices.Chunk(offsets, len(offsets)/sampleCount+1) {
-			key := v.table.records.getKey(chunk[0])
-			if value, found := v.table.records.getValue(chunk[0]); found && !v.deleted.deletesRecord(key, chunk[0]) {
-				byteCount += uint64(len(chunk) * (len(key) + len(value)))
+			if rowBytes, isLarge := measureRow(chunk[0]); !isLarge {
+				byteCount += uint64(len(chunk) * rowBytes)
 			}
+		}
+	}
+	for _, offset := range v.largeOffsets {
+		if key := v.table.records.getKey(offset); bytes.Compare(span.Start, key) <= 0 && bytes.Compare(key, span.End) < 0 {
+			rowBytes, _ := measureRow(offset)
+			byteCount += uint64(rowBytes)
 		}
 	}
 	return byteCount

@@ -48,10 +48,11 @@ func (r records) prefetchKeys(offsets []uint32) (sum byte) {
 
 // writeBatch is the Batch of a writeBuffer.
 type writeBatch struct {
-	buffer  *writeBuffer
-	records records
-	offsets []uint32
-	deleted deletedSpans
+	buffer       *writeBuffer
+	records      records
+	offsets      []uint32
+	largeOffsets []uint32
+	deleted      deletedSpans
 	// isUnsorted is set once a key does not follow the previous one.
 	isUnsorted bool
 	statistics writeStatistics
@@ -77,6 +78,7 @@ func (b *writeBatch) Set(key, value []byte) {
 	b.records = append(b.records, value...)
 	if len(value) >= separatedValueBytes {
 		b.statistics.separatedBytes += len(value)
+		b.largeOffsets = append(b.largeOffsets, b.offsets[len(b.offsets)-1])
 	}
 }
 

@@ -131,7 +131,10 @@ func (b *writeBuffer) commitBatch(batch *writeBatch) {
 		for _, span := range batch.deleted {
 			active.deleted = active.deleted.addSpan(deletedSpan{span.Span, uint32(active.table.usedBytes) + span.offset})
 		}
-		// Earlier views never read beyond their own length.
+		// Earlier views never read beyond their own lengths.
+		for _, offset := range batch.largeOffsets {
+			active.largeOffsets = append(active.largeOffsets, uint32(active.table.usedBytes)+offset)
+		}
 		active.runs = append(active.runs, sortedRun{offsets: active.table.appendBatch(batch)})
 		active.recordCount, active.deletionCount = active.table.recordCount, active.table.statistics.deletionCount
 		active.isHalfFull = active.table.getUsedFraction() > 0.5 || active.table.statistics.separatedBytes > maxSeparatedBytes/2

@@ -120,3 +120,12 @@ func TestSizeEstimateCountsUnflushedRows(t *testing.T) {
 	}
 	require.InEpsilon(t, rowCount*rowBytes/2, engine.EstimateSize(Span{Start: []byte("row500"), End: ingestedSpan.End}), 0.1)
 }
+
+func TestSizeEstimateIsNotDistortedByOneLargeUnflushedRow(t *testing.T) {
+	const largeBytes = 1 << 20
+	engine := openPebbleWith(t, PebbleOptions{})
+	rows := makeRows(1000, "v")
+	rows["row000"] = strings.Repeat("v", largeBytes)
+	commitRows(engine, rows)
+	require.InEpsilon(t, largeBytes, engine.EstimateSize(ingestedSpan), 0.1)
+}
