@@ -129,3 +129,19 @@ func TestRollbackReachesLeaderThatLateHintReplaced(t *testing.T) {
 		txn.Rollback()
 	})
 }
+
+func TestWaiterFollowsFailoverOfFullLoop(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.reportWindow(0)
+		moved := platformtest.NewRoute(2, 1, "m", "")
+		moved.LeaderId, moved.Term = 2, 2
+		s.SetRoutes(platformtest.NewRoute(1, 1, "", "m"), moved)
+		s.expect("p2 acquire_permits", nil)
+		s.Expect(step{Request: "n2 p2 commit #1 [2] delete(x)", Response: newCommitted(9)})
+		startTime := time.Now()
+		s.requireSuccess(s.client.Delete(s.ctx, []byte("x")))
+		if actual, limit := time.Since(startTime), 500*time.Millisecond; actual > limit {
+			s.Errorf("the commit took %v, expected at most %v", actual, limit)
+		}
+	})
+}

@@ -65,6 +65,8 @@ type permitQueue struct {
 	// spareCount is the number of grants that arrived after their waiters had left.
 	spareCount   int
 	isRequesting bool
+	// answerDelay is how long the last answer to AcquirePermits took. Only the requesting task uses it.
+	answerDelay time.Duration
 }
 
 // waiterList is in the order of arrival. A waiter that has left stays until it is at an end.

@@ -4,6 +4,15 @@ import (
 	"math"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/platform"
+)
+
+const (
+	// minQueryDelay is how long a full loop may be silent before other nodes are asked whether it
+	// has been replaced. No failover after a silence ends sooner.
+	minQueryDelay = 4 * silenceInterval
+	// leaderQueryTag marks such a query. AcquirePermits has the tag 0.
+	leaderQueryTag = 1
 )
 
 // planRequest returns the next AcquirePermits, or nil if pendingCount of them suffice. A long
@@ -57,10 +66,12 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 			continue
 		}
 		delivery, ok := mailbox.Receive(r.background, silenceInterval)
-		switch response := delivery.Response; {
+		switch response, now := delivery.Response, r.platform.GetMonotonicTime(); {
+		case ok && delivery.Tag == leaderQueryTag:
+			r.cache.observeResponse(response)
 		case response.GetLoopCount() != 0:
 			pendingCount--
-			answerTime = r.platform.GetMonotonicTime()
+			q.answerDelay, answerTime = now-answerTime, now
 			l.observeWindow(response)
 			q.distributePermits(int64(response.GrantedPermitCount), api.Permit_PERMIT_GRANTED)
 		case response != nil:
@@ -72,8 +83,30 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 			return false
 		case q == &l.fresh && !l.isFull.Load():
 			q.distributePermits(assumedPermitCount, api.Permit_PERMIT_ASSUMED)
+		case q == &l.fresh && now-answerTime >= max(minQueryDelay, 2*q.answerDelay):
+			q.queryLeaders(mailbox)
 		}
 	}
 	q.distributePermits(assumedPermitCount, api.Permit_PERMIT_ASSUMED)
 	return false
+}
+
+// queryLeaders asks another replica of the next waiter's partition for all leaders that it knows.
+// The waiters follow any change.
+func (q *permitQueue) queryLeaders(mailbox platform.Mailbox) {
+	l, r := q.loop, q.loop.router
+	l.mutex.Lock()
+	next := q.findNext(false)
+	l.mutex.Unlock()
+	if next == nil {
+		return
+	}
+	route := r.GetRoute(next.partitionID)
+	nodeID := r.selectReplica(route, 0)
+	if nodeID == l.node.id {
+		nodeID = r.selectReplica(route, nodeID)
+	}
+	if address := r.cache.getAddress(nodeID); address != "" {
+		mailbox.Send(address, leaderQueryTag, newRoutesRequest(&api.GetRoutes{LocalLeaders: true}))
+	}
 }
