@@ -77,6 +77,20 @@ Payments that read both accounts in one statement no longer deadlock on two acco
 are now assigned ones, since 256 waiters exceed 100 ms. I did not find why the slowest one doubled.
 With `Add`, the payer's value has been returned before the payee is known, so that deadlock remains.
 
+## On an idle machine
+
+Three alternating runs each on 32 cores, of commit 327380f and of a build that also has the other
+changes of the same day, such as the scheduler.
+
+| Benchmark | Before | After |
+|---|---|---|
+| `hot-key --round-trip 2ms --duration 3s`: the key's rate against its best of 140/s | | 1.01, 0.99, 1.00 |
+| Slowest refusal in ms | | 6.8, 8.1, 7.2 |
+| The other payments' p99 against the control | | 1.09, 1.16, 1.03 |
+| A pause of 1 s at 60% of capacity, two-core nodes, standard payees: slowest payment in s | 2.75, 1.02, 4.51 | 0.75, 1.45, 1.28 |
+| `payments --accounts 2 --partitions 1`: payments/s | 716, 734, 738 | 707, 767, 679 |
+| Its aborts per payment | 1.4 | 1.7 to 1.8 |
+
 ## What no bound can do
 
 A backlog on a key drains at the key's rate less the arrivals. After a second of slow links at 180
