@@ -132,10 +132,9 @@ func (p *paymentStream) requireMaxMeanAttempts(limit float64) {
 	p.require(float64(attemptCount) <= limit*float64(len(p.payments)), "%d payments made %d attempts, expected at most %v each", len(p.payments), attemptCount, limit)
 }
 
-func (s *script) requireBusyKey(err error, key []byte) *client.BusyKeyError {
+func (s *script) requireBusyKey(err error, key []byte) {
 	busy, isBusy := errors.AsType[*client.BusyKeyError](err)
 	s.require(isBusy && bytes.Equal(busy.Key, key) && client.IsRetryable(err), "the error is %v, expected an abort that names the busy key %q", err, key)
-	return busy
 }
 
 // measureBestRate returns the payments per second of firstKey behind a short queue, and their number.
