@@ -39,10 +39,18 @@ An earlier form of the test also delayed the pings of a paused or cut node separ
 - Making only the third voter wait for its candidate (not built) misses the case in which it already knows the new leader and still suspects it.
 - Letting a handoff outlast a term with only an empty entry (not built) is unsafe. That term's leader may have served, and given locks away without logging anything.
 
-## What remains
+## Pings that return later than data
 
-A target whose data connection works while its pings stay away for the whole timeout is suspected after it has taken over. That is a failover by definition, and it caused the last two failures above, so the test resumes both connections together after a pause of less than 700 ms. With separate delays after every fault, 3 of 400 pause seeds and 0 of 400 cut seeds fail. With that one exception, 0 of 400 pause seeds fail. `docs/guarantees.md` states the case.
+A target whose data connection worked while its pings stayed away for the whole timeout was suspected after it had taken over. That caused the last two failures above. With separate delays after every fault, 3 of 400 pause seeds failed, and the test and `docs/guarantees.md` exempted the case.
 
-Counting Raft messages as pings would remove it, and was not built. The partitions' loops would have to report each message to the detector on the payment path, and a peer whose pings alone are lost would count as healthy with an outdated state.
+Votes and their requests now travel on the connection of the pings. A node therefore wins only once its pings reach a majority and theirs reach it, and the detector answers the first ping after a silence at once. A target whose pings stay away never wins, and the old leader's forced election keeps the handoff. It costs nothing per payment, and the release dispatches a message the same way on any connection. `TestSwitchToNodeWithDelayedPingsKeepsTransactions` failed at its first seed before.
 
-A leader whose return coincides with an election that a majority has already granted loses that election, and its contexts.
+The stricter test then failed in 1 of 200 cut seeds. A delayed vote made the target win in the same turn in which a rival's request for the next term arrived. The replica did not know yet that it led, so it stepped down, and its first entry later consumed the handoff. It now processes Raft's output right after a vote. 500 pause seeds and 500 cut seeds pass, without the exemption.
+
+Not built:
+
+- Counting Raft messages as pings. The loops would have to report each message to the detector, and an idle partition sends none.
+- Waiting for a fresh ping before the seal. It adds up to a ping interval to every switch.
+- Letting a node keep a handoff that its own term consumed without ever serving. That is safe, since no other term can have committed an entry in between, but no seed needs it any more.
+
+A leader that returns after a majority has begun to elect its successor still loses its contexts. No switch is involved: it was silent for the whole timeout, and its successor may have given the locks away. That is a failover, and the client rebuilds.

@@ -173,3 +173,51 @@ writing those chunks to Pebble would be cheaper, but a restarted target would th
 
 A renewal that arrived between a context's copy and the takeover was lost, so nearly continuous switches could expire a
 live transaction. It now marks the timers for export, and a former leader forwards it.
+
+## Active transactions, and the end of the background copy
+
+The figures above were flattered. `bench storm` loaded its background accounts after the transactions had opened, which
+gave the background copy three seconds. It also never touched an open transaction. With both corrected, and each
+transaction adding a row at half the node's statement capacity, a two-core drain took 13.8 s with a slowest commit of
+14.2 s (one run on a shared machine). The background copy does nothing for such transactions, and it logged and stored
+each one that paused for a second.
+
+**What it must cost.** A context is 1,000 bytes of values, three keys and a header: 1.2 KB, so 72 MB for 60,000. The old
+leader copies that eight times (export, command, Raft's clone, log batch, log group, frame, and into the kernel twice),
+which is 0.1 s at 5 GB/s. Raft's clone is fresh memory, at 0.6 ms per MB of page faults or six times that if the host has
+to back it. About ten cache misses per context add 0.07 s. So a drain needs 0.2 to 0.3 s of the loop, which is 1 to
+1.5 s at the fifth that bulk work is guaranteed. The volume was never the problem.
+
+**What it did cost.** In a profile of two seconds of that drain, the copy had 85 of the loop's 1,474 ms. It advanced by a
+chunk per turn and two per round trip, and turns were long because statements were slow: 148 of their 399 ms went into the
+lock table's tree, which misses the cache at every comparison. Collections took 300 to 400 ms of CPU each, and the chunks
+of slow copies were flushed to Pebble.
+
+| Change | Effect by itself |
+|---|---|
+| Delete the background copy | About 170 lines and five constants fewer. Idle transactions now cost what just-opened ones do |
+| Key locks in a hash table, with a lazily built tree (`6c1086f`, replaced) | Removed the tree from the profile, but collections still took a quarter of the node: a lock had nine pointers |
+| Thin locks, and writes kept in their handoff encoding | A context is three objects whatever its number of keys. `BenchmarkHandoffOfStorm`, per context: export 5.3 to 3.2 µs, import 9.2 to 5.2 µs, collection 3.7 to 2.4 µs (one run each, shared machine) |
+| Chunks in the loop's bulk share | With the rows above, on an idle machine: drain 2.8 s, slowest commit 361 ms at 48,000 statements/s |
+| The oldest copy first, instead of four in turn | 1.3 s and 92 ms in the next such run, which also had permits. A run under `perf`, on memory that the machine had never touched, took 3.0 s and 902 ms |
+| One buffer for the chunks' commands | Page faults there were 42 ms of the copy's 93. Taking the largest spare buffer had not helped, since payments took it first |
+
+Wrong guesses:
+
+- **That deltas per context were needed.** A partition's copy takes tens of milliseconds, so under a tenth of its
+  contexts change meanwhile. They would have needed a new format, and a second path for released locks.
+- **That fewer objects would make collections negligible.** They fell by a third. The rest is cache misses on the
+  contexts themselves, which exceed the 512 bytes up to which Go's collector scans objects span by span.
+- **That a copy could be kept across switches.** It was not built, since nothing is left for it to gain, and it weakens
+  the rule that one takeover consumes a handoff.
+
+**The seal.** Deltas would matter for large contexts that change all the time, since each goes into the seal whole. In
+the simulator, 100 contexts of 200 KB on loops 30 times slower made a switch fail to end within a minute. Statements may
+now outdate one step (4 MiB) of copies per handoff. After that, those of copied contexts wait for the next leader, while
+commits and new transactions go on. That bounds the seal for any size, and works with format-1 peers.
+
+**Successors.** Rotating among the voters left one of three nodes with two thirds of the leaders under continuous
+drains. A leader now picks the voter with the fewest. Two nodes still have to lead what three did: on two-core nodes they
+served about 22,000 payments/s of a capacity of 25,700, so 90% of that capacity is an overload while the drains last, and
+the slowest payment was 2.6 s after six seconds. Returning the leaders at an undrain would help only between drains, and
+would give a restarted node its load with cold caches. It was not built.

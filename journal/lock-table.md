@@ -41,3 +41,8 @@ records whose clock is below its timestamp, and stops at the first whose closed
 timestamp is above it: at most 50 steps. Keying records by commit timestamp was
 rejected without measurement, since a late credit would have to rewrite all later
 records.
+
+## Thin locks
+
+A key lock that no other request has met is not in the tree, but a record in its owner's buffer. The reasons and figures
+are in [the journal of the planned switch](handoff.md#active-transactions-and-the-end-of-the-background-copy).
