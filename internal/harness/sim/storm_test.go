@@ -128,9 +128,8 @@ func (s *storm) waitForTasks() {
 // commitRemaining ends the arrivals, and requires that every transaction commits.
 func (s *storm) commitRemaining() {
 	// A commit that is pending for longer than its limit must not escape the measurement.
-	pending := s.tasks
-	for _, task := range pending {
-		s.waitForTask("a statement or commit", task)
+	for _, task := range s.tasks {
+		s.requireSuccess("a statement or commit", s.waitForTask("a statement or commit", task))
 	}
 	s.isEnded = true
 	for _, m := range s.machines {
