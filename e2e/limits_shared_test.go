@@ -64,8 +64,10 @@ func (r *limitsRun) openAllLargeTransactions() {
 
 // abandonManyLocks sends statements that lock long keys and then wait for a held one, each
 // without awaiting the previous. Package client would end the transaction after the first.
+// They give up their locks while they wait for an older holder. TestLocksOfAbandonedRequestsAreLimited
+// reaches the limit with a younger one, which a real leader would abort too soon.
 func (r *limitsRun) abandonManyLocks() {
-	// The locks of five statements exceed 16 MiB.
+	// The locks of five statements would exceed 16 MiB.
 	const statementCount, keyCount = 6, 900
 	holder := r.begin(r.store, rows{"held": "1"})
 	defer holder.Rollback()
@@ -79,8 +81,9 @@ func (r *limitsRun) abandonManyLocks() {
 		statement.Mutations = append(statement.Mutations, &api.Mutation{Key: []byte("held")})
 		requests = append(requests, &api.Request{Body: &api.Request_Statement{Statement: statement}})
 	}
-	if actual := r.callLeader(requests...); !strings.Contains(actual.Outcome.GetLimitDescription(), "16 MiB") {
-		r.t.Fatalf("the response is {%v}, expected an abort that names the limit", actual)
+	requests[statementCount-1].TimeoutMs = 3000
+	if actual := r.callLeader(requests...); string(actual.BusyKey.GetKey()) != "held" {
+		r.t.Fatalf("the response is {%v}, expected a wait for the held key within the limit of locks", actual)
 	}
 }
 
