@@ -75,7 +75,11 @@ Blocks rely on one outcome per transaction and partition. A temporary assertion 
 at a seed count of 1,500.
 
 One-shot payments per server core-second, in alternating runs of 22 s on 8 CPUs of a shared machine, were 2,849 and
-2,714 before the change, and 3,040 and 3,054 with blocks and the unbatched filter. The full data size was not measured.
+2,714 before the change, and 3,040 and 3,054 with blocks and the unbatched filter.
 
-An idle node with 1,000 replicas used about 4% of a core on that machine, before and after the change, and 2.2% with 16
-replicas. The purge was not in the top of that profile. Wake-ups and the estimates of the replicas' sizes were.
+On an idle machine of 32 cores, the blocks alone raised that figure from 4,200, 4,421 and 4,338 to 4,660, 4,675 and
+4,601, or by 7% at the median (`bench payments --one-shot --duration 20s`). The full data size was not measured.
+
+An idle node with 1,000 replicas used about 4% of a core on the shared machine, before and after the change, and 2.2%
+with 16 replicas. Six minutes after its start it used 2.7%, so it misses the target of 1%.
+The purge was not in the top of that profile. Wake-ups and the estimates of the replicas' sizes were.
