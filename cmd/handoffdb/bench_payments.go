@@ -31,7 +31,7 @@ func newBenchPaymentsCommand() *cobra.Command {
 	b.MarkFlagsMutuallyExclusive("switch-interval", "drain-interval")
 	b.addLoadFractionFlags(&options.LoadFraction, &options.CapacityDuration, "rate")
 	addPaymentKindFlags(flags, &options.PaymentKind)
-	flags.DurationVar(&options.SeriesInterval, "series-interval", 0, "period of the time series; 0 records none")
+	flags.DurationVar(&options.SeriesInterval, "series-interval", time.Minute, "period of the time series; 0 records none")
 	flags.StringVar(&options.DataSet, "data-set", "", "`name` of accounts that several processes or runs share")
 	flags.StringSliceVar(&options.Phases, "phases", []string{bench.PhaseLoad, bench.PhaseRun, bench.PhaseVerify}, "comma-separated `phases` to execute")
 	flags.IntVar(&options.Shard.Index, "shard-index", 0, "index of this process among those that share the data set")
@@ -61,8 +61,8 @@ func addPaymentKindFlags(flags *pflag.FlagSet, kind *bench.PaymentKind) {
 }
 
 func printInterval(output io.Writer, point bench.Interval) {
-	fmt.Fprintf(output, "%5.0f s  %6.0f payments/s  p50 %6.1f ms  p99 %6.1f ms  %3d failed  %4d switches so far\n",
-		point.ElapsedSeconds, point.PaymentsPerSecond, point.Latency.P50, point.Latency.P99, point.Failed, point.SwitchCount)
+	fmt.Fprintf(output, "%5.0f s  %6.0f payments/s  p50 %6.1f ms  p99 %6.1f ms  slowest %6.1f ms  %3d failed  %4d switches so far\n",
+		point.ElapsedSeconds, point.PaymentsPerSecond, point.Latency.P50, point.Latency.P99, point.Latency.Max, point.Failed, point.SwitchCount)
 }
 
 func newBenchMergeCommand() *cobra.Command {

@@ -119,6 +119,7 @@ type PaymentsReport struct {
 	PaymentsPerCoreSecond     float64 `json:"payments_per_core_second,omitempty"`
 	CPUMillisecondsPerPayment float64 `json:"cpu_ms_per_payment,omitempty"`
 	MemoryMegabytes           float64 `json:"memory_mb"`
+	CostFigures
 	// StatusError explains absent server figures.
 	StatusError string      `json:"status_error,omitempty"`
 	Series      []Interval  `json:"series,omitempty"`
@@ -212,6 +213,7 @@ func (h *Harness) measurePayments(ctx context.Context, data *dataSet, specificat
 
 	h.logProgress("running payments for %v", options.Duration)
 	h.startMeasurement()
+	startCosts := h.readCosts()
 	if !options.StartTime.IsZero() {
 		report.StartDelayMilliseconds = convertToMilliseconds(time.Since(options.StartTime))
 	}
@@ -225,6 +227,7 @@ func (h *Harness) measurePayments(ctx context.Context, data *dataSet, specificat
 	}
 	load.stopPayments()
 	report.Summary, report.SwitchFigures = h.finishMeasurement()
+	report.CostFigures = h.measureCosts(startCosts, float64(report.Committed), options.Shard)
 	stopSeries()
 	report.AbortFigures = payments.tracer.waitForFigures()
 	report.SwitchAborts -= report.FailoverAborts

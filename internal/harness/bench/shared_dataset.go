@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/harness/workload"
 )
@@ -76,7 +77,12 @@ func (h *Harness) storeStreamRecord(ctx context.Context, name string, streamID u
 	if err != nil {
 		return err
 	}
-	if err := h.maintenanceClient.Put(ctx, fmt.Appendf(nil, "%s%s%x", formatMarker(name), streamSuffix, streamID), value); err != nil {
+	// The receipt of an overloaded run exceeds one value, so its parts get consecutive keys.
+	var writes []client.Operation
+	for part := range slices.Chunk(value, api.MaxValueBytes) {
+		writes = append(writes, client.Put(fmt.Appendf(nil, "%s%s%x/%04d", formatMarker(name), streamSuffix, streamID, len(writes)), part))
+	}
+	if err := retryWhileRetryable(ctx, func(ctx context.Context) error { return h.maintenanceClient.Apply(ctx, writes...) }); err != nil {
 		return fmt.Errorf("store the record of stream %x: %w", streamID, err)
 	}
 	return nil
@@ -86,17 +92,21 @@ func (h *Harness) storeStreamRecord(ctx context.Context, name string, streamID u
 func (h *Harness) waitForReceipts(ctx context.Context, name string) (receipts []workload.Receipt, err error) {
 	start, end := getPrefixRange([]byte(formatMarker(name) + streamSuffix))
 	err = waitUntil(ctx, fmt.Sprintf("all runs on data set %q have finished", name), slowPollInterval, func(ctx context.Context) error {
-		receipts = nil
+		var parts bytes.Buffer
 		for row, err := range h.maintenanceClient.Scan(ctx, start, end) {
 			if err != nil {
 				return err
 			}
+			parts.Write(row.Value)
+		}
+		receipts = nil
+		for decoder := json.NewDecoder(&parts); decoder.More(); {
 			var record streamRecord
-			if err := json.Unmarshal(row.Value, &record); err != nil {
-				return fmt.Errorf("decode key %q: %w", row.Key, err)
+			if err := decoder.Decode(&record); err != nil {
+				return fmt.Errorf("decode stream record %d: %w", len(receipts)+1, err)
 			}
 			if record.Receipt == nil {
-				return fmt.Errorf("key %q has no receipt", row.Key)
+				return fmt.Errorf("stream record %d under key %q has no receipt", len(receipts)+1, start)
 			}
 			receipts = append(receipts, *record.Receipt)
 		}
