@@ -9,8 +9,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -28,8 +26,9 @@ const (
 //
 // One goroutine at a time may append, concurrently with any number of readers.
 type memtable struct {
-	// records and slots are outside Go's heap, and are unmapped once the memtable is
-	// unreachable. A reader must keep it alive.
+	// records and slots lie in memory, which is outside Go's heap and is reused once the
+	// memtable is unreachable. A reader must keep it alive.
+	memory  *memtableMemory
 	records records
 	// A slot is 0, or 32 bits of a key's hash followed by its record's offset plus 1.
 	slots        []atomic.Uint64
@@ -38,30 +37,21 @@ type memtable struct {
 
 	// The remaining fields belong to the appender.
 	usedBytes, recordCount int
-	addResidentBytes       func(byteCount int)
 	statistics             writeStatistics
 }
 
-// newMemtable returns a memtable of capacityBytes, or more if firstBatch needs that. It
-// counts its resident memory in mappedBytes.
-func newMemtable(capacityBytes int, firstBatch *writeBatch, mappedBytes *atomic.Int64) (*memtable, error) {
+// newMemtable returns a memtable of capacityBytes, or more if firstBatch needs that.
+func newMemtable(capacityBytes int, firstBatch *writeBatch, pool *memtablePool) (*memtable, error) {
 	slotCount := 1 << bits.Len(uint(max(capacityBytes/recordBytesPerSlot, 2*len(firstBatch.offsets), 2)-1))
-	memory, err := mapMemory(slotCount*slotBytes + max(capacityBytes, len(firstBatch.records)))
+	memory, err := pool.acquireMemory(slotCount, max(capacityBytes, len(firstBatch.records)))
 	if err != nil {
 		return nil, err
 	}
-	table := &memtable{records: memory[slotCount*slotBytes:], slots: castToSlots(memory[:slotCount*slotBytes]), seed: maphash.MakeSeed(), creationTime: time.Now()}
-	adviseHugePages(memory)
-	residentBytes := new(atomic.Int64)
-	table.addResidentBytes = func(byteCount int) {
-		residentBytes.Add(int64(byteCount))
-		mappedBytes.Add(int64(byteCount))
+	table := &memtable{
+		records: memory.bytes[slotCount*slotBytes:], slots: castToSlots(memory.bytes[:slotCount*slotBytes]),
+		memory: memory, seed: maphash.MakeSeed(), creationTime: time.Now(),
 	}
-	table.addResidentBytes(slotCount * slotBytes)
-	runtime.AddCleanup(table, func(memory []byte) {
-		_ = unix.Munmap(memory) // fails only for memory that is not mapped
-		mappedBytes.Add(-residentBytes.Load())
-	}, memory)
+	runtime.AddCleanup(table, pool.releaseMemory, memory)
 	return table, nil
 }
 
@@ -80,7 +70,6 @@ func (m *memtable) appendBatch(batch *writeBatch) []uint32 {
 		offsets[index] = uint32(m.usedBytes) + offset
 	}
 	m.usedBytes += copy(m.records[m.usedBytes:], batch.records)
-	m.addResidentBytes(len(batch.records))
 	m.recordCount += len(offsets)
 	m.statistics.separatedBytes += batch.statistics.separatedBytes
 	m.statistics.deletionCount += batch.statistics.deletionCount

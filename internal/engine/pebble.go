@@ -125,7 +125,7 @@ func (p *Pebble) isUrgent() bool { return p.IsBacklogged() || p.buffer.isFlushUr
 
 // GetCacheBytes returns the memory that the caches and memtables take now.
 func (p *Pebble) GetCacheBytes() int64 {
-	return p.buffer.mappedBytes.Load() + p.values.getUsedBytes() + p.tables.residentBytes.Load()
+	return p.buffer.pool.residentBytes.Load() + p.values.getUsedBytes() + p.tables.residentBytes.Load()
 }
 
 // EstimateSize implements Engine. It counts a replaced or deleted row until it is compacted away.

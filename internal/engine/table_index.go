@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"math"
+	"runtime"
 	"slices"
 	"sort"
 	"sync"
@@ -50,6 +51,7 @@ type tableIndex struct {
 	readerOptions sstable.ReaderOptions
 	// metadata holds the readers' indexes and filters. refresh bounds it, not evictions.
 	metadata      *pebble.Cache
+	pools         blockPools
 	current       atomic.Pointer[tableSet]
 	residentBytes atomic.Int64
 
@@ -61,7 +63,7 @@ type tableIndex struct {
 func newTableIndex(database *pebble.DB, directory string, databaseOptions *pebble.Options, options *PebbleOptions) *tableIndex {
 	index := &tableIndex{
 		database: database, directory: directory, fileSystem: databaseOptions.FS, options: options,
-		readerOptions: databaseOptions.MakeReaderOptions(), metadata: pebble.NewCache(math.MaxInt64 / 2),
+		readerOptions: databaseOptions.MakeReaderOptions(), metadata: pebble.NewCache(math.MaxInt64 / 2), pools: make(blockPools, runtime.GOMAXPROCS(0)),
 	}
 	index.current.Store(&tableSet{})
 	return index
@@ -71,6 +73,9 @@ func newTableIndex(database *pebble.DB, directory string, databaseOptions *pebbl
 func (x *tableIndex) close() {
 	x.replaceSet(&tableSet{}, nil)
 	x.metadata.Unref()
+	for len(x.pools) > 0 {
+		(<-x.pools).Release()
+	}
 }
 
 // acquireSet returns the current set, locked for reading.
@@ -137,7 +142,7 @@ func (x *tableIndex) lookUpKey(key []byte) (value []byte, result lookupResult) {
 		if layer[index].reader == nil {
 			return nil, lookupUnsupported
 		}
-		value, result, err := layer[index].reader.lookUpKey(key)
+		value, result, err := layer[index].reader.lookUpKey(key, x.pools)
 		x.options.checkError("get", err)
 		if result != lookupContinues {
 			return value, result

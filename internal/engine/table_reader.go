@@ -27,6 +27,31 @@ const (
 	lookupUnsupported
 )
 
+// blockPools keeps the buffers of finished lookups. They come from malloc, whose single
+// arena all event loops would share, and a sync.Pool would leak them.
+type blockPools chan *block.BufferPool
+
+func (p blockPools) acquirePool() *block.BufferPool {
+	select {
+	case pool := <-p:
+		return pool
+	default:
+		// A lookup holds up to two index blocks, a compressed block and its content.
+		const bufferCount = 4
+		pool := &block.BufferPool{}
+		pool.Init(bufferCount)
+		return pool
+	}
+}
+
+func (p blockPools) releasePool(pool *block.BufferPool) {
+	select {
+	case p <- pool:
+	default:
+		pool.Release()
+	}
+}
+
 // tableReader reads single keys of a table. It is safe for concurrent use, except for close.
 type tableReader struct {
 	// Unless isResident is set, filter is nil, and each lookup reads its part of the index.
@@ -197,7 +222,7 @@ func (t *tableReader) close() error {
 }
 
 // lookUpKey returns a copy of the value of key if the result is lookupFound.
-func (t *tableReader) lookUpKey(key []byte) (value []byte, result lookupResult, err error) {
+func (t *tableReader) lookUpKey(key []byte, pools blockPools) (value []byte, result lookupResult, err error) {
 	var deletionNumber pebble.SeqNum
 	if span := t.deleted.findSpan(key); span != nil {
 		result, deletionNumber = lookupAbsent, t.deletionNumbers[span.offset]
@@ -208,10 +233,9 @@ func (t *tableReader) lookUpKey(key []byte) (value []byte, result lookupResult, 
 	if t.reader.Attributes.Has(sstable.AttributeBlobValues) {
 		return nil, lookupUnsupported, nil
 	}
-	var buffers block.BufferPool
-	buffers.Init(1)
-	defer buffers.Release()
-	iterator, err := t.reader.NewPointIter(context.Background(), t.makeIteratorOptions(&buffers))
+	buffers := pools.acquirePool()
+	defer pools.releasePool(buffers)
+	iterator, err := t.reader.NewPointIter(context.Background(), t.makeIteratorOptions(buffers))
 	if err != nil {
 		return nil, result, err
 	}

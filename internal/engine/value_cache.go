@@ -49,6 +49,9 @@ type valueShard struct {
 	// Only the first slotCount, a power of two, are in use, so that few keys take few pages.
 	slots     []atomic.Uint64
 	slotCount atomic.Uint64
+	// slotCount doubles beyond this many bytes of records per slot. The shards differ in it,
+	// so they do not all copy their slots at once.
+	maxBytesPerSlot uint64
 	// end is the position of the next record. It starts at 1 and only increases.
 	end uint64
 	// writeCount counts the calls of update and invalidateSpan.
@@ -69,7 +72,7 @@ func newValueCache(byteCount int) (*valueCache, error) {
 	cache := &valueCache{memory: memory, seed: maphash.MakeSeed()}
 	for index := range cache.shards {
 		region := memory[index*shardBytes:][:shardBytes]
-		cache.shards[index] = valueShard{ring: region[:ringBytes], slots: castToSlots(region[ringBytes:]), end: 1}
+		cache.shards[index] = valueShard{ring: region[:ringBytes], slots: castToSlots(region[ringBytes:]), end: 1, maxBytesPerSlot: uint64(ringBytesPerSlot/2 + index*ringBytesPerSlot/2/valueShardCount)}
 		cache.shards[index].slotCount.Store(maxRecordBytes / ringBytesPerSlot)
 	}
 	return cache, nil
@@ -205,7 +208,7 @@ func (s *valueShard) appendRecord(hash keyHash, key, value []byte) {
 	copy(record[recordHeaderBytes+len(key):], value)
 	s.getSlot(hash).Store(s.end<<tagBits | uint64(hash.getTag()))
 	s.end += recordBytes
-	if count := s.slotCount.Load(); s.end > count*ringBytesPerSlot && 2*count <= uint64(len(s.slots)) {
+	if count := s.slotCount.Load(); s.end > count*s.maxBytesPerSlot && 2*count <= uint64(len(s.slots)) {
 		// Each key finds its position in either half. No key with that record uses the other copy.
 		copy(s.slots[count:], s.slots[:count])
 		s.slotCount.Store(2 * count)

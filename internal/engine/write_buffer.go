@@ -43,10 +43,9 @@ func (s *bufferState) getActive() *memtableView {
 // concurrent use. See journal/storage-cost.md.
 type writeBuffer struct {
 	options *PebbleOptions
-	// mappedBytes is the resident memory of all memtables, flushed ones included.
-	mappedBytes atomic.Int64
-	state       atomic.Pointer[bufferState]
-	workers     sync.WaitGroup
+	pool    *memtablePool
+	state   atomic.Pointer[bufferState]
+	workers sync.WaitGroup
 
 	// mutex serializes the changes of state, and guards the remaining fields.
 	mutex sync.Mutex
@@ -61,7 +60,7 @@ type writeBuffer struct {
 }
 
 func newWriteBuffer(options *PebbleOptions) *writeBuffer {
-	b := &writeBuffer{options: options, nextBytes: min(minMemtableBytes, options.MemtableBytes)}
+	b := &writeBuffer{options: options, pool: &memtablePool{}, nextBytes: min(minMemtableBytes, options.MemtableBytes)}
 	b.flushNeeded.L, b.mergeNeeded.L, b.flushEnded.L = &b.mutex, &b.mutex, &b.mutex
 	b.state.Store(&bufferState{})
 	return b
@@ -82,6 +81,7 @@ func (b *writeBuffer) close() {
 	b.mergeNeeded.Signal()
 	b.mutex.Unlock()
 	b.workers.Wait()
+	b.pool.close()
 }
 
 // getValue returns a copy of the value of key. isKnown is false if the database decides.
@@ -122,7 +122,7 @@ func (b *writeBuffer) commitBatch(batch *writeBatch) {
 		b.freezeActive()
 	}
 	if b.state.Load().getActive() == nil {
-		table, err := newMemtable(b.nextBytes, batch, &b.mappedBytes)
+		table, err := newMemtable(b.nextBytes, batch, b.pool)
 		b.options.checkError("create memtable", err)
 		b.changeState(func(state *bufferState) { state.views = slices.Insert(state.views, 0, memtableView{table: table}) })
 	}
@@ -140,6 +140,7 @@ func (b *writeBuffer) commitBatch(batch *writeBatch) {
 		active.isHalfFull = active.table.getUsedFraction() > 0.5 || active.table.statistics.separatedBytes > maxSeparatedBytes/2
 	})
 	active := b.state.Load().getActive()
+	b.pool.recordUse(active.table.memory, active.table.usedBytes)
 	if findMergeStart(active.runs) >= 0 {
 		b.mergeNeeded.Signal()
 	}

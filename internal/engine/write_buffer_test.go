@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -43,6 +44,9 @@ func TestReadsStayCurrentAndAtomicWhileMemtablesAreFlushed(t *testing.T) {
 				}
 				batch.Commit()
 				committed.Store(version)
+				if version%100 == 0 {
+					runtime.GC() // lets a later memtable reuse the memory of a flushed one
+				}
 			}
 		})
 		workers.Go(func() {
