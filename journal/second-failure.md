@@ -46,7 +46,13 @@ The same change ends the silent voter behind a blocked parent ([marked replicas]
 replica now exists and names the parent, and its leader lists every voter without state as lagging, so drains
 are refused. Demoting it instead would alternate with its early promotion.
 
+My first version forgot an empty replica's vote in a restart, as the code always had. That was harmless for a
+marked one, but these are unmarked and now vote often. One of the simulator's seeds rolled back the disk of the
+leader that such a vote had elected, and the restarted replica then elected a second leader in that term. About
+9,000 seeds had passed before it. A start now keeps the term and the vote of every empty replica in the log.
+
 The Spin model needed no change: it already lets an unmarked learner with any prefix of the log be promoted.
+It has no terms, so it could not have found that fault.
 
 ## Results
 

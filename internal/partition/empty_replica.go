@@ -2,7 +2,9 @@ package partition
 
 import (
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/env"
@@ -11,6 +13,9 @@ import (
 // An empty replica has no state. It gets one from a snapshot, or from the split of its
 // parent's replica on this node. It recovers and votes meanwhile, so a partition that was
 // split off during a node's absence regains its third voter as early as the others do.
+//
+// Invariant: its term and vote outlast a restart, and pass to the replica that replaces it.
+// It may be unmarked, so the recovery of a voter with an old disk relies on them.
 
 // handleMessageWithoutReplica answers probes, and creates an empty replica when
 // another replica addresses one that the directory expects here.
@@ -19,6 +24,9 @@ func (h *host) handleMessageWithoutReplica(fromNodeID uint64, message *api.PeerM
 	switch body := message.Body.(type) {
 	case *api.PeerMessage_RecoveryProbe:
 		reply := &api.RecoveryReply{Nonce: body.RecoveryProbe.Nonce, Partition: partition, Marked: new(!h.set.isIntact(partition))}
+		if log := h.emptyLogs[message.PartitionId]; log != nil {
+			reply.Term = log.term
+		}
 		h.sendToPeer(fromNodeID, env.ClassData, &api.PeerMessage{PartitionId: message.PartitionId, Body: &api.PeerMessage_RecoveryReply{RecoveryReply: reply}})
 	case *api.PeerMessage_Partition:
 		// No other message would create a voter if all voters have lost their disks.
@@ -55,6 +63,31 @@ func (s *Set) observeDirectory() {
 	}
 }
 
+// keepEmptyLogs takes the replayed logs that have never had state. The directory need not
+// know their partitions yet.
+func (s *Set) keepEmptyLogs(logs map[uint64]*raftLog) {
+	for id, log := range logs {
+		if h := s.getHost(id); log.commit == 0 && h.replicasByID[id] == nil {
+			h.emptyLogs[id] = &raftLog{term: log.term, vote: log.vote, isMarked: log.isMarked}
+		}
+	}
+}
+
+// rewriteEmptyLogs is part of a checkpoint.
+func (h *host) rewriteEmptyLogs() {
+	for _, id := range slices.Sorted(maps.Keys(h.emptyLogs)) {
+		h.writeRecord(h.emptyLogs[id].makeRecord(id, nil))
+	}
+}
+
+// inheritVote gives a new replica the term and the vote of the empty one before it.
+func (r *replica) inheritVote() {
+	if previous := r.host.emptyLogs[r.id]; previous != nil && previous.term >= r.log.term {
+		r.log.term, r.log.vote = previous.term, previous.vote
+	}
+	delete(r.host.emptyLogs, r.id)
+}
+
 // findBlockingAncestor returns the descriptor of the replica that holds this one's range, or nil.
 func (r *replica) findBlockingAncestor() *api.Descriptor {
 	if r.state != nil {
@@ -71,11 +104,8 @@ func (r *replica) describeBlockingAncestor() string {
 	return ""
 }
 
-// continueFrom starts a replica that replaces empty, which has recovered and may have voted.
+// continueFrom starts a replica that replaces empty, which has recovered.
 func (r *replica) continueFrom(empty *replica) {
-	if empty.log.term >= r.log.term {
-		r.log.term, r.log.vote = empty.log.term, empty.log.vote
-	}
 	r.recovery = empty.recovery
 	r.writeReset()
 	r.startRaft()

@@ -37,6 +37,9 @@ type host struct {
 
 	replicasByID map[uint64]*replica
 	replicas     indexset.Set[*replica]
+	// emptyLogs holds the hard states of an earlier run's empty replicas, by partition ID,
+	// until those exist again.
+	emptyLogs map[uint64]*raftLog
 	// dirty holds the replicas that may have Raft output, and active those to tick.
 	dirty, active []*replica
 	hasTickTimer  bool
@@ -66,7 +69,7 @@ func newHost(set *Set) *host {
 	h := &host{
 		Resources: txn.Resources{Settings: set.Settings.Settings, Loop: set.Runtime.NewLoop(), Runtime: set.Runtime, Metrics: set.Metrics},
 		set:       set, store: storage.NewStore(set.Engine, set.Settings.WriteBufferBytes),
-		replicasByID: make(map[uint64]*replica), senderIndex: make(map[env.Sender]struct{}),
+		replicasByID: make(map[uint64]*replica), emptyLogs: make(map[uint64]*raftLog), senderIndex: make(map[env.Sender]struct{}),
 		lastCallID: set.Runtime.GetRandom() >> 1, relays: make(map[uint64]*call), sendWindows: make(map[uint64]*sendWindow),
 	}
 	h.switches = switchScheduler{nodeID: set.NodeID, loopCount: set.LoopCount, settings: &set.Settings, loop: h.Loop, metrics: set.Metrics}

@@ -75,6 +75,7 @@ type replica struct {
 
 func (h *host) addReplica(descriptor *api.Descriptor, state *storage.Partition, log *raftLog) *replica {
 	r := &replica{host: h, id: descriptor.Id, descriptor: descriptor, state: state, log: log}
+	r.inheritVote()
 	r.initializeRetainedLog()
 	r.recovery.nonce = h.Runtime.GetRandom()
 	h.set.intactRanges.setReplica(r.id, !log.isMarked)
@@ -88,6 +89,7 @@ func (h *host) addReplica(descriptor *api.Descriptor, state *storage.Partition, 
 func (h *host) addStoredReplica(descriptor *api.Descriptor, isMarked bool) *replica {
 	if empty := h.replicasByID[descriptor.Id]; empty != nil {
 		empty.close()
+		h.emptyLogs[descriptor.Id] = empty.log
 	}
 	state, log := h.store.Load(descriptor.Id, h.Loop.Now()), &raftLog{isMarked: isMarked}
 	log.alignWith(state.State)

@@ -51,8 +51,6 @@ type Set struct {
 	intactRanges                 intactRanges
 	// laggingVoters holds the non-empty lists of node IDs, by partition ID.
 	laggingVoters sync.Map
-
-	mutex sync.Mutex
 }
 
 // NewSet loads the replicas from the engine and the log.
@@ -101,6 +99,7 @@ func NewSet(config Config) (*Set, error) {
 		ids = append(ids, s.getHost(ids[0]).loadReplica(ids[0], getLog(ids[0]), pages[ids[0]])...)
 	}
 	s.releaseOrphanedPages(pages)
+	s.keepEmptyLogs(logs)
 	s.markUnloggedChildren(isLogged)
 	s.observeDirectory()
 	return s, nil
@@ -196,6 +195,7 @@ func (s *Set) checkpointIfDue() {
 		for _, r := range h.replicas.Members() {
 			r.writeRecord(r.log.makeRecord(r.id, r.log.listAfter(r.getAppliedIndex())))
 		}
+		h.rewriteEmptyLogs()
 		h.callAfterSync(func() { h.saveLogs(finished) })
 	}, func() {
 		s.Runtime.Go(func() {

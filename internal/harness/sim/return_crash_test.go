@@ -93,20 +93,25 @@ func TestPartitionsResumeAfterCrashRightAfterReturn(t *testing.T) {
 	}
 }
 
-// Node 1 has missed the split, and its replica of the parent cannot catch up.
+// splitWithoutNode1 keeps the split of partition 1 from node 1, until cut is removed.
+func (s *script) splitWithoutNode1() (childID uint64, cut *filter) {
+	s.transferLeader(1, 2)
+	s.getMachine(1).crashProcess(crashKill)
+	childID = s.splitPartition(splitKey)
+	s.putValue(splitKey, "acknowledged")
+	cut = s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+		return p.to == 1 && message.PartitionId == 1 && len(message.GetRaft().GetEntries()) > 0
+	})
+	s.getMachine(1).startProcess()
+	s.sleepFor(settleDuration)
+	return childID, cut
+}
+
 func TestVoterBehindBlockedParentGivesReasonAndAllowsNoDrain(t *testing.T) {
 	config := newScriptConfig()
 	config.settings.DeadTimeout = time.Hour
 	runScript(t, config, func(s *script) {
-		s.transferLeader(1, 2)
-		s.getMachine(1).crashProcess(crashKill)
-		childID := s.splitPartition(splitKey)
-		s.putValue(splitKey, "acknowledged")
-		cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
-			return p.to == 1 && message.PartitionId == 1 && len(message.GetRaft().GetEntries()) > 0
-		})
-		s.getMachine(1).startProcess()
-		s.sleepFor(settleDuration)
+		childID, cut := s.splitWithoutNode1()
 		detail := s.getReplicaStatus(childID, 1).GetDetail()
 		s.require(strings.Contains(detail, "replica of partition 1 to catch up with its split"), "the detail is %q, expected it to name the parent", detail)
 		lagging := s.getReplicaStatus(childID, 2).LaggingVoters
@@ -115,5 +120,30 @@ func TestVoterBehindBlockedParentGivesReasonAndAllowsNoDrain(t *testing.T) {
 		s.network.removeFilter(cut)
 		s.waitUntilHealthy()
 		s.requireNoSnapshots()
+	})
+}
+
+// The replica is unmarked, so an old disk of another voter relies on its term.
+func TestEmptyReplicaKeepsItsTermAcrossRestarts(t *testing.T) {
+	config := newScriptConfig()
+	config.settings.CheckpointBytes, config.settings.DeadTimeout = 1, time.Hour
+	runScript(t, config, func(s *script) {
+		childID, cut := s.splitWithoutNode1()
+		s.transferLeader(childID, 3)
+		s.sleepFor(time.Second)
+		expected := s.getReplicaStatus(childID, 1).GetLog().GetTerm()
+		s.require(expected == s.locatePartition(childID).Term, "node 1 is in term %d, expected that of the leader", expected)
+		isolation := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool { return p.to == 1 && message.PartitionId == childID })
+		for range 2 {
+			s.getMachine(1).crashProcess(crashPowerLoss)
+			s.getMachine(1).startProcess()
+			s.sleepFor(time.Second)
+			s.putValue(secondKey, "causes a checkpoint")
+			s.sleepFor(time.Second)
+			actual := s.getReplicaStatus(childID, 1).GetLog().GetTerm()
+			s.require(actual == expected, "node 1 is in term %d after a restart, expected %d", actual, expected)
+		}
+		s.network.removeFilter(isolation)
+		s.network.removeFilter(cut)
 	})
 }
