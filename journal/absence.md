@@ -89,3 +89,14 @@ compactions that the catch-up leaves behind are candidates.
 Saturated payments per core-second with 200,000 accounts, alternating, were 4,457, 4,213 and 4,455 at
 2b5ac65, and 4,140, 4,192 and 4,148 at fb02d08. The loss of about 7% at the median has not been
 attributed to a change.
+
+## The return of the leaders, at a smaller size
+
+I could not reproduce the stall with 6 million accounts, a block cache of 10 MiB and an absence of 40 s: at
+9,500 payments/s on a shared machine, the slowest payment took 115 ms in that phase. The engine's events
+show both candidates, though. A follower reads no rows, so the returned node's block cache was still empty
+when it took its leaders. It also had 7 sublevels in level 0 and 340 MB of compactions outstanding, or 10 and
+900 MB after 100 s away. That longer run overloaded its eight processors, so its latencies say nothing.
+
+The engine has since begun to load all indexes and filters at its start. With that change, 8 million accounts
+and 30 s away, the slowest payment of the phase took 74 ms, in one run. Neither run had the full size.

@@ -51,8 +51,9 @@ marked one, but these are unmarked and now vote often. One of the simulator's se
 leader that such a vote had elected, and the restarted replica then elected a second leader in that term. About
 9,000 seeds had passed before it. A start now keeps the term and the vote of every empty replica in the log.
 
-The Spin model needed no change: it already lets an unmarked learner with any prefix of the log be promoted.
-It has no terms, so it could not have found that fault.
+`model/membership.pml` needed no change: it already lets an unmarked learner with any prefix of the log be promoted.
+It has no terms, so it could not have found that fault. `model/election.pml` now covers terms and votes in 145,722
+states, and finds two leaders if a restart or the split forgets the empty replica's vote.
 
 ## Results
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Verifies handoff.pml for each workload, recovery.pml and membership.pml exhaustively. Requires
+# Verifies handoff.pml for each workload, and the other models, exhaustively. Requires
 # each planted bug to violate the property that should detect it. Needs spin and a C compiler.
 set -euo pipefail
 
@@ -58,6 +58,10 @@ verify_model MEMBERSHIP membership
 require_violation PENDING_VOTER_NOT_ASKED membership DURABILITY
 require_violation DEPARTING_VOTER_COUNTED membership REDUNDANCY
 require_violation MARKED_LEARNER_PROMOTED membership ONE_MARK
+
+verify_model ELECTION election
+require_violation RESTART_FORGETS_EMPTY_VOTE election ONE_LEADER
+require_violation SPLIT_FORGETS_EMPTY_VOTE election ONE_LEADER
 
 verify_workload TRANSFER
 verify_workload PAYMENT
