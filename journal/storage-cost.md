@@ -58,8 +58,8 @@ since only its own flush writes blob files. A memtable starts at 32 MiB and doub
 **Direct reads of tables.** A point read probes each layer's filter in our own list of tables, and opens an iterator
 only on the table that has the key. Indexes and filters are loaded when a table appears, and data blocks come from the
 page cache each time. An absent key reads no file, so one seek for a payer and its ledger key is not needed. Depth
-became almost free: 14 sublevels cost a read 0.7 µs more than 4. Pebble's `Get` remains for tables with blob
-references, and for those that are not open yet.
+became almost free: 14 sublevels cost a read 0.7 µs more than 4. Pebble's `Get` remains for values in blob
+files, and for tables that are not open yet.
 
 No file format changed, so there is no migration, and a downgrade works.
 

@@ -20,10 +20,12 @@ func TestColdPointReadCostsOneFileReadAndMissNone(t *testing.T) {
 		}
 		return nil
 	}))
-	engine := openTestPebbleWith(t, PebbleOptions{fileSystem: fileSystem})
+	engine := openTestPebbleWith(t, PebbleOptions{fileSystem: fileSystem, maxBatchFlushBytes: minMemtableBytes})
 	for index := 0; index < rowCount; index += 3 {
 		writeScatteredRows(engine, index)
 	}
+	// A value in a blob file must not affect the other rows of its table.
+	commitRows(engine, model{string(makeScatteredKey(-1)): string(makeRandomBytes(separatedValueBytes))})
 	closeTestPebble(t, engine)
 
 	engine = openPebbleWith(t, PebbleOptions{fileSystem: fileSystem})
@@ -37,6 +39,7 @@ func TestColdPointReadCostsOneFileReadAndMissNone(t *testing.T) {
 		const slackCount = readCount / 20
 		require.LessOrEqual(t, fileReadCount.Load()-startCount, int64(testCase.maxFileReadCount+slackCount), "from row %d", testCase.firstIndex)
 	}
+	require.Less(t, engine.database.Metrics().BlockCache.Misses, int64(readCount/20))
 }
 
 // blockedCompactionFileSystem blocks each compaction until resumed is closed.

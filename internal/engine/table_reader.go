@@ -88,7 +88,7 @@ func openTableReader(fileSystem vfs.FS, path string, info *pebble.SSTableInfo, o
 		return nil, errors.Join(err, readable.Close())
 	}
 	previousBytes := metadata.Size()
-	if err := errors.Join(table.loadSizes(), table.loadIndexAndFilter(), table.loadDeletedSpans()); err != nil {
+	if err := errors.Join(table.loadSizes(), table.loadIndexAndFilter(file, readable.Size()), table.loadDeletedSpans()); err != nil {
 		return nil, errors.Join(err, table.close())
 	}
 	table.residentBytes = metadata.Size() - previousBytes
@@ -179,10 +179,12 @@ func (t *tableReader) sampleDeletedKeys(span Span) (keys [][]byte, err error) {
 	return keys, err
 }
 
-func (t *tableReader) loadIndexAndFilter() error {
+func (t *tableReader) loadIndexAndFilter(file vfs.File, fileBytes int64) error {
 	if !t.isResident {
 		return nil
 	}
+	// They follow the data blocks, and would otherwise take one disk read per 4 KiB.
+	_ = file.Prefetch(int64(t.dataBytes), fileBytes-int64(t.dataBytes)) // only a hint
 	// Layout reads every index block through the cache.
 	layout, err := t.reader.Layout()
 	if err != nil {
@@ -230,12 +232,15 @@ func (t *tableReader) lookUpKey(key []byte, pools blockPools) (value []byte, res
 	if t.filter != nil && !bloom.FilterPolicy(bloomBitsPerKey).MayContain(pebble.TableFilter, t.filter, key) {
 		return nil, result, nil
 	}
-	if t.reader.Attributes.Has(sstable.AttributeBlobValues) {
-		return nil, lookupUnsupported, nil
-	}
 	buffers := pools.acquirePool()
 	defer pools.releasePool(buffers)
-	iterator, err := t.reader.NewPointIter(context.Background(), t.makeIteratorOptions(buffers))
+	options := t.makeIteratorOptions(buffers)
+	var blobBytes *int
+	if t.reader.Attributes.Has(sstable.AttributeBlobValues) {
+		blobBytes = new(int)
+		options.BlobContext.BlobHandleFn = makeLengthRecorder(blobBytes, options.BlobContext.BlobHandleFn)
+	}
+	iterator, err := t.reader.NewPointIter(context.Background(), options)
 	if err != nil {
 		return nil, result, err
 	}
@@ -245,6 +250,9 @@ func (t *tableReader) lookUpKey(key []byte, pools blockPools) (value []byte, res
 		case pebble.InternalKeyKindSet, pebble.InternalKeyKindSetWithDelete:
 			value, _, err = row.Value(nil)
 			value, result = append([]byte{}, value...), lookupFound
+			if blobBytes != nil && *blobBytes > 0 {
+				value, result = nil, lookupUnsupported
+			}
 		case pebble.InternalKeyKindDelete, pebble.InternalKeyKindDeleteSized:
 			result = lookupAbsent
 		default:
