@@ -2,8 +2,9 @@ package api
 
 import "time"
 
-// MaxPermitRequestDelay is how long a node leaves an AcquirePermits unanswered.
-const MaxPermitRequestDelay = time.Second
+// MaxPermitRequestDelay is how long a node leaves an AcquirePermits unanswered. With
+// thousands of clients, repeating them more often would cost a large part of its capacity.
+const MaxPermitRequestDelay = 5 * time.Second
 
 // HasPermit reports whether the request used a permit, so that its response describes the loop's window.
 func (r *Request) HasPermit() bool {

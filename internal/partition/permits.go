@@ -104,7 +104,7 @@ func (w *permitWindow) recordApply(proposalTime time.Duration) {
 
 // describeWindow tells a client how many permits it may assume.
 func (w *permitWindow) describeWindow(response *api.Response) {
-	response.LoopCount = uint32(w.loopCount)
+	response.LoopCount, response.HasLongPermitQueue = uint32(w.loopCount), len(w.requests) > w.minSize
 	if len(w.requests) == 0 {
 		response.FreePermitCount = uint32(max(w.getFreeCount(), 0))
 	}

@@ -45,6 +45,8 @@ type remoteLoop struct {
 	// the loop last reported none.
 	freeCount atomic.Int64
 	isFull    atomic.Bool
+	// hasLongQueue is the last report's HasLongPermitQueue.
+	hasLongQueue atomic.Bool
 	// Fresh calls were left unserved at both times, with no gap of overloadDuration between
 	// them. lastExcessTime is 0 before the first.
 	firstExcessTime, lastExcessTime atomic.Int64
@@ -65,8 +67,6 @@ type permitQueue struct {
 	// spareCount is the number of grants that arrived after their waiters had left.
 	spareCount   int
 	isRequesting bool
-	// answerDelay is how long the last answer to AcquirePermits took. Only the requesting task uses it.
-	answerDelay time.Duration
 }
 
 // waiterList is in the order of arrival. A waiter that has left stays until it is at an end.
@@ -104,6 +104,7 @@ func (l *remoteLoop) observeWindow(response *api.Response) {
 	}
 	l.freeCount.Store(freeCount)
 	l.isFull.Store(freeCount == 0)
+	l.hasLongQueue.Store(response.HasLongPermitQueue)
 }
 
 // takeFreePermit returns PERMIT_UNSPECIFIED if the caller must wait.

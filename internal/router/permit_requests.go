@@ -48,7 +48,10 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 	address := r.cache.getAddress(l.node.id)
 	mailbox := r.network.NewMailbox()
 	defer mailbox.Close()
-	answerTime := r.platform.GetMonotonicTime()
+	answerTime, checkInterval := r.platform.GetMonotonicTime(), silenceInterval
+	if q == &l.stale {
+		checkInterval = overloadDuration
+	}
 	for pendingCount := 0; r.platform.GetMonotonicTime()-answerTime < 2*api.MaxPermitRequestDelay; {
 		request, isRequesting := q.planRequest(pendingCount)
 		switch {
@@ -65,13 +68,13 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 			pendingCount++
 			continue
 		}
-		delivery, ok := mailbox.Receive(r.background, silenceInterval)
+		delivery, ok := mailbox.Receive(r.background, checkInterval)
 		switch response, now := delivery.Response, r.platform.GetMonotonicTime(); {
 		case ok && delivery.Tag == leaderQueryTag:
 			r.cache.observeResponse(response)
 		case response.GetLoopCount() != 0:
 			pendingCount--
-			q.answerDelay, answerTime = now-answerTime, now
+			answerTime = now
 			l.observeWindow(response)
 			q.distributePermits(int64(response.GrantedPermitCount), api.Permit_PERMIT_GRANTED)
 		case response != nil:
@@ -83,7 +86,7 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 			return false
 		case q == &l.fresh && !l.isFull.Load():
 			q.distributePermits(assumedPermitCount, api.Permit_PERMIT_ASSUMED)
-		case q == &l.fresh && now-answerTime >= max(minQueryDelay, 2*q.answerDelay):
+		case q == &l.fresh && now-answerTime >= minQueryDelay && !l.hasLongQueue.Load():
 			q.queryLeaders(mailbox)
 		}
 	}
