@@ -51,6 +51,8 @@ func runOverloadScript(t *testing.T, kind paymentKind, clientCount int, body fun
 	const slowdown = 150
 	config := newScriptConfig()
 	config.settings.MinPermitCount = 16
+	// At this slowdown, a flush of the write buffer would stall a loop for a second.
+	config.settings.WriteBufferBytes *= slowdown
 	actual := runScenario(*firstSeed, getTraceWriter(), func(c *cluster) {
 		c.startNodes(config)
 		s := &overloadScript{script: &script{c, c.control.connectClient(c.getClientConfig()), c.control.connectAdmin()}, kind: kind}
