@@ -124,7 +124,7 @@ func (w *permitWindow) handleAcquire(c *call) {
 	w.requests = append(w.requests, c)
 }
 
-// grantPermits runs at the end of each turn. Stale calls get only the lower half of the
+// grantPermits runs at the end of each turn. Stale calls get only the lowest quarter of the
 // window, so that they delay no others.
 func (w *permitWindow) grantPermits() {
 	now := w.loop.Now()
@@ -143,7 +143,7 @@ func (w *permitWindow) grantPermits() {
 	if w.serveRequests(&w.requests, freeCount); len(w.requests) < previousCount {
 		w.grantTime = now
 	}
-	w.serveRequests(&w.staleRequests, w.getFreeCount()-w.getSize()/2)
+	w.serveRequests(&w.staleRequests, w.getFreeCount()-w.getSize()*3/4)
 	if !w.hasTimer {
 		// Grants decay without any event.
 		w.hasTimer = true
