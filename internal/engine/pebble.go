@@ -20,13 +20,15 @@ const stagingDirectoryName = "staging"
 type Pebble struct {
 	options *PebbleOptions
 	// fileSystem is that of options, as the database sees it.
-	fileSystem  vfs.FS
-	database    *pebble.DB
-	buffer      *writeBuffer
-	values      *valueCache
-	tables      *tableIndex
-	levels      *levelWatcher
-	reads       *readMonitor
+	fileSystem vfs.FS
+	database   *pebble.DB
+	buffer     *writeBuffer
+	values     *valueCache
+	tables     *tableIndex
+	levels     *levelWatcher
+	reads      *readMonitor
+	// slowScans tells collectGarbage that an iterator has passed many deletions in memtables.
+	slowScans   chan struct{}
 	workers     sync.WaitGroup
 	stopWorkers context.CancelFunc
 
@@ -43,7 +45,7 @@ var _ Engine = (*Pebble)(nil)
 // other processes.
 func OpenPebble(directory string, options PebbleOptions) (_ *Pebble, err error) {
 	options = options.applyDefaults()
-	p := &Pebble{options: &options, levels: newLevelWatcher(), reads: &readMonitor{}}
+	p := &Pebble{options: &options, levels: newLevelWatcher(), reads: &readMonitor{}, slowScans: make(chan struct{}, 1)}
 	p.buffer = newWriteBuffer(&options)
 	p.fileSystem = bufferedFileSystem{monitoredFileSystem{&pacedFileSystem{&reservingFileSystem{FS: options.fileSystem}, runtime.GOMAXPROCS(0), p.isUrgent}, p.reads}}
 	databaseOptions, opening := options.buildDatabaseOptions(), &openingFileSystem{FS: p.fileSystem}

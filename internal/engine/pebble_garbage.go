@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/handoffdb/handoffdb/internal/wait"
 )
 
 // Pebble compacts a level only once it is full, so deletions would keep their rows' space,
@@ -32,16 +34,19 @@ const (
 // It examines each table once per process.
 func (p *Pebble) collectGarbage(ctx context.Context) {
 	examined := map[pebble.TableNum]bool{}
-	for pause := p.options.garbageCheckInterval; ; {
+	for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil; {
+		isScanSlow := false
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(pause):
-		}
-		if p.shouldFlushDeletions() {
-			p.Flush()
+		case <-time.After(p.options.garbageCheckInterval):
+		case <-p.slowScans:
+			isScanSlow = true
 		}
 		startTime, previous := time.Now(), examined
+		if isScanSlow || p.shouldFlushDeletions() {
+			p.Flush()
+		}
 		levels, err := p.database.SSTables()
 		p.options.checkError("list tables", err)
 		examined = map[pebble.TableNum]bool{}
@@ -57,7 +62,14 @@ func (p *Pebble) collectGarbage(ctx context.Context) {
 		for _, span := range mergeSpans(spans) {
 			p.compactSpan(ctx, span, func() bool { return ctx.Err() == nil })
 		}
-		pause = max(p.options.garbageCheckInterval, garbagePauseFactor*time.Since(startTime))
+		pause = garbagePauseFactor * time.Since(startTime)
+	}
+}
+
+func (p *Pebble) reportSlowScan() {
+	select {
+	case p.slowScans <- struct{}{}:
+	default:
 	}
 }
 

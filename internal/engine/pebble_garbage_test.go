@@ -66,6 +66,14 @@ func TestDeletedRowsAreCompactedAwayWithoutFurtherWrites(t *testing.T) {
 	}
 }
 
+func TestScanOverDeletionsCausesTheirFlush(t *testing.T) {
+	const deletionCount = 2 * minGarbageCount
+	engine := openPebbleWith(t, PebbleOptions{garbageCheckInterval: time.Hour})
+	deleteIndexedRows(engine, deletionCount, 1)
+	require.Empty(t, readRows(t, engine.NewIterator(ingestedSpan)))
+	require.Eventually(t, func() bool { return len(engine.buffer.state.Load().views) == 0 }, time.Minute, time.Millisecond)
+}
+
 func TestScatteredDeletionsCauseNoCompaction(t *testing.T) {
 	const rowCount = 200_000
 	engine := openPebbleWith(t, PebbleOptions{garbageCheckInterval: time.Hour})

@@ -108,7 +108,10 @@ func (i *pebbleIterator) Next() bool {
 	case i.isAtBuffered:
 		i.buffered.skipKey()
 	}
-	for {
+	for skippedCount := 0; ; skippedCount++ {
+		if skippedCount == minGarbageCount {
+			i.engine.reportSlowScan()
+		}
 		i.skipDeletedSpans()
 		i.isAtStored, i.isAtBuffered = i.stored.Valid(), false
 		if !i.buffered.hasRecord() || bytes.Compare(i.buffered.getKey(), i.span.End) >= 0 {
