@@ -174,8 +174,9 @@ func (c *Client) CommitDetached(ctx context.Context, token Token, operations ...
 	}
 	t.sequence++
 	if err := t.commitDetached(ctx, operations); isQueueRefusal(err) {
-		// A status query would cost the overloaded node as much as the commit.
-		return err
+		// An earlier copy may have committed, and a status query would cost the overloaded
+		// node as much as the commit.
+		return t.endWithUnknownOutcome(err)
 	} else if err != nil {
 		return t.settleOutcome(ctx, err)
 	}

@@ -145,3 +145,22 @@ func TestWaiterFollowsFailoverOfFullLoop(t *testing.T) {
 		}
 	})
 }
+
+// The first copy of the commit may have been applied through another client.
+func TestDetachedCommitWithoutPermitIsNotRetryable(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		_, token, err := s.client.BeginDetached(s.ctx, []byte("x"), nil)
+		s.requireSuccess(err)
+		s.expect("p2 commit #1 [2] add(x+1)", newCommitted(9))
+		s.requireSuccess(s.client.CommitDetached(s.ctx, token, Add([]byte("x"), 1)))
+
+		s.reportWindow(0)
+		s.expect("p2 acquire_permits", nil)
+		ctx, cancel := s.WithTimeout(s.ctx, time.Second)
+		defer cancel()
+		err = s.client.CommitDetached(ctx, token, Add([]byte("x"), 1))
+		if checkErrorType[*OutcomeUnknownError](s, err); IsRetryable(err) {
+			s.Errorf("IsRetryable(%q) is true, expected false", err)
+		}
+	})
+}

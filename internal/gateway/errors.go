@@ -71,16 +71,16 @@ func ClassifyError(err error) (codes.Code, metadata.MD) {
 		busy       *client.BusyKeyError
 	)
 	switch {
-	case errors.As(err, &busy):
+	case !errors.As(err, &unknown) && errors.As(err, &busy):
 		// It may match the deadline too, whose code would not say that the transaction has ended.
 		return codes.Aborted, metadata.Join(metadata.Pairs(FailedKeyTrailer, string(busy.Key)), newRetryTrailer(busy.RetryAfter))
 	case errors.Is(err, context.DeadlineExceeded):
 		return codes.DeadlineExceeded, nil
 	case errors.Is(err, context.Canceled):
 		return codes.Canceled, nil
-	case errors.As(err, &unknown) && errors.Is(err, client.ErrOutcomeExpired):
+	case unknown != nil && errors.Is(err, client.ErrOutcomeExpired):
 		return codes.NotFound, nil
-	case unknown != nil:
+	case unknown != nil && !errors.As(err, &overloaded):
 		return codes.Unavailable, nil
 	case errors.Is(err, client.ErrCommitted):
 		return codes.AlreadyExists, nil
