@@ -142,6 +142,8 @@ type Manager struct {
 	// ended holds two generations of transactions that ended without a log entry,
 	// so that a late first statement does not open them again.
 	ended [2]map[api.TransactionID]struct{}
+	// endedRotationTime is when the newer generation began.
+	endedRotationTime time.Duration
 
 	// waitingReadCount counts the reads and pins that wait for prepared transactions.
 	waitingReadCount int
@@ -253,11 +255,13 @@ func (m *Manager) Tick() (isBusy bool) {
 func (m *Manager) GetOpenCount() int { return m.contexts.Len() }
 
 func (m *Manager) sweepContexts() {
-	// A rollback overtakes a first statement for as long as that is queued.
-	if max(m.Loop.GetClassDelay(eventloop.ClassStarted), m.Loop.GetClassDelay(eventloop.ClassNew), m.Loop.GetClassDelay(eventloop.ClassBulk)) < sweepInterval {
-		m.ended[0], m.ended[1] = nil, m.ended[0]
-	}
+	// A rollback overtakes a first statement for as long as that is queued, so the older
+	// generation stays until all requests that arrived during it have run.
 	now := m.Loop.Now()
+	queueDelay := max(m.Loop.GetClassDelay(eventloop.ClassStarted), m.Loop.GetClassDelay(eventloop.ClassNew), m.Loop.GetClassDelay(eventloop.ClassBulk))
+	if queueDelay < now-m.endedRotationTime {
+		m.ended[0], m.ended[1], m.endedRotationTime = nil, m.ended[0], now
+	}
 	var expired, unresolved []*context
 	for _, c := range m.contexts.Members() {
 		switch c.state {

@@ -1,0 +1,26 @@
+package txn
+
+import (
+	"testing"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/eventloop"
+)
+
+func TestEndedTransactionsAreForgottenDuringLastingBacklog(t *testing.T) {
+	const sweepCount, maxEndedCount = 100, 8
+	f := newFixture(t)
+	// Each bulk turn runs one callback, so the oldest waits for two sweep intervals.
+	scheduleCallback := func() { f.resources.Loop.Schedule(eventloop.ClassBulk, func() { f.now += sweepInterval }) }
+	scheduleCallback()
+	scheduleCallback()
+	for range sweepCount {
+		scheduleCallback()
+		f.resources.Loop.RunTurn()
+		f.manager.markEnded(api.TransactionID(f.begin().header.Id))
+		f.manager.sweepContexts()
+	}
+	if actual := len(f.manager.ended[0]) + len(f.manager.ended[1]); actual > maxEndedCount {
+		t.Errorf("the manager remembers %d ended transactions, expected at most %d", actual, maxEndedCount)
+	}
+}
