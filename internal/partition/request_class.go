@@ -21,9 +21,13 @@ func classifyRequest(request *api.Request) eventloop.Class {
 		return eventloop.ClassStarted
 	case *api.Request_Read, *api.Request_Pin, *api.Request_Unpin:
 		// An Unpin must not overtake its Pin.
-	case *api.Request_Status, *api.Request_ListTransactions, *api.Request_Restore:
-		// Each status query for an unknown transaction logs a refusal, and a client can
-		// invent any number of them.
+	case *api.Request_Status:
+		// A settling query for an unknown transaction logs a refusal, and a client can invent
+		// any number of them. Any other query is a read, and may be part of a gateway's commit.
+		if body.Status.GetSettle() {
+			return eventloop.ClassBulk
+		}
+	case *api.Request_ListTransactions, *api.Request_Restore:
 		return eventloop.ClassBulk
 	default:
 		return eventloop.ClassUrgent

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/client"
 )
 
 const (
@@ -80,5 +81,24 @@ func TestStartedTransactionOvertakesNewOnes(t *testing.T) {
 		}
 		s.sleepFor(5 * time.Millisecond)
 		s.requireMaxDuration("the commit", maxCommitDuration, func() { s.requireSuccess("commit", txn.Commit(s.newContext())) })
+	})
+}
+
+// Such a commit first asks its home whether an earlier copy has been applied.
+func TestDetachedCommitOnTwoPartitionsOvertakesBulkWork(t *testing.T) {
+	const queryCount, maxCommitDuration = 1500, 100 * time.Millisecond
+	runScript(t, newSaturatedConfig(), func(s *script) {
+		_, token, err := s.store.BeginDetached(s.newContext(), firstKey, nil)
+		s.requireSuccess("begin", err)
+		for range queryCount {
+			id := api.NewTransactionID(s.control.GetWallTime(), s.random.Uint64(), 1)
+			s.controlNetwork.SendOneWay(formatAddress(1), &api.Request{
+				PartitionId: 1, Body: &api.Request_Status{Status: &api.Status{TransactionId: id[:], Settle: true}},
+			})
+		}
+		s.sleepFor(5 * time.Millisecond)
+		s.requireMaxDuration("the commit", maxCommitDuration, func() {
+			s.requireSuccess("commit", s.store.CommitDetached(s.newContext(), token, client.Add(firstKey, -1), client.Add(secondKey, 1)))
+		})
 	})
 }
