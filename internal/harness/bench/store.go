@@ -123,7 +123,7 @@ func settleOutcome(ctx context.Context, database *client.Client, commitErr error
 }
 
 // retryWhileRetryable repeats attempt for at most operationTimeout. Unlike
-// Client.Run it has no retry budget, which suits setup and probes.
+// Client.Run it outlasts an overload, which suits setup and probes.
 func retryWhileRetryable(ctx context.Context, attempt func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()

@@ -8,7 +8,7 @@ import (
 )
 
 // A delay of the holder of a busy key would be a long lock wait, and so cause the next delay.
-func TestThrottleDoesNotSustainLockQueue(t *testing.T) {
+func TestBulkStatementOfHolderDoesNotSustainLockQueue(t *testing.T) {
 	const workerCount, roundCount, maxHoldTime = 4, 10, 20 * time.Millisecond
 	rowKey, value := []byte("b"), make([]byte, 300<<10)
 	statements := map[string]func(*script, *client.Txn) error{
