@@ -1286,8 +1286,10 @@ type NodeStatus struct {
 	CpuNanoseconds int64  `protobuf:"varint,6,opt,name=cpu_nanoseconds,json=cpuNanoseconds,proto3" json:"cpu_nanoseconds,omitempty"`
 	ResidentBytes  uint64 `protobuf:"varint,7,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
 	// The part of resident_bytes that --cache-size bounds, without the block cache.
-	CacheBytes uint64       `protobuf:"varint,60,opt,name=cache_bytes,json=cacheBytes,proto3" json:"cache_bytes,omitempty"`
-	Formats    *FormatRange `protobuf:"bytes,8,opt,name=formats,proto3" json:"formats,omitempty"`
+	CacheBytes uint64 `protobuf:"varint,60,opt,name=cache_bytes,json=cacheBytes,proto3" json:"cache_bytes,omitempty"`
+	// The position of the log, plus what flushes and compactions of this process have written.
+	WrittenBytes uint64       `protobuf:"varint,61,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
+	Formats      *FormatRange `protobuf:"bytes,8,opt,name=formats,proto3" json:"formats,omitempty"`
 	// The disk is full or makes no progress.
 	Stalled   bool      `protobuf:"varint,9,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	DiskState DiskState `protobuf:"varint,20,opt,name=disk_state,json=diskState,proto3,enum=handoffdb.DiskState" json:"disk_state,omitempty"`
@@ -1388,6 +1390,13 @@ func (x *NodeStatus) GetResidentBytes() uint64 {
 func (x *NodeStatus) GetCacheBytes() uint64 {
 	if x != nil {
 		return x.CacheBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetWrittenBytes() uint64 {
+	if x != nil {
+		return x.WrittenBytes
 	}
 	return 0
 }
@@ -1900,7 +1909,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\bTakeover\x12\x15\n" +
 	"\x06age_us\x18\x01 \x01(\x03R\x05ageUs\x12\x1f\n" +
 	"\vis_failover\x18\x02 \x01(\bR\n" +
-	"isFailover\"\xf4\x05\n" +
+	"isFailover\"\x99\x06\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.handoffdb.NodeInfoR\x04node\x12\x1a\n" +
@@ -1911,7 +1920,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0fcpu_nanoseconds\x18\x06 \x01(\x03R\x0ecpuNanoseconds\x12%\n" +
 	"\x0eresident_bytes\x18\a \x01(\x04R\rresidentBytes\x12\x1f\n" +
 	"\vcache_bytes\x18< \x01(\x04R\n" +
-	"cacheBytes\x120\n" +
+	"cacheBytes\x12#\n" +
+	"\rwritten_bytes\x18= \x01(\x04R\fwrittenBytes\x120\n" +
 	"\aformats\x18\b \x01(\v2\x16.handoffdb.FormatRangeR\aformats\x12\x18\n" +
 	"\astalled\x18\t \x01(\bR\astalled\x123\n" +
 	"\n" +

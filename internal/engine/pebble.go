@@ -32,6 +32,7 @@ type Pebble struct {
 	workers     sync.WaitGroup
 	stopWorkers context.CancelFunc
 
+	writtenBytes     atomic.Uint64
 	stagingDirectory string
 	stagedFileCount  atomic.Uint64
 	writerOptions    sstable.WriterOptions
@@ -47,7 +48,7 @@ func OpenPebble(directory string, options PebbleOptions) (_ *Pebble, err error) 
 	options = options.applyDefaults()
 	p := &Pebble{options: &options, levels: newLevelWatcher(), reads: &readMonitor{}, slowScans: make(chan struct{}, 1)}
 	p.buffer = newWriteBuffer(&options)
-	p.fileSystem = bufferedFileSystem{monitoredFileSystem{&pacedFileSystem{&reservingFileSystem{FS: options.fileSystem}, runtime.GOMAXPROCS(0), p.isUrgent}, p.reads}}
+	p.fileSystem = bufferedFileSystem{monitoredFileSystem{&pacedFileSystem{&reservingFileSystem{FS: countingFileSystem{options.fileSystem, &p.writtenBytes}}, runtime.GOMAXPROCS(0), p.isUrgent}, p.reads}}
 	databaseOptions, opening := options.buildDatabaseOptions(), &openingFileSystem{FS: p.fileSystem}
 	databaseOptions.FS = opening
 	databaseOptions.AddEventListener(p.levels.buildListener())

@@ -177,6 +177,7 @@ func (c *clientSession) Send(message proto.Message) {
 	if status := message.(*api.Response).NodeStatus; status != nil {
 		status.CpuNanoseconds, status.ResidentBytes = getCPUTime().Nanoseconds(), getResidentBytes()
 		status.CacheBytes = uint64(c.server.store.GetCacheBytes())
+		status.WrittenBytes = c.server.log.GetPosition() + c.server.store.GetWrittenBytes()
 		status.PeerRefusals = c.server.gate.listRefusals()
 	}
 	c.Conn.Send(message)

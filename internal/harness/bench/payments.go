@@ -119,7 +119,9 @@ type PaymentsReport struct {
 	PaymentsPerCoreSecond     float64 `json:"payments_per_core_second,omitempty"`
 	CPUMillisecondsPerPayment float64 `json:"cpu_ms_per_payment,omitempty"`
 	MemoryMegabytes           float64 `json:"memory_mb"`
-	CostFigures
+	// DiskBytesPerPayment sums all nodes, and is also absent if other shards share them.
+	DiskBytesPerPayment             float64 `json:"disk_bytes_per_payment,omitempty"`
+	ClientCPUMillisecondsPerPayment float64 `json:"client_cpu_ms_per_payment,omitempty"`
 	// StatusError explains absent server figures.
 	StatusError string      `json:"status_error,omitempty"`
 	Series      []Interval  `json:"series,omitempty"`
@@ -213,7 +215,7 @@ func (h *Harness) measurePayments(ctx context.Context, data *dataSet, specificat
 
 	h.logProgress("running payments for %v", options.Duration)
 	h.startMeasurement()
-	startCosts := h.readCosts()
+	startClientSeconds := getClientCPUSeconds()
 	if !options.StartTime.IsZero() {
 		report.StartDelayMilliseconds = convertToMilliseconds(time.Since(options.StartTime))
 	}
@@ -227,7 +229,7 @@ func (h *Harness) measurePayments(ctx context.Context, data *dataSet, specificat
 	}
 	load.stopPayments()
 	report.Summary, report.SwitchFigures = h.finishMeasurement()
-	report.CostFigures = h.measureCosts(startCosts, float64(report.Committed), options.Shard)
+	report.ClientCPUMillisecondsPerPayment = roundFigure(1000 * (getClientCPUSeconds() - startClientSeconds) / max(float64(report.Committed), 1))
 	stopSeries()
 	report.AbortFigures = payments.tracer.waitForFigures()
 	report.SwitchAborts -= report.FailoverAborts
@@ -246,6 +248,7 @@ func (h *Harness) measurePayments(ctx context.Context, data *dataSet, specificat
 	report.MemoryMegabytes = convertToMegabytes(after.getMaxResidentBytes())
 	if options.Shard.Count == 1 {
 		report.computeEfficiency()
+		report.DiskBytesPerPayment = roundFigure(float64(after.getWrittenBytesSince(before)) / max(float64(report.Committed), 1))
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -56,6 +57,24 @@ func (s clusterStatus) getMaxResidentBytes() (residentBytes uint64) {
 		residentBytes = max(residentBytes, node.ResidentBytes)
 	}
 	return residentBytes
+}
+
+// getWrittenBytesSince counts too little for a node that has restarted since before.
+func (s clusterStatus) getWrittenBytesSince(before clusterStatus) (byteCount uint64) {
+	for index, node := range s {
+		byteCount += node.WrittenBytes - min(before[index].WrittenBytes, node.WrittenBytes)
+	}
+	return byteCount
+}
+
+// getClientCPUSeconds returns the user and system time of this process, or 0 if unknown.
+func getClientCPUSeconds() float64 {
+	self, err := procfs.Self()
+	if err != nil {
+		return 0
+	}
+	stat, _ := self.Stat()
+	return stat.CPUTime()
 }
 
 // getUncachedBytes returns a node's resident set without its configured caches.
