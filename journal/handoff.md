@@ -202,6 +202,19 @@ of slow copies were flushed to Pebble.
 | The oldest copy first, instead of four in turn | 1.3 s and 92 ms in the next such run, which also had permits. A run under `perf`, on memory that the machine had never touched, took 3.0 s and 902 ms |
 | One buffer for the chunks' commands | Page faults there were 42 ms of the copy's 93. Taking the largest spare buffer had not helped, since payments took it first |
 
+Alternating on an idle 32-core machine, with `--server-cores 2`. The new build (`62068ae`) also has the scheduler, permits
+and the engine's own memtables. All 60,000 transactions survived every run.
+
+| Storm | Build | Drain, s | Slowest commit, ms |
+|---|---|---|---|
+| Active, 48,000 statements/s of a capacity of 117,000 to 139,000 | `88909db` | 5.2, 1.9 | 2,367, 1,180 |
+| | New | 1.2, 0.83, 0.83 | **111**, 64, 53 |
+| Just opened, and two more drains within 6.4 s | New | 0.58, 0.57 | 54, 66 |
+| Idle for 3 s | New | 0.59 | 25 |
+
+There is little slack for active transactions. On the shared machine, whose statement capacity was a third of that while
+the commits and probes stayed the same, the node was overloaded: 4.5 s, and 1.9 s for a new payment that awaited its permit.
+
 Wrong guesses:
 
 - **That deltas per context were needed.** A partition's copy takes tens of milliseconds, so under a tenth of its
@@ -217,7 +230,9 @@ now outdate one step (4 MiB) of copies per handoff. After that, those of copied 
 commits and new transactions go on. That bounds the seal for any size, and works with format-1 peers.
 
 **Successors.** Rotating among the voters left one of three nodes with two thirds of the leaders under continuous
-drains. A leader now picks the voter with the fewest. Two nodes still have to lead what three did: on two-core nodes they
+drains. A leader now picks the voter with the fewest. With a drain every 500 ms at 90% of a capacity of 51,000 to
+56,000 payments/s (`--hot-payee-rate 5`, three nodes that share 32 cores), the slowest payment took 68, 72 and 125 ms.
+Two nodes still have to lead what three did: limited to two cores each, they
 served about 22,000 payments/s of a capacity of 25,700, so 90% of that capacity is an overload while the drains last, and
 the slowest payment was 2.6 s after six seconds. Returning the leaders at an undrain would help only between drains, and
 would give a restarted node its load with cold caches. It was not built.
