@@ -62,7 +62,17 @@ func (p *Pebble) collectGarbage(ctx context.Context) {
 		for _, span := range mergeSpans(spans) {
 			p.compactSpan(ctx, span, func() bool { return ctx.Err() == nil })
 		}
+		p.promptBlobRewrite()
 		pause = garbagePauseFactor * time.Since(startTime)
+	}
+}
+
+// promptBlobRewrite makes Pebble look for blob files that have reached blobRewriteAge. It
+// does so only after a flush or a compaction, and an empty flush suffices.
+func (p *Pebble) promptBlobRewrite() {
+	blobs := p.database.Metrics().BlobFiles
+	if float64(blobs.ValueSize)-float64(blobs.ReferencedValueSize) > p.options.getGarbageRatio()*float64(blobs.ValueSize) {
+		p.options.checkError("flush", p.database.Flush())
 	}
 }
 

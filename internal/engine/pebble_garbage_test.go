@@ -66,6 +66,17 @@ func TestDeletedRowsAreCompactedAwayWithoutFurtherWrites(t *testing.T) {
 	}
 }
 
+// The deletions are compacted before the file is old enough to be rewritten.
+func TestPartlyDeletedBlobFileIsRewrittenWithoutFurtherWrites(t *testing.T) {
+	const rowCount, valueBytes = 100, 100_000
+	engine := openPebbleWith(t, PebbleOptions{garbageCheckInterval: 10 * time.Millisecond, blobRewriteAge: 3 * time.Second})
+	writeIndexedRows(engine, rowCount, valueBytes)
+	deleteIndexedRows(engine, rowCount, 2)
+	require.Eventually(t, func() bool {
+		return engine.database.Metrics().BlobFiles.Local.LiveSize < rowCount*valueBytes*3/4
+	}, 30*time.Second, 10*time.Millisecond)
+}
+
 func TestScanOverDeletionsCausesTheirFlush(t *testing.T) {
 	const deletionCount = 2 * minGarbageCount
 	engine := openPebbleWith(t, PebbleOptions{garbageCheckInterval: time.Hour})

@@ -66,6 +66,7 @@ type PebbleOptions struct {
 	ingestionFileBytes   uint64
 	maxBatchFlushBytes   int
 	garbageCheckInterval time.Duration
+	blobRewriteAge       time.Duration
 }
 
 func (o PebbleOptions) applyDefaults() PebbleOptions {
@@ -73,6 +74,7 @@ func (o PebbleOptions) applyDefaults() PebbleOptions {
 	o.MemtableBytes = cmp.Or(o.MemtableBytes, minMemtableBytes)
 	o.maxBatchFlushBytes = cmp.Or(o.maxBatchFlushBytes, maxBatchFlushBytes)
 	o.garbageCheckInterval = cmp.Or(o.garbageCheckInterval, garbageCheckInterval)
+	o.blobRewriteAge = cmp.Or(o.blobRewriteAge, blobRewriteAge)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.Space = cmp.Or[SpaceMonitor](o.Space, unmonitoredSpace{})
 	o.OpenFileCount = cmp.Or(o.OpenFileCount, 2*maxPebbleFileCount)
@@ -135,7 +137,7 @@ func (o *PebbleOptions) buildDatabaseOptions() *pebble.Options {
 			Enabled:               true,
 			MinimumSize:           separatedValueBytes,
 			MaxBlobReferenceDepth: 100, // a lower depth rewrites more values
-			RewriteMinimumAge:     blobRewriteAge,
+			RewriteMinimumAge:     o.blobRewriteAge,
 			TargetGarbageRatio:    o.getGarbageRatio(),
 		}
 	}
