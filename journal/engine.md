@@ -3,6 +3,8 @@
 Pebble v2.1.7, measured with `GOMAXPROCS=4` on a shared 32-core AMD EPYC virtual machine with ext4. All data
 was in the operating system's page cache. Figures without a range are from one run.
 
+[storage-cost.md](storage-cost.md) has since replaced the memtables, the point reads and the advice on `--cache-size`.
+
 ## Problem
 
 Event loops call `Get` and `Batch.Commit`, so neither may stall, even during a snapshot ingestion or a 500 MB

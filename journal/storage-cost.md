@@ -31,6 +31,9 @@ Figures are µs of CPU per payment **on one replica**, and include about 5 for t
 The disk bytes omit the log. No replay was long enough to compact into the bottom level; by calculation, rows are then
 written five or six times. The buffering of files was not measured alone.
 
+With `-replay.cache-bytes`, 3M payments took 45 µs at the 2 GiB of an 8 GB node, and 81 µs at 32 MiB, where most indexes
+do not fit. The rows were in the page cache, so data beyond the memory is still unmeasured.
+
 ## What the profiles showed
 
 **The wrong guess was that larger caches and memtables would do.** They remove most compactions, but a memtable of
@@ -71,12 +74,35 @@ concurrency of zero during the start made Pebble divide by zero. Such compaction
 their first file. The pacer for small nodes stays: a thread with a low priority would hold one of Go's processors while
 it is descheduled, and delay every garbage collection.
 
+**Not done: caching rows as they are written.** It would serve the benchmark's payers from the load phase, until ledger
+rows displaced them, and would change nothing after an hour of real traffic.
+
+## On a cluster
+
+One run each, on the shared machine:
+
+| `handoffdb bench ...` | `327380f` | After |
+|---|---|---|
+| `payments --accounts 40000000 --duration 70s` on 16 CPUs, per core-second | | 2,949 |
+| Its load phase | 224 to 272 s, earlier | 100 s |
+| `payments --server-cores 2 --accounts 3000000 --rate 4000 --hot-payee-rate 20 --duration 50s`: p99; slowest | 40 ms; 250 ms | 26 ms; 69 ms |
+| `large-txn`: extra memory; slowest small commit | 170 MB with caches; 307 ms | 174 MB without; 456 ms |
+
+The newer build has other changes too. In the first run, point reads took 18% of the CPU, the apply 9% and flushes 5%.
+A node with 480 MB of log restarted in 1.5 s.
+
+The kernel's `write_bytes` gave 12.5 KB per payment for three nodes, but it charges a whole page of 64 KiB for each sync
+of 4 KiB. The benchmark therefore reports the nodes' own counts.
+
 ## Deleted rows
 
 Pebble compacts only full levels, and the larger levels made that worse. A job now samples every 16th deletion of each
 new table, and counts the live rows between the samples. Where there are at most 64, and the range has 10,000 deletions
 or 4 MiB, it compacts the range. Compacting every table with deletions, as on a full disk, would rewrite a whole level
 for a few scattered ones.
+
+After a million deletes of 400-byte rows, a node's tables fell from 328 MB to 1 MB within 8 s, and the scan for the
+first row from 700 ms to 1.3 ms. A scan that passes many deletions now starts the job at once.
 
 ## Sizes and splits
 
