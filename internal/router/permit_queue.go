@@ -50,6 +50,8 @@ type remoteLoop struct {
 	// Fresh calls were left unserved at both times, with no gap of overloadDuration between
 	// them. lastExcessTime is 0 before the first.
 	firstExcessTime, lastExcessTime atomic.Int64
+	// joiningCount is the number of calls that have passed checkQueueLength and are not queued yet.
+	joiningCount atomic.Int64
 	// refusedCount is reported with the next AcquirePermits.
 	refusedCount atomic.Uint32
 
@@ -135,7 +137,7 @@ func (l *remoteLoop) hasLastingOverload(now time.Duration) bool {
 // checkQueueLength refuses a new call at once if the queue must stay short.
 func (l *remoteLoop) checkQueueLength(now time.Duration) (err error) {
 	switch {
-	case l.fresh.count.Load() < shortQueueLength:
+	case l.fresh.count.Load()+l.joiningCount.Load() < shortQueueLength:
 		return nil
 	case l.hasLastingOverload(now):
 		err = errLastingOverload
@@ -157,6 +159,8 @@ func (l *remoteLoop) countRefusal() {
 func (l *remoteLoop) addWaiter(w *permitWaiter) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.joiningCount.Add(-1)
+	l.router.loops.waiterCount.Add(-1)
 	oldest := l.fresh.waiters.findNext(false)
 	switch {
 	case w.joinTime >= w.staleTime:

@@ -85,6 +85,9 @@ func (s *Permits) waitForPermit(ctx context.Context, loop *remoteLoop, p *partit
 			return api.Permit_PERMIT_UNSPECIFIED, err
 		}
 	}
+	// The limits must also count the calls that wait for a mutex on their way into the queue.
+	loop.joiningCount.Add(1)
+	r.loops.waiterCount.Add(1)
 	if s.staleTime == 0 {
 		s.staleTime = now + maxFreshWait
 		if deadline := getEarlierDeadline(s.deadline, r.GetDeadline(ctx)); deadline != 0 {
