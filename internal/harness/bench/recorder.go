@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/handoffdb/handoffdb/client"
@@ -32,6 +33,10 @@ type PaymentFigures struct {
 type recorder struct {
 	startTime time.Time
 	latency   *workload.Histogram
+	// laterShedCount counts the shed payments after the first failure. They take no mutex, since
+	// an overload has ten times as many of them as of commits.
+	laterShedCount atomic.Int64
+	hasFailure     atomic.Bool
 
 	mutex        sync.Mutex
 	figures      PaymentFigures
@@ -43,6 +48,10 @@ func newRecorder() *recorder {
 }
 
 func (r *recorder) recordSample(sample workload.Sample) {
+	if r.hasFailure.Load() && isOverloaded(sample.Err) && !errors.Is(sample.Err, workload.ErrOutcomeUnknown) {
+		r.laterShedCount.Add(1)
+		return
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if sample.Err == nil {
@@ -55,6 +64,7 @@ func (r *recorder) recordSample(sample workload.Sample) {
 	}
 	if r.figures.Failed++; r.figures.Failed == 1 {
 		r.figures.FirstError = sample.Err.Error()
+		r.hasFailure.Store(true)
 	}
 	if errors.Is(sample.Err, workload.ErrOutcomeUnknown) {
 		r.figures.Unknown++
@@ -75,6 +85,8 @@ func (r *recorder) getFiguresUntil(endTime time.Time) PaymentFigures {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	figures, seconds := r.figures, endTime.Sub(r.startTime).Seconds()
+	shedCount := r.laterShedCount.Load()
+	figures.Failed, figures.Shed = figures.Failed+shedCount, figures.Shed+shedCount
 	figures.PaymentsPerSecond = roundFigure(float64(figures.Committed) / seconds)
 	figures.GoodputPerSecond = roundFigure(float64(r.goodputCount) / seconds)
 	figures.Latency = r.latency.GetSummary()
@@ -91,7 +103,7 @@ type paymentLoad struct {
 	// stopRunner ends the arrivals and waits for the payments in flight.
 	stopRunner func()
 
-	mutex    sync.Mutex
+	mutex    sync.RWMutex
 	interval *recorder
 }
 
@@ -105,8 +117,8 @@ func (h *Harness) startPayments(ctx context.Context, data *dataSet, store worklo
 		}
 		h.recordSample(data, sample)
 		load.total.recordSample(sample)
-		load.mutex.Lock()
-		defer load.mutex.Unlock()
+		load.mutex.RLock()
+		defer load.mutex.RUnlock()
 		load.interval.recordSample(sample)
 	}
 	load.stopRunner = h.startTask(ctx, func(ctx context.Context) { workload.Run(ctx, store, load.stream, options) })

@@ -23,7 +23,11 @@ type Receipt struct {
 type Stream struct {
 	generator   *generator
 	issuedCount atomic.Uint64
+	// failures is divided by sequence number, since an overload would queue for one mutex.
+	failures [64]failureList
+}
 
+type failureList struct {
 	mutex             sync.Mutex
 	rejected, unknown []uint64
 }
@@ -50,23 +54,26 @@ func (s *Stream) IssueRequest(totalRate float64) Request {
 // RecordFailure records that the payment ended with err, which is classified
 // as in Store.ExecutePayment.
 func (s *Stream) RecordFailure(payment Payment, err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	list := &s.failures[payment.Sequence%uint64(len(s.failures))]
+	list.mutex.Lock()
+	defer list.mutex.Unlock()
 	if errors.Is(err, ErrOutcomeUnknown) {
-		s.unknown = append(s.unknown, payment.Sequence)
+		list.unknown = append(list.unknown, payment.Sequence)
 	} else {
-		s.rejected = append(s.rejected, payment.Sequence)
+		list.rejected = append(list.rejected, payment.Sequence)
 	}
 }
 
 // GetReceipt returns the stream's record. No payment may be in flight.
 func (s *Stream) GetReceipt() Receipt {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return Receipt{
-		Specification: s.generator.Specification,
-		IssuedCount:   s.issuedCount.Load(),
-		Rejected:      slices.Clone(s.rejected),
-		Unknown:       slices.Clone(s.unknown),
+	receipt := Receipt{Specification: s.generator.Specification, IssuedCount: s.issuedCount.Load()}
+	for index := range s.failures {
+		list := &s.failures[index]
+		list.mutex.Lock()
+		receipt.Rejected, receipt.Unknown = append(receipt.Rejected, list.rejected...), append(receipt.Unknown, list.unknown...)
+		list.mutex.Unlock()
 	}
+	slices.Sort(receipt.Rejected)
+	slices.Sort(receipt.Unknown)
+	return receipt
 }
