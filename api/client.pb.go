@@ -428,6 +428,8 @@ type Request struct {
 	// Pin with a new field.
 	PinRange *RangeRead `protobuf:"bytes,64,opt,name=pin_range,json=pinRange,proto3" json:"pin_range,omitempty"`
 	Permit   Permit     `protobuf:"varint,60,opt,name=permit,proto3,enum=handoffdb.Permit" json:"permit,omitempty"`
+	// How long the request waited in the client for that permit. Only diagnostics use it.
+	AdmissionWaitUs int64 `protobuf:"varint,70,opt,name=admission_wait_us,json=admissionWaitUs,proto3" json:"admission_wait_us,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Request_AcquirePermits
@@ -533,6 +535,13 @@ func (x *Request) GetPermit() Permit {
 		return x.Permit
 	}
 	return Permit_PERMIT_UNSPECIFIED
+}
+
+func (x *Request) GetAdmissionWaitUs() int64 {
+	if x != nil {
+		return x.AdmissionWaitUs
+	}
+	return 0
 }
 
 func (x *Request) GetBody() isRequest_Body {
@@ -986,6 +995,7 @@ type Response struct {
 	BusyKey        *BusyKey                `protobuf:"bytes,64,opt,name=busy_key,json=busyKey,proto3" json:"busy_key,omitempty"`
 	Routes         *Routes                 `protobuf:"bytes,16,opt,name=routes,proto3" json:"routes,omitempty"`
 	NodeStatus     *NodeStatus             `protobuf:"bytes,17,opt,name=node_status,json=nodeStatus,proto3" json:"node_status,omitempty"`
+	Diagnostics    *Diagnostics            `protobuf:"bytes,70,opt,name=diagnostics,proto3" json:"diagnostics,omitempty"`
 	Transactions   []*TransactionInfo      `protobuf:"bytes,18,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	SplitKey       []byte                  `protobuf:"bytes,19,opt,name=split_key,json=splitKey,proto3" json:"split_key,omitempty"`
 	Incomplete     *IncompleteTransactions `protobuf:"bytes,30,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
@@ -1099,6 +1109,13 @@ func (x *Response) GetRoutes() *Routes {
 func (x *Response) GetNodeStatus() *NodeStatus {
 	if x != nil {
 		return x.NodeStatus
+	}
+	return nil
+}
+
+func (x *Response) GetDiagnostics() *Diagnostics {
+	if x != nil {
+		return x.Diagnostics
 	}
 	return nil
 }
@@ -1428,8 +1445,10 @@ type TransactionHeader struct {
 	RerunTimeoutMs uint32 `protobuf:"varint,14,opt,name=rerun_timeout_ms,json=rerunTimeoutMs,proto3" json:"rerun_timeout_ms,omitempty"`
 	// Marks such a rerun, which may join a longer queue.
 	ScheduledRerun bool `protobuf:"varint,15,opt,name=scheduled_rerun,json=scheduledRerun,proto3" json:"scheduled_rerun,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From a gateway: the address of its caller. Only diagnostics use it.
+	Caller        string `protobuf:"bytes,16,opt,name=caller,proto3" json:"caller,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TransactionHeader) Reset() {
@@ -1530,6 +1549,13 @@ func (x *TransactionHeader) GetScheduledRerun() bool {
 		return x.ScheduledRerun
 	}
 	return false
+}
+
+func (x *TransactionHeader) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
 }
 
 type Mutation struct {
@@ -2903,91 +2929,6 @@ func (x *ListTransactions) GetLimit() uint32 {
 	return 0
 }
 
-type TransactionInfo struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Id          []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	PartitionId uint64                 `protobuf:"varint,2,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
-	// One of open, waiting, committing and prepared.
-	State         string   `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
-	LockCount     uint32   `protobuf:"varint,4,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`
-	WriteBytes    uint64   `protobuf:"varint,5,opt,name=write_bytes,json=writeBytes,proto3" json:"write_bytes,omitempty"`
-	BlockerIds    [][]byte `protobuf:"bytes,6,rep,name=blocker_ids,json=blockerIds,proto3" json:"blocker_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TransactionInfo) Reset() {
-	*x = TransactionInfo{}
-	mi := &file_client_proto_msgTypes[29]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TransactionInfo) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TransactionInfo) ProtoMessage() {}
-
-func (x *TransactionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[29]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TransactionInfo.ProtoReflect.Descriptor instead.
-func (*TransactionInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{29}
-}
-
-func (x *TransactionInfo) GetId() []byte {
-	if x != nil {
-		return x.Id
-	}
-	return nil
-}
-
-func (x *TransactionInfo) GetPartitionId() uint64 {
-	if x != nil {
-		return x.PartitionId
-	}
-	return 0
-}
-
-func (x *TransactionInfo) GetState() string {
-	if x != nil {
-		return x.State
-	}
-	return ""
-}
-
-func (x *TransactionInfo) GetLockCount() uint32 {
-	if x != nil {
-		return x.LockCount
-	}
-	return 0
-}
-
-func (x *TransactionInfo) GetWriteBytes() uint64 {
-	if x != nil {
-		return x.WriteBytes
-	}
-	return 0
-}
-
-func (x *TransactionInfo) GetBlockerIds() [][]byte {
-	if x != nil {
-		return x.BlockerIds
-	}
-	return nil
-}
-
 // Answered with routes of the partitions that overlap [start, end), in key
 // order, at most MaxRoutesPerResponse. They may be stale or have gaps.
 type GetRoutes struct {
@@ -3005,7 +2946,7 @@ type GetRoutes struct {
 
 func (x *GetRoutes) Reset() {
 	*x = GetRoutes{}
-	mi := &file_client_proto_msgTypes[30]
+	mi := &file_client_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3017,7 +2958,7 @@ func (x *GetRoutes) String() string {
 func (*GetRoutes) ProtoMessage() {}
 
 func (x *GetRoutes) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[30]
+	mi := &file_client_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3030,7 +2971,7 @@ func (x *GetRoutes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutes.ProtoReflect.Descriptor instead.
 func (*GetRoutes) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{30}
+	return file_client_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetRoutes) GetStart() []byte {
@@ -3067,14 +3008,17 @@ type GetNodeStatus struct {
 	// Fill in ReplicaStatus.size_bytes and row_bytes, which may read the disk.
 	WithSizes bool `protobuf:"varint,1,opt,name=with_sizes,json=withSizes,proto3" json:"with_sizes,omitempty"`
 	// Omit the counters, and the replicas that the node does not lead.
-	LeadersOnly   bool `protobuf:"varint,2,opt,name=leaders_only,json=leadersOnly,proto3" json:"leaders_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeadersOnly bool `protobuf:"varint,2,opt,name=leaders_only,json=leadersOnly,proto3" json:"leaders_only,omitempty"`
+	// If not 0, also requests Response.diagnostics, which a node of format version 1 omits.
+	// The node reduces it to MaxDiagnosticsLimit.
+	DiagnosticsLimit uint32 `protobuf:"varint,3,opt,name=diagnostics_limit,json=diagnosticsLimit,proto3" json:"diagnostics_limit,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetNodeStatus) Reset() {
 	*x = GetNodeStatus{}
-	mi := &file_client_proto_msgTypes[31]
+	mi := &file_client_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3086,7 +3030,7 @@ func (x *GetNodeStatus) String() string {
 func (*GetNodeStatus) ProtoMessage() {}
 
 func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[31]
+	mi := &file_client_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3099,7 +3043,7 @@ func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatus.ProtoReflect.Descriptor instead.
 func (*GetNodeStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{31}
+	return file_client_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetNodeStatus) GetWithSizes() bool {
@@ -3116,6 +3060,13 @@ func (x *GetNodeStatus) GetLeadersOnly() bool {
 	return false
 }
 
+func (x *GetNodeStatus) GetDiagnosticsLimit() uint32 {
+	if x != nil {
+		return x.DiagnosticsLimit
+	}
+	return 0
+}
+
 // Tells a node decisions that are committed in the metadata partition, which it
 // then spreads. Answered once they are durable on the node.
 type Announce struct {
@@ -3129,7 +3080,7 @@ type Announce struct {
 
 func (x *Announce) Reset() {
 	*x = Announce{}
-	mi := &file_client_proto_msgTypes[32]
+	mi := &file_client_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3141,7 +3092,7 @@ func (x *Announce) String() string {
 func (*Announce) ProtoMessage() {}
 
 func (x *Announce) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[32]
+	mi := &file_client_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3154,7 +3105,7 @@ func (x *Announce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announce.ProtoReflect.Descriptor instead.
 func (*Announce) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{32}
+	return file_client_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Announce) GetRemovedNodeIds() []uint64 {
@@ -3189,7 +3140,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_client_proto_msgTypes[33]
+	mi := &file_client_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3201,7 +3152,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[33]
+	mi := &file_client_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3214,7 +3165,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{33}
+	return file_client_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Leave) GetNodeId() uint64 {
@@ -3234,7 +3185,7 @@ type FindSplitKey struct {
 
 func (x *FindSplitKey) Reset() {
 	*x = FindSplitKey{}
-	mi := &file_client_proto_msgTypes[34]
+	mi := &file_client_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3246,7 +3197,7 @@ func (x *FindSplitKey) String() string {
 func (*FindSplitKey) ProtoMessage() {}
 
 func (x *FindSplitKey) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[34]
+	mi := &file_client_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3259,7 +3210,7 @@ func (x *FindSplitKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindSplitKey.ProtoReflect.Descriptor instead.
 func (*FindSplitKey) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{34}
+	return file_client_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FindSplitKey) GetPartitionId() uint64 {
@@ -3280,7 +3231,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_client_proto_msgTypes[35]
+	mi := &file_client_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3292,7 +3243,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[35]
+	mi := &file_client_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3305,7 +3256,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{35}
+	return file_client_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Drain) GetEnabled() bool {
@@ -3319,7 +3270,7 @@ var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
-	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\xe9\r\n" +
+	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\x11diagnostics.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\x95\x0e\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12)\n" +
@@ -3327,7 +3278,8 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x0f \x01(\rR\ttimeoutMs\x121\n" +
 	"\tpin_range\x18@ \x01(\v2\x14.handoffdb.RangeReadR\bpinRange\x12)\n" +
-	"\x06permit\x18< \x01(\x0e2\x11.handoffdb.PermitR\x06permit\x12D\n" +
+	"\x06permit\x18< \x01(\x0e2\x11.handoffdb.PermitR\x06permit\x12*\n" +
+	"\x11admission_wait_us\x18F \x01(\x03R\x0fadmissionWaitUs\x12D\n" +
 	"\x0facquire_permits\x18= \x01(\v2\x19.handoffdb.AcquirePermitsH\x00R\x0eacquirePermits\x124\n" +
 	"\tstatement\x18\x04 \x01(\v2\x14.handoffdb.StatementH\x00R\tstatement\x12+\n" +
 	"\x06commit\x18\x05 \x01(\v2\x11.handoffdb.CommitH\x00R\x06commit\x12+\n" +
@@ -3360,7 +3312,7 @@ const file_client_proto_rawDesc = "" +
 	"\vaccept_loss\x185 \x01(\v2\x15.handoffdb.AcceptLossH\x00R\n" +
 	"acceptLoss\x124\n" +
 	"\tbootstrap\x180 \x01(\v2\x14.handoffdb.BootstrapH\x00R\tbootstrapB\x06\n" +
-	"\x04body\"\xa1\x06\n" +
+	"\x04body\"\xdb\x06\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.handoffdb.ErrorR\x05error\x12-\n" +
@@ -3372,7 +3324,8 @@ const file_client_proto_rawDesc = "" +
 	"\bbusy_key\x18@ \x01(\v2\x12.handoffdb.BusyKeyR\abusyKey\x12)\n" +
 	"\x06routes\x18\x10 \x01(\v2\x11.handoffdb.RoutesR\x06routes\x126\n" +
 	"\vnode_status\x18\x11 \x01(\v2\x15.handoffdb.NodeStatusR\n" +
-	"nodeStatus\x12>\n" +
+	"nodeStatus\x128\n" +
+	"\vdiagnostics\x18F \x01(\v2\x16.handoffdb.DiagnosticsR\vdiagnostics\x12>\n" +
 	"\ftransactions\x18\x12 \x03(\v2\x1a.handoffdb.TransactionInfoR\ftransactions\x12\x1b\n" +
 	"\tsplit_key\x18\x13 \x01(\fR\bsplitKey\x12A\n" +
 	"\n" +
@@ -3401,7 +3354,7 @@ const file_client_proto_rawDesc = "" +
 	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12#\n" +
 	"\rlimit_reached\x18\t \x01(\bR\flimitReached\x127\n" +
 	"\x17participant_unavailable\x18\n" +
-	" \x01(\bR\x16participantUnavailable\"\xc3\x02\n" +
+	" \x01(\bR\x16participantUnavailable\"\xdb\x02\n" +
 	"\x11TransactionHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x14\n" +
@@ -3413,7 +3366,8 @@ const file_client_proto_rawDesc = "" +
 	"\astarted\x18\a \x01(\bR\astarted\x12\x18\n" +
 	"\arebuild\x18\b \x01(\bR\arebuild\x12(\n" +
 	"\x10rerun_timeout_ms\x18\x0e \x01(\rR\x0ererunTimeoutMs\x12'\n" +
-	"\x0fscheduled_rerun\x18\x0f \x01(\bR\x0escheduledRerun\"\xc5\x01\n" +
+	"\x0fscheduled_rerun\x18\x0f \x01(\bR\x0escheduledRerun\x12\x16\n" +
+	"\x06caller\x18\x10 \x01(\tR\x06caller\"\xc5\x01\n" +
 	"\bMutation\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.handoffdb.MutationKindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -3512,26 +3466,17 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"to_node_id\x18\x02 \x01(\x04R\btoNodeId\"(\n" +
 	"\x10ListTransactions\x12\x14\n" +
-	"\x05limit\x18\x01 \x01(\rR\x05limit\"\xbb\x01\n" +
-	"\x0fTransactionInfo\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\x12!\n" +
-	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12\x14\n" +
-	"\x05state\x18\x03 \x01(\tR\x05state\x12\x1d\n" +
-	"\n" +
-	"lock_count\x18\x04 \x01(\rR\tlockCount\x12\x1f\n" +
-	"\vwrite_bytes\x18\x05 \x01(\x04R\n" +
-	"writeBytes\x12\x1f\n" +
-	"\vblocker_ids\x18\x06 \x03(\fR\n" +
-	"blockerIds\"{\n" +
+	"\x05limit\x18\x01 \x01(\rR\x05limit\"{\n" +
 	"\tGetRoutes\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12!\n" +
 	"\fpartition_id\x18\x03 \x01(\x04R\vpartitionId\x12#\n" +
-	"\rlocal_leaders\x18\x04 \x01(\bR\flocalLeaders\"Q\n" +
+	"\rlocal_leaders\x18\x04 \x01(\bR\flocalLeaders\"~\n" +
 	"\rGetNodeStatus\x12\x1d\n" +
 	"\n" +
 	"with_sizes\x18\x01 \x01(\bR\twithSizes\x12!\n" +
-	"\fleaders_only\x18\x02 \x01(\bR\vleadersOnly\"\x90\x01\n" +
+	"\fleaders_only\x18\x02 \x01(\bR\vleadersOnly\x12+\n" +
+	"\x11diagnostics_limit\x18\x03 \x01(\rR\x10diagnosticsLimit\"\x90\x01\n" +
 	"\bAnnounce\x12(\n" +
 	"\x10removed_node_ids\x18\x01 \x03(\x04R\x0eremovedNodeIds\x12%\n" +
 	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\x123\n" +
@@ -3601,7 +3546,7 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_client_proto_goTypes = []any{
 	(Permit)(0),                    // 0: handoffdb.Permit
 	(ErrorCode)(0),                 // 1: handoffdb.ErrorCode
@@ -3638,25 +3583,26 @@ var file_client_proto_goTypes = []any{
 	(*Split)(nil),                  // 32: handoffdb.Split
 	(*MoveReplica)(nil),            // 33: handoffdb.MoveReplica
 	(*ListTransactions)(nil),       // 34: handoffdb.ListTransactions
-	(*TransactionInfo)(nil),        // 35: handoffdb.TransactionInfo
-	(*GetRoutes)(nil),              // 36: handoffdb.GetRoutes
-	(*GetNodeStatus)(nil),          // 37: handoffdb.GetNodeStatus
-	(*Announce)(nil),               // 38: handoffdb.Announce
-	(*Leave)(nil),                  // 39: handoffdb.Leave
-	(*FindSplitKey)(nil),           // 40: handoffdb.FindSplitKey
-	(*Drain)(nil),                  // 41: handoffdb.Drain
-	(*Restore)(nil),                // 42: handoffdb.Restore
-	(*ResumePartition)(nil),        // 43: handoffdb.ResumePartition
-	(*AbandonVoters)(nil),          // 44: handoffdb.AbandonVoters
-	(*ListIncomplete)(nil),         // 45: handoffdb.ListIncomplete
-	(*AcceptLoss)(nil),             // 46: handoffdb.AcceptLoss
-	(*Bootstrap)(nil),              // 47: handoffdb.Bootstrap
-	(*Route)(nil),                  // 48: handoffdb.Route
-	(*Routes)(nil),                 // 49: handoffdb.Routes
-	(*NodeStatus)(nil),             // 50: handoffdb.NodeStatus
-	(*IncompleteTransactions)(nil), // 51: handoffdb.IncompleteTransactions
-	(*BootstrapState)(nil),         // 52: handoffdb.BootstrapState
-	(*ClusterUpgrade)(nil),         // 53: handoffdb.ClusterUpgrade
+	(*GetRoutes)(nil),              // 35: handoffdb.GetRoutes
+	(*GetNodeStatus)(nil),          // 36: handoffdb.GetNodeStatus
+	(*Announce)(nil),               // 37: handoffdb.Announce
+	(*Leave)(nil),                  // 38: handoffdb.Leave
+	(*FindSplitKey)(nil),           // 39: handoffdb.FindSplitKey
+	(*Drain)(nil),                  // 40: handoffdb.Drain
+	(*Restore)(nil),                // 41: handoffdb.Restore
+	(*ResumePartition)(nil),        // 42: handoffdb.ResumePartition
+	(*AbandonVoters)(nil),          // 43: handoffdb.AbandonVoters
+	(*ListIncomplete)(nil),         // 44: handoffdb.ListIncomplete
+	(*AcceptLoss)(nil),             // 45: handoffdb.AcceptLoss
+	(*Bootstrap)(nil),              // 46: handoffdb.Bootstrap
+	(*Route)(nil),                  // 47: handoffdb.Route
+	(*Routes)(nil),                 // 48: handoffdb.Routes
+	(*NodeStatus)(nil),             // 49: handoffdb.NodeStatus
+	(*Diagnostics)(nil),            // 50: handoffdb.Diagnostics
+	(*TransactionInfo)(nil),        // 51: handoffdb.TransactionInfo
+	(*IncompleteTransactions)(nil), // 52: handoffdb.IncompleteTransactions
+	(*BootstrapState)(nil),         // 53: handoffdb.BootstrapState
+	(*ClusterUpgrade)(nil),         // 54: handoffdb.ClusterUpgrade
 }
 var file_client_proto_depIdxs = []int32{
 	15, // 0: handoffdb.Request.pin_range:type_name -> handoffdb.RangeRead
@@ -3677,51 +3623,52 @@ var file_client_proto_depIdxs = []int32{
 	32, // 15: handoffdb.Request.split:type_name -> handoffdb.Split
 	33, // 16: handoffdb.Request.move_replica:type_name -> handoffdb.MoveReplica
 	34, // 17: handoffdb.Request.list_transactions:type_name -> handoffdb.ListTransactions
-	42, // 18: handoffdb.Request.restore:type_name -> handoffdb.Restore
-	36, // 19: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
-	37, // 20: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
-	41, // 21: handoffdb.Request.drain:type_name -> handoffdb.Drain
-	38, // 22: handoffdb.Request.announce:type_name -> handoffdb.Announce
-	40, // 23: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
-	39, // 24: handoffdb.Request.leave:type_name -> handoffdb.Leave
-	43, // 25: handoffdb.Request.resume_partition:type_name -> handoffdb.ResumePartition
-	44, // 26: handoffdb.Request.abandon_voters:type_name -> handoffdb.AbandonVoters
-	45, // 27: handoffdb.Request.list_incomplete:type_name -> handoffdb.ListIncomplete
-	46, // 28: handoffdb.Request.accept_loss:type_name -> handoffdb.AcceptLoss
-	47, // 29: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
+	41, // 18: handoffdb.Request.restore:type_name -> handoffdb.Restore
+	35, // 19: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
+	36, // 20: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
+	40, // 21: handoffdb.Request.drain:type_name -> handoffdb.Drain
+	37, // 22: handoffdb.Request.announce:type_name -> handoffdb.Announce
+	39, // 23: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
+	38, // 24: handoffdb.Request.leave:type_name -> handoffdb.Leave
+	42, // 25: handoffdb.Request.resume_partition:type_name -> handoffdb.ResumePartition
+	43, // 26: handoffdb.Request.abandon_voters:type_name -> handoffdb.AbandonVoters
+	44, // 27: handoffdb.Request.list_incomplete:type_name -> handoffdb.ListIncomplete
+	45, // 28: handoffdb.Request.accept_loss:type_name -> handoffdb.AcceptLoss
+	46, // 29: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
 	10, // 30: handoffdb.Response.error:type_name -> handoffdb.Error
 	18, // 31: handoffdb.Response.result:type_name -> handoffdb.ReadResult
 	24, // 32: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
-	48, // 33: handoffdb.Response.route:type_name -> handoffdb.Route
+	47, // 33: handoffdb.Response.route:type_name -> handoffdb.Route
 	9,  // 34: handoffdb.Response.busy_key:type_name -> handoffdb.BusyKey
-	49, // 35: handoffdb.Response.routes:type_name -> handoffdb.Routes
-	50, // 36: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
-	35, // 37: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
-	51, // 38: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
-	52, // 39: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
-	1,  // 40: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
-	48, // 41: handoffdb.Error.route:type_name -> handoffdb.Route
-	2,  // 42: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
-	3,  // 43: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
-	16, // 44: handoffdb.ReadResult.values:type_name -> handoffdb.Value
-	17, // 45: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
-	11, // 46: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
-	12, // 47: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
-	14, // 48: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
-	15, // 49: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
-	11, // 50: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
-	13, // 51: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
-	12, // 52: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
-	24, // 53: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
-	4,  // 54: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
-	5,  // 55: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
-	15, // 56: handoffdb.Read.range:type_name -> handoffdb.RangeRead
-	53, // 57: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	48, // 35: handoffdb.Response.routes:type_name -> handoffdb.Routes
+	49, // 36: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
+	50, // 37: handoffdb.Response.diagnostics:type_name -> handoffdb.Diagnostics
+	51, // 38: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
+	52, // 39: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
+	53, // 40: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
+	1,  // 41: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
+	47, // 42: handoffdb.Error.route:type_name -> handoffdb.Route
+	2,  // 43: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
+	3,  // 44: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
+	16, // 45: handoffdb.ReadResult.values:type_name -> handoffdb.Value
+	17, // 46: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
+	11, // 47: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
+	12, // 48: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
+	14, // 49: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
+	15, // 50: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
+	11, // 51: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
+	13, // 52: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
+	12, // 53: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
+	24, // 54: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
+	4,  // 55: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
+	5,  // 56: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
+	15, // 57: handoffdb.Read.range:type_name -> handoffdb.RangeRead
+	54, // 58: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -3730,6 +3677,7 @@ func file_client_proto_init() {
 		return
 	}
 	file_cluster_proto_init()
+	file_diagnostics_proto_init()
 	file_identity_proto_init()
 	file_restore_proto_init()
 	file_client_proto_msgTypes[0].OneofWrappers = []any{
@@ -3769,7 +3717,7 @@ func file_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   36,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

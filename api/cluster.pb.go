@@ -1087,6 +1087,10 @@ type ReplicaStatus struct {
 	MarkedVoters []uint64 `protobuf:"varint,22,rep,packed,name=marked_voters,json=markedVoters,proto3" json:"marked_voters,omitempty"`
 	// The voters that have not caught up since their promotion.
 	LaggingVoters []uint64 `protobuf:"varint,23,rep,packed,name=lagging_voters,json=laggingVoters,proto3" json:"lagging_voters,omitempty"`
+	// The increase of commit_count, over the last seconds.
+	CommitsPerSecond *float64 `protobuf:"fixed64,30,opt,name=commits_per_second,json=commitsPerSecond,proto3,oneof" json:"commits_per_second,omitempty"`
+	// Set on a serving leader: the other replicas that do not keep up with the log.
+	FollowerLags  []*FollowerLag `protobuf:"bytes,31,rep,name=follower_lags,json=followerLags,proto3" json:"follower_lags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1219,6 +1223,82 @@ func (x *ReplicaStatus) GetLaggingVoters() []uint64 {
 	return nil
 }
 
+func (x *ReplicaStatus) GetCommitsPerSecond() float64 {
+	if x != nil && x.CommitsPerSecond != nil {
+		return *x.CommitsPerSecond
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetFollowerLags() []*FollowerLag {
+	if x != nil {
+		return x.FollowerLags
+	}
+	return nil
+}
+
+type FollowerLag struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The committed entries that the follower has not acknowledged to this leader.
+	EntryCount uint64 `protobuf:"varint,2,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	// The leader's pings do not reach the follower.
+	Unreachable   bool `protobuf:"varint,3,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowerLag) Reset() {
+	*x = FollowerLag{}
+	mi := &file_cluster_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowerLag) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowerLag) ProtoMessage() {}
+
+func (x *FollowerLag) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowerLag.ProtoReflect.Descriptor instead.
+func (*FollowerLag) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *FollowerLag) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *FollowerLag) GetEntryCount() uint64 {
+	if x != nil {
+		return x.EntryCount
+	}
+	return 0
+}
+
+func (x *FollowerLag) GetUnreachable() bool {
+	if x != nil {
+		return x.Unreachable
+	}
+	return false
+}
+
 // How a leader's term began.
 type Takeover struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1232,7 +1312,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1324,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1337,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Takeover) GetAgeUs() int64 {
@@ -1310,7 +1390,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1402,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1415,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NodeStatus) GetNode() *NodeInfo {
@@ -1483,7 +1563,7 @@ type ResumePartition struct {
 
 func (x *ResumePartition) Reset() {
 	*x = ResumePartition{}
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1575,7 @@ func (x *ResumePartition) String() string {
 func (*ResumePartition) ProtoMessage() {}
 
 func (x *ResumePartition) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1588,7 @@ func (x *ResumePartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumePartition.ProtoReflect.Descriptor instead.
 func (*ResumePartition) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ResumePartition) GetPartition() *Descriptor {
@@ -1548,7 +1628,7 @@ type AcceptLoss struct {
 
 func (x *AcceptLoss) Reset() {
 	*x = AcceptLoss{}
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1640,7 @@ func (x *AcceptLoss) String() string {
 func (*AcceptLoss) ProtoMessage() {}
 
 func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1653,7 @@ func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLoss.ProtoReflect.Descriptor instead.
 func (*AcceptLoss) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 // Ends the wait of the node's recovering replicas for voters that will never return.
@@ -1586,7 +1666,7 @@ type AbandonVoters struct {
 
 func (x *AbandonVoters) Reset() {
 	*x = AbandonVoters{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1678,7 @@ func (x *AbandonVoters) String() string {
 func (*AbandonVoters) ProtoMessage() {}
 
 func (x *AbandonVoters) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1691,7 @@ func (x *AbandonVoters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonVoters.ProtoReflect.Descriptor instead.
 func (*AbandonVoters) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AbandonVoters) GetNodeIds() []uint64 {
@@ -1639,7 +1719,7 @@ type ListIncomplete struct {
 
 func (x *ListIncomplete) Reset() {
 	*x = ListIncomplete{}
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1731,7 @@ func (x *ListIncomplete) String() string {
 func (*ListIncomplete) ProtoMessage() {}
 
 func (x *ListIncomplete) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1744,7 @@ func (x *ListIncomplete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIncomplete.ProtoReflect.Descriptor instead.
 func (*ListIncomplete) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListIncomplete) GetPartitionId() uint64 {
@@ -1706,7 +1786,7 @@ type IncompleteTransactions struct {
 
 func (x *IncompleteTransactions) Reset() {
 	*x = IncompleteTransactions{}
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1798,7 @@ func (x *IncompleteTransactions) String() string {
 func (*IncompleteTransactions) ProtoMessage() {}
 
 func (x *IncompleteTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1811,7 @@ func (x *IncompleteTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncompleteTransactions.ProtoReflect.Descriptor instead.
 func (*IncompleteTransactions) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *IncompleteTransactions) GetTransactions() []*IncompleteTransaction {
@@ -1761,7 +1841,7 @@ type IncompleteTransaction struct {
 
 func (x *IncompleteTransaction) Reset() {
 	*x = IncompleteTransaction{}
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1853,7 @@ func (x *IncompleteTransaction) String() string {
 func (*IncompleteTransaction) ProtoMessage() {}
 
 func (x *IncompleteTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1866,7 @@ func (x *IncompleteTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncompleteTransaction.ProtoReflect.Descriptor instead.
 func (*IncompleteTransaction) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *IncompleteTransaction) GetId() []byte {
@@ -1887,7 +1967,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vNodeProcess\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\xaf\x04\n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\xb6\x05\n" +
 	"\rReplicaStatus\x12&\n" +
 	"\x05route\x18\x01 \x01(\v2\x10.handoffdb.RouteR\x05route\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.handoffdb.ReplicaStateR\x05state\x12#\n" +
@@ -1904,8 +1984,16 @@ const file_cluster_proto_rawDesc = "" +
 	"\x03log\x18\x14 \x01(\v2\x18.handoffdb.RecoveryReplyR\x03log\x12\x14\n" +
 	"\x05clock\x18\x15 \x01(\x03R\x05clock\x12#\n" +
 	"\rmarked_voters\x18\x16 \x03(\x04R\fmarkedVoters\x12%\n" +
-	"\x0elagging_voters\x18\x17 \x03(\x04R\rlaggingVotersB\x12\n" +
-	"\x10_transfer_age_ms\"B\n" +
+	"\x0elagging_voters\x18\x17 \x03(\x04R\rlaggingVoters\x121\n" +
+	"\x12commits_per_second\x18\x1e \x01(\x01H\x01R\x10commitsPerSecond\x88\x01\x01\x12;\n" +
+	"\rfollower_lags\x18\x1f \x03(\v2\x16.handoffdb.FollowerLagR\ffollowerLagsB\x12\n" +
+	"\x10_transfer_age_msB\x15\n" +
+	"\x13_commits_per_second\"i\n" +
+	"\vFollowerLag\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1f\n" +
+	"\ventry_count\x18\x02 \x01(\x04R\n" +
+	"entryCount\x12 \n" +
+	"\vunreachable\x18\x03 \x01(\bR\vunreachable\"B\n" +
 	"\bTakeover\x12\x15\n" +
 	"\x06age_us\x18\x01 \x01(\x03R\x05ageUs\x12\x1f\n" +
 	"\vis_failover\x18\x02 \x01(\bR\n" +
@@ -1990,7 +2078,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_cluster_proto_goTypes = []any{
 	(MemberState)(0),               // 0: handoffdb.MemberState
 	(ReplicaState)(0),              // 1: handoffdb.ReplicaState
@@ -2008,16 +2096,17 @@ var file_cluster_proto_goTypes = []any{
 	(*RecoveryReply)(nil),          // 13: handoffdb.RecoveryReply
 	(*NodeProcess)(nil),            // 14: handoffdb.NodeProcess
 	(*ReplicaStatus)(nil),          // 15: handoffdb.ReplicaStatus
-	(*Takeover)(nil),               // 16: handoffdb.Takeover
-	(*NodeStatus)(nil),             // 17: handoffdb.NodeStatus
-	(*ResumePartition)(nil),        // 18: handoffdb.ResumePartition
-	(*AcceptLoss)(nil),             // 19: handoffdb.AcceptLoss
-	(*AbandonVoters)(nil),          // 20: handoffdb.AbandonVoters
-	(*ListIncomplete)(nil),         // 21: handoffdb.ListIncomplete
-	(*IncompleteTransactions)(nil), // 22: handoffdb.IncompleteTransactions
-	(*IncompleteTransaction)(nil),  // 23: handoffdb.IncompleteTransaction
-	nil,                            // 24: handoffdb.NodeStatus.CountersEntry
-	nil,                            // 25: handoffdb.ListIncomplete.ClocksEntry
+	(*FollowerLag)(nil),            // 16: handoffdb.FollowerLag
+	(*Takeover)(nil),               // 17: handoffdb.Takeover
+	(*NodeStatus)(nil),             // 18: handoffdb.NodeStatus
+	(*ResumePartition)(nil),        // 19: handoffdb.ResumePartition
+	(*AcceptLoss)(nil),             // 20: handoffdb.AcceptLoss
+	(*AbandonVoters)(nil),          // 21: handoffdb.AbandonVoters
+	(*ListIncomplete)(nil),         // 22: handoffdb.ListIncomplete
+	(*IncompleteTransactions)(nil), // 23: handoffdb.IncompleteTransactions
+	(*IncompleteTransaction)(nil),  // 24: handoffdb.IncompleteTransaction
+	nil,                            // 25: handoffdb.NodeStatus.CountersEntry
+	nil,                            // 26: handoffdb.ListIncomplete.ClocksEntry
 }
 var file_cluster_proto_depIdxs = []int32{
 	3,  // 0: handoffdb.Route.partition:type_name -> handoffdb.Descriptor
@@ -2033,23 +2122,24 @@ var file_cluster_proto_depIdxs = []int32{
 	14, // 10: handoffdb.RecoveryReply.processes:type_name -> handoffdb.NodeProcess
 	4,  // 11: handoffdb.ReplicaStatus.route:type_name -> handoffdb.Route
 	1,  // 12: handoffdb.ReplicaStatus.state:type_name -> handoffdb.ReplicaState
-	16, // 13: handoffdb.ReplicaStatus.takeover:type_name -> handoffdb.Takeover
+	17, // 13: handoffdb.ReplicaStatus.takeover:type_name -> handoffdb.Takeover
 	13, // 14: handoffdb.ReplicaStatus.log:type_name -> handoffdb.RecoveryReply
-	5,  // 15: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
-	15, // 16: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
-	24, // 17: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
-	9,  // 18: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
-	2,  // 19: handoffdb.NodeStatus.disk_state:type_name -> handoffdb.DiskState
-	3,  // 20: handoffdb.ResumePartition.partition:type_name -> handoffdb.Descriptor
-	12, // 21: handoffdb.ResumePartition.last:type_name -> handoffdb.LogPosition
-	3,  // 22: handoffdb.ResumePartition.children:type_name -> handoffdb.Descriptor
-	25, // 23: handoffdb.ListIncomplete.clocks:type_name -> handoffdb.ListIncomplete.ClocksEntry
-	23, // 24: handoffdb.IncompleteTransactions.transactions:type_name -> handoffdb.IncompleteTransaction
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	16, // 15: handoffdb.ReplicaStatus.follower_lags:type_name -> handoffdb.FollowerLag
+	5,  // 16: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
+	15, // 17: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
+	25, // 18: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
+	9,  // 19: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
+	2,  // 20: handoffdb.NodeStatus.disk_state:type_name -> handoffdb.DiskState
+	3,  // 21: handoffdb.ResumePartition.partition:type_name -> handoffdb.Descriptor
+	12, // 22: handoffdb.ResumePartition.last:type_name -> handoffdb.LogPosition
+	3,  // 23: handoffdb.ResumePartition.children:type_name -> handoffdb.Descriptor
+	26, // 24: handoffdb.ListIncomplete.clocks:type_name -> handoffdb.ListIncomplete.ClocksEntry
+	24, // 25: handoffdb.IncompleteTransactions.transactions:type_name -> handoffdb.IncompleteTransaction
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2059,14 +2149,14 @@ func file_cluster_proto_init() {
 	}
 	file_cluster_proto_msgTypes[10].OneofWrappers = []any{}
 	file_cluster_proto_msgTypes[12].OneofWrappers = []any{}
-	file_cluster_proto_msgTypes[18].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
