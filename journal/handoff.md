@@ -228,6 +228,8 @@ Wrong guesses:
 the simulator, 100 contexts of 200 KB on loops 30 times slower made a switch fail to end within a minute. Statements may
 now outdate one step (4 MiB) of copies per handoff. After that, those of copied contexts wait for the next leader, while
 commits and new transactions go on. That bounds the seal for any size, and works with format-1 peers.
+The same test later found a turn of 508 ms on those loops, which wrote 16 MiB of deferred chunks to the engine at once.
+That limit is now a step too. Handoffs of 4 to 16 MiB per partition are therefore stored, at a cost that was not measured.
 
 **Successors.** Rotating among the voters left one of three nodes with two thirds of the leaders under continuous
 drains. A leader now picks the voter with the fewest. With a drain every 500 ms at 90% of a capacity of 51,000 to

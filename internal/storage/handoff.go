@@ -10,8 +10,9 @@ import (
 // HandoffFormatVersion is the version of api.TransactionContexts.
 const HandoffFormatVersion = 1
 
-// maxUnsavedHandoffBytes bounds the chunks that one engine batch must take.
-const maxUnsavedHandoffBytes = 16 << 20
+// maxUnsavedHandoffBytes bounds the chunks that one engine batch must take, and so one
+// turn of the loop, to a step. A partition with thousands of payments' contexts stays below it.
+const maxUnsavedHandoffBytes = 4 << 20
 
 // GetSealedHandoff returns the encoded chunks of the handoff that the next term's
 // first entry, or a split, would consume. It returns nil unless one is sealed.
