@@ -137,7 +137,7 @@ func (f *fixture) applyCommand(command *api.Command) storage.Effects {
 }
 
 func (f *fixture) runPending() {
-	for len(f.pending)+f.resources.Loop.GetBacklog() > 0 {
+	for len(f.pending) > 0 || f.resources.reads.runningCount > 0 && f.resources.Loop.GetBacklog() > 0 {
 		if len(f.pending) == 0 {
 			f.resources.Loop.RunTurn()
 			continue

@@ -20,6 +20,6 @@ func TestRollbackEndsStatementThatItOvertakes(t *testing.T) {
 		f.now += sweepInterval
 		f.manager.sweepContexts()
 	}
-	f.runPending()
+	f.resources.Loop.RunTurn()
 	f.requireAbort(queued, api.AbortCause_ABORT_CAUSE_ROLLBACK)
 }
