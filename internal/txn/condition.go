@@ -3,7 +3,6 @@ package txn
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 )
@@ -25,7 +24,7 @@ func (m *Manager) checkConditions(c *context, commit *api.Commit) bool {
 					// Each remaining key is then read once.
 					c.uncheckedConditions = slices.SortedFunc(slices.Values(conditions[index:]), compareConditionKeys)
 				}
-				m.repeatCall(c, time.Nanosecond)
+				m.scheduleNextStep(c)
 				return false
 			}
 			value = m.readKey(c, condition.Key)

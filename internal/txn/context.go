@@ -5,6 +5,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/escrow"
+	"github.com/handoffdb/handoffdb/internal/eventloop"
 	"github.com/handoffdb/handoffdb/internal/indexset"
 	"github.com/handoffdb/handoffdb/internal/lock"
 	"github.com/handoffdb/handoffdb/internal/metrics"
@@ -235,12 +236,21 @@ func (m *Manager) runWoken() {
 
 // repeatCall executes the call of c again after delay, unless it has ended by then.
 func (m *Manager) repeatCall(c *context, delay time.Duration) {
+	m.Loop.After(delay, m.newRepetition(c))
+}
+
+// scheduleNextStep continues the call of c, which has read a step's bytes, as bulk work.
+func (m *Manager) scheduleNextStep(c *context) {
+	m.Loop.Schedule(eventloop.ClassBulk, m.newRepetition(c))
+}
+
+func (m *Manager) newRepetition(c *context) func() {
 	call := c.call
-	m.Loop.After(delay, m.skipIfFrozen(func() {
+	return m.skipIfFrozen(func() {
 		if c.call == call {
 			m.executeCall(c)
 		}
-	}))
+	})
 }
 
 // executeCall runs c.call from its beginning. All steps before the first proposal

@@ -3,7 +3,6 @@ package txn
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/lock"
@@ -87,7 +86,7 @@ func (m *Manager) checkOwnerLimit(c *context) bool {
 func (m *Manager) acquireLock(c *context, requested lock.Lock) bool {
 	if c.lockReadBytes >= m.Settings.StepBytes {
 		c.lockReadBytes = 0
-		m.repeatCall(c, time.Nanosecond)
+		m.scheduleNextStep(c)
 		return false
 	}
 	meter := m.partition.StartMeter()
