@@ -8,8 +8,13 @@ import (
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
-// bulkRetryDelay is how often blocked bulk work checks the engine and the followers.
-const bulkRetryDelay = 5 * time.Millisecond
+const (
+	// bulkWindowFactor times Settings.SpillBytes bounds a partition's unapplied bulk entries.
+	// A larger window writes faster, and delays payments more; see journal/scheduler.md.
+	bulkWindowFactor = 2
+	// bulkRetryDelay is how often blocked bulk work checks the engine and the followers.
+	bulkRetryDelay = 5 * time.Millisecond
+)
 
 // bulkScheduler is the flow control of a host's bulk entries. The loop gives them their CPU
 // time, but sees neither the disk, the network nor the followers. Once they are in the log,
@@ -78,7 +83,7 @@ func (h *host) runBulkJob() {
 // window is twice that of a partition, so one slow partition does not stop the others.
 // Those without a quorum do not count at all.
 func (h *host) selectBulkStream() (index int) {
-	windowBytes, totalBytes := h.Settings.SpillBytes, 0
+	windowBytes, totalBytes := bulkWindowFactor*h.Settings.SpillBytes, 0
 	for _, stream := range h.bulk.streams {
 		if stream.unappliedBytes > 0 && stream.leader.canReachQuorum() {
 			totalBytes += stream.unappliedBytes
