@@ -54,6 +54,8 @@ func (g requestGenerator) drawValue(field protoreflect.FieldDescriptor, zero pro
 		return zero
 	case protoreflect.BytesKind:
 		return protoreflect.ValueOf([]byte(drawElement(g, "a", "a\x00", "b", "\xff")))
+	case protoreflect.StringKind:
+		return protoreflect.ValueOf(drawElement(g, "", "text"))
 	case protoreflect.BoolKind:
 		return protoreflect.ValueOf(g.IntN(4) == 0)
 	case protoreflect.EnumKind:
