@@ -19,7 +19,7 @@ type Phase struct {
 	P99Ratio    float64 `json:"p99_ratio,omitempty"`
 	ServerCores float64 `json:"server_cores"`
 	// MemoryByNode holds peak resident sets, and ExtraMemoryByNode their growth in the
-	// phase. The latter omits processes that started in it.
+	// phase, without caches. The latter omits processes that started in it.
 	MemoryByNode      map[uint64]float64 `json:"memory_mb_by_node"`
 	ExtraMemoryByNode map[uint64]float64 `json:"extra_memory_mb_by_node"`
 }
@@ -27,8 +27,10 @@ type Phase struct {
 // timeline divides a run into consecutive phases. A payment belongs to the phase in
 // which it arrived, however late it ends. It is safe for concurrent use.
 type timeline struct {
-	harness      *Harness
-	stopSampling func()
+	harness *Harness
+	caches  *cacheMonitor
+	// Both are called by finishTimeline.
+	stopSampling, stopCacheMonitor func()
 
 	mutex  sync.RWMutex
 	phases []*phaseRecord
@@ -46,9 +48,10 @@ type phaseRecord struct {
 // startTimeline requires local nodes. Payments before the first phase are not recorded.
 func (h *Harness) startTimeline(ctx context.Context) *timeline {
 	t := &timeline{harness: h}
+	t.caches, t.stopCacheMonitor = h.startCacheMonitor(ctx)
 	t.stopSampling = h.startTask(ctx, func(ctx context.Context) {
 		for wait.Sleep(ctx, memorySampleInterval) == nil {
-			usage := h.readProcessUsage()
+			usage := h.readProcessUsage(t.caches)
 			t.mutex.Lock()
 			t.recordUsage(usage)
 			t.mutex.Unlock()
@@ -67,7 +70,7 @@ func (t *timeline) recordUsage(usage clusterUsage) {
 func (t *timeline) startPhase(name string) *Phase { return t.appendRecord(name).phase }
 
 func (t *timeline) appendRecord(name string) *phaseRecord {
-	usage := t.harness.readProcessUsage()
+	usage := t.harness.readProcessUsage(t.caches)
 	record := &phaseRecord{phase: &Phase{Name: name}, payments: newRecorder(), usage: newUsageRecord(usage)}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -101,6 +104,7 @@ func (t *timeline) finishTimeline(load *paymentLoad) PaymentFigures {
 	t.appendRecord("end")
 	total := load.stopPayments()
 	t.stopSampling()
+	t.stopCacheMonitor()
 	for index, record := range t.phases[:len(t.phases)-1] {
 		endTime, phase := t.phases[index+1].payments.startTime, record.phase
 		duration := endTime.Sub(record.payments.startTime)
@@ -132,11 +136,11 @@ func (t *timeline) summarizeAfterControl() workload.LatencySummary {
 }
 
 // getExtraMegabytes returns the largest growth of a node above its size at the start
-// of the first phase. It is valid after finishTimeline.
+// of the first phase, without caches. It is valid after finishTimeline.
 func (t *timeline) getExtraMegabytes() (growth float64) {
 	for _, record := range t.phases {
-		for nodeID, peak := range record.phase.MemoryByNode {
-			growth = max(growth, roundFigure(peak-convertToMegabytes(t.phases[0].usage.first[nodeID].residentBytes)))
+		for nodeID, peak := range record.usage.uncachedPeakBytes {
+			growth = max(growth, roundFigure(convertToMegabytes(peak)-convertToMegabytes(t.phases[0].usage.first[nodeID].getUncachedBytes())))
 		}
 	}
 	return growth

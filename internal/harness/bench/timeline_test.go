@@ -43,3 +43,11 @@ func TestCountsAreSummedAcrossRestarts(t *testing.T) {
 	require.Equal(t, map[uint64]float64{1: 200}, peak)
 	require.Equal(t, map[uint64]float64{1: 30}, growth)
 }
+
+func TestMemoryGrowthExcludesCaches(t *testing.T) {
+	usage := newUsageRecord(clusterUsage{1: {pid: 10, residentBytes: 100e6, cacheBytes: 40e6}})
+	usage.recordUsage(clusterUsage{1: {pid: 10, residentBytes: 500e6, cacheBytes: 430e6}})
+	peak, growth := usage.getMegabytes()
+	require.Equal(t, map[uint64]float64{1: 500}, peak)
+	require.Equal(t, map[uint64]float64{1: 10}, growth)
+}
