@@ -3012,8 +3012,11 @@ type GetNodeStatus struct {
 	// If not 0, also requests Response.diagnostics, which a node of format version 1 omits.
 	// The node reduces it to MaxDiagnosticsLimit.
 	DiagnosticsLimit uint32 `protobuf:"varint,3,opt,name=diagnostics_limit,json=diagnosticsLimit,proto3" json:"diagnostics_limit,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If not 0, also requests the retained NodeStatus.activity after this Unix second, which
+	// a node of format version 1 omits.
+	ActivityAfter int64 `protobuf:"varint,10,opt,name=activity_after,json=activityAfter,proto3" json:"activity_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetNodeStatus) Reset() {
@@ -3063,6 +3066,13 @@ func (x *GetNodeStatus) GetLeadersOnly() bool {
 func (x *GetNodeStatus) GetDiagnosticsLimit() uint32 {
 	if x != nil {
 		return x.DiagnosticsLimit
+	}
+	return 0
+}
+
+func (x *GetNodeStatus) GetActivityAfter() int64 {
+	if x != nil {
+		return x.ActivityAfter
 	}
 	return 0
 }
@@ -3471,12 +3481,14 @@ const file_client_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12!\n" +
 	"\fpartition_id\x18\x03 \x01(\x04R\vpartitionId\x12#\n" +
-	"\rlocal_leaders\x18\x04 \x01(\bR\flocalLeaders\"~\n" +
+	"\rlocal_leaders\x18\x04 \x01(\bR\flocalLeaders\"\xa5\x01\n" +
 	"\rGetNodeStatus\x12\x1d\n" +
 	"\n" +
 	"with_sizes\x18\x01 \x01(\bR\twithSizes\x12!\n" +
 	"\fleaders_only\x18\x02 \x01(\bR\vleadersOnly\x12+\n" +
-	"\x11diagnostics_limit\x18\x03 \x01(\rR\x10diagnosticsLimit\"\x90\x01\n" +
+	"\x11diagnostics_limit\x18\x03 \x01(\rR\x10diagnosticsLimit\x12%\n" +
+	"\x0eactivity_after\x18\n" +
+	" \x01(\x03R\ractivityAfter\"\x90\x01\n" +
 	"\bAnnounce\x12(\n" +
 	"\x10removed_node_ids\x18\x01 \x03(\x04R\x0eremovedNodeIds\x12%\n" +
 	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\x123\n" +

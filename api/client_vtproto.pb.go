@@ -2685,6 +2685,11 @@ func (m *GetNodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ActivityAfter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActivityAfter))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.DiagnosticsLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiagnosticsLimit))
 		i--
@@ -4031,6 +4036,9 @@ func (m *GetNodeStatus) SizeVT() (n int) {
 	}
 	if m.DiagnosticsLimit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiagnosticsLimit))
+	}
+	if m.ActivityAfter != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ActivityAfter))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9913,6 +9921,25 @@ func (m *GetNodeStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DiagnosticsLimit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActivityAfter", wireType)
+			}
+			m.ActivityAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActivityAfter |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -16090,6 +16117,25 @@ func (m *GetNodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DiagnosticsLimit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActivityAfter", wireType)
+			}
+			m.ActivityAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActivityAfter |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

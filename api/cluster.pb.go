@@ -129,6 +129,60 @@ func (ReplicaState) EnumDescriptor() ([]byte, []int) {
 	return file_cluster_proto_rawDescGZIP(), []int{1}
 }
 
+type TakeoverKind int32
+
+const (
+	TakeoverKind_TAKEOVER_KIND_UNSPECIFIED TakeoverKind = 0
+	// The partition's first leader, after the founding or a split.
+	TakeoverKind_TAKEOVER_KIND_FIRST TakeoverKind = 1
+	// With the previous leader's handoff.
+	TakeoverKind_TAKEOVER_KIND_PLANNED   TakeoverKind = 2
+	TakeoverKind_TAKEOVER_KIND_UNPLANNED TakeoverKind = 3
+)
+
+// Enum value maps for TakeoverKind.
+var (
+	TakeoverKind_name = map[int32]string{
+		0: "TAKEOVER_KIND_UNSPECIFIED",
+		1: "TAKEOVER_KIND_FIRST",
+		2: "TAKEOVER_KIND_PLANNED",
+		3: "TAKEOVER_KIND_UNPLANNED",
+	}
+	TakeoverKind_value = map[string]int32{
+		"TAKEOVER_KIND_UNSPECIFIED": 0,
+		"TAKEOVER_KIND_FIRST":       1,
+		"TAKEOVER_KIND_PLANNED":     2,
+		"TAKEOVER_KIND_UNPLANNED":   3,
+	}
+)
+
+func (x TakeoverKind) Enum() *TakeoverKind {
+	p := new(TakeoverKind)
+	*p = x
+	return p
+}
+
+func (x TakeoverKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TakeoverKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_cluster_proto_enumTypes[2].Descriptor()
+}
+
+func (TakeoverKind) Type() protoreflect.EnumType {
+	return &file_cluster_proto_enumTypes[2]
+}
+
+func (x TakeoverKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TakeoverKind.Descriptor instead.
+func (TakeoverKind) EnumDescriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{2}
+}
+
 // How much of its reserve of free space a node has used.
 type DiskState int32
 
@@ -165,11 +219,11 @@ func (x DiskState) String() string {
 }
 
 func (DiskState) Descriptor() protoreflect.EnumDescriptor {
-	return file_cluster_proto_enumTypes[2].Descriptor()
+	return file_cluster_proto_enumTypes[3].Descriptor()
 }
 
 func (DiskState) Type() protoreflect.EnumType {
-	return &file_cluster_proto_enumTypes[2]
+	return &file_cluster_proto_enumTypes[3]
 }
 
 func (x DiskState) Number() protoreflect.EnumNumber {
@@ -178,7 +232,7 @@ func (x DiskState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DiskState.Descriptor instead.
 func (DiskState) EnumDescriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{2}
+	return file_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 // A partition's key range [start, end) and replicas. It is replicated state of
@@ -1090,7 +1144,11 @@ type ReplicaStatus struct {
 	// The increase of commit_count, over the last seconds.
 	CommitsPerSecond *float64 `protobuf:"fixed64,30,opt,name=commits_per_second,json=commitsPerSecond,proto3,oneof" json:"commits_per_second,omitempty"`
 	// Set on a serving leader: the other replicas that do not keep up with the log.
-	FollowerLags  []*FollowerLag `protobuf:"bytes,31,rep,name=follower_lags,json=followerLags,proto3" json:"follower_lags,omitempty"`
+	FollowerLags []*FollowerLag `protobuf:"bytes,31,rep,name=follower_lags,json=followerLags,proto3" json:"follower_lags,omitempty"`
+	// Set on a serving leader: why it refuses writes, although it serves reads.
+	WriteRefusal string `protobuf:"bytes,40,opt,name=write_refusal,json=writeRefusal,proto3" json:"write_refusal,omitempty"`
+	// Set on a serving leader: why no entry can commit.
+	CommitBlocker string `protobuf:"bytes,41,opt,name=commit_blocker,json=commitBlocker,proto3" json:"commit_blocker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1237,6 +1295,20 @@ func (x *ReplicaStatus) GetFollowerLags() []*FollowerLag {
 	return nil
 }
 
+func (x *ReplicaStatus) GetWriteRefusal() string {
+	if x != nil {
+		return x.WriteRefusal
+	}
+	return ""
+}
+
+func (x *ReplicaStatus) GetCommitBlocker() string {
+	if x != nil {
+		return x.CommitBlocker
+	}
+	return ""
+}
+
 type FollowerLag struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -1305,7 +1377,9 @@ type Takeover struct {
 	// Time since the leader began to serve.
 	AgeUs int64 `protobuf:"varint,1,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
 	// It campaigned because the partition had no healthy leader, and found no handoff.
-	IsFailover    bool `protobuf:"varint,2,opt,name=is_failover,json=isFailover,proto3" json:"is_failover,omitempty"`
+	IsFailover bool `protobuf:"varint,2,opt,name=is_failover,json=isFailover,proto3" json:"is_failover,omitempty"`
+	// Unspecified in format version 1.
+	Kind          TakeoverKind `protobuf:"varint,3,opt,name=kind,proto3,enum=handoffdb.TakeoverKind" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1354,6 +1428,109 @@ func (x *Takeover) GetIsFailover() bool {
 	return false
 }
 
+func (x *Takeover) GetKind() TakeoverKind {
+	if x != nil {
+		return x.Kind
+	}
+	return TakeoverKind_TAKEOVER_KIND_UNSPECIFIED
+}
+
+// A node's events in one second.
+type ActivitySample struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The end of that second, by the node's clock.
+	UnixSecond int64 `protobuf:"varint,1,opt,name=unix_second,json=unixSecond,proto3" json:"unix_second,omitempty"`
+	// By bucket of metrics.CommitLatencyBounds, and then the slower commits.
+	CommitCounts  []uint64 `protobuf:"varint,2,rep,packed,name=commit_counts,json=commitCounts,proto3" json:"commit_counts,omitempty"`
+	SwitchCount   uint64   `protobuf:"varint,3,opt,name=switch_count,json=switchCount,proto3" json:"switch_count,omitempty"`
+	FailoverCount uint64   `protobuf:"varint,4,opt,name=failover_count,json=failoverCount,proto3" json:"failover_count,omitempty"`
+	HandoffCount  uint64   `protobuf:"varint,5,opt,name=handoff_count,json=handoffCount,proto3" json:"handoff_count,omitempty"`
+	RebuildCount  uint64   `protobuf:"varint,6,opt,name=rebuild_count,json=rebuildCount,proto3" json:"rebuild_count,omitempty"`
+	// Without rollbacks and failed conditions, which applications cause.
+	AbortCount    uint64 `protobuf:"varint,7,opt,name=abort_count,json=abortCount,proto3" json:"abort_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActivitySample) Reset() {
+	*x = ActivitySample{}
+	mi := &file_cluster_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActivitySample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActivitySample) ProtoMessage() {}
+
+func (x *ActivitySample) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActivitySample.ProtoReflect.Descriptor instead.
+func (*ActivitySample) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ActivitySample) GetUnixSecond() int64 {
+	if x != nil {
+		return x.UnixSecond
+	}
+	return 0
+}
+
+func (x *ActivitySample) GetCommitCounts() []uint64 {
+	if x != nil {
+		return x.CommitCounts
+	}
+	return nil
+}
+
+func (x *ActivitySample) GetSwitchCount() uint64 {
+	if x != nil {
+		return x.SwitchCount
+	}
+	return 0
+}
+
+func (x *ActivitySample) GetFailoverCount() uint64 {
+	if x != nil {
+		return x.FailoverCount
+	}
+	return 0
+}
+
+func (x *ActivitySample) GetHandoffCount() uint64 {
+	if x != nil {
+		return x.HandoffCount
+	}
+	return 0
+}
+
+func (x *ActivitySample) GetRebuildCount() uint64 {
+	if x != nil {
+		return x.RebuildCount
+	}
+	return 0
+}
+
+func (x *ActivitySample) GetAbortCount() uint64 {
+	if x != nil {
+		return x.AbortCount
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Node        *NodeInfo              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1384,13 +1561,15 @@ type NodeStatus struct {
 	PeerRefusals []string `protobuf:"bytes,50,rep,name=peer_refusals,json=peerRefusals,proto3" json:"peer_refusals,omitempty"`
 	// The node has started without data, and not yet created all its replicas.
 	LacksReplicas bool `protobuf:"varint,51,opt,name=lacks_replicas,json=lacksReplicas,proto3" json:"lacks_replicas,omitempty"`
+	// See GetNodeStatus.activity_after. In the order of their recording.
+	Activity      []*ActivitySample `protobuf:"bytes,70,rep,name=activity,proto3" json:"activity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1581,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1594,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeStatus) GetNode() *NodeInfo {
@@ -1544,6 +1723,13 @@ func (x *NodeStatus) GetLacksReplicas() bool {
 	return false
 }
 
+func (x *NodeStatus) GetActivity() []*ActivitySample {
+	if x != nil {
+		return x.Activity
+	}
+	return nil
+}
+
 // Makes the node's replica the only voter of a partition that has no quorum, with
 // the content of its log. Answered once that is durable.
 type ResumePartition struct {
@@ -1563,7 +1749,7 @@ type ResumePartition struct {
 
 func (x *ResumePartition) Reset() {
 	*x = ResumePartition{}
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1761,7 @@ func (x *ResumePartition) String() string {
 func (*ResumePartition) ProtoMessage() {}
 
 func (x *ResumePartition) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1774,7 @@ func (x *ResumePartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumePartition.ProtoReflect.Descriptor instead.
 func (*ResumePartition) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ResumePartition) GetPartition() *Descriptor {
@@ -1628,7 +1814,7 @@ type AcceptLoss struct {
 
 func (x *AcceptLoss) Reset() {
 	*x = AcceptLoss{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1826,7 @@ func (x *AcceptLoss) String() string {
 func (*AcceptLoss) ProtoMessage() {}
 
 func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1839,7 @@ func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLoss.ProtoReflect.Descriptor instead.
 func (*AcceptLoss) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 // Ends the wait of the node's recovering replicas for voters that will never return.
@@ -1666,7 +1852,7 @@ type AbandonVoters struct {
 
 func (x *AbandonVoters) Reset() {
 	*x = AbandonVoters{}
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1864,7 @@ func (x *AbandonVoters) String() string {
 func (*AbandonVoters) ProtoMessage() {}
 
 func (x *AbandonVoters) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1877,7 @@ func (x *AbandonVoters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonVoters.ProtoReflect.Descriptor instead.
 func (*AbandonVoters) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AbandonVoters) GetNodeIds() []uint64 {
@@ -1719,7 +1905,7 @@ type ListIncomplete struct {
 
 func (x *ListIncomplete) Reset() {
 	*x = ListIncomplete{}
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1917,7 @@ func (x *ListIncomplete) String() string {
 func (*ListIncomplete) ProtoMessage() {}
 
 func (x *ListIncomplete) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1930,7 @@ func (x *ListIncomplete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIncomplete.ProtoReflect.Descriptor instead.
 func (*ListIncomplete) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListIncomplete) GetPartitionId() uint64 {
@@ -1786,7 +1972,7 @@ type IncompleteTransactions struct {
 
 func (x *IncompleteTransactions) Reset() {
 	*x = IncompleteTransactions{}
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1984,7 @@ func (x *IncompleteTransactions) String() string {
 func (*IncompleteTransactions) ProtoMessage() {}
 
 func (x *IncompleteTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1997,7 @@ func (x *IncompleteTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncompleteTransactions.ProtoReflect.Descriptor instead.
 func (*IncompleteTransactions) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *IncompleteTransactions) GetTransactions() []*IncompleteTransaction {
@@ -1841,7 +2027,7 @@ type IncompleteTransaction struct {
 
 func (x *IncompleteTransaction) Reset() {
 	*x = IncompleteTransaction{}
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +2039,7 @@ func (x *IncompleteTransaction) String() string {
 func (*IncompleteTransaction) ProtoMessage() {}
 
 func (x *IncompleteTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +2052,7 @@ func (x *IncompleteTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncompleteTransaction.ProtoReflect.Descriptor instead.
 func (*IncompleteTransaction) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *IncompleteTransaction) GetId() []byte {
@@ -1967,7 +2153,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vNodeProcess\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\xb6\x05\n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\x82\x06\n" +
 	"\rReplicaStatus\x12&\n" +
 	"\x05route\x18\x01 \x01(\v2\x10.handoffdb.RouteR\x05route\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.handoffdb.ReplicaStateR\x05state\x12#\n" +
@@ -1986,18 +2172,31 @@ const file_cluster_proto_rawDesc = "" +
 	"\rmarked_voters\x18\x16 \x03(\x04R\fmarkedVoters\x12%\n" +
 	"\x0elagging_voters\x18\x17 \x03(\x04R\rlaggingVoters\x121\n" +
 	"\x12commits_per_second\x18\x1e \x01(\x01H\x01R\x10commitsPerSecond\x88\x01\x01\x12;\n" +
-	"\rfollower_lags\x18\x1f \x03(\v2\x16.handoffdb.FollowerLagR\ffollowerLagsB\x12\n" +
+	"\rfollower_lags\x18\x1f \x03(\v2\x16.handoffdb.FollowerLagR\ffollowerLags\x12#\n" +
+	"\rwrite_refusal\x18( \x01(\tR\fwriteRefusal\x12%\n" +
+	"\x0ecommit_blocker\x18) \x01(\tR\rcommitBlockerB\x12\n" +
 	"\x10_transfer_age_msB\x15\n" +
 	"\x13_commits_per_second\"i\n" +
 	"\vFollowerLag\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1f\n" +
 	"\ventry_count\x18\x02 \x01(\x04R\n" +
 	"entryCount\x12 \n" +
-	"\vunreachable\x18\x03 \x01(\bR\vunreachable\"B\n" +
+	"\vunreachable\x18\x03 \x01(\bR\vunreachable\"o\n" +
 	"\bTakeover\x12\x15\n" +
 	"\x06age_us\x18\x01 \x01(\x03R\x05ageUs\x12\x1f\n" +
 	"\vis_failover\x18\x02 \x01(\bR\n" +
-	"isFailover\"\x99\x06\n" +
+	"isFailover\x12+\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x17.handoffdb.TakeoverKindR\x04kind\"\x8b\x02\n" +
+	"\x0eActivitySample\x12\x1f\n" +
+	"\vunix_second\x18\x01 \x01(\x03R\n" +
+	"unixSecond\x12#\n" +
+	"\rcommit_counts\x18\x02 \x03(\x04R\fcommitCounts\x12!\n" +
+	"\fswitch_count\x18\x03 \x01(\x04R\vswitchCount\x12%\n" +
+	"\x0efailover_count\x18\x04 \x01(\x04R\rfailoverCount\x12#\n" +
+	"\rhandoff_count\x18\x05 \x01(\x04R\fhandoffCount\x12#\n" +
+	"\rrebuild_count\x18\x06 \x01(\x04R\frebuildCount\x12\x1f\n" +
+	"\vabort_count\x18\a \x01(\x04R\n" +
+	"abortCount\"\xd0\x06\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.handoffdb.NodeInfoR\x04node\x12\x1a\n" +
@@ -2020,7 +2219,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x10cluster_identity\x180 \x01(\tR\x0fclusterIdentity\x12\x18\n" +
 	"\alineage\x181 \x01(\tR\alineage\x12#\n" +
 	"\rpeer_refusals\x182 \x03(\tR\fpeerRefusals\x12%\n" +
-	"\x0elacks_replicas\x183 \x01(\bR\rlacksReplicas\x1a;\n" +
+	"\x0elacks_replicas\x183 \x01(\bR\rlacksReplicas\x125\n" +
+	"\bactivity\x18F \x03(\v2\x19.handoffdb.ActivitySampleR\bactivity\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc6\x01\n" +
@@ -2059,7 +2259,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\x18REPLICA_STATE_RECOVERING\x10\x01\x12\x1b\n" +
 	"\x17REPLICA_STATE_CANDIDATE\x10\x02\x12\x18\n" +
 	"\x14REPLICA_STATE_LEADER\x10\x03\x12\x1b\n" +
-	"\x17REPLICA_STATE_SWITCHING\x10\x04*Q\n" +
+	"\x17REPLICA_STATE_SWITCHING\x10\x04*~\n" +
+	"\fTakeoverKind\x12\x1d\n" +
+	"\x19TAKEOVER_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13TAKEOVER_KIND_FIRST\x10\x01\x12\x19\n" +
+	"\x15TAKEOVER_KIND_PLANNED\x10\x02\x12\x1b\n" +
+	"\x17TAKEOVER_KIND_UNPLANNED\x10\x03*Q\n" +
 	"\tDiskState\x12\x15\n" +
 	"\x11DISK_STATE_NORMAL\x10\x00\x12\x13\n" +
 	"\x0fDISK_STATE_FULL\x10\x01\x12\x18\n" +
@@ -2077,69 +2282,73 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_cluster_proto_goTypes = []any{
 	(MemberState)(0),               // 0: handoffdb.MemberState
 	(ReplicaState)(0),              // 1: handoffdb.ReplicaState
-	(DiskState)(0),                 // 2: handoffdb.DiskState
-	(*Descriptor)(nil),             // 3: handoffdb.Descriptor
-	(*Route)(nil),                  // 4: handoffdb.Route
-	(*NodeInfo)(nil),               // 5: handoffdb.NodeInfo
-	(*Membership)(nil),             // 6: handoffdb.Membership
-	(*ClusterUpgrade)(nil),         // 7: handoffdb.ClusterUpgrade
-	(*Member)(nil),                 // 8: handoffdb.Member
-	(*FormatRange)(nil),            // 9: handoffdb.FormatRange
-	(*Routes)(nil),                 // 10: handoffdb.Routes
-	(*LeaderHint)(nil),             // 11: handoffdb.LeaderHint
-	(*LogPosition)(nil),            // 12: handoffdb.LogPosition
-	(*RecoveryReply)(nil),          // 13: handoffdb.RecoveryReply
-	(*NodeProcess)(nil),            // 14: handoffdb.NodeProcess
-	(*ReplicaStatus)(nil),          // 15: handoffdb.ReplicaStatus
-	(*FollowerLag)(nil),            // 16: handoffdb.FollowerLag
-	(*Takeover)(nil),               // 17: handoffdb.Takeover
-	(*NodeStatus)(nil),             // 18: handoffdb.NodeStatus
-	(*ResumePartition)(nil),        // 19: handoffdb.ResumePartition
-	(*AcceptLoss)(nil),             // 20: handoffdb.AcceptLoss
-	(*AbandonVoters)(nil),          // 21: handoffdb.AbandonVoters
-	(*ListIncomplete)(nil),         // 22: handoffdb.ListIncomplete
-	(*IncompleteTransactions)(nil), // 23: handoffdb.IncompleteTransactions
-	(*IncompleteTransaction)(nil),  // 24: handoffdb.IncompleteTransaction
-	nil,                            // 25: handoffdb.NodeStatus.CountersEntry
-	nil,                            // 26: handoffdb.ListIncomplete.ClocksEntry
+	(TakeoverKind)(0),              // 2: handoffdb.TakeoverKind
+	(DiskState)(0),                 // 3: handoffdb.DiskState
+	(*Descriptor)(nil),             // 4: handoffdb.Descriptor
+	(*Route)(nil),                  // 5: handoffdb.Route
+	(*NodeInfo)(nil),               // 6: handoffdb.NodeInfo
+	(*Membership)(nil),             // 7: handoffdb.Membership
+	(*ClusterUpgrade)(nil),         // 8: handoffdb.ClusterUpgrade
+	(*Member)(nil),                 // 9: handoffdb.Member
+	(*FormatRange)(nil),            // 10: handoffdb.FormatRange
+	(*Routes)(nil),                 // 11: handoffdb.Routes
+	(*LeaderHint)(nil),             // 12: handoffdb.LeaderHint
+	(*LogPosition)(nil),            // 13: handoffdb.LogPosition
+	(*RecoveryReply)(nil),          // 14: handoffdb.RecoveryReply
+	(*NodeProcess)(nil),            // 15: handoffdb.NodeProcess
+	(*ReplicaStatus)(nil),          // 16: handoffdb.ReplicaStatus
+	(*FollowerLag)(nil),            // 17: handoffdb.FollowerLag
+	(*Takeover)(nil),               // 18: handoffdb.Takeover
+	(*ActivitySample)(nil),         // 19: handoffdb.ActivitySample
+	(*NodeStatus)(nil),             // 20: handoffdb.NodeStatus
+	(*ResumePartition)(nil),        // 21: handoffdb.ResumePartition
+	(*AcceptLoss)(nil),             // 22: handoffdb.AcceptLoss
+	(*AbandonVoters)(nil),          // 23: handoffdb.AbandonVoters
+	(*ListIncomplete)(nil),         // 24: handoffdb.ListIncomplete
+	(*IncompleteTransactions)(nil), // 25: handoffdb.IncompleteTransactions
+	(*IncompleteTransaction)(nil),  // 26: handoffdb.IncompleteTransaction
+	nil,                            // 27: handoffdb.NodeStatus.CountersEntry
+	nil,                            // 28: handoffdb.ListIncomplete.ClocksEntry
 }
 var file_cluster_proto_depIdxs = []int32{
-	3,  // 0: handoffdb.Route.partition:type_name -> handoffdb.Descriptor
-	8,  // 1: handoffdb.Membership.members:type_name -> handoffdb.Member
-	7,  // 2: handoffdb.Membership.upgrade:type_name -> handoffdb.ClusterUpgrade
+	4,  // 0: handoffdb.Route.partition:type_name -> handoffdb.Descriptor
+	9,  // 1: handoffdb.Membership.members:type_name -> handoffdb.Member
+	8,  // 2: handoffdb.Membership.upgrade:type_name -> handoffdb.ClusterUpgrade
 	0,  // 3: handoffdb.Member.state:type_name -> handoffdb.MemberState
-	4,  // 4: handoffdb.Routes.routes:type_name -> handoffdb.Route
-	5,  // 5: handoffdb.Routes.nodes:type_name -> handoffdb.NodeInfo
-	11, // 6: handoffdb.Routes.leaders:type_name -> handoffdb.LeaderHint
-	12, // 7: handoffdb.RecoveryReply.last:type_name -> handoffdb.LogPosition
-	3,  // 8: handoffdb.RecoveryReply.partition:type_name -> handoffdb.Descriptor
-	3,  // 9: handoffdb.RecoveryReply.pending:type_name -> handoffdb.Descriptor
-	14, // 10: handoffdb.RecoveryReply.processes:type_name -> handoffdb.NodeProcess
-	4,  // 11: handoffdb.ReplicaStatus.route:type_name -> handoffdb.Route
+	5,  // 4: handoffdb.Routes.routes:type_name -> handoffdb.Route
+	6,  // 5: handoffdb.Routes.nodes:type_name -> handoffdb.NodeInfo
+	12, // 6: handoffdb.Routes.leaders:type_name -> handoffdb.LeaderHint
+	13, // 7: handoffdb.RecoveryReply.last:type_name -> handoffdb.LogPosition
+	4,  // 8: handoffdb.RecoveryReply.partition:type_name -> handoffdb.Descriptor
+	4,  // 9: handoffdb.RecoveryReply.pending:type_name -> handoffdb.Descriptor
+	15, // 10: handoffdb.RecoveryReply.processes:type_name -> handoffdb.NodeProcess
+	5,  // 11: handoffdb.ReplicaStatus.route:type_name -> handoffdb.Route
 	1,  // 12: handoffdb.ReplicaStatus.state:type_name -> handoffdb.ReplicaState
-	17, // 13: handoffdb.ReplicaStatus.takeover:type_name -> handoffdb.Takeover
-	13, // 14: handoffdb.ReplicaStatus.log:type_name -> handoffdb.RecoveryReply
-	16, // 15: handoffdb.ReplicaStatus.follower_lags:type_name -> handoffdb.FollowerLag
-	5,  // 16: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
-	15, // 17: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
-	25, // 18: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
-	9,  // 19: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
-	2,  // 20: handoffdb.NodeStatus.disk_state:type_name -> handoffdb.DiskState
-	3,  // 21: handoffdb.ResumePartition.partition:type_name -> handoffdb.Descriptor
-	12, // 22: handoffdb.ResumePartition.last:type_name -> handoffdb.LogPosition
-	3,  // 23: handoffdb.ResumePartition.children:type_name -> handoffdb.Descriptor
-	26, // 24: handoffdb.ListIncomplete.clocks:type_name -> handoffdb.ListIncomplete.ClocksEntry
-	24, // 25: handoffdb.IncompleteTransactions.transactions:type_name -> handoffdb.IncompleteTransaction
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	18, // 13: handoffdb.ReplicaStatus.takeover:type_name -> handoffdb.Takeover
+	14, // 14: handoffdb.ReplicaStatus.log:type_name -> handoffdb.RecoveryReply
+	17, // 15: handoffdb.ReplicaStatus.follower_lags:type_name -> handoffdb.FollowerLag
+	2,  // 16: handoffdb.Takeover.kind:type_name -> handoffdb.TakeoverKind
+	6,  // 17: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
+	16, // 18: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
+	27, // 19: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
+	10, // 20: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
+	3,  // 21: handoffdb.NodeStatus.disk_state:type_name -> handoffdb.DiskState
+	19, // 22: handoffdb.NodeStatus.activity:type_name -> handoffdb.ActivitySample
+	4,  // 23: handoffdb.ResumePartition.partition:type_name -> handoffdb.Descriptor
+	13, // 24: handoffdb.ResumePartition.last:type_name -> handoffdb.LogPosition
+	4,  // 25: handoffdb.ResumePartition.children:type_name -> handoffdb.Descriptor
+	28, // 26: handoffdb.ListIncomplete.clocks:type_name -> handoffdb.ListIncomplete.ClocksEntry
+	26, // 27: handoffdb.IncompleteTransactions.transactions:type_name -> handoffdb.IncompleteTransaction
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2149,14 +2358,14 @@ func file_cluster_proto_init() {
 	}
 	file_cluster_proto_msgTypes[10].OneofWrappers = []any{}
 	file_cluster_proto_msgTypes[12].OneofWrappers = []any{}
-	file_cluster_proto_msgTypes[19].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   24,
+			NumEnums:      4,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
