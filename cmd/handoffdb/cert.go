@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,14 +26,14 @@ func init() {
 	nodeCommand.Flags().StringSliceVar(&hosts, "hosts", nil, "comma-separated DNS `names` and IP addresses by which the node is reached")
 	requireFlags(nodeCommand, "hosts")
 
-	clientCommand := newCertificateCommand("client", "Create the certificate directory of an application or administrator",
+	clientCommand := newCertificateCommand("client", "Create the certificate directory of an application, reader or administrator",
 		security.DefaultLifetime, func(options security.Options) error {
-			if role != string(security.RoleApplication) && role != string(security.RoleAdmin) {
-				return fmt.Errorf("--role is %q, expected %q or %q", role, security.RoleApplication, security.RoleAdmin)
+			if !slices.Contains(security.ClientRoles, security.Role(role)) {
+				return fmt.Errorf("--role is %q, expected one of %q", role, security.ClientRoles)
 			}
 			return security.CreateCertificate(authorityDirectory, security.Role(role), nil, options)
 		})
-	clientCommand.Flags().StringVar(&role, "role", string(security.RoleApplication), "application or admin")
+	clientCommand.Flags().StringVar(&role, "role", string(security.RoleApplication), "application, reader or admin")
 
 	for _, signed := range []*cobra.Command{nodeCommand, clientCommand} {
 		signed.Flags().StringVar(&authorityDirectory, "ca-dir", "", "`directory` created by \"cert ca\"")

@@ -2,8 +2,8 @@
 // detached transactions. It keeps no state between calls.
 //
 // The client has the node's role, so the gateway itself keeps its callers away from
-// the metadata partition. The caller authenticates connections. A Server is safe for
-// concurrent use.
+// the metadata partition, and readers from writes. The caller authenticates connections.
+// A Server is safe for concurrent use.
 package gateway
 
 import (
@@ -63,7 +63,8 @@ func NewServer(config Config) *Server {
 		grpc.ChainStreamInterceptor(convertStreamError, limitScans),
 	}
 	if config.TLS != nil {
-		options = append(options, grpc.Creds(credentials.NewTLS(config.TLS)))
+		options = append(options, grpc.Creds(credentials.NewTLS(config.TLS)),
+			grpc.ChainUnaryInterceptor(authorizeUnaryCall), grpc.ChainStreamInterceptor(authorizeStream))
 	}
 	server := grpc.NewServer(options...)
 	server.RegisterService(meterRequests(gatewayapi.Gateway_ServiceDesc), NewService(config.getClientOfCall))

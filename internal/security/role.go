@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/handoffdb/handoffdb/api"
 )
 
@@ -19,7 +21,13 @@ const (
 	RoleAdmin Role = "admin"
 	// RoleApplication may read and write rows.
 	RoleApplication Role = "application"
+	// RoleReader may read rows without locks, and see the cluster's status. A node of
+	// format version 1 refuses its connections.
+	RoleReader Role = "reader"
 )
+
+// ClientRoles are the roles of the certificates that are not a node's.
+var ClientRoles = []Role{RoleApplication, RoleReader, RoleAdmin}
 
 // GetRole returns the role of a connection's other end. A nil state is a node
 // that runs without TLS, where everybody is an administrator.
@@ -45,31 +53,59 @@ func AuthorizeConnection(state *tls.ConnectionState, isPeer bool) error {
 	switch role := GetRole(state); {
 	case isPeer && role != RoleNode:
 		return fmt.Errorf("peer certificate has role %q, expected %q", role, RoleNode)
-	case role != RoleNode && role != RoleAdmin && role != RoleApplication:
-		return fmt.Errorf("certificate has role %q, expected %q, %q or %q", role, RoleNode, RoleAdmin, RoleApplication)
+	case role != RoleNode && !slices.Contains(ClientRoles, role):
+		return fmt.Errorf("certificate has role %q, expected %q or one of %q", role, RoleNode, ClientRoles)
 	}
 	return nil
 }
 
-// AuthorizeRequest decides whether role may send request. Applications are
-// limited to a list of request types, so a new type is administrative by default.
+// AuthorizeRequest decides whether role may send request. Applications and readers are
+// limited to lists of request types, so a new type is administrative by default.
 func AuthorizeRequest(role Role, request *api.Request) error {
-	if role == RoleNode || role == RoleAdmin {
+	switch {
+	case role == RoleNode || role == RoleAdmin:
 		return nil
-	}
-	var participants []uint64
-	switch body := request.Body.(type) {
-	case *api.Request_Commit:
-		participants = body.Commit.GetParticipants()
-	case *api.Request_Finish:
-		participants = body.Finish.GetOutcome().GetParticipants()
-	case *api.Request_Statement, *api.Request_Status, *api.Request_Read, *api.Request_KeepAlive, *api.Request_Release,
-		*api.Request_Pin, *api.Request_Unpin, *api.Request_Locate, *api.Request_GetRoutes, *api.Request_AcquirePermits:
+	case role == RoleApplication && (isTransactional(request) || isRowRead(request)):
+	case role == RoleReader && (isRowRead(request) || isInspection(request)):
+	case isTransactional(request):
+		return fmt.Errorf("certificate has role %q, but writes, locks and aborts require %q", role, RoleApplication)
+	case isInspection(request):
+		return fmt.Errorf("certificate has role %q, but this request requires %q or %q", role, RoleAdmin, RoleReader)
 	default:
 		return fmt.Errorf("certificate has role %q, but this request requires %q", role, RoleAdmin)
 	}
-	if request.PartitionId == api.MetadataPartitionID || slices.Contains(participants, api.MetadataPartitionID) {
+	if request.PartitionId == api.MetadataPartitionID || slices.Contains(request.GetCommit().GetParticipants(), api.MetadataPartitionID) ||
+		slices.Contains(request.GetFinish().GetOutcome().GetParticipants(), api.MetadataPartitionID) {
 		return fmt.Errorf("certificate has role %q, but the metadata partition requires %q", role, RoleAdmin)
 	}
 	return nil
+}
+
+// isRowRead reports whether request is part of a read that takes no lock and ends no transaction.
+func isRowRead(request *api.Request) bool {
+	switch body := request.Body.(type) {
+	case *api.Request_Read, *api.Request_Pin, *api.Request_Unpin, *api.Request_Locate, *api.Request_GetRoutes, *api.Request_AcquirePermits:
+		return true
+	case *api.Request_Status:
+		// Every other field aborts the transaction or belongs to the protocol between participants.
+		return proto.Equal(body.Status, &api.Status{TransactionId: body.Status.GetTransactionId()})
+	}
+	return false
+}
+
+func isTransactional(request *api.Request) bool {
+	switch request.Body.(type) {
+	case *api.Request_Statement, *api.Request_Commit, *api.Request_Finish, *api.Request_Status, *api.Request_KeepAlive, *api.Request_Release:
+		return true
+	}
+	return false
+}
+
+// isInspection reports whether request only reports the state of a node or partition.
+func isInspection(request *api.Request) bool {
+	switch request.Body.(type) {
+	case *api.Request_GetNodeStatus, *api.Request_ListTransactions:
+		return true
+	}
+	return false
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,12 +31,15 @@ func (s *Server) newHTTPHandler() http.Handler {
 	mux.HandleFunc("GET /readyz", s.serveReadiness)
 	mux.Handle("GET /metrics", exporter.NewHandler(s.getExporterState))
 	console.Register(mux, s.config.ClusterID, func(ctx context.Context) (console.Cluster, error) { return s.consoleAdmin.get(ctx) })
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/cmdline", pprof.Cmdline)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	return mux
+
+	adminMux := http.NewServeMux()
+	adminMux.HandleFunc("/debug/pprof/", pprof.Index)
+	adminMux.HandleFunc("/debug/pprof/cmdline", pprof.Cmdline)
+	adminMux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	adminMux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	adminMux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	mux.Handle("/debug/", requireRole(adminMux, security.RoleAdmin))
+	return requireRole(mux, security.RoleAdmin, security.RoleReader)
 }
 
 func (s *Server) listenHTTP(address *net.TCPAddr) error {
@@ -48,7 +52,7 @@ func (s *Server) listenHTTP(address *net.TCPAddr) error {
 		listener = tls.NewListener(listener, s.credentials.NewListenerConfig())
 	}
 	server := &http.Server{
-		Handler:           requireAdmin(s.newHTTPHandler()),
+		Handler:           s.newHTTPHandler(),
 		ReadHeaderTimeout: httpHeaderTimeout,
 		IdleTimeout:       httpIdleTimeout,
 		ErrorLog:          log.New(warningWriter{s}, "", 0),
@@ -57,10 +61,10 @@ func (s *Server) listenHTTP(address *net.TCPAddr) error {
 	return nil
 }
 
-func requireAdmin(next http.Handler) http.Handler {
+func requireRole(next http.Handler, roles ...security.Role) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if role := security.GetRole(request.TLS); role != security.RoleAdmin {
-			http.Error(writer, fmt.Sprintf("certificate has role %q, expected %q", role, security.RoleAdmin), http.StatusForbidden)
+		if role := security.GetRole(request.TLS); !slices.Contains(roles, role) {
+			http.Error(writer, fmt.Sprintf("certificate has role %q, expected one of %q", role, roles), http.StatusForbidden)
 			return
 		}
 		next.ServeHTTP(writer, request)

@@ -161,6 +161,7 @@ func TestEveryPortChecksCertificates(t *testing.T) {
 		{"foreign node", present(foreignAuthority, security.RoleNode), access{}},
 		{"unknown role", present(authority, "auditor"), access{}},
 		{"application", present(authority, security.RoleApplication), access{client: true, gateway: true}},
+		{"reader", present(authority, security.RoleReader), access{client: true, http: true, gateway: true}},
 		{"admin", present(authority, security.RoleAdmin), access{client: true, http: true, gateway: true}},
 		{"node", present(authority, security.RoleNode), access{client: true, peer: true, gateway: true}},
 	}

@@ -218,7 +218,7 @@ func (c *Cluster) createCertificates() error {
 	if err := security.CreateAuthority(security.Options{Directory: authority}); err != nil {
 		return err
 	}
-	for _, role := range []security.Role{security.RoleNode, security.RoleAdmin, security.RoleApplication} {
+	for _, role := range append([]security.Role{security.RoleNode}, security.ClientRoles...) {
 		options := security.Options{Directory: c.GetCertificateDirectory(role)}
 		if err := security.CreateCertificate(authority, role, []string{loopbackHost, "localhost"}, options); err != nil {
 			return err
