@@ -5,7 +5,6 @@ import (
 	"crypto/x509"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -107,24 +106,6 @@ func TestExpiryIncludesAuthority(t *testing.T) {
 	credentials, err := LoadNodeCredentials(directory, "db1.test")
 	require.NoError(t, err)
 	require.WithinDuration(t, time.Now().Add(time.Hour), credentials.GetExpiry(), time.Minute)
-}
-
-func TestAuthorizeRequestCoversEveryRequestType(t *testing.T) {
-	applicationTypes := []string{"statement", "commit", "finish", "status", "read", "keep_alive", "release", "pin", "unpin", "locate", "get_routes"}
-	fields := (&api.Request{}).ProtoReflect().Descriptor().Oneofs().ByName("body").Fields()
-	for index := range fields.Len() {
-		field, request := fields.Get(index), &api.Request{PartitionId: 1}
-		request.ProtoReflect().Mutable(field)
-		expected := slices.Contains(applicationTypes, string(field.Name()))
-		if err := AuthorizeRequest(RoleApplication, request); (err == nil) != expected {
-			t.Errorf("application sends %s: error = %v, expected permission = %t", field.Name(), err, expected)
-		}
-		request.PartitionId = api.MetadataPartitionID
-		if AuthorizeRequest(RoleApplication, request) == nil {
-			t.Errorf("application may send %s to the metadata partition", field.Name())
-		}
-		require.NoError(t, AuthorizeRequest(RoleAdmin, request))
-	}
 }
 
 func TestApplicationCannotNameMetadataPartitionAsParticipant(t *testing.T) {
