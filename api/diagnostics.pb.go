@@ -42,9 +42,11 @@ type TransactionInfo struct {
 	WaitUs     int64  `protobuf:"varint,9,opt,name=wait_us,json=waitUs,proto3" json:"wait_us,omitempty"`
 	// While open or prepared: the time since this leader's last response, or since its takeover.
 	IdleUs int64 `protobuf:"varint,10,opt,name=idle_us,json=idleUs,proto3" json:"idle_us,omitempty"`
-	// The number of requests that have had to wait for the transaction, and the key of the last.
+	// The number of requests that have had to wait for the transaction, the key of the last, and
+	// the time since the first.
 	BlockedCount  uint32 `protobuf:"varint,11,opt,name=blocked_count,json=blockedCount,proto3" json:"blocked_count,omitempty"`
 	BlockedKey    []byte `protobuf:"bytes,12,opt,name=blocked_key,json=blockedKey,proto3" json:"blocked_key,omitempty"`
+	BlockingUs    int64  `protobuf:"varint,13,opt,name=blocking_us,json=blockingUs,proto3" json:"blocking_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +165,13 @@ func (x *TransactionInfo) GetBlockedKey() []byte {
 	return nil
 }
 
+func (x *TransactionInfo) GetBlockingUs() int64 {
+	if x != nil {
+		return x.BlockingUs
+	}
+	return 0
+}
+
 // The waits for one key during the last 5 to 10 seconds.
 type ContendedKey struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -173,10 +182,10 @@ type ContendedKey struct {
 	WaitUs int64 `protobuf:"varint,4,opt,name=wait_us,json=waitUs,proto3" json:"wait_us,omitempty"`
 	// The waiters that were aborted with a BusyKey.
 	RefusalCount uint64 `protobuf:"varint,5,opt,name=refusal_count,json=refusalCount,proto3" json:"refusal_count,omitempty"`
-	// A turn lasts from one waiter's grant to the next one's. turn_us is their sum.
+	// A turn lasts from one waiter's grant to the next one's. turn_us is their estimated sum.
 	TurnCount uint64 `protobuf:"varint,6,opt,name=turn_count,json=turnCount,proto3" json:"turn_count,omitempty"`
 	TurnUs    int64  `protobuf:"varint,7,opt,name=turn_us,json=turnUs,proto3" json:"turn_us,omitempty"`
-	// From the first to the last of these events.
+	// The time over which these events were spread, without long pauses.
 	PeriodUs      int64 `protobuf:"varint,8,opt,name=period_us,json=periodUs,proto3" json:"period_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -418,7 +427,7 @@ func (x *SlowTransaction) GetReplicationUs() int64 {
 	return 0
 }
 
-// Each list has at most GetNodeStatus.diagnostics_limit elements per event loop.
+// Each list has at most GetNodeStatus.diagnostics_limit elements, and holders twice as many.
 type Diagnostics struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those with the longest total wait.
@@ -522,7 +531,7 @@ var File_diagnostics_proto protoreflect.FileDescriptor
 
 const file_diagnostics_proto_rawDesc = "" +
 	"\n" +
-	"\x11diagnostics.proto\x12\thandoffdb\"\xec\x02\n" +
+	"\x11diagnostics.proto\x12\thandoffdb\"\x8d\x03\n" +
 	"\x0fTransactionInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12\x14\n" +
@@ -541,7 +550,9 @@ const file_diagnostics_proto_rawDesc = "" +
 	" \x01(\x03R\x06idleUs\x12#\n" +
 	"\rblocked_count\x18\v \x01(\rR\fblockedCount\x12\x1f\n" +
 	"\vblocked_key\x18\f \x01(\fR\n" +
-	"blockedKey\"\xf5\x01\n" +
+	"blockedKey\x12\x1f\n" +
+	"\vblocking_us\x18\r \x01(\x03R\n" +
+	"blockingUs\"\xf5\x01\n" +
 	"\fContendedKey\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1d\n" +

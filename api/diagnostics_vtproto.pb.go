@@ -51,6 +51,11 @@ func (m *TransactionInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BlockingUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlockingUs))
+		i--
+		dAtA[i] = 0x68
+	}
 	if len(m.BlockedKey) > 0 {
 		i -= len(m.BlockedKey)
 		copy(dAtA[i:], m.BlockedKey)
@@ -460,6 +465,9 @@ func (m *TransactionInfo) SizeVT() (n int) {
 	l = len(m.BlockedKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BlockingUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BlockingUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -937,6 +945,25 @@ func (m *TransactionInfo) UnmarshalVT(dAtA []byte) error {
 				m.BlockedKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlockingUs", wireType)
+			}
+			m.BlockingUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BlockingUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2107,6 +2134,25 @@ func (m *TransactionInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.BlockedKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlockingUs", wireType)
+			}
+			m.BlockingUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BlockingUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/platform"
 )
 
 // A detached transaction has no state in a Client. Each call resumes it from a
@@ -75,6 +76,7 @@ func (c *Client) ExecuteDetached(ctx context.Context, token Token, statement *ap
 	if err != nil {
 		return nil, nil, err
 	}
+	t.caller = platform.GetCaller(ctx)
 	// The digest keeps a different statement from passing as a resent one, whose
 	// writes a partition would skip. The lowest bit is left to the commit.
 	digest := crc32.Checksum(api.MustMarshal(statement), tokenChecksumTable)

@@ -103,6 +103,7 @@ func (t *Txn) acquirePermits(ctx context.Context) (err error) {
 			return t.convertRouterError(err)
 		}
 	}
+	t.admissionWait += permits.GetWaitDuration()
 	return nil
 }
 
@@ -165,12 +166,16 @@ func (t *Txn) newHeader(p *participant) *api.TransactionHeader {
 		Rebuild:         p.epoch == 0 && p.lossCount > 0,
 		RerunTimeoutMs:  t.getRerunTimeoutMs(now),
 		ScheduledRerun:  t.isScheduledRerun,
+		Caller:          t.caller,
 	}
 }
 
 func (t *Txn) startCall(batch *router.Batch, p *participant) {
 	p.isFirstCall, p.mayHaveContext = !p.mayHaveContext, true
 	p.call.Owner, p.call.Request.PartitionId, p.call.Request.RangeGeneration = p, p.span.Id, p.span.RangeGeneration
+	if p.permit != api.Permit_PERMIT_UNSPECIFIED {
+		p.call.Request.AdmissionWaitUs = t.admissionWait.Microseconds()
+	}
 	p.call.Request.Permit, p.permit = cmp.Or(p.permit, api.Permit_PERMIT_EXEMPT), api.Permit_PERMIT_UNSPECIFIED
 	batch.Start(&p.call)
 	if p.isFirstCall && t.expiresWhenIdle {

@@ -72,6 +72,10 @@ type Txn struct {
 	rerunState
 	// err is set once the transaction has ended.
 	err error
+
+	// admissionWait and caller only inform the diagnostics of the leaders.
+	admissionWait time.Duration
+	caller        string
 }
 
 // Begin starts a transaction without contacting the cluster. The caller must end

@@ -7,12 +7,14 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
 	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/platform"
 )
 
 // defaultTimeout frees the locks of a vanished caller as soon as idle expiry frees
@@ -64,6 +66,9 @@ func (s *service) Execute(ctx context.Context, request *gatewayapi.ExecuteReques
 	statement, err := convertStatement(request)
 	if err = cmp.Or(checkKnownFields(request.ProtoReflect()), err); err != nil {
 		return nil, database.RefuseDetached(ctx, request.Token, err)
+	}
+	if caller, isKnown := peer.FromContext(ctx); isKnown {
+		ctx = platform.WithCaller(ctx, caller.Addr.String())
 	}
 	result, token, err := database.ExecuteDetached(ctx, request.Token, statement)
 	if err != nil {

@@ -26,7 +26,8 @@ type Permits struct {
 	// deadline is the caller's, and waitDeadline that of its waits. They are 0 for none.
 	deadline, waitDeadline time.Duration
 	// staleTime is 0 before the first wait.
-	staleTime time.Duration
+	staleTime    time.Duration
+	waitDuration time.Duration
 	// first and others are the loops whose permit is held. granted are those that granted it.
 	first           *remoteLoop
 	others, granted []*remoteLoop
@@ -49,7 +50,9 @@ func (s *Permits) Acquire(ctx context.Context, partitionID uint64) (api.Permit, 
 		}
 		permit, err := loop.takeFreePermit(), error(nil)
 		if permit == api.Permit_PERMIT_UNSPECIFIED {
+			startTime := s.router.platform.GetMonotonicTime()
 			permit, err = s.waitForPermit(ctx, loop, p, partitionID)
+			s.waitDuration += s.router.platform.GetMonotonicTime() - startTime
 		}
 		if err != nil {
 			for _, loop := range s.granted {
@@ -64,6 +67,9 @@ func (s *Permits) Acquire(ctx context.Context, partitionID uint64) (api.Permit, 
 	}
 	return api.Permit_PERMIT_EXEMPT, nil
 }
+
+// GetWaitDuration returns how long the calls of Acquire have waited.
+func (s *Permits) GetWaitDuration() time.Duration { return s.waitDuration }
 
 func (s *Permits) recordPermit(loop *remoteLoop, permit api.Permit) {
 	if s.first == nil {

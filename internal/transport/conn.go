@@ -46,6 +46,8 @@ type Conn struct {
 	affiliation api.Affiliation
 	// hello is the dialer's handshake message.
 	hello hello
+	// clientName is set on the accepted connection of a client.
+	clientName string
 	// handshakeIndex orders accepted connections by the time of their reply.
 	handshakeIndex uint64
 	// maxSendBytes bounds one outgoing message.

@@ -66,6 +66,8 @@ type hello struct {
 	Affiliation   api.Affiliation `json:"affiliation,omitzero"`
 	// AcceptsWaiting lets a client connect to a node without data.
 	AcceptsWaiting bool `json:"accepts_waiting,omitempty"`
+	// Program names the process of a client, for diagnostics.
+	Program string `json:"program,omitempty"`
 
 	// gate is that of a dialer that is a node.
 	gate Gate

@@ -53,7 +53,7 @@ func Dial(ctx context.Context, address string, options DialOptions) (*Conn, erro
 }
 
 func dialClient(ctx context.Context, address string, config *tls.Config, greeting hello) (*Conn, error) {
-	greeting.Kind = kindClient
+	greeting.Kind, greeting.Program = kindClient, programName
 	session, err := dialSession(ctx, newDialer(handshakeTimeout, clientUserTimeout).DialContext, address, config, greeting)
 	if err != nil {
 		return nil, err
@@ -197,6 +197,7 @@ func (a *Acceptor) Accept(ctx context.Context, tcp *net.TCPConn) (*Conn, error) 
 		return nil, err
 	}
 	if s.hello.Kind == kindClient {
+		conn.clientName = s.describeClient(tcp.RemoteAddr().String())
 		return conn, conn.attach(s, api.MaxRequestBytes)
 	}
 	s.remote = s.hello.Source
