@@ -35,6 +35,8 @@ var counterFamilies = []counterFamily{
 	newCounter("lock_wait_seconds_total", "Time that requests waited for locks.", "lock_wait_microseconds"),
 	newCounter("busy_key_refusals_total", "Transactions aborted because they would have waited too long for a lock.", "busy_key_refusals"),
 	newCounter("requests_late_total", "Requests dropped because their deadline had passed.", "requests_late"),
+	newCounter("slow_transactions_total", "Transactions that took 100 ms or more, once per partition.", "slow_transactions"),
+	newCounter("admission_saturated_seconds_total", "Time in which an event loop had no free permit, summed over the loops.", "saturated_microseconds"),
 	newCounter("early_lock_releases_total", "Committed transactions that passed a lock to the next writer before their outcome was applied.", "early_lock_releases"),
 	newCounter("lock_escalations_total", "Times that a transaction's read locks were merged into a range lock.", "lock_escalations"),
 	newLabeledCounter("contexts_restored_total", "Contexts of open transactions restored here, by a handoff or by a client's rebuild.", "method",

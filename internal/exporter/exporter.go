@@ -19,6 +19,7 @@ const (
 	// microsecondsSuffix ends the name of an event count that is exported in seconds.
 	microsecondsSuffix = "_microseconds"
 	commitLatencyEvent = "commit_latency_microseconds"
+	syncLatencyEvent   = "sync_latency_microseconds"
 )
 
 var (
@@ -37,6 +38,9 @@ var (
 	closedCounter       = newDescriptor("connections_closed_total", "Connections closed to free a descriptor or memory for other clients.", "reason")
 	expiryGauge         = newDescriptor("certificate_expiry_timestamp_seconds", "When the node's certificate, or an authority above it, expires. Absent without TLS.")
 	commitHistogram     = newDescriptor("commit_duration_seconds", "Time from the arrival of a commit request at this node to its outcome or vote.")
+	syncHistogram       = newDescriptor("log_sync_duration_seconds", "Time from the submission of a log write until it is durable.")
+	laggingGauge        = newDescriptor("lagging_followers", "Reachable followers that do not keep up with a partition that the node leads.")
+	lagGauge            = newDescriptor("follower_lag_entries", "Committed entries that those followers lack, in total.")
 )
 
 func newDescriptor(name, help string, labels ...string) *prometheus.Desc {
@@ -51,6 +55,8 @@ type State struct {
 	// CertificateExpiry is zero without TLS.
 	CertificateExpiry time.Time
 	Connections       Connections
+	// Storage is nil while the node starts.
+	Storage *Storage
 }
 
 // Connections describes the clients' connections.
@@ -79,7 +85,11 @@ func (getState collector) Collect(output chan<- prometheus.Metric) {
 	if !state.CertificateExpiry.IsZero() {
 		output <- newGauge(expiryGauge, state.CertificateExpiry.Unix())
 	}
+	if state.Storage != nil {
+		collectStorage(output, state.Storage)
+	}
 	if state.Status != nil {
+		collectLags(output, state.Status)
 		collectGauges(output, state.Status)
 		collectCounters(output, state.Status.Counters)
 	}
@@ -124,13 +134,32 @@ func collectCounters(output chan<- prometheus.Metric, counts map[string]uint64) 
 			output <- prometheus.MustNewConstMetric(family.descriptor, prometheus.CounterValue, getBaseUnitValue(counts, event), labelValues...)
 		}
 	}
-	buckets, commitCount := map[float64]uint64{}, uint64(0)
+	output <- newLatencyHistogram(commitHistogram, counts, commitLatencyEvent, metrics.GetCommitLatencyName)
+	output <- newLatencyHistogram(syncHistogram, counts, syncLatencyEvent, metrics.GetSyncLatencyName)
+}
+
+func newLatencyHistogram(descriptor *prometheus.Desc, counts map[string]uint64, sumEvent string, getBucketName func(index int) string) prometheus.Metric {
+	buckets, count := map[float64]uint64{}, uint64(0)
 	for index, bound := range metrics.CommitLatencyBounds {
-		commitCount += counts[metrics.GetCommitLatencyName(index)]
-		buckets[bound.Seconds()] = commitCount
+		count += counts[getBucketName(index)]
+		buckets[bound.Seconds()] = count
 	}
-	commitCount += counts[metrics.GetCommitLatencyName(len(metrics.CommitLatencyBounds))]
-	output <- prometheus.MustNewConstHistogram(commitHistogram, commitCount, getBaseUnitValue(counts, commitLatencyEvent), buckets)
+	count += counts[getBucketName(len(metrics.CommitLatencyBounds))]
+	return prometheus.MustNewConstHistogram(descriptor, count, getBaseUnitValue(counts, sumEvent), buckets)
+}
+
+func collectLags(output chan<- prometheus.Metric, status *api.NodeStatus) {
+	var followerCount, entryCount int64
+	for _, replica := range status.Replicas {
+		for _, lag := range replica.FollowerLags {
+			if !lag.Unreachable {
+				followerCount++
+				entryCount += int64(lag.EntryCount)
+			}
+		}
+	}
+	output <- newGauge(laggingGauge, followerCount)
+	output <- newGauge(lagGauge, entryCount)
 }
 
 func getBaseUnitValue(counts map[string]uint64, event string) float64 {

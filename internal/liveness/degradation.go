@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/handoffdb/handoffdb/api"
 )
 
 // A node compares its own latencies with those that its peers report, and announces
@@ -105,6 +107,15 @@ type selfMonitor struct {
 // GetDegradation describes why this node is degraded, or returns "".
 func (d *Detector) GetDegradation() string { return d.monitor.degradation }
 
+// GetLogLatency returns a time that all recent log writes have needed, or 0 if there were too
+// few or a lack of processor time explains it.
+func (d *Detector) GetLogLatency() time.Duration {
+	if latency := d.monitor.log.getLowest(); latency > slowFactor*d.monitor.scheduling.getHighest() {
+		return latency
+	}
+	return 0
+}
+
 // judgeSelf sets Self.IsStalled and Self.IsDegraded.
 func (d *Detector) judgeSelf(progress Progress, now time.Duration) {
 	var logLatencies, linkLatencies, roundTrips, minRoundTrips []time.Duration
@@ -132,7 +143,7 @@ func (d *Detector) judgeSelf(progress Progress, now time.Duration) {
 	schedulingDelay := m.scheduling.getHighest()
 	switch {
 	case m.log.isSlow(logBaseline, schedulingDelay):
-		m.recordDegradation("disk is slow: a log write", m.log.getLowest(), logBaseline, now)
+		m.recordDegradation(api.SlowDiskPrefix+": a log write", m.log.getLowest(), logBaseline, now)
 	// A link that was never faster is long, as between zones, and not slow.
 	case m.link.isSlow(linkBaseline, max(schedulingDelay, getLowerMedian(minRoundTrips))):
 		m.recordDegradation("network is slow: a round trip", m.link.getLowest(), linkBaseline, now)

@@ -24,6 +24,8 @@ const (
 	LockWaitMicroseconds
 	BusyKeyRefusals
 	RequestsLate
+	SlowTransactions
+	SaturatedMicroseconds
 	LockEscalations
 	EarlyReleases
 	DuplicateCommits
@@ -63,6 +65,7 @@ const (
 	Splits
 	LogEntries
 	LogWrites
+	SyncLatencyMicroseconds
 	Checkpoints
 	RetainedLogWrittenBytes
 	RetainedLogReadBytes
@@ -87,6 +90,8 @@ var eventNames = [eventCount]string{
 	LockWaitMicroseconds:       "lock_wait_microseconds",
 	BusyKeyRefusals:            "busy_key_refusals",
 	RequestsLate:               "requests_late",
+	SlowTransactions:           "slow_transactions",
+	SaturatedMicroseconds:      "saturated_microseconds",
 	EarlyReleases:              "early_lock_releases",
 	LockEscalations:            "lock_escalations",
 	DuplicateCommits:           "duplicate_commits",
@@ -126,6 +131,7 @@ var eventNames = [eventCount]string{
 	Splits:                     "splits",
 	LogEntries:                 "log_entries",
 	LogWrites:                  "log_writes",
+	SyncLatencyMicroseconds:    "sync_latency_microseconds",
 	Checkpoints:                "checkpoints",
 	RetainedLogWrittenBytes:    "retained_log_written_bytes",
 	RetainedLogReadBytes:       "retained_log_read_bytes",
@@ -134,8 +140,8 @@ var eventNames = [eventCount]string{
 
 // Counters holds one count per event. The zero value is ready for use.
 type Counters struct {
-	counts              [eventCount]atomic.Uint64
-	commitLatencyCounts [len(CommitLatencyBounds) + 1]atomic.Uint64
+	counts                                 [eventCount]atomic.Uint64
+	commitLatencyCounts, syncLatencyCounts latencyCounts
 }
 
 // Increment counts one occurrence of event.
@@ -152,6 +158,7 @@ func (c *Counters) Snapshot() map[string]uint64 {
 	}
 	for index := range c.commitLatencyCounts {
 		counts[GetCommitLatencyName(index)] = c.commitLatencyCounts[index].Load()
+		counts[GetSyncLatencyName(index)] = c.syncLatencyCounts[index].Load()
 	}
 	return counts
 }

@@ -60,7 +60,7 @@ func (h *host) submitRecords() {
 	h.Metrics.Increment(metrics.LogWrites)
 	h.progress.recordSubmission(h.Loop.ReadClock())
 	h.set.Log.Append(w.buffer, func() {
-		h.progress.recordSync(h.Loop.ReadClock())
+		h.Metrics.ObserveSyncLatency(h.progress.recordSync(h.Loop.ReadClock()))
 		h.Loop.Post(h.handleSync)
 	})
 	if cap(w.buffer) > maxBatchBytes {

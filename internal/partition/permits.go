@@ -58,6 +58,11 @@ type permitWindow struct {
 	// grantTime is when requests was last served or empty.
 	grantTime time.Duration
 	hasTimer  bool
+
+	// isSaturated is set if the last turn left no free permit. saturatedTime sums the time after such turns.
+	isSaturated   bool
+	saturatedTime time.Duration
+	saturation    metrics.RateMeter
 }
 
 func (w *permitWindow) getTargetDelay() time.Duration {
@@ -128,6 +133,7 @@ func (w *permitWindow) handleAcquire(c *call) {
 // window, so that they delay no others.
 func (w *permitWindow) grantPermits() {
 	now := w.loop.Now()
+	w.recordSaturation(now - w.decayTime)
 	elapsed := float64(now-w.decayTime) / float64(w.getTargetDelay())
 	w.completedCount /= 1 + elapsed/smoothingFactor
 	w.grantCount /= 1 + elapsed
@@ -167,4 +173,21 @@ func (w *permitWindow) serveRequests(requests *[]*call, freeCount int) {
 		answeredCount++
 	}
 	*requests = slices.Delete(*requests, 0, answeredCount)
+}
+
+// recordSaturation takes the time since the previous turn.
+func (w *permitWindow) recordSaturation(elapsed time.Duration) {
+	if w.isSaturated {
+		// Grants decay without a turn, so a longer pause does not show a full window.
+		elapsed = min(elapsed, smoothingFactor*targetLoopDelay)
+		w.saturatedTime += elapsed
+		w.metrics.Add(metrics.SaturatedMicroseconds, elapsed.Microseconds())
+	}
+	w.isSaturated = len(w.requests) > 0 || w.getFreeCount() <= 0
+	w.saturation.Observe(float64(w.saturatedTime), w.loop.Now())
+}
+
+// getSaturation returns the share of the last seconds without a free permit.
+func (w *permitWindow) getSaturation() float64 {
+	return min(w.saturation.GetRate(float64(w.saturatedTime), w.loop.Now())/float64(time.Second), 1)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/eventloop"
+	"github.com/handoffdb/handoffdb/internal/metrics"
 )
 
 const testPermitCount = 64
@@ -16,7 +17,7 @@ const testPermitCount = 64
 func runLogBoundLoad(ratePerSecond int, baseLatency time.Duration) (appliedCount int, maxLatency time.Duration) {
 	const duration = 5 * time.Minute
 	var now time.Duration
-	w := &permitWindow{loop: eventloop.New(func() time.Duration { return now }, func() {}), minSize: testPermitCount}
+	w := &permitWindow{loop: eventloop.New(func() time.Duration { return now }, func() {}), metrics: &metrics.Counters{}, minSize: testPermitCount}
 	w.loop.SetEndTurn(w.grantPermits)
 	var proposalTimes []time.Duration
 	for ; now < duration; now += time.Millisecond {

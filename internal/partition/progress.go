@@ -29,11 +29,12 @@ func (m *progressMonitor) recordSubmission(now time.Duration) {
 	m.submitTimes = append(m.submitTimes, now)
 }
 
-func (m *progressMonitor) recordSync(now time.Duration) {
+func (m *progressMonitor) recordSync(now time.Duration) (latency time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.minLatency = getLowerLatency(m.minLatency, max(now-m.submitTimes[0], 1))
-	m.submitTimes = m.submitTimes[1:]
+	latency = max(now-m.submitTimes[0], 1)
+	m.minLatency, m.submitTimes = getLowerLatency(m.minLatency, latency), m.submitTimes[1:]
+	return latency
 }
 
 // getLowerLatency returns the lower of two latencies, of which 0 is unknown.

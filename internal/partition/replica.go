@@ -65,6 +65,7 @@ type replica struct {
 	// logBytes is the replica's share of host.logBytes.
 	logBytes    int
 	commitCount uint64
+	commitRate  metrics.RateMeter
 
 	isDirty, isActive, isRemoved bool
 	// isOutputDeferred holds back Raft's output until the next turn.
@@ -178,6 +179,7 @@ func (r *replica) canReachQuorum() bool {
 
 func (r *replica) getStatus() *api.ReplicaStatus {
 	status := &api.ReplicaStatus{Route: r.getRoute(), AppliedIndex: r.getAppliedIndex(), CommitCount: r.commitCount}
+	status.CommitsPerSecond = new(r.commitRate.GetRate(float64(r.commitCount), r.host.Loop.Now()))
 	isUnreachable := func(nodeID uint64) bool { return !r.host.view[nodeID].IsReachable }
 	status.MarkedVoters, status.LaggingVoters = r.listLostVoters(), r.lagging.nodeIDs
 	if status.Route.LeaderId == 0 || status.MarkedVoters != nil || !r.isVoter() || slices.ContainsFunc(status.Route.Partition.ListReplicas(), isUnreachable) {
@@ -196,6 +198,7 @@ func (r *replica) getStatus() *api.ReplicaStatus {
 	case r.leader != nil && r.leader.isServing() && status.Route.LeaderId != 0:
 		status.State, status.OpenTransactions = api.ReplicaState_REPLICA_STATE_LEADER, uint64(r.leader.manager.GetOpenCount())
 		status.Detail = cmp.Or(status.Detail, r.describeBlockedGrowth())
+		status.FollowerLags = r.leader.listFollowerLags()
 		status.Takeover = &api.Takeover{AgeUs: (r.host.Loop.Now() - r.leader.takeoverTime).Microseconds(), IsFailover: r.leader.isFailover}
 	case r.leader != nil && r.leader.switcher.isActive():
 		status.State = api.ReplicaState_REPLICA_STATE_SWITCHING
@@ -241,6 +244,7 @@ func (r *replica) callAfterSync(callback func()) {
 
 // tick runs retries and timeouts, and reports whether more are pending.
 func (r *replica) tick() (isBusy bool) {
+	r.commitRate.Observe(float64(r.commitCount), r.host.Loop.Now())
 	isBusy = r.expireParked()
 	isBusy = r.tickLaggingVoters() || isBusy
 	if r.raft == nil {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -99,6 +100,10 @@ func (s *Server) getExporterState() (state exporter.State) {
 	state.Connections = s.limits.getConnectionStatistics()
 	if s.credentials != nil {
 		state.CertificateExpiry = s.credentials.GetExpiry()
+	}
+	if s.isReady.Load() {
+		usage, _ := vfs.Default.GetDiskUsage(s.config.DataDirectory) // A failure also marks the disk as full.
+		state.Storage = &exporter.Storage{TotalBytes: usage.TotalBytes, FreeBytes: usage.AvailBytes, Engine: s.store.GetStatistics()}
 	}
 	if status, err := s.getStatus(); err == nil {
 		state.Status, state.IsReady = status, checkReadiness(status) == nil
