@@ -21,9 +21,9 @@ func scrapeMetrics(state State) string {
 }
 
 func TestEveryEventIsExportedOnce(t *testing.T) {
-	exported := []string{commitLatencyEvent}
+	exported := []string{commitLatencyEvent, syncLatencyEvent}
 	for index := range len(metrics.CommitLatencyBounds) + 1 {
-		exported = append(exported, metrics.GetCommitLatencyName(index))
+		exported = append(exported, metrics.GetCommitLatencyName(index), metrics.GetSyncLatencyName(index))
 	}
 	for _, family := range counterFamilies {
 		exported = slices.AppendSeq(exported, maps.Keys(family.labelValues))
@@ -69,7 +69,7 @@ func TestAlertsUseExportedMetrics(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	output := scrapeMetrics(State{Status: &api.NodeStatus{}, CertificateExpiry: time.Now()})
+	output := scrapeMetrics(State{Status: &api.NodeStatus{}, CertificateExpiry: time.Now(), Storage: &Storage{}})
 	for _, name := range regexp.MustCompile(`handoffdb_\w+({\w+="\w+"})?`).FindAllString(string(alerts), -1) {
 		if !strings.Contains(output, "\n"+name) {
 			t.Errorf("deploy/alerts.yml uses %s, which is not exported", name)

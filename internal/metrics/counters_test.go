@@ -7,7 +7,7 @@ import (
 
 func TestEveryEventHasItsOwnName(t *testing.T) {
 	counts := new(Counters).Snapshot()
-	if _, hasEmptyName := counts[""]; hasEmptyName || len(counts) != int(eventCount)+len(CommitLatencyBounds)+1 {
+	if _, hasEmptyName := counts[""]; hasEmptyName || len(counts) != int(eventCount)+2*(len(CommitLatencyBounds)+1) {
 		t.Errorf("names are %q, expected a distinct one for each event", eventNames)
 	}
 }
