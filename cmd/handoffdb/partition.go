@@ -23,7 +23,7 @@ func init() {
 func newPartitionListCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "list",
-		Short: "List the partitions in key order",
+		Short: "List the partitions in key order, with their size and load",
 		Long:  "List the partitions in key order. The leader is 0 if none answers within 2 seconds,\nand the detail then gives the reason that the replicas report.",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -36,13 +36,20 @@ func newPartitionListCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
+				leaders, err := cluster.GetLeaderStatuses(ctx, routes)
+				if err != nil {
+					return err
+				}
 				var summaries []partitionSummary
 				for _, route := range routes {
 					summary := newPartitionSummary(route)
 					summary.Detail = reasons[summary.ID]
+					if leader := leaders[summary.ID]; leader != nil {
+						summary.SizeBytes, summary.CommitsPerSecond = &leader.SizeBytes, leader.CommitsPerSecond
+					}
 					summaries = append(summaries, summary)
 				}
-				return printResult(command, map[string]any{"partitions": summaries}, func(output io.Writer) { printRouteTable(output, reasons, routes...) })
+				return printResult(command, map[string]any{"partitions": summaries}, func(output io.Writer) { printRouteTable(output, reasons, leaders, routes...) })
 			})
 		},
 	}
@@ -123,7 +130,7 @@ func runRouteRequest(command *cobra.Command, request func(context.Context, *admi
 		if err != nil {
 			return err
 		}
-		return printResult(command, newPartitionSummary(route), func(output io.Writer) { printRouteTable(output, nil, route) })
+		return printResult(command, newPartitionSummary(route), func(output io.Writer) { printRouteTable(output, nil, nil, route) })
 	})
 }
 
@@ -135,6 +142,9 @@ type partitionSummary struct {
 	Learners []uint64 `json:"learners,omitempty"`
 	Term     uint64   `json:"term"`
 	rangeFields
+	// SizeBytes and CommitsPerSecond are set if the leader has reported them.
+	SizeBytes        *uint64  `json:"size_bytes,omitempty"`
+	CommitsPerSecond *float64 `json:"commits_per_second,omitempty"`
 	// Detail says why the partition has no leader.
 	Detail string `json:"detail,omitempty"`
 }
@@ -162,12 +172,18 @@ func newPartitionSummary(route *api.Route) partitionSummary {
 	return summary
 }
 
-func printRouteTable(output io.Writer, reasons map[uint64]string, routes ...*api.Route) {
-	fmt.Fprintln(output, "ID\tSTART\tEND\tLEADER\tTERM\tVOTERS\tLEARNERS\tDETAIL")
+func printRouteTable(output io.Writer, reasons map[uint64]string, leaders map[uint64]*api.ReplicaStatus, routes ...*api.Route) {
+	fmt.Fprintln(output, "ID\tSTART\tEND\tLEADER\tTERM\tVOTERS\tLEARNERS\tSIZE\tCOMMITS/S\tDETAIL")
 	for _, route := range routes {
 		d := route.GetPartition()
-		fmt.Fprintf(output, "%d\t%s\t%s\t%d\t%d\t%s\t%s\t%s\n", d.GetId(), quoteIfNeeded(d.GetStart()), quoteIfNeeded(d.GetEnd()),
-			route.GetLeaderId(), route.GetTerm(), joinIDs(d.GetVoters()), joinIDs(d.GetLearners()), reasons[d.GetId()])
+		var size, rate string
+		if leader := leaders[d.GetId()]; leader != nil {
+			if size = fmt.Sprintf("%.1f MiB", float64(leader.SizeBytes)/(1<<20)); leader.CommitsPerSecond != nil {
+				rate = fmt.Sprintf("%.0f", *leader.CommitsPerSecond)
+			}
+		}
+		fmt.Fprintf(output, "%d\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\t%s\n", d.GetId(), quoteIfNeeded(d.GetStart()), quoteIfNeeded(d.GetEnd()),
+			route.GetLeaderId(), route.GetTerm(), joinIDs(d.GetVoters()), joinIDs(d.GetLearners()), size, rate, reasons[d.GetId()])
 	}
 }
 

@@ -32,9 +32,22 @@ type valueFields struct {
 	ValueBase64 []byte    `json:"value_base64,omitempty"`
 }
 
-type rowFields struct {
+// keyFields is valueFields for a key.
+type keyFields struct {
 	Key       *jsonText `json:"key,omitempty"`
 	KeyBase64 []byte    `json:"key_base64,omitempty"`
+}
+
+// newKeyFields omits an empty key.
+func newKeyFields(key []byte) (fields keyFields) {
+	if len(key) > 0 {
+		fields.Key, fields.KeyBase64 = encodeBytes(key)
+	}
+	return fields
+}
+
+type rowFields struct {
+	keyFields
 	valueFields
 }
 
@@ -79,6 +92,14 @@ func quoteIfNeeded(data []byte) string {
 	return text
 }
 
+// quoteUnlessEmpty is quoteIfNeeded for a cell of a table that may be empty.
+func quoteUnlessEmpty(data []byte) string {
+	if len(data) == 0 {
+		return ""
+	}
+	return quoteIfNeeded(data)
+}
+
 func newReadReply(value []byte, found bool) reply {
 	result := reply{OK: true, Found: &found}
 	if found {
@@ -93,8 +114,7 @@ func newScanReply(rows iter.Seq2[client.Row, error]) (reply, error) {
 		if err != nil {
 			return reply{}, err
 		}
-		var fields rowFields
-		fields.Key, fields.KeyBase64 = encodeBytes(row.Key)
+		fields := rowFields{keyFields: newKeyFields(row.Key)}
 		fields.Value, fields.ValueBase64 = encodeBytes(row.Value)
 		result.Rows = append(result.Rows, fields)
 	}

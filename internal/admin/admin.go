@@ -263,9 +263,15 @@ func (a *Admin) setDraining(ctx context.Context, nodeID uint64, isEnabled bool) 
 }
 
 func (a *Admin) callForStatus(ctx context.Context, nodeID uint64, request *api.Request) (*api.NodeStatus, error) {
+	response, err := a.callMember(ctx, nodeID, request)
+	return response.GetNodeStatus(), err
+}
+
+// callMember sends a request that is answered with a status, and checks who has answered.
+func (a *Admin) callMember(ctx context.Context, nodeID uint64, request *api.Request) (*api.Response, error) {
 	response, err := a.router.CallNode(ctx, nodeID, request, nodeTimeout)
 	if actualID := response.GetNodeStatus().GetNode().GetId(); err == nil && actualID != nodeID {
 		return nil, fmt.Errorf("node %d is unreachable: node %d has taken over its address", nodeID, actualID)
 	}
-	return response.GetNodeStatus(), err
+	return response, err
 }

@@ -21,14 +21,20 @@ type survey struct {
 	// partitions holds the newest descriptors, and replicas the statuses by partition and node ID.
 	partitions map[uint64]*api.Descriptor
 	replicas   map[uint64]map[uint64]*api.ReplicaStatus
+	// diagnostics holds nil for a node that has sent none.
+	diagnostics map[uint64]*api.Diagnostics
 }
 
 // surveyNodes fails only if ctx ends or a node refuses the request.
 func (a *Admin) surveyNodes(ctx context.Context, nodeIDs []uint64) (*survey, error) {
-	s := &survey{map[uint64]*api.NodeStatus{}, map[uint64]error{}, map[uint64]*api.Descriptor{}, map[uint64]map[uint64]*api.ReplicaStatus{}}
-	statuses := make([]*api.NodeStatus, len(nodeIDs))
+	return a.queryNodes(ctx, nodeIDs, &api.GetNodeStatus{})
+}
+
+func (a *Admin) queryNodes(ctx context.Context, nodeIDs []uint64, query *api.GetNodeStatus) (*survey, error) {
+	s := &survey{map[uint64]*api.NodeStatus{}, map[uint64]error{}, map[uint64]*api.Descriptor{}, map[uint64]map[uint64]*api.ReplicaStatus{}, map[uint64]*api.Diagnostics{}}
+	responses := make([]*api.Response, len(nodeIDs))
 	errs := platform.RunTasks(ctx, leaderTimeout, nodeIDs, func(ctx context.Context, index int) (err error) {
-		statuses[index], err = a.QueryNodeStatus(ctx, nodeIDs[index], &api.GetNodeStatus{})
+		responses[index], err = a.callMember(ctx, nodeIDs[index], &api.Request{Body: &api.Request_GetNodeStatus{GetNodeStatus: query}})
 		return err
 	})
 	for index, nodeID := range nodeIDs {
@@ -39,8 +45,8 @@ func (a *Admin) surveyNodes(ctx context.Context, nodeIDs []uint64) (*survey, err
 			s.failures[nodeID] = err
 			continue
 		}
-		s.nodes[nodeID] = statuses[index]
-		for _, replica := range statuses[index].Replicas {
+		s.nodes[nodeID], s.diagnostics[nodeID] = responses[index].NodeStatus, responses[index].Diagnostics
+		for _, replica := range s.nodes[nodeID].Replicas {
 			partition := replica.Route.Partition
 			if s.addPartition(partition); s.replicas[partition.Id] == nil {
 				s.replicas[partition.Id] = map[uint64]*api.ReplicaStatus{}
@@ -68,6 +74,10 @@ func (s *survey) getLastPartitionID() (lastID uint64) {
 
 // surveyCluster also finds the partitions that have no replica on a reachable node.
 func (a *Admin) surveyCluster(ctx context.Context) (*survey, error) {
+	return a.queryCluster(ctx, &api.GetNodeStatus{})
+}
+
+func (a *Admin) queryCluster(ctx context.Context, statusQuery *api.GetNodeStatus) (*survey, error) {
 	nodes, err := a.ListNodes(ctx)
 	if err != nil {
 		return nil, err
@@ -76,7 +86,7 @@ func (a *Admin) surveyCluster(ctx context.Context) (*survey, error) {
 	for _, node := range nodes {
 		nodeIDs = append(nodeIDs, node.Id)
 	}
-	s, err := a.surveyNodes(ctx, nodeIDs)
+	s, err := a.queryNodes(ctx, nodeIDs, statusQuery)
 	if err != nil {
 		return nil, err
 	}
@@ -127,12 +137,16 @@ func (a *Admin) DescribeOutages(ctx context.Context, routes []*api.Route) (map[u
 	}
 	reasons := map[uint64]string{}
 	for _, route := range leaderless {
-		id := route.Partition.GetId()
-		for _, nodeID := range route.Partition.ListReplicas() {
-			if replica := s.replicas[id][nodeID]; reasons[id] == "" || len(replica.GetMarkedVoters()) > 0 {
-				reasons[id] = replica.GetDetail()
-			}
-		}
+		reasons[route.Partition.GetId()] = s.describeOutage(route.Partition)
 	}
 	return reasons, nil
+}
+
+func (s *survey) describeOutage(partition *api.Descriptor) (reason string) {
+	for _, nodeID := range partition.ListReplicas() {
+		if replica := s.replicas[partition.Id][nodeID]; reason == "" || len(replica.GetMarkedVoters()) > 0 {
+			reason = replica.GetDetail()
+		}
+	}
+	return reason
 }
