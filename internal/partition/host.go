@@ -104,7 +104,8 @@ func (h *host) endTurn() {
 // acquireBuffer returns an empty buffer, which may have no capacity yet.
 func (h *host) acquireBuffer() (buffer []byte) {
 	if last := len(h.spareBuffers) - 1; last >= 0 {
-		buffer, h.spareBuffers = h.spareBuffers[last], slices.Delete(h.spareBuffers, last, last+1)
+		buffer, h.spareBuffers[last] = h.spareBuffers[last], nil
+		h.spareBuffers = h.spareBuffers[:last]
 	}
 	return buffer[:0]
 }
