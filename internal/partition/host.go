@@ -44,16 +44,17 @@ type host struct {
 	dirty, active []*replica
 	hasTickTimer  bool
 
-	writer       logWriter
-	saver        logSaver
-	progress     progressMonitor
-	senders      []env.Sender
-	senderIndex  map[env.Sender]struct{}
-	sendWindows  map[uint64]*sendWindow
-	bulk         bulkScheduler
-	permits      permitWindow
-	switches     switchScheduler
-	spareBuffers [][]byte
+	writer        logWriter
+	saver         logSaver
+	progress      progressMonitor
+	senders       []env.Sender
+	senderIndex   map[env.Sender]struct{}
+	sendWindows   map[uint64]*sendWindow
+	bulk          bulkScheduler
+	permits       permitWindow
+	switches      switchScheduler
+	spareBuffers  [][]byte
+	commitDecoder api.CommitDecoder
 	// snapshotReads and snapshotWrites are separate, since each may wait for the disk.
 	snapshotReads, snapshotWrites jobQueue
 	acceptedOfferCount            uint64

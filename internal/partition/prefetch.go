@@ -67,8 +67,9 @@ func (r *replica) prefetchEntries(entries []*pb.Entry) {
 	}
 	var keys [][]byte
 	for _, entry := range entries {
-		decoded, _ := decodeEntry(entry)
-		keys = storage.AppendReadKeys(keys, decoded.Command, hasPin)
+		if entry.GetType() == pb.EntryNormal {
+			keys = storage.AppendReadKeys(keys, r.host.commitDecoder.Decode(entry.Data), hasPin)
+		}
 	}
 	if len(keys) == 0 {
 		return

@@ -3,7 +3,6 @@ package partition
 import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/metrics"
@@ -30,8 +29,8 @@ func (r *replica) step(message *pb.Message) {
 }
 
 func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *api.RaftMessage) {
-	message := &pb.Message{}
-	if r.isPaused() || proto.Unmarshal(envelope.Message, message) != nil {
+	message, err := decodeRaftMessage(envelope.Message)
+	if r.isPaused() || err != nil {
 		return
 	}
 	r.observeRaftSender(fromNodeID, envelope.Marked)
@@ -197,7 +196,7 @@ func (r *replica) sendRaftMessage(message *pb.Message) {
 			r.leader.getFollower(message.GetTo()).announcedIndex = r.replicatedIndex
 		}
 	}
-	envelope.Message = api.MustMarshal(message)
+	envelope.Message = encodeRaftMessage(message)
 	r.send(message.GetTo(), getConnectionClass(message), &api.PeerMessage{Body: &api.PeerMessage_Raft{Raft: envelope}})
 }
 
@@ -234,7 +233,9 @@ func (r *replica) applyEntry(entry *pb.Entry) {
 	}
 	decoded := storage.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Command: own.command}
 	var change *pb.ConfChangeV2
-	if own.command == nil {
+	if own.command == nil && entry.GetType() == pb.EntryNormal {
+		decoded.Command = r.host.commitDecoder.Decode(entry.Data)
+	} else if own.command == nil {
 		decoded, change = decodeEntry(entry)
 	}
 	if isBulkCommand(decoded.Command) {
