@@ -51,6 +51,7 @@ type host struct {
 	senderIndex   map[env.Sender]struct{}
 	sendWindows   map[uint64]*sendWindow
 	bulk          bulkScheduler
+	deferral      outcomeDeferral
 	permits       permitWindow
 	switches      switchScheduler
 	spareBuffers  [][]byte
@@ -200,6 +201,7 @@ func (h *host) activateReplica(r *replica) {
 }
 
 func (h *host) tick() {
+	h.deferral.tick()
 	active := h.active
 	h.active, h.hasTickTimer = nil, false
 	for _, r := range active {

@@ -40,6 +40,8 @@ type leader struct {
 	// submitTime is when Raft received the previous batch.
 	submitTime    time.Duration
 	hasBatchTimer bool
+	// hasOnlyDeferredOutcomes is set while outcomeDeferral holds back unsubmitted.
+	hasOnlyDeferredOutcomes bool
 	// proposals holds all unapplied proposals, in log order.
 	proposals []proposal
 
@@ -211,6 +213,7 @@ func (l *leader) proposeEntry(entry *pb.Entry, pending proposal) {
 	pending.time = l.host.Loop.Now()
 	l.proposals = append(l.proposals, pending)
 	l.host.permits.proposalCount++
+	l.host.deferral.recordProposal(l, pending.command)
 	l.markDirty()
 	l.host.activateReplica(l.replica)
 }
@@ -223,12 +226,18 @@ func (l *leader) popProposal() proposal {
 }
 
 // deferBatch reports whether the unsubmitted proposals wait until the previous batch
-// is applied, so that a busy loop sends fewer and larger appends. Switches, splits and
-// membership changes never wait.
+// is applied, so that a busy loop sends fewer and larger appends, or for outcomeDeferral.
+// Switches, splits and membership changes never wait.
 func (l *leader) deferBatch() bool {
+	if l.switcher.isActive() || l.split != nil || l.isChangingMembership {
+		return false
+	}
+	if l.hasOnlyDeferredOutcomes {
+		return true
+	}
 	delay := l.submitTime + maxBatchDelay - l.host.Loop.Now()
 	isBusy := len(l.proposals) > len(l.unsubmitted) && l.host.permits.proposalCount >= l.host.set.Settings.BusyProposalCount
-	if !isBusy || delay <= 0 || l.switcher.isActive() || l.split != nil || l.isChangingMembership {
+	if !isBusy || delay <= 0 {
 		return false
 	}
 	if !l.hasBatchTimer {
@@ -243,7 +252,7 @@ func (l *leader) deferBatch() bool {
 
 // ExpediteProposals implements txn.Replica, by ending the current batch delay.
 func (l *leader) ExpediteProposals() {
-	l.submitTime = l.host.Loop.Now() - maxBatchDelay
+	l.submitTime, l.hasOnlyDeferredOutcomes = l.host.Loop.Now()-maxBatchDelay, false
 	l.markDirty()
 }
 
@@ -251,7 +260,9 @@ func (l *leader) ExpediteProposals() {
 // Raft has just stepped down it drops them, and its next output closes the leader.
 func (l *leader) submitProposals() {
 	if len(l.unsubmitted) > 0 && !l.deferBatch() {
+		l.hasOnlyDeferredOutcomes = false
 		l.submitBatch()
+		l.host.deferral.recordBatch()
 	}
 	if l.needsRound {
 		l.needsRound = false

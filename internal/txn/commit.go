@@ -151,6 +151,7 @@ func (m *Manager) reportRecord(call Call, id api.TransactionID, c *context) (isA
 		return false
 	case c.state != statePrepared:
 		c.addObserver(call)
+		m.expediteOutcome(c)
 	case status != nil && !status.OwnRecord && id.HomePartitionID() == m.id:
 		c.addObserver(call)
 		m.resolveForObservers(c)
@@ -196,7 +197,8 @@ func (m *Manager) reportAbort(c *context) {
 
 // logOutcome logs the outcome of c.
 func (m *Manager) logOutcome(c *context, outcome *api.Outcome) {
-	if !outcome.IsCommitted() {
+	isAwaited := c.HasDependents() || len(c.observers)+len(c.snapshotWaiters)+c.spilledBytes > 0
+	if c.isCommitted = outcome.IsCommitted(); !c.isCommitted {
 		if c.state != stateAborted {
 			m.countAbort(outcome.Cause)
 		}
@@ -210,6 +212,9 @@ func (m *Manager) logOutcome(c *context, outcome *api.Outcome) {
 	}
 	command := &api.Command{Body: &api.Command_Finish{Finish: &api.Finish{TransactionId: c.ID[:], Outcome: outcome}}}
 	m.propose(command, func(storage.Effects) { m.removeFinishedContext(c, outcome) })
+	if isAwaited {
+		m.expediteOutcome(c)
+	}
 }
 
 // removeFinishedContext removes c after its outcome is applied.

@@ -97,6 +97,8 @@ type context struct {
 	snapshotWaiters []func()
 	// hasSettled is set once this leader has started a settling round.
 	hasSettled bool
+	// isCommitted is set once a committed outcome is proposed for the prepare record.
+	isCommitted bool
 	// peerVote is the other participant's prepare record, if requestPeerVote got it.
 	peerVote *api.Outcome
 }
@@ -282,4 +284,5 @@ func (m *Manager) executeCall(c *context) {
 		m.scheduleWound(c, woundDelay)
 	}
 	m.woundEagerly(c)
+	m.expediteBlockers(c)
 }

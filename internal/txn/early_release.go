@@ -38,3 +38,22 @@ func (m *Manager) findReleasedWrite(key []byte) *api.Mutation {
 	}
 	return nil
 }
+
+// expediteOutcome is called when a request begins to wait for c, since the replica defers
+// an outcome that nothing waits for.
+func (m *Manager) expediteOutcome(c *context) {
+	if c.isCommitted {
+		m.replica.ExpediteProposals()
+	}
+}
+
+// expediteBlockers ends the wait of c for holders that have committed, as if it had begun
+// before their outcomes were proposed.
+func (m *Manager) expediteBlockers(c *context) {
+	for _, blocker := range m.listWoundCandidates(c) {
+		m.expediteOutcome(blocker)
+		if blocker.isCommitted && !slices.Contains(m.released, blocker) {
+			m.releaseEarly(blocker)
+		}
+	}
+}

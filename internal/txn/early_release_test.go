@@ -19,3 +19,18 @@ func TestNextWriterRunsBeforeCommitIsApplied(t *testing.T) {
 	f.runPending()
 	f.requireResult(read, "1")
 }
+
+func TestWaiterThatArrivesAfterOutcomeExpeditesIt(t *testing.T) {
+	f := newFixture(t)
+	holder := f.begin()
+	outcome := &api.Outcome{State: committed, Timestamp: holder.prepare(newPut("a", "1")), Participants: []uint64{1, 2}}
+	f.submit(&api.Request{Body: &api.Request_Finish{Finish: &api.Finish{TransactionId: holder.header.Id, Outcome: outcome}}})
+	if f.expediteCount != 0 {
+		t.Errorf("an outcome without waiters was expedited %d times, expected 0", f.expediteCount)
+	}
+
+	f.requireResult(f.begin().execute(&api.Statement{Keys: []*api.KeyRead{{Key: []byte("a"), ForUpdate: true}}}), "1")
+	if f.expediteCount == 0 {
+		t.Error("the outcome was not expedited for the next writer")
+	}
+}

@@ -70,6 +70,7 @@ func (m *Manager) waitForWriters(call Call, scope snapshotScope, resume func()) 
 		m.waitingReadCount++
 		// The last one is likely to end last, so few searches are repeated.
 		last := writers[len(writers)-1]
+		m.expediteOutcome(last)
 		last.snapshotWaiters = append(last.snapshotWaiters, func() {
 			if m.waitingReadCount--; !m.waitForWriters(call, scope, resume) {
 				resume()
