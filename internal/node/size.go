@@ -18,6 +18,9 @@ const (
 	// opens every table that its range overlaps, which takes milliseconds.
 	sizePauseFactor = 100
 	maxSizePause    = 5 * time.Second
+	// A job of renewals has twice as many as the previous one, if that took less than
+	// shortSizeJobDuration. Waking the node for each would cost more than a usual estimate.
+	shortSizeJobDuration = 2 * time.Millisecond
 )
 
 // sizeEstimate is the cached size of a replica.
@@ -44,7 +47,7 @@ func (n *Node) fillSizes(replicas []*api.ReplicaStatus, done func()) {
 		case !slices.ContainsFunc(n.sizeRenewals, func(queued *api.ReplicaStatus) bool { return queued.Route.Partition.Id == partition.Id }):
 			n.sizeRenewals = append(n.sizeRenewals, &api.ReplicaStatus{Route: replica.Route, AppliedIndex: replica.AppliedIndex})
 			if len(n.sizeRenewals) == 1 {
-				n.renewNextSize()
+				n.renewSizes(1)
 			}
 		}
 	}
@@ -55,14 +58,18 @@ func (n *Node) fillSizes(replicas []*api.ReplicaStatus, done func()) {
 	n.estimateSizes(unknown, done)
 }
 
-// renewNextSize works through sizeRenewals, whose first element stays in it until
-// its pause has ended.
-func (n *Node) renewNextSize() {
+// renewSizes works through sizeRenewals, whose first count elements stay in it until
+// their pause has ended.
+func (n *Node) renewSizes(count int) {
 	startTime := n.loop.Now()
-	n.estimateSizes([]*api.ReplicaStatus{n.sizeRenewals[0]}, func() {
-		n.loop.After(min(sizePauseFactor*(n.loop.Now()-startTime), maxSizePause), func() {
-			if n.sizeRenewals = n.sizeRenewals[1:]; len(n.sizeRenewals) > 0 {
-				n.renewNextSize()
+	n.estimateSizes(n.sizeRenewals[:count], func() {
+		duration, nextCount := n.loop.Now()-startTime, max(count/2, 1)
+		if duration < shortSizeJobDuration {
+			nextCount = 2 * count
+		}
+		n.loop.After(min(sizePauseFactor*duration, maxSizePause), func() {
+			if n.sizeRenewals = n.sizeRenewals[count:]; len(n.sizeRenewals) > 0 {
+				n.renewSizes(min(nextCount, len(n.sizeRenewals)))
 			}
 		})
 	})

@@ -25,8 +25,10 @@ const (
 	// maxReserveFileBytes holds a segment of the log and a flush.
 	maxReserveFileBytes = 96 << 20
 	reserveFileName     = "reserve"
-	// diskCheckInterval is much shorter than the time in which writes use the reserve.
-	diskCheckInterval = 100 * time.Millisecond
+	// minDiskCheckInterval is much shorter than the time in which writes use the reserve.
+	// The interval grows to the time that maxDiskBytesPerSecond needs for the spare bytes.
+	minDiskCheckInterval, maxDiskCheckInterval = 100 * time.Millisecond, time.Second
+	maxDiskBytesPerSecond                      = 4 << 30
 	// reclaimInterval spaces the searches for deleted rows.
 	reclaimInterval = 2 * time.Second
 )
@@ -56,8 +58,9 @@ func startDiskMonitor(directory string, logger *slog.Logger) *diskMonitor {
 		m.HandleNoSpace(errors.New("the disk is full at the start"))
 	}
 	go func() {
-		for range time.Tick(diskCheckInterval) {
-			m.checkDisk()
+		for ; ; m.checkDisk() {
+			fillDuration := time.Duration(m.spareBytes.Load()/maxDiskBytesPerSecond) * time.Second
+			time.Sleep(min(max(fillDuration, minDiskCheckInterval), maxDiskCheckInterval))
 		}
 	}()
 	return m
