@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,9 @@ const (
 	// closeDialTimeout bounds how long Close waits for a dial on which one-way
 	// requests depend.
 	closeDialTimeout = 500 * time.Millisecond
+	// busyPendingCount is the number of unanswered requests from which a connection expects
+	// other goroutines to be about to send.
+	busyPendingCount = 32
 )
 
 // network multiplexes a client's requests over one connection per address.
@@ -124,6 +128,8 @@ type connection struct {
 	// lastLarge is the latest large result, or nil.
 	lastLarge     atomic.Pointer[largeResult]
 	lacksIdentity atomic.Bool
+	// hasYieldingSender is set while a sender has yet to flush for all others.
+	hasYieldingSender atomic.Bool
 
 	// sendMutex lets one sender at a time compete for mutex. Otherwise the reader
 	// would queue behind all senders for each response.
@@ -145,10 +151,17 @@ func (c *connection) send(request *api.Request, destination recipient) error {
 	c.sendMutex.Lock()
 	c.mutex.Lock()
 	err := c.enqueue(request, destination)
-	conn := c.conn
+	conn, isBusy := c.conn, len(c.pending) >= busyPendingCount
 	c.mutex.Unlock()
 	c.sendMutex.Unlock()
-	if err == nil && conn != nil {
+	switch {
+	case err != nil || conn == nil:
+	case !isBusy:
+		conn.Flush()
+	case c.hasYieldingSender.CompareAndSwap(false, true):
+		// The runnable goroutines add their requests to this system call.
+		runtime.Gosched()
+		c.hasYieldingSender.Store(false)
 		conn.Flush()
 	}
 	return err
