@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -193,6 +194,9 @@ func collectSettings(flags *pflag.FlagSet) map[string]any {
 
 // runOnHarness calls run with an open harness, and always closes it.
 func runOnHarness(ctx context.Context, options bench.Options, run func(*bench.Harness) error) (err error) {
+	// The driver's live heap is small, so the collector would take a sixth of its CPU time.
+	const ballastBytes = 256 << 20
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	harness, err := bench.Open(ctx, options)
 	if err != nil {
 		return err
