@@ -1,12 +1,13 @@
 // Package eventloop runs callbacks and timers one at a time, and divides its time among
 // classes of work.
 //
-// A Loop has no goroutine or clock of its own. A Driver runs it in production and
+// A Loop has no goroutine or clock of its own. Run drives it in production and
 // the simulator calls RunTurn, so the code on a loop is the same in both.
 package eventloop
 
 import (
 	"container/heap"
+	"context"
 	"math"
 	"sync"
 	"time"
@@ -225,6 +226,30 @@ func (l *Loop) recordTurn(isBulk bool) (backlog int) {
 		}
 	}
 	return l.sumBacklogs()
+}
+
+// Run drives the loop in real time until ctx ends. wakeups has a buffer of one
+// and receives a non-blocking send from the loop's wake function.
+func (l *Loop) Run(ctx context.Context, wakeups <-chan struct{}) {
+	alarm := time.NewTimer(NoDeadline)
+	defer alarm.Stop()
+	alarmDeadline := NoDeadline
+	for ctx.Err() == nil {
+		deadline := l.RunTurn()
+		if deadline <= l.now {
+			continue
+		}
+		if deadline < alarmDeadline {
+			alarm.Reset(deadline - l.clock())
+			alarmDeadline = deadline
+		}
+		select {
+		case <-wakeups:
+		case <-alarm.C:
+			alarmDeadline = NoDeadline
+		case <-ctx.Done():
+		}
+	}
 }
 
 type timer struct {

@@ -1,44 +1,43 @@
 package server
 
 import (
+	"context"
 	"math/rand/v2"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/eventloop"
-	"github.com/handoffdb/handoffdb/internal/wal"
 )
 
 // systemRuntime implements env.Runtime with the operating system.
 type systemRuntime struct {
 	disk      *diskMonitor
 	startTime time.Time
-	log       *wal.Log
-	drivers   []*eventloop.Driver
+	// started holds back the loops until the node is constructed.
+	started chan struct{}
 }
 
-func newRuntime(disk *diskMonitor, log *wal.Log) *systemRuntime {
-	return &systemRuntime{disk: disk, startTime: time.Now(), log: log}
+func newRuntime(disk *diskMonitor) *systemRuntime {
+	return &systemRuntime{disk: disk, startTime: time.Now(), started: make(chan struct{})}
 }
 
-// start runs the loops, once the node has created all of them.
-func (r *systemRuntime) start() {
-	for _, driver := range r.drivers {
-		driver.Start()
-	}
-}
+// start runs the loops.
+func (r *systemRuntime) start() { close(r.started) }
 
 func (r *systemRuntime) NewLoop() *eventloop.Loop {
-	driver := eventloop.NewDriver(func() time.Duration { return time.Since(r.startTime) }, r.log)
-	r.drivers = append(r.drivers, driver)
-	return driver.Loop
+	wakeups := make(chan struct{}, 1)
+	loop := eventloop.New(func() time.Duration { return time.Since(r.startTime) }, func() {
+		select {
+		case wakeups <- struct{}{}:
+		default:
+		}
+	})
+	go func() {
+		<-r.started
+		loop.Run(context.Background(), wakeups)
+	}()
+	return loop
 }
-
-// loopLog is the env.Log of a node, which appends only on its loops. Their drivers start
-// the write at the end of the turn.
-type loopLog struct{ *wal.Log }
-
-func (l loopLog) Append(record []byte, done func()) { l.Queue(record, done) }
 
 func (r *systemRuntime) Go(job func()) { go job() }
 

@@ -218,9 +218,9 @@ func (s *Server) startNode(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	runtime := newRuntime(disk, s.log)
+	runtime := newRuntime(disk)
 	s.node, err = node.New(s.config.Node,
-		env.Environment{Runtime: runtime, Network: s.network, Log: loopLog{s.log}, Files: files, Engine: store, Logger: s.logger})
+		env.Environment{Runtime: runtime, Network: s.network, Log: s.log, Files: files, Engine: store, Logger: s.logger})
 	if err != nil {
 		return err
 	}

@@ -1,13 +1,13 @@
 // Package wal is a node's write-ahead log: opaque records in segment files,
 // made durable by group commit.
 //
-// One goroutine at a time writes and syncs everything appended since the last sync: the
-// log's own, or a caller of WriteQueued. Another prepares the next segment, so that the writer only overwrites
+// One goroutine writes and syncs everything appended since its last sync.
+// Another prepares the next segment, so that the writer only overwrites
 // allocated blocks and never waits for a directory. Open drops a torn final
 // group and refuses any other damage.
 //
 // A Log is safe for concurrent use. Append does not block, so the caller must
-// bound the bytes that it has in flight. Callbacks run on the writing goroutine
+// bound the bytes that it has in flight. Callbacks run on the writer goroutine
 // and must not block.
 package wal
 
@@ -48,7 +48,6 @@ type Options struct {
 	// Tests replace these.
 	fileSystem   vfs.FS
 	segmentBytes int
-	writeFile    func(file vfs.File, data []byte, offset int) error
 }
 
 func (o Options) applyDefaults() Options {
@@ -58,9 +57,7 @@ func (o Options) applyDefaults() Options {
 	if o.HandleNoSpace == nil {
 		o.HandleNoSpace = func(error) {}
 	}
-	if o.writeFile = writeDurably; o.fileSystem == nil {
-		o.fileSystem, o.writeFile = vfs.Default, writeSystemFile
-	}
+	o.fileSystem = cmp.Or(o.fileSystem, vfs.Default)
 	o.segmentBytes = cmp.Or(o.segmentBytes, defaultSegmentBytes)
 	return o
 }
@@ -74,18 +71,16 @@ type Log struct {
 	// recoveredSequences lists the segments that Replay reads.
 	recoveredSequences []uint64
 
-	// active and writing belong to the goroutine that has set isWriting.
-	active  *openSegment
-	writing pendingGroup
+	// active and writeError belong to the writer goroutine.
+	active     *openSegment
+	writeError error
 	// position is the end of the last durable group.
 	position atomic.Uint64
 
 	mutex sync.Mutex
 	// hasWork wakes the writer.
-	hasWork    sync.Cond
-	pending    pendingGroup
-	isWriting  bool
-	writeError error
+	hasWork sync.Cond
+	pending pendingGroup
 	// isClosed is set by Close and by a failed group.
 	isClosed bool
 	// fullSegments are the segments before the one with the latest durable
@@ -143,44 +138,13 @@ func wrapError(operation string, err error) error {
 // Append implements env.Log. The callback may be nil. After Close, the record
 // is dropped and the callback is not called.
 func (l *Log) Append(record []byte, done func()) {
-	l.Queue(record, done)
-	l.WakeWriter()
-}
-
-// Queue is Append, but the caller must follow it with WriteQueued or WakeWriter.
-func (l *Log) Queue(record []byte, done func()) {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	if !l.isClosed {
 		l.pending.data = appendRecord(l.pending.data, record)
 		l.pending.callbacks = append(l.pending.callbacks, done)
 	}
-}
-
-// WakeWriter implements eventloop.Writer.
-func (l *Log) WakeWriter() {
-	l.mutex.Lock()
-	isNeeded := l.canWrite() || l.isClosed
 	l.mutex.Unlock()
-	if isNeeded {
-		l.hasWork.Signal()
-	}
-}
-
-// WriteQueued implements eventloop.Writer. It writes one group, and leaves the records
-// that are queued meanwhile to the log's own goroutine.
-func (l *Log) WriteQueued(synced func()) {
-	l.mutex.Lock()
-	if l.canWrite() {
-		l.commitPending(synced)
-	}
-	l.mutex.Unlock()
-	l.WakeWriter()
-}
-
-// canWrite requires the mutex.
-func (l *Log) canWrite() bool {
-	return !l.isWriting && len(l.pending.callbacks) > 0 && l.writeError == nil
+	l.hasWork.Signal()
 }
 
 // GetPosition implements env.Log. Positions include the padding of each sync to
@@ -197,12 +161,11 @@ func (l *Log) Close() error {
 	l.goroutines.Wait()
 	l.truncateMutex.Lock()
 	defer l.truncateMutex.Unlock()
-	err := l.writeError
-	if err == nil {
+	if l.writeError == nil {
 		// An empty group lets Open tell damage in the last one from a torn write.
-		_, err = l.writeGroup(startGroup(nil))
+		_, l.writeError = l.writeGroup(startGroup(nil))
 	}
-	return errors.Join(err, l.active.file.Close(), l.lock.Close())
+	return errors.Join(l.writeError, l.active.file.Close(), l.lock.Close())
 }
 
 func (l *Log) markClosed() {
@@ -214,46 +177,41 @@ func (l *Log) markClosed() {
 
 // runWriter commits groups until the log is closed or a write fails.
 func (l *Log) runWriter() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	var group pendingGroup
 	for {
-		switch {
-		case l.canWrite():
-			l.commitPending(func() {})
-		case l.isClosed && !l.isWriting:
+		if group = l.exchangeGroup(group); len(group.callbacks) == 0 {
 			return
-		default:
-			l.hasWork.Wait()
 		}
-	}
-}
-
-// commitPending makes the pending group durable, and calls synced and then the group's
-// callbacks. It requires the mutex, and releases it meanwhile.
-func (l *Log) commitPending(synced func()) {
-	group := &l.writing
-	*group, l.pending = l.pending, pendingGroup{data: startGroup(group.data), callbacks: group.callbacks[:0]}
-	l.isWriting = true
-	l.mutex.Unlock()
-
-	var err error
-	if group.data, err = l.writeGroup(group.data); err != nil {
-		l.markClosed()
-		l.options.Fatal(wrapError("append", err))
-	} else {
-		synced()
+		if group.data, l.writeError = l.writeGroup(group.data); l.writeError != nil {
+			l.markClosed()
+			l.options.Fatal(wrapError("append", l.writeError))
+			return
+		}
 		for _, done := range group.callbacks {
 			if done != nil {
 				done()
 			}
 		}
 	}
-	if clear(group.callbacks); cap(group.data) > maxRetainedBufferBytes {
-		group.data = nil
+}
+
+// exchangeGroup waits for records and returns them, leaving the buffers of
+// previous for the next ones. The result is empty once the log is closed.
+func (l *Log) exchangeGroup(previous pendingGroup) pendingGroup {
+	if cap(previous.data) > maxRetainedBufferBytes {
+		previous.data = nil
 	}
+	clear(previous.callbacks)
+	empty := pendingGroup{data: startGroup(previous.data), callbacks: previous.callbacks[:0]}
 
 	l.mutex.Lock()
-	l.isWriting, l.writeError = false, err
+	defer l.mutex.Unlock()
+	for len(l.pending.callbacks) == 0 && !l.isClosed {
+		l.hasWork.Wait()
+	}
+	group := l.pending
+	l.pending = empty
+	return group
 }
 
 // writeGroup makes group durable at the end of the log, and returns its buffer.
@@ -269,7 +227,7 @@ func (l *Log) writeGroup(group []byte) ([]byte, error) {
 	}
 	active := l.active
 	group = finishGroup(group, active.salt, active.endPosition)
-	if err := l.options.writeFile(active.file, group, active.endOffset); err != nil {
+	if err := writeDurably(active.file, group, active.endOffset); err != nil {
 		return nil, err
 	}
 	active.endOffset += len(group)

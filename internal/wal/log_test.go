@@ -202,37 +202,3 @@ func TestFailedGroupIsFatalAndNeverAcknowledged(t *testing.T) {
 		})
 	}
 }
-
-func TestQueuedRecordsAreWrittenInOrderByAnyGoroutine(t *testing.T) {
-	const writerCount, recordCount = 4, 50
-	directory := t.TempDir()
-	log, _ := openLog(t, directory, Options{})
-	var mutex sync.Mutex
-	var expected, acknowledged [][]byte
-	var writers sync.WaitGroup
-	for writerIndex := range writerCount {
-		writers.Go(func() {
-			for index := range recordCount {
-				record, durable := makeRecord(writerIndex*recordCount+index, 100), make(chan struct{})
-				mutex.Lock()
-				expected = append(expected, record)
-				log.Queue(record, func() {
-					acknowledged = append(acknowledged, record)
-					close(durable)
-				})
-				mutex.Unlock()
-				if writerIndex == 0 {
-					log.WakeWriter()
-				} else {
-					log.WriteQueued(func() {})
-				}
-				<-durable
-			}
-		})
-	}
-	writers.Wait()
-	closeLog(t, log)
-	if stored := readRecords(t, directory, Options{}); !slices.EqualFunc(stored, expected, bytes.Equal) || !slices.EqualFunc(acknowledged, expected, bytes.Equal) {
-		t.Errorf("%d records are stored and %d acknowledged, expected the %d queued ones in order", len(stored), len(acknowledged), len(expected))
-	}
-}
