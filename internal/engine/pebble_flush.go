@@ -4,19 +4,16 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"runtime"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Pebble marks the tables that it creates with these categories. So does ingestMemtable.
+// Pebble marks the tables that it creates with these categories. So does createStagedTable.
 const flushCategory, compactionCategory = "pebble-memtable-flush", "pebble-compaction"
 
 // bufferedWrite is the last write to a key in a memtable.
@@ -150,13 +147,11 @@ func (t *flushedTables) findBoundary(key []byte) (boundary []byte) {
 }
 
 func (t *flushedTables) startTable() error {
-	path := t.engine.fileSystem.PathJoin(t.engine.stagingDirectory, fmt.Sprintf("%d.sst", t.engine.stagedFileCount.Add(1)))
-	file, err := t.engine.fileSystem.Create(path, flushCategory)
+	writer, path, err := t.engine.createStagedTable(t.engine.fileSystem)
 	if err != nil {
 		return err
 	}
-	t.paths, t.byteCount = append(t.paths, path), 0
-	t.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: stagingSyncBytes})), t.engine.writerOptions)
+	t.writer, t.paths, t.byteCount = writer, append(t.paths, path), 0
 	return nil
 }
 

@@ -1,12 +1,12 @@
 package engine
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -15,26 +15,16 @@ import (
 // that the final sync of a file does not delay the log's syncs.
 const stagingSyncBytes = 512 << 10
 
-// stagingBufferBytes is the size of a write to a staged file. Pebble's own buffer has
-// the size of one block, and its system calls then cost as much as building the table.
-const stagingBufferBytes = 256 << 10
-
-// stagedFile implements objstorage.Writable.
-type stagedFile struct {
-	file   vfs.File
-	buffer *bufio.Writer
+// createStagedTable returns the writer of a new table in the staging directory.
+func (p *Pebble) createStagedTable(fileSystem vfs.FS) (writer *sstable.Writer, path string, err error) {
+	path = fileSystem.PathJoin(p.stagingDirectory, fmt.Sprintf("%d.sst", p.stagedFileCount.Add(1)))
+	file, err := fileSystem.Create(path, flushCategory)
+	if err != nil {
+		return nil, "", err
+	}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: stagingSyncBytes})
+	return sstable.NewWriter(objstorageprovider.NewFileWritable(file), p.writerOptions), path, nil
 }
-
-func (f *stagedFile) Write(data []byte) error {
-	_, err := f.buffer.Write(data)
-	return err
-}
-
-func (f *stagedFile) Finish() error {
-	return errors.Join(f.buffer.Flush(), f.file.Sync(), f.file.Close())
-}
-
-func (f *stagedFile) Abort() { _ = f.file.Close() }
 
 // pebbleIngestion writes tables that hold the new keys and range deletions for
 // the old ones. Pebble's excise would be cheaper, but changes open snapshots.
@@ -99,15 +89,12 @@ func (i *pebbleIngestion) ensureFile() error {
 	if i.writer != nil {
 		return nil
 	}
-	fileSystem := i.engine.options.fileSystem
-	path := fileSystem.PathJoin(i.engine.stagingDirectory, fmt.Sprintf("%d.sst", i.engine.stagedFileCount.Add(1)))
-	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	// Unlike a flush, an ingestion is not paced.
+	writer, path, err := i.engine.createStagedTable(bufferedFileSystem{i.engine.options.fileSystem})
 	if err != nil {
 		return err
 	}
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: stagingSyncBytes})
-	i.paths = append(i.paths, path)
-	i.writer = sstable.NewWriter(&stagedFile{file, bufio.NewWriterSize(file, stagingBufferBytes)}, i.engine.writerOptions)
+	i.writer, i.paths = writer, append(i.paths, path)
 	return nil
 }
 
