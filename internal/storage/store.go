@@ -58,6 +58,9 @@ func NewStore(target engine.Engine, bufferLimit int) *Store {
 // index of each partition.
 func (s *Store) Flush() { s.flushExcept(func(*Partition) bool { return false }) }
 
+// FlushWithoutHandoffs is Flush, except for the partitions that are receiving a handoff.
+func (s *Store) FlushWithoutHandoffs() { s.flushExcept((*Partition).hasUnsavedHandoff) }
+
 // flushExcept keeps the writes and the applied index of the deferred partitions
 // in the buffer.
 func (s *Store) flushExcept(isDeferred func(*Partition) bool) {
