@@ -65,7 +65,9 @@ func TestCrashDuringSnapshotLeavesOldOrNewState(t *testing.T) {
 				s.requireSuccess("crash", s.waitForTask("the crash", crash))
 
 				countsByValue := map[string]int{}
-				for _, row := range listRows(follower.image.engine, s.locatePartition(1).Partition) {
+				rows, err := listRows(follower.image.engine, s.locatePartition(1).Partition)
+				s.requireSuccess("list the rows", err)
+				for _, row := range rows {
 					countsByValue[row[1]]++
 				}
 				oldCount, newCount := countsByValue["old"], countsByValue["new"]

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -211,9 +212,12 @@ func (c *cluster) checkNoEngineSnapshots() error {
 }
 
 func (c *cluster) checkEqualContent(route *api.Route) error {
-	expected := listRows(c.getMachine(route.LeaderId).image.engine, route.Partition)
+	expected, leaderErr := listRows(c.getMachine(route.LeaderId).image.engine, route.Partition)
 	for _, nodeID := range route.Partition.Voters {
-		actual := listRows(c.getMachine(nodeID).image.engine, route.Partition)
+		actual, err := listRows(c.getMachine(nodeID).image.engine, route.Partition)
+		if err := errors.Join(leaderErr, err); err != nil {
+			return fmt.Errorf("partition %d on node %d or %d: %w", route.Partition.Id, route.LeaderId, nodeID, err)
+		}
 		index := 0
 		for index < min(len(actual), len(expected)) && actual[index] == expected[index] {
 			index++
@@ -228,8 +232,8 @@ func (c *cluster) checkEqualContent(route *api.Route) error {
 
 // listRows returns the engine keys and values of a replica. It lists the outcomes one by
 // one, since each replica cuts them into blocks at its own flushes.
-func listRows(source engine.Engine, descriptor *api.Descriptor) (rows [][2]string) {
-	var outcomeIDs []api.TransactionID
+func listRows(source engine.Engine, descriptor *api.Descriptor) (rows [][2]string, err error) {
+	var stored []storedOutcome
 	for _, span := range storage.ListSpans(descriptor) {
 		iterator := source.NewIterator(span)
 		for iterator.Next() {
@@ -237,11 +241,12 @@ func listRows(source engine.Engine, descriptor *api.Descriptor) (rows [][2]strin
 				rows = append(rows, [2]string{string(iterator.Key()), string(iterator.Value())})
 				continue
 			}
-			for id := range storage.DecodeOutcomes(iterator.Key(), iterator.Value()) {
-				outcomeIDs = append(outcomeIDs, id)
+			for id, outcome := range storage.DecodeOutcomes(iterator.Key(), iterator.Value()) {
+				stored = append(stored, storedOutcome{id, outcome})
 			}
 		}
 		iterator.Close()
 	}
-	return append(rows, listOutcomeRows(source, descriptor.Id, outcomeIDs)...)
+	outcomeRows, err := listOutcomeRows(source, descriptor.Id, stored)
+	return append(rows, outcomeRows...), err
 }

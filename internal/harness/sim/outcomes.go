@@ -1,7 +1,10 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/engine"
@@ -31,19 +34,30 @@ func (b observedBatch) Set(key, value []byte) {
 	}
 }
 
-// listOutcomeRows returns the outcomes that a replica reports for ids, in their order.
-func listOutcomeRows(source engine.Engine, partitionID uint64, ids []api.TransactionID) (rows [][2]string) {
-	if len(ids) == 0 {
-		return nil
+type storedOutcome struct {
+	id      api.TransactionID
+	outcome *api.Outcome
+}
+
+// listOutcomeRows returns the outcomes that a replica reports for stored, in ID order. It
+// fails if a lookup misses or contradicts one that is not purged.
+func listOutcomeRows(source engine.Engine, partitionID uint64, stored []storedOutcome) (rows [][2]string, err error) {
+	if len(stored) == 0 {
+		return nil, nil
 	}
-	slices.SortFunc(ids, func(a, b api.TransactionID) int { return slices.Compare(a[:], b[:]) })
+	slices.SortFunc(stored, func(a, b storedOutcome) int { return slices.Compare(a.id[:], b.id[:]) })
 	replica := storage.NewStore(source, 0).Load(partitionID, 0)
-	for _, id := range slices.Compact(ids) {
-		if outcome := replica.GetOutcome(id); outcome != nil {
-			rows = append(rows, [2]string{"outcome " + id.String(), string(api.MustMarshal(outcome))})
+	for _, expected := range stored {
+		actual := replica.GetOutcome(expected.id)
+		if actual == nil && expected.id.StartTime() < replica.State.PurgedBefore {
+			continue
 		}
+		if !proto.Equal(actual, expected.outcome) {
+			return nil, fmt.Errorf("the outcome of %s is {%v}, expected the stored {%v}", expected.id, actual, expected.outcome)
+		}
+		rows = append(rows, [2]string{"outcome " + expected.id.String(), string(api.MustMarshal(actual))})
 	}
-	return rows
+	return slices.Compact(rows), nil
 }
 
 // resolveExpiredOutcomes adds a last status answer to each transaction whose
