@@ -44,7 +44,6 @@ type Command struct {
 	//	*Command_TrimUndoCount
 	//	*Command_RestoreState
 	//	*Command_RestoreRows
-	//	*Command_ResolvedBefore
 	//	*Command_KeptOutcomes
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -223,15 +222,6 @@ func (x *Command) GetRestoreRows() *TransactionRecord {
 	return nil
 }
 
-func (x *Command) GetResolvedBefore() int64 {
-	if x != nil {
-		if x, ok := x.Body.(*Command_ResolvedBefore); ok {
-			return x.ResolvedBefore
-		}
-	}
-	return 0
-}
-
 func (x *Command) GetKeptOutcomes() *KeptOutcomes {
 	if x != nil {
 		if x, ok := x.Body.(*Command_KeptOutcomes); ok {
@@ -313,11 +303,6 @@ type Command_RestoreRows struct {
 	RestoreRows *TransactionRecord `protobuf:"bytes,21,opt,name=restore_rows,json=restoreRows,proto3,oneof"`
 }
 
-type Command_ResolvedBefore struct {
-	// Raises PartitionState.resolved_before. Needs format version 2.
-	ResolvedBefore int64 `protobuf:"varint,30,opt,name=resolved_before,json=resolvedBefore,proto3,oneof"`
-}
-
 type Command_KeptOutcomes struct {
 	// Needs format version 2.
 	KeptOutcomes *KeptOutcomes `protobuf:"bytes,31,opt,name=kept_outcomes,json=keptOutcomes,proto3,oneof"`
@@ -352,8 +337,6 @@ func (*Command_TrimUndoCount) isCommand_Body() {}
 func (*Command_RestoreState) isCommand_Body() {}
 
 func (*Command_RestoreRows) isCommand_Body() {}
-
-func (*Command_ResolvedBefore) isCommand_Body() {}
 
 func (*Command_KeptOutcomes) isCommand_Body() {}
 
@@ -1180,11 +1163,9 @@ type PartitionState struct {
 	// An operator has accepted that records of IDs with an earlier start time are lost.
 	LostBefore int64 `protobuf:"varint,30,opt,name=lost_before,json=lostBefore,proto3" json:"lost_before,omitempty"`
 	// Absent until a restore reaches the partition. A split copies it to the child.
-	Restore *RestoreState `protobuf:"bytes,20,opt,name=restore,proto3" json:"restore,omitempty"`
-	// No ID with an earlier start time is prepared, or ever will be.
-	ResolvedBefore int64 `protobuf:"varint,40,opt,name=resolved_before,json=resolvedBefore,proto3" json:"resolved_before,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Restore       *RestoreState `protobuf:"bytes,20,opt,name=restore,proto3" json:"restore,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionState) Reset() {
@@ -1327,13 +1308,6 @@ func (x *PartitionState) GetRestore() *RestoreState {
 		return x.Restore
 	}
 	return nil
-}
-
-func (x *PartitionState) GetResolvedBefore() int64 {
-	if x != nil {
-		return x.ResolvedBefore
-	}
-	return 0
 }
 
 type LogEntry struct {
@@ -1577,7 +1551,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\rrestore.proto\"\xe5\x06\n" +
+	"\tlog.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\rrestore.proto\"\xba\x06\n" +
 	"\aCommand\x126\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\x06commit\x128\n" +
 	"\aprepare\x18\x02 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\aprepare\x12+\n" +
@@ -1594,8 +1568,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0epurge_outcomes\x18\f \x01(\x03H\x00R\rpurgeOutcomes\x12(\n" +
 	"\x0ftrim_undo_count\x18\r \x01(\rH\x00R\rtrimUndoCount\x12>\n" +
 	"\rrestore_state\x18\x14 \x01(\v2\x17.handoffdb.RestoreStateH\x00R\frestoreState\x12A\n" +
-	"\frestore_rows\x18\x15 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\vrestoreRows\x12)\n" +
-	"\x0fresolved_before\x18\x1e \x01(\x03H\x00R\x0eresolvedBefore\x12>\n" +
+	"\frestore_rows\x18\x15 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\vrestoreRows\x12>\n" +
 	"\rkept_outcomes\x18\x1f \x01(\v2\x17.handoffdb.KeptOutcomesH\x00R\fkeptOutcomesB\x06\n" +
 	"\x04body\"Y\n" +
 	"\x04Lock\x12\x10\n" +
@@ -1656,7 +1629,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05delta\x18\x03 \x01(\x12R\x05delta\"M\n" +
 	"\vSnapshotPin\x12 \n" +
 	"\x03pin\x18\x01 \x01(\v2\x0e.handoffdb.PinR\x03pin\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"\xbd\x05\n" +
+	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"\x94\x05\n" +
 	"\x0ePartitionState\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
@@ -1676,8 +1649,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05marks\x18\x0f \x03(\v2\x18.handoffdb.RetentionMarkR\x05marks\x12\x1f\n" +
 	"\vlost_before\x18\x1e \x01(\x03R\n" +
 	"lostBefore\x121\n" +
-	"\arestore\x18\x14 \x01(\v2\x17.handoffdb.RestoreStateR\arestore\x12'\n" +
-	"\x0fresolved_before\x18( \x01(\x03R\x0eresolvedBefore\"X\n" +
+	"\arestore\x18\x14 \x01(\v2\x17.handoffdb.RestoreStateR\arestore\"X\n" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\rconfiguration\x18\x02 \x01(\bR\rconfiguration\x12\x12\n" +
@@ -1804,7 +1776,6 @@ func file_log_proto_init() {
 		(*Command_TrimUndoCount)(nil),
 		(*Command_RestoreState)(nil),
 		(*Command_RestoreRows)(nil),
-		(*Command_ResolvedBefore)(nil),
 		(*Command_KeptOutcomes)(nil),
 	}
 	file_log_proto_msgTypes[16].OneofWrappers = []any{}

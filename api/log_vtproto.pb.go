@@ -369,20 +369,6 @@ func (m *Command_RestoreRows) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Command_ResolvedBefore) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Command_ResolvedBefore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResolvedBefore))
-	i--
-	dAtA[i] = 0x1
-	i--
-	dAtA[i] = 0xf0
-	return len(dAtA) - i, nil
-}
 func (m *Command_KeptOutcomes) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -1164,13 +1150,6 @@ func (m *PartitionState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ResolvedBefore != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResolvedBefore))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc0
-	}
 	if m.LostBefore != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostBefore))
 		i--
@@ -1709,15 +1688,6 @@ func (m *Command_RestoreRows) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Command_ResolvedBefore) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	n += 2 + protohelpers.SizeOfVarint(uint64(m.ResolvedBefore))
-	return n
-}
 func (m *Command_KeptOutcomes) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2085,9 +2055,6 @@ func (m *PartitionState) SizeVT() (n int) {
 	}
 	if m.LostBefore != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostBefore))
-	}
-	if m.ResolvedBefore != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResolvedBefore))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2735,26 +2702,6 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Command_RestoreRows{RestoreRows: v}
 			}
 			iNdEx = postIndex
-		case 30:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedBefore", wireType)
-			}
-			var v int64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Body = &Command_ResolvedBefore{ResolvedBefore: v}
 		case 31:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeptOutcomes", wireType)
@@ -5020,25 +4967,6 @@ func (m *PartitionState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 40:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedBefore", wireType)
-			}
-			m.ResolvedBefore = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ResolvedBefore |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6109,26 +6037,6 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Body = &Command_RestoreRows{RestoreRows: v}
 			}
 			iNdEx = postIndex
-		case 30:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedBefore", wireType)
-			}
-			var v int64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Body = &Command_ResolvedBefore{ResolvedBefore: v}
 		case 31:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeptOutcomes", wireType)
@@ -8361,25 +8269,6 @@ func (m *PartitionState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LostBefore |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 40:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedBefore", wireType)
-			}
-			m.ResolvedBefore = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ResolvedBefore |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

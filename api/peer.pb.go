@@ -725,10 +725,12 @@ func (x *DirectoryUpdate) GetUpgrade() *ClusterUpgrade {
 // true, it stays true.
 type PurgeSummary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The highest PartitionState.watermark, toward which all raise their resolved_before.
+	// The highest PartitionState.watermark.
 	MaxWatermark int64 `protobuf:"varint,1,opt,name=max_watermark,json=maxWatermark,proto3" json:"max_watermark,omitempty"`
-	// Each listed partition has reached this PartitionState.resolved_before.
+	// No transaction with an earlier timestamp is prepared on a listed partition, or ever will be.
 	ResolvedBefore int64 `protobuf:"varint,2,opt,name=resolved_before,json=resolvedBefore,proto3" json:"resolved_before,omitempty"`
+	// The highest PartitionState.clock, to which all partitions advance theirs.
+	MaxClock int64 `protobuf:"varint,6,opt,name=max_clock,json=maxClock,proto3" json:"max_clock,omitempty"`
 	// The listed IDs, from 0: alternately the lengths of a run of absent and of listed ones.
 	RunLengths []uint64 `protobuf:"varint,3,rep,packed,name=run_lengths,json=runLengths,proto3" json:"run_lengths,omitempty"`
 	// If not 0, run_lengths lists only the IDs that were added to or removed from the
@@ -780,6 +782,13 @@ func (x *PurgeSummary) GetMaxWatermark() int64 {
 func (x *PurgeSummary) GetResolvedBefore() int64 {
 	if x != nil {
 		return x.ResolvedBefore
+	}
+	return 0
+}
+
+func (x *PurgeSummary) GetMaxClock() int64 {
+	if x != nil {
+		return x.MaxClock
 	}
 	return 0
 }
@@ -1261,10 +1270,11 @@ const file_peer_proto_rawDesc = "" +
 	"partitions\x18\x04 \x03(\v2\x15.handoffdb.DescriptorR\n" +
 	"partitions\x12)\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x13.handoffdb.NodeInfoR\x05nodes\x123\n" +
-	"\aupgrade\x180 \x01(\v2\x19.handoffdb.ClusterUpgradeR\aupgrade\"\xbd\x01\n" +
+	"\aupgrade\x180 \x01(\v2\x19.handoffdb.ClusterUpgradeR\aupgrade\"\xda\x01\n" +
 	"\fPurgeSummary\x12#\n" +
 	"\rmax_watermark\x18\x01 \x01(\x03R\fmaxWatermark\x12'\n" +
-	"\x0fresolved_before\x18\x02 \x01(\x03R\x0eresolvedBefore\x12\x1f\n" +
+	"\x0fresolved_before\x18\x02 \x01(\x03R\x0eresolvedBefore\x12\x1b\n" +
+	"\tmax_clock\x18\x06 \x01(\x03R\bmaxClock\x12\x1f\n" +
 	"\vrun_lengths\x18\x03 \x03(\x04R\n" +
 	"runLengths\x12\x1f\n" +
 	"\vbase_digest\x18\x04 \x01(\x06R\n" +

@@ -795,6 +795,11 @@ func (m *PurgeSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxClock != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxClock))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.LacksBase {
 		i--
 		if m.LacksBase {
@@ -1585,6 +1590,9 @@ func (m *PurgeSummary) SizeVT() (n int) {
 	}
 	if m.LacksBase {
 		n += 2
+	}
+	if m.MaxClock != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxClock))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3411,6 +3419,25 @@ func (m *PurgeSummary) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksBase = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxClock", wireType)
+			}
+			m.MaxClock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxClock |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5910,6 +5937,25 @@ func (m *PurgeSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LacksBase = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxClock", wireType)
+			}
+			m.MaxClock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxClock |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,13 +5,20 @@
 Problem, found by reading: each batch asked every partition that its commits named, about 1,000 of 30,000, and
 one missing answer restarted it. It first runs after 24 hours, so no large cluster had run it.
 
-Only the last option of each table was built. The others were compared by counterexample.
+The last two options of the first table and the last of the second were built. The others were compared by counterexample.
 
 | What a partition states | Result |
 |---|---|
 | Its closed timestamp, which is already replicated | Needs no new rule, but one partition whose clock was ahead gives commits timestamps that the minimum does not reach for as long as the error was |
 | Its watermark, also when idle | An idle partition's watermark would follow its leader's wall clock alone, so one wrong clock could expire all new IDs. A prepare can also follow the tick in the log |
-| A logged `ResolvedBefore`, which follows the highest watermark and stays a retention behind the own clock (chosen) | An idle cluster logs nothing, and a refusal still needs two wrong clocks |
+| A logged `ResolvedBefore`, which follows the highest watermark and stays a retention behind the own clock (commit 0b0d878) | It must refuse prepares with an earlier start time. Beside a watermark in the future, one wrong reading of a leader's clock made its partition refuse all transactions on several partitions |
+| Its closed timestamp, with a clock that follows the cluster's highest (chosen) | No refusal, no wall clock, no new entry and no new state. A clock that is ahead spreads to all commit timestamps, as a snapshot of all keys already makes it do |
+
+The first option was rejected too early: its only defect is that an idle partition's clock stands still, and advancing a
+clock is always safe. A commit's timestamp is at least that of each prepare record, so a closed timestamp at or above it
+proves that the partition has finished the transaction. `TestWatermarkInFutureDoesNotSpread` fails with the third option.
+Progress is still judged against the highest watermark. Judged against the highest clock, every partition that an outage
+leaves with a prepared transaction would be silent after eight steps, and not only after a retention.
 
 | How the statements spread | Result |
 |---|---|
@@ -26,7 +33,8 @@ The first version sent the whole set in each report, and bytes per node grew by 
 those of the busiest node by 23%. Reports now list only the changes. The root still merges all IDs once per step.
 
 `TestPurgeCostIsFlat` counts all peer messages but pings for 16 s, in which all outcomes expire. Almost all are
-the partitions' own entries, of which a partition logs at most one `ResolvedBefore` per step.
+the partitions' own entries, of which a partition logs at most one per step to advance its clock. The table was measured with the
+third option. With the chosen one, 300 partitions gave 9,653 messages and 237 KB per node, and 600 gave 9,714 and 242 KB.
 
 | Partitions | Nodes | Messages per node: mean, highest | Kilobytes per node: mean, highest |
 |---|---|---|---|
@@ -41,7 +49,7 @@ The leader reads each expired block once, outside the loop, and followers read n
 a proof that no commit names a partition outside the set, which a stale directory cannot give.
 
 The random workload of `TestSeeds` seldom keeps a transaction prepared for a whole retention, so `TestPurgeSeeds`
-withholds all outcomes from one partition for longer. It found the two planted bugs at seeds 31 and 5. The Spin
+withholds all outcomes from one partition for longer. It found the two planted bugs at seeds 43 and 36. The Spin
 models have no retention, and are unchanged.
 
 ## The storage

@@ -12,7 +12,9 @@ func (s *Set) CollectPurgeProgress(done func([]purge.Progress)) {
 	s.runOnHosts(func(index int, h *host, finished func()) {
 		for _, r := range h.replicas.Members() {
 			if r.state != nil {
-				results[index] = append(results[index], purge.Progress{PartitionID: r.id, Watermark: r.state.GetPurgeLimit(), ResolvedBefore: r.state.State.ResolvedBefore})
+				results[index] = append(results[index], purge.Progress{
+					PartitionID: r.id, Watermark: r.state.GetPurgeLimit(), Clock: r.state.State.Clock, ResolvedBefore: r.state.GetClosedTimestamp() + 1,
+				})
 			}
 		}
 		finished()

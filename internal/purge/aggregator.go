@@ -26,8 +26,8 @@ func GetStepInterval(retention time.Duration) time.Duration {
 
 // Progress is taken from the applied state of a replica, which need not be the leader.
 type Progress struct {
-	PartitionID               uint64
-	Watermark, ResolvedBefore int64
+	PartitionID                      uint64
+	Watermark, Clock, ResolvedBefore int64
 }
 
 // Aggregator is one node of the tree. It performs no I/O and is not safe for concurrent use.
@@ -118,7 +118,7 @@ func (a *Aggregator) summarizeReplicas(replicas []Progress) *Summary {
 		if a.step < record.staleStep {
 			s.ResolvedBefore = min(s.ResolvedBefore, replica.ResolvedBefore)
 		}
-		s.MaxWatermark = max(s.MaxWatermark, replica.Watermark)
+		s.MaxWatermark, s.MaxClock = max(s.MaxWatermark, replica.Watermark), max(s.MaxClock, replica.Clock)
 		a.replicas[replica.PartitionID] = replicaRecord{replica.ResolvedBefore, record.staleStep}
 	}
 	var sets []idSet

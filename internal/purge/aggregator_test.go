@@ -51,7 +51,7 @@ func (c *testCluster) runSteps(t *testing.T, count int) {
 			if a.summary != nil && !c.isStuck[node.Id] {
 				c.resolvedBefore[node.Id] = max(c.resolvedBefore[node.Id], a.summary.MaxWatermark)
 			}
-			a.RunStep(c.nodes, []Progress{{node.Id, c.watermark, c.resolvedBefore[node.Id]}})
+			a.RunStep(c.nodes, []Progress{{PartitionID: node.Id, Watermark: c.watermark, ResolvedBefore: c.resolvedBefore[node.Id]}})
 			for _, other := range c.nodes {
 				if a.summary != nil && !a.summary.MayAsk(other.Id, c.resolvedBefore[other.Id]) {
 					t.Fatalf("node %d has summary %+v, but partition %d is at %d", node.Id, a.summary, other.Id, c.resolvedBefore[other.Id])

@@ -1,7 +1,7 @@
 // Package purge tells every node which partitions will never again ask for the outcomes
 // of old transactions. See journal/outcomes.md.
 //
-// Each partition logs a start time before which nothing is or will be prepared there.
+// Each replica states a timestamp before which nothing is or will be prepared in its partition.
 // The nodes form a tree, which merges these statements on the way up and returns the result
 // on the way down. A statement stays true, so a lost, late or repeated message, a wrong
 // clock or a second root can only keep outcomes longer.
@@ -13,20 +13,22 @@ import "github.com/handoffdb/handoffdb/api"
 type Summary struct {
 	// MaxWatermark is the start time before which some partition has expired outcomes.
 	MaxWatermark int64
-	// ResolvedBefore has been reached by all of partitionIDs. Any other partition is silent.
+	// MaxClock is the highest clock of any partition.
+	MaxClock int64
+	// ResolvedBefore is a timestamp that all of partitionIDs have reached. Any other partition is silent.
 	ResolvedBefore int64
 	partitionIDs   idSet
 }
 
 // DecodeSummary decodes a message without a base.
 func DecodeSummary(message *api.PurgeSummary) *Summary {
-	return &Summary{message.MaxWatermark, message.ResolvedBefore, decodeIDSet(message.RunLengths)}
+	return &Summary{message.MaxWatermark, message.MaxClock, message.ResolvedBefore, decodeIDSet(message.RunLengths)}
 }
 
 // encodeChanges lists the partitions that differ from base, which may be empty.
 func (s *Summary) encodeChanges(base idSet) *api.PurgeSummary {
 	return &api.PurgeSummary{
-		MaxWatermark: s.MaxWatermark, ResolvedBefore: s.ResolvedBefore,
+		MaxWatermark: s.MaxWatermark, MaxClock: s.MaxClock, ResolvedBefore: s.ResolvedBefore,
 		RunLengths: toggleIDs(base, s.partitionIDs).encode(), BaseDigest: base.getDigest(),
 	}
 }
@@ -34,16 +36,17 @@ func (s *Summary) encodeChanges(base idSet) *api.PurgeSummary {
 // IsSilent reports whether ResolvedBefore says nothing about partitionID.
 func (s *Summary) IsSilent(partitionID uint64) bool { return !s.partitionIDs.containsID(partitionID) }
 
-// MayAsk reports whether a transaction with startTime may be prepared on partitionID, now or later.
-func (s *Summary) MayAsk(partitionID uint64, startTime int64) bool {
-	return startTime >= s.ResolvedBefore || s.IsSilent(partitionID)
+// MayAsk reports whether a transaction that has committed at timestamp may still be prepared on
+// partitionID. A commit's timestamp is the highest of its prepare records.
+func (s *Summary) MayAsk(partitionID uint64, timestamp int64) bool {
+	return timestamp >= s.ResolvedBefore || s.IsSilent(partitionID)
 }
 
 // mergeSummaries lists the partitions of all summaries, at their lowest ResolvedBefore.
 func mergeSummaries(summaries []*Summary) *Summary {
 	merged, sets := &Summary{}, []idSet(nil)
 	for _, s := range summaries {
-		merged.MaxWatermark = max(merged.MaxWatermark, s.MaxWatermark)
+		merged.MaxWatermark, merged.MaxClock = max(merged.MaxWatermark, s.MaxWatermark), max(merged.MaxClock, s.MaxClock)
 		if len(s.partitionIDs) == 0 {
 			continue
 		}

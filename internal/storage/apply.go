@@ -74,8 +74,6 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 		p.applyRetentionTick(body.RetentionTick, now)
 	case *api.Command_PurgeOutcomes:
 		p.purgeOutcomes(body.PurgeOutcomes)
-	case *api.Command_ResolvedBefore:
-		p.State.ResolvedBefore = max(p.State.ResolvedBefore, body.ResolvedBefore)
 	case *api.Command_KeptOutcomes:
 		p.applyKeptOutcomes(body.KeptOutcomes)
 	case *api.Command_TrimUndoCount:
@@ -140,7 +138,7 @@ func (p *Partition) applySplit(split *api.Split, now time.Duration) *api.Descrip
 	state := newState(child)
 	state.Clock, state.UndoSequence = p.State.Clock, p.State.UndoSequence
 	state.Watermark, state.PurgedBefore = p.State.Watermark, p.State.Watermark
-	state.Restore, state.ResolvedBefore = p.State.Restore, p.State.ResolvedBefore
+	state.Restore = p.State.Restore
 	state.Pins = append(state.Pins, p.State.Pins...)
 	childPartition := p.store.newPartition(state, now)
 	childPartition.handoffChunks = p.handoffChunks

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// OutcomeFormatVersion is the first with blocks, kept outcomes and ResolvedBefore.
+	// OutcomeFormatVersion is the first with blocks and kept outcomes.
 	OutcomeFormatVersion = 2
 	// maxPreloadedCount bounds the outcomes that Load adds to the filter.
 	maxPreloadedCount = 4096

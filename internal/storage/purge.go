@@ -48,8 +48,8 @@ func (p *Partition) NewPurgePlanner(endTime int64, includesKept bool) *PurgePlan
 }
 
 // PlanPage reads about maxCount outcomes or maxBytes, and returns the changes that must be
-// logged before the purge. mayAsk reports whether a transaction may be prepared on a partition.
-func (p *PurgePlanner) PlanPage(maxCount, maxBytes int, mayAsk func(partitionID uint64, startTime int64) bool) (changes *api.KeptOutcomes, isDone bool) {
+// logged before the purge. mayAsk reports whether a commit with timestamp may be prepared on a partition.
+func (p *PurgePlanner) PlanPage(maxCount, maxBytes int, mayAsk func(partitionID uint64, timestamp int64) bool) (changes *api.KeptOutcomes, isDone bool) {
 	changes = &api.KeptOutcomes{}
 	isDone = p.scan.visitPage(maxCount, maxBytes, func(id api.TransactionID, outcome *api.Outcome, isKept bool) {
 		// A prepared participant takes a missing outcome for an abort.
@@ -63,7 +63,7 @@ func (p *PurgePlanner) PlanPage(maxCount, maxBytes int, mayAsk func(partitionID 
 		}
 		isNeeded := false
 		for _, askerID := range askerIDs {
-			isNeeded = askerID != p.partitionID && mayAsk(askerID, id.StartTime()) || isNeeded
+			isNeeded = askerID != p.partitionID && mayAsk(askerID, outcome.Timestamp) || isNeeded
 		}
 		if isNeeded && !isKept {
 			changes.Added = append(changes.Added, &api.Finish{TransactionId: slices.Clone(id[:]), Outcome: outcome})

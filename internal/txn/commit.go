@@ -36,7 +36,7 @@ func (m *Manager) executeCommit(c *context, commit *api.Commit) {
 		m.commitReadOnly(c)
 		return
 	}
-	if c.ID.StartTime() < m.partition.State.Watermark || len(commit.Participants) > 1 && !m.mayPrepare(c.ID) {
+	if c.ID.StartTime() < m.partition.State.Watermark {
 		m.abort(c, api.AbortCause_ABORT_CAUSE_TIMEOUT)
 		return
 	}

@@ -20,23 +20,18 @@ const queryTimeout = 5 * time.Second
 
 // purgeState is local to a Manager. Its successor repeats an unfinished purge.
 type purgeState struct {
-	// proposedResolvedBefore is the latest ResolvedBefore that this Manager has proposed.
-	proposedResolvedBefore int64
-	isRunning              bool
+	// proposedClock is the latest clock that followClusterClock has proposed.
+	proposedClock int64
+	isRunning     bool
 	// summary is the one that the last purge used.
 	summary *purge.Summary
 	// awaitedIDs holds the partitions for which outcomes are kept. It is nil while they are unknown.
 	awaitedIDs map[uint64]bool
 }
 
-// mayPrepare reports whether id is recent enough for a prepare record.
-func (m *Manager) mayPrepare(id api.TransactionID) bool {
-	return id.StartTime() >= max(m.partition.State.ResolvedBefore, m.purge.proposedResolvedBefore)
-}
-
 func (m *Manager) tickPurge() {
 	if summary := m.PurgeSummary; summary != nil {
-		m.raiseResolvedBefore(summary.MaxWatermark)
+		m.followClusterClock(max(summary.MaxClock, summary.MaxWatermark))
 		m.startPurge(summary)
 	} else if m.replica.GetFormatVersion() < storage.OutcomeFormatVersion {
 		m.startQueryingPurge()
@@ -60,18 +55,17 @@ func (m *Manager) planAdvance(current, target, limit int64) int64 {
 	return limit
 }
 
-// raiseResolvedBefore follows the other partitions' watermarks, so an idle cluster logs
-// nothing. The wall clock keeps a watermark in the future from refusing transactions here.
-func (m *Manager) raiseResolvedBefore(maxWatermark int64) {
-	current := max(m.partition.State.ResolvedBefore, m.purge.proposedResolvedBefore)
-	if raised := m.planAdvance(current, maxWatermark, m.Runtime.GetWallTime()-int64(m.Settings.Retention)); raised > current {
-		m.purge.proposedResolvedBefore = raised
-		m.propose(&api.Command{Body: &api.Command_ResolvedBefore{ResolvedBefore: raised}}, func(storage.Effects) {})
+// followClusterClock lets the closed timestamp of an idle partition pass the commits and the
+// expired start times of the others. A clock refuses nothing, however far it is ahead.
+func (m *Manager) followClusterClock(clock int64) {
+	if clock > max(m.partition.State.Clock, m.purge.proposedClock) {
+		m.purge.proposedClock = clock
+		m.propose(&api.Command{Body: &api.Command_AdvanceClock{AdvanceClock: clock}}, func(storage.Effects) {})
 	}
 }
 
-// startPurge deletes the expired outcomes, but keeps the commits that name a silent
-// partition. It deletes those once that partition is no longer silent.
+// startPurge deletes the expired outcomes, but keeps the commits that another partition may ask
+// for, which is usually a silent one. It tests those again while that partition is not silent.
 func (m *Manager) startPurge(summary *purge.Summary) {
 	if m.purge.isRunning || m.purge.summary == summary {
 		return
@@ -90,8 +84,8 @@ func (m *Manager) startPurge(summary *purge.Summary) {
 	if !includesKept {
 		awaitedIDs = m.purge.awaitedIDs
 	}
-	m.runPurgePlanner(m.partition.NewPurgePlanner(endTime, includesKept), func(partitionID uint64, startTime int64) bool {
-		mayAsk := summary.MayAsk(partitionID, startTime)
+	m.runPurgePlanner(m.partition.NewPurgePlanner(endTime, includesKept), func(partitionID uint64, timestamp int64) bool {
+		mayAsk := summary.MayAsk(partitionID, timestamp)
 		if mayAsk {
 			awaitedIDs[partitionID] = true
 		}
@@ -102,7 +96,7 @@ func (m *Manager) startPurge(summary *purge.Summary) {
 	})
 }
 
-// startQueryingPurge is the purge of format version 1, which has no ResolvedBefore. It
+// startQueryingPurge is the purge of format version 1, which has no summaries. It
 // needs a confirmation from every partition that an expired commit names.
 func (m *Manager) startQueryingPurge() {
 	if m.purge.isRunning {
@@ -135,7 +129,7 @@ func (m *Manager) startQueryingPurge() {
 
 // runPurgePlanner logs the changes of each page, and then calls done. It reads, and calls
 // mayAsk, outside the loop.
-func (m *Manager) runPurgePlanner(planner *storage.PurgePlanner, mayAsk func(partitionID uint64, startTime int64) bool, done func()) {
+func (m *Manager) runPurgePlanner(planner *storage.PurgePlanner, mayAsk func(partitionID uint64, timestamp int64) bool, done func()) {
 	m.purge.isRunning = true
 	m.Runtime.Go(func() {
 		changes, isDone := planner.PlanPage(m.Settings.CleanupCount, m.Settings.BulkBytes, mayAsk)

@@ -39,29 +39,28 @@ func TestPurgeKeepsOnlyCommitsThatNameSilentPartition(t *testing.T) {
 	}
 }
 
-func TestNothingIsPreparedBeforeResolvedBefore(t *testing.T) {
+func TestPurgeKeepsCommitUntilItsTimestampIsResolved(t *testing.T) {
 	f := newFixture(t)
-	first, firstStartTime := f.begin(), f.GetWallTime()
-	timestamp := first.prepare(newPut("a", "1"))
-	f.advanceTime(time.Second)
-	late := f.begin()
+	f.publishSummary(2)
+	// The commit's timestamp is far ahead of its start time.
+	txn, timestamp := f.begin(), f.GetWallTime()+int64(100*f.resources.Settings.Retention)
+	txn.prepare(newPut("a", "1"))
+	txn.finishCommitted(timestamp)
 	f.advanceTime(2 * f.resources.Settings.Retention)
-	f.publishSummary(1)
-	if actual := f.partition.State.ResolvedBefore; actual > firstStartTime {
-		t.Fatalf("ResolvedBefore is %d, expected at most the prepared transaction's start time %d", actual, firstStartTime)
+	for _, resolvedBefore := range []int64{f.GetWallTime(), timestamp, timestamp + 1} {
+		f.requireState(txn.settle(), committed)
+		f.resources.PurgeSummary = purge.DecodeSummary(&api.PurgeSummary{ResolvedBefore: resolvedBefore, RunLengths: []uint64{1, 2}})
+		f.advanceTime(2 * sweepInterval)
 	}
-	first.finishCommitted(timestamp)
-	// The prepare follows the proposal of ResolvedBefore, which is not yet applied.
-	f.manager.tickPurge()
-	late.header.Sequence++
-	call := f.submit(&api.Request{Body: &api.Request_Commit{Commit: &api.Commit{Header: late.header, Participants: []uint64{1, 2}}}})
-	f.runPending()
-	f.requireAbort(call, api.AbortCause_ABORT_CAUSE_TIMEOUT)
+	f.requireState(txn.settle(), expired)
 }
 
 func TestWatermarkInFutureRefusesNothingElsewhere(t *testing.T) {
 	f := newFixture(t)
-	f.resources.PurgeSummary = purge.DecodeSummary(&api.PurgeSummary{MaxWatermark: f.GetWallTime() + int64(time.Hour)})
+	watermark := f.GetWallTime() + int64(time.Hour)
+	f.resources.PurgeSummary = purge.DecodeSummary(&api.PurgeSummary{MaxWatermark: watermark})
 	f.advanceTime(2 * sweepInterval)
-	f.begin().prepare(newPut("a", "1"))
+	if timestamp := f.begin().prepare(newPut("a", "1")); timestamp <= watermark {
+		t.Errorf("the prepare record has timestamp %d, expected one after %d", timestamp, watermark)
+	}
 }

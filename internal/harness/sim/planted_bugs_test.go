@@ -91,12 +91,12 @@ var plantedMarkBugs = []plantedBug{
 // plantedPurgeBugs need a transaction that stays prepared for longer than the retention.
 var plantedPurgeBugs = []plantedBug{
 	{"purging the outcomes that name a silent partition", "purge/summary.go", []replacement{{
-		"startTime >= s.ResolvedBefore || s.IsSilent(partitionID)",
-		"startTime >= s.ResolvedBefore",
+		"timestamp >= s.ResolvedBefore || s.IsSilent(partitionID)",
+		"timestamp >= s.ResolvedBefore",
 	}}},
-	{"resolved before a prepared transaction", "txn/purge.go", []replacement{{
-		"if c.hasRecord() {",
-		"if false {",
+	{"resolved before a prepared transaction", "partition/purge.go", []replacement{{
+		"r.state.GetClosedTimestamp() + 1",
+		"r.state.State.Clock + 1",
 	}}},
 }
 

@@ -176,3 +176,35 @@ func TestPurgeCostIsFlat(t *testing.T) {
 		t.Errorf("the purge costs %+v, expected at most %v times %+v", large, maxGrowth, small)
 	}
 }
+
+// Partition 1 has a wrong clock for a whole retention, and so a watermark in the future.
+// Partition 2 has one only for a moment.
+func TestWatermarkInFutureDoesNotSpread(t *testing.T) {
+	const clockError = time.Hour
+	config := newScriptConfig()
+	config.splitKeys, config.settings.Retention = []string{"b", "c"}, 4*time.Second
+	outcome := runScenario(*firstSeed, getTraceWriter(), func(c *cluster) {
+		c.startNodes(config)
+		s := &script{c, c.control.connectClient(c.getClientConfig()), c.control.connectAdmin()}
+		for id := range uint64(3) {
+			s.waitUntil("each node leads one partition", func() error {
+				_, err := s.admin.TransferLeader(s.newContext(), id+1, id+1)
+				return err
+			})
+		}
+		s.getMachine(1).clockOffset, s.control.clockOffset = clockError, clockError
+		s.commitKeys(firstKey)
+		s.control.clockOffset = 0
+		s.sleepFor(2 * config.settings.Retention)
+		s.getMachine(2).clockOffset = clockError
+		s.sleepFor(config.settings.Retention / 2)
+		s.getMachine(1).clockOffset, s.getMachine(2).clockOffset = 0, 0
+
+		id := s.commitKeys([]byte("b"), []byte("c"))
+		s.sleepFor(3 * config.settings.Retention)
+		s.requireStatus(id, client.StatusExpired)
+	})
+	if outcome.failure != nil {
+		t.Fatal(outcome.failure)
+	}
+}
