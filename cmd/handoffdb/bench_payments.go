@@ -23,6 +23,8 @@ func newBenchPaymentsCommand() *cobra.Command {
 	b.addAccountFlag(&options.AccountCount)
 	b.addCacheFlag(&options.AccountCount)
 	flags := b.Flags()
+	flags.IntVar(&options.OldRowsPerAccount, "old-ledger-rows", 0, "`count` of ledger rows that the load phase stores after each account")
+	b.MarkFlagsMutuallyExclusive("old-ledger-rows", "cache-dir")
 	flags.Float64Var(&options.Rate, "rate", 0, "payments per second of this process; 0 saturates")
 	flags.IntVar(&options.Concurrency, "concurrency", 512, "payments in flight with --rate 0")
 	flags.DurationVar(&options.Duration, "duration", 30*time.Second, "length of the run")

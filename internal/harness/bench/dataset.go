@@ -56,24 +56,30 @@ type dataSet struct {
 	streams    []*workload.Stream
 }
 
-func newDataSet(name string, partitions []partition, accountCount int) *dataSet {
+func newDataSet(name string, partitions []partition, accountCount, oldRowsPerAccount int) *dataSet {
 	prefixes := make([][]byte, len(partitions))
 	for index, partition := range partitions {
 		prefixes[index] = partition.formatPrefix(name)
 	}
-	return &dataSet{layout: workload.NewLayout(prefixes, accountCount), partitions: partitions}
+	layout := workload.NewLayout(prefixes, accountCount)
+	layout.OldRowsPerAccount = oldRowsPerAccount
+	return &dataSet{layout: layout, partitions: partitions}
 }
 
 // loadDataSet creates accounts under a new name and registers them for
 // verification. With Options.Cache, the first call returns the cached accounts instead.
 func (h *Harness) loadDataSet(ctx context.Context, partitions []partition, accountCount int) (*dataSet, error) {
+	return h.loadDataSetWithLedger(ctx, partitions, accountCount, 0)
+}
+
+func (h *Harness) loadDataSetWithLedger(ctx context.Context, partitions []partition, accountCount, oldRowsPerAccount int) (*dataSet, error) {
 	if h.hasCachedAccounts {
 		h.hasCachedAccounts = false
 		data, err := h.openDataSet(ctx, cachedDataSetName)
 		h.dataSets = append(h.dataSets, data)
 		return data, err
 	}
-	data := newDataSet(newName(), partitions, accountCount)
+	data := newDataSet(newName(), partitions, accountCount, oldRowsPerAccount)
 	h.dataSets = append(h.dataSets, data)
 	return data, h.loadAccounts(ctx, data, workload.AllPartitions)
 }

@@ -50,6 +50,8 @@ func (k PaymentKind) newSpecification() workload.Specification {
 type PaymentsOptions struct {
 	PaymentKind
 	AccountCount int
+	// OldRowsPerAccount is that of workload.Layout.
+	OldRowsPerAccount int
 	// Rate is in payments per second. With 0, Concurrency workers saturate.
 	Rate           float64
 	Concurrency    int
@@ -157,12 +159,12 @@ func RunPayments(ctx context.Context, h *Harness, options PaymentsOptions) (*Pay
 
 func (h *Harness) preparePaymentsDataSet(ctx context.Context, name string, options PaymentsOptions) (*dataSet, error) {
 	if options.DataSet == "" {
-		return h.loadDataSet(ctx, h.partitions, options.AccountCount)
+		return h.loadDataSetWithLedger(ctx, h.partitions, options.AccountCount, options.OldRowsPerAccount)
 	}
 	if !slices.Contains(options.Phases, PhaseLoad) {
 		return h.openDataSet(ctx, name)
 	}
-	if err := h.createManifest(ctx, name, options.AccountCount); err != nil {
+	if err := h.createManifest(ctx, name, options.AccountCount, options.OldRowsPerAccount); err != nil {
 		return nil, fmt.Errorf("create data set %q: %w", name, err)
 	}
 	data, err := h.openDataSet(ctx, name)

@@ -22,8 +22,9 @@ const (
 
 // manifest fixes a data set's keys, so that they do not change with the routes.
 type manifest struct {
-	Bases        [][]byte `json:"bases"`
-	AccountCount int      `json:"account_count"`
+	Bases             [][]byte `json:"bases"`
+	AccountCount      int      `json:"account_count"`
+	OldRowsPerAccount int      `json:"old_rows_per_account,omitempty"`
 }
 
 // streamRecord announces a stream before its first payment.
@@ -33,8 +34,8 @@ type streamRecord struct {
 }
 
 // createManifest stores a manifest for the current routes, unless one exists.
-func (h *Harness) createManifest(ctx context.Context, name string, accountCount int) error {
-	description := manifest{AccountCount: accountCount}
+func (h *Harness) createManifest(ctx context.Context, name string, accountCount, oldRowsPerAccount int) error {
+	description := manifest{AccountCount: accountCount, OldRowsPerAccount: oldRowsPerAccount}
 	for _, partition := range h.partitions {
 		description.Bases = append(description.Bases, partition.base)
 	}
@@ -69,7 +70,7 @@ func (h *Harness) openDataSet(ctx context.Context, name string) (*dataSet, error
 		}
 		partitions[index] = partition{id: h.partitions[position].id, base: base}
 	}
-	return newDataSet(name, partitions, description.AccountCount), nil
+	return newDataSet(name, partitions, description.AccountCount, description.OldRowsPerAccount), nil
 }
 
 func (h *Harness) storeStreamRecord(ctx context.Context, name string, streamID uint64, record streamRecord) error {

@@ -39,6 +39,8 @@ type Layout struct {
 	// Prefixes holds one key prefix per partition. None is a prefix of another.
 	Prefixes             [][]byte
 	AccountsPerPartition int
+	// OldRowsPerAccount ledger rows follow each account from the load on. No payment reads them.
+	OldRowsPerAccount int
 }
 
 // NewLayout returns a layout of accountCount accounts, rounded up so that all
@@ -62,6 +64,15 @@ func (l Layout) getAccount(partition, slot int) int { return slot*len(l.Prefixes
 // FormatAccountKey returns the key of the account's balance.
 func (l Layout) FormatAccountKey(account int) []byte {
 	return fmt.Appendf(nil, "%s%0*d", l.Prefixes[l.GetPartition(account)], accountDigitCount, account)
+}
+
+// formatOldLedgerRow returns a row that sorts after the account and its rows with a lower
+// index, and before the ledger rows of its payments.
+func (l Layout) formatOldLedgerRow(account, index int) Row {
+	return Row{
+		Key:   fmt.Appendf(l.FormatAccountKey(account), "/-old/%016x", index),
+		Value: appendPadding(nil, LedgerBytes, uint64(account*l.OldRowsPerAccount+index)),
+	}
 }
 
 // getKeyRange returns the range that holds a partition's accounts and ledger.

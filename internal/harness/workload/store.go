@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// loadBatchRows keeps a load transaction near 64 KB.
+	// loadBatchRows keeps a load transaction between 64 and 128 KB.
 	loadBatchRows = 500
 	// bulkConcurrency is the number of batches loaded, or partitions verified,
 	// at once: enough to overlap round trips and syncs.
@@ -46,14 +46,17 @@ type Store interface {
 	ScanRows(ctx context.Context, start, end []byte) iter.Seq2[Row, error]
 }
 
-// Load creates the accounts of the shard's partitions with InitialBalance.
+// Load creates the accounts of the shard's partitions with InitialBalance, and their old ledger rows.
 func Load(ctx context.Context, store Store, layout Layout, shard Shard) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(bulkConcurrency)
+	rowCount := layout.AccountsPerPartition * (1 + layout.OldRowsPerAccount)
 	// The inner loop is over partitions, so concurrent batches use different logs.
-	for firstSlot := 0; firstSlot < layout.AccountsPerPartition; firstSlot += loadBatchRows {
+	for firstRow := 0; firstRow < rowCount; firstRow += loadBatchRows {
 		for partition := shard.Index; partition < len(layout.Prefixes) && groupCtx.Err() == nil; partition += shard.Count {
-			group.Go(func() error { return loadBatch(groupCtx, store, layout, partition, firstSlot) })
+			group.Go(func() error {
+				return loadBatch(groupCtx, store, layout, partition, firstRow, min(loadBatchRows, rowCount-firstRow))
+			})
 		}
 	}
 	if err := group.Wait(); err != nil {
@@ -62,14 +65,19 @@ func Load(ctx context.Context, store Store, layout Layout, shard Shard) error {
 	return ctx.Err()
 }
 
-func loadBatch(ctx context.Context, store Store, layout Layout, partition, firstSlot int) error {
-	rows := make([]Row, min(loadBatchRows, layout.AccountsPerPartition-firstSlot))
+// loadBatch inserts rowCount rows of partition, from the one with index firstRow in key order.
+func loadBatch(ctx context.Context, store Store, layout Layout, partition, firstRow, rowCount int) error {
+	rows, rowsPerAccount := make([]Row, rowCount), 1+layout.OldRowsPerAccount
 	for index := range rows {
-		account := layout.getAccount(partition, firstSlot+index)
-		rows[index] = Row{Key: layout.FormatAccountKey(account), Value: FormatAccountValue(account, InitialBalance)}
+		account := layout.getAccount(partition, (firstRow+index)/rowsPerAccount)
+		if offset := (firstRow + index) % rowsPerAccount; offset > 0 {
+			rows[index] = layout.formatOldLedgerRow(account, offset-1)
+		} else {
+			rows[index] = Row{Key: layout.FormatAccountKey(account), Value: FormatAccountValue(account, InitialBalance)}
+		}
 	}
 	if err := store.InsertRows(ctx, rows); err != nil {
-		return fmt.Errorf("load %d accounts from key %q: %w", len(rows), rows[0].Key, err)
+		return fmt.Errorf("load %d rows from key %q: %w", len(rows), rows[0].Key, err)
 	}
 	return nil
 }

@@ -24,6 +24,7 @@ type Audit struct {
 //
 //   - every acknowledged payment has exactly one ledger row, with its content;
 //   - no other ledger row exists, except for a payment with an unknown outcome;
+//   - every account is followed by its old ledger rows, unchanged;
 //   - every balance is InitialBalance plus the payments that have a ledger row.
 //
 // It streams the rows and holds 8 bytes per account of the shard. An error
@@ -128,14 +129,18 @@ func (v *verifier) hasKey(ctx context.Context, key []byte) (bool, error) {
 func (v *verifier) checkPartition(ctx context.Context, index int) error {
 	expected := v.partitions[index]
 	start, end := v.layout.getKeyRange(index)
-	slot, ledgerRowCount := 0, 0
+	// missingOldRowCount old ledger rows of the previous slot's account are still to come.
+	slot, ledgerRowCount, missingOldRowCount := 0, 0, 0
 	for row, err := range v.store.ScanRows(ctx, start, end) {
 		switch {
 		case err != nil:
 			return fmt.Errorf("scan from key %q: %w", start, err)
+		case missingOldRowCount > 0:
+			err = CompareRows(row, v.layout.formatOldLedgerRow(v.layout.getAccount(index, slot-1), v.layout.OldRowsPerAccount-missingOldRowCount))
+			missingOldRowCount--
 		case len(row.Key) == len(v.layout.Prefixes[index])+accountDigitCount && slot < len(expected.balanceDeltas):
 			err = v.checkAccountRow(row, v.layout.getAccount(index, slot), InitialBalance+expected.balanceDeltas[slot])
-			slot++
+			slot, missingOldRowCount = slot+1, v.layout.OldRowsPerAccount
 		default:
 			err = v.checkLedgerRow(row)
 			ledgerRowCount++
@@ -143,6 +148,9 @@ func (v *verifier) checkPartition(ctx context.Context, index int) error {
 		if err != nil {
 			return err
 		}
+	}
+	if missingOldRowCount > 0 {
+		return fmt.Errorf("%w: the last account of prefix %q lacks %d old ledger rows", ErrDiscrepancy, v.layout.Prefixes[index], missingOldRowCount)
 	}
 	if slot != len(expected.balanceDeltas) || ledgerRowCount != expected.ledgerRowCount {
 		return fmt.Errorf("%w: prefix %q has %d accounts and %d ledger rows, expected %d and %d", ErrDiscrepancy,

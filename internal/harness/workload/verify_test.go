@@ -103,3 +103,36 @@ func TestVerifyDetectsDiscrepancies(t *testing.T) {
 		})
 	}
 }
+
+func TestVerifyChecksOldLedgerRows(t *testing.T) {
+	layout := newTestLayout(3, 600)
+	layout.OldRowsPerAccount = 6
+	lastAccount := layout.GetAccountCount() - 1
+	for name, corruptRows := range map[string]func(rows map[string][]byte){
+		"intact":        nil,
+		"first missing": func(rows map[string][]byte) { delete(rows, string(layout.formatOldLedgerRow(0, 0).Key)) },
+		"last missing":  func(rows map[string][]byte) { delete(rows, string(layout.formatOldLedgerRow(lastAccount, 5).Key)) },
+		"altered":       func(rows map[string][]byte) { rows[string(layout.formatOldLedgerRow(7, 3).Key)][0]++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			store := loadMemoryStore(t, layout)
+			if expected := 600 * 7; len(store.rows) != expected {
+				t.Fatalf("Load stored %d rows, expected %d", len(store.rows), expected)
+			}
+			stream := NewStream(layout, newTestSpecification(PatternZipf, 0.5))
+			for range 200 {
+				if err := store.ExecutePayment(t.Context(), stream.IssueRequest(0)); err != nil {
+					t.Fatal(err)
+				}
+			}
+			var expected error
+			if corruptRows != nil {
+				corruptRows(store.rows)
+				expected = ErrDiscrepancy
+			}
+			if _, err := Verify(t.Context(), store, layout, AllPartitions, []Receipt{stream.GetReceipt()}); !errors.Is(err, expected) {
+				t.Errorf("Verify returned %v, expected %v", err, expected)
+			}
+		})
+	}
+}
