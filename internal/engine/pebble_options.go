@@ -130,6 +130,10 @@ func (o *PebbleOptions) buildDatabaseOptions() *pebble.Options {
 	// Without a WAL, an ingestion queued behind a memtable would return before
 	// it is durable.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// Several compactions at once delay the log's syncs, so a second one starts only when
+	// the first falls behind. Pebble's defaults count any full level as behind.
+	options.Experimental.L0CompactionConcurrency = 3 * compactionSublevelCount / 2
+	options.Experimental.CompactionDebtConcurrency = 8 * uint64(options.LBaseMaxBytes)
 	// Reads must not trigger compactions.
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
