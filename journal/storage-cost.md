@@ -28,8 +28,8 @@ Figures are µs of CPU per payment **on one replica**, and include about 5 for t
 | The chosen design for longer, compacting at 10 sublevels | 14M | 38 | 13 | 3.0 | 5.1 | 501 |
 | The same at 16 sublevels, before its first compaction | 14M | 36 | 14 | 3.2 | 3.1 | 290 |
 
-The disk bytes omit the log. No replay was long enough to compact into the bottom level; by calculation, rows are then
-written five or six times. The buffering of files was not measured alone.
+The disk bytes omit the log. With reused memory, 32M payments took 35 µs and 821 bytes each. The buffering of files and
+that reuse were not measured alone.
 
 With `-replay.cache-bytes`, 3M payments took 45 µs at the 2 GiB of an 8 GB node, and 81 µs at 32 MiB, where most indexes
 do not fit. The rows were in the page cache, so data beyond the memory is still unmeasured.
@@ -79,7 +79,23 @@ rows displaced them, and would change nothing after an hour of real traffic.
 
 ## On a cluster
 
-One run each, on the shared machine:
+`handoffdb bench payments --accounts 40000000` on an idle 32-core machine, one run each. The old build was not run beside
+them; it had 1,310 payments per core-second over 150 s. The builds include other changes, such as blocks of outcomes.
+
+| Run | Payments/s | Per core-second | Disk bytes, three nodes | Slowest ms |
+|---|--:|--:|--:|--:|
+| 180 s, verified | 46,513 | 3,803 | 7,712 | 940 |
+| `--one-shot`, 30 s | 59,641 | 4,902 | 5,565 | 73 |
+| `--load-fraction 0.9 --hot-payee-rate 20`, 50 s, without a compaction | 44,297 | 4,378 | 3,377 | 141 |
+| **330 s, verified, with fewer compactions at once** | 48,299 | 3,994 | 6,828 | 558 |
+
+In the first run, throughput fell from 50,000 to 28,000/s in the last 30 s, when compactions took 27% of the CPU. Pebble adds
+a compaction for each GiB of debt, which the large levels always have, so presumably each node ran three. A second one now starts
+at 15 sublevels. The last run's worst 30 s still had 37,000/s and a payment of 494 ms, which was not traced. Its profile had
+14% in point reads, 8% in the apply, 6% in compactions and 3% in flushes. One-shot payments spend 23% in point reads,
+since every replica reads the rows of an `Add`.
+
+One run each, on the shared machine and before the change to compactions:
 
 | `handoffdb bench ...` | `327380f` | After |
 |---|---|---|
