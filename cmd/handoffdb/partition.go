@@ -24,32 +24,41 @@ func newPartitionListCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "list",
 		Short: "List the partitions in key order, with their size and load",
-		Long:  "List the partitions in key order. The leader is 0 if none answers within 2 seconds,\nand the detail then gives the reason that the replicas report.",
-		Args:  cobra.NoArgs,
+		Long: "List the partitions in key order. The state is serving, unwritable (the leader refuses writes) or\n" +
+			"unavailable (leader 0: none that can commit answers within 2 seconds). The detail gives the reason.",
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return runWithAdmin(command, func(ctx context.Context, cluster *admin.Admin) error {
-				routes, err := cluster.ListPartitions(ctx)
+				overview, err := cluster.GetOverview(ctx, &api.GetNodeStatus{})
 				if err != nil {
 					return err
 				}
-				reasons, err := cluster.DescribeOutages(ctx, routes)
-				if err != nil {
-					return err
+				var routes []*api.Route
+				for _, partition := range overview.Partitions {
+					routes = append(routes, partition.Route)
 				}
+				// Sizes may need the disk, so the overview must not wait for them.
 				leaders, err := cluster.GetLeaderStatuses(ctx, routes)
 				if err != nil {
 					return err
 				}
 				var summaries []partitionSummary
-				for _, route := range routes {
-					summary := newPartitionSummary(route)
-					summary.Detail = reasons[summary.ID]
+				for _, partition := range overview.Partitions {
+					summary := newListedPartition(partition)
 					if leader := leaders[summary.ID]; leader != nil {
 						summary.SizeBytes, summary.CommitsPerSecond = &leader.SizeBytes, leader.CommitsPerSecond
 					}
 					summaries = append(summaries, summary)
 				}
-				return printResult(command, map[string]any{"partitions": summaries}, func(output io.Writer) { printRouteTable(output, reasons, leaders, routes...) })
+				metadata := overview.Metadata
+				result := map[string]any{"partitions": summaries, "metadata": map[string]any{
+					"state": metadata.State, "leader": metadata.Route.LeaderId, "detail": metadata.Detail,
+				}}
+				return printResult(command, result, func(output io.Writer) {
+					if printPartitionTable(output, summaries...); metadata.State != admin.PartitionServing {
+						fmt.Fprintf(output, "The metadata partition is %s: %s\n", metadata.State, metadata.Detail)
+					}
+				})
 			})
 		},
 	}
@@ -130,7 +139,8 @@ func runRouteRequest(command *cobra.Command, request func(context.Context, *admi
 		if err != nil {
 			return err
 		}
-		return printResult(command, newPartitionSummary(route), func(output io.Writer) { printRouteTable(output, nil, nil, route) })
+		summary := newPartitionSummary(route)
+		return printResult(command, summary, func(output io.Writer) { printPartitionTable(output, summary) })
 	})
 }
 
@@ -145,8 +155,11 @@ type partitionSummary struct {
 	// SizeBytes and CommitsPerSecond are set if the leader has reported them.
 	SizeBytes        *uint64  `json:"size_bytes,omitempty"`
 	CommitsPerSecond *float64 `json:"commits_per_second,omitempty"`
-	// Detail says why the partition has no leader.
-	Detail string `json:"detail,omitempty"`
+	// State is set in a listing. Detail says why it is not serving.
+	State  admin.PartitionState `json:"state,omitempty"`
+	Detail string               `json:"detail,omitempty"`
+
+	descriptor *api.Descriptor
 }
 
 type rangeFields struct {
@@ -166,24 +179,31 @@ func newPartitionSummary(route *api.Route) partitionSummary {
 	descriptor := route.GetPartition()
 	summary := partitionSummary{
 		ID: descriptor.GetId(), Leader: route.GetLeaderId(), Replicas: descriptor.ListReplicas(),
-		Learners: descriptor.GetLearners(), Term: route.GetTerm(), rangeFields: newRangeFields(descriptor),
+		Learners: descriptor.GetLearners(), Term: route.GetTerm(), rangeFields: newRangeFields(descriptor), descriptor: descriptor,
 	}
 	slices.Sort(summary.Replicas)
 	return summary
 }
 
-func printRouteTable(output io.Writer, reasons map[uint64]string, leaders map[uint64]*api.ReplicaStatus, routes ...*api.Route) {
-	fmt.Fprintln(output, "ID\tSTART\tEND\tLEADER\tTERM\tVOTERS\tLEARNERS\tSIZE\tCOMMITS/S\tDETAIL")
-	for _, route := range routes {
-		d := route.GetPartition()
+func newListedPartition(partition admin.PartitionSummary) partitionSummary {
+	summary := newPartitionSummary(partition.Route)
+	summary.State, summary.Detail = partition.State, partition.Detail
+	return summary
+}
+
+func printPartitionTable(output io.Writer, summaries ...partitionSummary) {
+	fmt.Fprintln(output, "ID\tSTART\tEND\tLEADER\tTERM\tVOTERS\tLEARNERS\tSIZE\tCOMMITS/S\tSTATE\tDETAIL")
+	for _, s := range summaries {
 		var size, rate string
-		if leader := leaders[d.GetId()]; leader != nil {
-			if size = fmt.Sprintf("%.1f MiB", float64(leader.SizeBytes)/(1<<20)); leader.CommitsPerSecond != nil {
-				rate = fmt.Sprintf("%.0f", *leader.CommitsPerSecond)
-			}
+		if s.SizeBytes != nil {
+			size = fmt.Sprintf("%.1f MiB", float64(*s.SizeBytes)/(1<<20))
 		}
-		fmt.Fprintf(output, "%d\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\t%s\n", d.GetId(), quoteIfNeeded(d.GetStart()), quoteIfNeeded(d.GetEnd()),
-			route.GetLeaderId(), route.GetTerm(), joinIDs(d.GetVoters()), joinIDs(d.GetLearners()), size, rate, reasons[d.GetId()])
+		if s.CommitsPerSecond != nil {
+			rate = fmt.Sprintf("%.0f", *s.CommitsPerSecond)
+		}
+		d := s.descriptor
+		fmt.Fprintf(output, "%d\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\t%s\t%s\n", s.ID, quoteIfNeeded(d.GetStart()), quoteIfNeeded(d.GetEnd()),
+			s.Leader, s.Term, joinIDs(d.GetVoters()), joinIDs(d.GetLearners()), size, rate, s.State, s.Detail)
 	}
 }
 

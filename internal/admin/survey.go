@@ -93,11 +93,15 @@ func (a *Admin) queryCluster(ctx context.Context, statusQuery *api.GetNodeStatus
 	if len(s.nodes) == 0 {
 		return nil, errors.Join(slices.Collect(maps.Values(s.failures))...)
 	}
-	nodeID := slices.Min(slices.Collect(maps.Keys(s.nodes)))
+	return s, a.addDirectory(ctx, s, slices.Min(slices.Collect(maps.Keys(s.nodes))))
+}
+
+// addDirectory adds the partitions that nodeID knows of.
+func (a *Admin) addDirectory(ctx context.Context, s *survey, nodeID uint64) error {
 	for query := (&api.GetRoutes{PartitionId: api.MetadataPartitionID}); query != nil; {
 		response, err := a.router.CallNode(ctx, nodeID, &api.Request{Body: &api.Request_GetRoutes{GetRoutes: query}}, nodeTimeout)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		routes := response.GetRoutes().GetRoutes()
 		for _, route := range routes {
@@ -109,7 +113,7 @@ func (a *Admin) queryCluster(ctx context.Context, statusQuery *api.GetNodeStatus
 			query = &api.GetRoutes{Start: routes[len(routes)-1].Partition.Start}
 		}
 	}
-	return s, nil
+	return nil
 }
 
 // listPartitions returns the user partitions in key order, and then the metadata partition.
@@ -122,26 +126,7 @@ func (s *survey) listPartitions() []*api.Descriptor {
 	})
 }
 
-// DescribeOutages returns, by partition ID, why those of routes that have no leader do
-// not serve, as far as one of their replicas says so.
-func (a *Admin) DescribeOutages(ctx context.Context, routes []*api.Route) (map[uint64]string, error) {
-	leaderless := slices.DeleteFunc(slices.Clone(routes), func(route *api.Route) bool { return route.LeaderId != 0 })
-	var nodeIDs []uint64
-	for _, route := range leaderless {
-		nodeIDs = append(nodeIDs, route.Partition.ListReplicas()...)
-	}
-	slices.Sort(nodeIDs)
-	s, err := a.surveyNodes(ctx, slices.Compact(nodeIDs))
-	if err != nil {
-		return nil, err
-	}
-	reasons := map[uint64]string{}
-	for _, route := range leaderless {
-		reasons[route.Partition.GetId()] = s.describeOutage(route.Partition)
-	}
-	return reasons, nil
-}
-
+// describeOutage returns the reason that the replicas give, or "".
 func (s *survey) describeOutage(partition *api.Descriptor) (reason string) {
 	for _, nodeID := range partition.ListReplicas() {
 		if replica := s.replicas[partition.Id][nodeID]; reason == "" || len(replica.GetMarkedVoters()) > 0 {

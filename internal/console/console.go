@@ -9,28 +9,28 @@ import (
 	"context"
 	"embed"
 	"encoding/json"
-	"fmt"
+	"io/fs"
 	"net/http"
-	"strconv"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin"
 )
 
 const (
 	minPollInterval = time.Second
-	// maxPollsPerSecond stretches the interval in a large cluster: 600 nodes are
-	// polled every 6 seconds.
-	maxPollsPerSecond = 100
-	maxParallelPolls  = 64
-	// nodeTimeout is how long a silent node delays the page.
-	nodeTimeout = 500 * time.Millisecond
-	// maxIdleIntervals is the number of intervals without a viewer after which the
-	// timeline starts again.
-	maxIdleIntervals = 90
+	// maxPollsPerSecond and maxReplicasPerSecond stretch the interval in a large cluster:
+	// 600 nodes with 30,000 partitions are polled every 6 seconds.
+	maxPollsPerSecond    = 100
+	maxReplicasPerSecond = 15_000
+	// pollTimeout exceeds what an overview waits for silent nodes.
+	pollTimeout = 15 * time.Second
+	// maxResponseDelay is how long a response waits for a poll. Silent nodes thus do not
+	// delay a page, which can tell a frozen serving node by a short timeout.
+	maxResponseDelay = 500 * time.Millisecond
+	// idleTimeout is how long the results of the polls are kept without a viewer.
+	idleTimeout = 30 * time.Second
 )
 
 //go:embed static
@@ -38,106 +38,131 @@ var files embed.FS
 
 // Cluster is the part of admin.Admin that the console uses.
 type Cluster interface {
-	ListNodes(ctx context.Context) ([]*api.NodeInfo, error)
-	GetNodeStatus(ctx context.Context, nodeID uint64) (*api.NodeStatus, error)
+	GetOverview(ctx context.Context, query *api.GetNodeStatus) (*admin.Overview, error)
 }
 
 type console struct {
 	clusterID  string
 	getCluster func(context.Context) (Cluster, error)
 
-	// mutex is held during a poll, so concurrent viewers share its result.
-	mutex    sync.Mutex
-	model    model
-	interval time.Duration
+	mutex sync.Mutex
+	model model
+	// pollErr is the result of the latest poll.
+	pollErr error
+	// nextPollTime is the earliest start of the next poll, unless isPolling.
+	nextPollTime time.Time
+	isPolling    bool
+	idleTimer    *time.Timer
 }
 
 // Register adds the console's routes to mux.
 func Register(mux *http.ServeMux, clusterID string, getCluster func(context.Context) (Cluster, error)) {
 	c := &console{clusterID: clusterID, getCluster: getCluster}
-	mux.HandleFunc("GET /{$}", serveFile("index.html"))
-	mux.HandleFunc("GET /console/style.css", serveFile("style.css"))
-	mux.HandleFunc("GET /console/app.js", serveFile("app.js"))
-	mux.HandleFunc("GET /console/timeline.js", serveFile("timeline.js"))
+	c.idleTimer = time.AfterFunc(idleTimeout, c.discardModel)
+	mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, request *http.Request) { serveFile(writer, request, "index.html") })
+	mux.HandleFunc("GET /console/{name}", func(writer http.ResponseWriter, request *http.Request) {
+		serveFile(writer, request, request.PathValue("name"))
+	})
 	mux.HandleFunc("GET /console/state", c.serveState)
 }
 
-func serveFile(name string) http.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
-		http.ServeFileFS(writer, request, files, "static/"+name)
+func serveFile(writer http.ResponseWriter, request *http.Request, name string) {
+	if !fs.ValidPath(name) {
+		http.NotFound(writer, request)
+		return
 	}
+	writer.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
+	http.ServeFileFS(writer, request, files, "static/"+name)
 }
 
-// serveState lists the partitions on the node of the query parameter "node", or on any.
 func (c *console) serveState(writer http.ResponseWriter, request *http.Request) {
-	var nodeID uint64
-	if text := request.URL.Query().Get("node"); text != "" {
-		var err error
-		if nodeID, err = strconv.ParseUint(text, 10, 64); err != nil {
-			http.Error(writer, fmt.Sprintf("node is %q, expected a node ID", text), http.StatusBadRequest)
-			return
-		}
-	}
-	// A viewer that leaves must not make the nodes look unreachable to the others.
-	encoded, err := c.encodeState(context.WithoutCancel(request.Context()), nodeID)
+	selection, err := parseSelection(request.URL.Query())
 	if err != nil {
-		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
+	}
+	if done := c.startPollIfDue(); done != nil {
+		select {
+		case <-done:
+		case <-time.After(maxResponseDelay):
+		}
 	}
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Cache-Control", "no-store")
-	_, _ = writer.Write(encoded) // It fails only if the viewer has left.
+	_ = json.NewEncoder(writer).Encode(c.getState(selection)) // It fails only if the viewer has left.
 }
 
-func (c *console) encodeState(ctx context.Context, nodeID uint64) ([]byte, error) {
+// state is the JSON that the page renders.
+type state struct {
+	ClusterID           string `json:"cluster_id"`
+	RefreshMilliseconds int64  `json:"refresh_ms"`
+	// Error says why the latest poll has failed. View is then that of an earlier one.
+	Error string `json:"error"`
+	// View is nil before the first poll has ended.
+	View *view `json:"view"`
+}
+
+func (c *console) getState(selection selection) state {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if now := time.Now(); now.Sub(c.model.time) >= c.interval {
-		polls, err := c.pollNodes(ctx)
-		if err != nil {
-			return nil, err
-		}
-		if now.Sub(c.model.time) > maxIdleIntervals*c.interval {
-			c.model = model{}
-		}
-		c.model.applyPolls(now, polls)
-		c.interval = max(minPollInterval, time.Duration(len(polls))*time.Second/maxPollsPerSecond)
+	// A page asks at least once per minPollInterval, to notice that this node has frozen.
+	delay := min(max(time.Until(c.nextPollTime), maxResponseDelay/2), minPollInterval)
+	result := state{ClusterID: c.clusterID, RefreshMilliseconds: delay.Milliseconds() + 1, View: c.model.getView(selection)}
+	if c.pollErr != nil {
+		result.Error = c.pollErr.Error()
 	}
-	view := c.model.getView(nodeID)
-	view.ClusterID, view.RefreshMilliseconds = c.clusterID, time.Until(c.model.time.Add(c.interval)).Milliseconds()+1
-	return json.Marshal(view)
+	return result
 }
 
-// poll is a node's status, or the reason for its absence.
-type poll struct {
-	node   *api.NodeInfo
-	status *api.NodeStatus
-	err    error
+// startPollIfDue returns a channel that is closed after the poll, or nil if it starts none.
+func (c *console) startPollIfDue() <-chan struct{} {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.idleTimer.Reset(idleTimeout)
+	startTime := time.Now()
+	if c.isPolling || startTime.Before(c.nextPollTime) {
+		return nil
+	}
+	c.isPolling = true
+	done, query := make(chan struct{}), &api.GetNodeStatus{ActivityAfter: c.model.timeline.getCursor(startTime)}
+	go func() {
+		defer close(done)
+		overview, err := c.fetchOverview(query)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.isPolling, c.pollErr = false, err; err == nil {
+			c.model.applyOverview(startTime, overview)
+		}
+		c.nextPollTime = startTime.Add(getPollInterval(overview))
+	}()
+	return done
 }
 
-func (c *console) pollNodes(ctx context.Context) ([]poll, error) {
-	listContext, cancel := context.WithTimeout(ctx, 4*nodeTimeout)
+func (c *console) fetchOverview(query *api.GetNodeStatus) (*admin.Overview, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), pollTimeout)
 	defer cancel()
-	cluster, err := c.getCluster(listContext)
+	cluster, err := c.getCluster(ctx)
 	if err != nil {
 		return nil, err
 	}
-	nodes, err := cluster.ListNodes(listContext)
-	if err != nil {
-		return nil, err
+	return cluster.GetOverview(ctx, query)
+}
+
+func getPollInterval(overview *admin.Overview) time.Duration {
+	if overview == nil {
+		return minPollInterval
 	}
-	polls := make([]poll, len(nodes))
-	var group errgroup.Group
-	group.SetLimit(maxParallelPolls)
-	for index, node := range nodes {
-		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
-			defer cancel()
-			status, err := cluster.GetNodeStatus(ctx, node.Id)
-			polls[index] = poll{node, status, err}
-			return nil
-		})
+	replicaCount := 0
+	for _, node := range overview.Nodes {
+		replicaCount += node.ReplicaCount
 	}
-	return polls, group.Wait()
+	return max(minPollInterval, time.Duration(len(overview.Nodes))*time.Second/maxPollsPerSecond, time.Duration(replicaCount)*time.Second/maxReplicasPerSecond)
+}
+
+// discardModel frees the memory of a console without viewers, and keeps the next viewer
+// from seeing an old state.
+func (c *console) discardModel() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.model, c.pollErr = model{}, nil
 }

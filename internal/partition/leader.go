@@ -7,7 +7,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/metrics"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn"
 )
@@ -29,8 +28,9 @@ type leader struct {
 	session int
 	// electionTime is when the term's leadership began.
 	electionTime time.Duration
-	// takeoverTime and isFailover are reported as api.Takeover.
+	// takeoverTime, takeoverKind and isFailover are reported as api.Takeover.
 	takeoverTime time.Duration
+	takeoverKind api.TakeoverKind
 	isFailover   bool
 
 	// unsubmitted holds the latest proposals, which reach Raft as one batch.
@@ -94,10 +94,7 @@ func newLeader(r *replica) *leader {
 // takeOver starts serving, after the term's first entry has consumed any handoff.
 func (l *leader) takeOver(handoff [][]byte) {
 	l.takeoverTime, l.isFailover = l.host.Loop.Now(), handoff == nil && l.election.failoverTerm == l.log.term
-	if handoff != nil {
-		l.host.Metrics.Increment(metrics.TakeoversPlanned)
-	} else {
-		l.host.Metrics.Increment(metrics.TakeoversUnplanned)
+	if l.recordTakeover(handoff != nil); handoff == nil {
 		l.closeStandby()
 	}
 	l.startManager(handoff)

@@ -199,7 +199,8 @@ func (r *replica) getStatus() *api.ReplicaStatus {
 		status.State, status.OpenTransactions = api.ReplicaState_REPLICA_STATE_LEADER, uint64(r.leader.manager.GetOpenCount())
 		status.Detail = cmp.Or(status.Detail, r.describeBlockedGrowth())
 		status.FollowerLags = r.leader.listFollowerLags()
-		status.Takeover = &api.Takeover{AgeUs: (r.host.Loop.Now() - r.leader.takeoverTime).Microseconds(), IsFailover: r.leader.isFailover}
+		status.Takeover = &api.Takeover{AgeUs: (r.host.Loop.Now() - r.leader.takeoverTime).Microseconds(), IsFailover: r.leader.isFailover, Kind: r.leader.takeoverKind}
+		status.CommitBlocker, status.WriteRefusal = r.leader.describeCommitBlocker(), r.leader.describeWriteRefusal()
 	case r.leader != nil && r.leader.switcher.isActive():
 		status.State = api.ReplicaState_REPLICA_STATE_SWITCHING
 	case r.role != raft.StateFollower:

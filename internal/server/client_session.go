@@ -73,6 +73,9 @@ func (s *Server) serveClient(conn *transport.Conn, limited *connlimit.Conn) erro
 		if release != nil {
 			sender = &releasingSender{c, release}
 		}
+		if unixSecond := request.GetGetNodeStatus().GetActivityAfter(); unixSecond != 0 {
+			sender = activitySender{sender, s.activity.ListAfter(unixSecond)}
+		}
 		if err := security.AuthorizeRequest(role, request); err == nil {
 			s.node.HandleRequest(request, sender)
 		} else if request.Id != 0 {

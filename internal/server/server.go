@@ -26,6 +26,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/engine"
 	"github.com/handoffdb/handoffdb/internal/env"
 	"github.com/handoffdb/handoffdb/internal/gateway"
+	"github.com/handoffdb/handoffdb/internal/metrics"
 	"github.com/handoffdb/handoffdb/internal/node"
 	"github.com/handoffdb/handoffdb/internal/placement"
 	"github.com/handoffdb/handoffdb/internal/security"
@@ -75,6 +76,7 @@ type Server struct {
 	gateway       *gateway.Server
 	gatewayClient selfConnection[*client.Client]
 	consoleAdmin  selfConnection[*admin.Admin]
+	activity      metrics.ActivityLog
 
 	// reloads tells runController of new certificates.
 	reloads   chan struct{}
@@ -230,6 +232,7 @@ func (s *Server) startNode(ctx context.Context) (err error) {
 	go disk.reclaimSpace(s.node, store)
 	go s.runController()
 	go s.runDiscovery()
+	go s.recordActivity()
 	return nil
 }
 

@@ -1,121 +1,119 @@
-// Polls the serving node and renders the page. Data reaches the document only as
-// text nodes, never as markup.
+// Polls the serving node, and handles the controls. The selected node, the page and the
+// key are the URL's fragment, so a view can be linked and survives a reload.
 
-import { drawTimeline, formatLatency, formatTime } from "./timeline.js";
+import { getElement, updateChildren } from "./dom.js";
+import { renderView } from "./render.js";
+
+/** @import { State } from "./types.js" */
 
 const retryMilliseconds = 1000;
+// The node answers within half a second, whatever the other nodes do.
+const silenceMilliseconds = 2000;
 const timeoutMilliseconds = 15000;
+// An older state is marked with its age.
+const maxLiveAgeMilliseconds = 3000;
 
-const getElement = (id) => document.getElementById(id);
-const formatCount = (count) => Math.round(count).toLocaleString();
-const sumField = (items, field) => items.reduce((total, item) => total + item[field], 0);
-// The selected node is the URL's fragment, so a view can be linked.
-const getSelectedNodeID = () => location.hash.match(/^#node-(\d+)$/)?.[1] ?? "";
+const keyInput = /** @type {HTMLInputElement} */ (getElement("key"));
+let refreshTimer = 0;
+let currentRequest = new AbortController();
 
-function createElement(tag, properties, ...children) {
-  const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children);
-  return element;
-}
+/** @type {() => URLSearchParams} */
+const getParameters = () => new URLSearchParams(location.hash.slice(1));
 
-const createCell = (className, ...children) => createElement("td", { className }, ...children);
-const createBadge = (state, text) => createElement("span", { className: `badge ${state}` }, text);
-
-function renderSummary(state, samples) {
-  const createCard = (title, value, detail, isBad) => createElement("div", { className: isBad ? "bad" : "" },
-    createElement("dt", {}, title), createElement("dd", { className: "value" }, value), createElement("dd", { className: "muted" }, detail));
-  const countNodes = (...states) => state.nodes.filter((node) => states.includes(node.state)).length;
-  const unreachableCount = countNodes("unreachable");
-  const latest = samples.at(-1);
-  const period = `last ${formatCount(sumField(samples, "seconds"))} s`;
-  const formatTotal = (field) => formatCount(sumField(samples, field));
-  getElement("summary").replaceChildren(
-    createCard("Nodes reachable", `${state.nodes.length - unreachableCount} of ${state.nodes.length}`,
-      `${countNodes("draining", "drained")} draining or drained`, unreachableCount > 0),
-    createCard("Partitions", formatCount(state.partition_count), `${formatCount(state.leaderless_count)} without a leader`, state.leaderless_count > 0),
-    createCard("Commit requests/s", latest ? formatCount(latest.commits / latest.seconds) : "–",
-      `${formatCount(sumField(state.nodes, "open_transactions"))} open transactions`),
-    createCard("Commit latency, p99", latest?.commits ? formatLatency(latest.p99_ms) : "–",
-      latest?.commits ? `median ${formatLatency(latest.p50_ms)}` : "no commits"),
-    createCard(`Switches, ${period}`, formatTotal("switches"), `${formatTotal("failovers")} failovers`),
-    createCard(`Handed off, ${period}`, formatTotal("handed_off"), `${formatTotal("rebuilt")} rebuilt, ${formatTotal("aborts")} aborted`));
-}
-
-function createLeaderCell(node, maxLeaderCount) {
-  if (node.state === "unreachable") return createCell("", "–");
-  if (node.state !== "draining" && node.state !== "drained") {
-    return createCell("", createElement("progress", { max: maxLeaderCount, value: node.leader_count }), node.leader_count);
+/**
+ * @param {Record<string, string>} changes An empty value removes its parameter.
+ * @returns {void}
+ */
+function updateParameters(changes) {
+  const parameters = getParameters();
+  for (const [name, value] of Object.entries(changes)) {
+    if (value) parameters.set(name, value);
+    else parameters.delete(name);
   }
-  const movedCount = node.drain_total - node.leader_count;
-  const value = node.drain_total ? movedCount / node.drain_total : 1;
-  return createCell("", createElement("progress", { className: "drain", value }),
-    node.drain_total ? `${movedCount} of ${node.drain_total} moved away` : "none left");
+  // An empty fragment would scroll to the top.
+  location.hash = parameters.toString() || "page=0";
 }
 
-function renderNodes(nodes) {
-  const maxLeaderCount = Math.max(1, ...nodes.map((node) => node.leader_count));
-  const needsAttention = (node) => node.state !== "up";
-  getElement("nodes").replaceChildren(...nodes.toSorted((a, b) => needsAttention(b) - needsAttention(a)).map((node) => {
-    const isSelected = String(node.id) === getSelectedNodeID();
-    const figures = [node.replica_count, formatCount(node.open_transactions), `${formatCount(node.resident_bytes / 2 ** 20)} MiB`];
-    return createElement("tr", { className: isSelected ? "selected" : "" },
-      createCell("", createElement("a", { href: isSelected ? "#all" : `#node-${node.id}` }, `Node ${node.id}`)),
-      createCell("", node.address), createCell("", node.zone || "–"), createCell("", createBadge(node.state, node.state)),
-      createLeaderCell(node, maxLeaderCount),
-      ...figures.map((figure) => createCell("number", node.state === "unreachable" ? "–" : figure)),
-      createCell("muted", node.detail));
-  }));
+/**
+ * @param {"up" | "pending" | "unreachable"} className
+ * @param {string} text
+ * @returns {void}
+ */
+function renderConnection(className, text) {
+  getElement("connection").className = `badge ${className}`;
+  updateChildren(getElement("connection"), [text]);
+  getElement("content").classList.toggle("stale", className === "unreachable");
 }
 
-function renderPartitions(state) {
-  const partitions = state.partitions ?? [];
-  const scope = getSelectedNodeID() ? ` on node ${getSelectedNodeID()}` : "";
-  getElement("partition-caption").textContent = `${partitions.length} of ${formatCount(state.match_count)}${scope}`;
-  getElement("partitions").replaceChildren(...partitions.map((partition) => createElement("tr", {},
-    createCell("", partition.id), createCell("key", partition.start),
-    createCell("", partition.leader ? `Node ${partition.leader}` : createBadge("unreachable", "none")),
-    createCell("", partition.voters?.join(", ") ?? "–"), createCell("", partition.learners?.join(", ") ?? "–"),
-    createCell("number", formatCount(partition.open_transactions)))));
+/**
+ * @param {State} state
+ * @param {string} selectedID
+ * @returns {void}
+ */
+function renderState({ cluster_id: clusterID, error, view }, selectedID) {
+  updateChildren(getElement("cluster"), [`cluster ${clusterID}`]);
+  if (view) renderView(view, selectedID);
+  if (error) renderConnection("unreachable", `not updating: ${error}`);
+  else if (!view) renderConnection("pending", "waiting for the nodes");
+  else if (view.age_ms > maxLiveAgeMilliseconds) renderConnection("pending", `as of ${Math.round(view.age_ms / 1000)} s ago`);
+  else renderConnection("up", "live");
 }
 
-function renderChanges(changes) {
-  const rows = changes.toReversed().map((change) => createElement("tr", {},
-    createCell("", formatTime(change.time)), createCell("", change.partition), createCell("", `Node ${change.from} → ${change.to}`)));
-  const placeholder = createElement("tr", {}, createElement("td", { className: "muted", colSpan: 3 }, "None seen yet"));
-  getElement("changes").replaceChildren(...(rows.length ? rows : [placeholder]));
-}
-
-function renderConnection(isLive, text) {
-  Object.assign(getElement("connection"), { className: `badge ${isLive ? "up" : "unreachable"}`, textContent: text });
-  document.querySelector("main").classList.toggle("stale", !isLive);
-}
-
-let timer;
-
+/** @returns {Promise<void>} */
 async function refreshPage() {
+  clearTimeout(refreshTimer);
+  currentRequest.abort();
+  // A hidden page causes no load.
+  if (document.hidden) {
+    renderConnection("unreachable", "not updating: the page was hidden");
+    return;
+  }
+  const { signal } = currentRequest = new AbortController();
+  const parameters = getParameters();
+  const silenceTimer = setTimeout(() => renderConnection("unreachable", "not updating: this node does not answer"), silenceMilliseconds);
   let delay = retryMilliseconds;
   try {
-    const response = await fetch(`console/state?node=${getSelectedNodeID()}`, { signal: AbortSignal.timeout(timeoutMilliseconds) });
+    const response = await fetch(`console/state?${parameters}`, { signal: AbortSignal.any([signal, AbortSignal.timeout(timeoutMilliseconds)]) });
     if (!response.ok) throw new Error(await response.text());
+    /** @type {State} */
     const state = await response.json();
-    const samples = state.samples ?? [];
-    getElement("cluster").textContent = `cluster ${state.cluster_id}`;
-    renderSummary(state, samples);
-    renderNodes(state.nodes);
-    renderPartitions(state);
-    renderChanges(state.changes ?? []);
-    // The tables can add a scroll bar, which narrows the timeline.
-    drawTimeline(getElement("timeline"), samples);
-    renderConnection(true, "live");
+    renderState(state, parameters.get("node") ?? "");
     delay = state.refresh_ms;
   } catch (error) {
-    renderConnection(false, `not updating: ${error.message}`);
+    if (!signal.aborted) renderConnection("unreachable", `not updating: ${/** @type {Error} */ (error).message}`);
   }
-  clearTimeout(timer);
-  // A hidden page causes no load.
-  if (!document.hidden) timer = setTimeout(refreshPage, delay);
+  clearTimeout(silenceTimer);
+  if (!signal.aborted) refreshTimer = setTimeout(refreshPage, delay);
 }
 
-addEventListener("hashchange", refreshPage);
+/**
+ * @param {string} containerID
+ * @param {(value: string) => void} handleClick Receives the value of the clicked button.
+ * @returns {void}
+ */
+function listenToButtons(containerID, handleClick) {
+  getElement(containerID).addEventListener("click", (event) => {
+    if (event.target instanceof HTMLButtonElement) handleClick(event.target.value);
+  });
+}
+
+listenToButtons("nodes", (nodeID) => updateParameters({ page: "", node: nodeID === getParameters().get("node") ? "" : nodeID }));
+listenToButtons("pages", (page) => {
+  updateParameters({ page });
+  getElement("partition-list").scrollTop = 0;
+});
+getElement("lookup").addEventListener("submit", (event) => {
+  event.preventDefault();
+  updateParameters({ key: keyInput.value });
+});
+let linkedKey = "";
+/** @returns {void} */
+function applyFragment() {
+  const key = getParameters().get("key") ?? "";
+  // A change of the page keeps what is being typed.
+  if (key !== linkedKey) keyInput.value = linkedKey = key;
+  refreshPage();
+}
+addEventListener("hashchange", applyFragment);
 document.addEventListener("visibilitychange", refreshPage);
-refreshPage();
+applyFragment();

@@ -1,84 +1,135 @@
 // Draws commit latency on a logarithmic axis, above bars that count leader changes.
 
-const margin = { left: 64, right: 8, top: 10, bottom: 22 };
+import { createTemplate, getElement, updateChildren } from "./dom.js";
+
+/** @import { Template } from "./dom.js" */
+/** @import { Sample } from "./types.js" */
+
+const margin = { left: 58, right: 8, top: 10, bottom: 22 };
 const barHeight = 44;
 const barGap = 18;
+const minExponent = -1;
 // The time axis has room for at least this many samples.
 const minSampleCount = 30;
 
-export function formatLatency(milliseconds) {
-  return milliseconds >= 1000 ? `${+(milliseconds / 1000).toPrecision(2)} s` : `${+milliseconds.toPrecision(2)} ms`;
-}
+const svg = getElement("timeline");
+/** @type {Sample[]} */
+let samples = [];
+let nodeCount = 0;
+// selectedTime is that of the sample whose counts are shown, or 0. It stays the same
+// while the columns move under a resting pointer.
+let selectedTime = 0;
 
-export function formatTime(unixMilliseconds) {
-  return new Date(unixMilliseconds).toLocaleTimeString([], { hourCycle: "h23" });
-}
+/** @type {(milliseconds: number) => string} */
+export const formatLatency = (milliseconds) =>
+  milliseconds >= 1000 ? `${+(milliseconds / 1000).toPrecision(2)} s` : `${+milliseconds.toPrecision(2)} ms`;
 
-function createShape(tag, attributes, ...children) {
-  const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  for (const [name, value] of Object.entries(attributes)) shape.setAttribute(name, value);
-  shape.append(...children);
-  return shape;
-}
+/** @type {(unixMilliseconds: number) => string} */
+export const formatTime = (unixMilliseconds) => new Date(unixMilliseconds).toLocaleTimeString([], { hourCycle: "h23" });
 
+/** @type {() => number} */
+const getColumnWidth = () => (svg.getBoundingClientRect().width - margin.left - margin.right) / samples.length;
+
+/**
+ * @param {Sample} sample
+ * @returns {string}
+ */
 function describeSample(sample) {
+  if (sample.nodes === 0) return `${formatTime(sample.time)}: unknown, no reachable node has a sample`;
+  const coverage = sample.nodes < nodeCount ? `, on ${sample.nodes} of ${nodeCount} nodes` : "";
   const latency = sample.commits ? `, median ${formatLatency(sample.p50_ms)}, p99 ${formatLatency(sample.p99_ms)}` : "";
-  return `${formatTime(sample.time)}\n${sample.commits} commit requests${latency}\n` +
-    `${sample.switches} planned switches, ${sample.failovers} failovers\n` +
+  return `${formatTime(sample.time)}${coverage}: ${sample.commits} commit requests${latency}; ` +
+    `${sample.switches} planned switches, ${sample.failovers} failovers; ` +
     `${sample.handed_off} handed off, ${sample.rebuilt} rebuilt, ${sample.aborts} aborted`;
 }
 
-export function drawTimeline(svg, samples) {
+/**
+ * Shows the samples since the first that is known.
+ * @param {Sample[]} allSamples
+ * @param {number} memberCount
+ * @returns {void}
+ */
+export function setSamples(allSamples, memberCount) {
+  const firstIndex = allSamples.findIndex((sample) => sample.nodes > 0);
+  samples = allSamples.slice(Math.max(0, Math.min(firstIndex, allSamples.length - minSampleCount)));
+  nodeCount = memberCount;
+  drawTimeline();
+}
+
+/** @returns {void} */
+function drawTimeline() {
+  if (samples.length === 0) return;
   const { width, height } = svg.getBoundingClientRect();
-  if (samples.length === 0) {
-    svg.replaceChildren(createShape("text", { x: width / 2, y: height / 2, "text-anchor": "middle" }, "Waiting for the first sample"));
-    return;
-  }
   const right = width - margin.right;
   const barBottom = height - margin.bottom;
   const plotBottom = barBottom - barHeight - barGap;
-  const getStartTime = (sample) => sample.time - sample.seconds * 1000;
-  const endTime = samples.at(-1).time;
-  const timeSpan = Math.max(endTime - getStartTime(samples[0]), minSampleCount * 1000 * Math.min(...samples.map((sample) => sample.seconds)));
-  const getX = (time) => right - ((endTime - time) / timeSpan) * (right - margin.left);
-  const minExponent = -1;
+  const columnWidth = getColumnWidth();
   const maxExponent = Math.ceil(Math.log10(Math.max(10, ...samples.map((sample) => sample.p99_ms))));
+  const maxChangeCount = Math.max(1, ...samples.map((sample) => sample.switches + sample.failovers));
+  /** @type {(index: number) => number} */
+  const getX = (index) => margin.left + index * columnWidth;
+  /** @type {(milliseconds: number) => number} */
   const getY = (milliseconds) =>
     plotBottom - (Math.max(Math.log10(milliseconds) - minExponent, 0) / (maxExponent - minExponent)) * (plotBottom - margin.top);
-  const maxChangeCount = Math.max(1, ...samples.map((sample) => sample.switches + sample.failovers));
 
-  const shapes = [];
-  const addGridLine = (y, label) => shapes.push(
-    createShape("line", { x1: margin.left, x2: right, y1: y, y2: y }),
-    createShape("text", { x: margin.left - 8, y: y + 4, "text-anchor": "end" }, label));
+  /** @type {Template[]} */
+  const axes = [];
+  /** @type {(y: number, label: string) => number} */
+  const addGridLine = (y, label) => axes.push(
+    createTemplate("line", { x1: margin.left, x2: right, y1: y, y2: y }),
+    createTemplate("text", { x: margin.left - 8, y: y + 4, "text-anchor": "end" }, label));
   for (let exponent = minExponent; exponent <= maxExponent; exponent++) addGridLine(getY(10 ** exponent), formatLatency(10 ** exponent));
-  addGridLine(barBottom - barHeight, maxChangeCount);
+  addGridLine(barBottom - barHeight, String(maxChangeCount));
   addGridLine(barBottom, "switches");
-  for (const [fraction, anchor] of [[1, "start"], [0.5, "middle"], [0, "end"]]) {
-    const time = endTime - fraction * timeSpan;
-    shapes.push(createShape("text", { x: getX(time), y: height - 4, "text-anchor": anchor }, formatTime(time)));
-  }
+  ["start", "middle", "end"].forEach((anchor, half) => {
+    const index = Math.round((half * samples.length) / 2);
+    axes.push(createTemplate("text", { x: getX(index), y: height - 4, "text-anchor": anchor }, formatTime(samples[0].time + (index - 1) * 1000)));
+  });
 
-  const hoverAreas = [];
-  for (const sample of samples) {
-    const x = getX(getStartTime(sample));
-    const column = { x, width: Math.max(getX(sample.time) - x - 1, 1) };
-    let y = barBottom;
-    for (const kind of ["switches", "failovers"].filter((kind) => sample[kind] > 0)) {
-      const size = Math.max((sample[kind] / maxChangeCount) * barHeight, 2);
-      y -= size;
-      shapes.push(
-        createShape("rect", { ...column, class: `${kind} band`, y: margin.top, height: plotBottom - margin.top }),
-        createShape("rect", { ...column, class: `${kind} bar`, y, height: size }));
+  /** @type {Template[]} */
+  const columns = [];
+  samples.forEach((sample, index) => {
+    /** @type {(className: string, top: number, bottom: number) => number} */
+    const addRectangle = (className, top, bottom) => columns.push(createTemplate("rect",
+      { "data-key": `${sample.time} ${className}`, class: className, x: getX(index), width: columnWidth, y: top, height: bottom - top }));
+    if (sample.nodes === 0) addRectangle("unknown", margin.top, barBottom);
+    else if (sample.nodes < nodeCount) addRectangle("partial", barBottom + 2, barBottom + 6);
+    let bottom = barBottom;
+    for (const kind of /** @type {const} */ (["switches", "failovers"])) {
+      if (sample[kind] === 0) continue;
+      const top = bottom - Math.max((sample[kind] / maxChangeCount) * barHeight, 2);
+      addRectangle(`${kind} band`, margin.top, plotBottom);
+      addRectangle(`${kind} bar`, top, bottom);
+      bottom = top;
     }
-    hoverAreas.push(createShape("rect", { ...column, class: "hover", y: margin.top, height: barBottom - margin.top },
-      createShape("title", {}, describeSample(sample))));
-  }
-  for (const percentile of ["p99", "p50"]) {
+    if (sample.time === selectedTime) addRectangle("selected", margin.top, barBottom);
+  });
+  const lines = /** @type {const} */ (["p99", "p50"]).map((percentile) => {
     // A sample without commits breaks the line. "h0" makes an isolated point visible.
     const steps = samples.map((sample, index) => sample.commits === 0 ? "" :
-      `${samples[index - 1]?.commits ? "L" : "M"}${getX(sample.time - sample.seconds * 500)},${getY(sample[`${percentile}_ms`])}h0`);
-    shapes.push(createShape("path", { class: percentile, d: steps.join("") }));
-  }
-  svg.replaceChildren(...shapes, ...hoverAreas);
+      `${samples[index - 1]?.commits ? "L" : "M"}${getX(index + 0.5)},${getY(sample[`${percentile}_ms`])}h0`);
+    return createTemplate("path", { class: percentile, d: steps.join("") });
+  });
+  updateChildren(svg, [createTemplate("g", {}, ...axes), createTemplate("g", {}, ...columns), ...lines]);
+  const selected = samples.find((sample) => sample.time === selectedTime);
+  updateChildren(getElement("tooltip"), [selected ? describeSample(selected) : "Point at a second, or use the arrow keys, for its counts."]);
 }
+
+/**
+ * @param {number} index
+ * @returns {void}
+ */
+function selectSample(index) {
+  selectedTime = samples[Math.max(0, Math.min(index, samples.length - 1))]?.time ?? 0;
+  drawTimeline();
+}
+
+for (const type of /** @type {const} */ (["pointermove", "pointerdown"])) {
+  svg.addEventListener(type, (event) => selectSample(Math.floor((event.clientX - svg.getBoundingClientRect().left - margin.left) / getColumnWidth())));
+}
+svg.addEventListener("keydown", (event) => {
+  const step = { ArrowLeft: -1, ArrowRight: 1 }[event.key];
+  const index = samples.findIndex((sample) => sample.time === selectedTime);
+  if (step) selectSample(index < 0 ? samples.length - 1 : index + step);
+});
+new ResizeObserver(drawTimeline).observe(svg);

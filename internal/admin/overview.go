@@ -1,0 +1,186 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+const (
+	// electionPollInterval separates the surveys of a partition that is changing its leader.
+	electionPollInterval = 50 * time.Millisecond
+	// maxDirectoryCount is the number of nodes that are asked for the routes of a range
+	// that no replica has reported.
+	maxDirectoryCount = 3
+)
+
+// Overview is the state of the whole cluster. It is the only source of "node list",
+// "partition list" and the console.
+type Overview struct {
+	// Nodes is ordered by ID.
+	Nodes []NodeSummary
+	// Partitions holds the user partitions in key order. They cover the key space.
+	Partitions []PartitionSummary
+	Metadata   PartitionSummary
+}
+
+// GetOverview sends query to every node. It needs no leader. It waits 2 seconds for a
+// silent node, and as long for a partition that can be expected to elect a leader.
+func (a *Admin) GetOverview(ctx context.Context, query *api.GetNodeStatus) (*Overview, error) {
+	nodes, err := a.ListNodes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var nodeIDs []uint64
+	for _, node := range nodes {
+		nodeIDs = append(nodeIDs, node.Id)
+	}
+	deadline := a.platform.GetMonotonicTime() + leaderTimeout
+	s, err := a.queryNodes(ctx, nodeIDs, query)
+	if err != nil {
+		return nil, err
+	}
+	// A survey is not atomic, so it can miss both leaders of a switch. A partition keeps
+	// the first leader that is found, or a cluster with constant switches would never settle.
+	leaders := map[uint64]*api.ReplicaStatus{}
+	for isLate := false; ; isLate = a.platform.GetMonotonicTime() >= deadline {
+		if nodeIDs = s.collectLeaders(leaders); len(nodeIDs) == 0 || isLate {
+			break
+		}
+		if err := a.platform.Sleep(ctx, electionPollInterval); err != nil {
+			return nil, err
+		}
+		newer, err := a.queryNodes(ctx, nodeIDs, query)
+		if err != nil {
+			return nil, err
+		}
+		s.merge(newer)
+	}
+	if metadata := a.router.GetRoute(api.MetadataPartitionID).Partition; metadata != nil {
+		s.addPartition(metadata)
+	}
+	for _, nodeID := range slices.Sorted(maps.Keys(s.nodes))[:min(len(s.nodes), maxDirectoryCount)] {
+		if len(listGaps(s.listPartitions())) == 0 {
+			break
+		}
+		if err := a.addDirectory(ctx, s, nodeID); err != nil && ctx.Err() != nil {
+			return nil, err
+		}
+	}
+	return s.buildOverview(nodes, leaders), nil
+}
+
+// merge replaces what s holds about the nodes of newer.
+func (s *survey) merge(newer *survey) {
+	isReplaced := func(nodeID uint64, _ *api.ReplicaStatus) bool {
+		return newer.nodes[nodeID] != nil || newer.failures[nodeID] != nil
+	}
+	for _, replicas := range s.replicas {
+		maps.DeleteFunc(replicas, isReplaced)
+	}
+	for nodeID, err := range newer.failures {
+		delete(s.nodes, nodeID)
+		s.failures[nodeID] = err
+	}
+	maps.Copy(s.nodes, newer.nodes)
+	for id, replicas := range newer.replicas {
+		if s.addPartition(newer.partitions[id]); s.replicas[id] == nil {
+			s.replicas[id] = replicas
+		} else {
+			maps.Copy(s.replicas[id], replicas)
+		}
+	}
+}
+
+// collectLeaders adds to leaders, by partition ID, and returns the nodes that may yet
+// report a leader for the other partitions.
+func (s *survey) collectLeaders(leaders map[uint64]*api.ReplicaStatus) (pendingNodeIDs []uint64) {
+	pending := map[uint64]bool{}
+	for id, partition := range s.partitions {
+		if leaders[id] = cmp.Or(leaders[id], s.findLeader(id)); leaders[id] != nil {
+			continue
+		}
+		voters := slices.DeleteFunc(slices.Clone(partition.Voters), func(nodeID uint64) bool { return s.nodes[nodeID] == nil })
+		if len(voters) > len(partition.Voters)/2 {
+			for _, nodeID := range voters {
+				pending[nodeID] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(pending))
+}
+
+// findLeader trusts only a leader's own report, and only if no replica has a later term.
+func (s *survey) findLeader(partitionID uint64) (leader *api.ReplicaStatus) {
+	term := s.getTerm(partitionID)
+	for _, replica := range s.replicas[partitionID] {
+		if replica.State == api.ReplicaState_REPLICA_STATE_LEADER && replica.Route.Term == term {
+			leader = replica
+		}
+	}
+	return leader
+}
+
+func (s *survey) getTerm(partitionID uint64) (term uint64) {
+	for _, replica := range s.replicas[partitionID] {
+		term = max(term, replica.Route.Term)
+	}
+	return term
+}
+
+// listGaps returns the ranges that partitions, which are in the order of listPartitions,
+// do not cover. Their ID is 0.
+func listGaps(partitions []*api.Descriptor) (gaps []*api.Descriptor) {
+	var coveredEnd []byte
+	for _, partition := range partitions {
+		if partition.Id == api.MetadataPartitionID {
+			continue
+		}
+		if bytes.Compare(coveredEnd, partition.Start) < 0 {
+			gaps = append(gaps, &api.Descriptor{Start: coveredEnd, End: partition.Start})
+		}
+		if len(partition.End) == 0 {
+			return gaps
+		}
+		coveredEnd = partition.End
+	}
+	return append(gaps, &api.Descriptor{Start: coveredEnd})
+}
+
+func (s *survey) buildOverview(nodes []*api.NodeInfo, leaders map[uint64]*api.ReplicaStatus) *Overview {
+	overview := &Overview{Metadata: s.summarizePartition(&api.Descriptor{Id: api.MetadataPartitionID}, nil)}
+	partitions, leaderCounts := s.listPartitions(), map[uint64]int{}
+	for _, partition := range append(partitions, listGaps(partitions)...) {
+		if summary := s.summarizePartition(partition, leaders[partition.Id]); partition.Id == api.MetadataPartitionID {
+			overview.Metadata = summary
+		} else {
+			overview.Partitions = append(overview.Partitions, summary)
+			leaderCounts[summary.Route.LeaderId]++
+		}
+	}
+	slices.SortFunc(overview.Partitions, func(a, b PartitionSummary) int {
+		return bytes.Compare(a.Route.Partition.Start, b.Route.Partition.Start)
+	})
+	for _, node := range nodes {
+		summary := summarizeNode(node, s.nodes[node.Id], s.failures[node.Id])
+		summary.LeaderCount = leaderCounts[node.Id]
+		overview.Nodes = append(overview.Nodes, summary)
+	}
+	return overview
+}
+
+// FindPartition returns the index in o.Partitions of the partition that holds key.
+func (o *Overview) FindPartition(key []byte) int {
+	index, isStart := slices.BinarySearchFunc(o.Partitions, key, func(partition PartitionSummary, key []byte) int {
+		return bytes.Compare(partition.Route.Partition.Start, key)
+	})
+	if isStart {
+		return index
+	}
+	return index - 1
+}

@@ -1,0 +1,55 @@
+package admin
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+func TestOverviewTrustsOnlyCurrentLeaderThatCanCommit(t *testing.T) {
+	partition := &api.Descriptor{Id: 1, Voters: []uint64{1, 2, 3}}
+	newReplica := func(state api.ReplicaState, term uint64, writeRefusal, commitBlocker string) *api.ReplicaStatus {
+		route := &api.Route{Partition: partition, LeaderId: 1, Term: term}
+		return &api.ReplicaStatus{Route: route, State: state, WriteRefusal: writeRefusal, CommitBlocker: commitBlocker}
+	}
+	const leader, follower = api.ReplicaState_REPLICA_STATE_LEADER, api.ReplicaState_REPLICA_STATE_FOLLOWER
+	testCases := []struct {
+		name          string
+		first, second *api.ReplicaStatus
+		state         PartitionState
+		leaderCount   int
+		detail        string
+	}{
+		{"healthy", newReplica(leader, 2, "", ""), newReplica(follower, 2, "", ""), PartitionServing, 1, ""},
+		{"full disk", newReplica(leader, 2, "full", ""), newReplica(follower, 2, "", ""), PartitionUnwritable, 1, "full"},
+		{"stalled majority", newReplica(leader, 2, "", "stalled"), newReplica(follower, 2, "", ""), PartitionUnavailable, 0, "stalled"},
+		{"deposed", newReplica(leader, 2, "", ""), newReplica(follower, 3, "", ""), PartitionUnavailable, 0, "nodes [3] do not answer"},
+		{"named only by a follower", newReplica(follower, 2, "", ""), newReplica(follower, 2, "", ""), PartitionUnavailable, 0, "nodes [3] do not answer"},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			s := &survey{
+				nodes: map[uint64]*api.NodeStatus{1: {LeaderCount: 2}, 2: {}}, partitions: map[uint64]*api.Descriptor{1: partition},
+				replicas: map[uint64]map[uint64]*api.ReplicaStatus{1: {1: testCase.first, 2: testCase.second}},
+			}
+			leaders := map[uint64]*api.ReplicaStatus{}
+			s.collectLeaders(leaders)
+			overview := s.buildOverview([]*api.NodeInfo{{Id: 1}}, leaders)
+			actual := overview.Partitions[0]
+			require.Equal(t, []any{testCase.state, testCase.leaderCount, testCase.detail}, []any{actual.State, overview.Nodes[0].LeaderCount, actual.Detail})
+		})
+	}
+}
+
+func TestOverviewListsUnknownRangesAsUnavailable(t *testing.T) {
+	s := &survey{partitions: map[uint64]*api.Descriptor{7: {Id: 7, Start: []byte("f"), End: []byte("m")}}}
+	overview := s.buildOverview(nil, nil)
+	for key, expected := range map[string][]any{"a": {uint64(0), "", "f"}, "f": {uint64(7), "f", "m"}, "z": {uint64(0), "m", ""}} {
+		summary := overview.Partitions[overview.FindPartition([]byte(key))]
+		partition := summary.Route.Partition
+		require.Equal(t, expected, []any{partition.Id, string(partition.Start), string(partition.End)})
+		require.Equal(t, PartitionUnavailable, summary.State)
+	}
+}

@@ -1,0 +1,149 @@
+// Renders a view. Each row has a data-key, so it keeps its elements across refreshes.
+
+import { createTemplate, getElement, updateChildren } from "./dom.js";
+import { formatLatency, formatTime, setSamples } from "./timeline.js";
+
+/** @import { Content, Template } from "./dom.js" */
+/** @import { LeaderChange, LookupView, NodeView, PartitionView, View } from "./types.js" */
+
+/** @type {(count: number) => string} */
+const formatCount = (count) => Math.round(count).toLocaleString("en");
+/** @type {(counts: number[]) => number} */
+const sumCounts = (counts) => counts.reduce((total, count) => total + count, 0);
+/** @type {(partition: PartitionView) => string} */
+const formatLeader = (partition) => partition.leader === "0" ? "none" : `Node ${partition.leader}`;
+/** @type {(className: string, ...children: Content[]) => Template} */
+const createCell = (className, ...children) => createTemplate("td", { class: className }, ...children);
+/** @type {(state: string) => Template} */
+const createBadge = (state) => createTemplate("span", { class: `badge ${state}` }, state);
+/** @type {(detail: string | undefined) => Template} */
+const createDetail = (detail) => createTemplate("div", { class: "detail muted" }, detail ?? "");
+
+/**
+ * @param {View} view
+ * @returns {void}
+ */
+function renderSummary(view) {
+  /** @type {(id: string, title: string, value: string, detail: string, isBad?: boolean) => Template} */
+  const createCard = (id, title, value, detail, isBad) => createTemplate("div", { id: `${id}-card`, class: isBad ? "bad" : "" },
+    createTemplate("dt", {}, title), createTemplate("dd", { class: "value" }, value), createTemplate("dd", { class: "muted" }, detail));
+  const { nodes, metadata } = view;
+  const reachableCount = nodes.filter((node) => node.reachable).length;
+  const faultCount = view.unavailable_count + view.unwritable_count;
+  const known = view.samples.filter((sample) => sample.nodes > 0);
+  const latest = view.samples.slice(-1).find((sample) => sample.nodes > 0);
+  /** @type {(field: "switches" | "failovers" | "handed_off" | "rebuilt" | "aborts") => string} */
+  const formatTotal = (field) => formatCount(sumCounts(known.map((sample) => sample[field])));
+  updateChildren(getElement("summary"), [
+    createCard("node", "Nodes reachable", `${reachableCount} of ${nodes.length}`,
+      `${nodes.filter((node) => node.state.startsWith("drain")).length} draining or drained`, reachableCount < nodes.length),
+    createCard("partition", "Partitions serving", `${formatCount(view.partition_count - faultCount)} of ${formatCount(view.partition_count)}`,
+      `${formatCount(view.unavailable_count)} unavailable, ${formatCount(view.unwritable_count)} unwritable`, faultCount > 0),
+    createCard("metadata", "Metadata partition", metadata.state, metadata.detail || `leader: ${formatLeader(metadata)}`, metadata.state !== "serving"),
+    createCard("commit", "Commit requests/s", latest ? formatCount(latest.commits) : "–",
+      latest?.commits ? `median ${formatLatency(latest.p50_ms)}, p99 ${formatLatency(latest.p99_ms)}` : latest ? "no commits" : "unknown"),
+    createCard("switch", `Switches in ${known.length} s`, formatTotal("switches"), `${formatTotal("failovers")} failovers`),
+    createCard("handoff", `Handed off in ${known.length} s`, formatTotal("handed_off"), `${formatTotal("rebuilt")} rebuilt, ${formatTotal("aborts")} aborted`),
+  ]);
+}
+
+/**
+ * @param {NodeView} node
+ * @param {number} maxLeaderCount
+ * @returns {Template}
+ */
+function createLeaderCell(node, maxLeaderCount) {
+  const count = createTemplate("span", { class: "leader-count" }, String(node.leader_count));
+  if (!node.state.startsWith("drain")) {
+    return createCell("", createTemplate("progress", { class: "optional", max: maxLeaderCount, value: node.leader_count }), count);
+  }
+  const movedCount = node.drain_total - node.leader_count;
+  return createCell("", createTemplate("progress", { class: "optional drain", value: node.drain_total ? movedCount / node.drain_total : 1 }), count,
+    createTemplate("span", { class: "optional muted" }, node.drain_total ? ` (${movedCount} of ${node.drain_total} moved away)` : ""));
+}
+
+/** @type {(node: NodeView) => string[]} */
+const listFaults = (node) =>
+  Object.entries({ stalled: node.stalled, full: node.disk_full, degraded: node.degraded, recovering: node.recovering_count })
+    .filter(([, isPresent]) => isPresent).map(([name]) => name);
+
+/**
+ * @param {NodeView[]} nodes
+ * @param {string} selectedID
+ * @returns {void}
+ */
+function renderNodes(nodes, selectedID) {
+  const maxLeaderCount = Math.max(1, ...nodes.map((node) => node.leader_count));
+  /** @type {(node: NodeView) => number} */
+  const getRank = (node) => node.state !== "up" || listFaults(node).length > 0 ? 0 : 1;
+  updateChildren(getElement("nodes"), nodes.toSorted((a, b) => getRank(a) - getRank(b)).map((node) => {
+    const isSelected = node.id === selectedID;
+    const figures = [formatCount(node.replica_count), formatCount(node.open_transactions), `${formatCount(node.resident_bytes / 2 ** 20)} MiB`];
+    return createTemplate("tr", { "data-key": node.id, class: isSelected ? "selected" : "" },
+      createCell("", createTemplate("button", { class: "link", value: node.id, "aria-pressed": String(isSelected) }, `Node ${node.id}`)),
+      createCell("", ...[node.state, ...listFaults(node)].map(createBadge), createDetail(node.detail)),
+      createLeaderCell(node, maxLeaderCount),
+      createCell("optional", node.address), createCell("optional", node.zone ?? "–"),
+      ...figures.map((figure) => createCell("optional number", node.reachable ? figure : "–")));
+  }));
+}
+
+/**
+ * @param {View} view
+ * @param {string} selectedID
+ * @returns {void}
+ */
+function renderPartitions(view, selectedID) {
+  const offset = view.page * view.page_size;
+  const end = offset + view.partitions.length;
+  updateChildren(getElement("partition-caption"),
+    [`${formatCount(Math.min(offset + 1, end))}–${formatCount(end)} of ${formatCount(view.match_count)}${selectedID ? ` on node ${selectedID}` : ""}`]);
+  const lastPage = Math.max(0, Math.ceil(view.match_count / view.page_size) - 1);
+  const targets = { First: 0, Previous: Math.max(view.page - 1, 0), Next: Math.min(view.page + 1, lastPage), Last: lastPage };
+  // The attribute disabled would take the focus from a button.
+  updateChildren(getElement("pages"), Object.entries(targets).map(([name, page]) =>
+    createTemplate("button", { id: `${name.toLowerCase()}-page`, value: page, "aria-disabled": String(page === view.page) }, name)));
+  updateChildren(getElement("partitions"), view.partitions.map((partition) =>
+    createTemplate("tr", { "data-key": partition.id === "0" ? partition.start : partition.id },
+      createCell("", partition.id === "0" ? "?" : partition.id), createCell("", createBadge(partition.state), createDetail(partition.detail)),
+      createCell("leader", formatLeader(partition)), createCell("key", partition.start),
+      createCell("optional", partition.voters.join(", ") || "–"), createCell("optional", partition.learners.join(", ") || "–"),
+      createCell("optional number", formatCount(partition.open_transactions)))));
+}
+
+/**
+ * @param {LookupView | null} lookup
+ * @returns {void}
+ */
+function renderLookup(lookup) {
+  const partition = lookup?.partition;
+  updateChildren(getElement("lookup-result"), !partition ? [lookup?.error ?? ""] : [
+    `Partition ${partition.id === "0" ? "?" : partition.id} `, createBadge(partition.state),
+    `leader: ${formatLeader(partition)}; voters: ${partition.voters.join(", ") || "unknown"}`, createDetail(partition.detail),
+    createTemplate("div", { class: "key" }, `from ${partition.start} to ${lookup.end || "the end"}`)]);
+}
+
+/**
+ * @param {LeaderChange[]} changes
+ * @returns {void}
+ */
+function renderChanges(changes) {
+  const rows = changes.map((change) => createTemplate("tr", { "data-key": `${change.partition} ${change.term}` },
+    createCell("", formatTime(change.time)), createCell("", change.partition),
+    createCell("", change.from === "0" ? `→ ${change.to}` : `${change.from} → ${change.to}`), createCell(change.kind, change.kind)));
+  updateChildren(getElement("changes"), rows.length ? rows : [createTemplate("tr", {}, createTemplate("td", { class: "muted", colspan: 4 }, "None"))]);
+}
+
+/**
+ * @param {View} view
+ * @param {string} selectedID The node whose partitions view lists, or "".
+ * @returns {void}
+ */
+export function renderView(view, selectedID) {
+  renderSummary(view);
+  renderNodes(view.nodes, selectedID);
+  renderPartitions(view, selectedID);
+  renderLookup(view.lookup);
+  renderChanges(view.changes);
+  setSamples(view.samples, view.nodes.length);
+}

@@ -1,0 +1,49 @@
+package partition
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/metrics"
+)
+
+// initialTerm is the term of a partition that has never had a leader.
+const initialTerm = 1
+
+// recordTakeover must be called while the term's first entry is the last applied one.
+func (l *leader) recordTakeover(hasHandoff bool) {
+	switch {
+	case l.log.getTerm(l.getAppliedIndex()-1) == initialTerm:
+		l.takeoverKind = api.TakeoverKind_TAKEOVER_KIND_FIRST
+	case hasHandoff:
+		l.takeoverKind = api.TakeoverKind_TAKEOVER_KIND_PLANNED
+		l.host.Metrics.Increment(metrics.TakeoversPlanned)
+	default:
+		l.takeoverKind = api.TakeoverKind_TAKEOVER_KIND_UNPLANNED
+		l.host.Metrics.Increment(metrics.TakeoversUnplanned)
+	}
+}
+
+// describeCommitBlocker returns why no entry can commit, or "". A stalled voter still
+// answers pings, but acknowledges nothing.
+func (l *leader) describeCommitBlocker() string {
+	voters := l.descriptor.Voters
+	absentIDs := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return l.host.view[id].IsHealthy() && id != l.excludedID })
+	if len(voters)-len(absentIDs) > len(voters)/2 {
+		return ""
+	}
+	slices.Sort(absentIDs)
+	return fmt.Sprintf("node %d cannot commit: of voters %v, %v are unreachable, stalled or leaving", l.host.set.NodeID, voters, absentIDs)
+}
+
+// describeWriteRefusal returns why a serving leader refuses writes until an operator acts, or "".
+func (l *leader) describeWriteRefusal() string {
+	if l.state.State.Restore.GetIsFenced() {
+		return `refuses reads and writes until its restore is complete; see "handoffdb backup status"`
+	}
+	if shortage := l.GetDiskShortage(); shortage.State != api.DiskState_DISK_STATE_NORMAL && !shortage.IsTemporary && l.id != api.MetadataPartitionID {
+		return fmt.Sprintf("accepts only reads and deletes: node %d has too little disk space", shortage.NodeID)
+	}
+	return ""
+}
