@@ -3,9 +3,11 @@ package e2e
 import (
 	"bufio"
 	"encoding/json"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"syscall"
 	"testing"
 )
@@ -111,4 +113,38 @@ func (b *browser) callMethod(method string, parameters map[string]any) methodRes
 func (b *browser) evaluateScript(expression string) any {
 	b.cluster.t.Helper()
 	return b.callMethod("Runtime.evaluate", map[string]any{"expression": expression, "returnByValue": true}).Result.Value
+}
+
+// dispatchMouseEvent sends an event of the DevTools protocol to the center of the first element that matches selector.
+func (b *browser) dispatchMouseEvent(eventType, selector string) {
+	b.cluster.t.Helper()
+	center, isFound := b.evaluateScript(fmt.Sprintf(`{
+		const element = document.querySelector(%q);
+		element.scrollIntoView({ block: "nearest" });
+		const bounds = element.getBoundingClientRect();
+		[bounds.x + bounds.width / 2, bounds.y + bounds.height / 2];
+	}`, selector)).([]any)
+	if !isFound {
+		b.cluster.t.Fatalf("no element matches %s", selector)
+	}
+	parameters := map[string]any{"type": eventType, "x": center[0], "y": center[1]}
+	if eventType != "mouseMoved" {
+		parameters["button"], parameters["clickCount"] = "left", 1
+	}
+	b.callMethod("Input.dispatchMouseEvent", parameters)
+}
+
+// clickElement calls whilePressed, unless it is nil, before it releases the button.
+func (b *browser) clickElement(selector string, whilePressed func()) {
+	b.cluster.t.Helper()
+	if b.dispatchMouseEvent("mousePressed", selector); whilePressed != nil {
+		whilePressed()
+	}
+	b.dispatchMouseEvent("mouseReleased", selector)
+}
+
+func (b *browser) saveScreenshot(name string) {
+	b.cluster.t.Helper()
+	screenshot := b.callMethod("Page.captureScreenshot", map[string]any{"captureBeyondViewport": true}).Data
+	b.cluster.requireSuccess(os.WriteFile(filepath.Join(b.cluster.t.ArtifactDir(), name), screenshot, 0o644))
 }
