@@ -24,7 +24,7 @@ import (
 
 // zeroAllowedFlags are the numeric benchmark flags that need not be positive.
 var zeroAllowedFlags = []string{
-	"rate", "switch-interval", "cross-partition", "series-interval", "shard-index",
+	"old-ledger-rows", "rate", "switch-interval", "cross-partition", "series-interval", "shard-index",
 	"no-backoff-fraction", "commit-spread", "cleanup-duration", "server-cores", "round-trip",
 	"load-fraction", "absence", "rounds", "fault-duration", "control-duration", "settle-duration",
 	"burst", "flood-concurrency", "idle-time", "statement-interval", "drain-interval",
