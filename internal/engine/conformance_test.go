@@ -135,6 +135,11 @@ func checkIterator(t rapid.TB, iterator Iterator, span Span, content model) {
 func checkReader(t *rapid.T, reader Reader, content model) {
 	key := keyGenerator.Draw(t, "key")
 	expected, expectedFound := content[string(key)]
+	if engine, isEngine := reader.(Engine); isEngine {
+		if valueBytes, isCached := engine.Probe(key); isCached && valueBytes != len(expected) {
+			t.Fatalf("Probe(%q) = %d bytes, expected %d", key, valueBytes, len(expected))
+		}
+	}
 	value, found := reader.Get(key)
 	if found != expectedFound || string(value) != expected {
 		t.Fatalf("Get(%q) = %.8q, %t, expected %.8q, %t", key, value, found, expected, expectedFound)

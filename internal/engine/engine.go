@@ -71,9 +71,9 @@ type Engine interface {
 	// IsBacklogged reports whether flushes or compactions are behind, so that
 	// bulk writes should wait. It is cheap and does not block.
 	IsBacklogged() bool
-	// IsReadingFromDisk reports whether many recent calls of Get waited for the
-	// disk. It is cheap and does not block.
-	IsReadingFromDisk() bool
+	// Probe reports whether Get would return without waiting for the disk, and if so the
+	// length of the value. It never waits itself, and reports false if it cannot tell.
+	Probe(key []byte) (valueBytes int, isCached bool)
 	// EstimateSize returns the approximate bytes of the keys and values in span, before
 	// compression. It may read the disk.
 	EstimateSize(span Span) uint64

@@ -107,8 +107,11 @@ func (m *Memory) flushLocked() {
 	m.unflushed = nil
 }
 
-// IsReadingFromDisk implements Engine.
-func (m *Memory) IsReadingFromDisk() bool { return false }
+// Probe implements Engine.
+func (m *Memory) Probe(key []byte) (valueBytes int, isCached bool) {
+	value, _ := m.Get(key)
+	return len(value), true
+}
 
 // IsBacklogged implements Engine. A Memory has no background work.
 func (m *Memory) IsBacklogged() bool { return false }

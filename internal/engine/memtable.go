@@ -131,9 +131,9 @@ type memtableView struct {
 	recordCount, deletionCount int
 }
 
-// getValue returns a copy of the value of key, which may be newer than the view.
-// isKnown is false if older data decides.
-func (v *memtableView) getValue(key []byte) (value []byte, found, isKnown bool) {
+// findValue returns the value of key, which may be newer than the view, and is valid while
+// the view is reachable. isKnown is false if older data decides.
+func (v *memtableView) findValue(key []byte) (value []byte, found, isKnown bool) {
 	defer runtime.KeepAlive(v.table)
 	_, content := v.table.findSlot(key, maphash.Bytes(v.table.seed, key))
 	if content == 0 {
@@ -143,7 +143,7 @@ func (v *memtableView) getValue(key []byte) (value []byte, found, isKnown bool) 
 	if value, found = v.table.records.getValue(offset); !found || v.deleted.deletesRecord(key, offset) {
 		return nil, false, true
 	}
-	return append([]byte{}, value...), true, true
+	return value, true, true
 }
 
 // estimateSize returns about how many bytes of keys and values the memtable holds in span.

@@ -26,7 +26,6 @@ type Pebble struct {
 	values     *valueCache
 	tables     *tableIndex
 	levels     *levelWatcher
-	reads      *readMonitor
 	// slowScans tells collectGarbage that an iterator has passed many deletions in memtables.
 	slowScans   chan struct{}
 	workers     sync.WaitGroup
@@ -46,9 +45,9 @@ var _ Engine = (*Pebble)(nil)
 // other processes.
 func OpenPebble(directory string, options PebbleOptions) (_ *Pebble, err error) {
 	options = options.applyDefaults()
-	p := &Pebble{options: &options, levels: newLevelWatcher(), reads: &readMonitor{}, slowScans: make(chan struct{}, 1)}
+	p := &Pebble{options: &options, levels: newLevelWatcher(), slowScans: make(chan struct{}, 1)}
 	p.buffer = newWriteBuffer(&options)
-	p.fileSystem = bufferedFileSystem{monitoredFileSystem{&pacedFileSystem{&reservingFileSystem{FS: countingFileSystem{options.fileSystem, &p.writtenBytes}}, runtime.GOMAXPROCS(0), p.isUrgent}, p.reads}}
+	p.fileSystem = bufferedFileSystem{&pacedFileSystem{&reservingFileSystem{FS: countingFileSystem{options.fileSystem, &p.writtenBytes}}, runtime.GOMAXPROCS(0), p.isUrgent}}
 	databaseOptions, opening := options.buildDatabaseOptions(), &openingFileSystem{FS: p.fileSystem}
 	databaseOptions.FS = opening
 	databaseOptions.AddEventListener(p.levels.buildListener())
@@ -102,15 +101,11 @@ func (p *Pebble) Close() error {
 
 // Get implements Engine.
 func (p *Pebble) Get(key []byte) ([]byte, bool) {
-	p.reads.recordGet()
 	if value, found, isKnown := p.buffer.getValue(key); isKnown {
 		return value, found
 	}
 	return p.values.get(key, p.readStoredValue)
 }
-
-// IsReadingFromDisk implements Engine.
-func (p *Pebble) IsReadingFromDisk() bool { return p.reads.isReadingFromDisk() }
 
 // NewBatch implements Engine.
 func (p *Pebble) NewBatch() Batch { return p.buffer.newBatch() }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"context"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -9,7 +10,7 @@ import (
 
 // readStoredValue reads the database alone.
 func (p *Pebble) readStoredValue(key []byte) ([]byte, bool) {
-	if value, result := p.tables.lookUpKey(key); result != lookupUnsupported {
+	if value, result := p.tables.lookUpKey(context.Background(), key); result != lookupUnsupported {
 		return value, result == lookupFound
 	}
 	return p.readThroughBlockCache(key)

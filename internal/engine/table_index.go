@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io/fs"
 	"math"
@@ -131,7 +132,7 @@ func (x *tableIndex) getPath(info *pebble.SSTableInfo) string {
 }
 
 // lookUpKey returns a copy of the value of key if the result is lookupFound.
-func (x *tableIndex) lookUpKey(key []byte) (value []byte, result lookupResult) {
+func (x *tableIndex) lookUpKey(ctx context.Context, key []byte) (value []byte, result lookupResult) {
 	set := x.acquireSet()
 	defer set.mutex.RUnlock()
 	for _, layer := range set.layers {
@@ -142,7 +143,10 @@ func (x *tableIndex) lookUpKey(key []byte) (value []byte, result lookupResult) {
 		if layer[index].reader == nil {
 			return nil, lookupUnsupported
 		}
-		value, result, err := layer[index].reader.lookUpKey(key, x.pools)
+		value, result, err := layer[index].reader.lookUpKey(ctx, key, x.pools)
+		if errors.Is(err, errNotCached) {
+			return nil, lookupUnsupported
+		}
 		x.options.checkError("get", err)
 		if result != lookupContinues {
 			return value, result

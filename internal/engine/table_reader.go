@@ -23,7 +23,7 @@ const (
 	lookupContinues lookupResult = iota
 	lookupFound
 	lookupAbsent
-	// lookupUnsupported leaves the key to Pebble's Get.
+	// lookupUnsupported leaves the key to Pebble's Get, or to a read that may wait.
 	lookupUnsupported
 )
 
@@ -83,7 +83,7 @@ func openTableReader(fileSystem vfs.FS, path string, info *pebble.SSTableInfo, o
 	}
 	options.CacheOpts.CacheHandle, options.CacheOpts.FileNum = metadata.NewHandle(), info.BackingSSTNum
 	table := &tableReader{isResident: isResident, options: options}
-	if table.reader, err = sstable.NewReader(context.Background(), readable, options); err != nil {
+	if table.reader, err = sstable.NewReader(context.Background(), newTableFile(readable, file.Fd()), options); err != nil {
 		options.CacheOpts.CacheHandle.Close()
 		return nil, errors.Join(err, readable.Close())
 	}
@@ -224,7 +224,7 @@ func (t *tableReader) close() error {
 }
 
 // lookUpKey returns a copy of the value of key if the result is lookupFound.
-func (t *tableReader) lookUpKey(key []byte, pools blockPools) (value []byte, result lookupResult, err error) {
+func (t *tableReader) lookUpKey(ctx context.Context, key []byte, pools blockPools) (value []byte, result lookupResult, err error) {
 	var deletionNumber pebble.SeqNum
 	if span := t.deleted.findSpan(key); span != nil {
 		result, deletionNumber = lookupAbsent, t.deletionNumbers[span.offset]
@@ -240,7 +240,7 @@ func (t *tableReader) lookUpKey(key []byte, pools blockPools) (value []byte, res
 		blobBytes = new(int)
 		options.BlobContext.BlobHandleFn = makeLengthRecorder(blobBytes, options.BlobContext.BlobHandleFn)
 	}
-	iterator, err := t.reader.NewPointIter(context.Background(), options)
+	iterator, err := t.reader.NewPointIter(ctx, options)
 	if err != nil {
 		return nil, result, err
 	}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -88,9 +89,24 @@ func (b *writeBuffer) close() {
 func (b *writeBuffer) getValue(key []byte) (value []byte, found, isKnown bool) {
 	views := b.state.Load().views
 	for index := 0; index < len(views) && !isKnown; index++ {
-		value, found, isKnown = views[index].getValue(key)
+		value, found, isKnown = views[index].findValue(key)
 	}
+	if found {
+		value = append([]byte{}, value...)
+	}
+	runtime.KeepAlive(views)
 	return value, found, isKnown
+}
+
+// getValueBytes is getValue without the copy.
+func (b *writeBuffer) getValueBytes(key []byte) (valueBytes int, isKnown bool) {
+	views := b.state.Load().views
+	for index := range views {
+		if value, _, isKnown := views[index].findValue(key); isKnown {
+			return len(value), true
+		}
+	}
+	return 0, false
 }
 
 // isBacklogged reports whether a memtable has filled while another one was flushed.

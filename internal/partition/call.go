@@ -6,6 +6,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/eventloop"
 	"github.com/handoffdb/handoffdb/internal/indexset"
 	"github.com/handoffdb/handoffdb/internal/metrics"
 )
@@ -71,8 +72,16 @@ func (c *call) Respond(response *api.Response) {
 	}
 }
 
-func (h *host) handleCall(received *call) {
-	received.arrivalTime = h.Loop.Now() - h.Loop.GetQueueDelay()
+// isCountedInWindow reports whether the queued requests of class take room in the permitWindow.
+func isCountedInWindow(class eventloop.Class) bool {
+	return class == eventloop.ClassStarted || class == eventloop.ClassNew
+}
+
+// dequeueCall handles a client's call that was scheduled in class.
+func (h *host) dequeueCall(received *call, class eventloop.Class) {
+	if isCountedInWindow(class) {
+		h.permits.recordDequeue(received.request)
+	}
 	if r := h.replicasByID[received.request.PartitionId]; r != nil {
 		r.handleCall(received)
 		return

@@ -59,6 +59,8 @@ type host struct {
 	// snapshotReads and snapshotWrites are separate, since each may wait for the disk.
 	snapshotReads, snapshotWrites jobQueue
 	acceptedOfferCount            uint64
+	prober                        storage.Prober
+	prefetches                    jobQueue
 
 	// logBytes is the memory of all replicas' entries.
 	logBytes   int
@@ -77,6 +79,7 @@ func newHost(set *Set) *host {
 	h.switches = switchScheduler{nodeID: set.NodeID, loopCount: set.LoopCount, settings: &set.Settings, loop: h.Loop, metrics: set.Metrics}
 	h.snapshotReads = jobQueue{runInBackground: h.Runtime.Go, post: h.postBulk, maxRunningCount: snapshotReadCount}
 	h.snapshotWrites = jobQueue{runInBackground: h.Runtime.Go, post: h.postBulk, maxRunningCount: snapshotWriteCount}
+	h.prefetches = jobQueue{runInBackground: h.Runtime.Go, post: h.Loop.Post, maxRunningCount: maxPrefetchCount}
 	h.permits.loop, h.permits.metrics, h.permits.minSize, h.permits.loopCount = h.Loop, set.Metrics, set.Settings.MinPermitCount, set.LoopCount
 	h.store.GetFormatVersion = set.Directory.GetFormatVersion
 	h.Loop.SetEndTurn(h.endTurn)

@@ -5,81 +5,89 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/eventloop"
-	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
-// maxPrefetchCount bounds a node's concurrent prefetches, each of which blocks a
-// thread. A solid-state disk gains little from a deeper queue.
-const maxPrefetchCount = 256
+// maxPrefetchCount bounds a loop's concurrent prefetches, each of which blocks a thread.
+// At 1 ms per disk read, they serve more requests than the loop can.
+const maxPrefetchCount = 32
 
-// postAfterPrefetch posts handle to the loop of h. While rows come from the disk,
-// it first reads those of request in the background, since a read on the loop
-// delays all its partitions. Later requests may then overtake request, as they
-// do when a client reconnects. See journal/engine.md.
-func (s *Set) postAfterPrefetch(h *host, class eventloop.Class, request *api.Request, handle func()) {
-	var keys [][]byte
-	if s.Engine.IsReadingFromDisk() && s.prefetchCount.Load() < maxPrefetchCount {
-		keys = listReadKeys(request)
+// prefetchRequest reports whether received has to wait for the disk. A job then loads what it
+// reads, since a read on the loop delays all its partitions, and queues it again. Later
+// requests may overtake it, as they do when a client reconnects. See journal/cold-reads.md.
+func (h *host) prefetchRequest(received *call, class eventloop.Class) (isDeferred bool) {
+	r := h.replicasByID[received.request.PartitionId]
+	// A refusal must stay cheaper than a read.
+	if r == nil || r.state == nil || r.isPaused() || h.permits.isOverloaded(received.request) {
+		return false
 	}
-	if len(keys) == 0 {
-		h.Loop.Schedule(class, handle)
-		return
+	h.prober.Start(r.state, h.Settings.StepBytes)
+	h.probeRequest(received.request)
+	job := h.prober.Finish()
+	if job == nil {
+		return false
 	}
-	s.prefetchCount.Add(1)
-	s.Runtime.Go(func() {
-		storage.PrefetchRows(s.Engine, request.PartitionId, keys, s.Settings.StepBytes)
-		s.prefetchCount.Add(-1)
-		h.Loop.Schedule(class, handle)
+	h.prefetches.addJob(uint64(class), job, func() {
+		h.Loop.Schedule(class, func() { h.dequeueCall(received, class) })
 	})
+	return true
 }
 
-// listReadKeys returns the keys whose rows request reads. A snapshot read runs
-// outside the loop anyway.
-func listReadKeys(request *api.Request) (keys [][]byte) {
-	for _, read := range request.GetStatement().GetKeys() {
-		keys = append(keys, read.GetKey())
-	}
-	for _, condition := range request.GetCommit().GetConditions() {
-		keys = append(keys, condition.GetKey())
-	}
-	for _, mutation := range request.GetCommit().GetMutations() {
-		if mutation.GetKind() == api.MutationKind_MUTATION_KIND_ADD {
-			keys = append(keys, mutation.Key)
+// probeRequest omits scans and snapshot reads, which run outside the loop anyway.
+func (h *host) probeRequest(request *api.Request) {
+	probeMutations := func(mutations []*api.Mutation) {
+		for _, mutation := range mutations {
+			h.prober.ProbeKey(mutation.GetKey(), mutation.GetKind() == api.MutationKind_MUTATION_KIND_ADD)
 		}
 	}
-	if read := request.GetRead(); read.GetSnapshotId() == 0 {
-		keys = append(keys, read.GetKeys()...)
+	switch body := request.Body.(type) {
+	case *api.Request_Statement:
+		for _, read := range body.Statement.GetKeys() {
+			h.prober.ProbeKey(read.GetKey(), true)
+		}
+		probeMutations(body.Statement.GetMutations())
+	case *api.Request_Commit:
+		for _, condition := range body.Commit.GetConditions() {
+			h.prober.ProbeKey(condition.GetKey(), true)
+		}
+		probeMutations(body.Commit.GetMutations())
+	case *api.Request_Read:
+		if body.Read.GetSnapshotId() == 0 {
+			for _, key := range body.Read.GetKeys() {
+				h.prober.ProbeKey(key, true)
+			}
+		}
+	case *api.Request_Status:
+		if id := body.Status.GetTransactionId(); len(id) == api.TransactionIDBytes {
+			h.prober.ProbeOutcome(api.TransactionID(id))
+		}
 	}
-	return keys
 }
 
-// prefetchEntries reads in the background what applying entries will read, while rows come
-// from the disk. deferOutput holds the replica back meanwhile. A leader has read the rows of
-// its additions already.
+// prefetchEntries loads in the background what applying entries would wait for: the rows of
+// additions, and under a pin those of all writes, for their undo records. deferOutput holds
+// the replica back meanwhile. A leader has read the rows of its additions already.
 func (r *replica) prefetchEntries(entries []*pb.Entry) {
-	s := r.host.set
-	if len(entries) == 0 || r.isPaused() || !s.Engine.IsReadingFromDisk() {
+	if len(entries) == 0 || r.state == nil || r.isPaused() {
 		return
 	}
-	hasPin := len(r.state.State.Pins) > 0
+	h, hasPin := r.host, len(r.state.State.Pins) > 0
 	if r.leader != nil && !hasPin {
 		return
 	}
-	var keys [][]byte
+	h.prober.Start(r.state, h.Settings.StepBytes)
 	for _, entry := range entries {
-		if entry.GetType() == pb.EntryNormal {
-			keys = storage.AppendReadKeys(keys, r.host.commitDecoder.Decode(entry.Data), hasPin)
+		if entry.GetType() != pb.EntryNormal {
+			continue
+		}
+		for kind, key := range api.ListLoggedWrites(entry.Data) {
+			h.prober.ProbeWrite(key, hasPin || kind == api.MutationKind_MUTATION_KIND_ADD)
 		}
 	}
-	if len(keys) == 0 {
-		return
-	}
-	r.prefetchCount++
-	s.Runtime.Go(func() {
-		storage.PrefetchRows(s.Engine, r.id, keys, s.Settings.StepBytes)
-		r.host.Loop.Post(func() {
+	if job := h.prober.Finish(); job != nil {
+		r.prefetchCount++
+		h.prefetches.addJob(uint64(eventloop.ClassUrgent), job, func() {
 			r.prefetchCount--
 			r.markDirty()
 		})
-	})
+	}
 }

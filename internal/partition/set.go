@@ -15,7 +15,6 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/directory"
 	"github.com/handoffdb/handoffdb/internal/env"
-	"github.com/handoffdb/handoffdb/internal/eventloop"
 	"github.com/handoffdb/handoffdb/internal/liveness"
 	"github.com/handoffdb/handoffdb/internal/logstore"
 	"github.com/handoffdb/handoffdb/internal/metrics"
@@ -45,7 +44,6 @@ type Set struct {
 	isCheckpointing    atomic.Bool
 	// outgoingCount and incomingCount are the snapshot transfers in progress.
 	outgoingCount, incomingCount atomic.Int32
-	prefetchCount                atomic.Int32
 	logStore                     *logstore.Store
 	claims                       *claimTable
 	intactRanges                 intactRanges
@@ -111,18 +109,20 @@ func (s *Set) getHost(partitionID uint64) *host { return s.hosts[partitionID%uin
 func (s *Set) HandleRequest(request *api.Request, client env.Sender) {
 	h := s.getHost(request.PartitionId)
 	received := &call{host: h, request: request, client: client}
-	switch class := classifyRequest(request); {
-	case request.GetAcquirePermits() != nil:
+	if request.GetAcquirePermits() != nil {
 		h.Loop.Post(func() { h.permits.handleAcquire(received) })
-	case class == eventloop.ClassStarted || class == eventloop.ClassNew:
-		h.permits.queuedCount.Add(1)
-		s.postAfterPrefetch(h, class, request, func() {
-			h.permits.recordDequeue(request)
-			h.handleCall(received)
-		})
-	default:
-		s.postAfterPrefetch(h, class, request, func() { h.handleCall(received) })
+		return
 	}
+	class := classifyRequest(request)
+	if isCountedInWindow(class) {
+		h.permits.queuedCount.Add(1)
+	}
+	h.Loop.Schedule(class, func() {
+		received.arrivalTime = h.Loop.Now() - h.Loop.GetQueueDelay()
+		if !h.prefetchRequest(received, class) {
+			h.dequeueCall(received, class)
+		}
+	})
 }
 
 // HandlePeerMessage queues a message to a replica.

@@ -1,28 +1,114 @@
 package storage
 
 import (
+	"bytes"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/engine"
 )
 
-// PrefetchRows loads the rows of keys into the caches of reader, up to maxBytes as a Meter
-// counts them. Unlike the rest of this package, it may be called on any goroutine.
-func PrefetchRows(reader engine.Reader, partitionID uint64, keys [][]byte, maxBytes int) {
-	for ; len(keys) > 0 && maxBytes > 0; keys = keys[1:] {
-		value, _ := reader.Get(makeRowKey(getTable(partitionID), keys[0]))
-		maxBytes -= len(value) + pointReadBytes
+// Prober finds out which of the reads of a request or entry would wait for the disk, so that
+// a job can make them first. It allocates only for those. The zero value is ready for Start.
+type Prober struct {
+	partition *Partition
+	// remainingBytes bounds the probes, as a Meter counts them.
+	maxBytes, remainingBytes int
+	rowKey                   []byte
+	coldKeys                 [][]byte
+	coldSpans                []engine.Span
+}
+
+// Start begins a series of probes, which covers up to about maxBytes of reads.
+func (p *Prober) Start(partition *Partition, maxBytes int) {
+	*p = Prober{partition: partition, maxBytes: maxBytes, remainingBytes: maxBytes, rowKey: p.rowKey}
+}
+
+// ProbeKey covers a request's key: all its provisional writes, which the lock test reads, and
+// its row if readsRow.
+func (p *Prober) ProbeKey(key []byte, readsRow bool) { p.probeLayers(key, readsRow, true) }
+
+// ProbeWrite covers an entry's key, whose apply tests no locks.
+func (p *Prober) ProbeWrite(key []byte, readsRow bool) { p.probeLayers(key, readsRow, false) }
+
+func (p *Prober) probeLayers(key []byte, readsRow, readsUncommitted bool) {
+	for _, owner := range p.partition.State.Owners {
+		if p.remainingBytes > 0 && (readsUncommitted || owner.CommitTimestamp != 0) && mayHaveProvisionalKey(owner, key) {
+			p.probeEngineKey(p.partition.makeProvisionalKey(owner.Id, key))
+		}
+	}
+	if readsRow && p.remainingBytes > 0 {
+		p.rowKey = append(append(p.rowKey[:0], prefixRow, p.partition.table), key...)
+		p.probeEngineKey(p.rowKey)
 	}
 }
 
-// AppendReadKeys appends the keys whose rows are read when the writes of command commit:
-// those of additions, and under a pin all others too, for their undo records.
-func AppendReadKeys(keys [][]byte, command *api.Command, hasPin bool) [][]byte {
-	for _, record := range [...]*api.TransactionRecord{command.GetCommit(), command.GetPrepare()} {
-		for _, write := range record.GetWrites() {
-			if hasPin || write.Kind == api.MutationKind_MUTATION_KIND_ADD {
-				keys = append(keys, write.Key)
-			}
-		}
+func (p *Prober) probeEngineKey(key []byte) {
+	store := p.partition.store
+	p.remainingBytes -= pointReadBytes
+	if _, isBuffered := store.writes[string(key)]; isBuffered {
+		return
 	}
-	return keys
+	valueBytes, isCached := store.engine.Probe(key)
+	if p.remainingBytes -= valueBytes; !isCached {
+		p.coldKeys = append(p.coldKeys, bytes.Clone(key))
+	}
 }
+
+// ProbeOutcome covers GetOutcome. An iterator cannot be probed, so its span counts as cold.
+func (p *Prober) ProbeOutcome(id api.TransactionID) {
+	store := p.partition.store
+	recorder := &readRecorder{Engine: store.engine}
+	store.engine = recorder
+	p.partition.GetOutcome(id)
+	store.engine = recorder.Engine
+	p.coldSpans = append(p.coldSpans, recorder.spans...)
+	for _, key := range recorder.keys {
+		p.probeEngineKey(key)
+	}
+}
+
+// Finish returns a job that loads what was cold into the caches, or nil if nothing was.
+// Unlike the rest of this package, the job may run on any goroutine.
+func (p *Prober) Finish() (job func()) {
+	reader, keys, spans, maxBytes := p.partition.store.engine, p.coldKeys, p.coldSpans, p.maxBytes
+	if p.Start(nil, 0); len(keys) == 0 && len(spans) == 0 {
+		return nil
+	}
+	return func() { loadIntoCaches(reader, keys, spans, maxBytes) }
+}
+
+func loadIntoCaches(reader engine.Reader, keys [][]byte, spans []engine.Span, maxBytes int) {
+	for ; len(keys) > 0 && maxBytes > 0; keys = keys[1:] {
+		value, _ := reader.Get(keys[0])
+		maxBytes -= len(value) + pointReadBytes
+	}
+	for _, span := range spans {
+		iterator := reader.NewIterator(span)
+		for maxBytes > 0 && iterator.Next() {
+			maxBytes -= len(iterator.Value())
+		}
+		iterator.Close()
+	}
+}
+
+// readRecorder answers reads as an empty engine would, and records them.
+type readRecorder struct {
+	engine.Engine
+	keys  [][]byte
+	spans []engine.Span
+}
+
+func (r *readRecorder) Get(key []byte) ([]byte, bool) {
+	r.keys = append(r.keys, key)
+	return nil, false
+}
+
+func (r *readRecorder) NewIterator(span engine.Span) engine.Iterator {
+	r.spans = append(r.spans, span)
+	return emptyIterator{}
+}
+
+type emptyIterator struct{ engine.Iterator }
+
+func (emptyIterator) Next() bool { return false }
+func (emptyIterator) Close()     {}

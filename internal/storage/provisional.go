@@ -83,8 +83,12 @@ func (p *Partition) makeProvisionalSpan(owner *api.ProvisionalOwner, start, end 
 	return span, bytes.Compare(start, end) < 0
 }
 
+func mayHaveProvisionalKey(owner *api.ProvisionalOwner, key []byte) bool {
+	return bytes.Compare(owner.FirstKey, key) <= 0 && bytes.Compare(key, owner.LastKey) <= 0
+}
+
 func (p *Partition) getProvisional(owner *api.ProvisionalOwner, key []byte) *api.Mutation {
-	if bytes.Compare(key, owner.FirstKey) < 0 || bytes.Compare(key, owner.LastKey) > 0 {
+	if !mayHaveProvisionalKey(owner, key) {
 		return nil
 	}
 	encoded, found := p.store.get(p.makeProvisionalKey(owner.Id, key))

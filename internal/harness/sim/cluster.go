@@ -74,6 +74,8 @@ type cluster struct {
 	newestTerms map[uint64]uint64
 	// appliedCommits holds the transactions that any replica applied as committed.
 	appliedCommits map[api.TransactionID]bool
+	// probeMissChance is the probability that Engine.Probe reports a cached key as cold.
+	probeMissChance float64
 }
 
 // runScenario runs scenario as a task of the control host, until it returns or

@@ -15,16 +15,21 @@ type coldRows struct {
 	loadTimes map[string]time.Duration
 }
 
-// waitForRow blocks the running turn or job until key is in the cache.
-func (p *process) waitForRow(key []byte) {
+// startLoad requests key from the disk if it is cold, and returns the time until it is in the cache.
+func (p *process) startLoad(key []byte) time.Duration {
 	cold := &p.machine.coldRows
 	if cold.marker == nil || !bytes.Contains(key, cold.marker) {
-		return
+		return 0
 	}
 	if cold.loadTimes[string(key)] == 0 {
 		cold.loadTimes[string(key)] = p.now + cold.latency
 	}
-	switch delay, suspend := cold.loadTimes[string(key)]-p.now, p.suspendJob; {
+	return cold.loadTimes[string(key)] - p.now
+}
+
+// waitForRow blocks the running turn or job until key is in the cache.
+func (p *process) waitForRow(key []byte) {
+	switch delay, suspend := p.startLoad(key), p.suspendJob; {
 	case delay <= 0:
 	case p.isInTurn:
 		p.now += delay
@@ -54,4 +59,10 @@ func (p *process) runJob(job func()) {
 	continueJob()
 }
 
-func (e simulatedEngine) IsReadingFromDisk() bool { return e.process.machine.coldRows.marker != nil }
+// Probe begins to load a cold row. It costs no CPU, since the Get that follows is charged.
+func (e simulatedEngine) Probe(key []byte) (valueBytes int, isCached bool) {
+	if p := e.process; p.startLoad(key) > 0 || p.probeMissChance > 0 && p.drawBool(p.probeMissChance) {
+		return 0, false
+	}
+	return e.Memory.Probe(key)
+}

@@ -42,6 +42,9 @@ func runSeed(seed uint64, trace io.Writer) result {
 			hasSmallBuffer:         c.drawBool(0.1),
 		}
 		r.stressesMembership = !r.hasOnlyPlannedSwitches && c.drawBool(0.25)
+		if seed%4 == 0 {
+			c.probeMissChance = 0.3
+		}
 		r.drawWorkload()
 		r.startNodes(r.drawClusterConfig())
 		r.connectClients()
