@@ -44,7 +44,7 @@ func TestDeletedRowsAreCompactedAwayWithoutFurtherWrites(t *testing.T) {
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			t.Parallel()
-			engine := openPebbleWith(t, PebbleOptions{garbageCheckInterval: 10 * time.Millisecond})
+			engine := openPebbleWith(t, PebbleOptions{MemtableBytes: maxMemtableBytes, garbageCheckInterval: 10 * time.Millisecond})
 			getStoredBytes := func() uint64 {
 				metrics := engine.database.Metrics()
 				return metrics.Table.Local.LiveSize + metrics.BlobFiles.Local.LiveSize
