@@ -110,6 +110,13 @@ A node with 480 MB of log restarted in 1.5 s.
 The kernel's `write_bytes` gave 12.5 KB per payment for three nodes, but it charges a whole page of 64 KiB for each sync
 of 4 KiB. The benchmark therefore reports the nodes' own counts.
 
+## Small disks
+
+On a disk of 768 MiB, a compaction of over 200 MB ran out of space and was repeated every 2 s. The first guess was the
+tables of 16 MiB, but with 2 MiB the first compaction still wrote 213 MB. One small table that spans all keys, such as a
+new node's first, makes Pebble take all of level 0. Its depth is therefore limited to an eighth of the disk, and a partly
+filled memtable keeps the previous tables' boundaries. On a large disk such a compaction can still exceed the reserve of 1 GiB.
+
 ## Deleted rows
 
 Pebble compacts only full levels, and the larger levels made that worse. A job now samples every 16th deletion of each

@@ -16,6 +16,9 @@ import (
 // Pebble marks the tables that it creates with these categories. So does createStagedTable.
 const flushCategory, compactionCategory = "pebble-memtable-flush", "pebble-compaction"
 
+// maxAlignedTableCount bounds the tables of a flush that end at an old boundary.
+const maxAlignedTableCount = 8 * tablesPerMemtable
+
 // bufferedWrite is the last write to a key in a memtable.
 type bufferedWrite struct {
 	key, value []byte
@@ -74,7 +77,7 @@ func (p *Pebble) commitMemtable(view memtableView) (err error) {
 
 // ingestMemtable writes view as tables, without a copy in memory.
 func (p *Pebble) ingestMemtable(view memtableView) error {
-	tables := &flushedTables{engine: p, deleted: view.deleted, oldBoundaries: p.flushBoundaries}
+	tables := &flushedTables{engine: p, deleted: view.deleted, oldBoundaries: p.flushBoundaries, minTableBytes: uint64(view.table.usedBytes/maxAlignedTableCount + 1)}
 	err := tables.writeTables(view)
 	if err == nil {
 		err = p.database.Ingest(context.Background(), tables.paths)
@@ -95,7 +98,9 @@ type flushedTables struct {
 	// the previous flush that lie ahead. Tables that end at the same keys can be compacted
 	// without their neighbours.
 	boundaries, oldBoundaries [][]byte
-	paths                     []string
+	// minTableBytes follows the memtable, so a partly filled one keeps the boundaries too.
+	minTableBytes uint64
+	paths         []string
 	// writer writes the last of paths. It is nil between tables.
 	writer *sstable.Writer
 	// byteCount is the size of the writes in that table, and firstByte begins its last key.
@@ -134,8 +139,8 @@ func (t *flushedTables) findBoundary(key []byte) (boundary []byte) {
 	for len(t.oldBoundaries) > 0 && bytes.Compare(t.oldBoundaries[0], key) <= 0 {
 		boundary, t.oldBoundaries = t.oldBoundaries[0], t.oldBoundaries[1:]
 	}
-	switch targetBytes := t.engine.options.ingestionFileBytes; {
-	case boundary != nil && t.byteCount >= targetBytes/4:
+	switch targetBytes := t.engine.options.getFlushedTableBytes(); {
+	case boundary != nil && t.byteCount >= t.minTableBytes:
 		return boundary
 	case t.byteCount >= 3*targetBytes/2, boundary == nil && len(t.oldBoundaries) == 0 && t.byteCount >= targetBytes:
 		return bytes.Clone(key)

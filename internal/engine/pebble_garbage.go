@@ -50,13 +50,20 @@ func (p *Pebble) collectGarbage(ctx context.Context) {
 		levels, err := p.database.SSTables()
 		p.options.checkError("list tables", err)
 		examined = map[pebble.TableNum]bool{}
-		var spans []Span
+		var spans, deletedRanges []Span
 		// Pebble drops the bottom level's deletions by itself.
 		for _, table := range slices.Concat(levels[:len(levels)-1]...) {
 			if table.TableStats.NumDeletions > 0 && !table.Virtual && ctx.Err() == nil {
 				if examined[table.FileNum] = true; !previous[table.FileNum] {
-					spans = append(spans, p.listGarbageSpans(&table)...)
+					tableSpans, tableRanges := p.listGarbageSpans(&table)
+					spans, deletedRanges = append(spans, tableSpans...), append(deletedRanges, tableRanges...)
 				}
+			}
+		}
+		// Several tables may each hold a part of one range deletion.
+		for _, span := range mergeSpans(deletedRanges) {
+			if p.tables.estimateSize(span) >= minGarbageBytes {
+				spans = append(spans, span)
 			}
 		}
 		for _, span := range mergeSpans(spans) {
@@ -93,11 +100,12 @@ func (p *Pebble) shouldFlushDeletions() bool {
 		slices.ContainsFunc(active.deleted, func(span deletedSpan) bool { return p.tables.estimateSize(span.Span) >= minGarbageBytes })
 }
 
-// listGarbageSpans returns the spans around the deletions of a table that are worth a compaction.
-func (p *Pebble) listGarbageSpans(info *pebble.SSTableInfo) (spans []Span) {
+// listGarbageSpans returns the spans around the deletions of a table that are worth a compaction,
+// and its range deletions that few rows have refilled.
+func (p *Pebble) listGarbageSpans(info *pebble.SSTableInfo) (spans, deletedRanges []Span) {
 	deletedKeys, deleted, err := p.tables.sampleDeletions(info)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil // The output of its compaction is examined instead.
+		return nil, nil // The output of its compaction is examined instead.
 	}
 	p.options.checkError("read deletions", err)
 	live := p.openStoredIterator(p.database, getTableSpan(info))
@@ -122,7 +130,7 @@ func (p *Pebble) listGarbageSpans(info *pebble.SSTableInfo) (spans []Span) {
 	live.First()
 	for _, span := range deleted {
 		if isSparse(span.Span) {
-			addSpan(span.Span, 0)
+			deletedRanges = append(deletedRanges, span.Span)
 		}
 	}
 	live.First()
@@ -132,7 +140,7 @@ func (p *Pebble) listGarbageSpans(info *pebble.SSTableInfo) (spans []Span) {
 			first = last + 1
 		}
 	}
-	return spans
+	return spans, deletedRanges
 }
 
 // mergeSpans returns the union of spans, ascending and disjoint.

@@ -95,7 +95,8 @@ func TestScatteredDeletionsCauseNoCompaction(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, levels[0])
 	for _, table := range levels[0] {
-		require.Empty(t, engine.listGarbageSpans(&table))
+		spans, _ := engine.listGarbageSpans(&table)
+		require.Empty(t, spans)
 	}
 }
 

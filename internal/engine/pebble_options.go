@@ -36,7 +36,7 @@ const (
 	// more than half of the cores from the event loops.
 	maxCompactionCount = 3
 	// maxTableBytes bounds the work and the free space that one compaction takes.
-	maxTableBytes = 16 << 20
+	maxTableBytes, tablesPerMemtable = 16 << 20, 16
 	// Pebble keeps half of PebbleOptions.OpenFileCount open, within these bounds. Point reads
 	// use the rest.
 	minPebbleFileCount, maxPebbleFileCount = 64, 10_000
@@ -51,6 +51,8 @@ type PebbleOptions struct {
 	CacheBytes int64
 	// MemtableBytes bounds the writes that are flushed together; see GetMemtableBytes.
 	MemtableBytes int
+	// DiskBytes, if not 0, is the size of the disk. A small one gets smaller compactions.
+	DiskBytes int64
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// Fatal receives I/O errors and corruption, on any goroutine, and ends the
@@ -66,6 +68,7 @@ type PebbleOptions struct {
 	ingestionFileBytes   uint64
 	maxBatchFlushBytes   int
 	garbageCheckInterval time.Duration
+	observeCompaction    func(pebble.CompactionInfo)
 	blobRewriteAge       time.Duration
 }
 
@@ -81,6 +84,20 @@ func (o PebbleOptions) applyDefaults() PebbleOptions {
 	o.fileSystem = cmp.Or(o.fileSystem, vfs.Default)
 	o.ingestionFileBytes = cmp.Or(o.ingestionFileBytes, maxTableBytes)
 	return o
+}
+
+// getSublevelCount returns the depth at which level 0 is compacted. One table with a wide
+// range makes a compaction take all of level 0 and of the next level. Each is therefore
+// limited to an eighth of the disk, so both fit in the reserve of a small one.
+func (o *PebbleOptions) getSublevelCount() int {
+	const diskDivisor, minCount = 8, 2
+	return int(max(minCount, min(compactionSublevelCount, cmp.Or(o.DiskBytes, math.MaxInt64)/diskDivisor/int64(o.MemtableBytes))))
+}
+
+// getFlushedTableBytes returns the size of a table in level 0. A compaction takes one of
+// each sublevel, so they must be small on the small disks that have small memtables.
+func (o *PebbleOptions) getFlushedTableBytes() uint64 {
+	return min(uint64(max(o.MemtableBytes, minMemtableBytes))/tablesPerMemtable, o.ingestionFileBytes)
 }
 
 func (o *PebbleOptions) getPebbleFileCount() int {
@@ -108,12 +125,12 @@ func (o *PebbleOptions) buildDatabaseOptions() *pebble.Options {
 		MaxOpenFiles:                o.getPebbleFileCount(),
 		DisableWAL:                  true, // the Raft log is the write-ahead log
 		MemTableSize:                maxBatchFlushBytes,
-		L0CompactionThreshold:       2 * compactionSublevelCount, // Pebble counts each sublevel twice
+		L0CompactionThreshold:       2 * o.getSublevelCount(), // Pebble counts each sublevel twice
 		L0StopWritesThreshold:       stopWritesSublevelCount,
 		MemTableStopWritesThreshold: math.MaxInt16, // the write buffer commits one batch at a time
 		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), maxCompactionCount) },
 		// A compaction of level 0 then rewrites about as much as it adds.
-		LBaseMaxBytes: compactionSublevelCount * int64(o.MemtableBytes),
+		LBaseMaxBytes: int64(o.getSublevelCount() * o.MemtableBytes),
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
 				if errors.Is(err, syscall.ENOSPC) {
@@ -122,6 +139,7 @@ func (o *PebbleOptions) buildDatabaseOptions() *pebble.Options {
 					o.checkError("flush or compact", err)
 				}
 			},
+			CompactionEnd: o.observeCompaction,
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 				o.Logger.Warn("storage engine stalls writes", "reason", info.Reason)
 			},
@@ -149,7 +167,7 @@ func (o *PebbleOptions) buildDatabaseOptions() *pebble.Options {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	for level := range options.TargetFileSizes {
-		options.TargetFileSizes[level] = maxTableBytes
+		options.TargetFileSizes[level] = min(int64(max(o.getFlushedTableBytes(), minMemtableBytes/tablesPerMemtable))<<level, maxTableBytes)
 	}
 	options.EnsureDefaults()
 	return options

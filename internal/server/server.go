@@ -197,7 +197,7 @@ func (s *Server) startNode(ctx context.Context) (err error) {
 	// A checkpoint flushes the memtable, however little it holds.
 	settings.CheckpointBytes = max(settings.CheckpointBytes, uint64(memtableBytes))
 	store, err := engine.OpenPebble(s.directory.GetStatePath(), engine.PebbleOptions{
-		CacheBytes: s.config.CacheBytes, MemtableBytes: memtableBytes,
+		CacheBytes: s.config.CacheBytes, MemtableBytes: memtableBytes, DiskBytes: disk.totalBytes.Load(),
 		Logger: s.logger, Fatal: s.exitOnError, Space: disk, OpenFileCount: s.limits.engineFileCount,
 	})
 	if err != nil {
