@@ -79,6 +79,9 @@ func TestDeletesEmptyFullDiskAfterRestart(t *testing.T) {
 			output, err := exec.Command(cluster.Nodes[0].Arguments[0], "node", "list", "--endpoints", cluster.Nodes[0].Address).CombinedOutput()
 			require.NoError(t, err, "%s", output)
 			require.Contains(t, string(output), "disk is full")
+			output, err = exec.Command(cluster.Nodes[0].Arguments[0], "partition", "list", "--endpoints", cluster.Nodes[0].Address).CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			require.Regexp(t, "unwritable +accepts only reads and deletes: node 1", string(output))
 
 			require.NoError(t, cluster.Restart(1))
 			fullBytes := getUsedBytes(t, cluster)
