@@ -64,7 +64,8 @@ func (r clusterReport) listLines(pageIndex int) []string {
 	slices.SortStableFunc(partitions, func(a, b listedPartition) int {
 		return cmp.Compare(slices.Index(order, a.State), slices.Index(order, b.State))
 	})
-	for _, partition := range partitions[pageIndex*consolePageSize : min(len(partitions), (pageIndex+1)*consolePageSize)] {
+	partitions = partitions[min(len(partitions), pageIndex*consolePageSize):]
+	for _, partition := range partitions[:min(len(partitions), consolePageSize)] {
 		leader := strings.Replace(fmt.Sprint("Node ", partition.Leader), "Node 0", "none", 1)
 		lines = append(lines, fmt.Sprintf("%d %s%s %s %q", partition.ID, partition.State, partition.Detail, leader, partition.Start))
 	}
@@ -124,7 +125,7 @@ func TestConsoleAgreesWithCommandLineDuringOutages(t *testing.T) {
 		report := page.waitForAgreement(fmt.Sprintf("the loss of nodes 1 to %d", killedID), 0, func(report clusterReport) bool {
 			return report.Nodes[killedID-1].State == "unreachable" && report.Metadata.State == "unavailable" &&
 				!slices.ContainsFunc(report.Partitions, func(partition listedPartition) bool {
-					hasMajority := partition.Replicas[1] > killedID
+					hasMajority := len(partition.Replicas) > 1 && partition.Replicas[1] > killedID
 					return hasMajority != (partition.State == "serving") || hasMajority != (partition.Leader != 0)
 				})
 		})

@@ -61,18 +61,31 @@ func (a *Admin) GetOverview(ctx context.Context, query *api.GetNodeStatus) (*Ove
 		}
 		s.merge(newer)
 	}
+	if a.addUnreportedPartitions(ctx, s); ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	return s.buildOverview(nodes, leaders), nil
+}
+
+// addUnreportedPartitions adds the partitions of which no replica has answered. What a
+// failed request omits remains a gap, which the overview lists.
+func (a *Admin) addUnreportedPartitions(ctx context.Context, s *survey) {
 	if metadata := a.router.GetRoute(api.MetadataPartitionID).Partition; metadata != nil {
 		s.addPartition(metadata)
 	}
-	for _, nodeID := range slices.Sorted(maps.Keys(s.nodes))[:min(len(s.nodes), maxDirectoryCount)] {
-		if len(listGaps(s.listPartitions())) == 0 {
-			break
-		}
-		if err := a.addDirectory(ctx, s, nodeID); err != nil && ctx.Err() != nil {
-			return nil, err
+	if len(s.nodes) == 0 {
+		// A node whose event loops are too slow for its status still returns routes.
+		spans, _ := a.router.LookupRange(ctx, nil, nil, a.platform.GetMonotonicTime()+leaderTimeout)
+		for _, span := range spans {
+			s.addPartition(a.router.GetRoute(span.Id).Partition)
 		}
 	}
-	return s.buildOverview(nodes, leaders), nil
+	for _, nodeID := range slices.Sorted(maps.Keys(s.nodes))[:min(len(s.nodes), maxDirectoryCount)] {
+		if len(listGaps(s.listPartitions())) == 0 {
+			return
+		}
+		_ = a.addDirectory(ctx, s, nodeID)
+	}
 }
 
 // merge replaces what s holds about the nodes of newer.

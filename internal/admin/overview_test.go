@@ -2,10 +2,14 @@ package admin
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/platform/platformtest"
 )
 
 func TestOverviewTrustsOnlyCurrentLeaderThatCanCommit(t *testing.T) {
@@ -52,4 +56,44 @@ func TestOverviewListsUnknownRangesAsUnavailable(t *testing.T) {
 		require.Equal(t, expected, []any{partition.Id, string(partition.Start), string(partition.End)})
 		require.Equal(t, PartitionUnavailable, summary.State)
 	}
+}
+
+// fetchScriptedOverview returns the overview of two partitions, whose nodes answer with getReplicas.
+func fetchScriptedOverview(t *testing.T, getReplicas func(nodeID uint64) (replicas []*api.ReplicaStatus, isReachable bool)) *Overview {
+	script := platformtest.NewScript(t, platformtest.NewRoute(1, 1, "", "m"), platformtest.NewRoute(2, 1, "m", ""))
+	script.SetFallback(func(text string, _ *api.Request) *api.Response {
+		nodeID := uint64(text[1] - '0')
+		if replicas, isReachable := getReplicas(nodeID); isReachable {
+			return &api.Response{NodeStatus: &api.NodeStatus{Node: &api.NodeInfo{Id: nodeID}, Replicas: replicas}}
+		}
+		return nil
+	})
+	cluster, err := Connect(script.GetContext(), client.Config{Endpoints: platformtest.Endpoints})
+	require.NoError(t, err)
+	defer cluster.Close()
+	overview, err := cluster.GetOverview(script.GetContext(), &api.GetNodeStatus{})
+	require.NoError(t, err)
+	require.Len(t, overview.Partitions, 2)
+	return overview
+}
+
+func TestOverviewListsPartitionsWhileNoNodeReportsStatus(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		partition := fetchScriptedOverview(t, func(uint64) ([]*api.ReplicaStatus, bool) { return nil, false }).Partitions[1]
+		require.Equal(t, []any{uint64(2), "nodes [1 2 3] do not answer"}, []any{partition.Route.Partition.Id, partition.Detail})
+	})
+}
+
+func TestOverviewWaitsForSwitchBesideSilentNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		switchEndTime := time.Now().Add(leaderTimeout / 2)
+		overview := fetchScriptedOverview(t, func(nodeID uint64) ([]*api.ReplicaStatus, bool) {
+			replica := &api.ReplicaStatus{Route: platformtest.NewRoute(1, 1, "", "m")}
+			if nodeID == 1 && time.Now().After(switchEndTime) {
+				replica.State = api.ReplicaState_REPLICA_STATE_LEADER
+			}
+			return []*api.ReplicaStatus{replica}, nodeID <= 2
+		})
+		require.Equal(t, []PartitionState{PartitionServing, PartitionUnavailable}, []PartitionState{overview.Partitions[0].State, overview.Partitions[1].State})
+	})
 }

@@ -153,8 +153,8 @@ func getPollInterval(overview *admin.Overview) time.Duration {
 		return minPollInterval
 	}
 	replicaCount := 0
-	for _, node := range overview.Nodes {
-		replicaCount += node.ReplicaCount
+	for _, partition := range overview.Partitions {
+		replicaCount += len(partition.Route.Partition.Voters)
 	}
 	return max(minPollInterval, time.Duration(len(overview.Nodes))*time.Second/maxPollsPerSecond, time.Duration(replicaCount)*time.Second/maxReplicasPerSecond)
 }
