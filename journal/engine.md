@@ -4,6 +4,7 @@ Pebble v2.1.7, measured with `GOMAXPROCS=4` on a shared 32-core AMD EPYC virtual
 was in the operating system's page cache. Figures without a range are from one run.
 
 [storage-cost.md](storage-cost.md) has since replaced the memtables, the point reads and the advice on `--cache-size`.
+[cold-reads.md](cold-reads.md) has replaced the detector of disk reads.
 
 ## Problem
 

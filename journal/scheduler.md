@@ -72,6 +72,8 @@ With a cold read of 80 ms in the simulator, a put beside a scan took 83 ms befor
 
 ## Remaining
 
+[cold-reads.md](cold-reads.md) has since removed the first item, and part of the second.
+
 - The prefetch starts only after many reads have come from the disk. A single cold point read still blocks the loop.
 - Promotions, undo trims, lock tests against provisional writes and lookups of old outcomes read on the loop.
 - A page is read again on the loop after 4,096 or more concurrent writes, after a large transaction's commit, or if it has 16 KiB
