@@ -135,6 +135,7 @@ func newBenchOverloadCommand() *cobra.Command {
 	flags.DurationVar(&options.PhaseDuration, "duration", 10*time.Second, "length of each phase")
 	flags.DurationVar(&options.Timeout, "timeout", workload.DefaultTimeout, "deadline of each payment")
 	flags.IntVar(&options.ClientCount, "clients", 1, "clients that share the payments, each with its own connections")
+	flags.DurationVar(&options.DrainInterval, "drain-interval", 0, "time between the drains of the nodes in turn during the overload; 0 makes none")
 	flags.IntVar(&options.BurstCount, "burst", 0, "payments that start at once after the recovery; 0 omits the phase")
 	addPaymentKindFlags(flags, &options.PaymentKind)
 	b.prepareOptions = func() error { return options.Validate() }

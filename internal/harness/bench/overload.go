@@ -1,14 +1,18 @@
 package bench
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
@@ -21,10 +25,14 @@ const (
 	normalLoadFactor = 0.5
 	// maxWarmUpDuration bounds the closed loop whose rate selects the hot payees.
 	maxWarmUpDuration = time.Second
+	// maxPreloadCount bounds the clients that connect at once.
+	maxPreloadCount = 32
 	// The driver stands for many application processes. It collects garbage rarely, since each
 	// collection scans the stacks of all waiting payments and delays those in progress.
 	driverGCPercent   = 800
 	driverMemoryBytes = 8 << 30
+	// driverBytesPerArrival is the heap that the driver needs for each arrival per second.
+	driverBytesPerArrival = 48 << 10
 )
 
 // OverloadOptions configures RunOverload.
@@ -38,6 +46,8 @@ type OverloadOptions struct {
 	PhaseDuration time.Duration
 	// Timeout bounds each payment.
 	Timeout time.Duration
+	// DrainInterval is the time between the starts of two drains in the overload, or 0 for none.
+	DrainInterval time.Duration
 	// BurstCount is the number of payments that start at once, or 0.
 	BurstCount int
 	// FloodConcurrency is the number of status queries kept in flight, or 0.
@@ -57,6 +67,7 @@ type OverloadReport struct {
 	Summary
 	// MemoryFigures is the peak of all phases.
 	MemoryFigures
+	DrainFigures
 	// GoodputRatio divides the overload's goodput by the capacity.
 	GoodputRatio float64 `json:"goodput_ratio"`
 	// RecoveryMilliseconds is absent if the cluster did not recover in its phase.
@@ -103,6 +114,7 @@ func RunOverload(ctx context.Context, h *Harness, options OverloadOptions) (repo
 	if err := r.prepareRun(ctx); err != nil {
 		return nil, err
 	}
+	preallocateHeap(min(int(options.Factor*r.referenceRate)*driverBytesPerArrival, driverMemoryBytes*3/4))
 	h.startMeasurement()
 	report = &OverloadReport{}
 	if report.Capacity, err = r.runPhase(ctx, "capacity", workload.RunOptions{Concurrency: options.Concurrency}, nil); err != nil {
@@ -113,12 +125,17 @@ func RunOverload(ctx context.Context, h *Harness, options OverloadOptions) (repo
 		return nil, fmt.Errorf("no payment committed in the capacity phase of %v", options.PhaseDuration)
 	}
 
+	var drains errgroup.Group
+	if endTime := time.Now().Add(options.PhaseDuration); options.DrainInterval > 0 {
+		drains.Go(func() error { return h.drainPeriodically(ctx, options.DrainInterval, endTime, &report.DrainFigures) })
+	}
 	if report.Overload, err = r.runPhase(ctx, "overload", workload.RunOptions{Rate: options.Factor * capacity}, nil); err != nil {
-		return nil, err
+		return nil, cmp.Or(err, drains.Wait())
 	}
 	report.GoodputRatio = roundFigure(report.Overload.GoodputPerSecond / capacity)
 	arrivals := newArrivalSeries(time.Now(), options.PhaseDuration)
-	if report.Recovery, err = r.runPhase(ctx, "recovery", workload.RunOptions{Rate: normalLoadFactor * capacity, RecordSample: arrivals.recordSample}, nil); err != nil {
+	report.Recovery, err = r.runPhase(ctx, "recovery", workload.RunOptions{Rate: normalLoadFactor * capacity, RecordSample: arrivals.recordSample}, nil)
+	if err := cmp.Or(err, drains.Wait()); err != nil {
 		return nil, err
 	}
 	if options.BurstCount > 0 {
@@ -152,21 +169,38 @@ func RunOverload(ctx context.Context, h *Harness, options OverloadOptions) (repo
 	return report, nil
 }
 
+// preallocateHeap leaves byteCount free and resident bytes in the heap. Otherwise the overload's first
+// seconds would measure the driver's page faults, which are slow in a virtual machine.
+func preallocateHeap(byteCount int) {
+	const chunkBytes = 64 << 20
+	chunks := make([][]byte, byteCount/chunkBytes)
+	var group sync.WaitGroup
+	for index := range chunks {
+		group.Go(func() { chunks[index] = bytes.Repeat([]byte{1}, chunkBytes) })
+	}
+	group.Wait()
+	clear(chunks)
+	runtime.GC()
+}
+
 // prepareRun loads the accounts, connects the clients and measures referenceRate.
 func (r *overloadRun) prepareRun(ctx context.Context) (err error) {
 	if r.data, err = r.loadDataSet(ctx, r.partitions, r.options.AccountCount); err != nil {
 		return err
 	}
+	var preloads errgroup.Group
+	preloads.SetLimit(maxPreloadCount)
 	for range r.options.ClientCount {
 		member, err := r.connectStore(ctx, rebuildEnabled)
-		if err == nil {
-			err = member.client.Preload(ctx)
-		}
 		if err != nil {
-			return err
+			return cmp.Or(err, preloads.Wait())
 		}
+		preloads.Go(func() error { return member.client.Preload(ctx) })
 		member.isOneShot = r.options.IsOneShot
 		r.stores.members = append(r.stores.members, member)
+	}
+	if err := preloads.Wait(); err != nil {
+		return err
 	}
 	r.stores.Store = r.stores.members[0]
 	load := r.startPayments(ctx, r.data, r.stores, r.options.newSpecification(), workload.RunOptions{Concurrency: r.options.Concurrency})
