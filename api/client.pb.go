@@ -1007,6 +1007,8 @@ type Response struct {
 	FreePermitCount uint32 `protobuf:"varint,61,opt,name=free_permit_count,json=freePermitCount,proto3" json:"free_permit_count,omitempty"`
 	// With loop_count: so many clients wait for permits that an AcquirePermits may take seconds.
 	HasLongPermitQueue bool `protobuf:"varint,63,opt,name=has_long_permit_queue,json=hasLongPermitQueue,proto3" json:"has_long_permit_queue,omitempty"`
+	// With loop_count: fresh calls have long left no capacity for stale ones.
+	HasLastingOverload bool `protobuf:"varint,75,opt,name=has_lasting_overload,json=hasLastingOverload,proto3" json:"has_lasting_overload,omitempty"`
 	// In response to AcquirePermits.
 	GrantedPermitCount uint32 `protobuf:"varint,62,opt,name=granted_permit_count,json=grantedPermitCount,proto3" json:"granted_permit_count,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -1165,6 +1167,13 @@ func (x *Response) GetFreePermitCount() uint32 {
 func (x *Response) GetHasLongPermitQueue() bool {
 	if x != nil {
 		return x.HasLongPermitQueue
+	}
+	return false
+}
+
+func (x *Response) GetHasLastingOverload() bool {
+	if x != nil {
+		return x.HasLastingOverload
 	}
 	return false
 }
@@ -3322,7 +3331,7 @@ const file_client_proto_rawDesc = "" +
 	"\vaccept_loss\x185 \x01(\v2\x15.handoffdb.AcceptLossH\x00R\n" +
 	"acceptLoss\x124\n" +
 	"\tbootstrap\x180 \x01(\v2\x14.handoffdb.BootstrapH\x00R\tbootstrapB\x06\n" +
-	"\x04body\"\xdb\x06\n" +
+	"\x04body\"\x8d\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.handoffdb.ErrorR\x05error\x12-\n" +
@@ -3346,6 +3355,7 @@ const file_client_proto_rawDesc = "" +
 	"loop_count\x18< \x01(\rR\tloopCount\x12*\n" +
 	"\x11free_permit_count\x18= \x01(\rR\x0ffreePermitCount\x121\n" +
 	"\x15has_long_permit_queue\x18? \x01(\bR\x12hasLongPermitQueue\x120\n" +
+	"\x14has_lasting_overload\x18K \x01(\bR\x12hasLastingOverload\x120\n" +
 	"\x14granted_permit_count\x18> \x01(\rR\x12grantedPermitCount\"a\n" +
 	"\x0eAcquirePermits\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12#\n" +

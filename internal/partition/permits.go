@@ -23,6 +23,9 @@ const (
 	maxBaseLatency    = 100 * time.Millisecond
 	// minGrantCount spreads the cost of an AcquirePermits, a tenth of a payment's, over several.
 	minGrantCount = 4
+	// maxGrantInterval is how long a full window grants nothing. A loop that applies nothing for
+	// that long is stalled.
+	maxGrantInterval = smoothingFactor * targetLoopDelay
 	// burstFactor is the number of requests beyond the window, in units of
 	// Settings.MinPermitCount, that clients may send before they learn that it is full.
 	burstFactor = 16
@@ -58,6 +61,11 @@ type permitWindow struct {
 	// grantTime is when requests was last served or empty.
 	grantTime time.Duration
 	hasTimer  bool
+	// applyTime is when a proposal was last applied.
+	applyTime time.Duration
+	overload  overloadDetector
+	// waitingCount is the number of fresh calls that requests stands for.
+	waitingCount int
 
 	// isSaturated is set if the last turn left no free permit. saturatedTime sums the time after such turns.
 	isSaturated   bool
@@ -104,14 +112,18 @@ func (w *permitWindow) recordApply(proposalTime time.Duration) {
 	}
 	w.minLatencies[0] = min(w.minLatencies[0], now-proposalTime)
 	w.proposalCount--
+	w.applyTime = now
 	w.completedCount++
 }
 
+func (w *permitWindow) hasLongQueue() bool { return len(w.requests) > w.minSize }
+
 // describeWindow tells a client how many permits it may assume.
 func (w *permitWindow) describeWindow(response *api.Response) {
-	response.LoopCount, response.HasLongPermitQueue = uint32(w.loopCount), len(w.requests) > w.minSize
-	if len(w.requests) == 0 {
-		response.FreePermitCount = uint32(max(w.getFreeCount(), 0))
+	response.LoopCount, response.HasLongPermitQueue = uint32(w.loopCount), w.hasLongQueue()
+	response.HasLastingOverload = w.overload.isLasting
+	if freeCount := w.getFreeCount(); len(w.requests) == 0 && freeCount > 0 {
+		response.FreePermitCount = uint32(freeCount)
 	}
 }
 
@@ -127,6 +139,7 @@ func (w *permitWindow) handleAcquire(c *call) {
 		w.grantTime = w.loop.Now()
 	}
 	w.requests = append(w.requests, c)
+	w.waitingCount += int(acquire.GetCount())
 }
 
 // grantPermits runs at the end of each turn. Stale calls get only the lowest quarter of the
@@ -138,18 +151,24 @@ func (w *permitWindow) grantPermits() {
 	w.completedCount /= 1 + elapsed/smoothingFactor
 	w.grantCount /= 1 + elapsed
 	w.decayTime = now
+	isStalled := w.proposalCount > 0 && now-w.applyTime > maxGrantInterval
+	w.overload.recordTurn(now, w.waitingCount > w.getSize(), len(w.staleRequests) > 0, isStalled)
 	if len(w.requests)+len(w.staleRequests) == 0 {
 		return
 	}
 	freeCount, previousCount := w.getFreeCount(), len(w.requests)
-	if now-w.grantTime >= smoothingFactor*targetLoopDelay {
+	if now-w.grantTime >= maxGrantInterval {
 		// Started transactions alone can fill the window, and must not stop all others.
 		freeCount = max(freeCount, 1)
 	}
-	if w.serveRequests(&w.requests, freeCount); len(w.requests) < previousCount {
+	if w.serveRequests(&w.requests, freeCount, api.MaxPermitRequestDelay); len(w.requests) < previousCount {
 		w.grantTime = now
 	}
-	w.serveRequests(&w.staleRequests, w.getFreeCount()-w.getSize()*3/4)
+	staleTimeout := api.MaxPermitRequestDelay
+	if w.overload.isLasting {
+		staleTimeout = maxGrantInterval
+	}
+	w.serveRequests(&w.staleRequests, w.getFreeCount()-w.getSize()*3/4, staleTimeout)
 	if !w.hasTimer {
 		// Grants decay without any event.
 		w.hasTimer = true
@@ -157,18 +176,26 @@ func (w *permitWindow) grantPermits() {
 	}
 }
 
-// serveRequests divides freeCount permits among the oldest of requests. An overdue one is answered without any.
-func (w *permitWindow) serveRequests(requests *[]*call, freeCount int) {
+// serveRequests divides freeCount permits among the oldest of requests. One that has waited for
+// timeout is answered without any.
+//
+// The count of a request in a long queue is out of date, so its client gets minGrantCount
+// permits, also for its next calls. The window counts those only when they are used.
+func (w *permitWindow) serveRequests(requests *[]*call, freeCount int, timeout time.Duration) {
 	share, answeredCount := max(freeCount/max(len(*requests), 1), minGrantCount), 0
 	for _, c := range *requests {
-		count := 0
+		acquire, count := c.request.GetAcquirePermits(), 0
 		if freeCount > 0 {
-			count = min(share, int(c.request.GetAcquirePermits().GetCount()))
-		} else if w.loop.Now()-c.arrivalTime < api.MaxPermitRequestDelay {
+			count = min(share, int(acquire.GetCount()))
+		} else if w.loop.Now()-c.arrivalTime < timeout {
 			break
 		}
-		freeCount -= count
-		w.grantCount += float64(count)
+		if freeCount -= count; !acquire.GetStale() {
+			w.waitingCount -= int(acquire.GetCount())
+		}
+		if w.grantCount += float64(count); count > 0 && w.hasLongQueue() {
+			count = max(count, minGrantCount)
+		}
 		c.Respond(&api.Response{GrantedPermitCount: uint32(count)})
 		answeredCount++
 	}
@@ -179,7 +206,7 @@ func (w *permitWindow) serveRequests(requests *[]*call, freeCount int) {
 func (w *permitWindow) recordSaturation(elapsed time.Duration) {
 	if w.isSaturated {
 		// Grants decay without a turn, so a longer pause does not show a full window.
-		elapsed = min(elapsed, smoothingFactor*targetLoopDelay)
+		elapsed = min(elapsed, maxGrantInterval)
 		w.saturatedTime += elapsed
 		w.metrics.Add(metrics.SaturatedMicroseconds, elapsed.Microseconds())
 	}

@@ -15,9 +15,6 @@ const (
 	// maxFreshWait is how long a call waits before it is stale. A fresh call can still commit
 	// within a second.
 	maxFreshWait = 500 * time.Millisecond
-	// overloadDuration tells a lasting overload from a burst. Fresh calls have been left
-	// unserved for that long, with no gap of that length.
-	overloadDuration = 2 * time.Second
 	// maxWaiterCount bounds the waiting calls of a client, apart from shortQueueLength for each
 	// loop. It exceeds the 60,000 transactions that a node may have open.
 	maxWaiterCount = 1 << 16
@@ -42,14 +39,17 @@ type remoteLoop struct {
 	node      *remoteNode
 	loopCount uint32
 	// freeCount is the number of permits that the client may assume, and isFull is set if
-	// the loop last reported none.
+	// the loop last reported at most one, as it does to each of many clients.
 	freeCount atomic.Int64
 	isFull    atomic.Bool
 	// hasLongQueue is the last report's HasLongPermitQueue.
 	hasLongQueue atomic.Bool
-	// Fresh calls were left unserved at both times, with no gap of overloadDuration between
-	// them. lastExcessTime is 0 before the first.
-	firstExcessTime, lastExcessTime atomic.Int64
+	// overloadEndTime is when the last report's HasLastingOverload expires.
+	overloadEndTime atomic.Int64
+	// excessEndTime is maxFreshWait after a fresh call was last left unserved.
+	excessEndTime atomic.Int64
+	// spareCount is the number of grants for which no call was waiting.
+	spareCount atomic.Int64
 	// joiningCount is the number of calls that have passed checkQueueLength and are not queued yet.
 	joiningCount atomic.Int64
 	// refusedCount is reported with the next AcquirePermits.
@@ -65,9 +65,7 @@ type permitQueue struct {
 	// holders are the waiters that have a permit of another loop. They precede the others.
 	holders, waiters waiterList
 	// count is the number of both. It may be read without the mutex.
-	count atomic.Int64
-	// spareCount is the number of grants that arrived after their waiters had left.
-	spareCount   int
+	count        atomic.Int64
 	isRequesting bool
 }
 
@@ -105,8 +103,16 @@ func (l *remoteLoop) observeWindow(response *api.Response) {
 		l.node.loopCount.Store(response.LoopCount)
 	}
 	l.freeCount.Store(freeCount)
-	l.isFull.Store(freeCount == 0)
+	l.isFull.Store(freeCount <= 1)
 	l.hasLongQueue.Store(response.HasLongPermitQueue)
+	var overloadEndTime time.Duration
+	if response.HasLastingOverload {
+		overloadEndTime = l.router.platform.GetMonotonicTime() + api.MaxPermitRequestDelay
+	} else if freeCount > 0 {
+		// At the start of the next overload, the node could not refuse them.
+		l.spareCount.Store(0)
+	}
+	l.overloadEndTime.Store(int64(overloadEndTime))
 }
 
 // takeFreePermit returns PERMIT_UNSPECIFIED if the caller must wait.
@@ -119,19 +125,11 @@ func (l *remoteLoop) takeFreePermit() api.Permit {
 
 // recordExcess records that a fresh call was not served.
 func (l *remoteLoop) recordExcess(now time.Duration) {
-	if !l.hasExcessWithin(overloadDuration, now) {
-		l.firstExcessTime.Store(int64(now))
-	}
-	l.lastExcessTime.Store(int64(now))
-}
-
-func (l *remoteLoop) hasExcessWithin(duration, now time.Duration) bool {
-	lastTime := time.Duration(l.lastExcessTime.Load())
-	return lastTime != 0 && now-lastTime < duration
+	l.excessEndTime.Store(int64(now + maxFreshWait))
 }
 
 func (l *remoteLoop) hasLastingOverload(now time.Duration) bool {
-	return l.hasExcessWithin(overloadDuration, now) && time.Duration(l.lastExcessTime.Load()-l.firstExcessTime.Load()) >= overloadDuration
+	return int64(now) < l.overloadEndTime.Load()
 }
 
 // checkQueueLength refuses a new call at once if the queue must stay short.
@@ -139,7 +137,7 @@ func (l *remoteLoop) checkQueueLength(now time.Duration) (err error) {
 	switch {
 	case l.fresh.count.Load()+l.joiningCount.Load() < shortQueueLength:
 		return nil
-	case l.hasLastingOverload(now):
+	case l.hasLastingOverload(now) && l.isNewestFirst(now):
 		err = errLastingOverload
 	case l.router.loops.waiterCount.Load() >= maxWaiterCount:
 		err = errQueueFull
@@ -165,8 +163,8 @@ func (l *remoteLoop) addWaiter(w *permitWaiter) {
 	switch {
 	case w.joinTime >= w.staleTime:
 		l.stale.pushWaiter(w)
-	case l.fresh.spareCount > 0:
-		l.fresh.spareCount--
+	case l.spareCount.Load() > 0:
+		l.spareCount.Add(-1)
 		w.endWait(api.Permit_PERMIT_GRANTED, nil)
 	case oldest != nil && !w.hasOtherPermit && !l.isNewestFirst(w.joinTime) && w.joinTime-oldest.joinTime > w.deadline-w.joinTime:
 		l.refuseWaiter(w, errLatePermit)
@@ -178,7 +176,7 @@ func (l *remoteLoop) addWaiter(w *permitWaiter) {
 // isNewestFirst reports whether not all fresh calls can be served. The newest are then
 // preferred, whose callers are the least likely to have given up.
 func (l *remoteLoop) isNewestFirst(now time.Duration) bool {
-	return l.hasExcessWithin(maxFreshWait, now)
+	return int64(now) < l.excessEndTime.Load()
 }
 
 // cancelWait ends the wait of w with err, unless it has ended.
@@ -277,7 +275,7 @@ func (q *permitQueue) distributePermits(count int64, permit api.Permit) {
 	for isNewestFirst := q == &l.fresh && l.isNewestFirst(now); count > 0 && q.count.Load() > 0; count-- {
 		q.findNext(isNewestFirst).endWait(permit, nil)
 	}
-	if permit == api.Permit_PERMIT_GRANTED {
-		q.spareCount = min(q.spareCount+int(count), assumedPermitCount)
+	if permit == api.Permit_PERMIT_GRANTED && q == &l.fresh {
+		l.spareCount.Store(min(l.spareCount.Load()+count, assumedPermitCount))
 	}
 }

@@ -48,10 +48,7 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 	address := r.cache.getAddress(l.node.id)
 	mailbox := r.network.NewMailbox()
 	defer mailbox.Close()
-	answerTime, checkInterval := r.platform.GetMonotonicTime(), silenceInterval
-	if q == &l.stale {
-		checkInterval = overloadDuration
-	}
+	answerTime := r.platform.GetMonotonicTime()
 	for pendingCount := 0; r.platform.GetMonotonicTime()-answerTime < 2*api.MaxPermitRequestDelay; {
 		request, isRequesting := q.planRequest(pendingCount)
 		switch {
@@ -67,6 +64,10 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 			mailbox.Send(address, 0, request)
 			pendingCount++
 			continue
+		}
+		checkInterval := silenceInterval
+		if q == &l.stale || l.hasLongQueue.Load() {
+			checkInterval = maxFreshWait
 		}
 		delivery, ok := mailbox.Receive(r.background, checkInterval)
 		switch response, now := delivery.Response, r.platform.GetMonotonicTime(); {

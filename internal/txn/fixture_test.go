@@ -101,6 +101,8 @@ func (f *fixture) GetDiskShortage() DiskShortage { return DiskShortage{} }
 
 func (f *fixture) IsKnownPartition(partitionID uint64) bool { return partitionID <= f.lastPartitionID }
 
+func (f *fixture) GetBacklog() Backlog { return BacklogNone }
+
 func (f *fixture) GetFormatVersion() uint32 { return f.formatVersion }
 
 func (f *fixture) ExpediteProposals() { f.expediteCount++ }

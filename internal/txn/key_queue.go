@@ -38,6 +38,18 @@ const (
 	maxGracePeriod = 1 << 30 * time.Nanosecond
 )
 
+// Backlog describes the calls that wait in clients for the permits of an event loop.
+type Backlog int
+
+const (
+	// BacklogNone means that they are few.
+	BacklogNone Backlog = iota
+	// BacklogFinite follows a burst or a stall, and begins every overload.
+	BacklogFinite
+	// BacklogLasting is an overload in which clients refuse calls.
+	BacklogLasting
+)
+
 // keyQueue holds what a leader knows of a key for which transactions have recently waited.
 // A turn is the time from one grant to the next while there are waiters.
 type keyQueue struct {
@@ -196,18 +208,26 @@ func (m *Manager) limitWait(c *context) {
 	waitTimeout := getLockDeadline(c.call) - now
 	delay := queue.getNextRerunTime(now, queueWait) - now
 	rerunTimeout -= now - c.call.GetArrivalTime()
+	maxWait := maxQueueWait
+	if header.ScheduledRerun {
+		maxWait = maxRerunQueueWait
+	}
+	if queueWait <= min(maxWait, waitTimeout) {
+		return
+	}
+	if backlog := m.replica.GetBacklog(); backlog != BacklogNone && 2*maxRerunQueueWait <= api.GetLockWaitTimeout(rerunTimeout) {
+		// A backlog lengthens the turns, so times that were assigned now would leave the key idle after it.
+		m.refuseWaiter(c, &api.BusyKey{Key: queue.key, RetryAfterMs: api.ConvertToMilliseconds(maxRerunQueueWait), RerunScheduled: backlog == BacklogFinite})
+		return
+	}
 	var isScheduled bool
 	if header.ScheduledRerun {
 		// It has waited already, so it is refused only for another time, or for its deadline.
 		isScheduled = delay+maxRerunQueueWait <= api.GetLockWaitTimeout(rerunTimeout)
-		if queueWait <= waitTimeout && (queueWait <= maxRerunQueueWait || !isScheduled) {
+		if queueWait <= waitTimeout && !isScheduled {
 			return
 		}
 	} else {
-		// Assigned reruns are older, so they count as waiting in front of it.
-		if queueWait+max(queue.lastRerunTime-now, 0) <= min(maxQueueWait, waitTimeout) {
-			return
-		}
 		isScheduled = queue.admitRerun(delay+min(queueWait, maxQueueWait), rerunTimeout)
 	}
 	if isScheduled {

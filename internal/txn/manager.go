@@ -100,6 +100,8 @@ type Replica interface {
 	GetDiskShortage() DiskShortage
 	// GetFormatVersion returns the cluster's active format version, or an earlier one.
 	GetFormatVersion() uint32
+	// GetBacklog reports whether clients have many more calls than the loop admits.
+	GetBacklog() Backlog
 }
 
 // Resources are shared by the Managers of one event loop.

@@ -1,0 +1,55 @@
+package partition
+
+import (
+	"time"
+
+	"github.com/handoffdb/handoffdb/internal/txn"
+)
+
+const (
+	// overloadDuration is how long fresh calls must exclude stale ones before an overload is lasting.
+	// The calls of a burst or a stall are all stale sooner.
+	overloadDuration = 1500 * time.Millisecond
+	// recoveryFactor is how many times faster time without saturation undoes that duration.
+	recoveryFactor = 4
+)
+
+// overloadDetector tells a lasting overload, in which clients refuse their stale calls, from a
+// finite backlog. A client cannot: it sees neither stalls nor the calls of other clients.
+type overloadDetector struct {
+	// A saturation and a backlog last until these times, which cover the time between a client's requests.
+	saturationEndTime, backlogEndTime time.Duration
+	updateTime                        time.Duration
+	// starvedDuration is from 0 to overloadDuration. isLasting changes at those two values.
+	starvedDuration time.Duration
+	isLasting       bool
+}
+
+// recordTurn takes the state of a loop at the end of a turn. It is saturated if more fresh calls
+// wait than its window holds.
+func (d *overloadDetector) recordTurn(now time.Duration, isSaturated, hasStaleCalls, isStalled bool) {
+	elapsed := now - d.updateTime
+	saturated := min(max(d.saturationEndTime-d.updateTime, 0), elapsed)
+	if d.starvedDuration -= recoveryFactor * (elapsed - saturated); hasStaleCalls && !isStalled || d.isLasting {
+		d.starvedDuration += saturated
+	}
+	d.updateTime, d.starvedDuration = now, min(max(d.starvedDuration, 0), overloadDuration)
+	d.isLasting = d.starvedDuration == overloadDuration || d.isLasting && d.starvedDuration > 0
+	if isSaturated {
+		d.saturationEndTime = now + maxGrantInterval
+	}
+	if isSaturated || hasStaleCalls {
+		d.backlogEndTime = now + maxGrantInterval
+	}
+}
+
+// GetBacklog implements txn.Replica.
+func (l *leader) GetBacklog() txn.Backlog {
+	switch d := &l.host.permits.overload; {
+	case d.isLasting:
+		return txn.BacklogLasting
+	case l.host.Loop.Now() < d.backlogEndTime:
+		return txn.BacklogFinite
+	}
+	return txn.BacklogNone
+}
