@@ -45,6 +45,19 @@ The idle figures are three nodes of one cluster, 30 to 40 s after its start. Thr
 
 A ballast in the benchmark driver reduced its collector from 12% to 1% of its profile.
 
+**Total on an idle 32-core machine.** One run of 4 s each, with 50,000 accounts. The new build still had the inline writes
+that are rejected below, deferred outcomes on busy loops too, and lacked the reuse of buffers.
+
+| `bench payments` | Payments/s, before and after | Per core-second | p99, ms | Client µs per payment |
+|---|---|---|---|---|
+| Default | 53,000, 69,400 | 5,349, 6,086 | 24, 21 | 126, 94 |
+| `--one-shot` | 63,100, 83,600 | 6,310, 7,901 | 23, 17 | 73, 47 |
+| That with `--concurrency 4096` | 109,800, 117,700 | 9,228, 9,477 | 154, 108 | 80, 65 |
+| That with `--loops=8`, after only | 142,000 | 9,446 | 82 | 60 |
+| `--rate 750 --partitions 150` | | 408, 505 | 4.5, 4.6 | 408, 403 |
+
+Three further variants of the last row gave 496 to 572 one after another, so single runs cannot separate them.
+
 **Deferred outcomes.** Waiting for the partition's own next entry would take 200 ms at this rate, so an outcome joins a
 batch of any leader on its loop, or leaves at the next tick. A loop with under 40 batches a second defers nothing. The first
 version also deferred on a saturated loop, where the outcomes occupied the window of permits, and the simulator's overload
@@ -59,6 +72,7 @@ round. A writer does not, unless the outcome includes an `Add` or more than 15 w
 | In that commit, `entersyscallblock` around the sync, so that the monitor thread need not poll | 529, 529 | 514, 541 | Three fewer context switches per payment and no less CPU time: the return from the call wakes the monitor anyway |
 | A goroutine that sleeps in a raw system call, so that the monitor thread never parks and backs off | 501, 537 | 567, 605 | 13% and eight fewer switches, but it takes a processor from the scheduler for good, and relies on undocumented behaviour. Its first version stopped the collector, and with it the node |
 | One loop instead of four | 495, 520 | 553, 576 | Halves the capacity: 32,000 payments/s against 69,000 on an idle machine |
+| Eight loops by default | 464, 468 | 434, 439 | 6% more CPU time at the production rate, for 20% more capacity with 4,096 payments in flight. `--loops` remains the choice |
 
 ## Not tried
 
