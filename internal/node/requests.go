@@ -30,7 +30,7 @@ func (n *Node) handleNodeRequest(request *api.Request, client env.Sender) {
 	case *api.Request_GetRoutes:
 		respond(&api.Response{Routes: n.getRoutes(body.GetRoutes)})
 	case *api.Request_GetNodeStatus:
-		n.loop.Post(func() { n.respondWithStatus(body.GetNodeStatus, respond) })
+		n.loop.Post(func() { n.respondWithStatus(body.GetNodeStatus, n.addDiagnostics(body.GetNodeStatus, respond)) })
 	case *api.Request_Bootstrap:
 		respond(&api.Response{BootstrapState: &api.BootstrapState{NodeId: n.id, Record: n.GetClusterRecord()}})
 	case *api.Request_Drain:

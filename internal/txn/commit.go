@@ -92,6 +92,7 @@ func (m *Manager) proposePrepare(c *context, record *api.TransactionRecord) {
 			return
 		}
 		c.state, c.IsCommitting = statePrepared, true
+		m.recordEnd(c, api.TransactionState_TRANSACTION_STATE_PREPARED)
 		observers := c.observers
 		c.observers = nil
 		for _, call := range observers {
@@ -115,6 +116,7 @@ func (m *Manager) commitReadOnly(c *context) {
 	confirm := m.skipIfFrozen(func() {
 		if c.call == call && c.state == stateOpen {
 			m.Metrics.Increment(metrics.ReadOnlyCommits)
+			m.recordEnd(c, api.TransactionState_TRANSACTION_STATE_COMMITTED)
 			m.respond(c, &api.Response{Outcome: &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED}})
 			m.discardContext(c)
 		}
@@ -175,6 +177,7 @@ func (m *Manager) abort(c *context, cause api.AbortCause) {
 		return
 	}
 	m.countAbort(cause)
+	m.recordEnd(c, api.TransactionState_TRANSACTION_STATE_ABORTED)
 	m.releaseLocks(c)
 	c.state, c.abortCause, c.writes = stateAborted, cause, writeSet{}
 	c.deadline = m.Loop.Now() + api.IdleTimeout
@@ -220,6 +223,7 @@ func (m *Manager) logOutcome(c *context, outcome *api.Outcome) {
 // removeFinishedContext removes c after its outcome is applied.
 func (m *Manager) removeFinishedContext(c *context, outcome *api.Outcome) {
 	m.released = slices.DeleteFunc(m.released, func(released *context) bool { return released == c })
+	m.recordEnd(c, outcome.State)
 	m.removeContext(c)
 	for _, call := range c.observers {
 		call.Respond(&api.Response{Outcome: outcome})

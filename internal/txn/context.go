@@ -37,6 +37,9 @@ type context struct {
 	indexset.Link
 	lock.Owner[*context]
 
+	// timeline changes together with state, so they share a cache line.
+	timeline timeline
+
 	state      state
 	abortCause api.AbortCause
 	// abortLimit names the limit behind ABORT_CAUSE_OVERLOADED. A handoff omits it.
@@ -138,6 +141,7 @@ func newContext(id api.TransactionID, priority int64) *context {
 
 func (m *Manager) addContext(id api.TransactionID, priority int64) *context {
 	c := newContext(id, priority)
+	c.timeline.phaseStartTime = m.Loop.Now()
 	m.contextsByID[id] = c
 	m.contexts.Add(c)
 	m.recordChange(c)
@@ -204,6 +208,7 @@ func (m *Manager) takeCall(c *context) Call {
 	c.scan = nil
 	c.call, c.uncheckedConditions, c.queue = nil, nil, nil
 	m.locks.CancelWait(&c.Owner)
+	m.recordCallEnd(c)
 	if c.hasWaited {
 		m.Metrics.Add(metrics.LockWaitMicroseconds, (m.Loop.Now() - c.waitStartTime).Microseconds())
 		c.hasWaited = false

@@ -72,6 +72,7 @@ type keyQueue struct {
 	// overflowTimeout is the longest rerun timeout that no time has fitted since the key was last idle.
 	overflowTimeout time.Duration
 	promotion       readPromotion
+	contention      keyContention
 }
 
 // endTurn updates turnTime to the mean of the samples. Each counts as at most twice their
@@ -114,6 +115,7 @@ func (q *keyQueue) admitRerun(delay, timeout time.Duration) bool {
 // updateQueues follows each execution of the call of c, which had waited in previous if that
 // is not nil. It may abort c and other waiters.
 func (m *Manager) updateQueues(c *context, previous *keyQueue) {
+	m.recordExecution(c)
 	if c.queue = nil; c.IsWaiting() && c.IsLinked() {
 		m.locks.ReleaseTentative(&c.Owner)
 		switch awaited := c.GetAwaitedLock(); {
@@ -145,6 +147,7 @@ func (m *Manager) joinQueue(key []byte) *keyQueue {
 		m.queuesByKey[string(key)] = queue
 	}
 	queue.isUsed = true
+	queue.contention.recordEvent(m.Loop.Now()).waitCount++
 	if now := m.Loop.Now(); m.locks.GetWaiterCount(key) == 1 {
 		if queue.turnStartTime = 0; queue.lastRerunTime < now {
 			queue.idleEndTime, queue.reviewTime, queue.overflowTimeout = now, 0, 0
@@ -164,6 +167,7 @@ func (m *Manager) recordGrant(c *context, queue *keyQueue) {
 	}
 	if queue.turnStartTime != 0 && now > queue.turnStartTime {
 		queue.endTurn(now)
+		queue.contention.recordTurn(now, queue.turnTime)
 	}
 	queue.turnStartTime, queue.turnMode, queue.isUsed = now, mode, true
 	if queue.turnTime != 0 && queue.reviewTime != 0 && now >= queue.reviewTime {
@@ -246,6 +250,9 @@ func getHeader(request *api.Request) *api.TransactionHeader {
 // refuseWaiter aborts waiting transaction c, and tells its client the reason.
 func (m *Manager) refuseWaiter(c *context, reason *api.BusyKey) {
 	m.Metrics.Increment(metrics.BusyKeyRefusals)
+	if c.queue != nil {
+		c.queue.contention.recordEvent(m.Loop.Now()).refusalCount++
+	}
 	c.call = refusedCall{c.call, reason}
 	m.abort(c, api.AbortCause_ABORT_CAUSE_CONFLICT)
 }
@@ -265,6 +272,7 @@ func (c refusedCall) Respond(response *api.Response) {
 
 // sweepQueues forgets the keys that have been without waiters and assigned reruns since the last sweep.
 func (m *Manager) sweepQueues() {
+	m.flushContention()
 	maps.DeleteFunc(m.queuesByKey, func(_ string, queue *keyQueue) bool {
 		wasUsed := queue.isUsed
 		queue.isUsed = false

@@ -8,7 +8,7 @@
 package txn
 
 import (
-	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -68,6 +68,8 @@ type Call interface {
 	GetRequest() *api.Request
 	// GetArrivalTime returns when the request reached the node, on the clock of the loop.
 	GetArrivalTime() time.Duration
+	// GetClient describes the sender for an operator, or returns "".
+	GetClient() string
 	// Respond sends response, or nothing if it is nil. Later calls are ignored.
 	Respond(response *api.Response)
 	// ReserveResult reports whether the client has room for a result of byteCount bytes,
@@ -117,6 +119,8 @@ type Resources struct {
 	// unanswered requests.
 	contextBytes, requestBytes int
 	reads                      readQueue
+	contendedKeys              contendedKeys
+	slowLog                    slowLog
 }
 
 // Manager holds the transactions of one partition's leader.
@@ -292,7 +296,7 @@ func (m *Manager) handleKeepAlive(call Call, keepAlive *api.KeepAlive) {
 			continue
 		}
 		if c := m.contextsByID[api.TransactionID(id)]; c != nil {
-			c.activityTime = m.Loop.Now()
+			c.activityTime, c.timeline.client = m.Loop.Now(), cmp.Or(c.timeline.client, call.GetClient())
 			if c.state == stateAborted {
 				// The client may still be waiting elsewhere, and has yet to learn the cause.
 				c.deadline = m.Loop.Now() + api.IdleTimeout
@@ -314,18 +318,7 @@ func (m *Manager) handleListTransactions(call Call, list *api.ListTransactions) 
 	}
 	response := &api.Response{}
 	for _, c := range contexts[:min(limit, len(contexts))] {
-		info := &api.TransactionInfo{
-			Id: c.ID[:], PartitionId: m.id, State: c.getStateName(),
-			LockCount: uint32(c.GetLockCount()), WriteBytes: uint64(c.writes.byteCount + c.spilledBytes),
-		}
-		const maxBlockerCount = 16
-		for blocker := range m.locks.ListBlockers(&c.Owner) {
-			if info.BlockerIds = append(info.BlockerIds, blocker.ID[:]); len(info.BlockerIds) == maxBlockerCount {
-				break
-			}
-		}
-		info.BlockerIds = slices.CompactFunc(info.BlockerIds, bytes.Equal)
-		response.Transactions = append(response.Transactions, info)
+		response.Transactions = append(response.Transactions, m.describeTransaction(c))
 	}
 	call.Respond(response)
 }

@@ -51,7 +51,7 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 			return
 		}
 	}
-	if c.call != nil {
+	if m.recordRequest(c, call, header); c.call != nil {
 		if c.uncheckedConditions != nil && !proto.Equal(c.call.GetRequest().GetCommit(), call.GetRequest().GetCommit()) {
 			c.uncheckedConditions = nil
 		}

@@ -1,0 +1,101 @@
+package txn
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// minListedIdleTime is the idle time from which a lock holder is listed without a waiter.
+const minListedIdleTime = time.Second
+
+// listBlockers returns up to maxBlockerCount holders that c waits for.
+func (m *Manager) listBlockers(c *context) (blockers []*context) {
+	for holder := range m.locks.ListBlockers(&c.Owner) {
+		if blockers = append(blockers, holder.Value); len(blockers) == maxBlockerCount {
+			break
+		}
+	}
+	return slices.Compact(blockers)
+}
+
+func (m *Manager) describeTransaction(c *context) *api.TransactionInfo {
+	t, now := &c.timeline, m.Loop.Now()
+	info := &api.TransactionInfo{
+		Id: c.ID[:], PartitionId: m.id, State: c.getStateName(), Client: t.describeClient(),
+		LockCount: uint32(c.GetLockCount()), WriteBytes: uint64(c.writes.byteCount + c.spilledBytes),
+	}
+	switch duration := (now - t.phaseStartTime).Microseconds(); t.phase {
+	case phaseLockWait:
+		info.AwaitedKey, info.WaitUs = t.details.awaitedKey, duration
+	case phaseIdle:
+		info.IdleUs = duration
+	}
+	if t.hasBlocked() {
+		info.BlockedCount, info.BlockedKey, info.BlockingUs = t.details.blockedCount, t.details.blockedKey, (now - t.details.firstBlockTime).Microseconds()
+	}
+	for _, blocker := range m.listBlockers(c) {
+		info.BlockerIds = append(info.BlockerIds, blocker.ID[:])
+	}
+	return info
+}
+
+func (t *timeline) hasBlocked() bool { return t.details != nil && t.details.blockedCount > 0 }
+
+// rankedContexts keeps the contexts that entered their phase first, in that order.
+type rankedContexts []managedContext
+
+type managedContext struct {
+	*context
+	manager *Manager
+}
+
+func (r *rankedContexts) addContext(added managedContext, limit int) {
+	index, _ := slices.BinarySearchFunc(*r, added, func(a, b managedContext) int {
+		return cmp.Or(cmp.Compare(a.timeline.phaseStartTime, b.timeline.phaseStartTime), -1)
+	})
+	if index < limit {
+		*r = slices.Insert((*r)[:min(len(*r), limit-1)], index, added)
+	}
+}
+
+// CollectDiagnostics describes the waits and slow transactions of the loop, whose serving
+// leaders have managers. It visits each context once.
+func (r *Resources) CollectDiagnostics(managers []*Manager, limit int) *api.Diagnostics {
+	now := r.Loop.Now()
+	// Many idle transactions must not displace the few that others have waited for.
+	var waiters, blockingHolders, otherHolders rankedContexts
+	for _, m := range managers {
+		m.flushContention()
+		for _, c := range m.contexts.Members() {
+			switch t := &c.timeline; {
+			case t.phase == phaseLockWait:
+				waiters.addContext(managedContext{c, m}, limit)
+			case t.phase != phaseIdle || now-t.phaseStartTime < minListedIdleTime || c.GetLockCount()+c.spilledBytes == 0:
+			case t.hasBlocked():
+				blockingHolders.addContext(managedContext{c, m}, limit)
+			default:
+				otherHolders.addContext(managedContext{c, m}, limit)
+			}
+		}
+	}
+	diagnostics := &api.Diagnostics{
+		ContendedKeys: r.contendedKeys.listLongestWaits(limit, now), SlowTransactions: r.slowLog.listLatest(limit, now), MemoryFull: r.IsMemoryFull(),
+	}
+	holders := slices.Concat(blockingHolders, otherHolders)
+	holders = holders[:min(limit, len(holders))]
+	for _, waiter := range waiters {
+		diagnostics.Waiters = append(diagnostics.Waiters, waiter.manager.describeTransaction(waiter.context))
+		if blockers := waiter.manager.listBlockers(waiter.context); len(blockers) > 0 {
+			if holder := (managedContext{blockers[0], waiter.manager}); !slices.Contains(holders, holder) {
+				holders = append(holders, holder)
+			}
+		}
+	}
+	for _, holder := range holders {
+		diagnostics.Holders = append(diagnostics.Holders, holder.manager.describeTransaction(holder.context))
+	}
+	return diagnostics
+}

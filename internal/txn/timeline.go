@@ -1,0 +1,154 @@
+package txn
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+const (
+	// slowDuration is the time on one partition from which a transaction is logged as slow.
+	slowDuration = 100 * time.Millisecond
+	// maxBlockerCount bounds the holders that are visited for one waiter.
+	maxBlockerCount = 16
+)
+
+// phase is what a transaction spends its time on. See api.SlowTransaction.
+type phase uint8
+
+const (
+	phaseIdle phase = iota
+	phaseAdmission
+	phaseQueue
+	phaseLockWait
+	phaseExecution
+	phaseReplication
+	phaseCount
+)
+
+// timeline divides a transaction's time on this leader into phases. A handoff omits it.
+type timeline struct {
+	client string
+	// details is nil for most transactions.
+	details        *timelineDetails
+	durations      [phaseCount]time.Duration
+	phaseStartTime time.Duration
+	phase          phase
+	// isStarted is set from a request until the commit, prepare or abort.
+	isStarted bool
+}
+
+type timelineDetails struct {
+	// caller is api.TransactionHeader.Caller.
+	caller string
+	// awaitedKey is that of the current or last phaseLockWait.
+	awaitedKey     []byte
+	longestWait    time.Duration
+	longestWaitKey []byte
+	// blockedCount requests have had to wait for the transaction, the first at firstBlockTime
+	// and the last for blockedKey.
+	blockedCount   uint32
+	firstBlockTime time.Duration
+	blockedKey     []byte
+}
+
+func (t *timeline) ensureDetails() *timelineDetails {
+	if t.details == nil {
+		t.details = &timelineDetails{}
+	}
+	return t.details
+}
+
+func (t *timeline) describeClient() string {
+	if t.details == nil || t.details.caller == "" {
+		return t.client
+	}
+	return t.details.caller + " through " + t.client
+}
+
+func (m *Manager) enterPhase(c *context, next phase) {
+	t, now := &c.timeline, m.Loop.Now()
+	duration := now - t.phaseStartTime
+	if t.isStarted {
+		t.durations[t.phase] += duration
+	}
+	if t.phase == phaseLockWait {
+		if duration >= t.details.longestWait {
+			t.details.longestWait, t.details.longestWaitKey = duration, t.details.awaitedKey
+		}
+		if queue := m.queuesByKey[string(t.details.awaitedKey)]; queue != nil {
+			queue.contention.recordEvent(now).waitTime += duration
+		}
+	}
+	t.phase, t.phaseStartTime = next, now
+}
+
+// recordRequest must precede the assignment of call to c.
+func (m *Manager) recordRequest(c *context, call Call, header *api.TransactionHeader) {
+	t := &c.timeline
+	if t.client = call.GetClient(); header.Caller != "" && len(header.Caller) <= api.MaxClientNameBytes {
+		t.ensureDetails().caller = header.Caller
+	}
+	if c.call != nil || c.state != stateOpen {
+		return
+	}
+	now := m.Loop.Now()
+	arrivalTime := min(call.GetArrivalTime(), now)
+	if !t.isStarted {
+		t.isStarted = true
+		t.durations[phaseAdmission] = time.Duration(min(max(call.GetRequest().AdmissionWaitUs, 0), api.MaxTimeout.Microseconds())) * time.Microsecond
+	}
+	t.durations[t.phase] += max(arrivalTime-t.phaseStartTime, 0)
+	t.durations[phaseQueue] += now - arrivalTime
+	t.phase, t.phaseStartTime = phaseExecution, now
+}
+
+// recordExecution follows each execution of the call of c.
+func (m *Manager) recordExecution(c *context) {
+	t := &c.timeline
+	if !c.IsWaiting() {
+		if t.phase == phaseLockWait {
+			m.enterPhase(c, phaseExecution)
+		}
+		return
+	}
+	key := c.GetAwaitedLock().Key
+	if t.phase == phaseLockWait && bytes.Equal(t.details.awaitedKey, key) {
+		return
+	}
+	m.enterPhase(c, phaseLockWait)
+	t.ensureDetails().awaitedKey = key
+	for _, blocker := range m.listBlockers(c) {
+		details := blocker.timeline.ensureDetails()
+		if details.blockedCount++; details.blockedCount == 1 {
+			details.firstBlockTime = m.Loop.Now()
+		}
+		details.blockedKey = key
+	}
+}
+
+// recordCallEnd follows the removal of the call of c, for its response or for its record.
+func (m *Manager) recordCallEnd(c *context) {
+	if c.hasRecord() {
+		m.enterPhase(c, phaseReplication)
+	} else {
+		m.enterPhase(c, phaseIdle)
+	}
+}
+
+// recordEnd logs c if it was slow. Its client waits for nothing here after the first such call.
+func (m *Manager) recordEnd(c *context, state api.TransactionState) {
+	t := &c.timeline
+	if m.enterPhase(c, phaseIdle); !t.isStarted {
+		return
+	}
+	t.isStarted = false
+	var total time.Duration
+	for _, duration := range t.durations {
+		total += duration
+	}
+	if total >= slowDuration {
+		m.logSlowTransaction(c, state, total)
+	}
+}
