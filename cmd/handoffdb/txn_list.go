@@ -12,6 +12,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/diagnosis"
 )
 
 // transactionSummary describes a transaction on one partition.
@@ -23,6 +24,11 @@ type transactionSummary struct {
 	LockCount  uint32   `json:"lock_count"`
 	WriteBytes uint64   `json:"write_bytes"`
 	Blockers   []string `json:"blockers"`
+	Client     jsonText `json:"client,omitempty"`
+	IdleMs     int64    `json:"idle_ms"`
+	// WaitMs and keyFields describe the current lock wait.
+	WaitMs int64 `json:"wait_ms"`
+	keyFields
 }
 
 func newTxnListCommand() *cobra.Command {
@@ -42,7 +48,9 @@ touched. "txn status ID" aborts one.`,
 				if err != nil {
 					return err
 				}
-				return printTransactions(command, transactions)
+				return printResult(command, map[string]any{"transactions": newTransactionSummaries(transactions)}, func(output io.Writer) {
+					printTransactionTable(output, transactions)
+				})
 			})
 		},
 	}
@@ -50,25 +58,29 @@ touched. "txn status ID" aborts one.`,
 	return command
 }
 
-func printTransactions(command *cobra.Command, transactions []*api.TransactionInfo) error {
+func newTransactionSummaries(transactions []*api.TransactionInfo) []transactionSummary {
 	summaries := []transactionSummary{}
 	for _, info := range transactions {
 		var id api.TransactionID
 		copy(id[:], info.Id)
 		summary := transactionSummary{
 			id.String(), info.PartitionId, info.State, time.Since(time.Unix(0, id.StartTime())).Milliseconds(),
-			info.LockCount, info.WriteBytes, []string{},
+			info.LockCount, info.WriteBytes, []string{}, jsonText(info.Client), info.IdleUs / 1000, info.WaitUs / 1000, newKeyFields(info.AwaitedKey),
 		}
 		for _, blockerID := range info.BlockerIds {
 			summary.Blockers = append(summary.Blockers, hex.EncodeToString(blockerID))
 		}
 		summaries = append(summaries, summary)
 	}
-	return printResult(command, map[string]any{"transactions": summaries}, func(output io.Writer) {
-		fmt.Fprintln(output, "ID\tPARTITION\tSTATE\tAGE\tLOCKS\tWRITE BYTES\tBLOCKED BY")
-		for _, s := range summaries {
-			fmt.Fprintf(output, "%s\t%d\t%s\t%v\t%d\t%d\t%s\n",
-				s.ID, s.Partition, s.State, time.Duration(s.AgeMs)*time.Millisecond, s.LockCount, s.WriteBytes, strings.Join(s.Blockers, ","))
-		}
-	})
+	return summaries
+}
+
+func printTransactionTable(output io.Writer, transactions []*api.TransactionInfo) {
+	fmt.Fprintln(output, "ID\tPARTITION\tSTATE\tAGE\tLOCKS\tWRITE BYTES\tIDLE\tCLIENT\tWAIT\tFOR KEY\tBLOCKED BY")
+	for index, s := range newTransactionSummaries(transactions) {
+		info := transactions[index]
+		fmt.Fprintf(output, "%s\t%d\t%s\t%v\t%d\t%d\t%v\t%s\t%v\t%s\t%s\n",
+			s.ID, s.Partition, s.State, time.Duration(s.AgeMs)*time.Millisecond, s.LockCount, s.WriteBytes, diagnosis.ConvertMicroseconds(info.IdleUs),
+			quoteUnlessEmpty([]byte(info.Client)), diagnosis.ConvertMicroseconds(info.WaitUs), quoteUnlessEmpty(info.AwaitedKey), strings.Join(s.Blockers, ","))
+	}
 }

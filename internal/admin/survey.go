@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -42,6 +43,9 @@ func (a *Admin) queryNodes(ctx context.Context, nodeIDs []uint64, query *api.Get
 		if ctx.Err() != nil || router.GetErrorCode(err) == api.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
 			return nil, cmp.Or(err, ctx.Err())
 		} else if err != nil {
+			if errors.Is(err, context.Canceled) {
+				err = fmt.Errorf("node %d has not answered within %v", nodeID, leaderTimeout)
+			}
 			s.failures[nodeID] = err
 			continue
 		}
