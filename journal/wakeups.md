@@ -58,6 +58,13 @@ that are rejected below, deferred outcomes on busy loops too, and lacked the reu
 
 Three further variants of the last row gave 496 to 572 one after another, so single runs cannot separate them.
 
+**Switch pause**, with `--rate 2000 --switch-interval 20ms` on the shared machine, in ms. The p99 is the machine's noise.
+
+| | Before | After |
+|---|---|---|
+| p50 | 7.1, 6.1, 5.8, 5.5, 5.0 | 7.4, 6.3, 6.1, 5.6, 5.1 |
+| p99 | 29, 44, 44, 24, 13 | 28, 42, 38, 18, 15 |
+
 **Deferred outcomes.** Waiting for the partition's own next entry would take 200 ms at this rate, so an outcome joins a
 batch of any leader on its loop, or leaves at the next tick. A loop with under 40 batches a second defers nothing. The first
 version also deferred on a saturated loop, where the outcomes occupied the window of permits, and the simulator's overload
