@@ -31,7 +31,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The 99th percentile of commits is {{ $value | humanizeDuration }}."
+          summary: "The 99th percentile of commits is {{ $value | humanizeDuration }}. `handoffdb diagnose` names the cause."
       - alert: HandoffDBSwitchesTimeOut
         expr: sum(increase(handoffdb_switch_events_total{event="timed_out"}[15m])) > 3
         labels: {severity: warning}
@@ -61,6 +61,30 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The disk of {{ $labels.instance }} is full. Delete rows or add space."
+      - alert: HandoffDBDiskAlmostFull
+        expr: handoffdb_disk_free_bytes < 0.15 * handoffdb_disk_size_bytes unless handoffdb_disk_full == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanize1024 }}B of free disk space. Delete rows or add space."
+      - alert: HandoffDBSlowLogWrites
+        expr: histogram_quantile(0.99, rate(handoffdb_log_sync_duration_seconds_bucket[5m])) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The 99th percentile of log writes on {{ $labels.instance }} is {{ $value | humanizeDuration }}. Look for other programs that use its disk."
+      - alert: HandoffDBCompactionsBehind
+        expr: handoffdb_level0_sublevels >= 20
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Compactions on {{ $labels.instance }} are behind. Reduce the writes, or add cores or disk bandwidth."
+      - alert: HandoffDBFollowersLag
+        expr: handoffdb_lagging_followers > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} followers of {{ $labels.instance }} do not keep up. `handoffdb diagnose` names their nodes."
       - alert: HandoffDBTooManyConnections
         expr: handoffdb_connections > 0.8 * handoffdb_max_connections
         for: 5m
