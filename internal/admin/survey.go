@@ -26,11 +26,7 @@ type survey struct {
 	diagnostics map[uint64]*api.Diagnostics
 }
 
-// surveyNodes fails only if ctx ends or a node refuses the request.
-func (a *Admin) surveyNodes(ctx context.Context, nodeIDs []uint64) (*survey, error) {
-	return a.queryNodes(ctx, nodeIDs, &api.GetNodeStatus{})
-}
-
+// queryNodes fails only if ctx ends or a node refuses the request.
 func (a *Admin) queryNodes(ctx context.Context, nodeIDs []uint64, query *api.GetNodeStatus) (*survey, error) {
 	s := &survey{map[uint64]*api.NodeStatus{}, map[uint64]error{}, map[uint64]*api.Descriptor{}, map[uint64]map[uint64]*api.ReplicaStatus{}, map[uint64]*api.Diagnostics{}}
 	responses := make([]*api.Response, len(nodeIDs))
