@@ -204,10 +204,13 @@ func (r *overloadRun) prepareRun(ctx context.Context) (err error) {
 	}
 	r.stores.Store = r.stores.members[0]
 	load := r.startPayments(ctx, r.data, r.stores, r.options.newSpecification(), workload.RunOptions{Concurrency: r.options.Concurrency})
-	if err := wait.Sleep(ctx, min(r.options.PhaseDuration, maxWarmUpDuration)); err != nil {
-		return err
+	// The first interval is slow, since it includes the first use of each connection.
+	for range 2 {
+		if err := wait.Sleep(ctx, min(r.options.PhaseDuration, maxWarmUpDuration)); err != nil {
+			return err
+		}
+		r.referenceRate = load.finishInterval().PaymentsPerSecond
 	}
-	r.referenceRate = load.total.getFigures().PaymentsPerSecond
 	load.stopPayments()
 	r.memory, err = r.startMemoryMonitor(ctx)
 	return err
