@@ -176,6 +176,9 @@ func (l *leader) execute(c *call) {
 		l.handleMoveReplica(c, body.MoveReplica)
 	default:
 		l.forwardRollbackToChildren(c.request)
+		if c.request.HasPermit() {
+			l.host.permits.clients.recordCall(c, l.host.Loop.Now())
+		}
 		if c.client != nil && l.host.permits.isOverloaded(c.request) {
 			l.manager.Refuse(c)
 		} else {

@@ -23,8 +23,8 @@ const (
 	maxBaseLatency    = 100 * time.Millisecond
 	// minGrantCount spreads the cost of an AcquirePermits, a tenth of a payment's, over several.
 	minGrantCount = 4
-	// maxGrantInterval is how long a full window grants nothing. A loop that applies nothing for
-	// that long is stalled.
+	// maxGrantInterval is how long a full window grants nothing. A loop that has no room for
+	// that long is stalled, or executes what has accumulated in a stall.
 	maxGrantInterval = smoothingFactor * targetLoopDelay
 	// burstFactor is the number of requests beyond the window, in units of
 	// Settings.MinPermitCount, that clients may send before they learn that it is full.
@@ -61,11 +61,12 @@ type permitWindow struct {
 	// grantTime is when requests was last served or empty.
 	grantTime time.Duration
 	hasTimer  bool
-	// applyTime is when a proposal was last applied.
-	applyTime time.Duration
-	overload  overloadDetector
+	// roomTime is when the window last had room, and applyTime when a proposal was last applied.
+	roomTime, applyTime time.Duration
+	overload            overloadDetector
 	// waitingCount is the number of fresh calls that requests stands for.
 	waitingCount int
+	clients      clientCounter
 
 	// isSaturated is set if the last turn left no free permit. saturatedTime sums the time after such turns.
 	isSaturated   bool
@@ -118,12 +119,12 @@ func (w *permitWindow) recordApply(proposalTime time.Duration) {
 
 func (w *permitWindow) hasLongQueue() bool { return len(w.requests) > w.minSize }
 
-// describeWindow tells a client how many permits it may assume.
+// describeWindow tells a client how many permits it may assume. All clients may use theirs at once.
 func (w *permitWindow) describeWindow(response *api.Response) {
 	response.LoopCount, response.HasLongPermitQueue = uint32(w.loopCount), w.hasLongQueue()
 	response.HasLastingOverload = w.overload.isLasting
 	if freeCount := w.getFreeCount(); len(w.requests) == 0 && freeCount > 0 {
-		response.FreePermitCount = uint32(freeCount)
+		response.FreePermitCount = uint32(min(freeCount, max((freeCount+burstFactor*w.minSize)/w.clients.getCount(), 1)))
 	}
 }
 
@@ -151,7 +152,11 @@ func (w *permitWindow) grantPermits() {
 	w.completedCount /= 1 + elapsed/smoothingFactor
 	w.grantCount /= 1 + elapsed
 	w.decayTime = now
-	isStalled := w.proposalCount > 0 && now-w.applyTime > maxGrantInterval
+	if w.getFreeCount() > 0 {
+		w.roomTime = now
+	}
+	// The permits of a long queue's clients can keep the window exceeded while the loop makes progress.
+	isStalled := now-w.roomTime > maxGrantInterval && (!w.hasLongQueue() || now-w.applyTime > maxGrantInterval)
 	w.overload.recordTurn(now, w.waitingCount > w.getSize(), len(w.staleRequests) > 0, isStalled)
 	if len(w.requests)+len(w.staleRequests) == 0 {
 		return

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/env"
 	"github.com/handoffdb/handoffdb/internal/eventloop"
 	"github.com/handoffdb/handoffdb/internal/metrics"
 )
@@ -78,6 +79,23 @@ func TestOverloadedLoopRefusesOnlyNewWorkWithoutGrant(t *testing.T) {
 		w.proposalCount += testPermitCount
 		if actual := w.isOverloaded(testCase.request); actual != testCase.expected {
 			t.Errorf("%s: isOverloaded() = %t, expected %t", testCase.name, actual, testCase.expected)
+		}
+	}
+}
+
+func TestClientsShareAssumedPermits(t *testing.T) {
+	type connection struct {
+		env.Sender
+		index int
+	}
+	for clientCount, expected := range map[int]uint32{1: testPermitCount, 17: testPermitCount, 100: 10, 3000: 1} {
+		w := &permitWindow{minSize: testPermitCount}
+		for index := range 2 * clientCount {
+			w.clients.recordCall(&call{client: connection{index: index % clientCount}, request: &api.Request{}}, time.Second)
+		}
+		var response api.Response
+		if w.describeWindow(&response); response.FreePermitCount != expected {
+			t.Errorf("each of %d clients may assume %d permits, expected %d", clientCount, response.FreePermitCount, expected)
 		}
 	}
 }

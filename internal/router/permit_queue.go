@@ -55,6 +55,9 @@ type remoteLoop struct {
 	// refusedCount is reported with the next AcquirePermits.
 	refusedCount atomic.Uint32
 
+	// queryPacer spaces the queries for leaders while the loop is silent.
+	queryPacer probePacer
+
 	mutex        sync.Mutex
 	fresh, stale permitQueue
 }

@@ -2,6 +2,7 @@ package router
 
 import (
 	"math"
+	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/platform"
@@ -48,6 +49,7 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 	address := r.cache.getAddress(l.node.id)
 	mailbox := r.network.NewMailbox()
 	defer mailbox.Close()
+	var queryTime time.Duration
 	answerTime := r.platform.GetMonotonicTime()
 	for pendingCount := 0; r.platform.GetMonotonicTime()-answerTime < 2*api.MaxPermitRequestDelay; {
 		request, isRequesting := q.planRequest(pendingCount)
@@ -73,6 +75,7 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 		switch response, now := delivery.Response, r.platform.GetMonotonicTime(); {
 		case ok && delivery.Tag == leaderQueryTag:
 			r.cache.observeResponse(response)
+			l.queryPacer.recordResponse(now - queryTime)
 		case response.GetLoopCount() != 0:
 			pendingCount--
 			answerTime = now
@@ -87,7 +90,8 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 			return false
 		case q == &l.fresh && !l.isFull.Load():
 			q.distributePermits(assumedPermitCount, api.Permit_PERMIT_ASSUMED)
-		case q == &l.fresh && now-answerTime >= minQueryDelay && !l.hasLongQueue.Load():
+		case q == &l.fresh && now-answerTime >= minQueryDelay && !l.hasLongQueue.Load() && l.queryPacer.acquire(now):
+			queryTime = now
 			q.queryLeaders(mailbox)
 		}
 	}

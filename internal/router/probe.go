@@ -105,6 +105,10 @@ func (b *Batch) selectOtherReplica(call *Call, route *api.Route, previousID uint
 // probes go to successive replicas.
 func (b *Batch) probeFollower(call *Call, route *api.Route, now time.Duration) {
 	p := call.partition
+	if loop := p.loop.Load(); loop != nil && loop.hasLongQueue.Load() && now-call.sendTime < minResendInterval {
+		// The pacer of a client that sends few calls would learn too late that the cluster is busy.
+		return
+	}
 	nodeID := b.selectOtherReplica(call, route, p.probedID.Load(), now)
 	if nodeID == 0 || !p.probePacer.acquire(now) {
 		return

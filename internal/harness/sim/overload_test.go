@@ -135,6 +135,17 @@ func (s *overloadScript) offerLoad(rate float64, duration, timeout time.Duration
 	s.sleepFor(duration)
 }
 
+// startSwitches moves the two leaders to the idle node in turn.
+func (s *overloadScript) startSwitches(count uint64, interval time.Duration) {
+	s.control.startTask(func() error {
+		for index := range count {
+			s.sleepFor(interval)
+			s.transferLeader(1+index%2, 1+(index+2)%3)
+		}
+		return nil
+	})
+}
+
 func (s *overloadScript) waitForPayments() {
 	for s.openCount > 0 {
 		s.sleepFor(10 * time.Millisecond)
@@ -238,14 +249,7 @@ func TestSwitchesNearCapacityDelayNoPaymentForLong(t *testing.T) {
 		capacity := s.measureCapacity()
 		startTime := s.now
 		const switchCount, switchInterval = 12, 300 * time.Millisecond
-		s.control.startTask(func() error {
-			// The two leaders move to the idle node in turn.
-			for index := range uint64(switchCount) {
-				s.sleepFor(switchInterval)
-				s.transferLeader(1+index%2, 1+(index+2)%3)
-			}
-			return nil
-		})
+		s.startSwitches(switchCount, switchInterval)
 		s.offerLoad(0.9*capacity, (switchCount+1)*switchInterval, paymentTimeout)
 		s.waitForPayments()
 		s.requireCommits(startTime, goodputLatency)

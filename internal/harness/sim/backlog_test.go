@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestBurstSoonAfterLastingOverloadCommitsCompletely(t *testing.T) {
+	runOverloadScript(t, paymentKind{isCrossPartition: true}, 1, func(s *overloadScript) {
+		capacity := s.measureCapacity()
+		s.offerLoad(4*capacity, 3*time.Second, paymentTimeout)
+		s.sleepFor(1500 * time.Millisecond)
+		startTime := s.now
+		for range int(3 * capacity) {
+			s.startPayment(paymentTimeout, nil)
+		}
+		s.waitForPayments()
+		s.require(s.clients[0].GetStatistics().Overloads > 0, "the overload refused no payment, expected some")
+		s.requireCommits(startTime, 8*time.Second)
+	})
+}
+
+func TestBacklogOfStalledClusterDrainsWithoutRefusal(t *testing.T) {
+	runOverloadScript(t, paymentKind{isOneShot: true}, 1, func(s *overloadScript) {
+		capacity := s.measureCapacity()
+		startTime := s.now
+		for _, m := range s.machines {
+			m.process.isPaused = true
+			s.schedule(3*time.Second, m.process.resumeExecution)
+		}
+		s.offerLoad(0.6*capacity, 5*time.Second, paymentTimeout)
+		s.waitForPayments()
+		s.requireCommits(startTime, 12*time.Second)
+	})
+}
+
+func TestBurstWithBusyPayeeCommitsCompletely(t *testing.T) {
+	runOverloadScript(t, paymentKind{}, 1, func(s *overloadScript) {
+		// The payee has time for its payments, but not at its turn time during the burst.
+		const busyCount, timeout = 200, 15 * time.Second
+		otherCount, startTime := int(2*s.measureCapacity())/busyCount+1, s.now
+		var tasks []*future
+		for number := range busyCount {
+			for range otherCount {
+				s.startPayment(timeout, nil)
+			}
+			tasks = append(tasks, s.clientHosts[0].startTask(func() error {
+				return s.executePayment(s.clientHosts[0].newTimeoutContext(timeout), s.clients[0], fmt.Appendf(nil, "%s-%d", firstKey, number), firstKey)
+			}))
+		}
+		for _, payment := range tasks {
+			s.requireSuccess("pay the busy payee", s.waitForTask("a payment", payment))
+		}
+		s.waitForPayments()
+		s.requireCommits(startTime, timeout)
+	})
+}
+
+// A payment waits for a permit for at most half of its timeout of 2 s, and must commit in the rest.
+func TestAdmittedPaymentsCommitDuringSwitchesInOverload(t *testing.T) {
+	runOverloadScript(t, paymentKind{isCrossPartition: true}, 1, func(s *overloadScript) {
+		capacity := s.measureCapacity()
+		const switchCount, switchInterval = 9, 300 * time.Millisecond
+		s.startSwitches(switchCount, switchInterval)
+		startTime, duration := s.now, (switchCount+1)*switchInterval
+		s.offerLoad(4*capacity, duration, 2*goodputLatency)
+		s.waitForPayments()
+		s.requireOnlyRefusals()
+		goodput := s.getGoodput(startTime, duration)
+		s.require(goodput >= capacity/2, "goodput is %.0f/s, expected at least half of the capacity of %.0f/s", goodput, capacity)
+	})
+}

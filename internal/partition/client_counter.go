@@ -1,0 +1,29 @@
+package partition
+
+import (
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/env"
+)
+
+// clientCounter counts the connections that have used a loop in the current or the previous
+// api.IdleTimeout.
+type clientCounter struct {
+	clients       map[env.Sender]struct{}
+	previousCount int
+	periodEndTime time.Duration
+}
+
+func (c *clientCounter) recordCall(received *call, now time.Duration) {
+	if now >= c.periodEndTime {
+		*c = clientCounter{clients: map[env.Sender]struct{}{}, previousCount: len(c.clients), periodEndTime: now + api.IdleTimeout}
+	}
+	// Each large request has a Sender of its own.
+	if _, isKnown := c.clients[received.client]; !isKnown && !isBulkRequest(received.request) {
+		c.clients[received.client] = struct{}{}
+	}
+}
+
+// getCount returns at least 1.
+func (c *clientCounter) getCount() int { return max(len(c.clients), c.previousCount, 1) }
