@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -35,6 +34,10 @@ type sizeEstimate struct {
 // waits only for ranges without an estimate, and renews old estimates afterwards.
 func (n *Node) fillSizes(replicas []*api.ReplicaStatus, done func()) {
 	var unknown []*api.ReplicaStatus
+	isQueued := make(map[uint64]bool, len(n.sizeRenewals))
+	for _, queued := range n.sizeRenewals {
+		isQueued[queued.Route.Partition.Id] = true
+	}
 	for _, replica := range replicas {
 		partition := replica.Route.Partition
 		cached := n.sizes[partition.Id]
@@ -44,7 +47,7 @@ func (n *Node) fillSizes(replicas []*api.ReplicaStatus, done func()) {
 		case cached.rangeGeneration != partition.RangeGeneration:
 			unknown = append(unknown, replica)
 		case age < cached.maxAge && (age < minSizeAge || cached.appliedIndex == replica.AppliedIndex):
-		case !slices.ContainsFunc(n.sizeRenewals, func(queued *api.ReplicaStatus) bool { return queued.Route.Partition.Id == partition.Id }):
+		case !isQueued[partition.Id]:
 			n.sizeRenewals = append(n.sizeRenewals, &api.ReplicaStatus{Route: replica.Route, AppliedIndex: replica.AppliedIndex})
 			if len(n.sizeRenewals) == 1 {
 				n.renewSizes(1)
