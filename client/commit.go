@@ -156,9 +156,6 @@ func (t *Txn) handleVote(batch *router.Batch, p *participant, vote *api.Outcome)
 func (t *Txn) settleOutcome(ctx context.Context, reason error) error {
 	outcome, err := t.client.queryOutcome(ctx, t.id, true, 0)
 	switch cause := errors.Unwrap(reason); {
-	case errors.Is(reason, ErrPermissionDenied) && errors.Is(err, ErrPermissionDenied):
-		// The role permits no transaction, so no participant has executed a copy of the commit.
-		return t.abort(reason)
 	case err != nil && errors.Is(cause, err):
 		// ctx had already ended, and cause names the partition that did not answer.
 		return t.endWithUnknownOutcome(cause)

@@ -189,15 +189,16 @@ func (t *Txn) handleCall(ctx context.Context, batch *router.Batch, p *participan
 	p.needsFence = p.needsFence || p.isOpeningContext() && p.call.IsResent()
 	var err error
 	code := router.GetErrorCode(p.call.Err)
-	t.isCommitRepeated = t.isCommitRepeated || statement == nil && p.call.Err != nil && code != api.ErrorCode_ERROR_CODE_OVERLOADED
+	isDenied := code == api.ErrorCode_ERROR_CODE_PERMISSION_DENIED
+	t.isCommitRepeated = t.isCommitRepeated || statement == nil && p.call.Err != nil && code != api.ErrorCode_ERROR_CODE_OVERLOADED && !isDenied
 	switch {
 	case code == api.ErrorCode_ERROR_CODE_RANGE_CHANGED:
 		return t.handleRangeChange(ctx, batch, p)
 	case code == api.ErrorCode_ERROR_CODE_CONTEXT_LOST:
 		err = t.startRebuild(p)
-	case router.IsDiskFull(p.call.Err):
-		// If p has refused its only copy of Commit, it never prepares. That spares the
-		// full disk the record of a status query.
+	case router.IsDiskFull(p.call.Err), isDenied:
+		// If p has refused its only copy of Commit, it never prepares. That spares a
+		// full disk the record of a status query, which a reader may not send.
 		if statement == nil && !p.call.IsResent() && !t.isCommitRepeated && !t.isDetached() {
 			t.isCommitSent = false
 		}
