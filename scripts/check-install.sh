@@ -20,6 +20,11 @@ archive=$("$root/scripts/release.sh" dist)
 (cd dist && sha256sum --check ./*.sha256)
 tar -xzf "$archive"
 ./handoffdb-*/handoffdb demo --duration 2s
+for page in handoffdb-*/*.md handoffdb-*/*/*.md; do
+	for target in $(grep -oE '[^]]\]\([^#:)]*[./][^#:)]*[#)]' "$page" | sed 's/.*(//; s/.$//'); do
+		[ -e "$(dirname "$page")/$target" ] || { echo "$page links to $target, which the archive lacks" >&2; exit 1; }
+	done
+done
 
 echo "== Git URL"
 git -c advice.detachedHead=false clone --quiet "file://$root" source
