@@ -19,12 +19,13 @@ func (s *Server) recordActivity() {
 }
 
 // activitySender adds the samples that one request has asked for to its response.
+// It must be used as a pointer, since an event loop uses its senders as map keys.
 type activitySender struct {
 	env.Sender
 	samples []*api.ActivitySample
 }
 
-func (s activitySender) Send(message proto.Message) {
+func (s *activitySender) Send(message proto.Message) {
 	if status := message.(*api.Response).NodeStatus; status != nil {
 		status.Activity = s.samples
 	}

@@ -74,7 +74,7 @@ func (s *Server) serveClient(conn *transport.Conn, limited *connlimit.Conn) erro
 			sender = &releasingSender{c, release}
 		}
 		if unixSecond := request.GetGetNodeStatus().GetActivityAfter(); unixSecond != 0 {
-			sender = activitySender{sender, s.activity.ListAfter(unixSecond)}
+			sender = &activitySender{sender, s.activity.ListAfter(unixSecond)}
 		}
 		if err := security.AuthorizeRequest(role, request); err == nil {
 			s.node.HandleRequest(request, sender)
