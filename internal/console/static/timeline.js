@@ -58,7 +58,7 @@ export function setSamples(allSamples, memberCount) {
 
 /** @returns {void} */
 function drawTimeline() {
-  if (samples.length === 0) return;
+  if (samples.length === 0 || getColumnWidth() <= 0) return;
   const { width, height } = svg.getBoundingClientRect();
   const right = width - margin.right;
   const barBottom = height - margin.bottom;
