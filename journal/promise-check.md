@@ -1,12 +1,82 @@
 # Checking the promises
 
-Three independent checks, newest first. Each was made by a model that wrote neither the product nor its tests.
+Four independent checks, newest first. Each was made by a model that wrote neither the product nor its tests.
 
 | Commit | Where | Result |
 |---|---|---|
+| 5346fbc | One machine, 39 scenarios | No wrong answer in 2,829,540 attempts. A sudden overload of a very slow node can leave a few outcomes unknown |
 | b8e1754 | Five machines | No wrong answer in 1,934,086 attempts. A compaction can delay a node's start by over 10 s |
 | cff9ea1 | One machine, 28 scenarios | No wrong answer in 480,038 attempts. Four faults were found up to that commit |
 | 2526d38 | Several machines, and one | No wrong answer. Four findings about delays |
+
+## Check of 5346fbc, on one machine
+
+### Problem
+
+Since the check of b8e1754, the server has gained permits, a scheduler, request deadlines, escrow, a new handoff,
+outcome blocks with a gossiped purge, and its own memtables. The earlier workload had no bounded `Add`, hot key or
+overload. Its outcomes never expired, and its values were mostly a few bytes.
+
+### Promises and their checks
+
+| Promise | Check |
+|---|---|
+| Floors and ceilings hold, also in snapshots | Every read and the final state are within the bounds. Each committed `Add` fits some value that the committed ones allow during its call |
+| No `Add` is refused because of one that aborts | Each refusal is explained by committed `Add`s alone. A quarter of the transactions have a condition that fails |
+| A busy-key abort or a refusal has no effects | Each attempt writes a row of its own. Timeouts are 2 ms to 1 s, and some holders keep the lock for 600 ms |
+| Lock waits and overloads leave no outcome unknown | No unknown result without a fault, for timeouts of 400 ms or more |
+| The purge loses no half of a transaction, and no answer changes | Status queries and resent gateway commits at up to three times the retention. `expired` is allowed only after the retention, and the rows then decide the outcome |
+| A snapshot waits for the prepared writers in its range | A snapshot of one key, right after its commit is acknowledged |
+| Rows survive flushes, compactions and checkpoints | Values of up to 32 KiB whose bytes are verified, and scans of deleted rows in snapshots that are up to 3 s old |
+| Active transactions survive drains, and commit within 1 s | Each changes its state every 1.25 s without rebuild, so an outdated handoff leaves a wrong row |
+
+Eleven scenarios were added to the 28 of cff9ea1, and those now run the new workloads too:
+
+- **Contention:** 700 bounded `Add`s per second, or 1,000 requests per second on two pairs of keys, during switches, splits, moves and crashes.
+- **Overload:** 18,000 payments per second on three nodes that share one CPU and serve at most 5,000, with a kill, a pause and a SIGTERM. It runs with both builds' clients.
+- **Purge:** a retention of 2 or 3 s, with crashes, or with two of five nodes away for 13 s.
+- **Storage:** a cache of 8 MiB, with kills, or with wipes, old disks and about 100 replica moves.
+- **Drains:** one per second, with 10,000 active transactions on 48 partitions.
+- **Builds:** leaders of 2b5ac65 and the new build under contention and crashes. A downgrade of all nodes at format version 1, after flushes and purges, and a second upgrade.
+
+The checker rejects all 43 doctored histories, 20 of them new. Each of three defective servers also failed its scenario:
+
+| Defect | Detected as |
+|---|---|
+| A new leader rebuilds no reservations | 171 crossed bounds |
+| An `Add` that should wait is refused | 624 unjustified refusals |
+| The purge deletes commits that name a silent partition | One half-applied transaction, in each of two runs. That margin is small, so repeat the scenario after a change to the purge |
+
+### Results
+
+At 5346fbc all 39 scenarios passed: 2,829,540 attempts, 1,212,043 commits, 51,257 unknown outcomes and 245,639 status
+answers. Over 100 scenario runs at earlier commits, from c5a32c7 on, had no wrong answer either.
+
+The machine was shared, with a load of 40 to 150 on 32 cores. Several runs exceeded a time bound while the recorder
+itself stalled, or while other work had most CPUs. These were repeated on reserved CPUs:
+
+| Run | Result |
+|---|---|
+| Overloads of 12,000, 18,000 and 30,000 payments per second | No payment with a timeout of 1 to 3 s ended unknown before the first fault, and no open transaction aborted |
+| The same with six busy loops on the servers' CPU, and three sudden starts | 6 of 216,000 payments ended unknown. The three that were inspected had timeouts near 1.1 s, and sent their commit with 0.2 to 0.4 s left |
+| 3,000 bounded `Add`s per second near their bounds | No unknown outcome except with the shortened timeouts, and other payments took at most 0.17 s. Snapshots of those accounts took 4 s at the median. There were 4 splits, against 52 at 700 per second |
+| 60,000 active transactions on three nodes with four threads each | None of 207,876 aborted, and their slowest commit took 0.98 s. New transactions waited for up to 6.8 s. The nodes were overloaded, which the guarantees exclude, and the recorder stalled too |
+| The same, with a saturated recorder | Commits took up to 3.2 s, and one of 173,327 aborted as settled |
+
+With 10,000 active transactions, three of four runs on shared CPUs kept every bound. In the fourth, the recorder stalled 605 times and a commit took 1.9 s.
+
+### Wrong guesses
+
+- One overload seemed to collapse for a minute as the switches began. A restart in it took 13 s, so its CPU was probably starved. It did not recur on reserved CPUs.
+- A clone seemed to exit after its takeover. The scenario had resumed the original before the takeover, and now waits for it.
+- Full disks seemed to refuse deletes. That is documented while a snapshot is open, so the scenario now repeats a delete after that refusal only.
+- The purge by closed timestamps keeps a tenth as many outcomes as its predecessor, which looked like a stall. A partition now becomes silent later, so fewer commits need a copy.
+
+### Not checked
+
+- The 1 s bound for 60,000 active transactions on one node that has spare capacity.
+- Power loss, network cuts and skewed clocks. A killed process loses no unsynced writes.
+- Goodput, the time of a busy-key refusal, and data larger than memory.
 
 ## Check of b8e1754, on five machines
 
