@@ -12,8 +12,6 @@ const (
 	overloadDuration = 1500 * time.Millisecond
 	// recoveryFactor is how many times faster time without saturation undoes that duration.
 	recoveryFactor = 4
-	// stallFactor covers a load of two thirds of the capacity.
-	stallFactor = 2
 )
 
 // overloadDetector tells a lasting overload, in which clients refuse their stale calls, from a
@@ -22,10 +20,7 @@ type overloadDetector struct {
 	// A saturation and a backlog last until these times, which cover the time between a client's requests.
 	saturationEndTime, backlogEndTime time.Duration
 	updateTime                        time.Duration
-	// stallDuration is how long the stale calls have waited for a stalled loop. What has accumulated
-	// in a stall may saturate the loop for stallFactor times as long.
-	stallDuration time.Duration
-	// starvedDuration is from 0 to overloadDuration plus that time. isLasting changes at those two values.
+	// starvedDuration is from 0 to overloadDuration. isLasting changes at those two values.
 	starvedDuration time.Duration
 	isLasting       bool
 }
@@ -35,17 +30,11 @@ type overloadDetector struct {
 func (d *overloadDetector) recordTurn(now time.Duration, isSaturated, hasStaleCalls, isStalled bool) {
 	elapsed := now - d.updateTime
 	saturated := min(max(d.saturationEndTime-d.updateTime, 0), elapsed)
-	if !hasStaleCalls {
-		d.stallDuration = 0
-	} else if isStalled && !d.isLasting {
-		d.stallDuration += saturated
-	}
-	limit := overloadDuration + stallFactor*d.stallDuration
 	if d.starvedDuration -= recoveryFactor * (elapsed - saturated); hasStaleCalls && !isStalled || d.isLasting {
 		d.starvedDuration += saturated
 	}
-	d.updateTime, d.starvedDuration = now, min(max(d.starvedDuration, 0), limit)
-	d.isLasting = d.starvedDuration == limit || d.isLasting && d.starvedDuration > 0
+	d.updateTime, d.starvedDuration = now, min(max(d.starvedDuration, 0), overloadDuration)
+	d.isLasting = d.starvedDuration == overloadDuration || d.isLasting && d.starvedDuration > 0
 	if isSaturated {
 		d.saturationEndTime = now + maxGrantInterval
 	}
