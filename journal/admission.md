@@ -1,6 +1,6 @@
 # Admission
 
-This replaces the mechanisms of `overload.md`. All timed figures are single runs on eight CPUs of a shared 32-core
+This replaces the mechanisms of `overload.md`, and `overload-on-separate-machines.md` has later changes. All timed figures are single runs on eight CPUs of a shared 32-core
 virtual machine, which the three one-core nodes and the driver used together, unless stated otherwise. The
 machine's load average was 25 to 80, and the capacity of one workload varied by a factor of two between runs.
 
