@@ -100,3 +100,55 @@ when it took its leaders. It also had 7 sublevels in level 0 and 340 MB of compa
 
 The engine has since begun to load all indexes and filters at its start. With that change, 8 million accounts
 and 30 s away, the slowest payment of the phase took 74 ms, in one run. Neither run had the full size.
+
+## Full size and the largest size, on an idle machine
+
+Commit a9b7093 ran on an otherwise idle 32-core machine, with the flags of `docs/performance.md`. Every run
+verified its data, and had no failed payment, no snapshot and no abort other than 19 conflicts in run 2. Runs 4
+and 5 had no `--cache-dir`. Latencies are p99 / maximum, in ms.
+
+| Run | Accounts | Capacity; rate | Control | `p99_ratio` | `extra_memory_mb` | Duration |
+|---|---|---|---|---|---|---|
+| 1 | 40 million | 50,712; 30,427 | 18.5 / 58 | 1.26 | 1,285 | 367 s, of which loading took 47 |
+| 2 | 40 million | 60,976; 36,585 | 15.2 / 60 | 5.49 | 1,500 | 305 s |
+| 3 | 40 million | 62,015; 37,209 | 15.3 / 56 | 1.52 | 1,444 | 296 s |
+| 4 | 130 million | 26,015; 15,609 | 59.5 / 210 | 0.48 | 1,073 | 507 s, of which loading took 225 |
+| 5 | 190 million | 26,665; 15,999 | 55.1 / 236 | 0.92 | 2,326 | 667 s, of which loading took 365 |
+
+| Run, node | Replicas, GB | Catch-up, s | `drain` | `absence` | `return` | `leader_return` |
+|---|---|---|---|---|---|---|
+| 1, 1 | 5.8 | 9.1 | 14.6 / 22 | 20.5 / 92 | 27.8 / 58 | 46.2 / 136 |
+| 1, 2 | 6.9 | 11.0 | 17.0 / 24 | 26.1 / 222 | 26.0 / 55 | 26.2 / 81 |
+| 1, 3 | 7.7 | 8.9 | 18.3 / 34 | 15.8 / 94 | 26.0 / 60 | 26.1 / 65 |
+| 2, 1 | 5.9 | 24.8 | 11.4 / 16 | 28.9 / 183 | 193.8 / 459 | 23.1 / 70 |
+| 2, 2 | 7.2 | 8.1 | 20.7 / 30 | 21.8 / 113 | 28.7 / 62 | 22.3 / 44 |
+| 2, 3 | 8.1 | 7.5 | 12.1 / 24 | 17.3 / 125 | 35.8 / 93 | 15.2 / 36 |
+| 3, 1 | 5.9 | 8.8 | 20.4 / 29 | 17.8 / 82 | 33.5 / 91 | 19.6 / 65 |
+| 3, 2 | 7.2 | 7.9 | 18.8 / 27 | 17.7 / 103 | 28.7 / 65 | 17.6 / 47 |
+| 3, 3 | 7.8 | 11.3 | 25.1 / 44 | 16.5 / 92 | 30.2 / 73 | 51.3 / 167 |
+| 4, 1 | 17.5 | 4.7 | 289.8 / 357 | 39.8 / 289 | 14.0 / 31 | 8.0 / 18 |
+| 4, 2 | 18.0 | 4.3 | 8.7 / 17 | 9.3 / 82 | 14.9 / 27 | 6.7 / 21 |
+| 4, 3 | 18.4 | 5.8 | 8.3 / 12 | 8.7 / 79 | 15.3 / 29 | 8.3 / 18 |
+| 5, 1 | 25.5 | 11.0 | 87.3 / 183 | 78.7 / 376 | 32.5 / 128 | 88.8 / 201 |
+| 5, 2 | 26.0 | 8.7 | 10.4 / 14 | 12.1 / 189 | 56.3 / 181 | 8.7 / 46 |
+| 5, 3 | 26.5 | 4.7 | 6.9 / 12 | 44.3 / 149 | 17.4 / 35 | 10.3 / 20 |
+
+The stall at the return of the leaders is gone: 36 to 167 ms at full size, against up to 2.5 s before, at
+nearly twice the rate. The slow catch-up of run 2 was not traced. The virtual CPUs waited only 4 s for the host in
+that run, so the host's CPUs do not explain it. The disk, which all nodes share, was not observed.
+
+Runs 4 and 5 measured their capacity and control directly after loading, probably while its compactions still
+ran. Their controls are slower than most later phases, so their `p99_ratio` is too favourable, and their rate may be
+less than 60% of the settled capacity. Both had their slowest payment in the first round.
+
+The disk had 85 GB free. The cache of 40 million accounts took 19 GB, and a run up to 33 GB more. From that I
+guessed that 130 million accounts would fill the disk, but they took 53 GB at the peak. 190 million took 75 GB.
+
+The same commit ran `large-txn --concurrency 4 --server-cores 2 --round-trip 2ms --cleanup-duration 2s` three
+times, with verified data and no failed payment:
+
+| Write rate, MB/s | Longest pause, ms | Extra memory, MB | Slowest small commit of each phase, in order, ms |
+|---|---|---|---|
+| 97.8 | 44 | 179 | 46, 17, 39, 16, 30, 61, 36 |
+| 98.7 | 18 | 176 | 50, 21, 25, 17, 25, 53, 27 |
+| 100.9 | 19 | 179 | 42, 10, 27, 9, 26, 50, 32 |
