@@ -6,7 +6,8 @@ All runs are of commit 4871b90 and verified their data. `docs/performance.md` ha
 
 To get three runs of each case in the time, three lanes of nine CPUs ran side by side, and three five-minute outages ran
 on the other five CPUs. All six clusters synced to one disk. That changes results: the p99 of a switch's pause was 21.1, 18.7
-and 21.4 ms there, and 4.2, 5.5 and 4.8 ms alone. The storm's slowest commits are probably inflated too, but were not repeated alone.
+and 21.4 ms there, and 4.2, 5.5 and 4.8 ms alone. I guessed that the storm's slowest commits were inflated too, and was wrong. Repeated
+while tests ran on two other CPUs, the active storm gave 127, 198 and 99 ms, and three drains 134, 158 and 116 ms.
 
 ## Against 327380f, alternating on the idle machine
 
@@ -14,6 +15,7 @@ and 21.4 ms there, and 4.2, 5.5 and 4.8 ms alone. The storm's slowest commits ar
 |---|---|---|
 | Saturated, 10 s, per core-second | 3,643, 3,442, 3,616 | 5,328, 5,301, 5,440 |
 | Its payments/s | 50,847, 48,349, 50,659 | 71,051, 71,518, 74,270 |
+| `--rate 750 --partitions 150`, per core-second, beside tests on two CPUs | 335, 336, 316 | 419, 432, 418 |
 | Switch pause p99, ms | 5.4, 5.4, 5.1 | 4.2, 5.5, 4.8 |
 
 The driver of 4871b90 also collects garbage less often, which raises its rate and so the servers' batches. A commit that
@@ -39,7 +41,7 @@ A node treats 1.5 s of saturation as a lasting overload, and the backlog of the 
 
 38 of 39 scenarios passed. In `downgrade`, a released gateway refused a commit with a ceiling, the recorder took that for an
 abort, and its own late resend committed the transaction after the upgrade. That release tells the caller to roll back after
-such a refusal; `docs/gateway.md` now says so for upgrades. In `overload`, two commits with a deadline of about 1 s ended with an
+such a refusal; `docs/gateway.md` now says so for upgrades. With a recorder that does, four further runs with both builds passed. In `overload`, two commits with a deadline of about 1 s ended with an
 unknown outcome although no fault was injected.
 
 One of three four-minute absences counted one cancelled attempt. It belongs to no phase's payments, so presumably to a prober.
