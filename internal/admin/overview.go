@@ -36,12 +36,8 @@ func (a *Admin) GetOverview(ctx context.Context, query *api.GetNodeStatus) (*Ove
 	if err != nil {
 		return nil, err
 	}
-	var nodeIDs []uint64
-	for _, node := range nodes {
-		nodeIDs = append(nodeIDs, node.Id)
-	}
 	deadline := a.platform.GetMonotonicTime() + leaderTimeout
-	s, err := a.queryNodes(ctx, nodeIDs, query)
+	s, err := a.queryNodes(ctx, listNodeIDs(nodes), query)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +45,8 @@ func (a *Admin) GetOverview(ctx context.Context, query *api.GetNodeStatus) (*Ove
 	// the first leader that is found, or a cluster with constant switches would never settle.
 	leaders := map[uint64]*api.ReplicaStatus{}
 	for isLate := false; ; isLate = a.platform.GetMonotonicTime() >= deadline {
-		if nodeIDs = s.collectLeaders(leaders); len(nodeIDs) == 0 || isLate {
+		nodeIDs := s.collectLeaders(leaders)
+		if len(nodeIDs) == 0 || isLate {
 			break
 		}
 		if err := a.platform.Sleep(ctx, electionPollInterval); err != nil {

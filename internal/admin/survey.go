@@ -82,11 +82,7 @@ func (a *Admin) queryCluster(ctx context.Context, statusQuery *api.GetNodeStatus
 	if err != nil {
 		return nil, err
 	}
-	var nodeIDs []uint64
-	for _, node := range nodes {
-		nodeIDs = append(nodeIDs, node.Id)
-	}
-	s, err := a.queryNodes(ctx, nodeIDs, statusQuery)
+	s, err := a.queryNodes(ctx, listNodeIDs(nodes), statusQuery)
 	if err != nil {
 		return nil, err
 	}
@@ -94,6 +90,13 @@ func (a *Admin) queryCluster(ctx context.Context, statusQuery *api.GetNodeStatus
 		return nil, errors.Join(slices.Collect(maps.Values(s.failures))...)
 	}
 	return s, a.addDirectory(ctx, s, slices.Min(slices.Collect(maps.Keys(s.nodes))))
+}
+
+func listNodeIDs(nodes []*api.NodeInfo) (nodeIDs []uint64) {
+	for _, node := range nodes {
+		nodeIDs = append(nodeIDs, node.Id)
+	}
+	return nodeIDs
 }
 
 // addDirectory adds the partitions that nodeID knows of.
