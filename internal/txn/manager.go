@@ -351,10 +351,8 @@ func (m *Manager) getMaxTimestamp() int64 {
 	return max(m.partition.State.Clock, m.Runtime.GetWallTime()+int64(maxClockLead))
 }
 
-func (m *Manager) shedCall(call Call, reason string) { m.shedWithDelay(call, reason, minRetryDelay) }
-
-func (m *Manager) shedWithDelay(call Call, reason string, retryDelay time.Duration) {
-	call.Respond(m.newShedResponse(reason, retryDelay))
+func (m *Manager) shedCall(call Call, reason string) {
+	call.Respond(m.newShedResponse(reason, minRetryDelay))
 }
 
 // newShedResponse also counts the request as shed.
