@@ -207,7 +207,7 @@ func (m *Manager) Close() {
 
 // Handle executes a valid request. It must not be called after Freeze.
 func (m *Manager) Handle(call Call) {
-	if m.dropIfLate(call) {
+	if m.answerFromRecord(call) || m.dropIfLate(call) {
 		return
 	}
 	switch body := call.GetRequest().Body.(type) {

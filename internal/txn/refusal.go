@@ -6,6 +6,9 @@ const overloadReason = "the node is overloaded"
 
 // Refuse is Handle for a request that would add new work to an overloaded loop.
 func (m *Manager) Refuse(call Call) {
+	if m.answerFromRecord(call) {
+		return
+	}
 	request := call.GetRequest()
 	if len(request.GetCommit().GetParticipants()) < 2 || request.Permit != api.Permit_PERMIT_UNSPECIFIED {
 		m.shedCall(call, overloadReason)
@@ -16,7 +19,7 @@ func (m *Manager) Refuse(call Call) {
 	c := m.contextsByID[id]
 	if c != nil {
 		m.Handle(call)
-	} else if !m.reportRecord(call, id, nil) && !m.rejectIfSplit(call) && !m.rejectIfFenced(call) {
+	} else if !m.rejectIfSplit(call) && !m.rejectIfFenced(call) {
 		c = m.addContext(id, 0)
 		c.addObserver(call)
 		m.logOutcome(c, api.NewLimitOutcome(overloadReason))

@@ -11,19 +11,32 @@ import (
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
-// handleTransactional finds or creates the context of a statement or commit, and
-// runs the request in it.
-func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) {
+// answerFromRecord answers a statement or commit whose transaction has a record here.
+//
+// Invariant: it precedes every refusal, since a refusal tells the client that the commit
+// was not logged. Even the only copy of a commit may have a record: a leader that is
+// elected again dispatches the unanswered calls of its previous term.
+func (m *Manager) answerFromRecord(call Call) (isAnswered bool) {
+	header := getHeader(call.GetRequest())
+	if header == nil {
+		return false
+	}
 	id := api.TransactionID(header.Id)
 	c := m.contextsByID[id]
-	// A record takes precedence over RANGE_CHANGED and CONTEXT_LOST, which tell
-	// the client that this commit was not logged here.
 	if m.reportRecord(call, id, c) {
 		if call.GetRequest().GetCommit() != nil {
 			m.Metrics.Increment(metrics.DuplicateCommits)
 		}
-		return
+		return true
 	}
+	return false
+}
+
+// handleTransactional finds or creates the context of a statement or commit whose
+// transaction has no record, and runs the request in it.
+func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) {
+	id := api.TransactionID(header.Id)
+	c := m.contextsByID[id]
 	if m.rejectIfSplit(call) || m.rejectIfFenced(call) {
 		return
 	}
