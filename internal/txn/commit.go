@@ -88,9 +88,6 @@ func (m *Manager) proposePrepare(c *context, record *api.TransactionRecord) {
 	record.Locks, record.Participants, record.Priority = exportLocks(c), c.participants, c.Priority
 	m.propose(&api.Command{Body: &api.Command_Prepare{Prepare: record}}, func(storage.Effects) {
 		m.Metrics.Increment(metrics.Prepares)
-		if c.state != stateCommitting {
-			return
-		}
 		c.state, c.IsCommitting = statePrepared, true
 		m.recordEnd(c, api.TransactionState_TRANSACTION_STATE_PREPARED)
 		observers := c.observers
@@ -100,6 +97,7 @@ func (m *Manager) proposePrepare(c *context, record *api.TransactionRecord) {
 		}
 		if !m.isFrozen {
 			m.commitIfBothPrepared(c)
+			m.verifyAbortReport(c)
 			m.woundAfterPrepare(c)
 		}
 	})
@@ -238,7 +236,7 @@ func (m *Manager) removeFinishedContext(c *context, outcome *api.Outcome) {
 func (m *Manager) handleFinish(call Call, finish *api.Finish) {
 	id, outcome := api.TransactionID(finish.TransactionId), finish.Outcome
 	if !outcome.IsCommitted() {
-		m.releaseTransaction(id, outcome)
+		m.releaseTransaction(id)
 	} else if c := m.contextsByID[id]; c != nil && c.state == statePrepared {
 		if err := m.checkCommittedOutcome(c, outcome); err != nil {
 			call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "%v", err))

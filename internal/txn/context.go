@@ -100,6 +100,10 @@ type context struct {
 	snapshotWaiters []func()
 	// hasSettled is set once this leader has started a settling round.
 	hasSettled bool
+	// hasAbortReport is set once a Finish or Release has reported an abort after the record was proposed.
+	hasAbortReport bool
+	// recordQueryCount counts the calls of queryAbortRecord.
+	recordQueryCount uint16
 	// isCommitted is set once a committed outcome is proposed for the prepare record.
 	isCommitted bool
 	// peerVote is the other participant's prepare record, if requestPeerVote got it.

@@ -16,13 +16,13 @@ const (
 	maxHomeQueryCount = 16
 )
 
-// releaseTransaction ends the context, if any, of a transaction that is certain to abort.
-func (m *Manager) releaseTransaction(id api.TransactionID, outcome *api.Outcome) {
+// releaseTransaction ends the context, if any, of a transaction that is reported as aborted.
+func (m *Manager) releaseTransaction(id api.TransactionID) {
 	switch c := m.contextsByID[id]; {
 	case c == nil:
 		m.markEnded(id)
-	case c.state == statePrepared, c.state == stateCommitting && len(c.participants) > 1:
-		m.logOutcome(c, outcome)
+	case c.state == statePrepared, c.state == stateCommitting:
+		m.recordAbortReport(c)
 	case c.state == stateOpen || c.state == stateAborted:
 		if c.state == stateOpen {
 			m.abort(c, api.AbortCause_ABORT_CAUSE_ROLLBACK)
@@ -43,7 +43,7 @@ func (m *Manager) handleRelease(call Call, release *api.Release) {
 	outcome, hasProposal := api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_ROLLBACK), false
 	for index, encodedID := range slices.Concat(release.TransactionIds, release.FencedIds) {
 		id := api.TransactionID(encodedID)
-		m.releaseTransaction(id, outcome)
+		m.releaseTransaction(id)
 		if index >= len(release.TransactionIds) {
 			m.refuseLateStatements(id, outcome)
 		}

@@ -101,6 +101,7 @@ func (m *Manager) startRound(c *context, shouldSettle, isConflict bool) {
 	c.resolution, c.hasSettled = round, c.hasSettled || shouldSettle
 	if home := c.ID.HomePartitionID(); home != m.id {
 		m.queryStatus(c, round, home)
+		m.queryAbortRecord(c, round)
 	} else {
 		m.countPrepared(c, round, m.getPreparedOutcome(c))
 	}
