@@ -42,6 +42,7 @@ func (f *fixture) prepareAdds(adds ...*api.Mutation) (finish func(api.Transactio
 			txn.finishCommitted(timestamp)
 		} else {
 			txn.sendFinish(api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_ROLLBACK))
+			txn.confirmAbort()
 		}
 	}
 }

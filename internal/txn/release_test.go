@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -43,11 +44,23 @@ func TestReleaseOfOpenTransactionLogsNothing(t *testing.T) {
 	f.requireLoggedCount(release, 0)
 }
 
-func TestReleaseOfPreparedTransactionFollowsItsOutcome(t *testing.T) {
+// confirmAbort answers the settling queries for t with a logged refusal.
+func (t *transaction) confirmAbort() {
+	for _, call := range t.peerCalls {
+		if status := call.request.GetStatus(); status.GetSettle() && bytes.Equal(status.TransactionId, t.header.Id) {
+			call.answered(&api.Response{Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED)})
+		}
+	}
+	t.runPending()
+}
+
+func TestReleaseSettlesPreparedTransaction(t *testing.T) {
 	f := newFixture(t)
 	txn := f.begin()
 	txn.prepare(newPut("a", "1"))
-	f.requireLoggedCount(txn.submitRelease(false), 2)
+	f.requireLoggedCount(txn.submitRelease(false), 1)
+	f.requireWaiting(f.send(newRead("a", 0, 0)))
+	txn.confirmAbort()
 	f.startTerm()
 	f.requireValue("a", "")
 }
