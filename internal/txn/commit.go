@@ -253,15 +253,15 @@ func (m *Manager) checkCommittedOutcome(c *context, outcome *api.Outcome) error 
 	if low, high := m.partition.GetPrepared(c.ID).Record.Timestamp, m.getMaxTimestamp(); outcome.Timestamp < low || outcome.Timestamp > high {
 		return fmt.Errorf("commit timestamp is %d, expected %d to %d", outcome.Timestamp, low, high)
 	}
-	if c.ID.HomePartitionID() != m.id {
-		return nil
-	}
-	// The home keeps the outcome for the listed participants only.
+	// Only the listed participants apply their writes, and the home keeps the outcome only for them.
 	isOmitted := func(partitionID uint64) bool { return !slices.Contains(outcome.Participants, partitionID) }
 	if slices.ContainsFunc(c.participants, isOmitted) {
 		return fmt.Errorf("participants are %v, expected all of %v", outcome.Participants, c.participants)
 	}
-	// It would keep it for ever for one that does not exist.
+	if c.ID.HomePartitionID() != m.id {
+		return nil
+	}
+	// The home would keep the outcome for ever for a participant that does not exist.
 	if unknownIDs := m.listUnknownPartitions(outcome.Participants); len(unknownIDs) > 0 {
 		return fmt.Errorf("participants %v are unknown", unknownIDs)
 	}

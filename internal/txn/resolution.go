@@ -21,6 +21,9 @@ type resolution struct {
 	hasTimer     bool
 	// hasLostRecord is set once a participant could not tell whether it had prepared.
 	hasLostRecord bool
+	// observers are the status queries that precede the round. Only they may be answered
+	// as undecided: a later one may follow a commit that was acknowledged meanwhile.
+	observers []Call
 }
 
 func (m *Manager) handleStatus(call Call, status *api.Status) {
@@ -96,7 +99,7 @@ func (m *Manager) startRound(c *context, shouldSettle, isConflict bool) {
 	m.Metrics.Increment(metrics.Resolutions)
 	round := &resolution{
 		startTime: m.Loop.Now(), isSettling: shouldSettle, isConflict: isConflict,
-		participants: []uint64{m.id}, isListed: map[uint64]bool{m.id: true},
+		participants: []uint64{m.id}, isListed: map[uint64]bool{m.id: true}, observers: slices.Clone(c.observers),
 	}
 	c.resolution, c.hasSettled = round, c.hasSettled || shouldSettle
 	if home := c.ID.HomePartitionID(); home != m.id {
@@ -130,13 +133,17 @@ func (m *Manager) receiveStatus(c *context, round *resolution, outcome *api.Outc
 	case state == api.TransactionState_TRANSACTION_STATE_EXPIRED:
 		// A commit's outcome is purged only after all participants have finished.
 		m.logResolvedOutcome(c, round, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_TIMEOUT))
+	case outcome.IsCommitted() && !isHome && !slices.Contains(outcome.Participants, m.id):
+		// The list is the closure of the prepare records from the home on, and those hold every
+		// write. This record is from another copy of the commit, which was routed differently.
+		m.logResolvedOutcome(c, round, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED))
 	case outcome.IsFinal():
 		m.logResolvedOutcome(c, round, outcome)
 	case state == api.TransactionState_TRANSACTION_STATE_PREPARED && isHome:
 		m.countPrepared(c, round, outcome)
 	default:
 		c.observers = slices.DeleteFunc(c.observers, func(call Call) bool {
-			if isSettlingQuery(call) {
+			if isSettlingQuery(call) || !slices.Contains(round.observers, call) {
 				return false
 			}
 			call.Respond(&api.Response{Outcome: &api.Outcome{}})

@@ -1,0 +1,73 @@
+package txn
+
+import (
+	"testing"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+func TestUnlistedParticipantDiscardsItsWrites(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		participants []uint64
+		expected     string
+	}{
+		"listed":                   {[]uint64{2, 3, 1}, "30"},
+		"committed on its parent":  {[]uint64{2, 3}, ""},
+		"committed on a sole home": {nil, ""},
+	} {
+		for source, sendsFinish := range map[string]bool{"finish": true, "status": false} {
+			t.Run(name+"/"+source, func(t *testing.T) {
+				f := newFixture(t)
+				txn := f.beginWithRemoteHome()
+				outcome := &api.Outcome{State: committed, Timestamp: txn.prepare(newAdd("a", 30)), Participants: testCase.participants}
+				if sendsFinish {
+					txn.sendFinish(outcome)
+				}
+				f.advanceTime(2 * sweepInterval)
+				f.answerPeerCalls(&api.Response{Outcome: outcome})
+				f.startTerm()
+				f.requireValue("a", testCase.expected)
+			})
+		}
+	}
+}
+
+func TestIncompleteFinishDiscardsNoWrites(t *testing.T) {
+	f := newFixture(t)
+	txn := f.beginWithRemoteHome()
+	timestamp := txn.prepare(newAdd("a", 30))
+	f.requireError(txn.sendFinish(&api.Outcome{State: committed, Timestamp: timestamp, Participants: []uint64{2, 3}}), api.ErrorCode_ERROR_CODE_INVALID)
+	txn.finishCommitted(timestamp)
+	f.requireValue("a", "30")
+}
+
+func TestHomeListsChildrenOfItsParticipants(t *testing.T) {
+	f := newFixture(t)
+	txn := f.begin()
+	timestamp := txn.prepare(newAdd("a", 30))
+	query := txn.settle()
+	// Only the records of partition 2 and of its child 3 name that child.
+	vote := &api.Response{Outcome: &api.Outcome{State: prepared, Timestamp: timestamp, Participants: []uint64{1, 2, 3}}}
+	f.answerPeerCalls(vote)
+	f.requireWaiting(query)
+	f.answerPeerCalls(vote)
+	if actual := f.requireState(query, committed).Participants; len(actual) != 3 {
+		t.Fatalf("participants are %v, expected 1, 2 and 3", actual)
+	}
+}
+
+func TestInspectionIgnoresEarlierRound(t *testing.T) {
+	f := newFixture(t)
+	txn := f.begin()
+	timestamp := txn.prepare(newAdd("a", 30))
+	inspection := &api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: txn.header.Id}}}
+	earlier := f.send(inspection)
+	// Partition 2 has sent its answer, and has then prepared.
+	later := f.send(inspection)
+	f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{}})
+	f.requireState(earlier, api.TransactionState_TRANSACTION_STATE_UNDECIDED)
+	f.requireWaiting(later)
+	f.advanceTime(retryInterval)
+	f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{State: prepared, Timestamp: timestamp, Participants: []uint64{1, 2}}})
+	f.requireState(later, committed)
+}
