@@ -9,3 +9,10 @@ type MeteredSender interface {
 	// Release ends a reservation, after the Send of its response if there is one.
 	Release(byteCount int)
 }
+
+// RequestSender is a client's Sender that belongs to one request, whose reservation it ends.
+type RequestSender interface {
+	Sender
+	// GetConnection returns the same comparable value for all requests of a connection.
+	GetConnection() Sender
+}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"net"
+	"slices"
 	"sync/atomic"
 
 	"google.golang.org/grpc/peer"
@@ -25,10 +26,13 @@ func (l meteredListener) Accept() (net.Conn, error) {
 	c := &connection{
 		Conn: conn, limits: l.limits,
 		requests: newShare(l.limits.requests), responses: newShare(l.limits.responses), scans: newShare(l.limits.scans),
+		healthRequests: newShare(l.limits.healthRequests), reflectionRequests: newShare(l.limits.reflectionRequests),
+		decodedRequests: l.limits.decodedRequests.NewAccount(),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	if limited, isLimited := conn.(*connlimit.Conn); isLimited {
-		limited.SetStallCheck(func() bool { return c.requests.isStalled() || c.responses.isStalled() || c.scans.isStalled() })
+		shares := []*share{c.requests, c.responses, c.scans, c.healthRequests, c.reflectionRequests}
+		limited.SetStallCheck(func() bool { return slices.ContainsFunc(shares, (*share).isStalled) })
 	}
 	return c, nil
 }
@@ -36,8 +40,10 @@ func (l meteredListener) Accept() (net.Conn, error) {
 // connection is a caller's connection.
 type connection struct {
 	net.Conn
-	limits                     *limits
-	requests, responses, scans *share
+	limits                             *limits
+	requests, responses, scans         *share
+	healthRequests, reflectionRequests *share
+	decodedRequests                    *quota.Account
 	// ctx ends when the connection is closed.
 	ctx    context.Context
 	cancel context.CancelFunc

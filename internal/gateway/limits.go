@@ -24,7 +24,10 @@ const (
 // limits bounds the memory of a gateway's calls.
 type limits struct {
 	requests, responses, scans *quota.Pool
-	callCount, overdueBytes    atomic.Int64
+	// decodedRequests holds what requests with many elements take beyond their encoding.
+	decodedRequests                    *quota.Pool
+	healthRequests, reflectionRequests *quota.Pool
+	callCount, overdueBytes            atomic.Int64
 }
 
 func newLimits() *limits {
@@ -32,6 +35,10 @@ func newLimits() *limits {
 		requests:  quota.NewPool(gatewayQuotaBytes, connectionQuotaBytes),
 		responses: quota.NewPool(gatewayQuotaBytes, connectionQuotaBytes),
 		scans:     quota.NewPool(maxScanCount, maxConnectionScanCount),
+
+		decodedRequests:    quota.NewPool(gatewayQuotaBytes, connectionQuotaBytes),
+		healthRequests:     quota.NewPool(gatewayQuotaBytes, connectionQuotaBytes),
+		reflectionRequests: quota.NewPool(gatewayQuotaBytes, connectionQuotaBytes),
 	}
 }
 

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -11,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
+	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
 )
 
 const (
@@ -22,59 +22,74 @@ const (
 	maxOverdueBytes = 128 << 20
 )
 
-// meterRequests returns service with unary methods that wait for memory before they
-// read their request. gRPC does not tell its size, so they first reserve the largest.
-func meterRequests(service grpc.ServiceDesc) *grpc.ServiceDesc {
-	service.Methods = slices.Clone(service.Methods)
-	for index, method := range service.Methods {
-		service.Methods[index].Handler = func(server any, ctx context.Context, decode func(any) error, interceptor grpc.UnaryServerInterceptor) (response any, err error) {
-			c, release := getConnection(ctx), func() {}
-			defer func() { release() }()
-			err = c.limits.runCall(func() (err error) {
-				response, err = method.Handler(server, ctx, func(request any) (err error) {
-					release, err = c.receiveRequest(ctx, request.(proto.Message), decode)
-					return err
-				}, interceptor)
-				return err
-			})
-			return response, err
-		}
-	}
-	return &service
+// requestReservation is the memory of one call's request.
+type requestReservation struct {
+	connection *connection
+	// encodedBytes are reserved in connection.requests, and overheadBytes in connection.decodedRequests.
+	encodedBytes, overheadBytes int
+	// holdTimer is nil unless the bytes stay reserved after receiveRequest.
+	holdTimer *time.Timer
+	// refusal is set if the request exceeds wirescan.MaxElementCount.
+	refusal error
 }
 
-func (c *connection) receiveRequest(ctx context.Context, request proto.Message, decode func(any) error) (release func(), err error) {
-	release = func() {}
-	if err := c.requests.Wait(ctx, api.MaxRequestBytes); err != nil {
-		return release, status.FromContextError(err).Err()
+type reservationKey struct{}
+
+// meterRequest makes a call wait for memory before it reads its request. It also counts a unary
+// call, as limitScans counts a stream.
+func meterRequest(ctx context.Context, handle callHandler) error {
+	reservation := &requestReservation{connection: getConnection(ctx)}
+	defer reservation.endHold()
+	run := func() error {
+		return handle(context.WithValue(ctx, reservationKey{}, reservation), reservation.receiveRequest)
 	}
-	err = c.requests.runTransfer(func() error { return decode(request) })
-	byteCount := proto.Size(request)
-	if byteCount < api.LargeMessageBytes {
-		c.requests.Release(api.MaxRequestBytes)
-		return release, err
+	if method, _ := grpc.Method(ctx); method == gatewayapi.Gateway_Scan_FullMethodName {
+		return run()
 	}
-	if c.limits.overdueBytes.Load() >= maxOverdueBytes {
-		c.requests.Release(api.MaxRequestBytes)
-		return release, status.Errorf(codes.Unavailable,
+	return reservation.connection.limits.runCall(run)
+}
+
+// receiveRequest must be called at most once.
+func (r *requestReservation) receiveRequest(ctx context.Context, request proto.Message, receive func(any) error) error {
+	encoded, err := r.connection.requests.readRequest(ctx, receive)
+	if err != nil {
+		return err
+	}
+	r.encodedBytes = len(encoded)
+	err = r.decodeRequest(ctx, encoded, request)
+	switch {
+	case err != nil || r.encodedBytes < api.LargeMessageBytes && r.overheadBytes == 0:
+	case r.connection.limits.overdueBytes.Load() >= maxOverdueBytes:
+		err = status.Errorf(codes.Unavailable,
 			"the gateway has %d MiB of large requests that are unanswered after %v, which is its limit", maxOverdueBytes>>20, maxHoldDuration)
+	default:
+		r.startHold()
+		return nil
 	}
-	c.requests.Charge(byteCount - api.MaxRequestBytes)
-	return c.holdReservation(byteCount), err
+	r.releaseBytes()
+	return err
 }
 
-// holdReservation keeps byteCount reserved bytes until release, or counts them as overdue
-// after maxHoldDuration.
-func (c *connection) holdReservation(byteCount int) (release func()) {
-	timer := time.AfterFunc(maxHoldDuration, func() {
-		c.limits.overdueBytes.Add(int64(byteCount))
-		c.requests.Release(byteCount)
+// startHold keeps the bytes reserved until endHold, or counts them as overdue after maxHoldDuration.
+func (r *requestReservation) startHold() {
+	r.holdTimer = time.AfterFunc(maxHoldDuration, func() {
+		r.connection.limits.overdueBytes.Add(int64(r.encodedBytes + r.overheadBytes))
+		r.releaseBytes()
 	})
-	return func() {
-		if timer.Stop() {
-			c.requests.Release(byteCount)
-		} else {
-			c.limits.overdueBytes.Add(-int64(byteCount))
-		}
+}
+
+func (r *requestReservation) endHold() {
+	switch {
+	case r.holdTimer == nil:
+	case r.holdTimer.Stop():
+		r.releaseBytes()
+	default:
+		r.connection.limits.overdueBytes.Add(-int64(r.encodedBytes + r.overheadBytes))
+	}
+}
+
+func (r *requestReservation) releaseBytes() {
+	if r.connection.requests.Release(r.encodedBytes); r.overheadBytes > 0 {
+		r.connection.decodedRequests.Release(r.overheadBytes)
 	}
 }

@@ -67,9 +67,9 @@ func NewServer(config Config) *Server {
 			grpc.ChainUnaryInterceptor(authorizeUnaryCall), grpc.ChainStreamInterceptor(authorizeStream))
 	}
 	server := grpc.NewServer(options...)
-	server.RegisterService(meterRequests(gatewayapi.Gateway_ServiceDesc), NewService(config.getClientOfCall))
-	healthapi.RegisterHealthServer(server, &healthService{isServing: config.IsServing})
-	reflection.Register(server)
+	server.RegisterService(interceptRequests(gatewayapi.Gateway_ServiceDesc, meterRequest), NewService(config.getClientOfCall))
+	healthapi.RegisterHealthServer(auxiliaryRegistrar{server, func(c *connection) *share { return c.healthRequests }}, &healthService{isServing: config.IsServing})
+	reflection.Register(auxiliaryRegistrar{server, func(c *connection) *share { return c.reflectionRequests }})
 	return &Server{server, newLimits()}
 }
 

@@ -42,7 +42,7 @@ func NewService(getClient func(context.Context) (*client.Client, error)) gateway
 
 // acceptRequest returns the client for a request that has only known fields.
 func (s *service) acceptRequest(ctx context.Context, request proto.Message) (*client.Client, error) {
-	if err := checkKnownFields(request.ProtoReflect()); err != nil {
+	if err := checkRequest(ctx, request); err != nil {
 		return nil, err
 	}
 	return s.getClient(ctx)
@@ -64,7 +64,7 @@ func (s *service) Execute(ctx context.Context, request *gatewayapi.ExecuteReques
 		return nil, err
 	}
 	statement, err := convertStatement(request)
-	if err = cmp.Or(checkKnownFields(request.ProtoReflect()), err); err != nil {
+	if err = cmp.Or(checkRequest(ctx, request), err); err != nil {
 		return nil, database.RefuseDetached(ctx, request.Token, err)
 	}
 	if caller, isKnown := peer.FromContext(ctx); isKnown {
@@ -90,7 +90,7 @@ func (s *service) Commit(ctx context.Context, request *gatewayapi.CommitRequest)
 		return nil, err
 	}
 	operations, err := ConvertOperations(request.Operations)
-	if err = cmp.Or(checkKnownFields(request.ProtoReflect()), err); err != nil {
+	if err = cmp.Or(checkRequest(ctx, request), err); err != nil {
 		return nil, database.RefuseDetached(ctx, request.Token, err)
 	}
 	return &gatewayapi.CommitResponse{}, database.CommitDetached(ctx, request.Token, operations...)

@@ -19,10 +19,15 @@ func (c *clientCounter) recordCall(received *call, now time.Duration) {
 	if now >= c.periodEndTime {
 		*c = clientCounter{clients: map[env.Sender]struct{}{}, previousCount: len(c.clients), periodEndTime: now + api.IdleTimeout}
 	}
-	// Each large request has a Sender of its own.
-	if _, isKnown := c.clients[received.client]; !isKnown && !isBulkRequest(received.request) {
-		c.clients[received.client] = struct{}{}
+	c.clients[received.getConnection()] = struct{}{}
+}
+
+// getConnection identifies the connection of a client's call.
+func (c *call) getConnection() env.Sender {
+	if sender, isPerRequest := c.client.(env.RequestSender); isPerRequest {
+		return sender.GetConnection()
 	}
+	return c.client
 }
 
 // getCount returns at least 1.

@@ -1,8 +1,6 @@
 package server
 
 import (
-	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,9 +39,11 @@ type clientSession struct {
 	*transport.Conn
 	// Account meters the responses.
 	*quota.Account
-	server   *Server
-	limited  *connlimit.Conn
-	requests *quota.Account
+	server  *Server
+	limited *connlimit.Conn
+	role    security.Role
+
+	requests, decodedRequests *quota.Account
 
 	// isReceiving is set while the reader holds a reservation for an incomplete request.
 	isReceiving atomic.Bool
@@ -55,18 +55,25 @@ type clientSession struct {
 	readStallDuration time.Duration
 }
 
+func (s *Server) newClientSession(conn *transport.Conn, limited *connlimit.Conn) *clientSession {
+	return &clientSession{
+		Conn: conn, Account: s.limits.responses.NewAccount(), server: s, limited: limited, role: security.GetRole(conn.GetTLSState()),
+		requests: s.limits.requests.NewAccount(), decodedRequests: s.limits.decodedRequests.NewAccount(),
+	}
+}
+
 // serveClient passes requests to the node until the connection ends.
 func (s *Server) serveClient(conn *transport.Conn, limited *connlimit.Conn) error {
 	defer conn.Close()
-	c := &clientSession{Conn: conn, Account: s.limits.responses.NewAccount(), server: s, limited: limited, requests: s.limits.requests.NewAccount()}
+	c := s.newClientSession(conn, limited)
 	conn.MeterSendBuffer(c.Charge)
 	limited.SetStallCheck(c.isStalled)
-	role := security.GetRole(conn.GetTLSState())
 	for {
-		request, release, err := c.receiveRequest()
+		received, err := c.receiveRequest()
 		if err != nil {
 			return err
 		}
+		request, release := received.request, received.release
 		limited.RecordActivity()
 		c.waitForCapacity()
 		var sender env.Sender = c
@@ -76,10 +83,9 @@ func (s *Server) serveClient(conn *transport.Conn, limited *connlimit.Conn) erro
 		if unixSecond := request.GetGetNodeStatus().GetActivityAfter(); unixSecond != 0 {
 			sender = &activitySender{sender, s.activity.ListAfter(unixSecond)}
 		}
-		if err := security.AuthorizeRequest(role, request); err == nil {
+		if response := received.refusal; response == nil {
 			s.node.HandleRequest(request, sender)
 		} else if request.Id != 0 {
-			response := api.NewErrorResponse(api.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "%v", err)
 			response.Id = request.Id
 			sender.Send(response)
 			sender.Flush()
@@ -88,46 +94,6 @@ func (s *Server) serveClient(conn *transport.Conn, limited *connlimit.Conn) erro
 			s.node.CallAfterHandling(request.PartitionId, maxHoldDuration, release)
 		}
 	}
-}
-
-// receiveRequest waits for the memory of a large request before it reads it, and for that
-// of a listing before it returns. If so, release returns it, and may be called repeatedly.
-func (c *clientSession) receiveRequest() (request *api.Request, release func(), err error) {
-	byteCount, err := c.PeekFrameBytes()
-	if err != nil {
-		return nil, nil, err
-	}
-	if byteCount >= api.LargeMessageBytes {
-		if release, err = c.waitForQuota(c.requests, byteCount); err != nil {
-			return nil, nil, err
-		}
-		c.isReceiving.Store(true)
-		defer c.isReceiving.Store(false)
-	}
-	request = &api.Request{}
-	if err = c.Receive(request); err != nil && release != nil {
-		release()
-	} else if err == nil && release == nil && isListing(request) {
-		release, err = c.waitForQuota(c.Account, listingBytes)
-	}
-	return request, release, err
-}
-
-func isListing(request *api.Request) bool {
-	switch body := request.Body.(type) {
-	case *api.Request_GetRoutes:
-		return body.GetRoutes.GetPartitionId() == 0
-	case *api.Request_GetNodeStatus, *api.Request_Drain, *api.Request_ListTransactions, *api.Request_FindSplitKey:
-		return true
-	}
-	return false
-}
-
-func (c *clientSession) waitForQuota(account *quota.Account, byteCount int) (release func(), err error) {
-	if account.Wait(c.limited.Context, byteCount) != nil {
-		return nil, net.ErrClosed
-	}
-	return sync.OnceFunc(func() { account.Release(byteCount) }), nil
 }
 
 // waitForCapacity blocks a client's reader, and through TCP the client, while
@@ -191,6 +157,9 @@ type releasingSender struct {
 	*clientSession
 	release func()
 }
+
+// GetConnection implements env.RequestSender.
+func (s *releasingSender) GetConnection() env.Sender { return s.clientSession }
 
 func (s *releasingSender) Send(message proto.Message) {
 	s.clientSession.Send(message)

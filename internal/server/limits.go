@@ -40,7 +40,9 @@ const (
 type clientLimits struct {
 	connections         *connlimit.Limiter
 	requests, responses *quota.Pool
-	engineFileCount     int
+	// decodedRequests holds what requests with many elements take beyond their encoding.
+	decodedRequests *quota.Pool
+	engineFileCount int
 
 	idleCloseCount, stalledCloseCount atomic.Uint64
 }
@@ -62,6 +64,7 @@ func (s *Server) startLimits() error {
 			"remote", remote, "max_count", descriptorCount/connectionDivisor)
 	})
 	l.requests, l.responses = quota.NewPool(nodeQuotaBytes, connectionRequestBytes), quota.NewPool(nodeQuotaBytes, connectionResponseBytes)
+	l.decodedRequests = quota.NewPool(nodeQuotaBytes, connectionRequestBytes)
 	go s.closeStalledConnections()
 	return nil
 }

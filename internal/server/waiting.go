@@ -11,7 +11,6 @@ import (
 	"github.com/handoffdb/handoffdb/internal/bootstrap"
 	"github.com/handoffdb/handoffdb/internal/connlimit"
 	"github.com/handoffdb/handoffdb/internal/engine"
-	"github.com/handoffdb/handoffdb/internal/security"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/transport"
 )
@@ -106,16 +105,20 @@ func (s *Server) serveBeforeReady(tcp *net.TCPConn, limited *connlimit.Conn) {
 	}
 	defer conn.Close()
 	defer time.AfterFunc(bootstrapRequestTimeout, func() { conn.Close() }).Stop()
-	request := &api.Request{}
-	if conn.IsPeer() || conn.Receive(request) != nil {
+	if conn.IsPeer() {
 		return
 	}
-	var response *api.Response
-	if err := security.AuthorizeRequest(security.GetRole(conn.GetTLSState()), request); err != nil {
-		response = api.NewErrorResponse(api.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "%v", err)
-	} else {
-		response = waiting.HandleRequest(request)
+	received, err := s.newClientSession(conn, limited).receiveRequest()
+	if err != nil {
+		return
 	}
-	response.Id = request.Id
+	if received.release != nil {
+		defer received.release()
+	}
+	response := received.refusal
+	if response == nil {
+		response = waiting.HandleRequest(received.request)
+	}
+	response.Id = received.request.Id
 	conn.Send(response)
 }

@@ -89,14 +89,22 @@ func (c *Conn) GetTLSState() *tls.ConnectionState { return getTLSState(c.stream)
 // Receive blocks until it has decoded the next frame into message. After an
 // error, the caller must close the connection.
 func (c *Conn) Receive(message proto.Message) error {
-	payload, err := c.reader.readFrame()
+	payload, err := c.ReceiveFrame()
 	if err != nil {
-		return c.socket.explainError(err)
+		return err
 	}
 	if err := api.Unmarshal(payload, message); err != nil {
 		return fmt.Errorf("decode frame of %d bytes: %w", len(payload), err)
 	}
 	return nil
+}
+
+// ReceiveFrame is Receive without the decoding. The payload is valid until the next read.
+func (c *Conn) ReceiveFrame() (payload []byte, err error) {
+	if payload, err = c.reader.readFrame(); err != nil {
+		return nil, c.socket.explainError(err)
+	}
+	return payload, nil
 }
 
 // Send encodes message into the buffer. If it cannot, it closes the connection,

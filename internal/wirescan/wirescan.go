@@ -1,0 +1,102 @@
+// Package wirescan checks a client's encoded request before it is decoded. An element of 2
+// encoded bytes takes over 100 once it is decoded, so the encoded size does not bound the memory.
+package wirescan
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+const (
+	// MaxElementCount bounds the nested messages and the elements of repeated fields in one
+	// request. It is twice the number of operations that a valid request can have.
+	MaxElementCount = 1 << 18
+	// MessageBytes is the estimated memory of a decoded message, without its keys and values.
+	MessageBytes = 160
+	// MinMeteredBytes is the overhead from which a request needs a reservation for it.
+	MinMeteredBytes = 64 << 10
+
+	// The estimated memory of an element of a repeated bytes field, and of a packed field.
+	sliceBytes, numberBytes = 32, 8
+)
+
+// ErrTooManyElements reports a request that exceeds MaxElementCount.
+var ErrTooManyElements = fmt.Errorf("request has more than %d operations, keys and other elements", MaxElementCount)
+
+// MeasureOverhead returns the estimated memory that decoding takes beyond len(encoded). Its
+// error is ErrTooManyElements, or reports a malformed field at any depth. That includes unknown
+// fields, which the generated decoders retain unchecked, and on which proto.Equal panics.
+func MeasureOverhead(encoded []byte, descriptor protoreflect.MessageDescriptor) (byteCount int, err error) {
+	var s scanner
+	err = s.scanMessage(encoded, descriptor)
+	return s.byteCount, err
+}
+
+type scanner struct{ elementCount, byteCount int }
+
+func (s *scanner) addElements(count, elementBytes int) {
+	s.elementCount += count
+	s.byteCount += count * elementBytes
+}
+
+func (s *scanner) scanMessage(encoded []byte, descriptor protoreflect.MessageDescriptor) error {
+	for len(encoded) > 0 {
+		number, wireType, length := protowire.ConsumeField(encoded)
+		if length < 0 {
+			return fmt.Errorf("%s has a malformed field: %w", descriptor.Name(), protowire.ParseError(length))
+		}
+		switch field := descriptor.Fields().ByNumber(number); {
+		case field == nil:
+		case wireType == protowire.BytesType && field.Message() != nil:
+			s.addElements(1, MessageBytes)
+			if err := s.scanMessage(getContent(encoded), field.Message()); err != nil {
+				return err
+			}
+		case !field.IsList():
+		case wireType == protowire.BytesType && field.IsPacked():
+			s.addElements(countVarints(getContent(encoded)), numberBytes)
+		default:
+			s.addElements(1, sliceBytes)
+		}
+		if s.elementCount > MaxElementCount {
+			return ErrTooManyElements
+		}
+		encoded = encoded[length:]
+	}
+	return nil
+}
+
+// getContent returns the value of the well-formed, length-delimited field at the start of encoded.
+func getContent(encoded []byte) []byte {
+	_, _, tagLength := protowire.ConsumeTag(encoded)
+	content, _ := protowire.ConsumeBytes(encoded[tagLength:])
+	return content
+}
+
+// countVarints may miscount fixed-width numbers, which do not grow when they are decoded.
+func countVarints(packed []byte) (count int) {
+	const continuationBit = 0x80
+	for _, value := range packed {
+		if value&continuationBit == 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// ExtractScalars returns the encoding of only the singular scalar fields of encoded, up to any
+// malformed field. They hold the ID or token that the refusal of a request needs.
+func ExtractScalars(encoded []byte, descriptor protoreflect.MessageDescriptor) (scalars []byte) {
+	for {
+		number, _, length := protowire.ConsumeField(encoded)
+		if length < 0 {
+			return scalars
+		}
+		if field := descriptor.Fields().ByNumber(number); field != nil && field.Message() == nil && !field.IsList() {
+			scalars = append(scalars, encoded[:length]...)
+		}
+		encoded = encoded[length:]
+	}
+}
