@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/env"
 	"github.com/handoffdb/handoffdb/internal/eventloop"
 	"github.com/handoffdb/handoffdb/internal/metrics"
 )
@@ -29,7 +30,20 @@ const (
 	// burstFactor is the number of requests beyond the window, in units of
 	// Settings.MinPermitCount, that clients may send before they learn that it is full.
 	burstFactor = 16
+	// maxPendingAcquireCount bounds one connection's requests in each queue of a loop. It is twice
+	// what the Go client has pending.
+	maxPendingAcquireCount = 16
 )
+
+// acquireSource is one connection's part of the fresh or of the stale queue.
+type acquireSource struct {
+	connection env.Sender
+	isStale    bool
+}
+
+func getAcquireSource(c *call) acquireSource {
+	return acquireSource{c.getConnection(), c.request.GetAcquirePermits().GetStale()}
+}
 
 // permitWindow bounds the work in progress on one event loop. See journal/admission.md.
 //
@@ -58,6 +72,8 @@ type permitWindow struct {
 
 	// requests and staleRequests hold the unanswered AcquirePermits, oldest first.
 	requests, staleRequests []*call
+	// pendingCounts counts them, and has no entry of 0.
+	pendingCounts map[acquireSource]int
 	// grantTime is when requests was last served or empty.
 	grantTime time.Duration
 	hasTimer  bool
@@ -128,7 +144,18 @@ func (w *permitWindow) describeWindow(response *api.Response) {
 	}
 }
 
+// handleAcquire grants nothing to a request that gets no response, or that exceeds
+// maxPendingAcquireCount. The queues are served in order, so each request delays all later ones.
 func (w *permitWindow) handleAcquire(c *call) {
+	source := getAcquireSource(c)
+	if c.request.Id == 0 || w.pendingCounts[source] >= maxPendingAcquireCount {
+		c.Respond(&api.Response{})
+		return
+	}
+	if w.pendingCounts == nil {
+		w.pendingCounts = map[acquireSource]int{}
+	}
+	w.pendingCounts[source]++
 	acquire := c.request.GetAcquirePermits()
 	c.arrivalTime = w.loop.Now()
 	w.metrics.Add(metrics.RequestsShed, int64(acquire.GetRefusedCount()))
@@ -203,6 +230,10 @@ func (w *permitWindow) serveRequests(requests *[]*call, freeCount int, timeout t
 		}
 		c.Respond(&api.Response{GrantedPermitCount: uint32(count)})
 		answeredCount++
+		source := getAcquireSource(c)
+		if w.pendingCounts[source]--; w.pendingCounts[source] == 0 {
+			delete(w.pendingCounts, source)
+		}
 	}
 	*requests = slices.Delete(*requests, 0, answeredCount)
 }

@@ -1,0 +1,19 @@
+# A reader's unused permits stopped the commits of an idle node
+
+**Found by** a model tester. One connection sent 10,000 one-way `AcquirePermits` a second, and about 20 of an
+application's commits succeeded in 20 s instead of 1,560.
+
+**Cause.** A loop queued any number of one connection's requests, and served them in order. Each grant takes room until
+it has decayed, so the queue reached its timeout of 5 s, and all other clients waited behind it.
+
+**Fix.** A connection has at most 16 requests in each of a loop's two queues, twice what the Go client sends. A further
+one is answered at once without a permit, and one without an ID is ignored. A reader's `refused_count` is ignored too,
+since the placement controller moves leaders by it. `count` got no limit: any value that a real client can send
+exceeds the window as well.
+
+**Cost.** One map update per request, only while a window is full. A reader's refusals are missing from
+`requests_shed_total`. The reproduction had 1,523 commits, the slowest in 24 ms (one run).
+
+**Not solved.** By reading, hundreds of such connections still lengthen the queue, as that many busy clients do.
+
+**Test.** `TestUnusedPermitRequestsOfOneConnectionDoNotStarveAnother` in `internal/partition`.
