@@ -3093,8 +3093,10 @@ type Announce struct {
 	RemovedNodeIds []uint64               `protobuf:"varint,1,rep,packed,name=removed_node_ids,json=removedNodeIds,proto3" json:"removed_node_ids,omitempty"`
 	FormatVersion  uint32                 `protobuf:"varint,2,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Upgrade        *ClusterUpgrade        `protobuf:"bytes,8,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Raises ClusterRecord.required_format_version durably. The other fields are then ignored.
+	RequiredFormatVersion uint32 `protobuf:"varint,9,opt,name=required_format_version,json=requiredFormatVersion,proto3" json:"required_format_version,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Announce) Reset() {
@@ -3146,6 +3148,13 @@ func (x *Announce) GetUpgrade() *ClusterUpgrade {
 		return x.Upgrade
 	}
 	return nil
+}
+
+func (x *Announce) GetRequiredFormatVersion() uint32 {
+	if x != nil {
+		return x.RequiredFormatVersion
+	}
+	return 0
 }
 
 // Makes node_id, which must be the receiver and have no replica, leave the
@@ -3498,11 +3507,12 @@ const file_client_proto_rawDesc = "" +
 	"\fleaders_only\x18\x02 \x01(\bR\vleadersOnly\x12+\n" +
 	"\x11diagnostics_limit\x18\x03 \x01(\rR\x10diagnosticsLimit\x12%\n" +
 	"\x0eactivity_after\x18\n" +
-	" \x01(\x03R\ractivityAfter\"\x90\x01\n" +
+	" \x01(\x03R\ractivityAfter\"\xc8\x01\n" +
 	"\bAnnounce\x12(\n" +
 	"\x10removed_node_ids\x18\x01 \x03(\x04R\x0eremovedNodeIds\x12%\n" +
 	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\x123\n" +
-	"\aupgrade\x18\b \x01(\v2\x19.handoffdb.ClusterUpgradeR\aupgrade\" \n" +
+	"\aupgrade\x18\b \x01(\v2\x19.handoffdb.ClusterUpgradeR\aupgrade\x126\n" +
+	"\x17required_format_version\x18\t \x01(\rR\x15requiredFormatVersion\" \n" +
 	"\x05Leave\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"1\n" +
 	"\fFindSplitKey\x12!\n" +

@@ -2760,6 +2760,11 @@ func (m *Announce) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequiredFormatVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredFormatVersion))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Upgrade != nil {
 		size, err := m.Upgrade.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4078,6 +4083,9 @@ func (m *Announce) SizeVT() (n int) {
 	if m.Upgrade != nil {
 		l = m.Upgrade.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RequiredFormatVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequiredFormatVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10161,6 +10169,25 @@ func (m *Announce) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredFormatVersion", wireType)
+			}
+			m.RequiredFormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredFormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16377,6 +16404,25 @@ func (m *Announce) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredFormatVersion", wireType)
+			}
+			m.RequiredFormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredFormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1557,6 +1557,8 @@ type NodeStatus struct {
 	// From the node's ClusterRecord.
 	ClusterIdentity string `protobuf:"bytes,48,opt,name=cluster_identity,json=clusterIdentity,proto3" json:"cluster_identity,omitempty"`
 	Lineage         string `protobuf:"bytes,49,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The format version that a build needs to open the node's data. 0 from a build of version 2 or less.
+	RequiredFormatVersion uint32 `protobuf:"varint,80,opt,name=required_format_version,json=requiredFormatVersion,proto3" json:"required_format_version,omitempty"`
 	// Why the node has just refused nodes that are not of its cluster.
 	PeerRefusals []string `protobuf:"bytes,50,rep,name=peer_refusals,json=peerRefusals,proto3" json:"peer_refusals,omitempty"`
 	// The node has started without data, and not yet created all its replicas.
@@ -1707,6 +1709,13 @@ func (x *NodeStatus) GetLineage() string {
 		return x.Lineage
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetRequiredFormatVersion() uint32 {
+	if x != nil {
+		return x.RequiredFormatVersion
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetPeerRefusals() []string {
@@ -2196,7 +2205,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\rhandoff_count\x18\x05 \x01(\x04R\fhandoffCount\x12#\n" +
 	"\rrebuild_count\x18\x06 \x01(\x04R\frebuildCount\x12\x1f\n" +
 	"\vabort_count\x18\a \x01(\x04R\n" +
-	"abortCount\"\xd0\x06\n" +
+	"abortCount\"\x88\a\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.handoffdb.NodeInfoR\x04node\x12\x1a\n" +
@@ -2217,7 +2226,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0eformat_version\x18\n" +
 	" \x01(\rR\rformatVersion\x12)\n" +
 	"\x10cluster_identity\x180 \x01(\tR\x0fclusterIdentity\x12\x18\n" +
-	"\alineage\x181 \x01(\tR\alineage\x12#\n" +
+	"\alineage\x181 \x01(\tR\alineage\x126\n" +
+	"\x17required_format_version\x18P \x01(\rR\x15requiredFormatVersion\x12#\n" +
 	"\rpeer_refusals\x182 \x03(\tR\fpeerRefusals\x12%\n" +
 	"\x0elacks_replicas\x183 \x01(\bR\rlacksReplicas\x125\n" +
 	"\bactivity\x18F \x03(\v2\x19.handoffdb.ActivitySampleR\bactivity\x1a;\n" +

@@ -6,8 +6,13 @@ import (
 	"slices"
 )
 
-// IdentityFormatVersion is the first format version in which a cluster has an identity.
-const IdentityFormatVersion = 2
+const (
+	// IdentityFormatVersion is the first format version in which a cluster has an identity.
+	IdentityFormatVersion = 2
+	// LatestFormatVersion is the highest that this build supports. Earlier versions are released,
+	// so data that their builds would misread needs this one to be active.
+	LatestFormatVersion = 3
+)
 
 var clusterIdentityPattern = regexp.MustCompile(`^[0-9a-f]{32}$`)
 
@@ -82,5 +87,5 @@ func (r *ClusterRecord) GetMinFormatVersion() uint32 {
 	if r.GetIdentity() == "" && !r.GetHasAcceptedLoss() {
 		return 1
 	}
-	return IdentityFormatVersion
+	return max(IdentityFormatVersion, r.FoundingFormatVersion, r.RequiredFormatVersion)
 }

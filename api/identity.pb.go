@@ -42,8 +42,10 @@ type ClusterRecord struct {
 	// An operator has accepted a loss before the upgrade. A build of format version 1 would
 	// take the lost transactions for aborted ones, so none may be a member.
 	HasAcceptedLoss bool `protobuf:"varint,7,opt,name=has_accepted_loss,json=hasAcceptedLoss,proto3" json:"has_accepted_loss,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The version above 2 that is active or about to be, so that a build needs it to open the data.
+	RequiredFormatVersion uint32 `protobuf:"varint,8,opt,name=required_format_version,json=requiredFormatVersion,proto3" json:"required_format_version,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ClusterRecord) Reset() {
@@ -123,6 +125,13 @@ func (x *ClusterRecord) GetHasAcceptedLoss() bool {
 		return x.HasAcceptedLoss
 	}
 	return false
+}
+
+func (x *ClusterRecord) GetRequiredFormatVersion() uint32 {
+	if x != nil {
+		return x.RequiredFormatVersion
+	}
+	return 0
 }
 
 // Answered with bootstrap_state, also by a node without data.
@@ -297,7 +306,7 @@ var File_identity_proto protoreflect.FileDescriptor
 
 const file_identity_proto_rawDesc = "" +
 	"\n" +
-	"\x0eidentity.proto\x12\thandoffdb\x1a\rcluster.proto\"\xae\x02\n" +
+	"\x0eidentity.proto\x12\thandoffdb\x1a\rcluster.proto\"\xe6\x02\n" +
 	"\rClusterRecord\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12'\n" +
 	"\x0ffounding_digest\x18\x02 \x01(\tR\x0efoundingDigest\x12\x18\n" +
@@ -305,7 +314,8 @@ const file_identity_proto_rawDesc = "" +
 	"\x14participant_lineages\x18\x04 \x03(\tR\x13participantLineages\x12'\n" +
 	"\x0ffounder_tickets\x18\x05 \x03(\x06R\x0efounderTickets\x126\n" +
 	"\x17founding_format_version\x18\x06 \x01(\rR\x15foundingFormatVersion\x12*\n" +
-	"\x11has_accepted_loss\x18\a \x01(\bR\x0fhasAcceptedLoss\"[\n" +
+	"\x11has_accepted_loss\x18\a \x01(\bR\x0fhasAcceptedLoss\x126\n" +
+	"\x17required_format_version\x18\b \x01(\rR\x15requiredFormatVersion\"[\n" +
 	"\tBootstrap\x12\x18\n" +
 	"\aprepare\x18\x01 \x01(\bR\aprepare\x124\n" +
 	"\bfounding\x18\x02 \x01(\v2\x18.handoffdb.ClusterRecordR\bfounding\"\xe2\x02\n" +

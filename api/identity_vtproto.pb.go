@@ -50,6 +50,11 @@ func (m *ClusterRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequiredFormatVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredFormatVersion))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.HasAcceptedLoss {
 		i--
 		if m.HasAcceptedLoss {
@@ -289,6 +294,9 @@ func (m *ClusterRecord) SizeVT() (n int) {
 	}
 	if m.HasAcceptedLoss {
 		n += 2
+	}
+	if m.RequiredFormatVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequiredFormatVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -603,6 +611,25 @@ func (m *ClusterRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasAcceptedLoss = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredFormatVersion", wireType)
+			}
+			m.RequiredFormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredFormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1280,6 +1307,25 @@ func (m *ClusterRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasAcceptedLoss = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredFormatVersion", wireType)
+			}
+			m.RequiredFormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredFormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,10 +23,10 @@ import (
 )
 
 const (
-	// A directory has the lowest format version until its cluster has an identity. A build
-	// that supports only that version refuses it from then on.
+	// A directory has the format version that its cluster's record requires. A build
+	// without that version refuses it.
 	minFormatVersion = 1
-	maxFormatVersion = api.IdentityFormatVersion
+	maxFormatVersion = api.LatestFormatVersion
 
 	lockFile       = "LOCK"
 	identityFile   = "identity.json"

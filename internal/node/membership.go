@@ -42,7 +42,10 @@ func (n *Node) applyMembership(formatVersion uint32) {
 	n.publishSelf(formatVersion)
 	if err := n.checkMembership(); err != nil {
 		n.exclude(err)
+		return
 	}
+	// A node with an old disk has missed the controller's announcement.
+	n.requireFormatVersion(n.directory.GetFormatVersion(), func(error) {})
 }
 
 // exclude ends the node's part in the cluster.
@@ -108,6 +111,10 @@ func (n *Node) handleRemovedPeer(nodeID uint64, message *api.PeerMessage) {
 func (n *Node) handleAnnounce(announce *api.Announce, respond func(*api.Response)) {
 	if err := n.config.GetFormats().CheckVersion(n.id, announce.FormatVersion); err != nil {
 		respond(newRefusal("%v", err))
+		return
+	}
+	if announce.RequiredFormatVersion != 0 {
+		n.requireFormatVersion(announce.RequiredFormatVersion, newErrorResponder(respond))
 		return
 	}
 	if announce.Upgrade != nil {

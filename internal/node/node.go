@@ -42,7 +42,7 @@ type Config struct {
 	// Fatal, if set, is called when the node learns that it does not support the
 	// cluster's format version. The node has then stopped serving.
 	Fatal func(error)
-	// SaveClusterRecord, if set, is called off the loops before the node adopts an identity.
+	// SaveClusterRecord, if set, is called off the loops before the node adopts an identity or a format version.
 	SaveClusterRecord func(*api.ClusterRecord) error
 	// LoopCount is the number of event loops for replicas.
 	LoopCount int

@@ -101,7 +101,7 @@ func (n *Node) respondWithStatus(request *api.GetNodeStatus, respond func(*api.R
 func (n *Node) buildStatus(replicas []*api.ReplicaStatus, hasLeadersOnly bool) *api.NodeStatus {
 	status := &api.NodeStatus{
 		Node: n.directory.GetNode(n.id), Formats: n.config.GetFormats(), LeaderCount: uint32(n.GetLeaderCount()),
-		Draining: n.detector.Self.IsDraining, FormatVersion: n.directory.GetFormatVersion(),
+		Draining: n.detector.Self.IsDraining, FormatVersion: n.directory.GetFormatVersion(), RequiredFormatVersion: n.GetClusterRecord().GetMinFormatVersion(),
 		Stalled: n.detector.Self.IsStalled || n.detector.Self.IsDiskFull(), DiskState: n.detector.Self.DiskState, Degradation: n.detector.GetDegradation(),
 		ClusterIdentity: n.GetClusterRecord().GetIdentity(), Lineage: n.GetClusterRecord().GetLineage(), LacksReplicas: n.lacksReplicas,
 	}

@@ -37,26 +37,39 @@ func (c *controller) raiseFormat(ctx context.Context, version uint32, observed o
 }
 
 // announceFormat makes version active. Leaders may then replicate entries of that version
-// to any node, so every member must first have stored the identity, which locks out the
-// builds that would misread them. Only a member's report in a later round proves that: a
-// build of format version 1 acknowledges the announcement of an identity, and ignores it.
+// to any node, so every member must first have locked out the builds that would misread
+// them. Only a member's report in a later round proves that: an earlier build acknowledges
+// an announcement that it does not know, and ignores it.
 func (c *controller) announceFormat(ctx context.Context, nodeID uint64, version uint32, observed observation) error {
 	var pendingIDs []uint64
-	isActive := observed.membership.Upgrade == nil
+	var prerequisites []*api.Announce
+	isActive := false
 	for _, member := range observed.membership.Members {
 		report := observed.reports[member.Id]
-		if isActive = isActive || report.GetFormatVersion() >= api.IdentityFormatVersion; !member.IsRemoved() && report.GetClusterIdentity() == "" {
-			pendingIDs = append(pendingIDs, member.Id)
+		isActive = isActive || report.GetFormatVersion() >= version
+		if prerequisite := findPrerequisite(version, observed.membership.Upgrade, report); prerequisite != nil && !member.IsRemoved() {
+			pendingIDs, prerequisites = append(pendingIDs, member.Id), append(prerequisites, prerequisite)
 		}
 	}
 	if isActive || len(pendingIDs) == 0 {
 		return c.cluster.Announce(ctx, nodeID, &api.Announce{FormatVersion: version})
 	}
 	errs := platform.RunTasks(ctx, actionTimeout, pendingIDs, func(ctx context.Context, index int) error {
-		return c.cluster.Announce(ctx, pendingIDs[index], &api.Announce{Upgrade: observed.membership.Upgrade})
+		return c.cluster.Announce(ctx, pendingIDs[index], prerequisites[index])
 	})
 	if err := errors.Join(errs...); err != nil {
-		return fmt.Errorf("format version %d waits until every member has the cluster identity: %w", version, err)
+		return fmt.Errorf("format version %d waits until every member has stored it: %w", version, err)
+	}
+	return nil
+}
+
+// findPrerequisite returns what the node of report must store next before version is active, or nil.
+func findPrerequisite(version uint32, upgrade *api.ClusterUpgrade, report *api.NodeStatus) *api.Announce {
+	switch {
+	case upgrade != nil && report.GetClusterIdentity() == "":
+		return &api.Announce{Upgrade: upgrade}
+	case version > max(api.IdentityFormatVersion, report.GetRequiredFormatVersion()):
+		return &api.Announce{RequiredFormatVersion: version}
 	}
 	return nil
 }
