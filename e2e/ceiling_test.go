@@ -69,7 +69,7 @@ func TestCeilingIsRefusedUntilUpgradeIsComplete(t *testing.T) {
 	requireRefusal()
 	c.restartWithBuild(2, testbinary.Current)
 	c.restartWithBuild(3, testbinary.Current)
-	c.waitForFormatVersion(2)
+	c.waitForFormatVersion(3)
 	c.requireSuccess(addWithCeiling())
 	c.requireRows(rows{"alice": "5", "zoe": "-5", "a-restarted": "1", "z-restart-count": "3"})
 }

@@ -53,7 +53,7 @@ func TestMemberThatIsDownDuringActivationAdoptsIdentity(t *testing.T) {
 	c.waitUntil("the identity is committed", func() bool {
 		return slices.ContainsFunc(c.Nodes, func(node localcluster.Node) bool {
 			content, _ := os.ReadFile(c.GetLogPath(node.ID))
-			return bytes.Contains(content, []byte("action.kind=raise_format action.version=2"))
+			return bytes.Contains(content, []byte("action.kind=raise_format action.version=3"))
 		})
 	})
 	c.requireSuccess(c.Kill(3))
@@ -63,7 +63,7 @@ func TestMemberThatIsDownDuringActivationAdoptsIdentity(t *testing.T) {
 	c.restartNodes(3)
 	c.waitForLogText(3, "adopted the cluster identity")
 	c.attachToCluster()
-	c.waitForFormatVersion(2)
+	c.waitForFormatVersion(3)
 	c.waitUntilLeading(3)
 	c.requireRows(rows{"alice": "1", "zoe": "2"})
 }
@@ -74,12 +74,12 @@ func TestReleaseCannotRunInClusterWithIdentity(t *testing.T) {
 	c.waitForNodeListText(founderIDs, "Cluster identity")
 	c.waitForLogText(3, "adopted the cluster identity")
 	c.attachToCluster()
-	c.waitForFormatVersion(2)
+	c.waitForFormatVersion(3)
 	c.waitUntilHealthy()
 	c.commitRows(rows{"alice": "1"})
 
 	c.Nodes[2].Arguments[0] = c.release.GetPath(t)
-	if err := c.Restart(3); err == nil || !strings.Contains(err.Error(), "format version is 2, but this build supports 1") {
+	if err := c.Restart(3); err == nil || !strings.Contains(err.Error(), "format version is 3, but this build supports 1") {
 		t.Fatalf("the downgrade returned %v, expected a refusal of the directory", err)
 	}
 	c.wipeNodes(3)

@@ -84,7 +84,7 @@ func TestStoppedClusterAndBackupOfReleaseOpenWhole(t *testing.T) {
 	c.requireSuccess(err)
 	c.Nodes = reopened.Nodes
 	c.requireRows(expected)
-	c.waitForFormatVersion(2)
+	c.waitForFormatVersion(3)
 	c.waitUntilHealthy()
 	if actualKeys, actualVoters := c.listPartitionLayout(); !slices.Equal(actualKeys, startKeys) || !slices.Equal(actualVoters, voters) {
 		t.Errorf("partitions start at %q with voters %v, expected %q with %v", actualKeys, actualVoters, startKeys, voters)

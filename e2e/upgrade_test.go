@@ -122,7 +122,7 @@ func TestRunningClusterOfReleaseUpgradesUnderPayments(t *testing.T) {
 		c.waitForFormatVersion(1)
 		restartNode(nodeID, current)
 	}
-	c.waitForFormatVersion(2)
+	c.waitForFormatVersion(3)
 	payers = append(payers, c.startPayer(c.release, "released-later"), c.startPayer(current, "current-later"))
 	c.waitForPayers(payers)
 
