@@ -7,22 +7,36 @@ import (
 	"testing"
 )
 
-// releaseCommit is the last release, which has format version 1.
-const releaseCommit = "2b5ac654e54ec2b4eb702a963bc5536ecbfd2470"
-
-var release = &Build{name: "released", getRoot: sync.OnceValues(extractRelease)}
-
-// GetRelease returns the last release. It skips the test if the checkout lacks its commit.
-func GetRelease(t testing.TB) *Build {
-	t.Helper()
-	if err := runCommand("", "git", "cat-file", "-e", releaseCommit); err != nil {
-		t.Skipf("the checkout lacks the released commit; fetch the whole history: %v", err)
-	}
-	return release
+// release is a build from the git history.
+type release struct {
+	Build
+	commit string
 }
 
-// extractRelease returns a directory with the source of the release.
-func extractRelease() (string, error) {
+var (
+	format1Release = newRelease("2b5ac654e54ec2b4eb702a963bc5536ecbfd2470")
+	format2Release = newRelease("b5b7aaa5482b9fbb291e20940dfb6f7bd78c337b")
+)
+
+func newRelease(commit string) *release {
+	return &release{Build{name: commit, getRoot: sync.OnceValues(func() (string, error) { return extractRelease(commit) })}, commit}
+}
+
+// GetRelease returns the release of format version 1. It skips the test if the checkout lacks its commit.
+func GetRelease(t testing.TB) *Build { return format1Release.getBuild(t) }
+
+// GetFormat2Release is GetRelease for format version 2.
+func GetFormat2Release(t testing.TB) *Build { return format2Release.getBuild(t) }
+
+func (r *release) getBuild(t testing.TB) *Build {
+	if err := runCommand("", "git", "cat-file", "-e", r.commit); err != nil {
+		t.Skipf("the checkout lacks the released commit; fetch the whole history: %v", err)
+	}
+	return &r.Build
+}
+
+// extractRelease returns a directory with the source of commit.
+func extractRelease(commit string) (string, error) {
 	moduleRoot, err := getModuleRoot()
 	if err != nil {
 		return "", err
@@ -31,8 +45,8 @@ func extractRelease() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	archive, root := filepath.Join(directory, "source.tar"), filepath.Join(directory, "source")
-	if err := runCommand(moduleRoot, "git", "archive", "--output", archive, releaseCommit); err != nil {
+	archive, root := filepath.Join(directory, commit+".tar"), filepath.Join(directory, commit+"-source")
+	if err := runCommand(moduleRoot, "git", "archive", "--output", archive, commit); err != nil {
 		return "", err
 	}
 	if err := os.Mkdir(root, 0o755); err != nil {

@@ -1,5 +1,5 @@
 // Package testbinary gives tests the handoffdb executable, built once per test
-// process, from the working tree or from the last release. A package that uses it declares
+// process, from the working tree or from a release. A package that uses it declares
 //
 //	func TestMain(m *testing.M) { testbinary.Main(m) }
 package testbinary
