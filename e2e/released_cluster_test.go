@@ -11,17 +11,21 @@ import (
 	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
 )
 
-// releasedCluster is a cluster that the last release has founded.
+// releasedCluster is a cluster that a release has founded.
 type releasedCluster struct {
 	*testCluster
 	release *testbinary.Build
 }
 
-// startReleasedCluster marks t as parallel. The caller must call attachToCluster.
+// startReleasedCluster is startClusterOfRelease with format version 1.
 func startReleasedCluster(t *testing.T) *releasedCluster {
+	return startClusterOfRelease(t, testbinary.GetRelease(t))
+}
+
+// startClusterOfRelease marks t as parallel. The caller must call attachToCluster.
+func startClusterOfRelease(t *testing.T, release *testbinary.Build) *releasedCluster {
 	t.Parallel()
 	// The build precedes the timeout.
-	release := testbinary.GetRelease(t)
 	release.GetPath(t)
 	// This start only chooses the nodes' arguments, and reserves their ports.
 	options := localcluster.Options{SplitKeys: []string{"m"}, ServerArguments: []string{"--placement-interval=100ms", "--loops=1"}}
