@@ -17,7 +17,7 @@ func (n *Node) schedulePurgeStep() {
 		if n.isExcluded() {
 			return
 		}
-		if n.schedulePurgeStep(); n.directory.GetFormatVersion() >= storage.OutcomeFormatVersion {
+		if n.schedulePurgeStep(); n.directory.GetFormatVersion() >= storage.KeptOutcomeFormatVersion {
 			n.replicas.CollectPurgeProgress(func(replicas []purge.Progress) {
 				n.loop.Post(func() {
 					n.purgeAggregator.RunStep(n.directory.ListNodes(), replicas)

@@ -33,7 +33,7 @@ func (m *Manager) tickPurge() {
 	if summary := m.PurgeSummary; summary != nil {
 		m.followClusterClock(max(summary.MaxClock, summary.MaxWatermark))
 		m.startPurge(summary)
-	} else if m.replica.GetFormatVersion() < storage.OutcomeFormatVersion {
+	} else if m.replica.GetFormatVersion() < storage.KeptOutcomeFormatVersion {
 		m.startQueryingPurge()
 	}
 }
