@@ -102,8 +102,11 @@ func (s *txnSession) runInput() error {
 
 // runArguments executes statements up to the first failure, and then commits.
 func (s *txnSession) runArguments(statements []string) error {
-	for index, text := range statements[:len(statements)-1] {
-		if parsed, _ := parseStatement(text); parsed.isEnd() {
+	for index, text := range statements {
+		if strings.Trim(text, blanks) == "" || strings.ContainsAny(text, "\r\n") {
+			return fmt.Errorf("--execute %.40q is blank or contains CR or LF, expected one statement on one line", text)
+		}
+		if parsed, _ := parseStatement(text); parsed.isEnd() && index < len(statements)-1 {
 			return fmt.Errorf("statement %.40q follows %s, which must be the last", statements[index+1], parsed.verb)
 		}
 	}
