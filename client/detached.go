@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"hash/crc32"
@@ -72,7 +73,7 @@ func (c *Client) ExecuteDetached(ctx context.Context, token Token, statement *ap
 	if err := validateDetachedStatement(statement); err != nil {
 		return nil, nil, c.RefuseDetached(ctx, token, err)
 	}
-	t, err := c.resumeTransaction(ctx, token)
+	t, err := c.resumeOrRefuse(ctx, token)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -167,7 +168,7 @@ func (t *Txn) executeDetached(ctx context.Context, statement *api.Statement) (*a
 // CommitDetached is Txn.Commit for a detached transaction. Repeating it with the
 // same arguments, on any Client, applies the transaction at most once.
 func (c *Client) CommitDetached(ctx context.Context, token Token, operations ...Operation) error {
-	t, err := c.resumeTransaction(ctx, token)
+	t, err := c.resumeOrRefuse(ctx, token)
 	if err != nil {
 		return err
 	}
@@ -221,26 +222,46 @@ func (t *Txn) commitDetached(ctx context.Context, operations []Operation) error 
 	return nil
 }
 
+// resumeOrRefuse is resumeTransaction, and treats a token with a wrong range as an invalid call.
+func (c *Client) resumeOrRefuse(ctx context.Context, token Token) (*Txn, error) {
+	t, err := c.resumeTransaction(ctx, token)
+	if errors.Is(err, errSpanMismatch) {
+		return nil, c.RefuseDetached(ctx, token, errors.Unwrap(err))
+	}
+	return t, err
+}
+
 // RefuseDetached aborts a transaction because one of its calls is invalid, so that it
 // cannot commit without that call. It returns reason once the abort is durable,
-// ErrCommitted if a commit came first, or the error of RollbackDetached.
+// ErrCommitted if a commit came first, an *InvalidError for a malformed token, and
+// otherwise an *OutcomeUnknownError.
 func (c *Client) RefuseDetached(ctx context.Context, token Token, reason error) error {
-	switch status, err := c.RollbackDetached(ctx, token); {
-	case err != nil:
+	state, err := token.decode()
+	if err != nil {
 		return err
+	}
+	status, err := c.RollbackDetached(ctx, token)
+	switch {
+	case status == StatusAborted:
+		return reason
 	case status == StatusCommitted:
 		return ErrCommitted
+	case errors.As(err, new(*OutcomeUnknownError)):
+		return err
 	}
-	return reason
+	return &OutcomeUnknownError{TransactionID(state.Id), cmp.Or(err, ErrOutcomeExpired)}
 }
 
 // RollbackDetached is like GetStatus, and also releases the locks on the partitions
 // that token names. It returns StatusCommitted if a commit came first.
 func (c *Client) RollbackDetached(ctx context.Context, token Token) (Status, error) {
 	t, err := c.resumeTransaction(ctx, token)
-	if errors.Is(err, ErrOutcomeExpired) {
+	switch unknown, _ := errors.AsType[*OutcomeUnknownError](err); {
+	case errors.Is(err, ErrOutcomeExpired):
 		return StatusExpired, nil
-	} else if err != nil {
+	case errors.Is(err, errSpanMismatch):
+		return c.GetStatus(ctx, unknown.TransactionID)
+	case err != nil:
 		return "", err
 	}
 	outcome, err := t.settleAndRelease(ctx, t.participants, 0)

@@ -63,7 +63,7 @@ func (c *Client) queryStatus(ctx context.Context, id TransactionID, settle bool)
 		return "", newInvalidError("transaction ID %s names no home partition", id)
 	}
 	outcome, err := c.queryOutcome(ctx, id, settle, 0)
-	if tag := c.getTransactionTag(); errors.Is(err, router.ErrUnknownPartition) && tag != 0 && !tag.Matches(id) {
+	if tag := c.getTransactionTag(); errors.Is(err, router.ErrAbsentPartition) && tag != 0 && !tag.Matches(id) {
 		return StatusExpired, nil
 	} else if err != nil {
 		return "", err
@@ -78,7 +78,7 @@ func (c *Client) getTransactionTag() api.TransactionTag {
 // queryOutcome sends Status to the transaction's home partition. deadline is a
 // monotonic time, or 0 for none.
 func (c *Client) queryOutcome(ctx context.Context, id TransactionID, settle bool, deadline time.Duration) (*api.Outcome, error) {
-	response, err := c.router.Call(ctx, &api.Request{
+	response, err := c.router.CallUnlessAbsent(ctx, &api.Request{
 		PartitionId: id.HomePartitionID(),
 		Body:        &api.Request_Status{Status: &api.Status{TransactionId: id[:], Settle: settle}},
 	}, deadline)

@@ -113,7 +113,8 @@ func validateTokenState(state *api.TransactionToken) error {
 	return nil
 }
 
-// resumeTransaction returns the transaction of token, for one call.
+// resumeTransaction returns the transaction of token, for one call. An earlier call may have
+// committed it, so every error for a well-formed token is an *OutcomeUnknownError.
 func (c *Client) resumeTransaction(ctx context.Context, token Token) (*Txn, error) {
 	state, err := token.decode()
 	if err != nil {
@@ -132,11 +133,11 @@ func (c *Client) resumeTransaction(ctx context.Context, token Token) (*Txn, erro
 		span := &api.Descriptor{Id: p.PartitionId, RangeGeneration: p.RangeGeneration, Start: p.Start, End: p.End}
 		if err := c.confirmSpan(ctx, span); err != nil {
 			// A token of format version 1 names no cluster, so only its ranges show that it is foreign.
-			isMismatch := errors.Is(err, errSpanMismatch) || errors.Is(err, router.ErrUnknownPartition)
+			isMismatch := errors.Is(err, errSpanMismatch) || errors.Is(err, router.ErrAbsentPartition)
 			if isMismatch && state.ClusterIdentity == "" && c.GetClusterIdentity() != "" {
-				return nil, &OutcomeUnknownError{t.id, &foreignTokenError{"", c.GetClusterIdentity()}}
+				err = &foreignTokenError{"", c.GetClusterIdentity()}
 			}
-			return nil, err
+			return nil, &OutcomeUnknownError{t.id, err}
 		}
 		t.participants = append(t.participants, &participant{span: span, epoch: p.Epoch, mayHaveContext: true})
 	}
@@ -158,7 +159,7 @@ func (c *Client) confirmSpan(ctx context.Context, span *api.Descriptor) error {
 	if isConfirmed() {
 		return nil
 	}
-	if _, err := c.router.Call(ctx, router.NewLocateRequest(span.Id), 0); err != nil {
+	if _, err := c.router.CallUnlessAbsent(ctx, router.NewLocateRequest(span.Id), 0); err != nil {
 		return convertResponseError(err)
 	}
 	if isConfirmed() {

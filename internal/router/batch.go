@@ -31,7 +31,7 @@ const (
 	maxLimitAttempts = 16
 )
 
-// ErrUnknownPartition ends a call to a partition that does not exist.
+// ErrUnknownPartition ends a call to a partition without a route. That does not prove its absence.
 var ErrUnknownPartition = errors.New("no node has reported a replica of the partition")
 
 // Shedding selects when OVERLOADED completes a call instead of delaying it.

@@ -1,0 +1,43 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// rangeConfirmationTimeout bounds the wait for one leader in confirmRanges, so that an
+// unavailable partition does not stop the search for the route of another.
+const rangeConfirmationTimeout = 3 * time.Second
+
+// ErrAbsentPartition reports that the leaders of other partitions cover the key space.
+var ErrAbsentPartition = errors.New("the cluster has no such partition")
+
+// CallUnlessAbsent is Call for a user partition that may not exist. Instead of failing with
+// ErrUnknownPartition, which unreachable nodes and stale directories cause too, it waits
+// until it has the response or can return ErrAbsentPartition.
+func (r *Router) CallUnlessAbsent(ctx context.Context, request *api.Request, deadline time.Duration) (*api.Response, error) {
+	for {
+		response, err := r.Call(ctx, request, deadline)
+		if !errors.Is(err, ErrUnknownPartition) {
+			return response, err
+		}
+		switch err := r.confirmRanges(ctx); {
+		case r.GetRoute(request.PartitionId).Partition != nil, errors.Is(err, ErrDeadline):
+		case err != nil:
+			return nil, fmt.Errorf("find partition %d: %w", request.PartitionId, err)
+		default:
+			return nil, fmt.Errorf("partition %d: %w", request.PartitionId, ErrAbsentPartition)
+		}
+	}
+}
+
+// confirmRanges returns nil once the cache has every user partition that existed before the
+// call. It sends an empty Read, since a deposed leader answers Locate with its old range.
+func (r *Router) confirmRanges(ctx context.Context) error {
+	request := &api.Request{Body: &api.Request_Read{Read: &api.Read{}}}
+	return r.VisitRange(ctx, nil, nil, request, rangeConfirmationTimeout, func(call *Call) error { return call.Err })
+}
