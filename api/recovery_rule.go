@@ -2,6 +2,14 @@ package api
 
 import "slices"
 
+// GenerationsPerResumption exceeds the descriptors, and the terms, between two resumptions
+// of a partition by an operator.
+const GenerationsPerResumption = 1 << 32
+
+// GetResumptionCount returns how often an operator has resumed the partition, or one that
+// it was later split from.
+func (d *Descriptor) GetResumptionCount() uint64 { return d.GetGeneration() / GenerationsPerResumption }
+
 // IsOlderThan reports whether a log that ends at p loses an election against one that
 // ends at other. A nil position is an empty log.
 func (p *LogPosition) IsOlderThan(other *LogPosition) bool {

@@ -16,9 +16,6 @@ import (
 // index beyond any that the partition can have reached. To Raft, every other replica has
 // then merely fallen behind, whatever its log holds, and gets a snapshot.
 
-// generationsPerResume exceeds the descriptors, and the terms, between two resumptions.
-const generationsPerResume = 1 << 32
-
 // HandleRecoveryRequest executes a request of "partition recover". It calls respond on some loop.
 func (s *Set) HandleRecoveryRequest(request *api.Request, respond func(*api.Response)) {
 	switch body := request.Body.(type) {
@@ -91,13 +88,16 @@ func (h *host) resumePartition(request *api.ResumePartition, respond func(*api.R
 		return
 	}
 	var survivor *storage.Partition
+	var splits []*api.Split
 	if r != nil {
 		r.close()
-		survivor = r.applyWholeLog()
+		survivor, splits = r.state, r.applyWholeLog()
 	}
 	var partitions []*api.Descriptor
-	for _, partition := range append([]*api.Descriptor{request.Partition}, request.Children...) {
-		partitions = append(partitions, newResumedDescriptor(partition, h.set.NodeID))
+	for _, partition := range append(h.splitDescriptor(request.Partition, splits), request.Children...) {
+		// A lost child had at least its parent's generation.
+		resumptionCount := max(partition.GetResumptionCount(), request.Partition.GetResumptionCount()) + 1
+		partitions = append(partitions, newResumedDescriptor(partition, resumptionCount, h.set.NodeID))
 	}
 	lostBefore := request.LostBefore
 	if lostBefore != 0 {
@@ -146,22 +146,38 @@ func (h *host) checkResumption(r *replica, request *api.ResumePartition) error {
 }
 
 // applyWholeLog also applies the entries that are not known to be committed, since a
-// follower learns that late. The resumed descriptor replaces their splits and
-// membership changes. It returns the state, which may be nil.
-func (r *replica) applyWholeLog() *storage.Partition {
+// follower learns that late. The resumed descriptors replace their membership changes,
+// and their splits, which it returns.
+func (r *replica) applyWholeLog() (splits []*api.Split) {
 	for _, entry := range r.log.listAfter(r.getAppliedIndex()) {
 		decoded, _ := decodeEntry(entry)
 		if decoded.Partition = nil; decoded.Command.GetSplit() != nil {
-			decoded.Command = nil
+			splits, decoded.Command = append(splits, decoded.Command.GetSplit()), nil
 		}
 		r.state.Apply(decoded, r.host.Loop.Now())
 	}
-	return r.state
+	return splits
 }
 
-func newResumedDescriptor(partition *api.Descriptor, voterID uint64) *api.Descriptor {
+// splitDescriptor returns the parts of partition after splits, in key order. Clients may know of
+// a split that only a lost leader has applied. The plan covers the children that the directory has.
+func (h *host) splitDescriptor(partition *api.Descriptor, splits []*api.Split) []*api.Descriptor {
+	parent := proto.CloneOf(partition)
+	parts := []*api.Descriptor{parent}
+	for _, split := range splits {
+		if parent.ContainsKey(split.Key) && h.set.Directory.GetRoute(split.ChildId) == nil {
+			parent.RangeGeneration++
+			child := proto.CloneOf(parent)
+			child.Id, child.Start, parent.End = split.ChildId, split.Key, split.Key
+			parts = slices.Insert(parts, 1, child)
+		}
+	}
+	return parts
+}
+
+func newResumedDescriptor(partition *api.Descriptor, resumptionCount, voterID uint64) *api.Descriptor {
 	resumed := proto.CloneOf(partition)
-	resumed.Generation = (partition.Generation/generationsPerResume + 1) * generationsPerResume
+	resumed.Generation = resumptionCount * api.GenerationsPerResumption
 	resumed.Voters, resumed.Demoted = []uint64{voterID}, nil
 	resumed.Learners = slices.DeleteFunc(partition.ListReplicas(), func(id uint64) bool { return id == voterID })
 	slices.Sort(resumed.Learners)

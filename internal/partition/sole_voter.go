@@ -12,9 +12,11 @@ import (
 // its command line can. The nodes at its join addresses are therefore witnesses: it
 // asks them in place of voters, and it adds a replica only on one of them.
 //
-// Invariant: a partition's second voter is a witness, so recovery cannot miss it.
+// Invariant: a founded partition's second voter is a witness, so recovery cannot miss it.
+//
 // A move needs api.ReplicaCount replicas, so another node becomes a sole voter only when
 // an operator resumes a partition. Its witnesses are the learners that it resumed with.
+// Each either learns of a new voter or, being lost, never answers, so any node may get a replica.
 
 func (r *replica) isSoleVoterOf(partition *api.Descriptor) bool {
 	return slices.Equal(partition.GetVoters(), []uint64{r.host.set.NodeID})
@@ -39,13 +41,22 @@ func (r *replica) listWitnesses() (nodeIDs []uint64, unknownAddresses []string) 
 }
 
 // canAddReplica reports whether a later recovery would learn of a replica on nodeID.
-func (l *leader) canAddReplica(nodeID uint64) bool {
-	return !l.isSoleVoterOf(l.descriptor) || slices.Contains(l.host.set.JoinAddresses, l.host.set.Directory.GetNode(nodeID).GetAddress())
+func (r *replica) canAddReplica(nodeID uint64) bool {
+	if !r.isSoleVoterOf(r.descriptor) || r.descriptor.GetResumptionCount() > 0 && len(r.descriptor.Learners) > 0 {
+		return true
+	}
+	return slices.Contains(r.host.set.JoinAddresses, r.host.set.Directory.GetNode(nodeID).GetAddress())
 }
 
 // describeBlockedGrowth tells the operator how to let the partition grow, or returns "".
 func (r *replica) describeBlockedGrowth() string {
-	if !r.isSoleVoterOf(r.descriptor) || len(r.host.set.JoinAddresses) > 0 || len(r.host.set.Directory.ListNodes()) < api.ReplicaCount {
+	if !r.isSoleVoterOf(r.descriptor) {
+		return ""
+	}
+	isDestination := func(node *api.NodeInfo) bool {
+		return node.Id != r.host.set.NodeID && !r.host.view[node.Id].IsDead && r.canAddReplica(node.Id)
+	}
+	if nodes := r.host.set.Directory.ListNodes(); len(nodes) < api.ReplicaCount || slices.ContainsFunc(nodes, isDestination) {
 		return ""
 	}
 	return fmt.Sprintf("to add replicas, restart node %d with --join and the addresses of all other nodes", r.host.set.NodeID)

@@ -36,6 +36,7 @@ func (s *Store) Resume(survivor *Partition, partitions []*api.Descriptor, lostBe
 		if index > 0 {
 			p = s.newPartition(newState(partition), now)
 			p.State.Clock, p.State.UndoSequence, p.State.Restore = survivor.State.Clock, survivor.State.UndoSequence, survivor.State.Restore
+			p.State.Watermark, p.State.Pins = survivor.State.Watermark, slices.Clone(survivor.State.Pins)
 		}
 		state := p.State
 		state.Partition, state.AppliedTerm, state.AppliedIndex = partition, partition.Generation, partition.Generation*entriesPerGeneration
