@@ -88,8 +88,12 @@ type incompleteTransaction struct {
 func newRecoveryReport(plan *admin.RecoveryPlan, isRecovered bool) recoveryReport {
 	report := recoveryReport{isRecovered, []recoveredPartition{}, []incompleteTransaction{}, plan}
 	for _, p := range plan.Partitions {
+		id := p.Partition.Id
+		if p.HasProvisionalID() {
+			id = 0
+		}
 		report.Partitions = append(report.Partitions, recoveredPartition{
-			p.Partition.Id, p.Partition.Id == api.MetadataPartitionID, newRangeFields(p.Partition), p.HasLoss(), p.LostVoters, p.SourceID, p.IsEmpty,
+			id, id == api.MetadataPartitionID, newRangeFields(p.Partition), p.HasLoss(), p.LostVoters, p.SourceID, p.IsEmpty,
 		})
 	}
 	for _, transaction := range plan.ListTransactions() {
@@ -108,6 +112,8 @@ func (r recoveryReport) print(output io.Writer) {
 		name, source, commits := fmt.Sprint(p.Partition.Id), fmt.Sprint("node ", p.SourceID), "all kept"
 		if p.Partition.Id == api.MetadataPartitionID {
 			name = "metadata"
+		} else if p.HasProvisionalID() {
+			name = "new"
 		}
 		if p.SourceID == 0 {
 			source = "its majority"

@@ -59,7 +59,12 @@ func (a *Admin) decodeMembership(ctx context.Context, stored *api.Value) (*api.M
 	return membership, err
 }
 
-// allocatePartitionID returns an ID that no other call returns.
+// partitionIDsPerResumption exceeds the IDs that are allocated between two resumptions of the
+// metadata partition.
+const partitionIDsPerResumption = 10_000_000
+
+// allocatePartitionID returns an ID that no other call returns. A resumed metadata partition
+// may have lost allocations of which no node knows, so it continues in a new block of IDs.
 func (a *Admin) allocatePartitionID(ctx context.Context) (id uint64, err error) {
 	err = a.updateMetadata(ctx, partitionIDKey, func(stored *api.Value) ([]byte, error) {
 		if id, _ = binary.Uvarint(stored.Value); !stored.Found {
@@ -71,7 +76,11 @@ func (a *Admin) allocatePartitionID(ctx context.Context) (id uint64, err error) 
 				id = max(id, span.Id)
 			}
 		}
-		id++
+		response, err := a.callMetadata(ctx, router.NewLocateRequest(api.MetadataPartitionID))
+		if err != nil {
+			return nil, err
+		}
+		id = max(id, response.GetRoute().GetPartition().GetResumptionCount()*partitionIDsPerResumption) + 1
 		return binary.AppendUvarint(nil, id), nil
 	})
 	return id, err

@@ -30,8 +30,14 @@ func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error
 			}
 		}
 	}
+	// The metadata partition, which may be in the plan, allocates the new IDs.
+	var deferred []*PartitionRecovery
 	for _, recovery := range plan.Partitions {
-		if recovery.SourceID != 0 && !recovery.isChild {
+		switch {
+		case recovery.SourceID == 0 || recovery.isChild:
+		case slices.ContainsFunc(recovery.listDescriptors(), hasProvisionalID):
+			deferred = append(deferred, recovery)
+		default:
 			if err := a.resumePartition(ctx, recovery); err != nil {
 				return err
 			}
@@ -40,20 +46,47 @@ func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error
 	if err := a.abandonLostNodes(ctx, plan); err != nil {
 		return err
 	}
+	// An interrupted run may have resumed the metadata partition without repairing it.
+	if plan.findResumption(api.MetadataPartitionID) != nil || plan.survey.partitions[api.MetadataPartitionID].GetResumptionCount() > 0 {
+		if err := a.repairMetadata(ctx, plan.survey); err != nil {
+			return err
+		}
+	}
+	for _, recovery := range deferred {
+		if err := a.replaceProvisionalIDs(ctx, recovery); err != nil {
+			return err
+		}
+		if err := a.resumePartition(ctx, recovery); err != nil {
+			return err
+		}
+	}
 	for _, recovery := range plan.Partitions {
 		id := recovery.Partition.Id
 		route, err := a.LocatePartition(ctx, id)
-		if err == nil && recovery.HasLoss() && id == api.MetadataPartitionID {
-			err = a.repairMetadata(ctx, plan.survey)
-		} else if err == nil && recovery.HasLoss() {
+		if err == nil && recovery.HasLoss() && id != api.MetadataPartitionID {
 			err = a.readIncompleteTransactions(ctx, plan, id, route.LeaderId)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	if slices.ContainsFunc(plan.Partitions, func(recovery *PartitionRecovery) bool { return recovery.isNew }) {
-		return a.reservePartitionIDs(ctx, plan.survey.getLastPartitionID())
+	return nil
+}
+
+// listDescriptors returns the partitions that one request resumes.
+func (p *PartitionRecovery) listDescriptors() []*api.Descriptor {
+	return append([]*api.Descriptor{p.Partition}, p.children...)
+}
+
+func (a *Admin) replaceProvisionalIDs(ctx context.Context, recovery *PartitionRecovery) error {
+	for _, partition := range recovery.listDescriptors() {
+		if hasProvisionalID(partition) {
+			id, err := a.allocatePartitionID(ctx)
+			if err != nil {
+				return err
+			}
+			partition.Id = id
+		}
 	}
 	return nil
 }
@@ -92,7 +125,7 @@ func (a *Admin) abandonLostNodes(ctx context.Context, plan *RecoveryPlan) error 
 }
 
 // repairMetadata restores from the nodes' directory what an old replica of the metadata
-// partition lacks: later members, their removals, and the partition IDs in use.
+// partition lacks: later members, their removals, and the partition IDs in use. It is idempotent.
 func (a *Admin) repairMetadata(ctx context.Context, s *survey) error {
 	nodeID := slices.Min(slices.Collect(maps.Keys(s.nodes)))
 	query := &api.GetRoutes{PartitionId: api.MetadataPartitionID}

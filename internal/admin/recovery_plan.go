@@ -44,9 +44,13 @@ type PartitionRecovery struct {
 	// ancestorIDs is set if the partition resumes from before its split. The records of
 	// the rows that it then loses are in these partitions.
 	ancestorIDs []uint64
-	// isNew is set if the plan has chosen the partition's ID.
-	isNew bool
 }
+
+// HasProvisionalID reports whether the partition replaces one whose descriptor is lost, and
+// RecoverPartitions has not allocated its ID yet.
+func (p *PartitionRecovery) HasProvisionalID() bool { return hasProvisionalID(p.Partition) }
+
+func hasProvisionalID(partition *api.Descriptor) bool { return partition.Id > api.MetadataPartitionID }
 
 // HasLoss reports whether acknowledged commits may be lost.
 func (p *PartitionRecovery) HasLoss() bool { return len(p.LostVoters) > 0 }
@@ -154,22 +158,52 @@ func (p *RecoveryPlan) addPartition(partition *api.Descriptor) error {
 	return nil
 }
 
-// addUnknownChild gives the keys from the end of parent to end a new partition, if parent
-// is the last one in the plan and has a loss. The child's descriptor was then lost too.
-func (p *RecoveryPlan) addUnknownChild(parent *api.Descriptor, end []byte) {
-	if len(p.Partitions) == 0 {
+// addUnknownChild gives the keys from the end of previous to end a new partition, unless a
+// replica is about to create theirs. Its descriptor was then lost with all its replicas.
+func (p *RecoveryPlan) addUnknownChild(previous *api.Descriptor, end []byte) {
+	if p.awaitsSplit(previous.End) {
 		return
 	}
-	previous := p.Partitions[len(p.Partitions)-1]
-	if previous.Partition.Id != parent.Id || !previous.HasLoss() {
-		return
+	recovery := &PartitionRecovery{LostVoters: slices.Sorted(slices.Values(previous.ListReplicas()))}
+	if planned := p.findResumption(previous.Id); planned != nil {
+		previous, recovery.SourceID = planned.Partition, planned.SourceID
+		if planned.HasLoss() {
+			recovery.LostVoters = planned.LostVoters
+		}
+	} else if index := slices.IndexFunc(previous.Voters, func(id uint64) bool { return p.survey.nodes[id] != nil }); index >= 0 {
+		recovery.SourceID = previous.Voters[index]
 	}
-	child := proto.CloneOf(previous.Partition)
-	child.Id, child.Start, child.End, child.Generation = p.survey.getLastPartitionID()+1, parent.End, end, 0
+	child := proto.CloneOf(previous)
+	child.Id, child.Start, child.End, child.Generation = api.MetadataPartitionID+uint64(len(p.Partitions))+1, previous.End, end, 0
 	p.survey.addPartition(child)
-	recovery := &PartitionRecovery{Partition: child, LostVoters: previous.LostVoters, SourceID: previous.SourceID, isNew: true}
+	recovery.Partition = child
 	p.selectSource(recovery)
 	p.Partitions = append(p.Partitions, recovery)
+}
+
+// findResumption returns the plan's entry that resumes partitionID from one replica, or nil.
+func (p *RecoveryPlan) findResumption(partitionID uint64) *PartitionRecovery {
+	for _, recovery := range p.Partitions {
+		if recovery.Partition.Id == partitionID && recovery.SourceID != 0 {
+			return recovery
+		}
+	}
+	return nil
+}
+
+// awaitsSplit reports whether a replica still holds key, and can get the split from its
+// partition's log. A resumption ends that log.
+func (p *RecoveryPlan) awaitsSplit(key []byte) bool {
+	for id, replicas := range p.survey.replicas {
+		for _, replica := range replicas {
+			applied := replica.GetLog().GetPartition()
+			holdsKey := id != api.MetadataPartitionID && applied != nil && replica.AppliedIndex > 0 && applied.ContainsKey(key)
+			if holdsKey && applied.GetResumptionCount() == p.survey.partitions[id].GetResumptionCount() && p.findResumption(id) == nil {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (p *RecoveryPlan) hasLostMajority(partition *api.Descriptor) bool {

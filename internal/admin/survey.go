@@ -65,7 +65,7 @@ func (s *survey) addPartition(partition *api.Descriptor) {
 
 func (s *survey) getLastPartitionID() (lastID uint64) {
 	for id := range s.partitions {
-		if id != api.MetadataPartitionID {
+		if id < api.MetadataPartitionID {
 			lastID = max(lastID, id)
 		}
 	}
