@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
@@ -36,7 +37,7 @@ func startClusterOfRelease(t *testing.T, release *testbinary.Build) *releasedClu
 }
 
 // foundWithRelease stops and wipes all nodes. The release then founds a cluster with
-// their arguments, as it does on empty disks.
+// their arguments, which that of format version 1 does by itself on empty disks.
 func (c *releasedCluster) foundWithRelease() {
 	c.t.Helper()
 	c.requireSuccess(c.Stop())
@@ -44,6 +45,9 @@ func (c *releasedCluster) foundWithRelease() {
 		c.requireSuccess(os.RemoveAll(c.Nodes[index].DataDirectory))
 		c.Nodes[index].Arguments[0] = c.release.GetPath(c.t)
 		c.requireSuccess(c.Restart(c.Nodes[index].ID))
+	}
+	if c.release != testbinary.GetRelease(c.t) {
+		c.runExecutable(c.release, "cluster", "init", "--endpoints", strings.Join(c.GetEndpoints(), ","))
 	}
 	// The release's command waits for leaders, and writes cluster.json in its format.
 	c.runExecutable(c.release, "cluster", "start", "--dir", c.Directory, "--detach")
