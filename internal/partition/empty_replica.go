@@ -8,13 +8,14 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
 // An empty replica has no state. It gets one from a snapshot, or from the split of its
 // parent's replica on this node. It recovers and votes meanwhile, so a partition that was
 // split off during a node's absence regains its third voter as early as the others do.
 //
-// Invariant: its term and vote outlast a restart, and pass to the replica that replaces it.
+// Invariant: its term, vote and mark outlast a restart, and pass to the replica that replaces it.
 // It may be unmarked, so the recovery of a voter with an old disk relies on them.
 
 // handleMessageWithoutReplica answers probes, and creates an empty replica when
@@ -23,7 +24,7 @@ func (h *host) handleMessageWithoutReplica(fromNodeID uint64, message *api.PeerM
 	partition := h.set.Directory.GetRoute(message.PartitionId).GetPartition()
 	switch body := message.Body.(type) {
 	case *api.PeerMessage_RecoveryProbe:
-		reply := &api.RecoveryReply{Nonce: body.RecoveryProbe.Nonce, Partition: partition, Marked: new(!h.set.isIntact(partition))}
+		reply := &api.RecoveryReply{Nonce: body.RecoveryProbe.Nonce, Partition: partition, Marked: new(h.needsMark(partition))}
 		if log := h.emptyLogs[message.PartitionId]; log != nil {
 			reply.Term = log.term
 		}
@@ -37,9 +38,23 @@ func (h *host) handleMessageWithoutReplica(fromNodeID uint64, message *api.PeerM
 	default:
 		return
 	}
-	if partition.HasReplica(h.set.NodeID) && h.set.claims.addEmptyReplica(partition) {
-		h.addReplica(partition, nil, &raftLog{isMarked: !h.set.isIntact(partition)}).startRecovery()
+	if partition.HasReplica(h.set.NodeID) && h.ensureDurableRemoval(partition.Id) && h.set.claims.addEmptyReplica(partition) {
+		h.addReplica(partition, nil, &raftLog{isMarked: h.needsMark(partition)}).startRecovery()
 	}
+}
+
+// needsMark reports whether the node may have lost entries of partition, of which it has no replica.
+func (h *host) needsMark(partition *api.Descriptor) bool {
+	return h.hasMarkedEmptyLog(partition.GetId()) || !h.set.isIntact(partition)
+}
+
+// hasMarkedEmptyLog reports whether the empty replica of partitionID, in this or an earlier run, is marked.
+func (h *host) hasMarkedEmptyLog(partitionID uint64) bool {
+	log := h.emptyLogs[partitionID]
+	if empty := h.replicasByID[partitionID]; empty != nil {
+		log = empty.log
+	}
+	return log != nil && log.isMarked
 }
 
 func (s *Set) isExpectedToVote(partition *api.Descriptor) bool {
@@ -63,12 +78,20 @@ func (s *Set) observeDirectory() {
 	}
 }
 
-// keepEmptyLogs takes the replayed logs that have never had state. The directory need not
-// know their partitions yet.
+// keepEmptyLogs takes the replayed logs that have no state, except those of removed replicas.
+// The directory need not know their partitions yet.
 func (s *Set) keepEmptyLogs(logs map[uint64]*raftLog) {
-	for id, log := range logs {
-		if h := s.getHost(id); log.commit == 0 && h.replicasByID[id] == nil {
-			h.emptyLogs[id] = &raftLog{term: log.term, vote: log.vote, isMarked: log.isMarked}
+	for _, id := range slices.Sorted(maps.Keys(logs)) {
+		h, log := s.getHost(id), logs[id]
+		if h.replicasByID[id] != nil {
+			continue
+		}
+		hasLostState := log.commit > 0 && !storage.HasTombstone(s.Engine, id)
+		if hasLostState {
+			s.logLostEntries(id, 0, log.commit)
+		}
+		if log.wasEmpty || hasLostState {
+			h.emptyLogs[id] = &raftLog{term: log.term, vote: log.vote, isMarked: log.isMarked || hasLostState}
 		}
 	}
 }

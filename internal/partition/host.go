@@ -40,6 +40,7 @@ type host struct {
 	// emptyLogs holds the hard states of an earlier run's empty replicas, by partition ID,
 	// until those exist again.
 	emptyLogs map[uint64]*raftLog
+	removals  pendingRemovals
 	// dirty holds the replicas that may have Raft output, and active those to tick.
 	dirty, active []*replica
 	hasTickTimer  bool

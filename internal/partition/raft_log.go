@@ -22,6 +22,8 @@ type raftLog struct {
 	isMarked bool
 	// replayedReplicatedIndex is the replica's replicatedIndex before its restart.
 	replayedReplicatedIndex uint64
+	// wasEmpty is set if a replica without state wrote the last replayed record.
+	wasEmpty bool
 
 	// base is the position before entries[0].
 	baseIndex, baseTerm uint64
@@ -153,7 +155,12 @@ func decodeEntries(firstIndex uint64, encoded []*api.LogEntry) []*pb.Entry {
 
 // replay applies a disk record.
 func (l *raftLog) replay(record *api.LogRecord) {
-	l.term, l.vote, l.commit, l.isMarked = record.Term, record.Vote, record.Commit, record.Marked
+	l.term, l.vote, l.isMarked = record.Term, record.Vote, record.Marked
+	// In the log of an earlier release, an empty replica may follow one whose removal is not
+	// durable. That one needs its commit index to reach its splits.
+	if l.wasEmpty = record.Commit == 0; !l.wasEmpty {
+		l.commit = record.Commit
+	}
 	if record.ResetLog {
 		l.reset(0, 0)
 	}

@@ -102,9 +102,8 @@ func (h *host) addStoredReplica(descriptor *api.Descriptor, isMarked bool) *repl
 func (h *host) loadReplica(partitionID uint64, log *raftLog, pages []logstore.Page) (childIDs []uint64) {
 	state := h.store.Load(partitionID, h.Loop.Now())
 	r := h.addReplica(state.State.Partition, state, log)
-	if r.replicatedIndex = log.replayedReplicatedIndex; log.alignWith(state.State) {
-		r.writeReset()
-	}
+	r.replicatedIndex = log.replayedReplicatedIndex
+	r.alignReplayedLog()
 	for _, entry := range log.listAfter(r.getAppliedIndex())[:log.commit-r.getAppliedIndex()] {
 		decoded, _ := decodeEntry(entry)
 		if child := state.Apply(decoded, h.Loop.Now()).Child; child != nil {
@@ -118,6 +117,25 @@ func (h *host) loadReplica(partitionID uint64, log *raftLog, pages []logstore.Pa
 	h.set.updateClaims(r.descriptor)
 	h.Loop.Post(r.startRecovery)
 	return childIDs
+}
+
+// alignReplayedLog makes the log continue from the state, and marks the replica if committed
+// entries are in neither.
+func (r *replica) alignReplayedLog() {
+	loggedCommit := r.log.commit
+	isDropped := r.log.alignWith(r.state.State)
+	if loggedCommit > r.log.getLastIndex() {
+		r.host.set.logLostEntries(r.id, r.log.getLastIndex(), loggedCommit)
+		r.writeMark(true)
+	}
+	if isDropped {
+		r.writeReset()
+	}
+}
+
+func (s *Set) logLostEntries(partitionID, lastIndex, commitIndex uint64) {
+	s.Logger.Warn("replica has lost committed entries, and counts as an empty disk until it has caught up",
+		"partition_id", partitionID, "last_index", lastIndex, "commit_index", commitIndex)
 }
 
 // startRaft lets the replica take part in its partition.
@@ -312,6 +330,7 @@ func (r *replica) removeIfExcluded(successor *api.Descriptor) {
 	r.close()
 	h.store.Remove(r.state, successor)
 	if r.state != nil {
+		h.removals.addRemoval(r.id)
 		h.set.claims.releaseClaim(r.id)
 	}
 	h.set.claims.removeReplica(r.id)

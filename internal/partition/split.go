@@ -122,7 +122,7 @@ func (r *replica) applySplit(child *api.Descriptor, index uint64) {
 	childHost.Loop.Post(func() {
 		empty := childHost.replicasByID[child.Id]
 		hasRecovered := empty != nil && empty.raft != nil
-		added := childHost.addStoredReplica(child, isMarked || hasRecovered && empty.log.isMarked)
+		added := childHost.addStoredReplica(child, isMarked || (hasRecovered || !isNew) && childHost.hasMarkedEmptyLog(child.Id))
 		if hasRecovered {
 			added.continueFrom(empty)
 			added.callAfterSync(releaseMark)

@@ -67,6 +67,12 @@ func LoadDirectory(source engine.Reader) *api.DirectoryUpdate {
 	return update
 }
 
+// HasTombstone reports whether a replica of partitionID has ever been removed from source.
+func HasTombstone(source engine.Reader, partitionID uint64) bool {
+	_, found := source.Get(makeIDKey(prefixTombstone, partitionID))
+	return found
+}
+
 // SaveDraining records whether the node is drained.
 func SaveDraining(target engine.Engine, isDraining bool) {
 	batch := target.NewBatch()
