@@ -22,6 +22,8 @@ type diskImage struct {
 	processes []byte
 	// files holds the retained log, by file ID.
 	files map[uint64][]byte
+	// acknowledged is no content of the disk, but what a start from it must restore.
+	acknowledged acknowledgements
 }
 
 type logRecord struct {
@@ -30,7 +32,7 @@ type logRecord struct {
 }
 
 func newDiskImage() *diskImage {
-	return &diskImage{engine: engine.NewMemory(), files: map[uint64][]byte{}}
+	return &diskImage{engine: engine.NewMemory(), files: map[uint64][]byte{}, acknowledged: acknowledgements{}}
 }
 
 // countRecordsBefore returns the number of records that start before position.
@@ -53,6 +55,7 @@ func (d *diskImage) drawCrashImage(s *scheduler) *diskImage {
 		endPosition:    d.endPosition,
 		processes:      d.processes,
 		files:          maps.Clone(d.files),
+		acknowledged:   acknowledgements{},
 	}
 	if s.drawBool(0.25) {
 		image.engine = d.engine.Clone()
@@ -130,10 +133,12 @@ func (l *simulatedLog) startSync() {
 		return
 	}
 	callbacks, position := l.waiting, l.image.endPosition
+	batches := l.image.records[len(l.image.records)-len(callbacks):]
 	l.waiting, l.isSyncing = nil, true
 	l.process.scheduleDiskOperation(func() {
 		l.process.writeTrace("n%d synced %d records", l.process.machine.id, len(callbacks))
 		l.image.syncedPosition, l.isSyncing = position, false
+		l.image.acknowledged.observeSync(batches)
 		for _, done := range callbacks {
 			done()
 		}

@@ -104,6 +104,7 @@ func (m *machine) endProcess(kind crashKind) {
 	m.process, m.lastCrash = nil, kind
 	image := m.image.drawCrashImage(m.scheduler)
 	m.counters["fault_unsynced_record_loss"] += uint64(len(m.image.records) - len(image.records))
+	m.checkAcknowledgements(image)
 	m.image = image
 	if kind != crashKill {
 		return

@@ -112,6 +112,9 @@ func (p *process) observeMessage(route link, message proto.Message) {
 			p.counters["snapshots_completed_by_former_leader"]++
 		}
 	}
+	if peerMessage, _ := message.(*api.PeerMessage); peerMessage.GetSnapshotPull() != nil {
+		p.machine.image.acknowledged.observeSnapshotPull(peerMessage.PartitionId)
+	}
 	p.cluster.observeMessage(route, message)
 }
 
@@ -121,6 +124,7 @@ func decodeSnapshotChunk(message *api.PeerMessage) *api.SnapshotChunk {
 }
 
 func (p *process) observeRaftMessage(route link, partitionID uint64, message *raftpb.Message) {
+	p.machine.image.acknowledged.observeRaftMessage(partitionID, message)
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		// A restarted node that leads a term again counts as a second leader.
