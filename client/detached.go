@@ -196,17 +196,8 @@ func (t *Txn) commitDetached(ctx context.Context, operations []Operation) error 
 	if err := t.Apply(ctx, operations...); err != nil {
 		return err
 	}
-	// A partition without a context cannot tell that an earlier copy of this commit
-	// was applied by the partition that it has since split from. That is impossible
-	// if the transaction is undecided after the participants were chosen.
-	if slices.ContainsFunc(t.participants[1:], func(p *participant) bool { return p.epoch == 0 }) {
-		outcome, err := t.client.queryOutcome(ctx, t.id, false, 0)
-		if err != nil {
-			return t.convertRouterError(err)
-		}
-		if outcome.State != api.TransactionState_TRANSACTION_STATE_UNDECIDED {
-			return t.convertOutcome(outcome)
-		}
+	if err := t.checkUndecided(ctx, t.participants[1:]); err != nil {
+		return err
 	}
 	t.isCommitting = true
 	if err := t.exchangeRequests(ctx); err != nil || t.outcome != nil {
@@ -218,6 +209,24 @@ func (t *Txn) commitDetached(ctx context.Context, operations []Operation) error 
 		if !slices.Equal(slices.Sorted(slices.Values(p.vote.Participants)), slices.Sorted(slices.Values(p.commitParticipants))) {
 			return &AbortedError{t.id, ErrSettled}
 		}
+	}
+	return nil
+}
+
+// checkUndecided must separate the choice of added participants from their commit requests.
+// A partition without a context cannot tell that another copy of this commit was applied
+// by a partition that it has since split from. That is impossible if the transaction is
+// undecided after the participants were chosen.
+func (t *Txn) checkUndecided(ctx context.Context, added []*participant) error {
+	if !t.isDetached() || !slices.ContainsFunc(added, func(p *participant) bool { return p.epoch == 0 }) {
+		return nil
+	}
+	outcome, err := t.client.queryOutcome(ctx, t.id, false, 0)
+	if err != nil {
+		return t.convertRouterError(err)
+	}
+	if outcome.State != api.TransactionState_TRANSACTION_STATE_UNDECIDED {
+		return t.convertOutcome(outcome)
 	}
 	return nil
 }

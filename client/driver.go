@@ -233,6 +233,8 @@ func (t *Txn) handleRangeChange(ctx context.Context, batch *router.Batch, p *par
 	}
 	if !t.isCommitting {
 		t.sendNextRequests(batch, children...)
+	} else if err := t.checkUndecided(ctx, children); err != nil {
+		return err
 	} else {
 		// An earlier copy may have committed before the split. The children wait for
 		// the parent's vote, so that they cannot apply their writes a second time.
