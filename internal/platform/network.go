@@ -83,7 +83,7 @@ func (n *network) getConnection(address string) *connection {
 // dialNode refuses a node of another cluster, whose routes would otherwise be merged
 // with this one's.
 func (n *network) dialNode(c *connection, address string) (*transport.Conn, error) {
-	conn, err := transport.Dial(n.dialContext, address, transport.DialOptions{TLS: n.tlsConfig})
+	conn, err := transport.Dial(n.dialContext, address, transport.DialOptions{TLS: n.tlsConfig, UsesRequestIDBase: true})
 	if err != nil {
 		return nil, err
 	}
@@ -177,7 +177,10 @@ func (c *connection) enqueue(request *api.Request, destination recipient) error 
 	case c.err != nil:
 		return c.err
 	case c.conn != nil:
-		if err := c.conn.Enqueue(request); err != nil {
+		id := request.Id
+		request.Id = addIDBase(c.conn, id)
+		err := c.conn.Enqueue(request)
+		if request.Id = id; err != nil {
 			return err
 		}
 	case c.queuedBytes >= maxQueuedBytes:
@@ -191,6 +194,14 @@ func (c *connection) enqueue(request *api.Request, destination recipient) error 
 		c.pending[request.Id] = destination
 	}
 	return nil
+}
+
+// addIDBase returns the transmitted form of id, which may have been assigned during the dial.
+func addIDBase(conn *transport.Conn, id uint64) uint64 {
+	if id == 0 {
+		return 0
+	}
+	return conn.GetRequestIDBase() + id
 }
 
 func (c *connection) cancel(id uint64) {
@@ -219,6 +230,7 @@ func (c *connection) run(n *network, address string) {
 			c.fail(fmt.Errorf("connection to %s: %w", address, err))
 			return
 		}
+		response.Id -= conn.GetRequestIDBase()
 		c.recordLargeResult(response)
 		c.deliver(response)
 	}
@@ -230,6 +242,7 @@ func (c *connection) attach(conn *transport.Conn) error {
 	defer c.mutex.Unlock()
 	for _, request := range c.queue {
 		if _, isPending := c.pending[request.Id]; isPending || request.Id == 0 {
+			request.Id = addIDBase(conn, request.Id)
 			conn.Send(request)
 		}
 	}

@@ -68,6 +68,7 @@ func (s *Server) serveClient(conn *transport.Conn, limited *connlimit.Conn) erro
 	c := s.newClientSession(conn, limited)
 	conn.MeterSendBuffer(c.Charge)
 	limited.SetStallCheck(c.isStalled)
+	replays := conn.NewReplayFilter()
 	for {
 		received, err := c.receiveRequest()
 		if err != nil {
@@ -83,9 +84,11 @@ func (s *Server) serveClient(conn *transport.Conn, limited *connlimit.Conn) erro
 		if unixSecond := request.GetGetNodeStatus().GetActivityAfter(); unixSecond != 0 {
 			sender = &activitySender{sender, s.activity.ListAfter(unixSecond)}
 		}
-		if response := received.refusal; response == nil {
+		switch response := received.refusal; {
+		case !replays.AdmitRequest(request):
+		case response == nil:
 			s.node.HandleRequest(request, sender)
-		} else if request.Id != 0 {
+		case request.Id != 0:
 			response.Id = request.Id
 			sender.Send(response)
 			sender.Flush()

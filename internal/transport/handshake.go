@@ -68,7 +68,11 @@ type hello struct {
 	AcceptsWaiting bool `json:"accepts_waiting,omitempty"`
 	// Program names the process of a client, for diagnostics.
 	Program string `json:"program,omitempty"`
+	// UsesRequestIDBase requests reply.RequestIDBase.
+	UsesRequestIDBase bool `json:"uses_request_id_base,omitempty"`
 
+	// requestIDBase is that of the reply.
+	requestIDBase uint64
 	// gate is that of a dialer that is a node.
 	gate Gate
 }
@@ -83,6 +87,8 @@ type reply struct {
 	IsWaiting bool `json:"is_waiting,omitempty"`
 	// Conflict is set if the refusal is due to another process of the dialer's node.
 	Conflict *fence.Conflict `json:"conflict,omitempty"`
+	// RequestIDBase is the result of Conn.GetRequestIDBase.
+	RequestIDBase uint64 `json:"request_id_base,omitempty"`
 }
 
 // negotiate returns the wire version on which the node local accepts the hello.

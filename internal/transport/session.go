@@ -42,6 +42,8 @@ type DialOptions struct {
 	NodeID    uint64
 	// AcceptsWaiting permits a node without data, which answers only api.Bootstrap.
 	AcceptsWaiting bool
+	// UsesRequestIDBase promises that request IDs count up from Conn.GetRequestIDBase instead of 0.
+	UsesRequestIDBase bool
 }
 
 // Dial opens a client connection, which sends *api.Request and receives
@@ -49,6 +51,7 @@ type DialOptions struct {
 func Dial(ctx context.Context, address string, options DialOptions) (*Conn, error) {
 	return dialClient(ctx, address, options.TLS, hello{
 		Source: Identity{ClusterID: options.ClusterID}, DestinationID: options.NodeID, AcceptsWaiting: options.AcceptsWaiting,
+		UsesRequestIDBase: options.UsesRequestIDBase,
 	})
 }
 
@@ -133,7 +136,7 @@ func (s *session) sendHello() error {
 	if answer.Version < minWireVersion || answer.Version > maxWireVersion {
 		return newRefusedError("node chose wire version %d, expected %d to %d", answer.Version, minWireVersion, maxWireVersion)
 	}
-	s.remote, s.affiliation = answer.Node, answer.Affiliation
+	s.remote, s.affiliation, s.hello.requestIDBase = answer.Node, answer.Affiliation, answer.RequestIDBase
 	return checkGate(s.hello.gate, s.remote.NodeID, s.affiliation)
 }
 
@@ -191,7 +194,10 @@ func (a *Acceptor) Accept(ctx context.Context, tcp *net.TCPConn) (*Conn, error) 
 			return err
 		}
 		conn.handshakeIndex = a.handshakeCount.Add(1)
-		return writeHandshake(s.stream, reply{Version: version, Node: a.Local, Affiliation: getAffiliation(a.Gate)})
+		if s.hello.UsesRequestIDBase {
+			s.hello.requestIDBase = drawRequestIDBase()
+		}
+		return writeHandshake(s.stream, reply{Version: version, Node: a.Local, Affiliation: getAffiliation(a.Gate), RequestIDBase: s.hello.requestIDBase})
 	})
 	if err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/platform"
+	"github.com/handoffdb/handoffdb/internal/transport"
 )
 
 var (
@@ -25,6 +26,8 @@ type clientNetwork struct {
 	// calls holds the unanswered requests of open mailboxes, in ID order.
 	calls    []call
 	isClosed bool
+	// replayFilters outlast a restart, since a real connection refuses the IDs of an earlier one.
+	replayFilters map[*machine]transport.ReplayFilter
 }
 
 type call struct {
@@ -50,16 +53,26 @@ func (n *clientNetwork) Close() {
 
 func (n *clientNetwork) sendRequest(target *machine, request *api.Request) {
 	route, network := link{from: n.host.id, to: target.id}, n.host.network
-	sent := network.encodePacket(route, request, func(message proto.Message) {
-		target.receiveRequest(n, message.(*api.Request))
-	})
-	// A client connection never duplicates a request. The client relies on that
-	// only when a node sheds a commit that is its transaction's first request there, so the simulator
-	// duplicates all others, as if the client had resent them.
-	commit := request.GetCommit()
-	sent.isSentOnce = commit.GetHeader().GetSequence() == 1 && len(commit.Participants) == 1 || commit != nil && request.Permit == api.Permit_PERMIT_ASSUMED
-	network.transmitPacket(sent)
+	network.transmitPacket(network.encodePacket(route, request, func(message proto.Message) {
+		if received := message.(*api.Request); n.admitRequest(target, received) {
+			target.receiveRequest(n, received)
+		}
+	}))
 	n.host.observeMessage(route, request)
+}
+
+// admitRequest applies the server's transport.ReplayFilter. It also admits the duplicates
+// of a commit that follows other requests, as if the client had resent it under a new ID.
+func (n *clientNetwork) admitRequest(target *machine, request *api.Request) bool {
+	if n.replayFilters == nil {
+		n.replayFilters = map[*machine]transport.ReplayFilter{}
+	}
+	filter := n.replayFilters[target]
+	isAdmitted := filter.AdmitRequest(request) || !request.HasPermit() && request.GetCommit().Header.Sequence > 1
+	if n.replayFilters[target] = filter; !isAdmitted {
+		n.host.counters["replayed_commits_dropped"]++
+	}
+	return isAdmitted
 }
 
 func (n *clientNetwork) receiveResponse(response *api.Response) {

@@ -48,10 +48,8 @@ type packet struct {
 	// deliver decodes the message and passes it to the receiver.
 	deliver func()
 	// blocker is the filter that matched the packet when it was sent, or nil.
-	blocker *filter
-	// isSentOnce exempts the packet from duplication.
-	isSentOnce bool
-	byteCount  int
+	blocker   *filter
+	byteCount int
 }
 
 // filter blocks the packets that match it, until it is removed.
@@ -154,7 +152,7 @@ func (n *network) transmitPacket(p *packet) {
 	if n.getDelay != nil {
 		latency += n.getDelay(p.link)
 	}
-	if !p.isSentOnce && n.drawBool(faults.duplication) {
+	if n.drawBool(faults.duplication) {
 		n.counters["fault_message_duplication"]++
 		n.schedule(latency+n.drawDelay(), p.deliver)
 	}
