@@ -12,11 +12,11 @@ import (
 func TestReadBehindLargeResultsIsNotSentAgain(t *testing.T) {
 	// The node answers read 1 at once, and read 2 when another request follows it.
 	address := startNode(t, func(conn *transport.Conn, request *api.Request) {
-		switch request.Id {
+		switch base := conn.GetRequestIDBase(); request.Id - base {
 		case 1:
-			conn.Send(&api.Response{Id: 1, Result: &api.ReadResult{ResumeKey: make([]byte, api.LargeMessageBytes)}})
+			conn.Send(&api.Response{Id: base + 1, Result: &api.ReadResult{ResumeKey: make([]byte, api.LargeMessageBytes)}})
 		case 3:
-			conn.Send(&api.Response{Id: 2, Epoch: request.PartitionId})
+			conn.Send(&api.Response{Id: base + 2, Epoch: request.PartitionId})
 		}
 		conn.Flush()
 	})
