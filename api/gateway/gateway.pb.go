@@ -790,18 +790,27 @@ func (*CommitResponse) Descriptor() ([]byte, []int) {
 	return file_gateway_gateway_proto_rawDescGZIP(), []int{10}
 }
 
-// A field that the kind does not use must be empty or 0. A floor or ceiling of 0 cannot
-// be told from none, so the kind decides which of them are conditions.
+// A field that the kind does not use must be unset. The kind decides which of floor and
+// ceiling are conditions, and one that it uses is 0 if unset.
 type Operation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          Operation_Kind         `protobuf:"varint,1,opt,name=kind,proto3,enum=handoffdb.gateway.v1.Operation_Kind" json:"kind,omitempty"`
-	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
-	Delta         int64                  `protobuf:"zigzag64,4,opt,name=delta,proto3" json:"delta,omitempty"`
-	Floor         int64                  `protobuf:"zigzag64,5,opt,name=floor,proto3" json:"floor,omitempty"`
-	Ceiling       int64                  `protobuf:"zigzag64,6,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  Operation_Kind         `protobuf:"varint,1,opt,name=kind,proto3,enum=handoffdb.gateway.v1.Operation_Kind" json:"kind,omitempty"`
+	Key   []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Value []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	Delta int64                  `protobuf:"zigzag64,4,opt,name=delta,proto3" json:"delta,omitempty"`
+	// A oneof transmits an explicit 0, as the label "optional" would, which older
+	// versions of protoc refuse.
+	//
+	// Types that are valid to be assigned to OptionalFloor:
+	//
+	//	*Operation_Floor
+	OptionalFloor isOperation_OptionalFloor `protobuf_oneof:"optional_floor"`
+	// Types that are valid to be assigned to OptionalCeiling:
+	//
+	//	*Operation_Ceiling
+	OptionalCeiling isOperation_OptionalCeiling `protobuf_oneof:"optional_ceiling"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
@@ -862,19 +871,57 @@ func (x *Operation) GetDelta() int64 {
 	return 0
 }
 
+func (x *Operation) GetOptionalFloor() isOperation_OptionalFloor {
+	if x != nil {
+		return x.OptionalFloor
+	}
+	return nil
+}
+
 func (x *Operation) GetFloor() int64 {
 	if x != nil {
-		return x.Floor
+		if x, ok := x.OptionalFloor.(*Operation_Floor); ok {
+			return x.Floor
+		}
 	}
 	return 0
 }
 
+func (x *Operation) GetOptionalCeiling() isOperation_OptionalCeiling {
+	if x != nil {
+		return x.OptionalCeiling
+	}
+	return nil
+}
+
 func (x *Operation) GetCeiling() int64 {
 	if x != nil {
-		return x.Ceiling
+		if x, ok := x.OptionalCeiling.(*Operation_Ceiling); ok {
+			return x.Ceiling
+		}
 	}
 	return 0
 }
+
+type isOperation_OptionalFloor interface {
+	isOperation_OptionalFloor()
+}
+
+type Operation_Floor struct {
+	Floor int64 `protobuf:"zigzag64,5,opt,name=floor,proto3,oneof"`
+}
+
+func (*Operation_Floor) isOperation_OptionalFloor() {}
+
+type isOperation_OptionalCeiling interface {
+	isOperation_OptionalCeiling()
+}
+
+type Operation_Ceiling struct {
+	Ceiling int64 `protobuf:"zigzag64,6,opt,name=ceiling,proto3,oneof"`
+}
+
+func (*Operation_Ceiling) isOperation_OptionalCeiling() {}
 
 type RollbackRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1292,14 +1339,14 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x02 \x03(\v2\x1f.handoffdb.gateway.v1.OperationR\n" +
 	"operations\"\x10\n" +
-	"\x0eCommitResponse\"\xf7\x02\n" +
+	"\x0eCommitResponse\"\xa1\x03\n" +
 	"\tOperation\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.handoffdb.gateway.v1.Operation.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x14\n" +
-	"\x05delta\x18\x04 \x01(\x12R\x05delta\x12\x14\n" +
-	"\x05floor\x18\x05 \x01(\x12R\x05floor\x12\x18\n" +
-	"\aceiling\x18\x06 \x01(\x12R\aceiling\"\xc1\x01\n" +
+	"\x05delta\x18\x04 \x01(\x12R\x05delta\x12\x16\n" +
+	"\x05floor\x18\x05 \x01(\x12H\x00R\x05floor\x12\x1a\n" +
+	"\aceiling\x18\x06 \x01(\x12H\x01R\aceiling\"\xc1\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +
@@ -1314,7 +1361,9 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\rREQUIRE_EQUAL\x10\b\x12\x14\n" +
 	"\x10ADD_WITH_CEILING\x10\t\x12\x13\n" +
 	"\x0fADD_WITH_BOUNDS\x10\n" +
-	"\"'\n" +
+	"B\x10\n" +
+	"\x0eoptional_floorB\x12\n" +
+	"\x10optional_ceiling\"'\n" +
 	"\x0fRollbackRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\"H\n" +
 	"\x10RollbackResponse\x124\n" +
@@ -1424,6 +1473,10 @@ func init() { file_gateway_gateway_proto_init() }
 func file_gateway_gateway_proto_init() {
 	if File_gateway_gateway_proto != nil {
 		return
+	}
+	file_gateway_gateway_proto_msgTypes[11].OneofWrappers = []any{
+		(*Operation_Floor)(nil),
+		(*Operation_Ceiling)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -80,9 +80,9 @@ func ConvertOperations(operations []*gatewayapi.Operation) ([]client.Operation, 
 			return nil, newInvalidError("operations[%d] has a value, which kind %s does not use", index, operation.Kind)
 		case operation.Delta != 0 && !operands.hasDelta:
 			return nil, newInvalidError("operations[%d] has a delta, which kind %s does not use", index, operation.Kind)
-		case operation.Floor != 0 && !operands.hasFloor:
+		case operation.OptionalFloor != nil && !operands.hasFloor:
 			return nil, newInvalidError("operations[%d] has a floor, which kind %s does not use; only ADD_WITH_FLOOR and ADD_WITH_BOUNDS do", index, operation.Kind)
-		case operation.Ceiling != 0 && !operands.hasCeiling:
+		case operation.OptionalCeiling != nil && !operands.hasCeiling:
 			return nil, newInvalidError("operations[%d] has a ceiling, which kind %s does not use; only ADD_WITH_CEILING and ADD_WITH_BOUNDS do", index, operation.Kind)
 		}
 		converted[index] = result
@@ -101,11 +101,11 @@ func convertOperation(operation *gatewayapi.Operation) (converted client.Operati
 	case gatewayapi.Operation_ADD:
 		return client.Add(key, operation.Delta), operandSet{hasDelta: true}, true
 	case gatewayapi.Operation_ADD_WITH_FLOOR:
-		return client.AddWithFloor(key, operation.Delta, operation.Floor), operandSet{hasDelta: true, hasFloor: true}, true
+		return client.AddWithFloor(key, operation.Delta, operation.GetFloor()), operandSet{hasDelta: true, hasFloor: true}, true
 	case gatewayapi.Operation_ADD_WITH_CEILING:
-		return client.AddWithCeiling(key, operation.Delta, operation.Ceiling), operandSet{hasDelta: true, hasCeiling: true}, true
+		return client.AddWithCeiling(key, operation.Delta, operation.GetCeiling()), operandSet{hasDelta: true, hasCeiling: true}, true
 	case gatewayapi.Operation_ADD_WITH_BOUNDS:
-		return client.AddWithBounds(key, operation.Delta, operation.Floor, operation.Ceiling), operandSet{hasDelta: true, hasFloor: true, hasCeiling: true}, true
+		return client.AddWithBounds(key, operation.Delta, operation.GetFloor(), operation.GetCeiling()), operandSet{hasDelta: true, hasFloor: true, hasCeiling: true}, true
 	case gatewayapi.Operation_REQUIRE_ABSENT:
 		return client.RequireAbsent(key), operandSet{}, true
 	case gatewayapi.Operation_REQUIRE_PRESENT:

@@ -215,10 +215,10 @@ func (a *attempt) buildAdd() []*commitOperation {
 func convertAdd(add Operation) *commitOperation {
 	converted := &commitOperation{Kind: gatewayapi.Operation_ADD, Key: []byte(add.Key), Delta: add.Delta}
 	if add.Floor != nil {
-		converted.Kind, converted.Floor = gatewayapi.Operation_ADD_WITH_FLOOR, *add.Floor
+		converted.Kind, converted.OptionalFloor = gatewayapi.Operation_ADD_WITH_FLOOR, &gatewayapi.Operation_Floor{Floor: *add.Floor}
 	}
 	if add.Ceiling != nil {
-		converted.Kind, converted.Ceiling = gatewayapi.Operation_ADD_WITH_CEILING, *add.Ceiling
+		converted.Kind, converted.OptionalCeiling = gatewayapi.Operation_ADD_WITH_CEILING, &gatewayapi.Operation_Ceiling{Ceiling: *add.Ceiling}
 	}
 	if add.Floor != nil && add.Ceiling != nil {
 		converted.Kind = gatewayapi.Operation_ADD_WITH_BOUNDS
