@@ -31,7 +31,7 @@ func TestGatewayRefusesIgnoredInputAndAbortsItsTransaction(t *testing.T) {
 			operations = append(operations, &gateway.Operation{Kind: kind, Delta: -10})
 		}
 		if kind != gateway.Operation_ADD_WITH_FLOOR {
-			operations = append(operations, &gateway.Operation{Kind: kind, Floor: 5})
+			operations = append(operations, &gateway.Operation{Kind: kind, OptionalFloor: &gateway.Operation_Floor{Floor: 5}})
 		}
 	}
 	requests := []proto.Message{
