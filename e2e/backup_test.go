@@ -97,11 +97,10 @@ func TestSnapshotsAndBackupSumExactlyUnderPaymentsAndSwitches(t *testing.T) {
 }
 
 func TestDamagedBackupIsRefusedBeforeAnyWrite(t *testing.T) {
-	c := startCluster(t)
-	c.commitRows(rows{"alice": "100", "zoe": "200"})
-	intact := t.TempDir()
-	c.runCommand("backup", "create", intact)
-	c.requireSuccess(c.store.Apply(c.ctx, client.Delete([]byte("alice")), client.Delete([]byte("zoe"))))
+	source := startCluster(t)
+	source.commitRows(rows{"alice": "100", "zoe": "200"})
+	intact := source.createBackup()
+	c := startOtherCluster(t)
 	// A replacement of "" by "" deletes the file.
 	for _, damage := range []struct{ file, old, replacement, expected string }{
 		{"000001.rows", "200", "201", "backup is damaged"},

@@ -160,17 +160,17 @@ func TestConcurrentRestoresDoNotMixRows(t *testing.T) {
 			source.requireSuccess(source.store.Delete(source.ctx, []byte(key)))
 		}
 	}
-	// The source is empty again. Each round pauses the first restore at a later step, for
-	// the whole of the second.
+	target := startOtherCluster(t)
+	// Each round pauses the first restore at a later step, for the whole of the second.
 	for round := range 20 {
-		copied, path, manifest := source.copyBackupWithPipe(directories[0], "manifest.json")
-		paused := source.newCommand("backup", "restore", copied)
-		source.requireSuccess(paused.Start())
-		source.writeAndClose(source.openPipe(path), manifest)
+		copied, path, manifest := target.copyBackupWithPipe(directories[0], "manifest.json")
+		paused := target.newCommand("backup", "restore", copied)
+		target.requireSuccess(paused.Start())
+		target.writeAndClose(target.openPipe(path), manifest)
 		time.Sleep(time.Duration(round*round) * 100 * time.Microsecond)
-		source.requireSuccess(paused.Process.Signal(unix.SIGSTOP))
-		secondErr := source.newCommand("backup", "restore", directories[1]).Run()
-		source.requireSuccess(paused.Process.Signal(unix.SIGCONT))
+		target.requireSuccess(paused.Process.Signal(unix.SIGSTOP))
+		secondErr := target.newCommand("backup", "restore", directories[1]).Run()
+		target.requireSuccess(paused.Process.Signal(unix.SIGCONT))
 		errs := []error{paused.Wait(), secondErr}
 		if (errs[0] == nil) == (errs[1] == nil) {
 			t.Fatalf("restores ended with %v, expected exactly one success", errs)
@@ -179,9 +179,9 @@ func TestConcurrentRestoresDoNotMixRows(t *testing.T) {
 		if errs[0] != nil {
 			expected = contents[1]
 		}
-		source.requireRows(expected)
+		target.requireRows(expected)
 		for key := range expected {
-			source.requireSuccess(source.store.Delete(source.ctx, []byte(key)))
+			target.requireSuccess(target.store.Delete(target.ctx, []byte(key)))
 		}
 	}
 }
@@ -286,11 +286,12 @@ func TestRestoreReportsRowsThatDifferFromTheBackup(t *testing.T) {
 
 func TestRestoreContinuesFromMarkerOfFormatVersion1(t *testing.T) {
 	const markerKey = "\xff\xffhandoffdb/restore"
-	c := startCluster(t)
-	empty := c.createBackup()
-	c.commitRows(rows{"alice": "100", "bob": "1", "zoe": "200"})
-	directory := c.createBackup()
-	c.requireSuccess(c.store.Delete(c.ctx, []byte("alice")))
+	source := startCluster(t)
+	empty := source.createBackup()
+	source.commitRows(rows{"alice": "100", "bob": "1", "zoe": "200"})
+	directory := source.createBackup()
+	c := startOtherCluster(t)
+	c.commitRows(rows{"bob": "1"})
 	marker := runJSONCommand[backup.Manifest](c, "backup", "verify", directory).Checksum + "/1024/524288"
 	c.commitRows(rows{markerKey: marker, "zoe": "201"})
 
