@@ -72,6 +72,11 @@ func (r *restoreRun) claimCluster(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
+		// The transactions of the original would have this cluster's tag.
+		if identity := r.manifest.ClusterIdentity; identity != "" && identity == r.cluster.GetClusterIdentity() {
+			return fmt.Errorf(`cluster has the identity %s of the backup's source, so it would misreport the outcomes of earlier transactions; `+
+				`restore into a new cluster, founded by "handoffdb cluster init" on empty data directories`, identity)
+		}
 	case previous.Phase == api.RestorePhase_RESTORE_PHASE_DELETING:
 		return errors.New(`cluster holds an abandoned restore whose rows are not all deleted; run "handoffdb backup abandon" again`)
 	case previous.BackupChecksum != r.manifest.Checksum:
