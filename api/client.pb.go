@@ -991,6 +991,9 @@ type Response struct {
 	// or snapshot: a time after the start of every transaction that it has committed.
 	Timestamp int64  `protobuf:"varint,6,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Route     *Route `protobuf:"bytes,7,opt,name=route,proto3" json:"route,omitempty"`
+	// In response to another partition's Locate: the partitions that have stopped answering
+	// this leader about its prepared transactions.
+	SilentPartitionIds []uint64 `protobuf:"varint,90,rep,packed,name=silent_partition_ids,json=silentPartitionIds,proto3" json:"silent_partition_ids,omitempty"`
 	// With an aborted outcome: the leader ended the request's wait for a lock.
 	BusyKey        *BusyKey                `protobuf:"bytes,64,opt,name=busy_key,json=busyKey,proto3" json:"busy_key,omitempty"`
 	Routes         *Routes                 `protobuf:"bytes,16,opt,name=routes,proto3" json:"routes,omitempty"`
@@ -1090,6 +1093,13 @@ func (x *Response) GetTimestamp() int64 {
 func (x *Response) GetRoute() *Route {
 	if x != nil {
 		return x.Route
+	}
+	return nil
+}
+
+func (x *Response) GetSilentPartitionIds() []uint64 {
+	if x != nil {
+		return x.SilentPartitionIds
 	}
 	return nil
 }
@@ -3340,7 +3350,7 @@ const file_client_proto_rawDesc = "" +
 	"\vaccept_loss\x185 \x01(\v2\x15.handoffdb.AcceptLossH\x00R\n" +
 	"acceptLoss\x124\n" +
 	"\tbootstrap\x180 \x01(\v2\x14.handoffdb.BootstrapH\x00R\tbootstrapB\x06\n" +
-	"\x04body\"\x8d\a\n" +
+	"\x04body\"\xbf\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.handoffdb.ErrorR\x05error\x12-\n" +
@@ -3348,7 +3358,8 @@ const file_client_proto_rawDesc = "" +
 	"\aoutcome\x18\x04 \x01(\v2\x12.handoffdb.OutcomeR\aoutcome\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\ttimestamp\x18\x06 \x01(\x03R\ttimestamp\x12&\n" +
-	"\x05route\x18\a \x01(\v2\x10.handoffdb.RouteR\x05route\x12-\n" +
+	"\x05route\x18\a \x01(\v2\x10.handoffdb.RouteR\x05route\x120\n" +
+	"\x14silent_partition_ids\x18Z \x03(\x04R\x12silentPartitionIds\x12-\n" +
 	"\bbusy_key\x18@ \x01(\v2\x12.handoffdb.BusyKeyR\abusyKey\x12)\n" +
 	"\x06routes\x18\x10 \x01(\v2\x11.handoffdb.RoutesR\x06routes\x126\n" +
 	"\vnode_status\x18\x11 \x01(\v2\x15.handoffdb.NodeStatusR\n" +

@@ -165,7 +165,7 @@ func (l *leader) execute(c *call) {
 	}
 	switch body := c.request.Body.(type) {
 	case *api.Request_Locate:
-		l.respondWithRoute(c)
+		l.handleLocate(c)
 	case *api.Request_TransferLeader:
 		l.handleTransferLeader(c, body.TransferLeader.NodeId)
 	case *api.Request_Split:
@@ -186,6 +186,14 @@ func (l *leader) execute(c *call) {
 		}
 	}
 	l.host.activateReplica(l.replica)
+}
+
+func (l *leader) handleLocate(c *call) {
+	response := &api.Response{Route: l.getRoute()}
+	if c.client == nil {
+		response.SilentPartitionIds = l.manager.ListSilentPartitions()
+	}
+	c.Respond(response)
 }
 
 func (l *leader) respondWithRoute(c *call) { c.Respond(&api.Response{Route: l.getRoute()}) }

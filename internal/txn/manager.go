@@ -18,6 +18,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/indexset"
 	"github.com/handoffdb/handoffdb/internal/lock"
 	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/pacing"
 	"github.com/handoffdb/handoffdb/internal/purge"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
@@ -121,6 +122,8 @@ type Resources struct {
 	reads                      readQueue
 	contendedKeys              contendedKeys
 	slowLog                    slowLog
+	// roundPacer and probePacer space the repetitions of unanswered resolution rounds and probes.
+	roundPacer, probePacer pacing.Pacer
 }
 
 // Manager holds the transactions of one partition's leader.

@@ -16,21 +16,35 @@ const (
 	// outageRetryDelay is what a client waits before it repeats a read that an
 	// unavailable partition blocks.
 	outageRetryDelay = 250 * time.Millisecond
+	// maxProbedParticipantCount bounds the participants of a transaction that all probe each
+	// other, since those probes are quadratic in their number.
+	maxProbedParticipantCount = 4
 )
 
 // outageMonitor tracks the partitions on which unresolved prepared transactions depend.
 // Each gets one probe per sweep, which replaces the resolution rounds of all its
 // transactions while it is unavailable. See journal/outage.md.
 type outageMonitor struct {
-	// silenceTimes holds, by partition ID, the time of the first unanswered probe.
-	silenceTimes map[uint64]time.Duration
+	// probes holds, by partition ID, those that are unanswered.
+	probes map[uint64]probe
+	// silentIDs are the sorted partitions whose probes from before the last sweep were unanswered at it.
+	silentIDs []uint64
+	// reportedIDs holds the silentIDs of the probed partitions, by partition ID.
+	reportedIDs map[uint64][]uint64
 }
 
-func (m *Manager) hasSilentPartition() bool { return len(m.outages.silenceTimes) > 0 }
+// probe holds the times of the first and the last unanswered probe of one partition.
+type probe struct{ firstTime, lastTime time.Duration }
+
+func (m *Manager) hasSilentPartition() bool { return len(m.outages.probes) > 0 }
+
+// ListSilentPartitions returns the sorted partitions that have left a probe unanswered. The
+// result must not be modified.
+func (m *Manager) ListSilentPartitions() []uint64 { return m.outages.silentIDs }
 
 func (m *Manager) isUnavailable(partitionID uint64) bool {
-	silenceTime, isSilent := m.outages.silenceTimes[partitionID]
-	return isSilent && m.Loop.Now()-silenceTime >= outageDelay
+	sent, isSilent := m.outages.probes[partitionID]
+	return isSilent && m.Loop.Now()-sent.firstTime >= outageDelay
 }
 
 func (m *Manager) listUnavailablePartitions(partitionIDs []uint64) (unavailableIDs []uint64) {
@@ -42,13 +56,25 @@ func (m *Manager) listUnavailablePartitions(partitionIDs []uint64) (unavailableI
 	return unavailableIDs
 }
 
-// listDependencies returns the partitions that can hold up the resolution of c, which has
-// had a round. The home may have learned of more than its own record lists.
+// listDependencies returns the partitions to probe for c, which has had a round. The home may
+// have learned of more than its own record lists. Another participant of a wide transaction
+// probes only the home, and one participant that the home reports as silent.
 func (m *Manager) listDependencies(c *context) []uint64 {
-	if c.ID.HomePartitionID() == m.id {
+	homeID := c.ID.HomePartitionID()
+	switch {
+	case homeID == m.id:
 		return c.resolution.participants
+	case len(c.participants) <= maxProbedParticipantCount:
+		return c.participants
 	}
-	return c.participants
+	if reportedIDs := m.outages.reportedIDs[homeID]; len(reportedIDs) > 0 {
+		for _, partitionID := range c.participants {
+			if _, isReported := slices.BinarySearch(reportedIDs, partitionID); isReported && partitionID != m.id {
+				return []uint64{homeID, partitionID}
+			}
+		}
+	}
+	return []uint64{homeID}
 }
 
 // findUnavailableParticipant returns a partition that blocks c, if c is prepared and a
@@ -87,7 +113,7 @@ func (m *Manager) sweepPrepared(prepared []*context) {
 			next = c
 		}
 	}
-	if next != nil {
+	if next != nil && m.allowNextRound(next) {
 		m.startRound(next, true, false)
 	}
 	m.probePartitions(awaitedIDs)
@@ -95,28 +121,41 @@ func (m *Manager) sweepPrepared(prepared []*context) {
 
 // probePartitions asks each of partitionIDs for a leader, and forgets all others.
 func (m *Manager) probePartitions(partitionIDs map[uint64]bool) {
-	previous := m.outages.silenceTimes
-	m.outages.silenceTimes = nil
+	now, previous := m.Loop.Now(), m.outages
+	if m.outages = (outageMonitor{}); len(partitionIDs) == 0 {
+		return
+	}
+	m.outages.probes, m.outages.reportedIDs = map[uint64]probe{}, map[uint64][]uint64{}
 	for _, partitionID := range slices.Sorted(maps.Keys(partitionIDs)) {
 		if partitionID == m.id || !m.replica.IsKnownPartition(partitionID) {
 			continue
 		}
-		if m.outages.silenceTimes == nil {
-			m.outages.silenceTimes = map[uint64]time.Duration{}
+		sent, isSilent := previous.probes[partitionID]
+		if isSilent {
+			m.outages.silentIDs = append(m.outages.silentIDs, partitionID)
+		} else {
+			sent.firstTime = now
 		}
-		silenceTime, isSilent := previous[partitionID]
-		if !isSilent {
-			silenceTime = m.Loop.Now()
+		if !isSilent || m.probePacer.AllowRetry(now, sent.lastTime) {
+			sent.lastTime = now
+			m.sendProbe(partitionID)
 		}
-		m.outages.silenceTimes[partitionID] = silenceTime
-		m.replica.CallPartition(partitionID, &api.Request{Body: &api.Request_Locate{Locate: &api.Locate{}}}, func(*api.Response) {
-			if m.isUnavailable(partitionID) {
-				// The next Tick resumes its transactions.
-				m.sweepTime = m.Loop.Now() - sweepInterval
-			}
-			delete(m.outages.silenceTimes, partitionID)
-		})
+		m.outages.probes[partitionID], m.outages.reportedIDs[partitionID] = sent, previous.reportedIDs[partitionID]
 	}
+}
+
+func (m *Manager) sendProbe(partitionID uint64) {
+	m.replica.CallPartition(partitionID, &api.Request{Body: &api.Request_Locate{Locate: &api.Locate{}}}, func(response *api.Response) {
+		if _, isAwaited := m.outages.probes[partitionID]; !isAwaited {
+			return
+		}
+		if m.isUnavailable(partitionID) {
+			// The next Tick resumes its transactions.
+			m.sweepTime = m.Loop.Now() - sweepInterval
+		}
+		delete(m.outages.probes, partitionID)
+		m.outages.reportedIDs[partitionID] = response.GetSilentPartitionIds()
+	})
 }
 
 // refuseIfBlocked answers a read or pin that would wait for holder, if an unavailable

@@ -17,8 +17,10 @@ type resolution struct {
 	participants []uint64
 	isListed     map[uint64]bool
 	pendingCount int
-	timestamp    int64
-	hasTimer     bool
+	// unansweredCount is the number of the round's status queries without a response.
+	unansweredCount int
+	timestamp       int64
+	hasTimer        bool
 	// hasLostRecord is set once a participant could not tell whether it had prepared.
 	hasLostRecord bool
 	// observers are the status queries that precede the round. Only they may be answered
@@ -87,12 +89,21 @@ func (m *Manager) resolvePrepared(c *context, shouldSettle bool) {
 // participants, and any other participant asks the home. With shouldSettle, a
 // participant that is not prepared refuses the transaction.
 func (m *Manager) startResolution(c *context, shouldSettle, isConflict bool) {
-	if last := c.resolution; last != nil && m.Loop.Now()-last.startTime < retryInterval && (last.isSettling || !shouldSettle) {
+	if last := c.resolution; last != nil && (last.isSettling || !shouldSettle) && !m.allowNextRound(c) {
 		return
 	}
 	if _, isBlocked := m.findUnavailableParticipant(c); !isBlocked {
 		m.startRound(c, shouldSettle, isConflict)
 	}
+}
+
+// allowNextRound reports whether the last round of c may be repeated now. A round costs messages
+// in proportion to the participants, and so does the interval between two.
+func (m *Manager) allowNextRound(c *context) bool {
+	const participantsPerInterval = 128
+	now, last := m.Loop.Now(), c.resolution
+	interval := retryInterval * time.Duration(1+len(c.participants)/participantsPerInterval)
+	return now-last.startTime >= interval && (last.unansweredCount == 0 || m.roundPacer.AllowRetry(now, last.startTime))
 }
 
 func (m *Manager) startRound(c *context, shouldSettle, isConflict bool) {
@@ -117,8 +128,9 @@ func (m *Manager) queryStatus(c *context, round *resolution, partitionID uint64)
 		return
 	}
 	request := &api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: c.ID[:], Settle: round.isSettling, Conflict: round.isConflict, Prepared: true}}}
+	round.unansweredCount++
 	m.replica.CallPartition(partitionID, request, func(response *api.Response) {
-		if !m.isFrozen && c.state == statePrepared {
+		if round.unansweredCount--; !m.isFrozen && c.state == statePrepared {
 			m.receiveStatus(c, round, response.Outcome)
 			m.runWoken()
 		}
