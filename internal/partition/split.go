@@ -89,8 +89,10 @@ func (l *leader) advanceSplit() {
 
 // forwardRollbackToChildren releases the part of a context that a split has moved. The
 // client learns of the split only with its next statement or renewal.
+//
+// Invariant: a leader forwards at most one rollback per context, however many copies arrive.
 func (l *leader) forwardRollbackToChildren(request *api.Request) {
-	if finish := request.GetFinish(); finish != nil && !finish.Outcome.IsCommitted() {
+	if finish := request.GetFinish(); finish != nil && !finish.Outcome.IsCommitted() && l.manager.ClaimInheritedContext(api.TransactionID(finish.TransactionId)) {
 		for _, childID := range l.recentChildIDs {
 			l.CallPartition(childID, &api.Request{Body: request.Body}, nil)
 		}

@@ -267,7 +267,7 @@ func (m *Manager) removeCopy(id []byte) {
 func (m *Manager) importContext(exported *api.TransactionContext, writes []byte) {
 	m.removeCopy(exported.Header.Id)
 	c := m.openContext(exported.Header, exported.Header.Epoch)
-	c.sequence = exported.Header.Sequence
+	c.sequence, c.isInherited = exported.Header.Sequence, true
 	if c.abortCause = exported.AbortCause; c.abortCause != api.AbortCause_ABORT_CAUSE_UNSPECIFIED {
 		c.state = stateAborted
 	}
@@ -276,6 +276,15 @@ func (m *Manager) importContext(exported *api.TransactionContext, writes []byte)
 	}
 	m.restoreLocks(c, exported.Writes, exported.Locks)
 	m.importTimers(c, exported.Header.TimeoutMs, exported.IdleMs)
+}
+
+// ClaimInheritedContext reports, at most once per context, whether that of id came from a handoff.
+// Only then can a split have given a part of it to a child.
+func (m *Manager) ClaimInheritedContext(id api.TransactionID) (isInherited bool) {
+	if c := m.contextsByID[id]; c != nil {
+		isInherited, c.isInherited = c.isInherited, false
+	}
+	return isInherited
 }
 
 // restorePackedWrites gives c the writes as they are, with their locks. It reports false, without
