@@ -17,7 +17,7 @@ import (
 // restoreStatus is the output of "backup status" and "backup abandon".
 type restoreStatus struct {
 	OK bool `json:"ok"`
-	// State is none, complete, abandoned, or the phase of an incomplete restore.
+	// State is none, complete, abandoned, unknown, or the phase of an incomplete restore.
 	State        string    `json:"state"`
 	IsFenced     bool      `json:"fenced"`
 	Checksum     string    `json:"checksum,omitempty"`
@@ -25,17 +25,14 @@ type restoreStatus struct {
 }
 
 func newRestoreStatusCommand() *cobra.Command {
-	return newRestoreRecordCommand("status", "Show the cluster's latest restore, and whether it is complete",
-		func(ctx context.Context, cluster *admin.Admin) (*api.RestoreRecord, error) {
-			return cluster.GetRestoreRecord(ctx)
-		})
+	return newRestoreRecordCommand("status", "Show the cluster's latest restore, and whether it is complete", backup.GetState)
 }
 
 func newAbandonCommand() *cobra.Command {
 	return newRestoreRecordCommand("abandon", "End an incomplete restore, delete the rows that it wrote, and admit applications", backup.Abandon)
 }
 
-func newRestoreRecordCommand(name, summary string, action func(context.Context, *admin.Admin) (*api.RestoreRecord, error)) *cobra.Command {
+func newRestoreRecordCommand(name, summary string, action func(context.Context, *admin.Admin) (*backup.State, error)) *cobra.Command {
 	return &cobra.Command{
 		Use: name, Short: summary, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -44,18 +41,22 @@ func newRestoreRecordCommand(name, summary string, action func(context.Context, 
 				return err
 			}
 			defer cluster.Close()
-			record, err := action(command.Context(), cluster)
+			state, err := action(command.Context(), cluster)
 			if err != nil {
 				return err
 			}
-			status := newRestoreStatus(record)
+			status := newRestoreStatus(state)
 			return printResult(command, status, status.writeText)
 		},
 	}
 }
 
-func newRestoreStatus(record *api.RestoreRecord) restoreStatus {
-	if record.Generation == 0 {
+func newRestoreStatus(state *backup.State) restoreStatus {
+	if state.IsUnknown {
+		return restoreStatus{OK: true, State: "unknown", IsFenced: true}
+	}
+	record := state.Record
+	if record.BackupChecksum == "" {
 		return restoreStatus{OK: true, State: "none"}
 	}
 	status := restoreStatus{
@@ -71,6 +72,11 @@ func newRestoreStatus(record *api.RestoreRecord) restoreStatus {
 }
 
 func (s restoreStatus) writeText(output io.Writer) {
+	if s.Checksum == "" && s.IsFenced {
+		fmt.Fprintln(output, "A restore has fenced partitions of this cluster, but its state was lost in a recovery.\n"+
+			`Run the restore again, or run "handoffdb backup abandon" to admit applications to the rows as they are.`)
+		return
+	}
 	if s.Checksum == "" {
 		fmt.Fprintln(output, "No restore has fenced this cluster.")
 		return

@@ -76,14 +76,20 @@ func (a *Admin) allocatePartitionID(ctx context.Context) (id uint64, err error) 
 				id = max(id, span.Id)
 			}
 		}
-		response, err := a.callMetadata(ctx, router.NewLocateRequest(api.MetadataPartitionID))
+		resumptionCount, err := a.CountMetadataResumptions(ctx)
 		if err != nil {
 			return nil, err
 		}
-		id = max(id, response.GetRoute().GetPartition().GetResumptionCount()*partitionIDsPerResumption) + 1
+		id = max(id, resumptionCount*partitionIDsPerResumption) + 1
 		return binary.AppendUvarint(nil, id), nil
 	})
 	return id, err
+}
+
+// CountMetadataResumptions returns how often an operator has resumed the metadata partition.
+func (a *Admin) CountMetadataResumptions(ctx context.Context) (uint64, error) {
+	response, err := a.callMetadata(ctx, router.NewLocateRequest(api.MetadataPartitionID))
+	return response.GetRoute().GetPartition().GetResumptionCount(), err
 }
 
 // reservePartitionIDs keeps allocatePartitionID from returning the IDs up to lastID.

@@ -44,6 +44,28 @@ func (a *Admin) BroadcastRestore(ctx context.Context, restore *api.Restore) erro
 	return a.router.VisitRange(ctx, nil, nil, request, 0, func(call *router.Call) error { return call.Err })
 }
 
+// HasResumedPartition reports whether the known routes show a resumption by an operator.
+func (a *Admin) HasResumedPartition(ctx context.Context) (bool, error) {
+	spans, err := a.router.LookupRange(ctx, nil, nil, 0)
+	isResumed := func(span *api.Descriptor) bool { return a.router.GetRoute(span.Id).Partition.GetResumptionCount() > 0 }
+	return slices.ContainsFunc(append(spans, &api.Descriptor{Id: api.MetadataPartitionID}), isResumed), err
+}
+
+// ListFences returns the number of user partitions with a restore's fence, and the others.
+func (a *Admin) ListFences(ctx context.Context) (fencedCount int, unfenced []*api.Descriptor, err error) {
+	// Only a fence refuses an empty read.
+	request := &api.Request{Body: &api.Request_Read{Read: &api.Read{}}}
+	err = a.router.VisitRange(ctx, nil, nil, request, 0, func(call *router.Call) error {
+		if router.GetErrorCode(call.Err) == api.ErrorCode_ERROR_CODE_REFUSED {
+			fencedCount++
+			return nil
+		}
+		unfenced = append(unfenced, a.router.GetRoute(call.Request.PartitionId).Partition)
+		return call.Err
+	})
+	return fencedCount, unfenced, err
+}
+
 // callRestore sends the step that newStep builds to the partition of key.
 func (a *Admin) callRestore(ctx context.Context, key []byte, newStep func(span *api.Descriptor) *api.Restore) (*api.Response, error) {
 	return a.router.CallByKey(ctx, key, func(span *api.Descriptor) *api.Request {

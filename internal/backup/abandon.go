@@ -14,14 +14,14 @@ import (
 const deleteParallelism = 4
 
 // Abandon ends an incomplete restore, deletes the rows that it has written, and admits
-// applications. It keeps the rows of a restore that has begun to admit them. It returns
-// the final record, and continues if it is called again after an interruption.
-func Abandon(ctx context.Context, cluster *admin.Admin) (*api.RestoreRecord, error) {
-	previous, err := cluster.GetRestoreRecord(ctx)
+// applications. It keeps the rows of a restore that has begun to admit them, or whose state is
+// unknown. It returns the final state, and continues if it is called again after an interruption.
+func Abandon(ctx context.Context, cluster *admin.Admin) (*State, error) {
+	previous, err := GetState(ctx, cluster)
 	if err != nil {
 		return nil, err
 	}
-	if previous.Phase == api.RestorePhase_RESTORE_PHASE_NONE {
+	if previous.Record.Phase == api.RestorePhase_RESTORE_PHASE_NONE && !previous.IsUnknown {
 		return nil, errors.New("no restore has fenced the cluster, so there is none to abandon")
 	}
 	r := &run{cluster: cluster}
@@ -36,7 +36,7 @@ func Abandon(ctx context.Context, cluster *admin.Admin) (*api.RestoreRecord, err
 	if err == nil {
 		err = r.liftFences(ctx)
 	}
-	return r.record, err
+	return &State{Record: r.record}, err
 }
 
 // deleteRows leaves the deleting phase before any fence is lifted. A later run would

@@ -32,6 +32,12 @@ func (r *restoreRun) checkMarkedCluster(ctx context.Context, checksum []byte) er
 	if string(checksum) != m.Checksum {
 		return fmt.Errorf("cluster holds an incomplete restore of backup %.64q, not of %q, %w", checksum, m.Checksum, errNotEmpty)
 	}
+	return r.checkRowsAreInBackup(ctx)
+}
+
+// checkRowsAreInBackup returns errNotEmpty if the cluster has a row that the backup lacks.
+func (r *restoreRun) checkRowsAreInBackup(ctx context.Context) error {
+	m := r.manifest
 	return r.processFiles(ctx, "checking", m, func(ctx context.Context, index int) error {
 		getNext, stop := iter.Pull2(r.cluster.ScanUnderFence(ctx, r.record.GetGeneration(), m.Files[index].StartKey, m.getEndKey(index)))
 		defer stop()

@@ -61,11 +61,18 @@ type restoreRun struct {
 // claimCluster makes this run the owner of the restore record. It changes nothing in a
 // cluster that has rows of its own.
 func (r *restoreRun) claimCluster(ctx context.Context) error {
-	previous, err := r.cluster.GetRestoreRecord(ctx)
+	state, err := GetState(ctx, r.cluster)
 	if err != nil {
 		return err
 	}
-	switch {
+	switch previous := state.Record; {
+	case state.IsUnknown:
+		// Applications may have used these partitions.
+		for _, partition := range state.unfenced {
+			if err := r.checkRangeEmpty(ctx, partition.Start, partition.End); err != nil {
+				return err
+			}
+		}
 	case previous.Phase == api.RestorePhase_RESTORE_PHASE_NONE:
 		if err := r.checkEmpty(ctx); errors.Is(err, errNotEmpty) && previous.IsComplete && previous.BackupChecksum == r.manifest.Checksum {
 			return fmt.Errorf("%w: a restore of this backup is already complete", err)
@@ -86,11 +93,36 @@ func (r *restoreRun) claimCluster(ctx context.Context) error {
 	if r.cluster.GetClusterIdentity() == "" {
 		return errors.New("the cluster had format version 1 when the restore connected to it; run the restore again")
 	}
-	return r.takeOver(ctx, previous, func(record *api.RestoreRecord) {
+	if state.IsUnknown {
+		return r.adoptFences(ctx, state)
+	}
+	return r.takeOver(ctx, state, func(record *api.RestoreRecord) {
 		if record.Phase == api.RestorePhase_RESTORE_PHASE_NONE {
-			record.Phase, record.IsComplete, record.BoundaryTime = api.RestorePhase_RESTORE_PHASE_CHECKING, false, 0
-			record.BackupChecksum, record.BackupTime = r.manifest.Checksum, r.manifest.CreationTime.UnixNano()
+			r.initializeRecord(record, api.RestorePhase_RESTORE_PHASE_CHECKING)
 		}
+	})
+}
+
+func (r *restoreRun) initializeRecord(record *api.RestoreRecord, phase api.RestorePhase) {
+	record.Phase, record.IsComplete, record.BoundaryTime = phase, false, 0
+	record.BackupChecksum, record.BackupTime = r.manifest.Checksum, r.manifest.CreationTime.UnixNano()
+}
+
+// adoptFences leaves the state unknown until all partitions are fenced and hold only rows of
+// this backup, since an abandon may then delete them.
+func (r *restoreRun) adoptFences(ctx context.Context, state *State) error {
+	if err := r.takeOver(ctx, state, func(*api.RestoreRecord) {}); err != nil {
+		return err
+	}
+	if err := r.fencePartitions(ctx); err != nil {
+		return err
+	}
+	if err := r.checkRowsAreInBackup(ctx); err != nil {
+		return err
+	}
+	return r.updateRecord(ctx, func(record *api.RestoreRecord) {
+		r.initializeRecord(record, api.RestorePhase_RESTORE_PHASE_WRITING)
+		r.advanceBoundary(record)
 	})
 }
 
@@ -120,13 +152,17 @@ func (r *restoreRun) executePhases(ctx context.Context) error {
 	return r.liftFences(ctx)
 }
 
-// enterPhase also moves the boundary past every transaction in the backup, and past those
-// that the original cluster has started so far if its clients' clocks are right.
 func (r *restoreRun) enterPhase(ctx context.Context, phase api.RestorePhase) error {
 	return r.updateRecord(ctx, func(record *api.RestoreRecord) {
 		record.Phase, record.IsComplete = phase, phase == api.RestorePhase_RESTORE_PHASE_LIFTING
-		record.BoundaryTime = max(record.BoundaryTime, r.manifest.StartTimeBound, record.BackupTime, time.Now().UnixNano())
+		r.advanceBoundary(record)
 	})
+}
+
+// advanceBoundary moves the boundary past every transaction in the backup, and past those
+// that the original cluster has started so far if its clients' clocks are right.
+func (r *restoreRun) advanceBoundary(record *api.RestoreRecord) {
+	record.BoundaryTime = max(record.BoundaryTime, r.manifest.StartTimeBound, record.BackupTime, time.Now().UnixNano())
 }
 
 // checkEmpty returns errNotEmpty if the cluster has rows, other than those that an
@@ -138,7 +174,11 @@ func (r *restoreRun) checkEmpty(ctx context.Context) error {
 	} else if marker != nil {
 		return r.checkMarkedCluster(ctx, marker)
 	}
-	for row, err := range r.cluster.ScanUnderFence(ctx, r.record.GetGeneration(), nil, nil) {
+	return r.checkRangeEmpty(ctx, nil, nil)
+}
+
+func (r *restoreRun) checkRangeEmpty(ctx context.Context, start, end []byte) error {
+	for row, err := range r.cluster.ScanUnderFence(ctx, r.record.GetGeneration(), start, end) {
 		if err != nil {
 			return err
 		}

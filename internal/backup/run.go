@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/admin"
 )
@@ -19,10 +21,12 @@ type run struct {
 	record *api.RestoreRecord
 }
 
-// takeOver replaces previous by the next generation, with change applied.
-func (r *run) takeOver(ctx context.Context, previous *api.RestoreRecord, change func(*api.RestoreRecord)) error {
-	return r.replaceRecord(ctx, previous, func(record *api.RestoreRecord) {
-		record.Generation++
+// takeOver replaces the record of previous by the next generation, with change applied.
+func (r *run) takeOver(ctx context.Context, previous *State, change func(*api.RestoreRecord)) error {
+	return r.replaceRecord(ctx, previous.stored, func(record *api.RestoreRecord) {
+		proto.Reset(record)
+		proto.Merge(record, previous.Record)
+		record.Generation = previous.lastGeneration + 1
 		change(record)
 	})
 }
@@ -50,8 +54,13 @@ func (r *run) newFence() *api.RestoreFence {
 	return &api.RestoreFence{Boundary: &api.RestoreBoundary{TransactionTag: uint64(tag), StartTime: r.record.BoundaryTime}}
 }
 
+// fencePartitions sends a start time only if the run relies on existing fences. A partition
+// without one then refuses.
 func (r *run) fencePartitions(ctx context.Context) error {
 	fence := &api.Restore_Fence{Fence: r.newFence()}
+	if r.record.Phase == api.RestorePhase_RESTORE_PHASE_CHECKING {
+		fence.Fence.Boundary.StartTime = 0
+	}
 	return r.cluster.BroadcastRestore(ctx, &api.Restore{Generation: r.record.Generation, Step: fence})
 }
 

@@ -48,6 +48,12 @@ func (m *Manager) handleRestore(call Call, restore *api.Restore) {
 	isCurrent := restore.Generation == current.GetGeneration()
 	isLater, ownsFence := restore.Generation > current.GetGeneration(), isCurrent && current.GetIsFenced()
 	switch {
+	case restore.GetFence().GetBoundary().GetStartTime() > 0 && isLater && !current.GetIsFenced():
+		// That run relies on an earlier fence to have kept all applications out.
+		m.replica.ConfirmLeadership(func() {
+			call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED,
+				"run %d cannot continue the restore: partition %d has no fence, and may hold rows of applications", restore.Generation, m.id))
+		})
 	case restore.GetFence() != nil && (isLater || ownsFence):
 		m.proposeRestoreState(call, restore.Generation, true, restore.GetFence().Boundary)
 		m.abortOpenTransactions()
