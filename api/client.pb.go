@@ -459,6 +459,7 @@ type Request struct {
 	//	*Request_AbandonVoters
 	//	*Request_ListIncomplete
 	//	*Request_AcceptLoss
+	//	*Request_LockRecovery
 	//	*Request_Bootstrap
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -794,6 +795,15 @@ func (x *Request) GetAcceptLoss() *AcceptLoss {
 	return nil
 }
 
+func (x *Request) GetLockRecovery() *LockRecovery {
+	if x != nil {
+		if x, ok := x.Body.(*Request_LockRecovery); ok {
+			return x.LockRecovery
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetBootstrap() *Bootstrap {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Bootstrap); ok {
@@ -918,6 +928,10 @@ type Request_AcceptLoss struct {
 	AcceptLoss *AcceptLoss `protobuf:"bytes,53,opt,name=accept_loss,json=acceptLoss,proto3,oneof"`
 }
 
+type Request_LockRecovery struct {
+	LockRecovery *LockRecovery `protobuf:"bytes,54,opt,name=lock_recovery,json=lockRecovery,proto3,oneof"`
+}
+
 type Request_Bootstrap struct {
 	Bootstrap *Bootstrap `protobuf:"bytes,48,opt,name=bootstrap,proto3,oneof"`
 }
@@ -975,6 +989,8 @@ func (*Request_AbandonVoters) isRequest_Body() {}
 func (*Request_ListIncomplete) isRequest_Body() {}
 
 func (*Request_AcceptLoss) isRequest_Body() {}
+
+func (*Request_LockRecovery) isRequest_Body() {}
 
 func (*Request_Bootstrap) isRequest_Body() {}
 
@@ -3308,7 +3324,7 @@ var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
-	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\x11diagnostics.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\x95\x0e\n" +
+	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\x11diagnostics.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\xd5\x0e\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12)\n" +
@@ -3348,7 +3364,8 @@ const file_client_proto_rawDesc = "" +
 	"\x0eabandon_voters\x183 \x01(\v2\x18.handoffdb.AbandonVotersH\x00R\rabandonVoters\x12D\n" +
 	"\x0flist_incomplete\x184 \x01(\v2\x19.handoffdb.ListIncompleteH\x00R\x0elistIncomplete\x128\n" +
 	"\vaccept_loss\x185 \x01(\v2\x15.handoffdb.AcceptLossH\x00R\n" +
-	"acceptLoss\x124\n" +
+	"acceptLoss\x12>\n" +
+	"\rlock_recovery\x186 \x01(\v2\x17.handoffdb.LockRecoveryH\x00R\flockRecovery\x124\n" +
 	"\tbootstrap\x180 \x01(\v2\x14.handoffdb.BootstrapH\x00R\tbootstrapB\x06\n" +
 	"\x04body\"\xbf\a\n" +
 	"\bResponse\x12\x0e\n" +
@@ -3637,15 +3654,16 @@ var file_client_proto_goTypes = []any{
 	(*AbandonVoters)(nil),          // 43: handoffdb.AbandonVoters
 	(*ListIncomplete)(nil),         // 44: handoffdb.ListIncomplete
 	(*AcceptLoss)(nil),             // 45: handoffdb.AcceptLoss
-	(*Bootstrap)(nil),              // 46: handoffdb.Bootstrap
-	(*Route)(nil),                  // 47: handoffdb.Route
-	(*Routes)(nil),                 // 48: handoffdb.Routes
-	(*NodeStatus)(nil),             // 49: handoffdb.NodeStatus
-	(*Diagnostics)(nil),            // 50: handoffdb.Diagnostics
-	(*TransactionInfo)(nil),        // 51: handoffdb.TransactionInfo
-	(*IncompleteTransactions)(nil), // 52: handoffdb.IncompleteTransactions
-	(*BootstrapState)(nil),         // 53: handoffdb.BootstrapState
-	(*ClusterUpgrade)(nil),         // 54: handoffdb.ClusterUpgrade
+	(*LockRecovery)(nil),           // 46: handoffdb.LockRecovery
+	(*Bootstrap)(nil),              // 47: handoffdb.Bootstrap
+	(*Route)(nil),                  // 48: handoffdb.Route
+	(*Routes)(nil),                 // 49: handoffdb.Routes
+	(*NodeStatus)(nil),             // 50: handoffdb.NodeStatus
+	(*Diagnostics)(nil),            // 51: handoffdb.Diagnostics
+	(*TransactionInfo)(nil),        // 52: handoffdb.TransactionInfo
+	(*IncompleteTransactions)(nil), // 53: handoffdb.IncompleteTransactions
+	(*BootstrapState)(nil),         // 54: handoffdb.BootstrapState
+	(*ClusterUpgrade)(nil),         // 55: handoffdb.ClusterUpgrade
 }
 var file_client_proto_depIdxs = []int32{
 	15, // 0: handoffdb.Request.pin_range:type_name -> handoffdb.RangeRead
@@ -3677,41 +3695,42 @@ var file_client_proto_depIdxs = []int32{
 	43, // 26: handoffdb.Request.abandon_voters:type_name -> handoffdb.AbandonVoters
 	44, // 27: handoffdb.Request.list_incomplete:type_name -> handoffdb.ListIncomplete
 	45, // 28: handoffdb.Request.accept_loss:type_name -> handoffdb.AcceptLoss
-	46, // 29: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
-	10, // 30: handoffdb.Response.error:type_name -> handoffdb.Error
-	18, // 31: handoffdb.Response.result:type_name -> handoffdb.ReadResult
-	24, // 32: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
-	47, // 33: handoffdb.Response.route:type_name -> handoffdb.Route
-	9,  // 34: handoffdb.Response.busy_key:type_name -> handoffdb.BusyKey
-	48, // 35: handoffdb.Response.routes:type_name -> handoffdb.Routes
-	49, // 36: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
-	50, // 37: handoffdb.Response.diagnostics:type_name -> handoffdb.Diagnostics
-	51, // 38: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
-	52, // 39: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
-	53, // 40: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
-	1,  // 41: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
-	47, // 42: handoffdb.Error.route:type_name -> handoffdb.Route
-	2,  // 43: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
-	3,  // 44: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
-	16, // 45: handoffdb.ReadResult.values:type_name -> handoffdb.Value
-	17, // 46: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
-	11, // 47: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
-	12, // 48: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
-	14, // 49: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
-	15, // 50: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
-	11, // 51: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
-	13, // 52: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
-	12, // 53: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
-	24, // 54: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
-	4,  // 55: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
-	5,  // 56: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
-	15, // 57: handoffdb.Read.range:type_name -> handoffdb.RangeRead
-	54, // 58: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	46, // 29: handoffdb.Request.lock_recovery:type_name -> handoffdb.LockRecovery
+	47, // 30: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
+	10, // 31: handoffdb.Response.error:type_name -> handoffdb.Error
+	18, // 32: handoffdb.Response.result:type_name -> handoffdb.ReadResult
+	24, // 33: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
+	48, // 34: handoffdb.Response.route:type_name -> handoffdb.Route
+	9,  // 35: handoffdb.Response.busy_key:type_name -> handoffdb.BusyKey
+	49, // 36: handoffdb.Response.routes:type_name -> handoffdb.Routes
+	50, // 37: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
+	51, // 38: handoffdb.Response.diagnostics:type_name -> handoffdb.Diagnostics
+	52, // 39: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
+	53, // 40: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
+	54, // 41: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
+	1,  // 42: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
+	48, // 43: handoffdb.Error.route:type_name -> handoffdb.Route
+	2,  // 44: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
+	3,  // 45: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
+	16, // 46: handoffdb.ReadResult.values:type_name -> handoffdb.Value
+	17, // 47: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
+	11, // 48: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
+	12, // 49: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
+	14, // 50: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
+	15, // 51: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
+	11, // 52: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
+	13, // 53: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
+	12, // 54: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
+	24, // 55: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
+	4,  // 56: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
+	5,  // 57: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
+	15, // 58: handoffdb.Read.range:type_name -> handoffdb.RangeRead
+	55, // 59: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -3751,6 +3770,7 @@ func file_client_proto_init() {
 		(*Request_AbandonVoters)(nil),
 		(*Request_ListIncomplete)(nil),
 		(*Request_AcceptLoss)(nil),
+		(*Request_LockRecovery)(nil),
 		(*Request_Bootstrap)(nil),
 	}
 	file_client_proto_msgTypes[6].OneofWrappers = []any{}

@@ -1564,7 +1564,9 @@ type NodeStatus struct {
 	// The node has started without data, and not yet created all its replicas.
 	LacksReplicas bool `protobuf:"varint,51,opt,name=lacks_replicas,json=lacksReplicas,proto3" json:"lacks_replicas,omitempty"`
 	// See GetNodeStatus.activity_after. In the order of their recording.
-	Activity      []*ActivitySample `protobuf:"bytes,70,rep,name=activity,proto3" json:"activity,omitempty"`
+	Activity []*ActivitySample `protobuf:"bytes,70,rep,name=activity,proto3" json:"activity,omitempty"`
+	// As of before replicas. Absent from a build of format version 2 or less.
+	RecoveryLock  *RecoveryLock `protobuf:"bytes,90,opt,name=recovery_lock,json=recoveryLock,proto3" json:"recovery_lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1739,6 +1741,121 @@ func (x *NodeStatus) GetActivity() []*ActivitySample {
 	return nil
 }
 
+func (x *NodeStatus) GetRecoveryLock() *RecoveryLock {
+	if x != nil {
+		return x.RecoveryLock
+	}
+	return nil
+}
+
+// A node resumes partitions only for the run of "partition recover" that holds its lock.
+type RecoveryLock struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Changes with the process, the owner of the lock, and each resumption.
+	Version uint64 `protobuf:"fixed64,1,opt,name=version,proto3" json:"version,omitempty"`
+	// A resumption is in progress, whose replicas may be absent from the status.
+	IsResuming    bool `protobuf:"varint,2,opt,name=is_resuming,json=isResuming,proto3" json:"is_resuming,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryLock) Reset() {
+	*x = RecoveryLock{}
+	mi := &file_cluster_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryLock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryLock) ProtoMessage() {}
+
+func (x *RecoveryLock) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryLock.ProtoReflect.Descriptor instead.
+func (*RecoveryLock) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RecoveryLock) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RecoveryLock) GetIsResuming() bool {
+	if x != nil {
+		return x.IsResuming
+	}
+	return false
+}
+
+// Gives the node's RecoveryLock to run_id, if it still has this version.
+type LockRecovery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RunId         uint64                 `protobuf:"fixed64,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	Version       uint64                 `protobuf:"fixed64,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockRecovery) Reset() {
+	*x = LockRecovery{}
+	mi := &file_cluster_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockRecovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockRecovery) ProtoMessage() {}
+
+func (x *LockRecovery) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockRecovery.ProtoReflect.Descriptor instead.
+func (*LockRecovery) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *LockRecovery) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+func (x *LockRecovery) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // Makes the node's replica the only voter of a partition that has no quorum, with
 // the content of its log. Answered once that is durable.
 type ResumePartition struct {
@@ -1751,14 +1868,17 @@ type ResumePartition struct {
 	LostBefore int64 `protobuf:"varint,3,opt,name=lost_before,json=lostBefore,proto3" json:"lost_before,omitempty"`
 	// Partitions without a surviving replica that were split off after the end of
 	// this log, in key order. They resume with this replica's rows of their ranges.
-	Children      []*Descriptor `protobuf:"bytes,4,rep,name=children,proto3" json:"children,omitempty"`
+	Children []*Descriptor `protobuf:"bytes,4,rep,name=children,proto3" json:"children,omitempty"`
+	// Must hold the RecoveryLock of this node, and of all replicas that are not lost.
+	RunId         uint64   `protobuf:"fixed64,5,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	LostNodeIds   []uint64 `protobuf:"varint,6,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResumePartition) Reset() {
 	*x = ResumePartition{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1890,7 @@ func (x *ResumePartition) String() string {
 func (*ResumePartition) ProtoMessage() {}
 
 func (x *ResumePartition) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1903,7 @@ func (x *ResumePartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumePartition.ProtoReflect.Descriptor instead.
 func (*ResumePartition) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ResumePartition) GetPartition() *Descriptor {
@@ -1814,6 +1934,20 @@ func (x *ResumePartition) GetChildren() []*Descriptor {
 	return nil
 }
 
+func (x *ResumePartition) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+func (x *ResumePartition) GetLostNodeIds() []uint64 {
+	if x != nil {
+		return x.LostNodeIds
+	}
+	return nil
+}
+
 // Sets ClusterRecord.has_accepted_loss durably, unless the cluster has an identity.
 type AcceptLoss struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1823,7 +1957,7 @@ type AcceptLoss struct {
 
 func (x *AcceptLoss) Reset() {
 	*x = AcceptLoss{}
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1969,7 @@ func (x *AcceptLoss) String() string {
 func (*AcceptLoss) ProtoMessage() {}
 
 func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1982,7 @@ func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLoss.ProtoReflect.Descriptor instead.
 func (*AcceptLoss) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 // Ends the wait of the node's recovering replicas for voters that will never return.
@@ -1861,7 +1995,7 @@ type AbandonVoters struct {
 
 func (x *AbandonVoters) Reset() {
 	*x = AbandonVoters{}
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +2007,7 @@ func (x *AbandonVoters) String() string {
 func (*AbandonVoters) ProtoMessage() {}
 
 func (x *AbandonVoters) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +2020,7 @@ func (x *AbandonVoters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonVoters.ProtoReflect.Descriptor instead.
 func (*AbandonVoters) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AbandonVoters) GetNodeIds() []uint64 {
@@ -1914,7 +2048,7 @@ type ListIncomplete struct {
 
 func (x *ListIncomplete) Reset() {
 	*x = ListIncomplete{}
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2060,7 @@ func (x *ListIncomplete) String() string {
 func (*ListIncomplete) ProtoMessage() {}
 
 func (x *ListIncomplete) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2073,7 @@ func (x *ListIncomplete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIncomplete.ProtoReflect.Descriptor instead.
 func (*ListIncomplete) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListIncomplete) GetPartitionId() uint64 {
@@ -1981,7 +2115,7 @@ type IncompleteTransactions struct {
 
 func (x *IncompleteTransactions) Reset() {
 	*x = IncompleteTransactions{}
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2127,7 @@ func (x *IncompleteTransactions) String() string {
 func (*IncompleteTransactions) ProtoMessage() {}
 
 func (x *IncompleteTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2140,7 @@ func (x *IncompleteTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncompleteTransactions.ProtoReflect.Descriptor instead.
 func (*IncompleteTransactions) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *IncompleteTransactions) GetTransactions() []*IncompleteTransaction {
@@ -2036,7 +2170,7 @@ type IncompleteTransaction struct {
 
 func (x *IncompleteTransaction) Reset() {
 	*x = IncompleteTransaction{}
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2182,7 @@ func (x *IncompleteTransaction) String() string {
 func (*IncompleteTransaction) ProtoMessage() {}
 
 func (x *IncompleteTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2195,7 @@ func (x *IncompleteTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncompleteTransaction.ProtoReflect.Descriptor instead.
 func (*IncompleteTransaction) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *IncompleteTransaction) GetId() []byte {
@@ -2205,7 +2339,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\rhandoff_count\x18\x05 \x01(\x04R\fhandoffCount\x12#\n" +
 	"\rrebuild_count\x18\x06 \x01(\x04R\frebuildCount\x12\x1f\n" +
 	"\vabort_count\x18\a \x01(\x04R\n" +
-	"abortCount\"\x88\a\n" +
+	"abortCount\"\xc6\a\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.handoffdb.NodeInfoR\x04node\x12\x1a\n" +
@@ -2230,16 +2364,26 @@ const file_cluster_proto_rawDesc = "" +
 	"\x17required_format_version\x18P \x01(\rR\x15requiredFormatVersion\x12#\n" +
 	"\rpeer_refusals\x182 \x03(\tR\fpeerRefusals\x12%\n" +
 	"\x0elacks_replicas\x183 \x01(\bR\rlacksReplicas\x125\n" +
-	"\bactivity\x18F \x03(\v2\x19.handoffdb.ActivitySampleR\bactivity\x1a;\n" +
+	"\bactivity\x18F \x03(\v2\x19.handoffdb.ActivitySampleR\bactivity\x12<\n" +
+	"\rrecovery_lock\x18Z \x01(\v2\x17.handoffdb.RecoveryLockR\frecoveryLock\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc6\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"I\n" +
+	"\fRecoveryLock\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x06R\aversion\x12\x1f\n" +
+	"\vis_resuming\x18\x02 \x01(\bR\n" +
+	"isResuming\"?\n" +
+	"\fLockRecovery\x12\x15\n" +
+	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x06R\aversion\"\x81\x02\n" +
 	"\x0fResumePartition\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12*\n" +
 	"\x04last\x18\x02 \x01(\v2\x16.handoffdb.LogPositionR\x04last\x12\x1f\n" +
 	"\vlost_before\x18\x03 \x01(\x03R\n" +
 	"lostBefore\x121\n" +
-	"\bchildren\x18\x04 \x03(\v2\x15.handoffdb.DescriptorR\bchildren\"\f\n" +
+	"\bchildren\x18\x04 \x03(\v2\x15.handoffdb.DescriptorR\bchildren\x12\x15\n" +
+	"\x06run_id\x18\x05 \x01(\x06R\x05runId\x12\"\n" +
+	"\rlost_node_ids\x18\x06 \x03(\x04R\vlostNodeIds\"\f\n" +
 	"\n" +
 	"AcceptLoss\"*\n" +
 	"\rAbandonVoters\x12\x19\n" +
@@ -2293,7 +2437,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_cluster_proto_goTypes = []any{
 	(MemberState)(0),               // 0: handoffdb.MemberState
 	(ReplicaState)(0),              // 1: handoffdb.ReplicaState
@@ -2316,14 +2460,16 @@ var file_cluster_proto_goTypes = []any{
 	(*Takeover)(nil),               // 18: handoffdb.Takeover
 	(*ActivitySample)(nil),         // 19: handoffdb.ActivitySample
 	(*NodeStatus)(nil),             // 20: handoffdb.NodeStatus
-	(*ResumePartition)(nil),        // 21: handoffdb.ResumePartition
-	(*AcceptLoss)(nil),             // 22: handoffdb.AcceptLoss
-	(*AbandonVoters)(nil),          // 23: handoffdb.AbandonVoters
-	(*ListIncomplete)(nil),         // 24: handoffdb.ListIncomplete
-	(*IncompleteTransactions)(nil), // 25: handoffdb.IncompleteTransactions
-	(*IncompleteTransaction)(nil),  // 26: handoffdb.IncompleteTransaction
-	nil,                            // 27: handoffdb.NodeStatus.CountersEntry
-	nil,                            // 28: handoffdb.ListIncomplete.ClocksEntry
+	(*RecoveryLock)(nil),           // 21: handoffdb.RecoveryLock
+	(*LockRecovery)(nil),           // 22: handoffdb.LockRecovery
+	(*ResumePartition)(nil),        // 23: handoffdb.ResumePartition
+	(*AcceptLoss)(nil),             // 24: handoffdb.AcceptLoss
+	(*AbandonVoters)(nil),          // 25: handoffdb.AbandonVoters
+	(*ListIncomplete)(nil),         // 26: handoffdb.ListIncomplete
+	(*IncompleteTransactions)(nil), // 27: handoffdb.IncompleteTransactions
+	(*IncompleteTransaction)(nil),  // 28: handoffdb.IncompleteTransaction
+	nil,                            // 29: handoffdb.NodeStatus.CountersEntry
+	nil,                            // 30: handoffdb.ListIncomplete.ClocksEntry
 }
 var file_cluster_proto_depIdxs = []int32{
 	4,  // 0: handoffdb.Route.partition:type_name -> handoffdb.Descriptor
@@ -2345,20 +2491,21 @@ var file_cluster_proto_depIdxs = []int32{
 	2,  // 16: handoffdb.Takeover.kind:type_name -> handoffdb.TakeoverKind
 	6,  // 17: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
 	16, // 18: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
-	27, // 19: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
+	29, // 19: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
 	10, // 20: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
 	3,  // 21: handoffdb.NodeStatus.disk_state:type_name -> handoffdb.DiskState
 	19, // 22: handoffdb.NodeStatus.activity:type_name -> handoffdb.ActivitySample
-	4,  // 23: handoffdb.ResumePartition.partition:type_name -> handoffdb.Descriptor
-	13, // 24: handoffdb.ResumePartition.last:type_name -> handoffdb.LogPosition
-	4,  // 25: handoffdb.ResumePartition.children:type_name -> handoffdb.Descriptor
-	28, // 26: handoffdb.ListIncomplete.clocks:type_name -> handoffdb.ListIncomplete.ClocksEntry
-	26, // 27: handoffdb.IncompleteTransactions.transactions:type_name -> handoffdb.IncompleteTransaction
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	21, // 23: handoffdb.NodeStatus.recovery_lock:type_name -> handoffdb.RecoveryLock
+	4,  // 24: handoffdb.ResumePartition.partition:type_name -> handoffdb.Descriptor
+	13, // 25: handoffdb.ResumePartition.last:type_name -> handoffdb.LogPosition
+	4,  // 26: handoffdb.ResumePartition.children:type_name -> handoffdb.Descriptor
+	30, // 27: handoffdb.ListIncomplete.clocks:type_name -> handoffdb.ListIncomplete.ClocksEntry
+	28, // 28: handoffdb.IncompleteTransactions.transactions:type_name -> handoffdb.IncompleteTransaction
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2368,14 +2515,14 @@ func file_cluster_proto_init() {
 	}
 	file_cluster_proto_msgTypes[10].OneofWrappers = []any{}
 	file_cluster_proto_msgTypes[12].OneofWrappers = []any{}
-	file_cluster_proto_msgTypes[20].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -44,6 +44,8 @@ type PeerMessage struct {
 	//	*PeerMessage_DirectoryUpdate
 	//	*PeerMessage_PurgeReport
 	//	*PeerMessage_PurgeReply
+	//	*PeerMessage_ResumptionQuery
+	//	*PeerMessage_ResumptionReply
 	Body          isPeerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -228,6 +230,24 @@ func (x *PeerMessage) GetPurgeReply() *PurgeSummary {
 	return nil
 }
 
+func (x *PeerMessage) GetResumptionQuery() *ResumptionQuery {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_ResumptionQuery); ok {
+			return x.ResumptionQuery
+		}
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetResumptionReply() *ResumptionReply {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_ResumptionReply); ok {
+			return x.ResumptionReply
+		}
+	}
+	return nil
+}
+
 type isPeerMessage_Body interface {
 	isPeerMessage_Body()
 }
@@ -298,6 +318,14 @@ type PeerMessage_PurgeReply struct {
 	PurgeReply *PurgeSummary `protobuf:"bytes,31,opt,name=purge_reply,json=purgeReply,proto3,oneof"`
 }
 
+type PeerMessage_ResumptionQuery struct {
+	ResumptionQuery *ResumptionQuery `protobuf:"bytes,40,opt,name=resumption_query,json=resumptionQuery,proto3,oneof"`
+}
+
+type PeerMessage_ResumptionReply struct {
+	ResumptionReply *ResumptionReply `protobuf:"bytes,41,opt,name=resumption_reply,json=resumptionReply,proto3,oneof"`
+}
+
 func (*PeerMessage_Raft) isPeerMessage_Body() {}
 
 func (*PeerMessage_Ping) isPeerMessage_Body() {}
@@ -327,6 +355,10 @@ func (*PeerMessage_DirectoryUpdate) isPeerMessage_Body() {}
 func (*PeerMessage_PurgeReport) isPeerMessage_Body() {}
 
 func (*PeerMessage_PurgeReply) isPeerMessage_Body() {}
+
+func (*PeerMessage_ResumptionQuery) isPeerMessage_Body() {}
+
+func (*PeerMessage_ResumptionReply) isPeerMessage_Body() {}
 
 type RaftMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1204,12 +1236,154 @@ func (x *Call) GetCallerPartitionId() uint64 {
 	return 0
 }
 
+// Precedes the execution of a ResumePartition. The receiver need not have a replica.
+type ResumptionQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	RunId uint64                 `protobuf:"fixed64,2,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// One of the request's descriptors.
+	Partition *Descriptor `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
+	// The partition to which the reply is addressed.
+	CallerPartitionId uint64 `protobuf:"varint,4,opt,name=caller_partition_id,json=callerPartitionId,proto3" json:"caller_partition_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ResumptionQuery) Reset() {
+	*x = ResumptionQuery{}
+	mi := &file_peer_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumptionQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumptionQuery) ProtoMessage() {}
+
+func (x *ResumptionQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumptionQuery.ProtoReflect.Descriptor instead.
+func (*ResumptionQuery) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ResumptionQuery) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *ResumptionQuery) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+func (x *ResumptionQuery) GetPartition() *Descriptor {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *ResumptionQuery) GetCallerPartitionId() uint64 {
+	if x != nil {
+		return x.CallerPartitionId
+	}
+	return 0
+}
+
+type ResumptionReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The ID of ResumptionQuery.partition.
+	PartitionId uint64 `protobuf:"varint,2,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	// Why the partition must not be resumed, or empty.
+	Refusal string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// Absent if the sender has no replica.
+	Log           *RecoveryReply `protobuf:"bytes,4,opt,name=log,proto3" json:"log,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumptionReply) Reset() {
+	*x = ResumptionReply{}
+	mi := &file_peer_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumptionReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumptionReply) ProtoMessage() {}
+
+func (x *ResumptionReply) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumptionReply.ProtoReflect.Descriptor instead.
+func (*ResumptionReply) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ResumptionReply) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *ResumptionReply) GetPartitionId() uint64 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+func (x *ResumptionReply) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *ResumptionReply) GetLog() *RecoveryReply {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
 var File_peer_proto protoreflect.FileDescriptor
 
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tlog.proto\"\x8a\a\n" +
+	"peer.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tlog.proto\"\x9c\b\n" +
 	"\vPeerMessage\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12,\n" +
 	"\x04raft\x18\x02 \x01(\v2\x16.handoffdb.RaftMessageH\x00R\x04raft\x12%\n" +
@@ -1228,7 +1402,9 @@ const file_peer_proto_rawDesc = "" +
 	"\x10directory_update\x18\x0e \x01(\v2\x1a.handoffdb.DirectoryUpdateH\x00R\x0fdirectoryUpdate\x12<\n" +
 	"\fpurge_report\x18\x1e \x01(\v2\x17.handoffdb.PurgeSummaryH\x00R\vpurgeReport\x12:\n" +
 	"\vpurge_reply\x18\x1f \x01(\v2\x17.handoffdb.PurgeSummaryH\x00R\n" +
-	"purgeReplyB\x06\n" +
+	"purgeReply\x12G\n" +
+	"\x10resumption_query\x18( \x01(\v2\x1a.handoffdb.ResumptionQueryH\x00R\x0fresumptionQuery\x12G\n" +
+	"\x10resumption_reply\x18) \x01(\v2\x1a.handoffdb.ResumptionReplyH\x00R\x0fresumptionReplyB\x06\n" +
 	"\x04body\"\xc2\x01\n" +
 	"\vRaftMessage\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\fR\amessage\x12%\n" +
@@ -1310,7 +1486,17 @@ const file_peer_proto_rawDesc = "" +
 	"\x04last\x18\x04 \x01(\bR\x04last\"d\n" +
 	"\x04Call\x12,\n" +
 	"\arequest\x18\x01 \x01(\v2\x12.handoffdb.RequestR\arequest\x12.\n" +
-	"\x13caller_partition_id\x18\x02 \x01(\x04R\x11callerPartitionIdB$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
+	"\x13caller_partition_id\x18\x02 \x01(\x04R\x11callerPartitionId\"\xa3\x01\n" +
+	"\x0fResumptionQuery\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x15\n" +
+	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x123\n" +
+	"\tpartition\x18\x03 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12.\n" +
+	"\x13caller_partition_id\x18\x04 \x01(\x04R\x11callerPartitionId\"\x90\x01\n" +
+	"\x0fResumptionReply\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12!\n" +
+	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12\x18\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\x12*\n" +
+	"\x03log\x18\x04 \x01(\v2\x18.handoffdb.RecoveryReplyR\x03logB$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -1324,7 +1510,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_peer_proto_goTypes = []any{
 	(*PeerMessage)(nil),     // 0: handoffdb.PeerMessage
 	(*RaftMessage)(nil),     // 1: handoffdb.RaftMessage
@@ -1338,46 +1524,52 @@ var file_peer_proto_goTypes = []any{
 	(*SnapshotPull)(nil),    // 9: handoffdb.SnapshotPull
 	(*SnapshotChunk)(nil),   // 10: handoffdb.SnapshotChunk
 	(*Call)(nil),            // 11: handoffdb.Call
-	(*RecoveryReply)(nil),   // 12: handoffdb.RecoveryReply
-	(*Descriptor)(nil),      // 13: handoffdb.Descriptor
-	(*Response)(nil),        // 14: handoffdb.Response
-	(*LogEntry)(nil),        // 15: handoffdb.LogEntry
-	(DiskState)(0),          // 16: handoffdb.DiskState
-	(*NodeInfo)(nil),        // 17: handoffdb.NodeInfo
-	(*ClusterUpgrade)(nil),  // 18: handoffdb.ClusterUpgrade
-	(*LogPosition)(nil),     // 19: handoffdb.LogPosition
-	(*Row)(nil),             // 20: handoffdb.Row
-	(*Request)(nil),         // 21: handoffdb.Request
+	(*ResumptionQuery)(nil), // 12: handoffdb.ResumptionQuery
+	(*ResumptionReply)(nil), // 13: handoffdb.ResumptionReply
+	(*RecoveryReply)(nil),   // 14: handoffdb.RecoveryReply
+	(*Descriptor)(nil),      // 15: handoffdb.Descriptor
+	(*Response)(nil),        // 16: handoffdb.Response
+	(*LogEntry)(nil),        // 17: handoffdb.LogEntry
+	(DiskState)(0),          // 18: handoffdb.DiskState
+	(*NodeInfo)(nil),        // 19: handoffdb.NodeInfo
+	(*ClusterUpgrade)(nil),  // 20: handoffdb.ClusterUpgrade
+	(*LogPosition)(nil),     // 21: handoffdb.LogPosition
+	(*Row)(nil),             // 22: handoffdb.Row
+	(*Request)(nil),         // 23: handoffdb.Request
 }
 var file_peer_proto_depIdxs = []int32{
 	1,  // 0: handoffdb.PeerMessage.raft:type_name -> handoffdb.RaftMessage
 	2,  // 1: handoffdb.PeerMessage.ping:type_name -> handoffdb.Ping
 	6,  // 2: handoffdb.PeerMessage.take_over:type_name -> handoffdb.TakeOver
 	7,  // 3: handoffdb.PeerMessage.recovery_probe:type_name -> handoffdb.RecoveryProbe
-	12, // 4: handoffdb.PeerMessage.recovery_reply:type_name -> handoffdb.RecoveryReply
-	13, // 5: handoffdb.PeerMessage.partition:type_name -> handoffdb.Descriptor
+	14, // 4: handoffdb.PeerMessage.recovery_reply:type_name -> handoffdb.RecoveryReply
+	15, // 5: handoffdb.PeerMessage.partition:type_name -> handoffdb.Descriptor
 	8,  // 6: handoffdb.PeerMessage.snapshot_offer:type_name -> handoffdb.SnapshotOffer
 	9,  // 7: handoffdb.PeerMessage.snapshot_pull:type_name -> handoffdb.SnapshotPull
 	11, // 8: handoffdb.PeerMessage.call:type_name -> handoffdb.Call
-	14, // 9: handoffdb.PeerMessage.response:type_name -> handoffdb.Response
+	16, // 9: handoffdb.PeerMessage.response:type_name -> handoffdb.Response
 	3,  // 10: handoffdb.PeerMessage.directory_pull:type_name -> handoffdb.DirectoryPull
 	4,  // 11: handoffdb.PeerMessage.directory_update:type_name -> handoffdb.DirectoryUpdate
 	5,  // 12: handoffdb.PeerMessage.purge_report:type_name -> handoffdb.PurgeSummary
 	5,  // 13: handoffdb.PeerMessage.purge_reply:type_name -> handoffdb.PurgeSummary
-	15, // 14: handoffdb.RaftMessage.entries:type_name -> handoffdb.LogEntry
-	16, // 15: handoffdb.Ping.disk_state:type_name -> handoffdb.DiskState
-	13, // 16: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
-	17, // 17: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
-	18, // 18: handoffdb.DirectoryUpdate.upgrade:type_name -> handoffdb.ClusterUpgrade
-	19, // 19: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
-	13, // 20: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
-	20, // 21: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
-	21, // 22: handoffdb.Call.request:type_name -> handoffdb.Request
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	12, // 14: handoffdb.PeerMessage.resumption_query:type_name -> handoffdb.ResumptionQuery
+	13, // 15: handoffdb.PeerMessage.resumption_reply:type_name -> handoffdb.ResumptionReply
+	17, // 16: handoffdb.RaftMessage.entries:type_name -> handoffdb.LogEntry
+	18, // 17: handoffdb.Ping.disk_state:type_name -> handoffdb.DiskState
+	15, // 18: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
+	19, // 19: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
+	20, // 20: handoffdb.DirectoryUpdate.upgrade:type_name -> handoffdb.ClusterUpgrade
+	21, // 21: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
+	15, // 22: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
+	22, // 23: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
+	23, // 24: handoffdb.Call.request:type_name -> handoffdb.Request
+	15, // 25: handoffdb.ResumptionQuery.partition:type_name -> handoffdb.Descriptor
+	14, // 26: handoffdb.ResumptionReply.log:type_name -> handoffdb.RecoveryReply
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1404,6 +1596,8 @@ func file_peer_proto_init() {
 		(*PeerMessage_DirectoryUpdate)(nil),
 		(*PeerMessage_PurgeReport)(nil),
 		(*PeerMessage_PurgeReply)(nil),
+		(*PeerMessage_ResumptionQuery)(nil),
+		(*PeerMessage_ResumptionReply)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1411,7 +1605,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,9 @@
 package api
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // GenerationsPerResumption exceeds the descriptors, and the terms, between two resumptions
 // of a partition by an operator.
@@ -53,4 +56,30 @@ func FindLostVoters(newest *Descriptor, logs map[uint64]*RecoveryReply) []uint64
 		return nil
 	}
 	return markedIDs
+}
+
+// HasLostMajority reports whether one of ListConfigurations has no majority without lostIDs.
+func HasLostMajority(newest *Descriptor, logs map[uint64]*RecoveryReply, lostIDs []uint64) bool {
+	return slices.ContainsFunc(ListConfigurations(newest, logs), func(configuration *Descriptor) bool {
+		voterIDs := configuration.GetVoters()
+		return len(slices.DeleteFunc(slices.Clone(voterIDs), func(id uint64) bool { return slices.Contains(lostIDs, id) })) <= len(voterIDs)/2
+	})
+}
+
+// HasBlockedCandidate reports whether the newest log, which alone can win an election, has
+// applied a descriptor that needs lostIDs for a majority. It may never learn that a promotion
+// has committed.
+func HasBlockedCandidate(logs map[uint64]*RecoveryReply, lostIDs []uint64) bool {
+	var newest *RecoveryReply
+	for _, nodeID := range slices.Sorted(maps.Keys(logs)) {
+		if newest == nil || newest.Last.IsOlderThan(logs[nodeID].Last) {
+			newest = logs[nodeID]
+		}
+	}
+	return newest.GetIsVoter() && HasLostMajority(newest.Partition, nil, lostIDs)
+}
+
+// ListDescriptors returns the partition and its children.
+func (r *ResumePartition) ListDescriptors() []*Descriptor {
+	return append([]*Descriptor{r.Partition}, r.Children...)
 }

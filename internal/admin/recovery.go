@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -22,6 +23,12 @@ func (p *RecoveryPlan) HasLoss() bool {
 // become of their prepared transactions to the report. After a failure, a new plan
 // holds the partitions that remain.
 func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error {
+	runID := a.platform.GetRandom() | 1
+	if slices.ContainsFunc(plan.Partitions, func(recovery *PartitionRecovery) bool { return recovery.SourceID != 0 }) {
+		if err := a.lockNodes(ctx, plan.survey, runID); err != nil {
+			return err
+		}
+	}
 	// Any node may log a lost outcome, which a build of format version 1 would misread.
 	if slices.ContainsFunc(plan.Partitions, (*PartitionRecovery).expiresTransactions) {
 		for _, nodeID := range slices.Sorted(maps.Keys(plan.survey.nodes)) {
@@ -33,14 +40,13 @@ func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error
 	// The metadata partition, which may be in the plan, allocates the new IDs.
 	var deferred []*PartitionRecovery
 	for _, recovery := range plan.Partitions {
-		switch {
-		case recovery.SourceID == 0 || recovery.isChild:
-		case slices.ContainsFunc(recovery.listDescriptors(), hasProvisionalID):
+		if recovery.SourceID == 0 || recovery.isChild {
+			continue
+		}
+		if slices.ContainsFunc(recovery.listDescriptors(), hasProvisionalID) {
 			deferred = append(deferred, recovery)
-		default:
-			if err := a.resumePartition(ctx, recovery); err != nil {
-				return err
-			}
+		} else if err := a.resumePartition(ctx, plan, recovery, runID); err != nil {
+			return err
 		}
 	}
 	if err := a.abandonLostNodes(ctx, plan); err != nil {
@@ -56,7 +62,7 @@ func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error
 		if err := a.replaceProvisionalIDs(ctx, recovery); err != nil {
 			return err
 		}
-		if err := a.resumePartition(ctx, recovery); err != nil {
+		if err := a.resumePartition(ctx, plan, recovery, runID); err != nil {
 			return err
 		}
 	}
@@ -67,6 +73,22 @@ func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error
 			err = a.readIncompleteTransactions(ctx, plan, id, route.LeaderId)
 		}
 		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lockNodes excludes all other runs. It fails if one has begun or resumed anything since the
+// survey. The order lets one of two simultaneous runs succeed.
+func (a *Admin) lockNodes(ctx context.Context, s *survey, runID uint64) error {
+	for _, nodeID := range slices.Sorted(maps.Keys(s.nodes)) {
+		lock := s.nodes[nodeID].RecoveryLock
+		if lock == nil {
+			return fmt.Errorf("node %d runs a build that cannot check a resumption: restart it with the build of this command", nodeID)
+		}
+		request := &api.Request{Body: &api.Request_LockRecovery{LockRecovery: &api.LockRecovery{RunId: runID, Version: lock.Version}}}
+		if _, err := a.router.CallNode(ctx, nodeID, request, nodeTimeout); err != nil {
 			return err
 		}
 	}
@@ -97,8 +119,10 @@ func (p *PartitionRecovery) expiresTransactions() bool {
 	return p.Partition.Id != api.MetadataPartitionID && (p.HasLoss() || len(p.children) > 0)
 }
 
-func (a *Admin) resumePartition(ctx context.Context, recovery *PartitionRecovery) error {
-	resume := &api.ResumePartition{Partition: recovery.Partition, Last: recovery.source.GetLog().GetLast(), Children: recovery.children}
+func (a *Admin) resumePartition(ctx context.Context, plan *RecoveryPlan, recovery *PartitionRecovery, runID uint64) error {
+	resume := &api.ResumePartition{
+		Partition: recovery.Partition, Last: recovery.source.GetLog().GetLast(), Children: recovery.children, RunId: runID, LostNodeIds: plan.lostNodeIDs,
+	}
 	if recovery.expiresTransactions() {
 		resume.LostBefore = a.platform.GetWallTime()
 	}

@@ -3,9 +3,11 @@ package admin
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,6 +17,15 @@ import (
 // recoveryFormatVersion is the first format version whose builds report their logs, and
 // do not take a lost record for an abort. It need not be active, which takes the metadata group.
 const recoveryFormatVersion = 2
+
+const (
+	// planTimeout is how long a plan waits for consistent reports. It exceeds a usual flush.
+	planTimeout       = 20 * time.Second
+	planRetryInterval = 200 * time.Millisecond
+)
+
+// errUnsettled ends a plan whose survey has overlapped a change.
+var errUnsettled = errors.New("repeat the command in a few seconds")
 
 // RecoveryPlan says how the partitions that have lost their majority can serve again.
 type RecoveryPlan struct {
@@ -57,6 +68,15 @@ func (p *PartitionRecovery) HasLoss() bool { return len(p.LostVoters) > 0 }
 
 // PlanRecovery changes nothing. lostNodeIDs are the nodes that will never return.
 func (a *Admin) PlanRecovery(ctx context.Context, lostNodeIDs []uint64) (*RecoveryPlan, error) {
+	for deadline := a.platform.GetMonotonicTime() + planTimeout; ; {
+		plan, err := a.buildRecoveryPlan(ctx, lostNodeIDs)
+		if !errors.Is(err, errUnsettled) || a.platform.GetMonotonicTime() >= deadline || a.platform.Sleep(ctx, planRetryInterval) != nil {
+			return plan, err
+		}
+	}
+}
+
+func (a *Admin) buildRecoveryPlan(ctx context.Context, lostNodeIDs []uint64) (*RecoveryPlan, error) {
 	s, err := a.surveyCluster(ctx)
 	if err != nil {
 		return nil, err
@@ -64,6 +84,9 @@ func (a *Admin) PlanRecovery(ctx context.Context, lostNodeIDs []uint64) (*Recove
 	for _, id := range slices.Sorted(maps.Keys(s.nodes)) {
 		if version := s.nodes[id].Formats.GetMax(); version < recoveryFormatVersion {
 			return nil, fmt.Errorf("node %d supports only format version %d: restart it with a build that supports version %d", id, version, recoveryFormatVersion)
+		}
+		if s.nodes[id].RecoveryLock.GetIsResuming() {
+			return nil, fmt.Errorf("node %d is resuming a partition: %w", id, errUnsettled)
 		}
 	}
 	partitions := s.listPartitions()
@@ -134,7 +157,7 @@ func (p *RecoveryPlan) addPartition(partition *api.Descriptor) error {
 	}
 	// A leader does not notice that the follower on which it depends waits for a lost voter.
 	voterIDs := api.ListPossibleVoters(partition, logs)
-	hasLostMajority := slices.ContainsFunc(api.ListConfigurations(partition, logs), p.hasLostMajority) || !hasLeader && p.hasBlockedCandidate(logs)
+	hasLostMajority := api.HasLostMajority(partition, logs, p.lostNodeIDs) || !hasLeader && api.HasBlockedCandidate(logs, p.lostNodeIDs)
 	if hasLeader && !hasLostMajority && (!isRecovering || !slices.ContainsFunc(voterIDs, p.isLost)) {
 		return nil
 	}
@@ -147,7 +170,10 @@ func (p *RecoveryPlan) addPartition(partition *api.Descriptor) error {
 		case p.survey.nodes[id] == nil && !p.isLost(id):
 			return fmt.Errorf("node %d does not answer, and may have the best replica: start it, or name it in --lost-nodes", id)
 		case replicas[id] != nil && logs[id] == nil:
-			return fmt.Errorf("its replica on node %d still follows a leader: repeat the command in a few seconds", id)
+			return fmt.Errorf("its replica on node %d still follows a leader: %w", id, errUnsettled)
+		case replicas[id] == nil && partition.HasVoter(id) && !p.isLost(id):
+			// A node creates each voter that its directory lists, even on an empty disk.
+			return fmt.Errorf("node %d has not reported its replica: %w", id, errUnsettled)
 		}
 	}
 	recovery := &PartitionRecovery{Partition: partition, LostVoters: api.FindLostVoters(partition, logs)}
@@ -204,22 +230,6 @@ func (p *RecoveryPlan) awaitsSplit(key []byte) bool {
 		}
 	}
 	return false
-}
-
-func (p *RecoveryPlan) hasLostMajority(partition *api.Descriptor) bool {
-	return len(slices.DeleteFunc(slices.Clone(partition.Voters), p.isLost)) <= len(partition.Voters)/2
-}
-
-// hasBlockedCandidate reports whether the newest log, which alone can win an election, has
-// applied a descriptor without a majority. It may never learn that a promotion has committed.
-func (p *RecoveryPlan) hasBlockedCandidate(logs map[uint64]*api.RecoveryReply) bool {
-	var newest *api.RecoveryReply
-	for _, nodeID := range slices.Sorted(maps.Keys(logs)) {
-		if newest == nil || newest.Last.IsOlderThan(logs[nodeID].Last) {
-			newest = logs[nodeID]
-		}
-	}
-	return newest.GetIsVoter() && p.hasLostMajority(newest.Partition)
 }
 
 // selectSource takes the newest log, as an election would. Without any, it takes the rows

@@ -39,7 +39,7 @@ func (n *Node) handleNodeRequest(request *api.Request, client env.Sender) {
 		n.loop.Post(func() { n.handleAnnounce(body.Announce, respond) })
 	case *api.Request_Leave:
 		n.loop.Post(func() { n.handleLeave(body.Leave.NodeId, respond) })
-	case *api.Request_ResumePartition, *api.Request_AbandonVoters, *api.Request_ListIncomplete:
+	case *api.Request_LockRecovery, *api.Request_ResumePartition, *api.Request_AbandonVoters, *api.Request_ListIncomplete:
 		n.replicas.HandleRecoveryRequest(request, respond)
 	case *api.Request_AcceptLoss:
 		n.loop.Post(func() { n.handleAcceptLoss(respond) })
@@ -86,9 +86,11 @@ func (n *Node) recordTransfer(partitionID uint64) {
 }
 
 func (n *Node) respondWithStatus(request *api.GetNodeStatus, respond func(*api.Response)) {
+	recoveryLock := n.replicas.GetRecoveryLock()
 	n.replicas.CollectStatus(func(replicas []*api.ReplicaStatus) {
 		n.loop.Post(func() {
 			response := &api.Response{NodeStatus: n.buildStatus(replicas, request.GetLeadersOnly())}
+			response.NodeStatus.RecoveryLock = recoveryLock
 			if request.GetWithSizes() {
 				n.fillSizes(response.NodeStatus.Replicas, func() { respond(response) })
 			} else {

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -19,9 +20,15 @@ import (
 // HandleRecoveryRequest executes a request of "partition recover". It calls respond on some loop.
 func (s *Set) HandleRecoveryRequest(request *api.Request, respond func(*api.Response)) {
 	switch body := request.Body.(type) {
+	case *api.Request_LockRecovery:
+		if err := s.recoveryLock.setOwner(body.LockRecovery); err != nil {
+			respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "%v", err))
+		} else {
+			respond(&api.Response{})
+		}
 	case *api.Request_ResumePartition:
 		h := s.getHost(body.ResumePartition.GetPartition().GetId())
-		h.Loop.Post(func() { h.resumePartition(body.ResumePartition, respond) })
+		h.Loop.Post(func() { h.handleResumePartition(body.ResumePartition, respond) })
 	case *api.Request_AbandonVoters:
 		s.runOnHosts(func(_ int, h *host, finished func()) {
 			h.abandonVoters(body.AbandonVoters.NodeIds)
@@ -72,20 +79,43 @@ func (h *host) listIncomplete(request *api.ListIncomplete) *api.Response {
 
 func (r *replica) isInstalling() bool { return r.incoming != nil && r.incoming.isInstalling }
 
-func (h *host) resumePartition(request *api.ResumePartition, respond func(*api.Response)) {
-	r := h.replicasByID[request.GetPartition().GetId()]
-	err := h.checkResumption(r, request)
-	if err == nil && (r == nil || r.state == nil) {
+func (h *host) handleResumePartition(request *api.ResumePartition, respond func(*api.Response)) {
+	refuse := func(err error) {
+		respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "cannot resume partition %d: %v", request.GetPartition().GetId(), err))
+	}
+	if request.RunId == 0 {
+		refuse(errors.New("the request has no run_id: use the handoffdb command of the node's build"))
+		return
+	}
+	lock := &h.set.recoveryLock
+	if err := lock.beginResumption(request.RunId); err != nil {
+		refuse(err)
+		return
+	}
+	h.startResumptionCheck(request, func(err error) {
+		if err == nil {
+			err = h.resumePartition(request, func() {
+				lock.endResumption()
+				respond(&api.Response{})
+			})
+		}
+		if err != nil {
+			lock.endResumption()
+			refuse(err)
+		}
+	})
+}
+
+// resumePartition calls done once the result is durable, unless it returns an error.
+func (h *host) resumePartition(request *api.ResumePartition, done func()) error {
+	r := h.replicasByID[request.Partition.Id]
+	if r == nil || r.state == nil {
 		if r != nil {
 			r.cancelIncomingSnapshot()
 		}
 		if !h.set.claims.claimRange(request.Partition) {
-			err = fmt.Errorf("node %d has another replica in its range", h.set.NodeID)
+			return fmt.Errorf("node %d has another replica in its range", h.set.NodeID)
 		}
-	}
-	if err != nil {
-		respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "cannot resume partition %d: %v", request.GetPartition().GetId(), err))
-		return
 	}
 	var survivor *storage.Partition
 	var splits []*api.Split
@@ -107,41 +137,8 @@ func (h *host) resumePartition(request *api.ResumePartition, respond func(*api.R
 	h.set.Logger.Warn("partition resumed from this replica", "partition_id", request.Partition.Id, "may_have_lost_commits", lostBefore != 0)
 	h.Runtime.Go(func() {
 		h.set.Engine.Flush()
-		h.set.startResumed(partitions, func() { respond(&api.Response{}) })
+		h.set.startResumed(partitions, done)
 	})
-}
-
-// checkResumption refuses a request that is malformed or was planned for another state
-// of r, which may be nil.
-func (h *host) checkResumption(r *replica, request *api.ResumePartition) error {
-	partition, last := request.Partition, &api.LogPosition{}
-	for _, resumed := range append([]*api.Descriptor{partition}, request.Children...) {
-		known := h.set.Directory.GetRoute(resumed.GetId()).GetPartition()
-		// Generation 0 creates a partition whose descriptor was lost too.
-		if known == nil && resumed.GetId() != 0 && resumed.Generation == 0 {
-			known = resumed
-		}
-		if known == nil || known.Generation != resumed.Generation || !slices.Equal(known.Start, resumed.Start) || !known.ContainsRange(resumed) || !resumed.ContainsKey(resumed.Start) {
-			return fmt.Errorf("node %d has another descriptor of partition %d", h.set.NodeID, resumed.GetId())
-		}
-	}
-	previous := partition
-	for _, child := range request.Children {
-		if r == nil || r.state == nil || !r.descriptor.ContainsRange(child) || api.IsBeforeEnd(child.Start, previous.End) {
-			return fmt.Errorf("node %d does not have the rows of partition %d", h.set.NodeID, child.Id)
-		}
-		previous = child
-	}
-	if r == nil {
-		return nil
-	}
-	if r.processReady(); r.state != nil {
-		last = r.log.getLastPosition()
-	}
-	// A leader without a quorum may have appended to its log since.
-	if last.IsOlderThan(request.Last) || !r.descriptor.ContainsRange(partition) || r.isRemoved || r.isInstalling() {
-		return fmt.Errorf("its replica on node %d has changed", h.set.NodeID)
-	}
 	return nil
 }
 

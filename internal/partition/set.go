@@ -47,6 +47,8 @@ type Set struct {
 	logStore                     *logstore.Store
 	claims                       *claimTable
 	intactRanges                 intactRanges
+	recoveryLock                 recoveryLock
+	resumptionCheck              atomic.Pointer[resumptionCheck]
 	// laggingVoters holds the non-empty lists of node IDs, by partition ID.
 	laggingVoters sync.Map
 }
@@ -54,6 +56,7 @@ type Set struct {
 // NewSet loads the replicas from the engine and the log.
 func NewSet(config Config) (*Set, error) {
 	s := &Set{Config: config, claims: newClaimTable()}
+	s.recoveryLock.version = uint64(config.Runtime.GetWallTime())
 	s.Settings.BufferBytes /= config.LoopCount
 	s.Settings.NodeLogBytes /= config.LoopCount
 	for range config.LoopCount {
@@ -128,6 +131,14 @@ func (s *Set) HandleRequest(request *api.Request, client env.Sender) {
 // HandlePeerMessage queues a message to a replica.
 func (s *Set) HandlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
 	h := s.getHost(message.PartitionId)
+	switch body := message.Body.(type) {
+	case *api.PeerMessage_ResumptionQuery:
+		h.Loop.Post(func() { h.handleResumptionQuery(fromNodeID, body.ResumptionQuery) })
+		return
+	case *api.PeerMessage_ResumptionReply:
+		h.Loop.Post(func() { h.handleResumptionReply(fromNodeID, body.ResumptionReply) })
+		return
+	}
 	h.Loop.Schedule(classifyPeerMessage(message), func() { h.handlePeerMessage(fromNodeID, message) })
 }
 
