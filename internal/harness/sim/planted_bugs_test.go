@@ -146,7 +146,7 @@ func (b plantedBug) buildMutant(t *testing.T) string {
 }
 
 func TestPlantedBugsMatchSource(t *testing.T) {
-	for _, bug := range slices.Concat(plantedBugs, plantedMarkBugs, plantedPurgeBugs) {
+	for _, bug := range slices.Concat(plantedBugs, plantedReelectionBugs, plantedResentCommitBugs, plantedMarkBugs, plantedPurgeBugs) {
 		t.Run(bug.name, func(t *testing.T) { bug.mutateSource(t) })
 	}
 }
@@ -156,6 +156,8 @@ func TestSimulatorFindsPlantedBugs(t *testing.T) {
 		t.Skip("needs -sim.planted-bugs")
 	}
 	findPlantedBugs(t, plantedBugs, "TestSeeds", runSeed)
+	findPlantedBugs(t, plantedReelectionBugs, "TestReelectionSeeds", runReelectionSeed)
+	findPlantedBugs(t, plantedResentCommitBugs, "TestResentCommitSeeds", runResentCommitSeed)
 	findPlantedBugs(t, plantedMarkBugs, "TestMistakeSeeds", runMistakeSeed)
 	findPlantedBugs(t, plantedPurgeBugs, "TestPurgeSeeds", runPurgeSeed)
 }
