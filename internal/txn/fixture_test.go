@@ -121,6 +121,12 @@ func (f *fixture) CallPartition(_ uint64, request *api.Request, answered func(*a
 	f.peerCalls = append(f.peerCalls, peerCall{request, answered})
 }
 
+func (f *fixture) CallPartitionVia(partitionID, nodeID uint64, request *api.Request, answered func(*api.Response, uint64)) {
+	f.CallPartition(partitionID, request, func(response *api.Response) { answered(response, nodeID) })
+}
+
+func (f *fixture) ListRoutes(_, _ []byte) []*api.Route { return nil }
+
 func (f *fixture) Propose(command *api.Command, applied func(storage.Effects)) {
 	encoded := api.MustMarshal(command)
 	if len(encoded) >= api.MaxPeerMessageBytes {
