@@ -449,6 +449,7 @@ type Request struct {
 	//	*Request_MoveReplica
 	//	*Request_ListTransactions
 	//	*Request_Restore
+	//	*Request_Cut
 	//	*Request_GetRoutes
 	//	*Request_GetNodeStatus
 	//	*Request_Drain
@@ -705,6 +706,15 @@ func (x *Request) GetRestore() *Restore {
 	return nil
 }
 
+func (x *Request) GetCut() *Cut {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Cut); ok {
+			return x.Cut
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetGetRoutes() *GetRoutes {
 	if x != nil {
 		if x, ok := x.Body.(*Request_GetRoutes); ok {
@@ -887,6 +897,10 @@ type Request_Restore struct {
 	Restore *Restore `protobuf:"bytes,24,opt,name=restore,proto3,oneof"`
 }
 
+type Request_Cut struct {
+	Cut *Cut `protobuf:"bytes,120,opt,name=cut,proto3,oneof"`
+}
+
 type Request_GetRoutes struct {
 	// Requests to the node.
 	GetRoutes *GetRoutes `protobuf:"bytes,32,opt,name=get_routes,json=getRoutes,proto3,oneof"`
@@ -970,6 +984,8 @@ func (*Request_ListTransactions) isRequest_Body() {}
 
 func (*Request_Restore) isRequest_Body() {}
 
+func (*Request_Cut) isRequest_Body() {}
+
 func (*Request_GetRoutes) isRequest_Body() {}
 
 func (*Request_GetNodeStatus) isRequest_Body() {}
@@ -1029,7 +1045,8 @@ type Response struct {
 	// With loop_count: fresh calls have long left no capacity for stale ones.
 	HasLastingOverload bool `protobuf:"varint,75,opt,name=has_lasting_overload,json=hasLastingOverload,proto3" json:"has_lasting_overload,omitempty"`
 	// In response to AcquirePermits.
-	GrantedPermitCount uint32 `protobuf:"varint,62,opt,name=granted_permit_count,json=grantedPermitCount,proto3" json:"granted_permit_count,omitempty"`
+	GrantedPermitCount uint32    `protobuf:"varint,62,opt,name=granted_permit_count,json=grantedPermitCount,proto3" json:"granted_permit_count,omitempty"`
+	CutReply           *CutReply `protobuf:"bytes,120,opt,name=cut_reply,json=cutReply,proto3" json:"cut_reply,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1209,6 +1226,13 @@ func (x *Response) GetGrantedPermitCount() uint32 {
 		return x.GrantedPermitCount
 	}
 	return 0
+}
+
+func (x *Response) GetCutReply() *CutReply {
+	if x != nil {
+		return x.CutReply
+	}
+	return nil
 }
 
 // Answered once the loop has room for at least one request, or without a permit
@@ -2586,6 +2610,8 @@ func (x *KeepAlive) GetTransactionIds() [][]byte {
 // pins all partitions that it will read, and reads at the maximum timestamp.
 // If the timestamps differ, it first sends each partition a Read without keys or
 // range, so that no later commit gets a timestamp at or below the maximum.
+// At format version 3, the partition with the end of Request.pin_range answers only after
+// all others are pinned, and its timestamp is the maximum.
 type Pin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SnapshotId    uint64                 `protobuf:"fixed64,1,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
@@ -3324,7 +3350,7 @@ var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
-	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\x11diagnostics.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\xd5\x0e\n" +
+	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\tcut.proto\x1a\x11diagnostics.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\xf9\x0e\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12)\n" +
@@ -3352,7 +3378,8 @@ const file_client_proto_rawDesc = "" +
 	"\x05split\x18\x11 \x01(\v2\x10.handoffdb.SplitH\x00R\x05split\x12;\n" +
 	"\fmove_replica\x18\x12 \x01(\v2\x16.handoffdb.MoveReplicaH\x00R\vmoveReplica\x12J\n" +
 	"\x11list_transactions\x18\x13 \x01(\v2\x1b.handoffdb.ListTransactionsH\x00R\x10listTransactions\x12.\n" +
-	"\arestore\x18\x18 \x01(\v2\x12.handoffdb.RestoreH\x00R\arestore\x125\n" +
+	"\arestore\x18\x18 \x01(\v2\x12.handoffdb.RestoreH\x00R\arestore\x12\"\n" +
+	"\x03cut\x18x \x01(\v2\x0e.handoffdb.CutH\x00R\x03cut\x125\n" +
 	"\n" +
 	"get_routes\x18  \x01(\v2\x14.handoffdb.GetRoutesH\x00R\tgetRoutes\x12B\n" +
 	"\x0fget_node_status\x18! \x01(\v2\x18.handoffdb.GetNodeStatusH\x00R\rgetNodeStatus\x12(\n" +
@@ -3367,7 +3394,7 @@ const file_client_proto_rawDesc = "" +
 	"acceptLoss\x12>\n" +
 	"\rlock_recovery\x186 \x01(\v2\x17.handoffdb.LockRecoveryH\x00R\flockRecovery\x124\n" +
 	"\tbootstrap\x180 \x01(\v2\x14.handoffdb.BootstrapH\x00R\tbootstrapB\x06\n" +
-	"\x04body\"\xbf\a\n" +
+	"\x04body\"\xf1\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.handoffdb.ErrorR\x05error\x12-\n" +
@@ -3393,7 +3420,8 @@ const file_client_proto_rawDesc = "" +
 	"\x11free_permit_count\x18= \x01(\rR\x0ffreePermitCount\x121\n" +
 	"\x15has_long_permit_queue\x18? \x01(\bR\x12hasLongPermitQueue\x120\n" +
 	"\x14has_lasting_overload\x18K \x01(\bR\x12hasLastingOverload\x120\n" +
-	"\x14granted_permit_count\x18> \x01(\rR\x12grantedPermitCount\"a\n" +
+	"\x14granted_permit_count\x18> \x01(\rR\x12grantedPermitCount\x120\n" +
+	"\tcut_reply\x18x \x01(\v2\x13.handoffdb.CutReplyR\bcutReply\"a\n" +
 	"\x0eAcquirePermits\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12#\n" +
 	"\rrefused_count\x18\x02 \x01(\rR\frefusedCount\x12\x14\n" +
@@ -3650,20 +3678,22 @@ var file_client_proto_goTypes = []any{
 	(*FindSplitKey)(nil),           // 39: handoffdb.FindSplitKey
 	(*Drain)(nil),                  // 40: handoffdb.Drain
 	(*Restore)(nil),                // 41: handoffdb.Restore
-	(*ResumePartition)(nil),        // 42: handoffdb.ResumePartition
-	(*AbandonVoters)(nil),          // 43: handoffdb.AbandonVoters
-	(*ListIncomplete)(nil),         // 44: handoffdb.ListIncomplete
-	(*AcceptLoss)(nil),             // 45: handoffdb.AcceptLoss
-	(*LockRecovery)(nil),           // 46: handoffdb.LockRecovery
-	(*Bootstrap)(nil),              // 47: handoffdb.Bootstrap
-	(*Route)(nil),                  // 48: handoffdb.Route
-	(*Routes)(nil),                 // 49: handoffdb.Routes
-	(*NodeStatus)(nil),             // 50: handoffdb.NodeStatus
-	(*Diagnostics)(nil),            // 51: handoffdb.Diagnostics
-	(*TransactionInfo)(nil),        // 52: handoffdb.TransactionInfo
-	(*IncompleteTransactions)(nil), // 53: handoffdb.IncompleteTransactions
-	(*BootstrapState)(nil),         // 54: handoffdb.BootstrapState
-	(*ClusterUpgrade)(nil),         // 55: handoffdb.ClusterUpgrade
+	(*Cut)(nil),                    // 42: handoffdb.Cut
+	(*ResumePartition)(nil),        // 43: handoffdb.ResumePartition
+	(*AbandonVoters)(nil),          // 44: handoffdb.AbandonVoters
+	(*ListIncomplete)(nil),         // 45: handoffdb.ListIncomplete
+	(*AcceptLoss)(nil),             // 46: handoffdb.AcceptLoss
+	(*LockRecovery)(nil),           // 47: handoffdb.LockRecovery
+	(*Bootstrap)(nil),              // 48: handoffdb.Bootstrap
+	(*Route)(nil),                  // 49: handoffdb.Route
+	(*Routes)(nil),                 // 50: handoffdb.Routes
+	(*NodeStatus)(nil),             // 51: handoffdb.NodeStatus
+	(*Diagnostics)(nil),            // 52: handoffdb.Diagnostics
+	(*TransactionInfo)(nil),        // 53: handoffdb.TransactionInfo
+	(*IncompleteTransactions)(nil), // 54: handoffdb.IncompleteTransactions
+	(*BootstrapState)(nil),         // 55: handoffdb.BootstrapState
+	(*CutReply)(nil),               // 56: handoffdb.CutReply
+	(*ClusterUpgrade)(nil),         // 57: handoffdb.ClusterUpgrade
 }
 var file_client_proto_depIdxs = []int32{
 	15, // 0: handoffdb.Request.pin_range:type_name -> handoffdb.RangeRead
@@ -3685,52 +3715,54 @@ var file_client_proto_depIdxs = []int32{
 	33, // 16: handoffdb.Request.move_replica:type_name -> handoffdb.MoveReplica
 	34, // 17: handoffdb.Request.list_transactions:type_name -> handoffdb.ListTransactions
 	41, // 18: handoffdb.Request.restore:type_name -> handoffdb.Restore
-	35, // 19: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
-	36, // 20: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
-	40, // 21: handoffdb.Request.drain:type_name -> handoffdb.Drain
-	37, // 22: handoffdb.Request.announce:type_name -> handoffdb.Announce
-	39, // 23: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
-	38, // 24: handoffdb.Request.leave:type_name -> handoffdb.Leave
-	42, // 25: handoffdb.Request.resume_partition:type_name -> handoffdb.ResumePartition
-	43, // 26: handoffdb.Request.abandon_voters:type_name -> handoffdb.AbandonVoters
-	44, // 27: handoffdb.Request.list_incomplete:type_name -> handoffdb.ListIncomplete
-	45, // 28: handoffdb.Request.accept_loss:type_name -> handoffdb.AcceptLoss
-	46, // 29: handoffdb.Request.lock_recovery:type_name -> handoffdb.LockRecovery
-	47, // 30: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
-	10, // 31: handoffdb.Response.error:type_name -> handoffdb.Error
-	18, // 32: handoffdb.Response.result:type_name -> handoffdb.ReadResult
-	24, // 33: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
-	48, // 34: handoffdb.Response.route:type_name -> handoffdb.Route
-	9,  // 35: handoffdb.Response.busy_key:type_name -> handoffdb.BusyKey
-	49, // 36: handoffdb.Response.routes:type_name -> handoffdb.Routes
-	50, // 37: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
-	51, // 38: handoffdb.Response.diagnostics:type_name -> handoffdb.Diagnostics
-	52, // 39: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
-	53, // 40: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
-	54, // 41: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
-	1,  // 42: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
-	48, // 43: handoffdb.Error.route:type_name -> handoffdb.Route
-	2,  // 44: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
-	3,  // 45: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
-	16, // 46: handoffdb.ReadResult.values:type_name -> handoffdb.Value
-	17, // 47: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
-	11, // 48: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
-	12, // 49: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
-	14, // 50: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
-	15, // 51: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
-	11, // 52: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
-	13, // 53: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
-	12, // 54: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
-	24, // 55: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
-	4,  // 56: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
-	5,  // 57: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
-	15, // 58: handoffdb.Read.range:type_name -> handoffdb.RangeRead
-	55, // 59: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	42, // 19: handoffdb.Request.cut:type_name -> handoffdb.Cut
+	35, // 20: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
+	36, // 21: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
+	40, // 22: handoffdb.Request.drain:type_name -> handoffdb.Drain
+	37, // 23: handoffdb.Request.announce:type_name -> handoffdb.Announce
+	39, // 24: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
+	38, // 25: handoffdb.Request.leave:type_name -> handoffdb.Leave
+	43, // 26: handoffdb.Request.resume_partition:type_name -> handoffdb.ResumePartition
+	44, // 27: handoffdb.Request.abandon_voters:type_name -> handoffdb.AbandonVoters
+	45, // 28: handoffdb.Request.list_incomplete:type_name -> handoffdb.ListIncomplete
+	46, // 29: handoffdb.Request.accept_loss:type_name -> handoffdb.AcceptLoss
+	47, // 30: handoffdb.Request.lock_recovery:type_name -> handoffdb.LockRecovery
+	48, // 31: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
+	10, // 32: handoffdb.Response.error:type_name -> handoffdb.Error
+	18, // 33: handoffdb.Response.result:type_name -> handoffdb.ReadResult
+	24, // 34: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
+	49, // 35: handoffdb.Response.route:type_name -> handoffdb.Route
+	9,  // 36: handoffdb.Response.busy_key:type_name -> handoffdb.BusyKey
+	50, // 37: handoffdb.Response.routes:type_name -> handoffdb.Routes
+	51, // 38: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
+	52, // 39: handoffdb.Response.diagnostics:type_name -> handoffdb.Diagnostics
+	53, // 40: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
+	54, // 41: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
+	55, // 42: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
+	56, // 43: handoffdb.Response.cut_reply:type_name -> handoffdb.CutReply
+	1,  // 44: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
+	49, // 45: handoffdb.Error.route:type_name -> handoffdb.Route
+	2,  // 46: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
+	3,  // 47: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
+	16, // 48: handoffdb.ReadResult.values:type_name -> handoffdb.Value
+	17, // 49: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
+	11, // 50: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
+	12, // 51: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
+	14, // 52: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
+	15, // 53: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
+	11, // 54: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
+	13, // 55: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
+	12, // 56: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
+	24, // 57: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
+	4,  // 58: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
+	5,  // 59: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
+	15, // 60: handoffdb.Read.range:type_name -> handoffdb.RangeRead
+	57, // 61: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -3739,6 +3771,7 @@ func file_client_proto_init() {
 		return
 	}
 	file_cluster_proto_init()
+	file_cut_proto_init()
 	file_diagnostics_proto_init()
 	file_identity_proto_init()
 	file_restore_proto_init()
@@ -3760,6 +3793,7 @@ func file_client_proto_init() {
 		(*Request_MoveReplica)(nil),
 		(*Request_ListTransactions)(nil),
 		(*Request_Restore)(nil),
+		(*Request_Cut)(nil),
 		(*Request_GetRoutes)(nil),
 		(*Request_GetNodeStatus)(nil),
 		(*Request_Drain)(nil),

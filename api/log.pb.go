@@ -45,6 +45,7 @@ type Command struct {
 	//	*Command_RestoreState
 	//	*Command_RestoreRows
 	//	*Command_KeptOutcomes
+	//	*Command_Cut
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -231,6 +232,15 @@ func (x *Command) GetKeptOutcomes() *KeptOutcomes {
 	return nil
 }
 
+func (x *Command) GetCut() *CutRecord {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Cut); ok {
+			return x.Cut
+		}
+	}
+	return nil
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -308,6 +318,11 @@ type Command_KeptOutcomes struct {
 	KeptOutcomes *KeptOutcomes `protobuf:"bytes,31,opt,name=kept_outcomes,json=keptOutcomes,proto3,oneof"`
 }
 
+type Command_Cut struct {
+	// Needs format version 3.
+	Cut *CutRecord `protobuf:"bytes,40,opt,name=cut,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_Prepare) isCommand_Body() {}
@@ -339,6 +354,8 @@ func (*Command_RestoreState) isCommand_Body() {}
 func (*Command_RestoreRows) isCommand_Body() {}
 
 func (*Command_KeptOutcomes) isCommand_Body() {}
+
+func (*Command_Cut) isCommand_Body() {}
 
 type Lock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1086,7 +1103,9 @@ type SnapshotPin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pin   *Pin                   `protobuf:"bytes,1,opt,name=pin,proto3" json:"pin,omitempty"`
 	// The partition's clock when the pin was applied.
-	Timestamp     int64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Timestamp int64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The lowest timestamp of a CutRecord of this snapshot, or 0.
+	CutTimestamp  int64 `protobuf:"varint,3,opt,name=cut_timestamp,json=cutTimestamp,proto3" json:"cut_timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1131,6 +1150,13 @@ func (x *SnapshotPin) GetPin() *Pin {
 func (x *SnapshotPin) GetTimestamp() int64 {
 	if x != nil {
 		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *SnapshotPin) GetCutTimestamp() int64 {
+	if x != nil {
+		return x.CutTimestamp
 	}
 	return 0
 }
@@ -1551,7 +1577,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\rrestore.proto\"\xba\x06\n" +
+	"\tlog.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tcut.proto\x1a\rrestore.proto\"\xe4\x06\n" +
 	"\aCommand\x126\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\x06commit\x128\n" +
 	"\aprepare\x18\x02 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\aprepare\x12+\n" +
@@ -1569,7 +1595,8 @@ const file_log_proto_rawDesc = "" +
 	"\x0ftrim_undo_count\x18\r \x01(\rH\x00R\rtrimUndoCount\x12>\n" +
 	"\rrestore_state\x18\x14 \x01(\v2\x17.handoffdb.RestoreStateH\x00R\frestoreState\x12A\n" +
 	"\frestore_rows\x18\x15 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\vrestoreRows\x12>\n" +
-	"\rkept_outcomes\x18\x1f \x01(\v2\x17.handoffdb.KeptOutcomesH\x00R\fkeptOutcomesB\x06\n" +
+	"\rkept_outcomes\x18\x1f \x01(\v2\x17.handoffdb.KeptOutcomesH\x00R\fkeptOutcomes\x12(\n" +
+	"\x03cut\x18( \x01(\v2\x14.handoffdb.CutRecordH\x00R\x03cutB\x06\n" +
 	"\x04body\"Y\n" +
 	"\x04Lock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
@@ -1626,10 +1653,11 @@ const file_log_proto_rawDesc = "" +
 	"UndoRecord\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12,\n" +
 	"\bprevious\x18\x02 \x01(\v2\x10.handoffdb.ValueR\bprevious\x12\x14\n" +
-	"\x05delta\x18\x03 \x01(\x12R\x05delta\"M\n" +
+	"\x05delta\x18\x03 \x01(\x12R\x05delta\"r\n" +
 	"\vSnapshotPin\x12 \n" +
 	"\x03pin\x18\x01 \x01(\v2\x0e.handoffdb.PinR\x03pin\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"\x94\x05\n" +
+	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12#\n" +
+	"\rcut_timestamp\x18\x03 \x01(\x03R\fcutTimestamp\"\x94\x05\n" +
 	"\x0ePartitionState\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
@@ -1708,11 +1736,12 @@ var file_log_proto_goTypes = []any{
 	(*Pin)(nil),                 // 19: handoffdb.Pin
 	(*Unpin)(nil),               // 20: handoffdb.Unpin
 	(*RestoreState)(nil),        // 21: handoffdb.RestoreState
-	(*Mutation)(nil),            // 22: handoffdb.Mutation
-	(*TransactionHeader)(nil),   // 23: handoffdb.TransactionHeader
-	(AbortCause)(0),             // 24: handoffdb.AbortCause
-	(*Value)(nil),               // 25: handoffdb.Value
-	(*Descriptor)(nil),          // 26: handoffdb.Descriptor
+	(*CutRecord)(nil),           // 22: handoffdb.CutRecord
+	(*Mutation)(nil),            // 23: handoffdb.Mutation
+	(*TransactionHeader)(nil),   // 24: handoffdb.TransactionHeader
+	(AbortCause)(0),             // 25: handoffdb.AbortCause
+	(*Value)(nil),               // 26: handoffdb.Value
+	(*Descriptor)(nil),          // 27: handoffdb.Descriptor
 }
 var file_log_proto_depIdxs = []int32{
 	2,  // 0: handoffdb.Command.commit:type_name -> handoffdb.TransactionRecord
@@ -1727,29 +1756,30 @@ var file_log_proto_depIdxs = []int32{
 	21, // 9: handoffdb.Command.restore_state:type_name -> handoffdb.RestoreState
 	2,  // 10: handoffdb.Command.restore_rows:type_name -> handoffdb.TransactionRecord
 	8,  // 11: handoffdb.Command.kept_outcomes:type_name -> handoffdb.KeptOutcomes
-	22, // 12: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
-	1,  // 13: handoffdb.TransactionRecord.locks:type_name -> handoffdb.Lock
-	23, // 14: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
-	22, // 15: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
-	1,  // 16: handoffdb.TransactionContext.locks:type_name -> handoffdb.Lock
-	24, // 17: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
-	3,  // 18: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
-	5,  // 19: handoffdb.TransactionContexts.timers:type_name -> handoffdb.ContextTimers
-	17, // 20: handoffdb.KeptOutcomes.added:type_name -> handoffdb.Finish
-	25, // 21: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
-	19, // 22: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
-	26, // 23: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
-	10, // 24: handoffdb.PartitionState.owners:type_name -> handoffdb.ProvisionalOwner
-	12, // 25: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
-	9,  // 26: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
-	21, // 27: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
-	14, // 28: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
-	15, // 29: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	22, // 12: handoffdb.Command.cut:type_name -> handoffdb.CutRecord
+	23, // 13: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
+	1,  // 14: handoffdb.TransactionRecord.locks:type_name -> handoffdb.Lock
+	24, // 15: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
+	23, // 16: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
+	1,  // 17: handoffdb.TransactionContext.locks:type_name -> handoffdb.Lock
+	25, // 18: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
+	3,  // 19: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
+	5,  // 20: handoffdb.TransactionContexts.timers:type_name -> handoffdb.ContextTimers
+	17, // 21: handoffdb.KeptOutcomes.added:type_name -> handoffdb.Finish
+	26, // 22: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
+	19, // 23: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
+	27, // 24: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
+	10, // 25: handoffdb.PartitionState.owners:type_name -> handoffdb.ProvisionalOwner
+	12, // 26: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
+	9,  // 27: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
+	21, // 28: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
+	14, // 29: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
+	15, // 30: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1759,6 +1789,7 @@ func file_log_proto_init() {
 	}
 	file_client_proto_init()
 	file_cluster_proto_init()
+	file_cut_proto_init()
 	file_restore_proto_init()
 	file_log_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Commit)(nil),
@@ -1777,6 +1808,7 @@ func file_log_proto_init() {
 		(*Command_RestoreState)(nil),
 		(*Command_RestoreRows)(nil),
 		(*Command_KeptOutcomes)(nil),
+		(*Command_Cut)(nil),
 	}
 	file_log_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}

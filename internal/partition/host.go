@@ -175,7 +175,7 @@ func (h *host) handlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
 		if relayed := h.relays[body.Response.GetId()]; relayed != nil {
 			relayed.Respond(body.Response)
 		} else if r.leader != nil {
-			r.leader.handleResponse(body.Response)
+			r.leader.handleResponse(body.Response, fromNodeID)
 		}
 	}
 }

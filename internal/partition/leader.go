@@ -2,11 +2,13 @@ package partition
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/env"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn"
 )
@@ -49,7 +51,7 @@ type leader struct {
 	confirmations []confirmation
 	lastRound     uint64
 	needsRound    bool
-	callbacks     map[uint64]func(*api.Response)
+	callbacks     map[uint64]func(*api.Response, uint64)
 
 	replication replication
 	// announcesCommit sends the commit index at once, not with the next entry.
@@ -82,7 +84,7 @@ type confirmation struct {
 func newLeader(r *replica) *leader {
 	r.host.activateReplica(r)
 	r.takeOver = nil
-	l := &leader{replica: r, session: 1, electionTime: r.host.Loop.Now(), callbacks: make(map[uint64]func(*api.Response)), announcesCommit: true}
+	l := &leader{replica: r, session: 1, electionTime: r.host.Loop.Now(), callbacks: make(map[uint64]func(*api.Response, uint64)), announcesCommit: true}
 	l.replication.source = l
 	l.switcher = switcher{switchScheduler: &r.host.switches, source: l}
 	// The followers must exist before the log has the term's first entry.
@@ -298,14 +300,30 @@ func (l *leader) handleConfirmation(encodedRound []byte) {
 // CallPartition implements txn.Replica. Calls are rare, so one goes to all voters
 // instead of tracking the other partition's leader.
 func (l *leader) CallPartition(partitionID uint64, request *api.Request, answered func(*api.Response)) {
-	h := l.host
-	if answered != nil {
-		h.lastCallID++
-		id := h.lastCallID
-		request.Id, l.callbacks[id] = id, answered
-		h.Loop.After(callTimeout, func() { delete(l.callbacks, id) })
+	if answered == nil {
+		l.host.sendToVoters(partitionID, &api.Call{Request: request, CallerPartitionId: l.id})
+		return
 	}
-	h.sendToVoters(partitionID, &api.Call{Request: request, CallerPartitionId: l.id})
+	l.CallPartitionVia(partitionID, 0, request, func(response *api.Response, _ uint64) { answered(response) })
+}
+
+// CallPartitionVia implements txn.Replica.
+func (l *leader) CallPartitionVia(partitionID, nodeID uint64, request *api.Request, answered func(*api.Response, uint64)) {
+	h := l.host
+	h.lastCallID++
+	id := h.lastCallID
+	request.Id, l.callbacks[id] = id, answered
+	h.Loop.After(callTimeout, func() { delete(l.callbacks, id) })
+	if call := (&api.Call{Request: request, CallerPartitionId: l.id}); nodeID == 0 {
+		h.sendToVoters(partitionID, call)
+	} else {
+		h.sendToPeer(nodeID, env.ClassData, &api.PeerMessage{PartitionId: partitionID, Body: &api.PeerMessage_Call{Call: call}})
+	}
+}
+
+// ListRoutes implements txn.Replica.
+func (l *leader) ListRoutes(start, end []byte) []*api.Route {
+	return l.host.set.Directory.ListRoutes(start, end, math.MaxInt)
 }
 
 // IsKnownPartition implements txn.Replica.
@@ -313,10 +331,10 @@ func (l *leader) IsKnownPartition(partitionID uint64) bool {
 	return l.host.set.Directory.GetRoute(partitionID) != nil
 }
 
-func (l *leader) handleResponse(response *api.Response) {
+func (l *leader) handleResponse(response *api.Response, fromNodeID uint64) {
 	if answered := l.callbacks[response.Id]; answered != nil {
 		delete(l.callbacks, response.Id)
-		answered(response)
+		answered(response, fromNodeID)
 	}
 }
 

@@ -68,6 +68,8 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 		p.applyPin(body.Pin, now)
 	case *api.Command_Unpin:
 		p.applyUnpin(body.Unpin.SnapshotId)
+	case *api.Command_Cut:
+		p.applyCut(body.Cut)
 	case *api.Command_AdvanceClock:
 		p.State.Clock = max(p.State.Clock, body.AdvanceClock)
 	case *api.Command_RetentionTick:

@@ -45,7 +45,7 @@ func (m *Manager) executeCommit(c *context, commit *api.Commit) {
 	}
 	adds := m.combineAdds(commit)
 	hasLocks := c.uncheckedConditions != nil || m.checkParticipants(c, commit.Participants) && m.checkPromotionBacklog(c, commit) && m.lockCommit(c, commit, adds)
-	if !hasLocks || !m.checkConditions(c, commit) {
+	if !hasLocks || !m.checkHolds(c) || !m.checkConditions(c, commit) {
 		return
 	}
 	areDecided, areAdmitted := m.checkAdds(c, adds)

@@ -96,6 +96,11 @@ type Replica interface {
 	// CallPartition sends request to the leader of another partition. answered,
 	// if not nil, is called with a successful response, at most once.
 	CallPartition(partitionID uint64, request *api.Request, answered func(*api.Response))
+	// CallPartitionVia is CallPartition through nodeID only, unless that is 0. answered also
+	// gets the node that delivered the response.
+	CallPartitionVia(partitionID, nodeID uint64, request *api.Request, answered func(response *api.Response, nodeID uint64))
+	// ListRoutes returns the known user partitions that overlap [start, end), in key order.
+	ListRoutes(start, end []byte) []*api.Route
 	// IsKnownPartition reports whether CallPartition has a route to partitionID.
 	// The route of a recent split may still be missing.
 	IsKnownPartition(partitionID uint64) bool
@@ -157,7 +162,11 @@ type Manager struct {
 	// waitingReadCount counts the reads and pins that wait for prepared transactions.
 	waitingReadCount int
 	// pendingPinCount counts the pins that are proposed and not yet applied.
-	pendingPinCount int
+	pendingPinCount  int
+	cutsBySnapshotID map[uint64]*cutCoordinator
+	holds            holdState
+	// proposalCount counts the unapplied proposals.
+	proposalCount int
 
 	// proposedRestore is the latest that this Manager has proposed, or nil.
 	proposedRestore *api.RestoreState
@@ -179,7 +188,8 @@ func NewManager(resources *Resources, partition *storage.Partition) *Manager {
 	return &Manager{
 		Resources: resources, partition: partition, id: partition.State.Partition.Id,
 		locks: lock.NewTable[*context](), contextsByID: make(map[api.TransactionID]*context),
-		lastEpoch: resources.Runtime.GetRandom() >> 1,
+		cutsBySnapshotID: make(map[uint64]*cutCoordinator),
+		lastEpoch:        resources.Runtime.GetRandom() >> 1,
 		// The first Tick sweeps, or frequent switches would postpone every expiry.
 		sweepTime: resources.Loop.Now() - sweepInterval,
 	}
@@ -206,6 +216,7 @@ func (m *Manager) Start(replica Replica, handoff [][]byte) {
 func (m *Manager) Close() {
 	m.isFrozen = true
 	m.contextBytes -= m.ownBytes
+	m.closeCuts()
 }
 
 // Handle executes a valid request. It must not be called after Freeze.
@@ -232,6 +243,8 @@ func (m *Manager) Handle(call Call) {
 		m.handlePin(call, body.Pin)
 	case *api.Request_Unpin:
 		m.handleUnpin(call, body.Unpin)
+	case *api.Request_Cut:
+		m.handleCutCall(call, body.Cut)
 	case *api.Request_CheckFinished:
 		m.handleCheckFinished(call, body.CheckFinished)
 	case *api.Request_ListTransactions:
@@ -255,9 +268,10 @@ func (m *Manager) Tick() (isBusy bool) {
 		m.sweepContexts()
 		m.tickPurge()
 		m.sweepQueues()
+		m.sweepCuts()
 	}
 	m.startCleanup()
-	return m.contexts.Len()+len(m.ended[0])+len(m.ended[1])+len(m.queuesByKey)+len(m.partition.State.Pins) > 0
+	return m.contexts.Len()+len(m.ended[0])+len(m.ended[1])+len(m.queuesByKey)+len(m.partition.State.Pins)+len(m.cutsBySnapshotID) > 0
 }
 
 // GetOpenCount returns the number of transactions with a context.
@@ -328,7 +342,9 @@ func (m *Manager) handleListTransactions(call Call, list *api.ListTransactions) 
 
 // propose logs command, and resumes the waiters that applying it releases.
 func (m *Manager) propose(command *api.Command, applied func(storage.Effects)) {
+	m.proposalCount++
 	m.replica.Propose(command, func(effects storage.Effects) {
+		m.proposalCount--
 		applied(effects)
 		m.runWoken()
 	})

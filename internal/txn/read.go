@@ -120,9 +120,7 @@ func (m *Manager) readSnapshot(call Call, read *api.Read, isRepeated bool) {
 	pin, timestamp := m.partition.GetPin(read.SnapshotId), max(read.Timestamp, 1)
 	switch {
 	case !m.isPinned(read):
-		m.replica.ConfirmLeadership(func() {
-			call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_SNAPSHOT_EXPIRED, "partition %d has no pin for snapshot %x", m.id, read.SnapshotId))
-		})
+		m.replica.ConfirmLeadership(func() { call.Respond(newExpiredResponse(m.id, read.SnapshotId)) })
 	case read.Timestamp > m.getMaxTimestamp():
 		call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID,
 			"timestamp is %d, expected %d to %d", read.Timestamp, pin.Timestamp, m.getMaxTimestamp()))
@@ -137,6 +135,10 @@ func (m *Manager) readSnapshot(call Call, read *api.Read, isRepeated bool) {
 	default:
 		m.startSnapshotRead(call, read, storage.View{Timestamp: timestamp})
 	}
+}
+
+func newExpiredResponse(partitionID, snapshotID uint64) *api.Response {
+	return api.NewErrorResponse(api.ErrorCode_ERROR_CODE_SNAPSHOT_EXPIRED, "partition %d has no pin for snapshot %x", partitionID, snapshotID)
 }
 
 // isPinned reports whether the versions of read are retained. A later pin is a renewal that
@@ -172,7 +174,7 @@ func (m *Manager) handlePin(call Call, pin *api.Pin) {
 	m.pendingPinCount++
 	m.propose(&api.Command{Body: &api.Command_Pin{Pin: pin}}, func(storage.Effects) {
 		m.pendingPinCount--
-		respond := func() { call.Respond(&api.Response{Timestamp: m.partition.State.Clock}) }
+		respond := func() { m.completePin(call) }
 		if !m.waitForWriters(call, newPinScope(call.GetRequest(), m.partition.State.Clock), respond) {
 			respond()
 		}

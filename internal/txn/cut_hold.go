@@ -1,0 +1,213 @@
+package txn
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/storage"
+)
+
+// This file has a partition's side of a cut; see cut.go.
+
+const (
+	// maxJoinDelay is how long a commit may have waited before no further hold begins
+	// ahead of it. Overlapping holds would otherwise starve it.
+	maxJoinDelay = 5 * time.Millisecond
+	// holdLifetime is how long a hold is remembered. It outlasts the rounds of its attempt.
+	holdLifetime = 3 * maxRoundTimeout
+)
+
+// commitHold is one attempt's hold on this partition.
+type commitHold struct {
+	request *api.Cut
+	// respond answers request once the hold has begun.
+	respond func(*api.CutReply)
+	// admittedCount is that of holdState when the hold began.
+	admittedCount uint64
+	// minTimestamp is the highest response to a pin of the snapshot since the hold arrived.
+	minTimestamp int64
+	// isReleased is set once the release has arrived, and hasReplied before if it may succeed.
+	hasReplied, isReleased bool
+}
+
+type holdState struct {
+	// bySnapshotID has the holds of the last holdLifetime, oldest first.
+	bySnapshotID map[uint64][]*commitHold
+	// active holds delay commits, and queued ones begin after those commits.
+	active, queued []*commitHold
+	// waiters continue the delayed commits, of which the first arrived at waitStartTime.
+	waiters       []func()
+	waitStartTime time.Duration
+	// admittedCount counts the commits that have passed checkHolds.
+	admittedCount uint64
+}
+
+// checkHolds reports whether the commit of c may get a timestamp. Otherwise it repeats
+// the call of c once that is so.
+func (m *Manager) checkHolds(c *context) bool {
+	holds := &m.holds
+	if len(holds.active) == 0 {
+		holds.admittedCount++
+		return true
+	}
+	if len(holds.waiters) == 0 {
+		holds.waitStartTime = m.Loop.Now()
+	}
+	holds.waiters = append(holds.waiters, m.newRepetition(c))
+	return false
+}
+
+func (m *Manager) handleCutCall(call Call, request *api.Cut) {
+	m.handleCut(request, func(reply *api.CutReply) {
+		if reply == nil {
+			call.Respond(nil)
+		} else {
+			call.Respond(&api.Response{CutReply: reply})
+		}
+	})
+}
+
+// handleCut responds with nil to a copy of a step that another copy answers.
+func (m *Manager) handleCut(request *api.Cut, respond func(*api.CutReply)) {
+	switch {
+	case m.isFrozen:
+		respond(&api.CutReply{})
+	case request.Step == api.CutStep_CUT_STEP_SURVEY:
+		m.replica.ConfirmLeadership(func() { respond(m.describeCut(request)) })
+	case request.Step == api.CutStep_CUT_STEP_HOLD:
+		m.requestHold(request, respond)
+	case request.Step == api.CutStep_CUT_STEP_READ_CLOCK:
+		m.replica.ConfirmLeadership(func() { respond(&api.CutReply{Accepted: true, Clock: m.partition.State.Clock}) })
+	case request.Step == api.CutStep_CUT_STEP_RELEASE:
+		m.releaseHold(request, respond)
+	default:
+		respond(&api.CutReply{})
+	}
+}
+
+// describeCut answers request from the applied state.
+func (m *Manager) describeCut(request *api.Cut) *api.CutReply {
+	state := m.partition.State
+	if lacksPin := m.partition.GetPin(request.SnapshotId) == nil; lacksPin || request.RangeGeneration != state.Partition.RangeGeneration {
+		return &api.CutReply{LacksPin: lacksPin}
+	}
+	var participants []uint64
+	for _, writer := range m.listPreparedWriters(snapshotScope{timestamp: state.Clock, bounds: &api.RangeRead{Start: request.Start, End: request.End}}) {
+		participants = append(participants, m.partition.GetPrepared(writer.ID).Record.Participants...)
+	}
+	slices.Sort(participants)
+	return &api.CutReply{Accepted: true, Clock: state.Clock, Participants: slices.Compact(participants)}
+}
+
+// getOrAddHold returns the hold of the attempt of request.
+func (m *Manager) getOrAddHold(request *api.Cut) (hold *commitHold, isNew bool) {
+	holds := &m.holds
+	for _, hold := range holds.bySnapshotID[request.SnapshotId] {
+		if hold.request.AttemptId == request.AttemptId {
+			return hold, false
+		}
+	}
+	if holds.bySnapshotID == nil {
+		holds.bySnapshotID = make(map[uint64][]*commitHold)
+	}
+	// The timer must not retain a closed Manager.
+	bySnapshotID, snapshotID := holds.bySnapshotID, request.SnapshotId
+	hold = &commitHold{request: request}
+	bySnapshotID[snapshotID] = append(bySnapshotID[snapshotID], hold)
+	m.Loop.After(holdLifetime, func() {
+		if bySnapshotID[snapshotID] = bySnapshotID[snapshotID][1:]; len(bySnapshotID[snapshotID]) == 0 {
+			delete(bySnapshotID, snapshotID)
+		}
+	})
+	return hold, true
+}
+
+// requestHold lets a hold wait only for those of lower priority, so attempts cannot deadlock.
+func (m *Manager) requestHold(request *api.Cut, respond func(*api.CutReply)) {
+	holds := &m.holds
+	hold, isNew := m.getOrAddHold(request)
+	if !isNew {
+		respond(nil)
+		return
+	}
+	hold.respond = respond
+	switch {
+	case len(holds.waiters) == 0 || m.Loop.Now()-holds.waitStartTime < maxJoinDelay:
+		m.beginHold(hold)
+	case slices.ContainsFunc(holds.active, func(active *commitHold) bool { return active.request.Priority >= request.Priority }):
+		respond(&api.CutReply{})
+	default:
+		holds.queued = append(holds.queued, hold)
+	}
+}
+
+// beginHold replies once the records that were proposed before it have their timestamps.
+func (m *Manager) beginHold(hold *commitHold) {
+	m.holds.active, hold.admittedCount = append(m.holds.active, hold), m.holds.admittedCount
+	m.Loop.After(min(time.Duration(hold.request.HoldTimeoutMs)*time.Millisecond, maxRoundTimeout), m.skipIfFrozen(func() { m.endHold(hold) }))
+	reply := func(storage.Effects) {
+		description := m.describeCut(hold.request)
+		hold.hasReplied = description.Accepted
+		hold.respond(description)
+	}
+	if m.proposalCount == 0 {
+		reply(storage.Effects{})
+		return
+	}
+	m.propose(&api.Command{}, reply)
+	m.replica.ExpediteProposals()
+}
+
+// releaseHold accepts only if nothing was admitted since the hold began, which may have timed
+// out. The applied entry proves that no other leader has admitted anything either.
+func (m *Manager) releaseHold(request *api.Cut, respond func(*api.CutReply)) {
+	hold, _ := m.getOrAddHold(request)
+	switch {
+	case hold.isReleased:
+		respond(nil)
+	case !hold.hasReplied || hold.admittedCount != m.holds.admittedCount || request.Timestamp <= 0:
+		respond(&api.CutReply{})
+	default:
+		m.propose(&api.Command{Body: &api.Command_Cut{Cut: &api.CutRecord{SnapshotId: request.SnapshotId, Timestamp: request.Timestamp}}}, func(storage.Effects) {
+			respond(&api.CutReply{Accepted: request.Timestamp >= hold.minTimestamp})
+		})
+	}
+	hold.isReleased = true
+	m.endHold(hold)
+}
+
+// endHold does nothing unless hold is active or queued.
+func (m *Manager) endHold(hold *commitHold) {
+	holds := &m.holds
+	if index := slices.Index(holds.queued, hold); index >= 0 {
+		holds.queued = slices.Delete(holds.queued, index, index+1)
+		hold.respond(&api.CutReply{})
+	}
+	index := slices.Index(holds.active, hold)
+	if index < 0 {
+		return
+	}
+	if holds.active = slices.Delete(holds.active, index, index+1); len(holds.active) == 0 {
+		waiters, queued := holds.waiters, holds.queued
+		holds.waiters, holds.queued = nil, nil
+		for _, resume := range waiters {
+			resume()
+		}
+		for _, next := range queued {
+			m.beginHold(next)
+		}
+	}
+}
+
+// respondToPin reports a timestamp that no successful cut of the snapshot is below, because the
+// client reads at the highest one that it receives.
+func (m *Manager) respondToPin(call Call) {
+	snapshotID := call.GetRequest().GetPin().SnapshotId
+	timestamp := cmp.Or(m.partition.GetPin(snapshotID).GetCutTimestamp(), m.partition.State.Clock)
+	for _, hold := range m.holds.bySnapshotID[snapshotID] {
+		hold.minTimestamp = max(hold.minTimestamp, timestamp)
+	}
+	call.Respond(&api.Response{Timestamp: timestamp})
+}
