@@ -146,7 +146,7 @@ func (b plantedBug) buildMutant(t *testing.T) string {
 }
 
 func TestPlantedBugsMatchSource(t *testing.T) {
-	for _, bug := range slices.Concat(plantedBugs, plantedReelectionBugs, plantedResentCommitBugs, plantedMarkBugs, plantedPurgeBugs) {
+	for _, bug := range slices.Concat(plantedBugs, plantedReelectionBugs, plantedResentCommitBugs, plantedMarkBugs, plantedPurgeBugs, plantedCutBugs) {
 		t.Run(bug.name, func(t *testing.T) { bug.mutateSource(t) })
 	}
 }
@@ -160,6 +160,7 @@ func TestSimulatorFindsPlantedBugs(t *testing.T) {
 	findPlantedBugs(t, plantedResentCommitBugs, "TestResentCommitSeeds", runResentCommitSeed)
 	findPlantedBugs(t, plantedMarkBugs, "TestMistakeSeeds", runMistakeSeed)
 	findPlantedBugs(t, plantedPurgeBugs, "TestPurgeSeeds", runPurgeSeed)
+	findPlantedBugs(t, plantedCutBugs, "TestSnapshotOrderSeeds", runSnapshotOrderSeed)
 }
 
 // findPlantedBugs requires the test testName, whose scenario is run, to fail with each of bugs.

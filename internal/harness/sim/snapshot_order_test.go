@@ -15,6 +15,7 @@ import (
 var plantedCutBugs = []plantedBug{
 	{"a snapshot without a cut", "txn/cut.go", []replacement{{"if bounds == nil ||", "if true ||"}}},
 	{"a cut that holds no commit", "txn/cut_hold.go", []replacement{{"if len(holds.active) == 0 {\n\t\tholds.admittedCount++", "if true {"}}},
+	{"a cut without outside participants", "txn/cut.go", []replacement{{"slices.Concat(k.held, outside)", "k.held"}}},
 }
 
 // commitChain holds the keys of commits that each began after the previous one was acknowledged.
