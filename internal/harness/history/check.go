@@ -102,7 +102,7 @@ func Check(history *History) Report {
 	}
 	if len(c.report.Violations) == 0 {
 		c.graph.addRealTimeEdges(c.resolutions)
-		if cycle := c.graph.findViolation(); cycle != "" {
+		if cycle := c.graph.findViolation(history.HasStrictSnapshots); cycle != "" {
 			c.addViolation(AnomalyCycle, "%s", cycle)
 		}
 	}

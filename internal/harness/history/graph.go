@@ -93,10 +93,11 @@ func (g *graph) addRealTimeEdges(resolutions []resolution) {
 // Two subgraphs must be acyclic. The strict one has the real-time edges, but not
 // the dependencies of snapshots on the writes that they read: it proves strict
 // serializability, and that a snapshot misses nothing that took effect before it
-// began. The serial one has all dependencies and no real-time edges.
-func (g *graph) findViolation() string {
+// began. The serial one has all dependencies and no real-time edges. With
+// hasStrictSnapshots, the strict one has all edges.
+func (g *graph) findViolation(hasStrictSnapshots bool) string {
 	for {
-		strict := newSubgraph(g, func(e edge) bool { return e.kind == edgeRealTime || !g.isSnapshot(e.target) })
+		strict := newSubgraph(g, func(e edge) bool { return hasStrictSnapshots || e.kind == edgeRealTime || !g.isSnapshot(e.target) })
 		serial := newSubgraph(g, func(e edge) bool { return e.kind != edgeRealTime })
 		for _, subgraph := range []*subgraph{strict, serial} {
 			if cycle := subgraph.sortTopologically(); cycle != nil {

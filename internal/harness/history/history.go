@@ -31,7 +31,7 @@ type Tick int64
 // Kind selects the guarantee that applies to a transaction.
 type Kind string
 
-// Snapshots are serializable. They include every commit acknowledged before they
+// Snapshots are at least serializable. They include every commit acknowledged before they
 // began, and none invoked after they were opened. All other kinds are strictly
 // serializable.
 const (
@@ -128,6 +128,8 @@ type Transaction struct {
 // History is the record of one run that started with none of its keys present.
 type History struct {
 	Transactions []*Transaction
+	// HasStrictSnapshots requires snapshots to be strictly serializable, as they are at format version 3.
+	HasStrictSnapshots bool
 }
 
 // Save writes the history to path, one transaction per line of JSON. JSON

@@ -258,6 +258,7 @@ func (r *randomRun) checkResults() {
 	if r.hasShortRetention {
 		r.resolveExpiredOutcomes(recorded)
 	}
+	recorded.HasStrictSnapshots = r.machines[0].config.GetFormats().Max == api.LatestFormatVersion
 	report := history.Check(recorded)
 	r.traceHistory(recorded)
 	r.requireSuccess("check the history", report.Err())

@@ -69,7 +69,9 @@ func (r *run) runWorkload(ctx context.Context, config history.Config, clientConf
 	for _, store := range stores {
 		r.result.RebuildCount += store.GetStatistics().Rebuilds
 	}
-	r.result.Report = history.Check(r.workload.GetHistory())
+	recorded := r.workload.GetHistory()
+	recorded.HasStrictSnapshots = true
+	r.result.Report = history.Check(recorded)
 	return errors.Join(err, context.Cause(ctx))
 }
 
