@@ -8,6 +8,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/directory"
 	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/liveness"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -49,11 +50,15 @@ func (c *gossipCursor) isFarBehind() bool { return c.version+maxUpdateEntries < 
 
 // listGossipNeighbours returns the nodes at distances 1 and the square root of
 // the node count in the ring of all nodes. They connect groups of nodes that share
-// no partition, at a cost that does not grow with the cluster.
-func listGossipNeighbours(nodeID uint64, nodes []*api.NodeInfo) (neighbours []uint64) {
+// no partition, at a cost that does not grow with the cluster. A dead successor adds
+// the next one, so the live nodes stay connected however many are lost.
+func listGossipNeighbours(nodeID uint64, nodes []*api.NodeInfo, view liveness.View) (neighbours []uint64) {
 	index, _ := slices.BinarySearchFunc(nodes, &api.NodeInfo{Id: nodeID}, api.CompareNodes)
 	for _, distance := range []int{1, int(math.Ceil(math.Sqrt(float64(len(nodes)))))} {
 		neighbours = append(neighbours, nodes[(index+distance)%len(nodes)].Id)
+	}
+	for distance := 1; distance < len(nodes) && view[nodes[(index+distance)%len(nodes)].Id].IsDead; distance++ {
+		neighbours = append(neighbours, nodes[(index+distance+1)%len(nodes)].Id)
 	}
 	return neighbours
 }

@@ -222,7 +222,8 @@ func (n *Node) announceDrain() {
 func (n *Node) publishView() {
 	if view, isChanged := n.detector.UpdateView(n.loop.Now()); isChanged {
 		n.logViewChange(view)
-		n.view = view
+		// The gossip neighbours depend on the view.
+		n.view, n.monitoredVersions = view, [2]uint64{}
 		n.replicas.SetView(view)
 		n.completeEchoWaiters()
 	}
@@ -251,7 +252,7 @@ func (n *Node) updateMonitoredPeers() {
 	}
 	partitions, descriptorVersion := n.replicas.ListDescriptors()
 	n.monitoredVersions = [2]uint64{descriptorVersion, directoryVersion}
-	peerIDs := listGossipNeighbours(n.id, n.directory.ListNodes())
+	peerIDs := listGossipNeighbours(n.id, n.directory.ListNodes(), n.view)
 	for _, descriptor := range partitions {
 		peerIDs = append(append(peerIDs, descriptor.Voters...), descriptor.Learners...)
 	}
