@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/handoffdb/handoffdb/internal/syncmarker"
 )
 
 const (
@@ -41,6 +43,16 @@ type openSegment struct {
 	file vfs.File
 }
 
+// appendGroup makes a finished group durable at the end of the segment.
+func (s *openSegment) appendGroup(group []byte) error {
+	if err := writeDurably(s.file, group, s.endOffset); err != nil {
+		return err
+	}
+	s.endOffset += len(group)
+	s.endPosition += uint64(len(group))
+	return nil
+}
+
 func (d logDirectory) getPath(sequence uint64, suffix string) string {
 	return d.fileSystem.PathJoin(d.path, fmt.Sprintf("%012d%s", sequence, suffix))
 }
@@ -61,13 +73,7 @@ func (d logDirectory) createAndLock() (io.Closer, error) {
 	return lock, nil
 }
 
-func (d logDirectory) sync() error {
-	file, err := d.fileSystem.OpenDir(d.path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
+func (d logDirectory) sync() error { return syncmarker.SyncDirectory(d.fileSystem, d.path) }
 
 // listSequences returns the ascending sequence numbers of the files with suffix.
 func (d logDirectory) listSequences(suffix string) ([]uint64, error) {
@@ -87,8 +93,8 @@ func (d logDirectory) listSequences(suffix string) ([]uint64, error) {
 }
 
 // parseSegments visits the records of the given segments and describes them.
-func (d logDirectory) parseSegments(sequences []uint64, visit func(record []byte) error) ([]segment, error) {
-	logParser := parser{visit: visit}
+func (d logDirectory) parseSegments(sequences []uint64, visit func(record []byte) error) (*parser, error) {
+	logParser := &parser{visit: visit}
 	var data []byte
 	for _, sequence := range sequences {
 		path := d.getPath(sequence, segmentSuffix)
@@ -100,7 +106,7 @@ func (d logDirectory) parseSegments(sequences []uint64, visit func(record []byte
 			return nil, err
 		}
 	}
-	return logParser.segments, nil
+	return logParser, nil
 }
 
 // readFile returns the content of a file, in buffer if it fits.

@@ -34,8 +34,9 @@ func (f *extentFile) getPath(e extent) string {
 	return f.directory.fileSystem.PathJoin(f.directory.path, fmt.Sprintf(extentNameFormat, e.first, e.last))
 }
 
-// loadExtent keeps one file. An interrupted rename can leave two, which are both valid.
-func (f *extentFile) loadExtent() error {
+// loadExtent reads one file, and returns the others. An interrupted rename can leave two,
+// which are both valid.
+func (f *extentFile) loadExtent() (duplicates []extent, err error) {
 	names, err := f.directory.fileSystem.List(f.directory.path)
 	for _, name := range names {
 		var parsed extent
@@ -43,18 +44,29 @@ func (f *extentFile) loadExtent() error {
 			continue
 		}
 		if f.stored != (extent{}) {
-			err = errors.Join(err, f.directory.fileSystem.Remove(f.getPath(f.stored)), f.directory.sync())
+			duplicates = append(duplicates, f.stored)
 		}
 		f.stored = parsed
 	}
+	return duplicates, err
+}
+
+func (f *extentFile) removeDuplicates(duplicates []extent) (err error) {
+	for _, duplicate := range duplicates {
+		err = errors.Join(err, f.directory.fileSystem.Remove(f.getPath(duplicate)), f.directory.sync())
+	}
 	return err
+}
+
+func (d logDirectory) buildMissingError(sequence uint64) error {
+	return fmt.Errorf("%w: %s does not exist", ErrIncomplete, d.getPath(sequence, segmentSuffix))
 }
 
 // checkSequences returns ErrIncomplete unless sequences has every segment of the extent.
 func (f *extentFile) checkSequences(sequences []uint64) error {
 	for sequence := max(f.stored.first, firstSequence); sequence <= f.stored.last; sequence++ {
 		if !slices.Contains(sequences, sequence) {
-			return fmt.Errorf("%w: %s does not exist", ErrIncomplete, f.directory.getPath(sequence, segmentSuffix))
+			return f.directory.buildMissingError(sequence)
 		}
 	}
 	return nil

@@ -16,12 +16,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/syncmarker"
 )
 
 // maxRetainedBufferBytes is the largest group buffer that is reused, so that a
@@ -37,11 +39,17 @@ type Options struct {
 	// HandleNoSpace, if set, is told when a new segment does not fit on the disk.
 	// The log then extends the current one, and tries again.
 	HandleNoSpace func(error)
-	// MustExist makes Open return ErrIncomplete instead of starting a new log.
+	// MustExist makes Open return ErrIncomplete instead of starting a new log, and refuse a
+	// segment that is shorter than it was created.
 	MustExist bool
-	// MustBeWhole does so too if the oldest or newest segment is missing. It must not be
-	// set while a build of format version 1, which records no extent, may have used the log.
+	// MustBeWhole makes it return ErrIncomplete if the oldest or newest segment is missing. It must
+	// not be set while a build of format version 1, which records no extent, may have used the log.
 	MustBeWhole bool
+	// MustBeEmpty makes it return ErrNotEmpty if the log has a record.
+	MustBeEmpty bool
+	// SyncMarker, if set, follows the sequence number and the position at which the log ends.
+	// Open refuses a log that ends before it.
+	SyncMarker *syncmarker.Marker
 	// TruncationBytes is about how much one Truncate frees, which the log keeps for reuse.
 	TruncationBytes int
 
@@ -71,9 +79,11 @@ type Log struct {
 	// recoveredSequences lists the segments that Replay reads.
 	recoveredSequences []uint64
 
-	// active and writeError belong to the writer goroutine.
+	// active, writeError and the trailer belong to the writer goroutine.
 	active     *openSegment
 	writeError error
+	trailer    []byte
+	hasTrailer bool
 	// position is the end of the last durable group.
 	position atomic.Uint64
 
@@ -86,6 +96,8 @@ type Log struct {
 	// fullSegments are the segments before the one with the latest durable
 	// group. That one is never dropped, as it records the position.
 	fullSegments []segment
+	// syncedSequence is the sequence number of the segment with the latest durable group.
+	syncedSequence uint64
 
 	// truncateMutex orders the removal of segments and the sends to spares.
 	truncateMutex sync.Mutex
@@ -106,7 +118,7 @@ type pendingGroup struct {
 }
 
 // Open opens or creates the log in directory, and locks it against other
-// processes. Damaged files cause a *CorruptionError and are left unchanged.
+// processes. Damaged files cause a *CorruptionError. A refusal changes no file.
 func Open(directory string, options Options) (*Log, error) {
 	options = options.applyDefaults()
 	l := &Log{
@@ -118,14 +130,19 @@ func Open(directory string, options Options) (*Log, error) {
 		stop:        make(chan struct{}),
 	}
 	l.hasWork.L, l.extent.directory = &l.mutex, l.directory
-	var err error
+	_, err := options.fileSystem.Stat(directory)
+	if options.MustExist && errors.Is(err, fs.ErrNotExist) {
+		return nil, wrapError("open "+directory, fmt.Errorf("%w: the directory does not exist", ErrIncomplete))
+	}
 	if l.lock, err = l.directory.createAndLock(); err != nil {
 		return nil, wrapError("open "+directory, err)
 	}
 	if err := l.recoverSegments(); err != nil {
 		return nil, wrapError("open "+directory, errors.Join(err, l.lock.Close()))
 	}
-	nextSequence := l.active.sequence + 1
+	l.syncedSequence = l.active.sequence
+	nextSequence, openedEnd := l.active.sequence+1, l.getSyncedEnd()
+	l.goroutines.Go(func() { l.updateMarker(openedEnd) })
 	l.goroutines.Go(func() { l.prepareSegments(nextSequence) })
 	l.goroutines.Go(l.runWriter)
 	return l, nil
@@ -165,6 +182,9 @@ func (l *Log) Close() error {
 		// An empty group lets Open tell damage in the last one from a torn write.
 		_, l.writeError = l.writeGroup(startGroup(nil))
 	}
+	if l.writeError == nil {
+		l.writeError = l.options.SyncMarker.Advance(l.getSyncedEnd())
+	}
 	return errors.Join(l.writeError, l.active.file.Close(), l.lock.Close())
 }
 
@@ -182,7 +202,10 @@ func (l *Log) runWriter() {
 		if group = l.exchangeGroup(group); len(group.callbacks) == 0 {
 			return
 		}
-		if group.data, l.writeError = l.writeGroup(group.data); l.writeError != nil {
+		if group.data, l.writeError = l.writeGroup(group.data); l.writeError == nil {
+			l.writeError = l.writeTrailer()
+		}
+		if l.writeError != nil {
 			l.markClosed()
 			l.options.Fatal(wrapError("append", l.writeError))
 			return
@@ -217,27 +240,32 @@ func (l *Log) exchangeGroup(previous pendingGroup) pendingGroup {
 // writeGroup makes group durable at the end of the log, and returns its buffer.
 func (l *Log) writeGroup(group []byte) ([]byte, error) {
 	previous := l.active
-	if previous.hasGroups() && previous.endOffset+len(group) > previous.capacity {
+	// The last block is left to the trailer.
+	if previous.hasGroups() && previous.endOffset+len(group)+blockBytes > previous.capacity {
 		select {
-		case l.active = <-l.nextSegment:
-			l.active.endPosition = previous.endPosition
+		case next := <-l.nextSegment:
+			// The trailer may have reached the disk, so the next segment cannot reuse its position.
+			if l.hasTrailer {
+				if err := previous.appendGroup(l.trailer); err != nil {
+					return nil, errors.Join(err, next.file.Close())
+				}
+			}
+			l.active, next.endPosition = next, previous.endPosition
 		default:
 			// Extending the file is faster than waiting for the next one.
 		}
 	}
 	active := l.active
-	group = finishGroup(group, active.salt, active.endPosition)
-	if err := writeDurably(active.file, group, active.endOffset); err != nil {
+	group, l.hasTrailer = finishGroup(group, active.salt, active.endPosition), false
+	if err := active.appendGroup(group); err != nil {
 		return nil, err
 	}
-	active.endOffset += len(group)
-	active.endPosition += uint64(len(group))
 	l.position.Store(active.endPosition)
 	if active == previous {
 		return group, nil
 	}
 	l.mutex.Lock()
-	l.fullSegments = append(l.fullSegments, previous.segment)
+	l.fullSegments, l.syncedSequence = append(l.fullSegments, previous.segment), active.sequence
 	l.mutex.Unlock()
 	return group, previous.file.Close()
 }

@@ -41,6 +41,8 @@ type parser struct {
 	endPosition uint64
 	endPath     string
 	endOffset   int
+	// lastGroup is a copy of the chain's last group.
+	lastGroup []byte
 }
 
 // parseSegment visits the records in data, the content of the next segment.
@@ -54,7 +56,7 @@ func (p *parser) parseSegment(sequence uint64, path string, data []byte) error {
 		header, _ := decodeGroupHeader(data[blockBytes:], salt)
 		p.endPosition, p.endPath, p.endOffset = header.position, path, blockBytes
 	}
-	chainOffset := blockBytes
+	lastGroupOffset, chainOffset := blockBytes, blockBytes
 	for offset := blockBytes; offset < len(data); offset = max(offset+blockBytes, chainOffset) {
 		header, isValid := decodeGroupHeader(data[offset:], salt)
 		if !isValid {
@@ -76,13 +78,16 @@ func (p *parser) parseSegment(sequence uint64, path string, data []byte) error {
 			return fmt.Errorf("replay log file %s at offset %d: %w", path, offset, err)
 		}
 		groupBytes := roundUpToBlock(groupHeaderBytes + len(payload))
-		chainOffset += groupBytes
+		lastGroupOffset, chainOffset = offset, offset+groupBytes
 		p.endPosition += uint64(groupBytes)
 		p.endPath, p.endOffset = path, chainOffset
 	}
 	if len(p.segments) == 0 && sequence != firstSequence && chainOffset == blockBytes {
 		// A segment is dropped only after the next one has a durable group.
 		return &CorruptionError{Path: path, Offset: blockBytes, Reason: "the oldest group is corrupt"}
+	}
+	if chainOffset > blockBytes {
+		p.lastGroup = append(p.lastGroup[:0], data[lastGroupOffset:min(chainOffset, len(data))]...)
 	}
 	p.segments = append(p.segments, segment{
 		sequence: sequence, salt: salt, capacity: len(data), endOffset: chainOffset, endPosition: p.endPosition,

@@ -6,19 +6,27 @@ import (
 	"slices"
 )
 
-// recoverSegments finds the end of the log and continues it there.
+// ErrNotEmpty reports a log that has records despite Options.MustBeEmpty.
+var ErrNotEmpty = errors.New("the log has records")
+
+// recoverSegments finds the end of the log and continues it there. All checks precede the first change.
 func (l *Log) recoverSegments() error {
-	sequences, err := l.directory.listSequences(segmentSuffix)
-	if err = errors.Join(err, l.extent.loadExtent()); err == nil && l.options.MustBeWhole {
+	sequences, listErr := l.directory.listSequences(segmentSuffix)
+	duplicates, err := l.extent.loadExtent()
+	if err = errors.Join(listErr, err); err == nil && l.options.MustBeWhole {
 		err = l.extent.checkSequences(sequences)
 	}
 	if err != nil {
 		return err
 	}
-	segments, err := l.directory.parseSegments(sequences, func([]byte) error { return nil })
+	parsed, err := l.directory.parseSegments(sequences, l.checkRecord)
+	if err == nil {
+		err = l.checkSyncedEnd(parsed)
+	}
 	if err != nil {
 		return err
 	}
+	segments := parsed.segments
 	for len(segments) > 0 && !segments[len(segments)-1].hasGroups() {
 		segments = segments[:len(segments)-1]
 	}
@@ -28,7 +36,7 @@ func (l *Log) recoverSegments() error {
 	} else if l.options.MustExist {
 		return fmt.Errorf("%w: no %s file holds data", ErrIncomplete, segmentSuffix)
 	}
-	if err := l.extent.updateExtent(func(e *extent) { *e = used }); err != nil {
+	if err := errors.Join(l.extent.removeDuplicates(duplicates), l.extent.updateExtent(func(e *extent) { *e = used })); err != nil {
 		return err
 	}
 	// An unused segment may hold a torn group, which must not outlive this
@@ -51,8 +59,15 @@ func (l *Log) recoverSegments() error {
 	if err != nil {
 		return err
 	}
-	if err := l.sealRecoveredGroups(); err != nil {
+	if err := l.sealRecoveredGroups(parsed.lastGroup); err != nil {
 		return errors.Join(err, l.active.file.Close())
+	}
+	return nil
+}
+
+func (l *Log) checkRecord([]byte) error {
+	if l.options.MustBeEmpty {
+		return ErrNotEmpty
 	}
 	return nil
 }
@@ -60,9 +75,12 @@ func (l *Log) recoverSegments() error {
 // sealRecoveredGroups appends an empty group. It overwrites the header of a
 // torn group, which later writes could otherwise complete, and it proves to the
 // next recovery that the groups before it are not torn.
-func (l *Log) sealRecoveredGroups() error {
-	// If only the process crashed, its last changes may still be in the page cache.
-	if err := errors.Join(l.directory.sync(), l.active.file.SyncData()); err != nil {
+func (l *Log) sealRecoveredGroups(lastGroup []byte) error {
+	// If only the process ended, its last changes may still be in the page cache. After a failed
+	// sync those pages count as clean, so lastGroup is written again. The writer stops at its first
+	// failure, so all earlier groups are durable.
+	lastOffset := l.active.endOffset - roundUpToBlock(len(lastGroup))
+	if err := errors.Join(l.directory.sync(), writeDurably(l.active.file, lastGroup, lastOffset)); err != nil {
 		return err
 	}
 	_, err := l.writeGroup(startGroup(nil))

@@ -1,0 +1,93 @@
+// Package syncmarker records how far a sequence of files has been synced.
+//
+// An append-only file cannot show that its end is lost or damaged, because a torn write looks
+// the same. A marker is a lower bound that is stored elsewhere, in the name of an empty file.
+// An outdated or missing marker is valid, so a build that ignores it may use the files meanwhile.
+package syncmarker
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Position is the end of the synced bytes. The zero value precedes all bytes.
+type Position struct{ FileNumber, Offset uint64 }
+
+// IsBefore reports whether p precedes other.
+func (p Position) IsBefore(other Position) bool {
+	return cmp.Or(cmp.Compare(p.FileNumber, other.FileNumber), cmp.Compare(p.Offset, other.Offset)) < 0
+}
+
+// Marker stores a Position. It is not safe for concurrent use. A nil Marker stores nothing.
+type Marker struct {
+	fileSystem            vfs.FS
+	directory, nameFormat string
+	position              Position
+	// names lists the marker's files. An interrupted Advance leaves several.
+	names []string
+}
+
+// Load reads the marker called name in directory, which need not exist yet. It changes no file.
+func Load(fileSystem vfs.FS, directory, name string) (*Marker, error) {
+	m := &Marker{fileSystem: fileSystem, directory: directory, nameFormat: name + "-%d-%d.synced"}
+	fileNames, err := fileSystem.List(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, fileName := range fileNames {
+		var parsed Position
+		if _, err := fmt.Sscanf(fileName, m.nameFormat, &parsed.FileNumber, &parsed.Offset); err != nil {
+			continue
+		}
+		if m.names = append(m.names, fileName); m.position.IsBefore(parsed) {
+			m.position = parsed
+		}
+	}
+	return m, nil
+}
+
+// GetPosition returns the stored position.
+func (m *Marker) GetPosition() Position {
+	if m == nil {
+		return Position{}
+	}
+	return m.position
+}
+
+// Advance durably stores position, up to which the files must be synced. On a full disk it
+// keeps the previous position.
+func (m *Marker) Advance(position Position) error {
+	if m == nil || !m.position.IsBefore(position) {
+		return nil
+	}
+	name := fmt.Sprintf(m.nameFormat, position.FileNumber, position.Offset)
+	file, err := m.fileSystem.Create(m.fileSystem.PathJoin(m.directory, name), vfs.WriteCategoryUnspecified)
+	if errors.Is(err, syscall.ENOSPC) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	err = file.Close()
+	for _, previous := range m.names {
+		err = errors.Join(err, m.fileSystem.RemoveAll(m.fileSystem.PathJoin(m.directory, previous)))
+	}
+	m.position, m.names = position, []string{name}
+	if err != nil {
+		return err
+	}
+	return SyncDirectory(m.fileSystem, m.directory)
+}
+
+// SyncDirectory makes the entries of directory durable.
+func SyncDirectory(fileSystem vfs.FS, directory string) error {
+	file, err := fileSystem.OpenDir(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
