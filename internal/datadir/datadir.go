@@ -15,11 +15,13 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/atomicfile"
 	"github.com/handoffdb/handoffdb/internal/fence"
+	"github.com/handoffdb/handoffdb/internal/syncmarker"
 )
 
 const (
@@ -81,6 +83,17 @@ func (d *Directory) GetLogPath() string { return filepath.Join(d.path, logDirect
 
 // GetStatePath returns the directory of the storage engine.
 func (d *Directory) GetStatePath() string { return filepath.Join(d.path, stateDirectory) }
+
+// LoadLogMarker returns the record of the log's end. The log and the engine each hold the other's
+// marker, so neither can be replaced by an older copy alone.
+func (d *Directory) LoadLogMarker() (*syncmarker.Marker, error) {
+	return syncmarker.Load(vfs.Default, d.GetStatePath(), "wal")
+}
+
+// LoadManifestMarker returns the record of the end of the engine's manifest.
+func (d *Directory) LoadManifestMarker() (*syncmarker.Marker, error) {
+	return syncmarker.Load(vfs.Default, d.GetLogPath(), "manifest")
+}
 
 // SaveClusterRecord durably records which cluster the data belongs to, in the files that
 // a build of format version 1 reads.
@@ -152,11 +165,11 @@ func (d *Directory) checkIdentity(expected identity) error {
 		return fmt.Errorf("%s is damaged: %w", identityFile, err)
 	}
 	if stored.FormatVersion < minFormatVersion || stored.FormatVersion > maxFormatVersion {
-		return fmt.Errorf("format version is %d, but this build supports %d to %d", stored.FormatVersion, minFormatVersion, maxFormatVersion)
+		return fmt.Errorf("%s: format version is %d, but this build supports %d to %d", identityFile, stored.FormatVersion, minFormatVersion, maxFormatVersion)
 	}
 	if d.stored = stored; stored.ClusterID != expected.ClusterID || stored.NodeID != expected.NodeID {
-		return fmt.Errorf("belongs to node %d of cluster %q, expected node %d of cluster %q",
-			stored.NodeID, stored.ClusterID, expected.NodeID, expected.ClusterID)
+		return fmt.Errorf("belongs to node %d of cluster %q according to %s, expected node %d of cluster %q",
+			stored.NodeID, stored.ClusterID, identityFile, expected.NodeID, expected.ClusterID)
 	}
 	return nil
 }

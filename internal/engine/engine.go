@@ -12,10 +12,15 @@ type Span struct {
 	Start, End []byte
 }
 
-// Reader reads keys.
-type Reader interface {
+// Getter reads single keys.
+type Getter interface {
 	// Get returns a copy of the value of key.
 	Get(key []byte) (value []byte, found bool)
+}
+
+// Reader reads keys.
+type Reader interface {
+	Getter
 	// NewIterator iterates over span as of the call.
 	NewIterator(span Span) Iterator
 }

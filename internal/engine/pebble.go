@@ -42,14 +42,23 @@ type Pebble struct {
 var _ Engine = (*Pebble)(nil)
 
 // OpenPebble opens or creates the engine in directory, and locks it against
-// other processes.
+// other processes. If it refuses missing or damaged files, it changes none.
 func OpenPebble(directory string, options PebbleOptions) (_ *Pebble, err error) {
 	options = options.applyDefaults()
+	tail, err := options.checkDirectory(directory)
+	if err == nil && tail != nil {
+		err = tail.rewriteRecord(options.fileSystem)
+	}
+	if err != nil {
+		return nil, err
+	}
 	p := &Pebble{options: &options, levels: newLevelWatcher(), slowScans: make(chan struct{}, 1)}
 	p.buffer = newWriteBuffer(&options)
 	p.fileSystem = bufferedFileSystem{&pacedFileSystem{&reservingFileSystem{FS: countingFileSystem{options.fileSystem, &p.writtenBytes}}, runtime.GOMAXPROCS(0), p.isUrgent}}
 	databaseOptions, opening := options.buildDatabaseOptions(), &openingFileSystem{FS: p.fileSystem}
-	databaseOptions.FS = opening
+	manifests := &manifestFileSystem{FS: opening, options: &options}
+	databaseOptions.FS = manifests
+	databaseOptions.AddEventListener(pebble.EventListener{ManifestCreated: manifests.handleManifestCreated})
 	databaseOptions.AddEventListener(p.levels.buildListener())
 	databaseOptions.Cache = newBlockCache(getBlockCacheBytes(options.CacheBytes) + reservedCacheBytes)
 	defer databaseOptions.Cache.Unref()

@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/handoffdb/handoffdb/internal/syncmarker"
 )
 
 // The measurements behind these values are in journal/engine.md and journal/storage-cost.md.
@@ -62,6 +64,12 @@ type PebbleOptions struct {
 	Space SpaceMonitor
 	// OpenFileCount, if not 0, bounds the descriptors that the engine keeps.
 	OpenFileCount int
+	// ManifestMarker, if set, follows the end of the manifest. OpenPebble refuses an engine that
+	// ends before it.
+	ManifestMarker *syncmarker.Marker
+	// CheckContent, if set, reads the engine after its files have passed their checks, and before
+	// any of them changes. OpenPebble returns its error.
+	CheckContent func(Getter) error
 
 	// Tests replace these.
 	fileSystem           vfs.FS
@@ -83,6 +91,9 @@ func (o PebbleOptions) applyDefaults() PebbleOptions {
 	o.OpenFileCount = cmp.Or(o.OpenFileCount, 2*maxPebbleFileCount)
 	o.fileSystem = cmp.Or(o.fileSystem, vfs.Default)
 	o.ingestionFileBytes = cmp.Or(o.ingestionFileBytes, maxTableBytes)
+	if o.CheckContent == nil {
+		o.CheckContent = func(Getter) error { return nil }
+	}
 	return o
 }
 

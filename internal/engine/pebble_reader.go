@@ -17,13 +17,23 @@ func (p *Pebble) readStoredValue(key []byte) ([]byte, bool) {
 }
 
 func (p *Pebble) readThroughBlockCache(key []byte) ([]byte, bool) {
-	value, closer, err := p.database.Get(key)
+	return databaseGetter{p.database, p.options}.Get(key)
+}
+
+// databaseGetter reads through Pebble's block cache.
+type databaseGetter struct {
+	database *pebble.DB
+	options  *PebbleOptions
+}
+
+func (g databaseGetter) Get(key []byte) ([]byte, bool) {
+	value, closer, err := g.database.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, false
 	}
-	p.options.checkError("get", err)
+	g.options.checkError("get", err)
 	value = append([]byte{}, value...)
-	p.options.checkError("get", closer.Close())
+	g.options.checkError("get", closer.Close())
 	return value, true
 }
 

@@ -230,7 +230,7 @@ func (s *tableSet) insertTable(table indexedTable, firstLayer int) {
 func (x *tableIndex) openReader(info *pebble.SSTableInfo, isResident bool) *tableReader {
 	reader, err := openTableReader(x.fileSystem, x.getPath(info), info, x.readerOptions, x.metadata, isResident)
 	if !errors.Is(err, fs.ErrNotExist) {
-		x.options.checkError("open table", err)
+		x.options.checkError("open "+x.getPath(info), err)
 	}
 	return reader
 }

@@ -25,12 +25,12 @@ import (
 	"github.com/handoffdb/handoffdb/internal/datadir"
 	"github.com/handoffdb/handoffdb/internal/engine"
 	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/fence"
 	"github.com/handoffdb/handoffdb/internal/gateway"
 	"github.com/handoffdb/handoffdb/internal/metrics"
 	"github.com/handoffdb/handoffdb/internal/node"
 	"github.com/handoffdb/handoffdb/internal/placement"
 	"github.com/handoffdb/handoffdb/internal/security"
-	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/transport"
 	"github.com/handoffdb/handoffdb/internal/wal"
 )
@@ -193,27 +193,21 @@ func (s *Server) resolveAddress(address string) (*net.TCPAddr, error) {
 
 func (s *Server) startNode(ctx context.Context) (err error) {
 	disk := startDiskMonitor(s.config.DataDirectory, s.logger)
-	memtableBytes, settings := engine.GetMemtableBytes(s.config.CacheBytes, disk.totalBytes.Load()), &s.config.Node.Settings
-	// A checkpoint flushes the memtable, however little it holds.
-	settings.CheckpointBytes = max(settings.CheckpointBytes, uint64(memtableBytes))
-	store, err := engine.OpenPebble(s.directory.GetStatePath(), engine.PebbleOptions{
-		CacheBytes: s.config.CacheBytes, MemtableBytes: memtableBytes, DiskBytes: disk.totalBytes.Load(),
-		Logger: s.logger, Fatal: s.exitOnError, Space: disk, OpenFileCount: s.limits.engineFileCount,
-	})
+	table, err := s.directory.LoadFence(disk.HandleNoSpace)
 	if err != nil {
 		return err
 	}
-	s.store = store
-	if err := s.openLog(store, disk); err != nil {
+	if err := s.openStorage(disk); err != nil {
 		return err
 	}
+	store := s.store
 	record, err := s.establishMembership(ctx, store)
 	if err != nil {
 		return err
 	}
 	s.acceptor.Local.FoundingDigest = record.FoundingDigest
 	s.config.Node.Fatal, s.config.Node.SaveClusterRecord = s.exitOnError, s.directory.SaveClusterRecord
-	if err := s.startNetwork(disk); err != nil {
+	if err := s.startNetwork(table); err != nil {
 		return err
 	}
 	files, err := openRetainedFiles(s.directory.GetLogPath(), disk)
@@ -238,11 +232,7 @@ func (s *Server) startNode(ctx context.Context) (err error) {
 
 // startNetwork gives the process its epoch. The wall time usually spares a node with an
 // empty or old disk the second start that a low epoch would cost.
-func (s *Server) startNetwork(disk *diskMonitor) error {
-	table, err := s.directory.LoadFence(disk.HandleNoSpace)
-	if err != nil {
-		return err
-	}
+func (s *Server) startNetwork(table *fence.Table) error {
 	local := &s.acceptor.Local
 	process, err := table.StartProcess(local.NodeID, max(s.config.MinEpoch, uint64(max(time.Now().UnixMicro(), 0))), local.Incarnation)
 	if err != nil {
@@ -255,23 +245,6 @@ func (s *Server) startNetwork(disk *diskMonitor) error {
 	})
 	s.acceptor.Gate, s.acceptor.Admit = s.gate, s.network.AdmitPeer
 	return nil
-}
-
-// openLog refuses a log that has lost files. The engine would otherwise pass for a
-// current replica, without the entries that it has acknowledged since its last flush.
-func (s *Server) openLog(store engine.Engine, disk *diskMonitor) error {
-	hasState, err := storage.IsInitialized(store)
-	if err != nil {
-		return err
-	}
-	s.log, err = wal.Open(s.directory.GetLogPath(), wal.Options{
-		Fatal: s.exitOnError, HandleNoSpace: disk.HandleNoSpace, TruncationBytes: int(s.config.Node.Settings.CheckpointBytes),
-		MustExist: hasState, MustBeWhole: hasState && storage.LoadClusterRecord(store).GetClusterIdentity() != "",
-	})
-	if errors.Is(err, wal.ErrIncomplete) {
-		return fmt.Errorf("%w: restore them, or empty the whole data directory", err)
-	}
-	return err
 }
 
 // Close ends the log cleanly, so that the next start can tell damage in its last

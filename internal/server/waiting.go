@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"net"
 	"time"
@@ -48,12 +47,6 @@ func (s *Server) establishMembership(ctx context.Context, store engine.Engine) (
 }
 
 func (s *Server) waitForCluster(ctx context.Context, store engine.Engine) error {
-	err := s.log.Replay(func([]byte) error {
-		return fmt.Errorf("%s holds a log, but %s is empty: restore it, or empty the whole data directory", s.directory.GetLogPath(), s.directory.GetStatePath())
-	})
-	if err != nil {
-		return err
-	}
 	waiter := bootstrap.NewWaiter(ctx, bootstrap.Config{
 		Node: s.config.Node, ClusterName: s.config.ClusterID, Engine: store, Logger: s.logger,
 		TLS: s.getTLSConfig(), Call: bootstrap.NewCall(s.getTLSConfig(), s.config.ClusterID),

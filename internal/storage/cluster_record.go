@@ -21,7 +21,7 @@ func SaveClusterRecord(target engine.Engine, record *api.ClusterRecord) {
 }
 
 // LoadClusterRecord returns the argument of the last SaveClusterRecord, or nil.
-func LoadClusterRecord(source engine.Reader) *api.ClusterRecord {
+func LoadClusterRecord(source engine.Getter) *api.ClusterRecord {
 	if value, found := source.Get(clusterRecordKey); found {
 		return api.MustUnmarshal(value, &api.ClusterRecord{})
 	}

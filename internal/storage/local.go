@@ -17,7 +17,7 @@ var (
 
 // IsInitialized reports whether Initialize has run on source. It returns an
 // error for data of another format version.
-func IsInitialized(source engine.Reader) (bool, error) {
+func IsInitialized(source engine.Getter) (bool, error) {
 	version, found := source.Get(formatKey)
 	if found && (len(version) != 1 || version[0] != formatVersion) {
 		return false, fmt.Errorf("storage has format version %v, expected %d", version, formatVersion)
