@@ -22,14 +22,9 @@ import (
 //     than any statement from the same token. The home therefore ignores a commit
 //     whose token omits a statement.
 
-const (
-	// statementNumberShift places the count of statements above the statement's
-	// digest in a sequence number.
-	statementNumberShift = 32
-	// maxDetachedResultBytes keeps a result and its token within the 4 MiB that gRPC
-	// clients accept by default.
-	maxDetachedResultBytes = 4<<20 - 2*MaxTokenBytes
-)
+// maxDetachedResultBytes keeps a result and its token within the 4 MiB that gRPC
+// clients accept by default.
+const maxDetachedResultBytes = 4<<20 - 2*MaxTokenBytes
 
 // ErrCommitted reports a statement of a detached transaction that has committed.
 var ErrCommitted = errors.New("transaction has already committed")
@@ -81,7 +76,7 @@ func (c *Client) ExecuteDetached(ctx context.Context, token Token, statement *ap
 	// The digest keeps a different statement from passing as a resent one, whose
 	// writes a partition would skip. The lowest bit is left to the commit.
 	digest := crc32.Checksum(api.MustMarshal(statement), tokenChecksumTable)
-	t.sequence = (t.sequence>>statementNumberShift+1)<<statementNumberShift | uint64(digest&^1)
+	t.sequence = (t.sequence>>api.StatementNumberShift+1)<<api.StatementNumberShift | uint64(digest&^1)
 	result, err := t.executeDetached(ctx, statement)
 	if err == nil {
 		if token, err = t.encodeToken(); err == nil {

@@ -158,6 +158,8 @@ type Manager struct {
 	ended [2]map[api.TransactionID]struct{}
 	// endedRotationTime is when the newer generation began.
 	endedRotationTime time.Duration
+	// isMarkerPending holds the transactions whose statement marker is proposed and not yet applied.
+	isMarkerPending map[api.TransactionID]bool
 
 	// waitingReadCount counts the reads and pins that wait for prepared transactions.
 	waitingReadCount int

@@ -102,6 +102,8 @@ func (m *Manager) admitTransaction(call Call, header *api.TransactionHeader) *co
 		m.Metrics.Increment(metrics.ContextsRebuilt)
 	} else if m.hasEnded(c.ID) {
 		c.state, c.abortCause, c.deadline = stateAborted, api.AbortCause_ABORT_CAUSE_ROLLBACK, m.Loop.Now()
+	} else if m.hasStatementMarker(c.ID) {
+		m.abort(c, api.AbortCause_ABORT_CAUSE_CONTEXT_LOST)
 	}
 	return c
 }
@@ -109,6 +111,9 @@ func (m *Manager) admitTransaction(call Call, header *api.TransactionHeader) *co
 // executeStatement needs no recorded result for a repeated statement: its locks
 // are still held, so reading again returns the same rows.
 func (m *Manager) executeStatement(c *context, statement *api.Statement) {
+	if !m.ensureStatementMarker(c, statement.Header) {
+		return
+	}
 	if len(statement.Mutations) > 0 && c.bufferedSequence != c.sequence {
 		for _, mutation := range statement.Mutations {
 			if !m.acquireLock(c, lock.Lock{Key: mutation.Key, Mode: lock.Exclusive}) {

@@ -1,0 +1,32 @@
+package txn
+
+import (
+	"testing"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+func (t *transaction) newFirstDetachedStatement() *api.Request {
+	t.header.Sequence = 1 << api.StatementNumberShift
+	return &api.Request{Body: &api.Request_Statement{Statement: &api.Statement{Header: t.header, Keys: []*api.KeyRead{{Key: []byte("a")}}}}}
+}
+
+func TestFirstDetachedStatementWaitsForOneMarker(t *testing.T) {
+	f := newFixture(t)
+	request, expectedIndex := f.begin().newFirstDetachedStatement(), f.partition.State.AppliedIndex+1
+	f.requireWaiting(f.submit(request))
+	resent := f.requireWaiting(f.submit(request))
+	f.runPending()
+	f.requireResult(resent, "")
+	if f.requireResult(f.send(request), ""); f.partition.State.AppliedIndex != expectedIndex {
+		t.Errorf("applied index is %d, expected %d", f.partition.State.AppliedIndex, expectedIndex)
+	}
+}
+
+func TestFirstDetachedStatementSurvivesSwitchDuringItsMarker(t *testing.T) {
+	f := newFixture(t)
+	request := f.begin().newFirstDetachedStatement()
+	f.requireWaiting(f.submit(request))
+	f.switchLeader()
+	f.requireResult(f.send(request), "")
+}
