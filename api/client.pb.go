@@ -2141,7 +2141,12 @@ type Commit struct {
 	// leadership and release the locks, with no log entry. The outcome is not
 	// recorded. A reader of several partitions must log its commit, which carries
 	// timestamps between them and so orders it against snapshots.
-	ReadOnly      bool `protobuf:"varint,5,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	ReadOnly bool `protobuf:"varint,5,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	// From a detached transaction, whose caller may resend other operations by mistake: a
+	// hash of the operations on all participants. Otherwise 0. Prepare records with different
+	// digests abort the transaction. A prepared answer to a Commit with another digest than
+	// the record's omits the participants, so that the client asks the home for the outcome.
+	Digest        uint64 `protobuf:"fixed64,6,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2209,6 +2214,13 @@ func (x *Commit) GetReadOnly() bool {
 		return x.ReadOnly
 	}
 	return false
+}
+
+func (x *Commit) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
 }
 
 // Tells a participant an outcome that is already certain: committed after all
@@ -2419,7 +2431,9 @@ type Outcome struct {
 	Cause        AbortCause `protobuf:"varint,4,opt,name=cause,proto3,enum=handoffdb.AbortCause" json:"cause,omitempty"`
 	// The key that failed. With ABORT_CAUSE_OVERLOADED it is the text that names the
 	// limit instead, since a leader of format version 1 refuses a Finish with a new field.
-	Key           []byte `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
+	Key []byte `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
+	// If prepared or committed: TransactionRecord.commit_digest.
+	CommitDigest  uint64 `protobuf:"fixed64,6,opt,name=commit_digest,json=commitDigest,proto3" json:"commit_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2487,6 +2501,13 @@ func (x *Outcome) GetKey() []byte {
 		return x.Key
 	}
 	return nil
+}
+
+func (x *Outcome) GetCommitDigest() uint64 {
+	if x != nil {
+		return x.CommitDigest
+	}
+	return 0
 }
 
 // Reads keys or one page outside a transaction, and is answered with result.
@@ -3491,7 +3512,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x1c.handoffdb.TransactionHeaderR\x06header\x121\n" +
 	"\tmutations\x18\x02 \x03(\v2\x13.handoffdb.MutationR\tmutations\x12&\n" +
 	"\x04keys\x18\x03 \x03(\v2\x12.handoffdb.KeyReadR\x04keys\x12*\n" +
-	"\x05range\x18\x04 \x01(\v2\x14.handoffdb.RangeReadR\x05range\"\xe8\x01\n" +
+	"\x05range\x18\x04 \x01(\v2\x14.handoffdb.RangeReadR\x05range\"\x80\x02\n" +
 	"\x06Commit\x124\n" +
 	"\x06header\x18\x01 \x01(\v2\x1c.handoffdb.TransactionHeaderR\x06header\x12\"\n" +
 	"\fparticipants\x18\x02 \x03(\x04R\fparticipants\x124\n" +
@@ -3499,7 +3520,8 @@ const file_client_proto_rawDesc = "" +
 	"conditions\x18\x03 \x03(\v2\x14.handoffdb.ConditionR\n" +
 	"conditions\x121\n" +
 	"\tmutations\x18\x04 \x03(\v2\x13.handoffdb.MutationR\tmutations\x12\x1b\n" +
-	"\tread_only\x18\x05 \x01(\bR\breadOnly\"]\n" +
+	"\tread_only\x18\x05 \x01(\bR\breadOnly\x12\x16\n" +
+	"\x06digest\x18\x06 \x01(\x06R\x06digest\"]\n" +
 	"\x06Finish\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x12.handoffdb.OutcomeR\aoutcome\"Q\n" +
@@ -3513,13 +3535,14 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"own_record\x18\x03 \x01(\bR\townRecord\x12\x1a\n" +
 	"\bconflict\x18\x04 \x01(\bR\bconflict\x12\x1a\n" +
-	"\bprepared\x18\x05 \x01(\bR\bprepared\"\xbd\x01\n" +
+	"\bprepared\x18\x05 \x01(\bR\bprepared\"\xe2\x01\n" +
 	"\aOutcome\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.handoffdb.TransactionStateR\x05state\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12\"\n" +
 	"\fparticipants\x18\x03 \x03(\x04R\fparticipants\x12+\n" +
 	"\x05cause\x18\x04 \x01(\x0e2\x15.handoffdb.AbortCauseR\x05cause\x12\x10\n" +
-	"\x03key\x18\x05 \x01(\fR\x03key\"\x85\x01\n" +
+	"\x03key\x18\x05 \x01(\fR\x03key\x12#\n" +
+	"\rcommit_digest\x18\x06 \x01(\x06R\fcommitDigest\"\x85\x01\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12*\n" +
 	"\x05range\x18\x02 \x01(\v2\x14.handoffdb.RangeReadR\x05range\x12\x1f\n" +

@@ -26,6 +26,8 @@ type commitState struct {
 	isCommitSent bool
 	// isCommitRepeated is set once a split or a lost context has required a second Commit.
 	isCommitRepeated bool
+	// commitDigest identifies the operations of a detached commit, and is otherwise 0.
+	commitDigest uint64
 	// outcome is a final answer to Commit or Status.
 	outcome *api.Outcome
 	// reportedAbort is the aborted outcome that a participant reported, if any.
@@ -111,6 +113,7 @@ func (t *Txn) sendCommit(batch *router.Batch, p *participant) {
 	commit := &api.Commit{
 		Header:       t.newHeader(p),
 		Participants: p.commitParticipants,
+		Digest:       t.commitDigest,
 		Mutations:    p.buffer[:len(p.buffer):len(p.buffer)],
 		// A reader of several partitions logs its commit, which carries timestamps
 		// between them and so orders it against snapshots.
@@ -166,8 +169,7 @@ func (t *Txn) settleOutcome(ctx context.Context, reason error) error {
 	}
 	t.outcome = outcome
 	if outcome.IsCommitted() {
-		t.finishCommitted()
-		return nil
+		return t.acceptCommit()
 	}
 	if specific := convertAbortedOutcome(t.id, outcome); !IsRetryable(specific) {
 		reason = specific

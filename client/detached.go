@@ -26,7 +26,8 @@ import (
 // clients accept by default.
 const maxDetachedResultBytes = 4<<20 - 2*MaxTokenBytes
 
-// ErrCommitted reports a statement of a detached transaction that has committed.
+// ErrCommitted reports a statement, or an invalid or changed commit, of a detached
+// transaction that has committed.
 var ErrCommitted = errors.New("transaction has already committed")
 
 // BeginDetached starts a transaction that any Client of the cluster can continue,
@@ -161,7 +162,8 @@ func (t *Txn) executeDetached(ctx context.Context, statement *api.Statement) (*a
 }
 
 // CommitDetached is Txn.Commit for a detached transaction. Repeating it with the
-// same arguments, on any Client, applies the transaction at most once.
+// same arguments, on any Client, applies the transaction at most once. Of calls with
+// different operations, at most one takes effect, and the others then return ErrCommitted.
 func (c *Client) CommitDetached(ctx context.Context, token Token, operations ...Operation) error {
 	t, err := c.resumeOrRefuse(ctx, token)
 	if err != nil {
@@ -171,6 +173,7 @@ func (c *Client) CommitDetached(ctx context.Context, token Token, operations ...
 		return c.RefuseDetached(ctx, token, err)
 	}
 	t.sequence++
+	t.commitDigest = computeCommitDigest(operations)
 	if err := t.commitDetached(ctx, operations); isQueueRefusal(err) {
 		// An earlier copy may have committed, and a status query would cost the overloaded
 		// node as much as the commit.
@@ -178,8 +181,7 @@ func (c *Client) CommitDetached(ctx context.Context, token Token, operations ...
 	} else if err != nil {
 		return t.settleOutcome(ctx, err)
 	}
-	t.finishCommitted()
-	return nil
+	return t.acceptCommit()
 }
 
 // commitDetached returns nil if the transaction has committed, and otherwise the
@@ -199,7 +201,8 @@ func (t *Txn) commitDetached(ctx context.Context, operations []Operation) error 
 		return err
 	}
 	// The votes decide only if they answer this copy's participant lists. Another
-	// copy may have seen other splits, and logged a participant that has not voted.
+	// copy may have seen other splits, and logged a participant that has not voted. The
+	// vote for a copy with other operations has no list.
 	for _, p := range t.participants {
 		if !slices.Equal(slices.Sorted(slices.Values(p.vote.Participants)), slices.Sorted(slices.Values(p.commitParticipants))) {
 			return &AbortedError{t.id, ErrSettled}

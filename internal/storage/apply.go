@@ -45,7 +45,9 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 	case *api.Command_Commit:
 		effects.Timestamp = p.assignTimestamp(body.Commit)
 		p.commitWrites(body.Commit, effects.Timestamp)
-		p.addOutcome(api.TransactionID(body.Commit.Id), &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED, Timestamp: effects.Timestamp})
+		p.addOutcome(api.TransactionID(body.Commit.Id), &api.Outcome{
+			State: api.TransactionState_TRANSACTION_STATE_COMMITTED, Timestamp: effects.Timestamp, CommitDigest: body.Commit.CommitDigest,
+		})
 	case *api.Command_Prepare:
 		effects.Timestamp = p.assignTimestamp(body.Prepare)
 		p.addPrepared(&Prepared{Record: body.Prepare, Time: now})

@@ -26,7 +26,7 @@ const (
 // appendOutcomeBody appends a length with a flag, and then either a commit's timestamp
 // and participants, or any other outcome as a protobuf.
 func appendOutcomeBody(buffer []byte, id api.TransactionID, outcome *api.Outcome) []byte {
-	if !outcome.IsCommitted() || outcome.Cause != 0 || len(outcome.Key) > 0 {
+	if !outcome.IsCommitted() || outcome.Cause != 0 || len(outcome.Key) > 0 || outcome.CommitDigest != 0 {
 		size := outcome.SizeVT()
 		buffer = append(binary.AppendUvarint(buffer, uint64(size)<<1|1), make([]byte, size)...)
 		_, _ = outcome.MarshalToSizedBufferVT(buffer[len(buffer)-size:]) // It has no field that can fail.

@@ -63,7 +63,7 @@ func (m *Manager) executeCommit(c *context, commit *api.Commit) {
 	}
 	c.state, c.participants = stateCommitting, commit.Participants
 	c.addObserver(m.takeCall(c))
-	record := &api.TransactionRecord{Id: c.ID[:], Timestamp: m.Runtime.GetWallTime(), Writes: writes}
+	record := &api.TransactionRecord{Id: c.ID[:], Timestamp: m.Runtime.GetWallTime(), Writes: writes, CommitDigest: m.getLoggedDigest(commit)}
 	if len(commit.Participants) == 1 {
 		m.proposeCommit(c, record)
 	} else {
@@ -78,7 +78,7 @@ func (m *Manager) executeCommit(c *context, commit *api.Commit) {
 func (m *Manager) proposeCommit(c *context, record *api.TransactionRecord) {
 	m.propose(&api.Command{Body: &api.Command_Commit{Commit: record}}, func(effects storage.Effects) {
 		m.Metrics.Increment(metrics.Commits)
-		m.removeFinishedContext(c, &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED, Timestamp: effects.Timestamp})
+		m.removeFinishedContext(c, &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED, Timestamp: effects.Timestamp, CommitDigest: record.CommitDigest})
 	})
 }
 
@@ -156,15 +156,16 @@ func (m *Manager) reportRecord(call Call, id api.TransactionID, c *context) (isA
 		c.addObserver(call)
 		m.resolveForObservers(c)
 	default:
-		call.Respond(&api.Response{Outcome: m.getPreparedOutcome(c)})
+		call.Respond(&api.Response{Outcome: m.getVote(c, call)})
 	}
 	return true
 }
 
 func (m *Manager) getPreparedOutcome(c *context) *api.Outcome {
+	record := m.partition.GetPrepared(c.ID).Record
 	return &api.Outcome{
 		State:     api.TransactionState_TRANSACTION_STATE_PREPARED,
-		Timestamp: m.partition.GetPrepared(c.ID).Record.Timestamp, Participants: c.participants,
+		Timestamp: record.Timestamp, Participants: c.participants, CommitDigest: record.CommitDigest,
 	}
 }
 
@@ -205,6 +206,7 @@ func (m *Manager) logOutcome(c *context, outcome *api.Outcome) {
 		}
 		m.releaseLocks(c)
 	} else {
+		outcome = m.addCommitDigest(c, outcome)
 		m.releaseEarly(c)
 	}
 	c.state = stateFinishing

@@ -34,6 +34,9 @@ func (m *Manager) commitIfBothPrepared(c *context) {
 		return
 	}
 	outcome := m.getPreparedOutcome(c)
+	if api.AreDigestsInConflict(outcome.CommitDigest, c.peerVote.CommitDigest) {
+		return
+	}
 	outcome.State, outcome.Timestamp = api.TransactionState_TRANSACTION_STATE_COMMITTED, max(outcome.Timestamp, c.peerVote.Timestamp)
 	m.logOutcome(c, outcome)
 }

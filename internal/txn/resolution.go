@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ type resolution struct {
 	unansweredCount int
 	timestamp       int64
 	hasTimer        bool
+	// commitDigest is the first digest other than 0 in the prepare records seen so far.
+	commitDigest uint64
 	// hasLostRecord is set once a participant could not tell whether it had prepared.
 	hasLostRecord bool
 	// observers are the status queries that precede the round. Only they may be answered
@@ -167,7 +170,11 @@ func (m *Manager) receiveStatus(c *context, round *resolution, outcome *api.Outc
 // countPrepared records at the home that one participant is prepared, and
 // commits once all are.
 func (m *Manager) countPrepared(c *context, round *resolution, outcome *api.Outcome) {
-	round.timestamp = max(round.timestamp, outcome.Timestamp)
+	if api.AreDigestsInConflict(round.commitDigest, outcome.CommitDigest) {
+		m.logResolvedOutcome(c, round, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED))
+		return
+	}
+	round.timestamp, round.commitDigest = max(round.timestamp, outcome.Timestamp), cmp.Or(round.commitDigest, outcome.CommitDigest)
 	for _, partitionID := range outcome.Participants {
 		if !round.isListed[partitionID] {
 			round.participants, round.isListed[partitionID] = append(round.participants, partitionID), true

@@ -1,0 +1,34 @@
+package client
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+var errOtherOperations = fmt.Errorf("%w, with other operations than those of this call", ErrCommitted)
+
+// computeCommitDigest returns api.Commit.Digest, which is never 0. A commit may be resent
+// through another release, so the result for the same operations must never change.
+func computeCommitDigest(operations []Operation) uint64 {
+	hash := sha256.New()
+	for _, operation := range operations {
+		for _, encoded := range [][]byte{api.MustMarshal(operation.condition), api.MustMarshal(operation.mutation)} {
+			hash.Write(binary.AppendUvarint(nil, uint64(len(encoded))))
+			hash.Write(encoded)
+		}
+	}
+	return binary.BigEndian.Uint64(hash.Sum(nil)) | 1
+}
+
+// acceptCommit ends a committed transaction. It fails if the operations that have taken
+// effect are those of an earlier call, and differ from this call's.
+func (t *Txn) acceptCommit() error {
+	if api.AreDigestsInConflict(t.commitDigest, t.outcome.GetCommitDigest()) {
+		return t.end(errOtherOperations)
+	}
+	t.finishCommitted()
+	return nil
+}
