@@ -532,7 +532,9 @@ type TransactionContext struct {
 	Locks  []*Lock            `protobuf:"bytes,3,rep,name=locks,proto3" json:"locks,omitempty"`
 	IdleMs uint32             `protobuf:"varint,4,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`
 	// Set if the transaction was aborted and its client has not been told.
-	AbortCause    AbortCause `protobuf:"varint,5,opt,name=abort_cause,json=abortCause,proto3,enum=handoffdb.AbortCause" json:"abort_cause,omitempty"`
+	AbortCause AbortCause `protobuf:"varint,5,opt,name=abort_cause,json=abortCause,proto3,enum=handoffdb.AbortCause" json:"abort_cause,omitempty"`
+	// A listing has shown the ID, so even a read-only commit is recorded.
+	IdListed      bool `protobuf:"varint,6,opt,name=id_listed,json=idListed,proto3" json:"id_listed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -600,6 +602,13 @@ func (x *TransactionContext) GetAbortCause() AbortCause {
 		return x.AbortCause
 	}
 	return AbortCause_ABORT_CAUSE_UNSPECIFIED
+}
+
+func (x *TransactionContext) GetIdListed() bool {
+	if x != nil {
+		return x.IdListed
+	}
+	return false
 }
 
 // Changes the set of contexts that the handoff's earlier chunks describe.
@@ -1619,14 +1628,15 @@ const file_log_proto_rawDesc = "" +
 	"\x05locks\x18\x04 \x03(\v2\x0f.handoffdb.LockR\x05locks\x12\"\n" +
 	"\fparticipants\x18\x05 \x03(\x04R\fparticipants\x12\x1a\n" +
 	"\bpriority\x18\x06 \x01(\x03R\bpriority\x12#\n" +
-	"\rcommit_digest\x18\a \x01(\x06R\fcommitDigest\"\xef\x01\n" +
+	"\rcommit_digest\x18\a \x01(\x06R\fcommitDigest\"\x8c\x02\n" +
 	"\x12TransactionContext\x124\n" +
 	"\x06header\x18\x01 \x01(\v2\x1c.handoffdb.TransactionHeaderR\x06header\x12+\n" +
 	"\x06writes\x18\x02 \x03(\v2\x13.handoffdb.MutationR\x06writes\x12%\n" +
 	"\x05locks\x18\x03 \x03(\v2\x0f.handoffdb.LockR\x05locks\x12\x17\n" +
 	"\aidle_ms\x18\x04 \x01(\rR\x06idleMs\x126\n" +
 	"\vabort_cause\x18\x05 \x01(\x0e2\x15.handoffdb.AbortCauseR\n" +
-	"abortCause\"\x9f\x01\n" +
+	"abortCause\x12\x1b\n" +
+	"\tid_listed\x18\x06 \x01(\bR\bidListed\"\x9f\x01\n" +
 	"\x13TransactionContexts\x129\n" +
 	"\bcontexts\x18\x01 \x03(\v2\x1d.handoffdb.TransactionContextR\bcontexts\x12\x1b\n" +
 	"\tended_ids\x18\x02 \x03(\fR\bendedIds\x120\n" +

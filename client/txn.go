@@ -99,8 +99,12 @@ func (t *Txn) isDetached() bool { return t.detachedTimeout != 0 }
 
 // ID returns the ID for Client.GetStatus. It is zero until a method has been given
 // a key. Calling ID before Commit makes the cluster record the outcome even if the
-// transaction only reads one partition; otherwise its status is aborted.
+// transaction only reads one partition; otherwise such a transaction has no status, and
+// its ID is zero after Commit.
 func (t *Txn) ID() TransactionID {
+	if t.isCommitted && !t.isCommitSent {
+		return TransactionID{}
+	}
 	t.isIDRequested = true
 	return t.id
 }

@@ -110,6 +110,13 @@ func (m *Manager) commitReadOnly(c *context) {
 		m.respond(c, api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "read-only commit of transaction %s, which has writes", c.ID))
 		return
 	}
+	// A status query would take the missing record for an abort.
+	if c.isIDListed && c.ID.HomePartitionID() == m.id {
+		c.state = stateCommitting
+		c.addObserver(m.takeCall(c))
+		m.proposeCommit(c, &api.TransactionRecord{Id: c.ID[:], Timestamp: m.Runtime.GetWallTime()})
+		return
+	}
 	call := c.call
 	confirm := m.skipIfFrozen(func() {
 		if c.call == call && c.state == stateOpen {

@@ -45,6 +45,8 @@ type context struct {
 	// abortLimit names the limit behind ABORT_CAUSE_OVERLOADED. A handoff omits it.
 	abortLimit string
 	copyState  copyState
+	// isIDListed is set once a listing has shown the ID, whose status may then be queried.
+	isIDListed bool
 	// isInherited is set from the import of the context until ClaimInheritedContext.
 	isInherited bool
 	// epoch changes whenever the context starts empty. A client that presents it

@@ -24,7 +24,7 @@ func (m *Manager) listBlockers(c *context) (blockers []*context) {
 func (m *Manager) describeTransaction(c *context) *api.TransactionInfo {
 	t, now := &c.timeline, m.Loop.Now()
 	info := &api.TransactionInfo{
-		Id: c.ID[:], PartitionId: m.id, State: c.getStateName(), Client: t.describeClient(),
+		Id: m.listID(c), PartitionId: m.id, State: c.getStateName(), Client: t.describeClient(),
 		LockCount: uint32(c.GetLockCount()), WriteBytes: uint64(c.writes.byteCount + c.spilledBytes),
 	}
 	switch duration := (now - t.phaseStartTime).Microseconds(); t.phase {
@@ -37,9 +37,18 @@ func (m *Manager) describeTransaction(c *context) *api.TransactionInfo {
 		info.BlockedCount, info.BlockedKey, info.BlockingUs = t.details.blockedCount, t.details.blockedKey, (now - t.details.firstBlockTime).Microseconds()
 	}
 	for _, blocker := range m.listBlockers(c) {
-		info.BlockerIds = append(info.BlockerIds, blocker.ID[:])
+		info.BlockerIds = append(info.BlockerIds, m.listID(blocker))
 	}
 	return info
+}
+
+// listID returns the ID of c for a listing, and makes a read-only commit record its outcome.
+func (m *Manager) listID(c *context) []byte {
+	if !c.isIDListed && !m.isFrozen && c.writes.byteCount+c.spilledBytes == 0 {
+		c.isIDListed = true
+		m.recordChange(c)
+	}
+	return c.ID[:]
 }
 
 func (t *timeline) hasBlocked() bool { return t.details != nil && t.details.blockedCount > 0 }

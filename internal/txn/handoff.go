@@ -175,7 +175,7 @@ func exportContext(c *context, timers *api.ContextTimers, exported *api.Transact
 	}
 	*exported = api.TransactionContext{
 		Header: exported.Header, Writes: c.writes.writes, Locks: exportLocks(c),
-		IdleMs: timers.IdleMs, AbortCause: c.abortCause,
+		IdleMs: timers.IdleMs, AbortCause: c.abortCause, IdListed: c.isIDListed,
 	}
 }
 
@@ -268,6 +268,7 @@ func (m *Manager) importContext(exported *api.TransactionContext, writes []byte)
 	m.removeCopy(exported.Header.Id)
 	c := m.openContext(exported.Header, exported.Header.Epoch)
 	c.sequence, c.isInherited = exported.Header.Sequence, true
+	c.isIDListed = exported.IdListed
 	if c.abortCause = exported.AbortCause; c.abortCause != api.AbortCause_ABORT_CAUSE_UNSPECIFIED {
 		c.state = stateAborted
 	}

@@ -25,8 +25,12 @@ type slowEntry struct {
 
 func (m *Manager) logSlowTransaction(c *context, state api.TransactionState, total time.Duration) {
 	m.Metrics.Increment(metrics.SlowTransactions)
-	log := &m.slowLog
-	log.entries[log.addedCount%len(log.entries)] = slowEntry{c.ID, m.id, state, m.Loop.Now(), total, c.timeline}
+	log, id := &m.slowLog, c.ID
+	if state == api.TransactionState_TRANSACTION_STATE_COMMITTED && !c.hasRecord() {
+		// The status of this ID would be aborted.
+		id = api.TransactionID{}
+	}
+	log.entries[log.addedCount%len(log.entries)] = slowEntry{id, m.id, state, m.Loop.Now(), total, c.timeline}
 	log.addedCount++
 }
 
