@@ -1,0 +1,15 @@
+# A committed transaction that only read one partition had the status `aborted`
+
+Found by a model tester, on real processes.
+
+**Symptom.** `GetStatus` answered `aborted` for an ID from `Txn.ID` after `Commit`, or from `txn list` while the transaction was open.
+
+**Cause.** Such a commit logs nothing, and a status query refuses an ID without a record.
+
+**Fix.** An ID is either recorded or never shown. The leader logs the commit of a transaction whose ID a listing has shown, and a handoff carries that flag. After any other such commit, `Txn.ID` and the log of slow transactions give the zero ID. Logging every read-only commit was rejected, because it would add a disk write to each.
+
+**Cost.** One log entry per listed read-only transaction. A leader of an earlier release ignores the flag in a handoff.
+
+**What remains.** A failover between the listing and the commit loses the flag, so the listed ID of a rebuilt transaction still reads as `aborted`. If the answer to a recorded read-only commit never arrives, the client reports an abort while the status is `committed`. No row is affected in either case.
+
+**Test.** `TestIDIsZeroAfterUnrecordedCommit` in `client`, and `internal/txn/read_only_status_test.go`.
