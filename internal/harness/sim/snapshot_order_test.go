@@ -15,7 +15,6 @@ import (
 var plantedCutBugs = []plantedBug{
 	{"a snapshot without a cut", "txn/cut.go", []replacement{{"if bounds == nil ||", "if true ||"}}},
 	{"a cut that holds no commit", "txn/cut_hold.go", []replacement{{"if len(holds.active) == 0 {\n\t\tholds.admittedCount++", "if true {"}}},
-	{"a cut without outside participants", "txn/cut.go", []replacement{{"slices.Concat(k.held, outside)", "k.held"}}},
 }
 
 // commitChain holds the keys of commits that each began after the previous one was acknowledged.
@@ -171,5 +170,31 @@ func TestLostReleaseDelaysCommitsBrieflyAndRepeatsTheCut(t *testing.T) {
 		defer snapshot.Close()
 		s.requireValue(snapshot, firstKey, "new")
 		s.requireValue(snapshot, secondKey, "new")
+	})
+}
+
+func TestCutIncludesAcknowledgedCommitWhoseTimestampComesFromOutsideItsRange(t *testing.T) {
+	runScript(t, newScriptConfig(), func(s *script) {
+		childKey := []byte("g")
+		s.splitAtKey(childKey)
+		s.advanceSecondClock()
+		delayed := s.network.addFilter(true, func(p *packet) bool {
+			request, _ := p.message.(*api.Request)
+			message, _ := p.message.(*api.PeerMessage)
+			return request.GetFinish() != nil || message.GetCall().GetRequest().GetCut() != nil
+		})
+		var snapshot *client.Snapshot
+		opening := s.control.startTask(func() (err error) {
+			snapshot, err = s.store.OpenSnapshot(s.newContext(), nil, []byte("m"))
+			return err
+		})
+		s.sleepFor(100 * time.Millisecond)
+		s.requireSuccess("pay", s.store.Apply(s.newContext(), client.Put(firstKey, []byte("new")), client.Put(secondKey, []byte("new"))))
+		s.putValue(childKey, "new")
+		s.network.removeFilter(delayed)
+		s.requireSuccess("open a snapshot", s.waitForTask("OpenSnapshot", opening))
+		defer snapshot.Close()
+		s.requireValue(snapshot, childKey, "new")
+		s.requireValue(snapshot, firstKey, "new")
 	})
 }
