@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
 // An operator resumes a partition without a quorum from one replica. That replica applies
@@ -117,11 +116,10 @@ func (h *host) resumePartition(request *api.ResumePartition, done func()) error 
 			return fmt.Errorf("node %d has another replica in its range", h.set.NodeID)
 		}
 	}
-	var survivor *storage.Partition
 	var splits []*api.Split
 	if r != nil {
 		r.close()
-		survivor, splits = r.state, r.applyWholeLog()
+		splits = r.listUnappliedSplits()
 	}
 	var partitions []*api.Descriptor
 	for _, partition := range append(h.splitDescriptor(request.Partition, splits), request.Children...) {
@@ -133,7 +131,7 @@ func (h *host) resumePartition(request *api.ResumePartition, done func()) error 
 	if lostBefore != 0 {
 		lostBefore = max(lostBefore, h.Runtime.GetWallTime())
 	}
-	h.store.Resume(survivor, partitions, lostBefore, h.Loop.Now())
+	h.writeResumedState(r, partitions, lostBefore)
 	h.set.Logger.Warn("partition resumed from this replica", "partition_id", request.Partition.Id, "may_have_lost_commits", lostBefore != 0)
 	h.Runtime.Go(func() {
 		h.set.Engine.Flush()
@@ -142,16 +140,11 @@ func (h *host) resumePartition(request *api.ResumePartition, done func()) error 
 	return nil
 }
 
-// applyWholeLog also applies the entries that are not known to be committed, since a
-// follower learns that late. The resumed descriptors replace their membership changes,
-// and their splits, which it returns.
-func (r *replica) applyWholeLog() (splits []*api.Split) {
+func (r *replica) listUnappliedSplits() (splits []*api.Split) {
 	for _, entry := range r.log.listAfter(r.getAppliedIndex()) {
-		decoded, _ := decodeEntry(entry)
-		if decoded.Partition = nil; decoded.Command.GetSplit() != nil {
-			splits, decoded.Command = append(splits, decoded.Command.GetSplit()), nil
+		if decoded, _ := decodeEntry(entry); decoded.Command.GetSplit() != nil {
+			splits = append(splits, decoded.Command.GetSplit())
 		}
-		r.state.Apply(decoded, r.host.Loop.Now())
 	}
 	return splits
 }

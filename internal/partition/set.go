@@ -95,6 +95,7 @@ func NewSet(config Config) (*Set, error) {
 		return nil, fmt.Errorf("replay the log: %w", err)
 	}
 	s.checkpointPosition.Store(s.Log.GetPosition() - replayedBytes)
+	s.completeResumptions(getLog)
 	// Replaying a split adds its child, whose own records are in the log already.
 	for ids := storage.ListPartitionIDs(s.Engine); len(ids) > 0; ids = ids[1:] {
 		ids = append(ids, s.getHost(ids[0]).loadReplica(ids[0], getLog(ids[0]), pages[ids[0]])...)

@@ -48,6 +48,7 @@ func (s *Store) Resume(survivor *Partition, partitions []*api.Descriptor, lostBe
 		p.restartUndoTrim()
 		p.markModified()
 	}
+	s.delete(makePendingResumptionKey(survivor.id))
 	s.Flush()
 }
 

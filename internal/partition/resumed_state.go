@@ -1,0 +1,58 @@
+package partition
+
+import (
+	"slices"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/storage"
+)
+
+// A resumption reaches the engine in several batches, of which a crash can leave any prefix.
+//
+// Invariant: a replica never runs with only some of them. It would have applied entries that
+// may never commit, and have skipped splits and membership changes.
+
+// writeResumedState replaces the state of r, which may be nil or have none, by those of partitions.
+func (h *host) writeResumedState(r *replica, partitions []*api.Descriptor, lostBefore int64) {
+	if r == nil || r.state == nil {
+		h.store.Resume(nil, partitions, lostBefore, h.Loop.Now())
+		return
+	}
+	resumption := &api.ResumePartition{
+		Partition: partitions[0], Children: partitions[1:], LostBefore: lostBefore,
+		Last: &api.LogPosition{Term: r.log.term, Index: r.log.getLastIndex()},
+	}
+	// The log may lack applied entries after a crash, so they precede the record.
+	h.store.Flush()
+	storage.SavePendingResumption(h.set.Engine, resumption)
+	h.applyResumption(resumption, r.state, r.log)
+}
+
+// applyResumption also applies the entries that are not known to be committed, since a follower
+// learns that late. The resumed descriptors replace their membership changes and splits.
+func (h *host) applyResumption(resumption *api.ResumePartition, state *storage.Partition, log *raftLog) {
+	for _, entry := range log.listAfter(state.State.AppliedIndex) {
+		decoded, _ := decodeEntry(entry)
+		if decoded.Partition = nil; decoded.Command.GetSplit() != nil {
+			decoded.Command = nil
+		}
+		state.Apply(decoded, h.Loop.Now())
+	}
+	h.store.Resume(state, append([]*api.Descriptor{resumption.Partition}, resumption.Children...), resumption.LostBefore, h.Loop.Now())
+}
+
+// completeResumptions writes the remaining batches of the resumptions that a crash has interrupted.
+func (s *Set) completeResumptions(getLog func(partitionID uint64) *raftLog) {
+	for _, resumption := range storage.LoadPendingResumptions(s.Engine) {
+		// An earlier release ignores the record, and may have continued or removed the replica.
+		id := resumption.Partition.Id
+		if h, log := s.getHost(id), *getLog(id); slices.Contains(storage.ListPartitionIDs(s.Engine), id) {
+			state := h.store.Load(id, h.Loop.Now())
+			if log.alignWith(state.State); log.term <= resumption.Last.Term && log.getLastIndex() <= resumption.Last.Index {
+				h.applyResumption(resumption, state, &log)
+			}
+		}
+		storage.DeletePendingResumption(s.Engine, id)
+		s.Engine.Flush()
+	}
+}
