@@ -177,6 +177,8 @@ func TestCutIncludesAcknowledgedCommitWhoseTimestampComesFromOutsideItsRange(t *
 	runScript(t, newScriptConfig(), func(s *script) {
 		childKey := []byte("g")
 		s.splitAtKey(childKey)
+		// Calls between the leaders of one node pass no filter.
+		s.transferLeader(3, 3)
 		s.advanceSecondClock()
 		delayed := s.network.addFilter(true, func(p *packet) bool {
 			request, _ := p.message.(*api.Request)
