@@ -2108,7 +2108,9 @@ type IncompleteTransactions struct {
 	state        protoimpl.MessageState   `protogen:"open.v1"`
 	Transactions []*IncompleteTransaction `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	// Empty on the last page.
-	Cursor        []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The records of transactions with an earlier start time may have expired.
+	PurgedBefore  int64 `protobuf:"varint,3,opt,name=purged_before,json=purgedBefore,proto3" json:"purged_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2157,12 +2159,19 @@ func (x *IncompleteTransactions) GetCursor() []byte {
 	return nil
 }
 
+func (x *IncompleteTransactions) GetPurgedBefore() int64 {
+	if x != nil {
+		return x.PurgedBefore
+	}
+	return 0
+}
+
 // One partition's record of a transaction.
 type IncompleteTransaction struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Id           []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Participants []uint64               `protobuf:"varint,2,rep,packed,name=participants,proto3" json:"participants,omitempty"`
-	// One of prepared, committed and discarded.
+	// One of prepared, committed, unconfirmed and discarded.
 	State         string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2396,10 +2405,11 @@ const file_cluster_proto_rawDesc = "" +
 	"\vClocksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x13\n" +
-	"\x11_descendant_clock\"v\n" +
+	"\x11_descendant_clock\"\x9b\x01\n" +
 	"\x16IncompleteTransactions\x12D\n" +
 	"\ftransactions\x18\x01 \x03(\v2 .handoffdb.IncompleteTransactionR\ftransactions\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"a\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12#\n" +
+	"\rpurged_before\x18\x03 \x01(\x03R\fpurgedBefore\"a\n" +
 	"\x15IncompleteTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\"\n" +
 	"\fparticipants\x18\x02 \x03(\x04R\fparticipants\x12\x14\n" +

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -65,8 +66,12 @@ type recoveryReport struct {
 	IsRecovered  bool                    `json:"recovered"`
 	Partitions   []recoveredPartition    `json:"partitions"`
 	Transactions []incompleteTransaction `json:"incomplete_transactions"`
+	// SplitOffRanges and ExpiryTime bound the incomplete transactions that have no record.
+	SplitOffRanges []rangeFields `json:"split_off_ranges,omitempty"`
+	ExpiryTime     time.Time     `json:"records_expired_before,omitzero"`
 
-	plan *admin.RecoveryPlan
+	plan               *admin.RecoveryPlan
+	splitOffPartitions []*api.Descriptor
 }
 
 type recoveredPartition struct {
@@ -86,7 +91,13 @@ type incompleteTransaction struct {
 }
 
 func newRecoveryReport(plan *admin.RecoveryPlan, isRecovered bool) recoveryReport {
-	report := recoveryReport{isRecovered, []recoveredPartition{}, []incompleteTransaction{}, plan}
+	report := recoveryReport{
+		IsRecovered: isRecovered, Partitions: []recoveredPartition{}, Transactions: []incompleteTransaction{}, ExpiryTime: plan.GetExpiryTime(),
+		plan: plan, splitOffPartitions: plan.ListSplitOffRanges(),
+	}
+	for _, partition := range report.splitOffPartitions {
+		report.SplitOffRanges = append(report.SplitOffRanges, newRangeFields(partition))
+	}
 	for _, p := range plan.Partitions {
 		id := p.Partition.Id
 		if p.HasProvisionalID() {
@@ -134,6 +145,15 @@ func (r recoveryReport) print(output io.Writer) {
 			records = append(records, fmt.Sprintf("%s on %d", transaction.States[id], id))
 		}
 		fmt.Fprintf(output, "%s\t%s\t%s\n", transaction.ID, joinIDs(transaction.Participants), strings.Join(records, ", "))
+	}
+	if len(r.splitOffPartitions) > 0 {
+		fmt.Fprintln(output, "\nThese partitions were split off, and may hold parts of lost transactions that are not listed:\nPARTITION\tSTART\tEND")
+	}
+	for _, partition := range r.splitOffPartitions {
+		fmt.Fprintf(output, "%d\t%s\t%s\n", partition.Id, quoteIfNeeded(partition.Start), quoteIfNeeded(partition.End))
+	}
+	if !r.ExpiryTime.IsZero() {
+		fmt.Fprintf(output, "\nIncomplete transactions that started before %s may not be listed: their records have expired.\n", r.ExpiryTime.Format(time.RFC3339Nano))
 	}
 	switch {
 	case r.IsRecovered:

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 )
@@ -52,7 +54,7 @@ func (s *survey) listRecordHolders(partitionID uint64) []uint64 {
 func (p *RecoveryPlan) newIncompleteQuery(partitionID uint64) *api.ListIncomplete {
 	query := &api.ListIncomplete{PartitionId: partitionID, Clocks: map[uint64]int64{}}
 	for _, recovery := range p.Partitions {
-		if !recovery.HasLoss() || recovery.Partition.Id == api.MetadataPartitionID {
+		if !recovery.mayLoseRows() {
 			continue
 		}
 		clock := recovery.source.GetClock()
@@ -74,6 +76,7 @@ func (a *Admin) readIncompleteTransactions(ctx context.Context, plan *RecoveryPl
 		for _, record := range response.GetIncomplete().GetTransactions() {
 			plan.addTransaction(partitionID, record)
 		}
+		plan.purgedBefore = max(plan.purgedBefore, response.GetIncomplete().GetPurgedBefore())
 		query.Cursor = response.GetIncomplete().GetCursor()
 	}
 	return nil
@@ -94,6 +97,48 @@ func (p *RecoveryPlan) addTransaction(partitionID uint64, record *api.Incomplete
 // RecoverPartitions have found.
 func (p *RecoveryPlan) ListTransactions() []*IncompleteTransaction {
 	return slices.SortedFunc(maps.Values(p.transactions), func(a, b *IncompleteTransaction) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+}
+
+func (p *PartitionRecovery) mayLoseRows() bool {
+	return p.HasLoss() && p.Partition.Id != api.MetadataPartitionID
+}
+
+// GetExpiryTime returns the start time before which ListTransactions may lack incomplete
+// transactions because their records have expired. It is zero if no loss goes back that far.
+func (p *RecoveryPlan) GetExpiryTime() time.Time {
+	mayLackExpiredCommit := func(recovery *PartitionRecovery) bool {
+		return recovery.mayLoseRows() && recovery.source.GetClock()-int64(api.MaxTimeout) < p.purgedBefore
+	}
+	if p.purgedBefore == 0 || !slices.ContainsFunc(p.Partitions, mayLackExpiredCommit) {
+		return time.Time{}
+	}
+	return time.Unix(0, p.purgedBefore).UTC()
+}
+
+// ListSplitOffRanges returns, in key order, the partitions that may have been split off after
+// a lost commit. They keep its rows but never had its record, so ListTransactions may lack it.
+func (p *RecoveryPlan) ListSplitOffRanges() (ranges []*api.Descriptor) {
+	partitions := p.survey.listPartitions()
+	losses := slices.DeleteFunc(slices.Clone(p.Partitions), func(recovery *PartitionRecovery) bool { return !recovery.mayLoseRows() })
+	for _, partition := range partitions {
+		if own := p.findResumption(partition.Id); partition.RangeGeneration == 1 || own != nil && (own.IsEmpty || own.isChild) {
+			continue
+		}
+		getAncestorIDs := sync.OnceValue(func() []uint64 { return listAncestors(partitions, partition) })
+		hasLostSplit := func(loss *PartitionRecovery) bool {
+			switch known := cmp.Or(p.survey.partitions[loss.Partition.Id], loss.Partition); {
+			case bytes.Compare(known.Start, partition.Start) >= 0:
+				return false
+			case loss.IsEmpty:
+				return known.Generation == 0 || known.ContainsKey(partition.Start) || slices.Contains(getAncestorIDs(), known.Id)
+			}
+			return loss.source.Log.Partition.ContainsKey(partition.Start)
+		}
+		if slices.ContainsFunc(losses, hasLostSplit) {
+			ranges = append(ranges, partition)
+		}
+	}
+	return ranges
 }
 
 // listAncestors returns the IDs of the partitions that have held the range of child before

@@ -35,6 +35,8 @@ type RecoveryPlan struct {
 	transactions map[api.TransactionID]*IncompleteTransaction
 	survey       *survey
 	lostNodeIDs  []uint64
+	// purgedBefore is the highest of the partitions whose records were read.
+	purgedBefore int64
 }
 
 // PartitionRecovery is the plan for one partition.
