@@ -78,9 +78,9 @@ func (l *ledger) checkEntries(plan *admin.RecoveryPlan) {
 			return p.HasLoss() && p.Partition.Id != api.MetadataPartitionID && p.Partition.ContainsKey(key)
 		})
 	}
-	// Records stay in the parent. If all participants have lost theirs, nothing names the
-	// transaction whose rows a child has kept.
-	isOnlyInChildren := func(entry *ledgerEntry) bool {
+	// Records stay in the parent. If all participants have lost theirs, the report cannot name
+	// the transaction, and must name every range that has kept one of its rows.
+	hasLostAllRecords := func(entry *ledgerEntry) bool {
 		return len(l.participants[entry.id]) > 0 && !slices.ContainsFunc(l.participants[entry.id], func(id uint64) bool {
 			index := slices.IndexFunc(plan.Partitions, func(p *admin.PartitionRecovery) bool { return p.Partition.Id == id && p.HasLoss() })
 			if index < 0 {
@@ -88,6 +88,10 @@ func (l *ledger) checkEntries(plan *admin.RecoveryPlan) {
 			}
 			return slices.ContainsFunc(entry.keys, func(key []byte) bool { return rows[string(key)] && plan.Partitions[index].Partition.ContainsKey(key) })
 		})
+	}
+	splitOffRanges := plan.ListSplitOffRanges()
+	isUnreportedRow := func(key []byte) bool {
+		return rows[string(key)] && !slices.ContainsFunc(splitOffRanges, func(partition *api.Descriptor) bool { return partition.ContainsKey(key) })
 	}
 	transactions := plan.ListTransactions()
 	for _, entry := range l.entries {
@@ -100,7 +104,8 @@ func (l *ledger) checkEntries(plan *admin.RecoveryPlan) {
 			l.counters["ledger_damaged_transactions"]++
 			l.require(isAffected, "%s is in no reported range", subject)
 			isOutsideMissing := slices.ContainsFunc(missing, func(key []byte) bool { return !isInLostRange(key) })
-			l.require(isReported || hasEffects && isOnlyInChildren(entry) || !hasEffects && !isOutsideMissing, "%s is not reported", subject)
+			isReportedByRange := hasEffects && hasLostAllRecords(entry) && !slices.ContainsFunc(entry.keys, isUnreportedRow)
+			l.require(isReported || isReportedByRange || !hasEffects && !isOutsideMissing, "%s is not reported", subject)
 		}
 		if len(missing) > 0 && hasEffects {
 			l.counters["ledger_incomplete_transactions"]++
