@@ -59,17 +59,24 @@ func (m *Marker) GetPosition() Position {
 	return m.position
 }
 
-// Advance durably stores position, up to which the files must be synced. On a full disk it
-// keeps the previous position.
+// Advance durably stores position, up to which the files must be synced. Without disk space or
+// a file descriptor it may keep the previous position, and returns no error.
 func (m *Marker) Advance(position Position) error {
 	if m == nil || !m.position.IsBefore(position) {
 		return nil
 	}
+	err := m.replaceFiles(position)
+	switch errno, _ := errors.AsType[syscall.Errno](err); errno {
+	case syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE:
+		return nil
+	}
+	return err
+}
+
+func (m *Marker) replaceFiles(position Position) error {
 	name := fmt.Sprintf(m.nameFormat, position.FileNumber, position.Offset)
 	file, err := m.fileSystem.Create(m.fileSystem.PathJoin(m.directory, name), vfs.WriteCategoryUnspecified)
-	if errors.Is(err, syscall.ENOSPC) {
-		return nil
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	err = file.Close()
