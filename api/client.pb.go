@@ -412,7 +412,8 @@ func (AbortCause) EnumDescriptor() ([]byte, []int) {
 
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Echoed in the response. With id 0 the node sends no response.
+	// Echoed in the response. With id 0 the node sends no response. Other IDs count up on each
+	// connection, from the base in its handshake. A node drops a Commit that repeats one.
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The addressed partition, or 0 for a request to the node itself.
 	PartitionId uint64 `protobuf:"varint,2,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
@@ -2226,7 +2227,8 @@ func (x *Commit) GetDigest() uint64 {
 // Tells a participant an outcome that is already certain: committed after all
 // participants answered prepared, aborted after one answered aborted or if no
 // Commit was sent. Sent with Request.id 0. A follower forwards it. Resolution
-// covers its loss for a prepared transaction, and Release for an open one.
+// covers its loss for a prepared transaction, and Release for an open one. A prepared
+// participant takes an abort only as a reason to settle the transaction.
 type Finish struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransactionId []byte                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
@@ -2281,7 +2283,7 @@ func (x *Finish) GetOutcome() *Outcome {
 }
 
 // Ends transactions that are certain to abort, as Finish does. The empty response
-// follows a confirmation of leadership, so no later leader has their contexts.
+// follows a confirmation of leadership, so no later leader has their open contexts.
 type Release struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	TransactionIds [][]byte               `protobuf:"bytes,1,rep,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
