@@ -180,10 +180,13 @@ func TestCutIncludesAcknowledgedCommitWhoseTimestampComesFromOutsideItsRange(t *
 		// Calls between the leaders of one node pass no filter.
 		s.transferLeader(3, 3)
 		s.advanceSecondClock()
-		delayed := s.network.addFilter(true, func(p *packet) bool {
+		outcomes := s.network.addFilter(true, func(p *packet) bool {
 			request, _ := p.message.(*api.Request)
+			return request.GetFinish() != nil
+		})
+		delayed := s.network.addFilter(true, func(p *packet) bool {
 			message, _ := p.message.(*api.PeerMessage)
-			return request.GetFinish() != nil || message.GetCall().GetRequest().GetCut() != nil
+			return message.GetCall().GetRequest().GetCut() != nil
 		})
 		var snapshot *client.Snapshot
 		opening := s.control.startTask(func() (err error) {
@@ -196,6 +199,7 @@ func TestCutIncludesAcknowledgedCommitWhoseTimestampComesFromOutsideItsRange(t *
 		s.network.removeFilter(delayed)
 		s.requireSuccess("open a snapshot", s.waitForTask("OpenSnapshot", opening))
 		defer snapshot.Close()
+		s.network.removeFilter(outcomes)
 		s.requireValue(snapshot, childKey, "new")
 		s.requireValue(snapshot, firstKey, "new")
 	})
