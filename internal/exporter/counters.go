@@ -50,6 +50,7 @@ var counterFamilies = []counterFamily{
 		map[string]string{"promotion": "promotions", "outcome_purge": "outcome_purges", "undo_trim": "undo_trims"}),
 	newCounter("outcomes_kept_total", "Expired outcomes that were kept, because a partition that they name may still ask for them.", "outcomes_kept"),
 	newCounter("requests_shed_total", "Requests refused for lack of CPU, memory or disk space.", "requests_shed"),
+	newCounter("peer_messages_dropped_total", "Messages of other nodes that found the queue of an event loop full.", "peer_messages_dropped"),
 	newCounter("redirects_total", "Requests for a partition that another node leads.", "redirects"),
 
 	newLabeledCounter("switch_events_total", "Steps of planned switches away from this node. One that times out has been sealed.", "event", map[string]string{

@@ -42,6 +42,7 @@ const (
 	UndoTrims
 	RequestsShed
 	Redirects
+	PeerMessagesDropped
 	SwitchesStarted
 	SwitchesAbandoned
 	SwitchesSealed
@@ -108,6 +109,7 @@ var eventNames = [eventCount]string{
 	UndoTrims:                  "undo_trims",
 	RequestsShed:               "requests_shed",
 	Redirects:                  "redirects",
+	PeerMessagesDropped:        "peer_messages_dropped",
 	SwitchesStarted:            "switches_started",
 	SwitchesAbandoned:          "switches_abandoned",
 	SwitchesSealed:             "switches_sealed",

@@ -79,11 +79,19 @@ func (r *replica) scheduleElection() {
 		return
 	}
 	r.election.deadline = deadline
-	r.host.Loop.After(delay+1, func() {
-		if r.election.deadline == deadline {
-			r.campaign()
-		}
-	})
+	r.host.Loop.After(delay+1, func() { r.handleElectionTimer(deadline) })
+}
+
+// handleElectionTimer postpones a repeated campaign while the loop has many. Each discards the
+// votes of the previous one, which may only be queued.
+func (r *replica) handleElectionTimer(deadline time.Duration) {
+	switch h := r.host; {
+	case r.election.deadline != deadline:
+	case r.election.failureCount > 0 && !h.campaignPacer.AllowRetry(h.Loop.Now(), deadline):
+		h.Loop.After(tickInterval, func() { r.handleElectionTimer(deadline) })
+	default:
+		r.campaign()
+	}
 }
 
 func (r *replica) getElectionDelay() time.Duration {

@@ -36,6 +36,7 @@ type follower struct {
 	quietTickCount int
 	// needsHeartbeat is set until the follower answers a heartbeat.
 	needsHeartbeat bool
+	poll           followerPoll
 
 	// nextIndex is the first entry to send. Invariant: matchIndex < nextIndex.
 	nextIndex uint64

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -10,6 +11,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/env"
 	"github.com/handoffdb/handoffdb/internal/indexset"
 	"github.com/handoffdb/handoffdb/internal/liveness"
+	"github.com/handoffdb/handoffdb/internal/pacing"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn"
 )
@@ -25,6 +27,9 @@ const (
 	// proposals. A buffer holds a handoff chunk, or a busy partition's batch.
 	maxSpareBufferCount = 32
 	maxSpareBufferBytes = 1 << 20
+	// maxPeerMessageCount bounds a loop's queued peer messages to a few seconds of work. That
+	// holds an election of each of 30,000 replicas.
+	maxPeerMessageCount = 1 << 17
 )
 
 // host runs the replicas of one event loop. During a turn they only queue their
@@ -62,6 +67,11 @@ type host struct {
 	acceptedOfferCount            uint64
 	prober                        storage.Prober
 	prefetches                    jobQueue
+
+	// The pacers space the repetitions of polls of followers, recovery probes and campaigns.
+	pollPacer, recoveryPacer, campaignPacer pacing.Pacer
+	// peerMessageCount is the number of queued peer messages.
+	peerMessageCount atomic.Int64
 
 	// logBytes is the memory of all replicas' entries.
 	logBytes   int
@@ -204,14 +214,21 @@ func (h *host) activateReplica(r *replica) {
 	}
 }
 
+// tick takes at most one in tickShareDivisor of the loop's time. A turn handles a bounded number of
+// messages, so ticks that were due in every turn would starve the answers for which they wait.
 func (h *host) tick() {
+	// maxTickInterval applies if the process was paused during a tick.
+	const tickShareDivisor, maxTickInterval = 5, time.Second
 	h.deferral.tick()
-	active := h.active
-	h.active, h.hasTickTimer = nil, false
+	active, startTime := h.active, h.Loop.ReadClock()
+	h.active = nil
 	for _, r := range active {
 		if r.isActive = false; !r.isRemoved && r.tick() {
 			h.activateReplica(r)
 		}
+	}
+	if h.hasTickTimer = len(h.active) > 0; h.hasTickTimer {
+		h.Loop.After(min(max(tickInterval, tickShareDivisor*(h.Loop.ReadClock()-startTime)), maxTickInterval), h.tick)
 	}
 }
 

@@ -66,10 +66,15 @@ func (r *replica) tickLaggingVoters() (isBusy bool) {
 // updateLaggingVoters drops the nodes that have caught up or no longer vote, and renews
 // the followers' leases. No change of members may be in progress.
 func (l *leader) updateLaggingVoters() {
-	if len(l.lagging.nodeIDs) > 0 {
-		l.announceLaggingVoters(slices.DeleteFunc(slices.Clone(l.lagging.nodeIDs), func(id uint64) bool {
-			return id == l.host.set.NodeID || !l.descriptor.HasVoter(id) || l.hasCaughtUp(id)
-		}))
+	if len(l.lagging.nodeIDs) == 0 {
+		return
+	}
+	nodeIDs := slices.DeleteFunc(slices.Clone(l.lagging.nodeIDs), func(id uint64) bool {
+		return id == l.host.set.NodeID || !l.descriptor.HasVoter(id) || l.hasCaughtUp(id)
+	})
+	now, ageTickCount := l.host.Loop.Now(), l.lagging.ageTickCount
+	if len(nodeIDs) < len(l.lagging.nodeIDs) || ageTickCount >= laggingLeaseTicks/2 || l.host.pollPacer.AllowRetry(now, now-time.Duration(ageTickCount)*tickInterval) {
+		l.announceLaggingVoters(nodeIDs)
 	}
 }
 

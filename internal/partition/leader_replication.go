@@ -163,7 +163,7 @@ func (l *leader) tickReplication() (isBusy bool) {
 	shouldSend, log := false, l.getLogBounds()
 	l.visitFollowers(func(f *follower) {
 		isBusy = f.tick(log) || isBusy
-		shouldSend = shouldSend || f.needsHeartbeat
+		shouldSend = f.needsHeartbeat && f.allowPoll(&l.host.pollPacer, log.now) || shouldSend
 	})
 	if shouldSend {
 		l.sendHeartbeats()
@@ -189,6 +189,7 @@ func (l *leader) handleViewChange(previous liveness.View) {
 		if view[f.nodeID].IsReachable && view[f.nodeID] != previous[f.nodeID] {
 			// Its last report may be from before a wipe, so it counts as marked until it answers.
 			f.needsHeartbeat, f.isProbeDue, f.isMarked = true, true, true
+			f.recordPoll(l.host.Loop.Now())
 		}
 	})
 	l.sendHeartbeats()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -37,6 +38,8 @@ type recovery struct {
 	// lastIndex bounds the entries that an earlier run could have applied.
 	lastIndex uint64
 	tickCount int
+	// probeTime is when the last probe was sent.
+	probeTime time.Duration
 }
 
 func (r *replica) startRecovery() {
@@ -175,6 +178,7 @@ func (r *replica) advanceRecovery() (unanswered []uint64) {
 }
 
 func (r *replica) sendRecoveryProbe(nodeID uint64) {
+	r.recovery.probeTime = r.host.Loop.Now()
 	probe := &api.RecoveryProbe{
 		Nonce: r.recovery.nonce, Last: r.log.getLastPosition(), AppliedIndex: r.getAppliedIndex(),
 		Marked: r.isMarked(), MarkedVoters: r.recovery.lostVoters,
@@ -195,7 +199,9 @@ func (r *replica) checkAcknowledgedIndex(leaderID, index uint64) bool {
 
 func (r *replica) tickRecovery() (isBusy bool) {
 	const quickTickCount, slowTickInterval = 10, 5
-	if r.recovery.tickCount++; r.recovery.tickCount < quickTickCount || r.recovery.tickCount%slowTickInterval == 0 {
+	r.recovery.tickCount++
+	isDue := r.recovery.tickCount < quickTickCount || r.recovery.tickCount%slowTickInterval == 0
+	if isDue && r.host.recoveryPacer.AllowRetry(r.host.Loop.Now(), r.recovery.probeTime) {
 		r.sendRecoveryProbes()
 	}
 	return r.raft == nil

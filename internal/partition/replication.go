@@ -69,6 +69,7 @@ func (r *replication) getFollower(nodeID uint64) *follower {
 		nodeID: nodeID, source: r.source, window: r.source.getSendWindow(nodeID),
 		ticket: windowTicket{wake: r.source.markDirty}, nextIndex: r.source.getLogBounds().lastIndex + 1, isProbeDue: true,
 	}
+	f.recordPoll(r.source.getLogBounds().now)
 	r.followers = append(r.followers, f)
 	return f
 }

@@ -129,18 +129,26 @@ func (s *Set) HandleRequest(request *api.Request, client env.Sender) {
 	})
 }
 
-// HandlePeerMessage queues a message to a replica.
+// HandlePeerMessage queues a message to a replica. Beyond maxPeerMessageCount, one from another
+// node is dropped, as the network may do. Not reading it would only move the queue to its sender.
 func (s *Set) HandlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
 	h := s.getHost(message.PartitionId)
-	switch body := message.Body.(type) {
-	case *api.PeerMessage_ResumptionQuery:
-		h.Loop.Post(func() { h.handleResumptionQuery(fromNodeID, body.ResumptionQuery) })
-		return
-	case *api.PeerMessage_ResumptionReply:
-		h.Loop.Post(func() { h.handleResumptionReply(fromNodeID, body.ResumptionReply) })
+	if fromNodeID != s.NodeID && h.peerMessageCount.Load() >= maxPeerMessageCount {
+		s.Metrics.Increment(metrics.PeerMessagesDropped)
 		return
 	}
-	h.Loop.Schedule(classifyPeerMessage(message), func() { h.handlePeerMessage(fromNodeID, message) })
+	h.peerMessageCount.Add(1)
+	h.Loop.Schedule(classifyPeerMessage(message), func() {
+		h.peerMessageCount.Add(-1)
+		switch body := message.Body.(type) {
+		case *api.PeerMessage_ResumptionQuery:
+			h.handleResumptionQuery(fromNodeID, body.ResumptionQuery)
+		case *api.PeerMessage_ResumptionReply:
+			h.handleResumptionReply(fromNodeID, body.ResumptionReply)
+		default:
+			h.handlePeerMessage(fromNodeID, message)
+		}
+	})
 }
 
 // SetView distributes a changed view of the peers.

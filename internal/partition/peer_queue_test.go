@@ -1,0 +1,32 @@
+package partition
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/eventloop"
+	"github.com/handoffdb/handoffdb/internal/metrics"
+)
+
+func TestPeerQueueIsBoundedAndKeepsLocalMessages(t *testing.T) {
+	const nodeID, peerID = 1, 2
+	h := &host{replicasByID: map[uint64]*replica{1: {}}}
+	h.Loop = eventloop.New(func() time.Duration { return 0 }, func() {})
+	s := &Set{Config: Config{NodeID: nodeID, Metrics: &metrics.Counters{}}, hosts: []*host{h}}
+	message := &api.PeerMessage{PartitionId: 1}
+	for range 2 * maxPeerMessageCount {
+		s.HandlePeerMessage(peerID, message)
+	}
+	s.HandlePeerMessage(nodeID, message)
+	require.Equal(t, maxPeerMessageCount+1, s.GetBacklog())
+	require.EqualValues(t, maxPeerMessageCount, s.Metrics.Get(metrics.PeerMessagesDropped))
+
+	for s.GetBacklog() > 0 {
+		h.Loop.RunTurn()
+	}
+	s.HandlePeerMessage(peerID, message)
+	require.Equal(t, 1, s.GetBacklog())
+}
