@@ -51,7 +51,8 @@ func TestTransactionOpenedOnDeposedLeaderAbortsCleanly(t *testing.T) {
 		s.putValue(firstKey, "old")
 
 		peerMessages := s.resumeDeposedLeader()
-		_, token, err := stale.BeginDetached(s.newContext(), firstKey, nil)
+		// The home is the other partition, since a deposed leader cannot log the statement marker.
+		_, token, err := stale.BeginDetached(s.newContext(), secondKey, nil)
 		s.requireSuccess("begin", err)
 		_, token, err = stale.ExecuteDetached(s.newContext(), token, newPutStatement(firstKey, "new"))
 		s.requireSuccess("write on the deposed leader", err)
@@ -60,5 +61,22 @@ func TestTransactionOpenedOnDeposedLeaderAbortsCleanly(t *testing.T) {
 		s.network.removeFilter(peerMessages)
 		s.getMachine(1).crashProcess(crashKill)
 		s.requireValue(s.store, firstKey, "old")
+	})
+}
+
+func TestDetachedTransactionOpensOnSuccessorOfDeposedHome(t *testing.T) {
+	runScript(t, newScriptConfig(), func(s *script) {
+		stale := s.control.connectClient(s.getClientConfig())
+		s.requireValue(stale, firstKey, "")
+		s.getMachine(1).process.isPaused = true
+		s.putValue(firstKey, "old")
+
+		peerMessages := s.resumeDeposedLeader()
+		_, token, err := stale.ExecuteDetached(s.newContext(), s.beginAtFirstKey(), newPutStatement(firstKey, "new"))
+		s.requireSuccess("write", err)
+		s.getMachine(1).crashProcess(crashKill)
+		s.network.removeFilter(peerMessages)
+		s.requireSuccess("commit", stale.CommitDetached(s.newContext(), token))
+		s.requireValue(s.store, firstKey, "new")
 	})
 }
