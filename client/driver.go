@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/platform"
 	"github.com/handoffdb/handoffdb/internal/router"
 )
 
@@ -84,6 +85,9 @@ func (t *Txn) exchangeRequests(ctx context.Context) error {
 		}
 		if err := t.handleCall(ctx, batch, call.Owner.(*participant)); err != nil {
 			return err
+		}
+		if t.resultBytes >= api.LargeMessageBytes && !batch.IsEmpty() && !platform.ReserveResult(ctx, t.resultBytes) {
+			return &OverloadedError{Reason: "no memory for the incomplete result of the statement"}
 		}
 	}
 	return nil

@@ -68,7 +68,7 @@ A client resends a request that is unanswered for a second, so the copies of wai
 their own queue. The node cannot tell them from other callers' reads of the same key. The client therefore
 omits the copy while large results of earlier requests keep arriving. Clients of the first release still send it.
 
-Still open: a gateway's `Execute` collects up to 4 MiB in several round trips, which count only once it is complete.
+A gateway's `Execute` collects up to 4 MiB in several round trips, which at first [counted only once it was complete](bugs/incomplete-execute-results-escape-quota.md).
 
 ## Full disks
 

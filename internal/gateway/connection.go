@@ -27,7 +27,7 @@ func (l meteredListener) Accept() (net.Conn, error) {
 		Conn: conn, limits: l.limits,
 		requests: newShare(l.limits.requests), responses: newShare(l.limits.responses), scans: newShare(l.limits.scans),
 		healthRequests: newShare(l.limits.healthRequests), reflectionRequests: newShare(l.limits.reflectionRequests),
-		decodedRequests: l.limits.decodedRequests.NewAccount(),
+		decodedRequests: l.limits.decodedRequests.NewAccount(), partialResults: l.limits.partialResults.NewAccount(),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	if limited, isLimited := conn.(*connlimit.Conn); isLimited {
@@ -43,7 +43,7 @@ type connection struct {
 	limits                             *limits
 	requests, responses, scans         *share
 	healthRequests, reflectionRequests *share
-	decodedRequests                    *quota.Account
+	decodedRequests, partialResults    *quota.Account
 	// ctx ends when the connection is closed.
 	ctx    context.Context
 	cancel context.CancelFunc

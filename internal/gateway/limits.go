@@ -24,6 +24,8 @@ const (
 // limits bounds the memory of a gateway's calls.
 type limits struct {
 	requests, responses, scans *quota.Pool
+	// partialResults holds the results that calls of Execute are still collecting.
+	partialResults *quota.Pool
 	// decodedRequests holds what requests with many elements take beyond their encoding.
 	decodedRequests                    *quota.Pool
 	healthRequests, reflectionRequests *quota.Pool
@@ -36,6 +38,7 @@ func newLimits() *limits {
 		responses: quota.NewPool(gatewayQuotaBytes, connectionQuotaBytes),
 		scans:     quota.NewPool(maxScanCount, maxConnectionScanCount),
 
+		partialResults:     quota.NewPool(gatewayQuotaBytes, connectionQuotaBytes),
 		decodedRequests:    quota.NewPool(gatewayQuotaBytes, connectionQuotaBytes),
 		healthRequests:     quota.NewPool(gatewayQuotaBytes, connectionQuotaBytes),
 		reflectionRequests: quota.NewPool(gatewayQuotaBytes, connectionQuotaBytes),

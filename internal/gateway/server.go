@@ -59,7 +59,7 @@ func NewServer(config Config) *Server {
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(api.MaxRequestBytes),
 		grpc.ForceServerCodecV2(meteringCodec{encoding.GetCodecV2(proto.Name)}),
-		grpc.ChainUnaryInterceptor(convertUnaryError, meterResponse),
+		grpc.ChainUnaryInterceptor(convertUnaryError, meterResponse, meterPartialResult),
 		grpc.ChainStreamInterceptor(convertStreamError, limitScans),
 	}
 	if config.TLS != nil {
