@@ -9,6 +9,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/eventloop"
 	"github.com/handoffdb/handoffdb/internal/indexset"
 	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/wirescan"
 )
 
 const (
@@ -152,8 +153,19 @@ func (h *host) forwardCall(c *call, route *api.Route) {
 	h.sendToPeer(route.LeaderId, env.ClassData, &api.PeerMessage{PartitionId: partitionID, Body: &api.PeerMessage_Call{Call: forwarded}})
 }
 
+// estimateRequestMemory includes the decoded operations of a request that has many, since they
+// can take 30 times their encoded size.
+func estimateRequestMemory(request *api.Request) (byteCount int) {
+	statement, commit := request.GetStatement(), request.GetCommit()
+	operationCount := len(statement.GetMutations()) + len(statement.GetKeys()) + len(commit.GetMutations()) + len(commit.GetConditions())
+	if overheadBytes := operationCount * wirescan.MessageBytes; overheadBytes >= wirescan.MinMeteredBytes {
+		byteCount = overheadBytes
+	}
+	return byteCount + request.SizeVT()
+}
+
 func (r *replica) handleCall(c *call) {
-	c.replica, c.byteCount = r, c.request.SizeVT()
+	c.replica, c.byteCount = r, estimateRequestMemory(c.request)
 	r.host.AddRequestBytes(c.byteCount)
 	r.calls.Add(c)
 	r.dispatchCall(c)

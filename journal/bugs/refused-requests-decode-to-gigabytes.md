@@ -15,7 +15,7 @@ a struct of over 100.
 
 The same mistake was in a node that waits for its cluster, which had no quota, and in the gateway's `Scan`, health and
 reflection calls, which read up to 4 MiB each without one. The gateway's codec now yields only bytes, so no service can
-skip the quota.
+skip the quota. A request that waits for a lock outlasts these quotas, so its loop counts its decoded operations too.
 
 **Cost.** On the payment path, one more pass over the fields of each request, and in a gateway one more copy of it.
 The reproduction's memory grew by 17 MiB on the node's port and 48 MiB in the gateway (one run).
