@@ -14,9 +14,11 @@ import (
 func (c *testCluster) recoverFromNode1() {
 	c.t.Helper()
 	c.requireSuccess(errors.Join(c.Kill(2), c.Kill(3), os.RemoveAll(c.getDataDirectory(2)), os.RemoveAll(c.getDataDirectory(3)), c.Restart(1), c.Restart(2), c.Restart(3)))
-	c.waitUntil("a recovery succeeds", func() bool {
-		return c.newCommand("partition", "recover", "--accept-loss").Run() == nil
+	c.waitUntil("both partitions and the metadata report their loss", func() bool {
+		plan, err := c.admin.PlanRecovery(c.ctx, nil)
+		return err == nil && len(plan.Partitions) == 3
 	})
+	c.runCommand("partition", "recover", "--accept-loss")
 	c.waitUntilHealthy()
 }
 
