@@ -107,7 +107,7 @@ func newRecoveryReport(plan *admin.RecoveryPlan, isRecovered bool) recoveryRepor
 			id, id == api.MetadataPartitionID, newRangeFields(p.Partition), p.HasLoss(), p.LostVoters, p.SourceID, p.IsEmpty,
 		})
 	}
-	for _, transaction := range plan.ListTransactions() {
+	for _, transaction := range slices.Concat(plan.ListTransactions(), plan.ListUnconfirmedCommits()) {
 		report.Transactions = append(report.Transactions, incompleteTransaction{transaction.ID.String(), transaction.Participants, transaction.States})
 	}
 	return report

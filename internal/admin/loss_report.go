@@ -74,7 +74,11 @@ func (a *Admin) readIncompleteTransactions(ctx context.Context, plan *RecoveryPl
 			return fmt.Errorf("list the transactions of partition %d: %w", partitionID, err)
 		}
 		for _, record := range response.GetIncomplete().GetTransactions() {
-			plan.addTransaction(partitionID, record)
+			if record.State != api.UnconfirmedState {
+				plan.addTransaction(partitionID, record)
+			} else if recovery := plan.findResumption(partitionID); recovery != nil && recovery.SourceID == nodeID {
+				plan.unconfirmed = append(plan.unconfirmed, &IncompleteTransaction{api.TransactionID(record.Id), record.Participants, map[uint64]string{partitionID: record.State}})
+			}
 		}
 		plan.purgedBefore = max(plan.purgedBefore, response.GetIncomplete().GetPurgedBefore())
 		query.Cursor = response.GetIncomplete().GetCursor()
@@ -98,6 +102,10 @@ func (p *RecoveryPlan) addTransaction(partitionID uint64, record *api.Incomplete
 func (p *RecoveryPlan) ListTransactions() []*IncompleteTransaction {
 	return slices.SortedFunc(maps.Values(p.transactions), func(a, b *IncompleteTransaction) int { return bytes.Compare(a.ID[:], b.ID[:]) })
 }
+
+// ListUnconfirmedCommits returns the commits on one partition that the recovery applies whole,
+// although they may have been reported as aborted.
+func (p *RecoveryPlan) ListUnconfirmedCommits() []*IncompleteTransaction { return p.unconfirmed }
 
 func (p *PartitionRecovery) mayLoseRows() bool {
 	return p.HasLoss() && p.Partition.Id != api.MetadataPartitionID

@@ -33,8 +33,10 @@ type RecoveryPlan struct {
 	Partitions []*PartitionRecovery
 
 	transactions map[api.TransactionID]*IncompleteTransaction
-	survey       *survey
-	lostNodeIDs  []uint64
+	// unconfirmed holds the commits on one partition that may have been reported as aborted.
+	unconfirmed []*IncompleteTransaction
+	survey      *survey
+	lostNodeIDs []uint64
 	// purgedBefore is the highest of the partitions whose records were read.
 	purgedBefore int64
 }

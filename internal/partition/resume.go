@@ -73,7 +73,22 @@ func (h *host) listIncomplete(request *api.ListIncomplete) *api.Response {
 			}
 		}
 	}
-	return &api.Response{Incomplete: r.state.ListIncomplete(request, hasLoss, unapplied)}
+	page := r.state.ListIncomplete(request, hasLoss, unapplied)
+	if len(request.Cursor) == 0 && hasLoss(r.id) && (r.leader == nil || !r.canReachQuorum()) {
+		page.Transactions = append(page.Transactions, r.listUnconfirmedCommits()...)
+	}
+	return &api.Response{Incomplete: page}
+}
+
+// listUnconfirmedCommits returns the commits that a resumption would apply, although a
+// later leader may have replaced them with aborts.
+func (r *replica) listUnconfirmedCommits() (commits []*api.IncompleteTransaction) {
+	for _, entry := range r.log.listAfter(r.getAppliedIndex()) {
+		if decoded, _ := decodeEntry(entry); decoded.Index > r.log.commit && decoded.Command.GetCommit() != nil {
+			commits = append(commits, &api.IncompleteTransaction{Id: decoded.Command.GetCommit().Id, Participants: []uint64{r.id}, State: api.UnconfirmedState})
+		}
+	}
+	return commits
 }
 
 func (r *replica) isInstalling() bool { return r.incoming != nil && r.incoming.isInstalling }

@@ -36,6 +36,13 @@ func (h *host) applyResumption(resumption *api.ResumePartition, state *storage.P
 		if decoded.Partition = nil; decoded.Command.GetSplit() != nil {
 			decoded.Command = nil
 		}
+		// A later leader may have replaced this abort with the transaction's commit.
+		if finish := decoded.Command.GetFinish(); resumption.LostBefore != 0 && decoded.Index > log.commit && finish != nil && !finish.Outcome.IsCommitted() {
+			finish.Outcome = api.NewLostOutcome(nil)
+			if prepared := state.GetPrepared(api.TransactionID(finish.TransactionId)); prepared != nil {
+				finish.Outcome.Participants = prepared.Record.Participants
+			}
+		}
 		state.Apply(decoded, h.Loop.Now())
 	}
 	h.store.Resume(state, append([]*api.Descriptor{resumption.Partition}, resumption.Children...), resumption.LostBefore, h.Loop.Now())
