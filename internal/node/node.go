@@ -169,14 +169,6 @@ func (n *Node) HandlePeerDisconnect(nodeID uint64) {
 	})
 }
 
-// StartShutdownDrain moves all leaders away, until the process ends.
-func (n *Node) StartShutdownDrain() {
-	n.loop.Post(func() {
-		n.isStopping = true
-		n.announceDrain()
-	})
-}
-
 // GetLeaderCount returns the number of partitions that the node leads.
 func (n *Node) GetLeaderCount() int { return n.replicas.GetLeaderCount() }
 

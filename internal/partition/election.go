@@ -231,14 +231,15 @@ func (r *replica) shouldIgnoreLeader(message *pb.Message) bool {
 }
 
 // campaignIfAsked starts the election of a planned switch once the whole handoff
-// has arrived. It skips the pre-vote.
+// has arrived. It skips the pre-vote. A stopping node leaves the handoff to the other
+// voters, since it could consume it and exit before its own seal.
 func (r *replica) campaignIfAsked() {
 	request := r.takeOver
 	if request == nil || request.Term == r.log.term && r.log.getTerm(request.SealIndex) != request.Term {
 		return
 	}
 	r.takeOver = nil
-	if request.Term == r.log.term && r.role != raft.StateCandidate && !r.isBelowFloor(r.log.getLastPosition()) {
+	if request.Term == r.log.term && r.role != raft.StateCandidate && !r.isBelowFloor(r.log.getLastPosition()) && !r.host.set.isStopping.Load() {
 		r.election.failoverTerm = 0
 		r.expectLeader(r.host.set.NodeID)
 		r.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(r.leaderID), Term: new(request.Term)})

@@ -60,6 +60,7 @@ type host struct {
 	deferral      outcomeDeferral
 	permits       permitWindow
 	switches      switchScheduler
+	drain         drainTracker
 	spareBuffers  [][]byte
 	commitDecoder api.CommitDecoder
 	// snapshotReads and snapshotWrites are separate, since each may wait for the disk.
@@ -88,6 +89,7 @@ func newHost(set *Set) *host {
 		lastCallID: set.Runtime.GetRandom() >> 1, relays: make(map[uint64]*call), sendWindows: make(map[uint64]*sendWindow),
 	}
 	h.switches = switchScheduler{nodeID: set.NodeID, loopCount: set.LoopCount, settings: &set.Settings, loop: h.Loop, metrics: set.Metrics}
+	h.drain.handoffsByPartitionID = make(map[uint64]trackedHandoff)
 	h.snapshotReads = jobQueue{runInBackground: h.Runtime.Go, post: h.postBulk, maxRunningCount: snapshotReadCount}
 	h.snapshotWrites = jobQueue{runInBackground: h.Runtime.Go, post: h.postBulk, maxRunningCount: snapshotWriteCount}
 	h.prefetches = jobQueue{runInBackground: h.Runtime.Go, post: h.Loop.Post, maxRunningCount: maxPrefetchCount}

@@ -56,6 +56,7 @@ func (l *leader) proposeHandoff(chunk *api.HandoffChunk) {
 		*buffer = chunkBuffer{encoded, l}
 	}
 	l.proposeEntry(&pb.Entry{Data: encoded}, proposal{})
+	l.trackChunk(chunk, l.getLastProposedIndex(), true)
 }
 
 func (l *leader) setCommitAnnouncements(isEnabled bool) {

@@ -39,6 +39,7 @@ type Set struct {
 	hosts []*host
 
 	leaderCount atomic.Int64
+	isStopping  atomic.Bool
 	// checkpointPosition is the log position of the last checkpoint.
 	checkpointPosition atomic.Uint64
 	isCheckpointing    atomic.Bool

@@ -7,6 +7,7 @@ import (
 
 // updateStandby builds a handoff's contexts on its target, one applied chunk at a time.
 func (r *replica) updateStandby(chunk *api.HandoffChunk) {
+	r.trackChunk(chunk, r.getAppliedIndex(), false)
 	if chunk.First {
 		if r.closeStandby(); chunk.TargetId == r.host.set.NodeID {
 			r.standby = txn.NewManager(&r.host.Resources, r.state)

@@ -5,45 +5,41 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/node"
 	"github.com/handoffdb/handoffdb/internal/transport"
 )
 
 const (
-	// drainTimeout is how long a drain may go without moving a leader. Its total
-	// time grows with the open transactions, so that is not limited.
-	drainTimeout      = 10 * time.Second
 	drainPollInterval = 5 * time.Millisecond
-	// redirectGracePeriod lets the redirects reach clients, and lets the new leaders
-	// commit their first entries with this node's acknowledgement.
-	redirectGracePeriod = 250 * time.Millisecond
 	// successorTimeout is how long a ping shows that its sender is alive.
 	successorTimeout = time.Second
 )
 
 // Drain hands the node's leaders to other nodes, before the process exits. It
-// returns once there are none, no peer could take them, or none has moved for
-// drainTimeout.
+// returns once the drain is complete or has timed out, or no peer could take the leaders.
 func (s *Server) Drain() {
 	startTime := time.Now()
 	s.logger.Info("draining", "leader_count", s.node.GetLeaderCount())
-	s.node.StartShutdownDrain()
+	drain := s.node.StartShutdownDrain()
 	if s.gateway != nil {
 		var stopping sync.WaitGroup
 		defer stopping.Wait()
 		stopping.Go(func() { s.gateway.Stop(gatewayGracePeriod) })
 	}
-	lowestCount, progressTime := s.node.GetLeaderCount(), startTime
-	for ; s.node.GetLeaderCount() > 0; time.Sleep(drainPollInterval) {
-		if count := s.node.GetLeaderCount(); count < lowestCount {
-			lowestCount, progressTime = count, time.Now()
-		}
-		if hasSuccessor := !s.successors.isEmpty(); !hasSuccessor || time.Since(progressTime) > drainTimeout {
+	var busyDuration time.Duration
+	for ; ; time.Sleep(drainPollInterval) {
+		elapsed, hasSuccessor := time.Since(startTime), !s.successors.isEmpty()
+		switch state := drain.PollState(elapsed); {
+		case state == node.DrainComplete:
+			s.logger.Info("drained", "duration", busyDuration)
+			return
+		case state == node.DrainTimedOut || state == node.DrainRunning && !hasSuccessor:
 			s.logger.Warn("drain is incomplete", "leader_count", s.node.GetLeaderCount(), "has_successor", hasSuccessor)
 			return
+		case state == node.DrainRunning:
+			busyDuration = elapsed
 		}
 	}
-	s.logger.Info("drained", "duration", time.Since(startTime))
-	time.Sleep(redirectGracePeriod)
 }
 
 // successorSet tracks the peers that could take over leaders.
