@@ -3,6 +3,7 @@ package partition
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"sync/atomic"
 	"time"
 
@@ -45,6 +46,16 @@ func getAcquireSource(c *call) acquireSource {
 	return acquireSource{c.getConnection(), c.request.GetAcquirePermits().GetStale()}
 }
 
+// sourceState describes the queued requests of one acquireSource.
+type sourceState struct{ pendingCount, lastRound int }
+
+// queuedAcquire is an AcquirePermits in a queue. A connection has at most one in each round, so
+// connections take turns however many requests they send.
+type queuedAcquire struct {
+	*call
+	round int
+}
+
 // permitWindow bounds the work in progress on one event loop. See journal/admission.md.
 //
 // That work is the queued requests, the unapplied proposals and the unused grants, so a slow
@@ -70,10 +81,10 @@ type permitWindow struct {
 	minLatencies  [2]time.Duration
 	periodEndTime time.Duration
 
-	// requests and staleRequests hold the unanswered AcquirePermits, oldest first.
-	requests, staleRequests []*call
-	// pendingCounts counts them, and has no entry of 0.
-	pendingCounts map[acquireSource]int
+	// requests and staleRequests hold the unanswered AcquirePermits, by round and then by age.
+	requests, staleRequests []queuedAcquire
+	// sources holds those that have a queued request.
+	sources map[acquireSource]sourceState
 	// grantTime is when requests was last served or empty.
 	grantTime time.Duration
 	hasTimer  bool
@@ -145,29 +156,39 @@ func (w *permitWindow) describeWindow(response *api.Response) {
 }
 
 // handleAcquire grants nothing to a request that gets no response, or that exceeds
-// maxPendingAcquireCount. The queues are served in order, so each request delays all later ones.
+// maxPendingAcquireCount.
 func (w *permitWindow) handleAcquire(c *call) {
-	source := getAcquireSource(c)
-	if c.request.Id == 0 || w.pendingCounts[source] >= maxPendingAcquireCount {
+	if c.request.Id == 0 || w.sources[getAcquireSource(c)].pendingCount >= maxPendingAcquireCount {
 		c.Respond(&api.Response{})
 		return
 	}
-	if w.pendingCounts == nil {
-		w.pendingCounts = map[acquireSource]int{}
-	}
-	w.pendingCounts[source]++
 	acquire := c.request.GetAcquirePermits()
 	c.arrivalTime = w.loop.Now()
 	w.metrics.Add(metrics.RequestsShed, int64(acquire.GetRefusedCount()))
 	if acquire.GetStale() {
-		w.staleRequests = append(w.staleRequests, c)
+		w.insertRequest(&w.staleRequests, c)
 		return
 	}
 	if len(w.requests) == 0 {
 		w.grantTime = w.loop.Now()
 	}
-	w.requests = append(w.requests, c)
+	w.insertRequest(&w.requests, c)
 	w.waitingCount += int(acquire.GetCount())
+}
+
+// insertRequest adds c to the first round after the current one that lacks its connection.
+func (w *permitWindow) insertRequest(requests *[]queuedAcquire, c *call) {
+	if w.sources == nil {
+		w.sources = map[acquireSource]sourceState{}
+	}
+	source, queue := getAcquireSource(c), *requests
+	state := w.sources[source]
+	if len(queue) > 0 {
+		state.lastRound = max(state.lastRound, queue[0].round)
+	}
+	round := state.lastRound + 1
+	w.sources[source] = sourceState{state.pendingCount + 1, round}
+	*requests = slices.Insert(queue, sort.Search(len(queue), func(index int) bool { return queue[index].round > round }), queuedAcquire{c, round})
 }
 
 // grantPermits runs at the end of each turn. Stale calls get only the lowest quarter of the
@@ -213,7 +234,7 @@ func (w *permitWindow) grantPermits() {
 //
 // The count of a request in a long queue is out of date, so its client gets minGrantCount
 // permits, also for its next calls. The window counts those only when they are used.
-func (w *permitWindow) serveRequests(requests *[]*call, freeCount int, timeout time.Duration) {
+func (w *permitWindow) serveRequests(requests *[]queuedAcquire, freeCount int, timeout time.Duration) {
 	share, answeredCount := max(freeCount/max(len(*requests), 1), minGrantCount), 0
 	for _, c := range *requests {
 		acquire, count := c.request.GetAcquirePermits(), 0
@@ -230,9 +251,11 @@ func (w *permitWindow) serveRequests(requests *[]*call, freeCount int, timeout t
 		}
 		c.Respond(&api.Response{GrantedPermitCount: uint32(count)})
 		answeredCount++
-		source := getAcquireSource(c)
-		if w.pendingCounts[source]--; w.pendingCounts[source] == 0 {
-			delete(w.pendingCounts, source)
+		source := getAcquireSource(c.call)
+		if state := w.sources[source]; state.pendingCount > 1 {
+			w.sources[source] = sourceState{state.pendingCount - 1, state.lastRound}
+		} else {
+			delete(w.sources, source)
 		}
 	}
 	*requests = slices.Delete(*requests, 0, answeredCount)

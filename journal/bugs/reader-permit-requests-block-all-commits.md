@@ -11,9 +11,14 @@ one is answered at once without a permit, and one without an ID is ignored. A re
 since the placement controller moves leaders by it. `count` got no limit: any value that a real client can send
 exceeds the window as well.
 
-**Cost.** One map update per request, only while a window is full. A reader's refusals are missing from
+That limit alone failed with 50 such connections per node: 14 commits failed in 10 s. Connections therefore also take
+turns, with one request each per round. None failed then, and the slowest took 88 ms (one run each).
+
+**Cost.** One map update and one sorted insertion per request, only while a window is full. A reader's refusals are missing from
 `requests_shed_total`. The reproduction had 1,523 commits, the slowest in 24 ms (one run).
 
-**Not solved.** By reading, hundreds of such connections still lengthen the queue, as that many busy clients do.
+**Not solved.** 500 such connections per node act like 500 busy clients: 8 of 58 commits failed, on four contended CPUs.
+Demoting a connection that leaves its permits unused was not tried. A real client does so too while it waits for
+another loop, and a hostile one could spend them on trivial reads.
 
-**Test.** `TestUnusedPermitRequestsOfOneConnectionDoNotStarveAnother` in `internal/partition`.
+**Tests.** `TestUnusedPermitRequestsOfOneConnectionDoNotStarveAnother` and `TestConnectionsTakeTurnsForPermits` in `internal/partition`.
