@@ -196,13 +196,11 @@ func (c *requestCheck) checkCommit(commit *Commit) {
 	}
 }
 
+// hasDuplicate sorts a copy of ids, which stays on the stack for a payment's few participants.
 func hasDuplicate(ids []uint64) bool {
-	for index, id := range ids {
-		if slices.Contains(ids[:index], id) {
-			return true
-		}
-	}
-	return false
+	sorted := append(make([]uint64, 0, 8), ids...)
+	slices.Sort(sorted)
+	return len(slices.Compact(sorted)) < len(ids)
 }
 
 func (c *requestCheck) checkRelease(release *Release) {

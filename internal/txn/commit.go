@@ -263,7 +263,12 @@ func (m *Manager) checkCommittedOutcome(c *context, outcome *api.Outcome) error 
 		return fmt.Errorf("commit timestamp is %d, expected %d to %d", outcome.Timestamp, low, high)
 	}
 	// Only the listed participants apply their writes, and the home keeps the outcome only for them.
-	isOmitted := func(partitionID uint64) bool { return !slices.Contains(outcome.Participants, partitionID) }
+	listedIDs := append(make([]uint64, 0, 8), outcome.Participants...)
+	slices.Sort(listedIDs)
+	isOmitted := func(partitionID uint64) bool {
+		_, isListed := slices.BinarySearch(listedIDs, partitionID)
+		return !isListed
+	}
 	if slices.ContainsFunc(c.participants, isOmitted) {
 		return fmt.Errorf("participants are %v, expected all of %v", outcome.Participants, c.participants)
 	}
