@@ -40,7 +40,12 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 	if m.rejectIfSplit(call) || m.rejectIfFenced(call) {
 		return
 	}
-	if c != nil && header.Sequence < c.sequence {
+	// No token describes both statements, so none may commit.
+	isInConflict := c != nil && api.AreStatementsInConflict(header.Sequence, c.sequence)
+	if isInConflict && c.state == stateOpen {
+		m.abort(c, api.AbortCause_ABORT_CAUSE_SETTLED)
+	}
+	if isInConflict || c != nil && header.Sequence < c.sequence {
 		call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID,
 			"transaction %s is at sequence %d, so request %d is stale", id, c.sequence, header.Sequence))
 		return
