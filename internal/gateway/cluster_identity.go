@@ -15,7 +15,8 @@ import (
 const ClusterIdentityHeader = "handoffdb-cluster-identity"
 
 // getClientOfCall returns the node's client, unless the call names another cluster. The
-// code is then UNAVAILABLE, so that the caller turns to another gateway.
+// code is then UNAVAILABLE, so that the caller turns to another gateway. A malformed identity
+// gets it too, since INVALID_ARGUMENT would state that the transaction has aborted.
 func (c Config) getClientOfCall(ctx context.Context) (*client.Client, error) {
 	database, err := c.GetClient(ctx)
 	if err != nil {
@@ -28,7 +29,7 @@ func (c Config) getClientOfCall(ctx context.Context) (*client.Client, error) {
 		}
 		expected, err := api.ParseClusterIdentity(text)
 		if err != nil {
-			return nil, status.Errorf(codes.InvalidArgument, "header %s: %v", ClusterIdentityHeader, err)
+			return nil, status.Errorf(codes.Unavailable, "header %s: %v", ClusterIdentityHeader, err)
 		}
 		return nil, status.Errorf(codes.Unavailable, "the gateway belongs to another cluster: it has identity %q, expected %q", actual, expected)
 	}
