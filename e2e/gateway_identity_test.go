@@ -20,7 +20,8 @@ func TestGatewayRefusesCallsForAnotherCluster(t *testing.T) {
 		expected codes.Code
 	}{
 		{"0123456789abcdef0123456789abcdef", codes.Unavailable},
-		{"wallet", codes.InvalidArgument},
+		{"wallet", codes.Unavailable},
+		{"", codes.Unavailable},
 		{string(c.store.GetClusterIdentity()), codes.OK},
 	} {
 		ctx := metadata.AppendToOutgoingContext(c.ctx, gateway.ClusterIdentityHeader, testCase.identity)
