@@ -4,7 +4,7 @@
 // Create one Client per process with Connect, and run transactions with
 // Client.Run. The client follows leader switches, failovers and splits by itself.
 //
-// A transaction that returns nil has committed. One that returns an
+// A transaction that returns nil or ErrCommitted has committed. One that returns an
 // *OutcomeUnknownError may have committed, and Client.GetStatus tells. After any
 // other error it has no effects.
 //

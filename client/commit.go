@@ -41,7 +41,8 @@ type commitState struct {
 // It returns nil once the transaction is durable on a majority of the replicas of
 // each partition. While a partition is unavailable, it waits, unless another one
 // refuses to prepare for that reason. If ctx ends after the commit was sent, it
-// returns an *OutcomeUnknownError. After any other error the transaction has no effects.
+// returns an *OutcomeUnknownError. After any other error the transaction has no effects,
+// except that a second Commit of a committed transaction returns ErrCommitted.
 func (t *Txn) Commit(ctx context.Context, operations ...Operation) error {
 	if err := t.Apply(ctx, operations...); err != nil {
 		return err
@@ -206,7 +207,7 @@ func (t *Txn) finishCommitted() {
 		}
 		t.client.router.SendOneWay(p.span.Id, finish)
 	}
-	_ = t.end(errEnded) // end returns its argument.
+	_ = t.end(ErrCommitted) // end returns its argument.
 }
 
 // abort ends a transaction that is certain not to commit, and returns err.

@@ -26,8 +26,8 @@ import (
 // clients accept by default.
 const maxDetachedResultBytes = 4<<20 - 2*MaxTokenBytes
 
-// ErrCommitted reports a statement, or an invalid or changed commit, of a detached
-// transaction that has committed.
+// ErrCommitted reports a call of a Txn that has committed. For a detached transaction,
+// that is a statement, or an invalid or changed commit.
 var ErrCommitted = errors.New("transaction has already committed")
 
 // BeginDetached starts a transaction that any Client of the cluster can continue,

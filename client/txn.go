@@ -19,7 +19,7 @@ const (
 	firstPageRows = 256
 )
 
-// errEnded is the result of using a transaction after Commit or Rollback.
+// errEnded is the result of using a transaction after Rollback.
 var errEnded = &InvalidError{"transaction has already ended"}
 
 // Value is the result of reading a key.
