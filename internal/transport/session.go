@@ -161,7 +161,7 @@ type Acceptor struct {
 	Local Identity
 	// TLS, if set, is required of every connection.
 	TLS *tls.Config
-	// Authorize, if set, may refuse a TLS connection.
+	// Authorize, if set, may refuse a TLS connection. isPeer is set if the dialer claims to be a node.
 	Authorize func(state *tls.ConnectionState, isPeer bool) error
 	// Gate, if set, may refuse a dialer that is a node.
 	Gate Gate
@@ -219,7 +219,7 @@ func (a *Acceptor) receiveHello(s *session) (version int, err error) {
 		return 0, err
 	}
 	if state := getTLSState(s.stream); state != nil && a.Authorize != nil {
-		if err := a.Authorize(state, s.hello.Kind == kindPeer); err != nil {
+		if err := a.Authorize(state, s.hello.Kind == kindPeer || s.hello.Source.NodeID != 0); err != nil {
 			return 0, &RefusedError{Reason: err.Error()}
 		}
 	}
