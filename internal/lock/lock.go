@@ -79,6 +79,8 @@ type Owner[T any] struct {
 	ID       api.TransactionID
 	// IsCommitting marks an owner whose commit may already be acknowledged.
 	IsCommitting bool
+	// IsYielding makes the next CheckRead wait outside the queues, so that it delays no other request.
+	IsYielding bool
 
 	thin   thinLocks
 	holds  []*hold[T]

@@ -25,6 +25,8 @@ type waiter[T any] struct {
 	isUpgrade bool
 	// isRead marks a request from CheckRead.
 	isRead bool
+	// isYielding marks a read that is only a dependent. It does not keep its entry in the table.
+	isYielding bool
 
 	// dependency is the set of dependents that holds the request, or nil.
 	dependency *indexset.Set[*waiter[T]]
@@ -81,7 +83,9 @@ func (t *Table[T]) CancelWait(owner *Owner[T]) {
 	}
 	owner.waiter = nil
 	t.waiterCount--
-	request.setDependency(nil)
+	if request.setDependency(nil); request.isYielding {
+		return
+	}
 	if request.lock.IsRange {
 		t.rangeWaiters.remove(request.node)
 	} else if request.entry.queue.remove(request.lock.Mode, owner) {
@@ -105,9 +109,12 @@ func (t *Table[T]) PopWoken() *Owner[T] {
 
 // IsBehindWaiter reports whether an older request precedes the queued request of
 // owner, or waits for the same holders. Every deadlock contains an owner for which
-// neither is true, and that waits for a younger holder.
+// neither is true, and that waits for a younger holder. A yielding read is behind all requests.
 func (t *Table[T]) IsBehindWaiter(owner *Owner[T]) bool {
 	request := owner.waiter
+	if request.isYielding {
+		return true
+	}
 	if e, mode := request.entry, request.lock.Mode; e != nil {
 		for _, older := range slices.Backward(e.queue[mode][:e.queue.countOlder(mode, owner)]) {
 			if request.isRead || !older.waiter.isRead {
@@ -124,7 +131,7 @@ func (t *Table[T]) enqueueIfBlocked(request *waiter[T]) (isBlocked bool) {
 		return false
 	}
 	owner := request.owner
-	if queued := owner.waiter; queued == nil || queued.isRead != request.isRead || !queued.lock.equals(request.lock) {
+	if queued := owner.waiter; queued == nil || queued.isYielding || request.isYielding || queued.isRead != request.isRead || !queued.lock.equals(request.lock) {
 		t.CancelWait(owner)
 		t.enqueue(*request)
 	}
@@ -135,7 +142,9 @@ func (t *Table[T]) enqueueIfBlocked(request *waiter[T]) (isBlocked bool) {
 func (t *Table[T]) enqueue(request waiter[T]) {
 	owner, lock := request.owner, request.lock
 	owner.waiter = &request
-	t.waiterCount++
+	if t.waiterCount++; request.isYielding {
+		return
+	}
 	if lock.IsRange {
 		request.node = &rangeNode[T]{owner: owner, lock: lock}
 		t.rangeWaiters.add(request.node)

@@ -55,7 +55,7 @@ func (t *Table[T]) Acquire(owner *Owner[T], lock Lock) bool {
 // transaction, and otherwise queues owner as Acquire does. Only committing
 // owners block it, because the read is ordered before all others.
 func (t *Table[T]) CheckRead(owner *Owner[T], lock Lock) bool {
-	return !t.enqueueIfBlocked(&waiter[T]{owner: owner, lock: lock, entry: t.findEntry(lock), isRead: true})
+	return !t.enqueueIfBlocked(&waiter[T]{owner: owner, lock: lock, entry: t.findEntry(lock), isRead: true, isYielding: owner.IsYielding})
 }
 
 // Restore grants a lock that owner held under a previous leader.

@@ -109,6 +109,7 @@ func (m *Manager) sweepPrepared(prepared []*context) {
 			}
 			continue
 		}
+		c.resumeSnapshotWaiters()
 		if next == nil || c.resolution.startTime < next.resolution.startTime {
 			next = c
 		}

@@ -43,6 +43,8 @@ func (m *Manager) startRead(call Call, isConfirmed bool, scan *pendingPage) {
 	} else if c.call != nil && (m.waitingReadCount > maxWaitingReadCount || m.IsMemoryFull()) {
 		m.waitingReadCount--
 		m.shedWaitingRead(m.takeCall(c))
+	} else {
+		m.reviewRead(c, readWait{maxHolderAge: initialMaxHolderAge})
 	}
 }
 

@@ -80,12 +80,14 @@ func (m *Manager) waitForWriters(call Call, scope snapshotScope, resume func()) 
 	return true
 }
 
-// resumeSnapshotWaiters follows the apply of the outcome of c.
+// resumeSnapshotWaiters follows the apply of the outcome of c, or the detection of an outage
+// that blocks c, for which the waiters are refused.
 func (c *context) resumeSnapshotWaiters() {
-	for _, resume := range c.snapshotWaiters {
+	waiters := c.snapshotWaiters
+	c.snapshotWaiters = nil
+	for _, resume := range waiters {
 		resume()
 	}
-	c.snapshotWaiters = nil
 }
 
 func (m *Manager) refuseIfAnyBlocked(call Call, holders []*context) (isRefused bool) {

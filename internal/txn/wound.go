@@ -44,13 +44,14 @@ func (m *Manager) scheduleWound(c *context, delay time.Duration) {
 
 // woundBlockers ends a wait of c that has lasted for woundDelay, if it can. An older
 // prepared holder is resolved, which frees its locks at once if only its Finish was lost.
+// A read outside a transaction wounds nothing.
 func (m *Manager) woundBlockers(c *context) {
 	hasWounded, blockers := false, m.listWoundCandidates(c)
 	for _, blocker := range blockers {
 		switch {
 		case blocker.state == stateOpen && blocker.isExpired(m.Loop.Now()):
 			m.abort(blocker, api.AbortCause_ABORT_CAUSE_TIMEOUT)
-		case c.IsOlderThan(&blocker.Owner):
+		case c.IsLinked() && c.IsOlderThan(&blocker.Owner):
 			hasWounded = m.woundHolder(blocker) || hasWounded
 		case blocker.state == statePrepared:
 			m.resolvePrepared(blocker, false)

@@ -1,0 +1,63 @@
+package txn
+
+import "time"
+
+// A read outside a transaction needs an instant at which no prepared transaction holds its keys.
+// Later writers queue behind it, or overlapping ones would starve it. While it waits for a slow
+// holder, it yields instead: it lets them pass. See journal/bugs/reader-scan-aborts-prepared-payment.md.
+
+// initialMaxHolderAge exceeds the time for which a transaction is usually prepared.
+const initialMaxHolderAge = 50 * time.Millisecond
+
+// readWait is the state of a waiting read between two reviews.
+type readWait struct {
+	// maxHolderAge is how long a holder is prepared before it is slow. It doubles whenever
+	// others have succeeded a slow holder, so the read completes even if all are slow.
+	maxHolderAge time.Duration
+	// slowHolder is not nil while the read yields.
+	slowHolder *context
+}
+
+// reviewRead repeats itself for as long as the read of c waits.
+func (m *Manager) reviewRead(c *context, wait readWait) {
+	if c.call == nil {
+		return
+	}
+	timeout := getRequestTimeout(c.call)
+	isAbandoned := timeout != 0 && m.Loop.Now()-c.call.GetArrivalTime() > timeout
+	if isAbandoned || wait.slowHolder != nil && m.refuseIfBlocked(c.call, wait.slowHolder) {
+		m.waitingReadCount--
+		m.respond(c, nil)
+		return
+	}
+	if wait.slowHolder != nil && wait.slowHolder.state != statePrepared {
+		wait = readWait{maxHolderAge: min(2*wait.maxHolderAge, abandonedDelay)}
+	}
+	if wait.slowHolder == nil {
+		wait.slowHolder = m.findSlowHolder(c, wait.maxHolderAge)
+	}
+	delay := woundDelay
+	if wait.slowHolder != nil {
+		delay = retryInterval
+		m.resolvePrepared(wait.slowHolder, false)
+	}
+	m.scheduleReview(c, wait, delay)
+	if isYielding := wait.slowHolder != nil; isYielding != c.IsYielding {
+		c.IsYielding = isYielding
+		m.executeCall(c)
+	}
+}
+
+func (m *Manager) scheduleReview(c *context, wait readWait, delay time.Duration) {
+	m.Loop.After(delay, m.skipIfFrozen(func() { m.reviewRead(c, wait) }))
+}
+
+// findSlowHolder returns a blocker of c that has been prepared for at least maxAge, or nil.
+func (m *Manager) findSlowHolder(c *context, maxAge time.Duration) *context {
+	for holder := range m.locks.ListBlockers(&c.Owner) {
+		if holder.Value.state == statePrepared && m.Loop.Now()-m.partition.GetPrepared(holder.ID).Time >= maxAge {
+			return holder.Value
+		}
+	}
+	return nil
+}
