@@ -167,6 +167,7 @@ type Manager struct {
 	pendingPinCount  int
 	cutsBySnapshotID map[uint64]*cutCoordinator
 	holds            holdState
+	clockSurvey      clockSurvey
 	// proposalCount counts the unapplied proposals.
 	proposalCount int
 

@@ -126,6 +126,8 @@ func (m *Manager) readSnapshot(call Call, read *api.Read, isRepeated bool) {
 	case read.Timestamp > m.getMaxTimestamp():
 		call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID,
 			"timestamp is %d, expected %d to %d", read.Timestamp, pin.Timestamp, m.getMaxTimestamp()))
+	case !m.verifyTimestamp(timestamp):
+		m.shedCall(call, fmt.Sprintf("timestamp %d is ahead of all clocks that partition %d knows", timestamp, m.id))
 	case m.partition.State.Clock < timestamp:
 		m.propose(&api.Command{Body: &api.Command_AdvanceClock{AdvanceClock: timestamp}}, func(storage.Effects) { retry() })
 	case len(read.Keys) == 0 && read.Range == nil:
