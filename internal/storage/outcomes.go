@@ -97,6 +97,30 @@ func (p *Partition) preloadOutcomeFilter() {
 	}
 }
 
+// BoundCommittedStartTimes returns a time that the start time of no commit exceeds. It ignores
+// the refusals of IDs that start after wallTime, unless there are too many such outcomes to read.
+func (p *Partition) BoundCommittedStartTimes(wallTime int64) int64 {
+	bound := max(wallTime, p.State.PurgedBefore)
+	if p.State.LatestStartTime <= bound {
+		return p.State.LatestStartTime
+	}
+	scan := outcomeScan{p.store.engine, p.listOutcomeSpans(bound+1, math.MaxInt64)}
+	raiseBound := func(id api.TransactionID, outcome *api.Outcome, _ bool) {
+		if outcome.IsCommitted() {
+			bound = max(bound, id.StartTime())
+		}
+	}
+	if !scan.visitPage(maxPreloadedCount, maxVisitedBytes, raiseBound) {
+		return p.State.LatestStartTime
+	}
+	for _, outcome := range p.outcomes.unsaved {
+		if outcome.id.StartTime() > bound {
+			raiseBound(outcome.id, decodeOutcomeBody(outcome.id, p.outcomes.getBody(outcome)), false)
+		}
+	}
+	return bound
+}
+
 // GetOutcome returns the recorded outcome of id, or nil. For a recent transaction without
 // one, it seldom reads the engine.
 func (p *Partition) GetOutcome(id api.TransactionID) *api.Outcome {

@@ -59,6 +59,6 @@ func (m *Manager) discardForeignContexts() {
 // getStartTimeBound exceeds the start time of every transaction whose effects are in the
 // rows. After a split, that holds for the highest bound of the two halves.
 func (m *Manager) getStartTimeBound() int64 {
-	state := m.partition.State
-	return max(min(state.LatestStartTime, math.MaxInt64-1)+1, state.Restore.GetBoundary().GetStartTime())
+	latestTime := m.partition.BoundCommittedStartTimes(m.Runtime.GetWallTime())
+	return max(min(latestTime, math.MaxInt64-1)+1, m.partition.State.Restore.GetBoundary().GetStartTime())
 }
