@@ -72,13 +72,13 @@ func (m *Manager) refuseLateStatements(id api.TransactionID, outcome *api.Outcom
 	}
 }
 
-// queryHomes aborts those of holders whose home partition has logged an abort. It covers
-// the transactions without idle expiry, which a status query or a gateway's rollback
-// aborts without knowing all their participants.
+// queryHomes aborts those of holders whose home partition has ended them. A status query or a
+// gateway's rollback aborts without knowing all participants. An open context is no part
+// of a commit either, so that of a committed transaction is from a late statement.
 func (m *Manager) queryHomes(holders []*context) {
 	now, queryCount := m.Loop.Now(), 0
 	for _, c := range holders {
-		isIdle := c.state == stateOpen && !c.expiresWhenIdle && now-c.activityTime >= homeQueryInterval
+		isIdle := c.state == stateOpen && now-c.activityTime >= homeQueryInterval
 		if !isIdle || now < c.homeQueryTime || c.ID.HomePartitionID() == m.id {
 			continue
 		}
@@ -88,7 +88,8 @@ func (m *Manager) queryHomes(holders []*context) {
 		c.homeQueryTime = now + homeQueryInterval
 		request := &api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: c.ID[:]}}}
 		m.replica.CallPartition(c.ID.HomePartitionID(), request, func(response *api.Response) {
-			if !m.isFrozen && c.state == stateOpen && response.Outcome.GetState() == api.TransactionState_TRANSACTION_STATE_ABORTED {
+			hasEnded := response.Outcome.IsFinal() || response.Outcome.GetState() == api.TransactionState_TRANSACTION_STATE_EXPIRED
+			if !m.isFrozen && c.state == stateOpen && hasEnded {
 				m.abort(c, api.AbortCause_ABORT_CAUSE_SETTLED)
 				m.runWoken()
 			}

@@ -1,0 +1,24 @@
+package txn
+
+import (
+	"testing"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+func TestIdleHolderEndsOnceItsHomeHasEnded(t *testing.T) {
+	for _, state := range []api.TransactionState{aborted, committed, expired} {
+		for _, expiresWhenIdle := range []bool{false, true} {
+			f := newFixture(t)
+			holder, id := f.begin(), api.NewTransactionID(f.GetWallTime(), f.GetRandom(), 2)
+			holder.header.Id, holder.header.ExpiresWhenIdle = id[:], expiresWhenIdle
+			holder.putRow("a", "1")
+			f.advanceTime(retryInterval)
+			waiter := f.requireWaiting(f.begin().commit(newPut("a", "2")))
+			f.advanceTime(2 * homeQueryInterval)
+			if f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{State: state}}); !waiter.response.GetOutcome().IsCommitted() {
+				t.Errorf("home state %s, expiresWhenIdle %t: response is {%v}, expected a commit", state, expiresWhenIdle, waiter.response)
+			}
+		}
+	}
+}
