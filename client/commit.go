@@ -189,6 +189,7 @@ func (t *Txn) finishCommitted() {
 			t.commitTimestamp = max(t.commitTimestamp, p.vote.Timestamp)
 		}
 	}
+	t.fenceLateStatements()
 	participantIDs := t.outcome.GetParticipants()
 	var finish *api.Request
 	for _, p := range t.participants {
@@ -208,6 +209,15 @@ func (t *Txn) finishCommitted() {
 		t.client.router.SendOneWay(p.span.Id, finish)
 	}
 	_ = t.end(ErrCommitted) // end returns its argument.
+}
+
+// fenceLateStatements follows a read-only commit, which leaves no record that would refuse them.
+func (t *Txn) fenceLateStatements() {
+	for _, p := range t.participants {
+		if p.needsFence && p.call.Request.GetCommit().GetReadOnly() {
+			t.client.releaser.addRelease(p.span, t.newRelease(true))
+		}
+	}
 }
 
 // abort ends a transaction that is certain not to commit, and returns err.
