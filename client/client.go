@@ -51,6 +51,7 @@ type Client struct {
 	router   *router.Router
 	renewer  renewer
 	releaser releaser
+	unpinner releaser
 	counters counters
 	// background bounds the client's background tasks, and ends in Close.
 	background     context.Context
@@ -75,6 +76,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	c.counters.aborts = map[string]uint64{}
 	c.renewer.client = c
 	c.releaser.client, c.releaser.openBatches = c, map[spanKey]*releaseBatch{}
+	c.unpinner.client, c.unpinner.openBatches = c, map[spanKey]*releaseBatch{}
 	return c, nil
 }
 

@@ -27,6 +27,8 @@ const (
 // releaser follows the one-way Finish of each aborted transaction by a Release, which it
 // repeats until a leader acknowledges it. It sends one request per partition and round, and
 // its task runs only while it has work. See journal/client.md.
+//
+// A second one repeats the Unpin of each closed snapshot, which thus delays no Release.
 type releaser struct {
 	client *Client
 
@@ -50,15 +52,18 @@ func newSpanKey(span *api.Descriptor) spanKey {
 	return spanKey{span.Id, span.RangeGeneration, string(span.End)}
 }
 
-// pendingRelease is an aborted transaction that may have contexts on a span.
+// pendingRelease is an aborted transaction that may have contexts on a span, or a closed
+// snapshot that may have pins there.
 type pendingRelease struct {
 	id TransactionID
-	// The contexts have expired by the monotonic time deadline.
+	// snapshotID is 0 for a transaction.
+	snapshotID uint64
+	// The contexts or pins have expired by the monotonic time deadline.
 	deadline   time.Duration
 	needsFence bool
 }
 
-// releaseBatch is the content of one Release.
+// releaseBatch is the content of one Release or Unpin.
 type releaseBatch struct {
 	span     *api.Descriptor
 	releases []pendingRelease
@@ -85,7 +90,7 @@ func (r *releaser) enqueueLocked(span *api.Descriptor, releases ...pendingReleas
 	key := newSpanKey(span)
 	for _, release := range releases[:min(len(releases), maxPendingReleases-r.pendingCount)] {
 		batch := r.openBatches[key]
-		if batch == nil || len(batch.releases) == api.MaxReleaseIDs {
+		if batch == nil || len(batch.releases) == api.MaxReleaseIDs || release.snapshotID != 0 {
 			batch = &releaseBatch{span: span}
 			r.queue, r.openBatches[key] = append(r.queue, batch), batch
 		}
@@ -139,6 +144,11 @@ func (b *releaseBatch) removeExpired(now time.Duration) (removedCount int) {
 }
 
 func (b *releaseBatch) newRequest() *api.Request {
+	request := &api.Request{PartitionId: b.span.Id, RangeGeneration: b.span.RangeGeneration}
+	if snapshotID := b.releases[0].snapshotID; snapshotID != 0 {
+		request.Body = newUnpinRequest(snapshotID).Body
+		return request
+	}
 	body := &api.Release{}
 	for index := range b.releases {
 		if release := &b.releases[index]; release.needsFence {
@@ -147,7 +157,8 @@ func (b *releaseBatch) newRequest() *api.Request {
 			body.TransactionIds = append(body.TransactionIds, release.id[:])
 		}
 	}
-	return &api.Request{PartitionId: b.span.Id, RangeGeneration: b.span.RangeGeneration, Body: &api.Request_Release{Release: body}}
+	request.Body = &api.Request_Release{Release: body}
+	return request
 }
 
 // sendBatches runs one round.

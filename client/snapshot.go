@@ -15,8 +15,10 @@ import (
 // Snapshot is a read-only view of a key range at one instant. It takes no locks
 // and survives leader changes.
 type Snapshot struct {
-	client   *Client
-	bounds   *api.Descriptor
+	client *Client
+	bounds *api.Descriptor
+	// spans are the partitions before the first pin. Their children inherit it, even outside bounds.
+	spans    []*api.Descriptor
 	view     readView
 	timeout  time.Duration
 	isClosed atomic.Bool
@@ -40,6 +42,13 @@ func (c *Client) OpenSnapshot(ctx context.Context, start, end []byte, options ..
 		bounds:  &api.Descriptor{Start: bytes.Clone(start), End: bytes.Clone(end)},
 		view:    readView{snapshotID: max(c.platform.GetRandom(), 1)},
 		timeout: timeout,
+	}
+	if api.IsBeforeEnd(start, end) {
+		spans, err := c.router.LookupRange(ctx, start, end, 0)
+		if err != nil {
+			return nil, convertResponseError(err)
+		}
+		s.spans = spans
 	}
 	minClock, maxClock, err := s.pinPartitions(ctx)
 	if s.view.timestamp = maxClock; err == nil && minClock < maxClock {
@@ -124,10 +133,20 @@ func (s *Snapshot) Scan(ctx context.Context, start, end []byte) iter.Seq2[Row, e
 	}
 }
 
-// Close releases the snapshot. It does not block.
+// Close releases the snapshot. It does not block. The Client repeats the release in the
+// background, until it is acknowledged or the Client is closed.
 func (s *Snapshot) Close() {
-	if !s.isClosed.Swap(true) {
-		unpin := &api.Request{Body: &api.Request_Unpin{Unpin: &api.Unpin{SnapshotId: s.view.snapshotID}}}
-		s.client.router.SendOneWayToRange(s.bounds.Start, s.bounds.End, unpin)
+	if s.isClosed.Swap(true) {
+		return
 	}
+	c, unpin := s.client, newUnpinRequest(s.view.snapshotID)
+	release := pendingRelease{snapshotID: s.view.snapshotID, deadline: c.platform.GetMonotonicTime() + s.timeout}
+	for _, span := range s.spans {
+		c.router.SendOneWayToRange(span.Start, span.End, unpin)
+		c.unpinner.addRelease(span, release)
+	}
+}
+
+func newUnpinRequest(snapshotID uint64) *api.Request {
+	return &api.Request{Body: &api.Request_Unpin{Unpin: &api.Unpin{SnapshotId: snapshotID}}}
 }

@@ -185,9 +185,14 @@ func (m *Manager) handlePin(call Call, pin *api.Pin) {
 	})
 }
 
+// handleUnpin acknowledges only if no later leader of the request's range has the pin. The
+// one-way copy of an Unpin has no range generation.
 func (m *Manager) handleUnpin(call Call, unpin *api.Unpin) {
+	if call.GetRequest().RangeGeneration != 0 && m.rejectIfSplit(call) {
+		return
+	}
 	if m.partition.GetPin(unpin.SnapshotId) == nil && m.pendingPinCount == 0 {
-		call.Respond(&api.Response{})
+		m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{}) })
 		return
 	}
 	m.propose(&api.Command{Body: &api.Command_Unpin{Unpin: unpin}}, func(storage.Effects) {
