@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os/signal"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -55,6 +57,8 @@ func getCopyContext(ctx context.Context, command *cobra.Command) context.Context
 // runConnected connects to the cluster that the flags name and calls action, both
 // within --timeout.
 func runConnected[Connection io.Closer](command *cobra.Command, connect func(context.Context, client.Config) (Connection, error), action func(context.Context, Connection) error) error {
+	// A closed output must fail the write instead, so that action releases its locks and snapshots.
+	signal.Ignore(syscall.SIGPIPE)
 	config, err := getClientConfig()
 	if err != nil {
 		return err
