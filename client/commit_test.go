@@ -64,7 +64,9 @@ func TestCommitFinishesAtMaximumPrepareTimestamp(t *testing.T) {
 			s.Errorf("home partition is %d, expected 1", home)
 		}
 		txn.Rollback()
-		checkErrorType[*InvalidError](s, txn.Commit(s.ctx))
+		if err := txn.Commit(s.ctx); !errors.Is(err, ErrCommitted) {
+			s.Errorf("the second Commit returned %v, expected %v", err, ErrCommitted)
+		}
 	})
 }
 
