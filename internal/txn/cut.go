@@ -108,6 +108,7 @@ func (m *Manager) completePin(call Call) {
 
 // sweepCuts forgets the cuts of closed snapshots.
 func (m *Manager) sweepCuts() {
+	maps.DeleteFunc(m.holds.surveyTimes, func(_ uint64, surveyTime time.Duration) bool { return m.Loop.Now()-surveyTime >= maxSwitchDelay })
 	maps.DeleteFunc(m.cutsBySnapshotID, func(snapshotID uint64, k *cutCoordinator) bool {
 		return k.call == nil && m.partition.GetPin(snapshotID) == nil
 	})
@@ -125,6 +126,8 @@ func (m *Manager) closeCuts() {
 func (k *cutCoordinator) finish(response *api.Response) {
 	k.call.Respond(response)
 	k.call, k.held, k.surveyed = nil, nil, make(map[uint64]*cutTarget)
+	// This also resumes a switch that has waited for the cut.
+	k.replica.ExpediteProposals()
 }
 
 func (k *cutCoordinator) startAttempt() {

@@ -15,6 +15,8 @@ const (
 	// maxJoinDelay is how long a commit may have waited before no further hold begins
 	// ahead of it. Overlapping holds would otherwise starve it.
 	maxJoinDelay = 5 * time.Millisecond
+	// maxSwitchDelay bounds how long a cut keeps a planned switch from starting its handoff.
+	maxSwitchDelay = time.Second
 	// holdLifetime is how long a hold is remembered. It outlasts the rounds of its attempt.
 	holdLifetime = 3 * maxRoundTimeout
 )
@@ -35,6 +37,8 @@ type commitHold struct {
 type holdState struct {
 	// bySnapshotID has the holds of the last holdLifetime, oldest first.
 	bySnapshotID map[uint64][]*commitHold
+	// surveyTimes has, by snapshot ID, the latest survey that no logged cut has followed.
+	surveyTimes map[uint64]time.Duration
 	// active holds delay commits, and queued ones begin after those commits.
 	active, queued []*commitHold
 	// waiters continue the delayed commits, of which the first arrived at waitStartTime.
@@ -75,6 +79,7 @@ func (m *Manager) handleCut(request *api.Cut, respond func(*api.CutReply)) {
 	case m.isFrozen:
 		respond(&api.CutReply{})
 	case request.Step == api.CutStep_CUT_STEP_SURVEY:
+		m.recordSurvey(request.SnapshotId)
 		m.replica.ConfirmLeadership(func() { respond(m.describeCut(request)) })
 	case request.Step == api.CutStep_CUT_STEP_HOLD:
 		m.requestHold(request, respond)
@@ -85,6 +90,33 @@ func (m *Manager) handleCut(request *api.Cut, respond func(*api.CutReply)) {
 	default:
 		respond(&api.CutReply{})
 	}
+}
+
+func (m *Manager) recordSurvey(snapshotID uint64) {
+	if m.holds.surveyTimes == nil {
+		m.holds.surveyTimes = make(map[uint64]time.Duration)
+	}
+	m.holds.surveyTimes[snapshotID] = m.Loop.Now()
+}
+
+// DelaysSwitch reports whether a switch that began at startTime should wait for an earlier
+// cut. A new leader fails the attempt, so frequent switches would otherwise starve the snapshot.
+func (m *Manager) DelaysSwitch(startTime time.Duration) bool {
+	now := m.Loop.Now()
+	isAwaited := func(cutTime time.Duration) bool {
+		return cutTime <= startTime+maxJoinDelay && now-cutTime < maxSwitchDelay
+	}
+	for _, surveyTime := range m.holds.surveyTimes {
+		if isAwaited(surveyTime) {
+			return true
+		}
+	}
+	for _, k := range m.cutsBySnapshotID {
+		if k.call != nil && isAwaited(k.call.GetArrivalTime()) {
+			return true
+		}
+	}
+	return false
 }
 
 // describeCut answers request from the applied state.
@@ -171,6 +203,7 @@ func (m *Manager) releaseHold(request *api.Cut, respond func(*api.CutReply)) {
 		respond(&api.CutReply{})
 	default:
 		m.propose(&api.Command{Body: &api.Command_Cut{Cut: &api.CutRecord{SnapshotId: request.SnapshotId, Timestamp: request.Timestamp}}}, func(storage.Effects) {
+			delete(m.holds.surveyTimes, request.SnapshotId)
 			respond(&api.CutReply{Accepted: request.Timestamp >= hold.minTimestamp})
 		})
 	}
