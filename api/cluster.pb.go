@@ -935,9 +935,15 @@ type RecoveryReply struct {
 	// As in RaftMessage.
 	LaggingVoters []uint64 `protobuf:"varint,11,rep,packed,name=lagging_voters,json=laggingVoters,proto3" json:"lagging_voters,omitempty"`
 	// The newest process of each replica's node that the sender knows.
-	Processes     []*NodeProcess `protobuf:"bytes,15,rep,name=processes,proto3" json:"processes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Processes []*NodeProcess `protobuf:"bytes,15,rep,name=processes,proto3" json:"processes,omitempty"`
+	// What the sender knows of each replica.
+	Progress []*ReplicaProgress `protobuf:"bytes,16,rep,name=progress,proto3" json:"progress,omitempty"`
+	// Echoes the probe, once the sender has synced it. Builds without format version 3 omit it.
+	RecoveryCount *uint64 `protobuf:"varint,17,opt,name=recovery_count,json=recoveryCount,proto3,oneof" json:"recovery_count,omitempty"`
+	// marked accounts for the sender's own recoveries up to this count.
+	CheckedRecoveryCount uint64 `protobuf:"varint,18,opt,name=checked_recovery_count,json=checkedRecoveryCount,proto3" json:"checked_recovery_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RecoveryReply) Reset() {
@@ -1054,6 +1060,90 @@ func (x *RecoveryReply) GetProcesses() []*NodeProcess {
 	return nil
 }
 
+func (x *RecoveryReply) GetProgress() []*ReplicaProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *RecoveryReply) GetRecoveryCount() uint64 {
+	if x != nil && x.RecoveryCount != nil {
+		return *x.RecoveryCount
+	}
+	return 0
+}
+
+func (x *RecoveryReply) GetCheckedRecoveryCount() uint64 {
+	if x != nil {
+		return x.CheckedRecoveryCount
+	}
+	return 0
+}
+
+// What a replica has made durable. Only the loss of its disk can lower either value.
+type ReplicaProgress struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The replica has had the committed entries up to here.
+	HeldIndex uint64 `protobuf:"varint,2,opt,name=held_index,json=heldIndex,proto3" json:"held_index,omitempty"`
+	// Increases each time that the replica recovers.
+	RecoveryCount uint64 `protobuf:"varint,3,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaProgress) Reset() {
+	*x = ReplicaProgress{}
+	mi := &file_cluster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaProgress) ProtoMessage() {}
+
+func (x *ReplicaProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaProgress.ProtoReflect.Descriptor instead.
+func (*ReplicaProgress) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ReplicaProgress) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *ReplicaProgress) GetHeldIndex() uint64 {
+	if x != nil {
+		return x.HeldIndex
+	}
+	return 0
+}
+
+func (x *ReplicaProgress) GetRecoveryCount() uint64 {
+	if x != nil {
+		return x.RecoveryCount
+	}
+	return 0
+}
+
 // One run of a node. Runs are ordered by epoch, then by incarnation.
 type NodeProcess struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1066,7 +1156,7 @@ type NodeProcess struct {
 
 func (x *NodeProcess) Reset() {
 	*x = NodeProcess{}
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1168,7 @@ func (x *NodeProcess) String() string {
 func (*NodeProcess) ProtoMessage() {}
 
 func (x *NodeProcess) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1181,7 @@ func (x *NodeProcess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeProcess.ProtoReflect.Descriptor instead.
 func (*NodeProcess) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NodeProcess) GetNodeId() uint64 {
@@ -1155,7 +1245,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1257,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1270,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaStatus) GetRoute() *Route {
@@ -1322,7 +1412,7 @@ type FollowerLag struct {
 
 func (x *FollowerLag) Reset() {
 	*x = FollowerLag{}
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1424,7 @@ func (x *FollowerLag) String() string {
 func (*FollowerLag) ProtoMessage() {}
 
 func (x *FollowerLag) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1437,7 @@ func (x *FollowerLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowerLag.ProtoReflect.Descriptor instead.
 func (*FollowerLag) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FollowerLag) GetNodeId() uint64 {
@@ -1386,7 +1476,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1488,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1501,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Takeover) GetAgeUs() int64 {
@@ -1454,7 +1544,7 @@ type ActivitySample struct {
 
 func (x *ActivitySample) Reset() {
 	*x = ActivitySample{}
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1556,7 @@ func (x *ActivitySample) String() string {
 func (*ActivitySample) ProtoMessage() {}
 
 func (x *ActivitySample) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1569,7 @@ func (x *ActivitySample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivitySample.ProtoReflect.Descriptor instead.
 func (*ActivitySample) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ActivitySample) GetUnixSecond() int64 {
@@ -1573,7 +1663,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1675,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1688,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeStatus) GetNode() *NodeInfo {
@@ -1761,7 +1851,7 @@ type RecoveryLock struct {
 
 func (x *RecoveryLock) Reset() {
 	*x = RecoveryLock{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1863,7 @@ func (x *RecoveryLock) String() string {
 func (*RecoveryLock) ProtoMessage() {}
 
 func (x *RecoveryLock) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1876,7 @@ func (x *RecoveryLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryLock.ProtoReflect.Descriptor instead.
 func (*RecoveryLock) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecoveryLock) GetVersion() uint64 {
@@ -1814,7 +1904,7 @@ type LockRecovery struct {
 
 func (x *LockRecovery) Reset() {
 	*x = LockRecovery{}
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1916,7 @@ func (x *LockRecovery) String() string {
 func (*LockRecovery) ProtoMessage() {}
 
 func (x *LockRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1929,7 @@ func (x *LockRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecovery.ProtoReflect.Descriptor instead.
 func (*LockRecovery) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LockRecovery) GetRunId() uint64 {
@@ -1878,7 +1968,7 @@ type ResumePartition struct {
 
 func (x *ResumePartition) Reset() {
 	*x = ResumePartition{}
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +1980,7 @@ func (x *ResumePartition) String() string {
 func (*ResumePartition) ProtoMessage() {}
 
 func (x *ResumePartition) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +1993,7 @@ func (x *ResumePartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumePartition.ProtoReflect.Descriptor instead.
 func (*ResumePartition) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ResumePartition) GetPartition() *Descriptor {
@@ -1957,7 +2047,7 @@ type AcceptLoss struct {
 
 func (x *AcceptLoss) Reset() {
 	*x = AcceptLoss{}
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2059,7 @@ func (x *AcceptLoss) String() string {
 func (*AcceptLoss) ProtoMessage() {}
 
 func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2072,7 @@ func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLoss.ProtoReflect.Descriptor instead.
 func (*AcceptLoss) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 // Ends the wait of the node's recovering replicas for voters that will never return.
@@ -1995,7 +2085,7 @@ type AbandonVoters struct {
 
 func (x *AbandonVoters) Reset() {
 	*x = AbandonVoters{}
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2097,7 @@ func (x *AbandonVoters) String() string {
 func (*AbandonVoters) ProtoMessage() {}
 
 func (x *AbandonVoters) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2110,7 @@ func (x *AbandonVoters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonVoters.ProtoReflect.Descriptor instead.
 func (*AbandonVoters) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AbandonVoters) GetNodeIds() []uint64 {
@@ -2048,7 +2138,7 @@ type ListIncomplete struct {
 
 func (x *ListIncomplete) Reset() {
 	*x = ListIncomplete{}
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2150,7 @@ func (x *ListIncomplete) String() string {
 func (*ListIncomplete) ProtoMessage() {}
 
 func (x *ListIncomplete) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2163,7 @@ func (x *ListIncomplete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIncomplete.ProtoReflect.Descriptor instead.
 func (*ListIncomplete) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListIncomplete) GetPartitionId() uint64 {
@@ -2117,7 +2207,7 @@ type IncompleteTransactions struct {
 
 func (x *IncompleteTransactions) Reset() {
 	*x = IncompleteTransactions{}
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2129,7 +2219,7 @@ func (x *IncompleteTransactions) String() string {
 func (*IncompleteTransactions) ProtoMessage() {}
 
 func (x *IncompleteTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2142,7 +2232,7 @@ func (x *IncompleteTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncompleteTransactions.ProtoReflect.Descriptor instead.
 func (*IncompleteTransactions) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{23}
+	return file_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *IncompleteTransactions) GetTransactions() []*IncompleteTransaction {
@@ -2179,7 +2269,7 @@ type IncompleteTransaction struct {
 
 func (x *IncompleteTransaction) Reset() {
 	*x = IncompleteTransaction{}
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2281,7 @@ func (x *IncompleteTransaction) String() string {
 func (*IncompleteTransaction) ProtoMessage() {}
 
 func (x *IncompleteTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2294,7 @@ func (x *IncompleteTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncompleteTransaction.ProtoReflect.Descriptor instead.
 func (*IncompleteTransaction) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{24}
+	return file_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *IncompleteTransaction) GetId() []byte {
@@ -2285,7 +2375,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xd0\x03\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xfd\x04\n" +
 	"\rRecoveryReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12*\n" +
@@ -2300,8 +2390,17 @@ const file_cluster_proto_rawDesc = "" +
 	"held_index\x18\n" +
 	" \x01(\x04R\theldIndex\x12%\n" +
 	"\x0elagging_voters\x18\v \x03(\x04R\rlaggingVoters\x124\n" +
-	"\tprocesses\x18\x0f \x03(\v2\x16.handoffdb.NodeProcessR\tprocessesB\t\n" +
-	"\a_marked\"^\n" +
+	"\tprocesses\x18\x0f \x03(\v2\x16.handoffdb.NodeProcessR\tprocesses\x126\n" +
+	"\bprogress\x18\x10 \x03(\v2\x1a.handoffdb.ReplicaProgressR\bprogress\x12*\n" +
+	"\x0erecovery_count\x18\x11 \x01(\x04H\x01R\rrecoveryCount\x88\x01\x01\x124\n" +
+	"\x16checked_recovery_count\x18\x12 \x01(\x04R\x14checkedRecoveryCountB\t\n" +
+	"\a_markedB\x11\n" +
+	"\x0f_recovery_count\"p\n" +
+	"\x0fReplicaProgress\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
+	"\n" +
+	"held_index\x18\x02 \x01(\x04R\theldIndex\x12%\n" +
+	"\x0erecovery_count\x18\x03 \x01(\x04R\rrecoveryCount\"^\n" +
 	"\vNodeProcess\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12 \n" +
@@ -2447,7 +2546,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_cluster_proto_goTypes = []any{
 	(MemberState)(0),               // 0: handoffdb.MemberState
 	(ReplicaState)(0),              // 1: handoffdb.ReplicaState
@@ -2464,22 +2563,23 @@ var file_cluster_proto_goTypes = []any{
 	(*LeaderHint)(nil),             // 12: handoffdb.LeaderHint
 	(*LogPosition)(nil),            // 13: handoffdb.LogPosition
 	(*RecoveryReply)(nil),          // 14: handoffdb.RecoveryReply
-	(*NodeProcess)(nil),            // 15: handoffdb.NodeProcess
-	(*ReplicaStatus)(nil),          // 16: handoffdb.ReplicaStatus
-	(*FollowerLag)(nil),            // 17: handoffdb.FollowerLag
-	(*Takeover)(nil),               // 18: handoffdb.Takeover
-	(*ActivitySample)(nil),         // 19: handoffdb.ActivitySample
-	(*NodeStatus)(nil),             // 20: handoffdb.NodeStatus
-	(*RecoveryLock)(nil),           // 21: handoffdb.RecoveryLock
-	(*LockRecovery)(nil),           // 22: handoffdb.LockRecovery
-	(*ResumePartition)(nil),        // 23: handoffdb.ResumePartition
-	(*AcceptLoss)(nil),             // 24: handoffdb.AcceptLoss
-	(*AbandonVoters)(nil),          // 25: handoffdb.AbandonVoters
-	(*ListIncomplete)(nil),         // 26: handoffdb.ListIncomplete
-	(*IncompleteTransactions)(nil), // 27: handoffdb.IncompleteTransactions
-	(*IncompleteTransaction)(nil),  // 28: handoffdb.IncompleteTransaction
-	nil,                            // 29: handoffdb.NodeStatus.CountersEntry
-	nil,                            // 30: handoffdb.ListIncomplete.ClocksEntry
+	(*ReplicaProgress)(nil),        // 15: handoffdb.ReplicaProgress
+	(*NodeProcess)(nil),            // 16: handoffdb.NodeProcess
+	(*ReplicaStatus)(nil),          // 17: handoffdb.ReplicaStatus
+	(*FollowerLag)(nil),            // 18: handoffdb.FollowerLag
+	(*Takeover)(nil),               // 19: handoffdb.Takeover
+	(*ActivitySample)(nil),         // 20: handoffdb.ActivitySample
+	(*NodeStatus)(nil),             // 21: handoffdb.NodeStatus
+	(*RecoveryLock)(nil),           // 22: handoffdb.RecoveryLock
+	(*LockRecovery)(nil),           // 23: handoffdb.LockRecovery
+	(*ResumePartition)(nil),        // 24: handoffdb.ResumePartition
+	(*AcceptLoss)(nil),             // 25: handoffdb.AcceptLoss
+	(*AbandonVoters)(nil),          // 26: handoffdb.AbandonVoters
+	(*ListIncomplete)(nil),         // 27: handoffdb.ListIncomplete
+	(*IncompleteTransactions)(nil), // 28: handoffdb.IncompleteTransactions
+	(*IncompleteTransaction)(nil),  // 29: handoffdb.IncompleteTransaction
+	nil,                            // 30: handoffdb.NodeStatus.CountersEntry
+	nil,                            // 31: handoffdb.ListIncomplete.ClocksEntry
 }
 var file_cluster_proto_depIdxs = []int32{
 	4,  // 0: handoffdb.Route.partition:type_name -> handoffdb.Descriptor
@@ -2492,30 +2592,31 @@ var file_cluster_proto_depIdxs = []int32{
 	13, // 7: handoffdb.RecoveryReply.last:type_name -> handoffdb.LogPosition
 	4,  // 8: handoffdb.RecoveryReply.partition:type_name -> handoffdb.Descriptor
 	4,  // 9: handoffdb.RecoveryReply.pending:type_name -> handoffdb.Descriptor
-	15, // 10: handoffdb.RecoveryReply.processes:type_name -> handoffdb.NodeProcess
-	5,  // 11: handoffdb.ReplicaStatus.route:type_name -> handoffdb.Route
-	1,  // 12: handoffdb.ReplicaStatus.state:type_name -> handoffdb.ReplicaState
-	18, // 13: handoffdb.ReplicaStatus.takeover:type_name -> handoffdb.Takeover
-	14, // 14: handoffdb.ReplicaStatus.log:type_name -> handoffdb.RecoveryReply
-	17, // 15: handoffdb.ReplicaStatus.follower_lags:type_name -> handoffdb.FollowerLag
-	2,  // 16: handoffdb.Takeover.kind:type_name -> handoffdb.TakeoverKind
-	6,  // 17: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
-	16, // 18: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
-	29, // 19: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
-	10, // 20: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
-	3,  // 21: handoffdb.NodeStatus.disk_state:type_name -> handoffdb.DiskState
-	19, // 22: handoffdb.NodeStatus.activity:type_name -> handoffdb.ActivitySample
-	21, // 23: handoffdb.NodeStatus.recovery_lock:type_name -> handoffdb.RecoveryLock
-	4,  // 24: handoffdb.ResumePartition.partition:type_name -> handoffdb.Descriptor
-	13, // 25: handoffdb.ResumePartition.last:type_name -> handoffdb.LogPosition
-	4,  // 26: handoffdb.ResumePartition.children:type_name -> handoffdb.Descriptor
-	30, // 27: handoffdb.ListIncomplete.clocks:type_name -> handoffdb.ListIncomplete.ClocksEntry
-	28, // 28: handoffdb.IncompleteTransactions.transactions:type_name -> handoffdb.IncompleteTransaction
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	16, // 10: handoffdb.RecoveryReply.processes:type_name -> handoffdb.NodeProcess
+	15, // 11: handoffdb.RecoveryReply.progress:type_name -> handoffdb.ReplicaProgress
+	5,  // 12: handoffdb.ReplicaStatus.route:type_name -> handoffdb.Route
+	1,  // 13: handoffdb.ReplicaStatus.state:type_name -> handoffdb.ReplicaState
+	19, // 14: handoffdb.ReplicaStatus.takeover:type_name -> handoffdb.Takeover
+	14, // 15: handoffdb.ReplicaStatus.log:type_name -> handoffdb.RecoveryReply
+	18, // 16: handoffdb.ReplicaStatus.follower_lags:type_name -> handoffdb.FollowerLag
+	2,  // 17: handoffdb.Takeover.kind:type_name -> handoffdb.TakeoverKind
+	6,  // 18: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
+	17, // 19: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
+	30, // 20: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
+	10, // 21: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
+	3,  // 22: handoffdb.NodeStatus.disk_state:type_name -> handoffdb.DiskState
+	20, // 23: handoffdb.NodeStatus.activity:type_name -> handoffdb.ActivitySample
+	22, // 24: handoffdb.NodeStatus.recovery_lock:type_name -> handoffdb.RecoveryLock
+	4,  // 25: handoffdb.ResumePartition.partition:type_name -> handoffdb.Descriptor
+	13, // 26: handoffdb.ResumePartition.last:type_name -> handoffdb.LogPosition
+	4,  // 27: handoffdb.ResumePartition.children:type_name -> handoffdb.Descriptor
+	31, // 28: handoffdb.ListIncomplete.clocks:type_name -> handoffdb.ListIncomplete.ClocksEntry
+	29, // 29: handoffdb.IncompleteTransactions.transactions:type_name -> handoffdb.IncompleteTransaction
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2524,15 +2625,15 @@ func file_cluster_proto_init() {
 		return
 	}
 	file_cluster_proto_msgTypes[10].OneofWrappers = []any{}
-	file_cluster_proto_msgTypes[12].OneofWrappers = []any{}
-	file_cluster_proto_msgTypes[22].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[13].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

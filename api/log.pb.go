@@ -1432,7 +1432,11 @@ type LogRecord struct {
 	// An index that all replicas have. It only limits what is retained for them.
 	ReplicatedIndex uint64 `protobuf:"varint,9,opt,name=replicated_index,json=replicatedIndex,proto3" json:"replicated_index,omitempty"`
 	// The replica may lack entries that it has acknowledged.
-	Marked        bool `protobuf:"varint,10,opt,name=marked,proto3" json:"marked,omitempty"`
+	Marked bool `protobuf:"varint,10,opt,name=marked,proto3" json:"marked,omitempty"`
+	// What the replica knows of each replica. Earlier builds ignore this field and the next.
+	Progress []*ReplicaProgress `protobuf:"bytes,11,rep,name=progress,proto3" json:"progress,omitempty"`
+	// The count of the replica's last recovery.
+	RecoveryCount *uint64 `protobuf:"varint,12,opt,name=recovery_count,json=recoveryCount,proto3,oneof" json:"recovery_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1535,6 +1539,20 @@ func (x *LogRecord) GetMarked() bool {
 		return x.Marked
 	}
 	return false
+}
+
+func (x *LogRecord) GetProgress() []*ReplicaProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *LogRecord) GetRecoveryCount() uint64 {
+	if x != nil && x.RecoveryCount != nil {
+		return *x.RecoveryCount
+	}
+	return 0
 }
 
 // The payload of one record of the write-ahead log.
@@ -1701,7 +1719,7 @@ const file_log_proto_rawDesc = "" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\rconfiguration\x18\x02 \x01(\bR\rconfiguration\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xc3\x02\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xba\x03\n" +
 	"\tLogRecord\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1714,7 +1732,10 @@ const file_log_proto_rawDesc = "" +
 	"\rprevious_term\x18\b \x01(\x04R\fpreviousTerm\x12)\n" +
 	"\x10replicated_index\x18\t \x01(\x04R\x0freplicatedIndex\x12\x16\n" +
 	"\x06marked\x18\n" +
-	" \x01(\bR\x06marked\"h\n" +
+	" \x01(\bR\x06marked\x126\n" +
+	"\bprogress\x18\v \x03(\v2\x1a.handoffdb.ReplicaProgressR\bprogress\x12*\n" +
+	"\x0erecovery_count\x18\f \x01(\x04H\x00R\rrecoveryCount\x88\x01\x01B\x11\n" +
+	"\x0f_recovery_count\"h\n" +
 	"\bLogBatch\x12.\n" +
 	"\arecords\x18\x01 \x03(\v2\x14.handoffdb.LogRecordR\arecords\x12\x1f\n" +
 	"\bdraining\x18\x02 \x01(\bH\x00R\bdraining\x88\x01\x01B\v\n" +
@@ -1762,6 +1783,7 @@ var file_log_proto_goTypes = []any{
 	(AbortCause)(0),             // 25: handoffdb.AbortCause
 	(*Value)(nil),               // 26: handoffdb.Value
 	(*Descriptor)(nil),          // 27: handoffdb.Descriptor
+	(*ReplicaProgress)(nil),     // 28: handoffdb.ReplicaProgress
 }
 var file_log_proto_depIdxs = []int32{
 	2,  // 0: handoffdb.Command.commit:type_name -> handoffdb.TransactionRecord
@@ -1794,12 +1816,13 @@ var file_log_proto_depIdxs = []int32{
 	9,  // 27: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
 	21, // 28: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
 	14, // 29: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
-	15, // 30: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	28, // 30: handoffdb.LogRecord.progress:type_name -> handoffdb.ReplicaProgress
+	15, // 31: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1830,6 +1853,7 @@ func file_log_proto_init() {
 		(*Command_KeptOutcomes)(nil),
 		(*Command_Cut)(nil),
 	}
+	file_log_proto_msgTypes[15].OneofWrappers = []any{}
 	file_log_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

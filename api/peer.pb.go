@@ -373,6 +373,8 @@ type RaftMessage struct {
 	Marked bool `protobuf:"varint,10,opt,name=marked,proto3" json:"marked,omitempty"`
 	// From a leader: the voters that have not caught up since their promotion.
 	LaggingVoters []uint64 `protobuf:"varint,11,rep,packed,name=lagging_voters,json=laggingVoters,proto3" json:"lagging_voters,omitempty"`
+	// From a leader: what it knows of each replica.
+	Progress      []*ReplicaProgress `protobuf:"bytes,14,rep,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +440,13 @@ func (x *RaftMessage) GetMarked() bool {
 func (x *RaftMessage) GetLaggingVoters() []uint64 {
 	if x != nil {
 		return x.LaggingVoters
+	}
+	return nil
+}
+
+func (x *RaftMessage) GetProgress() []*ReplicaProgress {
+	if x != nil {
+		return x.Progress
 	}
 	return nil
 }
@@ -909,9 +918,15 @@ type RecoveryProbe struct {
 	// The sender may lack entries that it has acknowledged.
 	Marked bool `protobuf:"varint,4,opt,name=marked,proto3" json:"marked,omitempty"`
 	// Set if the sender's recovery cannot end because these voters are marked.
-	MarkedVoters  []uint64 `protobuf:"varint,5,rep,packed,name=marked_voters,json=markedVoters,proto3" json:"marked_voters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MarkedVoters []uint64 `protobuf:"varint,5,rep,packed,name=marked_voters,json=markedVoters,proto3" json:"marked_voters,omitempty"`
+	// The count of this recovery, which the receiver must sync. It is 0 until all voters have answered.
+	RecoveryCount uint64 `protobuf:"varint,6,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
+	// What the sender knows of the receiver.
+	ExpectedProgress *ReplicaProgress `protobuf:"bytes,7,opt,name=expected_progress,json=expectedProgress,proto3" json:"expected_progress,omitempty"`
+	// LogRecord.recovery_count of the sender.
+	LoggedRecoveryCount *uint64 `protobuf:"varint,8,opt,name=logged_recovery_count,json=loggedRecoveryCount,proto3,oneof" json:"logged_recovery_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RecoveryProbe) Reset() {
@@ -977,6 +992,27 @@ func (x *RecoveryProbe) GetMarkedVoters() []uint64 {
 		return x.MarkedVoters
 	}
 	return nil
+}
+
+func (x *RecoveryProbe) GetRecoveryCount() uint64 {
+	if x != nil {
+		return x.RecoveryCount
+	}
+	return 0
+}
+
+func (x *RecoveryProbe) GetExpectedProgress() *ReplicaProgress {
+	if x != nil {
+		return x.ExpectedProgress
+	}
+	return nil
+}
+
+func (x *RecoveryProbe) GetLoggedRecoveryCount() uint64 {
+	if x != nil && x.LoggedRecoveryCount != nil {
+		return *x.LoggedRecoveryCount
+	}
+	return 0
 }
 
 type SnapshotOffer struct {
@@ -1405,14 +1441,15 @@ const file_peer_proto_rawDesc = "" +
 	"purgeReply\x12G\n" +
 	"\x10resumption_query\x18( \x01(\v2\x1a.handoffdb.ResumptionQueryH\x00R\x0fresumptionQuery\x12G\n" +
 	"\x10resumption_reply\x18) \x01(\v2\x1a.handoffdb.ResumptionReplyH\x00R\x0fresumptionReplyB\x06\n" +
-	"\x04body\"\xc2\x01\n" +
+	"\x04body\"\xfa\x01\n" +
 	"\vRaftMessage\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\fR\amessage\x12%\n" +
 	"\x0eprogress_index\x18\x02 \x01(\x04R\rprogressIndex\x12-\n" +
 	"\aentries\x18\x03 \x03(\v2\x13.handoffdb.LogEntryR\aentries\x12\x16\n" +
 	"\x06marked\x18\n" +
 	" \x01(\bR\x06marked\x12%\n" +
-	"\x0elagging_voters\x18\v \x03(\x04R\rlaggingVotersJ\x04\b\x04\x10\x05\"\xc2\x04\n" +
+	"\x0elagging_voters\x18\v \x03(\x04R\rlaggingVoters\x126\n" +
+	"\bprogress\x18\x0e \x03(\v2\x1a.handoffdb.ReplicaProgressR\bprogressJ\x04\b\x04\x10\x05\"\xc2\x04\n" +
 	"\x04Ping\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12)\n" +
@@ -1460,13 +1497,17 @@ const file_peer_proto_rawDesc = "" +
 	"\bTakeOver\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
-	"seal_index\x18\x02 \x01(\x04R\tsealIndex\"\xb3\x01\n" +
+	"seal_index\x18\x02 \x01(\x04R\tsealIndex\"\xf6\x02\n" +
 	"\rRecoveryProbe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12*\n" +
 	"\x04last\x18\x02 \x01(\v2\x16.handoffdb.LogPositionR\x04last\x12#\n" +
 	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\x12\x16\n" +
 	"\x06marked\x18\x04 \x01(\bR\x06marked\x12#\n" +
-	"\rmarked_voters\x18\x05 \x03(\x04R\fmarkedVoters\"\x7f\n" +
+	"\rmarked_voters\x18\x05 \x03(\x04R\fmarkedVoters\x12%\n" +
+	"\x0erecovery_count\x18\x06 \x01(\x04R\rrecoveryCount\x12G\n" +
+	"\x11expected_progress\x18\a \x01(\v2\x1a.handoffdb.ReplicaProgressR\x10expectedProgress\x127\n" +
+	"\x15logged_recovery_count\x18\b \x01(\x04H\x00R\x13loggedRecoveryCount\x88\x01\x01B\x18\n" +
+	"\x16_logged_recovery_count\"\x7f\n" +
 	"\rSnapshotOffer\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x18\n" +
@@ -1530,12 +1571,13 @@ var file_peer_proto_goTypes = []any{
 	(*Descriptor)(nil),      // 15: handoffdb.Descriptor
 	(*Response)(nil),        // 16: handoffdb.Response
 	(*LogEntry)(nil),        // 17: handoffdb.LogEntry
-	(DiskState)(0),          // 18: handoffdb.DiskState
-	(*NodeInfo)(nil),        // 19: handoffdb.NodeInfo
-	(*ClusterUpgrade)(nil),  // 20: handoffdb.ClusterUpgrade
-	(*LogPosition)(nil),     // 21: handoffdb.LogPosition
-	(*Row)(nil),             // 22: handoffdb.Row
-	(*Request)(nil),         // 23: handoffdb.Request
+	(*ReplicaProgress)(nil), // 18: handoffdb.ReplicaProgress
+	(DiskState)(0),          // 19: handoffdb.DiskState
+	(*NodeInfo)(nil),        // 20: handoffdb.NodeInfo
+	(*ClusterUpgrade)(nil),  // 21: handoffdb.ClusterUpgrade
+	(*LogPosition)(nil),     // 22: handoffdb.LogPosition
+	(*Row)(nil),             // 23: handoffdb.Row
+	(*Request)(nil),         // 24: handoffdb.Request
 }
 var file_peer_proto_depIdxs = []int32{
 	1,  // 0: handoffdb.PeerMessage.raft:type_name -> handoffdb.RaftMessage
@@ -1555,21 +1597,23 @@ var file_peer_proto_depIdxs = []int32{
 	12, // 14: handoffdb.PeerMessage.resumption_query:type_name -> handoffdb.ResumptionQuery
 	13, // 15: handoffdb.PeerMessage.resumption_reply:type_name -> handoffdb.ResumptionReply
 	17, // 16: handoffdb.RaftMessage.entries:type_name -> handoffdb.LogEntry
-	18, // 17: handoffdb.Ping.disk_state:type_name -> handoffdb.DiskState
-	15, // 18: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
-	19, // 19: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
-	20, // 20: handoffdb.DirectoryUpdate.upgrade:type_name -> handoffdb.ClusterUpgrade
-	21, // 21: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
-	15, // 22: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
-	22, // 23: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
-	23, // 24: handoffdb.Call.request:type_name -> handoffdb.Request
-	15, // 25: handoffdb.ResumptionQuery.partition:type_name -> handoffdb.Descriptor
-	14, // 26: handoffdb.ResumptionReply.log:type_name -> handoffdb.RecoveryReply
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	18, // 17: handoffdb.RaftMessage.progress:type_name -> handoffdb.ReplicaProgress
+	19, // 18: handoffdb.Ping.disk_state:type_name -> handoffdb.DiskState
+	15, // 19: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
+	20, // 20: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
+	21, // 21: handoffdb.DirectoryUpdate.upgrade:type_name -> handoffdb.ClusterUpgrade
+	22, // 22: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
+	18, // 23: handoffdb.RecoveryProbe.expected_progress:type_name -> handoffdb.ReplicaProgress
+	15, // 24: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
+	23, // 25: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
+	24, // 26: handoffdb.Call.request:type_name -> handoffdb.Request
+	15, // 27: handoffdb.ResumptionQuery.partition:type_name -> handoffdb.Descriptor
+	14, // 28: handoffdb.ResumptionReply.log:type_name -> handoffdb.RecoveryReply
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1599,6 +1643,7 @@ func file_peer_proto_init() {
 		(*PeerMessage_ResumptionQuery)(nil),
 		(*PeerMessage_ResumptionReply)(nil),
 	}
+	file_peer_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -53,6 +53,12 @@ require_violation MARKS_IGNORED recovery DURABILITY
 require_violation SNAPSHOT_CLEARS_MARK recovery DURABILITY
 require_violation MARK_NOT_DURABLE recovery DURABILITY
 require_violation MARKED_FLOOR_LOWERED recovery DURABILITY
+verify_model OLD_DISK recovery OLD_DISK
+verify_model RESTARTS_MARK_NOTHING recovery OLD_DISK RESTARTS_ONLY
+require_violation COUNT_NOT_DURABLE recovery DURABILITY OLD_DISK
+require_violation COUNT_NOT_CONFIRMED recovery DURABILITY OLD_DISK
+require_violation LATE_COUNT_IGNORED recovery DURABILITY OLD_DISK
+require_violation PROBE_DOES_NOT_MARK recovery DURABILITY OLD_DISK
 
 verify_model MEMBERSHIP membership
 require_violation PENDING_VOTER_NOT_ASKED membership DURABILITY

@@ -7,6 +7,10 @@
  * a follower whose acknowledgement it has counted. A reply is read when it is
  * received, and any step may happen between two replies.
  *
+ * With OLD_DISK, node 0 is never wiped. Instead, a copy of its initial disk may replace its
+ * disk once it has completed a recovery. A recovery count is one bit: whether it is above
+ * that of the copy. With RESTARTS_ONLY, no disk is lost, and no replica may be marked.
+ *
  * Macros named BUG_* plant one bug each.
  */
 
@@ -18,6 +22,9 @@ typedef Replica {
 	bit has_entry;
 	bit is_marked;     /* durable */
 	bit is_recovering;
+	bit is_in_second_round;
+	bit is_confirmed[2]; /* the reply is of the second round */
+	bit known_count;     /* of node 0; durable */
 	bit has_reply[2];
 	bit reply_marked[2];
 	bit reply_entry[2] /* the floor */
@@ -27,6 +34,14 @@ Replica replica[3];
 byte leader = NOBODY;
 bit counted[3]; /* the leader's view of who has the entry */
 bit is_acknowledged;
+
+mtype = { NO_COPY, COPIED, OUTDATED, RESTORED };
+#ifdef OLD_DISK
+mtype copy_phase = COPIED;
+#else
+mtype copy_phase = NO_COPY;
+#endif
+bit own_count; /* of node 0; durable */
 
 #define self replica[n]
 #define get_floor(n) (replica[n].reply_entry[0] || replica[n].reply_entry[1])
@@ -48,8 +63,24 @@ bit is_acknowledged;
 #ifdef BUG_MARKED_FLOOR_LOWERED
 #define keeps_floor(peer, k) false
 #else
-#define keeps_floor(peer, k) (self.is_marked && replica[peer].is_marked && !replica[peer].reply_marked[k])
+#define keeps_floor(peer, k) ((self.is_marked || n == 0 && replica[peer].known_count > own_count) && replica[peer].is_marked && !replica[peer].reply_marked[k])
 #endif
+
+#ifdef BUG_COUNT_NOT_CONFIRMED
+#define has_confirmations true
+#else
+#define has_confirmations (self.is_confirmed[0] && self.is_confirmed[1])
+#endif
+
+#define has_replies (self.has_reply[0] && self.has_reply[1])
+/* A replica repeats a question only while it has all replies and they do not suffice. */
+#define needs_reply(k) (self.is_recovering && \
+	(!self.has_reply[k] || self.is_in_second_round && !self.is_confirmed[k] || has_replies && has_lost_voters))
+#define can_advance (self.is_recovering && has_replies && !has_lost_voters)
+
+inline mark_if_old(expected_count) {
+	replica[0].is_marked = replica[0].is_marked || replica[0].is_recovering && expected_count > own_count
+}
 
 inline set_leader(next) {
 	leader = next;
@@ -58,6 +89,10 @@ inline set_leader(next) {
 
 inline restart() {
 	self.is_recovering = 1;
+	self.is_in_second_round = 0; self.is_confirmed[0] = 0; self.is_confirmed[1] = 0;
+#ifdef BUG_COUNT_NOT_DURABLE
+	self.known_count = 0;
+#endif
 	self.has_reply[0] = 0; self.reply_marked[0] = 0; self.reply_entry[0] = 0;
 	self.has_reply[1] = 0; self.reply_marked[1] = 0; self.reply_entry[1] = 0;
 #ifdef BUG_MARK_NOT_DURABLE
@@ -74,7 +109,21 @@ inline exchange(k) {
 	:: else
 	fi;
 	if :: leader == other(n, k) && counted[n] > self.has_entry -> set_leader(NOBODY) :: else fi;
+#ifndef BUG_PROBE_DOES_NOT_MARK
+	if :: other(n, k) == 0 -> mark_if_old(self.known_count) :: else fi;
+#endif
+	if
+	:: n == 0 ->
+		mark_if_old(replica[other(n, k)].known_count);
+		replica[other(n, k)].known_count = replica[other(n, k)].known_count || self.is_in_second_round && own_count
+	:: else
+	fi;
+#ifndef BUG_LATE_COUNT_IGNORED
+	if :: n != 0 && replica[other(n, k)].known_count > self.known_count -> self.is_confirmed[2 - n] = 0 :: else fi;
+#endif
+	self.known_count = self.known_count || replica[other(n, k)].known_count;
 	self.has_reply[k] = 1;
+	self.is_confirmed[k] = self.is_in_second_round;
 	self.reply_marked[k] = replica[other(n, k)].is_marked;
 	self.reply_entry[k] = replica[other(n, k)].has_entry
 }
@@ -83,11 +132,32 @@ proctype node(byte n) {
 end:
 	do
 	:: d_step { restart() }
-	:: d_step { self.has_state = 0; self.has_entry = 0; self.is_marked = 1; restart() }
-	/* A replica asks again only while it has all replies and they do not suffice. */
-	:: d_step { self.is_recovering && (!self.has_reply[0] || self.has_reply[1] && has_lost_voters) -> exchange(0) }
-	:: d_step { self.is_recovering && (!self.has_reply[1] || self.has_reply[0] && has_lost_voters) -> exchange(1) }
-	:: d_step { self.is_recovering && self.has_reply[0] && self.has_reply[1] && !has_lost_voters -> self.is_recovering = 0 }
+#ifdef RESTARTS_ONLY
+	:: assert(!self.is_marked)
+#else
+	:: d_step {
+		n != 0 || copy_phase == NO_COPY ->
+		self.has_state = 0; self.has_entry = 0; self.is_marked = 1; self.known_count = 0;
+		restart()
+	}
+	:: d_step {
+		n == 0 && copy_phase == OUTDATED ->
+		copy_phase = RESTORED; self.has_entry = 0; self.known_count = 0; own_count = 0;
+		restart()
+	}
+#endif
+	:: d_step { needs_reply(0) -> exchange(0) }
+	:: d_step { needs_reply(1) -> exchange(1) }
+	:: d_step {
+		can_advance && !self.is_in_second_round ->
+		self.is_in_second_round = 1;
+		if :: n == 0 && copy_phase != NO_COPY -> own_count = 1; self.known_count = 1 :: else fi
+	}
+	:: d_step {
+		can_advance && self.is_in_second_round && has_confirmations ->
+		self.is_recovering = 0; self.is_in_second_round = 0; self.is_confirmed[0] = 0; self.is_confirmed[1] = 0;
+		if :: n == 0 && copy_phase == COPIED && own_count -> copy_phase = OUTDATED :: else fi
+	}
 	:: d_step {
 		self.has_state && can_vote(n, n) && (can_vote(other(n, 0), n) || can_vote(other(n, 1), n)) ->
 		assert(self.has_entry || !is_acknowledged);
@@ -96,7 +166,11 @@ end:
 	/* Only the first leader proposes the entry, since a later one would propose another. */
 	:: d_step { leader == n && !is_acknowledged && !self.has_entry && counted[n] -> self.has_entry = 1 }
 	/* A snapshot may precede the entry. */
-	:: d_step { leader != NOBODY && is_running(n) && !self.has_state -> self.has_state = 1 }
+	:: d_step {
+		leader != NOBODY && is_running(n) && !self.has_state ->
+		self.has_state = 1;
+		self.known_count = self.known_count || replica[leader].known_count
+	}
 	:: d_step {
 		leader != NOBODY && leader != n && is_running(n) && self.has_state ->
 		self.has_entry = replica[leader].has_entry;

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -15,7 +16,7 @@ import (
 // parent's replica on this node. It recovers and votes meanwhile, so a partition that was
 // split off during a node's absence regains its third voter as early as the others do.
 //
-// Invariant: its term, vote and mark outlast a restart, and pass to the replica that replaces it.
+// Invariant: its term, vote, mark and progress outlast a restart, and pass to the replica that replaces it.
 // It may be unmarked, so the recovery of a voter with an old disk relies on them.
 
 // handleMessageWithoutReplica answers probes, and creates an empty replica when
@@ -24,9 +25,11 @@ func (h *host) handleMessageWithoutReplica(fromNodeID uint64, message *api.PeerM
 	partition := h.set.Directory.GetRoute(message.PartitionId).GetPartition()
 	switch body := message.Body.(type) {
 	case *api.PeerMessage_RecoveryProbe:
-		reply := &api.RecoveryReply{Nonce: body.RecoveryProbe.Nonce, Partition: partition, Marked: new(h.needsMark(partition))}
-		if log := h.emptyLogs[message.PartitionId]; log != nil {
-			reply.Term = log.term
+		probe, log := body.RecoveryProbe, cmp.Or(h.emptyLogs[message.PartitionId], &raftLog{})
+		reply := &api.RecoveryReply{
+			Nonce: probe.Nonce, RecoveryCount: &probe.RecoveryCount, Partition: partition, Term: log.term, Progress: log.progress,
+			CheckedRecoveryCount: probe.ExpectedProgress.GetRecoveryCount(),
+			HeldIndex:            log.progress.findEntry(fromNodeID).GetHeldIndex(), Marked: new(h.needsMark(partition) || log.isOlderThan(probe.ExpectedProgress)),
 		}
 		h.sendToPeer(fromNodeID, env.ClassData, &api.PeerMessage{PartitionId: message.PartitionId, Body: &api.PeerMessage_RecoveryReply{RecoveryReply: reply}})
 	case *api.PeerMessage_Partition:
@@ -91,7 +94,10 @@ func (s *Set) keepEmptyLogs(logs map[uint64]*raftLog) {
 			s.logLostEntries(id, 0, log.commit)
 		}
 		if log.wasEmpty || hasLostState {
-			h.emptyLogs[id] = &raftLog{term: log.term, vote: log.vote, isMarked: log.isMarked || hasLostState}
+			h.emptyLogs[id] = &raftLog{
+				term: log.term, vote: log.vote, isMarked: log.isMarked || hasLostState,
+				progress: log.progress, recoveryCount: log.recoveryCount, isCountUnknown: log.isCountUnknown,
+			}
 		}
 	}
 }
@@ -103,10 +109,13 @@ func (h *host) rewriteEmptyLogs() {
 	}
 }
 
-// inheritVote gives a new replica the term and the vote of the empty one before it.
+// inheritVote gives a new replica the term, the vote and the progress of the empty one before it.
 func (r *replica) inheritVote() {
 	if previous := r.host.emptyLogs[r.id]; previous != nil && previous.term >= r.log.term {
 		r.log.term, r.log.vote = previous.term, previous.vote
+	}
+	if previous := r.host.emptyLogs[r.id]; previous != nil {
+		r.log.progress, r.log.recoveryCount, r.log.isCountUnknown = previous.progress, previous.recoveryCount, previous.isCountUnknown
 	}
 	delete(r.host.emptyLogs, r.id)
 }

@@ -130,6 +130,7 @@ func (l *leader) sendAppends() {
 }
 
 func (l *leader) endReplicationTurn() {
+	l.recordHeldIndexes()
 	l.sendAppends()
 	replicatedIndex := l.log.getLastIndex()
 	l.visitFollowers(func(f *follower) { replicatedIndex = min(replicatedIndex, f.matchIndex) })

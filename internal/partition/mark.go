@@ -26,8 +26,8 @@ type markState struct {
 	isClearing bool
 	// childCount is the number of marked children whose records are not durable yet.
 	childCount int
-	// heldIndexes holds, by node ID, a committed index that the node's log once reached.
-	heldIndexes map[uint64]uint64
+	// saveTickCount is the number of ticks until log.progress is saved, or 0 if a record has it.
+	saveTickCount int
 	// additionIndex is at or above the last entry that added a replica. A learner's report
 	// of a lower applied index may come from an earlier replica on its node.
 	additionIndex uint64
@@ -81,15 +81,6 @@ func (s *Set) markUnloggedChildren(isLogged map[uint64]bool) {
 		previous = r
 		return true
 	})
-}
-
-// recordHeldIndex notes that the log of nodeID has durably reached a committed index.
-// Only the loss of a disk, or of the whole replica, can shorten it again.
-func (r *replica) recordHeldIndex(nodeID, index uint64) {
-	if r.mark.heldIndexes == nil {
-		r.mark.heldIndexes = make(map[uint64]uint64)
-	}
-	r.mark.heldIndexes[nodeID] = max(r.mark.heldIndexes[nodeID], index)
 }
 
 func (r *replica) recordLostVoters(voterIDs []uint64) {

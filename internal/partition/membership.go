@@ -159,6 +159,7 @@ func (r *replica) setDescriptor(partition *api.Descriptor, children ...*api.Desc
 	}
 	r.descriptor = partition
 	r.host.set.updateClaims(append(children, partition)...)
+	r.pruneProgress()
 	r.removeIfExcluded(partition)
 	r.scheduleElection()
 }

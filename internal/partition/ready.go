@@ -61,6 +61,7 @@ func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *api.RaftMessage
 			message.Commit = nil
 		}
 		r.replicatedIndex = envelope.ProgressIndex
+		r.mergeProgress(envelope.Progress)
 		if message.GetTerm() >= r.log.term {
 			r.setLaggingVoters(envelope.LaggingVoters)
 		}
@@ -191,7 +192,7 @@ func (r *replica) sendRaftMessage(message *pb.Message) {
 	envelope := &api.RaftMessage{ProgressIndex: r.getAppliedIndex(), Marked: r.isMarked()}
 	if message.GetType() == pb.MsgApp || message.GetType() == pb.MsgHeartbeat {
 		envelope.ProgressIndex, envelope.Entries, message.Entries = r.replicatedIndex, encodeEntries(message.Entries), nil
-		envelope.LaggingVoters = r.lagging.nodeIDs
+		envelope.LaggingVoters, envelope.Progress = r.lagging.nodeIDs, r.log.progress
 		if r.leader != nil {
 			r.leader.getFollower(message.GetTo()).announcedIndex = r.replicatedIndex
 		}

@@ -20,7 +20,9 @@ import (
 // forgot involved another voter. Before it joins Raft it therefore asks all other
 // voters for their term and log. It then casts no vote in a term that they have
 // reached, and no vote for a log that is older than one of theirs. That is enough
-// unless they have forgotten it too, which their marks show.
+// unless they have forgotten it too, which their marks show. A second round shows each
+// voter what the others know of it, so that an old disk is marked before its answer counts,
+// and leaves the recovery's count on their disks.
 
 // recovery is the state of that exchange.
 type recovery struct {
@@ -37,7 +39,10 @@ type recovery struct {
 	abandonedIDs []uint64
 	// lastIndex bounds the entries that an earlier run could have applied.
 	lastIndex uint64
-	tickCount int
+	// hasCount is set once the recovery's count is written. syncedCount is that count once it is durable.
+	hasCount    bool
+	syncedCount uint64
+	tickCount   int
 	// probeTime is when the last probe was sent.
 	probeTime time.Duration
 }
@@ -89,8 +94,19 @@ func (r *replica) listQueriedNodes(extraIDs ...uint64) []uint64 {
 	})
 }
 
+// listUnansweredVoters returns the nodes that have not answered the current round.
 func (r *replica) listUnansweredVoters() []uint64 {
-	return slices.DeleteFunc(r.listQueriedNodes(), func(id uint64) bool { return r.recovery.replies[id] != nil })
+	return slices.DeleteFunc(r.listQueriedNodes(), func(id uint64) bool {
+		reply := r.recovery.replies[id]
+		return reply != nil && r.isCurrentReply(id, reply)
+	})
+}
+
+// isCurrentReply reports whether the reply of nodeID is of the current round and, in the second,
+// accounts for all its known recoveries. A build without recovery counts has only one round.
+func (r *replica) isCurrentReply(nodeID uint64, reply *api.RecoveryReply) bool {
+	return reply.RecoveryCount == nil || r.recovery.syncedCount == 0 ||
+		*reply.RecoveryCount == r.recovery.syncedCount && reply.CheckedRecoveryCount >= r.log.progress.findEntry(nodeID).GetRecoveryCount()
 }
 
 func (r *replica) describeRecovery() string {
@@ -171,7 +187,13 @@ func (r *replica) advanceRecovery() (unanswered []uint64) {
 	if _, unknownAddresses := r.listWitnesses(); len(unanswered) > 0 || len(unknownAddresses) > 0 {
 		return unanswered
 	}
-	if r.recovery.lostVoters = api.FindLostVoters(r.recovery.newest, r.listKnownLogs()); r.recovery.lostVoters == nil {
+	if r.recovery.lostVoters = api.FindLostVoters(r.recovery.newest, r.listKnownLogs()); r.recovery.lostVoters != nil {
+		// A blocked recovery gets no count, so the node's original disk is unmarked if it is put back.
+		return nil
+	}
+	if !r.recovery.hasCount {
+		r.writeRecoveryCount()
+	} else if r.recovery.syncedCount != 0 {
 		r.finishRecovery()
 	}
 	return nil
@@ -182,6 +204,7 @@ func (r *replica) sendRecoveryProbe(nodeID uint64) {
 	probe := &api.RecoveryProbe{
 		Nonce: r.recovery.nonce, Last: r.log.getLastPosition(), AppliedIndex: r.getAppliedIndex(),
 		Marked: r.isMarked(), MarkedVoters: r.recovery.lostVoters,
+		RecoveryCount: r.recovery.syncedCount, ExpectedProgress: r.log.progress.findEntry(nodeID), LoggedRecoveryCount: r.log.getKnownRecoveryCount(),
 	}
 	r.send(nodeID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_RecoveryProbe{RecoveryProbe: probe}})
 }
@@ -211,6 +234,9 @@ func (r *replica) handleRecoveryProbe(fromNodeID uint64, probe *api.RecoveryProb
 	if r.processReady(); r.isRemoved || r.isInstalling() {
 		return
 	}
+	if r.raft == nil {
+		r.markIfDiskIsOld(fromNodeID, probe.ExpectedProgress)
+	}
 	r.lowerFloor(fromNodeID, probe)
 	if len(probe.MarkedVoters) > 0 {
 		r.recordLostVoters(probe.MarkedVoters)
@@ -224,8 +250,13 @@ func (r *replica) handleRecoveryProbe(fromNodeID uint64, probe *api.RecoveryProb
 	if r.leader != nil && !r.leader.checkRestartedFollower(fromNodeID, probe) {
 		return
 	}
+	if r.raiseProgress(fromNodeID, 0, probe.RecoveryCount); probe.RecoveryCount != 0 && r.mark.saveTickCount > 0 {
+		r.writeRecord(r.log.makeRecord(r.id, nil))
+	}
 	reply := r.describeLog()
-	reply.Nonce, reply.Partition, reply.HeldIndex = probe.Nonce, r.getNewestDescriptor(), r.mark.heldIndexes[fromNodeID]
+	reply.Nonce, reply.Partition, reply.HeldIndex = probe.Nonce, r.getNewestDescriptor(), r.log.progress.findEntry(fromNodeID).GetHeldIndex()
+	reply.Progress, reply.RecoveryCount = r.log.progress, &probe.RecoveryCount
+	reply.CheckedRecoveryCount = max(probe.ExpectedProgress.GetRecoveryCount(), r.log.recoveryCount)
 	r.callAfterSync(func() {
 		r.send(fromNodeID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_RecoveryReply{RecoveryReply: reply}})
 	})
@@ -239,7 +270,8 @@ func (r *replica) lowerFloor(nodeID uint64, probe *api.RecoveryProbe) {
 	if reply == nil || reply.SenderNonce == probe.Nonce || !probe.Last.IsOlderThan(reply.Last) {
 		return
 	}
-	hasLostData := probe.Marked || probe.Last.GetIndex() < max(reply.CommitIndex, 1)
+	hasLostData := probe.Marked || probe.Last.GetIndex() < max(reply.CommitIndex, 1) ||
+		lacksProgress(probe.Last.GetIndex(), probe.LoggedRecoveryCount, r.log.progress.findEntry(nodeID))
 	if !hasLostData || !r.log.isMarked || reply.GetMarked() {
 		reply.Last = probe.Last
 		r.scheduleElection()
@@ -247,7 +279,11 @@ func (r *replica) lowerFloor(nodeID uint64, probe *api.RecoveryProbe) {
 }
 
 func (r *replica) handleRecoveryReply(fromNodeID uint64, reply *api.RecoveryReply) {
-	if r.raft != nil || reply.Nonce != r.recovery.nonce || r.recovery.replies[fromNodeID] != nil && r.recovery.lostVoters == nil {
+	if r.raft != nil || reply.Nonce != r.recovery.nonce {
+		return
+	}
+	if previous := r.recovery.replies[fromNodeID]; previous != nil && r.recovery.lostVoters == nil &&
+		(r.isCurrentReply(fromNodeID, previous) || !r.isCurrentReply(fromNodeID, reply)) {
 		return
 	}
 	if reply.Marked == nil {
@@ -255,13 +291,12 @@ func (r *replica) handleRecoveryReply(fromNodeID uint64, reply *api.RecoveryRepl
 		reply.Marked, reply.IsVoter = new(reply.Last.GetIndex() <= 1), true
 	}
 	r.recovery.replies[fromNodeID] = reply
-	r.recordHeldIndex(fromNodeID, reply.CommitIndex)
+	r.raiseProgress(fromNodeID, reply.CommitIndex, 0)
+	r.mergeProgress(reply.Progress)
 	if len(reply.LaggingVoters) > 0 {
 		r.setLaggingVoters(reply.LaggingVoters)
 	}
-	if reply.HeldIndex > r.log.getLastIndex() && !r.log.isMarked {
-		r.writeMark(true)
-	}
+	r.markIfDiskIsOld(fromNodeID, &api.ReplicaProgress{HeldIndex: reply.HeldIndex, RecoveryCount: r.getRecordedCount(reply)})
 	isNewer := reply.Partition.GetGeneration() > r.recovery.newest.Generation
 	if isNewer {
 		r.recovery.newest = reply.Partition
@@ -327,7 +362,7 @@ func (l *leader) checkRestartedFollower(nodeID uint64, probe *api.RecoveryProbe)
 	l.host.activateReplica(l.replica)
 	// Raft does not see the acknowledgements of a voter whose demotion is pending.
 	match := max(l.getProgress(nodeID).Match, f.matchIndex)
-	l.recordHeldIndex(nodeID, min(match, l.log.commit))
+	l.raiseProgress(nodeID, min(match, l.log.commit), 0)
 	if match <= probe.AppliedIndex || probe.Last.GetTerm() == l.log.term && probe.Last.GetIndex() >= match {
 		return true
 	}

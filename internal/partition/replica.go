@@ -77,6 +77,7 @@ type replica struct {
 func (h *host) addReplica(descriptor *api.Descriptor, state *storage.Partition, log *raftLog) *replica {
 	r := &replica{host: h, id: descriptor.Id, descriptor: descriptor, state: state, log: log}
 	r.inheritVote()
+	r.initializeRecoveryCount()
 	r.initializeRetainedLog()
 	r.recovery.nonce = h.Runtime.GetRandom()
 	h.set.intactRanges.setReplica(r.id, !log.isMarked)
@@ -241,7 +242,7 @@ func (r *replica) send(nodeID uint64, class env.Class, message *api.PeerMessage)
 }
 
 func (r *replica) writeRecord(record *api.LogRecord) {
-	record.ReplicatedIndex = r.replicatedIndex
+	record.ReplicatedIndex, r.mark.saveTickCount = r.replicatedIndex, 0
 	r.syncCount = r.host.writeRecord(record)
 }
 
@@ -266,6 +267,7 @@ func (r *replica) tick() (isBusy bool) {
 	r.commitRate.Observe(float64(r.commitCount), r.host.Loop.Now())
 	isBusy = r.expireParked()
 	isBusy = r.tickLaggingVoters() || isBusy
+	isBusy = r.tickProgress() || isBusy
 	if r.raft == nil {
 		return r.tickRecovery() || isBusy
 	}

@@ -1,0 +1,153 @@
+package partition
+
+import (
+	"slices"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// Each replica keeps the highest known api.ReplicaProgress of every member of its partition,
+// in each record of its log. Leaders and recovery replies pass it on. A replica whose disk
+// has less than a peer's entry for it has an old disk.
+//
+// Invariant: a value leaves its node only once it is durable there, so no crash marks a replica.
+//
+// Invariant: a recovery ends only once all voters have synced its count, so each of them
+// detects a copy of the disk from before that recovery.
+
+const (
+	// initialIndex is the applied index of a new partition. A child of a split may
+	// acknowledge it before the split's commit index is durable.
+	initialIndex = 1
+	// progressSaveTicks is how long changed progress waits for another record to carry it.
+	progressSaveTicks = 2
+)
+
+// progressTable has at most one entry per node. Its entries change in place, so a message
+// that refers to it must be encoded on the replica's loop.
+type progressTable []*api.ReplicaProgress
+
+// findEntry returns the entry of nodeID, or nil.
+func (t progressTable) findEntry(nodeID uint64) *api.ReplicaProgress {
+	if index := slices.IndexFunc(t, func(entry *api.ReplicaProgress) bool { return entry.NodeId == nodeID }); index >= 0 {
+		return t[index]
+	}
+	return nil
+}
+
+// raiseProgress raises the entry of nodeID to at least heldIndex and recoveryCount.
+func (r *replica) raiseProgress(nodeID, heldIndex, recoveryCount uint64) {
+	entry := r.log.progress.findEntry(nodeID)
+	if heldIndex <= max(entry.GetHeldIndex(), initialIndex) && recoveryCount <= entry.GetRecoveryCount() {
+		return
+	}
+	if entry == nil {
+		entry = &api.ReplicaProgress{NodeId: nodeID}
+		r.log.progress = append(r.log.progress, entry)
+	}
+	isNewRecovery := recoveryCount > entry.RecoveryCount && nodeID != r.host.set.NodeID
+	if entry.RecoveryCount = max(entry.RecoveryCount, recoveryCount); heldIndex > initialIndex {
+		entry.HeldIndex = max(entry.HeldIndex, heldIndex)
+	}
+	if r.mark.saveTickCount == 0 {
+		r.mark.saveTickCount = progressSaveTicks
+		r.host.activateReplica(r)
+	}
+	if isNewRecovery && r.raft == nil && r.recovery.syncedCount != 0 {
+		r.sendRecoveryProbe(nodeID)
+	}
+}
+
+// mergeProgress adopts a peer's entries for the other nodes.
+func (r *replica) mergeProgress(entries progressTable) {
+	for _, entry := range entries {
+		if entry.NodeId != r.host.set.NodeID {
+			r.raiseProgress(entry.NodeId, entry.HeldIndex, entry.RecoveryCount)
+		}
+	}
+}
+
+// pruneProgress drops the entries of removed replicas.
+func (r *replica) pruneProgress() {
+	newest := r.getNewestDescriptor()
+	r.log.progress = slices.DeleteFunc(slices.Clone(r.log.progress), func(entry *api.ReplicaProgress) bool {
+		return !r.descriptor.HasReplica(entry.NodeId) && !newest.HasReplica(entry.NodeId)
+	})
+}
+
+// tickProgress saves the progress of a partition that has become idle.
+func (r *replica) tickProgress() (isBusy bool) {
+	if r.mark.saveTickCount > 1 {
+		r.mark.saveTickCount--
+	} else if r.mark.saveTickCount == 1 && !r.isInstalling() {
+		r.writeRecord(r.log.makeRecord(r.id, nil))
+	}
+	return r.mark.saveTickCount > 0
+}
+
+// recordHeldIndexes uses the leader's applied index, since the followers can commit an
+// entry before the leader has synced it.
+func (l *leader) recordHeldIndexes() {
+	l.raiseProgress(l.host.set.NodeID, l.getAppliedIndex(), 0)
+	l.visitFollowers(func(f *follower) { l.raiseProgress(f.nodeID, min(f.matchIndex, l.log.commit), 0) })
+}
+
+// initializeRecoveryCount lets the sole voter of a resumption, whose log is new, continue above
+// every earlier count.
+func (r *replica) initializeRecoveryCount() {
+	if r.state != nil && r.isSoleVoterOf(r.descriptor) {
+		r.log.recoveryCount = max(r.log.recoveryCount, r.descriptor.GetResumptionCount()*api.GenerationsPerResumption)
+	}
+}
+
+// getKnownRecoveryCount returns nil after a downgrade, which drops the count from a current disk.
+func (l *raftLog) getKnownRecoveryCount() *uint64 {
+	if l.isCountUnknown {
+		return nil
+	}
+	return &l.recoveryCount
+}
+
+// lacksProgress reports whether a log with lastIndex and recoveryCount, which may be nil, has
+// less than its replica has once made durable.
+func lacksProgress(lastIndex uint64, recoveryCount *uint64, expected *api.ReplicaProgress) bool {
+	return lastIndex < expected.GetHeldIndex() || recoveryCount != nil && *recoveryCount < expected.GetRecoveryCount()
+}
+
+func (l *raftLog) isOlderThan(expected *api.ReplicaProgress) bool {
+	return lacksProgress(l.getLastIndex(), l.getKnownRecoveryCount(), expected)
+}
+
+// markIfDiskIsOld compares a recovering replica with what peerID knows of it.
+func (r *replica) markIfDiskIsOld(peerID uint64, expected *api.ReplicaProgress) {
+	if r.log.isMarked || !r.log.isOlderThan(expected) {
+		return
+	}
+	r.host.set.Logger.Warn("replica is older than a peer has seen it, and counts as an empty disk until it has caught up",
+		"partition_id", r.id, "peer", peerID, "last_index", r.log.getLastIndex(), "expected_index", expected.HeldIndex,
+		"recovery_count", r.log.recoveryCount, "expected_recovery_count", expected.RecoveryCount)
+	r.writeMark(true)
+}
+
+// getRecordedCount returns this replica's recovery count at the sender of reply.
+func (r *replica) getRecordedCount(reply *api.RecoveryReply) uint64 {
+	return progressTable(reply.Progress).findEntry(r.host.set.NodeID).GetRecoveryCount()
+}
+
+// writeRecoveryCount gives the recovery a count above all that the voters know, and
+// announces it once it is durable.
+func (r *replica) writeRecoveryCount() {
+	count := r.log.recoveryCount + 1
+	for _, reply := range r.recovery.replies {
+		count = max(count, r.getRecordedCount(reply)+1)
+	}
+	r.log.recoveryCount, r.log.isCountUnknown, r.recovery.hasCount = count, false, true
+	r.writeRecord(r.log.makeRecord(r.id, nil))
+	r.callAfterSync(func() {
+		if !r.isRemoved {
+			r.recovery.syncedCount = count
+			r.raiseProgress(r.host.set.NodeID, 0, count)
+			r.sendRecoveryProbes()
+		}
+	})
+}
