@@ -114,7 +114,12 @@ func TestDegradedNodeReceivesNoLeaders(t *testing.T) {
 		takeoverCount := s.getMachine(1).process.countTakeovers()
 		_, err := s.admin.TransferLeader(s.newContext(), 1, 1)
 		s.require(err != nil && strings.Contains(err.Error(), "degraded"), "the transfer returned %v, expected a refusal of the degraded node", err)
-		s.requireSuccess("drain", s.admin.Drain(s.newContext(), 2))
+		// The longest syncs of the slow disk count as stalls, during which a drain must be refused.
+		for err = s.admin.Drain(s.newContext(), 2); err != nil; err = s.admin.Drain(s.newContext(), 2) {
+			status, statusErr := s.admin.GetNodeStatus(s.newContext(), 1)
+			s.require(statusErr == nil && status.Stalled, "the drain returned %v, expected success unless node 1 is stalled", err)
+			s.sleepFor(slowSyncLatency)
+		}
 		s.requireSuccess("undrain", s.admin.Undrain(s.newContext(), 2))
 		s.runWrites(time.Second)
 		s.getMachine(3).crashProcess(crashKill)
