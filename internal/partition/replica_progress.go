@@ -21,6 +21,9 @@ const (
 	initialIndex = 1
 	// progressSaveTicks is how long changed progress waits for another record to carry it.
 	progressSaveTicks = 2
+	// recoveriesPerGeneration exceeds a replica's recoveries under one descriptor. The counts of
+	// a replica that is added again thus exceed those of its predecessor, which a peer may still have.
+	recoveriesPerGeneration = 1 << 16
 )
 
 // progressTable has at most one entry per node. Its entries change in place, so a message
@@ -96,7 +99,7 @@ func (l *leader) recordHeldIndexes() {
 // every earlier count.
 func (r *replica) initializeRecoveryCount() {
 	if r.state != nil && r.isSoleVoterOf(r.descriptor) {
-		r.log.recoveryCount = max(r.log.recoveryCount, r.descriptor.GetResumptionCount()*api.GenerationsPerResumption)
+		r.log.recoveryCount = max(r.log.recoveryCount, r.descriptor.GetResumptionCount()*api.GenerationsPerResumption*recoveriesPerGeneration)
 	}
 }
 
@@ -137,7 +140,7 @@ func (r *replica) getRecordedCount(reply *api.RecoveryReply) uint64 {
 // writeRecoveryCount gives the recovery a count above all that the voters know, and
 // announces it once it is durable.
 func (r *replica) writeRecoveryCount() {
-	count := r.log.recoveryCount + 1
+	count := max(r.log.recoveryCount, r.recovery.newest.Generation*recoveriesPerGeneration) + 1
 	for _, reply := range r.recovery.replies {
 		count = max(count, r.getRecordedCount(reply)+1)
 	}
