@@ -1028,7 +1028,10 @@ type Response struct {
 	// this leader about its prepared transactions.
 	SilentPartitionIds []uint64 `protobuf:"varint,90,rep,packed,name=silent_partition_ids,json=silentPartitionIds,proto3" json:"silent_partition_ids,omitempty"`
 	// With an aborted outcome: the leader ended the request's wait for a lock.
-	BusyKey        *BusyKey                `protobuf:"bytes,64,opt,name=busy_key,json=busyKey,proto3" json:"busy_key,omitempty"`
+	BusyKey *BusyKey `protobuf:"bytes,64,opt,name=busy_key,json=busyKey,proto3" json:"busy_key,omitempty"`
+	// In response to a read-only Commit: a listing has shown the transaction's ID, so the
+	// client must commit without read_only. The transaction is still open.
+	RecordRequired bool                    `protobuf:"varint,130,opt,name=record_required,json=recordRequired,proto3" json:"record_required,omitempty"`
 	Routes         *Routes                 `protobuf:"bytes,16,opt,name=routes,proto3" json:"routes,omitempty"`
 	NodeStatus     *NodeStatus             `protobuf:"bytes,17,opt,name=node_status,json=nodeStatus,proto3" json:"node_status,omitempty"`
 	Diagnostics    *Diagnostics            `protobuf:"bytes,70,opt,name=diagnostics,proto3" json:"diagnostics,omitempty"`
@@ -1143,6 +1146,13 @@ func (x *Response) GetBusyKey() *BusyKey {
 		return x.BusyKey
 	}
 	return nil
+}
+
+func (x *Response) GetRecordRequired() bool {
+	if x != nil {
+		return x.RecordRequired
+	}
+	return false
 }
 
 func (x *Response) GetRoutes() *Routes {
@@ -2147,9 +2157,11 @@ type Commit struct {
 	// hash of the operations on all participants. Otherwise 0. Prepare records with different
 	// digests abort the transaction. A prepared answer to a Commit with another digest than
 	// the record's omits the participants, so that the client asks the home for the outcome.
-	Digest        uint64 `protobuf:"fixed64,6,opt,name=digest,proto3" json:"digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Digest uint64 `protobuf:"fixed64,6,opt,name=digest,proto3" json:"digest,omitempty"`
+	// With read_only: the client handles Response.record_required.
+	AcceptsRecordRequest bool `protobuf:"varint,7,opt,name=accepts_record_request,json=acceptsRecordRequest,proto3" json:"accepts_record_request,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -2222,6 +2234,13 @@ func (x *Commit) GetDigest() uint64 {
 		return x.Digest
 	}
 	return 0
+}
+
+func (x *Commit) GetAcceptsRecordRequest() bool {
+	if x != nil {
+		return x.AcceptsRecordRequest
+	}
+	return false
 }
 
 // Tells a participant an outcome that is already certain: committed after all
@@ -3417,7 +3436,7 @@ const file_client_proto_rawDesc = "" +
 	"acceptLoss\x12>\n" +
 	"\rlock_recovery\x186 \x01(\v2\x17.handoffdb.LockRecoveryH\x00R\flockRecovery\x124\n" +
 	"\tbootstrap\x180 \x01(\v2\x14.handoffdb.BootstrapH\x00R\tbootstrapB\x06\n" +
-	"\x04body\"\xf1\a\n" +
+	"\x04body\"\x9b\b\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.handoffdb.ErrorR\x05error\x12-\n" +
@@ -3427,7 +3446,8 @@ const file_client_proto_rawDesc = "" +
 	"\ttimestamp\x18\x06 \x01(\x03R\ttimestamp\x12&\n" +
 	"\x05route\x18\a \x01(\v2\x10.handoffdb.RouteR\x05route\x120\n" +
 	"\x14silent_partition_ids\x18Z \x03(\x04R\x12silentPartitionIds\x12-\n" +
-	"\bbusy_key\x18@ \x01(\v2\x12.handoffdb.BusyKeyR\abusyKey\x12)\n" +
+	"\bbusy_key\x18@ \x01(\v2\x12.handoffdb.BusyKeyR\abusyKey\x12(\n" +
+	"\x0frecord_required\x18\x82\x01 \x01(\bR\x0erecordRequired\x12)\n" +
 	"\x06routes\x18\x10 \x01(\v2\x11.handoffdb.RoutesR\x06routes\x126\n" +
 	"\vnode_status\x18\x11 \x01(\v2\x15.handoffdb.NodeStatusR\n" +
 	"nodeStatus\x128\n" +
@@ -3514,7 +3534,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x1c.handoffdb.TransactionHeaderR\x06header\x121\n" +
 	"\tmutations\x18\x02 \x03(\v2\x13.handoffdb.MutationR\tmutations\x12&\n" +
 	"\x04keys\x18\x03 \x03(\v2\x12.handoffdb.KeyReadR\x04keys\x12*\n" +
-	"\x05range\x18\x04 \x01(\v2\x14.handoffdb.RangeReadR\x05range\"\x80\x02\n" +
+	"\x05range\x18\x04 \x01(\v2\x14.handoffdb.RangeReadR\x05range\"\xb6\x02\n" +
 	"\x06Commit\x124\n" +
 	"\x06header\x18\x01 \x01(\v2\x1c.handoffdb.TransactionHeaderR\x06header\x12\"\n" +
 	"\fparticipants\x18\x02 \x03(\x04R\fparticipants\x124\n" +
@@ -3523,7 +3543,8 @@ const file_client_proto_rawDesc = "" +
 	"conditions\x121\n" +
 	"\tmutations\x18\x04 \x03(\v2\x13.handoffdb.MutationR\tmutations\x12\x1b\n" +
 	"\tread_only\x18\x05 \x01(\bR\breadOnly\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\x06R\x06digest\"]\n" +
+	"\x06digest\x18\x06 \x01(\x06R\x06digest\x124\n" +
+	"\x16accepts_record_request\x18\a \x01(\bR\x14acceptsRecordRequest\"]\n" +
 	"\x06Finish\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x12.handoffdb.OutcomeR\aoutcome\"Q\n" +

@@ -120,6 +120,7 @@ func (t *Txn) sendCommit(batch *router.Batch, p *participant) {
 		// between them and so orders it against snapshots.
 		ReadOnly: !t.hasWrites && !t.isIDRequested && len(t.participants) == 1,
 	}
+	commit.AcceptsRecordRequest = commit.ReadOnly
 	for _, operation := range p.operations {
 		t.appendOperation(commit, operation)
 	}

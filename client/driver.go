@@ -219,6 +219,8 @@ func (t *Txn) handleCall(ctx context.Context, batch *router.Batch, p *participan
 		return t.convertRouterError(p.call.Err)
 	case p.call.Response.BusyKey != nil:
 		return t.handleBusyKey(p, statement == nil)
+	case p.call.Response.RecordRequired:
+		t.isIDRequested = true
 	case statement == nil:
 		return t.handleVote(batch, p, p.call.Response.Outcome)
 	default:

@@ -103,38 +103,6 @@ func (m *Manager) proposePrepare(c *context, record *api.TransactionRecord) {
 	})
 }
 
-// commitReadOnly keeps the context until the confirmation, so that a switch in
-// between hands it off.
-func (m *Manager) commitReadOnly(c *context) {
-	if c.writes.byteCount+c.spilledBytes > 0 {
-		m.respond(c, api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "read-only commit of transaction %s, which has writes", c.ID))
-		return
-	}
-	// A status query would take the missing record for an abort.
-	if c.isIDListed && c.ID.HomePartitionID() == m.id {
-		c.state = stateCommitting
-		c.addObserver(m.takeCall(c))
-		m.proposeCommit(c, &api.TransactionRecord{Id: c.ID[:], Timestamp: m.Runtime.GetWallTime()})
-		return
-	}
-	call := c.call
-	confirm := m.skipIfFrozen(func() {
-		if c.call == call && c.state == stateOpen {
-			m.Metrics.Increment(metrics.ReadOnlyCommits)
-			m.recordEnd(c, api.TransactionState_TRANSACTION_STATE_COMMITTED)
-			m.respond(c, &api.Response{Outcome: &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED}})
-			m.discardContext(c)
-		}
-	})
-	if len(m.released) == 0 {
-		m.replica.ConfirmLeadership(confirm)
-		return
-	}
-	// The transaction may have read an unapplied commit, whose timestamp must reach
-	// the clock before a later writer gets its locks. An empty entry waits for that.
-	m.propose(&api.Command{}, func(storage.Effects) { confirm() })
-}
-
 // addObserver makes call wait for the next record of c.
 func (c *context) addObserver(call Call) {
 	if len(c.observers) == maxObserverCount {

@@ -8,8 +8,10 @@ Found by a model tester, on real processes.
 
 **Fix.** An ID is either recorded or never shown. The leader logs the commit of a transaction whose ID a listing has shown, and a handoff carries that flag. After any other such commit, `Txn.ID` and the log of slow transactions give the zero ID. Logging every read-only commit was rejected, because it would add a disk write to each.
 
-**Cost.** One log entry per listed read-only transaction. A leader of an earlier release ignores the flag in a handoff.
+The client must know of that record, or it reports an unanswered commit as aborted. The leader therefore asks it to repeat the commit as a logged one.
 
-**What remains.** A failover between the listing and the commit loses the flag, so the listed ID of a rebuilt transaction still reads as `aborted`. If the answer to a recorded read-only commit never arrives, the client reports an abort while the status is `committed`. No row is affected in either case.
+**Cost.** One round trip and one log entry per listed read-only transaction. A leader of an earlier release ignores the flag in a handoff.
 
-**Test.** `TestIDIsZeroAfterUnrecordedCommit` in `client`, and `internal/txn/read_only_status_test.go`.
+**What remains.** A failover between the listing and the commit loses the flag, so the listed ID of a rebuilt transaction still reads as `aborted`. If the answer to a recorded read-only commit never arrives, a client of an earlier release reports an abort while the status is `committed`. No row is affected in either case.
+
+**Test.** `TestIDIsZeroAfterUnrecordedCommit` in `client`, `internal/txn/read_only_status_test.go`, and `record_request_test.go` in both packages.
