@@ -19,6 +19,8 @@ const (
 	// maxProbedParticipantCount bounds the participants of a transaction that all probe each
 	// other, since those probes are quadratic in their number.
 	maxProbedParticipantCount = 4
+	// wideParticipantCount is the number of participants from which rounds are less frequent.
+	wideParticipantCount = 128
 )
 
 // outageMonitor tracks the partitions on which unresolved prepared transactions depend.
@@ -57,8 +59,8 @@ func (m *Manager) listUnavailablePartitions(partitionIDs []uint64) (unavailableI
 }
 
 // listDependencies returns the partitions to probe for c, which has had a round. The home may
-// have learned of more than its own record lists. Another participant of a wide transaction
-// probes only the home, and one participant that the home reports as silent.
+// have learned of more than its own record lists. Beyond maxProbedParticipantCount, another
+// participant probes only the home, and one participant that the home reports as silent.
 func (m *Manager) listDependencies(c *context) []uint64 {
 	homeID := c.ID.HomePartitionID()
 	switch {
@@ -104,7 +106,7 @@ func (m *Manager) sweepPrepared(prepared []*context) {
 		}
 		record := m.partition.GetPrepared(c.ID)
 		if _, isBlocked := m.findUnavailableParticipant(c); !isBlocked {
-			if age := now - record.Time; age >= sweepInterval {
+			if age := now - record.Time; age >= m.getFirstRoundDelay(c) {
 				m.resolvePrepared(c, age >= abandonedDelay)
 			}
 			continue
@@ -118,6 +120,15 @@ func (m *Manager) sweepPrepared(prepared []*context) {
 		m.startRound(next, true, false)
 	}
 	m.probePartitions(awaitedIDs)
+}
+
+// getFirstRoundDelay returns how long c is prepared before a sweep resolves it. The home announces
+// what it resolves, so the many other participants of a wide transaction ask only to settle it.
+func (m *Manager) getFirstRoundDelay(c *context) time.Duration {
+	if len(c.participants) >= wideParticipantCount && c.ID.HomePartitionID() != m.id {
+		return abandonedDelay
+	}
+	return sweepInterval
 }
 
 // probePartitions asks each of partitionIDs for a leader, and forgets all others.

@@ -103,9 +103,8 @@ func (m *Manager) startResolution(c *context, shouldSettle, isConflict bool) {
 // allowNextRound reports whether the last round of c may be repeated now. A round costs messages
 // in proportion to the participants, and so does the interval between two.
 func (m *Manager) allowNextRound(c *context) bool {
-	const participantsPerInterval = 128
 	now, last := m.Loop.Now(), c.resolution
-	interval := retryInterval * time.Duration(1+len(c.participants)/participantsPerInterval)
+	interval := retryInterval * time.Duration(1+len(c.participants)/wideParticipantCount)
 	return now-last.startTime >= interval && (last.unansweredCount == 0 || m.roundPacer.AllowRetry(now, last.startTime))
 }
 

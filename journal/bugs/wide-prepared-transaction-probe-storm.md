@@ -23,5 +23,17 @@ transaction learns of a third one's outage about a second later, and not at all 
 reads then wait without naming the cause. A lost round of 1,024 participants is repeated after 0.9 s.
 With 1,024 partitions the reproduction's commit took 1.86 s, and the slowest payment 175 ms (one run).
 
+**Eight at once.** Eight commits on 1,024 partitions each waited 6 s, and were rerun meanwhile, on three nodes that
+shared four contended cores. Each cell is one run without and one with the crash of a node.
+
+| Build | Failed payments | Slowest payment | Payments in the first 6 s |
+|---|---|---|---|
+| The fix above | 2, 2 | 4.0 s, 4.0 s | 95, 106 |
+| Participant lists are checked by sorting; comparing all pairs took 31% of the CPU | 0, 0 | 1.8 s, 2.3 s | 134, 130 |
+| From 128 participants on, only the home starts a round in the first 2 s | 0, 0 | 2.5 s, 1.3 s | 301, 298 |
+
+The nodes always recovered, within 930 MiB, but thousands of waiting participants still delay other payments.
+The last step costs up to 2 s after a lost outcome of such a transaction, unless a request waits for its locks.
+
 **Tests.** `TestWideCommitThatWaitsCostsMessagesPerParticipant` in the simulator fails without the fix.
 `TestReadBlockedByWideTransactionNamesUnavailablePartition` guards the error message.
