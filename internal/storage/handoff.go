@@ -10,9 +10,9 @@ import (
 // HandoffFormatVersion is the version of api.TransactionContexts.
 const HandoffFormatVersion = 1
 
-// maxUnsavedHandoffBytes bounds the chunks that one engine batch must take, and so one
-// turn of the loop, to a step. A partition with thousands of payments' contexts stays below it.
-const maxUnsavedHandoffBytes = 4 << 20
+// maxUnsavedHandoffBytes bounds the chunks of all partitions that one engine batch must take, and
+// so one turn of the loop. A few partitions with thousands of payments' contexts stay below it.
+const maxUnsavedHandoffBytes = 8 << 20
 
 // GetSealedHandoff returns the encoded chunks of the handoff that the next term's
 // first entry, or a split, would consume. It returns nil unless one is sealed.
@@ -36,10 +36,21 @@ func (p *Partition) applyHandoffChunk(chunk *api.HandoffChunk) {
 	}
 	p.handoffChunks = append(p.handoffChunks, chunk.Contexts)
 	p.State.HandoffSealed = chunk.Seal
-	if p.unsavedHandoffBytes += len(chunk.Contexts); p.unsavedHandoffBytes > maxUnsavedHandoffBytes {
+	if p.unsavedHandoffBytes += len(chunk.Contexts); p.getStoreUnsavedBytes() > maxUnsavedHandoffBytes {
 		// Deferring the chunks would only make one later flush write them all.
 		p.saveHandoff()
 	}
+}
+
+// getStoreUnsavedBytes returns the unsaved chunks of p and of the other partitions of its Store.
+func (p *Partition) getStoreUnsavedBytes() int {
+	byteCount := p.unsavedHandoffBytes
+	for _, other := range p.store.modified {
+		if other != p {
+			byteCount += other.unsavedHandoffBytes
+		}
+	}
+	return byteCount
 }
 
 func (p *Partition) discardHandoff() {
