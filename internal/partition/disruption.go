@@ -72,14 +72,15 @@ func (l *leader) interceptNewerTerm(message *pb.Message) (isDropped bool) {
 	if l.processReady(); l.session == 0 || l.getRoute().LeaderId == 0 {
 		return false
 	}
+	l.excludeFollower(message.GetFrom())
 	switch {
-	case l.isServing():
-		l.startTermAfter(senderTerm)
-		return true
 	case l.manager == nil:
 		// The sender's next message finds this leader serving, if the other voters follow it.
-		return l.host.Loop.Now() < l.electionTime+voteDelay && l.host.view.CanReachMajorityWithout(l.descriptor.Voters, message.GetFrom())
+		return l.isConsumingHandoff()
+	case l.switcher.isInPhase(phaseSealed):
+		// A sealed switch ends with the target's campaign, or with its own timeout.
+		return !l.switcher.isTarget(message.GetFrom())
 	}
-	// A sealed switch ends with the target's campaign, or with its own timeout.
-	return l.switcher.isInPhase(phaseSealed) && !l.switcher.isTarget(message.GetFrom())
+	l.startTermAfter(senderTerm)
+	return true
 }

@@ -16,7 +16,7 @@ const (
 
 // handoffCopy is the progress of phaseCopying.
 type handoffCopy struct {
-	// remainingChunks bounds the phase, in case contexts change as fast as they are
+	// remainingChunks bounds the phase, in case contexts are renewed as fast as they are
 	// copied. It is 0 once the last chunk is proposed.
 	remainingChunks int
 	// pendingIndexes are the chunks that the target has not acknowledged.
@@ -25,6 +25,8 @@ type handoffCopy struct {
 	// isTargetOnly withholds the log from the third voter, which then gets the chunks
 	// from the new leader. That halves what a drained node sends.
 	isTargetOnly bool
+	// hasParkedStatement is set if a statement waits for the next chunk.
+	hasParkedStatement bool
 }
 
 func (s *switcher) queueCopy() {
@@ -35,48 +37,88 @@ func (s *switcher) queueCopy() {
 func (s *switcher) startCopy() {
 	byteCount, settings := s.source.getManager().GetUncopiedBytes(), s.settings
 	s.attempt.copy = handoffCopy{
-		remainingChunks: 2 * (byteCount/settings.BulkBytes + 1),
+		remainingChunks: 3 * (byteCount/settings.BulkBytes + 1),
 		// The third voter must stay within the log that the target keeps in memory.
-		isTargetOnly: byteCount <= settings.ReplicaLogBytes/4,
+		isTargetOnly: s.hasPurpose(purposeTransfer) && byteCount <= settings.ReplicaLogBytes/4,
 	}
-	s.source.getFollower(s.attempt.targetID).quietTickCount = 0
+	if s.hasPurpose(purposeTransfer) {
+		s.source.getFollower(s.attempt.targetID).quietTickCount = 0
+	}
+	s.source.getManager().StartPacing()
 	s.enterPhase(phaseCopying)
 }
 
 // advanceCopy schedules one chunk whenever the window has room, and ends the phase when
-// the target has applied the last.
+// the target has applied the last. A copy without another target follows the commit index.
 func (s *switcher) advanceCopy() {
-	attempt, progress, target := s.attempt, &s.attempt.copy, s.source.getFollower(s.attempt.targetID)
-	progress.pendingIndexes = slices.DeleteFunc(progress.pendingIndexes, func(index uint64) bool { return index <= target.matchIndex })
+	attempt, progress, commitIndex := s.attempt, &s.attempt.copy, s.source.getLog().commit
+	matchIndex, appliedIndex := commitIndex, commitIndex
+	var target *follower
+	if attempt.purpose == purposeTransfer {
+		target = s.source.getFollower(attempt.targetID)
+		matchIndex, appliedIndex = target.matchIndex, target.appliedIndex
+	}
+	progress.pendingIndexes = slices.DeleteFunc(progress.pendingIndexes, func(index uint64) bool { return index <= matchIndex })
 	switch {
 	case s.canCopyChunk():
 		s.scheduleChunk()
-	case progress.remainingChunks == 0 && target.appliedIndex >= progress.lastIndex:
-		s.startDrainPhase()
+	case progress.remainingChunks == 0 && appliedIndex >= progress.lastIndex:
+		if attempt.purpose != purposeSplit {
+			s.finishCopy()
+		}
 	case s.loop.Now()-attempt.probeTime > catchUpTimeout:
-		s.abandonSwitch()
-	case len(progress.pendingIndexes) == 0 && s.source.getLog().commit >= progress.lastIndex && !target.needsHeartbeat:
+		s.handleCopyTimeout()
+	case target != nil && len(progress.pendingIndexes) == 0 && commitIndex >= progress.lastIndex && !target.needsHeartbeat:
 		// The heartbeat carries the commit index, and its answer the applied index.
 		target.needsHeartbeat = true
 		s.source.sendHeartbeats()
 	}
 }
 
-func (s *switcher) canCopyChunk() bool {
-	progress := &s.attempt.copy
-	return s.isInPhase(phaseCopying) && progress.remainingChunks > 0 && len(progress.pendingIndexes) < copyWindowChunks
+func (s *switcher) handleCopyTimeout() {
+	switch s.attempt.purpose {
+	case purposeTransfer:
+		s.abandonSwitch()
+	case purposeNewTerm:
+		s.sealHandoff()
+	case purposeSplit:
+		s.source.cancelSplit()
+	}
 }
 
-// admitStatement reports whether request may execute. Otherwise it waits for the next leader, so
-// that the pause stays short even if contexts change faster than they can be copied.
+// startSplitCopy logs the open transactions ahead of a split.
+func (s *switcher) startSplitCopy() {
+	s.attempt = &switchAttempt{purpose: purposeSplit, targetID: s.nodeID}
+	s.queueCopy()
+}
+
+// isCopyPending reports whether a copy is queued, or has yet to visit some contexts.
+func (s *switcher) isCopyPending() bool {
+	return s.isInPhase(phaseQueued) || s.isInPhase(phaseCopying) && s.attempt.copy.remainingChunks > 0
+}
+
+// canCopyChunk lets a split, which may wait for seconds, go on copying the contexts that change.
+func (s *switcher) canCopyChunk() bool {
+	progress := &s.attempt.copy
+	return s.isInPhase(phaseCopying) && len(progress.pendingIndexes) < copyWindowChunks &&
+		(progress.remainingChunks > 0 || s.hasPurpose(purposeSplit) && s.source.getManager().HasManyChanges())
+}
+
+// admitStatement reports whether request may execute. Otherwise it waits for a later chunk or the
+// next leader, so that the pause stays short even if contexts change faster than they can be copied.
 func (s *switcher) admitStatement(request *api.Request) bool {
-	return s.attempt == nil || request.GetStatement() == nil || s.source.getManager().ReserveExport(request.GetStatement().GetHeader().GetId())
+	if s.attempt == nil || request.GetStatement() == nil || s.source.getManager().CanStartStatement(request.GetStatement()) {
+		return true
+	}
+	s.attempt.copy.hasParkedStatement = true
+	s.source.markDirty()
+	return false
 }
 
 func (s *switcher) copyChunk() {
 	progress := &s.attempt.copy
 	chunk, isComplete := s.source.getManager().ExportChunk(s.buffer[:0])
-	if progress.remainingChunks--; isComplete {
+	if progress.remainingChunks--; isComplete || progress.remainingChunks < 0 {
 		progress.remainingChunks = 0
 	}
 	s.proposeChunk(chunk)
@@ -84,13 +126,23 @@ func (s *switcher) copyChunk() {
 	progress.lastIndex = s.source.getLastProposedIndex()
 	progress.pendingIndexes = append(progress.pendingIndexes, progress.lastIndex)
 	s.attempt.probeTime = s.loop.Now()
+	s.dispatchParkedStatements()
 }
 
-// tickCopy keeps commits from depending on a target that has stopped acknowledging.
+func (s *switcher) dispatchParkedStatements() {
+	if progress := &s.attempt.copy; progress.hasParkedStatement {
+		progress.hasParkedStatement = false
+		s.source.dispatchParked()
+	}
+}
+
+// tickCopy keeps commits from depending on a target that has stopped acknowledging, and gives
+// parked statements the room of the transactions that have ended.
 func (s *switcher) tickCopy() {
 	if s.attempt.copy.isTargetOnly && s.source.getFollower(s.attempt.targetID).quietTickCount >= maxQuietTickCount {
 		s.attempt.copy.isTargetOnly = false
 	}
+	s.dispatchParkedStatements()
 }
 
 // isWithheldFrom reports whether nodeID gets no entries for now. The target and the

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"time"
@@ -24,12 +25,15 @@ const (
 // leader is a replica's state during one term of leadership.
 type leader struct {
 	*replica
-	// manager is nil until the term's first entry is applied.
-	manager *txn.Manager
+	// manager is nil until the term's first entry is applied, and while importing builds
+	// the contexts of a handoff.
+	manager, importing *txn.Manager
 	// session identifies manager to callbacks, and is 0 once the leader is closed.
 	session int
-	// electionTime is when the term's leadership began.
-	electionTime time.Duration
+	// consumptionTime is when the term's first entry, or the latest split, was proposed.
+	consumptionTime time.Duration
+	// termWaiterIDs are the replicas that can follow only a later term.
+	termWaiterIDs []uint64
 	// takeoverTime, takeoverKind and isFailover are reported as api.Takeover.
 	takeoverTime time.Duration
 	takeoverKind api.TakeoverKind
@@ -60,6 +64,8 @@ type leader struct {
 	switcher switcher
 	// split is the split in progress, or nil.
 	split *pendingSplit
+	// splitStandby has imported all applied chunks of the latest handoff, or is nil.
+	splitStandby *splitStandby
 	// isChangingMembership is set while a configuration entry is unapplied.
 	isChangingMembership bool
 	// excludedID is the voter whose acknowledgements are ignored, or 0.
@@ -84,7 +90,7 @@ type confirmation struct {
 func newLeader(r *replica) *leader {
 	r.host.activateReplica(r)
 	r.takeOver = nil
-	l := &leader{replica: r, session: 1, electionTime: r.host.Loop.Now(), callbacks: make(map[uint64]func(*api.Response, uint64)), announcesCommit: true}
+	l := &leader{replica: r, session: 1, consumptionTime: r.host.Loop.Now(), callbacks: make(map[uint64]func(*api.Response, uint64)), announcesCommit: true}
 	l.replication.source = l
 	l.switcher = switcher{switchScheduler: &r.host.switches, source: l}
 	// The followers must exist before the log has the term's first entry.
@@ -103,9 +109,22 @@ func (l *leader) takeOver(handoff [][]byte) {
 }
 
 func (l *leader) startManager(handoff [][]byte) {
-	if l.manager, l.standby = l.standby, nil; l.manager == nil {
-		l.manager = txn.NewManager(&l.host.Resources, l.state)
+	if l.importing, l.standby = l.standby, nil; l.importing == nil {
+		l.importing = txn.NewManager(&l.host.Resources, l.state)
 	}
+	l.continueImport(l.importing, handoff)
+}
+
+// continueImport imports what manager lacks of handoff, as bulk work, and then serves.
+func (l *leader) continueImport(manager *txn.Manager, handoff [][]byte) {
+	if l.importing != manager {
+		return
+	}
+	if !manager.ImportStep(handoff) {
+		l.host.postBulk(func() { l.continueImport(manager, handoff) })
+		return
+	}
+	l.manager, l.importing = manager, nil
 	l.manager.Start(l, handoff)
 	// The replica may have become idle while its own log was the last to sync.
 	l.host.activateReplica(l.replica)
@@ -115,10 +134,10 @@ func (l *leader) startManager(handoff [][]byte) {
 
 // closeManager ends the manager and its callbacks, and parks its calls.
 func (l *leader) closeManager() {
-	if l.manager != nil {
-		l.manager.Close()
+	if manager := cmp.Or(l.manager, l.importing); manager != nil {
+		manager.Close()
 	}
-	l.manager, l.confirmations = nil, nil
+	l.manager, l.importing, l.confirmations = nil, nil, nil
 	l.session++
 	clear(l.callbacks)
 	l.parkAll()
@@ -131,6 +150,7 @@ func (r *replica) closeLeader() {
 	}
 	r.leader = nil
 	l.closeManager()
+	l.closeSplitStandby()
 	l.session = 0
 	l.replication.close()
 	r.host.permits.proposalCount -= len(l.proposals)

@@ -14,7 +14,6 @@ func (l *leader) getView() liveness.View         { return l.host.view }
 func (l *leader) getDescriptor() *api.Descriptor { return l.descriptor }
 func (l *leader) getLog() *raftLog               { return l.log }
 func (l *leader) getManager() *txn.Manager       { return l.manager }
-func (l *leader) isSplitting() bool              { return l.split != nil }
 func (l *leader) hasMembershipChange() bool      { return l.isChangingMembership }
 
 func (l *leader) getLastProposedIndex() uint64 {
@@ -73,18 +72,6 @@ func (l *leader) handleTransferLeader(c *call, targetID uint64) {
 		l.respondWithRoute(c)
 	} else {
 		l.switcher.requestSwitch(c, targetID)
-	}
-}
-
-// startTermAfter hands the transactions off to this node's own leadership after term, which
-// must exceed the current one.
-func (l *leader) startTermAfter(term uint64) {
-	if l.isServing() {
-		l.switcher.sealForOwnTerm()
-	}
-	l.processReady()
-	if l.session != 0 {
-		l.campaignFromTerm(term)
 	}
 }
 

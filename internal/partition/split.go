@@ -54,26 +54,24 @@ func (l *leader) advanceSplit() {
 	if l.isFrozen() {
 		return
 	}
+	if !l.switcher.isActive() && !l.manager.IsTooLargeToSplit() && l.manager.GetUncopiedBytes() > l.host.Settings.BulkBytes {
+		l.switcher.startSplitCopy()
+		pending.isHoldingPrepares = false
+		l.dispatchParked()
+		return
+	}
+	if l.switcher.isCopyPending() {
+		pending.startTime = l.host.Loop.Now()
+		return
+	}
 	if l.manager.CanSplit() {
-		pending.isProposed, l.announcesCommit = true, true
-		l.switcher.discardHandoff()
-		var handoff [][]byte
-		for _, chunk := range l.manager.Freeze() {
-			l.switcher.proposeChunk(chunk)
-			handoff = append(handoff, chunk.Contexts)
-		}
-		l.Propose(&api.Command{Body: &api.Command_Split{Split: pending.split}}, func(storage.Effects) {
-			l.split = nil
-			l.closeManager()
-			l.startManager(handoff)
-		})
+		l.proposeSplit()
 		return
 	}
 	elapsed := l.host.Loop.Now() - pending.startTime
 	if elapsed > splitTimeout {
 		refuseCall(pending.call, "partition %d has had prepared or large transactions for %s", l.id, splitTimeout)
-		l.split = nil
-		l.dispatchParked()
+		l.endSplit()
 		return
 	}
 	shouldHold := elapsed%splitRetryInterval < holdDuration && len(l.state.State.Owners) == 0
@@ -85,6 +83,37 @@ func (l *leader) advanceSplit() {
 	} else {
 		l.dispatchParked()
 	}
+}
+
+func (l *leader) proposeSplit() {
+	l.switcher.endSwitch()
+	l.split.isProposed, l.announcesCommit, l.consumptionTime = true, true, l.host.Loop.Now()
+	for _, chunk := range l.manager.Freeze() {
+		l.switcher.proposeChunk(chunk)
+	}
+	var handoff [][]byte
+	l.proposals[len(l.proposals)-1].applied = func(storage.Effects) { handoff = l.state.GetSealedHandoff() }
+	l.Propose(&api.Command{Body: &api.Command_Split{Split: l.split.split}}, func(storage.Effects) {
+		l.split = nil
+		l.closeManager()
+		l.startManager(handoff)
+	})
+}
+
+func (l *leader) cancelSplit() {
+	if l.split != nil && !l.split.isProposed {
+		refuseCall(l.split.call, "partition %d is changing its leader, or cannot commit", l.id)
+		l.endSplit()
+	}
+}
+
+// endSplit ends a split that is not proposed. The parked calls continue in a later callback,
+// since one of them could start another split or a switch.
+func (l *leader) endSplit() {
+	l.split = nil
+	l.switcher.endSwitch()
+	l.switcher.discardHandoff()
+	l.host.Loop.Post(l.dispatchParked)
 }
 
 // forwardRollbackToChildren releases the part of a context that a split has moved. The
@@ -121,10 +150,12 @@ func (r *replica) applySplit(child *api.Descriptor, index uint64) {
 		releaseMark = r.retainMarkForChild()
 	}
 	childHost, abandonedIDs := h.set.getHost(child.Id), r.recovery.abandonedIDs
+	adoptStandby := r.adoptSplitStandby()
 	childHost.Loop.Post(func() {
 		empty := childHost.replicasByID[child.Id]
 		hasRecovered := empty != nil && empty.raft != nil
 		added := childHost.addStoredReplica(child, isMarked || (hasRecovered || !isNew) && childHost.hasMarkedEmptyLog(child.Id))
+		adoptStandby(added)
 		if hasRecovered {
 			added.continueFrom(empty)
 			added.callAfterSync(releaseMark)

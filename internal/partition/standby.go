@@ -8,6 +8,9 @@ import (
 // updateStandby builds a handoff's contexts on its target, one applied chunk at a time.
 func (r *replica) updateStandby(chunk *api.HandoffChunk) {
 	r.trackChunk(chunk, r.getAppliedIndex(), false)
+	if r.leader != nil {
+		r.leader.updateSplitStandby(chunk)
+	}
 	if chunk.First {
 		if r.closeStandby(); chunk.TargetId == r.host.set.NodeID {
 			r.standby = txn.NewManager(&r.host.Resources, r.state)

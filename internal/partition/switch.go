@@ -10,6 +10,9 @@ import (
 )
 
 const (
+	// MaxDrainWindow bounds Settings.DrainWindow, so that a commit takes at most a second
+	// even if its switch also reaches takeOverTimeout.
+	MaxDrainWindow = 500 * time.Millisecond
 	// catchUpTimeout is how long a switch waits for its target, while serving.
 	catchUpTimeout = 3 * time.Second
 	// maxTargetLag is the time within which the target must acknowledge the log's
@@ -39,6 +42,18 @@ const (
 	phaseSealed
 )
 
+// switchPurpose is what follows a handoff.
+type switchPurpose int
+
+const (
+	// purposeTransfer makes another voter the leader.
+	purposeTransfer switchPurpose = iota
+	// purposeNewTerm makes this node the leader of a later term.
+	purposeNewTerm
+	// purposeSplit stays in phaseCopying until the leader logs or refuses its split.
+	purposeSplit
+)
+
 // switchSource is what a switcher needs from its leader.
 type switchSource interface {
 	// The switcher only reads the view, the descriptor and the log.
@@ -53,7 +68,6 @@ type switchSource interface {
 	// getManager returns the transactions, or nil before the leader has served.
 	getManager() *txn.Manager
 	isServing() bool
-	isSplitting() bool
 	hasMembershipChange() bool
 	// countLeaders returns how many of the loop's partitions each node leads or is taking over.
 	countLeaders() map[uint64]int
@@ -66,6 +80,9 @@ type switchSource interface {
 	// sendTakeOver asks targetID to campaign once it has the whole log.
 	sendTakeOver(targetID uint64)
 	forceElection()
+	campaignFromTerm(term uint64)
+	// cancelSplit refuses a split that is not proposed yet, and ends its copy.
+	cancelSplit()
 	dispatchParked()
 	// markDirty schedules a call of advanceSwitch.
 	markDirty()
@@ -83,7 +100,13 @@ type switcher struct {
 
 // switchAttempt is the progress of one switch.
 type switchAttempt struct {
-	// targetID is this node if the switch only starts a new term.
+	purpose switchPurpose
+	// term is the one after which purposeNewTerm campaigns.
+	term uint64
+	// uncopiedBytes is the size of the handoff at the last call of skipCopy, and reservedBytes
+	// its part of switchScheduler.uncopiedBytes.
+	uncopiedBytes, reservedBytes int
+	// targetID is this node, except for purposeTransfer.
 	targetID  uint64
 	phase     switchPhase
 	phaseTime time.Duration
@@ -100,6 +123,13 @@ type switchAttempt struct {
 }
 
 func (s *switcher) isActive() bool { return s.attempt != nil }
+
+func (s *switcher) hasPurpose(purpose switchPurpose) bool {
+	return s.attempt != nil && s.attempt.purpose == purpose
+}
+
+// isChangingTerm excludes the copy of a split, which yields to any other handoff.
+func (s *switcher) isChangingTerm() bool { return s.isActive() && !s.hasPurpose(purposeSplit) }
 
 func (s *switcher) isInPhase(phase switchPhase) bool {
 	return s.attempt != nil && s.attempt.phase == phase
@@ -122,7 +152,7 @@ func (s *switcher) requestSwitch(c *call, targetID uint64) {
 		refuseCall(c, "node %d is drained", targetID)
 	case target.IsDegraded && target.IsReachable && !s.canSucceed(targetID):
 		refuseCall(c, "node %d is degraded: its disk or network is much slower than those of its peers", targetID)
-	case s.attempt != nil && s.attempt.targetID != targetID:
+	case s.isChangingTerm() && s.attempt.targetID != targetID:
 		refuseCall(c, "partition %d is switching to node %d", partition.Id, s.attempt.targetID)
 	default:
 		s.startSwitch(targetID)
@@ -141,7 +171,7 @@ func (s *switcher) switchIfDraining() (isPending bool) {
 }
 
 func (s *switcher) switchToOtherVoter() {
-	if s.attempt == nil && s.source.isServing() {
+	if !s.isChangingTerm() && s.source.isServing() {
 		if targetID := s.chooseSuccessor(); targetID != 0 {
 			s.startSwitch(targetID)
 		}
@@ -149,20 +179,14 @@ func (s *switcher) switchToOtherVoter() {
 }
 
 func (s *switcher) startSwitch(targetID uint64) {
-	if s.attempt != nil {
+	if s.isChangingTerm() {
 		return
 	}
+	s.source.cancelSplit()
 	s.attempt = &switchAttempt{targetID: targetID}
 	s.metrics.Increment(metrics.SwitchesStarted)
 	s.enterPhase(phaseCatchingUp)
 	s.probeTarget()
-}
-
-// sealForOwnTerm hands the transactions off to this node's own next term.
-func (s *switcher) sealForOwnTerm() {
-	s.endSwitch()
-	s.attempt = &switchAttempt{targetID: s.nodeID}
-	s.sealHandoff()
 }
 
 func (s *switcher) enterPhase(phase switchPhase) {
@@ -178,7 +202,7 @@ func (s *switcher) recordPhaseTime() {
 		phaseQueued: metrics.SwitchCatchUpMicroseconds, phaseCatchingUp: metrics.SwitchCatchUpMicroseconds,
 		phaseCopying: metrics.SwitchCopyMicroseconds, phaseDraining: metrics.SwitchDrainMicroseconds, phaseSealed: metrics.SwitchTransferMicroseconds,
 	}
-	if s.attempt.phaseTime != 0 {
+	if s.attempt.phaseTime != 0 && s.isChangingTerm() {
 		s.metrics.Add(events[s.attempt.phase], (s.loop.Now() - s.attempt.phaseTime).Microseconds())
 	}
 }
@@ -201,9 +225,12 @@ func (s *switcher) advanceSwitch() {
 	isTargetReady := s.source.getDescriptor().HasVoter(attempt.targetID) && s.source.getView()[attempt.targetID].AcceptsLeaders()
 	if attempt.phase == phaseCatchingUp {
 		s.advanceCatchUp(isTargetReady)
-	} else if attempt.phase != phaseSealed && !isTargetReady {
+	} else if attempt.phase != phaseSealed && attempt.purpose == purposeTransfer && !isTargetReady {
 		s.abandonSwitch()
 		return
+	}
+	if attempt.phase == phaseQueued && attempt.purpose != purposeSplit && s.canSkipCopy(attempt.uncopiedBytes) && s.skipCopy() {
+		s.releaseCopySlot(s)
 	}
 	if attempt.phase == phaseCopying {
 		s.advanceCopy()
@@ -213,8 +240,12 @@ func (s *switcher) advanceSwitch() {
 		if elapsed >= window || !s.source.getManager().HasRecentContext(window+elapsed) {
 			s.sealHandoff()
 		}
-	} else if attempt.phase == phaseSealed && attempt.targetID != s.nodeID && s.source.getLastProposedIndex() == s.source.getLog().getLastIndex() {
-		s.announceSeal()
+	} else if attempt.phase == phaseSealed && s.source.getLastProposedIndex() == s.source.getLog().getLastIndex() {
+		if attempt.purpose == purposeNewTerm {
+			s.source.campaignFromTerm(attempt.term)
+		} else {
+			s.announceSeal()
+		}
 	}
 }
 
@@ -225,7 +256,7 @@ func (s *switcher) advanceCatchUp(isTargetReady bool) {
 	switch {
 	case now-attempt.phaseTime > catchUpTimeout:
 		s.abandonSwitch()
-	case !isCurrent || !isTargetReady || s.source.hasMembershipChange() || s.source.isSplitting():
+	case !isCurrent || !isTargetReady || s.source.hasMembershipChange():
 	case now-attempt.probeTime > maxTargetLag+(now-attempt.phaseTime)/4 || s.source.getLog().getBytesAfter(target.appliedIndex) > 2*maxFollowerLagBytes:
 		s.probeTarget()
 	default:
@@ -233,16 +264,35 @@ func (s *switcher) advanceCatchUp(isTargetReady bool) {
 	}
 }
 
-// startHandoff follows the catch-up, and skips the copy phase if little is uncopied.
+// startHandoff follows the catch-up.
 func (s *switcher) startHandoff() {
-	if settings := s.settings; settings.DisableHandoff || s.source.getManager().GetUncopiedBytes() <= settings.BulkBytes {
-		s.startDrainPhase()
-	} else {
+	if !s.skipCopy() {
 		s.queueCopy()
 	}
 }
 
-func (s *switcher) startDrainPhase() {
+// skipCopy continues without the copy phase if the scheduler has room for the whole handoff.
+// A stalled node cannot wait for that room, since its followers are about to campaign.
+func (s *switcher) skipCopy() (isSkipped bool) {
+	byteCount := s.source.getManager().GetUncopiedBytes()
+	s.attempt.uncopiedBytes = byteCount
+	isUrgent := s.source.getView()[s.nodeID].IsStalled && byteCount <= s.settings.BulkBytes
+	if !s.settings.DisableHandoff && !isUrgent && !s.canSkipCopy(byteCount) {
+		return false
+	}
+	s.attempt.reservedBytes = byteCount
+	s.uncopiedBytes += byteCount
+	s.source.getManager().StartPacing()
+	s.finishCopy()
+	return true
+}
+
+// finishCopy starts the drain phase, which only a transfer has.
+func (s *switcher) finishCopy() {
+	if s.hasPurpose(purposeNewTerm) {
+		s.sealHandoff()
+		return
+	}
 	s.enterPhase(phaseDraining)
 	if window := s.settings.DrainWindow; window > 0 {
 		s.loop.After(window, s.source.markDirty)
@@ -262,7 +312,8 @@ func (s *switcher) sealHandoff() {
 
 // proposeChunk does not retain chunk.
 func (s *switcher) proposeChunk(chunk *api.HandoffChunk) {
-	if s.attempt != nil && s.attempt.phase >= phaseCopying {
+	// A leader that is its own target holds the contexts twice.
+	if s.hasPurpose(purposeTransfer) || s.hasPurpose(purposeNewTerm) && s.source.getManager().HasMemoryForCopies(1) {
 		chunk.TargetId = s.attempt.targetID
 	}
 	s.metrics.Add(metrics.HandoffBytes, int64(len(chunk.Contexts)))
@@ -314,6 +365,7 @@ func (s *switcher) discardHandoff() {
 func (s *switcher) endSwitch() {
 	if s.attempt != nil {
 		s.recordPhaseTime()
+		s.uncopiedBytes -= s.attempt.reservedBytes
 		s.attempt = nil
 		s.releaseCopySlot(s)
 	}

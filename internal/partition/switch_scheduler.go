@@ -12,6 +12,10 @@ import (
 // how long their chunks delay its other work. Each loop has at least one.
 const maxCopyCount = 4
 
+// uncopiedStepDivisor divides Settings.StepBytes into a node's budget for the handoffs that
+// skip the copy phase. Their partitions are paused until all of them have been sent.
+const uncopiedStepDivisor = 4
+
 // switchScheduler is what the switchers of one loop share. It orders their copies.
 type switchScheduler struct {
 	nodeID    uint64
@@ -21,6 +25,8 @@ type switchScheduler struct {
 	metrics   *metrics.Counters
 
 	queued, running []*switcher
+	// uncopiedBytes is the size of the handoffs in progress that have skipped the copy phase.
+	uncopiedBytes int
 	// buffer holds the chunk being exported.
 	buffer           []byte
 	commandBuffer    chunkBuffer
@@ -30,6 +36,13 @@ type switchScheduler struct {
 	// leaderCounts is the result of countLeaders at leaderCountTime, plus the successors chosen since.
 	leaderCounts    map[uint64]int
 	leaderCountTime time.Duration
+}
+
+// canSkipCopy reports whether a handoff of byteCount bytes fits one chunk, and the loop's
+// part of the budget. That part is at least one chunk.
+func (s *switchScheduler) canSkipCopy(byteCount int) bool {
+	chunkBytes := s.settings.BulkBytes
+	return byteCount <= chunkBytes && s.uncopiedBytes+byteCount <= max(chunkBytes, s.settings.StepBytes/uncopiedStepDivisor/s.loopCount)
 }
 
 // scheduleChunk gives the copies the loop's share for bulk work, and all its idle time. The oldest

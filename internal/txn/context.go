@@ -45,6 +45,8 @@ type context struct {
 	// abortLimit names the limit behind ABORT_CAUSE_OVERLOADED. A handoff omits it.
 	abortLimit string
 	copyState  copyState
+	// changeClass is the class of exportPacing in which changedBytes counts.
+	changeClass changeClass
 	// isIDListed is set once a listing has shown the ID, whose status may then be queried.
 	isIDListed bool
 	// isInherited is set from the import of the context until ClaimInheritedContext.
@@ -66,6 +68,8 @@ type context struct {
 	// isSpilling suspends call until the writes are in provisional storage.
 	isSpilling     bool
 	accountedBytes int
+	// changedBytes is accountedBytes while exportPacing holds the context, and otherwise 0.
+	changedBytes int
 
 	// call is the request that is executing or waiting for a lock.
 	call Call
@@ -178,6 +182,7 @@ func (m *Manager) recordChange(c *context) {
 	m.ownBytes += byteCount - c.accountedBytes
 	m.contextBytes += byteCount - c.accountedBytes
 	c.accountedBytes = byteCount
+	m.export.pacing.setChangedBytes(c, byteCount)
 }
 
 // removeContext releases everything that c holds.

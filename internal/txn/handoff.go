@@ -32,8 +32,7 @@ type handoffExport struct {
 	nextIndex int
 	// endedIDs are copied transactions that the next chunk must remove.
 	endedIDs [][]byte
-	// repeatedBytes is the size of the copies that statements have outdated.
-	repeatedBytes int
+	pacing   exportPacing
 }
 
 // revokeCopy removes the copy of c, which has ended or has a record in the log.
@@ -63,23 +62,6 @@ func (m *Manager) GetUncopiedBytes() (byteCount int) {
 	return byteCount
 }
 
-// ReserveExport reports whether a statement may change the context of id, which then has to be
-// exported again. That is limited to one step per handoff, since Freeze may have to do it all.
-func (m *Manager) ReserveExport(id []byte) (isReserved bool) {
-	if len(id) != api.TransactionIDBytes {
-		return true
-	}
-	c := m.contextsByID[api.TransactionID(id)]
-	if c == nil || c.hasRecord() || c.copyState == copyAbsent || c.copyState == copyStale {
-		return true
-	}
-	if m.export.repeatedBytes >= m.Settings.StepBytes {
-		return false
-	}
-	m.export.repeatedBytes += c.accountedBytes
-	return true
-}
-
 // HasRecentContext reports whether a transaction that began here within maxAge
 // is still open.
 func (m *Manager) HasRecentContext(maxAge time.Duration) bool {
@@ -88,50 +70,32 @@ func (m *Manager) HasRecentContext(maxAge time.Duration) bool {
 	})
 }
 
-// CanSplit reports whether no transaction has prepared or provisional state,
-// which a split could not divide, and whether the contexts are small enough.
+// IsTooLargeToSplit reports whether a transaction has provisional state, which a split
+// could not divide, or the contexts exceed maxSplitContextBytes.
+func (m *Manager) IsTooLargeToSplit() bool {
+	return m.ownBytes > maxSplitContextBytes || len(m.partition.State.Owners) > 0
+}
+
+// CanSplit also requires that no prepare record or spill is applied or proposed.
 func (m *Manager) CanSplit() bool {
-	return m.ownBytes <= maxSplitContextBytes && len(m.partition.State.Owners)+m.partition.GetPreparedCount() == 0 && !slices.ContainsFunc(m.contexts.Members(), func(c *context) bool {
+	return !m.IsTooLargeToSplit() && m.partition.GetPreparedCount() == 0 && !slices.ContainsFunc(m.contexts.Members(), func(c *context) bool {
 		return c.spilledBytes > 0 || c.hasRecord() && len(c.participants) > 1
 	})
 }
 
 // ExportChunk returns the next chunk of a handoff, whose contexts it appends to
-// buffer, and whether it leaves nothing uncopied. The Manager keeps serving; a
-// context that changes is exported again.
+// buffer, and whether it leaves nothing uncopied but changes since StartPacing. The
+// Manager keeps serving; a context that changes is exported again.
 func (m *Manager) ExportChunk(buffer []byte) (chunk *api.HandoffChunk, isComplete bool) {
-	// Concatenated encodings decode as one message, so one context at a time is built.
-	exported := &api.TransactionContext{Header: &api.TransactionHeader{}}
-	timers := &api.ContextTimers{}
-	singleTimers := &api.TransactionContexts{Timers: []*api.ContextTimers{timers}}
-	export, contexts, overheadBytes := &m.export, m.contexts.Members(), 0
-	isComplete = true
-	for range contexts {
-		export.nextIndex %= len(contexts)
-		c := contexts[export.nextIndex]
-		if c.hasRecord() {
-			export.revokeCopy(c)
-		} else if c.getUncopiedBytes() > 0 {
-			if len(buffer)+overheadBytes >= m.Settings.BulkBytes {
-				isComplete = false
-				break
-			}
-			timers.Id, timers.TimeoutMs = c.ID[:], uint32(max(c.deadline-m.Loop.Now(), 0).Milliseconds())
-			timers.IdleMs = uint32((m.Loop.Now() - c.activityTime).Milliseconds())
-			if c.copyState == copyAged {
-				buffer = api.MustAppend(buffer, singleTimers)
-			} else {
-				exportContext(c, timers, exported)
-				buffer = protowire.AppendTag(buffer, contextsField, protowire.BytesType)
-				buffer = protowire.AppendVarint(buffer, uint64(exported.SizeVT()+len(c.writes.packed)))
-				buffer = append(api.MustAppend(buffer, exported), c.writes.packed...)
-				overheadBytes += contextOverheadBytes + keyOverheadBytes*c.GetLockCount()
-			}
-			c.copyState = copyCurrent
-		}
-		export.nextIndex++
+	export, writer := &m.export, newChunkWriter(m, buffer)
+	if m.HasManyChanges() && export.pacing.creditBytes >= 0 {
+		writer.writeChanged()
 	}
-	buffer = api.MustAppend(buffer, &api.TransactionContexts{EndedIds: export.endedIDs})
+	changedBytes := writer.getBytes()
+	isComplete = writer.writeUnchanged()
+	export.pacing.creditBytes += writer.getBytes() - 2*changedBytes
+	writer.writeChanged()
+	buffer = api.MustAppend(writer.buffer, &api.TransactionContexts{EndedIds: export.endedIDs})
 	export.endedIDs = nil
 	export.chunkCount++
 	return &api.HandoffChunk{FormatVersion: storage.HandoffFormatVersion, Contexts: buffer, First: export.chunkCount == 1}, isComplete
@@ -140,10 +104,13 @@ func (m *Manager) ExportChunk(buffer []byte) (chunk *api.HandoffChunk, isComplet
 // CancelExport abandons the handoff. It returns a chunk that discards the exported
 // ones, or nil if there are none.
 func (m *Manager) CancelExport() *api.HandoffChunk {
-	if m.export.chunkCount == 0 {
+	for _, c := range m.export.pacing.changed {
+		c.changedBytes = 0
+	}
+	chunkCount := m.export.chunkCount
+	if m.export = (handoffExport{}); chunkCount == 0 {
 		return nil
 	}
-	m.export = handoffExport{}
 	for _, c := range m.contexts.Members() {
 		c.copyState = copyAbsent
 	}
@@ -160,7 +127,7 @@ func (m *Manager) Freeze() (chunks []*api.HandoffChunk) {
 	m.isFrozen = true
 	for {
 		chunk, isComplete := m.ExportChunk(nil)
-		if chunks = append(chunks, chunk); isComplete {
+		if chunks = append(chunks, chunk); isComplete && len(m.export.pacing.changed) == 0 {
 			chunk.Seal = true
 			return chunks
 		}
@@ -241,6 +208,16 @@ func (m *Manager) ImportChunk(chunk []byte) {
 	for _, timers := range batch.Timers {
 		m.importTimers(m.contextsByID[api.TransactionID(timers.Id)], timers.TimeoutMs, timers.IdleMs)
 	}
+}
+
+// ImportStep imports about Settings.BulkBytes of the chunks that follow those passed to
+// ImportChunk, and reports whether all of handoff is imported.
+func (m *Manager) ImportStep(handoff [][]byte) (isComplete bool) {
+	for byteCount := 0; m.importedCount < len(handoff) && byteCount < m.Settings.BulkBytes; {
+		byteCount += len(handoff[m.importedCount])
+		m.ImportChunk(handoff[m.importedCount])
+	}
+	return m.importedCount == len(handoff)
 }
 
 // decodeExcept merges all fields of encoded but one into message, which shares their bytes. It

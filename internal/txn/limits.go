@@ -21,7 +21,7 @@ const (
 	// maxOwnerCount bounds a partition's transactions with provisional writes. Each
 	// is part of its state record, and of every read.
 	maxOwnerCount = 1024
-	// maxSplitContextBytes bounds the contexts that a split exports in one turn.
+	// maxSplitContextBytes bounds the contexts that both halves of a split import before they serve.
 	maxSplitContextBytes = 256 << 20
 	// maxAddLookupCount bounds the reads of unpromoted writes for the additions of one
 	// commit, which cannot be divided into steps.

@@ -1,0 +1,71 @@
+package partition
+
+import (
+	"slices"
+	"time"
+)
+
+// maxTermDelay bounds how long a new term waits for the entry that consumes a handoff, in
+// case that entry cannot commit without the follower that needs the term.
+const maxTermDelay = time.Second
+
+// excludeFollower records that nodeID cannot follow this term, because it has lost entries or
+// is in a newer term.
+func (l *leader) excludeFollower(nodeID uint64) {
+	if !slices.Contains(l.termWaiterIDs, nodeID) {
+		l.termWaiterIDs = append(l.termWaiterIDs, nodeID)
+	}
+}
+
+// canCommitInTerm reports whether a majority is reachable and needs no new term.
+func (l *leader) canCommitInTerm() bool {
+	followerIDs := slices.DeleteFunc(slices.Clone(l.descriptor.Voters), func(id uint64) bool {
+		return !l.host.view[id].IsReachable || id == l.excludedID || slices.Contains(l.termWaiterIDs, id)
+	})
+	return len(followerIDs) > len(l.descriptor.Voters)/2
+}
+
+// isConsumingHandoff reports whether a new term would lose the open transactions, which
+// this leader will soon serve. The log then has the entry that consumes their handoff.
+func (l *leader) isConsumingHandoff() bool {
+	isUnapplied := l.manager == nil || l.split != nil && l.split.isProposed
+	return l.importing != nil || isUnapplied && l.host.Loop.Now() < l.consumptionTime+maxTermDelay && l.canCommitInTerm()
+}
+
+// startTermAfter hands the transactions off to this node's own leadership after term, which
+// must exceed the current one. It may do nothing yet, so the follower that needs the term
+// must repeat its message.
+func (l *leader) startTermAfter(term uint64) {
+	s, canCommit := &l.switcher, l.canCommitInTerm()
+	switch {
+	case l.isConsumingHandoff():
+	case canCommit && s.hasPurpose(purposeTransfer) && s.hasStartedHandoff() && !slices.ContainsFunc(l.termWaiterIDs, s.isTarget):
+		// The switch ends with a new term too.
+	case l.manager == nil || s.isInPhase(phaseSealed):
+		if l.processReady(); l.session != 0 {
+			l.campaignFromTerm(term)
+		}
+	default:
+		s.switchToOwnTerm(term, canCommit)
+	}
+	l.processReady()
+}
+
+// switchToOwnTerm starts or continues a handoff to this node's own leadership after term. Without
+// canCommit no copy could advance, so it seals at once. After a proposed split, which consumes
+// the previous handoff, it logs all contexts again.
+func (s *switcher) switchToOwnTerm(term uint64, canCommit bool) {
+	isServing := s.source.isServing()
+	if !s.hasPurpose(purposeNewTerm) {
+		s.source.cancelSplit()
+		s.endSwitch()
+		s.discardHandoff()
+		s.attempt = &switchAttempt{purpose: purposeNewTerm, targetID: s.nodeID}
+	}
+	switch s.attempt.term = max(s.attempt.term, term); {
+	case !canCommit || !isServing:
+		s.sealHandoff()
+	case s.isInPhase(phaseCatchingUp):
+		s.startHandoff()
+	}
+}

@@ -1,0 +1,81 @@
+package txn
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// chunkWriter encodes the contexts of one handoff chunk. Concatenated encodings decode as one
+// message, so it builds one context at a time.
+type chunkWriter struct {
+	manager *Manager
+	buffer  []byte
+	// overheadBytes is the memory that the contexts need beyond their encoding.
+	overheadBytes int
+	exported      *api.TransactionContext
+	singleTimers  *api.TransactionContexts
+}
+
+func newChunkWriter(manager *Manager, buffer []byte) *chunkWriter {
+	return &chunkWriter{
+		manager: manager, buffer: buffer, exported: &api.TransactionContext{Header: &api.TransactionHeader{}},
+		singleTimers: &api.TransactionContexts{Timers: []*api.ContextTimers{{}}},
+	}
+}
+
+func (w *chunkWriter) getBytes() int { return len(w.buffer) + w.overheadBytes }
+
+// writeContext exports what is uncopied of c. It reports false if the chunk has no room.
+func (w *chunkWriter) writeContext(c *context) (isCopied bool) {
+	m, timers := w.manager, w.singleTimers.Timers[0]
+	switch {
+	case c.hasRecord():
+		m.export.revokeCopy(c)
+		return true
+	case c.getUncopiedBytes() == 0:
+		return true
+	case w.getBytes() >= m.Settings.BulkBytes:
+		return false
+	}
+	timers.Id, timers.TimeoutMs = c.ID[:], uint32(max(c.deadline-m.Loop.Now(), 0).Milliseconds())
+	timers.IdleMs = uint32((m.Loop.Now() - c.activityTime).Milliseconds())
+	if c.copyState == copyAged {
+		w.buffer = api.MustAppend(w.buffer, w.singleTimers)
+	} else {
+		exportContext(c, timers, w.exported)
+		w.buffer = protowire.AppendTag(w.buffer, contextsField, protowire.BytesType)
+		w.buffer = protowire.AppendVarint(w.buffer, uint64(w.exported.SizeVT()+len(c.writes.packed)))
+		w.buffer = append(api.MustAppend(w.buffer, w.exported), c.writes.packed...)
+		w.overheadBytes += contextOverheadBytes + keyOverheadBytes*c.GetLockCount()
+	}
+	c.copyState = copyCurrent
+	return true
+}
+
+// writeUnchanged continues the pass over the contexts that exportPacing does not hold.
+func (w *chunkWriter) writeUnchanged() (isComplete bool) {
+	export, contexts := &w.manager.export, w.manager.contexts.Members()
+	for range contexts {
+		export.nextIndex %= len(contexts)
+		if c := contexts[export.nextIndex]; c.changedBytes == 0 && !w.writeContext(c) {
+			return false
+		}
+		export.nextIndex++
+	}
+	return true
+}
+
+// writeChanged exports the contexts that exportPacing holds, while the chunk has room.
+func (w *chunkWriter) writeChanged() {
+	pacing := &w.manager.export.pacing
+	for _, c := range pacing.changed {
+		if c.changedBytes > 0 && !w.writeContext(c) {
+			break
+		}
+		pacing.setChangedBytes(c, 0)
+	}
+	pacing.changed = slices.DeleteFunc(pacing.changed, func(c *context) bool { return c.changedBytes == 0 })
+}

@@ -1,0 +1,98 @@
+package txn
+
+import (
+	"slices"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+const (
+	// changeLimitDivisor divides Settings.StepBytes into the limit of one changeClass.
+	changeLimitDivisor = 8
+	// maxSmallContextBytes exceeds the context of a payment.
+	maxSmallContextBytes = 4 << 10
+)
+
+// changeClass separates the limits of changed contexts, so that large transactions do not
+// delay small ones, nor old ones new ones.
+type changeClass uint8
+
+const (
+	changeOfNewContext changeClass = iota
+	changeOfSmallContext
+	changeOfLargeContext
+	changeClassCount
+)
+
+// exportPacing holds the contexts that have changed during a handoff, until they are exported.
+//
+// Invariant: no statement starts while its class is over its limit, and the changed contexts
+// get at most half of the exported bytes until the others are exported. So the copy ends, and
+// leaves Freeze a bounded remainder, however fast clients write.
+type exportPacing struct {
+	isEnabled bool
+	startTime time.Duration
+	// changed is in the order of the first change. It may hold contexts without changedBytes.
+	changed      []*context
+	bytesByClass [changeClassCount]int
+	// creditBytes is the exported size of the unchanged contexts minus that of the changed ones.
+	creditBytes int
+}
+
+func (p *exportPacing) classifyChange(byteCount int, creationTime time.Duration) changeClass {
+	switch {
+	case byteCount > maxSmallContextBytes:
+		return changeOfLargeContext
+	case creationTime < p.startTime:
+		return changeOfSmallContext
+	}
+	return changeOfNewContext
+}
+
+// setChangedBytes records that byteCount bytes of c await their export.
+func (p *exportPacing) setChangedBytes(c *context, byteCount int) {
+	if !p.isEnabled {
+		return
+	}
+	if c.hasRecord() {
+		byteCount = 0
+	}
+	if c.changedBytes == 0 && byteCount > 0 {
+		p.changed = append(p.changed, c)
+	}
+	p.bytesByClass[c.changeClass] -= c.changedBytes
+	c.changeClass, c.changedBytes = p.classifyChange(byteCount, c.creationTime), byteCount
+	p.bytesByClass[c.changeClass] += byteCount
+}
+
+// StartPacing makes CanStartStatement limit the changes of contexts, until CancelExport.
+func (m *Manager) StartPacing() {
+	if pacing := &m.export.pacing; !pacing.isEnabled {
+		pacing.isEnabled, pacing.startTime = true, m.Loop.Now()
+	}
+}
+
+func (m *Manager) getChangeLimit() int { return m.Settings.StepBytes / changeLimitDivisor }
+
+// HasManyChanges reports whether statements will soon wait for a call of ExportChunk.
+func (m *Manager) HasManyChanges() bool {
+	return slices.Max(m.export.pacing.bytesByClass[:]) > m.getChangeLimit()/2
+}
+
+// CanStartStatement reports whether statement, which need not be valid, may change its
+// context. Otherwise it must wait for a later chunk, or for the next leader.
+func (m *Manager) CanStartStatement(statement *api.Statement) bool {
+	pacing, id := &m.export.pacing, statement.GetHeader().GetId()
+	if !pacing.isEnabled || len(id) != api.TransactionIDBytes {
+		return true
+	}
+	byteCount, creationTime := contextOverheadBytes, m.Loop.Now()
+	if c := m.contextsByID[api.TransactionID(id)]; c != nil && c.hasRecord() {
+		return true
+	} else if c != nil {
+		byteCount, creationTime = c.accountedBytes, c.creationTime
+	}
+	byteCount += statement.SizeVT() + 2*keyOverheadBytes*(len(statement.Mutations)+len(statement.Keys))
+	return pacing.bytesByClass[pacing.classifyChange(byteCount, creationTime)] <= m.getChangeLimit()
+}
