@@ -257,6 +257,7 @@ func (s *switcher) advanceCatchUp(isTargetReady bool) {
 	case now-attempt.phaseTime > catchUpTimeout:
 		s.abandonSwitch()
 	case !isCurrent || !isTargetReady || s.source.hasMembershipChange():
+	case !s.source.getView()[s.nodeID].IsStalled && s.source.getManager().DelaysSwitch(attempt.phaseTime):
 	case now-attempt.probeTime > maxTargetLag+(now-attempt.phaseTime)/4 || s.source.getLog().getBytesAfter(target.appliedIndex) > 2*maxFollowerLagBytes:
 		s.probeTarget()
 	default:
