@@ -367,6 +367,7 @@ func (l *leader) checkRestartedFollower(nodeID uint64, probe *api.RecoveryProbe)
 		return true
 	}
 	l.host.Metrics.Increment(metrics.DiskRollbacksDetected)
+	l.excludeFollower(nodeID)
 	l.startTermAfter(l.log.term + 1)
 	return false
 }
