@@ -8,12 +8,14 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 )
 
-var errOtherOperations = fmt.Errorf("%w, with other operations than those of this call", ErrCommitted)
+var errOtherOperations = fmt.Errorf("%w, with other operations or statements than those of this call", ErrCommitted)
 
 // computeCommitDigest returns api.Commit.Digest, which is never 0. A commit may be resent
-// through another release, so the result for the same operations must never change.
-func computeCommitDigest(operations []Operation) uint64 {
+// through another release, so the result for the same arguments must never change. sequence
+// identifies the statements that precede operations.
+func computeCommitDigest(sequence uint64, operations []Operation) uint64 {
 	hash := sha256.New()
+	hash.Write(binary.AppendUvarint(nil, sequence))
 	for _, operation := range operations {
 		for _, encoded := range [][]byte{api.MustMarshal(operation.condition), api.MustMarshal(operation.mutation)} {
 			hash.Write(binary.AppendUvarint(nil, uint64(len(encoded))))

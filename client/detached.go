@@ -173,7 +173,7 @@ func (c *Client) CommitDetached(ctx context.Context, token Token, operations ...
 		return c.RefuseDetached(ctx, token, err)
 	}
 	t.sequence++
-	t.commitDigest = computeCommitDigest(operations)
+	t.commitDigest = computeCommitDigest(t.sequence, operations)
 	if err := t.commitDetached(ctx, operations); isQueueRefusal(err) {
 		// An earlier copy may have committed, and a status query would cost the overloaded
 		// node as much as the commit.
