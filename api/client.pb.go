@@ -1051,8 +1051,10 @@ type Response struct {
 	// In response to AcquirePermits.
 	GrantedPermitCount uint32    `protobuf:"varint,62,opt,name=granted_permit_count,json=grantedPermitCount,proto3" json:"granted_permit_count,omitempty"`
 	CutReply           *CutReply `protobuf:"bytes,120,opt,name=cut_reply,json=cutReply,proto3" json:"cut_reply,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// RestoreBoundary.source_tags, in response to a Read without keys, range or snapshot.
+	SourceTags    []uint64 `protobuf:"fixed64,121,rep,packed,name=source_tags,json=sourceTags,proto3" json:"source_tags,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -1242,6 +1244,13 @@ func (x *Response) GetGrantedPermitCount() uint32 {
 func (x *Response) GetCutReply() *CutReply {
 	if x != nil {
 		return x.CutReply
+	}
+	return nil
+}
+
+func (x *Response) GetSourceTags() []uint64 {
+	if x != nil {
+		return x.SourceTags
 	}
 	return nil
 }
@@ -3436,7 +3445,7 @@ const file_client_proto_rawDesc = "" +
 	"acceptLoss\x12>\n" +
 	"\rlock_recovery\x186 \x01(\v2\x17.handoffdb.LockRecoveryH\x00R\flockRecovery\x124\n" +
 	"\tbootstrap\x180 \x01(\v2\x14.handoffdb.BootstrapH\x00R\tbootstrapB\x06\n" +
-	"\x04body\"\x9b\b\n" +
+	"\x04body\"\xbc\b\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.handoffdb.ErrorR\x05error\x12-\n" +
@@ -3464,7 +3473,9 @@ const file_client_proto_rawDesc = "" +
 	"\x15has_long_permit_queue\x18? \x01(\bR\x12hasLongPermitQueue\x120\n" +
 	"\x14has_lasting_overload\x18K \x01(\bR\x12hasLastingOverload\x120\n" +
 	"\x14granted_permit_count\x18> \x01(\rR\x12grantedPermitCount\x120\n" +
-	"\tcut_reply\x18x \x01(\v2\x13.handoffdb.CutReplyR\bcutReply\"a\n" +
+	"\tcut_reply\x18x \x01(\v2\x13.handoffdb.CutReplyR\bcutReply\x12\x1f\n" +
+	"\vsource_tags\x18y \x03(\x06R\n" +
+	"sourceTags\"a\n" +
 	"\x0eAcquirePermits\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12#\n" +
 	"\rrefused_count\x18\x02 \x01(\rR\frefusedCount\x12\x14\n" +

@@ -262,7 +262,10 @@ type RestoreBoundary struct {
 	TransactionTag uint64 `protobuf:"fixed64,1,opt,name=transaction_tag,json=transactionTag,proto3" json:"transaction_tag,omitempty"`
 	// IDs with an earlier start time cannot commit, unless they have the tag. It is 0
 	// until the restore has found the cluster empty.
-	StartTime     int64 `protobuf:"varint,2,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	StartTime int64 `protobuf:"varint,2,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	// The TransactionTags of all clusters that the restored rows have come through. Needs
+	// format version 3.
+	SourceTags    []uint64 `protobuf:"fixed64,3,rep,packed,name=source_tags,json=sourceTags,proto3" json:"source_tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,6 +312,13 @@ func (x *RestoreBoundary) GetStartTime() int64 {
 		return x.StartTime
 	}
 	return 0
+}
+
+func (x *RestoreBoundary) GetSourceTags() []uint64 {
+	if x != nil {
+		return x.SourceTags
+	}
+	return nil
 }
 
 type RestoreWrites struct {
@@ -541,7 +551,9 @@ type RestoreRecord struct {
 	// The RestoreBoundary.start_time of its fences.
 	BoundaryTime int64 `protobuf:"varint,5,opt,name=boundary_time,json=boundaryTime,proto3" json:"boundary_time,omitempty"`
 	// Set once the rows are written and verified.
-	IsComplete    bool `protobuf:"varint,6,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	IsComplete bool `protobuf:"varint,6,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// RestoreBoundary.source_tags.
+	SourceTags    []uint64 `protobuf:"fixed64,20,rep,packed,name=source_tags,json=sourceTags,proto3" json:"source_tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -618,6 +630,13 @@ func (x *RestoreRecord) GetIsComplete() bool {
 	return false
 }
 
+func (x *RestoreRecord) GetSourceTags() []uint64 {
+	if x != nil {
+		return x.SourceTags
+	}
+	return nil
+}
+
 var File_restore_proto protoreflect.FileDescriptor
 
 const file_restore_proto_rawDesc = "" +
@@ -633,11 +652,13 @@ const file_restore_proto_rawDesc = "" +
 	"\x04read\x18\x05 \x01(\v2\x16.handoffdb.RestoreReadH\x00R\x04readB\x06\n" +
 	"\x04step\"F\n" +
 	"\fRestoreFence\x126\n" +
-	"\bboundary\x18\x01 \x01(\v2\x1a.handoffdb.RestoreBoundaryR\bboundary\"Y\n" +
+	"\bboundary\x18\x01 \x01(\v2\x1a.handoffdb.RestoreBoundaryR\bboundary\"z\n" +
 	"\x0fRestoreBoundary\x12'\n" +
 	"\x0ftransaction_tag\x18\x01 \x01(\x06R\x0etransactionTag\x12\x1d\n" +
 	"\n" +
-	"start_time\x18\x02 \x01(\x03R\tstartTime\"@\n" +
+	"start_time\x18\x02 \x01(\x03R\tstartTime\x12\x1f\n" +
+	"\vsource_tags\x18\x03 \x03(\x06R\n" +
+	"sourceTags\"@\n" +
 	"\rRestoreWrites\x12/\n" +
 	"\x06writes\x18\x01 \x03(\v2\x17.handoffdb.RestoreWriteR\x06writes\"S\n" +
 	"\fRestoreWrite\x12\x10\n" +
@@ -652,7 +673,7 @@ const file_restore_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x1b\n" +
 	"\tis_fenced\x18\x02 \x01(\bR\bisFenced\x126\n" +
-	"\bboundary\x18\x03 \x01(\v2\x1a.handoffdb.RestoreBoundaryR\bboundary\"\xee\x01\n" +
+	"\bboundary\x18\x03 \x01(\v2\x1a.handoffdb.RestoreBoundaryR\bboundary\"\x8f\x02\n" +
 	"\rRestoreRecord\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -663,7 +684,9 @@ const file_restore_proto_rawDesc = "" +
 	"backupTime\x12#\n" +
 	"\rboundary_time\x18\x05 \x01(\x03R\fboundaryTime\x12\x1f\n" +
 	"\vis_complete\x18\x06 \x01(\bR\n" +
-	"isComplete*\x94\x01\n" +
+	"isComplete\x12\x1f\n" +
+	"\vsource_tags\x18\x14 \x03(\x06R\n" +
+	"sourceTags*\x94\x01\n" +
 	"\fRestorePhase\x12\x16\n" +
 	"\x12RESTORE_PHASE_NONE\x10\x00\x12\x1a\n" +
 	"\x16RESTORE_PHASE_CHECKING\x10\x01\x12\x19\n" +

@@ -122,14 +122,15 @@ func (a *Admin) ScanUnderFence(ctx context.Context, generation uint64, start, en
 	}
 }
 
-// GetStartTimeBound returns a time after the start time in the ID of every transaction
+// GetTransactionOrigins returns a time after the start time in the ID of every transaction
 // whose effects the cluster holds, whatever its client's clock showed. Nodes of format
-// version 1 report none.
-func (a *Admin) GetStartTimeBound(ctx context.Context) (bound int64, err error) {
+// version 1 report none. sourceTags are those of the clusters that restored rows have come through.
+func (a *Admin) GetTransactionOrigins(ctx context.Context) (bound int64, sourceTags []uint64, err error) {
 	request := &api.Request{Body: &api.Request_Read{Read: &api.Read{}}}
 	err = a.router.VisitRange(ctx, nil, nil, request, 0, func(call *router.Call) error {
-		bound = max(bound, call.Response.GetTimestamp())
+		bound, sourceTags = max(bound, call.Response.GetTimestamp()), append(sourceTags, call.Response.GetSourceTags()...)
 		return call.Err
 	})
-	return bound, err
+	slices.Sort(sourceTags)
+	return bound, slices.Compact(sourceTags), err
 }

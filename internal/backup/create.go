@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/atomicfile"
@@ -55,8 +56,11 @@ func Create(ctx context.Context, database *client.Client, cluster *admin.Admin, 
 	})
 	// A cluster of format version 1 may yet be downgraded, and must then read its backups.
 	if m.ClusterIdentity = cluster.GetClusterIdentity(); err == nil && m.ClusterIdentity != "" {
+		m.Version = api.IdentityFormatVersion
+		m.StartTimeBound, m.SourceTags, err = cluster.GetTransactionOrigins(ctx)
+	}
+	if len(m.SourceTags) > 0 {
 		m.Version = formatVersion
-		m.StartTimeBound, err = cluster.GetStartTimeBound(ctx)
 	}
 	if err == nil {
 		// This also syncs the directory, so the manifest cannot outlast a data file.

@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// formatVersion 2 adds Manifest.ClusterIdentity and Manifest.StartTimeBound.
-	formatVersion = 2
+	// formatVersion 2 adds Manifest.ClusterIdentity and Manifest.StartTimeBound, and 3 Manifest.SourceTags.
+	formatVersion = 3
 	manifestFile  = "manifest.json"
 	// splitKeysFile repeats the manifest's split keys for --split-keys-file.
 	splitKeysFile = "split-keys.txt"
@@ -44,6 +44,8 @@ type Manifest struct {
 	// StartTimeBound exceeds the start time in the ID of every transaction whose effects
 	// are in the backup.
 	StartTimeBound int64 `json:"start_time_bound,omitempty"`
+	// SourceTags are the api.TransactionTags of the clusters from whose backups the original was restored.
+	SourceTags []uint64 `json:"source_tags,omitempty"`
 	// Files are in key order, and their ranges cover the key space.
 	Files []File `json:"files"`
 }
@@ -62,6 +64,14 @@ func (m *Manifest) GetTotals() (rowCount, byteCount int64) {
 		rowCount, byteCount = rowCount+file.RowCount, byteCount+file.Bytes
 	}
 	return rowCount, byteCount
+}
+
+// listSourceTags returns SourceTags and the tag of the original cluster, if it has one.
+func (m *Manifest) listSourceTags() []uint64 {
+	if m.ClusterIdentity == "" {
+		return nil
+	}
+	return append([]uint64{uint64(api.NewTransactionTag(m.ClusterIdentity))}, m.SourceTags...)
 }
 
 func (m *Manifest) getEndKey(fileIndex int) []byte {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -80,8 +81,8 @@ func (r *restoreRun) claimCluster(ctx context.Context) error {
 			return err
 		}
 		// The transactions of the original would have this cluster's tag.
-		if identity := r.manifest.ClusterIdentity; identity != "" && identity == r.cluster.GetClusterIdentity() {
-			return fmt.Errorf(`cluster has the identity %s of the backup's source, so it would misreport the outcomes of earlier transactions; `+
+		if identity := r.cluster.GetClusterIdentity(); slices.Contains(r.manifest.listSourceTags(), uint64(api.NewTransactionTag(identity))) {
+			return fmt.Errorf(`cluster has the identity %s of a source of the backup's rows, so it would misreport the outcomes of earlier transactions; `+
 				`restore into a new cluster, founded by "handoffdb cluster init" on empty data directories`, identity)
 		}
 	case previous.Phase == api.RestorePhase_RESTORE_PHASE_DELETING:
@@ -104,7 +105,7 @@ func (r *restoreRun) claimCluster(ctx context.Context) error {
 }
 
 func (r *restoreRun) initializeRecord(record *api.RestoreRecord, phase api.RestorePhase) {
-	record.Phase, record.IsComplete, record.BoundaryTime = phase, false, 0
+	record.Phase, record.IsComplete, record.BoundaryTime, record.SourceTags = phase, false, 0, nil
 	record.BackupChecksum, record.BackupTime = r.manifest.Checksum, r.manifest.CreationTime.UnixNano()
 }
 
@@ -163,6 +164,7 @@ func (r *restoreRun) enterPhase(ctx context.Context, phase api.RestorePhase) err
 // that the original cluster has started so far if its clients' clocks are right.
 func (r *restoreRun) advanceBoundary(record *api.RestoreRecord) {
 	record.BoundaryTime = max(record.BoundaryTime, r.manifest.StartTimeBound, record.BackupTime, time.Now().UnixNano())
+	record.SourceTags = r.manifest.listSourceTags()
 }
 
 // checkEmpty returns errNotEmpty if the cluster has rows, other than those that an

@@ -51,7 +51,7 @@ func (r *run) replaceRecord(ctx context.Context, expected *api.RestoreRecord, ch
 
 func (r *run) newFence() *api.RestoreFence {
 	tag := api.NewTransactionTag(r.cluster.GetClusterIdentity())
-	return &api.RestoreFence{Boundary: &api.RestoreBoundary{TransactionTag: uint64(tag), StartTime: r.record.BoundaryTime}}
+	return &api.RestoreFence{Boundary: &api.RestoreBoundary{TransactionTag: uint64(tag), StartTime: r.record.BoundaryTime, SourceTags: r.record.SourceTags}}
 }
 
 // fencePartitions sends a start time only if the run relies on existing fences. A partition

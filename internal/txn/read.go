@@ -23,7 +23,9 @@ func (m *Manager) handleRead(call Call, read *api.Read) {
 	case read.SnapshotId != 0:
 		m.readSnapshot(call, read, false)
 	case len(read.Keys) == 0 && read.Range == nil:
-		m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{Result: &api.ReadResult{}, Timestamp: m.getStartTimeBound()}) })
+		m.replica.ConfirmLeadership(func() {
+			call.Respond(&api.Response{Result: &api.ReadResult{}, Timestamp: m.getStartTimeBound(), SourceTags: m.partition.State.Restore.GetBoundary().GetSourceTags()})
+		})
 	case read.Range != nil:
 		m.startScan(call, read.Range)
 	default:

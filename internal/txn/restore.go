@@ -8,6 +8,9 @@ import (
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
+// sourceTagFormatVersion is the first with api.RestoreBoundary.SourceTags.
+const sourceTagFormatVersion = 3
+
 // getRestoreState returns the state after all proposals, or nil if no restore has
 // ever reached the partition.
 func (m *Manager) getRestoreState() *api.RestoreState {
@@ -81,11 +84,16 @@ func (m *Manager) handleRestore(call Call, restore *api.Restore) {
 // a start time ends with the fence, since that restore has written nothing.
 func (m *Manager) proposeRestoreState(call Call, generation uint64, isFenced bool, boundary *api.RestoreBoundary) {
 	state := &api.RestoreState{Generation: generation, IsFenced: isFenced}
+	sourceTags := slices.Concat(m.getRestoreState().GetBoundary().GetSourceTags(), boundary.GetSourceTags())
 	if current := m.getRestoreState().GetBoundary(); current.GetStartTime() > boundary.GetStartTime() {
 		boundary = current
 	}
 	if boundary.GetStartTime() > 0 || isFenced {
 		state.Boundary = &api.RestoreBoundary{TransactionTag: boundary.GetTransactionTag(), StartTime: boundary.GetStartTime()}
+	}
+	if boundary.GetStartTime() > 0 && m.replica.GetFormatVersion() >= sourceTagFormatVersion {
+		slices.Sort(sourceTags)
+		state.Boundary.SourceTags = slices.Compact(sourceTags)
 	}
 	m.proposedRestore = state
 	m.propose(&api.Command{Body: &api.Command_RestoreState{RestoreState: state}}, func(storage.Effects) {
