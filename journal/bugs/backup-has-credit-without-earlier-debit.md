@@ -25,6 +25,7 @@ The leader of the range's last partition coordinates a *cut* before it answers i
 - The client is unchanged, and still takes the highest answer. The other partitions therefore must not answer above the cut. One that answers before its hold cannot. One that answers during it fails the attempt if it was higher. One that answers later returns the cut, which is stored in its pin.
 - A prepared transaction may be acknowledged with a timestamp from a partition outside the range. Waiting for its outcome could deadlock with the hold, so the coordinator reads that partition's clock.
 - Overlapping holds could starve a commit. After it has waited for 5 ms, further holds wait behind it or are refused, by the number of their failed attempts, which cannot deadlock.
+- The first version starved under back-to-back switches, since no leader lasted for a whole attempt: `TestSnapshotsAndBackupSumExactlyUnderPaymentsAndSwitches` failed 3 of 6 runs. A planned switch therefore keeps serving for up to a second until earlier cuts end. `TestSnapshotsOpenWhileAllTheirLeadersSwitchContinuously` fails without that.
 
 It needs format version 3. A client of format version 1 does not send its range, so no node can know which partitions to hold, and it keeps the old order.
 
