@@ -150,11 +150,12 @@ func (r *replica) applySplit(child *api.Descriptor, index uint64) {
 		releaseMark = r.retainMarkForChild()
 	}
 	childHost, abandonedIDs := h.set.getHost(child.Id), r.recovery.abandonedIDs
-	adoptStandby := r.adoptSplitStandby()
+	handoff, adoptStandby := r.state.TakeChildHandoff(), r.adoptSplitStandby()
 	childHost.Loop.Post(func() {
 		empty := childHost.replicasByID[child.Id]
 		hasRecovered := empty != nil && empty.raft != nil
 		added := childHost.addStoredReplica(child, isMarked || (hasRecovered || !isNew) && childHost.hasMarkedEmptyLog(child.Id))
+		added.state.InheritHandoff(handoff)
 		adoptStandby(added)
 		if hasRecovered {
 			added.continueFrom(empty)

@@ -29,6 +29,7 @@ type Effects struct {
 // Apply applies the entry after State.AppliedIndex. The result depends only on
 // the log; now is used for local deadlines.
 func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
+	p.childChunks = nil
 	// A handoff is valid for one takeover. After that the successor may have
 	// given its locks away.
 	if entry.Term > p.State.AppliedTerm {
@@ -145,8 +146,7 @@ func (p *Partition) applySplit(split *api.Split, now time.Duration) *api.Descrip
 	state.Restore = p.State.Restore
 	state.Pins = append(state.Pins, p.State.Pins...)
 	childPartition := p.store.newPartition(state, now)
-	childPartition.handoffChunks = p.handoffChunks
-	state.HandoffSealed = true
+	p.passHandoffToChild(childPartition)
 	if len(p.State.UndoCursor) > 0 {
 		p.restartUndoTrim()
 		childPartition.restartUndoTrim()

@@ -20,8 +20,36 @@ func (p *Partition) GetSealedHandoff() [][]byte {
 	if !p.State.HandoffSealed {
 		return nil
 	}
+	if p.inheritedChunks != nil {
+		return p.inheritedChunks
+	}
 	return p.handoffChunks
 }
+
+// passHandoffToChild stores the handoff with the child of a split only if one batch can take
+// it. A larger one stays in memory. A replica that restarts before the child's first election
+// then has none, which is safe: should it win, the contexts are lost as in any failover.
+func (p *Partition) passHandoffToChild(child *Partition) {
+	byteCount := 0
+	for _, chunk := range p.handoffChunks {
+		byteCount += len(chunk)
+	}
+	if child.State.HandoffSealed = true; byteCount <= maxUnsavedHandoffBytes {
+		child.handoffChunks = p.handoffChunks
+	} else {
+		p.childChunks = p.handoffChunks
+	}
+}
+
+// TakeChildHandoff returns the handoff that the engine lacks for the child of the entry
+// that was applied last, or nil.
+func (p *Partition) TakeChildHandoff() (chunks [][]byte) {
+	chunks, p.childChunks = p.childChunks, nil
+	return chunks
+}
+
+// InheritHandoff gives the result of TakeChildHandoff to the child, before it applies any entry.
+func (p *Partition) InheritHandoff(chunks [][]byte) { p.inheritedChunks = chunks }
 
 func (p *Partition) makeHandoffKey(chunkIndex uint32) []byte {
 	return p.makeKey(kindHandoff, binary.BigEndian.AppendUint32(nil, chunkIndex))
@@ -58,6 +86,7 @@ func (p *Partition) discardHandoff() {
 		p.store.delete(p.makeHandoffKey(index))
 	}
 	p.handoffChunks, p.State.HandoffChunkCount, p.State.HandoffSealed, p.unsavedHandoffBytes = nil, 0, false, 0
+	p.inheritedChunks = nil
 }
 
 func (p *Partition) hasUnsavedHandoff() bool {

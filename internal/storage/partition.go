@@ -37,6 +37,8 @@ type Partition struct {
 	handoffChunks [][]byte
 	// unsavedHandoffBytes is the size of the others.
 	unsavedHandoffBytes int
+	// childChunks is the result of TakeChildHandoff, and inheritedChunks the argument of InheritHandoff.
+	childChunks, inheritedChunks [][]byte
 	// entryPosition is how much of the entry after State.AppliedIndex is applied: a
 	// count of writes, or the bytes of a promotion. See savePartialEntry.
 	entryPosition int

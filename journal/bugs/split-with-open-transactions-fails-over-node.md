@@ -8,6 +8,8 @@
 
 **Fix.** A split copies through the queue of the switches, and a leader without a standby imports in bulk steps. That alone ended the aborts, but paused the partition for 2.4 s. The leader's node therefore builds both halves during the copy.
 
-**Cost.** Until the split, the node holds the contexts twice. It omits that if the loop would exceed half of its memory, and the pause is longer then.
+With 240 MB of writes, all three nodes still stalled, because applying the split stored the whole handoff for the child and read it back. Above 8 MiB, the child gets it in memory only. Storing it ahead of the split was rejected, since a crash or a refused split would leave keys that no replica owns.
 
-**Tests.** `TestSplitCopiesOpenTransactionsInSteps` in the simulator.
+**Cost.** Until the split, the node holds the contexts twice. It omits that if the loop would exceed half of its memory, and the pause is longer then. A replica that restarts between such a split and the child's first election lacks the handoff, so its victory would be an ordinary failover.
+
+**Tests.** `TestSplitCopiesOpenTransactionsInSteps` and `TestSplitWithLargeHandoffStallsNoNode` in the simulator.
