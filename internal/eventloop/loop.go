@@ -154,9 +154,7 @@ func (l *Loop) RunTurn() (deadline time.Duration) {
 	} else {
 		l.runForeground()
 	}
-	for len(l.timers) > 0 && l.timers[0].deadline <= l.now {
-		l.runCallback(heap.Pop(&l.timers).(timer).callback)
-	}
+	l.runTimers()
 	l.endTurn()
 
 	switch {
@@ -166,6 +164,14 @@ func (l *Loop) RunTurn() (deadline time.Duration) {
 		return l.timers[0].deadline
 	}
 	return NoDeadline
+}
+
+// runTimers runs due timers for up to maxTurnDuration. The others remain due.
+func (l *Loop) runTimers() {
+	for endTime := l.callbackTime + maxTurnDuration; len(l.timers) > 0 && l.timers[0].deadline <= l.now && l.callbackTime < endTime; {
+		l.runCallback(heap.Pop(&l.timers).(timer).callback)
+		l.callbackTime = l.clock()
+	}
 }
 
 // selectBulkTurn reports whether ClassBulk has work, and either credit or an idle loop.

@@ -19,7 +19,8 @@ type waiter[T any] struct {
 	// entry is nil for a range, and for an unqueued key without an entry.
 	entry *entry[T]
 	// node is set for a queued range.
-	node *rangeNode[T]
+	node       *rangeNode[T]
+	keyHolders keyHolderCache[T]
 	// isUpgrade marks an owner with weaker rights on the same keys. It bypasses
 	// the queue, whose members may be waiting for it.
 	isUpgrade bool
@@ -88,8 +89,10 @@ func (t *Table[T]) CancelWait(owner *Owner[T]) {
 	}
 	if request.lock.IsRange {
 		t.rangeWaiters.remove(request.node)
+		t.rangeWaiterCount--
 	} else if request.entry.queue.remove(request.lock.Mode, owner) {
 		request.entry.queue = nil
+		t.queuedEntries.Delete(request.entry)
 		t.deleteIfUnused(request.entry)
 	}
 	t.retestDependents(&request.dependents)
@@ -148,6 +151,7 @@ func (t *Table[T]) enqueue(request waiter[T]) {
 	if lock.IsRange {
 		request.node = &rangeNode[T]{owner: owner, lock: lock}
 		t.rangeWaiters.add(request.node)
+		t.rangeWaiterCount++
 		return
 	}
 	if request.entry = t.findEntry(lock); request.entry == nil {
@@ -155,6 +159,7 @@ func (t *Table[T]) enqueue(request waiter[T]) {
 	}
 	if request.entry.queue == nil {
 		request.entry.queue = &keyQueue[T]{}
+		t.queuedEntries.ReplaceOrInsert(request.entry)
 	}
 	queue := request.entry.queue
 	queue[lock.Mode] = slices.Insert(queue[lock.Mode], queue.countOlder(lock.Mode, owner), owner)
@@ -188,7 +193,7 @@ func (t *Table[T]) findOlderWaiter(request *waiter[T]) *Owner[T] {
 		return nil
 	}
 	owner, mode := request.owner, request.lock.Mode
-	older := t.searchEntries(request, func(e *entry[T]) *Owner[T] {
+	older := t.searchEntries(t.queuedEntries, request, func(e *entry[T]) *Owner[T] {
 		if e.queue == nil || e.findHold(owner) != nil {
 			return nil
 		}

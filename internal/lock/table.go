@@ -21,13 +21,19 @@ type Table[T any] struct {
 	rangeWaiters rangeIndex[T]
 	waiterCount  int
 	woken        []*waiter[T]
+	// queuedEntries holds those of entries that have a queue.
+	queuedEntries *btree.BTreeG[*entry[T]]
+
+	rangeWaiterCount, visitedKeyCount int
 }
 
 // NewTable returns an empty table.
 func NewTable[T any]() *Table[T] {
 	const degree = 16
 	isLess := func(a, b *entry[T]) bool { return bytes.Compare(a.key, b.key) < 0 }
-	return &Table[T]{thin: thinIndex[T]{positionsByHash: make(map[uint64]thinPosition)}, entries: btree.NewG(degree, isLess)}
+	return &Table[T]{
+		thin: thinIndex[T]{positionsByHash: make(map[uint64]thinPosition)}, entries: btree.NewG(degree, isLess), queuedEntries: btree.NewG(degree, isLess),
+	}
 }
 
 // Acquire grants lock and reports true, or queues owner for it. A queued owner
@@ -167,6 +173,7 @@ func (t *Table[T]) releaseInternal(owner *Owner[T]) {
 func (t *Table[T]) ListBlockers(owner *Owner[T]) iter.Seq[*Owner[T]] {
 	return func(yield func(*Owner[T]) bool) {
 		if owner.waiter != nil {
+			t.fillHolderCache(owner.waiter)
 			t.findHolder(owner.waiter, func(holder *Owner[T]) bool { return !yield(holder) })
 		}
 	}
@@ -240,6 +247,7 @@ func (t *Table[T]) grant(owner *Owner[T], lock Lock, e *entry[T], record thinRec
 		owner.addHold(t.addEntry(lock.Key), lock.Mode)
 	}
 	owner.countLock(lock, 1)
+	t.invalidateHolderCaches(owner, lock)
 }
 
 func (t *Table[T]) grantRange(owner *Owner[T], lock Lock) {
@@ -270,13 +278,18 @@ func (t *Table[T]) findHolder(request *waiter[T], accept func(*Owner[T]) bool) *
 			return held.owner
 		}
 	}
-	return t.searchEntries(request, func(e *entry[T]) *Owner[T] {
+	return t.findKeyHolder(request, func(holder *Owner[T]) bool { return canBlock(holder) && accept(holder) })
+}
+
+// searchHolds returns the owner of the first conflicting key lock that satisfies accept, or nil.
+func (t *Table[T]) searchHolds(request *waiter[T], accept func(*hold[T]) bool) *Owner[T] {
+	return t.searchEntries(t.entries, request, func(e *entry[T]) *Owner[T] {
 		// Recent holders come first, because they are likely to release last.
 		for _, held := range slices.Backward(e.holders.Members()) {
 			if !held.mode.conflictsWith(request.lock.Mode) {
 				break
 			}
-			if canBlock(held.owner) && accept(held.owner) {
+			if accept(held) {
 				return held.owner
 			}
 		}
@@ -285,7 +298,8 @@ func (t *Table[T]) findHolder(request *waiter[T], accept func(*Owner[T]) bool) *
 }
 
 // searchEntries calls search for the requested keys' entries until it returns an owner.
-func (t *Table[T]) searchEntries(request *waiter[T], search func(*entry[T]) *Owner[T]) (found *Owner[T]) {
+// For a range, it takes them from entries.
+func (t *Table[T]) searchEntries(entries *btree.BTreeG[*entry[T]], request *waiter[T], search func(*entry[T]) *Owner[T]) (found *Owner[T]) {
 	if request.entry != nil {
 		return search(request.entry)
 	}
@@ -295,10 +309,11 @@ func (t *Table[T]) searchEntries(request *waiter[T], search func(*entry[T]) *Own
 	t.inflateAll()
 	end := request.lock.End
 	t.searchKey.key = request.lock.Key
-	t.entries.AscendGreaterOrEqual(&t.searchKey, func(e *entry[T]) bool {
+	entries.AscendGreaterOrEqual(&t.searchKey, func(e *entry[T]) bool {
 		if !api.IsBeforeEnd(e.key, end) {
 			return false
 		}
+		t.visitedKeyCount++
 		found = search(e)
 		return found == nil
 	})

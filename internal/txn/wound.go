@@ -10,6 +10,10 @@ import (
 // woundDelay. Each period ends with one delayed wound, which costs 3% of it.
 const eagerWoundDuration = time.Second
 
+// keyVisitInterval is about ten times the cost of visiting one locked key. Each waiter for a
+// range pauses that long per visited key and such waiter, so together they take a tenth of the loop.
+const keyVisitInterval = 500 * time.Nanosecond
+
 // woundHistory decides whether deadlocks are frequent on a partition. Each stalls
 // whole queues for woundDelay, which costs far more than a needless abort.
 type woundHistory struct {
@@ -37,8 +41,28 @@ func (m *Manager) scheduleWound(c *context, delay time.Duration) {
 			m.scheduleWound(c, woundDelay-waitTime)
 			return
 		}
-		m.scheduleWound(c, retryInterval)
+		startCount := m.locks.GetVisitedKeyCount()
 		m.woundBlockers(c)
+		visitCount := (m.locks.GetVisitedKeyCount() - startCount) * m.locks.GetRangeWaiterCount()
+		m.pauseWounds(c, time.Duration(visitCount)*keyVisitInterval)
+	}))
+}
+
+// pauseWounds schedules the next wound after pause, and at least retryInterval. The pause
+// ends with the wait of c for its range, since its next wait may be part of a deadlock.
+func (m *Manager) pauseWounds(c *context, pause time.Duration) {
+	if pause <= retryInterval {
+		m.scheduleWound(c, retryInterval)
+		return
+	}
+	c.hasWoundTimer = true
+	waitStartTime := c.waitStartTime
+	m.Loop.After(retryInterval, m.skipIfFrozen(func() {
+		if c.IsWaiting() && c.GetAwaitedLock().IsRange && c.waitStartTime == waitStartTime {
+			m.pauseWounds(c, pause-retryInterval)
+		} else {
+			m.scheduleWound(c, 0)
+		}
 	}))
 }
 
