@@ -44,12 +44,16 @@ func (p *Prober) probeLayers(key []byte, readsRow, readsUncommitted bool) {
 
 func (p *Prober) probeEngineKey(key []byte) {
 	store := p.partition.store
-	p.remainingBytes -= pointReadBytes
 	if _, isBuffered := store.writes[string(key)]; isBuffered {
+		p.remainingBytes -= pointReadBytes
 		return
 	}
-	valueBytes, isCached := store.engine.Probe(key)
-	if p.remainingBytes -= valueBytes; !isCached {
+	var isCached bool
+	p.remainingBytes -= store.clock.measureRead(func() (valueBytes int) {
+		valueBytes, isCached = store.engine.Probe(key)
+		return valueBytes
+	})
+	if !isCached {
 		p.coldKeys = append(p.coldKeys, bytes.Clone(key))
 	}
 }
@@ -70,17 +74,28 @@ func (p *Prober) ProbeOutcome(id api.TransactionID) {
 // Finish returns a job that loads what was cold into the caches, or nil if nothing was.
 // Unlike the rest of this package, the job may run on any goroutine.
 func (p *Prober) Finish() (job func()) {
-	reader, keys, spans, maxBytes := p.partition.store.engine, p.coldKeys, p.coldSpans, p.maxBytes
+	reader, clock, keys, spans, maxBytes := p.partition.store.engine, p.partition.store.clock, p.coldKeys, p.coldSpans, p.maxBytes
 	if p.Start(nil, 0); len(keys) == 0 && len(spans) == 0 {
 		return nil
 	}
-	return func() { loadIntoCaches(reader, keys, spans, maxBytes) }
+	return func() { loadIntoCaches(reader, clock, keys, spans, maxBytes) }
 }
 
-func loadIntoCaches(reader engine.Reader, keys [][]byte, spans []engine.Span, maxBytes int) {
+// loadIntoCaches loads what the loop can then read within maxBytes. A second read of a slow key
+// tells what the loop will be charged. Otherwise each page of a batch of keys that stay slow
+// would load all later pages too.
+func loadIntoCaches(reader engine.Reader, clock readClock, keys [][]byte, spans []engine.Span, maxBytes int) {
 	for ; len(keys) > 0 && maxBytes > 0; keys = keys[1:] {
-		value, _ := reader.Get(keys[0])
-		maxBytes -= len(value) + pointReadBytes
+		var value []byte
+		read := func() int {
+			value, _ = reader.Get(keys[0])
+			return len(value)
+		}
+		chargedBytes := clock.measureRead(read)
+		if chargedBytes > len(value)+pointReadBytes {
+			chargedBytes = clock.measureRead(read)
+		}
+		maxBytes -= chargedBytes
 	}
 	for _, span := range spans {
 		iterator := reader.NewIterator(span)

@@ -31,6 +31,7 @@ type Store struct {
 	maxBatchBytes int
 	// readBytes is the total behind every Meter.
 	readBytes int
+	clock     readClock
 
 	writes map[string]bufferedWrite
 	// bufferedBytes were added since the last flush, which left deferredBytes.
@@ -114,11 +115,13 @@ func (s *Store) endEntry() {
 // get returns a value that the caller must not modify.
 func (s *Store) get(key []byte) (value []byte, found bool) {
 	if write, isBuffered := s.writes[string(key)]; isBuffered {
-		value, found = write.value, !write.isDelete
-	} else {
-		value, found = s.engine.Get(key)
+		s.readBytes += len(write.value) + pointReadBytes
+		return write.value, !write.isDelete
 	}
-	s.readBytes += len(value) + pointReadBytes
+	s.readBytes += s.clock.measureRead(func() int {
+		value, found = s.engine.Get(key)
+		return len(value)
+	})
 	return value, found
 }
 

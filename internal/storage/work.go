@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"time"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/engine"
 )
@@ -16,7 +18,27 @@ const (
 	pointReadBytes = 512
 	// maxVisitedBytes ends a scan or a purge plan that reads much and yields little.
 	maxVisitedBytes = 4 << 20
+	// byteDuration converts the duration of a slow read to bytes, so that 4 MiB take about
+	// 20 ms. The size of a value bounds neither the blocks that the engine decompresses for it
+	// nor the wait for the disk.
+	byteDuration = 5 * time.Nanosecond
 )
+
+// readClock returns the monotonic time, on any goroutine. If it is nil, reads take no time.
+type readClock func() time.Duration
+
+// measureRead calls read, which returns the size of its value, and returns the bytes to charge.
+func (c readClock) measureRead(read func() (valueBytes int)) (chargedBytes int) {
+	if c == nil {
+		return read() + pointReadBytes
+	}
+	startTime := c()
+	valueBytes := read()
+	return max(valueBytes+pointReadBytes, int((c()-startTime)/byteDuration))
+}
+
+// SetClock makes the meters charge each slow read by its duration. clock must be safe for concurrent use.
+func (s *Store) SetClock(clock func() time.Duration) { s.clock = clock }
 
 // Meter measures the reads of a store since StartMeter.
 type Meter struct {
@@ -30,7 +52,8 @@ func (s *Store) StartMeter() Meter { return Meter{s, s.readBytes} }
 // StartMeter calls that of the partition's store.
 func (p *Partition) StartMeter() Meter { return p.store.StartMeter() }
 
-// GetBytes returns the size of the values read, plus an overhead per point read.
+// GetBytes returns the size of the values read, plus an overhead per point read. A slow point
+// read counts by its duration.
 func (m Meter) GetBytes() int { return m.store.readBytes - m.startBytes }
 
 type meteredIterator struct {
@@ -78,7 +101,8 @@ func (p *Partition) PlanPromotion(maxBytes int, mayBeWritten func(key []byte) bo
 	span, _ := p.makeProvisionalSpan(p.getOldestCommittedOwner(), nil, nil)
 	iterator := p.store.newIterator(span)
 	defer iterator.Close()
-	for movedBytes, replacedBytes := 0, 0; max(movedBytes, replacedBytes) < maxBytes && iterator.Next(); {
+	meter := p.StartMeter()
+	for movedBytes, replacedBytes := 0, 0; max(movedBytes, replacedBytes) < maxBytes && meter.GetBytes() < maxVisitedBytes && iterator.Next(); {
 		write := decodeProvisional(iterator.Key()[provisionalPrefixLength:], iterator.Value())
 		row, _ := p.store.get(makeRowKey(p.table, write.Key))
 		movedBytes, replacedBytes = movedBytes+getPromotionBytes(write), replacedBytes+len(row)
