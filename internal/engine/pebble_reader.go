@@ -139,7 +139,7 @@ func (i *pebbleIterator) Next() bool {
 			i.isAtStored, i.isAtBuffered = false, true
 			return true
 		}
-		i.buffered.skipKey()
+		i.buffered.skipDeletedKey()
 	}
 }
 

@@ -16,6 +16,8 @@ type sortedRun struct {
 	// offsets is immutable, and ascends strictly by key.
 	offsets []uint32
 	tier    int
+	// maxOffset is the highest of offsets, and is set only above tier 0.
+	maxOffset uint32
 }
 
 // selectSpan returns the offsets of the keys in span.
@@ -49,6 +51,7 @@ func mergeRuns(table *memtable, runs []sortedRun) sortedRun {
 	merged := sortedRun{offsets: make([]uint32, 0, recordCount), tier: runs[0].tier + 1}
 	for merger := newRunMerger([]memtableView{{table: table, runs: runs}}, nil); merger.hasRecord(); merger.skipKey() {
 		merged.offsets = append(merged.offsets, merger.cursors[0].offsets[0])
+		merged.maxOffset = max(merged.maxOffset, merger.cursors[0].offsets[0])
 	}
 	return merged
 }
@@ -63,6 +66,8 @@ type runCursor struct {
 	age int
 	// readCount counts the records that the cursor has passed.
 	readCount int
+	// maxOffset bounds offsets, or is 0 until getMaxOffset has computed it.
+	maxOffset uint32
 }
 
 func (c *runCursor) isBefore(other *runCursor) bool {
@@ -70,6 +75,13 @@ func (c *runCursor) isBefore(other *runCursor) bool {
 		return order < 0
 	}
 	return c.age < other.age || c.age == other.age && c.offsets[0] > other.offsets[0]
+}
+
+func (c *runCursor) getMaxOffset() uint32 {
+	if c.maxOffset == 0 {
+		c.maxOffset = slices.Max(c.offsets)
+	}
+	return c.maxOffset
 }
 
 // advance reports whether there is another record.
@@ -100,7 +112,7 @@ func newRunMerger(views []memtableView, start []byte) *runMerger {
 		cursors = slices.Grow(cursors, len(view.runs))
 		for _, run := range view.runs {
 			if offsets := skipBefore(view.table.records, run.offsets, start); len(offsets) > 0 {
-				cursors = append(cursors, runCursor{records: view.table.records, offsets: offsets, key: view.table.records.getKey(offsets[0]), age: age})
+				cursors = append(cursors, runCursor{records: view.table.records, offsets: offsets, key: view.table.records.getKey(offsets[0]), age: age, maxOffset: run.maxOffset})
 			}
 		}
 	}
@@ -139,11 +151,32 @@ func findDeletedSpan(views []memtableView, key []byte) *deletedSpan {
 
 // skipKey moves past all records of the current key.
 func (m *runMerger) skipKey() {
-	for key := m.getKey(); m.hasRecord() && bytes.Equal(m.getKey(), key); m.siftDown(0) {
-		if last := len(m.cursors) - 1; !m.cursors[0].advance() {
-			m.cursors[0], m.cursors = m.cursors[last], m.cursors[:last]
+	for key := m.getKey(); m.hasRecord() && bytes.Equal(m.getKey(), key); {
+		m.skipRecord()
+	}
+}
+
+func (m *runMerger) skipRecord() {
+	if last := len(m.cursors) - 1; !m.cursors[0].advance() {
+		m.cursors[0], m.cursors = m.cursors[last], m.cursors[:last]
+	}
+	m.siftDown(0)
+}
+
+// skipDeletedKey is skipKey, unless a DeleteRange of the current key follows its whole run.
+// It then moves only that run, past the span, which also deletes all older records in it.
+func (m *runMerger) skipDeletedKey() {
+	cursor := m.cursors[0]
+	span := findDeletedSpan(m.views[:cursor.age], cursor.key)
+	if span == nil {
+		if span = m.views[cursor.age].deleted.findSpan(cursor.key); span == nil || cursor.getMaxOffset() >= span.offset {
+			m.skipKey()
+			return
 		}
 	}
+	remainingCount := len(skipBefore(cursor.records, cursor.offsets, span.End))
+	cursor.offsets = cursor.offsets[len(cursor.offsets)-remainingCount-1:]
+	m.skipRecord()
 }
 
 func (m *runMerger) siftDown(index int) {

@@ -106,7 +106,12 @@ func (p *Partition) trimUndoRecords(maxCount int) {
 	defer iterator.Close()
 	p.State.UndoCursor = nil
 	var neededPrefix []byte
-	for count := 0; iterator.Next(); count++ {
+	run := deletionRun{store: p.store, start: span.Start}
+	if len(p.State.Pins) == 0 {
+		// No record precedes the cursor, so this range deletion replaces the earlier ones.
+		run.start = makeUndoPrefix(p.table, p.State.Partition.Start)
+	}
+	for count := 0; run.advanceIterator(iterator); count++ {
 		key := iterator.Key()
 		isNeeded := bytes.Equal(getUndoPrefix(key), neededPrefix)
 		switch {
@@ -115,14 +120,18 @@ func (p *Partition) trimUndoRecords(maxCount int) {
 			return
 		case count >= maxCount:
 			p.State.UndoCursor = bytes.Clone(key)
+			run.deleteBefore(key)
 			return
 		case isNeeded:
+			run.deleteBefore(key)
 		case len(p.State.Pins) > 0 && api.MustUnmarshal(iterator.Value(), &api.UndoRecord{}).Timestamp > p.State.Pins[0].Timestamp:
 			neededPrefix = bytes.Clone(getUndoPrefix(key))
+			run.deleteBefore(key)
 		default:
-			p.store.delete(key)
+			run.addKey(key)
 		}
 	}
+	run.deleteBefore(span.End)
 }
 
 // undoCursor moves forward through undo records.
