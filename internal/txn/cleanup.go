@@ -18,6 +18,7 @@ const (
 // All progress is replicated state, so any leader continues it.
 type cleanupState struct {
 	isProposing bool
+	spills      spillPacer
 }
 
 func (m *Manager) startCleanup() {
@@ -51,6 +52,8 @@ func (m *Manager) planCleanup(byteCount int, plan func() *api.Command) {
 	m.scheduleBulk(byteCount, func() {
 		m.propose(plan(), func(storage.Effects) {
 			m.cleanup.isProposing = false
+			// At half the rate of the promotions, a backlog shrinks.
+			m.releaseSpills((m.Settings.BulkBytes + 1) / 2)
 			m.startCleanup()
 		})
 	})

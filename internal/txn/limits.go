@@ -23,9 +23,6 @@ const (
 	maxOwnerCount = 1024
 	// maxSplitContextBytes bounds the contexts that both halves of a split import before they serve.
 	maxSplitContextBytes = 256 << 20
-	// maxAddLookupCount bounds the reads of unpromoted writes for the additions of one
-	// commit, which cannot be divided into steps.
-	maxAddLookupCount = 1 << 17
 	// smallContextBytes is the memory up to which a transaction continues on a full loop.
 	smallContextBytes = 16 << 10
 )
@@ -93,23 +90,6 @@ func (m *Manager) acquireLock(c *context, requested lock.Lock) bool {
 	isHeld := m.locks.Acquire(&c.Owner, requested)
 	c.lockReadBytes += meter.GetBytes()
 	return isHeld
-}
-
-// checkPromotionBacklog reports whether the additions of commit stay within
-// maxAddLookupCount. Otherwise it repeats the call of c until promotions have caught up.
-func (m *Manager) checkPromotionBacklog(c *context, commit *api.Commit) bool {
-	ownerCount, lookupCount := m.partition.CountUnpromotedOwners(), 0
-	for _, mutation := range commit.Mutations {
-		if mutation.Kind == api.MutationKind_MUTATION_KIND_ADD {
-			lookupCount += ownerCount
-		}
-	}
-	if lookupCount <= maxAddLookupCount {
-		return true
-	}
-	m.locks.CancelWait(&c.Owner)
-	m.repeatCall(c, retryInterval)
-	return false
 }
 
 // mayHavePin reports whether the next proposal may be applied under a pin.

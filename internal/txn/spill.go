@@ -31,12 +31,13 @@ func (m *Manager) spillWrites(c *context) {
 	}
 	c.isSpilling = true
 	m.locks.CancelWait(&c.Owner)
-	for writes := c.writes.list(); len(writes) > 0; {
+	for writes, isFirst := c.writes.list(), c.spilledBytes == 0; len(writes) > 0; isFirst = false {
 		count, byteCount := 1, getWriteBytes(writes[0])
 		for ; count < len(writes) && byteCount+getWriteBytes(writes[count]) <= m.Settings.SpillBytes/spillEntryDivisor; count++ {
 			byteCount += getWriteBytes(writes[count])
 		}
-		m.scheduleSpill(c, writes[:count], byteCount, count == len(writes))
+		entryWrites, isLast := writes[:count], count == len(writes)
+		m.paceSpill(c, byteCount, isFirst, func() { m.scheduleSpill(c, entryWrites, byteCount, isLast) })
 		writes = writes[count:]
 	}
 }
