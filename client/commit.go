@@ -227,7 +227,8 @@ func (t *Txn) abort(err error) error {
 	if slices.ContainsFunc(t.participants, func(p *participant) bool { return p.mayHaveContext }) {
 		_, isOverloaded := errors.AsType[*OverloadedError](err)
 		busy, isBusy := errors.AsType[*BusyKeyError](err)
-		isShed := isOverloaded || isBusy && !busy.isTimedOut
+		// Without idle expiry, an unfenced late statement would keep its locks for the whole timeout.
+		isShed := (isOverloaded || isBusy && !busy.isTimedOut) && t.expiresWhenIdle
 		t.releaseContexts(t.participants, cmp.Or(t.reportedAbort, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_ROLLBACK)), isShed)
 	}
 	return t.end(err)

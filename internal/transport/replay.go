@@ -16,7 +16,8 @@ const (
 
 // ReplayFilter recognizes the commits that a proxy has delivered again. A client takes the
 // refusal of its only copy of a commit as final, and a node logs nothing for it, so a second
-// delivery could take effect after the client has reported that there are no effects.
+// delivery could take effect after the client has reported that there are no effects. It does
+// the same for first statements, whose replay would open a context that no client releases.
 //
 // Request IDs increase on each connection. They start at a random base if the client
 // supports that, so a request of another connection is recognized too. The zero value has
@@ -35,10 +36,11 @@ func (c *Conn) GetRequestIDBase() uint64 { return c.hello.requestIDBase }
 // NewReplayFilter returns the filter for the requests of an accepted connection.
 func (c *Conn) NewReplayFilter() *ReplayFilter { return &ReplayFilter{highestID: c.GetRequestIDBase()} }
 
-// AdmitRequest must be called for each received request. It reports false for a commit that
+// AdmitRequest must be called for each received request. It reports false for one that
 // must be dropped without a response. If that was no replay, its client resends it.
 func (f *ReplayFilter) AdmitRequest(request *api.Request) bool {
-	return request.Id == 0 || f.recordID(request.Id) || request.GetCommit() == nil
+	opensContext := request.GetStatement() != nil && request.GetStatement().GetHeader().GetEpoch() == 0
+	return request.Id == 0 || f.recordID(request.Id) || request.GetCommit() == nil && !opensContext
 }
 
 func (f *ReplayFilter) recordID(id uint64) (isNew bool) {

@@ -68,8 +68,8 @@ func (n *clientNetwork) admitRequest(target *machine, request *api.Request) bool
 		n.replayFilters = map[*machine]transport.ReplayFilter{}
 	}
 	filter := n.replayFilters[target]
-	isAdmitted := filter.AdmitRequest(request) || !request.HasPermit() && request.GetCommit().Header.Sequence > 1
-	if n.replayFilters[target] = filter; !isAdmitted {
+	isAdmitted := filter.AdmitRequest(request) || !request.HasPermit() && request.GetCommit().GetHeader().GetSequence() > 1
+	if n.replayFilters[target] = filter; !isAdmitted && request.GetCommit() != nil {
 		n.host.counters["replayed_commits_dropped"]++
 	}
 	return isAdmitted
