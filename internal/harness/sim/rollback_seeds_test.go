@@ -22,9 +22,6 @@ func runRollbackSeed(seed uint64, trace io.Writer) result {
 		r.startNodes(r.drawClusterConfig())
 		r.connectClients()
 		r.workloadConfig.WorkerCount = 0
-		// A connection never duplicates a request. A late duplicate of an answered first
-		// statement would open a context that no client knows of, and that only expiry ends.
-		r.schedule(0, func() { r.network.faults.duplication = 0 })
 		var workers []*future
 		for range 4 {
 			workers = append(workers, r.workloadHosts[0].startTask(r.rollBackRepeatedly))
@@ -40,8 +37,6 @@ func runRollbackSeed(seed uint64, trace io.Writer) result {
 		// Pings that are still delayed can demote a voter, so only the leaders matter yet.
 		statuses, err := r.getPartitionStatuses(r.listOtherNodes(0)...)
 		r.requireSuccess("list the replicas", err)
-		// A commit that the operator has abandoned there is not released, and expires later.
-		delete(statuses, api.MetadataPartitionID)
 		for _, partitionID := range slices.Sorted(maps.Keys(statuses)) {
 			leader := statuses[partitionID].getLeader()
 			r.require(leader != nil, "partition %d has no leader:%s", partitionID, statuses[partitionID])
