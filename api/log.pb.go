@@ -46,6 +46,7 @@ type Command struct {
 	//	*Command_RestoreRows
 	//	*Command_KeptOutcomes
 	//	*Command_Cut
+	//	*Command_PinTimers
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -241,6 +242,15 @@ func (x *Command) GetCut() *CutRecord {
 	return nil
 }
 
+func (x *Command) GetPinTimers() *PinTimers {
+	if x != nil {
+		if x, ok := x.Body.(*Command_PinTimers); ok {
+			return x.PinTimers
+		}
+	}
+	return nil
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -323,6 +333,11 @@ type Command_Cut struct {
 	Cut *CutRecord `protobuf:"bytes,40,opt,name=cut,proto3,oneof"`
 }
 
+type Command_PinTimers struct {
+	// Needs format version 3.
+	PinTimers *PinTimers `protobuf:"bytes,55,opt,name=pin_timers,json=pinTimers,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_Prepare) isCommand_Body() {}
@@ -356,6 +371,8 @@ func (*Command_RestoreRows) isCommand_Body() {}
 func (*Command_KeptOutcomes) isCommand_Body() {}
 
 func (*Command_Cut) isCommand_Body() {}
+
+func (*Command_PinTimers) isCommand_Body() {}
 
 type Lock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -617,10 +634,12 @@ type TransactionContexts struct {
 	// Each replaces any context with the same ID.
 	Contexts []*TransactionContext `protobuf:"bytes,1,rep,name=contexts,proto3" json:"contexts,omitempty"`
 	// Removed before contexts are added.
-	EndedIds      [][]byte         `protobuf:"bytes,2,rep,name=ended_ids,json=endedIds,proto3" json:"ended_ids,omitempty"`
-	Timers        []*ContextTimers `protobuf:"bytes,3,rep,name=timers,proto3" json:"timers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EndedIds [][]byte         `protobuf:"bytes,2,rep,name=ended_ids,json=endedIds,proto3" json:"ended_ids,omitempty"`
+	Timers   []*ContextTimers `protobuf:"bytes,3,rep,name=timers,proto3" json:"timers,omitempty"`
+	// Oldest first. A leader of format version 2 ignores them.
+	ReadOnlyCommits []*ReadOnlyCommit `protobuf:"bytes,10,rep,name=read_only_commits,json=readOnlyCommits,proto3" json:"read_only_commits,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TransactionContexts) Reset() {
@@ -674,6 +693,68 @@ func (x *TransactionContexts) GetTimers() []*ContextTimers {
 	return nil
 }
 
+func (x *TransactionContexts) GetReadOnlyCommits() []*ReadOnlyCommit {
+	if x != nil {
+		return x.ReadOnlyCommits
+	}
+	return nil
+}
+
+// A commit that is not in the log, and that its client may still resend.
+type ReadOnlyCommit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The epoch of its context.
+	Epoch uint64 `protobuf:"fixed64,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// How much longer it is remembered.
+	TimeoutMs     uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadOnlyCommit) Reset() {
+	*x = ReadOnlyCommit{}
+	mi := &file_log_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadOnlyCommit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadOnlyCommit) ProtoMessage() {}
+
+func (x *ReadOnlyCommit) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadOnlyCommit.ProtoReflect.Descriptor instead.
+func (*ReadOnlyCommit) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReadOnlyCommit) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ReadOnlyCommit) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
 // Replaces the timers of a context that an earlier chunk holds.
 type ContextTimers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -686,7 +767,7 @@ type ContextTimers struct {
 
 func (x *ContextTimers) Reset() {
 	*x = ContextTimers{}
-	mi := &file_log_proto_msgTypes[5]
+	mi := &file_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +779,7 @@ func (x *ContextTimers) String() string {
 func (*ContextTimers) ProtoMessage() {}
 
 func (x *ContextTimers) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[5]
+	mi := &file_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +792,7 @@ func (x *ContextTimers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextTimers.ProtoReflect.Descriptor instead.
 func (*ContextTimers) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{5}
+	return file_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ContextTimers) GetId() []byte {
@@ -754,7 +835,7 @@ type HandoffChunk struct {
 
 func (x *HandoffChunk) Reset() {
 	*x = HandoffChunk{}
-	mi := &file_log_proto_msgTypes[6]
+	mi := &file_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +847,7 @@ func (x *HandoffChunk) String() string {
 func (*HandoffChunk) ProtoMessage() {}
 
 func (x *HandoffChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[6]
+	mi := &file_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +860,7 @@ func (x *HandoffChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoffChunk.ProtoReflect.Descriptor instead.
 func (*HandoffChunk) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{6}
+	return file_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HandoffChunk) GetFormatVersion() uint32 {
@@ -829,7 +910,7 @@ type RetentionTick struct {
 
 func (x *RetentionTick) Reset() {
 	*x = RetentionTick{}
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +922,7 @@ func (x *RetentionTick) String() string {
 func (*RetentionTick) ProtoMessage() {}
 
 func (x *RetentionTick) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +935,7 @@ func (x *RetentionTick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionTick.ProtoReflect.Descriptor instead.
 func (*RetentionTick) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{7}
+	return file_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RetentionTick) GetElapsed() int64 {
@@ -890,7 +971,7 @@ type KeptOutcomes struct {
 
 func (x *KeptOutcomes) Reset() {
 	*x = KeptOutcomes{}
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +983,7 @@ func (x *KeptOutcomes) String() string {
 func (*KeptOutcomes) ProtoMessage() {}
 
 func (x *KeptOutcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +996,7 @@ func (x *KeptOutcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptOutcomes.ProtoReflect.Descriptor instead.
 func (*KeptOutcomes) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{8}
+	return file_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KeptOutcomes) GetAdded() []*Finish {
@@ -943,7 +1024,7 @@ type RetentionMark struct {
 
 func (x *RetentionMark) Reset() {
 	*x = RetentionMark{}
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1036,7 @@ func (x *RetentionMark) String() string {
 func (*RetentionMark) ProtoMessage() {}
 
 func (x *RetentionMark) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1049,7 @@ func (x *RetentionMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionMark.ProtoReflect.Descriptor instead.
 func (*RetentionMark) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{9}
+	return file_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RetentionMark) GetStartTime() int64 {
@@ -999,7 +1080,7 @@ type ProvisionalOwner struct {
 
 func (x *ProvisionalOwner) Reset() {
 	*x = ProvisionalOwner{}
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1092,7 @@ func (x *ProvisionalOwner) String() string {
 func (*ProvisionalOwner) ProtoMessage() {}
 
 func (x *ProvisionalOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1105,7 @@ func (x *ProvisionalOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvisionalOwner.ProtoReflect.Descriptor instead.
 func (*ProvisionalOwner) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{10}
+	return file_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProvisionalOwner) GetId() []byte {
@@ -1068,7 +1149,7 @@ type UndoRecord struct {
 
 func (x *UndoRecord) Reset() {
 	*x = UndoRecord{}
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1161,7 @@ func (x *UndoRecord) String() string {
 func (*UndoRecord) ProtoMessage() {}
 
 func (x *UndoRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1174,7 @@ func (x *UndoRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoRecord.ProtoReflect.Descriptor instead.
 func (*UndoRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{11}
+	return file_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UndoRecord) GetTimestamp() int64 {
@@ -1123,14 +1204,16 @@ type SnapshotPin struct {
 	// The partition's clock when the pin was applied.
 	Timestamp int64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// The lowest timestamp of a CutRecord of this snapshot, or 0.
-	CutTimestamp  int64 `protobuf:"varint,3,opt,name=cut_timestamp,json=cutTimestamp,proto3" json:"cut_timestamp,omitempty"`
+	CutTimestamp int64 `protobuf:"varint,3,opt,name=cut_timestamp,json=cutTimestamp,proto3" json:"cut_timestamp,omitempty"`
+	// The time that the latest PinTimers has left it, or 0 if a renewal has followed.
+	RemainingMs   uint32 `protobuf:"varint,10,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotPin) Reset() {
 	*x = SnapshotPin{}
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1225,7 @@ func (x *SnapshotPin) String() string {
 func (*SnapshotPin) ProtoMessage() {}
 
 func (x *SnapshotPin) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1238,7 @@ func (x *SnapshotPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPin.ProtoReflect.Descriptor instead.
 func (*SnapshotPin) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{12}
+	return file_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotPin) GetPin() *Pin {
@@ -1177,6 +1260,59 @@ func (x *SnapshotPin) GetCutTimestamp() int64 {
 		return x.CutTimestamp
 	}
 	return 0
+}
+
+func (x *SnapshotPin) GetRemainingMs() uint32 {
+	if x != nil {
+		return x.RemainingMs
+	}
+	return 0
+}
+
+// Records the age of pins, so that a restart does not renew them.
+type PinTimers struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// timeout_ms is the remaining time.
+	Pins          []*Pin `protobuf:"bytes,1,rep,name=pins,proto3" json:"pins,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinTimers) Reset() {
+	*x = PinTimers{}
+	mi := &file_log_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinTimers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinTimers) ProtoMessage() {}
+
+func (x *PinTimers) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinTimers.ProtoReflect.Descriptor instead.
+func (*PinTimers) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *PinTimers) GetPins() []*Pin {
+	if x != nil {
+		return x.Pins
+	}
+	return nil
 }
 
 // The replicated state of a partition, apart from its rows and per-transaction
@@ -1214,7 +1350,7 @@ type PartitionState struct {
 
 func (x *PartitionState) Reset() {
 	*x = PartitionState{}
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1362,7 @@ func (x *PartitionState) String() string {
 func (*PartitionState) ProtoMessage() {}
 
 func (x *PartitionState) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1375,7 @@ func (x *PartitionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionState.ProtoReflect.Descriptor instead.
 func (*PartitionState) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PartitionState) GetPartition() *Descriptor {
@@ -1366,7 +1502,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1514,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1527,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -1443,7 +1579,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1591,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1604,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15}
+	return file_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LogRecord) GetPartitionId() uint64 {
@@ -1567,7 +1703,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1715,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1728,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16}
+	return file_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LogBatch) GetRecords() []*LogRecord {
@@ -1613,7 +1749,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tcut.proto\x1a\rrestore.proto\"\xe4\x06\n" +
+	"\tlog.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tcut.proto\x1a\rrestore.proto\"\x9b\a\n" +
 	"\aCommand\x126\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\x06commit\x128\n" +
 	"\aprepare\x18\x02 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\aprepare\x12+\n" +
@@ -1632,7 +1768,9 @@ const file_log_proto_rawDesc = "" +
 	"\rrestore_state\x18\x14 \x01(\v2\x17.handoffdb.RestoreStateH\x00R\frestoreState\x12A\n" +
 	"\frestore_rows\x18\x15 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\vrestoreRows\x12>\n" +
 	"\rkept_outcomes\x18\x1f \x01(\v2\x17.handoffdb.KeptOutcomesH\x00R\fkeptOutcomes\x12(\n" +
-	"\x03cut\x18( \x01(\v2\x14.handoffdb.CutRecordH\x00R\x03cutB\x06\n" +
+	"\x03cut\x18( \x01(\v2\x14.handoffdb.CutRecordH\x00R\x03cut\x125\n" +
+	"\n" +
+	"pin_timers\x187 \x01(\v2\x14.handoffdb.PinTimersH\x00R\tpinTimersB\x06\n" +
 	"\x04body\"Y\n" +
 	"\x04Lock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
@@ -1654,11 +1792,17 @@ const file_log_proto_rawDesc = "" +
 	"\aidle_ms\x18\x04 \x01(\rR\x06idleMs\x126\n" +
 	"\vabort_cause\x18\x05 \x01(\x0e2\x15.handoffdb.AbortCauseR\n" +
 	"abortCause\x12\x1b\n" +
-	"\tid_listed\x18\x06 \x01(\bR\bidListed\"\x9f\x01\n" +
+	"\tid_listed\x18\x06 \x01(\bR\bidListed\"\xe6\x01\n" +
 	"\x13TransactionContexts\x129\n" +
 	"\bcontexts\x18\x01 \x03(\v2\x1d.handoffdb.TransactionContextR\bcontexts\x12\x1b\n" +
 	"\tended_ids\x18\x02 \x03(\fR\bendedIds\x120\n" +
-	"\x06timers\x18\x03 \x03(\v2\x18.handoffdb.ContextTimersR\x06timers\"W\n" +
+	"\x06timers\x18\x03 \x03(\v2\x18.handoffdb.ContextTimersR\x06timers\x12E\n" +
+	"\x11read_only_commits\x18\n" +
+	" \x03(\v2\x19.handoffdb.ReadOnlyCommitR\x0freadOnlyCommits\"E\n" +
+	"\x0eReadOnlyCommit\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\"W\n" +
 	"\rContextTimers\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1d\n" +
 	"\n" +
@@ -1691,11 +1835,15 @@ const file_log_proto_rawDesc = "" +
 	"UndoRecord\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12,\n" +
 	"\bprevious\x18\x02 \x01(\v2\x10.handoffdb.ValueR\bprevious\x12\x14\n" +
-	"\x05delta\x18\x03 \x01(\x12R\x05delta\"r\n" +
+	"\x05delta\x18\x03 \x01(\x12R\x05delta\"\x95\x01\n" +
 	"\vSnapshotPin\x12 \n" +
 	"\x03pin\x18\x01 \x01(\v2\x0e.handoffdb.PinR\x03pin\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12#\n" +
-	"\rcut_timestamp\x18\x03 \x01(\x03R\fcutTimestamp\"\x94\x05\n" +
+	"\rcut_timestamp\x18\x03 \x01(\x03R\fcutTimestamp\x12!\n" +
+	"\fremaining_ms\x18\n" +
+	" \x01(\rR\vremainingMs\"/\n" +
+	"\tPinTimers\x12\"\n" +
+	"\x04pins\x18\x01 \x03(\v2\x0e.handoffdb.PinR\x04pins\"\x94\x05\n" +
 	"\x0ePartitionState\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
@@ -1753,76 +1901,81 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_log_proto_goTypes = []any{
 	(*Command)(nil),             // 0: handoffdb.Command
 	(*Lock)(nil),                // 1: handoffdb.Lock
 	(*TransactionRecord)(nil),   // 2: handoffdb.TransactionRecord
 	(*TransactionContext)(nil),  // 3: handoffdb.TransactionContext
 	(*TransactionContexts)(nil), // 4: handoffdb.TransactionContexts
-	(*ContextTimers)(nil),       // 5: handoffdb.ContextTimers
-	(*HandoffChunk)(nil),        // 6: handoffdb.HandoffChunk
-	(*RetentionTick)(nil),       // 7: handoffdb.RetentionTick
-	(*KeptOutcomes)(nil),        // 8: handoffdb.KeptOutcomes
-	(*RetentionMark)(nil),       // 9: handoffdb.RetentionMark
-	(*ProvisionalOwner)(nil),    // 10: handoffdb.ProvisionalOwner
-	(*UndoRecord)(nil),          // 11: handoffdb.UndoRecord
-	(*SnapshotPin)(nil),         // 12: handoffdb.SnapshotPin
-	(*PartitionState)(nil),      // 13: handoffdb.PartitionState
-	(*LogEntry)(nil),            // 14: handoffdb.LogEntry
-	(*LogRecord)(nil),           // 15: handoffdb.LogRecord
-	(*LogBatch)(nil),            // 16: handoffdb.LogBatch
-	(*Finish)(nil),              // 17: handoffdb.Finish
-	(*Split)(nil),               // 18: handoffdb.Split
-	(*Pin)(nil),                 // 19: handoffdb.Pin
-	(*Unpin)(nil),               // 20: handoffdb.Unpin
-	(*RestoreState)(nil),        // 21: handoffdb.RestoreState
-	(*CutRecord)(nil),           // 22: handoffdb.CutRecord
-	(*Mutation)(nil),            // 23: handoffdb.Mutation
-	(*TransactionHeader)(nil),   // 24: handoffdb.TransactionHeader
-	(AbortCause)(0),             // 25: handoffdb.AbortCause
-	(*Value)(nil),               // 26: handoffdb.Value
-	(*Descriptor)(nil),          // 27: handoffdb.Descriptor
-	(*ReplicaProgress)(nil),     // 28: handoffdb.ReplicaProgress
+	(*ReadOnlyCommit)(nil),      // 5: handoffdb.ReadOnlyCommit
+	(*ContextTimers)(nil),       // 6: handoffdb.ContextTimers
+	(*HandoffChunk)(nil),        // 7: handoffdb.HandoffChunk
+	(*RetentionTick)(nil),       // 8: handoffdb.RetentionTick
+	(*KeptOutcomes)(nil),        // 9: handoffdb.KeptOutcomes
+	(*RetentionMark)(nil),       // 10: handoffdb.RetentionMark
+	(*ProvisionalOwner)(nil),    // 11: handoffdb.ProvisionalOwner
+	(*UndoRecord)(nil),          // 12: handoffdb.UndoRecord
+	(*SnapshotPin)(nil),         // 13: handoffdb.SnapshotPin
+	(*PinTimers)(nil),           // 14: handoffdb.PinTimers
+	(*PartitionState)(nil),      // 15: handoffdb.PartitionState
+	(*LogEntry)(nil),            // 16: handoffdb.LogEntry
+	(*LogRecord)(nil),           // 17: handoffdb.LogRecord
+	(*LogBatch)(nil),            // 18: handoffdb.LogBatch
+	(*Finish)(nil),              // 19: handoffdb.Finish
+	(*Split)(nil),               // 20: handoffdb.Split
+	(*Pin)(nil),                 // 21: handoffdb.Pin
+	(*Unpin)(nil),               // 22: handoffdb.Unpin
+	(*RestoreState)(nil),        // 23: handoffdb.RestoreState
+	(*CutRecord)(nil),           // 24: handoffdb.CutRecord
+	(*Mutation)(nil),            // 25: handoffdb.Mutation
+	(*TransactionHeader)(nil),   // 26: handoffdb.TransactionHeader
+	(AbortCause)(0),             // 27: handoffdb.AbortCause
+	(*Value)(nil),               // 28: handoffdb.Value
+	(*Descriptor)(nil),          // 29: handoffdb.Descriptor
+	(*ReplicaProgress)(nil),     // 30: handoffdb.ReplicaProgress
 }
 var file_log_proto_depIdxs = []int32{
 	2,  // 0: handoffdb.Command.commit:type_name -> handoffdb.TransactionRecord
 	2,  // 1: handoffdb.Command.prepare:type_name -> handoffdb.TransactionRecord
-	17, // 2: handoffdb.Command.finish:type_name -> handoffdb.Finish
+	19, // 2: handoffdb.Command.finish:type_name -> handoffdb.Finish
 	2,  // 3: handoffdb.Command.spill:type_name -> handoffdb.TransactionRecord
-	6,  // 4: handoffdb.Command.handoff:type_name -> handoffdb.HandoffChunk
-	18, // 5: handoffdb.Command.split:type_name -> handoffdb.Split
-	19, // 6: handoffdb.Command.pin:type_name -> handoffdb.Pin
-	20, // 7: handoffdb.Command.unpin:type_name -> handoffdb.Unpin
-	7,  // 8: handoffdb.Command.retention_tick:type_name -> handoffdb.RetentionTick
-	21, // 9: handoffdb.Command.restore_state:type_name -> handoffdb.RestoreState
+	7,  // 4: handoffdb.Command.handoff:type_name -> handoffdb.HandoffChunk
+	20, // 5: handoffdb.Command.split:type_name -> handoffdb.Split
+	21, // 6: handoffdb.Command.pin:type_name -> handoffdb.Pin
+	22, // 7: handoffdb.Command.unpin:type_name -> handoffdb.Unpin
+	8,  // 8: handoffdb.Command.retention_tick:type_name -> handoffdb.RetentionTick
+	23, // 9: handoffdb.Command.restore_state:type_name -> handoffdb.RestoreState
 	2,  // 10: handoffdb.Command.restore_rows:type_name -> handoffdb.TransactionRecord
-	8,  // 11: handoffdb.Command.kept_outcomes:type_name -> handoffdb.KeptOutcomes
-	22, // 12: handoffdb.Command.cut:type_name -> handoffdb.CutRecord
-	23, // 13: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
-	1,  // 14: handoffdb.TransactionRecord.locks:type_name -> handoffdb.Lock
-	24, // 15: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
-	23, // 16: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
-	1,  // 17: handoffdb.TransactionContext.locks:type_name -> handoffdb.Lock
-	25, // 18: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
-	3,  // 19: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
-	5,  // 20: handoffdb.TransactionContexts.timers:type_name -> handoffdb.ContextTimers
-	17, // 21: handoffdb.KeptOutcomes.added:type_name -> handoffdb.Finish
-	26, // 22: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
-	19, // 23: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
-	27, // 24: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
-	10, // 25: handoffdb.PartitionState.owners:type_name -> handoffdb.ProvisionalOwner
-	12, // 26: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
-	9,  // 27: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
-	21, // 28: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
-	14, // 29: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
-	28, // 30: handoffdb.LogRecord.progress:type_name -> handoffdb.ReplicaProgress
-	15, // 31: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	9,  // 11: handoffdb.Command.kept_outcomes:type_name -> handoffdb.KeptOutcomes
+	24, // 12: handoffdb.Command.cut:type_name -> handoffdb.CutRecord
+	14, // 13: handoffdb.Command.pin_timers:type_name -> handoffdb.PinTimers
+	25, // 14: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
+	1,  // 15: handoffdb.TransactionRecord.locks:type_name -> handoffdb.Lock
+	26, // 16: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
+	25, // 17: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
+	1,  // 18: handoffdb.TransactionContext.locks:type_name -> handoffdb.Lock
+	27, // 19: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
+	3,  // 20: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
+	6,  // 21: handoffdb.TransactionContexts.timers:type_name -> handoffdb.ContextTimers
+	5,  // 22: handoffdb.TransactionContexts.read_only_commits:type_name -> handoffdb.ReadOnlyCommit
+	19, // 23: handoffdb.KeptOutcomes.added:type_name -> handoffdb.Finish
+	28, // 24: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
+	21, // 25: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
+	21, // 26: handoffdb.PinTimers.pins:type_name -> handoffdb.Pin
+	29, // 27: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
+	11, // 28: handoffdb.PartitionState.owners:type_name -> handoffdb.ProvisionalOwner
+	13, // 29: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
+	10, // 30: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
+	23, // 31: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
+	16, // 32: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
+	30, // 33: handoffdb.LogRecord.progress:type_name -> handoffdb.ReplicaProgress
+	17, // 34: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1852,16 +2005,17 @@ func file_log_proto_init() {
 		(*Command_RestoreRows)(nil),
 		(*Command_KeptOutcomes)(nil),
 		(*Command_Cut)(nil),
+		(*Command_PinTimers)(nil),
 	}
-	file_log_proto_msgTypes[15].OneofWrappers = []any{}
-	file_log_proto_msgTypes[16].OneofWrappers = []any{}
+	file_log_proto_msgTypes[17].OneofWrappers = []any{}
+	file_log_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
