@@ -443,9 +443,11 @@ type Diagnostics struct {
 	// An event loop refuses new transactions for lack of memory.
 	MemoryFull bool `protobuf:"varint,6,opt,name=memory_full,json=memoryFull,proto3" json:"memory_full,omitempty"`
 	// A time that all recent log writes have needed, unless a lack of processor time explains it.
-	LogLatencyUs  int64 `protobuf:"varint,7,opt,name=log_latency_us,json=logLatencyUs,proto3" json:"log_latency_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogLatencyUs int64 `protobuf:"varint,7,opt,name=log_latency_us,json=logLatencyUs,proto3" json:"log_latency_us,omitempty"`
+	// The entries, up to the ends of finished handoffs, that other healthy replicas lack.
+	HandoffBacklogEntryCount uint64 `protobuf:"varint,8,opt,name=handoff_backlog_entry_count,json=handoffBacklogEntryCount,proto3" json:"handoff_backlog_entry_count,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Diagnostics) Reset() {
@@ -527,6 +529,13 @@ func (x *Diagnostics) GetLogLatencyUs() int64 {
 	return 0
 }
 
+func (x *Diagnostics) GetHandoffBacklogEntryCount() uint64 {
+	if x != nil {
+		return x.HandoffBacklogEntryCount
+	}
+	return 0
+}
+
 var File_diagnostics_proto protoreflect.FileDescriptor
 
 const file_diagnostics_proto_rawDesc = "" +
@@ -579,7 +588,7 @@ const file_diagnostics_proto_rawDesc = "" +
 	" \x01(\fR\alockKey\x12!\n" +
 	"\fexecution_us\x18\v \x01(\x03R\vexecutionUs\x12\x17\n" +
 	"\aidle_us\x18\f \x01(\x03R\x06idleUs\x12%\n" +
-	"\x0ereplication_us\x18\r \x01(\x03R\rreplicationUs\"\xe9\x02\n" +
+	"\x0ereplication_us\x18\r \x01(\x03R\rreplicationUs\"\xa8\x03\n" +
 	"\vDiagnostics\x12>\n" +
 	"\x0econtended_keys\x18\x01 \x03(\v2\x17.handoffdb.ContendedKeyR\rcontendedKeys\x124\n" +
 	"\awaiters\x18\x02 \x03(\v2\x1a.handoffdb.TransactionInfoR\awaiters\x124\n" +
@@ -590,7 +599,8 @@ const file_diagnostics_proto_rawDesc = "" +
 	"saturation\x12\x1f\n" +
 	"\vmemory_full\x18\x06 \x01(\bR\n" +
 	"memoryFull\x12$\n" +
-	"\x0elog_latency_us\x18\a \x01(\x03R\flogLatencyUsB$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
+	"\x0elog_latency_us\x18\a \x01(\x03R\flogLatencyUs\x12=\n" +
+	"\x1bhandoff_backlog_entry_count\x18\b \x01(\x04R\x18handoffBacklogEntryCountB$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
 
 var (
 	file_diagnostics_proto_rawDescOnce sync.Once

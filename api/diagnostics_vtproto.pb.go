@@ -344,6 +344,11 @@ func (m *Diagnostics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HandoffBacklogEntryCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandoffBacklogEntryCount))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.LogLatencyUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogLatencyUs))
 		i--
@@ -599,6 +604,9 @@ func (m *Diagnostics) SizeVT() (n int) {
 	}
 	if m.LogLatencyUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogLatencyUs))
+	}
+	if m.HandoffBacklogEntryCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HandoffBacklogEntryCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1769,6 +1777,25 @@ func (m *Diagnostics) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LogLatencyUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandoffBacklogEntryCount", wireType)
+			}
+			m.HandoffBacklogEntryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HandoffBacklogEntryCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2957,6 +2984,25 @@ func (m *Diagnostics) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LogLatencyUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandoffBacklogEntryCount", wireType)
+			}
+			m.HandoffBacklogEntryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HandoffBacklogEntryCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

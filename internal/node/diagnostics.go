@@ -1,6 +1,9 @@
 package node
 
-import "github.com/handoffdb/handoffdb/api"
+import (
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/partition"
+)
 
 // addDiagnostics returns a replacement of respond that first adds what request asks for.
 func (n *Node) addDiagnostics(request *api.GetNodeStatus, respond func(*api.Response)) func(*api.Response) {
@@ -9,9 +12,12 @@ func (n *Node) addDiagnostics(request *api.GetNodeStatus, respond func(*api.Resp
 	}
 	return func(response *api.Response) {
 		n.replicas.CollectDiagnostics(int(min(request.DiagnosticsLimit, api.MaxDiagnosticsLimit)), func(diagnostics *api.Diagnostics) {
-			n.loop.Post(func() {
-				response.Diagnostics, diagnostics.LogLatencyUs = diagnostics, n.detector.GetLogLatency().Microseconds()
-				respond(response)
+			n.replicas.CollectDrainStatus(func(drain partition.DrainStatus) {
+				diagnostics.HandoffBacklogEntryCount = drain.BacklogEntryCount
+				n.loop.Post(func() {
+					response.Diagnostics, diagnostics.LogLatencyUs = diagnostics, n.detector.GetLogLatency().Microseconds()
+					respond(response)
+				})
 			})
 		})
 	}
