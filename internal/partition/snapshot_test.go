@@ -42,6 +42,7 @@ func (n *testNode) GetSender(uint64, env.Class) env.Sender { return n }
 func (n *testNode) Send(proto.Message)                     {}
 func (n *testNode) Flush()                                 {}
 func (n *testNode) GetPosition() uint64                    { return uint64(len(n.records)) }
+func (n *testNode) GetReplayPosition() uint64              { return 0 }
 func (n *testNode) ListFiles() ([]env.FileInfo, error)     { return nil, nil }
 func (n *testNode) GetBudget(int64) int64                  { return 0 }
 func (n *testNode) Truncate(uint64)                        {}
