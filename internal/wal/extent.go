@@ -11,7 +11,7 @@ import (
 
 // extentNameFormat names an empty file after the first and last segment of the log. The
 // chain of groups cannot show that a segment at either end was deleted, but this file
-// does. It changes by a rename, which needs no space on a full disk.
+// does. It changes by a rename, which rarely needs space.
 const extentNameFormat = "%d-%d.extent"
 
 // ErrIncomplete reports a log that has lost whole files.
@@ -76,15 +76,22 @@ func (f *extentFile) checkSequences(sequences []uint64) error {
 func (f *extentFile) updateExtent(change func(*extent)) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	previous := f.stored
-	change(&f.stored)
-	switch {
-	case f.stored == previous:
+	changed := f.stored
+	if change(&changed); changed == f.stored {
 		return nil
-	case previous != extent{}:
-		return f.directory.renameFile(f.getPath(previous), f.getPath(f.stored))
 	}
-	file, err := f.directory.fileSystem.Create(f.getPath(f.stored), vfs.WriteCategoryUnspecified)
+	err := f.writeExtent(changed)
+	if err == nil {
+		f.stored = changed
+	}
+	return err
+}
+
+func (f *extentFile) writeExtent(changed extent) error {
+	if f.stored != (extent{}) {
+		return f.directory.renameFile(f.getPath(f.stored), f.getPath(changed))
+	}
+	file, err := f.directory.fileSystem.Create(f.getPath(changed), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

@@ -17,7 +17,7 @@ const (
 	// maxSpareCount covers the segments that one truncation of 128 MB frees, unless
 	// Options.TruncationBytes is larger.
 	maxSpareCount = 5
-	// noSpaceDelay spaces the attempts to prepare a segment on a full disk.
+	// noSpaceDelay spaces the attempts to prepare or drop a segment on a full disk.
 	noSpaceDelay = time.Second
 )
 
@@ -49,28 +49,46 @@ func (l *Log) prepareSegments(sequence uint64) {
 }
 
 // prepareWhenSpaceIsFree deletes a segment that does not fit, so that the current one can grow.
-func (l *Log) prepareWhenSpaceIsFree(sequence uint64) (*openSegment, error) {
-	for {
+func (l *Log) prepareWhenSpaceIsFree(sequence uint64) (next *openSegment, err error) {
+	err = l.retryAfterNoSpace(func() (err error) {
 		spareSequence := sequence
 		select {
 		case spareSequence = <-l.spares:
 		default:
 		}
-		next, err := l.directory.prepareSegment(spareSequence, sequence, l.getSegmentCapacity(sequence), l.stop)
-		if err == nil {
-			err = l.extent.updateExtent(func(e *extent) { e.last = sequence })
+		next, err = l.directory.prepareSegment(spareSequence, sequence, l.getSegmentCapacity(sequence), l.stop)
+		if errors.Is(err, syscall.ENOSPC) {
+			if err := l.directory.removeFile(spareSequence, spareSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
 		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := l.changeExtent(func(e *extent) { e.last = sequence }); err != nil {
+		return nil, errors.Join(err, next.file.Close())
+	}
+	return next, nil
+}
+
+func (l *Log) changeExtent(change func(*extent)) error {
+	return l.retryAfterNoSpace(func() error { return l.extent.updateExtent(change) })
+}
+
+// retryAfterNoSpace repeats operation while it returns ENOSPC, or returns errClosed.
+func (l *Log) retryAfterNoSpace(operation func() error) error {
+	for {
+		err := operation()
 		if !errors.Is(err, syscall.ENOSPC) {
-			return next, err
+			return err
 		}
-		if err := l.directory.removeFile(spareSequence, spareSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-		l.options.HandleNoSpace(wrapError("prepare segment", err))
+		l.options.HandleNoSpace(wrapError("add or drop segment", err))
 		select {
 		case <-time.After(noSpaceDelay):
 		case <-l.stop:
-			return nil, errClosed
+			return errClosed
 		}
 	}
 }
@@ -88,7 +106,9 @@ func (l *Log) Truncate(position uint64) {
 		// Each segment is gone durably before the next, or a power loss could
 		// leave a gap, which reads as corruption.
 		if err := l.dropSegment(oldest); err != nil {
-			l.options.Fatal(wrapError("truncate", err))
+			if !errors.Is(err, errClosed) {
+				l.options.Fatal(wrapError("truncate", err))
+			}
 			return
 		}
 	}
@@ -108,7 +128,7 @@ func (l *Log) takeSegmentBefore(position uint64) (segment, bool) {
 // dropSegment keeps a segment's file as a spare, unless there are enough or
 // large groups have extended it far beyond its capacity.
 func (l *Log) dropSegment(dropped segment) error {
-	if err := l.extent.updateExtent(func(e *extent) { e.first = dropped.sequence + 1 }); err != nil {
+	if err := l.changeExtent(func(e *extent) { e.first = dropped.sequence + 1 }); err != nil {
 		return err
 	}
 	if len(l.spares) == cap(l.spares) || max(dropped.capacity, dropped.endOffset) > 2*l.options.segmentBytes {
@@ -117,6 +137,8 @@ func (l *Log) dropSegment(dropped segment) error {
 	err := l.directory.renameFile(l.directory.getPath(dropped.sequence, segmentSuffix), l.directory.getPath(dropped.sequence, spareSuffix))
 	if err == nil {
 		l.spares <- dropped.sequence
+	} else if errors.Is(err, syscall.ENOSPC) {
+		return l.directory.removeFile(dropped.sequence, segmentSuffix)
 	}
 	return err
 }
