@@ -89,6 +89,8 @@ type Log interface {
 	// Replay visits the stored records in order. It is called once, before
 	// Append. The visitor must not retain record.
 	Replay(visit func(record []byte) error) error
+	// GetReplayPosition returns the position at which Replay starts.
+	GetReplayPosition() uint64
 	// Append copies record to the log without blocking, and calls done, on any
 	// goroutine, once it and all earlier records are durable. Calls of done are
 	// made in order.

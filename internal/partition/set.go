@@ -76,9 +76,7 @@ func NewSet(config Config) (*Set, error) {
 		}
 		return logs[partitionID]
 	}
-	var replayedBytes uint64
 	err = s.Log.Replay(func(encoded []byte) error {
-		replayedBytes += uint64(len(encoded))
 		batch := &api.LogBatch{}
 		if err := api.Unmarshal(encoded, batch); err != nil {
 			return fmt.Errorf("decode a record of %d bytes: %w", len(encoded), err)
@@ -95,7 +93,7 @@ func NewSet(config Config) (*Set, error) {
 	if err != nil {
 		return nil, fmt.Errorf("replay the log: %w", err)
 	}
-	s.checkpointPosition.Store(s.Log.GetPosition() - replayedBytes)
+	s.checkpointPosition.Store(s.Log.GetReplayPosition())
 	s.completeResumptions(getLog)
 	// Replaying a split adds its child, whose own records are in the log already.
 	for ids := storage.ListPartitionIDs(s.Engine); len(ids) > 0; ids = ids[1:] {

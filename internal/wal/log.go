@@ -78,6 +78,8 @@ type Log struct {
 	extent    extentFile
 	// recoveredSequences lists the segments that Replay reads.
 	recoveredSequences []uint64
+	// replayPosition is that of their first group.
+	replayPosition uint64
 
 	// active, writeError and the trailer belong to the writer goroutine.
 	active     *openSegment

@@ -53,6 +53,7 @@ func (l *Log) recoverSegments() error {
 	if len(segments) == 0 {
 		l.active, err = l.directory.prepareSegment(firstSequence, firstSequence, l.getSegmentCapacity(firstSequence), l.stop)
 	} else {
+		l.replayPosition = segments[0].endPosition - uint64(segments[0].endOffset-blockBytes)
 		l.fullSegments = slices.Clone(segments[:len(segments)-1])
 		l.active, err = l.directory.reopenSegment(segments[len(segments)-1])
 	}
@@ -94,6 +95,9 @@ func (l *Log) removeSpares() error {
 	}
 	return err
 }
+
+// GetReplayPosition implements env.Log.
+func (l *Log) GetReplayPosition() uint64 { return l.replayPosition }
 
 // Replay implements env.Log. It must precede Truncate.
 func (l *Log) Replay(visit func(record []byte) error) error {

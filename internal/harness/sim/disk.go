@@ -146,6 +146,13 @@ func (l *simulatedLog) startSync() {
 	})
 }
 
+func (l *simulatedLog) GetReplayPosition() uint64 {
+	if len(l.image.records) == 0 {
+		return l.image.endPosition
+	}
+	return l.image.records[0].position
+}
+
 func (l *simulatedLog) GetPosition() uint64 { return l.image.endPosition }
 
 func (l *simulatedLog) Truncate(position uint64) {
