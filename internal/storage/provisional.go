@@ -157,7 +157,8 @@ func (p *Partition) promoteKey(key []byte) {
 }
 
 // promoteBatch moves the first writes of the oldest committed owner. Advancing
-// FirstKey hides the copies, which are deleted together at the end.
+// FirstKey hides the copies. Each batch deletes all of them so far, so that the disk never holds
+// the transaction twice, and the engine keeps one range deletion instead of one per batch.
 func (p *Partition) promoteBatch(maxBytes int) {
 	owner := p.getOldestCommittedOwner()
 	if owner == nil {
@@ -170,6 +171,7 @@ func (p *Partition) promoteBatch(maxBytes int) {
 		key := bytes.Clone(iterator.Key()[provisionalPrefixLength:])
 		if movedBytes >= maxBytes {
 			owner.FirstKey = key
+			p.store.deleteSpan(engine.Span{Start: p.makeProvisionalKey(owner.Id, nil), End: p.makeProvisionalKey(owner.Id, key)})
 			return
 		}
 		if movedBytes > 0 && p.isBatchFull() {
