@@ -55,7 +55,8 @@ type Snapshot interface {
 
 // Ingestion stages the new content of some spans outside the engine.
 type Ingestion interface {
-	// Add stages a key. Keys must ascend and lie inside the spans.
+	// Add stages a key. Keys must ascend and lie inside the spans. It returns ENOSPC instead
+	// of using the reserve of the disk.
 	Add(key, value []byte) error
 	// Commit replaces the content of the spans, atomically and durably. Batches
 	// committed earlier are durable first. It blocks on the disk.

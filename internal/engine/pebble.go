@@ -54,7 +54,8 @@ func OpenPebble(directory string, options PebbleOptions) (_ *Pebble, err error) 
 	}
 	p := &Pebble{options: &options, levels: newLevelWatcher(), slowScans: make(chan struct{}, 1)}
 	p.buffer = newWriteBuffer(&options)
-	p.fileSystem = bufferedFileSystem{&pacedFileSystem{&reservingFileSystem{FS: countingFileSystem{options.fileSystem, &p.writtenBytes}}, runtime.GOMAXPROCS(0), p.isUrgent}}
+	disk := blobFileSystem{countingFileSystem{options.fileSystem, &p.writtenBytes}, &options}
+	p.fileSystem = &reservingFileSystem{FS: bufferedFileSystem{&pacedFileSystem{disk, runtime.GOMAXPROCS(0), p.isUrgent}}}
 	databaseOptions, opening := options.buildDatabaseOptions(), &openingFileSystem{FS: p.fileSystem}
 	manifests := &manifestFileSystem{FS: opening, options: &options}
 	databaseOptions.FS = manifests
@@ -120,7 +121,7 @@ func (p *Pebble) Get(key []byte) ([]byte, bool) {
 func (p *Pebble) NewBatch() Batch { return p.buffer.newBatch() }
 
 // Flush implements Engine.
-func (p *Pebble) Flush() { p.buffer.flush() }
+func (p *Pebble) Flush() { p.buffer.flush(context.Background()) }
 
 // IsBacklogged implements Engine.
 func (p *Pebble) IsBacklogged() bool {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"iter"
 	"runtime"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -44,10 +43,7 @@ func (p *Pebble) writeMemtable(view memtableView) {
 		p.options.checkError("flush", p.commitMemtable(view))
 	} else {
 		for err := p.ingestMemtable(view); err != nil; err = p.ingestMemtable(view) {
-			if !errors.Is(err, syscall.ENOSPC) {
-				p.options.checkError("flush", err)
-			}
-			p.options.Space.HandleNoSpace(err)
+			p.options.checkJobError("flush", err)
 			time.Sleep(noSpaceDelay)
 		}
 	}

@@ -45,7 +45,7 @@ func (p *Pebble) collectGarbage(ctx context.Context) {
 		}
 		startTime, previous := time.Now(), examined
 		if isScanSlow || p.shouldFlushDeletions() {
-			p.Flush()
+			p.flushDeletions(ctx)
 		}
 		levels, err := p.database.SSTables()
 		p.options.checkError("list tables", err)
@@ -77,6 +77,9 @@ func (p *Pebble) collectGarbage(ctx context.Context) {
 // promptBlobRewrite makes Pebble look for blob files that have reached blobRewriteAge. It
 // does so only after a flush or a compaction, and an empty flush suffices.
 func (p *Pebble) promptBlobRewrite() {
+	if p.buffer.state.Load().getQueuedCount() > 0 {
+		return // That flush may be waiting for space.
+	}
 	blobs := p.database.Metrics().BlobFiles
 	if float64(blobs.ValueSize)-float64(blobs.ReferencedValueSize) > p.options.getGarbageRatio()*float64(blobs.ValueSize) {
 		p.options.checkError("flush", p.database.Flush())

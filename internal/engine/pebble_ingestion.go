@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -14,6 +15,9 @@ import (
 // stagingSyncBytes is the interval at which staged data is written back, so
 // that the final sync of a file does not delay the log's syncs.
 const stagingSyncBytes = 512 << 10
+
+// ingestionMarginBytes covers what concurrent ingestions write between their checks of the free space.
+const ingestionMarginBytes = 16 * spaceCheckBytes
 
 // createStagedTable returns the writer of a new table in the staging directory.
 func (p *Pebble) createStagedTable(fileSystem vfs.FS) (writer *sstable.Writer, path string, err error) {
@@ -40,6 +44,8 @@ type pebbleIngestion struct {
 	paths          []string
 	// writer writes the last of paths. It is nil between files.
 	writer *sstable.Writer
+	// uncheckedBytes were added since the last check of the free space.
+	uncheckedBytes int
 }
 
 // NewIngestion implements Engine.
@@ -53,6 +59,21 @@ func (i *pebbleIngestion) Add(key, value []byte) error {
 	if err := i.validator.validateKey(key); err != nil {
 		return err
 	}
+	options := i.engine.options
+	if i.uncheckedBytes += len(key) + len(value); i.uncheckedBytes >= spaceCheckBytes {
+		i.uncheckedBytes = 0
+		if err := checkFreeBytes(options.fileSystem, i.engine.stagingDirectory, GetReserveBytes(uint64(options.DiskBytes))+ingestionMarginBytes); err != nil {
+			return err
+		}
+	}
+	err := i.writeRow(key, value)
+	if !errors.Is(err, syscall.ENOSPC) {
+		options.checkError("stage ingestion", err)
+	}
+	return err
+}
+
+func (i *pebbleIngestion) writeRow(key, value []byte) error {
 	// The validator has dropped the spans before key.
 	if err := i.finishSpans(len(i.undeletedSpans) - len(i.validator.spans)); err != nil {
 		return err

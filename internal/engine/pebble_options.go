@@ -54,6 +54,7 @@ type PebbleOptions struct {
 	// MemtableBytes bounds the writes that are flushed together; see GetMemtableBytes.
 	MemtableBytes int
 	// DiskBytes, if not 0, is the size of the disk. A small one gets smaller compactions.
+	// Ingestions leave its reserve free.
 	DiskBytes int64
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
@@ -127,6 +128,15 @@ func (o *PebbleOptions) checkError(operation string, err error) {
 	panic(err)
 }
 
+// checkJobError returns only if err is nil, or if its job may be repeated.
+func (o *PebbleOptions) checkJobError(operation string, err error) {
+	if errors.Is(err, syscall.ENOSPC) {
+		o.Space.HandleNoSpace(err)
+	} else if !errors.Is(err, pebble.ErrCancelledCompaction) {
+		o.checkError(operation, err)
+	}
+}
+
 // buildDatabaseOptions returns Pebble's own options.
 func (o *PebbleOptions) buildDatabaseOptions() *pebble.Options {
 	options := &pebble.Options{
@@ -143,14 +153,10 @@ func (o *PebbleOptions) buildDatabaseOptions() *pebble.Options {
 		// A compaction of level 0 then rewrites about as much as it adds.
 		LBaseMaxBytes: int64(o.getSublevelCount() * o.MemtableBytes),
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) {
-				if errors.Is(err, syscall.ENOSPC) {
-					o.Space.HandleNoSpace(err)
-				} else if !errors.Is(err, pebble.ErrCancelledCompaction) {
-					o.checkError("flush or compact", err)
-				}
-			},
-			CompactionEnd: o.observeCompaction,
+			BackgroundError: func(err error) { o.checkJobError("flush or compact", err) },
+			// Pebble reports the failure of a rewrite only here.
+			BlobFileRewriteEnd: func(info pebble.BlobFileRewriteInfo) { o.checkJobError("rewrite blob file", info.Err) },
+			CompactionEnd:      o.observeCompaction,
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 				o.Logger.Warn("storage engine stalls writes", "reason", info.Reason)
 			},

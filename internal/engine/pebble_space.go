@@ -16,6 +16,8 @@ import (
 )
 
 const (
+	// The reserve is the smaller of maxReserveBytes and this fraction of the disk.
+	maxReserveBytes, reserveDivisor = 1 << 30, 4
 	// minFreeBytes is what flushes and compactions leave to the manifest and to the
 	// node's log, whose failed writes end the process.
 	minFreeBytes = 8 << 20
@@ -23,12 +25,20 @@ const (
 	spaceCheckBytes = 1 << 20
 	// noSpaceDelay spaces the attempts of a job that lacks space, which Pebble repeats at once.
 	noSpaceDelay = 500 * time.Millisecond
+	// deletionFlushTimeout is how long the search for deleted rows waits for a flush.
+	deletionFlushTimeout = 2 * time.Second
+	// blobRewriteCategory is Pebble's mark on the output of a blob file's rewrite.
+	blobRewriteCategory = "pebble-blob-file-rewrite"
 	// blobRewriteAge is how long a partly deleted blob file keeps its space at least. Pebble
 	// reads it only once, so it cannot depend on the free space.
 	blobRewriteAge = 10 * time.Second
 	// The ratios are the share of deleted values at which blob files are rewritten.
 	normalGarbageRatio, lowSpaceGarbageRatio = 0.2, 0.02
 )
+
+// GetReserveBytes returns the free space that a disk of diskBytes keeps for unflushed writes,
+// deletes, and the output of the compactions that follow them.
+func GetReserveBytes(diskBytes uint64) uint64 { return min(maxReserveBytes, diskBytes/reserveDivisor) }
 
 // SpaceMonitor watches the disk of an engine. Its methods are safe for concurrent use.
 type SpaceMonitor interface {
@@ -51,10 +61,18 @@ func (o *PebbleOptions) getGarbageRatio() float64 {
 	return normalGarbageRatio
 }
 
+// flushDeletions waits only briefly, since the flush may need the space of the rows that
+// earlier flushes have deleted.
+func (p *Pebble) flushDeletions(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, deletionFlushTimeout)
+	defer cancel()
+	p.buffer.flush(ctx)
+}
+
 // ReclaimSpace compacts all deleted keys away, however scattered, for as long as space is
 // low. It blocks.
 func (p *Pebble) ReclaimSpace() {
-	p.Flush()
+	p.flushDeletions(context.Background())
 	levels, err := p.database.SSTables(pebble.WithProperties())
 	p.options.checkError("list tables", err)
 	upper := slices.Concat(levels[:len(levels)-1]...)
@@ -110,7 +128,7 @@ type reservingFileSystem struct {
 }
 
 func (s *reservingFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category != compactionCategory && category != flushCategory && category != "pebble-blob-file-rewrite" {
+	if category != compactionCategory && category != flushCategory && category != blobRewriteCategory {
 		return s.FS.Create(name, category)
 	}
 	if retryTime := s.retryTime.Load(); retryTime != nil {
@@ -123,31 +141,50 @@ func (s *reservingFileSystem) Create(name string, category vfs.DiskWriteCategory
 	if err != nil {
 		return nil, err
 	}
-	return &reservingFile{File: file, fileSystem: s, name: name}, nil
+	return &reservingFile{File: file, fileSystem: s, name: name, isRewrite: category == blobRewriteCategory}, nil
 }
 
 func (s *reservingFileSystem) checkSpace(name string) error {
-	usage, err := s.GetDiskUsage(s.PathDir(name))
-	if err != nil || usage.AvailBytes >= minFreeBytes {
+	err := checkFreeBytes(s, s.PathDir(name), minFreeBytes)
+	if err != nil {
+		s.retryTime.Store(new(time.Now().Add(noSpaceDelay)))
+	}
+	return err
+}
+
+// checkFreeBytes returns ENOSPC if the disk of directory has fewer than expectedBytes free.
+func checkFreeBytes(fileSystem vfs.FS, directory string, expectedBytes uint64) error {
+	usage, err := fileSystem.GetDiskUsage(directory)
+	if err != nil || usage.AvailBytes >= expectedBytes {
 		return nil // The write itself reports a file system that has failed.
 	}
-	s.retryTime.Store(new(time.Now().Add(noSpaceDelay)))
-	return fmt.Errorf("%d bytes are free, expected at least %d: %w", usage.AvailBytes, minFreeBytes, syscall.ENOSPC)
+	return fmt.Errorf("%d bytes are free, expected at least %d: %w", usage.AvailBytes, expectedBytes, syscall.ENOSPC)
 }
 
 type reservingFile struct {
 	vfs.File
-	fileSystem     *reservingFileSystem
-	name           string
-	uncheckedBytes int
+	fileSystem           *reservingFileSystem
+	name                 string
+	uncheckedBytes       int
+	isRewrite, isRefused bool
 }
 
 func (f *reservingFile) Write(data []byte) (int, error) {
-	if f.uncheckedBytes += len(data); f.uncheckedBytes >= spaceCheckBytes {
+	if f.uncheckedBytes += len(data); f.uncheckedBytes >= spaceCheckBytes && !mayEndBlobFile(data) {
 		f.uncheckedBytes = 0
 		if err := f.fileSystem.checkSpace(f.name); err != nil {
+			f.isRefused = true
 			return 0, err
 		}
 	}
 	return f.File.Write(data)
+}
+
+// Close deletes the output of a refused rewrite, which Pebble would keep until a restart.
+func (f *reservingFile) Close() error {
+	err := f.File.Close()
+	if f.isRewrite && f.isRefused {
+		err = errors.Join(err, f.fileSystem.Remove(f.name))
+	}
+	return err
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"runtime"
 	"slices"
 	"sync"
@@ -75,7 +76,7 @@ func (b *writeBuffer) start(writeMemtable func(memtableView)) {
 
 // close flushes the buffer and ends its goroutines.
 func (b *writeBuffer) close() {
-	b.flush()
+	b.flush(context.Background())
 	b.mutex.Lock()
 	b.isClosed = true
 	b.flushNeeded.Signal()
@@ -190,18 +191,20 @@ func (b *writeBuffer) freezeActive() {
 	b.flushNeeded.Signal()
 }
 
-// flush blocks until all committed batches are durable.
-func (b *writeBuffer) flush() {
+// flush blocks until all committed batches are durable, or ctx is done.
+func (b *writeBuffer) flush(ctx context.Context) {
 	state := b.state.Load()
-	b.flushUntil(state.flushedCount + len(state.views))
-}
-
-func (b *writeBuffer) flushUntil(flushedCount int) {
+	flushedCount := state.flushedCount + len(state.views)
+	defer context.AfterFunc(ctx, func() {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		b.flushEnded.Broadcast()
+	})()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.requestedCount = max(b.requestedCount, flushedCount)
 	b.flushNeeded.Signal()
-	for b.state.Load().flushedCount < flushedCount {
+	for b.state.Load().flushedCount < flushedCount && ctx.Err() == nil {
 		b.flushEnded.Wait()
 	}
 }

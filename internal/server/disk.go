@@ -18,10 +18,6 @@ import (
 )
 
 const (
-	// The reserve is the smaller of maxReserveBytes and this fraction of the disk. It
-	// holds unflushed writes, deletes, and the output of the compactions that follow them.
-	maxReserveBytes = 1 << 30
-	reserveDivisor  = 4
 	// maxReserveFileBytes holds a segment of the log and a flush.
 	maxReserveFileBytes = 96 << 20
 	reserveFileName     = "reserve"
@@ -85,7 +81,7 @@ func (m *diskMonitor) HandleNoSpace(cause error) {
 // checkDisk updates the state. A file system that cannot be examined counts as exhausted.
 func (m *diskMonitor) checkDisk() {
 	usage, err := vfs.Default.GetDiskUsage(m.directory)
-	freeBytes, reserveBytes := usage.AvailBytes, min(maxReserveBytes, usage.TotalBytes/reserveDivisor)
+	freeBytes, reserveBytes := usage.AvailBytes, engine.GetReserveBytes(usage.TotalBytes)
 	state := api.DiskState_DISK_STATE_NORMAL
 	switch fileBytes := min(maxReserveFileBytes, reserveBytes/2); {
 	case err != nil || freeBytes < reserveBytes/2:
