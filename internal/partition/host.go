@@ -65,6 +65,7 @@ type host struct {
 	commitDecoder api.CommitDecoder
 	// snapshotReads and snapshotWrites are separate, since each may wait for the disk.
 	snapshotReads, snapshotWrites jobQueue
+	snapshotBackoffs              snapshotBackoffs
 	acceptedOfferCount            uint64
 	prober                        storage.Prober
 	prefetches                    jobQueue
@@ -90,6 +91,7 @@ func newHost(set *Set) *host {
 	}
 	h.switches = switchScheduler{nodeID: set.NodeID, loopCount: set.LoopCount, settings: &set.Settings, loop: h.Loop, metrics: set.Metrics}
 	h.drain.handoffsByPartitionID = make(map[uint64]trackedHandoff)
+	h.snapshotBackoffs = snapshotBackoffs{}
 	h.snapshotReads = jobQueue{runInBackground: h.Runtime.Go, post: h.postBulk, maxRunningCount: snapshotReadCount}
 	h.snapshotWrites = jobQueue{runInBackground: h.Runtime.Go, post: h.postBulk, maxRunningCount: snapshotWriteCount}
 	h.prefetches = jobQueue{runInBackground: h.Runtime.Go, post: h.Loop.Post, maxRunningCount: maxPrefetchCount}

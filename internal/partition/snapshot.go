@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"errors"
+	"syscall"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -57,7 +59,7 @@ func (r *replica) handleSnapshotOffer(fromNodeID uint64, offer *api.SnapshotOffe
 		r.step(message) // Raft answers with its commit index.
 		return
 	}
-	if r.incoming != nil {
+	if r.incoming != nil || r.lacksSnapshotSpace() {
 		return
 	}
 	if h.set.incomingCount.Add(1) > maxIncomingCount || r.state == nil && !h.set.claims.claimRange(offer.Partition) {
@@ -133,11 +135,15 @@ func (r *replica) handleSnapshotChunk(chunk []byte) {
 }
 
 func (r *replica) handleStagedSnapshot(err error) {
+	if errors.Is(err, syscall.ENOSPC) {
+		r.host.snapshotBackoffs.recordFailure(r.id, r.host.Loop.Now())
+	}
 	if err != nil {
 		r.host.set.Logger.Warn("snapshot discarded", "partition_id", r.id, "error", err)
 		r.cancelIncomingSnapshot()
 		return
 	}
+	delete(r.host.snapshotBackoffs, r.id)
 	r.submitSnapshot()
 }
 

@@ -1,0 +1,43 @@
+package partition
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/engine"
+	"github.com/handoffdb/handoffdb/internal/storage"
+)
+
+func TestSnapshotThatDoesNotFitIsRepeatedWithBackoff(t *testing.T) {
+	descriptor := &api.Descriptor{Id: 1, RangeGeneration: 1, Voters: []uint64{1, 2, 3}}
+	node := &testNode{engine: engine.NewMemory()}
+	storage.Initialize(node.engine, 1, &api.DirectoryUpdate{Partitions: []*api.Descriptor{descriptor}})
+	set := node.start(t)
+	r := set.hosts[0].replicasByID[1]
+	request := &pb.Message{
+		Type: pb.MsgSnap.Enum(), From: new(uint64(3)), To: new(uint64(1)), Term: new(uint64(3)),
+		Snapshot: &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(uint64(3)), Term: new(uint64(3))}},
+	}
+	offerSnapshot := func() (isAccepted bool) {
+		offer := &api.SnapshotOffer{TransferId: 7, Message: api.MustMarshal(request), Partition: descriptor}
+		set.HandlePeerMessage(3, &api.PeerMessage{PartitionId: 1, Body: &api.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
+		node.runUntilIdle()
+		return r.incoming != nil
+	}
+	for _, expectedSeconds := range []time.Duration{5, 10, 20, 40, 80, 120, 120} {
+		require.True(t, offerSnapshot())
+		node.loop.Post(func() { r.handleStagedSnapshot(syscall.ENOSPC) })
+		node.runUntilIdle()
+		require.False(t, offerSnapshot())
+		backoff := r.host.snapshotBackoffs[1]
+		require.Equal(t, expectedSeconds*time.Second, backoff.retryTime-node.loop.Now())
+		// The clock of a testNode is constant.
+		backoff.retryTime = node.loop.Now()
+		r.host.snapshotBackoffs[1] = backoff
+	}
+}
