@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -26,10 +27,14 @@ const (
 type retainedFiles struct {
 	directory string
 	disk      *diskMonitor
+	// fatal receives a write or sync that has failed although the disk has space.
+	fatal func(error)
+	// fileSystem creates the files. Tests replace it.
+	fileSystem vfs.FS
 }
 
 func openRetainedFiles(logDirectory string, disk *diskMonitor) (retainedFiles, error) {
-	files := retainedFiles{filepath.Join(logDirectory, retainedDirectoryName), disk}
+	files := retainedFiles{directory: filepath.Join(logDirectory, retainedDirectoryName), disk: disk, fileSystem: vfs.Default}
 	return files, os.MkdirAll(files.directory, 0o755)
 }
 
@@ -54,9 +59,18 @@ func (f retainedFiles) ListFiles() (infos []env.FileInfo, err error) {
 	return infos, err
 }
 
+// WriteFile survives only a lack of space or of descriptors, which costs an absent replica a snapshot.
 func (f retainedFiles) WriteFile(id uint64, data []byte) error {
+	err := f.writeDurably(id, data)
+	if err != nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EMFILE) {
+		f.fatal(fmt.Errorf("write the retained log: %w", err))
+	}
+	return err
+}
+
+func (f retainedFiles) writeDurably(id uint64, data []byte) error {
 	partialPath := f.getPath(id) + partialSuffix
-	file, err := vfs.Default.Create(partialPath, vfs.WriteCategoryUnspecified)
+	file, err := f.fileSystem.Create(partialPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

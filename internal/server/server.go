@@ -214,6 +214,7 @@ func (s *Server) startNode(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	files.fatal = s.exitOnError
 	runtime := newRuntime(disk)
 	s.node, err = node.New(s.config.Node,
 		env.Environment{Runtime: runtime, Network: s.network, Log: s.log, Files: files, Engine: store, Logger: s.logger})
