@@ -46,6 +46,8 @@ type PeerMessage struct {
 	//	*PeerMessage_PurgeReply
 	//	*PeerMessage_ResumptionQuery
 	//	*PeerMessage_ResumptionReply
+	//	*PeerMessage_DrainQuery
+	//	*PeerMessage_DrainReply
 	Body          isPeerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -248,6 +250,24 @@ func (x *PeerMessage) GetResumptionReply() *ResumptionReply {
 	return nil
 }
 
+func (x *PeerMessage) GetDrainQuery() *DrainQuery {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_DrainQuery); ok {
+			return x.DrainQuery
+		}
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetDrainReply() *DrainReply {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_DrainReply); ok {
+			return x.DrainReply
+		}
+	}
+	return nil
+}
+
 type isPeerMessage_Body interface {
 	isPeerMessage_Body()
 }
@@ -326,6 +346,14 @@ type PeerMessage_ResumptionReply struct {
 	ResumptionReply *ResumptionReply `protobuf:"bytes,41,opt,name=resumption_reply,json=resumptionReply,proto3,oneof"`
 }
 
+type PeerMessage_DrainQuery struct {
+	DrainQuery *DrainQuery `protobuf:"bytes,50,opt,name=drain_query,json=drainQuery,proto3,oneof"`
+}
+
+type PeerMessage_DrainReply struct {
+	DrainReply *DrainReply `protobuf:"bytes,51,opt,name=drain_reply,json=drainReply,proto3,oneof"`
+}
+
 func (*PeerMessage_Raft) isPeerMessage_Body() {}
 
 func (*PeerMessage_Ping) isPeerMessage_Body() {}
@@ -359,6 +387,10 @@ func (*PeerMessage_PurgeReply) isPeerMessage_Body() {}
 func (*PeerMessage_ResumptionQuery) isPeerMessage_Body() {}
 
 func (*PeerMessage_ResumptionReply) isPeerMessage_Body() {}
+
+func (*PeerMessage_DrainQuery) isPeerMessage_Body() {}
+
+func (*PeerMessage_DrainReply) isPeerMessage_Body() {}
 
 type RaftMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1414,12 +1446,120 @@ func (x *ResumptionReply) GetLog() *RecoveryReply {
 	return nil
 }
 
+// Precedes a drain of the sender. Builds without format version 3 ignore it.
+type DrainQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainQuery) Reset() {
+	*x = DrainQuery{}
+	mi := &file_peer_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainQuery) ProtoMessage() {}
+
+func (x *DrainQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainQuery.ProtoReflect.Descriptor instead.
+func (*DrainQuery) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *DrainQuery) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+type DrainReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Echoes the query.
+	Nonce uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The sender is draining, or checks a drain that takes precedence over the receiver's.
+	Draining bool `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
+	// The partitions of both nodes in which the sender votes and has caught up, in ascending order.
+	PartitionIds  []uint64 `protobuf:"varint,3,rep,packed,name=partition_ids,json=partitionIds,proto3" json:"partition_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainReply) Reset() {
+	*x = DrainReply{}
+	mi := &file_peer_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainReply) ProtoMessage() {}
+
+func (x *DrainReply) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainReply.ProtoReflect.Descriptor instead.
+func (*DrainReply) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *DrainReply) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *DrainReply) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
+func (x *DrainReply) GetPartitionIds() []uint64 {
+	if x != nil {
+		return x.PartitionIds
+	}
+	return nil
+}
+
 var File_peer_proto protoreflect.FileDescriptor
 
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tlog.proto\"\x9c\b\n" +
+	"peer.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tlog.proto\"\x90\t\n" +
 	"\vPeerMessage\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12,\n" +
 	"\x04raft\x18\x02 \x01(\v2\x16.handoffdb.RaftMessageH\x00R\x04raft\x12%\n" +
@@ -1440,7 +1580,11 @@ const file_peer_proto_rawDesc = "" +
 	"\vpurge_reply\x18\x1f \x01(\v2\x17.handoffdb.PurgeSummaryH\x00R\n" +
 	"purgeReply\x12G\n" +
 	"\x10resumption_query\x18( \x01(\v2\x1a.handoffdb.ResumptionQueryH\x00R\x0fresumptionQuery\x12G\n" +
-	"\x10resumption_reply\x18) \x01(\v2\x1a.handoffdb.ResumptionReplyH\x00R\x0fresumptionReplyB\x06\n" +
+	"\x10resumption_reply\x18) \x01(\v2\x1a.handoffdb.ResumptionReplyH\x00R\x0fresumptionReply\x128\n" +
+	"\vdrain_query\x182 \x01(\v2\x15.handoffdb.DrainQueryH\x00R\n" +
+	"drainQuery\x128\n" +
+	"\vdrain_reply\x183 \x01(\v2\x15.handoffdb.DrainReplyH\x00R\n" +
+	"drainReplyB\x06\n" +
 	"\x04body\"\xfa\x01\n" +
 	"\vRaftMessage\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\fR\amessage\x12%\n" +
@@ -1537,7 +1681,15 @@ const file_peer_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12\x18\n" +
 	"\arefusal\x18\x03 \x01(\tR\arefusal\x12*\n" +
-	"\x03log\x18\x04 \x01(\v2\x18.handoffdb.RecoveryReplyR\x03logB$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
+	"\x03log\x18\x04 \x01(\v2\x18.handoffdb.RecoveryReplyR\x03log\"\"\n" +
+	"\n" +
+	"DrainQuery\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"c\n" +
+	"\n" +
+	"DrainReply\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\x12#\n" +
+	"\rpartition_ids\x18\x03 \x03(\x04R\fpartitionIdsB$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -1551,7 +1703,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_peer_proto_goTypes = []any{
 	(*PeerMessage)(nil),     // 0: handoffdb.PeerMessage
 	(*RaftMessage)(nil),     // 1: handoffdb.RaftMessage
@@ -1567,53 +1719,57 @@ var file_peer_proto_goTypes = []any{
 	(*Call)(nil),            // 11: handoffdb.Call
 	(*ResumptionQuery)(nil), // 12: handoffdb.ResumptionQuery
 	(*ResumptionReply)(nil), // 13: handoffdb.ResumptionReply
-	(*RecoveryReply)(nil),   // 14: handoffdb.RecoveryReply
-	(*Descriptor)(nil),      // 15: handoffdb.Descriptor
-	(*Response)(nil),        // 16: handoffdb.Response
-	(*LogEntry)(nil),        // 17: handoffdb.LogEntry
-	(*ReplicaProgress)(nil), // 18: handoffdb.ReplicaProgress
-	(DiskState)(0),          // 19: handoffdb.DiskState
-	(*NodeInfo)(nil),        // 20: handoffdb.NodeInfo
-	(*ClusterUpgrade)(nil),  // 21: handoffdb.ClusterUpgrade
-	(*LogPosition)(nil),     // 22: handoffdb.LogPosition
-	(*Row)(nil),             // 23: handoffdb.Row
-	(*Request)(nil),         // 24: handoffdb.Request
+	(*DrainQuery)(nil),      // 14: handoffdb.DrainQuery
+	(*DrainReply)(nil),      // 15: handoffdb.DrainReply
+	(*RecoveryReply)(nil),   // 16: handoffdb.RecoveryReply
+	(*Descriptor)(nil),      // 17: handoffdb.Descriptor
+	(*Response)(nil),        // 18: handoffdb.Response
+	(*LogEntry)(nil),        // 19: handoffdb.LogEntry
+	(*ReplicaProgress)(nil), // 20: handoffdb.ReplicaProgress
+	(DiskState)(0),          // 21: handoffdb.DiskState
+	(*NodeInfo)(nil),        // 22: handoffdb.NodeInfo
+	(*ClusterUpgrade)(nil),  // 23: handoffdb.ClusterUpgrade
+	(*LogPosition)(nil),     // 24: handoffdb.LogPosition
+	(*Row)(nil),             // 25: handoffdb.Row
+	(*Request)(nil),         // 26: handoffdb.Request
 }
 var file_peer_proto_depIdxs = []int32{
 	1,  // 0: handoffdb.PeerMessage.raft:type_name -> handoffdb.RaftMessage
 	2,  // 1: handoffdb.PeerMessage.ping:type_name -> handoffdb.Ping
 	6,  // 2: handoffdb.PeerMessage.take_over:type_name -> handoffdb.TakeOver
 	7,  // 3: handoffdb.PeerMessage.recovery_probe:type_name -> handoffdb.RecoveryProbe
-	14, // 4: handoffdb.PeerMessage.recovery_reply:type_name -> handoffdb.RecoveryReply
-	15, // 5: handoffdb.PeerMessage.partition:type_name -> handoffdb.Descriptor
+	16, // 4: handoffdb.PeerMessage.recovery_reply:type_name -> handoffdb.RecoveryReply
+	17, // 5: handoffdb.PeerMessage.partition:type_name -> handoffdb.Descriptor
 	8,  // 6: handoffdb.PeerMessage.snapshot_offer:type_name -> handoffdb.SnapshotOffer
 	9,  // 7: handoffdb.PeerMessage.snapshot_pull:type_name -> handoffdb.SnapshotPull
 	11, // 8: handoffdb.PeerMessage.call:type_name -> handoffdb.Call
-	16, // 9: handoffdb.PeerMessage.response:type_name -> handoffdb.Response
+	18, // 9: handoffdb.PeerMessage.response:type_name -> handoffdb.Response
 	3,  // 10: handoffdb.PeerMessage.directory_pull:type_name -> handoffdb.DirectoryPull
 	4,  // 11: handoffdb.PeerMessage.directory_update:type_name -> handoffdb.DirectoryUpdate
 	5,  // 12: handoffdb.PeerMessage.purge_report:type_name -> handoffdb.PurgeSummary
 	5,  // 13: handoffdb.PeerMessage.purge_reply:type_name -> handoffdb.PurgeSummary
 	12, // 14: handoffdb.PeerMessage.resumption_query:type_name -> handoffdb.ResumptionQuery
 	13, // 15: handoffdb.PeerMessage.resumption_reply:type_name -> handoffdb.ResumptionReply
-	17, // 16: handoffdb.RaftMessage.entries:type_name -> handoffdb.LogEntry
-	18, // 17: handoffdb.RaftMessage.progress:type_name -> handoffdb.ReplicaProgress
-	19, // 18: handoffdb.Ping.disk_state:type_name -> handoffdb.DiskState
-	15, // 19: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
-	20, // 20: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
-	21, // 21: handoffdb.DirectoryUpdate.upgrade:type_name -> handoffdb.ClusterUpgrade
-	22, // 22: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
-	18, // 23: handoffdb.RecoveryProbe.expected_progress:type_name -> handoffdb.ReplicaProgress
-	15, // 24: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
-	23, // 25: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
-	24, // 26: handoffdb.Call.request:type_name -> handoffdb.Request
-	15, // 27: handoffdb.ResumptionQuery.partition:type_name -> handoffdb.Descriptor
-	14, // 28: handoffdb.ResumptionReply.log:type_name -> handoffdb.RecoveryReply
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	14, // 16: handoffdb.PeerMessage.drain_query:type_name -> handoffdb.DrainQuery
+	15, // 17: handoffdb.PeerMessage.drain_reply:type_name -> handoffdb.DrainReply
+	19, // 18: handoffdb.RaftMessage.entries:type_name -> handoffdb.LogEntry
+	20, // 19: handoffdb.RaftMessage.progress:type_name -> handoffdb.ReplicaProgress
+	21, // 20: handoffdb.Ping.disk_state:type_name -> handoffdb.DiskState
+	17, // 21: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
+	22, // 22: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
+	23, // 23: handoffdb.DirectoryUpdate.upgrade:type_name -> handoffdb.ClusterUpgrade
+	24, // 24: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
+	20, // 25: handoffdb.RecoveryProbe.expected_progress:type_name -> handoffdb.ReplicaProgress
+	17, // 26: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
+	25, // 27: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
+	26, // 28: handoffdb.Call.request:type_name -> handoffdb.Request
+	17, // 29: handoffdb.ResumptionQuery.partition:type_name -> handoffdb.Descriptor
+	16, // 30: handoffdb.ResumptionReply.log:type_name -> handoffdb.RecoveryReply
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1642,6 +1798,8 @@ func file_peer_proto_init() {
 		(*PeerMessage_PurgeReply)(nil),
 		(*PeerMessage_ResumptionQuery)(nil),
 		(*PeerMessage_ResumptionReply)(nil),
+		(*PeerMessage_DrainQuery)(nil),
+		(*PeerMessage_DrainReply)(nil),
 	}
 	file_peer_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
@@ -1650,7 +1808,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -16,12 +16,13 @@ type NodeSummary struct {
 	Address string `json:"address"`
 	Zone    string `json:"zone,omitempty"`
 	// State is up, draining, drained, waiting (for its cluster, without data) or unreachable.
-	State            string `json:"state"`
-	LeaderCount      int    `json:"leader_count"`
-	ReplicaCount     int    `json:"replica_count"`
+	State        string `json:"state"`
+	LeaderCount  int    `json:"leader_count"`
+	ReplicaCount int    `json:"replica_count"`
+	// RecoveringCount is at least 1 until the node has all its replicas, and they have caught up.
 	RecoveringCount  int    `json:"recovering_count"`
 	OpenTransactions uint64 `json:"open_transactions"`
-	// MetadataState is that of the metadata partition's replica, which no count includes.
+	// MetadataState is that of the metadata partition's replica, which the other counts omit.
 	MetadataState string `json:"metadata,omitempty"`
 	// FormatVersion is the active version, and MaxFormatVersion the node's highest.
 	FormatVersion    uint32 `json:"format_version"`
@@ -42,7 +43,7 @@ func summarizeNode(node *api.NodeInfo, status *api.NodeStatus, err error) NodeSu
 	case err != nil:
 		summary.State, summary.Detail = "unreachable", err.Error()
 		if transport.IsWaiting(err) {
-			summary.State = "waiting"
+			summary.State, summary.RecoveringCount = "waiting", 1
 		}
 	case status.Draining && status.LeaderCount > 0:
 		summary.State = "draining"
@@ -51,6 +52,9 @@ func summarizeNode(node *api.NodeInfo, status *api.NodeStatus, err error) NodeSu
 	}
 	summary.FormatVersion, summary.MaxFormatVersion = status.GetFormatVersion(), status.GetFormats().GetMax()
 	summary.addReplicas(status.GetReplicas())
+	if status.GetLacksReplicas() || slices.ContainsFunc(status.GetReplicas(), func(replica *api.ReplicaStatus) bool { return replica.IsCatchingUp(node.Id) }) {
+		summary.RecoveringCount = max(summary.RecoveringCount, 1)
+	}
 	summary.IsDiskFull = status.GetDiskState() != api.DiskState_DISK_STATE_NORMAL
 	summary.IsStalled = status.GetStalled() && !summary.IsDiskFull
 	if summary.IsDegraded = status.GetDegradation() != ""; summary.IsDegraded {
@@ -69,7 +73,7 @@ func (s *NodeSummary) addReplicas(replicas []*api.ReplicaStatus) {
 	// details holds each distinct reason once, with its first partition.
 	var reasons, details []string
 	for _, replica := range replicas {
-		partitionID, isRecovering := replica.Route.GetPartition().GetId(), replica.State == api.ReplicaState_REPLICA_STATE_RECOVERING
+		partitionID, isRecovering := replica.Route.GetPartition().GetId(), replica.IsCatchingUp(s.ID)
 		name := fmt.Sprintf("partition %d", partitionID)
 		if partitionID == api.MetadataPartitionID {
 			name, s.MetadataState = "metadata partition", replica.State.GetName()

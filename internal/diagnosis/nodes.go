@@ -68,7 +68,7 @@ func findNodeFaults(cluster *Cluster) (findings []Finding) {
 	lags := collectLags(cluster)
 	for _, nodeID := range slices.Sorted(maps.Keys(cluster.Statuses)) {
 		status, diagnostics := cluster.Statuses[nodeID], cluster.Diagnostics[nodeID]
-		if finding := cmp.Or(checkHardware(status, diagnostics), checkLoad(status, diagnostics), lags[nodeID].newFinding(nodeID)); finding != nil {
+		if finding := cmp.Or(checkHardware(status, diagnostics), checkLoad(status, diagnostics), lags[nodeID].newFinding(nodeID), checkMissingReplicas(status)); finding != nil {
 			finding.NodeID = nodeID
 			findings = append(findings, *finding)
 		}
@@ -121,6 +121,15 @@ func checkLoad(status *api.NodeStatus, diagnostics *api.Diagnostics) *Finding {
 	return finding
 }
 
+const catchUpRemedy = "It catches up by itself. Stop no other node until then."
+
+func checkMissingReplicas(status *api.NodeStatus) *Finding {
+	if !status.LacksReplicas {
+		return nil
+	}
+	return &Finding{Kind: LaggingReplica, Summary: fmt.Sprintf("Node %d has started without data, and does not have all its replicas yet.", status.Node.GetId()), Remedy: catchUpRemedy}
+}
+
 // nodeLag sums the lagging replicas of one node.
 type nodeLag struct {
 	partitionIDs []uint64
@@ -147,7 +156,7 @@ func collectLags(cluster *Cluster) map[uint64]*nodeLag {
 			if _, isUnavailable := cluster.Outages[partition.Id]; isUnavailable {
 				continue
 			}
-			if replica.State == api.ReplicaState_REPLICA_STATE_RECOVERING && !isMoving(nodeID) {
+			if replica.IsCatchingUp(nodeID) {
 				addReplica(nodeID, partition)
 			}
 			for _, follower := range replica.FollowerLags {
@@ -171,7 +180,7 @@ func (l *nodeLag) newFinding(nodeID uint64) *Finding {
 	}
 	finding := &Finding{
 		Kind: LaggingReplica, PartitionIDs: slices.Compact(slices.Sorted(slices.Values(l.partitionIDs))),
-		Remedy: "It catches up by itself. Stop no other node until then.",
+		Remedy: catchUpRemedy,
 	}
 	finding.Summary = fmt.Sprintf("Node %d is behind in %s", nodeID, describePartitions(finding.PartitionIDs))
 	if l.entryCount > 0 {

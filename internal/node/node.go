@@ -82,6 +82,8 @@ type Node struct {
 	// adoptionWaiters is not empty while an identity is being saved.
 	adoptionWaiters []func(error)
 	echoWaiters     []echoWaiter
+	// drainCheck is the check in progress, or nil.
+	drainCheck *drainCheck
 	// isDrained is the operator's persistent setting; isStopping lasts until exit.
 	isDrained, isStopping bool
 }
@@ -153,6 +155,10 @@ func (n *Node) HandlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
 			n.handleDirectoryPull(fromNodeID, body.DirectoryPull)
 		case *api.PeerMessage_DirectoryUpdate:
 			n.handleDirectoryUpdate(fromNodeID, body.DirectoryUpdate)
+		case *api.PeerMessage_DrainQuery:
+			n.handleDrainQuery(fromNodeID, body.DrainQuery)
+		case *api.PeerMessage_DrainReply:
+			n.handleDrainReply(fromNodeID, body.DrainReply)
 		case *api.PeerMessage_PurgeReport:
 			n.purgeAggregator.HandleReport(fromNodeID, body.PurgeReport)
 		case *api.PeerMessage_PurgeReply:

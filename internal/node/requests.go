@@ -124,12 +124,23 @@ func (n *Node) buildStatus(replicas []*api.ReplicaStatus, hasLeadersOnly bool) *
 }
 
 func (n *Node) handleDrain(isEnabled bool, respond func(*api.Response)) {
-	if isEnabled && !n.isDrained {
-		if refusal := n.checkDrain(); refusal != nil {
-			respond(refusal)
-			return
-		}
+	if !isEnabled && n.drainCheck != nil {
+		n.endDrainCheck(newRefusal("node %d was undrained before its drain began", n.id))
 	}
+	if !isEnabled || n.isDrained {
+		n.setDrained(isEnabled, respond)
+		return
+	}
+	n.checkDrain(func(refusal *api.Response) {
+		if refusal != nil {
+			respond(refusal)
+		} else {
+			n.setDrained(true, respond)
+		}
+	})
+}
+
+func (n *Node) setDrained(isEnabled bool, respond func(*api.Response)) {
 	n.isDrained = isEnabled
 	announceTime := n.loop.Now()
 	n.announceDrain()
@@ -159,20 +170,4 @@ func (n *Node) completeEchoWaiters() {
 		n.echoWaiters = n.echoWaiters[1:]
 		done()
 	}
-}
-
-// checkDrain refuses a drain if stopping this node would leave a partition
-// without a majority.
-func (n *Node) checkDrain() (refusal *api.Response) {
-	partitions, _ := n.replicas.ListDescriptors()
-	for _, partition := range partitions {
-		remaining := slices.DeleteFunc(slices.Clone(partition.Voters), func(id uint64) bool {
-			return id == n.id || !n.view[id].AcceptsLeaders() || n.replicas.IsLagging(partition.Id, id)
-		})
-		if partition.HasVoter(n.id) && len(remaining) <= len(partition.Voters)/2 {
-			return newRefusal("draining node %d would cost partition %d its majority: of voters %v, only %v would be healthy, caught up and undrained",
-				n.id, partition.Id, partition.Voters, remaining)
-		}
-	}
-	return nil
 }

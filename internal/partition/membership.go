@@ -53,7 +53,10 @@ func (l *leader) reconcileMembership() (isBusy bool) {
 	}
 	// A move is complete when the replicas that stay are all healthy voters that have caught up.
 	staying := slices.DeleteFunc(partition.ListReplicas(), isLeaving)
-	if partition.Leaving == 0 || slices.ContainsFunc(staying, func(id uint64) bool { return !partition.HasVoter(id) || l.isLagging(id) || !h.view[id].IsHealthy() }) {
+	isAwaited := func(id uint64) bool {
+		return !partition.HasVoter(id) || l.isLagging(id) || !h.view[id].IsHealthy() || id != h.set.NodeID && (!l.hasCaughtUp(id) || l.getFollower(id).isMarked)
+	}
+	if partition.Leaving == 0 || slices.ContainsFunc(staying, isAwaited) {
 		return isBusy
 	}
 	if isLeaving(h.set.NodeID) {

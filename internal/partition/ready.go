@@ -62,6 +62,7 @@ func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *api.RaftMessage
 		}
 		r.replicatedIndex = envelope.ProgressIndex
 		r.mergeProgress(envelope.Progress)
+		r.updateReceiveLag()
 		if message.GetTerm() >= r.log.term {
 			r.setLaggingVoters(envelope.LaggingVoters)
 		}

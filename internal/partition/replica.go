@@ -35,6 +35,8 @@ type replica struct {
 	recovery recovery
 	mark     markState
 	lagging  laggingVoters
+	// receiveLag is that of a follower.
+	receiveLag receiveLag
 
 	// role and leaderID are Raft's as of the last processReady.
 	role     raft.StateType
@@ -212,7 +214,7 @@ func (r *replica) getStatus() *api.ReplicaStatus {
 		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, r.describeLoss()
 	case r.raft == nil:
 		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, r.describeRecovery()
-	case r.state == nil || r.isMarked() || r.isBelowFloor(r.log.getLastPosition()) || r.isCatchingUp():
+	case r.state == nil || r.isMarked() || r.isBelowFloor(r.log.getLastPosition()) || r.isCatchingUp() || r.isReceivingLate():
 		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, cmp.Or(status.Detail, r.describeBlockingAncestor(), r.describeCatchUp())
 	case r.leader != nil && r.leader.isServing() && status.Route.LeaderId != 0:
 		status.State, status.OpenTransactions = api.ReplicaState_REPLICA_STATE_LEADER, uint64(r.leader.manager.GetOpenCount())

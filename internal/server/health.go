@@ -59,12 +59,8 @@ func checkReadiness(status *api.NodeStatus) error {
 		}
 	}
 	for _, replica := range status.Replicas {
-		// Moves are ignored, or a node of a large cluster would rarely be ready.
-		switch partition := replica.Route.GetPartition(); {
-		case replica.State == api.ReplicaState_REPLICA_STATE_RECOVERING && partition.GetLeaving() == 0:
-			return fmt.Errorf("partition %d is recovering: %s", partition.GetId(), replica.Detail)
-		case !partition.HasVoter(status.Node.GetId()) && partition.GetLeaving() == 0:
-			return fmt.Errorf("partition %d is catching up, and does not vote yet", partition.GetId())
+		if replica.IsCatchingUp(status.Node.GetId()) {
+			return fmt.Errorf("partition %d is recovering: %s", replica.Route.GetPartition().GetId(), cmp.Or(replica.Detail, "it does not vote yet"))
 		}
 	}
 	return nil

@@ -1,0 +1,142 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/env"
+)
+
+// Before a drain, a node asks the other replicas' nodes in which partitions they have caught up.
+//
+// Invariant: of two nodes that check at once, at most one counts on the other. The node with the
+// lower ID answers that it is draining, and the other no longer counts on it.
+
+const (
+	// drainQueryFormatVersion is the first whose builds all answer a DrainQuery.
+	drainQueryFormatVersion = 3
+	drainQueryInterval      = 250 * time.Millisecond
+	// drainQueryTimeout is below the timeout of an administrative request.
+	drainQueryTimeout = 2 * time.Second
+)
+
+// drainCheck is a drain that is neither accepted nor refused yet.
+type drainCheck struct {
+	nonce    uint64
+	deadline time.Duration
+	replies  map[uint64]*api.DrainReply
+	// waiters receive the refusal, or nil.
+	waiters []func(refusal *api.Response)
+}
+
+// checkDrain calls done with a refusal if stopping this node would leave a partition without
+// a majority, and otherwise with nil.
+func (n *Node) checkDrain(done func(refusal *api.Response)) {
+	if n.drainCheck != nil {
+		n.drainCheck.waiters = append(n.drainCheck.waiters, done)
+		return
+	}
+	n.drainCheck = &drainCheck{
+		nonce: n.Runtime.GetRandom(), deadline: n.loop.Now() + drainQueryTimeout,
+		replies: make(map[uint64]*api.DrainReply), waiters: []func(*api.Response){done},
+	}
+	n.sendDrainQueries(n.drainCheck)
+}
+
+func (n *Node) sendDrainQueries(check *drainCheck) {
+	if n.advanceDrainCheck(); n.drainCheck != check {
+		return
+	}
+	partitions, _ := n.replicas.ListDescriptors()
+	var nodeIDs []uint64
+	for _, partition := range partitions {
+		nodeIDs = append(nodeIDs, partition.ListReplicas()...)
+	}
+	slices.Sort(nodeIDs)
+	for _, id := range slices.Compact(nodeIDs) {
+		if id != n.id && check.replies[id] == nil {
+			n.sendToPeer(id, env.ClassControl, &api.PeerMessage{Body: &api.PeerMessage_DrainQuery{DrainQuery: &api.DrainQuery{Nonce: check.nonce}}})
+		}
+	}
+	n.loop.After(drainQueryInterval, func() { n.sendDrainQueries(check) })
+}
+
+func (n *Node) handleDrainQuery(fromNodeID uint64, query *api.DrainQuery) {
+	n.replicas.CollectStatus(func(replicas []*api.ReplicaStatus) {
+		reply := &api.DrainReply{Nonce: query.Nonce}
+		for _, replica := range replicas {
+			if partition := replica.Route.Partition; partition.HasReplica(fromNodeID) && partition.HasVoter(n.id) && !replica.IsCatchingUp(n.id) {
+				reply.PartitionIds = append(reply.PartitionIds, partition.Id)
+			}
+		}
+		slices.Sort(reply.PartitionIds)
+		n.loop.Post(func() {
+			check := n.drainCheck
+			reply.Draining = n.isDrained || n.isStopping || check != nil && n.id < fromNodeID
+			n.sendToPeer(fromNodeID, env.ClassControl, &api.PeerMessage{Body: &api.PeerMessage_DrainReply{DrainReply: reply}})
+			if check != nil && n.id > fromNodeID {
+				check.replies[fromNodeID] = &api.DrainReply{Draining: true}
+				n.advanceDrainCheck()
+			}
+		})
+	})
+}
+
+func (n *Node) handleDrainReply(fromNodeID uint64, reply *api.DrainReply) {
+	if check := n.drainCheck; check != nil && check.nonce == reply.Nonce && check.replies[fromNodeID] == nil {
+		check.replies[fromNodeID] = reply
+		n.advanceDrainCheck()
+	}
+}
+
+// advanceDrainCheck ends the check, if any, once the missing replies cannot change its result.
+func (n *Node) advanceDrainCheck() {
+	if n.drainCheck == nil {
+		return
+	}
+	isExpired := n.loop.Now() >= n.drainCheck.deadline
+	if refusal := n.findDrainRefusal(true); refusal != nil || isExpired && n.directory.GetFormatVersion() < drainQueryFormatVersion {
+		n.endDrainCheck(refusal)
+	} else if refusal = n.findDrainRefusal(false); refusal == nil || isExpired {
+		n.endDrainCheck(refusal)
+	}
+}
+
+func (n *Node) endDrainCheck(refusal *api.Response) {
+	waiters := n.drainCheck.waiters
+	n.drainCheck = nil
+	for _, done := range waiters {
+		done(refusal)
+	}
+}
+
+// findDrainRefusal returns nil if all partitions keep a majority. With countsUnanswered, that
+// majority may include healthy nodes that have not replied.
+func (n *Node) findDrainRefusal(countsUnanswered bool) *api.Response {
+	replies := n.drainCheck.replies
+	isUnavailable := func(id uint64) bool {
+		return id == n.id || !n.view[id].AcceptsLeaders() || replies[id].GetDraining() || replies[id] == nil && !countsUnanswered
+	}
+	partitions, _ := n.replicas.ListDescriptors()
+	for _, partition := range partitions {
+		remaining := slices.DeleteFunc(slices.Clone(partition.Voters), func(id uint64) bool {
+			_, hasCaughtUp := slices.BinarySearch(replies[id].GetPartitionIds(), partition.Id)
+			return isUnavailable(id) || n.replicas.IsLagging(partition.Id, id) || replies[id] != nil && !hasCaughtUp
+		})
+		if partition.HasVoter(n.id) && len(remaining) <= len(partition.Voters)/2 {
+			return newRefusal("draining node %d would cost partition %d its majority: of voters %v, only %v would be healthy, caught up and undrained",
+				n.id, partition.Id, partition.Voters, remaining)
+		}
+		staying := slices.DeleteFunc(partition.ListReplicas(), func(id uint64) bool { return id == partition.Leaving })
+		remaining = slices.DeleteFunc(slices.Clone(staying), func(id uint64) bool {
+			// A move does not end while one of these nodes is unhealthy, but it does while one is drained.
+			return id == n.id || n.view[id].IsDraining || n.view[id].AcceptsLeaders() && isUnavailable(id)
+		})
+		if partition.Leaving != 0 && slices.Contains(staying, n.id) && len(remaining) <= len(staying)/2 {
+			return newRefusal("draining node %d would cost partition %d its majority after its move: of nodes %v, only %v would be undrained",
+				n.id, partition.Id, staying, remaining)
+		}
+	}
+	return nil
+}
