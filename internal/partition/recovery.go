@@ -154,6 +154,9 @@ func (r *replica) describeMissingQuorum() string {
 
 // describeCatchUp names the command if the floor may be on dead nodes only.
 func (r *replica) describeCatchUp() string {
+	if r.lacksSnapshotSpace() {
+		return "its copy does not fit above the reserve of the disk: add space"
+	}
 	holderIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(r.recovery.replies)), func(id uint64) bool {
 		return !r.log.getLastPosition().IsOlderThan(r.recovery.replies[id].Last)
 	})
