@@ -34,6 +34,7 @@ func TestSnapshotThatDoesNotFitIsRepeatedWithBackoff(t *testing.T) {
 		node.loop.Post(func() { r.handleStagedSnapshot(syscall.ENOSPC) })
 		node.runUntilIdle()
 		require.False(t, offerSnapshot())
+		require.Contains(t, r.describeCatchUp(), "does not fit")
 		backoff := r.host.snapshotBackoffs[1]
 		require.Equal(t, expectedSeconds*time.Second, backoff.retryTime-node.loop.Now())
 		// The clock of a testNode is constant.
