@@ -5,11 +5,15 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/eventloop"
+	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
 // maxPrefetchCount bounds a loop's concurrent prefetches, each of which blocks a thread.
 // At 1 ms per disk read, they serve more requests than the loop can.
 const maxPrefetchCount = 32
+
+// entryLoadJobCount is how many of them load the rows of large entries of one append.
+const entryLoadJobCount = 8
 
 // prefetchRequest reports whether received has to wait for the disk. A job then loads what it
 // reads, since a read on the loop delays all its partitions, and queues it again. Later
@@ -65,7 +69,8 @@ func (h *host) probeRequest(request *api.Request) {
 
 // prefetchEntries loads in the background what applying entries would wait for: the rows of
 // additions, and under a pin those of all writes, for their undo records. deferOutput holds
-// the replica back meanwhile. A leader has read the rows of its additions already.
+// the replica back meanwhile. A leader has read the rows of its additions already. If the entries
+// read more than a step, the rows of the large ones stay in memory until they are applied.
 func (r *replica) prefetchEntries(entries []*pb.Entry) {
 	if len(entries) == 0 || r.state == nil || r.isPaused() {
 		return
@@ -76,18 +81,50 @@ func (r *replica) prefetchEntries(entries []*pb.Entry) {
 	}
 	h.prober.Start(r.state, h.Settings.StepBytes)
 	for _, entry := range entries {
-		if entry.GetType() != pb.EntryNormal {
-			continue
-		}
-		for kind, key := range api.ListLoggedWrites(entry.Data) {
-			h.prober.ProbeWrite(key, hasPin || kind == api.MutationKind_MUTATION_KIND_ADD)
-		}
+		visitLoggedWrites(entry, hasPin, h.prober.ProbeWrite)
+	}
+	if h.prober.IsExhausted() {
+		r.loadLargeEntries(entries, hasPin)
 	}
 	if job := h.prober.Finish(); job != nil {
 		r.prefetchCount++
-		h.prefetches.addJob(uint64(eventloop.ClassUrgent), job, func() {
-			r.prefetchCount--
-			r.markDirty()
-		})
+		h.addEntryPrefetch(job, r.finishPrefetch)
 	}
+}
+
+func visitLoggedWrites(entry *pb.Entry, hasPin bool, visit func(key []byte, readsRow bool)) {
+	if entry.GetType() == pb.EntryNormal {
+		for kind, key := range api.ListLoggedWrites(entry.Data) {
+			visit(key, hasPin || kind == api.MutationKind_MUTATION_KIND_ADD)
+		}
+	}
+}
+
+func (r *replica) loadLargeEntries(entries []*pb.Entry, hasPin bool) {
+	var keys [][]byte
+	for _, entry := range entries {
+		previousCount := len(keys)
+		visitLoggedWrites(entry, hasPin, func(key []byte, readsRow bool) {
+			if readsRow {
+				keys = append(keys, key)
+			}
+		})
+		if storage.FitsInStep(len(keys)-previousCount, r.host.Settings.StepBytes) {
+			keys = keys[:previousCount]
+		}
+	}
+	if len(keys) > 0 {
+		r.prefetchCount++
+		loader := r.state.NewEntryLoader(keys, entries[0].GetIndex(), entries[len(entries)-1].GetIndex())
+		loader.LoadInBackground(entryLoadJobCount, r.host.addEntryPrefetch, r.finishPrefetch)
+	}
+}
+
+func (h *host) addEntryPrefetch(run, done func()) {
+	h.prefetches.addJob(uint64(eventloop.ClassUrgent), run, done)
+}
+
+func (r *replica) finishPrefetch() {
+	r.prefetchCount--
+	r.markDirty()
 }

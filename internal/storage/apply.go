@@ -85,6 +85,7 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 		p.trimUndoRecords(int(body.TrimUndoCount))
 	}
 	p.State.AppliedIndex, p.State.AppliedTerm, p.entryPosition = entry.Index, entry.Term, 0
+	p.releaseEntryLoaders(entry)
 	p.markModified()
 	// A PurgePlanner reads kept outcomes from the engine.
 	if effects.Child != nil || entry.Command.GetKeptOutcomes() != nil {

@@ -44,6 +44,7 @@ type Partition struct {
 	entryPosition int
 	isModified    bool
 	journal       writeJournal
+	retained      retainedRows
 }
 
 // Prepared is a transaction that has a prepare record and no outcome.

@@ -7,6 +7,10 @@ import (
 	"github.com/handoffdb/handoffdb/internal/engine"
 )
 
+// A value of minEvictableBytes or more may be cached only with its block, which can take a
+// megabyte. A job loads such values for evictableLoadFactor steps, so that it does not evict its own.
+const minEvictableBytes, evictableLoadFactor = 2 << 10, 8
+
 // Prober finds out which of the reads of a request or entry would wait for the disk, so that
 // a job can make them first. It allocates only for those. The zero value is ready for Start.
 type Prober struct {
@@ -58,6 +62,9 @@ func (p *Prober) probeEngineKey(key []byte) {
 	}
 }
 
+// IsExhausted reports whether the series has reached its limit, and so ignores further keys.
+func (p *Prober) IsExhausted() bool { return p.remainingBytes <= 0 }
+
 // ProbeOutcome covers GetOutcome. An iterator cannot be probed, so its span counts as cold.
 func (p *Prober) ProbeOutcome(id api.TransactionID) {
 	store := p.partition.store
@@ -93,7 +100,10 @@ func loadIntoCaches(reader engine.Reader, clock readClock, keys [][]byte, spans 
 		}
 		chargedBytes := clock.measureRead(read)
 		if chargedBytes > len(value)+pointReadBytes {
-			chargedBytes = clock.measureRead(read)
+			loadBytes := chargedBytes
+			if chargedBytes = clock.measureRead(read); len(value) >= minEvictableBytes {
+				chargedBytes = max(chargedBytes, loadBytes/evictableLoadFactor)
+			}
 		}
 		maxBytes -= chargedBytes
 	}

@@ -19,7 +19,7 @@ func (p *Partition) writeRow(write *api.Mutation, timestamp int64) {
 	isCredit := write.Kind == api.MutationKind_MUTATION_KIND_ADD
 	var previous *api.Value
 	if isCredit || len(p.State.Pins) > 0 {
-		value, found := p.store.get(rowKey)
+		value, found := p.getRow(rowKey)
 		previous = &api.Value{Found: found, Value: value}
 	}
 	if len(p.State.Pins) > 0 {
@@ -27,13 +27,14 @@ func (p *Partition) writeRow(write *api.Mutation, timestamp int64) {
 		undoKey := makeUndoKey(makeUndoPrefix(p.table, write.Key), p.State.Clock, p.GetClosedTimestamp(), p.State.UndoSequence)
 		p.store.set(undoKey, api.MustMarshal(&api.UndoRecord{Timestamp: timestamp, Previous: previous, Delta: write.Delta}))
 	}
-	switch {
-	case isCredit:
-		p.store.set(rowKey, addCredit(previous.Value, write.Delta))
-	case write.Kind == api.MutationKind_MUTATION_KIND_DELETE:
+	value, found := write.Value, write.Kind != api.MutationKind_MUTATION_KIND_DELETE
+	if isCredit {
+		value = addCredit(previous.Value, write.Delta)
+	}
+	if p.retained.recordWrite(write.Key, value, found); found {
+		p.store.set(rowKey, value)
+	} else {
 		p.store.delete(rowKey)
-	default:
-		p.store.set(rowKey, write.Value)
 	}
 }
 

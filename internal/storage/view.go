@@ -55,7 +55,7 @@ func (p *Partition) Get(view View, key []byte) *api.Value {
 			return GetWrittenValue(write)
 		}
 	}
-	value, found := p.store.get(makeRowKey(p.table, key))
+	value, found := p.getRow(makeRowKey(p.table, key))
 	return &api.Value{Found: found, Value: value}
 }
 

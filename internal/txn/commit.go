@@ -44,6 +44,9 @@ func (m *Manager) executeCommit(c *context, commit *api.Commit) {
 		return
 	}
 	adds := m.combineAdds(commit)
+	if !m.loadAddedRows(c, adds) {
+		return
+	}
 	hasLocks := c.uncheckedConditions != nil || m.checkParticipants(c, commit.Participants) && m.checkPromotionBacklog(c, commit) && m.lockCommit(c, commit, adds)
 	if !hasLocks || !m.checkHolds(c) || !m.checkConditions(c, commit) {
 		return

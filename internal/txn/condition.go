@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/eventloop"
+	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
 // checkConditions reports whether all conditions of commit hold. Otherwise it has aborted
@@ -24,7 +26,7 @@ func (m *Manager) checkConditions(c *context, commit *api.Commit) bool {
 					// Each remaining key is then read once.
 					c.uncheckedConditions = slices.SortedFunc(slices.Values(conditions[index:]), compareConditionKeys)
 				}
-				m.scheduleNextStep(c)
+				m.prefetchConditions(c)
 				return false
 			}
 			value = m.readKey(c, condition.Key)
@@ -35,6 +37,22 @@ func (m *Manager) checkConditions(c *context, commit *api.Commit) bool {
 		}
 	}
 	return true
+}
+
+// prefetchConditions schedules the next step of the conditions of c, after a job has loaded its cold rows.
+func (m *Manager) prefetchConditions(c *context) {
+	var prober storage.Prober
+	prober.Start(m.partition, m.Settings.StepBytes)
+	for index := 0; index < len(c.uncheckedConditions) && !prober.IsExhausted(); index++ {
+		prober.ProbeKey(c.uncheckedConditions[index].Key, true)
+	}
+	job := prober.Finish()
+	if job == nil {
+		m.scheduleNextStep(c)
+		return
+	}
+	repeat := m.newRepetition(c)
+	m.addBackgroundJob(job, func() { m.Loop.Schedule(eventloop.ClassBulk, repeat) })
 }
 
 func compareConditionKeys(a, b *api.Condition) int { return bytes.Compare(a.Key, b.Key) }

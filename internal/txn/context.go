@@ -9,6 +9,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/indexset"
 	"github.com/handoffdb/handoffdb/internal/lock"
 	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
 type state uint8
@@ -80,6 +81,8 @@ type context struct {
 	// uncheckedConditions is not nil while call is a commit that holds all its locks and
 	// has checked the others. They are in key order.
 	uncheckedConditions []*api.Condition
+	// addedRows retains the rows that a commit adds to, until it releases its locks. It may be nil.
+	addedRows *storage.RowLoader
 	// lockReadBytes is what acquireLock has read since it last ended a turn.
 	lockReadBytes int
 	// hasWaited is set, with waitStartTime, once call has had to wait.
@@ -177,7 +180,7 @@ func (m *Manager) recordChange(c *context) {
 	}
 	byteCount := 0
 	if c.IsLinked() {
-		byteCount = contextOverheadBytes + c.writes.byteCount + c.getTotalLockBytes()
+		byteCount = contextOverheadBytes + c.writes.byteCount + c.getTotalLockBytes() + c.addedRows.GetBytes()
 	}
 	m.ownBytes += byteCount - c.accountedBytes
 	m.contextBytes += byteCount - c.accountedBytes

@@ -207,4 +207,5 @@ func (m *Manager) releaseLocks(c *context) {
 		m.wakeDecidedWaiters(reservation.GetKey())
 	}
 	c.reservations = nil
+	c.releaseAddedRows()
 }

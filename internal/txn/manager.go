@@ -219,6 +219,9 @@ func (m *Manager) Start(replica Replica, handoff [][]byte) {
 func (m *Manager) Close() {
 	m.isFrozen = true
 	m.contextBytes -= m.ownBytes
+	for _, c := range m.contexts.Members() {
+		c.releaseAddedRows()
+	}
 	m.closeCuts()
 }
 

@@ -69,10 +69,12 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 			return
 		}
 	}
+	hasProgress := c.uncheckedConditions != nil || c.addedRows != nil
+	if hasProgress && (c.call == nil || !proto.Equal(c.call.GetRequest().GetCommit(), call.GetRequest().GetCommit())) {
+		c.uncheckedConditions = nil
+		c.releaseAddedRows()
+	}
 	if m.recordRequest(c, call, header); c.call != nil {
-		if c.uncheckedConditions != nil && !proto.Equal(c.call.GetRequest().GetCommit(), call.GetRequest().GetCommit()) {
-			c.uncheckedConditions = nil
-		}
 		c.call.Respond(nil)
 	}
 	c.call, c.sequence, c.activityTime = call, header.Sequence, m.Loop.Now()

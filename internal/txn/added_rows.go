@@ -1,0 +1,51 @@
+package txn
+
+import (
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/storage"
+)
+
+// loadAddedRows reports whether the rows of adds can be evaluated and applied within a step.
+// Otherwise the call of c is executed again once they are in memory. It needs no locks, and
+// a resent commit continues the same load.
+func (m *Manager) loadAddedRows(c *context, adds writeSet) bool {
+	if c.addedRows != nil {
+		return c.addedRows.IsComplete()
+	}
+	if storage.FitsInStep(len(adds.writes), m.Settings.StepBytes) {
+		return true
+	}
+	keys := make([][]byte, len(adds.writes))
+	for index, add := range adds.writes {
+		keys[index] = add.Key
+	}
+	loader := m.partition.NewRowLoader(keys, api.MaxAddedBytes)
+	c.addedRows = loader
+	if loader.LoadStep(m.Settings.StepBytes); loader.IsComplete() {
+		return true
+	}
+	m.locks.CancelWait(&c.Owner)
+	loader.LoadInBackground(maxBackgroundReadCount, m.addBackgroundJob, m.skipIfFrozen(func() {
+		if c.addedRows == loader && c.call != nil {
+			if m.recordChange(c); m.checkMemoryLimits(c) {
+				m.executeCall(c)
+			}
+		}
+	}))
+	return false
+}
+
+// addBackgroundJob is addBackgroundRead for a job without a result for a client.
+func (r *Resources) addBackgroundJob(run, done func()) {
+	r.addBackgroundRead(func() (func() int, func()) {
+		return func() int {
+			run()
+			return 0
+		}, done
+	})
+}
+
+func (c *context) releaseAddedRows() {
+	c.addedRows.Release()
+	c.addedRows = nil
+}
