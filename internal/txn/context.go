@@ -159,6 +159,7 @@ func (m *Manager) addContext(id api.TransactionID, priority int64) *context {
 	c.timeline.phaseStartTime = m.Loop.Now()
 	m.contextsByID[id] = c
 	m.contexts.Add(c)
+	m.busyManagers.Add(m)
 	m.recordChange(c)
 	return c
 }
@@ -192,7 +193,9 @@ func (m *Manager) recordChange(c *context) {
 func (m *Manager) removeContext(c *context) {
 	m.releaseLocks(c)
 	delete(m.contextsByID, c.ID)
-	m.contexts.Remove(c)
+	if m.contexts.Remove(c); m.contexts.Len() == 0 {
+		m.busyManagers.Remove(m)
+	}
 	m.export.revokeCopy(c)
 	m.recordChange(c)
 	c.state = stateFinishing

@@ -35,6 +35,16 @@ func (r *Resources) getMemoryBytes() int { return r.contextBytes + r.requestByte
 // IsMemoryFull reports whether the loop refuses new transactions and new waiters.
 func (r *Resources) IsMemoryFull() bool { return r.getMemoryBytes() >= r.Settings.BufferBytes }
 
+// getTransactionBytes returns the memory of the contexts of id on all partitions of the loop.
+func (r *Resources) getTransactionBytes(id api.TransactionID) (byteCount int) {
+	for _, m := range r.busyManagers.Members() {
+		if c := m.contextsByID[id]; c != nil {
+			byteCount += c.accountedBytes
+		}
+	}
+	return byteCount
+}
+
 func (r *Resources) describeMemoryLimit() string {
 	return fmt.Sprintf("an event loop has reached its limit of %d bytes for locks, buffered writes and unanswered requests", r.Settings.BufferBytes)
 }
@@ -52,7 +62,7 @@ func (m *Manager) checkMemoryLimits(c *context) bool {
 	switch {
 	case c.getTotalLockBytes() > maxLockBytes:
 		m.abortAtLimit(c, fmt.Sprintf("its locks on partition %d exceed the limit of %d MiB", m.id, maxLockBytes>>20))
-	case m.getMemoryBytes() > m.Settings.BufferBytes+m.Settings.BufferBytes/4 && c.accountedBytes+c.call.GetRequest().SizeVT() > smallContextBytes:
+	case m.getMemoryBytes() > m.Settings.BufferBytes+m.Settings.BufferBytes/4 && m.getTransactionBytes(c.ID)+c.call.GetRequest().SizeVT() > smallContextBytes:
 		m.abortAtLimit(c, m.describeMemoryLimit())
 	default:
 		return true

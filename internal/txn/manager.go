@@ -127,12 +127,15 @@ type Resources struct {
 	reads                      readQueue
 	contendedKeys              contendedKeys
 	slowLog                    slowLog
+	// busyManagers holds the open Managers that have contexts.
+	busyManagers indexset.Set[*Manager]
 	// roundPacer and probePacer space the repetitions of unanswered resolution rounds and probes.
 	roundPacer, probePacer pacing.Pacer
 }
 
 // Manager holds the transactions of one partition's leader.
 type Manager struct {
+	indexset.Link
 	*Resources
 	replica   Replica
 	partition *storage.Partition
@@ -219,6 +222,7 @@ func (m *Manager) Start(replica Replica, handoff [][]byte) {
 func (m *Manager) Close() {
 	m.isFrozen = true
 	m.contextBytes -= m.ownBytes
+	m.busyManagers.Remove(m)
 	for _, c := range m.contexts.Members() {
 		c.releaseAddedRows()
 	}

@@ -97,9 +97,10 @@ func (m *Manager) reportLostContext(call Call, header *api.TransactionHeader) {
 }
 
 // admitTransaction creates the context for a transaction's first request here, or answers
-// call and returns nil.
+// call and returns nil. A transaction that is already on this loop is not refused, since it
+// could wait for its own memory; checkMemoryLimits bounds it.
 func (m *Manager) admitTransaction(call Call, header *api.TransactionHeader) *context {
-	if m.IsMemoryFull() {
+	if m.IsMemoryFull() && m.getTransactionBytes(api.TransactionID(header.Id)) == 0 {
 		m.shedCall(call, m.describeMemoryLimit())
 		return nil
 	}
