@@ -67,11 +67,7 @@ func (r *randomRun) drawWorkload() {
 }
 
 func (r *randomRun) drawClusterConfig() clusterConfig {
-	maxSplitKeyCount := 100
-	if r.hasSmallBuffer {
-		// The contexts of one transaction on all partitions must fit on one loop.
-		maxSplitKeyCount = 3
-	}
+	const maxSplitKeyCount = 100
 	r.operator.splitKeys = r.workloadConfig.ListSplitKeys(maxSplitKeyCount)
 	var splitKeys []string
 	for range r.drawInt(0, 4) {
