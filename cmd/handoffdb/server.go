@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/handoffdb/handoffdb/internal/logqueue"
 	"github.com/handoffdb/handoffdb/internal/server"
 )
 
@@ -42,7 +43,10 @@ once, and SIGHUP reloads --certs-dir.`,
 				return err
 			}
 			config.MinEpoch, _ = strconv.ParseUint(os.Getenv(minEpochVariable), 10, 64) // It is 0 if unset.
-			handler := slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: flags.logLevel})
+			log := logqueue.NewWriter(command.ErrOrStderr())
+			defer log.Flush()
+			config.FlushLog = log.Flush
+			handler := slog.NewTextHandler(log, &slog.HandlerOptions{Level: flags.logLevel})
 			config.Logger = slog.New(handler).With("node", config.Node.Node.Id)
 			return runServer(command.Context(), config)
 		},
@@ -73,6 +77,7 @@ func runServer(ctx context.Context, config server.Config) error {
 				return errors.Join(err, closeErr)
 			}
 			config.Logger.Warn("restarting", "cause", err)
+			config.FlushLog()
 			return restartProcess(superseded.MinEpoch)
 		case <-ctx.Done():
 			if errors.Is(context.Cause(ctx), signalError{syscall.SIGTERM}) {

@@ -54,6 +54,8 @@ type Config struct {
 	// MinEpoch is set when the node starts again after a SupersededError.
 	MinEpoch uint64
 	Logger   *slog.Logger
+	// FlushLog precedes an exit. It must return even if the log is not read.
+	FlushLog func()
 }
 
 // Server is a running node. Its methods are safe for concurrent use.
@@ -254,5 +256,6 @@ func (s *Server) Close() error { return s.log.Close() }
 
 func (s *Server) exitOnError(err error) {
 	s.logger.Error("fatal error", "error", err)
+	s.config.FlushLog()
 	os.Exit(1)
 }
