@@ -16,6 +16,7 @@ import (
 type meteredListener struct {
 	net.Listener
 	limits *limits
+	ctx    context.Context
 }
 
 func (l meteredListener) Accept() (net.Conn, error) {
@@ -29,7 +30,8 @@ func (l meteredListener) Accept() (net.Conn, error) {
 		healthRequests: newShare(l.limits.healthRequests), reflectionRequests: newShare(l.limits.reflectionRequests),
 		decodedRequests: l.limits.decodedRequests.NewAccount(), partialResults: l.limits.partialResults.NewAccount(),
 	}
-	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.ctx, c.cancel = context.WithCancel(l.ctx)
+	context.AfterFunc(c.ctx, func() { conn.Close() })
 	if limited, isLimited := conn.(*connlimit.Conn); isLimited {
 		shares := []*share{c.requests, c.responses, c.scans, c.healthRequests, c.reflectionRequests}
 		limited.SetStallCheck(func() bool { return slices.ContainsFunc(shares, (*share).isStalled) })

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/stats"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -52,9 +53,32 @@ type meteredResponse struct {
 	mem.NopBufferPool
 	message proto.Message
 	release func()
+	once    sync.Once
 }
 
-func (r *meteredResponse) Put(*[]byte) { r.release() }
+func (r *meteredResponse) Put(*[]byte) { r.once.Do(r.release) }
+
+// cancellationWatcher releases a response whose call had ended by the time that gRPC queued
+// it. gRPC drops such a buffer without freeing it.
+type cancellationWatcher struct{}
+
+func (cancellationWatcher) HandleRPC(ctx context.Context, event stats.RPCStats) {
+	if queued, isQueued := event.(*stats.OutPayload); isQueued && ctx.Err() != nil {
+		if response, isMetered := queued.Payload.(*meteredResponse); isMetered {
+			response.Put(nil)
+		}
+	}
+}
+
+func (cancellationWatcher) HandleConn(context.Context, stats.ConnStats) {}
+
+func (cancellationWatcher) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context {
+	return ctx
+}
+
+func (cancellationWatcher) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context {
+	return ctx
+}
 
 // meteringCodec adds the encoding of a *meteredResponse to a codec.
 type meteringCodec struct{ encoding.CodecV2 }

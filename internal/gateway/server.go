@@ -48,10 +48,12 @@ type Config struct {
 type Server struct {
 	grpc   *grpc.Server
 	limits *limits
+	// ctx is the parent of all connections, which close when it ends.
+	ctx              context.Context
+	closeConnections context.CancelFunc
 }
 
-// NewServer returns a server that is not yet listening.
-func NewServer(config Config) *Server {
+func (c Config) listServerOptions() []grpc.ServerOption {
 	options := []grpc.ServerOption{
 		grpc.MaxRecvMsgSize(api.MaxRequestBytes + client.MaxTokenBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
@@ -59,28 +61,39 @@ func NewServer(config Config) *Server {
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(api.MaxRequestBytes),
 		grpc.ForceServerCodecV2(meteringCodec{encoding.GetCodecV2(proto.Name)}),
+		grpc.StatsHandler(cancellationWatcher{}),
 		grpc.ChainUnaryInterceptor(convertUnaryError, meterResponse, meterPartialResult),
 		grpc.ChainStreamInterceptor(convertStreamError, limitScans),
 	}
-	if config.TLS != nil {
-		options = append(options, grpc.Creds(credentials.NewTLS(config.TLS)),
+	if c.TLS != nil {
+		options = append(options, grpc.Creds(credentials.NewTLS(c.TLS)),
 			grpc.ChainUnaryInterceptor(authorizeUnaryCall), grpc.ChainStreamInterceptor(authorizeStream))
 	}
-	server := grpc.NewServer(options...)
+	return options
+}
+
+// NewServer returns a server that is not yet listening.
+func NewServer(config Config) *Server {
+	server := grpc.NewServer(config.listServerOptions()...)
 	server.RegisterService(interceptRequests(gatewayapi.Gateway_ServiceDesc, meterRequest), NewService(config.getClientOfCall))
 	healthapi.RegisterHealthServer(auxiliaryRegistrar{server, func(c *connection) *share { return c.healthRequests }}, &healthService{isServing: config.IsServing})
 	reflection.Register(auxiliaryRegistrar{server, func(c *connection) *share { return c.reflectionRequests }})
-	return &Server{server, newLimits()}
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Server{server, newLimits(), ctx, cancel}
 }
 
 // Serve accepts connections until Stop.
 func (s *Server) Serve(listener net.Listener) error {
-	return s.grpc.Serve(meteredListener{listener, s.limits})
+	return s.grpc.Serve(meteredListener{listener, s.limits, s.ctx})
 }
 
 // Stop refuses new calls, and cancels those that are still running after grace.
 // That ends no transaction: the callers resend them to another gateway.
 func (s *Server) Stop(grace time.Duration) {
-	defer time.AfterFunc(grace, s.grpc.Stop).Stop()
+	defer time.AfterFunc(grace, func() {
+		// gRPC waits for the connections that are in their handshake, but does not close them.
+		s.closeConnections()
+		s.grpc.Stop()
+	}).Stop()
 	s.grpc.GracefulStop()
 }
