@@ -4,14 +4,16 @@ import (
 	"context"
 	"net"
 	"time"
+
+	"github.com/handoffdb/handoffdb/internal/wait"
 )
 
 // connectFunction opens a TCP connection, like net.Dialer.DialContext.
 type connectFunction func(ctx context.Context, network, address string) (net.Conn, error)
 
-// connectToPeer starts another attempt every redialInterval until one of them ends, which
-// the first does after peerConnectTimeout. The kernel would repeat a lost SYN only after a
-// second, and a returning peer cannot vote until it is connected.
+// connectToPeer runs one attempt for peerConnectTimeout, and beside it a series of attempts
+// of redialInterval each, so it holds two descriptors at most. The kernel would repeat a lost
+// SYN only after a second, and a returning peer cannot vote until it is connected.
 func connectToPeer(ctx context.Context, network, address string) (net.Conn, error) {
 	type attempt struct {
 		conn net.Conn
@@ -19,25 +21,30 @@ func connectToPeer(ctx context.Context, network, address string) (net.Conn, erro
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	ticker := time.NewTicker(redialInterval)
-	defer ticker.Stop()
 	results, isDecided := make(chan attempt), make(chan struct{})
 	defer close(isDecided)
-	for {
-		go func() {
-			conn, err := newDialer(peerConnectTimeout, peerUserTimeout).DialContext(ctx, network, address)
-			select {
-			case results <- attempt{conn, err}:
-			case <-isDecided:
-				if err == nil {
-					conn.Close()
-				}
-			}
-		}()
+	reportResult := func(conn net.Conn, err error) {
 		select {
-		case first := <-results:
-			return first.conn, first.err
-		case <-ticker.C:
+		case results <- attempt{conn, err}:
+		case <-isDecided:
+			if err == nil {
+				conn.Close()
+			}
 		}
 	}
+	go func() {
+		reportResult(newDialer(peerConnectTimeout, peerUserTimeout).DialContext(ctx, network, address))
+	}()
+	go func() {
+		// These failures decide nothing, since the round trip may exceed their timeout.
+		for dialTime := time.Now(); wait.SleepUntil(ctx, dialTime.Add(redialInterval)) == nil; {
+			dialTime = time.Now()
+			if conn, err := newDialer(redialInterval, peerUserTimeout).DialContext(ctx, network, address); err == nil {
+				reportResult(conn, nil)
+				return
+			}
+		}
+	}()
+	first := <-results
+	return first.conn, first.err
 }
