@@ -106,14 +106,18 @@ func (a *Admin) addDirectory(ctx context.Context, s *survey, nodeID uint64) erro
 		if err != nil {
 			return err
 		}
-		routes := response.GetRoutes().GetRoutes()
-		for _, route := range routes {
-			s.addPartition(route.Partition)
+		var last *api.Descriptor
+		for _, route := range response.GetRoutes().GetRoutes() {
+			last = route.Partition
+			s.addPartition(last)
 		}
-		if query.PartitionId != 0 {
+		switch {
+		case query.PartitionId != 0:
 			query = &api.GetRoutes{}
-		} else if query = nil; len(routes) == api.MaxRoutesPerResponse {
-			query = &api.GetRoutes{Start: routes[len(routes)-1].Partition.Start}
+		case len(last.GetEnd()) > 0 && bytes.Compare(last.Start, query.Start) > 0:
+			query = &api.GetRoutes{Start: last.Start}
+		default:
+			query = nil
 		}
 	}
 	return nil

@@ -15,6 +15,9 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 )
 
+// maxRouteBytes leaves room in a response for one more route, and for the nodes.
+const maxRouteBytes = api.MaxResponseBytes - 1<<20
+
 // entry holds either a route without a leader, or a node. It is immutable.
 type entry struct {
 	// version is the directory's version after the entry was added.
@@ -163,6 +166,7 @@ func (d *Directory) GetRoute(partitionID uint64) *api.Route {
 
 // ListRoutes returns up to limit routes of user partitions that overlap
 // [start, end), in key order.
+// The list also ends with the route that reaches maxRouteBytes.
 func (d *Directory) ListRoutes(start, end []byte, limit int) (routes []*api.Route) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
@@ -171,11 +175,13 @@ func (d *Directory) ListRoutes(start, end []byte, limit int) (routes []*api.Rout
 		first = e
 		return false
 	})
+	byteCount := 0
 	d.byStart.AscendGreaterOrEqual(first, func(e *entry) bool {
 		if e.route.Partition.Overlaps(start, end) {
 			routes = append(routes, cmp.Or(d.hints[e.route.Partition.Id], e.route))
+			byteCount += routes[len(routes)-1].SizeVT()
 		}
-		return len(routes) < limit && api.IsBeforeEnd(e.route.Partition.Start, end)
+		return len(routes) < limit && byteCount < maxRouteBytes && api.IsBeforeEnd(e.route.Partition.Start, end)
 	})
 	return routes
 }
