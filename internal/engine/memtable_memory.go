@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,9 +23,11 @@ type memtableMemory struct {
 type memtablePool struct {
 	// residentBytes sums all memory that the pool has mapped.
 	residentBytes atomic.Int64
-	mutex         sync.Mutex
-	spare         *memtableMemory
-	isClosed      bool
+	// retiredBytes sums the memtables that have been flushed since one was last released.
+	retiredBytes atomic.Int64
+	mutex        sync.Mutex
+	spare        *memtableMemory
+	isClosed     bool
 }
 
 // acquireMemory returns memory whose slots are zero.
@@ -54,8 +57,18 @@ func (p *memtablePool) recordUse(memory *memtableMemory, recordBytes int) {
 	}
 }
 
+// retireMemory follows the flush of memory's memtable. Only a garbage collection releases it,
+// and the collector's pacing does not see it, so the pool starts one after each maxBytes.
+func (p *memtablePool) retireMemory(memory *memtableMemory, maxBytes int) {
+	if p.retiredBytes.Add(memory.residentBytes.Load()) >= int64(maxBytes) {
+		p.retiredBytes.Store(0)
+		go runtime.GC()
+	}
+}
+
 // releaseMemory takes memory that nothing reads any more.
 func (p *memtablePool) releaseMemory(memory *memtableMemory) {
+	p.retiredBytes.Store(0)
 	// One call of clear cannot be preempted, and would delay a garbage collection.
 	const chunkBytes = 256 << 10
 	for chunk := range slices.Chunk(memory.bytes[:memory.slotCount*slotBytes], chunkBytes) {

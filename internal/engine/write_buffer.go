@@ -217,11 +217,13 @@ func (b *writeBuffer) flushMemtables(writeMemtable func(memtableView)) {
 	for !b.isClosed {
 		switch state := b.state.Load(); {
 		case state.getQueuedCount() > 0:
+			memory := state.views[len(state.views)-1].table.memory
 			b.runUnlocked(func() { writeMemtable(state.views[len(state.views)-1]) })
 			b.changeState(func(state *bufferState) {
 				state.views = slices.Delete(state.views, len(state.views)-1, len(state.views))
 				state.flushedCount++
 			})
+			b.pool.retireMemory(memory, b.options.MemtableBytes)
 			b.flushEnded.Broadcast()
 		case state.flushedCount < b.requestedCount:
 			b.freezeActive()
