@@ -20,6 +20,7 @@ func (n *Node) schedulePurgeStep() {
 		if n.schedulePurgeStep(); n.directory.GetFormatVersion() >= storage.KeptOutcomeFormatVersion {
 			n.replicas.CollectPurgeProgress(func(replicas []purge.Progress) {
 				n.loop.Post(func() {
+					n.purgeAggregator.AllowsHigherSubstitutes = n.directory.GetFormatVersion() >= purge.HigherSubstituteFormatVersion
 					n.purgeAggregator.RunStep(n.directory.ListNodes(), replicas)
 					n.replicas.SetPurgeSummary(n.purgeAggregator.GetSummary())
 				})

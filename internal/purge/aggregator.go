@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	// HigherSubstituteFormatVersion is the first whose builds refuse a report that could close a cycle.
+	HigherSubstituteFormatVersion = 3
 	// childCount gives 600 nodes a depth of 5, each level of which adds a step to the delay.
 	childCount = 4
 	// stepsPerRetention makes a step 11 minutes by default.
@@ -33,8 +35,13 @@ type Progress struct {
 // Aggregator is one node of the tree. It performs no I/O and is not safe for concurrent use.
 //
 // A node's parent follows from its index among the sorted node IDs. If that parent does not
-// reply, the node tries each lower ID in turn, and acts as a root if none replies.
+// reply, the node tries each lower ID and the next few higher ones in turn, and acts as a root
+// if none replies. A higher one replies only while its own parent does, and is lower than the
+// node. IDs thus descend within every two hops, which excludes a cycle.
 type Aggregator struct {
+	// AllowsHigherSubstitutes requires HigherSubstituteFormatVersion.
+	AllowsHigherSubstitutes bool
+
 	nodeID uint64
 	send   func(nodeID uint64, message *api.PeerMessage)
 	// summary is the latest for the whole cluster, or nil.
@@ -43,7 +50,7 @@ type Aggregator struct {
 	replicas map[uint64]replicaRecord
 	children map[uint64]childReport
 
-	// parentID is the regular parent. The substitute is skipCount nodes below it, cyclically.
+	// parentID is the regular parent. skipCount selects its substitute.
 	parentID  uint64
 	skipCount int
 	// reportedIDs is the base of the next report to the regular parent.
@@ -76,7 +83,7 @@ func (a *Aggregator) RunStep(nodes []*api.NodeInfo, replicas []Progress) {
 	a.step++
 	summaries := []*Summary{a.summarizeReplicas(replicas)}
 	for childID, report := range a.children {
-		if summaries = append(summaries, report.summary); a.step >= report.staleStep {
+		if summaries = append(summaries, report.summary); a.step >= report.staleStep || !a.acceptsChild(childID) {
 			delete(a.children, childID)
 		}
 	}
@@ -96,9 +103,26 @@ func (a *Aggregator) RunStep(nodes []*api.NodeInfo, replicas []Progress) {
 	report := subtree.encodeChanges(a.reportedIDs)
 	a.reportedIDs = subtree.partitionIDs
 	a.sendReport(a.parentID, report)
-	if substituteID := nodes[(parentIndex+index-a.skipCount%index)%index].Id; substituteID != a.parentID {
+	if substituteID := nodes[a.getSubstituteIndex(index, parentIndex, len(nodes))].Id; substituteID != a.parentID {
 		a.sendReport(substituteID, subtree.encodeChanges(nil))
 	}
+}
+
+// getSubstituteIndex descends cyclically from the parent, and then ascends from index.
+func (a *Aggregator) getSubstituteIndex(index, parentIndex, nodeCount int) int {
+	candidateCount := index
+	if a.AllowsHigherSubstitutes {
+		candidateCount = max(index, min(index+childCount, nodeCount)-1)
+	}
+	offset := a.skipCount % candidateCount
+	if offset >= index {
+		return offset + 1
+	}
+	return (parentIndex + index - offset) % index
+}
+
+func (a *Aggregator) acceptsChild(childID uint64) bool {
+	return childID > a.nodeID || a.parentID < childID && a.skipCount == 0
 }
 
 func (a *Aggregator) sendReport(nodeID uint64, report *api.PurgeSummary) {
@@ -133,6 +157,9 @@ func (a *Aggregator) summarizeReplicas(replicas []Progress) *Summary {
 
 // HandleReport records the report of a child, and replies.
 func (a *Aggregator) HandleReport(childID uint64, report *api.PurgeSummary) {
+	if !a.acceptsChild(childID) {
+		return
+	}
 	reply := &api.PurgeSummary{}
 	if a.summary != nil {
 		reply = a.summary.encodeChanges(nil)
