@@ -128,7 +128,7 @@ func (m *Manager) Freeze() (chunks []*api.HandoffChunk) {
 	for {
 		chunk, isComplete := m.ExportChunk(nil)
 		if chunks = append(chunks, chunk); isComplete && len(m.export.pacing.changed) == 0 {
-			chunk.Seal = true
+			chunk.Contexts, chunk.Seal = m.exportReadOnlyCommits(chunk.Contexts), true
 			return chunks
 		}
 	}
@@ -204,6 +204,9 @@ func (m *Manager) ImportChunk(chunk []byte) {
 			*exported = api.TransactionContext{Header: exported.Header}
 			m.importContext(exported, decodeExcept(field.content, writesField, exported))
 		}
+	}
+	for _, commit := range batch.ReadOnlyCommits {
+		m.addReadOnlyCommit(commit.Epoch, time.Duration(commit.TimeoutMs)*time.Millisecond)
 	}
 	for _, timers := range batch.Timers {
 		m.importTimers(m.contextsByID[api.TransactionID(timers.Id)], timers.TimeoutMs, timers.IdleMs)

@@ -161,6 +161,8 @@ type Manager struct {
 	ended [2]map[api.TransactionID]struct{}
 	// endedRotationTime is when the newer generation began.
 	endedRotationTime time.Duration
+	// readOnlyCommits holds the recent ones, oldest first.
+	readOnlyCommits []readOnlyCommit
 	// isMarkerPending holds the transactions whose statement marker is proposed and not yet applied.
 	isMarkerPending map[api.TransactionID]bool
 
@@ -279,9 +281,10 @@ func (m *Manager) Tick() (isBusy bool) {
 		m.tickPurge()
 		m.sweepQueues()
 		m.sweepCuts()
+		m.sweepReadOnlyCommits()
 	}
 	m.startCleanup()
-	return m.contexts.Len()+len(m.ended[0])+len(m.ended[1])+len(m.queuesByKey)+len(m.partition.State.Pins)+len(m.cutsBySnapshotID) > 0
+	return m.contexts.Len()+len(m.ended[0])+len(m.ended[1])+len(m.readOnlyCommits)+len(m.queuesByKey)+len(m.partition.State.Pins)+len(m.cutsBySnapshotID) > 0
 }
 
 // GetOpenCount returns the number of transactions with a context.

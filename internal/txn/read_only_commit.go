@@ -1,10 +1,26 @@
 package txn
 
 import (
+	"slices"
+	"time"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/metrics"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
+
+const (
+	// readOnlyCommitLifetime exceeds the time in which a client resends an unanswered commit.
+	readOnlyCommitLifetime = 5 * time.Second
+	// maxReadOnlyCommitCount bounds their part of a seal to about 224 KiB.
+	maxReadOnlyCommitCount = 1 << 14
+)
+
+// readOnlyCommit is what a leader remembers, until deadline, of a commit without a record.
+type readOnlyCommit struct {
+	epoch    uint64
+	deadline time.Duration
+}
 
 // commitReadOnly keeps the context until the confirmation, so that a switch in
 // between hands it off.
@@ -23,6 +39,7 @@ func (m *Manager) commitReadOnly(c *context) {
 			m.recordEnd(c, api.TransactionState_TRANSACTION_STATE_COMMITTED)
 			m.respond(c, &api.Response{Outcome: &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED}})
 			m.discardContext(c)
+			m.addReadOnlyCommit(c.epoch, readOnlyCommitLifetime)
 		}
 	})
 	if len(m.released) == 0 {
@@ -49,4 +66,39 @@ func (m *Manager) recordIfListed(c *context) (isListed bool) {
 		m.proposeCommit(c, &api.TransactionRecord{Id: c.ID[:], Timestamp: m.Runtime.GetWallTime()})
 	}
 	return true
+}
+
+func (m *Manager) addReadOnlyCommit(epoch uint64, lifetime time.Duration) {
+	if len(m.readOnlyCommits) == maxReadOnlyCommitCount {
+		m.readOnlyCommits = m.readOnlyCommits[1:]
+	}
+	m.readOnlyCommits = append(m.readOnlyCommits, readOnlyCommit{epoch, m.Loop.Now() + lifetime})
+}
+
+// answerResentReadOnlyCommit is for a call whose transaction has no context.
+func (m *Manager) answerResentReadOnlyCommit(call Call) (isAnswered bool) {
+	commit := call.GetRequest().GetCommit()
+	isAnswered = commit.GetReadOnly() && slices.ContainsFunc(m.readOnlyCommits, func(known readOnlyCommit) bool { return known.epoch == commit.Header.Epoch })
+	if isAnswered {
+		call.Respond(&api.Response{Outcome: &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED}})
+	}
+	return isAnswered
+}
+
+func (m *Manager) sweepReadOnlyCommits() {
+	now := m.Loop.Now()
+	if m.readOnlyCommits = slices.DeleteFunc(m.readOnlyCommits, func(known readOnlyCommit) bool { return now >= known.deadline }); len(m.readOnlyCommits) == 0 {
+		m.readOnlyCommits = nil
+	}
+}
+
+// exportReadOnlyCommits appends them to buffer, which is an encoded api.TransactionContexts.
+func (m *Manager) exportReadOnlyCommits(buffer []byte) []byte {
+	exported, now := &api.ReadOnlyCommit{}, m.Loop.Now()
+	single := &api.TransactionContexts{ReadOnlyCommits: []*api.ReadOnlyCommit{exported}}
+	for _, known := range m.readOnlyCommits {
+		exported.Epoch, exported.TimeoutMs = known.epoch, uint32(max(known.deadline-now, 0).Milliseconds())
+		buffer = api.MustAppend(buffer, single)
+	}
+	return buffer
 }

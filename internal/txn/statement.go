@@ -23,7 +23,7 @@ func (m *Manager) answerFromRecord(call Call) (isAnswered bool) {
 	}
 	id := api.TransactionID(header.Id)
 	c := m.contextsByID[id]
-	if m.reportRecord(call, id, c) {
+	if m.reportRecord(call, id, c) || c == nil && m.answerResentReadOnlyCommit(call) {
 		if call.GetRequest().GetCommit() != nil {
 			m.Metrics.Increment(metrics.DuplicateCommits)
 		}
