@@ -71,6 +71,8 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 		p.applyPin(body.Pin, now)
 	case *api.Command_Unpin:
 		p.applyUnpin(body.Unpin.SnapshotId)
+	case *api.Command_PinTimers:
+		p.applyPinTimers(body.PinTimers, now)
 	case *api.Command_Cut:
 		p.applyCut(body.Cut)
 	case *api.Command_AdvanceClock:

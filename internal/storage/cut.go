@@ -1,12 +1,6 @@
 package storage
 
-import (
-	"slices"
-
-	"google.golang.org/protobuf/proto"
-
-	"github.com/handoffdb/handoffdb/api"
-)
+import "github.com/handoffdb/handoffdb/api"
 
 // applyCut keeps the lowest timestamp of a pin's cuts, since a later attempt may have failed elsewhere.
 func (p *Partition) applyCut(cut *api.CutRecord) {
@@ -15,8 +9,5 @@ func (p *Partition) applyCut(cut *api.CutRecord) {
 	if pin == nil || pin.CutTimestamp != 0 && pin.CutTimestamp <= cut.Timestamp {
 		return
 	}
-	// The halves of a split share their pins.
-	updated := proto.CloneOf(pin)
-	updated.CutTimestamp = cut.Timestamp
-	p.State.Pins[slices.Index(p.State.Pins, pin)] = updated
+	p.unsharePin(pin).CutTimestamp = cut.Timestamp
 }

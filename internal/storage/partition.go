@@ -69,7 +69,7 @@ func (s *Store) newPartition(state *api.PartitionState, now time.Duration) *Part
 		prepared: make(map[api.TransactionID]*Prepared), maxUnfilteredTime: state.LatestStartTime,
 	}
 	for _, pin := range state.Pins {
-		p.setPinDeadline(pin.Pin, now)
+		p.pinDeadlines[pin.Pin.SnapshotId] = now + getLoggedRemainder(pin)
 	}
 	return p
 }

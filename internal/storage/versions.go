@@ -65,15 +65,13 @@ func (p *Partition) FindExpiredPin(now time.Duration) *api.SnapshotPin {
 	return nil
 }
 
-func (p *Partition) setPinDeadline(pin *api.Pin, now time.Duration) {
-	p.pinDeadlines[pin.SnapshotId] = now + time.Duration(pin.TimeoutMs)*time.Millisecond
-}
-
 func (p *Partition) applyPin(pin *api.Pin, now time.Duration) {
-	if p.GetPin(pin.SnapshotId) == nil {
+	if previous := p.GetPin(pin.SnapshotId); previous == nil {
 		p.State.Pins = append(p.State.Pins, &api.SnapshotPin{Pin: pin, Timestamp: p.State.Clock})
+	} else if previous.RemainingMs != 0 {
+		p.unsharePin(previous).RemainingMs = 0
 	}
-	p.setPinDeadline(pin, now)
+	p.pinDeadlines[pin.SnapshotId] = now + time.Duration(pin.TimeoutMs)*time.Millisecond
 }
 
 func (p *Partition) applyUnpin(snapshotID uint64) {

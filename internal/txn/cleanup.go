@@ -33,6 +33,10 @@ func (m *Manager) startCleanup() {
 	case sinceTick >= m.Settings.Retention/RetentionTickCount && state.Watermark <= state.LatestStartTime && state.LatestStartTime > 0:
 		tick := &api.RetentionTick{Elapsed: int64(sinceTick), WallTime: m.Runtime.GetWallTime(), Retention: int64(m.Settings.Retention)}
 		m.proposeCleanup(0, &api.Command{Body: &api.Command_RetentionTick{RetentionTick: tick}})
+	case m.listDuePinTimers() != nil:
+		m.planCleanup(0, func() *api.Command {
+			return &api.Command{Body: &api.Command_PinTimers{PinTimers: &api.PinTimers{Pins: m.listDuePinTimers()}}}
+		})
 	case m.partition.HasUnpromotedWrites():
 		m.Metrics.Increment(metrics.Promotions)
 		m.planCleanup(m.Settings.BulkBytes, m.planPromotion)
@@ -40,6 +44,14 @@ func (m *Manager) startCleanup() {
 		m.Metrics.Increment(metrics.UndoTrims)
 		m.planCleanup(m.Settings.CleanupCount*cleanupRecordBytes, m.planUndoTrim)
 	}
+}
+
+// listDuePinTimers returns nil while a renewal may be unapplied, which the timers would undo.
+func (m *Manager) listDuePinTimers() []*api.Pin {
+	if len(m.partition.State.Pins) == 0 || m.pendingPinCount > 0 || m.replica.GetFormatVersion() < storage.PinTimersFormatVersion {
+		return nil
+	}
+	return m.partition.ListDuePinTimers(m.Loop.Now())
 }
 
 func (m *Manager) proposeCleanup(byteCount int, command *api.Command) {

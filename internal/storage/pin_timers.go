@@ -1,0 +1,54 @@
+package storage
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+const (
+	// PinTimersFormatVersion is the first that has api.PinTimers.
+	PinTimersFormatVersion = 3
+	// A pin's remaining time is logged pinTimerCount times per timeout, at an interval within
+	// these bounds. A restart extends the pin by up to one interval.
+	pinTimerCount       = 8
+	minPinTimerInterval = time.Second
+	maxPinTimerInterval = time.Minute
+)
+
+// getLoggedRemainder returns the remaining time of pin as of its latest entry.
+func getLoggedRemainder(pin *api.SnapshotPin) time.Duration {
+	return time.Duration(cmp.Or(pin.RemainingMs, pin.Pin.TimeoutMs)) * time.Millisecond
+}
+
+// ListDuePinTimers returns the content of the next api.PinTimers, or nil if none is due.
+func (p *Partition) ListDuePinTimers(now time.Duration) (timers []*api.Pin) {
+	for _, pin := range p.State.Pins {
+		timeout, remainder := time.Duration(pin.Pin.TimeoutMs)*time.Millisecond, p.pinDeadlines[pin.Pin.SnapshotId]-now
+		if remainder > 0 && getLoggedRemainder(pin)-remainder >= min(max(timeout/pinTimerCount, minPinTimerInterval), maxPinTimerInterval) {
+			timers = append(timers, &api.Pin{SnapshotId: pin.Pin.SnapshotId, TimeoutMs: api.ConvertToMilliseconds(remainder)})
+		}
+	}
+	return timers
+}
+
+func (p *Partition) applyPinTimers(timers *api.PinTimers, now time.Duration) {
+	for _, timer := range timers.Pins {
+		if pin := p.GetPin(timer.SnapshotId); pin != nil {
+			pin = p.unsharePin(pin)
+			pin.RemainingMs = timer.TimeoutMs
+			p.pinDeadlines[timer.SnapshotId] = min(p.pinDeadlines[timer.SnapshotId], now+getLoggedRemainder(pin))
+		}
+	}
+}
+
+// unsharePin replaces pin by a copy that may be modified. The halves of a split share their pins.
+func (p *Partition) unsharePin(pin *api.SnapshotPin) *api.SnapshotPin {
+	unshared := proto.CloneOf(pin)
+	p.State.Pins[slices.Index(p.State.Pins, pin)] = unshared
+	return unshared
+}

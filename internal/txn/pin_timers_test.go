@@ -1,0 +1,25 @@
+package txn
+
+import (
+	"testing"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+func TestOnlyRenewalsExtendPinAcrossRestarts(t *testing.T) {
+	f := newFixture(t)
+	f.formatVersion = 3
+	// The pin's timeout is 5 s, and each term loads the partition from the engine.
+	f.send(newPin(1))
+	f.advanceTime(4 * time.Second)
+	f.send(newPin(1))
+	for range 2 {
+		f.startTerm()
+		f.advanceTime(2 * time.Second)
+		f.requireResult(f.send(newRead("a", 1, 1)), "")
+	}
+	f.startTerm()
+	f.advanceTime(2 * time.Second)
+	f.requireError(f.send(newRead("a", 1, 1)), api.ErrorCode_ERROR_CODE_SNAPSHOT_EXPIRED)
+}
