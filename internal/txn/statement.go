@@ -23,13 +23,13 @@ func (m *Manager) answerFromRecord(call Call) (isAnswered bool) {
 	}
 	id := api.TransactionID(header.Id)
 	c := m.contextsByID[id]
-	if m.reportRecord(call, id, c) || c == nil && m.answerResentReadOnlyCommit(call) {
+	if m.reportRecord(call, id, c) {
 		if call.GetRequest().GetCommit() != nil {
 			m.Metrics.Increment(metrics.DuplicateCommits)
 		}
 		return true
 	}
-	return false
+	return c == nil && m.answerResentReadOnlyCommit(call)
 }
 
 // handleTransactional finds or creates the context of a statement or commit whose
