@@ -32,6 +32,9 @@ All runs recovered fully. All but the first founded their partitions at once, an
 | 15,000 | SIGTERM and restart | 6 | 553 MiB |
 | 15,000 | Restart of all nodes | 12 | 510 MiB |
 
+The unchanged reproduction had 7 and 3 such seconds with the final build. Between those two runs, b5b7aaa committed
+under half in all of the 24 s observed.
+
 The remaining time is the elections themselves: a profile of the second run showed mostly Raft's steps and output.
 Founding 15,000 partitions took 9 to 13 s, and 30,000 took 32 s.
 
