@@ -18,6 +18,8 @@ const (
 // All progress is replicated state, so any leader continues it.
 type cleanupState struct {
 	isProposing bool
+	// isPromotion is set if the latest entry is a promotion. A trim may then precede the next one.
+	isPromotion bool
 	spills      spillPacer
 }
 
@@ -37,9 +39,10 @@ func (m *Manager) startCleanup() {
 		m.planCleanup(0, func() *api.Command {
 			return &api.Command{Body: &api.Command_PinTimers{PinTimers: &api.PinTimers{Pins: m.listDuePinTimers()}}}
 		})
-	case m.partition.HasUnpromotedWrites():
+	case m.partition.HasUnpromotedWrites() && (!m.cleanup.isPromotion || len(state.UndoCursor) == 0):
 		m.Metrics.Increment(metrics.Promotions)
 		m.planCleanup(m.Settings.BulkBytes, m.planPromotion)
+		m.cleanup.isPromotion = true
 	case len(state.UndoCursor) > 0:
 		m.Metrics.Increment(metrics.UndoTrims)
 		m.planCleanup(m.Settings.CleanupCount*cleanupRecordBytes, m.planUndoTrim)
@@ -60,12 +63,13 @@ func (m *Manager) proposeCleanup(byteCount int, command *api.Command) {
 
 // planCleanup calls plan directly before the proposal, so that it knows all earlier entries.
 func (m *Manager) planCleanup(byteCount int, plan func() *api.Command) {
-	m.cleanup.isProposing = true
+	m.cleanup.isProposing, m.cleanup.isPromotion = true, false
 	m.scheduleBulk(byteCount, func() {
 		m.propose(plan(), func(storage.Effects) {
-			m.cleanup.isProposing = false
-			// At half the rate of the promotions, a backlog shrinks.
-			m.releaseSpills((m.Settings.BulkBytes + 1) / 2)
+			if m.cleanup.isProposing = false; m.cleanup.isPromotion {
+				// At half the rate of the promotions, a backlog shrinks.
+				m.releaseSpills((m.Settings.BulkBytes + 1) / 2)
+			}
 			m.startCleanup()
 		})
 	})

@@ -6,10 +6,10 @@
 
 **Cause.** A partition promotes one entry at a time, but spills had no such limit, so the backlog grew to 1,024 transactions. The commit waited for all of them, whatever their keys, and beyond its deadline.
 
-**Fix.** From 16 unpromoted transactions, or while a commit waits for them, spills get half the rate of promotions. A transaction outside the range of the added keys counts only for its range test. The wait ends at the lock deadline, with an abort that names the limit.
+**Fix.** From 16 unpromoted transactions, or while a commit waits for them, spills get half the rate of promotions. A transaction outside the range of the added keys counts only for its range test. The wait ends at the lock deadline, with an abort that names the limit. Trims of undo records, which the backlog starved too, alternate with promotions.
 
 **Rejected.** Several promotions in flight: under a pin, the leader sizes each by the rows that the previous one has left.
 
 **Cost.** Concurrent large transactions write no faster than their rows are moved.
 
-**Tests.** `TestPromotionsKeepUpWithConcurrentLargeTransactions`, `TestAddsIgnorePromotionBacklogOfOtherKeys` and `TestWaitForPromotionBacklogEndsAtLockDeadline`.
+**Tests.** `TestUndoTrimDoesNotWaitForAllPromotions`, `TestPromotionsKeepUpWithConcurrentLargeTransactions`, `TestAddsIgnorePromotionBacklogOfOtherKeys` and `TestWaitForPromotionBacklogEndsAtLockDeadline`.
