@@ -35,6 +35,11 @@ func (m *Manager) ensureStatementMarker(c *context, header *api.TransactionHeade
 	if m.hasStatementMarker(c.ID) {
 		return !m.isMarkerPending[c.ID]
 	}
+	// Its marker would not be stored, and it cannot commit.
+	if c.ID.StartTime() < m.partition.State.Watermark {
+		m.abort(c, api.AbortCause_ABORT_CAUSE_TIMEOUT)
+		return false
+	}
 	if m.isMarkerPending == nil {
 		m.isMarkerPending = make(map[api.TransactionID]bool)
 	}
