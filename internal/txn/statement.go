@@ -41,7 +41,7 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 		return
 	}
 	// No token describes both statements, so none may commit.
-	isInConflict := c != nil && api.AreStatementsInConflict(header.Sequence, c.sequence)
+	isInConflict := c != nil && (api.AreStatementsInConflict(header.Sequence, c.sequence) || c.hasWritesUnknownTo(header))
 	if isInConflict && c.state == stateOpen {
 		m.abort(c, api.AbortCause_ABORT_CAUSE_SETTLED)
 	}
@@ -84,6 +84,14 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 	case m.checkMemoryLimits(c):
 		m.executeCall(c)
 	}
+}
+
+// hasWritesUnknownTo reports whether c has the writes of an earlier detached statement, although
+// the token behind header lacks the epoch that this statement returned. A context without writes
+// may be the copy that a split has left in a child.
+func (c *context) hasWritesUnknownTo(header *api.TransactionHeader) bool {
+	isLater := header.Sequence>>api.StatementNumberShift > c.sequence>>api.StatementNumberShift
+	return isLater && header.Epoch == 0 && c.writes.byteCount+c.spilledBytes > 0
 }
 
 // reportLostContext confirms leadership first, because a deposed leader also lacks
