@@ -31,7 +31,7 @@ const (
 	CutStep_CUT_STEP_SURVEY CutStep = 1
 	// Delays new commit and prepare records until the hold is released or times out.
 	CutStep_CUT_STEP_HOLD CutStep = 2
-	// Reads the clock of a partition outside the snapshot's range.
+	// Reads the clock of another participant, and its records of transaction_ids.
 	CutStep_CUT_STEP_READ_CLOCK CutStep = 3
 	// Ends the hold, and logs timestamp unless it is 0.
 	CutStep_CUT_STEP_RELEASE CutStep = 4
@@ -93,11 +93,12 @@ type Cut struct {
 	End             []byte `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
 	RangeGeneration uint64 `protobuf:"varint,6,opt,name=range_generation,json=rangeGeneration,proto3" json:"range_generation,omitempty"`
 	// A hold may wait only for holds with a lower priority.
-	Priority      uint32 `protobuf:"varint,7,opt,name=priority,proto3" json:"priority,omitempty"`
-	HoldTimeoutMs uint32 `protobuf:"varint,8,opt,name=hold_timeout_ms,json=holdTimeoutMs,proto3" json:"hold_timeout_ms,omitempty"`
-	Timestamp     int64  `protobuf:"varint,9,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Priority       uint32   `protobuf:"varint,7,opt,name=priority,proto3" json:"priority,omitempty"`
+	HoldTimeoutMs  uint32   `protobuf:"varint,8,opt,name=hold_timeout_ms,json=holdTimeoutMs,proto3" json:"hold_timeout_ms,omitempty"`
+	Timestamp      int64    `protobuf:"varint,9,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	TransactionIds [][]byte `protobuf:"bytes,10,rep,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Cut) Reset() {
@@ -193,6 +194,13 @@ func (x *Cut) GetTimestamp() int64 {
 	return 0
 }
 
+func (x *Cut) GetTransactionIds() [][]byte {
+	if x != nil {
+		return x.TransactionIds
+	}
+	return nil
+}
+
 type CutReply struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Accepted bool                   `protobuf:"varint,1,opt,name=accepted,proto3" json:"accepted,omitempty"`
@@ -200,8 +208,8 @@ type CutReply struct {
 	LacksPin bool `protobuf:"varint,2,opt,name=lacks_pin,json=lacksPin,proto3" json:"lacks_pin,omitempty"`
 	// At or above the timestamp of every commit and prepare record.
 	Clock int64 `protobuf:"varint,3,opt,name=clock,proto3" json:"clock,omitempty"`
-	// The participants of the prepared transactions that write the snapshot's keys.
-	Participants  []uint64 `protobuf:"varint,4,rep,packed,name=participants,proto3" json:"participants,omitempty"`
+	// The prepared transactions that write the snapshot's keys, or are in Cut.transaction_ids.
+	Writers       []*CutWriter `protobuf:"bytes,4,rep,name=writers,proto3" json:"writers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,7 +265,60 @@ func (x *CutReply) GetClock() int64 {
 	return 0
 }
 
-func (x *CutReply) GetParticipants() []uint64 {
+func (x *CutReply) GetWriters() []*CutWriter {
+	if x != nil {
+		return x.Writers
+	}
+	return nil
+}
+
+type CutWriter struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TransactionId []byte                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	// The list in this partition's prepare record.
+	Participants  []uint64 `protobuf:"varint,2,rep,packed,name=participants,proto3" json:"participants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutWriter) Reset() {
+	*x = CutWriter{}
+	mi := &file_cut_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutWriter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutWriter) ProtoMessage() {}
+
+func (x *CutWriter) ProtoReflect() protoreflect.Message {
+	mi := &file_cut_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutWriter.ProtoReflect.Descriptor instead.
+func (*CutWriter) Descriptor() ([]byte, []int) {
+	return file_cut_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CutWriter) GetTransactionId() []byte {
+	if x != nil {
+		return x.TransactionId
+	}
+	return nil
+}
+
+func (x *CutWriter) GetParticipants() []uint64 {
 	if x != nil {
 		return x.Participants
 	}
@@ -275,7 +336,7 @@ type CutRecord struct {
 
 func (x *CutRecord) Reset() {
 	*x = CutRecord{}
-	mi := &file_cut_proto_msgTypes[2]
+	mi := &file_cut_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +348,7 @@ func (x *CutRecord) String() string {
 func (*CutRecord) ProtoMessage() {}
 
 func (x *CutRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cut_proto_msgTypes[2]
+	mi := &file_cut_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +361,7 @@ func (x *CutRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRecord.ProtoReflect.Descriptor instead.
 func (*CutRecord) Descriptor() ([]byte, []int) {
-	return file_cut_proto_rawDescGZIP(), []int{2}
+	return file_cut_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CutRecord) GetSnapshotId() uint64 {
@@ -321,7 +382,7 @@ var File_cut_proto protoreflect.FileDescriptor
 
 const file_cut_proto_rawDesc = "" +
 	"\n" +
-	"\tcut.proto\x12\thandoffdb\"\xa2\x02\n" +
+	"\tcut.proto\x12\thandoffdb\"\xcb\x02\n" +
 	"\x03Cut\x12&\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x12.handoffdb.CutStepR\x04step\x12\x1f\n" +
 	"\vsnapshot_id\x18\x02 \x01(\x06R\n" +
@@ -333,12 +394,17 @@ const file_cut_proto_rawDesc = "" +
 	"\x10range_generation\x18\x06 \x01(\x04R\x0frangeGeneration\x12\x1a\n" +
 	"\bpriority\x18\a \x01(\rR\bpriority\x12&\n" +
 	"\x0fhold_timeout_ms\x18\b \x01(\rR\rholdTimeoutMs\x12\x1c\n" +
-	"\ttimestamp\x18\t \x01(\x03R\ttimestamp\"}\n" +
+	"\ttimestamp\x18\t \x01(\x03R\ttimestamp\x12'\n" +
+	"\x0ftransaction_ids\x18\n" +
+	" \x03(\fR\x0etransactionIds\"\x89\x01\n" +
 	"\bCutReply\x12\x1a\n" +
 	"\baccepted\x18\x01 \x01(\bR\baccepted\x12\x1b\n" +
 	"\tlacks_pin\x18\x02 \x01(\bR\blacksPin\x12\x14\n" +
-	"\x05clock\x18\x03 \x01(\x03R\x05clock\x12\"\n" +
-	"\fparticipants\x18\x04 \x03(\x04R\fparticipants\"J\n" +
+	"\x05clock\x18\x03 \x01(\x03R\x05clock\x12.\n" +
+	"\awriters\x18\x04 \x03(\v2\x14.handoffdb.CutWriterR\awriters\"V\n" +
+	"\tCutWriter\x12%\n" +
+	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12\"\n" +
+	"\fparticipants\x18\x02 \x03(\x04R\fparticipants\"J\n" +
 	"\tCutRecord\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\x06R\n" +
 	"snapshotId\x12\x1c\n" +
@@ -363,20 +429,22 @@ func file_cut_proto_rawDescGZIP() []byte {
 }
 
 var file_cut_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_cut_proto_goTypes = []any{
 	(CutStep)(0),      // 0: handoffdb.CutStep
 	(*Cut)(nil),       // 1: handoffdb.Cut
 	(*CutReply)(nil),  // 2: handoffdb.CutReply
-	(*CutRecord)(nil), // 3: handoffdb.CutRecord
+	(*CutWriter)(nil), // 3: handoffdb.CutWriter
+	(*CutRecord)(nil), // 4: handoffdb.CutRecord
 }
 var file_cut_proto_depIdxs = []int32{
 	0, // 0: handoffdb.Cut.step:type_name -> handoffdb.CutStep
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: handoffdb.CutReply.writers:type_name -> handoffdb.CutWriter
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_cut_proto_init() }
@@ -390,7 +458,7 @@ func file_cut_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cut_proto_rawDesc), len(file_cut_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

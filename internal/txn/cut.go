@@ -17,7 +17,7 @@ import (
 //     delays no commit.
 //  2. Hold: every partition of the range stops giving out timestamps, and reports its clock.
 //     The cut's instant is when the last one does.
-//  3. The outside participants of prepared writers report their clocks, since those
+//  3. The other participants of prepared writers report their clocks, since those
 //     transactions may be acknowledged already.
 //  4. Release: every partition logs the highest clock, and confirms that it has held until then.
 //
@@ -68,6 +68,8 @@ type cutCoordinator struct {
 // cutTarget is a partition that a cut needs.
 type cutTarget struct {
 	partition *api.Descriptor
+	// transactionIDs are those whose records a read of the clock asks for.
+	transactionIDs [][]byte
 	// reply is the latest, and nodeID the node that delivered it.
 	reply  *api.CutReply
 	nodeID uint64
@@ -165,7 +167,7 @@ func (k *cutCoordinator) surveyRange() {
 	}
 	k.runRound(api.CutStep_CUT_STEP_SURVEY, 0, unsurveyed, func() {
 		clear(k.surveyed)
-		k.runRound(api.CutStep_CUT_STEP_READ_CLOCK, 0, listOutsideParticipants(targets), func() { k.holdRange(targets) })
+		k.readWriterClocks(targets, make(map[writerRecord]bool), 1, func(int64) { k.holdRange(targets) })
 	})
 }
 
@@ -185,19 +187,44 @@ func (k *cutCoordinator) listRangePartitions() (partitions []*api.Descriptor) {
 	return append(partitions, own)
 }
 
-func listOutsideParticipants(targets []*cutTarget) (outside []*cutTarget) {
-	isListed := make(map[uint64]bool, len(targets))
-	for _, target := range targets {
-		isListed[target.partition.Id] = true
+// writerRecord names a transaction's prepare record on one partition.
+type writerRecord struct {
+	partitionID   uint64
+	transactionID string
+}
+
+// readWriterClocks calls next with the highest of clock, those of answered, and those of their writers'
+// participants. It follows the lists in all records, since only a split's parent may list its child.
+func (k *cutCoordinator) readWriterClocks(answered []*cutTarget, isRead map[writerRecord]bool, clock int64, next func(clock int64)) {
+	for _, target := range answered {
+		clock = max(clock, target.reply.Clock)
+		for _, writer := range target.reply.Writers {
+			isRead[writerRecord{target.partition.Id, string(writer.TransactionId)}] = true
+		}
 	}
-	for _, target := range targets {
-		for _, partitionID := range target.reply.Participants {
-			if !isListed[partitionID] {
-				isListed[partitionID], outside = true, append(outside, &cutTarget{partition: &api.Descriptor{Id: partitionID}})
+	var unread []*cutTarget
+	unreadByID := make(map[uint64]*cutTarget)
+	for _, target := range answered {
+		for _, writer := range target.reply.Writers {
+			for _, partitionID := range writer.Participants {
+				record := writerRecord{partitionID, string(writer.TransactionId)}
+				if isRead[record] {
+					continue
+				}
+				if isRead[record] = true; unreadByID[partitionID] == nil {
+					unreadByID[partitionID] = &cutTarget{partition: &api.Descriptor{Id: partitionID}}
+					unread = append(unread, unreadByID[partitionID])
+				}
+				unreadByID[partitionID].transactionIDs = append(unreadByID[partitionID].transactionIDs, writer.TransactionId)
 			}
 		}
 	}
-	return outside
+	// No partition is outside a range of all keys.
+	if len(unread) == 0 || len(k.bounds.Start)+len(k.bounds.End) == 0 {
+		next(clock)
+		return
+	}
+	k.runRound(api.CutStep_CUT_STEP_READ_CLOCK, 0, unread, func() { k.readWriterClocks(unread, isRead, clock, next) })
 }
 
 func (k *cutCoordinator) holdRange(surveyed []*cutTarget) {
@@ -207,12 +234,7 @@ func (k *cutCoordinator) holdRange(surveyed []*cutTarget) {
 	}
 	k.holdStartTime = k.Loop.Now()
 	k.runRound(api.CutStep_CUT_STEP_HOLD, 0, k.held, func() {
-		outside := listOutsideParticipants(k.held)
-		k.runRound(api.CutStep_CUT_STEP_READ_CLOCK, 0, outside, func() {
-			timestamp := int64(1)
-			for _, target := range slices.Concat(k.held, outside) {
-				timestamp = max(timestamp, target.reply.Clock)
-			}
+		k.readWriterClocks(k.held, make(map[writerRecord]bool), 1, func(timestamp int64) {
 			k.runRound(api.CutStep_CUT_STEP_RELEASE, timestamp, k.held, func() {
 				k.timestamp = timestamp
 				k.finish(&api.Response{Timestamp: timestamp})
@@ -262,7 +284,7 @@ func (k *cutCoordinator) sendStep(step api.CutStep, timestamp int64, targets []*
 	send := func(target *cutTarget) {
 		request := &api.Cut{
 			Step: step, SnapshotId: k.snapshotID, AttemptId: attemptID, RangeGeneration: target.partition.RangeGeneration,
-			Priority: priority, HoldTimeoutMs: holdTimeoutMs, Timestamp: timestamp,
+			Priority: priority, HoldTimeoutMs: holdTimeoutMs, Timestamp: timestamp, TransactionIds: target.transactionIDs,
 		}
 		request.Start, request.End = target.partition.ClampRange(k.bounds.Start, k.bounds.End)
 		isAnswered := false

@@ -84,7 +84,7 @@ func (m *Manager) handleCut(request *api.Cut, respond func(*api.CutReply)) {
 	case request.Step == api.CutStep_CUT_STEP_HOLD:
 		m.requestHold(request, respond)
 	case request.Step == api.CutStep_CUT_STEP_READ_CLOCK:
-		m.replica.ConfirmLeadership(func() { respond(&api.CutReply{Accepted: true, Clock: m.partition.State.Clock}) })
+		m.replica.ConfirmLeadership(func() { respond(m.describeWriters(request.TransactionIds)) })
 	case request.Step == api.CutStep_CUT_STEP_RELEASE:
 		m.releaseHold(request, respond)
 	default:
@@ -125,12 +125,25 @@ func (m *Manager) describeCut(request *api.Cut) *api.CutReply {
 	if lacksPin := m.partition.GetPin(request.SnapshotId) == nil; lacksPin || request.RangeGeneration != state.Partition.RangeGeneration {
 		return &api.CutReply{LacksPin: lacksPin}
 	}
-	var participants []uint64
+	var writerIDs [][]byte
 	for _, writer := range m.listPreparedWriters(snapshotScope{timestamp: state.Clock, bounds: &api.RangeRead{Start: request.Start, End: request.End}}) {
-		participants = append(participants, m.partition.GetPrepared(writer.ID).Record.Participants...)
+		writerIDs = append(writerIDs, writer.ID[:])
 	}
-	slices.Sort(participants)
-	return &api.CutReply{Accepted: true, Clock: state.Clock, Participants: slices.Compact(participants)}
+	return m.describeWriters(writerIDs)
+}
+
+// describeWriters omits the transactions that are not prepared. The clock covers those that have committed.
+func (m *Manager) describeWriters(ids [][]byte) *api.CutReply {
+	reply := &api.CutReply{Accepted: true, Clock: m.partition.State.Clock}
+	for _, id := range ids {
+		if len(id) != api.TransactionIDBytes {
+			return &api.CutReply{}
+		}
+		if prepared := m.partition.GetPrepared(api.TransactionID(id)); prepared != nil {
+			reply.Writers = append(reply.Writers, &api.CutWriter{TransactionId: id, Participants: prepared.Record.Participants})
+		}
+	}
+	return reply
 }
 
 // getOrAddHold returns the hold of the attempt of request.
