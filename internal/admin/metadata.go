@@ -123,9 +123,14 @@ func (a *Admin) updateMetadata(ctx context.Context, key string, change func(*api
 		if err != nil {
 			return err
 		}
-		response, err := a.callMetadata(ctx, a.newSwapRequest([]byte(key), stored, value))
-		if err != nil || response.Outcome.IsCommitted() {
+		request := a.newSwapRequest([]byte(key), stored, value)
+		response, err := a.callMetadata(ctx, request)
+		if err != nil {
+			a.releaseSwap(request.GetCommit().Header.Id)
 			return err
+		}
+		if response.Outcome.IsCommitted() {
+			return nil
 		}
 		if !response.Outcome.IsFinal() {
 			return fmt.Errorf("update of metadata key %q has outcome %s; check this machine's clock", key, response.Outcome.GetState())
@@ -134,6 +139,14 @@ func (a *Admin) updateMetadata(ctx context.Context, key string, change func(*api
 			return err
 		}
 	}
+}
+
+// releaseSwap ends, in the background, the context of an unanswered commit, which a switch
+// may have handed off. After a failure, that context expires.
+func (a *Admin) releaseSwap(id []byte) {
+	a.platform.Go(func() {
+		_, _ = a.callMetadata(context.Background(), &api.Request{Body: &api.Request_Release{Release: &api.Release{FencedIds: [][]byte{id}}}})
+	})
 }
 
 func (a *Admin) newSwapRequest(key []byte, stored *api.Value, value []byte) *api.Request {
