@@ -58,8 +58,9 @@ func OpenPebble(directory string, options PebbleOptions) (_ *Pebble, err error) 
 	p.fileSystem = &reservingFileSystem{FS: bufferedFileSystem{&pacedFileSystem{disk, runtime.GOMAXPROCS(0), p.isUrgent}}}
 	databaseOptions, opening := options.buildDatabaseOptions(), &openingFileSystem{FS: p.fileSystem}
 	manifests := &manifestFileSystem{FS: opening, options: &options}
-	databaseOptions.FS = manifests
-	databaseOptions.AddEventListener(pebble.EventListener{ManifestCreated: manifests.handleManifestCreated})
+	rewrites := &rewriteCheckingFileSystem{FS: manifests, options: &options}
+	databaseOptions.FS = rewrites
+	databaseOptions.AddEventListener(pebble.EventListener{ManifestCreated: manifests.handleManifestCreated, BlobFileRewriteBegin: rewrites.handleRewriteBegin})
 	databaseOptions.AddEventListener(p.levels.buildListener())
 	databaseOptions.Cache = newBlockCache(getBlockCacheBytes(options.CacheBytes) + reservedCacheBytes)
 	defer databaseOptions.Cache.Unref()

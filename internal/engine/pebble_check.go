@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,8 +9,6 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 )
@@ -125,23 +122,6 @@ func checkFileSize(fileSystem vfs.FS, path string, expectedBytes uint64) error {
 		return newDamageError("%s has %d bytes, expected %d", path, info.Size(), expectedBytes)
 	}
 	return err
-}
-
-// checkBlobFooter finds the damage on which a read would panic without naming the file.
-func checkBlobFooter(fileSystem vfs.FS, path string) error {
-	file, err := fileSystem.Open(path, vfs.RandomReadsOption)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	readable, err := sstable.NewSimpleReadable(file)
-	if err != nil {
-		return err
-	}
-	if _, err := blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{}); err != nil {
-		return newDamageError("%s: %w", path, err)
-	}
-	return nil
 }
 
 func readFile(fileSystem vfs.FS, path string) ([]byte, error) {

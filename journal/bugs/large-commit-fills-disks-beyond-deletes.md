@@ -25,6 +25,10 @@ queue behind the paused one.
 A memtable that does not fit, after another program has filled the disk, still holds back the deletes behind it. The reserve
 file covers memtables of about 64 MiB. Beyond that, the other program has to give space back.
 
+Pebble also makes a manual compaction wait for a flush of large values that overlaps it, and runs none while an automatic one is
+due. So a compaction of level 0 that [exceeds the free space](../storage-cost.md#small-disks) remains open. Fitting it into 1 GiB
+would take much smaller memtables and a shallower level 0, and a larger reserve would make existing disks count as full.
+
 ## Cost
 
 One range deletion per promotion. Transactions that do not spill are not affected.
