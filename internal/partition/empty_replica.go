@@ -96,7 +96,7 @@ func (s *Set) keepEmptyLogs(logs map[uint64]*raftLog) {
 		if log.wasEmpty || hasLostState {
 			h.emptyLogs[id] = &raftLog{
 				term: log.term, vote: log.vote, isMarked: log.isMarked || hasLostState,
-				progress: log.progress, recoveryCount: log.recoveryCount, isCountUnknown: log.isCountUnknown,
+				progress: log.progress, recoveryCount: log.recoveryCount,
 			}
 		}
 	}
@@ -115,7 +115,7 @@ func (r *replica) inheritVote() {
 		r.log.term, r.log.vote = previous.term, previous.vote
 	}
 	if previous := r.host.emptyLogs[r.id]; previous != nil {
-		r.log.progress, r.log.recoveryCount, r.log.isCountUnknown = previous.progress, previous.recoveryCount, previous.isCountUnknown
+		r.log.progress, r.log.recoveryCount = previous.progress, previous.recoveryCount
 	}
 	delete(r.host.emptyLogs, r.id)
 }

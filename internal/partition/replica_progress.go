@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
 // Each replica keeps the highest known api.ReplicaProgress of every member of its partition,
@@ -24,6 +25,8 @@ const (
 	// recoveriesPerGeneration exceeds a replica's recoveries under one descriptor. The counts of
 	// a replica that is added again thus exceed those of its predecessor, which a peer may still have.
 	recoveriesPerGeneration = 1 << 16
+	// recoveryCountFormatVersion is the first whose builds all log recovery counts.
+	recoveryCountFormatVersion = 3
 )
 
 // progressTable has at most one entry per node. Its entries change in place, so a message
@@ -103,12 +106,14 @@ func (r *replica) initializeRecoveryCount() {
 	}
 }
 
-// getKnownRecoveryCount returns nil after a downgrade, which drops the count from a current disk.
-func (l *raftLog) getKnownRecoveryCount() *uint64 {
-	if l.isCountUnknown {
-		return nil
+// saveCountForDowngrade copies the synced recovery count to the engine, from which the log
+// records of an earlier build get theirs. The recovery does not wait for the flush: a crash
+// during it and then a downgrade leave a count that is too low, which only marks the replica.
+func (r *replica) saveCountForDowngrade() {
+	if s := r.host.set; s.Directory.GetFormatVersion() < recoveryCountFormatVersion {
+		storage.SaveRecoveryCount(s.Engine, r.id, r.recovery.syncedCount)
+		s.Runtime.Go(s.Engine.Flush)
 	}
-	return &l.recoveryCount
 }
 
 // lacksProgress reports whether a log with lastIndex and recoveryCount, which may be nil, has
@@ -118,7 +123,7 @@ func lacksProgress(lastIndex uint64, recoveryCount *uint64, expected *api.Replic
 }
 
 func (l *raftLog) isOlderThan(expected *api.ReplicaProgress) bool {
-	return lacksProgress(l.getLastIndex(), l.getKnownRecoveryCount(), expected)
+	return lacksProgress(l.getLastIndex(), &l.recoveryCount, expected)
 }
 
 // markIfDiskIsOld compares a recovering replica with what peerID knows of it.
@@ -144,13 +149,16 @@ func (r *replica) writeRecoveryCount() {
 	for _, reply := range r.recovery.replies {
 		count = max(count, r.getRecordedCount(reply)+1)
 	}
-	r.log.recoveryCount, r.log.isCountUnknown, r.recovery.hasCount = count, false, true
+	r.log.recoveryCount, r.recovery.hasCount = count, true
 	r.writeRecord(r.log.makeRecord(r.id, nil))
 	r.callAfterSync(func() {
 		if !r.isRemoved {
 			r.recovery.syncedCount = count
+			r.saveCountForDowngrade()
 			r.raiseProgress(r.host.set.NodeID, 0, count)
 			r.sendRecoveryProbes()
 		}
 	})
 }
+
+func (l *raftLog) getKnownRecoveryCount() *uint64 { return &l.recoveryCount }

@@ -76,6 +76,7 @@ func NewSet(config Config) (*Set, error) {
 		}
 		return logs[partitionID]
 	}
+	savedCounts := storage.LoadRecoveryCounts(s.Engine)
 	err = s.Log.Replay(func(encoded []byte) error {
 		batch := &api.LogBatch{}
 		if err := api.Unmarshal(encoded, batch); err != nil {
@@ -85,6 +86,9 @@ func NewSet(config Config) (*Set, error) {
 			storage.SaveDraining(s.Engine, *batch.Draining)
 		}
 		for _, record := range batch.Records {
+			if record.RecoveryCount == nil {
+				record.RecoveryCount = new(savedCounts[record.PartitionId])
+			}
 			getLog(record.PartitionId).replay(record)
 			isLogged[record.PartitionId] = true
 		}
