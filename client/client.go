@@ -42,6 +42,9 @@ type Config struct {
 	// TransactionTimeout bounds the lifetime of each transaction and snapshot, and
 	// is at most 24 hours.
 	TransactionTimeout time.Duration
+	// RenewSnapshots renews each snapshot, including that of a scan, in the background until
+	// it is closed. Its timeout then only bounds how long it outlives the Client.
+	RenewSnapshots bool
 }
 
 // Client is a connection to a cluster.

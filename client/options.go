@@ -8,6 +8,7 @@ type TxnOption func(*txnSettings)
 type txnSettings struct {
 	timeout                     time.Duration
 	canRebuild, expiresWhenIdle bool
+	renewsSnapshot              bool
 }
 
 // WithTimeout overrides Config.TransactionTimeout.
@@ -27,8 +28,13 @@ func WithoutIdleExpiry() TxnOption {
 	return func(settings *txnSettings) { settings.expiresWhenIdle = false }
 }
 
+// WithRenewal has the effect of Config.RenewSnapshots. A transaction ignores it.
+func WithRenewal() TxnOption {
+	return func(settings *txnSettings) { settings.renewsSnapshot = true }
+}
+
 func (c *Client) applyOptions(options []TxnOption) txnSettings {
-	settings := txnSettings{timeout: c.config.TransactionTimeout, canRebuild: !c.config.DisableRebuild, expiresWhenIdle: true}
+	settings := txnSettings{timeout: c.config.TransactionTimeout, canRebuild: !c.config.DisableRebuild, expiresWhenIdle: true, renewsSnapshot: c.config.RenewSnapshots}
 	for _, option := range options {
 		option(&settings)
 	}

@@ -22,6 +22,8 @@ type Snapshot struct {
 	view     readView
 	timeout  time.Duration
 	isClosed atomic.Bool
+	// stopRenewal is nil unless the snapshot is renewed in the background.
+	stopRenewal context.CancelFunc
 }
 
 // OpenSnapshot returns a view of [start, end) that includes every commit
@@ -30,8 +32,8 @@ type Snapshot struct {
 // retains overwritten rows until Close, or until the transaction timeout has
 // passed; reads then fail with ErrSnapshotExpired.
 func (c *Client) OpenSnapshot(ctx context.Context, start, end []byte, options ...TxnOption) (*Snapshot, error) {
-	timeout := c.applyOptions(options).timeout
-	if err := validateTimeout(timeout); err != nil {
+	settings := c.applyOptions(options)
+	if err := validateTimeout(settings.timeout); err != nil {
 		return nil, err
 	}
 	if err := api.ValidateRange(start, end); err != nil {
@@ -41,14 +43,17 @@ func (c *Client) OpenSnapshot(ctx context.Context, start, end []byte, options ..
 		client:  c,
 		bounds:  &api.Descriptor{Start: bytes.Clone(start), End: bytes.Clone(end)},
 		view:    readView{snapshotID: max(c.platform.GetRandom(), 1)},
-		timeout: timeout,
+		timeout: settings.timeout,
 	}
 	if api.IsBeforeEnd(start, end) {
 		spans, err := c.router.LookupRange(ctx, start, end, 0)
 		if err != nil {
 			return nil, convertResponseError(err)
 		}
-		s.spans = spans
+		if s.spans = spans; settings.renewsSnapshot {
+			// The first pins must outlast the wait for the last one.
+			s.startRenewal(ctx)
+		}
 	}
 	minClock, maxClock, err := s.pinPartitions(ctx)
 	if s.view.timestamp = maxClock; err == nil && minClock < maxClock {
@@ -67,16 +72,19 @@ func (s *Snapshot) pinPartitions(ctx context.Context) (minClock, maxClock int64,
 		return 0, 0, nil
 	}
 	minClock = math.MaxInt64
-	pin := &api.Request{
-		PinRange: &api.RangeRead{Start: s.bounds.Start, End: s.bounds.End},
-		Body:     &api.Request_Pin{Pin: &api.Pin{SnapshotId: s.view.snapshotID, TimeoutMs: api.ConvertToMilliseconds(s.timeout)}},
-	}
-	err = s.client.router.VisitRange(ctx, s.bounds.Start, s.bounds.End, pin, 0, func(call *router.Call) error {
+	err = s.client.router.VisitRange(ctx, s.bounds.Start, s.bounds.End, s.newPinRequest(), 0, func(call *router.Call) error {
 		clock := call.Response.GetTimestamp()
 		minClock, maxClock = min(minClock, clock), max(maxClock, clock)
 		return call.Err
 	})
 	return minClock, maxClock, convertResponseError(err)
+}
+
+func (s *Snapshot) newPinRequest() *api.Request {
+	return &api.Request{
+		PinRange: &api.RangeRead{Start: s.bounds.Start, End: s.bounds.End},
+		Body:     &api.Request_Pin{Pin: &api.Pin{SnapshotId: s.view.snapshotID, TimeoutMs: api.ConvertToMilliseconds(s.timeout)}},
+	}
 }
 
 // advanceClocks makes all later commits in the snapshot's range have a timestamp
@@ -138,6 +146,9 @@ func (s *Snapshot) Scan(ctx context.Context, start, end []byte) iter.Seq2[Row, e
 func (s *Snapshot) Close() {
 	if s.isClosed.Swap(true) {
 		return
+	}
+	if s.stopRenewal != nil {
+		s.stopRenewal()
 	}
 	c, unpin := s.client, newUnpinRequest(s.view.snapshotID)
 	release := pendingRelease{snapshotID: s.view.snapshotID, deadline: c.platform.GetMonotonicTime() + s.timeout}

@@ -63,6 +63,8 @@ func runConnected[Connection io.Closer](command *cobra.Command, connect func(con
 	if err != nil {
 		return err
 	}
+	// Only --timeout limits a scan.
+	config.RenewSnapshots = true
 	ctx, cancel := limitToRequestTimeout(command.Context())
 	defer cancel()
 	connection, err := connect(ctx, config)

@@ -13,15 +13,11 @@ import (
 	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/atomicfile"
 	"github.com/handoffdb/handoffdb/internal/splitkeys"
-	"github.com/handoffdb/handoffdb/internal/wait"
 )
 
-const (
-	// snapshotTimeout is how long the cluster retains overwritten rows for a backup
-	// whose process has died.
-	snapshotTimeout = 5 * time.Minute
-	renewalInterval = snapshotTimeout / 5
-)
+// snapshotTimeout is how long the cluster retains overwritten rows for a backup
+// whose process has died.
+const snapshotTimeout = 5 * time.Minute
 
 // Create writes a snapshot of all rows to a directory that is absent or empty.
 func Create(ctx context.Context, database *client.Client, cluster *admin.Admin, options Options) (*Manifest, error) {
@@ -36,12 +32,11 @@ func Create(ctx context.Context, database *client.Client, cluster *admin.Admin, 
 		m.Files[index].StartKey = routes[index].Partition.Start
 		splitKeys = append(splitKeys, string(routes[index].Partition.Start))
 	}
-	snapshot, err := database.OpenSnapshot(ctx, nil, nil, client.WithTimeout(snapshotTimeout))
+	snapshot, err := database.OpenSnapshot(ctx, nil, nil, client.WithTimeout(snapshotTimeout), client.WithRenewal())
 	if err != nil {
 		return nil, fmt.Errorf("open snapshot: %w", err)
 	}
 	defer snapshot.Close()
-	defer startRenewal(ctx, snapshot)()
 	if _, isRestoring, err := snapshot.Get(ctx, markerKey); err != nil {
 		return nil, err
 	} else if isRestoring {
@@ -84,20 +79,4 @@ func createEmptyDirectory(directory string) error {
 		return fmt.Errorf("%s holds %s, expected an empty or absent directory", directory, entries[0].Name())
 	}
 	return errors.Join(err, atomicfile.SyncDirectory(filepath.Dir(filepath.Clean(directory))))
-}
-
-// startRenewal keeps snapshot from expiring until stop is called.
-func startRenewal(ctx context.Context, snapshot *client.Snapshot) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	stopped := make(chan struct{})
-	go func() {
-		defer close(stopped)
-		for wait.Sleep(ctx, renewalInterval) == nil {
-			_ = snapshot.Renew(ctx) // If the snapshot expires, its reads fail.
-		}
-	}()
-	return func() {
-		cancel()
-		<-stopped
-	}
 }
