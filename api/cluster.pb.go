@@ -626,7 +626,10 @@ type Member struct {
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	State MemberState            `protobuf:"varint,2,opt,name=state,proto3,enum=handoffdb.MemberState" json:"state,omitempty"`
 	// The address with which the node became a member.
-	Address       string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	// With DECOMMISSIONING: the node may have been told to leave, so a cancellation is refused.
+	// It is not a state, since a build of format version 2 would take that for ACTIVE.
+	IsLeaving     bool `protobuf:"varint,4,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -680,6 +683,13 @@ func (x *Member) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *Member) GetIsLeaving() bool {
+	if x != nil {
+		return x.IsLeaving
+	}
+	return false
 }
 
 // The format versions that a node supports, both included.
@@ -2356,11 +2366,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\aupgrade\x18\x03 \x01(\v2\x19.handoffdb.ClusterUpgradeR\aupgrade\"H\n" +
 	"\x0eClusterUpgrade\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1a\n" +
-	"\blineages\x18\x02 \x03(\tR\blineages\"`\n" +
+	"\blineages\x18\x02 \x03(\tR\blineages\"\x7f\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.handoffdb.MemberStateR\x05state\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\"1\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1d\n" +
+	"\n" +
+	"is_leaving\x18\x04 \x01(\bR\tisLeaving\"1\n" +
 	"\vFormatRange\x12\x10\n" +
 	"\x03min\x18\x01 \x01(\rR\x03min\x12\x10\n" +
 	"\x03max\x18\x02 \x01(\rR\x03max\"\x8e\x01\n" +

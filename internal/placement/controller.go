@@ -160,20 +160,25 @@ func (c *controller) executeAction(ctx context.Context, action Action, observed 
 	return err
 }
 
-// removeNode lets a live node confirm that it is empty.
+// removeNode lets a live node confirm that it is empty. That cannot be undone, so it first
+// excludes a cancellation.
 func (c *controller) removeNode(ctx context.Context, nodeID uint64, isLive bool) error {
-	if isLive {
-		if err := c.cluster.RequestLeave(ctx, nodeID); err != nil {
-			return err
-		}
-	}
-	return c.cluster.UpdateMembership(ctx, func(membership *api.Membership) error {
-		// A cancellation comes too late for a node that has left.
+	err := c.cluster.UpdateMembership(ctx, func(membership *api.Membership) error {
 		member := membership.GetMember(nodeID)
-		if !isLive && !member.IsDecommissioning() {
+		if !member.IsDecommissioning() {
 			return fmt.Errorf("node %d has state %s", nodeID, member.GetState())
 		}
-		member.State = api.MemberState_MEMBER_STATE_REMOVED
+		member.IsLeaving = true
+		return nil
+	})
+	if err == nil && isLive {
+		err = c.cluster.RequestLeave(ctx, nodeID)
+	}
+	if err != nil {
+		return err
+	}
+	return c.cluster.UpdateMembership(ctx, func(membership *api.Membership) error {
+		membership.GetMember(nodeID).State = api.MemberState_MEMBER_STATE_REMOVED
 		return nil
 	})
 }
