@@ -428,7 +428,10 @@ type Request struct {
 	// Absent means all. It is not part of Pin, since a leader of format version 1 refuses a
 	// Pin with a new field.
 	PinRange *RangeRead `protobuf:"bytes,64,opt,name=pin_range,json=pinRange,proto3" json:"pin_range,omitempty"`
-	Permit   Permit     `protobuf:"varint,60,opt,name=permit,proto3,enum=handoffdb.Permit" json:"permit,omitempty"`
+	// With Split: if not 0, the run of a restore that must own the partition's fence. It is
+	// not part of Split, which is logged.
+	RestoreGeneration uint64 `protobuf:"varint,170,opt,name=restore_generation,json=restoreGeneration,proto3" json:"restore_generation,omitempty"`
+	Permit            Permit `protobuf:"varint,60,opt,name=permit,proto3,enum=handoffdb.Permit" json:"permit,omitempty"`
 	// How long the request waited in the client for that permit. Only diagnostics use it.
 	AdmissionWaitUs int64 `protobuf:"varint,70,opt,name=admission_wait_us,json=admissionWaitUs,proto3" json:"admission_wait_us,omitempty"`
 	// Types that are valid to be assigned to Body:
@@ -451,6 +454,7 @@ type Request struct {
 	//	*Request_ListTransactions
 	//	*Request_Restore
 	//	*Request_Cut
+	//	*Request_ResolveAbsent
 	//	*Request_GetRoutes
 	//	*Request_GetNodeStatus
 	//	*Request_Drain
@@ -531,6 +535,13 @@ func (x *Request) GetPinRange() *RangeRead {
 		return x.PinRange
 	}
 	return nil
+}
+
+func (x *Request) GetRestoreGeneration() uint64 {
+	if x != nil {
+		return x.RestoreGeneration
+	}
+	return 0
 }
 
 func (x *Request) GetPermit() Permit {
@@ -711,6 +722,15 @@ func (x *Request) GetCut() *Cut {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Cut); ok {
 			return x.Cut
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetResolveAbsent() *ResolveAbsent {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ResolveAbsent); ok {
+			return x.ResolveAbsent
 		}
 	}
 	return nil
@@ -902,6 +922,10 @@ type Request_Cut struct {
 	Cut *Cut `protobuf:"bytes,120,opt,name=cut,proto3,oneof"`
 }
 
+type Request_ResolveAbsent struct {
+	ResolveAbsent *ResolveAbsent `protobuf:"bytes,171,opt,name=resolve_absent,json=resolveAbsent,proto3,oneof"`
+}
+
 type Request_GetRoutes struct {
 	// Requests to the node.
 	GetRoutes *GetRoutes `protobuf:"bytes,32,opt,name=get_routes,json=getRoutes,proto3,oneof"`
@@ -987,6 +1011,8 @@ func (*Request_Restore) isRequest_Body() {}
 
 func (*Request_Cut) isRequest_Body() {}
 
+func (*Request_ResolveAbsent) isRequest_Body() {}
+
 func (*Request_GetRoutes) isRequest_Body() {}
 
 func (*Request_GetNodeStatus) isRequest_Body() {}
@@ -1052,9 +1078,11 @@ type Response struct {
 	GrantedPermitCount uint32    `protobuf:"varint,62,opt,name=granted_permit_count,json=grantedPermitCount,proto3" json:"granted_permit_count,omitempty"`
 	CutReply           *CutReply `protobuf:"bytes,120,opt,name=cut_reply,json=cutReply,proto3" json:"cut_reply,omitempty"`
 	// RestoreBoundary.source_tags, in response to a Read without keys, range or snapshot.
-	SourceTags    []uint64 `protobuf:"fixed64,121,rep,packed,name=source_tags,json=sourceTags,proto3" json:"source_tags,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SourceTags []uint64 `protobuf:"fixed64,121,rep,packed,name=source_tags,json=sourceTags,proto3" json:"source_tags,omitempty"`
+	// In response to ResolveAbsent: the partitions without a route that prepared transactions await.
+	UnknownPartitionIds []uint64 `protobuf:"varint,171,rep,packed,name=unknown_partition_ids,json=unknownPartitionIds,proto3" json:"unknown_partition_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -1251,6 +1279,13 @@ func (x *Response) GetCutReply() *CutReply {
 func (x *Response) GetSourceTags() []uint64 {
 	if x != nil {
 		return x.SourceTags
+	}
+	return nil
+}
+
+func (x *Response) GetUnknownPartitionIds() []uint64 {
+	if x != nil {
+		return x.UnknownPartitionIds
 	}
 	return nil
 }
@@ -3041,6 +3076,53 @@ func (x *ListTransactions) GetLimit() uint32 {
 	return 0
 }
 
+// ResolveAbsent lets prepared transactions end without the answers of partitions that an
+// accepted loss has erased together with their descriptors.
+type ResolveAbsent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender has confirmed that other partitions cover the key space.
+	PartitionIds  []uint64 `protobuf:"varint,1,rep,packed,name=partition_ids,json=partitionIds,proto3" json:"partition_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResolveAbsent) Reset() {
+	*x = ResolveAbsent{}
+	mi := &file_client_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResolveAbsent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResolveAbsent) ProtoMessage() {}
+
+func (x *ResolveAbsent) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResolveAbsent.ProtoReflect.Descriptor instead.
+func (*ResolveAbsent) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *ResolveAbsent) GetPartitionIds() []uint64 {
+	if x != nil {
+		return x.PartitionIds
+	}
+	return nil
+}
+
 // Answered with routes of the partitions that overlap [start, end), in key
 // order, at most MaxRoutesPerResponse. They may be stale or have gaps.
 type GetRoutes struct {
@@ -3058,7 +3140,7 @@ type GetRoutes struct {
 
 func (x *GetRoutes) Reset() {
 	*x = GetRoutes{}
-	mi := &file_client_proto_msgTypes[29]
+	mi := &file_client_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3070,7 +3152,7 @@ func (x *GetRoutes) String() string {
 func (*GetRoutes) ProtoMessage() {}
 
 func (x *GetRoutes) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[29]
+	mi := &file_client_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3083,7 +3165,7 @@ func (x *GetRoutes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutes.ProtoReflect.Descriptor instead.
 func (*GetRoutes) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{29}
+	return file_client_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetRoutes) GetStart() []byte {
@@ -3133,7 +3215,7 @@ type GetNodeStatus struct {
 
 func (x *GetNodeStatus) Reset() {
 	*x = GetNodeStatus{}
-	mi := &file_client_proto_msgTypes[30]
+	mi := &file_client_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3145,7 +3227,7 @@ func (x *GetNodeStatus) String() string {
 func (*GetNodeStatus) ProtoMessage() {}
 
 func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[30]
+	mi := &file_client_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3158,7 +3240,7 @@ func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatus.ProtoReflect.Descriptor instead.
 func (*GetNodeStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{30}
+	return file_client_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetNodeStatus) GetWithSizes() bool {
@@ -3204,7 +3286,7 @@ type Announce struct {
 
 func (x *Announce) Reset() {
 	*x = Announce{}
-	mi := &file_client_proto_msgTypes[31]
+	mi := &file_client_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3298,7 @@ func (x *Announce) String() string {
 func (*Announce) ProtoMessage() {}
 
 func (x *Announce) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[31]
+	mi := &file_client_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3311,7 @@ func (x *Announce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announce.ProtoReflect.Descriptor instead.
 func (*Announce) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{31}
+	return file_client_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Announce) GetRemovedNodeIds() []uint64 {
@@ -3271,7 +3353,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_client_proto_msgTypes[32]
+	mi := &file_client_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3283,7 +3365,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[32]
+	mi := &file_client_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3296,7 +3378,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{32}
+	return file_client_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Leave) GetNodeId() uint64 {
@@ -3316,7 +3398,7 @@ type FindSplitKey struct {
 
 func (x *FindSplitKey) Reset() {
 	*x = FindSplitKey{}
-	mi := &file_client_proto_msgTypes[33]
+	mi := &file_client_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3328,7 +3410,7 @@ func (x *FindSplitKey) String() string {
 func (*FindSplitKey) ProtoMessage() {}
 
 func (x *FindSplitKey) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[33]
+	mi := &file_client_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3341,7 +3423,7 @@ func (x *FindSplitKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindSplitKey.ProtoReflect.Descriptor instead.
 func (*FindSplitKey) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{33}
+	return file_client_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FindSplitKey) GetPartitionId() uint64 {
@@ -3362,7 +3444,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_client_proto_msgTypes[34]
+	mi := &file_client_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3374,7 +3456,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[34]
+	mi := &file_client_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3387,7 +3469,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{34}
+	return file_client_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Drain) GetEnabled() bool {
@@ -3401,14 +3483,15 @@ var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
-	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\tcut.proto\x1a\x11diagnostics.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\xf9\x0e\n" +
+	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\tcut.proto\x1a\x11diagnostics.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\xed\x0f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12)\n" +
 	"\x10range_generation\x18\x03 \x01(\x04R\x0frangeGeneration\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x0f \x01(\rR\ttimeoutMs\x121\n" +
-	"\tpin_range\x18@ \x01(\v2\x14.handoffdb.RangeReadR\bpinRange\x12)\n" +
+	"\tpin_range\x18@ \x01(\v2\x14.handoffdb.RangeReadR\bpinRange\x12.\n" +
+	"\x12restore_generation\x18\xaa\x01 \x01(\x04R\x11restoreGeneration\x12)\n" +
 	"\x06permit\x18< \x01(\x0e2\x11.handoffdb.PermitR\x06permit\x12*\n" +
 	"\x11admission_wait_us\x18F \x01(\x03R\x0fadmissionWaitUs\x12D\n" +
 	"\x0facquire_permits\x18= \x01(\v2\x19.handoffdb.AcquirePermitsH\x00R\x0eacquirePermits\x124\n" +
@@ -3430,7 +3513,8 @@ const file_client_proto_rawDesc = "" +
 	"\fmove_replica\x18\x12 \x01(\v2\x16.handoffdb.MoveReplicaH\x00R\vmoveReplica\x12J\n" +
 	"\x11list_transactions\x18\x13 \x01(\v2\x1b.handoffdb.ListTransactionsH\x00R\x10listTransactions\x12.\n" +
 	"\arestore\x18\x18 \x01(\v2\x12.handoffdb.RestoreH\x00R\arestore\x12\"\n" +
-	"\x03cut\x18x \x01(\v2\x0e.handoffdb.CutH\x00R\x03cut\x125\n" +
+	"\x03cut\x18x \x01(\v2\x0e.handoffdb.CutH\x00R\x03cut\x12B\n" +
+	"\x0eresolve_absent\x18\xab\x01 \x01(\v2\x18.handoffdb.ResolveAbsentH\x00R\rresolveAbsent\x125\n" +
 	"\n" +
 	"get_routes\x18  \x01(\v2\x14.handoffdb.GetRoutesH\x00R\tgetRoutes\x12B\n" +
 	"\x0fget_node_status\x18! \x01(\v2\x18.handoffdb.GetNodeStatusH\x00R\rgetNodeStatus\x12(\n" +
@@ -3445,7 +3529,7 @@ const file_client_proto_rawDesc = "" +
 	"acceptLoss\x12>\n" +
 	"\rlock_recovery\x186 \x01(\v2\x17.handoffdb.LockRecoveryH\x00R\flockRecovery\x124\n" +
 	"\tbootstrap\x180 \x01(\v2\x14.handoffdb.BootstrapH\x00R\tbootstrapB\x06\n" +
-	"\x04body\"\xbc\b\n" +
+	"\x04body\"\xf1\b\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.handoffdb.ErrorR\x05error\x12-\n" +
@@ -3475,7 +3559,8 @@ const file_client_proto_rawDesc = "" +
 	"\x14granted_permit_count\x18> \x01(\rR\x12grantedPermitCount\x120\n" +
 	"\tcut_reply\x18x \x01(\v2\x13.handoffdb.CutReplyR\bcutReply\x12\x1f\n" +
 	"\vsource_tags\x18y \x03(\x06R\n" +
-	"sourceTags\"a\n" +
+	"sourceTags\x123\n" +
+	"\x15unknown_partition_ids\x18\xab\x01 \x03(\x04R\x13unknownPartitionIds\"a\n" +
 	"\x0eAcquirePermits\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12#\n" +
 	"\rrefused_count\x18\x02 \x01(\rR\frefusedCount\x12\x14\n" +
@@ -3608,7 +3693,9 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"to_node_id\x18\x02 \x01(\x04R\btoNodeId\"(\n" +
 	"\x10ListTransactions\x12\x14\n" +
-	"\x05limit\x18\x01 \x01(\rR\x05limit\"{\n" +
+	"\x05limit\x18\x01 \x01(\rR\x05limit\"4\n" +
+	"\rResolveAbsent\x12#\n" +
+	"\rpartition_ids\x18\x01 \x03(\x04R\fpartitionIds\"{\n" +
 	"\tGetRoutes\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12!\n" +
@@ -3691,7 +3778,7 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_client_proto_goTypes = []any{
 	(Permit)(0),                    // 0: handoffdb.Permit
 	(ErrorCode)(0),                 // 1: handoffdb.ErrorCode
@@ -3728,29 +3815,30 @@ var file_client_proto_goTypes = []any{
 	(*Split)(nil),                  // 32: handoffdb.Split
 	(*MoveReplica)(nil),            // 33: handoffdb.MoveReplica
 	(*ListTransactions)(nil),       // 34: handoffdb.ListTransactions
-	(*GetRoutes)(nil),              // 35: handoffdb.GetRoutes
-	(*GetNodeStatus)(nil),          // 36: handoffdb.GetNodeStatus
-	(*Announce)(nil),               // 37: handoffdb.Announce
-	(*Leave)(nil),                  // 38: handoffdb.Leave
-	(*FindSplitKey)(nil),           // 39: handoffdb.FindSplitKey
-	(*Drain)(nil),                  // 40: handoffdb.Drain
-	(*Restore)(nil),                // 41: handoffdb.Restore
-	(*Cut)(nil),                    // 42: handoffdb.Cut
-	(*ResumePartition)(nil),        // 43: handoffdb.ResumePartition
-	(*AbandonVoters)(nil),          // 44: handoffdb.AbandonVoters
-	(*ListIncomplete)(nil),         // 45: handoffdb.ListIncomplete
-	(*AcceptLoss)(nil),             // 46: handoffdb.AcceptLoss
-	(*LockRecovery)(nil),           // 47: handoffdb.LockRecovery
-	(*Bootstrap)(nil),              // 48: handoffdb.Bootstrap
-	(*Route)(nil),                  // 49: handoffdb.Route
-	(*Routes)(nil),                 // 50: handoffdb.Routes
-	(*NodeStatus)(nil),             // 51: handoffdb.NodeStatus
-	(*Diagnostics)(nil),            // 52: handoffdb.Diagnostics
-	(*TransactionInfo)(nil),        // 53: handoffdb.TransactionInfo
-	(*IncompleteTransactions)(nil), // 54: handoffdb.IncompleteTransactions
-	(*BootstrapState)(nil),         // 55: handoffdb.BootstrapState
-	(*CutReply)(nil),               // 56: handoffdb.CutReply
-	(*ClusterUpgrade)(nil),         // 57: handoffdb.ClusterUpgrade
+	(*ResolveAbsent)(nil),          // 35: handoffdb.ResolveAbsent
+	(*GetRoutes)(nil),              // 36: handoffdb.GetRoutes
+	(*GetNodeStatus)(nil),          // 37: handoffdb.GetNodeStatus
+	(*Announce)(nil),               // 38: handoffdb.Announce
+	(*Leave)(nil),                  // 39: handoffdb.Leave
+	(*FindSplitKey)(nil),           // 40: handoffdb.FindSplitKey
+	(*Drain)(nil),                  // 41: handoffdb.Drain
+	(*Restore)(nil),                // 42: handoffdb.Restore
+	(*Cut)(nil),                    // 43: handoffdb.Cut
+	(*ResumePartition)(nil),        // 44: handoffdb.ResumePartition
+	(*AbandonVoters)(nil),          // 45: handoffdb.AbandonVoters
+	(*ListIncomplete)(nil),         // 46: handoffdb.ListIncomplete
+	(*AcceptLoss)(nil),             // 47: handoffdb.AcceptLoss
+	(*LockRecovery)(nil),           // 48: handoffdb.LockRecovery
+	(*Bootstrap)(nil),              // 49: handoffdb.Bootstrap
+	(*Route)(nil),                  // 50: handoffdb.Route
+	(*Routes)(nil),                 // 51: handoffdb.Routes
+	(*NodeStatus)(nil),             // 52: handoffdb.NodeStatus
+	(*Diagnostics)(nil),            // 53: handoffdb.Diagnostics
+	(*TransactionInfo)(nil),        // 54: handoffdb.TransactionInfo
+	(*IncompleteTransactions)(nil), // 55: handoffdb.IncompleteTransactions
+	(*BootstrapState)(nil),         // 56: handoffdb.BootstrapState
+	(*CutReply)(nil),               // 57: handoffdb.CutReply
+	(*ClusterUpgrade)(nil),         // 58: handoffdb.ClusterUpgrade
 }
 var file_client_proto_depIdxs = []int32{
 	15, // 0: handoffdb.Request.pin_range:type_name -> handoffdb.RangeRead
@@ -3771,55 +3859,56 @@ var file_client_proto_depIdxs = []int32{
 	32, // 15: handoffdb.Request.split:type_name -> handoffdb.Split
 	33, // 16: handoffdb.Request.move_replica:type_name -> handoffdb.MoveReplica
 	34, // 17: handoffdb.Request.list_transactions:type_name -> handoffdb.ListTransactions
-	41, // 18: handoffdb.Request.restore:type_name -> handoffdb.Restore
-	42, // 19: handoffdb.Request.cut:type_name -> handoffdb.Cut
-	35, // 20: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
-	36, // 21: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
-	40, // 22: handoffdb.Request.drain:type_name -> handoffdb.Drain
-	37, // 23: handoffdb.Request.announce:type_name -> handoffdb.Announce
-	39, // 24: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
-	38, // 25: handoffdb.Request.leave:type_name -> handoffdb.Leave
-	43, // 26: handoffdb.Request.resume_partition:type_name -> handoffdb.ResumePartition
-	44, // 27: handoffdb.Request.abandon_voters:type_name -> handoffdb.AbandonVoters
-	45, // 28: handoffdb.Request.list_incomplete:type_name -> handoffdb.ListIncomplete
-	46, // 29: handoffdb.Request.accept_loss:type_name -> handoffdb.AcceptLoss
-	47, // 30: handoffdb.Request.lock_recovery:type_name -> handoffdb.LockRecovery
-	48, // 31: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
-	10, // 32: handoffdb.Response.error:type_name -> handoffdb.Error
-	18, // 33: handoffdb.Response.result:type_name -> handoffdb.ReadResult
-	24, // 34: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
-	49, // 35: handoffdb.Response.route:type_name -> handoffdb.Route
-	9,  // 36: handoffdb.Response.busy_key:type_name -> handoffdb.BusyKey
-	50, // 37: handoffdb.Response.routes:type_name -> handoffdb.Routes
-	51, // 38: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
-	52, // 39: handoffdb.Response.diagnostics:type_name -> handoffdb.Diagnostics
-	53, // 40: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
-	54, // 41: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
-	55, // 42: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
-	56, // 43: handoffdb.Response.cut_reply:type_name -> handoffdb.CutReply
-	1,  // 44: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
-	49, // 45: handoffdb.Error.route:type_name -> handoffdb.Route
-	2,  // 46: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
-	3,  // 47: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
-	16, // 48: handoffdb.ReadResult.values:type_name -> handoffdb.Value
-	17, // 49: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
-	11, // 50: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
-	12, // 51: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
-	14, // 52: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
-	15, // 53: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
-	11, // 54: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
-	13, // 55: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
-	12, // 56: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
-	24, // 57: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
-	4,  // 58: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
-	5,  // 59: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
-	15, // 60: handoffdb.Read.range:type_name -> handoffdb.RangeRead
-	57, // 61: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	42, // 18: handoffdb.Request.restore:type_name -> handoffdb.Restore
+	43, // 19: handoffdb.Request.cut:type_name -> handoffdb.Cut
+	35, // 20: handoffdb.Request.resolve_absent:type_name -> handoffdb.ResolveAbsent
+	36, // 21: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
+	37, // 22: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
+	41, // 23: handoffdb.Request.drain:type_name -> handoffdb.Drain
+	38, // 24: handoffdb.Request.announce:type_name -> handoffdb.Announce
+	40, // 25: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
+	39, // 26: handoffdb.Request.leave:type_name -> handoffdb.Leave
+	44, // 27: handoffdb.Request.resume_partition:type_name -> handoffdb.ResumePartition
+	45, // 28: handoffdb.Request.abandon_voters:type_name -> handoffdb.AbandonVoters
+	46, // 29: handoffdb.Request.list_incomplete:type_name -> handoffdb.ListIncomplete
+	47, // 30: handoffdb.Request.accept_loss:type_name -> handoffdb.AcceptLoss
+	48, // 31: handoffdb.Request.lock_recovery:type_name -> handoffdb.LockRecovery
+	49, // 32: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
+	10, // 33: handoffdb.Response.error:type_name -> handoffdb.Error
+	18, // 34: handoffdb.Response.result:type_name -> handoffdb.ReadResult
+	24, // 35: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
+	50, // 36: handoffdb.Response.route:type_name -> handoffdb.Route
+	9,  // 37: handoffdb.Response.busy_key:type_name -> handoffdb.BusyKey
+	51, // 38: handoffdb.Response.routes:type_name -> handoffdb.Routes
+	52, // 39: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
+	53, // 40: handoffdb.Response.diagnostics:type_name -> handoffdb.Diagnostics
+	54, // 41: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
+	55, // 42: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
+	56, // 43: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
+	57, // 44: handoffdb.Response.cut_reply:type_name -> handoffdb.CutReply
+	1,  // 45: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
+	50, // 46: handoffdb.Error.route:type_name -> handoffdb.Route
+	2,  // 47: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
+	3,  // 48: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
+	16, // 49: handoffdb.ReadResult.values:type_name -> handoffdb.Value
+	17, // 50: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
+	11, // 51: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
+	12, // 52: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
+	14, // 53: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
+	15, // 54: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
+	11, // 55: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
+	13, // 56: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
+	12, // 57: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
+	24, // 58: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
+	4,  // 59: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
+	5,  // 60: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
+	15, // 61: handoffdb.Read.range:type_name -> handoffdb.RangeRead
+	58, // 62: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -3851,6 +3940,7 @@ func file_client_proto_init() {
 		(*Request_ListTransactions)(nil),
 		(*Request_Restore)(nil),
 		(*Request_Cut)(nil),
+		(*Request_ResolveAbsent)(nil),
 		(*Request_GetRoutes)(nil),
 		(*Request_GetNodeStatus)(nil),
 		(*Request_Drain)(nil),
@@ -3871,7 +3961,7 @@ func file_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
