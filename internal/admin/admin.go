@@ -34,6 +34,8 @@ const (
 type Admin struct {
 	platform platform.Platform
 	router   *router.Router
+	// metadataTimeout bounds one request to the metadata partition. 0 is unlimited.
+	metadataTimeout time.Duration
 }
 
 // Connect contacts the cluster at config.Endpoints.
@@ -42,7 +44,13 @@ func Connect(ctx context.Context, config client.Config) (*Admin, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Admin{platform.FromContext(ctx), routes}, nil
+	return &Admin{platform.FromContext(ctx), routes, metadataTimeout}, nil
+}
+
+// WithMetadataTimeout returns an Admin with the same connections, whose requests to the metadata
+// partition fail after timeout. 0 is unlimited.
+func (a *Admin) WithMetadataTimeout(timeout time.Duration) *Admin {
+	return &Admin{a.platform, a.router, timeout}
 }
 
 // GetClusterIdentity returns the identity of the cluster, or "" at format version 1.
@@ -103,6 +111,11 @@ func (a *Admin) TransferLeader(ctx context.Context, partitionID, nodeID uint64) 
 // SplitPartition makes key the start of a partition, if it is not already, and returns
 // that partition's route once it serves. It needs the metadata group.
 func (a *Admin) SplitPartition(ctx context.Context, key []byte) (*api.Route, error) {
+	return a.SplitUnderFence(ctx, 0, key)
+}
+
+// SplitUnderFence is SplitPartition for a partition that generation has fenced, or for any if that is 0.
+func (a *Admin) SplitUnderFence(ctx context.Context, generation uint64, key []byte) (*api.Route, error) {
 	route, err := a.LocateKey(ctx, key)
 	if err != nil || bytes.Equal(route.Partition.Start, key) {
 		return route, err
@@ -112,8 +125,9 @@ func (a *Admin) SplitPartition(ctx context.Context, key []byte) (*api.Route, err
 		return nil, err
 	}
 	_, err = a.callForRoute(ctx, &api.Request{
-		PartitionId: route.Partition.Id,
-		Body:        &api.Request_Split{Split: &api.Split{Key: key, ChildId: childID}},
+		PartitionId:       route.Partition.Id,
+		RestoreGeneration: generation,
+		Body:              &api.Request_Split{Split: &api.Split{Key: key, ChildId: childID}},
 	})
 	if err != nil {
 		return nil, err
@@ -191,16 +205,9 @@ func (a *Admin) callForRoute(ctx context.Context, request *api.Request) (*api.Ro
 // ListTransactions returns up to limit of the oldest transactions of each partition
 // that has a leader, ordered by age. A transaction appears once per participant.
 func (a *Admin) ListTransactions(ctx context.Context, limit uint32) ([]*api.TransactionInfo, error) {
-	// Only Locate reveals a split that the cache has missed.
-	if _, err := a.ListPartitions(ctx); err != nil {
-		return nil, err
-	}
 	var transactions []*api.TransactionInfo
 	request := &api.Request{Body: &api.Request_ListTransactions{ListTransactions: &api.ListTransactions{Limit: limit}}}
-	err := a.router.VisitRange(ctx, nil, nil, request, leaderTimeout, func(call *router.Call) error {
-		if errors.Is(call.Err, router.ErrDeadline) {
-			return nil
-		}
+	err := a.visitLeaders(ctx, request, func(call *router.Call) error {
 		transactions = append(transactions, call.Response.GetTransactions()...)
 		return call.Err
 	})
@@ -211,6 +218,30 @@ func (a *Admin) ListTransactions(ctx context.Context, limit uint32) ([]*api.Tran
 		return cmp.Or(bytes.Compare(a.Id, b.Id), cmp.Compare(a.PartitionId, b.PartitionId))
 	})
 	return transactions, nil
+}
+
+// visitLeaders sends request to every user partition that has a leader. It skips the others,
+// each of which would occupy one of the parallel calls for leaderTimeout.
+func (a *Admin) visitLeaders(ctx context.Context, request *api.Request, visit func(*router.Call) error) error {
+	nodes, err := a.ListNodes(ctx)
+	if err != nil {
+		return err
+	}
+	s, leaders, err := a.surveyLeaders(ctx, nodes, &api.GetNodeStatus{})
+	if err != nil {
+		return err
+	}
+	// This fills the cache, from which the calls take their routes.
+	if _, err := a.router.LookupRange(ctx, nil, nil, 0); err != nil {
+		return err
+	}
+	spans := slices.DeleteFunc(s.listPartitions(), func(span *api.Descriptor) bool { return span.Id == api.MetadataPartitionID || leaders[span.Id] == nil })
+	return a.router.VisitSpans(ctx, spans, nil, nil, request, leaderTimeout, func(call *router.Call) error {
+		if errors.Is(call.Err, router.ErrDeadline) {
+			return nil
+		}
+		return visit(call)
+	})
 }
 
 // ListNodes returns the members of the cluster, ordered by ID.

@@ -92,11 +92,16 @@ func (a *Admin) CountMetadataResumptions(ctx context.Context) (uint64, error) {
 	return response.GetRoute().GetPartition().GetResumptionCount(), err
 }
 
-// reservePartitionIDs keeps allocatePartitionID from returning the IDs up to lastID.
+// reservePartitionIDs keeps allocatePartitionID from returning the IDs up to lastID. It also
+// stores the start of the current block, which a build of format version 2 does not derive.
 func (a *Admin) reservePartitionIDs(ctx context.Context, lastID uint64) error {
+	resumptionCount, err := a.CountMetadataResumptions(ctx)
+	if err != nil {
+		return err
+	}
 	return a.updateMetadata(ctx, partitionIDKey, func(stored *api.Value) ([]byte, error) {
 		allocatedID, _ := binary.Uvarint(stored.Value)
-		return binary.AppendUvarint(nil, max(allocatedID, lastID)), nil
+		return binary.AppendUvarint(nil, max(allocatedID, lastID, resumptionCount*partitionIDsPerResumption)), nil
 	})
 }
 
@@ -167,7 +172,11 @@ func (a *Admin) newSwapRequest(key []byte, stored *api.Value, value []byte) *api
 func (a *Admin) callMetadata(ctx context.Context, request *api.Request) (*api.Response, error) {
 	// The metadata partition never splits.
 	request.PartitionId, request.RangeGeneration = api.MetadataPartitionID, 1
-	response, err := a.router.Call(ctx, request, a.platform.GetMonotonicTime()+metadataTimeout)
+	var deadline time.Duration
+	if a.metadataTimeout != 0 {
+		deadline = a.platform.GetMonotonicTime() + a.metadataTimeout
+	}
+	response, err := a.router.Call(ctx, request, deadline)
 	if err != nil && router.GetErrorCode(err) == api.ErrorCode_ERROR_CODE_UNSPECIFIED {
 		voters := a.router.GetRoute(api.MetadataPartitionID).Partition.GetVoters()
 		return nil, fmt.Errorf("the metadata group, which needs a majority of nodes %v, is unavailable: %w", voters, err)

@@ -36,10 +36,25 @@ func (a *Admin) GetOverview(ctx context.Context, query *api.GetNodeStatus) (*Ove
 	if err != nil {
 		return nil, err
 	}
+	s, leaders, err := a.surveyLeaders(ctx, nodes, query)
+	if err != nil {
+		return nil, err
+	}
+	if leader := leaders[api.MetadataPartitionID]; leader != nil && leader.CommitBlocker == "" {
+		nodes = a.addUnlistedMembers(ctx, s, nodes)
+	}
+	if a.addUnreportedPartitions(ctx, s); ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	return s.buildOverview(nodes, leaders), nil
+}
+
+// surveyLeaders also returns the report of each partition's leader, by partition ID.
+func (a *Admin) surveyLeaders(ctx context.Context, nodes []*api.NodeInfo, query *api.GetNodeStatus) (*survey, map[uint64]*api.ReplicaStatus, error) {
 	deadline := a.platform.GetMonotonicTime() + leaderTimeout
 	s, err := a.queryNodes(ctx, listNodeIDs(nodes), query)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	// A survey is not atomic, so it can miss both leaders of a switch. A partition keeps
 	// the first leader that is found, or a cluster with constant switches would never settle.
@@ -50,18 +65,15 @@ func (a *Admin) GetOverview(ctx context.Context, query *api.GetNodeStatus) (*Ove
 			break
 		}
 		if err := a.platform.Sleep(ctx, electionPollInterval); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		newer, err := a.queryNodes(ctx, nodeIDs, query)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		s.merge(newer)
 	}
-	if a.addUnreportedPartitions(ctx, s); ctx.Err() != nil {
-		return nil, ctx.Err()
-	}
-	return s.buildOverview(nodes, leaders), nil
+	return s, leaders, nil
 }
 
 // addUnreportedPartitions adds the partitions of which no replica has answered. What a

@@ -89,6 +89,11 @@ func (r *Router) VisitRange(ctx context.Context, start, end []byte, request *api
 	if err != nil {
 		return err
 	}
+	return r.VisitSpans(ctx, spans, start, end, request, callTimeout, visit)
+}
+
+// VisitSpans is VisitRange for some of the spans that overlap [start, end).
+func (r *Router) VisitSpans(ctx context.Context, spans []*api.Descriptor, start, end []byte, request *api.Request, callTimeout time.Duration, visit func(*Call) error) error {
 	batch := r.NewBatch()
 	defer batch.Close()
 	batch.SetCallerDeadline(ctx)
