@@ -17,6 +17,7 @@ const deleteParallelism = 4
 // applications. It keeps the rows of a restore that has begun to admit them, or whose state is
 // unknown. It returns the final state, and continues if it is called again after an interruption.
 func Abandon(ctx context.Context, cluster *admin.Admin) (*State, error) {
+	cluster = cluster.WithMetadataTimeout(0)
 	previous, err := GetState(ctx, cluster)
 	if err != nil {
 		return nil, err

@@ -37,7 +37,7 @@ func Restore(ctx context.Context, cluster *admin.Admin, shouldSplit bool, option
 	if err != nil {
 		return nil, err
 	}
-	r := &restoreRun{run: run{cluster: cluster}, Options: options, manifest: m, shouldSplit: shouldSplit}
+	r := &restoreRun{run: run{cluster: cluster.WithMetadataTimeout(0)}, Options: options, manifest: m, shouldSplit: shouldSplit}
 	if err := r.claimCluster(ctx); err != nil {
 		return nil, err
 	}
@@ -199,7 +199,7 @@ func (r *restoreRun) fillCluster(ctx context.Context) error {
 		return err
 	}
 	if r.shouldSplit {
-		if err := splitPartitions(ctx, r.cluster, m.Files[1:], r.Progress.startPhase("splitting", len(m.Files)-1), r.Parallelism); err != nil {
+		if err := r.splitPartitions(ctx, m.Files[1:], r.Progress.startPhase("splitting", len(m.Files)-1), r.Parallelism); err != nil {
 			return err
 		}
 	}

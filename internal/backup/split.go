@@ -8,19 +8,18 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/router"
 )
 
 const (
-	// splitTimeout outlasts the move of an empty replica.
-	splitTimeout       = time.Minute
+	// maxSplitRefusals take a minute, which outlasts the move of an empty replica.
+	maxSplitRefusals   = 1200
 	splitRetryInterval = 50 * time.Millisecond
 )
 
 // splitPartitions makes a partition start at each of files. It bisects them, so
 // concurrent splits are on different partitions.
-func splitPartitions(ctx context.Context, cluster *admin.Admin, files []File, progress *phase, parallelism int) error {
+func (r *run) splitPartitions(ctx context.Context, files []File, progress *phase, parallelism int) error {
 	for sections := [][]File{files}; len(sections) > 0; {
 		var halves [][]File
 		group, ctx := errgroup.WithContext(ctx)
@@ -33,7 +32,7 @@ func splitPartitions(ctx context.Context, cluster *admin.Admin, files []File, pr
 			halves = append(halves, section[:middle], section[middle+1:])
 			group.Go(func() error {
 				defer progress.doneFileCount.Add(1)
-				return splitAtKey(ctx, cluster, section[middle].StartKey)
+				return r.splitAtKey(ctx, section[middle].StartKey)
 			})
 		}
 		if err := group.Wait(); err != nil {
@@ -44,15 +43,19 @@ func splitPartitions(ctx context.Context, cluster *admin.Admin, files []File, pr
 	return nil
 }
 
-func splitAtKey(ctx context.Context, cluster *admin.Admin, key []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, splitTimeout)
-	defer cancel()
-	for ; ; time.Sleep(splitRetryInterval) {
-		// A partition refuses a split while its leader or a replica moves.
-		if _, err := cluster.SplitPartition(ctx, key); err == nil {
+func (r *run) splitAtKey(ctx context.Context, key []byte) error {
+	for refusalCount := 0; ; refusalCount++ {
+		// A partition refuses a split while its leader or a replica moves, and after another run's takeover.
+		if _, err := r.cluster.SplitUnderFence(ctx, r.record.Generation, key); err == nil {
 			return nil
-		} else if router.GetErrorCode(err) != api.ErrorCode_ERROR_CODE_REFUSED {
+		} else if router.GetErrorCode(err) != api.ErrorCode_ERROR_CODE_REFUSED || refusalCount == maxSplitRefusals {
 			return fmt.Errorf("split at key %.64q: %w", key, err)
 		}
+		if record, err := r.cluster.GetRestoreRecord(ctx); err != nil {
+			return err
+		} else if record.Generation != r.record.Generation {
+			return errSuperseded
+		}
+		time.Sleep(splitRetryInterval)
 	}
 }

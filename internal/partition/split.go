@@ -25,6 +25,8 @@ type pendingSplit struct {
 	startTime         time.Duration
 	isHoldingPrepares bool
 	isProposed        bool
+	// restoreGeneration is that of the request.
+	restoreGeneration uint64
 }
 
 func (l *leader) handleSplit(c *call, split *api.Split) {
@@ -42,7 +44,7 @@ func (l *leader) handleSplit(c *call, split *api.Split) {
 	case !l.canChangeMembership() || l.switcher.isActive():
 		refuseCall(c, "partition %d is changing its leader, range or replicas", l.id)
 	default:
-		l.split = &pendingSplit{split: split, call: c, startTime: l.host.Loop.Now()}
+		l.split = &pendingSplit{split: split, call: c, startTime: l.host.Loop.Now(), restoreGeneration: c.request.RestoreGeneration}
 		l.markDirty()
 	}
 }
@@ -52,6 +54,11 @@ func (l *leader) handleSplit(c *call, split *api.Split) {
 func (l *leader) advanceSplit() {
 	pending := l.split
 	if l.isFrozen() {
+		return
+	}
+	if generation := pending.restoreGeneration; generation != 0 && !l.manager.IsFencedBy(generation) {
+		refuseCall(pending.call, "run %d of the restore does not own the fence of partition %d", generation, l.id)
+		l.endSplit()
 		return
 	}
 	if !l.switcher.isActive() && !l.manager.IsTooLargeToSplit() && l.manager.GetUncopiedBytes() > l.host.Settings.BulkBytes {

@@ -49,7 +49,7 @@ func (m *Manager) handleRestore(call Call, restore *api.Restore) {
 	}
 	current := m.getRestoreState()
 	isCurrent := restore.Generation == current.GetGeneration()
-	isLater, ownsFence := restore.Generation > current.GetGeneration(), isCurrent && current.GetIsFenced()
+	isLater, ownsFence := restore.Generation > current.GetGeneration(), m.IsFencedBy(restore.Generation)
 	switch {
 	case restore.GetFence().GetBoundary().GetStartTime() > 0 && isLater && !current.GetIsFenced():
 		// That run relies on an earlier fence to have kept all applications out.
@@ -144,4 +144,10 @@ func (m *Manager) proposeRestoreWrites(call Call, batch *api.RestoreWrites) {
 		return
 	}
 	m.propose(&api.Command{Body: &api.Command_RestoreRows{RestoreRows: record}}, func(storage.Effects) { call.Respond(&api.Response{}) })
+}
+
+// IsFencedBy reports whether the run with generation owns the fence after all proposals so far.
+func (m *Manager) IsFencedBy(generation uint64) bool {
+	current := m.getRestoreState()
+	return current.GetIsFenced() && current.GetGeneration() == generation
 }
