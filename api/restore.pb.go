@@ -553,9 +553,11 @@ type RestoreRecord struct {
 	// Set once the rows are written and verified.
 	IsComplete bool `protobuf:"varint,6,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// RestoreBoundary.source_tags.
-	SourceTags    []uint64 `protobuf:"fixed64,20,rep,packed,name=source_tags,json=sourceTags,proto3" json:"source_tags,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SourceTags []uint64 `protobuf:"fixed64,20,rep,packed,name=source_tags,json=sourceTags,proto3" json:"source_tags,omitempty"`
+	// The number of the metadata partition's latest resumption that is known not to have turned back this record.
+	ConfirmedResumptionCount uint64 `protobuf:"varint,21,opt,name=confirmed_resumption_count,json=confirmedResumptionCount,proto3" json:"confirmed_resumption_count,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *RestoreRecord) Reset() {
@@ -637,6 +639,13 @@ func (x *RestoreRecord) GetSourceTags() []uint64 {
 	return nil
 }
 
+func (x *RestoreRecord) GetConfirmedResumptionCount() uint64 {
+	if x != nil {
+		return x.ConfirmedResumptionCount
+	}
+	return 0
+}
+
 var File_restore_proto protoreflect.FileDescriptor
 
 const file_restore_proto_rawDesc = "" +
@@ -673,7 +682,7 @@ const file_restore_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x1b\n" +
 	"\tis_fenced\x18\x02 \x01(\bR\bisFenced\x126\n" +
-	"\bboundary\x18\x03 \x01(\v2\x1a.handoffdb.RestoreBoundaryR\bboundary\"\x8f\x02\n" +
+	"\bboundary\x18\x03 \x01(\v2\x1a.handoffdb.RestoreBoundaryR\bboundary\"\xcd\x02\n" +
 	"\rRestoreRecord\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -686,7 +695,8 @@ const file_restore_proto_rawDesc = "" +
 	"\vis_complete\x18\x06 \x01(\bR\n" +
 	"isComplete\x12\x1f\n" +
 	"\vsource_tags\x18\x14 \x03(\x06R\n" +
-	"sourceTags*\x94\x01\n" +
+	"sourceTags\x12<\n" +
+	"\x1aconfirmed_resumption_count\x18\x15 \x01(\x04R\x18confirmedResumptionCount*\x94\x01\n" +
 	"\fRestorePhase\x12\x16\n" +
 	"\x12RESTORE_PHASE_NONE\x10\x00\x12\x1a\n" +
 	"\x16RESTORE_PHASE_CHECKING\x10\x01\x12\x19\n" +

@@ -492,6 +492,13 @@ func (m *RestoreRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfirmedResumptionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedResumptionCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if len(m.SourceTags) > 0 {
 		for iNdEx := len(m.SourceTags) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -750,6 +757,9 @@ func (m *RestoreRecord) SizeVT() (n int) {
 	}
 	if len(m.SourceTags) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SourceTags)*8)) + len(m.SourceTags)*8
+	}
+	if m.ConfirmedResumptionCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmedResumptionCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1885,6 +1895,25 @@ func (m *RestoreRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SourceTags", wireType)
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedResumptionCount", wireType)
+			}
+			m.ConfirmedResumptionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedResumptionCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -3030,6 +3059,25 @@ func (m *RestoreRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SourceTags", wireType)
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedResumptionCount", wireType)
+			}
+			m.ConfirmedResumptionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedResumptionCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

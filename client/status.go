@@ -63,12 +63,19 @@ func (c *Client) queryStatus(ctx context.Context, id TransactionID, settle bool)
 		return "", newInvalidError("transaction ID %s names no home partition", id)
 	}
 	outcome, err := c.queryOutcome(ctx, id, settle, 0)
-	if tag := c.getTransactionTag(); errors.Is(err, router.ErrAbsentPartition) && tag != 0 && !tag.Matches(id) {
+	if errors.Is(err, router.ErrAbsentPartition) && c.mayHaveHadHome(ctx, id) {
 		return StatusExpired, nil
 	} else if err != nil {
 		return "", err
 	}
 	return statusByState[outcome.State], nil
+}
+
+// mayHaveHadHome reports whether the absent home of id may have existed in another cluster,
+// or in this one before an accepted loss.
+func (c *Client) mayHaveHadHome(ctx context.Context, id TransactionID) bool {
+	tag := c.getTransactionTag()
+	return tag != 0 && !tag.Matches(id) || c.router.FindResumedPartition(ctx)
 }
 
 func (c *Client) getTransactionTag() api.TransactionTag {

@@ -49,6 +49,11 @@ func newRecoverCommand() *cobra.Command {
 					err = errors.New("nothing was changed: acknowledged commits may be lost, which needs --accept-loss")
 				} else if isConfirmed || acceptsLoss {
 					err = cluster.RecoverPartitions(ctx, plan)
+				} else {
+					err = plan.CheckComplete()
+				}
+				if err != nil && len(plan.Partitions) == 0 {
+					return err
 				}
 				// A resumed partition is in no later report, so this one follows a failure too.
 				report := newRecoveryReport(plan, (isConfirmed || acceptsLoss) && err == nil)

@@ -58,6 +58,11 @@ func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error
 			return err
 		}
 	}
+	if metadata := plan.findResumption(api.MetadataPartitionID); metadata != nil && !metadata.HasLoss() {
+		if err := a.confirmRestoreRecord(ctx, metadata.Partition.GetResumptionCount()); err != nil {
+			return err
+		}
+	}
 	for _, recovery := range deferred {
 		if err := a.replaceProvisionalIDs(ctx, recovery); err != nil {
 			return err
@@ -75,6 +80,13 @@ func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error
 		if err != nil {
 			return err
 		}
+	}
+	if len(plan.undecidedIDs) > 0 {
+		return plan.CheckComplete()
+	}
+	isResumed := func(partition *api.Descriptor) bool { return partition.GetResumptionCount() > 0 }
+	if plan.HasLoss() || slices.ContainsFunc(plan.survey.listPartitions(), isResumed) {
+		return a.resolveAbsentPartitions(ctx)
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/transport"
 )
 
 // recoveryFormatVersion is the first format version whose builds report their logs, and
@@ -37,6 +38,8 @@ type RecoveryPlan struct {
 	unconfirmed []*IncompleteTransaction
 	survey      *survey
 	lostNodeIDs []uint64
+	// undecidedIDs are the partitions whose voters have yet to find out whether they have lost data.
+	undecidedIDs []uint64
 	// purgedBefore is the highest of the partitions whose records were read.
 	purgedBefore int64
 }
@@ -74,7 +77,8 @@ func (p *PartitionRecovery) HasLoss() bool { return len(p.LostVoters) > 0 }
 func (a *Admin) PlanRecovery(ctx context.Context, lostNodeIDs []uint64) (*RecoveryPlan, error) {
 	for deadline := a.platform.GetMonotonicTime() + planTimeout; ; {
 		plan, err := a.buildRecoveryPlan(ctx, lostNodeIDs)
-		if !errors.Is(err, errUnsettled) || a.platform.GetMonotonicTime() >= deadline || a.platform.Sleep(ctx, planRetryInterval) != nil {
+		isUnsettled := errors.Is(err, errUnsettled) || err == nil && len(plan.undecidedIDs) > 0
+		if !isUnsettled || a.platform.GetMonotonicTime() >= deadline || a.platform.Sleep(ctx, planRetryInterval) != nil {
 			return plan, err
 		}
 	}
@@ -114,8 +118,12 @@ func (a *Admin) buildRecoveryPlan(ctx context.Context, lostNodeIDs []uint64) (*R
 			partition.End = nextStart
 			partition.RangeGeneration++
 		}
+		plannedCount := len(plan.Partitions)
 		if err := plan.addPartition(partition); err != nil {
 			return nil, fmt.Errorf("partition %d: %w", partition.Id, err)
+		}
+		if len(plan.Partitions) == plannedCount && s.isUndecided(partition) {
+			plan.undecidedIDs = append(plan.undecidedIDs, partition.Id)
 		}
 		if !bytes.Equal(partition.End, nextStart) {
 			plan.addUnknownChild(partition, nextStart)
@@ -130,6 +138,32 @@ func (a *Admin) buildRecoveryPlan(ctx context.Context, lostNodeIDs []uint64) (*R
 		}
 	}
 	return plan, nil
+}
+
+// isUndecided reports whether the voters of partition all run, lack a recovered majority, and
+// are still comparing their logs. They report a loss only after that.
+func (s *survey) isUndecided(partition *api.Descriptor) bool {
+	var recoveredCount, pendingCount int
+	for _, nodeID := range partition.Voters {
+		switch replica := s.replicas[partition.Id][nodeID]; {
+		case s.nodes[nodeID] == nil && !transport.IsWaiting(s.failures[nodeID]):
+			return false
+		case replica != nil && replica.State != api.ReplicaState_REPLICA_STATE_RECOVERING:
+			recoveredCount++
+		case replica.GetRoute().GetLeaderId() == 0:
+			pendingCount++
+		}
+	}
+	return pendingCount > 0 && recoveredCount <= len(partition.Voters)/2
+}
+
+// CheckComplete returns an error if partitions outside the plan may need a recovery too.
+func (p *RecoveryPlan) CheckComplete() error {
+	if len(p.undecidedIDs) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the voters of %d partitions, such as partition %d, have not yet reported whether they have lost data: %w",
+		len(p.undecidedIDs), p.undecidedIDs[0], errUnsettled)
 }
 
 // checkAllNodesAnswer refuses a loss whose report could miss the records on a silent node.

@@ -38,6 +38,18 @@ func (a *Admin) UpdateRestoreRecord(ctx context.Context, change func(*api.Restor
 	})
 }
 
+// confirmRestoreRecord records that the resumption of the metadata partition after previousCount
+// earlier ones has lost no commit.
+func (a *Admin) confirmRestoreRecord(ctx context.Context, previousCount uint64) error {
+	_, err := a.UpdateRestoreRecord(ctx, func(record *api.RestoreRecord) error {
+		if record.IsCurrentAfter(previousCount) {
+			record.ConfirmedResumptionCount = max(record.ConfirmedResumptionCount, previousCount+1)
+		}
+		return nil
+	})
+	return err
+}
+
 // BroadcastRestore executes a fence or a lift on every user partition.
 func (a *Admin) BroadcastRestore(ctx context.Context, restore *api.Restore) error {
 	request := &api.Request{Body: &api.Request_Restore{Restore: restore}}

@@ -56,8 +56,7 @@ func compareWithFences(ctx context.Context, cluster *admin.Admin, stored *api.Re
 	if err != nil {
 		return nil, err
 	}
-	precedesResumption := stored.Generation < state.lastGeneration
-	isConfirmed := !precedesResumption
+	isConfirmed := stored.IsCurrentAfter(resumptionCount)
 	switch stored.Phase {
 	case api.RestorePhase_RESTORE_PHASE_NONE:
 		isConfirmed = fencedCount == 0

@@ -27,7 +27,7 @@ func classifyRequest(request *api.Request) eventloop.Class {
 		if body.Status.GetSettle() {
 			return eventloop.ClassBulk
 		}
-	case *api.Request_ListTransactions, *api.Request_Restore:
+	case *api.Request_ListTransactions, *api.Request_Restore, *api.Request_ResolveAbsent:
 		return eventloop.ClassBulk
 	default:
 		return eventloop.ClassUrgent

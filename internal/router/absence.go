@@ -41,3 +41,13 @@ func (r *Router) confirmRanges(ctx context.Context) error {
 	request := &api.Request{Body: &api.Request_Read{Read: &api.Read{}}}
 	return r.VisitRange(ctx, nil, nil, request, rangeConfirmationTimeout, func(call *Call) error { return call.Err })
 }
+
+// FindResumedPartition reports whether the leader of a user partition shows a resumption by an operator.
+func (r *Router) FindResumedPartition(ctx context.Context) (isFound bool) {
+	// A failed call shows none.
+	_ = r.VisitRange(ctx, nil, nil, NewLocateRequest(0), rangeConfirmationTimeout, func(call *Call) error {
+		isFound = isFound || call.Response.GetRoute().GetPartition().GetResumptionCount() > 0
+		return nil
+	})
+	return isFound
+}

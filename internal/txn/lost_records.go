@@ -1,6 +1,10 @@
 package txn
 
-import "github.com/handoffdb/handoffdb/api"
+import (
+	"slices"
+
+	"github.com/handoffdb/handoffdb/api"
+)
 
 // After an operator has accepted the loss of a partition's data, the absence of an earlier
 // transaction's record there proves nothing. It may have been acknowledged as committed,
@@ -21,4 +25,23 @@ func (m *Manager) countLostRecord(c *context, round *resolution) {
 	}
 	round.hasLostRecord = true
 	m.countPrepared(c, round, &api.Outcome{})
+}
+
+// handleResolveAbsent lets the next rounds count the records of absent partitions as lost.
+// A missing route alone proves nothing to a partition that has lost no data.
+func (m *Manager) handleResolveAbsent(call Call, request *api.ResolveAbsent) {
+	m.absentIDs = request.GetPartitionIds()
+	var unknownIDs []uint64
+	for _, c := range m.contexts.Members() {
+		if c.state != statePrepared {
+			continue
+		}
+		awaitedIDs := append([]uint64{c.ID.HomePartitionID()}, c.participants...)
+		if c.resolution != nil {
+			awaitedIDs = append(awaitedIDs, c.resolution.participants...)
+		}
+		unknownIDs = append(unknownIDs, m.listUnknownPartitions(awaitedIDs)...)
+	}
+	slices.Sort(unknownIDs)
+	call.Respond(&api.Response{UnknownPartitionIds: slices.Compact(unknownIDs)})
 }

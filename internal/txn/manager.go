@@ -178,6 +178,8 @@ type Manager struct {
 
 	// proposedRestore is the latest that this Manager has proposed, or nil.
 	proposedRestore *api.RestoreState
+	// absentIDs holds the partitions of the latest ResolveAbsent.
+	absentIDs []uint64
 
 	sweepTime time.Duration
 	cleanup   cleanupState
@@ -261,6 +263,8 @@ func (m *Manager) Handle(call Call) {
 		m.handleCheckFinished(call, body.CheckFinished)
 	case *api.Request_ListTransactions:
 		m.handleListTransactions(call, body.ListTransactions)
+	case *api.Request_ResolveAbsent:
+		m.handleResolveAbsent(call, body.ResolveAbsent)
 	case *api.Request_Restore:
 		m.handleRestore(call, body.Restore)
 	default:

@@ -125,7 +125,7 @@ func (m *Manager) startRound(c *context, shouldSettle, isConflict bool) {
 
 func (m *Manager) queryStatus(c *context, round *resolution, partitionID uint64) {
 	// The loss may include the split that created the partition.
-	if m.precedesLoss(c.ID) && !m.replica.IsKnownPartition(partitionID) {
+	if (m.precedesLoss(c.ID) || slices.Contains(m.absentIDs, partitionID)) && !m.replica.IsKnownPartition(partitionID) {
 		m.countLostRecord(c, round)
 		return
 	}
