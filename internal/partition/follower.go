@@ -36,7 +36,9 @@ type follower struct {
 	quietTickCount int
 	// needsHeartbeat is set until the follower answers a heartbeat.
 	needsHeartbeat bool
-	poll           followerPoll
+	// isRecovering is set from a recovery probe until the next answer. The follower acknowledges nothing meanwhile.
+	isRecovering bool
+	poll         followerPoll
 
 	// nextIndex is the first entry to send. Invariant: matchIndex < nextIndex.
 	nextIndex uint64
@@ -78,7 +80,7 @@ func (f *follower) releaseAppends(count int) {
 // handleResponse processes an answer of the current term to an append or a heartbeat.
 func (f *follower) handleResponse(response *pb.Message, appliedIndex uint64, now time.Duration) {
 	previousMatchIndex, previousAppliedIndex := f.matchIndex, f.appliedIndex
-	f.appliedIndex, f.hasResponded = appliedIndex, true
+	f.appliedIndex, f.hasResponded, f.isRecovering = appliedIndex, true, false
 	f.responseCount++
 	switch {
 	case response.GetType() == pb.MsgHeartbeatResp:

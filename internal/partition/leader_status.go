@@ -25,16 +25,18 @@ func (l *leader) recordTakeover(hasHandoff bool) {
 	}
 }
 
-// describeCommitBlocker returns why no entry can commit, or "". A stalled voter still
+// describeCommitBlocker returns why no entry can commit, or "". A stalled or recovering voter still
 // answers pings, but acknowledges nothing.
 func (l *leader) describeCommitBlocker() string {
 	voters := l.descriptor.Voters
-	absentIDs := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return l.host.view[id].IsHealthy() && id != l.excludedID })
+	absentIDs := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool {
+		return l.host.view[id].IsHealthy() && id != l.excludedID && (id == l.host.set.NodeID || !l.getFollower(id).isRecovering)
+	})
 	if len(voters)-len(absentIDs) > len(voters)/2 {
 		return ""
 	}
 	slices.Sort(absentIDs)
-	return fmt.Sprintf("node %d cannot commit: of voters %v, %v are unreachable, stalled or leaving", l.host.set.NodeID, voters, absentIDs)
+	return fmt.Sprintf("node %d cannot commit: of voters %v, %v are unreachable, stalled, recovering or leaving", l.host.set.NodeID, voters, absentIDs)
 }
 
 // describeWriteRefusal returns why a serving leader refuses writes until an operator acts, or "".

@@ -120,18 +120,26 @@ func (r *replica) describeRecovery() string {
 	return fmt.Sprintf("waiting for nodes %v to confirm that the disk is current%s", unanswered, r.describeRemedy(unanswered))
 }
 
-// describeRemedy names the command for those of nodeIDs that are dead, or returns "".
+// describeRemedy names the command if one of nodeIDs is dead, or returns "". The command
+// also requires the partition's other dead replicas.
 func (r *replica) describeRemedy(nodeIDs []uint64) string {
-	var deadIDs []string
-	for _, id := range nodeIDs {
-		if peer := r.host.view[id]; peer.IsDead && !peer.IsReachable {
-			deadIDs = append(deadIDs, strconv.FormatUint(id, 10))
-		}
+	listDead := func(ids []uint64) []uint64 {
+		isAlive := func(id uint64) bool { return !r.host.view[id].IsDead || r.host.view[id].IsReachable }
+		return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(ids))), isAlive)
 	}
-	if len(deadIDs) == 0 {
+	awaitedIDs := listDead(nodeIDs)
+	if len(awaitedIDs) == 0 {
 		return ""
 	}
-	return fmt.Sprintf(": if they will never return, run \"handoffdb partition recover --lost-nodes %s\"", strings.Join(deadIDs, ","))
+	subject, deadIDs := "they", listDead(slices.Concat(nodeIDs, r.getNewestDescriptor().ListReplicas()))
+	if len(deadIDs) > len(awaitedIDs) {
+		subject = fmt.Sprint("nodes ", deadIDs)
+	}
+	var arguments []string
+	for _, id := range deadIDs {
+		arguments = append(arguments, strconv.FormatUint(id, 10))
+	}
+	return fmt.Sprintf(": if %s will never return, run \"handoffdb partition recover --lost-nodes %s\"", subject, strings.Join(arguments, ","))
 }
 
 // describeMissingQuorum returns which dead voters the partition needs, or "".
@@ -361,7 +369,7 @@ func (r *replica) isBelowFloor(position *api.LogPosition) bool {
 // otherwise the leader starts a new term, keeping its transactions.
 func (l *leader) checkRestartedFollower(nodeID uint64, probe *api.RecoveryProbe) (isConsistent bool) {
 	f := l.getFollower(nodeID)
-	f.appliedIndex, f.needsHeartbeat = probe.AppliedIndex, true
+	f.appliedIndex, f.needsHeartbeat, f.isRecovering = probe.AppliedIndex, true, true
 	l.host.activateReplica(l.replica)
 	// Raft does not see the acknowledgements of a voter whose demotion is pending.
 	match := max(l.getProgress(nodeID).Match, f.matchIndex)
