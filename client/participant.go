@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/router"
@@ -122,6 +123,10 @@ func (t *Txn) splitParticipant(ctx context.Context, parent *participant) ([]*par
 	spans, err := t.client.router.LookupRange(ctx, parent.span.Start, parent.span.End, t.deadline)
 	if err != nil {
 		return nil, t.convertRouterError(err)
+	}
+	if count := len(t.participants) + len(spans) - 1; count > api.MaxParticipants {
+		// A rerun omits the parts in which the transaction has no key.
+		return nil, &AbortedError{t.id, fmt.Errorf("%w: a split has raised its partition count to %d, expected at most %d", ErrConflict, count, api.MaxParticipants)}
 	}
 	var children []*participant
 	for _, span := range spans[1:] {
