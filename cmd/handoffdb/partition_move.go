@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -27,6 +29,12 @@ func newMoveCommand() *cobra.Command {
 				return errors.New("--from is 0, expected a node ID")
 			}
 			return runRouteRequest(command, func(ctx context.Context, cluster *admin.Admin) (*api.Route, error) {
+				// The leader takes a source without a replica for the repetition of a completed move.
+				if nodes, err := cluster.ListNodes(ctx); err != nil {
+					return nil, err
+				} else if !slices.ContainsFunc(nodes, func(node *api.NodeInfo) bool { return node.Id == fromID }) {
+					return nil, fmt.Errorf("--from: node %d is not a member of the cluster", fromID)
+				}
 				if err := cluster.CheckDestination(ctx, toID); err != nil {
 					return nil, err
 				}
