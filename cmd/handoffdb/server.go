@@ -60,6 +60,7 @@ func runServer(ctx context.Context, config server.Config) error {
 	signal.Ignore(syscall.SIGPIPE)
 	reloads := make(chan os.Signal, 1)
 	signal.Notify(reloads, syscall.SIGHUP)
+	config.ReloadSignals = reloads
 	running, err := server.Start(ctx, config)
 	if err != nil && errors.Is(err, context.Cause(ctx)) {
 		config.Logger.Info("stopping", "cause", err)
@@ -67,25 +68,21 @@ func runServer(ctx context.Context, config server.Config) error {
 	} else if err != nil {
 		return err
 	}
-	for {
-		select {
-		case <-reloads:
-			running.ReloadCredentials()
-		case err := <-running.GetConflicts():
-			superseded, isSuperseded := errors.AsType[*server.SupersededError](err)
-			if closeErr := running.Close(); closeErr != nil || !isSuperseded {
-				return errors.Join(err, closeErr)
-			}
-			config.Logger.Warn("restarting", "cause", err)
-			config.FlushLog()
-			return restartProcess(superseded.MinEpoch)
-		case <-ctx.Done():
-			if errors.Is(context.Cause(ctx), signalError{syscall.SIGTERM}) {
-				running.Drain()
-			}
-			config.Logger.Info("stopping", "cause", context.Cause(ctx))
-			return running.Close()
+	select {
+	case err := <-running.GetConflicts():
+		superseded, isSuperseded := errors.AsType[*server.SupersededError](err)
+		if closeErr := running.Close(); closeErr != nil || !isSuperseded {
+			return errors.Join(err, closeErr)
 		}
+		config.Logger.Warn("restarting", "cause", err)
+		config.FlushLog()
+		return restartProcess(superseded.MinEpoch)
+	case <-ctx.Done():
+		if errors.Is(context.Cause(ctx), signalError{syscall.SIGTERM}) {
+			running.Drain()
+		}
+		config.Logger.Info("stopping", "cause", context.Cause(ctx))
+		return running.Close()
 	}
 }
 

@@ -125,7 +125,7 @@ func (w *Waiter) joinCluster(members []member) error {
 	// The timeout covers a failover of the metadata partition. The next search repeats the request.
 	const joinTimeout = 15 * time.Second
 	err := platform.RunTasks(w.ctx, joinTimeout, endpoints[:1], func(ctx context.Context, _ int) error {
-		cluster, err := admin.Connect(ctx, client.Config{Endpoints: endpoints, TLS: w.config.TLS, ClusterIdentity: record.GetClusterIdentity()})
+		cluster, err := admin.Connect(ctx, client.Config{Endpoints: endpoints, TLS: w.config.GetTLS(), ClusterIdentity: record.GetClusterIdentity()})
 		if err != nil {
 			return err
 		}

@@ -34,8 +34,8 @@ type Config struct {
 	ClusterName string
 	Engine      engine.Engine
 	Call        Call
-	// TLS, which may be nil, is for the connection that registers the node.
-	TLS    *tls.Config
+	// GetTLS returns the current configuration, or nil, for the connection that registers the node.
+	GetTLS func() *tls.Config
 	Logger *slog.Logger
 }
 

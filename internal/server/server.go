@@ -48,6 +48,8 @@ type Config struct {
 	PeerAddresses map[uint64]string
 	// CertificateDirectory enables mutual TLS on all ports.
 	CertificateDirectory string
+	// ReloadSignals makes the node read CertificateDirectory again, also while Start blocks.
+	ReloadSignals <-chan os.Signal
 	// Insecure allows addresses other than loopback without TLS.
 	Insecure   bool
 	CacheBytes int64
@@ -102,7 +104,7 @@ type Server struct {
 func Start(ctx context.Context, config Config) (*Server, error) {
 	allocateBallast()
 	const warningsPerSecond, warningBurst = 1, 20
-	s := &Server{config: config, logger: config.Logger, warnings: rate.NewLimiter(warningsPerSecond, warningBurst), reloads: make(chan struct{})}
+	s := &Server{config: config, logger: config.Logger, warnings: rate.NewLimiter(warningsPerSecond, warningBurst), reloads: make(chan struct{}, 1)}
 	s.conflicts = make(chan error, 1)
 	s.acceptor.Local = transport.Identity{ClusterID: config.ClusterID, NodeID: config.Node.Node.Id, Incarnation: rand.Uint64()}
 	s.gatewayClient.server, s.gatewayClient.connect = s, client.Connect
@@ -111,6 +113,11 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	if err := errors.Join(s.loadCredentials(), s.startLimits()); err != nil {
 		return nil, err
 	}
+	go func() {
+		for range config.ReloadSignals {
+			s.reloadCredentials()
+		}
+	}()
 	listenAddress, err := s.resolveAddress(config.ListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("listen address: %w", err)
@@ -168,9 +175,9 @@ func (s *Server) loadCredentials() error {
 	return nil
 }
 
-// ReloadCredentials reads the certificate directory again, for new connections,
+// reloadCredentials reads the certificate directory again, for new connections,
 // and logs the result.
-func (s *Server) ReloadCredentials() {
+func (s *Server) reloadCredentials() {
 	if s.credentials == nil {
 		s.logger.Warn("nothing to reload: the node runs without TLS")
 	} else if err := s.credentials.Reload(); err != nil {
@@ -179,7 +186,10 @@ func (s *Server) ReloadCredentials() {
 		s.gatewayClient.retire()
 		s.consoleAdmin.retire()
 		s.gate.metadata.retire()
-		s.reloads <- struct{}{}
+		select {
+		case s.reloads <- struct{}{}:
+		default:
+		}
 		s.logger.Info("reloaded certificates", "expiry", s.credentials.GetExpiry())
 	}
 }

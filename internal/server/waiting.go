@@ -49,7 +49,10 @@ func (s *Server) establishMembership(ctx context.Context, store engine.Engine) (
 func (s *Server) waitForCluster(ctx context.Context, store engine.Engine) error {
 	waiter := bootstrap.NewWaiter(ctx, bootstrap.Config{
 		Node: s.config.Node, ClusterName: s.config.ClusterID, Engine: store, Logger: s.logger,
-		TLS: s.getTLSConfig(), Call: bootstrap.NewCall(s.getTLSConfig(), s.config.ClusterID),
+		GetTLS: s.getTLSConfig,
+		Call: func(ctx context.Context, address string, request *api.Bootstrap) (*api.BootstrapState, error) {
+			return bootstrap.NewCall(s.getTLSConfig(), s.config.ClusterID)(ctx, address, request)
+		},
 	})
 	waiting := &waitingNode{waiter, transport.Acceptor{Local: s.acceptor.Local, TLS: s.acceptor.TLS, Authorize: s.acceptor.Authorize}}
 	waiting.acceptor.ExplainWaiting = func(dialer transport.Identity, affiliation api.Affiliation) string {

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"slices"
 
@@ -33,6 +34,7 @@ func (m *machine) startWaiting() {
 	}
 	waiting := &waitingProcess{host: h, Waiter: bootstrap.NewWaiter(h.ctx, bootstrap.Config{
 		Node: config, ClusterName: clusterName, Engine: m.image.engine, Call: h.newBootstrapCall(), Logger: m.newLogger(m.id),
+		GetTLS: func() *tls.Config { return nil },
 	})}
 	m.waiting, m.startError = waiting, nil
 	h.Go(func() {
