@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/security"
 	"github.com/handoffdb/handoffdb/internal/splitkeys"
 )
@@ -74,10 +76,25 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	for index := range c.Nodes {
 		c.Nodes[index].Arguments[0] = options.Binary
 	}
-	if err := c.startNodes(ctx, c.requireData); err != nil {
+	if err := c.restartMembers(ctx); err != nil {
 		return nil, err
 	}
 	return c, nil
+}
+
+// restartMembers starts the nodes of an existing cluster. It marks a node as removed if that
+// reports its decommission, which may have ended without a command that knew the directory.
+func (c *Cluster) restartMembers(ctx context.Context) error {
+	for {
+		err := c.startNodes(ctx, c.requireData)
+		index := slices.IndexFunc(c.Nodes, func(node Node) bool {
+			return err != nil && !node.IsRemoved && strings.Contains(err.Error(), api.NewRemovedError(node.ID).Error())
+		})
+		if index < 0 {
+			return err
+		}
+		c.Nodes[index].IsRemoved = true
+	}
 }
 
 // applyDefaults checks the options and fills in defaults.
