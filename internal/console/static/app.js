@@ -111,7 +111,11 @@ let linkedKey = "";
 function applyFragment() {
   const key = getParameters().get("key") ?? "";
   // A change of the page keeps what is being typed.
-  if (key !== linkedKey) keyInput.value = linkedKey = key;
+  if (key !== linkedKey) {
+    keyInput.value = linkedKey = key;
+    // The result is that of the previous key until the node answers.
+    updateChildren(getElement("lookup-result"), []);
+  }
   refreshPage();
 }
 addEventListener("hashchange", applyFragment);

@@ -34,16 +34,19 @@ function renderSummary(view) {
   const latest = view.samples.slice(-1).find((sample) => sample.nodes > 0);
   /** @type {(field: "switches" | "failovers" | "handed_off" | "rebuilt" | "aborts") => string} */
   const formatTotal = (field) => formatCount(sumCounts(known.map((sample) => sample[field])));
+  const coverage = known.some((sample) => sample.nodes < nodes.length) ? "; some nodes missing" : "";
   updateChildren(getElement("summary"), [
     createCard("node", "Nodes reachable", `${reachableCount} of ${nodes.length}`,
       `${nodes.filter((node) => node.state.startsWith("drain")).length} draining or drained`, reachableCount < nodes.length),
     createCard("partition", "Partitions serving", `${formatCount(view.partition_count - faultCount)} of ${formatCount(view.partition_count)}`,
       `${formatCount(view.unavailable_count)} unavailable, ${formatCount(view.unwritable_count)} unwritable`, faultCount > 0),
     createCard("metadata", "Metadata partition", metadata.state, metadata.detail || `leader: ${formatLeader(metadata)}`, metadata.state !== "serving"),
-    createCard("commit", "Commit requests/s", latest ? formatCount(latest.commits) : "–",
+    createCard("commit", `Commit requests/s${latest && latest.nodes < nodes.length ? ` on ${latest.nodes} of ${nodes.length} nodes` : ""}`,
+      latest ? formatCount(latest.commits) : "–",
       latest?.commits ? `median ${formatLatency(latest.p50_ms)}, p99 ${formatLatency(latest.p99_ms)}` : latest ? "no commits" : "unknown"),
-    createCard("switch", `Switches in ${known.length} s`, formatTotal("switches"), `${formatTotal("failovers")} failovers`),
-    createCard("handoff", `Handed off in ${known.length} s`, formatTotal("handed_off"), `${formatTotal("rebuilt")} rebuilt, ${formatTotal("aborts")} aborted`),
+    createCard("switch", `Switches in ${known.length} s`, formatTotal("switches"), `${formatTotal("failovers")} failovers${coverage}`),
+    createCard("handoff", `Handed off in ${known.length} s`, formatTotal("handed_off"),
+      `${formatTotal("rebuilt")} rebuilt, ${formatTotal("aborts")} aborted by the cluster${coverage}`),
   ]);
 }
 

@@ -40,7 +40,7 @@ function describeSample(sample) {
   const latency = sample.commits ? `, median ${formatLatency(sample.p50_ms)}, p99 ${formatLatency(sample.p99_ms)}` : "";
   return `${formatTime(sample.time)}${coverage}: ${sample.commits} commit requests${latency}; ` +
     `${sample.switches} planned switches, ${sample.failovers} failovers; ` +
-    `${sample.handed_off} handed off, ${sample.rebuilt} rebuilt, ${sample.aborts} aborted`;
+    `${sample.handed_off} handed off, ${sample.rebuilt} rebuilt, ${sample.aborts} aborted by the cluster`;
 }
 
 /**
