@@ -92,16 +92,11 @@ func (a *Admin) CountMetadataResumptions(ctx context.Context) (uint64, error) {
 	return response.GetRoute().GetPartition().GetResumptionCount(), err
 }
 
-// reservePartitionIDs keeps allocatePartitionID from returning the IDs up to lastID. It also
-// stores the start of the current block, which a build of format version 2 does not derive.
+// reservePartitionIDs keeps allocatePartitionID from returning the IDs up to lastID.
 func (a *Admin) reservePartitionIDs(ctx context.Context, lastID uint64) error {
-	resumptionCount, err := a.CountMetadataResumptions(ctx)
-	if err != nil {
-		return err
-	}
 	return a.updateMetadata(ctx, partitionIDKey, func(stored *api.Value) ([]byte, error) {
 		allocatedID, _ := binary.Uvarint(stored.Value)
-		return binary.AppendUvarint(nil, max(allocatedID, lastID, resumptionCount*partitionIDsPerResumption)), nil
+		return binary.AppendUvarint(nil, max(allocatedID, lastID)), nil
 	})
 }
 

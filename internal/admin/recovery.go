@@ -185,5 +185,10 @@ func (a *Admin) repairMetadata(ctx context.Context, s *survey) error {
 	if err != nil {
 		return err
 	}
-	return a.reservePartitionIDs(ctx, s.getLastPartitionID())
+	resumptionCount, err := a.CountMetadataResumptions(ctx)
+	if err != nil {
+		return err
+	}
+	// A build of format version 2 does not derive the current block, and continues from the stored ID.
+	return a.reservePartitionIDs(ctx, max(s.getLastPartitionID(), resumptionCount*partitionIDsPerResumption))
 }

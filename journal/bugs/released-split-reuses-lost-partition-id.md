@@ -6,7 +6,7 @@
 
 **Cause.** Only this build's `allocatePartitionID` derived the block of IDs that follows a resumption.
 
-**Fix.** `reservePartitionIDs` stores the start of the block. If a recovery is interrupted between the resumption of the metadata partition and that step, the gap stays open until it is repeated.
+**Fix.** `repairMetadata` stores the start of the block. If a recovery is interrupted between the resumption of the metadata partition and that step, the gap stays open until it is repeated.
 
 **Rejected.** Leaders could refuse IDs below the block, but a released command could then never split a cluster that a released command has recovered.
 
