@@ -23,7 +23,7 @@ var permittedRoles = map[protoreflect.Name][]Role{
 
 	"check_finished": nil, "cut": nil, "transfer_leader": nil, "split": nil, "move_replica": nil, "restore": nil, "drain": nil,
 	"announce": nil, "find_split_key": nil, "leave": nil, "resume_partition": nil, "abandon_voters": nil,
-	"list_incomplete": nil, "accept_loss": nil, "lock_recovery": nil, "bootstrap": nil,
+	"list_incomplete": nil, "accept_loss": nil, "lock_recovery": nil, "resolve_absent": nil, "bootstrap": nil,
 }
 
 func TestEveryRequestTypeIsClassified(t *testing.T) {
