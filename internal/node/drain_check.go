@@ -26,6 +26,8 @@ type drainCheck struct {
 	nonce    uint64
 	deadline time.Duration
 	replies  map[uint64]*api.DrainReply
+	// partitions are the node's descriptors at the start of the check.
+	partitions []*api.Descriptor
 	// waiters receive the refusal, or nil.
 	waiters []func(refusal *api.Response)
 }
@@ -41,7 +43,20 @@ func (n *Node) checkDrain(done func(refusal *api.Response)) {
 		nonce: n.Runtime.GetRandom(), deadline: n.loop.Now() + drainQueryTimeout,
 		replies: make(map[uint64]*api.DrainReply), waiters: []func(*api.Response){done},
 	}
+	n.drainCheck.partitions, _ = n.replicas.ListDescriptors()
 	n.sendDrainQueries(n.drainCheck)
+}
+
+// hasCaughtUp reports whether the reply of nodeID lists partition, or the one from which
+// it was split during the check.
+func (c *drainCheck) hasCaughtUp(nodeID uint64, partition *api.Descriptor) bool {
+	isListed := func(partitionID uint64) bool {
+		_, found := slices.BinarySearch(c.replies[nodeID].GetPartitionIds(), partitionID)
+		return found
+	}
+	return isListed(partition.Id) || slices.ContainsFunc(c.partitions, func(parent *api.Descriptor) bool {
+		return parent.Id != api.MetadataPartitionID && parent.RangeGeneration < partition.RangeGeneration && parent.ContainsRange(partition) && isListed(parent.Id)
+	})
 }
 
 func (n *Node) sendDrainQueries(check *drainCheck) {
@@ -121,8 +136,7 @@ func (n *Node) findDrainRefusal(countsUnanswered bool) *api.Response {
 	partitions, _ := n.replicas.ListDescriptors()
 	for _, partition := range partitions {
 		remaining := slices.DeleteFunc(slices.Clone(partition.Voters), func(id uint64) bool {
-			_, hasCaughtUp := slices.BinarySearch(replies[id].GetPartitionIds(), partition.Id)
-			return isUnavailable(id) || n.replicas.IsLagging(partition.Id, id) || replies[id] != nil && !hasCaughtUp
+			return isUnavailable(id) || n.replicas.IsLagging(partition.Id, id) || replies[id] != nil && !n.drainCheck.hasCaughtUp(id, partition)
 		})
 		if partition.HasVoter(n.id) && len(remaining) <= len(partition.Voters)/2 {
 			return newRefusal("draining node %d would cost partition %d its majority: of voters %v, only %v would be healthy, caught up and undrained",
