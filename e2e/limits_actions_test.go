@@ -247,8 +247,8 @@ func (r *limitsRun) callLeader(requests ...*api.Request) *api.Response {
 		route := r.locatePartition(1)
 		conn, err := transport.Dial(r.ctx, r.Nodes[route.LeaderId-1].Address, transport.DialOptions{ClusterID: r.ID})
 		r.requireSuccess(err)
-		for _, request := range requests {
-			request.Id, request.PartitionId, request.RangeGeneration = 1, 1, route.Partition.RangeGeneration
+		for index, request := range requests {
+			request.Id, request.PartitionId, request.RangeGeneration = uint64(index+1), 1, route.Partition.RangeGeneration
 			conn.Send(request)
 			conn.Flush()
 		}
