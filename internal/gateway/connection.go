@@ -12,6 +12,10 @@ import (
 	"github.com/handoffdb/handoffdb/internal/quota"
 )
 
+// minProgressBytes is the least transfer between two stall checks that counts as progress.
+// HTTP/2's pings and window updates stay below it.
+const minProgressBytes = 4 << 10
+
 // meteredListener gives each connection its shares of limits.
 type meteredListener struct {
 	net.Listener
@@ -26,10 +30,11 @@ func (l meteredListener) Accept() (net.Conn, error) {
 	}
 	c := &connection{
 		Conn: conn, limits: l.limits,
-		requests: newShare(l.limits.requests), responses: newShare(l.limits.responses), scans: newShare(l.limits.scans),
-		healthRequests: newShare(l.limits.healthRequests), reflectionRequests: newShare(l.limits.reflectionRequests),
 		decodedRequests: l.limits.decodedRequests.NewAccount(), partialResults: l.limits.partialResults.NewAccount(),
 	}
+	c.requests = newShare(l.limits.requests, &c.readBytes)
+	c.healthRequests, c.reflectionRequests = newShare(l.limits.healthRequests, &c.readBytes), newShare(l.limits.reflectionRequests, &c.readBytes)
+	c.responses, c.scans = newShare(l.limits.responses, &c.writtenBytes), newShare(l.limits.scans, &c.writtenBytes)
 	c.ctx, c.cancel = context.WithCancel(l.ctx)
 	context.AfterFunc(c.ctx, func() { conn.Close() })
 	if limited, isLimited := conn.(*connlimit.Conn); isLimited {
@@ -46,6 +51,7 @@ type connection struct {
 	requests, responses, scans         *share
 	healthRequests, reflectionRequests *share
 	decodedRequests, partialResults    *quota.Account
+	readBytes, writtenBytes            atomic.Int64
 	// ctx ends when the connection is closed.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -58,6 +64,18 @@ type localAddress struct {
 }
 
 func (c *connection) LocalAddr() net.Addr { return localAddress{c.Conn.LocalAddr(), c} }
+
+func (c *connection) Read(data []byte) (int, error) {
+	byteCount, err := c.Conn.Read(data)
+	c.readBytes.Add(int64(byteCount))
+	return byteCount, err
+}
+
+func (c *connection) Write(data []byte) (int, error) {
+	byteCount, err := c.Conn.Write(data)
+	c.writtenBytes.Add(int64(byteCount))
+	return byteCount, err
+}
 
 func (c *connection) Close() error {
 	c.cancel()
@@ -75,11 +93,16 @@ type share struct {
 	*quota.Account
 	pool                 *quota.Pool
 	startCount, endCount atomic.Uint64
+	// transferredBytes is the connection's count for the direction of the transfers.
+	transferredBytes *atomic.Int64
 	// isStalled records the counts at its previous call.
 	stalledStartCount, stalledEndCount uint64
+	stalledBytes                       int64
 }
 
-func newShare(pool *quota.Pool) *share { return &share{Account: pool.NewAccount(), pool: pool} }
+func newShare(pool *quota.Pool, transferredBytes *atomic.Int64) *share {
+	return &share{Account: pool.NewAccount(), pool: pool, transferredBytes: transferredBytes}
+}
 
 // runTransfer returns the result of transfer, which waits for the caller.
 func (s *share) runTransfer(transfer func() error) error {
@@ -89,10 +112,10 @@ func (s *share) runTransfer(transfer func() error) error {
 }
 
 // isStalled reports whether the pool is full, and the transfers that were in progress
-// at the previous call all still are.
+// at the previous call all still are, and have advanced by less than minProgressBytes.
 func (s *share) isStalled() bool {
-	endCount := s.endCount.Load()
-	isStalled := endCount == s.stalledEndCount && s.stalledStartCount > endCount
-	s.stalledStartCount, s.stalledEndCount = s.startCount.Load(), endCount
+	endCount, transferredBytes := s.endCount.Load(), s.transferredBytes.Load()
+	isStalled := endCount == s.stalledEndCount && s.stalledStartCount > endCount && transferredBytes-s.stalledBytes < minProgressBytes
+	s.stalledStartCount, s.stalledEndCount, s.stalledBytes = s.startCount.Load(), endCount, transferredBytes
 	return isStalled && s.pool.IsFull()
 }
