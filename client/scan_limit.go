@@ -34,7 +34,8 @@ func (c *Client) ScanWithLimit(ctx context.Context, start, end []byte, limit uin
 //
 // A snapshot cannot be extended to further partitions, since they have not retained the
 // rows of its instant. The prefix is therefore chosen by the latest rows, and counted
-// again in its snapshot before a row is yielded.
+// again in its snapshot before a row is yielded. If rows are missing there, the next
+// snapshot's prefix is longer by that many rows.
 func (c *Client) scanPrefix(ctx context.Context, start, end []byte, limit uint64, yield func(Row, error) bool) error {
 	latest, err := c.countRows(ctx, readView{}, start, end, limit)
 	if err != nil {
@@ -44,23 +45,37 @@ func (c *Client) scanPrefix(ctx context.Context, start, end []byte, limit uint64
 		yieldPages(start, latest.last.end, yield, func([]byte) (page, error) { return latest.last, nil })
 		return nil
 	}
-	if latest.last.rows = nil; latest.rowCount == limit {
-		snapshot, err := c.OpenSnapshot(ctx, start, latest.spanEnd)
-		if err != nil {
+	latest.last.rows = nil
+	for missingCount := limit; latest.rowCount == missingCount; latest.last.rows = nil {
+		prefixEnd := latest.spanEnd
+		pinned, err := c.scanIfComplete(ctx, start, prefixEnd, limit, yield)
+		if err != nil || pinned.rowCount == limit {
 			return err
 		}
-		defer snapshot.Close()
-		pinned, err := c.countRows(ctx, snapshot.view, start, latest.spanEnd, limit)
-		if err != nil {
-			return err
+		if !pinned.last.isLast(prefixEnd) || pinned.last.isLast(end) {
+			break
 		}
-		if pinned.rowCount == limit {
-			snapshot.Scan(ctx, start, pinned.last.end)(yield)
-			return nil
+		missingCount = limit - pinned.rowCount
+		if latest, err = c.countRows(ctx, readView{}, prefixEnd, end, missingCount); err != nil {
+			return err
 		}
 	}
 	c.Scan(ctx, start, end)(yield)
 	return nil
+}
+
+// scanIfComplete counts the rows of a snapshot of [start, end), and yields them if they reach limit.
+func (c *Client) scanIfComplete(ctx context.Context, start, end []byte, limit uint64, yield func(Row, error) bool) (rowTally, error) {
+	snapshot, err := c.OpenSnapshot(ctx, start, end)
+	if err != nil {
+		return rowTally{}, err
+	}
+	defer snapshot.Close()
+	pinned, err := c.countRows(ctx, snapshot.view, start, end, limit)
+	if pinned.last.rows = nil; pinned.rowCount == limit {
+		snapshot.Scan(ctx, start, pinned.last.end)(yield)
+	}
+	return pinned, err
 }
 
 // rowTally is the result of countRows.
