@@ -144,6 +144,7 @@ type connection struct {
 	lastID          uint64
 	pending         map[uint64]recipient
 	err             error
+	requestProgress
 }
 
 // send assigns request.Id. After an error, nothing is delivered to destination.
@@ -192,6 +193,7 @@ func (c *connection) enqueue(request *api.Request, destination recipient) error 
 	}
 	if request.Id != 0 {
 		c.pending[request.Id] = destination
+		c.recordRequest(request)
 	}
 	return nil
 }
@@ -224,6 +226,9 @@ func (c *connection) run(n *network, address string) {
 		return
 	}
 	conn.Flush()
+	ctx, cancel := context.WithCancel(n.dialContext)
+	defer cancel()
+	go c.watchSilence(ctx, address)
 	for {
 		response := &api.Response{}
 		if err := conn.Receive(response); err != nil {
@@ -257,6 +262,7 @@ func (c *connection) deliver(response *api.Response) {
 		delete(c.pending, response.Id)
 		destination.mailbox.deliver(Delivery{Tag: destination.tag, Response: response})
 	}
+	c.recordResponse(response.Id, len(c.pending) > 0)
 }
 
 // fail reports err to all pending and future requests.
