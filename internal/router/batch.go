@@ -80,9 +80,9 @@ type callState struct {
 	route  *api.Route
 	// isAwaiting is set while the latest copy is unanswered. Otherwise the call is
 	// backing off, and isOverloaded keeps it at the same node.
-	isAwaiting, isOverloaded bool
-	timerTime, sendTime      time.Duration
-	resendInterval           time.Duration
+	isAwaiting, isOverloaded       bool
+	startTime, timerTime, sendTime time.Duration
+	resendInterval                 time.Duration
 	// failureCount counts the failed copies since the term last increased, and
 	// disconnectCount the consecutive ones whose connection failed.
 	failureCount, disconnectCount int
@@ -149,6 +149,7 @@ func (r *Router) NewBatch() *Batch {
 // Close abandons the calls in progress. Their requests may still take effect.
 func (b *Batch) Close() {
 	for len(b.calls) > 0 {
+		b.router.recordAbandonedCall(b.calls[0])
 		b.remove(b.calls[0])
 	}
 	b.mailbox.Close()
@@ -165,9 +166,10 @@ func (b *Batch) Start(call *Call) {
 		index:          len(b.calls),
 		firstTag:       uint64(len(b.copies)),
 		resendInterval: minResendInterval,
+		startTime:      b.router.platform.GetMonotonicTime(),
 	}
 	b.calls = append(b.calls, call)
-	b.sendToNextNode(call, b.router.platform.GetMonotonicTime())
+	b.sendToNextNode(call, call.startTime)
 }
 
 // Wait returns the next completed call. It fails if ctx ends or the router is
@@ -294,6 +296,7 @@ func (b *Batch) checkCalls(now time.Duration) {
 		route := call.partition.route.Load()
 		switch {
 		case call.Deadline != 0 && now >= call.Deadline:
+			b.router.recordAbandonedCall(call)
 			b.completeCall(call, nil, call.describeFailure(ErrDeadline))
 		case route.Partition == nil && call.failureCount >= maxUnknownAttempts:
 			b.completeCall(call, nil, fmt.Errorf("partition %d: %w", call.Request.PartitionId, ErrUnknownPartition))
@@ -395,6 +398,7 @@ func (b *Batch) handleDelivery(delivery platform.Delivery) {
 		}
 		call.nodeID = record.nodeID
 		call.partition.outage.recordLeader()
+		call.partition.abandonedCalls.recordAnswer()
 		b.completeCall(call, delivery.Response, nil)
 	} else if delivery.Tag == call.lastTag && call.isAwaiting {
 		b.handleFailure(call, err)

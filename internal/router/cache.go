@@ -29,9 +29,10 @@ type partition struct {
 	probePacer   probePacer
 	refreshLease lease
 	// probedID is the replica that was probed last.
-	probedID    atomic.Uint64
-	unreachable unreachableReplica
-	outage      outage
+	probedID       atomic.Uint64
+	unreachable    unreachableReplica
+	outage         outage
+	abandonedCalls abandonedCalls
 	// loop is the latest result of loopTable.getLoop.
 	loop atomic.Pointer[remoteLoop]
 }

@@ -96,11 +96,13 @@ type Router struct {
 	redirects redirectHistory
 	loops     loopTable
 	isClosed  atomic.Bool
-	// background bounds the tasks that request permits, and ends in Close.
+	// background bounds the tasks that request permits and routes, and ends in Close.
 	background     context.Context
 	stopBackground context.CancelFunc
 	// outageCount is the number of unavailable partitions.
 	outageCount atomic.Int32
+	// routeFetchLease spaces the route checks that ask all nodes.
+	routeFetchLease lease
 
 	redirectCount, overloadCount atomic.Uint64
 }
