@@ -92,6 +92,8 @@ func (r *renewer) run() {
 type renewal struct {
 	span *api.Descriptor
 	ids  [][]byte
+	// usedRoutes holds the route by which each partition was renewed, or an empty one if it had no leader.
+	usedRoutes map[uint64]*api.Route
 }
 
 // planRenewals groups the registrations that are due. If none remains, it marks
@@ -108,7 +110,7 @@ func (r *renewer) planRenewals(now time.Duration) (renewals []*renewal, isRunnin
 		case now >= entry.startTime:
 			work := bySpan[entry.span]
 			if work == nil {
-				work = &renewal{span: entry.span}
+				work = &renewal{span: entry.span, usedRoutes: map[uint64]*api.Route{}}
 				bySpan[entry.span], renewals = work, append(renewals, work)
 			}
 			work.ids = append(work.ids, entry.id[:])
@@ -118,34 +120,62 @@ func (r *renewer) planRenewals(now time.Duration) (renewals []*renewal, isRunnin
 	return renewals, r.isRunning
 }
 
-// sendRenewals locates each leader before it renews there. That reveals splits,
-// whose children hold contexts too, and keeps the routes of idle transactions current.
+// sendRenewals renews at each cached leader, and then locates the leader. That reveals a
+// new one, and splits, whose children hold contexts too.
 func (r *renewer) sendRenewals(renewals []*renewal, deadline time.Duration) {
 	routes, ctx := r.client.router, r.client.background
 	batch := routes.NewBatch()
 	defer batch.Close()
 	for _, work := range renewals {
-		batch.Start(&router.Call{Request: router.NewLocateRequest(work.span.Id), Deadline: deadline, Owner: work})
+		r.startRenewals(batch, work, work.span, deadline)
 	}
 	for !batch.IsEmpty() {
 		call, err := batch.Wait(ctx)
 		if err != nil {
 			return
 		}
-		if call.Err != nil {
-			continue
-		}
 		work, partitionID := call.Owner.(*renewal), call.Request.PartitionId
-		for ids := range slices.Chunk(work.ids, maxRenewalIDs) {
-			routes.SendOneWay(partitionID, &api.Request{Body: &api.Request_KeepAlive{KeepAlive: &api.KeepAlive{TransactionIds: ids}}})
+		route, used := routes.GetRoute(partitionID), work.usedRoutes[partitionID]
+		if call.Err == nil && (route.LeaderId != used.GetLeaderId() || route.Term != used.GetTerm()) {
+			r.sendKeepAlives(work, partitionID)
 		}
-		end := routes.GetRoute(partitionID).Partition.GetEnd()
-		if len(end) == 0 || !api.IsBeforeEnd(end, work.span.End) {
-			continue
-		}
-		if child, err := routes.Lookup(ctx, end, r.client.platform.GetMonotonicTime()+childLookupTimeout); err == nil {
-			call.Request = router.NewLocateRequest(child.Id)
-			batch.Start(call)
+		if start := work.getChildStart(route); start != nil {
+			if child, err := routes.Lookup(ctx, start, min(deadline, r.client.platform.GetMonotonicTime()+childLookupTimeout)); err == nil {
+				r.startRenewals(batch, work, child, deadline)
+			}
 		}
 	}
+}
+
+// startRenewals renews and locates part, and the cached parts of work.span that follow it.
+func (r *renewer) startRenewals(batch *router.Batch, work *renewal, part *api.Descriptor, deadline time.Duration) {
+	routes := r.client.router
+	for part != nil && work.usedRoutes[part.Id] == nil {
+		route := routes.GetRoute(part.Id)
+		work.usedRoutes[part.Id] = &api.Route{}
+		if route.LeaderId != 0 && !routes.IsUnavailable(part.Id) {
+			work.usedRoutes[part.Id] = route
+			r.sendKeepAlives(work, part.Id)
+		}
+		batch.Start(&router.Call{Request: router.NewLocateRequest(part.Id), Deadline: deadline, Owner: work})
+		start := work.getChildStart(route)
+		if start == nil {
+			return
+		}
+		part = routes.FindCachedSpan(start)
+	}
+}
+
+func (r *renewer) sendKeepAlives(work *renewal, partitionID uint64) {
+	for ids := range slices.Chunk(work.ids, maxRenewalIDs) {
+		r.client.router.SendOneWay(partitionID, &api.Request{Body: &api.Request_KeepAlive{KeepAlive: &api.KeepAlive{TransactionIds: ids}}})
+	}
+}
+
+// getChildStart returns the end of route's partition if a split has put it inside the span, or nil.
+func (w *renewal) getChildStart(route *api.Route) []byte {
+	if end := route.Partition.GetEnd(); len(end) > 0 && api.IsBeforeEnd(end, w.span.End) {
+		return end
+	}
+	return nil
 }

@@ -40,7 +40,7 @@ var mailboxPool = sync.Pool{New: func() any {
 
 func (m *mailbox) Send(address string, tag uint64, request *api.Request) {
 	connection := m.network.getConnection(address)
-	if m.replaceQueuedRead(connection, tag, request) {
+	if m.replaceQueuedRequest(connection, tag, request) {
 		return
 	}
 	m.unansweredCount++

@@ -1,7 +1,6 @@
 package platform
 
 import (
-	"slices"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -23,21 +22,9 @@ func (c *connection) recordLargeResult(response *api.Response) {
 	}
 }
 
-// replaceQueuedRead reports whether request repeats a read that is only waiting for its
-// turn: the large results of earlier requests are still arriving. If so, it gives the
-// pending copy the new tag. Another copy would lengthen the queue that caused the resend.
-func (m *mailbox) replaceQueuedRead(c *connection, tag uint64, request *api.Request) (isReplaced bool) {
+// isQueuedRead reports whether request is a read that is only waiting for its turn: the
+// large results of earlier requests are still arriving.
+func (c *connection) isQueuedRead(request *api.Request) bool {
 	last := c.lastLarge.Load()
-	if last == nil || request.Id <= last.id || request.GetRead() == nil && request.GetStatement() == nil || time.Since(last.arrivalTime) > queueProgressTimeout {
-		return false
-	}
-	if !slices.Contains(m.sent, sentRequest{c, request.Id, request}) {
-		return false
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if _, isReplaced = c.pending[request.Id]; isReplaced {
-		c.pending[request.Id] = recipient{m, tag}
-	}
-	return isReplaced
+	return last != nil && request.Id > last.id && (request.GetRead() != nil || request.GetStatement() != nil) && time.Since(last.arrivalTime) <= queueProgressTimeout
 }

@@ -160,7 +160,8 @@ func (b *Batch) IsEmpty() bool { return len(b.calls)+len(b.completed) == 0 }
 
 // Start sends the first copy of call.Request.
 func (b *Batch) Start(call *Call) {
-	call.Response, call.Err = nil, nil
+	// With its previous ID, a reused request could pass for a copy of the previous one.
+	call.Request.Id, call.Response, call.Err = 0, nil, nil
 	call.callState = callState{
 		partition:      b.router.cache.acquirePartition(call.Request.PartitionId),
 		index:          len(b.calls),

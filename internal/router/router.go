@@ -199,6 +199,9 @@ func (r *Router) GetRoute(partitionID uint64) *api.Route {
 	return &api.Route{}
 }
 
+// FindCachedSpan is Lookup without a fetch. It returns nil if the cache does not cover key.
+func (r *Router) FindCachedSpan(key []byte) *api.Descriptor { return r.cache.findSpan(key) }
+
 // HasSplit reports whether the cache knows a later range generation than span's.
 func (r *Router) HasSplit(span *api.Descriptor) bool {
 	return r.GetRoute(span.Id).Partition.GetRangeGeneration() > span.RangeGeneration
