@@ -112,7 +112,7 @@ func TestRunRollsBackOnApplicationError(t *testing.T) {
 	})
 }
 
-func TestKeepAliveFollowsSplitAndSkipsSilentPartition(t *testing.T) {
+func TestKeepAliveFollowsSplitDespiteSilentPartition(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		transactions := []*Txn{s.beginPayment(), s.beginPayment(), s.beginPayment(WithoutIdleExpiry())}
 		parent, renewalCounts := s.splitFirstPartition().Error.Route, map[string]int{}
@@ -131,7 +131,7 @@ func TestKeepAliveFollowsSplitAndSkipsSilentPartition(t *testing.T) {
 		}
 		time.Sleep(2 * renewalInterval)
 		synctest.Wait()
-		if expected := map[string]int{"n1 p1 keep_alive x2": 3, "n1 p3 keep_alive x2": 3}; !maps.Equal(renewalCounts, expected) {
+		if expected := map[string]int{"n1 p1 keep_alive x2": 3, "n1 p2 keep_alive x2": 3, "n1 p3 keep_alive x2": 3}; !maps.Equal(renewalCounts, expected) {
 			s.Errorf("renewals are %v, expected %v", renewalCounts, expected)
 		}
 		if s.client.renewer.isRunning {
