@@ -147,7 +147,7 @@ func (c *Client) Run(ctx context.Context, body func(*Txn) error, options ...TxnO
 		if !canRetry {
 			return txn.err
 		}
-		if err = c.platform.Sleep(ctx, max(delay, c.router.AddJitter(refusalDelay))); err != nil {
+		if err = c.router.Sleep(ctx, max(delay, c.router.AddJitter(refusalDelay))); err != nil {
 			if errors.Is(txn.err, err) {
 				return txn.err
 			}

@@ -96,6 +96,8 @@ type Router struct {
 	redirects redirectHistory
 	loops     loopTable
 	isClosed  atomic.Bool
+	// closeWatchers holds the mailboxes of the calls of Sleep.
+	closeWatchers watcherList
 	// background bounds the tasks that request permits and routes, and ends in Close.
 	background     context.Context
 	stopBackground context.CancelFunc
@@ -169,6 +171,7 @@ func (r *Router) Close() {
 	if !r.isClosed.Swap(true) {
 		r.network.Close()
 		r.stopBackground()
+		r.wakeWaiters()
 	}
 }
 
