@@ -1,6 +1,7 @@
 package router
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"time"
@@ -16,7 +17,26 @@ func (r *Router) Lookup(ctx context.Context, key []byte, deadline time.Duration)
 	if span := r.cache.findSpan(key); span != nil {
 		return span, nil
 	}
-	return r.fetchSpan(ctx, key, deadline)
+	span, err := r.fetchSpan(ctx, key, deadline)
+	if err != nil && !r.isClosed.Load() {
+		r.continueFetch(key)
+	}
+	return span, err
+}
+
+// continueFetch runs fetchSpan in the background, at most once per gap of the cache, so that
+// callers whose deadlines are too short for a fetch succeed later.
+func (r *Router) continueFetch(key []byte) {
+	gapEnd, _ := r.cache.describeGap(key)
+	if _, isRunning := r.fetchedGapEnds.LoadOrStore(string(gapEnd), nil); isRunning {
+		return
+	}
+	ownKey := bytes.Clone(key)
+	r.platform.Go(func() {
+		defer r.fetchedGapEnds.Delete(string(gapEnd))
+		// After an error, the next failed lookup starts another fetch.
+		_, _ = r.fetchSpan(r.background, ownKey, r.platform.GetMonotonicTime()+routeCheckTimeout)
+	})
 }
 
 // fetchSpan waits until the cache covers key. One of the waiting callers at a

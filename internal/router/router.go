@@ -17,6 +17,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -105,6 +106,8 @@ type Router struct {
 	outageCount atomic.Int32
 	// routeFetchLease spaces the route checks that ask all nodes.
 	routeFetchLease lease
+	// fetchedGapEnds holds the end key of each gap for which continueFetch has a task.
+	fetchedGapEnds sync.Map
 
 	redirectCount, overloadCount atomic.Uint64
 }
