@@ -84,10 +84,11 @@ func (CutStep) EnumDescriptor() ([]byte, []int) {
 
 // Answered with cut_reply. A repeated step has no further effect.
 type Cut struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Step       CutStep                `protobuf:"varint,1,opt,name=step,proto3,enum=handoffdb.CutStep" json:"step,omitempty"`
-	SnapshotId uint64                 `protobuf:"fixed64,2,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
-	AttemptId  uint64                 `protobuf:"fixed64,3,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Step  CutStep                `protobuf:"varint,1,opt,name=step,proto3,enum=handoffdb.CutStep" json:"step,omitempty"`
+	// These snapshots have the same range.
+	SnapshotIds []uint64 `protobuf:"fixed64,2,rep,packed,name=snapshot_ids,json=snapshotIds,proto3" json:"snapshot_ids,omitempty"`
+	AttemptId   uint64   `protobuf:"fixed64,3,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
 	// The snapshot's keys on the partition, whose Descriptor.range_generation must match.
 	Start           []byte `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
 	End             []byte `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
@@ -138,11 +139,11 @@ func (x *Cut) GetStep() CutStep {
 	return CutStep_CUT_STEP_UNSPECIFIED
 }
 
-func (x *Cut) GetSnapshotId() uint64 {
+func (x *Cut) GetSnapshotIds() []uint64 {
 	if x != nil {
-		return x.SnapshotId
+		return x.SnapshotIds
 	}
-	return 0
+	return nil
 }
 
 func (x *Cut) GetAttemptId() uint64 {
@@ -204,8 +205,8 @@ func (x *Cut) GetTransactionIds() [][]byte {
 type CutReply struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Accepted bool                   `protobuf:"varint,1,opt,name=accepted,proto3" json:"accepted,omitempty"`
-	// The reason for a refusal is that the snapshot is not pinned.
-	LacksPin bool `protobuf:"varint,2,opt,name=lacks_pin,json=lacksPin,proto3" json:"lacks_pin,omitempty"`
+	// Those of Cut.snapshot_ids that have no pin. A hold is then refused.
+	UnpinnedIds []uint64 `protobuf:"fixed64,2,rep,packed,name=unpinned_ids,json=unpinnedIds,proto3" json:"unpinned_ids,omitempty"`
 	// At or above the timestamp of every commit and prepare record.
 	Clock int64 `protobuf:"varint,3,opt,name=clock,proto3" json:"clock,omitempty"`
 	// The prepared transactions that write the snapshot's keys, or are in Cut.transaction_ids.
@@ -251,11 +252,11 @@ func (x *CutReply) GetAccepted() bool {
 	return false
 }
 
-func (x *CutReply) GetLacksPin() bool {
+func (x *CutReply) GetUnpinnedIds() []uint64 {
 	if x != nil {
-		return x.LacksPin
+		return x.UnpinnedIds
 	}
-	return false
+	return nil
 }
 
 func (x *CutReply) GetClock() int64 {
@@ -325,10 +326,10 @@ func (x *CutWriter) GetParticipants() []uint64 {
 	return nil
 }
 
-// Advances the clock to timestamp, and lowers the pin's cut_timestamp to it.
+// Advances the clock to timestamp, and lowers the pins' cut_timestamp to it.
 type CutRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	SnapshotId    uint64                 `protobuf:"fixed64,1,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	SnapshotIds   []uint64               `protobuf:"fixed64,1,rep,packed,name=snapshot_ids,json=snapshotIds,proto3" json:"snapshot_ids,omitempty"`
 	Timestamp     int64                  `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -364,11 +365,11 @@ func (*CutRecord) Descriptor() ([]byte, []int) {
 	return file_cut_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *CutRecord) GetSnapshotId() uint64 {
+func (x *CutRecord) GetSnapshotIds() []uint64 {
 	if x != nil {
-		return x.SnapshotId
+		return x.SnapshotIds
 	}
-	return 0
+	return nil
 }
 
 func (x *CutRecord) GetTimestamp() int64 {
@@ -382,11 +383,10 @@ var File_cut_proto protoreflect.FileDescriptor
 
 const file_cut_proto_rawDesc = "" +
 	"\n" +
-	"\tcut.proto\x12\thandoffdb\"\xcb\x02\n" +
+	"\tcut.proto\x12\thandoffdb\"\xcd\x02\n" +
 	"\x03Cut\x12&\n" +
-	"\x04step\x18\x01 \x01(\x0e2\x12.handoffdb.CutStepR\x04step\x12\x1f\n" +
-	"\vsnapshot_id\x18\x02 \x01(\x06R\n" +
-	"snapshotId\x12\x1d\n" +
+	"\x04step\x18\x01 \x01(\x0e2\x12.handoffdb.CutStepR\x04step\x12!\n" +
+	"\fsnapshot_ids\x18\x02 \x03(\x06R\vsnapshotIds\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x03 \x01(\x06R\tattemptId\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\fR\x05start\x12\x10\n" +
@@ -396,18 +396,17 @@ const file_cut_proto_rawDesc = "" +
 	"\x0fhold_timeout_ms\x18\b \x01(\rR\rholdTimeoutMs\x12\x1c\n" +
 	"\ttimestamp\x18\t \x01(\x03R\ttimestamp\x12'\n" +
 	"\x0ftransaction_ids\x18\n" +
-	" \x03(\fR\x0etransactionIds\"\x89\x01\n" +
+	" \x03(\fR\x0etransactionIds\"\x8f\x01\n" +
 	"\bCutReply\x12\x1a\n" +
-	"\baccepted\x18\x01 \x01(\bR\baccepted\x12\x1b\n" +
-	"\tlacks_pin\x18\x02 \x01(\bR\blacksPin\x12\x14\n" +
+	"\baccepted\x18\x01 \x01(\bR\baccepted\x12!\n" +
+	"\funpinned_ids\x18\x02 \x03(\x06R\vunpinnedIds\x12\x14\n" +
 	"\x05clock\x18\x03 \x01(\x03R\x05clock\x12.\n" +
 	"\awriters\x18\x04 \x03(\v2\x14.handoffdb.CutWriterR\awriters\"V\n" +
 	"\tCutWriter\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12\"\n" +
-	"\fparticipants\x18\x02 \x03(\x04R\fparticipants\"J\n" +
-	"\tCutRecord\x12\x1f\n" +
-	"\vsnapshot_id\x18\x01 \x01(\x06R\n" +
-	"snapshotId\x12\x1c\n" +
+	"\fparticipants\x18\x02 \x03(\x04R\fparticipants\"L\n" +
+	"\tCutRecord\x12!\n" +
+	"\fsnapshot_ids\x18\x01 \x03(\x06R\vsnapshotIds\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp*z\n" +
 	"\aCutStep\x12\x18\n" +
 	"\x14CUT_STEP_UNSPECIFIED\x10\x00\x12\x13\n" +

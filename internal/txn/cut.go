@@ -1,8 +1,6 @@
 package txn
 
 import (
-	"bytes"
-	"maps"
 	"slices"
 	"time"
 
@@ -25,8 +23,6 @@ import (
 // that begins after it is above.
 
 const (
-	// cutFormatVersion is the first whose leaders know api.Cut.
-	cutFormatVersion = 3
 	// minHoldTimeout bounds the delay of commits if a node fails during a cut. It grows by
 	// holdTimeoutPerPartition, and doubles up to maxTimeoutShift times after attempts that it ended.
 	minHoldTimeout          = 100 * time.Millisecond
@@ -34,23 +30,19 @@ const (
 	maxTimeoutShift         = 4
 	// maxRoundTimeout is how long Replica.CallPartitionVia awaits an answer.
 	maxRoundTimeout = 5 * time.Second
-	// pinCallTimeout ends the attempts for a client that has stopped resending its pin.
-	pinCallTimeout = 10 * time.Second
+	// wideCutCount is the number of partitions from which the attempts of a loop take turns.
+	// Their messages would otherwise delay each other beyond their holds' timeouts.
+	wideCutCount = 16
 	// cutSendCount bounds the requests of one callback.
 	cutSendCount = 256
 )
 
-// cutCoordinator makes the cut of one snapshot.
+// cutCoordinator makes the cuts of one range, for as long as snapshots wait for one.
 type cutCoordinator struct {
 	*Manager
-	snapshotID uint64
-	bounds     *api.RangeRead
-	// expiryTime is when the snapshot's first pins time out.
-	expiryTime time.Duration
-	// call is the latest copy of the pin, and nil unless attempts are in progress.
-	call Call
-	// timestamp is the cut, or 0.
-	timestamp int64
+	bounds *api.RangeRead
+	// batch holds the snapshots of the current survey or attempt, and waiting the others.
+	batch, waiting []*snapshotCut
 
 	// failureCount counts the attempts that failed after their survey, and timeoutCount those
 	// that outlasted their holds. retryCount includes the failed surveys.
@@ -75,87 +67,38 @@ type cutTarget struct {
 	nodeID uint64
 }
 
-// completePin answers a pin that is applied, and whose prepared writers have ended.
-func (m *Manager) completePin(call Call) {
-	pin, bounds, state := call.GetRequest().GetPin(), call.GetRequest().PinRange, m.partition.State
-	// A client of format version 1 does not name its range.
-	if bounds == nil || m.replica.GetFormatVersion() < cutFormatVersion {
-		m.respondToPin(call)
-		return
-	}
-	start, end := state.Partition.ClampRange(bounds.Start, bounds.End)
-	isCoordinator := bytes.Equal(end, bounds.End) && api.IsBeforeEnd(start, end)
-	if !isCoordinator || bytes.Equal(start, bounds.Start) && len(m.listPreparedWriters(newPinScope(call.GetRequest(), state.Clock))) == 0 {
-		m.respondToPin(call)
-		return
-	}
-	k := m.cutsBySnapshotID[pin.SnapshotId]
-	if k == nil {
-		k = &cutCoordinator{
-			Manager: m, snapshotID: pin.SnapshotId, bounds: bounds, surveyed: make(map[uint64]*cutTarget),
-			expiryTime: m.Loop.Now() + time.Duration(pin.TimeoutMs)*time.Millisecond,
-		}
-		m.cutsBySnapshotID[pin.SnapshotId] = k
-	}
-	previous := k.call
-	switch k.call = call; {
-	case k.timestamp != 0:
-		k.finish(&api.Response{Timestamp: k.timestamp})
-	case previous != nil:
-		previous.Respond(nil)
-	default:
-		k.startAttempt()
-	}
-}
-
-// sweepCuts forgets the cuts of closed snapshots.
-func (m *Manager) sweepCuts() {
-	maps.DeleteFunc(m.holds.surveyTimes, func(_ uint64, surveyTime time.Duration) bool { return m.Loop.Now()-surveyTime >= maxSwitchDelay })
-	maps.DeleteFunc(m.cutsBySnapshotID, func(snapshotID uint64, k *cutCoordinator) bool {
-		return k.call == nil && m.partition.GetPin(snapshotID) == nil
-	})
-}
-
-// closeCuts releases the holds on other partitions. The next leader makes new attempts.
-func (m *Manager) closeCuts() {
-	for _, snapshotID := range slices.Sorted(maps.Keys(m.cutsBySnapshotID)) {
-		k := m.cutsBySnapshotID[snapshotID]
-		k.endAttempt()
-		k.call = nil
-	}
-}
-
-func (k *cutCoordinator) finish(response *api.Response) {
-	k.call.Respond(response)
-	k.call, k.held, k.surveyed = nil, nil, make(map[uint64]*cutTarget)
-	// This also resumes a switch that has waited for the cut.
-	k.replica.ExpediteProposals()
-}
-
 func (k *cutCoordinator) startAttempt() {
-	switch {
-	case k.call == nil || k.isFrozen:
-	case k.partition.GetPin(k.snapshotID) == nil:
-		k.finish(newExpiredResponse(k.id, k.snapshotID))
-	case k.Loop.Now()-k.call.GetArrivalTime() >= pinCallTimeout:
-		k.finish(nil)
-	default:
-		k.attemptID = k.Runtime.GetRandom()
-		k.surveyRange()
+	if k.isFrozen || !k.fillBatch() {
+		k.coordinators = slices.DeleteFunc(k.coordinators, func(other *cutCoordinator) bool { return other == k })
+		k.yieldTurn()
+		return
+	}
+	partitions := k.listRangePartitions()
+	if len(partitions) >= wideCutCount && !slices.Contains(k.wideCuts, k) {
+		if k.wideCuts = append(k.wideCuts, k); len(k.wideCuts) > 1 {
+			return
+		}
+	}
+	k.attemptID = k.Runtime.GetRandom()
+	k.surveyRange(partitions)
+}
+
+// yieldTurn starts the loop's next wide attempt, if this coordinator has made the last one.
+func (k *cutCoordinator) yieldTurn() {
+	if len(k.wideCuts) > 0 && k.wideCuts[0] == k {
+		if k.wideCuts = slices.Delete(k.wideCuts, 0, 1); len(k.wideCuts) > 0 {
+			k.Loop.Post(k.wideCuts[0].startAttempt)
+		}
 	}
 }
 
-func (k *cutCoordinator) surveyRange() {
+func (k *cutCoordinator) surveyRange(partitions []*api.Descriptor) {
 	var targets, unsurveyed []*cutTarget
-	for _, partition := range k.listRangePartitions() {
+	for _, partition := range partitions {
 		target := k.surveyed[partition.Id]
 		if target == nil || target.partition.RangeGeneration != partition.RangeGeneration {
 			target = &cutTarget{partition: partition}
 			k.surveyed[partition.Id] = target
-		}
-		if target.reply.GetLacksPin() && k.Loop.Now() >= k.expiryTime {
-			k.finish(newExpiredResponse(partition.Id, k.snapshotID))
-			return
 		}
 		if targets = append(targets, target); !target.reply.GetAccepted() {
 			target.nodeID, unsurveyed = 0, append(unsurveyed, target)
@@ -167,6 +110,10 @@ func (k *cutCoordinator) surveyRange() {
 	}
 	k.runRound(api.CutStep_CUT_STEP_SURVEY, 0, unsurveyed, func() {
 		clear(k.surveyed)
+		if k.postponeUnpinned(targets); len(k.batch) == 0 {
+			k.retry()
+			return
+		}
 		k.readWriterClocks(targets, make(map[writerRecord]bool), 1, func(int64) { k.holdRange(targets) })
 	})
 }
@@ -236,8 +183,12 @@ func (k *cutCoordinator) holdRange(surveyed []*cutTarget) {
 	k.runRound(api.CutStep_CUT_STEP_HOLD, 0, k.held, func() {
 		k.readWriterClocks(k.held, make(map[writerRecord]bool), 1, func(timestamp int64) {
 			k.runRound(api.CutStep_CUT_STEP_RELEASE, timestamp, k.held, func() {
-				k.timestamp = timestamp
-				k.finish(&api.Response{Timestamp: timestamp})
+				k.completeBatch(timestamp)
+				k.held, k.failureCount, k.retryCount = nil, 0, 0
+				if k.Loop.Now()-k.holdStartTime < minHoldTimeout {
+					k.timeoutCount = 0
+				}
+				k.scheduleAttempt(k.Loop.Now()-k.holdStartTime, 0)
 			})
 		})
 	})
@@ -281,9 +232,10 @@ func (k *cutCoordinator) runRound(step api.CutStep, timestamp int64, targets []*
 // sendStep stores each target's first reply, and then calls answered, in a later callback.
 func (k *cutCoordinator) sendStep(step api.CutStep, timestamp int64, targets []*cutTarget, answered func(*api.CutReply)) {
 	attemptID, priority, holdTimeoutMs := k.attemptID, k.failureCount, api.ConvertToMilliseconds(k.getHoldTimeout())
+	snapshotIDs := k.listBatchIDs()
 	send := func(target *cutTarget) {
 		request := &api.Cut{
-			Step: step, SnapshotId: k.snapshotID, AttemptId: attemptID, RangeGeneration: target.partition.RangeGeneration,
+			Step: step, SnapshotIds: snapshotIDs, AttemptId: attemptID, RangeGeneration: target.partition.RangeGeneration,
 			Priority: priority, HoldTimeoutMs: holdTimeoutMs, Timestamp: timestamp, TransactionIds: target.transactionIDs,
 		}
 		request.Start, request.End = target.partition.ClampRange(k.bounds.Start, k.bounds.End)
@@ -317,17 +269,22 @@ func (k *cutCoordinator) endAttempt() {
 	k.held = nil
 }
 
-// retry leaves the commits at least as much time as the failed attempt took from them.
 func (k *cutCoordinator) retry() {
-	delay := min(time.Millisecond<<min(k.retryCount, 7), retryInterval)
-	delay += time.Duration(k.Runtime.GetRandom() % uint64(delay))
+	backoff, holdDuration := min(time.Millisecond<<min(k.retryCount, 7), retryInterval), time.Duration(0)
 	if k.retryCount++; k.held != nil {
-		duration := k.Loop.Now() - k.holdStartTime
-		if k.failureCount++; duration >= k.getHoldTimeout() {
+		holdDuration = k.Loop.Now() - k.holdStartTime
+		if k.failureCount++; holdDuration >= k.getHoldTimeout() {
 			k.timeoutCount++
 		}
-		delay += duration
 	}
 	k.endAttempt()
-	k.Loop.After(delay, k.startAttempt)
+	k.scheduleAttempt(holdDuration, backoff+time.Duration(k.Runtime.GetRandom()%uint64(backoff)))
+}
+
+// scheduleAttempt first leaves the commits as much time as the last attempt took from them.
+func (k *cutCoordinator) scheduleAttempt(holdDuration, backoff time.Duration) {
+	k.Loop.After(holdDuration, func() {
+		k.yieldTurn()
+		k.Loop.After(backoff, k.startAttempt)
+	})
 }

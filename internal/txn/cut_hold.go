@@ -28,15 +28,15 @@ type commitHold struct {
 	respond func(*api.CutReply)
 	// admittedCount is that of holdState when the hold began.
 	admittedCount uint64
-	// minTimestamp is the highest response to a pin of the snapshot since the hold arrived.
+	// minTimestamp is the highest response to a pin of its snapshots since the hold arrived.
 	minTimestamp int64
 	// isReleased is set once the release has arrived, and hasReplied before if it may succeed.
 	hasReplied, isReleased bool
 }
 
 type holdState struct {
-	// bySnapshotID has the holds of the last holdLifetime, oldest first.
-	bySnapshotID map[uint64][]*commitHold
+	// byAttemptID has the holds of the last holdLifetime, and unfinished those whose release may yet succeed.
+	byAttemptID, unfinished map[uint64]*commitHold
 	// surveyTimes has, by snapshot ID, the latest survey that no logged cut has followed.
 	surveyTimes map[uint64]time.Duration
 	// active holds delay commits, and queued ones begin after those commits.
@@ -79,7 +79,7 @@ func (m *Manager) handleCut(request *api.Cut, respond func(*api.CutReply)) {
 	case m.isFrozen:
 		respond(&api.CutReply{})
 	case request.Step == api.CutStep_CUT_STEP_SURVEY:
-		m.recordSurvey(request.SnapshotId)
+		m.recordSurvey(request.SnapshotIds)
 		m.replica.ConfirmLeadership(func() { respond(m.describeCut(request)) })
 	case request.Step == api.CutStep_CUT_STEP_HOLD:
 		m.requestHold(request, respond)
@@ -92,11 +92,13 @@ func (m *Manager) handleCut(request *api.Cut, respond func(*api.CutReply)) {
 	}
 }
 
-func (m *Manager) recordSurvey(snapshotID uint64) {
+func (m *Manager) recordSurvey(snapshotIDs []uint64) {
 	if m.holds.surveyTimes == nil {
 		m.holds.surveyTimes = make(map[uint64]time.Duration)
 	}
-	m.holds.surveyTimes[snapshotID] = m.Loop.Now()
+	for _, snapshotID := range snapshotIDs {
+		m.holds.surveyTimes[snapshotID] = m.Loop.Now()
+	}
 }
 
 // DelaysSwitch reports whether a switch that began at startTime should wait for an earlier
@@ -111,8 +113,8 @@ func (m *Manager) DelaysSwitch(startTime time.Duration) bool {
 			return true
 		}
 	}
-	for _, k := range m.cutsBySnapshotID {
-		if k.call != nil && isAwaited(k.call.GetArrivalTime()) {
+	for _, cut := range m.cutsBySnapshotID {
+		if cut.call != nil && isAwaited(cut.call.GetArrivalTime()) {
 			return true
 		}
 	}
@@ -122,14 +124,17 @@ func (m *Manager) DelaysSwitch(startTime time.Duration) bool {
 // describeCut answers request from the applied state.
 func (m *Manager) describeCut(request *api.Cut) *api.CutReply {
 	state := m.partition.State
-	if lacksPin := m.partition.GetPin(request.SnapshotId) == nil; lacksPin || request.RangeGeneration != state.Partition.RangeGeneration {
-		return &api.CutReply{LacksPin: lacksPin}
+	unpinnedIDs := slices.DeleteFunc(slices.Clone(request.SnapshotIds), func(snapshotID uint64) bool { return m.partition.GetPin(snapshotID) != nil })
+	if request.RangeGeneration != state.Partition.RangeGeneration || request.Step == api.CutStep_CUT_STEP_HOLD && len(unpinnedIDs) > 0 {
+		return &api.CutReply{}
 	}
 	var writerIDs [][]byte
 	for _, writer := range m.listPreparedWriters(snapshotScope{timestamp: state.Clock, bounds: &api.RangeRead{Start: request.Start, End: request.End}}) {
 		writerIDs = append(writerIDs, writer.ID[:])
 	}
-	return m.describeWriters(writerIDs)
+	reply := m.describeWriters(writerIDs)
+	reply.UnpinnedIds = unpinnedIDs
+	return reply
 }
 
 // describeWriters omits the transactions that are not prepared. The clock covers those that have committed.
@@ -149,22 +154,19 @@ func (m *Manager) describeWriters(ids [][]byte) *api.CutReply {
 // getOrAddHold returns the hold of the attempt of request.
 func (m *Manager) getOrAddHold(request *api.Cut) (hold *commitHold, isNew bool) {
 	holds := &m.holds
-	for _, hold := range holds.bySnapshotID[request.SnapshotId] {
-		if hold.request.AttemptId == request.AttemptId {
-			return hold, false
-		}
+	attemptID := request.AttemptId
+	if hold := holds.byAttemptID[attemptID]; hold != nil {
+		return hold, false
 	}
-	if holds.bySnapshotID == nil {
-		holds.bySnapshotID = make(map[uint64][]*commitHold)
+	if holds.byAttemptID == nil {
+		holds.byAttemptID, holds.unfinished = make(map[uint64]*commitHold), make(map[uint64]*commitHold)
 	}
-	// The timer must not retain a closed Manager.
-	bySnapshotID, snapshotID := holds.bySnapshotID, request.SnapshotId
 	hold = &commitHold{request: request}
-	bySnapshotID[snapshotID] = append(bySnapshotID[snapshotID], hold)
+	byAttemptID, unfinished := holds.byAttemptID, holds.unfinished
+	byAttemptID[attemptID], unfinished[attemptID] = hold, hold
 	m.Loop.After(holdLifetime, func() {
-		if bySnapshotID[snapshotID] = bySnapshotID[snapshotID][1:]; len(bySnapshotID[snapshotID]) == 0 {
-			delete(bySnapshotID, snapshotID)
-		}
+		delete(byAttemptID, attemptID)
+		delete(unfinished, attemptID)
 	})
 	return hold, true
 }
@@ -213,10 +215,14 @@ func (m *Manager) releaseHold(request *api.Cut, respond func(*api.CutReply)) {
 	case hold.isReleased:
 		respond(nil)
 	case !hold.hasReplied || hold.admittedCount != m.holds.admittedCount || request.Timestamp <= 0:
+		delete(m.holds.unfinished, request.AttemptId)
 		respond(&api.CutReply{})
 	default:
-		m.propose(&api.Command{Body: &api.Command_Cut{Cut: &api.CutRecord{SnapshotId: request.SnapshotId, Timestamp: request.Timestamp}}}, func(storage.Effects) {
-			delete(m.holds.surveyTimes, request.SnapshotId)
+		m.propose(&api.Command{Body: &api.Command_Cut{Cut: &api.CutRecord{SnapshotIds: request.SnapshotIds, Timestamp: request.Timestamp}}}, func(storage.Effects) {
+			delete(m.holds.unfinished, request.AttemptId)
+			for _, snapshotID := range request.SnapshotIds {
+				delete(m.holds.surveyTimes, snapshotID)
+			}
 			respond(&api.CutReply{Accepted: request.Timestamp >= hold.minTimestamp})
 		})
 	}
@@ -252,8 +258,10 @@ func (m *Manager) endHold(hold *commitHold) {
 func (m *Manager) respondToPin(call Call) {
 	snapshotID := call.GetRequest().GetPin().SnapshotId
 	timestamp := cmp.Or(m.partition.GetPin(snapshotID).GetCutTimestamp(), m.partition.State.Clock)
-	for _, hold := range m.holds.bySnapshotID[snapshotID] {
-		hold.minTimestamp = max(hold.minTimestamp, timestamp)
+	for _, hold := range m.holds.unfinished {
+		if slices.Contains(hold.request.SnapshotIds, snapshotID) {
+			hold.minTimestamp = max(hold.minTimestamp, timestamp)
+		}
 	}
 	call.Respond(&api.Response{Timestamp: timestamp})
 }

@@ -127,6 +127,8 @@ type Resources struct {
 	reads                      readQueue
 	contendedKeys              contendedKeys
 	slowLog                    slowLog
+	// wideCuts holds the coordinators of many partitions, of which only the first makes an attempt.
+	wideCuts []*cutCoordinator
 	// busyManagers holds the open Managers that have contexts.
 	busyManagers indexset.Set[*Manager]
 	// roundPacer and probePacer space the repetitions of unanswered resolution rounds and probes.
@@ -170,7 +172,8 @@ type Manager struct {
 	waitingReadCount int
 	// pendingPinCount counts the pins that are proposed and not yet applied.
 	pendingPinCount  int
-	cutsBySnapshotID map[uint64]*cutCoordinator
+	cutsBySnapshotID map[uint64]*snapshotCut
+	coordinators     []*cutCoordinator
 	holds            holdState
 	clockSurvey      clockSurvey
 	// proposalCount counts the unapplied proposals.
@@ -198,7 +201,7 @@ func NewManager(resources *Resources, partition *storage.Partition) *Manager {
 	return &Manager{
 		Resources: resources, partition: partition, id: partition.State.Partition.Id,
 		locks: lock.NewTable[*context](), contextsByID: make(map[api.TransactionID]*context),
-		cutsBySnapshotID: make(map[uint64]*cutCoordinator),
+		cutsBySnapshotID: make(map[uint64]*snapshotCut),
 		lastEpoch:        resources.Runtime.GetRandom() >> 1,
 		// The first Tick sweeps, or frequent switches would postpone every expiry.
 		sweepTime: resources.Loop.Now() - sweepInterval,
