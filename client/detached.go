@@ -81,6 +81,9 @@ func (c *Client) ExecuteDetached(ctx context.Context, token Token, statement *ap
 	result, err := t.executeDetached(ctx, statement)
 	if err == nil {
 		if token, err = t.encodeToken(); err == nil {
+			if t.isResultDiscarded {
+				return nil, nil, &platform.DiscardedResultError{ByteCount: t.resultBytes + len(token)}
+			}
 			return result, token, nil
 		}
 	}
@@ -148,6 +151,10 @@ func (t *Txn) executeDetached(ctx context.Context, statement *api.Statement) (*a
 		p.page = pending
 	}
 	t.participants[0].mustReceiveStatement = true
+	t.clearResult = func() {
+		clear(values)
+		pending.result = page{}
+	}
 	if err := t.exchangeWithParticipants(ctx); err != nil {
 		return nil, err
 	}

@@ -86,11 +86,19 @@ func (t *Txn) exchangeRequests(ctx context.Context) error {
 		if err := t.handleCall(ctx, batch, call.Owner.(*participant)); err != nil {
 			return err
 		}
-		if t.resultBytes >= api.LargeMessageBytes && !batch.IsEmpty() && !platform.ReserveResult(ctx, t.resultBytes) {
-			return &OverloadedError{Reason: "no memory for the incomplete result of the statement"}
+		if t.resultBytes >= api.LargeMessageBytes && !batch.IsEmpty() {
+			t.reserveOrDiscardResult(ctx)
 		}
 	}
 	return nil
+}
+
+// reserveOrDiscardResult precedes each wait of a detached statement with a large result.
+// Without memory the statement still continues, to acquire all its locks.
+func (t *Txn) reserveOrDiscardResult(ctx context.Context) {
+	if t.isResultDiscarded = t.isResultDiscarded || !platform.ReserveResult(ctx, t.resultBytes); t.isResultDiscarded {
+		t.clearResult()
+	}
 }
 
 // acquirePermits gates the first requests of a transaction. None is sent before all have a permit.
@@ -224,7 +232,10 @@ func (t *Txn) handleCall(ctx context.Context, batch *router.Batch, p *participan
 	case statement == nil:
 		return t.handleVote(batch, p, p.call.Response.Outcome)
 	default:
-		err = t.handleStatementResponse(p, statement, p.call.Response)
+		if err = t.handleStatementResponse(p, statement, p.call.Response); t.isDetached() {
+			// The call must not retain rows that clearResult drops.
+			p.call.Response = &api.Response{}
+		}
 	}
 	if err == nil {
 		t.sendNextRequests(batch, p)

@@ -52,6 +52,10 @@ type Txn struct {
 	detachedTimeout time.Duration
 	// resultBytes is what the call of a detached transaction has read.
 	resultBytes int
+	// clearResult drops the rows that a detached statement has collected.
+	clearResult func()
+	// isResultDiscarded is set once there was no memory for those rows.
+	isResultDiscarded bool
 	// sequence is the number of the latest request to any participant.
 	sequence uint64
 	// isStarted is set once a partition has answered a statement.

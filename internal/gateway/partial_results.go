@@ -5,37 +5,24 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/handoffdb/handoffdb/api"
 	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/internal/platform"
 )
 
-// maxResultBytes exceeds the result of any Execute.
-const maxResultBytes = api.MaxRequestBytes
-
 // meterPartialResult reserves what an Execute has read while it waits for further responses.
-// If there is no memory for that, the call discards it, and is repeated once there is enough
-// for any result. It thus never waits for memory while it holds some.
+// If there is no memory for that, the call discards its result, and meterResponse repeats it.
+//
+// Invariant: no call waits for this quota, whose holders may be waiting for that call's locks.
 func meterPartialResult(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	if info.FullMethod != gatewayapi.Gateway_Execute_FullMethodName {
 		return handler(ctx, request)
 	}
-	account, reservedBytes, isDiscarded := getConnection(ctx).partialResults, 0, false
+	account, reservedBytes := getConnection(ctx).partialResults, 0
 	defer func() { account.Release(reservedBytes) }()
-	response, err := handler(platform.WithResultQuota(ctx, func(byteCount int) bool {
-		if isDiscarded = !account.TryReserve(byteCount - reservedBytes); !isDiscarded {
+	return handler(platform.WithResultQuota(ctx, func(byteCount int) (isGranted bool) {
+		if isGranted = account.TryReserve(byteCount - reservedBytes); isGranted {
 			reservedBytes = byteCount
 		}
-		return !isDiscarded
+		return isGranted
 	}), request)
-	if !isDiscarded {
-		return response, err
-	}
-	account.Release(reservedBytes)
-	reservedBytes = 0
-	if err := account.Wait(ctx, maxResultBytes); err != nil {
-		return nil, err
-	}
-	reservedBytes = maxResultBytes
-	return handler(ctx, request)
 }

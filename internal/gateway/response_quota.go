@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"google.golang.org/grpc"
@@ -11,21 +12,24 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/platform"
 )
 
 // meterResponse discards a large response for which there is no memory, and repeats its
 // call once there is. Every call may be repeated.
-func meterResponse(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	response, err := handler(ctx, request)
-	if err != nil {
+func meterResponse(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	response, err := meterPartialResult(ctx, request, info, handler)
+	discarded, isDiscarded := errors.AsType[*platform.DiscardedResultError](err)
+	var byteCount int
+	if isDiscarded {
+		byteCount = discarded.ByteCount
+	} else if err != nil {
 		return nil, err
-	}
-	byteCount := proto.Size(response.(proto.Message))
-	if byteCount < api.LargeMessageBytes {
+	} else if byteCount = proto.Size(response.(proto.Message)); byteCount < api.LargeMessageBytes {
 		return response, nil
 	}
 	c := getConnection(ctx)
-	if !c.responses.TryReserve(byteCount) {
+	if isDiscarded || !c.responses.TryReserve(byteCount) {
 		if err := c.responses.Wait(ctx, byteCount); err != nil {
 			return nil, err
 		}

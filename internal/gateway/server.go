@@ -62,7 +62,7 @@ func (c Config) listServerOptions() []grpc.ServerOption {
 		grpc.StaticConnWindowSize(api.MaxRequestBytes),
 		grpc.ForceServerCodecV2(meteringCodec{encoding.GetCodecV2(proto.Name)}),
 		grpc.StatsHandler(cancellationWatcher{}),
-		grpc.ChainUnaryInterceptor(convertUnaryError, meterResponse, meterPartialResult),
+		grpc.ChainUnaryInterceptor(convertUnaryError, meterResponse),
 		grpc.ChainStreamInterceptor(convertStreamError, limitScans),
 	}
 	if c.TLS != nil {
