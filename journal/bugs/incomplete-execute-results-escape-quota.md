@@ -10,6 +10,7 @@ none, it discards its result, waits for 4 MiB and runs again, as its caller may 
 The quota is separate from that of complete responses, since its holders may wait for locks.
 
 **Cost.** At the limit, such a statement reads its rows again. Eight repeated statements of one connection that wait
-for locks delay its other statements with large results of several round trips.
+for locks delay its other statements with large results of several round trips. That was also a
+[deadlock](gateway-result-quota-deadlocks-lock-holder.md), whose fix replaced the wait.
 
 **Test.** `TestIncompleteResultsOfGatewayTakeBoundedMemory` in `internal/server`.
