@@ -413,7 +413,7 @@ func (AbortCause) EnumDescriptor() ([]byte, []int) {
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Echoed in the response. With id 0 the node sends no response. Other IDs count up on each
-	// connection, from the base in its handshake. A node drops a Commit that repeats one.
+	// connection, from the base in its handshake. A node drops a Commit or first Statement that repeats one.
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The addressed partition, or 0 for a request to the node itself.
 	PartitionId uint64 `protobuf:"varint,2,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
