@@ -166,7 +166,6 @@ func (d *Directory) GetRoute(partitionID uint64) *api.Route {
 
 // ListRoutes returns up to limit routes of user partitions that overlap
 // [start, end), in key order.
-// The list also ends with the route that reaches maxRouteBytes.
 func (d *Directory) ListRoutes(start, end []byte, limit int) (routes []*api.Route) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
@@ -175,14 +174,23 @@ func (d *Directory) ListRoutes(start, end []byte, limit int) (routes []*api.Rout
 		first = e
 		return false
 	})
-	byteCount := 0
 	d.byStart.AscendGreaterOrEqual(first, func(e *entry) bool {
 		if e.route.Partition.Overlaps(start, end) {
 			routes = append(routes, cmp.Or(d.hints[e.route.Partition.Id], e.route))
-			byteCount += routes[len(routes)-1].SizeVT()
 		}
-		return len(routes) < limit && byteCount < maxRouteBytes && api.IsBeforeEnd(e.route.Partition.Start, end)
+		return len(routes) < limit && api.IsBeforeEnd(e.route.Partition.Start, end)
 	})
+	return routes
+}
+
+// ListRoutePage is like ListRoutes, but returns only as many routes as fit in a response.
+func (d *Directory) ListRoutePage(start, end []byte) []*api.Route {
+	routes, byteCount := d.ListRoutes(start, end, api.MaxRoutesPerResponse), 0
+	for index, route := range routes {
+		if byteCount += route.SizeVT(); byteCount >= maxRouteBytes {
+			return routes[:index+1]
+		}
+	}
 	return routes
 }
 

@@ -60,7 +60,7 @@ func (n *Node) getRoutes(request *api.GetRoutes) *api.Routes {
 	}
 	routes := &api.Routes{Nodes: n.directory.ListNodeEntries()}
 	if request.PartitionId == 0 {
-		routes.Routes = n.directory.ListRoutes(request.Start, request.End, api.MaxRoutesPerResponse)
+		routes.Routes = n.directory.ListRoutePage(request.Start, request.End)
 		return routes
 	}
 	route := n.directory.GetRoute(request.PartitionId)
