@@ -15,7 +15,7 @@ func TestPageOfRoutesWithLongKeysFitsInAResponse(t *testing.T) {
 	for index := range uint64(api.MaxRoutesPerResponse) {
 		d.AddPartition(&api.Descriptor{Id: index + 1, Generation: 1, Start: makeKey(index), End: makeKey(index + 1), Voters: []uint64{1, 2, 3}})
 	}
-	routes := d.ListRoutes(nil, nil, api.MaxRoutesPerResponse)
+	routes := d.ListRoutePage(nil, nil)
 	require.Greater(t, len(routes), 1000)
 	require.Less(t, (&api.Response{Routes: &api.Routes{Routes: routes}}).SizeVT(), api.MaxResponseBytes)
 }
