@@ -215,7 +215,7 @@ func (r *replica) sendRecoveryProbe(nodeID uint64) {
 	probe := &api.RecoveryProbe{
 		Nonce: r.recovery.nonce, Last: r.log.getLastPosition(), AppliedIndex: r.getAppliedIndex(),
 		Marked: r.isMarked(), MarkedVoters: r.recovery.lostVoters,
-		RecoveryCount: r.recovery.syncedCount, ExpectedProgress: r.log.progress.findEntry(nodeID), LoggedRecoveryCount: r.log.getKnownRecoveryCount(),
+		RecoveryCount: r.recovery.syncedCount, ExpectedProgress: r.log.progress.findEntry(nodeID), LoggedRecoveryCount: &r.log.recoveryCount,
 	}
 	r.send(nodeID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_RecoveryProbe{RecoveryProbe: probe}})
 }

@@ -160,5 +160,3 @@ func (r *replica) writeRecoveryCount() {
 		}
 	})
 }
-
-func (l *raftLog) getKnownRecoveryCount() *uint64 { return &l.recoveryCount }
