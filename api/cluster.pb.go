@@ -952,8 +952,10 @@ type RecoveryReply struct {
 	RecoveryCount *uint64 `protobuf:"varint,17,opt,name=recovery_count,json=recoveryCount,proto3,oneof" json:"recovery_count,omitempty"`
 	// marked accounts for the sender's own recoveries up to this count.
 	CheckedRecoveryCount uint64 `protobuf:"varint,18,opt,name=checked_recovery_count,json=checkedRecoveryCount,proto3" json:"checked_recovery_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The sender's own recovery has not ended, so no voter has confirmed its disk.
+	IsRecovering  bool `protobuf:"varint,19,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryReply) Reset() {
@@ -1089,6 +1091,13 @@ func (x *RecoveryReply) GetCheckedRecoveryCount() uint64 {
 		return x.CheckedRecoveryCount
 	}
 	return 0
+}
+
+func (x *RecoveryReply) GetIsRecovering() bool {
+	if x != nil {
+		return x.IsRecovering
+	}
+	return false
 }
 
 // What a replica has made durable. Only the loss of its disk can lower either value.
@@ -2387,7 +2396,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xfd\x04\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa2\x05\n" +
 	"\rRecoveryReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12*\n" +
@@ -2405,7 +2414,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\tprocesses\x18\x0f \x03(\v2\x16.handoffdb.NodeProcessR\tprocesses\x126\n" +
 	"\bprogress\x18\x10 \x03(\v2\x1a.handoffdb.ReplicaProgressR\bprogress\x12*\n" +
 	"\x0erecovery_count\x18\x11 \x01(\x04H\x01R\rrecoveryCount\x88\x01\x01\x124\n" +
-	"\x16checked_recovery_count\x18\x12 \x01(\x04R\x14checkedRecoveryCountB\t\n" +
+	"\x16checked_recovery_count\x18\x12 \x01(\x04R\x14checkedRecoveryCount\x12#\n" +
+	"\ris_recovering\x18\x13 \x01(\bR\fisRecoveringB\t\n" +
 	"\a_markedB\x11\n" +
 	"\x0f_recovery_count\"p\n" +
 	"\x0fReplicaProgress\x12\x17\n" +

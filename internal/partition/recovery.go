@@ -39,6 +39,8 @@ type recovery struct {
 	abandonedIDs []uint64
 	// lastIndex bounds the entries that an earlier run could have applied.
 	lastIndex uint64
+	// hasDroppedReplies is set once dropRefutedReplies has dropped any.
+	hasDroppedReplies bool
 	// hasCount is set once the recovery's count is written. syncedCount is that count once it is durable.
 	hasCount    bool
 	syncedCount uint64
@@ -203,11 +205,29 @@ func (r *replica) advanceRecovery() (unanswered []uint64) {
 		return nil
 	}
 	if !r.recovery.hasCount {
+		if r.dropRefutedReplies() {
+			return r.listUnansweredVoters()
+		}
 		r.writeRecoveryCount()
 	} else if r.recovery.syncedCount != 0 {
 		r.finishRecovery()
 	}
 	return nil
+}
+
+// dropRefutedReplies makes a marked replica repeat its probes, once, to the recovering voters that
+// a later reply shows to be old. Otherwise it would be blocked only after it has taken a count.
+func (r *replica) dropRefutedReplies() (hasDropped bool) {
+	if !r.isMarked() || r.recovery.hasDroppedReplies {
+		return false
+	}
+	for id, reply := range r.recovery.replies {
+		if reply.IsRecovering && !reply.GetMarked() && lacksProgress(reply.Last.GetIndex(), &reply.CheckedRecoveryCount, r.log.progress.findEntry(id)) {
+			delete(r.recovery.replies, id)
+			r.recovery.hasDroppedReplies = true
+		}
+	}
+	return r.recovery.hasDroppedReplies
 }
 
 func (r *replica) sendRecoveryProbe(nodeID uint64) {
@@ -266,7 +286,7 @@ func (r *replica) handleRecoveryProbe(fromNodeID uint64, probe *api.RecoveryProb
 	}
 	reply := r.describeLog()
 	reply.Nonce, reply.Partition, reply.HeldIndex = probe.Nonce, r.getNewestDescriptor(), r.log.progress.findEntry(fromNodeID).GetHeldIndex()
-	reply.Progress, reply.RecoveryCount = r.log.progress, &probe.RecoveryCount
+	reply.Progress, reply.RecoveryCount, reply.IsRecovering = r.log.progress, &probe.RecoveryCount, r.raft == nil
 	reply.CheckedRecoveryCount = max(probe.ExpectedProgress.GetRecoveryCount(), r.log.recoveryCount)
 	r.callAfterSync(func() {
 		r.send(fromNodeID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_RecoveryReply{RecoveryReply: reply}})

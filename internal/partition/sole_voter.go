@@ -22,9 +22,27 @@ func (r *replica) isSoleVoterOf(partition *api.Descriptor) bool {
 	return slices.Equal(partition.GetVoters(), []uint64{r.host.set.NodeID})
 }
 
+// reliesOnUnconfirmedVoter reports whether one of two voters is marked and the other is recovering.
+// The disk of the latter may be from before a promotion, which only the learners can then know.
+func (r *replica) reliesOnUnconfirmedVoter() bool {
+	voterIDs := r.recovery.newest.Voters
+	index := slices.Index(voterIDs, r.host.set.NodeID)
+	if len(voterIDs) != 2 || index < 0 {
+		return false
+	}
+	other := r.recovery.replies[voterIDs[1-index]]
+	if r.isMarked() {
+		return !other.GetMarked() && other.GetIsRecovering()
+	}
+	return other.GetMarked()
+}
+
 // listWitnesses returns the nodes that recovery must ask beside the voters, and the
 // join addresses that the directory does not have yet.
 func (r *replica) listWitnesses() (nodeIDs []uint64, unknownAddresses []string) {
+	if r.reliesOnUnconfirmedVoter() {
+		return r.recovery.newest.Learners, nil
+	}
 	if !r.isSoleVoterOf(r.recovery.newest) {
 		return nil, nil
 	}
