@@ -79,14 +79,15 @@ func (n *Node) sendDrainQueries(check *drainCheck) {
 
 func (n *Node) handleDrainQuery(fromNodeID uint64, query *api.DrainQuery) {
 	n.replicas.CollectStatus(func(replicas []*api.ReplicaStatus) {
-		reply := &api.DrainReply{Nonce: query.Nonce}
-		for _, replica := range replicas {
-			if partition := replica.Route.Partition; partition.HasReplica(fromNodeID) && partition.HasVoter(n.id) && !replica.IsCatchingUp(n.id) {
-				reply.PartitionIds = append(reply.PartitionIds, partition.Id)
-			}
-		}
-		slices.Sort(reply.PartitionIds)
 		n.loop.Post(func() {
+			reply := &api.DrainReply{Nonce: query.Nonce}
+			for _, replica := range replicas {
+				if partition := replica.Route.Partition; partition.HasReplica(fromNodeID) && partition.HasVoter(n.id) && !replica.IsCatchingUp(n.id) &&
+					n.view.CanReachMajorityWithout(partition.Voters, fromNodeID) {
+					reply.PartitionIds = append(reply.PartitionIds, partition.Id)
+				}
+			}
+			slices.Sort(reply.PartitionIds)
 			check := n.drainCheck
 			reply.Draining = n.isDrained || n.isStopping || check != nil && n.id < fromNodeID
 			n.sendToPeer(fromNodeID, env.ClassControl, &api.PeerMessage{Body: &api.PeerMessage_DrainReply{DrainReply: reply}})
@@ -139,7 +140,7 @@ func (n *Node) findDrainRefusal(countsUnanswered bool) *api.Response {
 			return isUnavailable(id) || n.replicas.IsLagging(partition.Id, id) || replies[id] != nil && !n.drainCheck.hasCaughtUp(id, partition)
 		})
 		if partition.HasVoter(n.id) && len(remaining) <= len(partition.Voters)/2 {
-			return newRefusal("draining node %d would cost partition %d its majority: of voters %v, only %v would be healthy, caught up and undrained",
+			return newRefusal("draining node %d would cost partition %d its majority: of voters %v, only %v would be healthy, connected, caught up and undrained",
 				n.id, partition.Id, partition.Voters, remaining)
 		}
 		staying := slices.DeleteFunc(partition.ListReplicas(), func(id uint64) bool { return id == partition.Leaving })
