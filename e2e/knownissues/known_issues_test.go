@@ -1,0 +1,103 @@
+//go:build linux
+
+package knownissues
+
+import (
+	"context"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	scriptTimeout = 10 * time.Minute
+	cpusPerScript = 4
+)
+
+var runsScripts = flag.Bool("known-issues", false, "run TestKnownIssues, which needs root and an idle machine")
+
+type knownIssue struct {
+	// name is a directory of testdata.
+	name string
+	// reason matches the script's last line if the bug shows.
+	reason string
+	// isIntermittent lets the script pass.
+	isIntermittent bool
+}
+
+func TestEveryScriptIsListed(t *testing.T) {
+	actual, err := filepath.Glob("testdata/*/run.sh")
+	require.NoError(t, err)
+	var expected []string
+	for _, issue := range knownIssues {
+		expected = append(expected, issue.getScriptPath())
+	}
+	require.ElementsMatch(t, expected, actual)
+}
+
+func TestKnownIssues(t *testing.T) {
+	if !*runsScripts {
+		t.Skip("needs -known-issues")
+	}
+	idleCPUs := divideCPUs(t)
+	for _, issue := range knownIssues {
+		t.Run(issue.name, func(t *testing.T) {
+			t.Parallel()
+			cpuList := <-idleCPUs
+			defer func() { idleCPUs <- cpuList }()
+			issue.expectFailure(t, cpuList)
+		})
+	}
+}
+
+// divideCPUs returns disjoint lists for taskset.
+func divideCPUs(t *testing.T) chan string {
+	var allowed unix.CPUSet
+	require.NoError(t, unix.SchedGetaffinity(0, &allowed))
+	var cpus []string
+	for cpu := 0; len(cpus) < allowed.Count(); cpu++ {
+		if allowed.IsSet(cpu) {
+			cpus = append(cpus, strconv.Itoa(cpu))
+		}
+	}
+	lists := make(chan string, len(cpus))
+	for group := range slices.Chunk(cpus, cpusPerScript) {
+		lists <- strings.Join(group, ",")
+	}
+	return lists
+}
+
+func (k knownIssue) getScriptPath() string { return filepath.Join("testdata", k.name, "run.sh") }
+
+// expectFailure runs the script in namespaces of its own, so that its ports are free and no process outlives it.
+func (k knownIssue) expectFailure(t *testing.T, cpuList string) {
+	script, err := filepath.Abs(k.getScriptPath())
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, "taskset", "-c", cpuList, "unshare", "--net", "--pid", "--mount-proc", "--kill-child",
+		"bash", "-c", `ip link set lo up || exit 2; bash "$0"; exit`, script)
+	command.Dir, command.Env = "../..", append(os.Environ(), "PYTHONDONTWRITEBYTECODE=1")
+	output, err := command.CombinedOutput()
+	lines := strings.Split(strings.TrimSpace(string(output)), "\n")
+	switch status, lastLine := command.ProcessState.ExitCode(), lines[len(lines)-1]; {
+	case status == 1 && regexp.MustCompile(k.reason).MatchString(lastLine):
+		t.Logf("failed as expected: %.300s", lastLine)
+	case status == 0 && k.isIntermittent:
+		t.Logf("the intermittent bug did not show: %.300s", lastLine)
+	case status == 0:
+		t.Errorf("the script passed; if its bug is fixed, replace it by a regular test, and update the README:\n%s", output)
+	default:
+		t.Errorf("the script returned %v, expected exit status 1 and a last line that matches %q:\n%s", err, k.reason, output)
+	}
+}

@@ -1,0 +1,30 @@
+//go:build linux
+
+package knownissues
+
+var knownIssues = []knownIssue{
+	{name: "recover-report-omits-half-payment", reason: `expected a total of 200, and the report omits the payment`},
+	{name: "unrestored-cluster-reports-original-commit-as-aborted", reason: `reports a commit of the original as aborted`},
+
+	{name: "leader-failure-at-end-of-move-strands-partition", reason: `the partition has no leader 30 s after one node failed`},
+	{name: "link-cut-demotes-healthy-voter", reason: `partitions refuse writes 30 s after the crash of node 1`},
+	{name: "pending-demotion-blocks-returned-majority", reason: `partitions refuse writes 30 s after a majority of their voters has reconnected`},
+	{name: "zone-loss-during-move-loses-majority", reason: `partitions have no majority 30 s after the loss of one of three zones`},
+	{name: "missed-splits-wait-for-dead-voter", reason: `refuse writes after 30 s, although two of their three voters are up`},
+	{name: "leader-that-cannot-replicate-is-never-replaced", reason: `partitions commit nothing after 40 s`},
+	{name: "restart-after-peer-death-blocks-partition", reason: `with two of three replicas running, the partition accepted no write`},
+	{name: "declined-payment-keeps-locks-in-network-partition", reason: `the declined payment still holds its lock`},
+	{name: "network-partition-blocks-scans-of-serving-partitions", reason: `all 16 partitions commit puts, but within 10 s`},
+
+	{name: "declined-switch-pauses-partition-for-whole-import", reason: `new transactions waited for more than 2 seconds`},
+	{name: "second-crash-during-catch-up-fails-payments", reason: `\d+ payments failed in attempt`, isIntermittent: true},
+	{name: "overload-leaves-outcomes-unknown", reason: `\d+ commits ended with an unknown outcome`, isIntermittent: true},
+	{name: "many-clients-collapse-goodput", reason: `BUG: the goodput is`, isIntermittent: true},
+	{name: "drains-near-capacity-exceed-commit-bound", reason: `BUG: the slowest payment took`, isIntermittent: true},
+
+	{name: "snapshot-resend-livelock-on-slow-link", reason: `replicas of node 3 are still recovering`},
+	{name: "full-disk-learners-block-all-moves", reason: `decommission: node 5 still has`},
+	{name: "ignored-snapshot-offers-starve-other-copies", reason: `moves of empty partitions between healthy nodes did not end`, isIntermittent: true},
+	{name: "catch-up-blocks-large-transaction", reason: `BUG: a transaction of 600 KB took`},
+	{name: "recovering-voter-blocks-large-transactions", reason: `the transaction hung for`},
+}

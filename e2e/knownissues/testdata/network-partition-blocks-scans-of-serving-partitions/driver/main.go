@@ -1,0 +1,76 @@
+// The links between nodes 1 to 3 and nodes 4 to 6 are cut. Clients reach all nodes, and all partitions serve.
+package main
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+const splitKeys = "b,c,d,e,f,g,h,i,j,k,l,m,n,o,p"
+
+var isCut atomic.Bool
+
+func forwardUntilCut(source, target net.Conn) {
+	defer target.Close()
+	for buffer := make([]byte, 1<<16); ; {
+		byteCount, err := source.Read(buffer)
+		if err != nil {
+			return
+		}
+		if !isCut.Load() {
+			target.Write(buffer[:byteCount])
+		}
+	}
+}
+
+func startProxy(address string) (proxyAddress string) {
+	listener := listenOnLoopback()
+	go func() {
+		for {
+			source, err := listener.Accept()
+			checkSetup(err, "accept")
+			if target, err := net.Dial("tcp", address); err != nil {
+				source.Close()
+			} else {
+				go forwardUntilCut(source, target)
+				go forwardUntilCut(target, source)
+			}
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func main() {
+	nodes, formatVersion := allocateNodes(6), "3"
+	if os.Getenv("CONTROL") == "1" {
+		formatVersion = "2"
+	}
+	for _, target := range nodes {
+		peerAddress := fmt.Sprintf("%d=%s", target.id, startProxy(target.listenAddress))
+		for _, source := range nodes {
+			if (source.id <= 3) != (target.id <= 3) {
+				source.arguments = append(source.arguments, "--peer-address", peerAddress)
+			}
+		}
+	}
+	startCluster(nodes, "--loops", "2", "--max-format-version", formatVersion, "--split-keys", splitKeys)
+	endpoints := nodes[0].advertisedAddress + "," + nodes[3].advertisedAddress
+	time.Sleep(2 * time.Second)
+	isCut.Store(true)
+	time.Sleep(3 * time.Second)
+	for _, key := range strings.Split("a,"+splitKeys, ",") {
+		retryCommand("put", key, "1", "--endpoints", endpoints)
+	}
+	scanErr := runCommand("scan", "", "", "--timeout", "10s", "--endpoints", endpoints)
+	_, backupErr := exec.CommandContext(newContext(10*time.Second), binaryPath, "backup", "create", workDirectory+"/backup", "--endpoints", endpoints).CombinedOutput()
+	if scanErr != nil || backupErr != nil {
+		fmt.Printf("BUG: all 16 partitions commit puts, but within 10 s: scan: %v; backup create: %v\n", scanErr, backupErr)
+		os.Exit(1)
+	}
+	fmt.Println("OK: the scan and the backup succeeded")
+}
