@@ -12,7 +12,7 @@ const (
 	// homeQueryInterval is how long a holder is idle before its home is queried, and
 	// the time between such queries. A transaction that makes progress causes none.
 	homeQueryInterval = time.Second
-	// maxHomeQueryCount bounds the queries of one waiter per retryInterval.
+	// maxHomeQueryCount bounds the queries for live holders of one waiter per retryInterval.
 	maxHomeQueryCount = 16
 )
 
@@ -76,14 +76,20 @@ func (m *Manager) refuseLateStatements(id api.TransactionID, outcome *api.Outcom
 // gateway's rollback aborts without knowing all participants. An open context is no part
 // of a commit either, so that of a committed transaction is from a late statement.
 func (m *Manager) queryHomes(holders []*context) {
-	now, queryCount := m.Loop.Now(), 0
-	for _, c := range holders {
+	for range min(len(holders), maxHomeQueryCount) {
+		m.queryNextHome(&holders)
+	}
+}
+
+// queryNextHome removes holders up to the first whose query is due. An answer that
+// ends that one starts the next query.
+func (m *Manager) queryNextHome(holders *[]*context) {
+	for now := m.Loop.Now(); len(*holders) > 0; {
+		c := (*holders)[0]
+		*holders = (*holders)[1:]
 		isIdle := c.state == stateOpen && now-c.activityTime >= homeQueryInterval
 		if !isIdle || now < c.homeQueryTime || c.ID.HomePartitionID() == m.id {
 			continue
-		}
-		if queryCount++; queryCount > maxHomeQueryCount {
-			return
 		}
 		c.homeQueryTime = now + homeQueryInterval
 		request := &api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: c.ID[:]}}}
@@ -91,8 +97,10 @@ func (m *Manager) queryHomes(holders []*context) {
 			hasEnded := response.Outcome.IsFinal() || response.Outcome.GetState() == api.TransactionState_TRANSACTION_STATE_EXPIRED
 			if !m.isFrozen && c.state == stateOpen && hasEnded {
 				m.abort(c, api.AbortCause_ABORT_CAUSE_SETTLED)
+				m.queryNextHome(holders)
 				m.runWoken()
 			}
 		})
+		return
 	}
 }

@@ -1,0 +1,36 @@
+package txn
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+func TestOnlyLiveHoldersCountTowardHomeQueryLimit(t *testing.T) {
+	f := newFixture(t)
+	var holders []*context
+	for index := range 10 * maxHomeQueryCount {
+		holder, id := f.begin(), api.NewTransactionID(f.GetWallTime(), f.GetRandom(), 2)
+		holder.header.Id, holder.header.ExpiresWhenIdle = id[:], false
+		holder.putRow(fmt.Sprint("a", index), "1")
+		holders = append(holders, f.manager.contextsByID[id])
+	}
+	f.advanceTime(homeQueryInterval)
+
+	f.manager.queryHomes(holders)
+	require.Len(t, f.peerCalls, maxHomeQueryCount)
+	f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{}})
+	require.Empty(t, f.peerCalls, "queries after answers for live holders")
+
+	f.manager.queryHomes(holders)
+	for len(f.peerCalls) > 0 {
+		require.Len(t, f.peerCalls, maxHomeQueryCount)
+		f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{State: aborted}})
+	}
+	for index, holder := range holders {
+		require.Equal(t, index < maxHomeQueryCount, holder.state == stateOpen, "holder %d is open", index)
+	}
+}
