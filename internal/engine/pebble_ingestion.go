@@ -46,6 +46,8 @@ type pebbleIngestion struct {
 	writer *sstable.Writer
 	// uncheckedBytes were added since the last check of the free space.
 	uncheckedBytes int
+	// replacedBytes is the size of the old rows in spans. It is 0 until space is short.
+	replacedBytes uint64
 }
 
 // NewIngestion implements Engine.
@@ -62,7 +64,7 @@ func (i *pebbleIngestion) Add(key, value []byte) error {
 	options := i.engine.options
 	if i.uncheckedBytes += len(key) + len(value); i.uncheckedBytes >= spaceCheckBytes {
 		i.uncheckedBytes = 0
-		if err := checkFreeBytes(options.fileSystem, i.engine.stagingDirectory, GetReserveBytes(uint64(options.DiskBytes))+ingestionMarginBytes); err != nil {
+		if err := i.checkSpace(); err != nil {
 			return err
 		}
 	}
@@ -71,6 +73,22 @@ func (i *pebbleIngestion) Add(key, value []byte) error {
 		options.checkError("stage ingestion", err)
 	}
 	return err
+}
+
+// checkSpace lets the ingestion use as much of the reserve as its Commit frees, but not the
+// second half, without which the node stops replicating.
+func (i *pebbleIngestion) checkSpace() error {
+	reserveBytes := GetReserveBytes(uint64(i.engine.options.DiskBytes))
+	checkDisk := func() error {
+		return checkFreeBytes(i.engine.options.fileSystem, i.engine.stagingDirectory, reserveBytes-min(i.replacedBytes, reserveBytes/2)+ingestionMarginBytes)
+	}
+	if err := checkDisk(); err == nil || i.replacedBytes > 0 {
+		return err
+	}
+	for _, span := range i.spans {
+		i.replacedBytes += i.engine.EstimateSize(span)
+	}
+	return checkDisk()
 }
 
 func (i *pebbleIngestion) writeRow(key, value []byte) error {
