@@ -3209,8 +3209,11 @@ type GetNodeStatus struct {
 	// If not 0, also requests the retained NodeStatus.activity after this Unix second, which
 	// a node of format version 1 omits.
 	ActivityAfter int64 `protobuf:"varint,10,opt,name=activity_after,json=activityAfter,proto3" json:"activity_after,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If not 0, requests one page of the replicas, from this ID on. A build of format version 2
+	// or less returns all.
+	MinPartitionId uint64 `protobuf:"varint,11,opt,name=min_partition_id,json=minPartitionId,proto3" json:"min_partition_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetNodeStatus) Reset() {
@@ -3267,6 +3270,13 @@ func (x *GetNodeStatus) GetDiagnosticsLimit() uint32 {
 func (x *GetNodeStatus) GetActivityAfter() int64 {
 	if x != nil {
 		return x.ActivityAfter
+	}
+	return 0
+}
+
+func (x *GetNodeStatus) GetMinPartitionId() uint64 {
+	if x != nil {
+		return x.MinPartitionId
 	}
 	return 0
 }
@@ -3436,10 +3446,12 @@ func (x *FindSplitKey) GetPartitionId() uint64 {
 // Starts or lifts a drain, and is answered with node_status at once. The drain
 // is complete when NodeStatus.leader_count is 0.
 type Drain struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Enabled       bool                   `protobuf:"varint,1,opt,name=enabled,proto3" json:"enabled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Enabled bool                   `protobuf:"varint,1,opt,name=enabled,proto3" json:"enabled,omitempty"`
+	// As in GetNodeStatus.
+	MinPartitionId uint64 `protobuf:"varint,11,opt,name=min_partition_id,json=minPartitionId,proto3" json:"min_partition_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Drain) Reset() {
@@ -3477,6 +3489,13 @@ func (x *Drain) GetEnabled() bool {
 		return x.Enabled
 	}
 	return false
+}
+
+func (x *Drain) GetMinPartitionId() uint64 {
+	if x != nil {
+		return x.MinPartitionId
+	}
+	return 0
 }
 
 var File_client_proto protoreflect.FileDescriptor
@@ -3700,14 +3719,15 @@ const file_client_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12!\n" +
 	"\fpartition_id\x18\x03 \x01(\x04R\vpartitionId\x12#\n" +
-	"\rlocal_leaders\x18\x04 \x01(\bR\flocalLeaders\"\xa5\x01\n" +
+	"\rlocal_leaders\x18\x04 \x01(\bR\flocalLeaders\"\xcf\x01\n" +
 	"\rGetNodeStatus\x12\x1d\n" +
 	"\n" +
 	"with_sizes\x18\x01 \x01(\bR\twithSizes\x12!\n" +
 	"\fleaders_only\x18\x02 \x01(\bR\vleadersOnly\x12+\n" +
 	"\x11diagnostics_limit\x18\x03 \x01(\rR\x10diagnosticsLimit\x12%\n" +
 	"\x0eactivity_after\x18\n" +
-	" \x01(\x03R\ractivityAfter\"\xc8\x01\n" +
+	" \x01(\x03R\ractivityAfter\x12(\n" +
+	"\x10min_partition_id\x18\v \x01(\x04R\x0eminPartitionId\"\xc8\x01\n" +
 	"\bAnnounce\x12(\n" +
 	"\x10removed_node_ids\x18\x01 \x03(\x04R\x0eremovedNodeIds\x12%\n" +
 	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\x123\n" +
@@ -3716,9 +3736,10 @@ const file_client_proto_rawDesc = "" +
 	"\x05Leave\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"1\n" +
 	"\fFindSplitKey\x12!\n" +
-	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\"!\n" +
+	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\"K\n" +
 	"\x05Drain\x12\x18\n" +
-	"\aenabled\x18\x01 \x01(\bR\aenabled*[\n" +
+	"\aenabled\x18\x01 \x01(\bR\aenabled\x12(\n" +
+	"\x10min_partition_id\x18\v \x01(\x04R\x0eminPartitionId*[\n" +
 	"\x06Permit\x12\x16\n" +
 	"\x12PERMIT_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePERMIT_ASSUMED\x10\x01\x12\x12\n" +

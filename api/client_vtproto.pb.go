@@ -2939,6 +2939,11 @@ func (m *GetNodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinPartitionId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinPartitionId))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.ActivityAfter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActivityAfter))
 		i--
@@ -3150,6 +3155,11 @@ func (m *Drain) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinPartitionId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinPartitionId))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.Enabled {
 		i--
@@ -4397,6 +4407,9 @@ func (m *GetNodeStatus) SizeVT() (n int) {
 	if m.ActivityAfter != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ActivityAfter))
 	}
+	if m.MinPartitionId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinPartitionId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4462,6 +4475,9 @@ func (m *Drain) SizeVT() (n int) {
 	_ = l
 	if m.Enabled {
 		n += 2
+	}
+	if m.MinPartitionId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinPartitionId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10893,6 +10909,25 @@ func (m *GetNodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinPartitionId", wireType)
+			}
+			m.MinPartitionId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinPartitionId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11305,6 +11340,25 @@ func (m *Drain) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Enabled = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinPartitionId", wireType)
+			}
+			m.MinPartitionId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinPartitionId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17697,6 +17751,25 @@ func (m *GetNodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinPartitionId", wireType)
+			}
+			m.MinPartitionId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinPartitionId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18109,6 +18182,25 @@ func (m *Drain) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Enabled = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinPartitionId", wireType)
+			}
+			m.MinPartitionId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinPartitionId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

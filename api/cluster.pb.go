@@ -1675,9 +1675,11 @@ type NodeStatus struct {
 	// See GetNodeStatus.activity_after. In the order of their recording.
 	Activity []*ActivitySample `protobuf:"bytes,70,rep,name=activity,proto3" json:"activity,omitempty"`
 	// As of before replicas. Absent from a build of format version 2 or less.
-	RecoveryLock  *RecoveryLock `protobuf:"bytes,90,opt,name=recovery_lock,json=recoveryLock,proto3" json:"recovery_lock,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecoveryLock *RecoveryLock `protobuf:"bytes,90,opt,name=recovery_lock,json=recoveryLock,proto3" json:"recovery_lock,omitempty"`
+	// The GetNodeStatus.min_partition_id of the next page, or 0 after the last.
+	NextPartitionId uint64 `protobuf:"varint,91,opt,name=next_partition_id,json=nextPartitionId,proto3" json:"next_partition_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1855,6 +1857,13 @@ func (x *NodeStatus) GetRecoveryLock() *RecoveryLock {
 		return x.RecoveryLock
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetNextPartitionId() uint64 {
+	if x != nil {
+		return x.NextPartitionId
+	}
+	return 0
 }
 
 // A node resumes partitions only for the run of "partition recover" that holds its lock.
@@ -2469,7 +2478,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\rhandoff_count\x18\x05 \x01(\x04R\fhandoffCount\x12#\n" +
 	"\rrebuild_count\x18\x06 \x01(\x04R\frebuildCount\x12\x1f\n" +
 	"\vabort_count\x18\a \x01(\x04R\n" +
-	"abortCount\"\xc6\a\n" +
+	"abortCount\"\xf2\a\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.handoffdb.NodeInfoR\x04node\x12\x1a\n" +
@@ -2495,7 +2504,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\rpeer_refusals\x182 \x03(\tR\fpeerRefusals\x12%\n" +
 	"\x0elacks_replicas\x183 \x01(\bR\rlacksReplicas\x125\n" +
 	"\bactivity\x18F \x03(\v2\x19.handoffdb.ActivitySampleR\bactivity\x12<\n" +
-	"\rrecovery_lock\x18Z \x01(\v2\x17.handoffdb.RecoveryLockR\frecoveryLock\x1a;\n" +
+	"\rrecovery_lock\x18Z \x01(\v2\x17.handoffdb.RecoveryLockR\frecoveryLock\x12*\n" +
+	"\x11next_partition_id\x18[ \x01(\x04R\x0fnextPartitionId\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"I\n" +

@@ -257,7 +257,8 @@ func (a *Admin) GetNodeStatus(ctx context.Context, nodeID uint64) (*api.NodeStat
 // QueryNodeStatus is like GetNodeStatus, but returns only what query selects. Without
 // sizes, the node answers from memory.
 func (a *Admin) QueryNodeStatus(ctx context.Context, nodeID uint64, query *api.GetNodeStatus) (*api.NodeStatus, error) {
-	return a.callForStatus(ctx, nodeID, &api.Request{Body: &api.Request_GetNodeStatus{GetNodeStatus: query}})
+	response, err := a.fetchStatusPages(ctx, nodeID, query)
+	return response.GetNodeStatus(), err
 }
 
 // Drain returns once the node leads no partition. The node takes no leadership
@@ -285,16 +286,13 @@ func (a *Admin) Undrain(ctx context.Context, nodeID uint64) error {
 	return err
 }
 
+// setDraining returns the first page of the node's status.
 func (a *Admin) setDraining(ctx context.Context, nodeID uint64, isEnabled bool) (*api.NodeStatus, error) {
 	// The request names no node, so it would act on any that has the address.
 	if _, err := a.QueryNodeStatus(ctx, nodeID, &api.GetNodeStatus{LeadersOnly: true}); err != nil {
 		return nil, err
 	}
-	return a.callForStatus(ctx, nodeID, &api.Request{Body: &api.Request_Drain{Drain: &api.Drain{Enabled: isEnabled}}})
-}
-
-func (a *Admin) callForStatus(ctx context.Context, nodeID uint64, request *api.Request) (*api.NodeStatus, error) {
-	response, err := a.callMember(ctx, nodeID, request)
+	response, err := a.callMember(ctx, nodeID, &api.Request{Body: &api.Request_Drain{Drain: &api.Drain{Enabled: isEnabled, MinPartitionId: 1}}})
 	return response.GetNodeStatus(), err
 }
 

@@ -31,7 +31,7 @@ func (a *Admin) queryNodes(ctx context.Context, nodeIDs []uint64, query *api.Get
 	s := &survey{map[uint64]*api.NodeStatus{}, map[uint64]error{}, map[uint64]*api.Descriptor{}, map[uint64]map[uint64]*api.ReplicaStatus{}, map[uint64]*api.Diagnostics{}}
 	responses := make([]*api.Response, len(nodeIDs))
 	errs := platform.RunTasks(ctx, leaderTimeout, nodeIDs, func(ctx context.Context, index int) (err error) {
-		responses[index], err = a.callMember(ctx, nodeIDs[index], &api.Request{Body: &api.Request_GetNodeStatus{GetNodeStatus: query}})
+		responses[index], err = a.fetchStatusPages(ctx, nodeIDs[index], query)
 		return err
 	})
 	for index, nodeID := range nodeIDs {

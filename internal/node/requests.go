@@ -30,11 +30,12 @@ func (n *Node) handleNodeRequest(request *api.Request, client env.Sender) {
 	case *api.Request_GetRoutes:
 		respond(&api.Response{Routes: n.getRoutes(body.GetRoutes)})
 	case *api.Request_GetNodeStatus:
+		respond := selectStatusPage(body.GetNodeStatus.GetMinPartitionId(), respond)
 		n.loop.Post(func() { n.respondWithStatus(body.GetNodeStatus, n.addDiagnostics(body.GetNodeStatus, respond)) })
 	case *api.Request_Bootstrap:
 		respond(&api.Response{BootstrapState: &api.BootstrapState{NodeId: n.id, Record: n.GetClusterRecord()}})
 	case *api.Request_Drain:
-		n.loop.Post(func() { n.handleDrain(body.Drain.Enabled, respond) })
+		n.loop.Post(func() { n.handleDrain(body.Drain.Enabled, selectStatusPage(body.Drain.MinPartitionId, respond)) })
 	case *api.Request_Announce:
 		n.loop.Post(func() { n.handleAnnounce(body.Announce, respond) })
 	case *api.Request_Leave:
