@@ -68,6 +68,9 @@ func (p *Partition) getRow(rowKey []byte) (value []byte, found bool) {
 	return p.store.get(rowKey)
 }
 
+// GetRetainedBytes returns the size of the values that all RowLoaders of p retain.
+func (p *Partition) GetRetainedBytes() int { return p.retained.byteCount }
+
 // FitsInStep reports whether any rowCount rows can be read within stepBytes, and so need no RowLoader.
 func FitsInStep(rowCount, stepBytes int) bool { return rowCount*api.MaxValueBytes <= stepBytes }
 
@@ -121,14 +124,6 @@ func (l *RowLoader) hasUnstartedKeys() bool { return len(l.keys) > 0 && !l.isOve
 
 // IsComplete reports whether nothing remains to be loaded.
 func (l *RowLoader) IsComplete() bool { return l.runningCount == 0 && !l.hasUnstartedKeys() }
-
-// GetBytes returns the size of the values read. l may be nil.
-func (l *RowLoader) GetBytes() int {
-	if l == nil {
-		return 0
-	}
-	return int(l.loadedBytes.Load())
-}
 
 func (l *RowLoader) retainNextRow() (row *retainedRow, rowKey []byte) {
 	retained, key := &l.partition.retained, l.keys[0]

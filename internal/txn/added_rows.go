@@ -35,6 +35,16 @@ func (m *Manager) loadAddedRows(c *context, adds writeSet) bool {
 	return false
 }
 
+// countRetainedRows counts each retained row once, however many contexts add to it.
+func (m *Manager) countRetainedRows() {
+	byteCount := 0
+	if !m.isFrozen && m.contexts.Len() > 0 {
+		byteCount = m.partition.GetRetainedBytes()
+	}
+	m.contextBytes += byteCount - m.retainedBytes
+	m.retainedBytes = byteCount
+}
+
 // addBackgroundJob is addBackgroundRead for a job without a result for a client.
 func (r *Resources) addBackgroundJob(run, done func()) {
 	r.addBackgroundRead(func() (func() int, func()) {

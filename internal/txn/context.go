@@ -181,12 +181,13 @@ func (m *Manager) recordChange(c *context) {
 	}
 	byteCount := 0
 	if c.IsLinked() {
-		byteCount = contextOverheadBytes + c.writes.byteCount + c.getTotalLockBytes() + c.addedRows.GetBytes()
+		byteCount = contextOverheadBytes + c.writes.byteCount + c.getTotalLockBytes()
 	}
 	m.ownBytes += byteCount - c.accountedBytes
 	m.contextBytes += byteCount - c.accountedBytes
 	c.accountedBytes = byteCount
 	m.export.pacing.setChangedBytes(c, byteCount)
+	m.countRetainedRows()
 }
 
 // removeContext releases everything that c holds.

@@ -153,8 +153,8 @@ type Manager struct {
 	queuesByKey map[string]*keyQueue
 	wounds      woundHistory
 	outages     outageMonitor
-	// ownBytes is this Manager's share of contextBytes.
-	ownBytes int
+	// This Manager's share of contextBytes is ownBytes for its contexts, and retainedBytes for their addedRows.
+	ownBytes, retainedBytes int
 	// lastEpoch starts at a random number, so no two contexts of a transaction
 	// have the same epoch, whichever leader or half of a split created them.
 	lastEpoch uint64
@@ -229,6 +229,7 @@ func (m *Manager) Start(replica Replica, handoff [][]byte) {
 func (m *Manager) Close() {
 	m.isFrozen = true
 	m.contextBytes -= m.ownBytes
+	m.countRetainedRows()
 	m.busyManagers.Remove(m)
 	for _, c := range m.contexts.Members() {
 		c.releaseAddedRows()
