@@ -115,9 +115,11 @@ func TestDegradedNodeReceivesNoLeaders(t *testing.T) {
 		_, err := s.admin.TransferLeader(s.newContext(), 1, 1)
 		s.require(err != nil && strings.Contains(err.Error(), "degraded"), "the transfer returned %v, expected a refusal of the degraded node", err)
 		// The longest syncs of the slow disk count as stalls, during which a drain must be refused.
+		deadline := s.now + livenessTimeout
 		for err = s.admin.Drain(s.newContext(), 2); err != nil; err = s.admin.Drain(s.newContext(), 2) {
 			status, statusErr := s.admin.GetNodeStatus(s.newContext(), 1)
 			s.require(statusErr == nil && status.Stalled, "the drain returned %v, expected success unless node 1 is stalled", err)
+			s.require(strings.Contains(err.Error(), "its majority") && s.now < deadline, "the drain returned %v, expected a temporary refusal for the majority", err)
 			s.sleepFor(slowSyncLatency)
 		}
 		s.requireSuccess("undrain", s.admin.Undrain(s.newContext(), 2))
