@@ -11,11 +11,13 @@ const initialMaxHolderAge = 50 * time.Millisecond
 
 // readWait is the state of a waiting read between two reviews.
 type readWait struct {
-	// maxHolderAge is how long a holder is prepared before it is slow. It doubles whenever
-	// others have succeeded a slow holder, so the read completes even if all are slow.
+	// maxHolderAge is how long a holder is prepared before it is slow. It becomes twice the
+	// age of a slow holder that others have succeeded, so the read completes even if all are slow.
 	maxHolderAge time.Duration
 	// slowHolder is not nil while the read yields.
 	slowHolder *context
+	// prepareTime is that of slowHolder.
+	prepareTime time.Duration
 }
 
 // reviewRead repeats itself for as long as the read of c waits.
@@ -31,10 +33,12 @@ func (m *Manager) reviewRead(c *context, wait readWait) {
 		return
 	}
 	if wait.slowHolder != nil && wait.slowHolder.state != statePrepared {
-		wait = readWait{maxHolderAge: min(2*wait.maxHolderAge, abandonedDelay)}
+		wait = readWait{maxHolderAge: 2 * (m.Loop.Now() - wait.prepareTime)}
 	}
 	if wait.slowHolder == nil {
-		wait.slowHolder = m.findSlowHolder(c, wait.maxHolderAge)
+		if wait.slowHolder = m.findSlowHolder(c, wait.maxHolderAge); wait.slowHolder != nil {
+			wait.prepareTime = m.partition.GetPrepared(wait.slowHolder.ID).Time
+		}
 	}
 	delay := woundDelay
 	if wait.slowHolder != nil {

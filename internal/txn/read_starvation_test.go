@@ -1,0 +1,29 @@
+package txn
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+func TestWritersPreparedBeyondAbandonedDelayDoNotStarveRead(t *testing.T) {
+	const maxWriterCount = 3
+	f := newFixture(t)
+	previous := f.begin()
+	timestamp := previous.prepare(newPut("a", "1"))
+	read := f.send(newLockFreeScan())
+	for index := 0; !read.isAnswered && index < maxWriterCount; index++ {
+		for range abandonedDelay/retryInterval + 2 {
+			f.advanceTime(retryInterval)
+			f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{}})
+		}
+		next := f.begin()
+		vote := next.sendCommit([]uint64{1, 2}, []*api.Mutation{newPut(fmt.Sprint("b", index), "1")})
+		previous.finishCommitted(timestamp)
+		previous, timestamp = next, f.requireState(vote, prepared).Timestamp
+	}
+	if read.response.GetResult() == nil {
+		t.Errorf("response is {%v} after %d writers, expected a result", read.response, maxWriterCount)
+	}
+}
