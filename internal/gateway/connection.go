@@ -16,6 +16,9 @@ import (
 // HTTP/2's pings and window updates stay below it.
 const minProgressBytes = 4 << 10
 
+// callOverheadBytes estimates the HTTP/2 headers, trailers, pings and window updates of a call.
+const callOverheadBytes = 96
+
 // meteredListener gives each connection its shares of limits.
 type meteredListener struct {
 	net.Listener
@@ -75,6 +78,11 @@ func (c *connection) Write(data []byte) (int, error) {
 	byteCount, err := c.Conn.Write(data)
 	c.writtenBytes.Add(int64(byteCount))
 	return byteCount, err
+}
+
+// excludeSmallResponse keeps a response outside all shares from counting as their progress.
+func (c *connection) excludeSmallResponse(byteCount int) {
+	c.writtenBytes.Add(-int64(byteCount + callOverheadBytes))
 }
 
 func (c *connection) Close() error {

@@ -26,6 +26,7 @@ func meterResponse(ctx context.Context, request any, info *grpc.UnaryServerInfo,
 	} else if err != nil {
 		return nil, err
 	} else if byteCount = proto.Size(response.(proto.Message)); byteCount < api.LargeMessageBytes {
+		getConnection(ctx).excludeSmallResponse(byteCount)
 		return response, nil
 	}
 	c := getConnection(ctx)
