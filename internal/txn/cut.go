@@ -74,13 +74,23 @@ func (k *cutCoordinator) startAttempt() {
 		return
 	}
 	partitions := k.listRangePartitions()
-	if len(partitions) >= wideCutCount && !slices.Contains(k.wideCuts, k) {
+	// A survey that awaits an unavailable partition is repeated without the turn.
+	if k.needsTurn(partitions) && !slices.ContainsFunc(partitions, k.hasUnansweredSurvey) {
 		if k.wideCuts = append(k.wideCuts, k); len(k.wideCuts) > 1 {
 			return
 		}
 	}
 	k.attemptID = k.Runtime.GetRandom()
 	k.surveyRange(partitions)
+}
+
+func (k *cutCoordinator) needsTurn(partitions []*api.Descriptor) bool {
+	return len(partitions) >= wideCutCount && !slices.Contains(k.wideCuts, k)
+}
+
+func (k *cutCoordinator) hasUnansweredSurvey(partition *api.Descriptor) bool {
+	target := k.surveyed[partition.Id]
+	return target != nil && target.reply == nil
 }
 
 // yieldTurn starts the loop's next wide attempt, if this coordinator has made the last one.
@@ -109,6 +119,11 @@ func (k *cutCoordinator) surveyRange(partitions []*api.Descriptor) {
 		return
 	}
 	k.runRound(api.CutStep_CUT_STEP_SURVEY, 0, unsurveyed, func() {
+		if k.needsTurn(partitions) {
+			k.roundID++
+			k.startAttempt()
+			return
+		}
 		clear(k.surveyed)
 		if k.postponeUnpinned(targets); len(k.batch) == 0 {
 			k.retry()
