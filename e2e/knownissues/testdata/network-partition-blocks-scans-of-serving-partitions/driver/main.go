@@ -69,7 +69,7 @@ func main() {
 	scanErr := runCommand("scan", "", "", "--timeout", "10s", "--endpoints", endpoints)
 	_, backupErr := exec.CommandContext(newContext(10*time.Second), binaryPath, "backup", "create", workDirectory+"/backup", "--endpoints", endpoints).CombinedOutput()
 	if scanErr != nil || backupErr != nil {
-		fmt.Printf("BUG: all 16 partitions commit puts, but within 10 s: scan: %v; backup create: %v\n", scanErr, backupErr)
+		fmt.Printf("BUG: all 16 partitions commit puts, but within 10 s: scan: %q; backup create: %q\n", fmt.Sprint(scanErr), fmt.Sprint(backupErr))
 		os.Exit(1)
 	}
 	fmt.Println("OK: the scan and the backup succeeded")
