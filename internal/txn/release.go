@@ -75,15 +75,15 @@ func (m *Manager) refuseLateStatements(id api.TransactionID, outcome *api.Outcom
 // queryHomes aborts those of holders whose home partition has ended them. A status query or a
 // gateway's rollback aborts without knowing all participants. An open context is no part
 // of a commit either, so that of a committed transaction is from a late statement.
-func (m *Manager) queryHomes(holders []*context) {
+func (m *Manager) queryHomes(waiter *context, holders []*context) {
 	for range min(len(holders), maxHomeQueryCount) {
-		m.queryNextHome(&holders)
+		m.queryNextHome(waiter, &holders)
 	}
 }
 
 // queryNextHome removes holders up to the first whose query is due. An answer that
-// ends that one starts the next query.
-func (m *Manager) queryNextHome(holders *[]*context) {
+// ends that one starts the next query, which may be for the next key of waiter.
+func (m *Manager) queryNextHome(waiter *context, holders *[]*context) {
 	for now := m.Loop.Now(); len(*holders) > 0; {
 		c := (*holders)[0]
 		*holders = (*holders)[1:]
@@ -97,8 +97,11 @@ func (m *Manager) queryNextHome(holders *[]*context) {
 			hasEnded := response.Outcome.IsFinal() || response.Outcome.GetState() == api.TransactionState_TRANSACTION_STATE_EXPIRED
 			if !m.isFrozen && c.state == stateOpen && hasEnded {
 				m.abort(c, api.AbortCause_ABORT_CAUSE_SETTLED)
-				m.queryNextHome(holders)
+				m.queryNextHome(waiter, holders)
 				m.runWoken()
+				if len(*holders) == 0 && !m.isFrozen && waiter.IsWaiting() && !waiter.GetAwaitedLock().IsRange {
+					m.queryHomes(waiter, m.listWoundCandidates(waiter))
+				}
 			}
 		})
 		return

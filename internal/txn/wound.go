@@ -84,7 +84,7 @@ func (m *Manager) woundBlockers(c *context) {
 	if hasWounded {
 		m.wounds.recordDelayedWound(m.Loop.Now())
 	}
-	m.queryHomes(blockers)
+	m.queryHomes(c, blockers)
 }
 
 // woundEagerly wounds the younger holders that c waits for, if deadlocks are frequent.
