@@ -20,12 +20,12 @@ func TestOnlyLiveHoldersCountTowardHomeQueryLimit(t *testing.T) {
 	}
 	f.advanceTime(homeQueryInterval)
 
-	f.manager.queryHomes(holders)
+	f.manager.queryHomes(&context{}, holders)
 	require.Len(t, f.peerCalls, maxHomeQueryCount)
 	f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{}})
 	require.Empty(t, f.peerCalls, "queries after answers for live holders")
 
-	f.manager.queryHomes(holders)
+	f.manager.queryHomes(&context{}, holders)
 	for len(f.peerCalls) > 0 {
 		require.Len(t, f.peerCalls, maxHomeQueryCount)
 		f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{State: aborted}})
