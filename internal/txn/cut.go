@@ -28,6 +28,8 @@ const (
 	minHoldTimeout          = 100 * time.Millisecond
 	holdTimeoutPerPartition = 20 * time.Microsecond
 	maxTimeoutShift         = 4
+	// roundTimePerPartition is what a round may take for each of its targets.
+	roundTimePerPartition = 100 * time.Microsecond
 	// maxRoundTimeout is how long Replica.CallPartitionVia awaits an answer.
 	maxRoundTimeout = 5 * time.Second
 	// wideCutCount is the number of partitions from which the attempts of a loop take turns.
@@ -53,6 +55,8 @@ type cutCoordinator struct {
 	attemptID     uint64
 	held          []*cutTarget
 	holdStartTime time.Duration
+	// holdTurn is that of the latest hold.
+	holdTurn *cutTurn
 	// roundID changes when a round ends.
 	roundID int
 }
@@ -70,34 +74,40 @@ type cutTarget struct {
 func (k *cutCoordinator) startAttempt() {
 	if k.isFrozen || !k.fillBatch() {
 		k.coordinators = slices.DeleteFunc(k.coordinators, func(other *cutCoordinator) bool { return other == k })
-		k.yieldTurn()
 		return
 	}
-	partitions := k.listRangePartitions()
-	// A survey that awaits an unavailable partition is repeated without the turn.
-	if k.needsTurn(partitions) && !slices.ContainsFunc(partitions, k.hasUnansweredSurvey) {
-		if k.wideCuts = append(k.wideCuts, k); len(k.wideCuts) > 1 {
+	k.attemptID = k.Runtime.GetRandom()
+	k.surveyRange(k.listRangePartitions())
+}
+
+// cutTurn is a coordinator's position in Resources.wideCuts.
+type cutTurn struct {
+	start func()
+}
+
+// takeTurn calls start, which must lead to yieldTurn, once the coordinator may address targetCount partitions.
+func (k *cutCoordinator) takeTurn(targetCount int, start func(turn *cutTurn)) {
+	turn := &cutTurn{}
+	turn.start = func() {
+		if k.isFrozen {
+			k.yieldTurn(turn)
+		} else {
+			start(turn)
+		}
+	}
+	if targetCount >= wideCutCount {
+		if k.wideCuts = append(k.wideCuts, turn); len(k.wideCuts) > 1 {
 			return
 		}
 	}
-	k.attemptID = k.Runtime.GetRandom()
-	k.surveyRange(partitions)
+	turn.start()
 }
 
-func (k *cutCoordinator) needsTurn(partitions []*api.Descriptor) bool {
-	return len(partitions) >= wideCutCount && !slices.Contains(k.wideCuts, k)
-}
-
-func (k *cutCoordinator) hasUnansweredSurvey(partition *api.Descriptor) bool {
-	target := k.surveyed[partition.Id]
-	return target != nil && target.reply == nil
-}
-
-// yieldTurn starts the loop's next wide attempt, if this coordinator has made the last one.
-func (k *cutCoordinator) yieldTurn() {
-	if len(k.wideCuts) > 0 && k.wideCuts[0] == k {
-		if k.wideCuts = slices.Delete(k.wideCuts, 0, 1); len(k.wideCuts) > 0 {
-			k.Loop.Post(k.wideCuts[0].startAttempt)
+// yieldTurn starts the loop's next turn, if turn is the current one.
+func (r *Resources) yieldTurn(turn *cutTurn) {
+	if len(r.wideCuts) > 0 && r.wideCuts[0] == turn {
+		if r.wideCuts = slices.Delete(r.wideCuts, 0, 1); len(r.wideCuts) > 0 {
+			r.Loop.Post(r.wideCuts[0].start)
 		}
 	}
 }
@@ -118,18 +128,27 @@ func (k *cutCoordinator) surveyRange(partitions []*api.Descriptor) {
 		k.retry()
 		return
 	}
-	k.runRound(api.CutStep_CUT_STEP_SURVEY, 0, unsurveyed, func() {
-		if k.needsTurn(partitions) {
-			k.roundID++
-			k.startAttempt()
-			return
-		}
-		clear(k.surveyed)
-		if k.postponeUnpinned(targets); len(k.batch) == 0 {
-			k.retry()
-			return
-		}
-		k.readWriterClocks(targets, make(map[writerRecord]bool), 1, func(int64) { k.holdRange(targets) })
+	k.takeTurn(len(unsurveyed), func(turn *cutTurn) {
+		// The turn only paces the survey, whose end may wait for an outage.
+		k.Loop.After(time.Duration(len(unsurveyed))*roundTimePerPartition, func() { k.yieldTurn(turn) })
+		k.runRound(api.CutStep_CUT_STEP_SURVEY, 0, unsurveyed, func() {
+			k.yieldTurn(turn)
+			k.completeSurvey(targets)
+		})
+	})
+}
+
+func (k *cutCoordinator) completeSurvey(targets []*cutTarget) {
+	clear(k.surveyed)
+	if k.postponeUnpinned(targets); len(k.batch) == 0 {
+		k.retry()
+		return
+	}
+	k.readWriterClocks(targets, make(map[writerRecord]bool), 1, func(int64) {
+		k.takeTurn(len(targets), func(turn *cutTurn) {
+			k.holdTurn = turn
+			k.holdRange(targets)
+		})
 	})
 }
 
@@ -221,7 +240,7 @@ func (k *cutCoordinator) runRound(step api.CutStep, timestamp int64, targets []*
 		return
 	}
 	roundID, pendingCount := k.roundID, len(targets)
-	timeout := (2*minHoldTimeout + 5*time.Duration(len(targets))*holdTimeoutPerPartition) << min(k.timeoutCount, maxTimeoutShift)
+	timeout := (2*minHoldTimeout + time.Duration(len(targets))*roundTimePerPartition) << min(k.timeoutCount, maxTimeoutShift)
 	k.Loop.After(min(timeout, maxRoundTimeout), func() {
 		if k.roundID == roundID {
 			// A survey's replies also count if they are late.
@@ -239,6 +258,7 @@ func (k *cutCoordinator) runRound(step api.CutStep, timestamp int64, targets []*
 			next = k.retry
 		}
 		if pendingCount == 0 || !reply.Accepted && k.held != nil {
+			k.roundID++
 			next()
 		}
 	})
@@ -299,7 +319,7 @@ func (k *cutCoordinator) retry() {
 // scheduleAttempt first leaves the commits as much time as the last attempt took from them.
 func (k *cutCoordinator) scheduleAttempt(holdDuration, backoff time.Duration) {
 	k.Loop.After(holdDuration, func() {
-		k.yieldTurn()
+		k.yieldTurn(k.holdTurn)
 		k.Loop.After(backoff, k.startAttempt)
 	})
 }

@@ -16,6 +16,8 @@ const (
 	cutFormatVersion = 3
 	// pinCallTimeout ends the attempts for a client that has stopped resending its pin.
 	pinCallTimeout = 10 * time.Second
+	// missingPinTimeout is how long a client may take to pin a partition that has returned from an outage.
+	missingPinTimeout = 3 * pinCallTimeout
 	// maxBatchCount bounds the snapshots of an attempt, and so the size of its requests.
 	maxBatchCount = 64
 )
@@ -25,6 +27,8 @@ type snapshotCut struct {
 	snapshotID uint64
 	// expiryTime is when the snapshot's first pins time out.
 	expiryTime time.Duration
+	// firstMissTime and lastMissTime span the latest series of surveys that have lacked a pin.
+	firstMissTime, lastMissTime time.Duration
 	// call is the latest copy of the pin. It is set exactly while a coordinator has the snapshot.
 	call Call
 	// timestamp is the cut, or 0.
@@ -34,6 +38,15 @@ type snapshotCut struct {
 func (c *snapshotCut) respond(response *api.Response) {
 	c.call.Respond(response)
 	c.call = nil
+}
+
+// recordMissingPin reports whether that pin has expired, and is not merely late.
+func (c *snapshotCut) recordMissingPin(now time.Duration) (hasExpired bool) {
+	if c.lastMissTime == 0 || now-c.lastMissTime >= pinCallTimeout {
+		c.firstMissTime = now
+	}
+	c.lastMissTime = now
+	return now >= max(c.expiryTime, c.firstMissTime+missingPinTimeout)
 }
 
 // completePin answers a pin that is applied, and whose prepared writers have ended.
@@ -90,7 +103,7 @@ func (m *Manager) sweepCuts() {
 func (m *Manager) closeCuts() {
 	for _, k := range m.coordinators {
 		k.endAttempt()
-		k.yieldTurn()
+		k.yieldTurn(k.holdTurn)
 	}
 }
 
@@ -124,7 +137,7 @@ func (k *cutCoordinator) listBatchIDs() (snapshotIDs []uint64) {
 func (k *cutCoordinator) postponeUnpinned(surveyed []*cutTarget) {
 	k.batch = slices.DeleteFunc(k.batch, func(cut *snapshotCut) bool {
 		index := slices.IndexFunc(surveyed, func(target *cutTarget) bool { return slices.Contains(target.reply.UnpinnedIds, cut.snapshotID) })
-		if index >= 0 && k.Loop.Now() >= cut.expiryTime {
+		if index >= 0 && cut.recordMissingPin(k.Loop.Now()) {
 			cut.respond(newExpiredResponse(surveyed[index].partition.Id, cut.snapshotID))
 		} else if index >= 0 {
 			k.waiting = append(k.waiting, cut)

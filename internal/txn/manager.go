@@ -127,8 +127,8 @@ type Resources struct {
 	reads                      readQueue
 	contendedKeys              contendedKeys
 	slowLog                    slowLog
-	// wideCuts holds the coordinators of many partitions, of which only the first makes an attempt.
-	wideCuts []*cutCoordinator
+	// wideCuts holds the surveys and holds of many partitions, of which only the first is in progress.
+	wideCuts []*cutTurn
 	// busyManagers holds the open Managers that have contexts.
 	busyManagers indexset.Set[*Manager]
 	// roundPacer and probePacer space the repetitions of unanswered resolution rounds and probes.

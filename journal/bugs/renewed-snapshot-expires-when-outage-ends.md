@@ -1,17 +1,11 @@
-# A backup that starts in a long outage can fail when the outage ends
+# A backup that began in a long outage failed at its end
 
-**Open.** Found by a model tester, on real processes.
+**Found by** a model tester. [Cuts](backup-has-credit-without-earlier-debit.md) had caused it.
 
-## Symptom
+**How it showed.** A renewed snapshot waited out an outage that was longer than its timeout, and then failed as expired.
 
-A renewed snapshot opened during an outage that outlasted its timeout. It waited, and then failed as expired.
+**Cause.** The survey reached the returned partition before the client's pin did. After the snapshot's timeout, the coordinator took any missing pin for an expired one.
 
-## Cause
+**Fix.** The pin must also have been missing for 30 s of completed surveys, which is several times a client's longest interval between resends. Restarting the timeout with each pin would not do, because resends would then keep a snapshot with a truly expired pin waiting without end.
 
-By reading: no renewal extends `snapshotCut.expiryTime`. If the survey reaches a returned partition before the client's pin does,
-the coordinator reports the snapshot as expired.
-
-## Fix to try
-
-None was tried. Restarting that time with each pin is not enough: a resend looks like a renewal, so a snapshot without renewal
-might then never learn that one of its pins has expired.
+**Test.** `TestRenewedSnapshotOpensIfSurveyPrecedesPinAfterOutage` failed before the fix. The reproduction passes.
