@@ -36,5 +36,5 @@ func TestUnansweredSurveyIsRepeatedWithoutTheTurn(t *testing.T) {
 		f.answerPeerCalls(&api.Response{CutReply: &api.CutReply{Accepted: true}})
 	}
 	require.Equal(t, 1, len(f.resources.wideCuts), "the hold needs the turn")
-	require.NotEmpty(t, f.resources.wideCuts[0].held)
+	require.NotEmpty(t, f.manager.coordinators[0].held)
 }
