@@ -114,11 +114,13 @@ func (r *Resources) yieldTurn(turn *cutTurn) {
 
 func (k *cutCoordinator) surveyRange(partitions []*api.Descriptor) {
 	var targets, unsurveyed []*cutTarget
+	newCount := 0
 	for _, partition := range partitions {
 		target := k.surveyed[partition.Id]
 		if target == nil || target.partition.RangeGeneration != partition.RangeGeneration {
 			target = &cutTarget{partition: partition}
 			k.surveyed[partition.Id] = target
+			newCount++
 		}
 		if targets = append(targets, target); !target.reply.GetAccepted() {
 			target.nodeID, unsurveyed = 0, append(unsurveyed, target)
@@ -128,7 +130,8 @@ func (k *cutCoordinator) surveyRange(partitions []*api.Descriptor) {
 		k.retry()
 		return
 	}
-	k.takeTurn(len(unsurveyed), func(turn *cutTurn) {
+	// A repetition for silent partitions needs no turn.
+	k.takeTurn(newCount, func(turn *cutTurn) {
 		// The turn only paces the survey, whose end may wait for an outage.
 		k.Loop.After(time.Duration(len(unsurveyed))*roundTimePerPartition, func() { k.yieldTurn(turn) })
 		k.runRound(api.CutStep_CUT_STEP_SURVEY, 0, unsurveyed, func() {
