@@ -2650,8 +2650,11 @@ func (x *Read) GetTimestamp() int64 {
 type KeepAlive struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	TransactionIds [][]byte               `protobuf:"bytes,1,rep,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Its end is that of the partition when the transactions first used it. If present, the leader
+	// forwards the renewal, without span, to the partitions that have since been split off.
+	Span          *RangeRead `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeepAlive) Reset() {
@@ -2687,6 +2690,13 @@ func (*KeepAlive) Descriptor() ([]byte, []int) {
 func (x *KeepAlive) GetTransactionIds() [][]byte {
 	if x != nil {
 		return x.TransactionIds
+	}
+	return nil
+}
+
+func (x *KeepAlive) GetSpan() *RangeRead {
+	if x != nil {
+		return x.Span
 	}
 	return nil
 }
@@ -3686,9 +3696,10 @@ const file_client_proto_rawDesc = "" +
 	"\x05range\x18\x02 \x01(\v2\x14.handoffdb.RangeReadR\x05range\x12\x1f\n" +
 	"\vsnapshot_id\x18\x03 \x01(\x06R\n" +
 	"snapshotId\x12\x1c\n" +
-	"\ttimestamp\x18\x04 \x01(\x03R\ttimestamp\"4\n" +
+	"\ttimestamp\x18\x04 \x01(\x03R\ttimestamp\"^\n" +
 	"\tKeepAlive\x12'\n" +
-	"\x0ftransaction_ids\x18\x01 \x03(\fR\x0etransactionIds\"E\n" +
+	"\x0ftransaction_ids\x18\x01 \x03(\fR\x0etransactionIds\x12(\n" +
+	"\x04span\x18\x02 \x01(\v2\x14.handoffdb.RangeReadR\x04span\"E\n" +
 	"\x03Pin\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\x06R\n" +
 	"snapshotId\x12\x1d\n" +
@@ -3924,12 +3935,13 @@ var file_client_proto_depIdxs = []int32{
 	4,  // 59: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
 	5,  // 60: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
 	15, // 61: handoffdb.Read.range:type_name -> handoffdb.RangeRead
-	58, // 62: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	15, // 62: handoffdb.KeepAlive.span:type_name -> handoffdb.RangeRead
+	58, // 63: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }

@@ -167,8 +167,13 @@ func (r *renewer) startRenewals(batch *router.Batch, work *renewal, part *api.De
 }
 
 func (r *renewer) sendKeepAlives(work *renewal, partitionID uint64) {
+	var span *api.RangeRead
+	if partitionID == work.span.Id {
+		// The parent of a split forwards the renewal to children that the route cache may lack.
+		span = &api.RangeRead{End: work.span.End}
+	}
 	for ids := range slices.Chunk(work.ids, maxRenewalIDs) {
-		r.client.router.SendOneWay(partitionID, &api.Request{Body: &api.Request_KeepAlive{KeepAlive: &api.KeepAlive{TransactionIds: ids}}})
+		r.client.router.SendOneWay(partitionID, &api.Request{Body: &api.Request_KeepAlive{KeepAlive: &api.KeepAlive{TransactionIds: ids, Span: span}}})
 	}
 }
 

@@ -198,6 +198,7 @@ func (l *leader) execute(c *call) {
 		l.handleMoveReplica(c, body.MoveReplica)
 	default:
 		l.forwardRollbackToChildren(c.request)
+		l.manager.ForwardRenewal(c.request.GetKeepAlive())
 		if c.request.HasPermit() {
 			l.host.permits.clients.recordCall(c, l.host.Loop.Now())
 		}

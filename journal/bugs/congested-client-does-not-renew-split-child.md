@@ -1,6 +1,6 @@
-# A client with a congested link loses an open transaction in a split
+# A client with a congested link lost an open transaction in a split
 
-**Open.** Found by a model tester, on real processes.
+Found by a model tester, on real processes.
 
 ## Symptom
 
@@ -8,12 +8,20 @@ Behind a queue of 4 s on the client's link, a split moved a transaction's key to
 
 ## Cause
 
-By reading: the parent does not forward renewals, and the client needs more than the idle timeout to find the child and renew there.
+The parent did not forward renewals, and the client needed more than the idle timeout to find the child and renew there.
 
-## Fix to try
+## Fix
 
-None was tried. `KeepAlive` could name its span, and the parent's leader forward it to the children.
+A `KeepAlive` names the end that the partition had when the transactions first used it. If the partition has become smaller, its leader
+forwards the IDs of its inherited contexts to the other partitions of that range. A faster lookup in the client was rejected by reasoning,
+since it only moves the limit.
+
+## Cost
+
+One key per renewal, and one message per round to each voter of each child while a transaction from before the split is open.
+Earlier nodes ignore the new field, and earlier clients do not send it, so both keep the bug.
 
 ## Tests
 
-The script of this name in `e2e/knownissues` fails as expected.
+`TestRenewalOfParentKeepsTransactionOpenOnChildren` and `TestOnlyRenewalOfParentNamesSpanBeforeSplit` fail without the fix.
+`TestParentForwardsRenewalToChildrenInSpan` checks what is forwarded.
