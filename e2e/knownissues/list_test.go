@@ -18,7 +18,6 @@ var knownIssues = []knownIssue{
 	{name: "network-partition-blocks-scans-of-serving-partitions", reason: `all 16 partitions commit puts, but within 10 s`},
 
 	{name: "declined-switch-pauses-partition-for-whole-import", reason: `new transactions waited for more than 2 seconds`},
-	{name: "congested-client-does-not-renew-split-child", reason: `transaction context lost in a failover`, isIntermittent: true},
 	{name: "second-crash-during-catch-up-fails-payments", reason: `\d+ payments failed in attempt`, isIntermittent: true},
 	{name: "overload-leaves-outcomes-unknown", reason: `\d+ commits ended with an unknown outcome`, isIntermittent: true},
 	{name: "many-clients-collapse-goodput", reason: `BUG: the goodput is`, isIntermittent: true},
