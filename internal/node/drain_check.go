@@ -59,6 +59,12 @@ func (c *drainCheck) hasCaughtUp(nodeID uint64, partition *api.Descriptor) bool 
 	})
 }
 
+// needsReply reports whether nodeID has no final reply at now. Only one that reports a drain is
+// final before the deadline, since any other may precede the application of a split.
+func (c *drainCheck) needsReply(nodeID uint64, now time.Duration) bool {
+	return c.replies[nodeID] == nil || !c.replies[nodeID].Draining && now < c.deadline
+}
+
 func (n *Node) sendDrainQueries(check *drainCheck) {
 	if n.advanceDrainCheck(); n.drainCheck != check {
 		return
@@ -70,7 +76,7 @@ func (n *Node) sendDrainQueries(check *drainCheck) {
 	}
 	slices.Sort(nodeIDs)
 	for _, id := range slices.Compact(nodeIDs) {
-		if id != n.id && check.replies[id] == nil {
+		if id != n.id && check.needsReply(id, n.loop.Now()) {
 			n.sendToPeer(id, env.ClassControl, &api.PeerMessage{Body: &api.PeerMessage_DrainQuery{DrainQuery: &api.DrainQuery{Nonce: check.nonce}}})
 		}
 	}
@@ -100,7 +106,7 @@ func (n *Node) handleDrainQuery(fromNodeID uint64, query *api.DrainQuery) {
 }
 
 func (n *Node) handleDrainReply(fromNodeID uint64, reply *api.DrainReply) {
-	if check := n.drainCheck; check != nil && check.nonce == reply.Nonce && check.replies[fromNodeID] == nil {
+	if check := n.drainCheck; check != nil && check.nonce == reply.Nonce && check.needsReply(fromNodeID, n.loop.Now()) {
 		check.replies[fromNodeID] = reply
 		n.advanceDrainCheck()
 	}
@@ -128,16 +134,17 @@ func (n *Node) endDrainCheck(refusal *api.Response) {
 }
 
 // findDrainRefusal returns nil if all partitions keep a majority. With countsUnanswered, that
-// majority may include healthy nodes that have not replied.
+// majority may include healthy nodes that have not replied, and before the deadline those that lag.
 func (n *Node) findDrainRefusal(countsUnanswered bool) *api.Response {
 	replies := n.drainCheck.replies
+	countsLagging := countsUnanswered && n.loop.Now() < n.drainCheck.deadline
 	isUnavailable := func(id uint64) bool {
 		return id == n.id || !n.view[id].AcceptsLeaders() || replies[id].GetDraining() || replies[id] == nil && !countsUnanswered
 	}
 	partitions, _ := n.replicas.ListDescriptors()
 	for _, partition := range partitions {
 		remaining := slices.DeleteFunc(slices.Clone(partition.Voters), func(id uint64) bool {
-			return isUnavailable(id) || n.replicas.IsLagging(partition.Id, id) || replies[id] != nil && !n.drainCheck.hasCaughtUp(id, partition)
+			return isUnavailable(id) || !countsLagging && (n.replicas.IsLagging(partition.Id, id) || replies[id] != nil && !n.drainCheck.hasCaughtUp(id, partition))
 		})
 		if partition.HasVoter(n.id) && len(remaining) <= len(partition.Voters)/2 {
 			return newRefusal("draining node %d would cost partition %d its majority: of voters %v, only %v would be healthy, connected, caught up and undrained",
