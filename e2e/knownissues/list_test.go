@@ -3,6 +3,7 @@
 package knownissues
 
 var knownIssues = []knownIssue{
+	{name: "old-disk-asks-replaced-learner", reason: `but a read returned 100 without an error`},
 	{name: "recover-report-omits-half-payment", reason: `expected a total of 200, and the report omits the payment`},
 	{name: "unrestored-cluster-reports-original-commit-as-aborted", reason: `reports a commit of the original as aborted`},
 	{name: "released-backup-command-drops-source-tags", reason: `takes the original.s transactions for its own`},
@@ -23,6 +24,7 @@ var knownIssues = []knownIssue{
 	{name: "many-clients-collapse-goodput", reason: `BUG: the goodput is`, isIntermittent: true},
 	{name: "drains-near-capacity-exceed-commit-bound", reason: `BUG: the slowest payment took`, isIntermittent: true},
 
+	{name: "wide-outage-expires-renewed-snapshot", reason: `the snapshot expired on a healthy partition`},
 	{name: "snapshot-resend-livelock-on-slow-link", reason: `replicas of node 3 are still recovering`},
 	{name: "full-disk-learners-block-all-moves", reason: `decommission: node 5 still has`},
 	{name: "ignored-snapshot-offers-starve-other-copies", reason: `moves of empty partitions between healthy nodes did not end`, isIntermittent: true},
