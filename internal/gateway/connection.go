@@ -19,6 +19,13 @@ const minProgressBytes = 4 << 10
 // callOverheadBytes estimates the HTTP/2 headers, trailers, pings and window updates of a call.
 const callOverheadBytes = 96
 
+// payloadBytesPerFramingByte estimates the HTTP/2 frame headers and TLS records of a large message.
+const payloadBytesPerFramingByte = 512
+
+// maxBacklogCount is the number of consecutive stall checks, each with more unrelated than
+// transferred bytes, at which a share is stalled. A burst of responses can span two.
+const maxBacklogCount = 3
+
 // meteredListener gives each connection its shares of limits.
 type meteredListener struct {
 	net.Listener
@@ -80,11 +87,6 @@ func (c *connection) Write(data []byte) (int, error) {
 	return byteCount, err
 }
 
-// excludeSmallResponse keeps a response outside all shares from counting as their progress.
-func (c *connection) excludeSmallResponse(byteCount int) {
-	c.writtenBytes.Add(-int64(byteCount + callOverheadBytes))
-}
-
 func (c *connection) Close() error {
 	c.cancel()
 	return c.Conn.Close()
@@ -103,9 +105,12 @@ type share struct {
 	startCount, endCount atomic.Uint64
 	// transferredBytes is the connection's count for the direction of the transfers.
 	transferredBytes *atomic.Int64
+	// unrelatedBytes estimates the messages outside this share that were queued since the last isStalled.
+	unrelatedBytes atomic.Int64
 	// isStalled records the counts at its previous call.
 	stalledStartCount, stalledEndCount uint64
 	stalledBytes                       int64
+	backlogCount                       int
 }
 
 func newShare(pool *quota.Pool, transferredBytes *atomic.Int64) *share {
@@ -119,11 +124,25 @@ func (s *share) runTransfer(transfer func() error) error {
 	return transfer()
 }
 
+// excludeMessage keeps a queued message of byteCount bytes from counting as progress of this share.
+func (s *share) excludeMessage(byteCount int) {
+	s.unrelatedBytes.Add(int64(byteCount + byteCount/payloadBytesPerFramingByte + callOverheadBytes))
+}
+
 // isStalled reports whether the pool is full, and the transfers that were in progress
 // at the previous call all still are, and have advanced by less than minProgressBytes.
+// Their advance is unknown while more unrelated bytes are queued than are transferred.
 func (s *share) isStalled() bool {
 	endCount, transferredBytes := s.endCount.Load(), s.transferredBytes.Load()
-	isStalled := endCount == s.stalledEndCount && s.stalledStartCount > endCount && transferredBytes-s.stalledBytes < minProgressBytes
+	isPending := endCount == s.stalledEndCount && s.stalledStartCount > endCount
+	intervalBytes := transferredBytes - s.stalledBytes
+	ownBytes := intervalBytes - s.unrelatedBytes.Swap(0)
 	s.stalledStartCount, s.stalledEndCount, s.stalledBytes = s.startCount.Load(), endCount, transferredBytes
-	return isStalled && s.pool.IsFull()
+	if !isPending || ownBytes >= minProgressBytes {
+		s.backlogCount = 0
+		return false
+	}
+	s.backlogCount++
+	isBurst := intervalBytes >= minProgressBytes && ownBytes <= -minProgressBytes && s.backlogCount < maxBacklogCount
+	return !isBurst && s.pool.IsFull()
 }

@@ -18,6 +18,7 @@ import (
 // meterResponse discards a large response for which there is no memory, and repeats its
 // call once there is. Every call may be repeated.
 func meterResponse(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	c := getConnection(ctx)
 	response, err := meterPartialResult(ctx, request, info, handler)
 	discarded, isDiscarded := errors.AsType[*platform.DiscardedResultError](err)
 	var byteCount int
@@ -26,10 +27,10 @@ func meterResponse(ctx context.Context, request any, info *grpc.UnaryServerInfo,
 	} else if err != nil {
 		return nil, err
 	} else if byteCount = proto.Size(response.(proto.Message)); byteCount < api.LargeMessageBytes {
-		getConnection(ctx).excludeSmallResponse(byteCount)
+		c.responses.excludeMessage(byteCount)
+		c.scans.excludeMessage(byteCount)
 		return response, nil
 	}
-	c := getConnection(ctx)
 	if isDiscarded || !c.responses.TryReserve(byteCount) {
 		if err := c.responses.Wait(ctx, byteCount); err != nil {
 			return nil, err
@@ -39,6 +40,7 @@ func meterResponse(ctx context.Context, request any, info *grpc.UnaryServerInfo,
 			return nil, err
 		}
 	}
+	c.scans.excludeMessage(byteCount)
 	c.responses.startCount.Add(1)
 	release := sync.OnceFunc(func() {
 		c.responses.endCount.Add(1)
