@@ -82,7 +82,13 @@ func (c *releasedCluster) waitForFormatVersion(expected uint32) {
 	c.t.Helper()
 	for _, node := range c.Nodes {
 		c.waitUntil(fmt.Sprintf("node %d has format version %d", node.ID, expected), func() bool {
-			return c.getNodeStatus(node.ID).FormatVersion == expected
+			status, err := c.admin.GetNodeStatus(c.ctx, node.ID)
+			// The nodes adopt the identity one after another, before its version is active.
+			if err != nil && strings.Contains(err.Error(), "has not adopted the cluster's identity") {
+				return false
+			}
+			c.requireSuccess(err)
+			return status.FormatVersion == expected
 		})
 	}
 }
