@@ -59,10 +59,11 @@ func (f retainedFiles) ListFiles() (infos []env.FileInfo, err error) {
 	return infos, err
 }
 
-// WriteFile survives only a lack of space or of descriptors, which costs an absent replica a snapshot.
+// WriteFile survives only a lack of space or of descriptors, or the deletion of its files,
+// which costs an absent replica a snapshot.
 func (f retainedFiles) WriteFile(id uint64, data []byte) error {
 	err := f.writeDurably(id, data)
-	if err != nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EMFILE) {
+	if err != nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EMFILE) && !errors.Is(err, os.ErrNotExist) {
 		f.fatal(fmt.Errorf("write the retained log: %w", err))
 	}
 	return err

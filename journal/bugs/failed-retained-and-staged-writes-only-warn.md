@@ -23,3 +23,6 @@ None.
 ## Tests
 
 `TestFailedWriteOfRetainedLogIsFatalUnlessTheDiskIsFull` and `TestFailedWriteOfAnIngestionIsFatal` fail without the fix.
+
+The first version also exited if `wal/retained` was deleted under a running node, which the release survives, and which is no fault
+of the disk. `TestLaggingNodeCatchesUpAfterLogTruncation` then failed now and then. `TestDeletedRetainedDirectoryIsNotFatal` covers it.
