@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"net"
 	"syscall"
 	"testing"
@@ -16,9 +17,14 @@ import (
 // dropInput makes the kernel discard every packet for conn, without an answer.
 func dropInput(t *testing.T, conn syscall.RawConn) {
 	program := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	var err error
 	require.NoError(t, conn.Control(func(descriptor uintptr) {
-		require.NoError(t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, program))
+		err = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, program)
 	}))
+	if errors.Is(err, unix.EPERM) && unix.Geteuid() != 0 {
+		t.Skip("this kernel lets only root attach a filter to a TCP socket")
+	}
+	require.NoError(t, err)
 }
 
 func TestSilentConnectionIsReplacedWithoutDisconnectReport(t *testing.T) {
