@@ -8,7 +8,7 @@ var knownIssues = []knownIssue{
 	{name: "unrestored-cluster-reports-original-commit-as-aborted", reason: `reports a commit of the original as aborted`},
 	{name: "released-backup-command-drops-source-tags", reason: `takes the original.s transactions for its own`},
 
-	{name: "leader-failure-at-end-of-move-strands-partition", reason: `the partition has no leader 30 s after one node failed`},
+	{name: "leader-failure-at-end-of-move-strands-partition", reason: `the partition has no leader 30 s after one node failed`, isIntermittent: true},
 	{name: "link-cut-demotes-healthy-voter", reason: `partitions refuse writes 30 s after the crash of node 1`},
 	{name: "pending-demotion-blocks-returned-majority", reason: `partitions refuse writes 30 s after a majority of their voters has reconnected`},
 	{name: "zone-loss-during-move-loses-majority", reason: `partitions have no majority 30 s after the loss of one of three zones`, isIntermittent: true},
