@@ -340,7 +340,9 @@ func TestRestoredClusterNeverContradictsOutcomesOfTheOriginal(t *testing.T) {
 
 	target := startOtherCluster(t)
 	// An answer from before the restore must not outlast it.
+	target.commitCredit("carol")
 	target.requireStatus(ids[0], client.StatusAborted)
+	target.requireSuccess(target.store.Delete(target.ctx, []byte("carol")))
 	target.runCommand("backup", "restore", directory)
 	target.splitAt("b")
 	source.splitAt("x")
