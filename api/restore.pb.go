@@ -265,9 +265,12 @@ type RestoreBoundary struct {
 	StartTime int64 `protobuf:"varint,2,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	// The TransactionTags of all clusters that the restored rows have come through. Needs
 	// format version 3.
-	SourceTags    []uint64 `protobuf:"fixed64,3,rep,packed,name=source_tags,json=sourceTags,proto3" json:"source_tags,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SourceTags []uint64 `protobuf:"fixed64,3,rep,packed,name=source_tags,json=sourceTags,proto3" json:"source_tags,omitempty"`
+	// The partition's clock under the fence. The restored rows have replaced the effects of all
+	// commits up to this timestamp. The leader sets it, from format version 3 on.
+	ReplacedTimestamp int64 `protobuf:"varint,4,opt,name=replaced_timestamp,json=replacedTimestamp,proto3" json:"replaced_timestamp,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RestoreBoundary) Reset() {
@@ -319,6 +322,13 @@ func (x *RestoreBoundary) GetSourceTags() []uint64 {
 		return x.SourceTags
 	}
 	return nil
+}
+
+func (x *RestoreBoundary) GetReplacedTimestamp() int64 {
+	if x != nil {
+		return x.ReplacedTimestamp
+	}
+	return 0
 }
 
 type RestoreWrites struct {
@@ -661,13 +671,14 @@ const file_restore_proto_rawDesc = "" +
 	"\x04read\x18\x05 \x01(\v2\x16.handoffdb.RestoreReadH\x00R\x04readB\x06\n" +
 	"\x04step\"F\n" +
 	"\fRestoreFence\x126\n" +
-	"\bboundary\x18\x01 \x01(\v2\x1a.handoffdb.RestoreBoundaryR\bboundary\"z\n" +
+	"\bboundary\x18\x01 \x01(\v2\x1a.handoffdb.RestoreBoundaryR\bboundary\"\xa9\x01\n" +
 	"\x0fRestoreBoundary\x12'\n" +
 	"\x0ftransaction_tag\x18\x01 \x01(\x06R\x0etransactionTag\x12\x1d\n" +
 	"\n" +
 	"start_time\x18\x02 \x01(\x03R\tstartTime\x12\x1f\n" +
 	"\vsource_tags\x18\x03 \x03(\x06R\n" +
-	"sourceTags\"@\n" +
+	"sourceTags\x12-\n" +
+	"\x12replaced_timestamp\x18\x04 \x01(\x03R\x11replacedTimestamp\"@\n" +
 	"\rRestoreWrites\x12/\n" +
 	"\x06writes\x18\x01 \x03(\v2\x17.handoffdb.RestoreWriteR\x06writes\"S\n" +
 	"\fRestoreWrite\x12\x10\n" +

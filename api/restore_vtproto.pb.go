@@ -232,6 +232,11 @@ func (m *RestoreBoundary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplacedTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacedTimestamp))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.SourceTags) > 0 {
 		for iNdEx := len(m.SourceTags) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -650,6 +655,9 @@ func (m *RestoreBoundary) SizeVT() (n int) {
 	}
 	if len(m.SourceTags) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SourceTags)*8)) + len(m.SourceTags)*8
+	}
+	if m.ReplacedTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplacedTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1195,6 +1203,25 @@ func (m *RestoreBoundary) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SourceTags", wireType)
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedTimestamp", wireType)
+			}
+			m.ReplacedTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacedTimestamp |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -2367,6 +2394,25 @@ func (m *RestoreBoundary) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SourceTags", wireType)
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedTimestamp", wireType)
+			}
+			m.ReplacedTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacedTimestamp |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

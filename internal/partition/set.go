@@ -31,6 +31,8 @@ type Config struct {
 	JoinAddresses []string
 	Directory     *directory.Directory
 	Metrics       *metrics.Counters
+	// FoundingTag is txn.Resources.FoundingTag.
+	FoundingTag api.TransactionTag
 }
 
 // Set is all replicas of a node.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
 // A restored cluster has the rows of the original cluster but not its outcomes, so
@@ -17,9 +18,27 @@ func (m *Manager) mayBeForeign(id api.TransactionID) bool {
 	return boundary != nil && !api.TransactionTag(boundary.TransactionTag).Matches(id)
 }
 
+// mayAwaitRestoreOf reports whether a restore may yet bring the effects of id. That needs an
+// empty cluster, so a partition with rows can give a client of format version 1 a definite answer.
+func (m *Manager) mayAwaitRestoreOf(id api.TransactionID) bool {
+	if m.FoundingTag == 0 || m.FoundingTag.Matches(id) || m.id == api.MetadataPartitionID {
+		return false
+	}
+	span := m.partition.State.Partition
+	rows, _ := m.partition.Scan(storage.View{}, &api.RangeRead{Start: span.Start, End: span.End, Limit: 1}, nil)
+	return len(rows) == 0
+}
+
 // precedesRestore reports whether the effects of id may be in the restored rows.
 func (m *Manager) precedesRestore(id api.TransactionID) bool {
 	return id.StartTime() < m.partition.State.Restore.GetBoundary().GetStartTime() && m.mayBeForeign(id)
+}
+
+// isReplacedByRestore reports whether outcome is a commit of this cluster from before its restore.
+// The backup may descend from an earlier backup of this cluster, which lacks that commit.
+func (m *Manager) isReplacedByRestore(outcome *api.Outcome) bool {
+	replacedTimestamp := m.partition.State.Restore.GetBoundary().GetReplacedTimestamp()
+	return replacedTimestamp > 0 && outcome.IsCommitted() && outcome.Timestamp <= replacedTimestamp
 }
 
 // getRecordedOutcome returns the answer for a transaction without a context, or nil if
@@ -29,7 +48,7 @@ func (m *Manager) getRecordedOutcome(id api.TransactionID) *api.Outcome {
 	if outcome == nil && m.precedesLoss(id) {
 		return api.NewLostOutcome(nil)
 	}
-	if outcome == nil && id.StartTime() < m.partition.State.Watermark || !outcome.IsCommitted() && m.precedesRestore(id) {
+	if outcome == nil && id.StartTime() < m.partition.State.Watermark || !outcome.IsCommitted() && m.precedesRestore(id) || m.isReplacedByRestore(outcome) {
 		return &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_EXPIRED}
 	}
 	return outcome
@@ -38,7 +57,7 @@ func (m *Manager) getRecordedOutcome(id api.TransactionID) *api.Outcome {
 // refuseIfForeign handles a settling query for a transaction without a context or record.
 // If that may be foreign, its home logs a refusal as usual, but with the state expired.
 func (m *Manager) refuseIfForeign(call Call, id api.TransactionID) (isRefused bool) {
-	if id.HomePartitionID() != m.id || call.GetRequest().GetStatus().GetPrepared() || !m.mayBeForeign(id) {
+	if id.HomePartitionID() != m.id || call.GetRequest().GetStatus().GetPrepared() || !m.mayBeForeign(id) && !m.mayAwaitRestoreOf(id) {
 		return false
 	}
 	c := m.addContext(id, 0)

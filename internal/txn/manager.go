@@ -118,6 +118,8 @@ type Resources struct {
 	Loop     *eventloop.Loop
 	Runtime  env.Runtime
 	Metrics  *metrics.Counters
+	// FoundingTag is the cluster's tag if it has had one since its founding, and otherwise 0.
+	FoundingTag api.TransactionTag
 	// PurgeSummary is the node's latest, or nil.
 	PurgeSummary *purge.Summary
 

@@ -8,7 +8,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
-// sourceTagFormatVersion is the first with api.RestoreBoundary.SourceTags.
+// sourceTagFormatVersion is the first with the SourceTags and ReplacedTimestamp of api.RestoreBoundary.
 const sourceTagFormatVersion = 3
 
 // getRestoreState returns the state after all proposals, or nil if no restore has
@@ -85,6 +85,11 @@ func (m *Manager) handleRestore(call Call, restore *api.Restore) {
 func (m *Manager) proposeRestoreState(call Call, generation uint64, isFenced bool, boundary *api.RestoreBoundary) {
 	state := &api.RestoreState{Generation: generation, IsFenced: isFenced}
 	sourceTags := slices.Concat(m.getRestoreState().GetBoundary().GetSourceTags(), boundary.GetSourceTags())
+	replacedTimestamp := m.getRestoreState().GetBoundary().GetReplacedTimestamp()
+	if isFenced && boundary.GetStartTime() > 0 {
+		// The restore has found the cluster empty, and all earlier transactions have ended.
+		replacedTimestamp = m.partition.State.Clock
+	}
 	if current := m.getRestoreState().GetBoundary(); current.GetStartTime() > boundary.GetStartTime() {
 		boundary = current
 	}
@@ -93,7 +98,7 @@ func (m *Manager) proposeRestoreState(call Call, generation uint64, isFenced boo
 	}
 	if boundary.GetStartTime() > 0 && m.replica.GetFormatVersion() >= sourceTagFormatVersion {
 		slices.Sort(sourceTags)
-		state.Boundary.SourceTags = slices.Compact(sourceTags)
+		state.Boundary.SourceTags, state.Boundary.ReplacedTimestamp = slices.Compact(sourceTags), replacedTimestamp
 	}
 	m.proposedRestore = state
 	m.propose(&api.Command{Body: &api.Command_RestoreState{RestoreState: state}}, func(storage.Effects) {
