@@ -5,8 +5,6 @@ package knownissues
 var knownIssues = []knownIssue{
 	{name: "old-disk-asks-replaced-learner", reason: `but a read returned 100 without an error`},
 	{name: "recover-report-omits-half-payment", reason: `expected a total of 200, and the report omits the payment`},
-	{name: "unrestored-cluster-reports-original-commit-as-aborted", reason: `reports a commit of the original as aborted`},
-	{name: "released-backup-command-drops-source-tags", reason: `takes the original.s transactions for its own`},
 
 	{name: "leader-failure-at-end-of-move-strands-partition", reason: `the partition has no leader 30 s after one node failed`, isIntermittent: true},
 	{name: "link-cut-demotes-healthy-voter", reason: `partitions refuse writes 30 s after the crash of node 1`},
