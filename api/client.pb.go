@@ -1560,9 +1560,12 @@ type TransactionHeader struct {
 	// Marks such a rerun, which may join a longer queue.
 	ScheduledRerun bool `protobuf:"varint,15,opt,name=scheduled_rerun,json=scheduledRerun,proto3" json:"scheduled_rerun,omitempty"`
 	// From a gateway: the address of its caller. Only diagnostics use it.
-	Caller        string `protobuf:"bytes,16,opt,name=caller,proto3" json:"caller,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Caller string `protobuf:"bytes,16,opt,name=caller,proto3" json:"caller,omitempty"`
+	// From a detached transaction: the number of the last statement of its token that this partition
+	// has answered, or 0 if unknown. A context that has received a later one aborts.
+	AnsweredStatementNumber uint32 `protobuf:"varint,17,opt,name=answered_statement_number,json=answeredStatementNumber,proto3" json:"answered_statement_number,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *TransactionHeader) Reset() {
@@ -1670,6 +1673,13 @@ func (x *TransactionHeader) GetCaller() string {
 		return x.Caller
 	}
 	return ""
+}
+
+func (x *TransactionHeader) GetAnsweredStatementNumber() uint32 {
+	if x != nil {
+		return x.AnsweredStatementNumber
+	}
+	return 0
 }
 
 type Mutation struct {
@@ -3607,7 +3617,7 @@ const file_client_proto_rawDesc = "" +
 	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12#\n" +
 	"\rlimit_reached\x18\t \x01(\bR\flimitReached\x127\n" +
 	"\x17participant_unavailable\x18\n" +
-	" \x01(\bR\x16participantUnavailable\"\xdb\x02\n" +
+	" \x01(\bR\x16participantUnavailable\"\x97\x03\n" +
 	"\x11TransactionHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x14\n" +
@@ -3620,7 +3630,8 @@ const file_client_proto_rawDesc = "" +
 	"\arebuild\x18\b \x01(\bR\arebuild\x12(\n" +
 	"\x10rerun_timeout_ms\x18\x0e \x01(\rR\x0ererunTimeoutMs\x12'\n" +
 	"\x0fscheduled_rerun\x18\x0f \x01(\bR\x0escheduledRerun\x12\x16\n" +
-	"\x06caller\x18\x10 \x01(\tR\x06caller\"\xc5\x01\n" +
+	"\x06caller\x18\x10 \x01(\tR\x06caller\x12:\n" +
+	"\x19answered_statement_number\x18\x11 \x01(\rR\x17answeredStatementNumber\"\xc5\x01\n" +
 	"\bMutation\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.handoffdb.MutationKindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +

@@ -120,9 +120,11 @@ type TokenParticipant struct {
 	Start []byte `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
 	End   []byte `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
 	// 0 until a statement has been answered.
-	Epoch         uint64 `protobuf:"fixed64,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Epoch uint64 `protobuf:"fixed64,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// TransactionHeader.answered_statement_number. A gateway of format version 1 or 2 drops it.
+	AnsweredStatementNumber uint32 `protobuf:"varint,6,opt,name=answered_statement_number,json=answeredStatementNumber,proto3" json:"answered_statement_number,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *TokenParticipant) Reset() {
@@ -190,6 +192,13 @@ func (x *TokenParticipant) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *TokenParticipant) GetAnsweredStatementNumber() uint32 {
+	if x != nil {
+		return x.AnsweredStatementNumber
+	}
+	return 0
+}
+
 var File_token_proto protoreflect.FileDescriptor
 
 const file_token_proto_rawDesc = "" +
@@ -202,13 +211,14 @@ const file_token_proto_rawDesc = "" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12?\n" +
 	"\fparticipants\x18\x05 \x03(\v2\x1b.handoffdb.TokenParticipantR\fparticipants\x12)\n" +
-	"\x10cluster_identity\x18\x06 \x01(\tR\x0fclusterIdentity\"\x9e\x01\n" +
+	"\x10cluster_identity\x18\x06 \x01(\tR\x0fclusterIdentity\"\xda\x01\n" +
 	"\x10TokenParticipant\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12)\n" +
 	"\x10range_generation\x18\x02 \x01(\x04R\x0frangeGeneration\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x06R\x05epochB$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
+	"\x05epoch\x18\x05 \x01(\x06R\x05epoch\x12:\n" +
+	"\x19answered_statement_number\x18\x06 \x01(\rR\x17answeredStatementNumberB$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
 
 var (
 	file_token_proto_rawDescOnce sync.Once

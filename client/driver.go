@@ -179,6 +179,8 @@ func (t *Txn) newHeader(p *participant) *api.TransactionHeader {
 		RerunTimeoutMs:  t.getRerunTimeoutMs(now),
 		ScheduledRerun:  t.isScheduledRerun,
 		Caller:          t.caller,
+
+		AnsweredStatementNumber: p.answeredStatementNumber,
 	}
 }
 
@@ -272,6 +274,7 @@ func (t *Txn) handleStatementResponse(p *participant, statement *api.Statement, 
 	}
 	p.epoch, t.isStarted = response.Epoch, true
 	if t.isDetached() {
+		p.answeredStatementNumber = uint32(t.sequence >> api.StatementNumberShift)
 		if t.resultBytes += proto.Size(result); t.resultBytes > maxDetachedResultBytes {
 			return newInvalidError("statement reads more than %d bytes; divide its keys among several statements", maxDetachedResultBytes)
 		}

@@ -19,6 +19,8 @@ type participant struct {
 	span *api.Descriptor
 	// epoch identifies the context on the partition, or is 0 before it has answered.
 	epoch uint64
+	// answeredStatementNumber is that of api.TransactionHeader.
+	answeredStatementNumber uint32
 	// mayHaveContext is set once a request was sent for some of span.
 	mayHaveContext bool
 	// isFirstCall marks call as the request that set mayHaveContext.
@@ -135,7 +137,7 @@ func (t *Txn) splitParticipant(ctx context.Context, parent *participant) ([]*par
 	// A partition keeps its ID and start key, so the first span is the parent's.
 	remainder := parent.clonePart(spans[0])
 	remainder.registration, remainder.children = parent.registration, parent.children
-	remainder.mustReceiveStatement = parent.mustReceiveStatement
+	remainder.mustReceiveStatement = remainder.mustReceiveStatement || parent.mustReceiveStatement
 	*parent = *remainder
 	t.participants = append(t.participants, children...)
 	return children, nil
@@ -154,6 +156,8 @@ func (p *participant) clonePart(span *api.Descriptor) *participant {
 		log:            filterLog(p.log, span),
 		replay:         filterLog(p.replay, span),
 	}
+	// The part's context may have inherited the current statement's number, so it must answer that statement.
+	part.answeredStatementNumber, part.mustReceiveStatement = p.answeredStatementNumber, p.answeredStatementNumber != 0
 	// An unanswered statement may have executed before the split. Its writes are
 	// still in buffer, and repeating them later changes nothing.
 	part.isFlushing = p.isFlushing && len(part.buffer) > 0

@@ -27,8 +27,8 @@ var tokenChecksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 var errSpanMismatch = &InvalidError{"token does not match the range of a partition in this cluster"}
 
-// Token is the opaque state of a detached transaction: its ID, and the range and
-// context epoch of each partition that it has used. It holds no rows.
+// Token is the opaque state of a detached transaction: its ID, and the range, context
+// epoch and last statement of each partition that it has used. It holds no rows.
 type Token []byte
 
 // foreignTokenError reports a token that another cluster issued. As for an expired
@@ -53,6 +53,7 @@ func (t *Txn) encodeToken() (Token, error) {
 	for _, p := range t.participants {
 		state.Participants = append(state.Participants, &api.TokenParticipant{
 			PartitionId: p.span.Id, RangeGeneration: p.span.RangeGeneration, Start: p.span.Start, End: p.span.End, Epoch: p.epoch,
+			AnsweredStatementNumber: p.answeredStatementNumber,
 		})
 	}
 	token := sealToken(state)
@@ -139,7 +140,7 @@ func (c *Client) resumeTransaction(ctx context.Context, token Token) (*Txn, erro
 			}
 			return nil, &OutcomeUnknownError{t.id, err}
 		}
-		t.participants = append(t.participants, &participant{span: span, epoch: p.Epoch, mayHaveContext: true})
+		t.participants = append(t.participants, &participant{span: span, epoch: p.Epoch, answeredStatementNumber: p.AnsweredStatementNumber, mayHaveContext: true})
 	}
 	return t, nil
 }

@@ -41,7 +41,7 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 		return
 	}
 	// No token describes both statements, so none may commit.
-	isInConflict := c != nil && (api.AreStatementsInConflict(header.Sequence, c.sequence) || c.hasWritesUnknownTo(header))
+	isInConflict := c != nil && (api.AreStatementsInConflict(header.Sequence, c.sequence) || c.hasStatementUnknownTo(header))
 	if isInConflict && c.state == stateOpen {
 		m.abort(c, api.AbortCause_ABORT_CAUSE_SETTLED)
 	}
@@ -86,11 +86,15 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 	}
 }
 
-// hasWritesUnknownTo reports whether c has the writes of an earlier detached statement, although
-// the token behind header lacks the epoch that this statement returned. A context without writes
+// hasStatementUnknownTo reports whether c has received a detached statement that the token behind
+// header omits. If the token lacks the epoch, only writes prove that, since a context without writes
 // may be the copy that a split has left in a child.
-func (c *context) hasWritesUnknownTo(header *api.TransactionHeader) bool {
-	isLater := header.Sequence>>api.StatementNumberShift > c.sequence>>api.StatementNumberShift
+func (c *context) hasStatementUnknownTo(header *api.TransactionHeader) bool {
+	receivedNumber := c.sequence >> api.StatementNumberShift
+	if header.AnsweredStatementNumber != 0 {
+		return header.Sequence > c.sequence && receivedNumber > uint64(header.AnsweredStatementNumber)
+	}
+	isLater := header.Sequence>>api.StatementNumberShift > receivedNumber
 	return isLater && header.Epoch == 0 && c.writes.byteCount+c.spilledBytes > 0
 }
 
