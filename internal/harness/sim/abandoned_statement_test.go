@@ -42,15 +42,14 @@ func TestAbandonedFirstStatementOfPartitionDoesNotCommit(t *testing.T) {
 	})
 }
 
-// Expected to fail: the transaction must abort.
-func TestKnownIssueHalfOfAbandonedLaterStatementCommits(t *testing.T) {
+func TestAbandonedLaterStatementDoesNotCommit(t *testing.T) {
 	runScript(t, newScriptConfig(), func(s *script) {
 		_, token, err := s.store.ExecuteDetached(s.newContext(), s.beginAtFirstKey(), newPutsStatement("earlier", firstKey, secondKey))
 		s.requireSuccess("execute", err)
 		err = s.commitAfterAbandonedStatement(token)
-		s.expectKnownIssue(err == nil, err)
-		s.requireValue(s.store, firstKey, "earlier")
-		s.requireValue(s.store, secondKey, "abandoned")
+		s.require(err != nil, "the transaction committed, expected an error")
+		s.requireValue(s.store, firstKey, "")
+		s.requireValue(s.store, secondKey, "")
 	})
 }
 
