@@ -253,9 +253,13 @@ type Descriptor struct {
 	// A replica that is removed once the others are all voters, or 0.
 	Leaving uint64 `protobuf:"varint,8,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// The learners that were voters before. Empty at format version 1.
-	Demoted       []uint64 `protobuf:"varint,9,rep,packed,name=demoted,proto3" json:"demoted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Demoted []uint64 `protobuf:"varint,9,rep,packed,name=demoted,proto3" json:"demoted,omitempty"`
+	// The generation and the term of a log entry that has changed the members: the latest
+	// one, unless a build without format version 3 has proposed that. Both may be 0.
+	ChangeGeneration uint64 `protobuf:"varint,10,opt,name=change_generation,json=changeGeneration,proto3" json:"change_generation,omitempty"`
+	ChangeTerm       uint64 `protobuf:"varint,11,opt,name=change_term,json=changeTerm,proto3" json:"change_term,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Descriptor) Reset() {
@@ -349,6 +353,20 @@ func (x *Descriptor) GetDemoted() []uint64 {
 		return x.Demoted
 	}
 	return nil
+}
+
+func (x *Descriptor) GetChangeGeneration() uint64 {
+	if x != nil {
+		return x.ChangeGeneration
+	}
+	return 0
+}
+
+func (x *Descriptor) GetChangeTerm() uint64 {
+	if x != nil {
+		return x.ChangeTerm
+	}
+	return 0
 }
 
 type Route struct {
@@ -2350,7 +2368,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\rcluster.proto\x12\thandoffdb\"\xf7\x01\n" +
+	"\rcluster.proto\x12\thandoffdb\"\xc5\x02\n" +
 	"\n" +
 	"Descriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -2363,7 +2381,11 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06voters\x18\x06 \x03(\x04R\x06voters\x12\x1a\n" +
 	"\blearners\x18\a \x03(\x04R\blearners\x12\x18\n" +
 	"\aleaving\x18\b \x01(\x04R\aleaving\x12\x18\n" +
-	"\ademoted\x18\t \x03(\x04R\ademoted\"m\n" +
+	"\ademoted\x18\t \x03(\x04R\ademoted\x12+\n" +
+	"\x11change_generation\x18\n" +
+	" \x01(\x04R\x10changeGeneration\x12\x1f\n" +
+	"\vchange_term\x18\v \x01(\x04R\n" +
+	"changeTerm\"m\n" +
 	"\x05Route\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12\x1b\n" +
 	"\tleader_id\x18\x02 \x01(\x04R\bleaderId\x12\x12\n" +

@@ -51,6 +51,16 @@ func (m *Descriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChangeTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeTerm))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.ChangeGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeGeneration))
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.Demoted) > 0 {
 		var pksize2 int
 		for _, num := range m.Demoted {
@@ -2058,6 +2068,12 @@ func (m *Descriptor) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.ChangeGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeGeneration))
+	}
+	if m.ChangeTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeTerm))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3190,6 +3206,44 @@ func (m *Descriptor) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Demoted", wireType)
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeGeneration", wireType)
+			}
+			m.ChangeGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeTerm", wireType)
+			}
+			m.ChangeTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -8354,6 +8408,44 @@ func (m *Descriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Demoted", wireType)
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeGeneration", wireType)
+			}
+			m.ChangeGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeTerm", wireType)
+			}
+			m.ChangeTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

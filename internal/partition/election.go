@@ -66,6 +66,9 @@ func (r *replica) restartElectionTimer(isNewTerm bool) {
 
 // scheduleElection plans a campaign if the partition has no healthy leader.
 func (r *replica) scheduleElection() {
+	if r.leader == nil && !r.hasHealthyLeader() && r.findCommittedChange() != 0 {
+		r.host.Loop.Post(r.commitKnownChange)
+	}
 	if !r.shouldCampaign() {
 		r.election.deadline = 0
 		if r.leaderID != 0 {

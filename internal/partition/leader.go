@@ -369,6 +369,10 @@ func (l *leader) endTurn() {
 }
 
 func (l *leader) tick() (isBusy bool) {
+	if l.isBlockedByCommittedChange() {
+		l.forceElection()
+		return true
+	}
 	isBusy = l.tickReplication()
 	if l.switcher.isActive() || l.split != nil {
 		l.switcher.tickSwitch()

@@ -95,7 +95,7 @@ func (l *leader) promoteIfReady(learnerID uint64) (isProposed bool) {
 func (l *leader) proposeMembership(kind pb.ConfChangeType, nodeID, leaving uint64, c *call) {
 	next := proto.CloneOf(l.descriptor)
 	next.Generation++
-	next.Leaving = leaving
+	next.Leaving, next.ChangeGeneration, next.ChangeTerm = leaving, next.Generation, l.log.term
 	if kind != pb.ConfChangeUpdateNode {
 		isChanged := func(id uint64) bool { return id == nodeID }
 		next.Voters, next.Learners = slices.DeleteFunc(next.Voters, isChanged), slices.DeleteFunc(next.Learners, isChanged)

@@ -137,7 +137,10 @@ func (r *replica) handleReady(ready raft.Ready) {
 				r.sendRaftMessage(message)
 			}
 		default:
-			r.sendRaftMessage(message)
+			// The heartbeat of commitKnownChange has no sender to answer.
+			if message.GetTo() != raft.None {
+				r.sendRaftMessage(message)
+			}
 		}
 	}
 	r.prefetchEntries(ready.Entries)

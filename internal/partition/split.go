@@ -166,12 +166,14 @@ func (r *replica) applySplit(child *api.Descriptor, index uint64) {
 		adoptStandby(added)
 		if hasRecovered {
 			added.continueFrom(empty)
+			if isNew {
+				added.recovery.lastIndex = 0 // The child's own splits are new too.
+			}
 			added.callAfterSync(releaseMark)
 			added.checkDirectory()
 			return
 		}
-		// After a change of members, an empty replica may have voted here, and been removed.
-		if !isNew || added.getNewestDescriptor() != child {
+		if !isNew || added.mayBeSuperseded() {
 			added.writeReset()
 			added.callAfterSync(releaseMark)
 			added.recovery.abandonedIDs = abandonedIDs
@@ -189,4 +191,12 @@ func (r *replica) applySplit(child *api.Descriptor, index uint64) {
 		}
 		added.checkDirectory()
 	})
+}
+
+// mayBeSuperseded reports whether the new child of a split must recover: an operator has resumed
+// its partition since, or an empty replica on this node may have voted before its removal.
+func (r *replica) mayBeSuperseded() bool {
+	newest := r.getNewestDescriptor()
+	return newest != r.descriptor &&
+		(newest.GetResumptionCount() > r.descriptor.GetResumptionCount() || storage.HasTombstone(r.host.set.Engine, r.id))
 }

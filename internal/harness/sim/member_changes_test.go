@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// failoverTimeout covers the detection of a failure and a few elections, but no demotion.
+const failoverTimeout = 4 * time.Second
+
+// cutLink loses all packets between two nodes.
+func (s *script) cutLink(firstID, secondID uint64) *filter {
+	return s.network.addFilter(false, func(p *packet) bool { return p.involvesEndpoint(firstID) && p.involvesEndpoint(secondID) })
+}
+
+func (s *script) requireWritable(key []byte) {
+	s.requireSuccess("put "+string(key), s.store.Put(s.control.newTimeoutContext(failoverTimeout), key, []byte("written")))
+}
+
+func TestMissedSplitsNeedNoAnswerFromDeadVoter(t *testing.T) {
+	runScript(t, newScriptConfig(), func(s *script) {
+		s.transferLeader(api.MetadataPartitionID, 1)
+		// The directory of node 2 learns of both splits before its replica does.
+		cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool { return p.to == 2 && message.PartitionId != 0 })
+		for _, key := range []string{"b", "c"} {
+			_, err := s.admin.SplitPartition(s.newContext(), []byte(key))
+			s.requireSuccess("split", err)
+		}
+		s.sleepFor(time.Second)
+		s.getMachine(3).crashProcess(crashKill)
+		s.network.removeFilter(cut)
+		for _, key := range []string{"a", "b", "c"} {
+			s.requireWritable([]byte(key))
+		}
+	})
+}
+
+// stopLeaderAtEndOfMove moves a follower's replica of partition 1. Its leader, node 1, is killed
+// when only the source knows the commit index of its removal.
+func (s *script) stopLeaderAtEndOfMove() {
+	partition := s.locatePartition(1).Partition
+	sourceID, destinationID := partition.Voters[2], slices.DeleteFunc(s.listOtherNodes(0), partition.HasReplica)[0]
+	s.putValue([]byte("b"), "before the move")
+	// The move logs an addition, a promotion and the removal.
+	removalIndex := s.getReplicaStatus(1, 1).AppliedIndex + 3
+	cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+		return p.to != sourceID && message.PartitionId == 1 && decodeRaftMessage(message).GetCommit() >= removalIndex
+	})
+	_, err := s.admin.MoveReplica(s.newContext(), 1, sourceID, destinationID)
+	s.requireSuccess("move", err)
+	s.waitForMetric("replicas_removed")
+	s.getMachine(1).crashProcess(crashKill)
+	s.network.removeFilter(cut)
+}
+
+func TestPartitionSurvivesLeaderFailureAtEndOfMove(t *testing.T) {
+	config := newScriptConfig()
+	config.nodeCount = 4
+	for _, config.formatVersion = range []uint32{2, api.LatestFormatVersion} {
+		runScript(t, config, func(s *script) {
+			s.stopLeaderAtEndOfMove()
+			s.requireWritable(firstKey)
+			s.requireValue(s.store, []byte("b"), "before the move")
+		})
+	}
+}
