@@ -406,7 +406,9 @@ type RaftMessage struct {
 	// From a leader: the voters that have not caught up since their promotion.
 	LaggingVoters []uint64 `protobuf:"varint,11,rep,packed,name=lagging_voters,json=laggingVoters,proto3" json:"lagging_voters,omitempty"`
 	// From a leader: what it knows of each replica.
-	Progress      []*ReplicaProgress `protobuf:"bytes,14,rep,name=progress,proto3" json:"progress,omitempty"`
+	Progress []*ReplicaProgress `protobuf:"bytes,14,rep,name=progress,proto3" json:"progress,omitempty"`
+	// In the response to a heartbeat. Builds without format version 3 omit it.
+	Liveness      *LivenessReport `protobuf:"bytes,20,opt,name=liveness,proto3" json:"liveness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,6 +485,68 @@ func (x *RaftMessage) GetProgress() []*ReplicaProgress {
 	return nil
 }
 
+func (x *RaftMessage) GetLiveness() *LivenessReport {
+	if x != nil {
+		return x.Liveness
+	}
+	return nil
+}
+
+// What a follower's node believes about the replicas of the partition.
+type LivenessReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The nodes that are unreachable or stalled.
+	UnhealthyIds []uint64 `protobuf:"varint,1,rep,packed,name=unhealthy_ids,json=unhealthyIds,proto3" json:"unhealthy_ids,omitempty"`
+	// Those that have been so for the dead timeout.
+	DeadIds       []uint64 `protobuf:"varint,2,rep,packed,name=dead_ids,json=deadIds,proto3" json:"dead_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LivenessReport) Reset() {
+	*x = LivenessReport{}
+	mi := &file_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LivenessReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LivenessReport) ProtoMessage() {}
+
+func (x *LivenessReport) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LivenessReport.ProtoReflect.Descriptor instead.
+func (*LivenessReport) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LivenessReport) GetUnhealthyIds() []uint64 {
+	if x != nil {
+		return x.UnhealthyIds
+	}
+	return nil
+}
+
+func (x *LivenessReport) GetDeadIds() []uint64 {
+	if x != nil {
+		return x.DeadIds
+	}
+	return nil
+}
+
 type Ping struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, and new after every restart.
@@ -524,7 +588,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +600,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +613,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Ping) GetIncarnation() uint64 {
@@ -674,7 +738,7 @@ type DirectoryPull struct {
 
 func (x *DirectoryPull) Reset() {
 	*x = DirectoryPull{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +750,7 @@ func (x *DirectoryPull) String() string {
 func (*DirectoryPull) ProtoMessage() {}
 
 func (x *DirectoryPull) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +763,7 @@ func (x *DirectoryPull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryPull.ProtoReflect.Descriptor instead.
 func (*DirectoryPull) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DirectoryPull) GetVersion() uint64 {
@@ -724,7 +788,7 @@ type DirectoryUpdate struct {
 
 func (x *DirectoryUpdate) Reset() {
 	*x = DirectoryUpdate{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +800,7 @@ func (x *DirectoryUpdate) String() string {
 func (*DirectoryUpdate) ProtoMessage() {}
 
 func (x *DirectoryUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +813,7 @@ func (x *DirectoryUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryUpdate.ProtoReflect.Descriptor instead.
 func (*DirectoryUpdate) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DirectoryUpdate) GetIncarnation() uint64 {
@@ -817,7 +881,7 @@ type PurgeSummary struct {
 
 func (x *PurgeSummary) Reset() {
 	*x = PurgeSummary{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +893,7 @@ func (x *PurgeSummary) String() string {
 func (*PurgeSummary) ProtoMessage() {}
 
 func (x *PurgeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +906,7 @@ func (x *PurgeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeSummary.ProtoReflect.Descriptor instead.
 func (*PurgeSummary) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PurgeSummary) GetMaxWatermark() int64 {
@@ -899,7 +963,7 @@ type TakeOver struct {
 
 func (x *TakeOver) Reset() {
 	*x = TakeOver{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +975,7 @@ func (x *TakeOver) String() string {
 func (*TakeOver) ProtoMessage() {}
 
 func (x *TakeOver) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +988,7 @@ func (x *TakeOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOver.ProtoReflect.Descriptor instead.
 func (*TakeOver) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TakeOver) GetTerm() uint64 {
@@ -963,7 +1027,7 @@ type RecoveryProbe struct {
 
 func (x *RecoveryProbe) Reset() {
 	*x = RecoveryProbe{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1039,7 @@ func (x *RecoveryProbe) String() string {
 func (*RecoveryProbe) ProtoMessage() {}
 
 func (x *RecoveryProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1052,7 @@ func (x *RecoveryProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryProbe.ProtoReflect.Descriptor instead.
 func (*RecoveryProbe) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecoveryProbe) GetNonce() uint64 {
@@ -1059,7 +1123,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1135,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1148,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotOffer) GetTransferId() uint64 {
@@ -1125,7 +1189,7 @@ type SnapshotPull struct {
 
 func (x *SnapshotPull) Reset() {
 	*x = SnapshotPull{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1201,7 @@ func (x *SnapshotPull) String() string {
 func (*SnapshotPull) ProtoMessage() {}
 
 func (x *SnapshotPull) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1214,7 @@ func (x *SnapshotPull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPull.ProtoReflect.Descriptor instead.
 func (*SnapshotPull) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotPull) GetTransferId() uint64 {
@@ -1195,7 +1259,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1271,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1284,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotChunk) GetTransferId() uint64 {
@@ -1262,7 +1326,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1338,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1351,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Call) GetRequest() *Request {
@@ -1319,7 +1383,7 @@ type ResumptionQuery struct {
 
 func (x *ResumptionQuery) Reset() {
 	*x = ResumptionQuery{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1395,7 @@ func (x *ResumptionQuery) String() string {
 func (*ResumptionQuery) ProtoMessage() {}
 
 func (x *ResumptionQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1408,7 @@ func (x *ResumptionQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumptionQuery.ProtoReflect.Descriptor instead.
 func (*ResumptionQuery) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ResumptionQuery) GetNonce() uint64 {
@@ -1390,7 +1454,7 @@ type ResumptionReply struct {
 
 func (x *ResumptionReply) Reset() {
 	*x = ResumptionReply{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1466,7 @@ func (x *ResumptionReply) String() string {
 func (*ResumptionReply) ProtoMessage() {}
 
 func (x *ResumptionReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1479,7 @@ func (x *ResumptionReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumptionReply.ProtoReflect.Descriptor instead.
 func (*ResumptionReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ResumptionReply) GetNonce() uint64 {
@@ -1456,7 +1520,7 @@ type DrainQuery struct {
 
 func (x *DrainQuery) Reset() {
 	*x = DrainQuery{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1532,7 @@ func (x *DrainQuery) String() string {
 func (*DrainQuery) ProtoMessage() {}
 
 func (x *DrainQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1545,7 @@ func (x *DrainQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainQuery.ProtoReflect.Descriptor instead.
 func (*DrainQuery) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DrainQuery) GetNonce() uint64 {
@@ -1505,7 +1569,7 @@ type DrainReply struct {
 
 func (x *DrainReply) Reset() {
 	*x = DrainReply{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1581,7 @@ func (x *DrainReply) String() string {
 func (*DrainReply) ProtoMessage() {}
 
 func (x *DrainReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1594,7 @@ func (x *DrainReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainReply.ProtoReflect.Descriptor instead.
 func (*DrainReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DrainReply) GetNonce() uint64 {
@@ -1585,7 +1649,7 @@ const file_peer_proto_rawDesc = "" +
 	"drainQuery\x128\n" +
 	"\vdrain_reply\x183 \x01(\v2\x15.handoffdb.DrainReplyH\x00R\n" +
 	"drainReplyB\x06\n" +
-	"\x04body\"\xfa\x01\n" +
+	"\x04body\"\xb1\x02\n" +
 	"\vRaftMessage\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\fR\amessage\x12%\n" +
 	"\x0eprogress_index\x18\x02 \x01(\x04R\rprogressIndex\x12-\n" +
@@ -1593,7 +1657,11 @@ const file_peer_proto_rawDesc = "" +
 	"\x06marked\x18\n" +
 	" \x01(\bR\x06marked\x12%\n" +
 	"\x0elagging_voters\x18\v \x03(\x04R\rlaggingVoters\x126\n" +
-	"\bprogress\x18\x0e \x03(\v2\x1a.handoffdb.ReplicaProgressR\bprogressJ\x04\b\x04\x10\x05\"\xc2\x04\n" +
+	"\bprogress\x18\x0e \x03(\v2\x1a.handoffdb.ReplicaProgressR\bprogress\x125\n" +
+	"\bliveness\x18\x14 \x01(\v2\x19.handoffdb.LivenessReportR\blivenessJ\x04\b\x04\x10\x05\"P\n" +
+	"\x0eLivenessReport\x12#\n" +
+	"\runhealthy_ids\x18\x01 \x03(\x04R\funhealthyIds\x12\x19\n" +
+	"\bdead_ids\x18\x02 \x03(\x04R\adeadIds\"\xc2\x04\n" +
 	"\x04Ping\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12)\n" +
@@ -1703,73 +1771,75 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_peer_proto_goTypes = []any{
 	(*PeerMessage)(nil),     // 0: handoffdb.PeerMessage
 	(*RaftMessage)(nil),     // 1: handoffdb.RaftMessage
-	(*Ping)(nil),            // 2: handoffdb.Ping
-	(*DirectoryPull)(nil),   // 3: handoffdb.DirectoryPull
-	(*DirectoryUpdate)(nil), // 4: handoffdb.DirectoryUpdate
-	(*PurgeSummary)(nil),    // 5: handoffdb.PurgeSummary
-	(*TakeOver)(nil),        // 6: handoffdb.TakeOver
-	(*RecoveryProbe)(nil),   // 7: handoffdb.RecoveryProbe
-	(*SnapshotOffer)(nil),   // 8: handoffdb.SnapshotOffer
-	(*SnapshotPull)(nil),    // 9: handoffdb.SnapshotPull
-	(*SnapshotChunk)(nil),   // 10: handoffdb.SnapshotChunk
-	(*Call)(nil),            // 11: handoffdb.Call
-	(*ResumptionQuery)(nil), // 12: handoffdb.ResumptionQuery
-	(*ResumptionReply)(nil), // 13: handoffdb.ResumptionReply
-	(*DrainQuery)(nil),      // 14: handoffdb.DrainQuery
-	(*DrainReply)(nil),      // 15: handoffdb.DrainReply
-	(*RecoveryReply)(nil),   // 16: handoffdb.RecoveryReply
-	(*Descriptor)(nil),      // 17: handoffdb.Descriptor
-	(*Response)(nil),        // 18: handoffdb.Response
-	(*LogEntry)(nil),        // 19: handoffdb.LogEntry
-	(*ReplicaProgress)(nil), // 20: handoffdb.ReplicaProgress
-	(DiskState)(0),          // 21: handoffdb.DiskState
-	(*NodeInfo)(nil),        // 22: handoffdb.NodeInfo
-	(*ClusterUpgrade)(nil),  // 23: handoffdb.ClusterUpgrade
-	(*LogPosition)(nil),     // 24: handoffdb.LogPosition
-	(*Row)(nil),             // 25: handoffdb.Row
-	(*Request)(nil),         // 26: handoffdb.Request
+	(*LivenessReport)(nil),  // 2: handoffdb.LivenessReport
+	(*Ping)(nil),            // 3: handoffdb.Ping
+	(*DirectoryPull)(nil),   // 4: handoffdb.DirectoryPull
+	(*DirectoryUpdate)(nil), // 5: handoffdb.DirectoryUpdate
+	(*PurgeSummary)(nil),    // 6: handoffdb.PurgeSummary
+	(*TakeOver)(nil),        // 7: handoffdb.TakeOver
+	(*RecoveryProbe)(nil),   // 8: handoffdb.RecoveryProbe
+	(*SnapshotOffer)(nil),   // 9: handoffdb.SnapshotOffer
+	(*SnapshotPull)(nil),    // 10: handoffdb.SnapshotPull
+	(*SnapshotChunk)(nil),   // 11: handoffdb.SnapshotChunk
+	(*Call)(nil),            // 12: handoffdb.Call
+	(*ResumptionQuery)(nil), // 13: handoffdb.ResumptionQuery
+	(*ResumptionReply)(nil), // 14: handoffdb.ResumptionReply
+	(*DrainQuery)(nil),      // 15: handoffdb.DrainQuery
+	(*DrainReply)(nil),      // 16: handoffdb.DrainReply
+	(*RecoveryReply)(nil),   // 17: handoffdb.RecoveryReply
+	(*Descriptor)(nil),      // 18: handoffdb.Descriptor
+	(*Response)(nil),        // 19: handoffdb.Response
+	(*LogEntry)(nil),        // 20: handoffdb.LogEntry
+	(*ReplicaProgress)(nil), // 21: handoffdb.ReplicaProgress
+	(DiskState)(0),          // 22: handoffdb.DiskState
+	(*NodeInfo)(nil),        // 23: handoffdb.NodeInfo
+	(*ClusterUpgrade)(nil),  // 24: handoffdb.ClusterUpgrade
+	(*LogPosition)(nil),     // 25: handoffdb.LogPosition
+	(*Row)(nil),             // 26: handoffdb.Row
+	(*Request)(nil),         // 27: handoffdb.Request
 }
 var file_peer_proto_depIdxs = []int32{
 	1,  // 0: handoffdb.PeerMessage.raft:type_name -> handoffdb.RaftMessage
-	2,  // 1: handoffdb.PeerMessage.ping:type_name -> handoffdb.Ping
-	6,  // 2: handoffdb.PeerMessage.take_over:type_name -> handoffdb.TakeOver
-	7,  // 3: handoffdb.PeerMessage.recovery_probe:type_name -> handoffdb.RecoveryProbe
-	16, // 4: handoffdb.PeerMessage.recovery_reply:type_name -> handoffdb.RecoveryReply
-	17, // 5: handoffdb.PeerMessage.partition:type_name -> handoffdb.Descriptor
-	8,  // 6: handoffdb.PeerMessage.snapshot_offer:type_name -> handoffdb.SnapshotOffer
-	9,  // 7: handoffdb.PeerMessage.snapshot_pull:type_name -> handoffdb.SnapshotPull
-	11, // 8: handoffdb.PeerMessage.call:type_name -> handoffdb.Call
-	18, // 9: handoffdb.PeerMessage.response:type_name -> handoffdb.Response
-	3,  // 10: handoffdb.PeerMessage.directory_pull:type_name -> handoffdb.DirectoryPull
-	4,  // 11: handoffdb.PeerMessage.directory_update:type_name -> handoffdb.DirectoryUpdate
-	5,  // 12: handoffdb.PeerMessage.purge_report:type_name -> handoffdb.PurgeSummary
-	5,  // 13: handoffdb.PeerMessage.purge_reply:type_name -> handoffdb.PurgeSummary
-	12, // 14: handoffdb.PeerMessage.resumption_query:type_name -> handoffdb.ResumptionQuery
-	13, // 15: handoffdb.PeerMessage.resumption_reply:type_name -> handoffdb.ResumptionReply
-	14, // 16: handoffdb.PeerMessage.drain_query:type_name -> handoffdb.DrainQuery
-	15, // 17: handoffdb.PeerMessage.drain_reply:type_name -> handoffdb.DrainReply
-	19, // 18: handoffdb.RaftMessage.entries:type_name -> handoffdb.LogEntry
-	20, // 19: handoffdb.RaftMessage.progress:type_name -> handoffdb.ReplicaProgress
-	21, // 20: handoffdb.Ping.disk_state:type_name -> handoffdb.DiskState
-	17, // 21: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
-	22, // 22: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
-	23, // 23: handoffdb.DirectoryUpdate.upgrade:type_name -> handoffdb.ClusterUpgrade
-	24, // 24: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
-	20, // 25: handoffdb.RecoveryProbe.expected_progress:type_name -> handoffdb.ReplicaProgress
-	17, // 26: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
-	25, // 27: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
-	26, // 28: handoffdb.Call.request:type_name -> handoffdb.Request
-	17, // 29: handoffdb.ResumptionQuery.partition:type_name -> handoffdb.Descriptor
-	16, // 30: handoffdb.ResumptionReply.log:type_name -> handoffdb.RecoveryReply
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	3,  // 1: handoffdb.PeerMessage.ping:type_name -> handoffdb.Ping
+	7,  // 2: handoffdb.PeerMessage.take_over:type_name -> handoffdb.TakeOver
+	8,  // 3: handoffdb.PeerMessage.recovery_probe:type_name -> handoffdb.RecoveryProbe
+	17, // 4: handoffdb.PeerMessage.recovery_reply:type_name -> handoffdb.RecoveryReply
+	18, // 5: handoffdb.PeerMessage.partition:type_name -> handoffdb.Descriptor
+	9,  // 6: handoffdb.PeerMessage.snapshot_offer:type_name -> handoffdb.SnapshotOffer
+	10, // 7: handoffdb.PeerMessage.snapshot_pull:type_name -> handoffdb.SnapshotPull
+	12, // 8: handoffdb.PeerMessage.call:type_name -> handoffdb.Call
+	19, // 9: handoffdb.PeerMessage.response:type_name -> handoffdb.Response
+	4,  // 10: handoffdb.PeerMessage.directory_pull:type_name -> handoffdb.DirectoryPull
+	5,  // 11: handoffdb.PeerMessage.directory_update:type_name -> handoffdb.DirectoryUpdate
+	6,  // 12: handoffdb.PeerMessage.purge_report:type_name -> handoffdb.PurgeSummary
+	6,  // 13: handoffdb.PeerMessage.purge_reply:type_name -> handoffdb.PurgeSummary
+	13, // 14: handoffdb.PeerMessage.resumption_query:type_name -> handoffdb.ResumptionQuery
+	14, // 15: handoffdb.PeerMessage.resumption_reply:type_name -> handoffdb.ResumptionReply
+	15, // 16: handoffdb.PeerMessage.drain_query:type_name -> handoffdb.DrainQuery
+	16, // 17: handoffdb.PeerMessage.drain_reply:type_name -> handoffdb.DrainReply
+	20, // 18: handoffdb.RaftMessage.entries:type_name -> handoffdb.LogEntry
+	21, // 19: handoffdb.RaftMessage.progress:type_name -> handoffdb.ReplicaProgress
+	2,  // 20: handoffdb.RaftMessage.liveness:type_name -> handoffdb.LivenessReport
+	22, // 21: handoffdb.Ping.disk_state:type_name -> handoffdb.DiskState
+	18, // 22: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
+	23, // 23: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
+	24, // 24: handoffdb.DirectoryUpdate.upgrade:type_name -> handoffdb.ClusterUpgrade
+	25, // 25: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
+	21, // 26: handoffdb.RecoveryProbe.expected_progress:type_name -> handoffdb.ReplicaProgress
+	18, // 27: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
+	26, // 28: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
+	27, // 29: handoffdb.Call.request:type_name -> handoffdb.Request
+	18, // 30: handoffdb.ResumptionQuery.partition:type_name -> handoffdb.Descriptor
+	17, // 31: handoffdb.ResumptionReply.log:type_name -> handoffdb.RecoveryReply
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1801,14 +1871,14 @@ func file_peer_proto_init() {
 		(*PeerMessage_DrainQuery)(nil),
 		(*PeerMessage_DrainReply)(nil),
 	}
-	file_peer_proto_msgTypes[7].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

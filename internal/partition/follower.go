@@ -39,6 +39,9 @@ type follower struct {
 	// isRecovering is set from a recovery probe until the next answer. The follower acknowledges nothing meanwhile.
 	isRecovering bool
 	poll         followerPoll
+	// linkCutTime is since when the follower has reported all replicas as healthy although the
+	// leader finds one dead, or 0.
+	linkCutTime time.Duration
 
 	// nextIndex is the first entry to send. Invariant: matchIndex < nextIndex.
 	nextIndex uint64

@@ -119,6 +119,8 @@ func (l *leader) observeResponse(nodeID uint64, response *pb.Message, envelope *
 	} else if !isVoter && l.canChangeMembership() {
 		// The term may end, or another voter fail, before the next tick.
 		l.promoteIfReady(nodeID)
+	} else if isVoter && response.GetType() == pb.MsgHeartbeatResp {
+		l.handleLivenessReport(f, envelope.Liveness)
 	}
 	return !response.GetReject()
 }

@@ -20,9 +20,6 @@ func (l *leader) canChangeMembership() bool {
 
 // reconcileMembership takes the next step toward healthy voters and a completed
 // move, and reports whether to check again.
-//
-// A dead voter becomes a learner. That costs no availability, since the others
-// are all needed either way, and lets them recover from a restart without it.
 func (l *leader) reconcileMembership() (isBusy bool) {
 	if !l.canChangeMembership() {
 		return true
@@ -36,15 +33,7 @@ func (l *leader) reconcileMembership() (isBusy bool) {
 		}
 		isBusy = isBusy || l.isPromotable(id)
 	}
-	for _, id := range partition.Voters {
-		// A demotion commits only on both remaining voters, even if this one returns meanwhile.
-		awaitsOther := slices.ContainsFunc(l.lagging.nodeIDs, func(laggingID uint64) bool { return laggingID != id })
-		if (h.view[id].IsDead || l.mustSpareDisk(id)) && len(partition.Voters) > 2 && !awaitsOther {
-			h.Metrics.Increment(metrics.VotersDemoted)
-			l.proposeMembership(pb.ConfChangeAddLearnerNode, id, partition.Leaving, nil)
-			return true
-		}
-	}
+	isBusy = l.requestLivenessReports() || isBusy
 	// A dead learner is of no use. Removing it ends the move even if another replica
 	// is dead too, so that the next move can begin.
 	if slices.Contains(partition.Learners, partition.Leaving) && (h.view[partition.Leaving].IsDead || h.view[partition.Leaving].IsDiskExhausted()) {

@@ -201,6 +201,9 @@ func (r *replica) sendRaftMessage(message *pb.Message) {
 			r.leader.getFollower(message.GetTo()).announcedIndex = r.replicatedIndex
 		}
 	}
+	if message.GetType() == pb.MsgHeartbeatResp {
+		envelope.Liveness = r.describeLiveness()
+	}
 	envelope.Message = encodeRaftMessage(message)
 	r.send(message.GetTo(), getConnectionClass(message), &api.PeerMessage{Body: &api.PeerMessage_Raft{Raft: envelope}})
 }

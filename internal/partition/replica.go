@@ -301,6 +301,7 @@ func (r *replica) handleViewChange(previous liveness.View) {
 		_ = r.raft.ForgetLeader()
 		r.markDirty()
 	}
+	r.reportLivenessChange(previous)
 	r.updateCounted()
 	r.scheduleElection()
 	r.answerDeferredPreVote()

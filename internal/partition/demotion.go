@@ -1,0 +1,118 @@
+package partition
+
+import (
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/liveness"
+	"github.com/handoffdb/handoffdb/internal/metrics"
+)
+
+// A dead voter becomes a learner, which lets the others recover from a restart without it. That
+// costs no availability only if they are all needed either way. The leader's own view cannot
+// show that: its link may be cut, or the other voters be gone too. It therefore proposes a
+// demotion only when a remaining voter answers a heartbeat, and finds the node dead as well.
+
+// linkCutTimeout is how long a voter must reach a replica that the leader finds dead before it
+// becomes the leader. It exceeds the time in which all peers notice the return of a node.
+const linkCutTimeout = time.Second
+
+// healthyReport is shared, since most heartbeats find all replicas healthy.
+var healthyReport = &api.LivenessReport{}
+
+func (r *replica) hasReplicaThat(predicate func(nodeID uint64) bool) bool {
+	return slices.ContainsFunc(r.descriptor.Voters, predicate) || slices.ContainsFunc(r.descriptor.Learners, predicate)
+}
+
+func (h *host) isHealthy(nodeID uint64) bool { return h.view[nodeID].IsHealthy() }
+func (h *host) isDead(nodeID uint64) bool    { return h.view[nodeID].IsDead }
+
+func (r *replica) describeLiveness() *api.LivenessReport {
+	h := r.host
+	if !r.hasReplicaThat(func(id uint64) bool { return !h.isHealthy(id) }) {
+		return healthyReport
+	}
+	return &api.LivenessReport{
+		UnhealthyIds: slices.DeleteFunc(r.descriptor.ListReplicas(), h.isHealthy),
+		DeadIds:      slices.DeleteFunc(r.descriptor.ListReplicas(), func(id uint64) bool { return !h.isDead(id) }),
+	}
+}
+
+// reportLivenessChange tells the leader, which may be idle, that a replica has died or returned.
+func (r *replica) reportLivenessChange(previous liveness.View) {
+	isChanged := func(id uint64) bool { return r.host.isDead(id) != previous[id].IsDead }
+	if r.leader == nil && r.isVoter() && r.hasReplicaThat(isChanged) && r.hasHealthyLeader() {
+		r.sendHeartbeatResponse(r.leaderID)
+	}
+}
+
+// sendHeartbeatResponse answers no particular heartbeat, and so confirms no leadership.
+func (r *replica) sendHeartbeatResponse(leaderID uint64) {
+	r.sendRaftMessage(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(r.host.set.NodeID), To: new(leaderID), Term: new(r.log.term)})
+}
+
+// isDemotable reports whether the leader's own view calls for the demotion of voterID.
+func (l *leader) isDemotable(voterID uint64) bool {
+	h, voterIDs := l.host, l.descriptor.Voters
+	if len(voterIDs) <= 2 || !h.isDead(voterID) && !l.mustSpareDisk(voterID) {
+		return false
+	}
+	// A demotion commits only on both remaining voters, even if this one returns meanwhile.
+	awaitsOther := slices.ContainsFunc(l.lagging.nodeIDs, func(id uint64) bool { return id != voterID })
+	healthyIDs := slices.DeleteFunc(slices.Clone(voterIDs), func(id uint64) bool { return id == voterID || !h.isHealthy(id) })
+	return !awaitsOther && len(healthyIDs) > (len(voterIDs)-1)/2
+}
+
+// requestLivenessReports polls the voters whose reports the leader awaits, and reports whether there are any.
+func (l *leader) requestLivenessReports() (isBusy bool) {
+	hasDemotableVoter, shouldSend := slices.ContainsFunc(l.descriptor.Voters, l.isDemotable), false
+	l.visitFollowers(func(f *follower) {
+		if l.descriptor.HasVoter(f.nodeID) && l.host.isHealthy(f.nodeID) && (hasDemotableVoter || f.linkCutTime != 0) {
+			shouldSend = !f.needsHeartbeat && f.allowPoll(&l.host.pollPacer, l.host.Loop.Now()) || shouldSend
+			f.needsHeartbeat, isBusy = true, true
+		}
+	})
+	if shouldSend {
+		l.sendHeartbeats()
+	}
+	return isBusy
+}
+
+// handleLivenessReport acts on the answer of a voter. report is nil from an earlier build, which
+// counts as agreement.
+func (l *leader) handleLivenessReport(sender *follower, report *api.LivenessReport) {
+	l.switchIfLinkIsCut(sender, report)
+	for _, id := range l.descriptor.Voters {
+		if id == sender.nodeID || !l.isDemotable(id) || !l.canChangeMembership() {
+			continue
+		}
+		if report == nil || slices.Contains(report.DeadIds, id) || l.mustSpareDisk(id) {
+			l.host.Metrics.Increment(metrics.VotersDemoted)
+			l.proposeMembership(pb.ConfChangeAddLearnerNode, id, l.descriptor.Leaving, nil)
+		}
+	}
+}
+
+// switchIfLinkIsCut makes sender the leader if it reaches all replicas, and this node does not.
+// The unreachable one would otherwise get no entries, and as a learner no promotion.
+func (l *leader) switchIfLinkIsCut(sender *follower, report *api.LivenessReport) {
+	switch now := l.host.Loop.Now(); {
+	case report == nil || len(report.UnhealthyIds) > 0 || !l.hasReplicaThat(l.host.isDead):
+		sender.linkCutTime = 0
+	case sender.linkCutTime == 0:
+		sender.linkCutTime = now
+		l.host.activateReplica(l.replica)
+	case now-sender.linkCutTime >= linkCutTimeout && l.isServing():
+		for _, id := range l.descriptor.Voters {
+			if l.host.isDead(id) && !l.hasCaughtUp(id) {
+				l.addLaggingVoter(id)
+			}
+		}
+		if l.switcher.canSucceed(sender.nodeID) {
+			l.switcher.startSwitch(sender.nodeID)
+		}
+	}
+}
