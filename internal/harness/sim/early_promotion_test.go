@@ -118,6 +118,7 @@ func TestOldDiskBesideLaggingVoterLosesNothing(t *testing.T) {
 func TestOperatorResumesPartitionWhoseFollowerMissedCommitOfPromotion(t *testing.T) {
 	runScript(t, newCatchUpConfig(), func(s *script) {
 		s.stopReplica()
+		omission := s.omitChangeTerms()
 		var cut *filter
 		limit := s.returnWithBacklog(func() {
 			commitIndex := s.getReplicaStatus(1, 1).AppliedIndex
@@ -135,6 +136,7 @@ func TestOperatorResumesPartitionWhoseFollowerMissedCommitOfPromotion(t *testing
 		s.require(strings.Contains(detail, "partition recover --lost-nodes 1"), "the detail is %q, expected it to name the command", detail)
 		s.require(!s.recoverPartitions(1).HasLoss(), "the plan has a loss, expected none")
 		s.requireValue(s.store, firstKey, "during the absence")
+		s.network.removeFilter(omission)
 		s.getMachine(1).restartFrom(newDiskImage())
 	})
 }

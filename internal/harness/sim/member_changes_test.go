@@ -16,6 +16,20 @@ func (s *script) cutLink(firstID, secondID uint64) *filter {
 	return s.network.addFilter(false, func(p *packet) bool { return p.involvesEndpoint(firstID) && p.involvesEndpoint(secondID) })
 }
 
+// omitChangeTerms makes the descriptors that nodes send each other look like those of a leader of
+// format version 2. A packet is encoded before it is filtered, so only its repetition gets through.
+func (s *script) omitChangeTerms() *filter {
+	return s.dropPeerMessages(func(_ *packet, message *api.PeerMessage) (hadTerm bool) {
+		partitions := []*api.Descriptor{message.GetPartition(), message.GetRecoveryReply().GetPartition()}
+		for _, partition := range append(partitions, message.GetDirectoryUpdate().GetPartitions()...) {
+			if partition.GetId() == 1 && partition.ChangeTerm != 0 {
+				partition.ChangeTerm, hadTerm = 0, true
+			}
+		}
+		return hadTerm
+	})
+}
+
 func (s *script) requireWritable(key []byte) {
 	s.requireSuccess("put "+string(key), s.store.Put(s.control.newTimeoutContext(failoverTimeout), key, []byte("written")))
 }
