@@ -407,7 +407,8 @@ type RaftMessage struct {
 	LaggingVoters []uint64 `protobuf:"varint,11,rep,packed,name=lagging_voters,json=laggingVoters,proto3" json:"lagging_voters,omitempty"`
 	// From a leader: what it knows of each replica.
 	Progress []*ReplicaProgress `protobuf:"bytes,14,rep,name=progress,proto3" json:"progress,omitempty"`
-	// In the response to a heartbeat. Builds without format version 3 omit it.
+	// In the response to a heartbeat. Builds without format version 3 omit it,
+	// and from that version on all omit an empty one.
 	Liveness      *LivenessReport `protobuf:"bytes,20,opt,name=liveness,proto3" json:"liveness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

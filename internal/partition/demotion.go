@@ -16,14 +16,17 @@ import (
 // show that: its link may be cut, or the other voters be gone too. It therefore proposes a
 // demotion only when a remaining voter answers a heartbeat, and finds the node dead as well.
 
-// linkCutTimeout is how long a voter must reach a replica that the leader finds dead before it
-// becomes the leader. It exceeds the time in which all peers notice the return of a node.
-const linkCutTimeout = time.Second
+const (
+	// linkCutTimeout is how long a voter must reach a replica that the leader finds dead before it
+	// becomes the leader. It exceeds the time in which all peers notice the return of a node.
+	linkCutTimeout = time.Second
+	// livenessReportFormatVersion is the first whose builds all report, so an empty report can be omitted.
+	livenessReportFormatVersion = 3
+)
 
-// healthyReport is shared, since most heartbeats find all replicas healthy.
-var healthyReport = &api.LivenessReport{}
+var emptyReport = &api.LivenessReport{}
 
-func (r *replica) hasReplicaThat(predicate func(nodeID uint64) bool) bool {
+func (r *replica) hasMatchingReplica(predicate func(nodeID uint64) bool) bool {
 	return slices.ContainsFunc(r.descriptor.Voters, predicate) || slices.ContainsFunc(r.descriptor.Learners, predicate)
 }
 
@@ -32,19 +35,22 @@ func (h *host) isDead(nodeID uint64) bool    { return h.view[nodeID].IsDead }
 
 func (r *replica) describeLiveness() *api.LivenessReport {
 	h := r.host
-	if !r.hasReplicaThat(func(id uint64) bool { return !h.isHealthy(id) }) {
-		return healthyReport
+	switch {
+	case r.hasMatchingReplica(func(id uint64) bool { return !h.isHealthy(id) }):
+		return &api.LivenessReport{
+			UnhealthyIds: slices.DeleteFunc(r.descriptor.ListReplicas(), h.isHealthy),
+			DeadIds:      slices.DeleteFunc(r.descriptor.ListReplicas(), func(id uint64) bool { return !h.isDead(id) }),
+		}
+	case h.set.Directory.GetFormatVersion() < livenessReportFormatVersion:
+		return emptyReport
 	}
-	return &api.LivenessReport{
-		UnhealthyIds: slices.DeleteFunc(r.descriptor.ListReplicas(), h.isHealthy),
-		DeadIds:      slices.DeleteFunc(r.descriptor.ListReplicas(), func(id uint64) bool { return !h.isDead(id) }),
-	}
+	return nil
 }
 
 // reportLivenessChange tells the leader, which may be idle, that a replica has died or returned.
 func (r *replica) reportLivenessChange(previous liveness.View) {
 	isChanged := func(id uint64) bool { return r.host.isDead(id) != previous[id].IsDead }
-	if r.leader == nil && r.isVoter() && r.hasReplicaThat(isChanged) && r.hasHealthyLeader() {
+	if r.leader == nil && r.isVoter() && r.hasMatchingReplica(isChanged) && r.hasHealthyLeader() {
 		r.sendHeartbeatResponse(r.leaderID)
 	}
 }
@@ -81,9 +87,12 @@ func (l *leader) requestLivenessReports() (isBusy bool) {
 	return isBusy
 }
 
-// handleLivenessReport acts on the answer of a voter. report is nil from an earlier build, which
+// handleLivenessReport acts on the answer of a voter. An earlier build sends no report, which
 // counts as agreement.
 func (l *leader) handleLivenessReport(sender *follower, report *api.LivenessReport) {
+	if report == nil && l.GetFormatVersion() >= livenessReportFormatVersion {
+		report = emptyReport
+	}
 	l.switchIfLinkIsCut(sender, report)
 	for _, id := range l.descriptor.Voters {
 		if id == sender.nodeID || !l.isDemotable(id) || !l.canChangeMembership() {
@@ -100,7 +109,7 @@ func (l *leader) handleLivenessReport(sender *follower, report *api.LivenessRepo
 // The unreachable one would otherwise get no entries, and as a learner no promotion.
 func (l *leader) switchIfLinkIsCut(sender *follower, report *api.LivenessReport) {
 	switch now := l.host.Loop.Now(); {
-	case report == nil || len(report.UnhealthyIds) > 0 || !l.hasReplicaThat(l.host.isDead):
+	case report == nil || len(report.UnhealthyIds) > 0 || !l.hasMatchingReplica(l.host.isDead):
 		sender.linkCutTime = 0
 	case sender.linkCutTime == 0:
 		sender.linkCutTime = now
