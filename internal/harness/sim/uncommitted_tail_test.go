@@ -22,7 +22,7 @@ func (s *script) deposeNode1(request *api.Request) {
 }
 
 func (s *script) newPutCommit(value string) (client.TransactionID, *api.Request) {
-	id := api.NewTransactionID(s.control.GetWallTime(), 1, 1)
+	id := s.getMachine(1).process.node.GetClusterRecord().GetFoundingTag().Mark(api.NewTransactionID(s.control.GetWallTime(), 1, 1))
 	return id, &api.Request{PartitionId: 1, RangeGeneration: 1, Body: &api.Request_Commit{Commit: &api.Commit{
 		Header: &api.TransactionHeader{Id: id[:], Sequence: 1, TimeoutMs: 60_000}, Participants: []uint64{1},
 		Mutations: []*api.Mutation{{Key: firstKey, Value: []byte(value)}},
