@@ -16,6 +16,7 @@ func Plan(state State, settings Settings) []Action {
 	p := newPlanner(state, settings)
 	p.planDecommissions()
 	p.planEvacuations()
+	p.countOverdueMoves()
 	p.planGrowth()
 	p.planSplits()
 	p.planZoneRepairs()
@@ -46,8 +47,11 @@ type node struct {
 	isListed bool
 	// peers counts the user partitions shared with each other node.
 	peers map[*node]int
-	// moveCount counts the learners that the node feeds or holds.
+	// moveCount counts the learners that the node feeds or holds, if they can catch up.
 	moveCount int
+	// overdueCount counts the overdue learners that it feeds. They may never catch up, so they
+	// are added to moveCount only after the evacuations are planned.
+	overdueCount int
 
 	led           []*partition
 	leaderLoad    float64
@@ -70,6 +74,14 @@ func (p *partition) isMetadata() bool { return p.Id == api.MetadataPartitionID }
 func (p *partition) isSettled() bool {
 	return !p.hasAction && p.leaving == nil && p.hasCaughtUp() &&
 		!slices.ContainsFunc(p.replicas, func(n *node) bool { return !n.IsLive || n.IsStalled })
+}
+
+// isLost reports whether the replica on n will not catch up again.
+func (p *partition) isLost(n *node) bool {
+	if n.IsStalled {
+		return p.isCatchingUp(n.ID) && (n.HasLastingStall || !n.isActive())
+	}
+	return n.IsDead || !n.IsLive && !n.isActive()
 }
 
 func newPlanner(state State, settings Settings) *planner {
@@ -98,16 +110,31 @@ func newPlanner(state State, settings Settings) *planner {
 				continue
 			}
 			added.replicas = append(added.replicas, n)
-			// A move from a dead node has no leaving replica, only its learner.
-			if n.IsLive && (!added.HasVoter(id) || slices.Contains(added.LaggingVoters, id)) {
-				n.moveCount++
-				added.leader.moveCount++
-			}
+			added.countMove(n)
 		}
 		added.countReplicas(1)
 		p.partitions = append(p.partitions, added)
 	}
 	return p
+}
+
+// countMove counts the replica on n if the leader is sending it data. A move from a dead node
+// has no leaving replica, only its learner.
+func (p *partition) countMove(n *node) {
+	if !p.isCatchingUp(n.ID) || !n.IsLive || n.IsStalled || slices.Contains(p.UnreachableIDs, n.ID) {
+		return
+	}
+	if n.moveCount++; slices.Contains(p.OverdueIDs, n.ID) {
+		p.leader.overdueCount++
+	} else {
+		p.leader.moveCount++
+	}
+}
+
+func (p *planner) countOverdueMoves() {
+	for _, n := range p.nodes {
+		n.moveCount += n.overdueCount
+	}
 }
 
 // countReplicas adds delta to the counts that the partition contributes to.

@@ -119,10 +119,10 @@ func (p *planner) planGrowth() {
 	}
 }
 
-// planEvacuations moves replicas off lost nodes, then off decommissioning ones.
+// planEvacuations replaces lost replicas, and then moves those of decommissioning nodes.
 func (p *planner) planEvacuations() {
 	for _, part := range p.partitions {
-		if index := slices.IndexFunc(part.replicas, (*node).isLost); index >= 0 {
+		if index := slices.IndexFunc(part.replicas, part.isLost); index >= 0 {
 			p.planReplacement(part, part.replicas[index])
 		}
 	}
@@ -140,7 +140,7 @@ func (p *planner) planReplacement(part *partition, lost *node) {
 	switch {
 	case part.leaving == nil:
 		p.planMove(part, lost, math.MaxInt, false)
-	case part.leaving.IsLive:
+	case part.leaving.IsLive && !part.isLost(part.leaving):
 		// The move in progress cannot complete, so the lost replica leaves instead.
 		p.addMove(part, lost, part.leaving, false)
 	}

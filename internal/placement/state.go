@@ -19,8 +19,8 @@ import (
 type Settings struct {
 	// Interval is the least time between two rounds.
 	Interval time.Duration
-	// ReplaceAfter is how long a node is unreachable before its replicas are
-	// rebuilt elsewhere. It should exceed a reboot.
+	// ReplaceAfter is how long a node is unreachable before its replicas are rebuilt
+	// elsewhere, or full or stalled before its lagging ones are. It should exceed a reboot.
 	ReplaceAfter time.Duration
 	// BalanceAfter is how long an imbalance persists before it is corrected.
 	BalanceAfter time.Duration
@@ -70,7 +70,9 @@ type Node struct {
 	// because it has been more overloaded than the others.
 	Penalty float64
 	// The remaining fields are set only if IsLive.
-	IsDraining, IsStalled bool
+	IsDraining bool
+	// IsStalled includes a full disk. HasLastingStall is set once that has lasted for ReplaceAfter.
+	IsStalled, HasLastingStall bool
 	// IsDegraded excludes the node from receiving leaders, but not replicas.
 	IsDegraded       bool
 	MaxFormatVersion uint32
@@ -84,15 +86,16 @@ func (n *Node) isRemoved() bool { return n.State == api.MemberState_MEMBER_STATE
 // isEligible reports whether the node may receive replicas and leaders.
 func (n *Node) isEligible() bool { return n.IsLive && n.isActive() && !n.IsDraining && !n.IsStalled }
 
-// isLost reports whether the node's replicas will not catch up again.
-func (n *Node) isLost() bool { return n.IsDead || !n.IsLive && !n.isActive() }
-
 // Partition is a partition as its leader reports it.
 type Partition struct {
 	*api.Descriptor
 	LeaderID uint64
 	// LaggingVoters have not caught up since their promotion.
 	LaggingVoters []uint64
+	// UnreachableIDs are the replicas that the leader cannot reach.
+	UnreachableIDs []uint64
+	// OverdueIDs are the replicas that have been catching up for ReplaceAfter.
+	OverdueIDs []uint64
 	// CommitRate is the smoothed number of commits and prepares per second.
 	CommitRate float64
 	RowBytes   uint64
@@ -103,6 +106,10 @@ type Partition struct {
 }
 
 func (p *Partition) hasCaughtUp() bool { return len(p.Learners) == 0 && len(p.LaggingVoters) == 0 }
+
+func (p *Partition) isCatchingUp(nodeID uint64) bool {
+	return !p.HasVoter(nodeID) || slices.Contains(p.LaggingVoters, nodeID)
+}
 
 // ActionKind is what an action does.
 type ActionKind string

@@ -32,15 +32,29 @@ type observation struct {
 // starts all timers anew, which only delays actions.
 type tracker struct {
 	Settings
-	// silenceTimes holds when each silent node first failed to answer.
-	silenceTimes map[uint64]time.Duration
-	rates        map[uint64]commitRate
-	overloads    map[uint64]*overload
+	// conditionTimes holds when each condition of the last observation began.
+	conditionTimes map[condition]time.Duration
+	rates          map[uint64]commitRate
+	overloads      map[uint64]*overload
 	// imbalanceTimes holds since when each imbalance has been in every plan.
 	imbalanceTimes map[imbalance]time.Duration
 	// splitFailureTimes holds the failures within splitRetryInterval, by partition ID.
 	splitFailureTimes map[uint64]time.Duration
 }
+
+// condition is a state of a node, or of its replica of partitionID, that times out after ReplaceAfter.
+type condition struct {
+	kind                conditionKind
+	nodeID, partitionID uint64
+}
+
+type conditionKind int
+
+const (
+	conditionSilent conditionKind = iota
+	conditionStalled
+	conditionCatchingUp
+)
 
 type commitRate struct {
 	leaderID, commitCount uint64
@@ -57,7 +71,7 @@ type imbalance struct {
 
 func newTracker(settings Settings) *tracker {
 	return &tracker{
-		Settings: settings, silenceTimes: map[uint64]time.Duration{}, rates: map[uint64]commitRate{},
+		Settings: settings, rates: map[uint64]commitRate{},
 		overloads: map[uint64]*overload{}, splitFailureTimes: map[uint64]time.Duration{},
 	}
 }
@@ -69,18 +83,19 @@ func (t *tracker) buildState(observed observation) State {
 		zones[info.Id] = info.Zone
 	}
 	maps.DeleteFunc(t.splitFailureTimes, func(_ uint64, failureTime time.Duration) bool { return observed.time-failureTime >= splitRetryInterval })
+	previousTimes := t.conditionTimes
+	t.conditionTimes = map[condition]time.Duration{}
+	recordCondition := func(key condition) (hasTimedOut bool) {
+		return continueTimer(previousTimes, t.conditionTimes, key, observed.time) >= t.ReplaceAfter
+	}
 	var leaders []*api.ReplicaStatus
 	for _, member := range observed.membership.Members {
 		report := observed.reports[member.Id]
-		if _, isSilent := t.silenceTimes[member.Id]; report != nil {
-			delete(t.silenceTimes, member.Id)
-		} else if !isSilent {
-			t.silenceTimes[member.Id] = observed.time
-		}
 		state.Nodes = append(state.Nodes, Node{
 			ID: member.Id, Zone: zones[member.Id], State: member.State,
-			IsLive: report != nil, IsDead: report == nil && observed.time-t.silenceTimes[member.Id] >= t.ReplaceAfter,
-			IsDraining: report.GetDraining(), IsStalled: report.GetStalled(), IsDegraded: report.GetDegradation() != "",
+			IsLive: report != nil, IsDead: report == nil && recordCondition(condition{kind: conditionSilent, nodeID: member.Id}),
+			HasLastingStall: report.GetStalled() && recordCondition(condition{kind: conditionStalled, nodeID: member.Id}),
+			IsDraining:      report.GetDraining(), IsStalled: report.GetStalled(), IsDegraded: report.GetDegradation() != "",
 			MaxFormatVersion: report.GetFormats().GetMax(), FormatVersion: report.GetFormatVersion(),
 		})
 		leaders = append(leaders, report.GetReplicas()...)
@@ -92,15 +107,36 @@ func (t *tracker) buildState(observed observation) State {
 	leaders = slices.CompactFunc(leaders, func(a, b *api.ReplicaStatus) bool { return a.Route.Partition.Id == b.Route.Partition.Id })
 	for _, leader := range leaders {
 		_, hasFailedSplit := t.splitFailureTimes[leader.Route.Partition.Id]
-		state.Partitions = append(state.Partitions, Partition{
+		partition := Partition{
 			Descriptor: leader.Route.Partition, LeaderID: leader.Route.LeaderId, LaggingVoters: leader.LaggingVoters, RowBytes: leader.RowBytes,
 			CommitRate: t.updateRate(leader, observed.time), HasFailedSplit: hasFailedSplit,
 			IsPinned: leader.TransferAgeMs != nil && *leader.TransferAgeMs < uint64(t.TransferCooldown.Milliseconds()),
-		})
+		}
+		for _, lag := range leader.FollowerLags {
+			if lag.Unreachable {
+				partition.UnreachableIDs = append(partition.UnreachableIDs, lag.NodeId)
+			}
+		}
+		for _, id := range partition.ListReplicas() {
+			if partition.isCatchingUp(id) && recordCondition(condition{conditionCatchingUp, id, partition.Id}) {
+				partition.OverdueIDs = append(partition.OverdueIDs, id)
+			}
+		}
+		state.Partitions = append(state.Partitions, partition)
 	}
 	t.updatePenalties(&state, observed)
 	state.IsComplete = isComplete(state.Partitions)
 	return state
+}
+
+// continueTimer copies the start time of key from previous to current, or starts it at now.
+func continueTimer[Key comparable](previous, current map[Key]time.Duration, key Key, now time.Duration) (elapsed time.Duration) {
+	startTime, found := previous[key]
+	if !found {
+		startTime = now
+	}
+	current[key] = startTime
+	return now - startTime
 }
 
 func (t *tracker) updateRate(leader *api.ReplicaStatus, now time.Duration) float64 {
@@ -155,12 +191,7 @@ func (t *tracker) selectDue(actions []Action, state State, now time.Duration) (d
 		}
 	}
 	hasPersisted := func(key imbalance) bool {
-		startTime, found := previous[key]
-		if !found {
-			startTime = now
-		}
-		t.imbalanceTimes[key] = startTime
-		return now-startTime >= t.BalanceAfter
+		return continueTimer(previous, t.imbalanceTimes, key, now) >= t.BalanceAfter
 	}
 	for _, action := range actions {
 		if action.IsBalancing {
