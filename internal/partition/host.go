@@ -66,6 +66,7 @@ type host struct {
 	// snapshotReads and snapshotWrites are separate, since each may wait for the disk.
 	snapshotReads, snapshotWrites jobQueue
 	snapshotBackoffs              snapshotBackoffs
+	chunkTimeouts                 map[uint64]*chunkTimeout
 	acceptedOfferCount            uint64
 	prober                        storage.Prober
 	prefetches                    jobQueue
@@ -91,7 +92,7 @@ func newHost(set *Set) *host {
 	}
 	h.switches = switchScheduler{nodeID: set.NodeID, loopCount: set.LoopCount, settings: &set.Settings, loop: h.Loop, metrics: set.Metrics}
 	h.drain.handoffsByPartitionID = make(map[uint64]trackedHandoff)
-	h.snapshotBackoffs = snapshotBackoffs{}
+	h.snapshotBackoffs, h.chunkTimeouts = snapshotBackoffs{}, make(map[uint64]*chunkTimeout)
 	h.snapshotReads = jobQueue{runInBackground: h.Runtime.Go, post: h.postBulk, maxRunningCount: snapshotReadCount}
 	h.snapshotWrites = jobQueue{runInBackground: h.Runtime.Go, post: h.postBulk, maxRunningCount: snapshotWriteCount}
 	h.prefetches = jobQueue{runInBackground: h.Runtime.Go, post: h.Loop.Post, maxRunningCount: maxPrefetchCount}

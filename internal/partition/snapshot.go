@@ -32,11 +32,11 @@ const (
 	// at once for one loop. Staging costs more CPU, and waits for syncs.
 	snapshotReadCount  = 1
 	snapshotWriteCount = 2
-	// offerTimeout is how long an offer waits for its first pull, and
-	// transferTimeout how long a transfer may make no progress.
+	// offerTimeout is how long an offer waits for its first pull. transferTimeout is how long
+	// a sender waits for the next pull or notice, and a complete snapshot for a leader.
 	offerTimeout    = 500 * time.Millisecond
 	transferTimeout = 5 * time.Second
-	// pullRetryDelay is how long a pull waits for its chunk before it is repeated.
+	// pullRetryDelay is how long a pull waits for its chunk before each probe.
 	pullRetryDelay = 300 * time.Millisecond
 )
 
@@ -75,7 +75,8 @@ func (r *replica) handleSnapshotOffer(fromNodeID uint64, offer *api.SnapshotOffe
 		fromNodeID: fromNodeID, message: message, partition: offer.Partition,
 		snapshotReceiver: snapshotReceiver{
 			id: offer.TransferId, ingestion: h.set.Engine.NewIngestion(storage.ListSpans(r.descriptor)), jobs: &h.snapshotWrites, rank: h.acceptedOfferCount,
-			getTime: h.Loop.Now, sendPull: func(pull *api.SnapshotPull) { r.sendPull(fromNodeID, pull) }, finish: r.handleStagedSnapshot,
+			timeout: h.getChunkTimeout(fromNodeID), getTime: h.Loop.Now,
+			sendPull: func(pull *api.SnapshotPull) { r.sendPull(fromNodeID, pull) }, finish: r.handleStagedSnapshot,
 		},
 	}
 	r.incoming.start()
@@ -125,7 +126,9 @@ func (r *replica) endIncomingSnapshot() {
 
 func (r *replica) handleSnapshotChunk(chunk []byte) {
 	switch transferID, sequence := decodeChunkHeader(chunk); {
-	case r.incoming == nil || r.incoming.id != transferID:
+	case r.incoming == nil:
+	case r.incoming.id != transferID:
+		r.incoming.handleProbeReply(transferID)
 	case sequence > 0:
 		r.incoming.handleChunk(sequence, chunk)
 	case r.incoming.isWaiting():

@@ -51,7 +51,8 @@ func (l *leader) offerSnapshot(nodeID uint64) (isOffered bool) {
 	}
 	l.outgoing = append(l.outgoing, transfer)
 	offer := &api.SnapshotOffer{TransferId: transfer.id, Message: api.MustMarshal(message), Partition: l.descriptor}
-	l.send(nodeID, env.ClassBulk, &api.PeerMessage{Body: &api.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
+	// Behind the chunks of other transfers, the offer could exceed offerTimeout.
+	l.send(nodeID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
 	h.activateReplica(r)
 	return true
 }

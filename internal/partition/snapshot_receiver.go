@@ -9,10 +9,13 @@ import (
 
 // snapshotReceiver pulls the chunks of one transfer, and stages them in an ingestion.
 //
-// Each chunk that arrives in order widens the window, and a timeout shrinks it to one
-// chunk, so a slow link queues little more than it carries in pullRetryDelay. A sequence
-// is pulled a second time only after a timeout. That suits a sender of format version 1,
-// which answers each pull with one chunk.
+// Each chunk that arrives in order widens the window, and a late one shrinks it to one
+// chunk, so a slow link queues little more than it carries in pullRetryDelay.
+//
+// A late chunk may still be queued, so the receiver first sends a probe: a pull with an unused
+// transfer ID. A sender of any format version replies that it has no such transfer, behind the
+// chunks that it has sent. A sequence is pulled a second time only after that reply. That
+// also suits a sender of format version 1, which answers each pull with one chunk.
 //
 // It is not safe for concurrent use. Only its job uses ingestion while isStaging is set.
 type snapshotReceiver struct {
@@ -22,6 +25,7 @@ type snapshotReceiver struct {
 	// rank lets older transfers stage first. They then end one after another, and the
 	// installation of each overlaps the staging of the next.
 	rank     uint64
+	timeout  *chunkTimeout
 	getTime  func() time.Duration
 	sendPull func(*api.SnapshotPull)
 	// finish reports that all chunks are staged, or why they cannot be.
@@ -36,6 +40,8 @@ type snapshotReceiver struct {
 	windowChunkCount uint64
 	// progressTime is when the last chunk was staged.
 	progressTime, pullTime time.Duration
+	// Probe n has the transfer ID id+n. Those up to staleProbeCount precede the last pull.
+	probeCount, staleProbeCount uint64
 
 	isStaging, isComplete, isClosed bool
 }
@@ -54,28 +60,48 @@ func (r *snapshotReceiver) pullChunks() {
 	if r.pulledSequence > r.receivedSequence || maxSequence == r.receivedSequence {
 		return
 	}
-	r.pulledSequence, r.pullTime = r.receivedSequence+1, r.getTime()
+	r.pulledSequence = r.receivedSequence + 1
+	r.requestChunks(maxSequence)
+}
+
+func (r *snapshotReceiver) requestChunks(maxSequence uint64) {
+	r.pullTime, r.staleProbeCount = r.getTime(), r.probeCount
 	r.sendPull(&api.SnapshotPull{TransferId: r.id, Sequence: r.pulledSequence, MaxSequence: maxSequence})
 }
 
-// tick repeats an unanswered pull. It reports false if the transfer should be given up.
+// tick sends a probe after an unanswered pull. It reports false if the transfer should be given up.
 func (r *snapshotReceiver) tick(isSenderReachable bool) (isAlive bool) {
 	now := r.getTime()
 	if !r.isWaiting() || now-r.pullTime <= pullRetryDelay {
 		return true
 	}
-	if !isSenderReachable || now-r.progressTime > transferTimeout {
+	if !isSenderReachable {
+		return false
+	}
+	if wait := now - r.progressTime; wait > r.timeout.duration {
+		r.timeout.recordWait(wait)
 		return false
 	}
 	r.pullTime, r.windowChunkCount = now, 1
-	r.sendPull(&api.SnapshotPull{TransferId: r.id, Sequence: r.pulledSequence})
+	r.probeCount++
+	r.sendPull(&api.SnapshotPull{TransferId: r.id + r.probeCount, Sequence: r.pulledSequence})
 	return true
+}
+
+// handleProbeReply repeats the last pull if transferID is that of a later probe.
+func (r *snapshotReceiver) handleProbeReply(transferID uint64) {
+	if number := transferID - r.id; r.isWaiting() && number > r.staleProbeCount && number <= r.probeCount {
+		r.requestChunks(0)
+	}
 }
 
 // handleChunk takes ownership of chunk.
 func (r *snapshotReceiver) handleChunk(sequence uint64, chunk []byte) {
 	if r.isComplete || sequence <= r.receivedSequence || sequence > r.stagedSequence+maxWindowChunkCount {
 		return
+	}
+	if r.isWaiting() {
+		r.timeout.recordWait(r.getTime() - r.progressTime)
 	}
 	r.chunks[sequence%maxWindowChunkCount] = chunk
 	for r.receivedSequence < r.stagedSequence+maxWindowChunkCount && r.chunks[(r.receivedSequence+1)%maxWindowChunkCount] != nil {
