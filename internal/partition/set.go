@@ -45,13 +45,14 @@ type Set struct {
 	// checkpointPosition is the log position of the last checkpoint.
 	checkpointPosition atomic.Uint64
 	isCheckpointing    atomic.Bool
-	// outgoingCount and incomingCount are the snapshot transfers in progress.
-	outgoingCount, incomingCount atomic.Int32
-	logStore                     *logstore.Store
-	claims                       *claimTable
-	intactRanges                 intactRanges
-	recoveryLock                 recoveryLock
-	resumptionCheck              atomic.Pointer[resumptionCheck]
+	// incomingCount is the number of snapshots that are being received.
+	incomingCount   atomic.Int32
+	snapshotSlots   snapshotSlots
+	logStore        *logstore.Store
+	claims          *claimTable
+	intactRanges    intactRanges
+	recoveryLock    recoveryLock
+	resumptionCheck atomic.Pointer[resumptionCheck]
 	// laggingVoters holds the non-empty lists of node IDs, by partition ID.
 	laggingVoters sync.Map
 }
@@ -59,6 +60,7 @@ type Set struct {
 // NewSet loads the replicas from the engine and the log.
 func NewSet(config Config) (*Set, error) {
 	s := &Set{Config: config, claims: newClaimTable()}
+	s.snapshotSlots.isQueued = make(map[slotRequest]bool)
 	s.recoveryLock.version = uint64(config.Runtime.GetWallTime())
 	s.Settings.BufferBytes /= config.LoopCount
 	s.Settings.NodeLogBytes /= config.LoopCount

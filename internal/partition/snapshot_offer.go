@@ -27,18 +27,55 @@ func (r *replica) findOutgoingSnapshot(nodeID uint64) *outgoingSnapshot {
 	return nil
 }
 
-// offerSnapshot starts a transfer, unless the follower is receiving one or this node
-// has no capacity for it.
+// canReceiveSnapshot excludes a follower that is receiving one, or would ignore the offer.
+func (l *leader) canReceiveSnapshot(nodeID uint64) bool {
+	return !l.isReceivingSnapshot(nodeID) && !l.host.view[nodeID].IsDiskFull()
+}
+
+// offerSnapshot starts a transfer, unless the follower cannot receive it or it must wait for a slot.
 func (l *leader) offerSnapshot(nodeID uint64) (isOffered bool) {
-	h, r := l.host, l.replica
-	if l.isReceivingSnapshot(nodeID) {
+	if !l.canReceiveSnapshot(nodeID) {
 		return false
 	}
 	l.closeOutgoingSnapshot(l.findOutgoingSnapshot(nodeID))
-	if h.set.outgoingCount.Add(1) > maxOutgoingCount {
-		h.set.outgoingCount.Add(-1)
+	if !l.host.set.snapshotSlots.acquireSlot(slotRequest{l.id, nodeID}) {
 		return false
 	}
+	l.startOutgoingSnapshot(nodeID)
+	return true
+}
+
+// releaseSnapshotSlot passes a slot of nodeID to the next waiting partition, on its loop.
+func (s *Set) releaseSnapshotSlot(nodeID uint64) {
+	next, isGranted := s.snapshotSlots.releaseSlot(nodeID)
+	if !isGranted {
+		return
+	}
+	h := s.getHost(next.partitionID)
+	h.Loop.Post(func() {
+		if r := h.replicasByID[next.partitionID]; r == nil || r.leader == nil || !r.leader.useSnapshotSlot(next.nodeID) {
+			s.releaseSnapshotSlot(next.nodeID)
+		}
+	})
+}
+
+// useSnapshotSlot starts a transfer that has waited for its slot, if the follower still needs it.
+func (l *leader) useSnapshotSlot(nodeID uint64) (isUsed bool) {
+	if !l.descriptor.HasReplica(nodeID) || l.getSendPolicy(nodeID) != policyOpen || !l.canReceiveSnapshot(nodeID) || l.findOutgoingSnapshot(nodeID) != nil {
+		return false
+	}
+	f := l.getFollower(nodeID)
+	if f.nextIndex > l.getRetainedBase() {
+		return false
+	}
+	f.isAwaitingSnapshot = true
+	l.startOutgoingSnapshot(nodeID)
+	return true
+}
+
+// startOutgoingSnapshot requires a slot, which closeOutgoingSnapshot releases.
+func (l *leader) startOutgoingSnapshot(nodeID uint64) {
+	h, r := l.host, l.replica
 	h.store.Flush()
 	message := &pb.Message{Type: pb.MsgSnap.Enum(), From: new(h.set.NodeID), To: new(nodeID), Term: new(l.log.term)}
 	message.Snapshot, _ = raftStorage{r}.Snapshot()
@@ -54,7 +91,6 @@ func (l *leader) offerSnapshot(nodeID uint64) (isOffered bool) {
 	// Behind the chunks of other transfers, the offer could exceed offerTimeout.
 	l.send(nodeID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
 	h.activateReplica(r)
-	return true
 }
 
 // closeOutgoingSnapshot releases transfer, which may be nil, and tells its receiver.
@@ -64,7 +100,7 @@ func (r *replica) closeOutgoingSnapshot(transfer *outgoingSnapshot) {
 	}
 	transfer.close()
 	r.outgoing = slices.DeleteFunc(r.outgoing, func(other *outgoingSnapshot) bool { return other == transfer })
-	r.host.set.outgoingCount.Add(-1)
+	r.host.set.releaseSnapshotSlot(transfer.toNodeID)
 	if transfer.hasSentLast {
 		r.host.Metrics.Increment(metrics.SnapshotsSent)
 	}

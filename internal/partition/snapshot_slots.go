@@ -1,0 +1,72 @@
+package partition
+
+import (
+	"slices"
+	"sync"
+)
+
+// snapshotSlots limits a node's outgoing snapshots to maxOutgoingCount. A released slot goes to
+// the waiting receiver that holds the fewest, so one that is slow or ignores its offers cannot
+// keep them all. Equal receivers take turns, and so do the partitions of each.
+//
+// It is safe for concurrent use. Invariant: no request waits while a slot is free.
+type snapshotSlots struct {
+	mutex sync.Mutex
+	// holderIDs holds the receiver of each used slot.
+	holderIDs []uint64
+	queues    []slotQueue
+	isQueued  map[slotRequest]bool
+}
+
+type slotRequest struct{ partitionID, nodeID uint64 }
+
+// slotQueue holds the partitions that wait to send to nodeID. It is never empty.
+type slotQueue struct {
+	nodeID       uint64
+	partitionIDs []uint64
+}
+
+// acquireSlot takes a free slot, or queues request unless it is waiting already.
+func (s *snapshotSlots) acquireSlot(request slotRequest) (isAcquired bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.holderIDs) < maxOutgoingCount {
+		s.holderIDs = append(s.holderIDs, request.nodeID)
+		return true
+	}
+	if !s.isQueued[request] {
+		index := slices.IndexFunc(s.queues, func(queue slotQueue) bool { return queue.nodeID == request.nodeID })
+		if index < 0 {
+			index, s.queues = len(s.queues), append(s.queues, slotQueue{nodeID: request.nodeID})
+		}
+		s.isQueued[request], s.queues[index].partitionIDs = true, append(s.queues[index].partitionIDs, request.partitionID)
+	}
+	return false
+}
+
+// releaseSlot frees a slot of nodeID. If isGranted, next now holds it.
+func (s *snapshotSlots) releaseSlot(nodeID uint64) (next slotRequest, isGranted bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := slices.Index(s.holderIDs, nodeID)
+	if s.holderIDs = slices.Delete(s.holderIDs, index, index+1); len(s.queues) == 0 {
+		return next, false
+	}
+	queue := slices.MinFunc(s.queues, func(a, b slotQueue) int { return s.countSlots(a.nodeID) - s.countSlots(b.nodeID) })
+	s.queues = slices.DeleteFunc(s.queues, func(other slotQueue) bool { return other.nodeID == queue.nodeID })
+	if len(queue.partitionIDs) > 1 {
+		s.queues = append(s.queues, slotQueue{queue.nodeID, queue.partitionIDs[1:]})
+	}
+	next, s.holderIDs = slotRequest{queue.partitionIDs[0], queue.nodeID}, append(s.holderIDs, queue.nodeID)
+	delete(s.isQueued, next)
+	return next, true
+}
+
+func (s *snapshotSlots) countSlots(nodeID uint64) (count int) {
+	for _, id := range s.holderIDs {
+		if id == nodeID {
+			count++
+		}
+	}
+	return count
+}
