@@ -75,6 +75,7 @@ func (h *host) runBulkJob() {
 	proposalCount := len(l.proposals)
 	if job.propose(); len(l.proposals) > proposalCount {
 		stream.holdWindow(job.byteCount, &l.proposals[len(l.proposals)-1])
+		l.visitBulkLimiters(func(limiter *bulkLimiter) { limiter.recordProposal(job.byteCount, h.Loop.Now()) })
 	}
 	h.scheduleBulkJob()
 }
@@ -93,7 +94,7 @@ func (h *host) selectBulkStream() (index int) {
 		return -1
 	}
 	return slices.IndexFunc(h.bulk.streams, func(stream *bulkStream) bool {
-		return len(stream.jobs) > 0 && stream.unappliedBytes < windowBytes && !stream.leader.hasLaggingFollower()
+		return len(stream.jobs) > 0 && stream.unappliedBytes < windowBytes && !stream.leader.isBulkLimited()
 	})
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 // maxFollowerLagBytes is how far a healthy follower may be behind before bulk
-// writes wait for it.
+// writes are rate-limited for it.
 const maxFollowerLagBytes = 4 << 20
 
 func (l *leader) getFollower(nodeID uint64) *follower { return l.replication.getFollower(nodeID) }
@@ -172,16 +172,6 @@ func (l *leader) tickReplication() (isBusy bool) {
 		l.sendHeartbeats()
 	}
 	return isBusy
-}
-
-// hasLaggingFollower reports whether a healthy follower is far behind, and can catch up.
-func (l *leader) hasLaggingFollower() (isLagging bool) {
-	l.visitFollowers(func(f *follower) {
-		isReadingDisk := l.getRetainedBase() <= f.matchIndex && f.matchIndex < l.log.baseIndex && f.quietTickCount < int(transferTimeout/tickInterval)
-		isBehind := l.isReceivingSnapshot(f.nodeID) || isReadingDisk || l.log.getBytesAfter(f.matchIndex) > maxFollowerLagBytes && f.matchIndex >= l.log.baseIndex
-		isLagging = isLagging || isBehind && l.host.view[f.nodeID].IsHealthy() && !l.host.view[f.nodeID].IsDiskExhausted()
-	})
-	return isLagging
 }
 
 // handleViewChange contacts returning followers, which is also how a deposed

@@ -57,6 +57,8 @@ type sendWindow struct {
 	// Its append has waited about as long for the end of a turn. Counting those delays
 	// against the receiver would starve the catch-up from a saturated leader.
 	senderDelay time.Duration
+
+	bulkLimiter bulkLimiter
 }
 
 // windowTicket is one follower's request for credit.
@@ -175,8 +177,11 @@ func (w *sendWindow) observeAcknowledgement(sent sentAppend, now time.Duration) 
 			w.minDelays[index] = delay
 		}
 	}
+	if sent.class == classLive {
+		return
+	}
+	w.bulkLimiter.recordCatchUp(sent.byteCount)
 	switch {
-	case sent.class == classLive:
 	case delay > w.minDelays[1]+2*w.senderDelay+targetQueueDelay:
 		w.catchUpLimit = max(w.catchUpLimit-sent.byteCount/2, w.minCatchUpLimit)
 	case w.ticketCounts[classUrgent]+w.ticketCounts[classBackground] > 0:

@@ -75,7 +75,11 @@ func (l *leader) useSnapshotSlot(nodeID uint64) (isUsed bool) {
 
 // startOutgoingSnapshot requires a slot, which closeOutgoingSnapshot releases.
 func (l *leader) startOutgoingSnapshot(nodeID uint64) {
-	h, r := l.host, l.replica
+	h, r, window := l.host, l.replica, l.getSendWindow(nodeID)
+	sendChunk := func(chunk []byte) {
+		window.bulkLimiter.recordCatchUp(len(chunk))
+		r.sendChunk(nodeID, chunk)
+	}
 	h.store.Flush()
 	message := &pb.Message{Type: pb.MsgSnap.Enum(), From: new(h.set.NodeID), To: new(nodeID), Term: new(l.log.term)}
 	message.Snapshot, _ = raftStorage{r}.Snapshot()
@@ -83,7 +87,7 @@ func (l *leader) startOutgoingSnapshot(nodeID uint64) {
 		toNodeID: nodeID, index: l.getAppliedIndex(),
 		snapshotSender: snapshotSender{
 			id: h.Runtime.GetRandom(), reader: chunkReader{h.set.Engine.NewSnapshot(), storage.ListSpans(l.descriptor)}, chunkBytes: h.Settings.BulkBytes,
-			jobs: &h.snapshotReads, sendChunk: func(chunk []byte) { r.sendChunk(nodeID, chunk) }, deadline: h.Loop.Now() + offerTimeout,
+			jobs: &h.snapshotReads, sendChunk: sendChunk, deadline: h.Loop.Now() + offerTimeout,
 		},
 	}
 	l.outgoing = append(l.outgoing, transfer)
