@@ -23,9 +23,4 @@ var knownIssues = []knownIssue{
 	{name: "drains-near-capacity-exceed-commit-bound", reason: `BUG: the slowest payment took`, isIntermittent: true},
 
 	{name: "wide-outage-expires-renewed-snapshot", reason: `the snapshot expired on a healthy partition`},
-	{name: "snapshot-resend-livelock-on-slow-link", reason: `replicas of node 3 are still recovering`},
-	{name: "full-disk-learners-block-all-moves", reason: `decommission: node 5 still has`},
-	{name: "ignored-snapshot-offers-starve-other-copies", reason: `moves of empty partitions between healthy nodes did not end`, isIntermittent: true},
-	{name: "catch-up-blocks-large-transaction", reason: `BUG: a transaction of 600 KB took`},
-	{name: "recovering-voter-blocks-large-transactions", reason: `the transaction hung for`},
 }
