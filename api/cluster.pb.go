@@ -258,8 +258,11 @@ type Descriptor struct {
 	// one, unless a build without format version 3 has proposed that. Both may be 0.
 	ChangeGeneration uint64 `protobuf:"varint,10,opt,name=change_generation,json=changeGeneration,proto3" json:"change_generation,omitempty"`
 	ChangeTerm       uint64 `protobuf:"varint,11,opt,name=change_term,json=changeTerm,proto3" json:"change_term,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The voter that replaces leaving in a joint quorum, or 0. A quorum then needs a majority
+	// of the voters without the one, and of those without the other. From format version 3 on.
+	Incoming      uint64 `protobuf:"varint,12,opt,name=incoming,proto3" json:"incoming,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Descriptor) Reset() {
@@ -365,6 +368,13 @@ func (x *Descriptor) GetChangeGeneration() uint64 {
 func (x *Descriptor) GetChangeTerm() uint64 {
 	if x != nil {
 		return x.ChangeTerm
+	}
+	return 0
+}
+
+func (x *Descriptor) GetIncoming() uint64 {
+	if x != nil {
+		return x.Incoming
 	}
 	return 0
 }
@@ -2368,7 +2378,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\rcluster.proto\x12\thandoffdb\"\xc5\x02\n" +
+	"\rcluster.proto\x12\thandoffdb\"\xe1\x02\n" +
 	"\n" +
 	"Descriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -2385,7 +2395,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x11change_generation\x18\n" +
 	" \x01(\x04R\x10changeGeneration\x12\x1f\n" +
 	"\vchange_term\x18\v \x01(\x04R\n" +
-	"changeTerm\"m\n" +
+	"changeTerm\x12\x1a\n" +
+	"\bincoming\x18\f \x01(\x04R\bincoming\"m\n" +
 	"\x05Route\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12\x1b\n" +
 	"\tleader_id\x18\x02 \x01(\x04R\bleaderId\x12\x12\n" +

@@ -51,6 +51,11 @@ func (m *Descriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Incoming != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incoming))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.ChangeTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeTerm))
 		i--
@@ -2074,6 +2079,9 @@ func (m *Descriptor) SizeVT() (n int) {
 	if m.ChangeTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeTerm))
 	}
+	if m.Incoming != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incoming))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3241,6 +3249,25 @@ func (m *Descriptor) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ChangeTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incoming", wireType)
+			}
+			m.Incoming = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Incoming |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8443,6 +8470,25 @@ func (m *Descriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ChangeTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incoming", wireType)
+			}
+			m.Incoming = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Incoming |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -53,5 +53,31 @@ func (d *Descriptor) HasReplica(nodeID uint64) bool {
 // HasDemoted reports whether nodeID is a learner that was a voter before.
 func (d *Descriptor) HasDemoted(nodeID uint64) bool { return slices.Contains(d.GetDemoted(), nodeID) }
 
+// IsJoint reports whether the quorum is that of both the old and the new voters of a move.
+func (d *Descriptor) IsJoint() bool { return d.GetIncoming() != 0 }
+
+// HasQuorum reports whether the voters that satisfy isCounted can elect a leader and commit.
+func (d *Descriptor) HasQuorum(isCounted func(nodeID uint64) bool) bool {
+	if d.IsJoint() {
+		return d.HasMajorityAfterRemoval(d.Incoming, isCounted) && d.HasMajorityAfterRemoval(d.Leaving, isCounted)
+	}
+	return d.HasMajorityAfterRemoval(0, isCounted)
+}
+
+// HasMajorityAfterRemoval reports whether more than half of the voters other than removedID satisfy isCounted.
+func (d *Descriptor) HasMajorityAfterRemoval(removedID uint64, isCounted func(nodeID uint64) bool) bool {
+	margin := 0
+	for _, id := range d.GetVoters() {
+		switch {
+		case id == removedID:
+		case isCounted(id):
+			margin++
+		default:
+			margin--
+		}
+	}
+	return margin > 0
+}
+
 // GetKeySuccessor returns the smallest key above key.
 func GetKeySuccessor(key []byte) []byte { return slices.Concat(key, []byte{0}) }
