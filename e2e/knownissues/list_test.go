@@ -6,11 +6,7 @@ var knownIssues = []knownIssue{
 	{name: "old-disk-asks-replaced-learner", reason: `but a read returned 100 without an error`},
 	{name: "recover-report-omits-half-payment", reason: `expected a total of 200, and the report omits the payment`},
 
-	{name: "leader-failure-at-end-of-move-strands-partition", reason: `the partition has no leader 30 s after one node failed`, isIntermittent: true},
-	{name: "link-cut-demotes-healthy-voter", reason: `partitions refuse writes 30 s after the crash of node 1`},
-	{name: "pending-demotion-blocks-returned-majority", reason: `partitions refuse writes 30 s after a majority of their voters has reconnected`},
 	{name: "zone-loss-during-move-loses-majority", reason: `partitions have no majority 30 s after the loss of one of three zones`, isIntermittent: true},
-	{name: "missed-splits-wait-for-dead-voter", reason: `refuse writes after 30 s, although two of their three voters are up`},
 	{name: "leader-that-cannot-replicate-is-never-replaced", reason: `partitions commit nothing after 40 s`},
 	{name: "restart-after-peer-death-blocks-partition", reason: `with two of three replicas running, the partition accepted no write`},
 	{name: "declined-payment-keeps-locks-in-network-partition", reason: `the declined payment still holds its lock`},
