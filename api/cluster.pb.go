@@ -1584,7 +1584,9 @@ type ActivitySample struct {
 	HandoffCount  uint64   `protobuf:"varint,5,opt,name=handoff_count,json=handoffCount,proto3" json:"handoff_count,omitempty"`
 	RebuildCount  uint64   `protobuf:"varint,6,opt,name=rebuild_count,json=rebuildCount,proto3" json:"rebuild_count,omitempty"`
 	// Without rollbacks and failed conditions, which applications cause.
-	AbortCount    uint64 `protobuf:"varint,7,opt,name=abort_count,json=abortCount,proto3" json:"abort_count,omitempty"`
+	AbortCount uint64 `protobuf:"varint,7,opt,name=abort_count,json=abortCount,proto3" json:"abort_count,omitempty"`
+	// The nodes that this one knew then, including itself. 0 from a build of format version 2.
+	MemberCount   uint32 `protobuf:"varint,8,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1664,6 +1666,13 @@ func (x *ActivitySample) GetRebuildCount() uint64 {
 func (x *ActivitySample) GetAbortCount() uint64 {
 	if x != nil {
 		return x.AbortCount
+	}
+	return 0
+}
+
+func (x *ActivitySample) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
 	}
 	return 0
 }
@@ -2501,7 +2510,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06age_us\x18\x01 \x01(\x03R\x05ageUs\x12\x1f\n" +
 	"\vis_failover\x18\x02 \x01(\bR\n" +
 	"isFailover\x12+\n" +
-	"\x04kind\x18\x03 \x01(\x0e2\x17.handoffdb.TakeoverKindR\x04kind\"\x8b\x02\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x17.handoffdb.TakeoverKindR\x04kind\"\xae\x02\n" +
 	"\x0eActivitySample\x12\x1f\n" +
 	"\vunix_second\x18\x01 \x01(\x03R\n" +
 	"unixSecond\x12#\n" +
@@ -2511,7 +2520,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\rhandoff_count\x18\x05 \x01(\x04R\fhandoffCount\x12#\n" +
 	"\rrebuild_count\x18\x06 \x01(\x04R\frebuildCount\x12\x1f\n" +
 	"\vabort_count\x18\a \x01(\x04R\n" +
-	"abortCount\"\xf2\a\n" +
+	"abortCount\x12!\n" +
+	"\fmember_count\x18\b \x01(\rR\vmemberCount\"\xf2\a\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.handoffdb.NodeInfoR\x04node\x12\x1a\n" +

@@ -27,3 +27,15 @@ func TestStaleConsoleShowsNoPartitionForNewKey(t *testing.T) {
 	page.waitForText("title", "changed")
 	require.Empty(t, page.evaluateScript(`document.getElementById("lookup-result").textContent`))
 }
+
+func TestConsoleMissesNoNodeBeforeItsJoin(t *testing.T) {
+	chromium := findChromium(t)
+	c := startDirectCluster(t, 1)
+	page := c.openPage(chromium, "http://"+c.Nodes[0].HTTPAddress)
+	page.waitForText("#switch-card", `(?i)Switches in ([5-9]|\d\d)`)
+	_, err := c.AddNode(c.ctx)
+	c.requireSuccess(err)
+	page.waitForText("#node-card", "2 of 2")
+	// A member can know the new node just before that records its first sample.
+	require.Equal(t, "true", page.evaluateScript(`String(document.querySelectorAll("#timeline .partial").length < 5)`))
+}

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -22,7 +23,7 @@ type timeline struct {
 	// lastSecond is the newest Unix second to show.
 	lastSecond int64
 	slots      map[int64]*slot
-	// silentIDs holds the nodes that have not answered the latest poll.
+	// silentIDs holds every node, with true if it has not answered the latest poll.
 	silentIDs map[uint64]bool
 	// needsBackfill is set if a node has returned, which may hold samples that no poll has fetched.
 	needsBackfill bool
@@ -40,7 +41,9 @@ type sample struct {
 	// UnixMilliseconds is the end of the second.
 	UnixMilliseconds int64 `json:"time"`
 	// NodeCount is the number of nodes that the counts cover. With 0, the second is unknown.
-	NodeCount   int    `json:"nodes"`
+	NodeCount int `json:"nodes"`
+	// MemberCount is the number of nodes that the cluster had then, or has now if no node has reported that.
+	MemberCount uint32 `json:"members"`
 	CommitCount uint64 `json:"commits"`
 	// The latencies are in milliseconds, and 0 without commits.
 	MedianLatency float64 `json:"p50_ms"`
@@ -90,6 +93,7 @@ func (t *timeline) addActivity(nodeID uint64, activity *api.ActivitySample) {
 		return
 	}
 	s.nodeIDs[nodeID] = true
+	s.sum.MemberCount = max(s.sum.MemberCount, activity.MemberCount)
 	for index, count := range activity.CommitCounts {
 		s.commitCounts[min(index, len(s.commitCounts)-1)] += count
 		s.sum.CommitCount += count
@@ -113,6 +117,7 @@ func (t *timeline) listSamples() []sample {
 				result.TailLatency = estimateLatency(s.commitCounts[:], 0.99*float64(result.CommitCount))
 			}
 		}
+		result.MemberCount = cmp.Or(result.MemberCount, uint32(len(t.silentIDs)))
 		result.UnixMilliseconds = second * 1000
 	}
 	return samples

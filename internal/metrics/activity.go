@@ -24,7 +24,7 @@ type ActivityLog struct {
 }
 
 // Record attributes to unixSecond what counters has counted since the previous call.
-func (l *ActivityLog) Record(counters *Counters, unixSecond int64) {
+func (l *ActivityLog) Record(counters *Counters, unixSecond int64, memberCount int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	takeIncrease := func(events ...Event) (increase uint64) {
@@ -37,7 +37,7 @@ func (l *ActivityLog) Record(counters *Counters, unixSecond int64) {
 	sample := &api.ActivitySample{
 		UnixSecond: unixSecond, SwitchCount: takeIncrease(TakeoversPlanned), FailoverCount: takeIncrease(TakeoversUnplanned),
 		HandoffCount: takeIncrease(ContextsHandedOff), RebuildCount: takeIncrease(ContextsRebuilt),
-		AbortCount: takeIncrease(AbortsConflict, AbortsTimeout, AbortsSettled, AbortsContextLost),
+		AbortCount: takeIncrease(AbortsConflict, AbortsTimeout, AbortsSettled, AbortsContextLost), MemberCount: uint32(memberCount),
 	}
 	for index, previous := range l.totals.commits {
 		l.totals.commits[index] = counters.commitLatencyCounts[index].Load()

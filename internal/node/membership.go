@@ -14,6 +14,9 @@ func (c Config) GetFormats() *api.FormatRange {
 	return &api.FormatRange{Min: MinFormatVersion, Max: cmp.Or(c.MaxFormatVersion, MaxFormatVersion)}
 }
 
+// CountMembers returns the number of nodes in the directory that are not removed.
+func (n *Node) CountMembers() int { return len(n.directory.ListNodes()) }
+
 // publishSelf adds a new entry for this node if the directory's has another
 // address or zone, or a format version below formatVersion.
 func (n *Node) publishSelf(formatVersion uint32) {

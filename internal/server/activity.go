@@ -14,7 +14,7 @@ import (
 func (s *Server) recordActivity() {
 	for {
 		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
-		s.activity.Record(s.node.GetMetrics(), time.Now().Round(time.Second).Unix())
+		s.activity.Record(s.node.GetMetrics(), time.Now().Round(time.Second).Unix(), s.node.CountMembers())
 	}
 }
 

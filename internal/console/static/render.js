@@ -34,14 +34,14 @@ function renderSummary(view) {
   const latest = view.samples.slice(-1).find((sample) => sample.nodes > 0);
   /** @type {(field: "switches" | "failovers" | "handed_off" | "rebuilt" | "aborts") => string} */
   const formatTotal = (field) => formatCount(sumCounts(known.map((sample) => sample[field])));
-  const coverage = known.some((sample) => sample.nodes < nodes.length) ? "; some nodes missing" : "";
+  const coverage = known.some((sample) => sample.nodes < sample.members) ? "; some nodes missing" : "";
   updateChildren(getElement("summary"), [
     createCard("node", "Nodes reachable", `${reachableCount} of ${nodes.length}`,
       `${nodes.filter((node) => node.state.startsWith("drain")).length} draining or drained`, reachableCount < nodes.length),
     createCard("partition", "Partitions serving", `${formatCount(view.partition_count - faultCount)} of ${formatCount(view.partition_count)}`,
       `${formatCount(view.unavailable_count)} unavailable, ${formatCount(view.unwritable_count)} unwritable`, faultCount > 0),
     createCard("metadata", "Metadata partition", metadata.state, metadata.detail || `leader: ${formatLeader(metadata)}`, metadata.state !== "serving"),
-    createCard("commit", `Commit requests/s${latest && latest.nodes < nodes.length ? ` on ${latest.nodes} of ${nodes.length} nodes` : ""}`,
+    createCard("commit", `Commit requests/s${latest && latest.nodes < latest.members ? ` on ${latest.nodes} of ${latest.members} nodes` : ""}`,
       latest ? formatCount(latest.commits) : "–",
       latest?.commits ? `median ${formatLatency(latest.p50_ms)}, p99 ${formatLatency(latest.p99_ms)}` : latest ? "no commits" : "unknown"),
     createCard("switch", `Switches in ${known.length} s`, formatTotal("switches"), `${formatTotal("failovers")} failovers${coverage}`),
@@ -148,5 +148,5 @@ export function renderView(view, selectedID) {
   renderPartitions(view, selectedID);
   renderLookup(view.lookup);
   renderChanges(view.changes);
-  setSamples(view.samples, view.nodes.length);
+  setSamples(view.samples);
 }

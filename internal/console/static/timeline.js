@@ -15,7 +15,6 @@ const minSampleCount = 30;
 const svg = getElement("timeline");
 /** @type {Sample[]} */
 let samples = [];
-let nodeCount = 0;
 // selectedTime is that of the sample whose counts are shown, or 0. It stays the same
 // while the columns move under a resting pointer.
 let selectedTime = 0;
@@ -36,7 +35,7 @@ const getColumnWidth = () => (svg.getBoundingClientRect().width - margin.left - 
  */
 function describeSample(sample) {
   if (sample.nodes === 0) return `${formatTime(sample.time)}: unknown, no reachable node has a sample`;
-  const coverage = sample.nodes < nodeCount ? `, on ${sample.nodes} of ${nodeCount} nodes` : "";
+  const coverage = sample.nodes < sample.members ? `, on ${sample.nodes} of ${sample.members} nodes` : "";
   const latency = sample.commits ? `, median ${formatLatency(sample.p50_ms)}, p99 ${formatLatency(sample.p99_ms)}` : "";
   return `${formatTime(sample.time)}${coverage}: ${sample.commits} commit requests${latency}; ` +
     `${sample.switches} planned switches, ${sample.failovers} failovers; ` +
@@ -46,13 +45,11 @@ function describeSample(sample) {
 /**
  * Shows the samples since the first that is known.
  * @param {Sample[]} allSamples
- * @param {number} memberCount
  * @returns {void}
  */
-export function setSamples(allSamples, memberCount) {
+export function setSamples(allSamples) {
   const firstIndex = allSamples.findIndex((sample) => sample.nodes > 0);
   samples = allSamples.slice(Math.max(0, Math.min(firstIndex, allSamples.length - minSampleCount)));
-  nodeCount = memberCount;
   drawTimeline();
 }
 
@@ -93,7 +90,7 @@ function drawTimeline() {
     const addRectangle = (className, top, bottom) => columns.push(createTemplate("rect",
       { "data-key": `${sample.time} ${className}`, class: className, x: getX(index), width: columnWidth, y: top, height: bottom - top }));
     if (sample.nodes === 0) addRectangle("unknown", margin.top, barBottom);
-    else if (sample.nodes < nodeCount) addRectangle("partial", barBottom + 2, barBottom + 6);
+    else if (sample.nodes < sample.members) addRectangle("partial", barBottom + 2, barBottom + 6);
     let bottom = barBottom;
     for (const kind of /** @type {const} */ (["switches", "failovers"])) {
       if (sample[kind] === 0) continue;

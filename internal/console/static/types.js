@@ -16,7 +16,7 @@
  *
  * @typedef {{partition: PartitionView | null, end: string, error: string}} LookupView
  *
- * @typedef {{time: number, nodes: number, commits: number, p50_ms: number, p99_ms: number, switches: number,
+ * @typedef {{time: number, nodes: number, members: number, commits: number, p50_ms: number, p99_ms: number, switches: number,
  *   failovers: number, handed_off: number, rebuilt: number, aborts: number}} Sample
  *
  * @typedef {{time: number, partition: string, term: number, from: string, to: string, kind: string}} LeaderChange
