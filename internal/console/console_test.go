@@ -76,7 +76,7 @@ func (c *fakeCluster) recordSeconds(secondCount int, nodeIDs ...int) {
 	for range secondCount {
 		time.Sleep(time.Second)
 		for _, id := range nodeIDs {
-			c.nodes[id-1].activity.Record(&c.nodes[id-1].counters, time.Now().Unix())
+			c.nodes[id-1].activity.Record(&c.nodes[id-1].counters, time.Now().Unix(), len(c.nodes))
 		}
 	}
 }
@@ -151,8 +151,8 @@ func TestTimelineShowsEarlierSecondsOnceAndGapsAsUnknown(t *testing.T) {
 
 		c.nodes[2].isDown = true
 		expected := []sample{
-			{UnixMilliseconds: busyTime, NodeCount: 2, CommitCount: 100, MedianLatency: 1, TailLatency: 9.9, SwitchCount: 2},
-			{UnixMilliseconds: busyTime + 1000},
+			{UnixMilliseconds: busyTime, NodeCount: 2, MemberCount: 3, CommitCount: 100, MedianLatency: 1, TailLatency: 9.9, SwitchCount: 2},
+			{UnixMilliseconds: busyTime + 1000, MemberCount: 3},
 		}
 		require.Equal(t, expected, fetchSamples())
 		require.Equal(t, expected, fetchSamples())
