@@ -434,6 +434,9 @@ type Request struct {
 	Permit            Permit `protobuf:"varint,60,opt,name=permit,proto3,enum=handoffdb.Permit" json:"permit,omitempty"`
 	// How long the request waited in the client for that permit. Only diagnostics use it.
 	AdmissionWaitUs int64 `protobuf:"varint,70,opt,name=admission_wait_us,json=admissionWaitUs,proto3" json:"admission_wait_us,omitempty"`
+	// Set by the receiving node: the connection has no request ID base, so a replay of this
+	// request on another connection would not be recognized.
+	Replayable bool `protobuf:"varint,140,opt,name=replayable,proto3" json:"replayable,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Request_AcquirePermits
@@ -556,6 +559,13 @@ func (x *Request) GetAdmissionWaitUs() int64 {
 		return x.AdmissionWaitUs
 	}
 	return 0
+}
+
+func (x *Request) GetReplayable() bool {
+	if x != nil {
+		return x.Replayable
+	}
+	return false
 }
 
 func (x *Request) GetBody() isRequest_Body {
@@ -3522,7 +3532,7 @@ var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
-	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\tcut.proto\x1a\x11diagnostics.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\xed\x0f\n" +
+	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\tcut.proto\x1a\x11diagnostics.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\x8e\x10\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12)\n" +
@@ -3532,7 +3542,10 @@ const file_client_proto_rawDesc = "" +
 	"\tpin_range\x18@ \x01(\v2\x14.handoffdb.RangeReadR\bpinRange\x12.\n" +
 	"\x12restore_generation\x18\xaa\x01 \x01(\x04R\x11restoreGeneration\x12)\n" +
 	"\x06permit\x18< \x01(\x0e2\x11.handoffdb.PermitR\x06permit\x12*\n" +
-	"\x11admission_wait_us\x18F \x01(\x03R\x0fadmissionWaitUs\x12D\n" +
+	"\x11admission_wait_us\x18F \x01(\x03R\x0fadmissionWaitUs\x12\x1f\n" +
+	"\n" +
+	"replayable\x18\x8c\x01 \x01(\bR\n" +
+	"replayable\x12D\n" +
 	"\x0facquire_permits\x18= \x01(\v2\x19.handoffdb.AcquirePermitsH\x00R\x0eacquirePermits\x124\n" +
 	"\tstatement\x18\x04 \x01(\v2\x14.handoffdb.StatementH\x00R\tstatement\x12+\n" +
 	"\x06commit\x18\x05 \x01(\v2\x11.handoffdb.CommitH\x00R\x06commit\x12+\n" +

@@ -21,12 +21,15 @@ func (r *Request) IsUngranted() bool {
 	case *Request_Statement:
 		return !body.Statement.GetHeader().GetStarted()
 	case *Request_Commit:
-		// Every commit on several partitions is marked as started. Only those of a one-shot
-		// transaction have the first sequence numbers.
-		header := body.Commit.GetHeader()
-		return !header.GetStarted() || header.Epoch == 0 && header.Sequence <= uint64(len(body.Commit.Participants))
+		// Every commit on several partitions is marked as started.
+		return !body.Commit.GetHeader().GetStarted() || body.Commit.IsOneShot()
 	case *Request_Read, *Request_Pin:
 		return true
 	}
 	return false
+}
+
+// IsOneShot reports whether no statement precedes the commit, which then has one of the first sequence numbers.
+func (c *Commit) IsOneShot() bool {
+	return c.GetHeader().GetEpoch() == 0 && c.GetHeader().GetSequence() <= uint64(len(c.GetParticipants()))
 }

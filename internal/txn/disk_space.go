@@ -24,8 +24,8 @@ type DiskShortage struct {
 // writes and mutations needs space that the partition lacks.
 func (m *Manager) refuseIfDiskFull(c *context, mutations []*api.Mutation) (isRefused bool) {
 	refusal := m.checkDiskSpace(c.writes.list(), mutations)
-	if refusal != nil {
-		m.respond(c, refusal)
+	if refusal != nil && c.call != nil {
+		m.sendRefusal(m.takeCall(c), refusal)
 	}
 	return refusal != nil
 }

@@ -17,20 +17,24 @@ full loop or disk, and a missing permission.
 so this protects them too. A new client also counts from a random base in the handshake's reply, which exposes a replay on another
 connection. Earlier releases ignore both new fields of the handshake.
 
-A replay of a released client's commit on another connection remains possible. Its bytes are those of a client that has reconnected
-and resends, so only a record of the refusal could tell them apart.
-
-| Option | Verdict |
-|---|---|
-| Log every refusal of a commit | Not built. A refusal would cost as much as a commit, and need space on a full disk |
-| Remember refused transaction IDs in the leader | Not built. It would end with the term, and abort the commits that a client resends after a refusal |
+A replay of a released client's commit on another connection has the bytes of a client that has reconnected and resends, so only a
+record of the refusal tells them apart. For a connection without a base, the leader therefore logs an abort before each refusal that
+the client may take as final (`internal/txn/replayable_commit.go`). Remembering refused IDs in the leader was not built, since that
+would end with the term.
 
 ## Cost
 
 The ID in each request and response has 9 bytes instead of 1 to 4. The filter has 16 bytes per connection.
+
+For a released client, each refusal of a one-shot commit, or of any commit for a full disk, takes a log entry and a replication round.
+Clients of format version 1 have no permits, so their overload costs the cluster more than before; that was not measured. A commit that
+such a client would have resent after the refusal aborts retryably. Once half of a disk's reserve is used, the commit gets no answer,
+and ends with an unknown outcome.
 
 ## Tests
 
 `TestReplayedCommitIsDropped` in `internal/server` failed without the filter. After the fix, none of 4,676 refused commits of the
 original case took effect. The simulator had exempted these commits from duplication. It now duplicates them, and passes them through
 the same filter. With the filter undone, as a planted bug, seed 8 of `TestReelectionSeeds` failed.
+
+`TestRefusedCommitOfReleasedClientIsNotExecutedOnAnotherConnection` failed without the logged refusal.
