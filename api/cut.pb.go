@@ -23,18 +23,25 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// A group is the set of a cut's partitions that one event loop leads.
 type CutStep int32
 
 const (
 	CutStep_CUT_STEP_UNSPECIFIED CutStep = 0
-	// Tests that a hold could begin.
+	// Adds a partition to its loop's group.
 	CutStep_CUT_STEP_SURVEY CutStep = 1
-	// Delays new commit and prepare records until the hold is released or times out.
+	// Begins an attempt on a group, and tests that a hold could begin.
+	CutStep_CUT_STEP_PROBE CutStep = 5
+	// Delays a group's new commit and prepare records until the hold is released or times out.
 	CutStep_CUT_STEP_HOLD CutStep = 2
 	// Reads the clock of another participant, and its records of transaction_ids.
 	CutStep_CUT_STEP_READ_CLOCK CutStep = 3
-	// Ends the hold, and logs timestamp unless it is 0.
+	// Ends a group's hold. Later records are above timestamp. 0 abandons the attempt.
 	CutStep_CUT_STEP_RELEASE CutStep = 4
+	// Logs that timestamp on all partitions of a group.
+	CutStep_CUT_STEP_CONFIRM CutStep = 6
+	// From the snapshot's client to the coordinator: delivers relayed_replies, and waits for relayed_requests.
+	CutStep_CUT_STEP_RELAY CutStep = 7
 )
 
 // Enum value maps for CutStep.
@@ -42,16 +49,22 @@ var (
 	CutStep_name = map[int32]string{
 		0: "CUT_STEP_UNSPECIFIED",
 		1: "CUT_STEP_SURVEY",
+		5: "CUT_STEP_PROBE",
 		2: "CUT_STEP_HOLD",
 		3: "CUT_STEP_READ_CLOCK",
 		4: "CUT_STEP_RELEASE",
+		6: "CUT_STEP_CONFIRM",
+		7: "CUT_STEP_RELAY",
 	}
 	CutStep_value = map[string]int32{
 		"CUT_STEP_UNSPECIFIED": 0,
 		"CUT_STEP_SURVEY":      1,
+		"CUT_STEP_PROBE":       5,
 		"CUT_STEP_HOLD":        2,
 		"CUT_STEP_READ_CLOCK":  3,
 		"CUT_STEP_RELEASE":     4,
+		"CUT_STEP_CONFIRM":     6,
+		"CUT_STEP_RELAY":       7,
 	}
 )
 
@@ -84,22 +97,31 @@ func (CutStep) EnumDescriptor() ([]byte, []int) {
 
 // Answered with cut_reply. A repeated step has no further effect.
 type Cut struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Step  CutStep                `protobuf:"varint,1,opt,name=step,proto3,enum=handoffdb.CutStep" json:"step,omitempty"`
-	// These snapshots have the same range.
-	SnapshotIds []uint64 `protobuf:"fixed64,2,rep,packed,name=snapshot_ids,json=snapshotIds,proto3" json:"snapshot_ids,omitempty"`
-	AttemptId   uint64   `protobuf:"fixed64,3,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
-	// The snapshot's keys on the partition, whose Descriptor.range_generation must match.
-	Start           []byte `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
-	End             []byte `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Step       CutStep                `protobuf:"varint,1,opt,name=step,proto3,enum=handoffdb.CutStep" json:"step,omitempty"`
+	SnapshotId uint64                 `protobuf:"fixed64,2,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	// Differs between the successive coordinators of a snapshot.
+	CutId uint64 `protobuf:"fixed64,3,opt,name=cut_id,json=cutId,proto3" json:"cut_id,omitempty"`
+	// The snapshot's range.
+	Start []byte `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
+	// The surveyed partition's Descriptor.range_generation must match.
 	RangeGeneration uint64 `protobuf:"varint,6,opt,name=range_generation,json=rangeGeneration,proto3" json:"range_generation,omitempty"`
 	// A hold may wait only for holds with a lower priority.
 	Priority       uint32   `protobuf:"varint,7,opt,name=priority,proto3" json:"priority,omitempty"`
 	HoldTimeoutMs  uint32   `protobuf:"varint,8,opt,name=hold_timeout_ms,json=holdTimeoutMs,proto3" json:"hold_timeout_ms,omitempty"`
 	Timestamp      int64    `protobuf:"varint,9,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	TransactionIds [][]byte `protobuf:"bytes,10,rep,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set in the steps that address a group.
+	GroupId       uint64 `protobuf:"fixed64,11,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	AttemptNumber uint64 `protobuf:"varint,12,opt,name=attempt_number,json=attemptNumber,proto3" json:"attempt_number,omitempty"`
+	// The partitions that a probe expects in the group.
+	PartitionIds   []uint64           `protobuf:"varint,13,rep,packed,name=partition_ids,json=partitionIds,proto3" json:"partition_ids,omitempty"`
+	RelayedReplies []*RelayedCutReply `protobuf:"bytes,14,rep,name=relayed_replies,json=relayedReplies,proto3" json:"relayed_replies,omitempty"`
+	// A survey that creates a group also adds the loop's other leaders that have the snapshot's pin.
+	IncludesLoop  bool `protobuf:"varint,15,opt,name=includes_loop,json=includesLoop,proto3" json:"includes_loop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cut) Reset() {
@@ -139,16 +161,16 @@ func (x *Cut) GetStep() CutStep {
 	return CutStep_CUT_STEP_UNSPECIFIED
 }
 
-func (x *Cut) GetSnapshotIds() []uint64 {
+func (x *Cut) GetSnapshotId() uint64 {
 	if x != nil {
-		return x.SnapshotIds
+		return x.SnapshotId
 	}
-	return nil
+	return 0
 }
 
-func (x *Cut) GetAttemptId() uint64 {
+func (x *Cut) GetCutId() uint64 {
 	if x != nil {
-		return x.AttemptId
+		return x.CutId
 	}
 	return 0
 }
@@ -202,17 +224,61 @@ func (x *Cut) GetTransactionIds() [][]byte {
 	return nil
 }
 
+func (x *Cut) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *Cut) GetAttemptNumber() uint64 {
+	if x != nil {
+		return x.AttemptNumber
+	}
+	return 0
+}
+
+func (x *Cut) GetPartitionIds() []uint64 {
+	if x != nil {
+		return x.PartitionIds
+	}
+	return nil
+}
+
+func (x *Cut) GetRelayedReplies() []*RelayedCutReply {
+	if x != nil {
+		return x.RelayedReplies
+	}
+	return nil
+}
+
+func (x *Cut) GetIncludesLoop() bool {
+	if x != nil {
+		return x.IncludesLoop
+	}
+	return false
+}
+
 type CutReply struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Accepted bool                   `protobuf:"varint,1,opt,name=accepted,proto3" json:"accepted,omitempty"`
-	// Those of Cut.snapshot_ids that have no pin. A hold is then refused.
-	UnpinnedIds []uint64 `protobuf:"fixed64,2,rep,packed,name=unpinned_ids,json=unpinnedIds,proto3" json:"unpinned_ids,omitempty"`
+	// The survey is refused because the snapshot has no pin.
+	IsUnpinned bool `protobuf:"varint,2,opt,name=is_unpinned,json=isUnpinned,proto3" json:"is_unpinned,omitempty"`
 	// At or above the timestamp of every commit and prepare record.
 	Clock int64 `protobuf:"varint,3,opt,name=clock,proto3" json:"clock,omitempty"`
-	// The prepared transactions that write the snapshot's keys, or are in Cut.transaction_ids.
-	Writers       []*CutWriter `protobuf:"bytes,4,rep,name=writers,proto3" json:"writers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The prepared transactions that may write the snapshot's keys, or are in Cut.transaction_ids.
+	Writers []*CutWriter `protobuf:"bytes,4,rep,name=writers,proto3" json:"writers,omitempty"`
+	// The group of a surveyed partition.
+	GroupId uint64 `protobuf:"fixed64,5,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// Those of Cut.partition_ids that need another survey.
+	LostPartitionIds []uint64 `protobuf:"varint,6,rep,packed,name=lost_partition_ids,json=lostPartitionIds,proto3" json:"lost_partition_ids,omitempty"`
+	// An accepted confirmation is still in progress, and must be repeated.
+	IsPending       bool          `protobuf:"varint,7,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	RelayedRequests []*RelayedCut `protobuf:"bytes,8,rep,name=relayed_requests,json=relayedRequests,proto3" json:"relayed_requests,omitempty"`
+	// The partitions that Cut.includes_loop has added.
+	IncludedPartitions []*CutPartition `protobuf:"bytes,9,rep,name=included_partitions,json=includedPartitions,proto3" json:"included_partitions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CutReply) Reset() {
@@ -252,11 +318,11 @@ func (x *CutReply) GetAccepted() bool {
 	return false
 }
 
-func (x *CutReply) GetUnpinnedIds() []uint64 {
+func (x *CutReply) GetIsUnpinned() bool {
 	if x != nil {
-		return x.UnpinnedIds
+		return x.IsUnpinned
 	}
-	return nil
+	return false
 }
 
 func (x *CutReply) GetClock() int64 {
@@ -273,18 +339,106 @@ func (x *CutReply) GetWriters() []*CutWriter {
 	return nil
 }
 
+func (x *CutReply) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *CutReply) GetLostPartitionIds() []uint64 {
+	if x != nil {
+		return x.LostPartitionIds
+	}
+	return nil
+}
+
+func (x *CutReply) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
+}
+
+func (x *CutReply) GetRelayedRequests() []*RelayedCut {
+	if x != nil {
+		return x.RelayedRequests
+	}
+	return nil
+}
+
+func (x *CutReply) GetIncludedPartitions() []*CutPartition {
+	if x != nil {
+		return x.IncludedPartitions
+	}
+	return nil
+}
+
+type CutPartition struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Id              uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	RangeGeneration uint64                 `protobuf:"varint,2,opt,name=range_generation,json=rangeGeneration,proto3" json:"range_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *CutPartition) Reset() {
+	*x = CutPartition{}
+	mi := &file_cut_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutPartition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutPartition) ProtoMessage() {}
+
+func (x *CutPartition) ProtoReflect() protoreflect.Message {
+	mi := &file_cut_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutPartition.ProtoReflect.Descriptor instead.
+func (*CutPartition) Descriptor() ([]byte, []int) {
+	return file_cut_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CutPartition) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *CutPartition) GetRangeGeneration() uint64 {
+	if x != nil {
+		return x.RangeGeneration
+	}
+	return 0
+}
+
 type CutWriter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransactionId []byte                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
-	// The list in this partition's prepare record.
+	// The list in the prepare record of partition_id.
 	Participants  []uint64 `protobuf:"varint,2,rep,packed,name=participants,proto3" json:"participants,omitempty"`
+	PartitionId   uint64   `protobuf:"varint,3,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CutWriter) Reset() {
 	*x = CutWriter{}
-	mi := &file_cut_proto_msgTypes[2]
+	mi := &file_cut_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +450,7 @@ func (x *CutWriter) String() string {
 func (*CutWriter) ProtoMessage() {}
 
 func (x *CutWriter) ProtoReflect() protoreflect.Message {
-	mi := &file_cut_proto_msgTypes[2]
+	mi := &file_cut_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +463,7 @@ func (x *CutWriter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutWriter.ProtoReflect.Descriptor instead.
 func (*CutWriter) Descriptor() ([]byte, []int) {
-	return file_cut_proto_rawDescGZIP(), []int{2}
+	return file_cut_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CutWriter) GetTransactionId() []byte {
@@ -326,10 +480,130 @@ func (x *CutWriter) GetParticipants() []uint64 {
 	return nil
 }
 
-// Advances the clock to timestamp, and lowers the pins' cut_timestamp to it.
+func (x *CutWriter) GetPartitionId() uint64 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+// A request that the client sends on behalf of a coordinator that cannot reach partition_id.
+type RelayedCut struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	PartitionId   uint64                 `protobuf:"varint,2,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	Request       *Cut                   `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayedCut) Reset() {
+	*x = RelayedCut{}
+	mi := &file_cut_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayedCut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayedCut) ProtoMessage() {}
+
+func (x *RelayedCut) ProtoReflect() protoreflect.Message {
+	mi := &file_cut_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayedCut.ProtoReflect.Descriptor instead.
+func (*RelayedCut) Descriptor() ([]byte, []int) {
+	return file_cut_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RelayedCut) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RelayedCut) GetPartitionId() uint64 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+func (x *RelayedCut) GetRequest() *Cut {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+type RelayedCutReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Reply         *CutReply              `protobuf:"bytes,2,opt,name=reply,proto3" json:"reply,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayedCutReply) Reset() {
+	*x = RelayedCutReply{}
+	mi := &file_cut_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayedCutReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayedCutReply) ProtoMessage() {}
+
+func (x *RelayedCutReply) ProtoReflect() protoreflect.Message {
+	mi := &file_cut_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayedCutReply.ProtoReflect.Descriptor instead.
+func (*RelayedCutReply) Descriptor() ([]byte, []int) {
+	return file_cut_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RelayedCutReply) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RelayedCutReply) GetReply() *CutReply {
+	if x != nil {
+		return x.Reply
+	}
+	return nil
+}
+
+// Advances the clock to timestamp, and lowers the pin's cut_timestamp to it.
 type CutRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	SnapshotIds   []uint64               `protobuf:"fixed64,1,rep,packed,name=snapshot_ids,json=snapshotIds,proto3" json:"snapshot_ids,omitempty"`
+	SnapshotId    uint64                 `protobuf:"fixed64,1,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
 	Timestamp     int64                  `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -337,7 +611,7 @@ type CutRecord struct {
 
 func (x *CutRecord) Reset() {
 	*x = CutRecord{}
-	mi := &file_cut_proto_msgTypes[3]
+	mi := &file_cut_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +623,7 @@ func (x *CutRecord) String() string {
 func (*CutRecord) ProtoMessage() {}
 
 func (x *CutRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cut_proto_msgTypes[3]
+	mi := &file_cut_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,14 +636,14 @@ func (x *CutRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRecord.ProtoReflect.Descriptor instead.
 func (*CutRecord) Descriptor() ([]byte, []int) {
-	return file_cut_proto_rawDescGZIP(), []int{3}
+	return file_cut_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *CutRecord) GetSnapshotIds() []uint64 {
+func (x *CutRecord) GetSnapshotId() uint64 {
 	if x != nil {
-		return x.SnapshotIds
+		return x.SnapshotId
 	}
-	return nil
+	return 0
 }
 
 func (x *CutRecord) GetTimestamp() int64 {
@@ -383,12 +657,12 @@ var File_cut_proto protoreflect.FileDescriptor
 
 const file_cut_proto_rawDesc = "" +
 	"\n" +
-	"\tcut.proto\x12\thandoffdb\"\xcd\x02\n" +
+	"\tcut.proto\x12\thandoffdb\"\x94\x04\n" +
 	"\x03Cut\x12&\n" +
-	"\x04step\x18\x01 \x01(\x0e2\x12.handoffdb.CutStepR\x04step\x12!\n" +
-	"\fsnapshot_ids\x18\x02 \x03(\x06R\vsnapshotIds\x12\x1d\n" +
-	"\n" +
-	"attempt_id\x18\x03 \x01(\x06R\tattemptId\x12\x14\n" +
+	"\x04step\x18\x01 \x01(\x0e2\x12.handoffdb.CutStepR\x04step\x12\x1f\n" +
+	"\vsnapshot_id\x18\x02 \x01(\x06R\n" +
+	"snapshotId\x12\x15\n" +
+	"\x06cut_id\x18\x03 \x01(\x06R\x05cutId\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x05 \x01(\fR\x03end\x12)\n" +
 	"\x10range_generation\x18\x06 \x01(\x04R\x0frangeGeneration\x12\x1a\n" +
@@ -396,24 +670,52 @@ const file_cut_proto_rawDesc = "" +
 	"\x0fhold_timeout_ms\x18\b \x01(\rR\rholdTimeoutMs\x12\x1c\n" +
 	"\ttimestamp\x18\t \x01(\x03R\ttimestamp\x12'\n" +
 	"\x0ftransaction_ids\x18\n" +
-	" \x03(\fR\x0etransactionIds\"\x8f\x01\n" +
+	" \x03(\fR\x0etransactionIds\x12\x19\n" +
+	"\bgroup_id\x18\v \x01(\x06R\agroupId\x12%\n" +
+	"\x0eattempt_number\x18\f \x01(\x04R\rattemptNumber\x12#\n" +
+	"\rpartition_ids\x18\r \x03(\x04R\fpartitionIds\x12C\n" +
+	"\x0frelayed_replies\x18\x0e \x03(\v2\x1a.handoffdb.RelayedCutReplyR\x0erelayedReplies\x12#\n" +
+	"\rincludes_loop\x18\x0f \x01(\bR\fincludesLoop\"\x81\x03\n" +
 	"\bCutReply\x12\x1a\n" +
-	"\baccepted\x18\x01 \x01(\bR\baccepted\x12!\n" +
-	"\funpinned_ids\x18\x02 \x03(\x06R\vunpinnedIds\x12\x14\n" +
+	"\baccepted\x18\x01 \x01(\bR\baccepted\x12\x1f\n" +
+	"\vis_unpinned\x18\x02 \x01(\bR\n" +
+	"isUnpinned\x12\x14\n" +
 	"\x05clock\x18\x03 \x01(\x03R\x05clock\x12.\n" +
-	"\awriters\x18\x04 \x03(\v2\x14.handoffdb.CutWriterR\awriters\"V\n" +
+	"\awriters\x18\x04 \x03(\v2\x14.handoffdb.CutWriterR\awriters\x12\x19\n" +
+	"\bgroup_id\x18\x05 \x01(\x06R\agroupId\x12,\n" +
+	"\x12lost_partition_ids\x18\x06 \x03(\x04R\x10lostPartitionIds\x12\x1d\n" +
+	"\n" +
+	"is_pending\x18\a \x01(\bR\tisPending\x12@\n" +
+	"\x10relayed_requests\x18\b \x03(\v2\x15.handoffdb.RelayedCutR\x0frelayedRequests\x12H\n" +
+	"\x13included_partitions\x18\t \x03(\v2\x17.handoffdb.CutPartitionR\x12includedPartitions\"I\n" +
+	"\fCutPartition\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
+	"\x10range_generation\x18\x02 \x01(\x04R\x0frangeGeneration\"y\n" +
 	"\tCutWriter\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12\"\n" +
-	"\fparticipants\x18\x02 \x03(\x04R\fparticipants\"L\n" +
-	"\tCutRecord\x12!\n" +
-	"\fsnapshot_ids\x18\x01 \x03(\x06R\vsnapshotIds\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp*z\n" +
+	"\fparticipants\x18\x02 \x03(\x04R\fparticipants\x12!\n" +
+	"\fpartition_id\x18\x03 \x01(\x04R\vpartitionId\"i\n" +
+	"\n" +
+	"RelayedCut\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
+	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12(\n" +
+	"\arequest\x18\x03 \x01(\v2\x0e.handoffdb.CutR\arequest\"L\n" +
+	"\x0fRelayedCutReply\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12)\n" +
+	"\x05reply\x18\x02 \x01(\v2\x13.handoffdb.CutReplyR\x05reply\"J\n" +
+	"\tCutRecord\x12\x1f\n" +
+	"\vsnapshot_id\x18\x01 \x01(\x06R\n" +
+	"snapshotId\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp*\xb8\x01\n" +
 	"\aCutStep\x12\x18\n" +
 	"\x14CUT_STEP_UNSPECIFIED\x10\x00\x12\x13\n" +
-	"\x0fCUT_STEP_SURVEY\x10\x01\x12\x11\n" +
+	"\x0fCUT_STEP_SURVEY\x10\x01\x12\x12\n" +
+	"\x0eCUT_STEP_PROBE\x10\x05\x12\x11\n" +
 	"\rCUT_STEP_HOLD\x10\x02\x12\x17\n" +
 	"\x13CUT_STEP_READ_CLOCK\x10\x03\x12\x14\n" +
-	"\x10CUT_STEP_RELEASE\x10\x04B$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
+	"\x10CUT_STEP_RELEASE\x10\x04\x12\x14\n" +
+	"\x10CUT_STEP_CONFIRM\x10\x06\x12\x12\n" +
+	"\x0eCUT_STEP_RELAY\x10\aB$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
 
 var (
 	file_cut_proto_rawDescOnce sync.Once
@@ -428,22 +730,30 @@ func file_cut_proto_rawDescGZIP() []byte {
 }
 
 var file_cut_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_cut_proto_goTypes = []any{
-	(CutStep)(0),      // 0: handoffdb.CutStep
-	(*Cut)(nil),       // 1: handoffdb.Cut
-	(*CutReply)(nil),  // 2: handoffdb.CutReply
-	(*CutWriter)(nil), // 3: handoffdb.CutWriter
-	(*CutRecord)(nil), // 4: handoffdb.CutRecord
+	(CutStep)(0),            // 0: handoffdb.CutStep
+	(*Cut)(nil),             // 1: handoffdb.Cut
+	(*CutReply)(nil),        // 2: handoffdb.CutReply
+	(*CutPartition)(nil),    // 3: handoffdb.CutPartition
+	(*CutWriter)(nil),       // 4: handoffdb.CutWriter
+	(*RelayedCut)(nil),      // 5: handoffdb.RelayedCut
+	(*RelayedCutReply)(nil), // 6: handoffdb.RelayedCutReply
+	(*CutRecord)(nil),       // 7: handoffdb.CutRecord
 }
 var file_cut_proto_depIdxs = []int32{
 	0, // 0: handoffdb.Cut.step:type_name -> handoffdb.CutStep
-	3, // 1: handoffdb.CutReply.writers:type_name -> handoffdb.CutWriter
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	6, // 1: handoffdb.Cut.relayed_replies:type_name -> handoffdb.RelayedCutReply
+	4, // 2: handoffdb.CutReply.writers:type_name -> handoffdb.CutWriter
+	5, // 3: handoffdb.CutReply.relayed_requests:type_name -> handoffdb.RelayedCut
+	3, // 4: handoffdb.CutReply.included_partitions:type_name -> handoffdb.CutPartition
+	1, // 5: handoffdb.RelayedCut.request:type_name -> handoffdb.Cut
+	2, // 6: handoffdb.RelayedCutReply.reply:type_name -> handoffdb.CutReply
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_cut_proto_init() }
@@ -457,7 +767,7 @@ func file_cut_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cut_proto_rawDesc), len(file_cut_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -55,6 +55,10 @@ func (c *Client) OpenSnapshot(ctx context.Context, start, end []byte, options ..
 			s.startRenewal(ctx)
 		}
 	}
+	if len(s.spans) > 1 {
+		stopRelay := s.startRelay(ctx)
+		defer stopRelay()
+	}
 	minClock, maxClock, err := s.pinPartitions(ctx)
 	if s.view.timestamp = maxClock; err == nil && minClock < maxClock {
 		err = s.advanceClocks(ctx)

@@ -165,6 +165,9 @@ func estimateRequestMemory(request *api.Request) (byteCount int) {
 }
 
 func (r *replica) handleCall(c *call) {
+	if r.host.HandleCutGroupCall(c) {
+		return
+	}
 	c.replica, c.byteCount = r, estimateRequestMemory(c.request)
 	r.host.AddRequestBytes(c.byteCount)
 	r.calls.Add(c)

@@ -97,6 +97,9 @@ func isTransactional(request *api.Request) bool {
 	switch request.Body.(type) {
 	case *api.Request_Statement, *api.Request_Commit, *api.Request_Finish, *api.Request_Status, *api.Request_KeepAlive, *api.Request_Release:
 		return true
+	case *api.Request_Cut:
+		// A client that relays a cut can delay commits and advance clocks, as a transaction can.
+		return true
 	}
 	return false
 }

@@ -66,7 +66,7 @@ func (m *Manager) executeCommit(c *context, commit *api.Commit) {
 	}
 	c.state, c.participants = stateCommitting, commit.Participants
 	c.addObserver(m.takeCall(c))
-	record := &api.TransactionRecord{Id: c.ID[:], Timestamp: m.Runtime.GetWallTime(), Writes: writes, CommitDigest: m.getLoggedDigest(commit)}
+	record := &api.TransactionRecord{Id: c.ID[:], Timestamp: max(m.Runtime.GetWallTime(), m.holds.minCommitTimestamp), Writes: writes, CommitDigest: m.getLoggedDigest(commit)}
 	if len(commit.Participants) == 1 {
 		m.proposeCommit(c, record)
 	} else {

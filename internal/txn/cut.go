@@ -11,148 +11,81 @@ import (
 // whatever the clocks. The partition with the end of the range coordinates it, and returns
 // it in response to its pin:
 //
-//  1. Survey: every partition that the later steps need answers, so that a known outage
-//     delays no commit.
-//  2. Hold: every partition of the range stops giving out timestamps, and reports its clock.
-//     The cut's instant is when the last one does.
-//  3. The other participants of prepared writers report their clocks, since those
+//  1. Survey: every partition of the range joins the group of its event loop.
+//  2. Probe: every group and partition that the hold needs answers, so that a known outage delays no commit.
+//  3. Hold: every group stops giving out timestamps, and reports its highest clock. The cut's
+//     instant is when the last one does.
+//  4. The other participants of prepared writers report their clocks, since those
 //     transactions may be acknowledged already.
-//  4. Release: every partition logs the highest clock, and confirms that it has held until then.
+//  5. Release: every group confirms that it has held until now, and resumes above the highest clock.
+//  6. Confirm: every partition logs that clock, which proves that it has had no other leader.
+//
+// Commits wait only during steps 3 to 5, which send one message per loop and log nothing.
 //
 // Invariant: a commit that was acknowledged before that instant is at or below the cut, and one
 // that begins after it is above.
 
 const (
 	// minHoldTimeout bounds the delay of commits if a node fails during a cut. It grows by
-	// holdTimeoutPerPartition, and doubles up to maxTimeoutShift times after attempts that it ended.
-	minHoldTimeout          = 100 * time.Millisecond
-	holdTimeoutPerPartition = 20 * time.Microsecond
-	maxTimeoutShift         = 4
-	// roundTimePerPartition is what a round may take for each of its targets.
-	roundTimePerPartition = 100 * time.Microsecond
-	// maxRoundTimeout is how long Replica.CallPartitionVia awaits an answer.
-	maxRoundTimeout = 5 * time.Second
-	// wideCutCount is the number of partitions from which the attempts of a loop take turns.
-	// Their messages would otherwise delay each other beyond their holds' timeouts.
-	wideCutCount = 16
-	// cutSendCount bounds the requests of one callback.
-	cutSendCount = 256
+	// holdTimeoutPerGroup, and doubles up to maxTimeoutShift times after attempts that it ended.
+	minHoldTimeout      = 100 * time.Millisecond
+	holdTimeoutPerGroup = 20 * time.Microsecond
+	maxTimeoutShift     = 4
+	// firstSurveyCount is the number of requests with which a survey begins.
+	firstSurveyCount = 16
+	// maxRelayedHoldTimeout bounds the delay that a slow client can cause; see cut_relay.go.
+	maxRelayedHoldTimeout = 400 * time.Millisecond
 )
 
-// cutCoordinator makes the cuts of one range, for as long as snapshots wait for one.
+// cutCoordinator makes the cut of one snapshot.
 type cutCoordinator struct {
 	*Manager
-	bounds *api.RangeRead
-	// batch holds the snapshots of the current survey or attempt, and waiting the others.
-	batch, waiting []*snapshotCut
+	snapshotID, cutID uint64
+	bounds            *api.RangeRead
+	// call is the latest copy of the pin. It is set exactly while attempts are made.
+	call Call
+	// timestamp is the cut, or 0.
+	timestamp int64
+	// expiryTime is when the snapshot's first pins time out.
+	expiryTime time.Duration
+	// firstMissTime and lastMissTime span the latest series of surveys that have lacked a pin.
+	firstMissTime, lastMissTime time.Duration
 
-	// failureCount counts the attempts that failed after their survey, and timeoutCount those
-	// that outlasted their holds. retryCount includes the failed surveys.
-	failureCount, timeoutCount, retryCount uint32
-	// surveyed holds the partitions that have accepted a survey since the last failure.
-	surveyed map[uint64]*cutTarget
-	// attemptID identifies the latest attempt, and held lists the partitions that it may hold.
-	attemptID     uint64
+	// surveyed holds the latest survey of each partition.
+	surveyed      map[uint64]*cutTarget
+	attemptNumber uint64
+	// failureCount counts the failed holds, and retryCount all failed attempts.
+	failureCount, retryCount uint32
+	// holdTimeoutCount counts the attempts that outlasted their holds, and roundTimeoutCount the
+	// consecutive rounds outside holds and surveys that timed out.
+	holdTimeoutCount, roundTimeoutCount uint32
+	// held lists the groups that the current attempt may hold.
 	held          []*cutTarget
 	holdStartTime time.Duration
-	// holdTurn is that of the latest hold.
-	holdTurn *cutTurn
 	// roundID changes when a round ends.
 	roundID int
-}
-
-// cutTarget is a partition that a cut needs.
-type cutTarget struct {
-	partition *api.Descriptor
-	// transactionIDs are those whose records a read of the clock asks for.
-	transactionIDs [][]byte
-	// reply is the latest, and nodeID the node that delivered it.
-	reply  *api.CutReply
-	nodeID uint64
+	relay   cutRelay
 }
 
 func (k *cutCoordinator) startAttempt() {
-	if k.isFrozen || !k.fillBatch() {
-		k.coordinators = slices.DeleteFunc(k.coordinators, func(other *cutCoordinator) bool { return other == k })
+	if k.isFrozen || k.dropIfAbandoned() {
 		return
 	}
-	k.attemptID = k.Runtime.GetRandom()
-	k.surveyRange(k.listRangePartitions())
-}
-
-// cutTurn is a coordinator's position in Resources.wideCuts.
-type cutTurn struct {
-	start func()
-}
-
-// takeTurn calls start, which must lead to yieldTurn, once the coordinator may address targetCount partitions.
-func (k *cutCoordinator) takeTurn(targetCount int, start func(turn *cutTurn)) {
-	turn := &cutTurn{}
-	turn.start = func() {
-		if k.isFrozen {
-			k.yieldTurn(turn)
-		} else {
-			start(turn)
-		}
-	}
-	if targetCount >= wideCutCount {
-		if k.wideCuts = append(k.wideCuts, turn); len(k.wideCuts) > 1 {
-			return
-		}
-	}
-	turn.start()
-}
-
-// yieldTurn starts the loop's next turn, if turn is the current one.
-func (r *Resources) yieldTurn(turn *cutTurn) {
-	if len(r.wideCuts) > 0 && r.wideCuts[0] == turn {
-		if r.wideCuts = slices.Delete(r.wideCuts, 0, 1); len(r.wideCuts) > 0 {
-			r.Loop.Post(r.wideCuts[0].start)
-		}
-	}
-}
-
-func (k *cutCoordinator) surveyRange(partitions []*api.Descriptor) {
-	var targets, unsurveyed []*cutTarget
-	newCount := 0
-	for _, partition := range partitions {
+	k.attemptNumber++
+	var targets []*cutTarget
+	for _, partition := range k.listRangePartitions() {
 		target := k.surveyed[partition.Id]
-		if target == nil || target.partition.RangeGeneration != partition.RangeGeneration {
-			target = &cutTarget{partition: partition}
+		if target == nil || target.rangeGeneration != partition.RangeGeneration {
+			target = &cutTarget{partitionID: partition.Id, rangeGeneration: partition.RangeGeneration}
 			k.surveyed[partition.Id] = target
-			newCount++
 		}
-		if targets = append(targets, target); !target.reply.GetAccepted() {
-			target.nodeID, unsurveyed = 0, append(unsurveyed, target)
-		}
+		targets = append(targets, target)
 	}
 	if len(targets) == 0 {
 		k.retry()
 		return
 	}
-	// A repetition for silent partitions needs no turn.
-	k.takeTurn(newCount, func(turn *cutTurn) {
-		// The turn only paces the survey, whose end may wait for an outage.
-		k.Loop.After(time.Duration(len(unsurveyed))*roundTimePerPartition, func() { k.yieldTurn(turn) })
-		k.runRound(api.CutStep_CUT_STEP_SURVEY, 0, unsurveyed, func() {
-			k.yieldTurn(turn)
-			k.completeSurvey(targets)
-		})
-	})
-}
-
-func (k *cutCoordinator) completeSurvey(targets []*cutTarget) {
-	clear(k.surveyed)
-	if k.postponeUnpinned(targets); len(k.batch) == 0 {
-		k.retry()
-		return
-	}
-	k.readWriterClocks(targets, make(map[writerRecord]bool), 1, func(int64) {
-		k.takeTurn(len(targets), func(turn *cutTurn) {
-			k.holdTurn = turn
-			k.holdRange(targets)
-		})
-	})
+	k.surveyPartitions(slices.Clone(targets), firstSurveyCount, func() { k.probeGroups(listGroups(targets)) })
 }
 
 // listRangePartitions returns nil unless the known partitions cover the range.
@@ -171,6 +104,67 @@ func (k *cutCoordinator) listRangePartitions() (partitions []*api.Descriptor) {
 	return append(partitions, own)
 }
 
+// surveyPartitions begins with few requests, since each reply may include all targets of its loop.
+func (k *cutCoordinator) surveyPartitions(targets []*cutTarget, requestCount int, next func()) {
+	if targets = slices.DeleteFunc(targets, func(target *cutTarget) bool { return target.reply.GetAccepted() }); len(targets) == 0 {
+		next()
+		return
+	}
+	chunk := targets[:min(len(targets), requestCount)]
+	for _, target := range chunk {
+		target.route, target.includesLoop = cutRoute{}, len(targets) > len(chunk)
+	}
+	k.runRound(api.CutStep_CUT_STEP_SURVEY, 0, chunk, func(result roundResult) {
+		if result == roundAccepted {
+			k.surveyPartitions(targets[len(chunk):], min(2*requestCount, cutSendCount), next)
+		} else if !k.expireIfUnpinned(chunk) {
+			k.retry()
+		}
+	})
+}
+
+// recordIncludedPartitions completes the surveys that the reply of answered makes unnecessary.
+func (k *cutCoordinator) recordIncludedPartitions(answered *cutTarget) {
+	for _, partition := range answered.reply.IncludedPartitions {
+		if target := k.surveyed[partition.Id]; target != nil && target.rangeGeneration == partition.RangeGeneration {
+			target.reply, target.route = answered.reply, answered.route
+		}
+	}
+}
+
+// listGroups returns a target for each group of the surveyed partitions.
+func listGroups(surveyed []*cutTarget) (groups []*cutTarget) {
+	groupsByID := make(map[uint64]*cutTarget)
+	for _, target := range surveyed {
+		group := groupsByID[target.reply.GroupId]
+		if group == nil {
+			group = &cutTarget{partitionID: target.route.partitionID, groupID: target.reply.GroupId, route: target.route}
+			groupsByID[group.groupID], groups = group, append(groups, group)
+		}
+		group.partitionIDs = append(group.partitionIDs, target.partitionID)
+	}
+	return groups
+}
+
+func (k *cutCoordinator) probeGroups(groups []*cutTarget) {
+	k.runRound(api.CutStep_CUT_STEP_PROBE, 0, groups, func(result roundResult) {
+		if result == roundAccepted {
+			k.readWriterClocks(groups, make(map[writerRecord]bool), 1, func(int64) { k.holdGroups(groups) })
+			return
+		}
+		for _, group := range groups {
+			lostIDs := group.partitionIDs
+			if group.reply != nil {
+				lostIDs = group.reply.LostPartitionIds
+			}
+			for _, partitionID := range lostIDs {
+				delete(k.surveyed, partitionID)
+			}
+		}
+		k.retry()
+	})
+}
+
 // writerRecord names a transaction's prepare record on one partition.
 type writerRecord struct {
 	partitionID   uint64
@@ -183,7 +177,7 @@ func (k *cutCoordinator) readWriterClocks(answered []*cutTarget, isRead map[writ
 	for _, target := range answered {
 		clock = max(clock, target.reply.Clock)
 		for _, writer := range target.reply.Writers {
-			isRead[writerRecord{target.partition.Id, string(writer.TransactionId)}] = true
+			isRead[writerRecord{writer.PartitionId, string(writer.TransactionId)}] = true
 		}
 	}
 	var unread []*cutTarget
@@ -196,108 +190,61 @@ func (k *cutCoordinator) readWriterClocks(answered []*cutTarget, isRead map[writ
 					continue
 				}
 				if isRead[record] = true; unreadByID[partitionID] == nil {
-					unreadByID[partitionID] = &cutTarget{partition: &api.Descriptor{Id: partitionID}}
+					unreadByID[partitionID] = &cutTarget{partitionID: partitionID}
 					unread = append(unread, unreadByID[partitionID])
 				}
 				unreadByID[partitionID].transactionIDs = append(unreadByID[partitionID].transactionIDs, writer.TransactionId)
 			}
 		}
 	}
-	// No partition is outside a range of all keys.
-	if len(unread) == 0 || len(k.bounds.Start)+len(k.bounds.End) == 0 {
+	if len(unread) == 0 {
 		next(clock)
 		return
 	}
-	k.runRound(api.CutStep_CUT_STEP_READ_CLOCK, 0, unread, func() { k.readWriterClocks(unread, isRead, clock, next) })
+	k.requireRound(api.CutStep_CUT_STEP_READ_CLOCK, 0, unread, func() { k.readWriterClocks(unread, isRead, clock, next) })
 }
 
-func (k *cutCoordinator) holdRange(surveyed []*cutTarget) {
-	// A late reply to the survey must not replace one to the hold.
-	for _, target := range surveyed {
-		k.held = append(k.held, &cutTarget{partition: target.partition, nodeID: target.nodeID})
-	}
-	k.holdStartTime = k.Loop.Now()
-	k.runRound(api.CutStep_CUT_STEP_HOLD, 0, k.held, func() {
-		k.readWriterClocks(k.held, make(map[writerRecord]bool), 1, func(timestamp int64) {
-			k.runRound(api.CutStep_CUT_STEP_RELEASE, timestamp, k.held, func() {
-				k.completeBatch(timestamp)
-				k.held, k.failureCount, k.retryCount = nil, 0, 0
-				if k.Loop.Now()-k.holdStartTime < minHoldTimeout {
-					k.timeoutCount = 0
-				}
-				k.scheduleAttempt(k.Loop.Now()-k.holdStartTime, 0)
+func (k *cutCoordinator) holdGroups(groups []*cutTarget) {
+	k.held, k.holdStartTime = groups, k.Loop.Now()
+	k.requireRound(api.CutStep_CUT_STEP_HOLD, 0, groups, func() {
+		k.readWriterClocks(groups, make(map[writerRecord]bool), 1, func(timestamp int64) {
+			k.requireRound(api.CutStep_CUT_STEP_RELEASE, timestamp, groups, func() {
+				k.held, k.roundTimeoutCount = nil, 0
+				k.confirmGroups(groups, timestamp)
 			})
 		})
 	})
 }
 
 func (k *cutCoordinator) getHoldTimeout() time.Duration {
-	return (minHoldTimeout + time.Duration(len(k.held))*holdTimeoutPerPartition) << min(k.timeoutCount, maxTimeoutShift)
+	timeout := (minHoldTimeout + time.Duration(len(k.held))*holdTimeoutPerGroup) << min(k.holdTimeoutCount, maxTimeoutShift)
+	if slices.ContainsFunc(k.held, func(group *cutTarget) bool { return group.route.isRelayed }) {
+		return min(timeout, maxRelayedHoldTimeout)
+	}
+	return timeout
 }
 
-// runRound calls next once all targets have accepted step. A refusal or a timeout fails the attempt,
-// but a survey first collects the other replies.
-func (k *cutCoordinator) runRound(step api.CutStep, timestamp int64, targets []*cutTarget, next func()) {
-	if k.roundID++; len(targets) == 0 {
-		next()
-		return
+// confirmGroups asks a silent group again, since another attempt would repeat the entries of all partitions.
+func (k *cutCoordinator) confirmGroups(groups []*cutTarget, timestamp int64) {
+	const maxSilentRoundCount = 3
+	for _, group := range groups {
+		group.reply = nil
 	}
-	roundID, pendingCount := k.roundID, len(targets)
-	timeout := (2*minHoldTimeout + time.Duration(len(targets))*roundTimePerPartition) << min(k.timeoutCount, maxTimeoutShift)
-	k.Loop.After(min(timeout, maxRoundTimeout), func() {
-		if k.roundID == roundID {
-			// A survey's replies also count if they are late.
-			if step == api.CutStep_CUT_STEP_READ_CLOCK && k.held == nil {
-				k.timeoutCount++
-			}
+	k.runRound(api.CutStep_CUT_STEP_CONFIRM, 0, groups, func(result roundResult) {
+		if result == roundAccepted {
+			k.roundTimeoutCount = 0
+		}
+		pending := slices.DeleteFunc(slices.Clone(groups), func(group *cutTarget) bool { return group.reply.GetAccepted() && !group.reply.IsPending })
+		switch {
+		case len(pending) == 0:
+			k.completeCut(timestamp)
+		case result == roundRefused || k.roundTimeoutCount >= maxSilentRoundCount:
+			k.roundTimeoutCount = 0
 			k.retry()
+		default:
+			k.confirmGroups(pending, timestamp)
 		}
 	})
-	k.sendStep(step, timestamp, targets, func(reply *api.CutReply) {
-		if k.roundID != roundID {
-			return
-		}
-		if pendingCount--; !reply.Accepted {
-			next = k.retry
-		}
-		if pendingCount == 0 || !reply.Accepted && k.held != nil {
-			k.roundID++
-			next()
-		}
-	})
-}
-
-// sendStep stores each target's first reply, and then calls answered, in a later callback.
-func (k *cutCoordinator) sendStep(step api.CutStep, timestamp int64, targets []*cutTarget, answered func(*api.CutReply)) {
-	attemptID, priority, holdTimeoutMs := k.attemptID, k.failureCount, api.ConvertToMilliseconds(k.getHoldTimeout())
-	snapshotIDs := k.listBatchIDs()
-	send := func(target *cutTarget) {
-		request := &api.Cut{
-			Step: step, SnapshotIds: snapshotIDs, AttemptId: attemptID, RangeGeneration: target.partition.RangeGeneration,
-			Priority: priority, HoldTimeoutMs: holdTimeoutMs, Timestamp: timestamp, TransactionIds: target.transactionIDs,
-		}
-		request.Start, request.End = target.partition.ClampRange(k.bounds.Start, k.bounds.End)
-		isAnswered := false
-		record := func(reply *api.CutReply, nodeID uint64) {
-			if reply != nil && !isAnswered {
-				isAnswered, target.reply, target.nodeID = true, reply, nodeID
-				answered(reply)
-			}
-		}
-		if target.partition.Id == k.id {
-			k.handleCut(request, func(reply *api.CutReply) { k.Loop.Post(func() { record(reply, 0) }) })
-			return
-		}
-		k.replica.CallPartitionVia(target.partition.Id, target.nodeID, &api.Request{Body: &api.Request_Cut{Cut: request}},
-			func(response *api.Response, nodeID uint64) { record(response.CutReply, nodeID) })
-	}
-	for chunk := range slices.Chunk(targets, cutSendCount) {
-		k.Loop.Post(func() {
-			for _, target := range chunk {
-				send(target)
-			}
-		})
-	}
 }
 
 // endAttempt ends the current round, and releases the holds.
@@ -307,22 +254,15 @@ func (k *cutCoordinator) endAttempt() {
 	k.held = nil
 }
 
+// retry first leaves the commits as much time as the failed attempt took from them.
 func (k *cutCoordinator) retry() {
 	backoff, holdDuration := min(time.Millisecond<<min(k.retryCount, 7), retryInterval), time.Duration(0)
 	if k.retryCount++; k.held != nil {
 		holdDuration = k.Loop.Now() - k.holdStartTime
 		if k.failureCount++; holdDuration >= k.getHoldTimeout() {
-			k.timeoutCount++
+			k.holdTimeoutCount++
 		}
 	}
 	k.endAttempt()
-	k.scheduleAttempt(holdDuration, backoff+time.Duration(k.Runtime.GetRandom()%uint64(backoff)))
-}
-
-// scheduleAttempt first leaves the commits as much time as the last attempt took from them.
-func (k *cutCoordinator) scheduleAttempt(holdDuration, backoff time.Duration) {
-	k.Loop.After(holdDuration, func() {
-		k.yieldTurn(k.holdTurn)
-		k.Loop.After(backoff, k.startAttempt)
-	})
+	k.Loop.After(holdDuration+backoff+time.Duration(k.Runtime.GetRandom()%uint64(backoff)), k.startAttempt)
 }

@@ -129,8 +129,9 @@ type Resources struct {
 	reads                      readQueue
 	contendedKeys              contendedKeys
 	slowLog                    slowLog
-	// wideCuts holds the surveys and holds of many partitions, of which only the first is in progress.
-	wideCuts []*cutTurn
+	// startedManagersByID holds the Managers between Start and Close.
+	startedManagersByID map[uint64]*Manager
+	cutGroupsByCutID    map[uint64]*cutGroup
 	// busyManagers holds the open Managers that have contexts.
 	busyManagers indexset.Set[*Manager]
 	// roundPacer and probePacer space the repetitions of unanswered resolution rounds and probes.
@@ -174,12 +175,10 @@ type Manager struct {
 	waitingReadCount int
 	// pendingPinCount counts the pins that are proposed and not yet applied.
 	pendingPinCount  int
-	cutsBySnapshotID map[uint64]*snapshotCut
-	coordinators     []*cutCoordinator
+	cutsBySnapshotID map[uint64]*cutCoordinator
+	cutMembers       []*cutMember
 	holds            holdState
 	clockSurvey      clockSurvey
-	// proposalCount counts the unapplied proposals.
-	proposalCount int
 
 	// proposedRestore is the latest that this Manager has proposed, or nil.
 	proposedRestore *api.RestoreState
@@ -203,7 +202,7 @@ func NewManager(resources *Resources, partition *storage.Partition) *Manager {
 	return &Manager{
 		Resources: resources, partition: partition, id: partition.State.Partition.Id,
 		locks: lock.NewTable[*context](), contextsByID: make(map[api.TransactionID]*context),
-		cutsBySnapshotID: make(map[uint64]*snapshotCut),
+		cutsBySnapshotID: make(map[uint64]*cutCoordinator),
 		lastEpoch:        resources.Runtime.GetRandom() >> 1,
 		// The first Tick sweeps, or frequent switches would postpone every expiry.
 		sweepTime: resources.Loop.Now() - sweepInterval,
@@ -215,6 +214,10 @@ func NewManager(resources *Resources, partition *storage.Partition) *Manager {
 // a prefix of them.
 func (m *Manager) Start(replica Replica, handoff [][]byte) {
 	m.replica = replica
+	if m.startedManagersByID == nil {
+		m.startedManagersByID = make(map[uint64]*Manager)
+	}
+	m.startedManagersByID[m.id] = m
 	for _, chunk := range handoff[m.importedCount:] {
 		m.ImportChunk(chunk)
 	}
@@ -235,6 +238,9 @@ func (m *Manager) Close() {
 	m.busyManagers.Remove(m)
 	for _, c := range m.contexts.Members() {
 		c.releaseAddedRows()
+	}
+	if m.startedManagersByID[m.id] == m {
+		delete(m.startedManagersByID, m.id)
 	}
 	m.closeCuts()
 }
@@ -264,7 +270,7 @@ func (m *Manager) Handle(call Call) {
 	case *api.Request_Unpin:
 		m.handleUnpin(call, body.Unpin)
 	case *api.Request_Cut:
-		m.handleCutCall(call, body.Cut)
+		m.handleCut(body.Cut, newCutResponder(call))
 	case *api.Request_CheckFinished:
 		m.handleCheckFinished(call, body.CheckFinished)
 	case *api.Request_ListTransactions:
@@ -294,7 +300,7 @@ func (m *Manager) Tick() (isBusy bool) {
 		m.sweepReadOnlyCommits()
 	}
 	m.startCleanup()
-	return m.contexts.Len()+len(m.ended[0])+len(m.ended[1])+len(m.readOnlyCommits)+len(m.queuesByKey)+len(m.partition.State.Pins)+len(m.cutsBySnapshotID) > 0
+	return m.contexts.Len()+len(m.ended[0])+len(m.ended[1])+len(m.readOnlyCommits)+len(m.queuesByKey)+len(m.partition.State.Pins)+len(m.cutsBySnapshotID)+len(m.cutMembers) > 0
 }
 
 // GetOpenCount returns the number of transactions with a context.
@@ -365,9 +371,8 @@ func (m *Manager) handleListTransactions(call Call, list *api.ListTransactions) 
 
 // propose logs command, and resumes the waiters that applying it releases.
 func (m *Manager) propose(command *api.Command, applied func(storage.Effects)) {
-	m.proposalCount++
+	m.advanceProposedClock(command)
 	m.replica.Propose(command, func(effects storage.Effects) {
-		m.proposalCount--
 		applied(effects)
 		m.runWoken()
 	})

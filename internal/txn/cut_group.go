@@ -1,0 +1,267 @@
+package txn
+
+import (
+	"slices"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/eventloop"
+	"github.com/handoffdb/handoffdb/internal/storage"
+)
+
+// This file has an event loop's side of a cut; see cut.go.
+
+// maxCutProposalCount bounds the unapplied records of one attempt on a loop, which commits queue behind.
+const maxCutProposalCount = 32
+
+// cutGroup holds the leaders of one loop that a cut has surveyed. It exists while it has members.
+type cutGroup struct {
+	*Resources
+	id, cutID uint64
+	// membersByID is keyed by partition.
+	membersByID map[uint64]*cutMember
+	// attempt is the latest, or nil.
+	attempt *cutAttempt
+}
+
+type attemptPhase int
+
+const (
+	attemptProbed attemptPhase = iota
+	// attemptQueued lasts until the holds of all members have begun.
+	attemptQueued
+	// attemptHeld outlasts the holds' timeout, since the release succeeds if no commit has arrived.
+	attemptHeld
+	attemptReleased
+	attemptFailed
+)
+
+// cutAttempt is the part of a coordinator's attempt on one group.
+type cutAttempt struct {
+	*Resources
+	number   uint64
+	bounds   *api.RangeRead
+	priority uint32
+	phase    attemptPhase
+	holds    []*commitHold
+	// timestamp is that of the release, or 0.
+	timestamp int64
+	// These count the holds that have begun, and those whose record is proposed and applied.
+	begunCount, proposedCount, loggedCount int
+	// unconfirmed holds those whose record a confirmation has yet to propose. It is nil before that step.
+	unconfirmed []*commitHold
+	// respond answers the waiting hold or confirmation, or is nil.
+	respond func(*api.CutReply)
+}
+
+// HandleCutGroupCall reports whether call is a step for a group of this loop, and executes it if so.
+// The addressed partition need not have its leader here.
+func (r *Resources) HandleCutGroupCall(call Call) (isHandled bool) {
+	request := call.GetRequest().GetCut()
+	group := r.findCutGroup(request)
+	if group != nil {
+		group.handleStep(request, newCutResponder(call))
+	}
+	return group != nil
+}
+
+func (r *Resources) findCutGroup(request *api.Cut) *cutGroup {
+	if request.GetGroupId() == 0 {
+		return nil
+	}
+	if group := r.cutGroupsByCutID[request.CutId]; group != nil && group.id == request.GroupId {
+		return group
+	}
+	return nil
+}
+
+func (r *Resources) getOrAddCutGroup(cutID uint64) *cutGroup {
+	if r.cutGroupsByCutID == nil {
+		r.cutGroupsByCutID = make(map[uint64]*cutGroup)
+	}
+	if r.cutGroupsByCutID[cutID] == nil {
+		r.cutGroupsByCutID[cutID] = &cutGroup{Resources: r, id: max(r.Runtime.GetRandom(), 1), cutID: cutID, membersByID: make(map[uint64]*cutMember)}
+	}
+	return r.cutGroupsByCutID[cutID]
+}
+
+func (g *cutGroup) removeMember(member *cutMember) {
+	if member.hold != nil && !member.hold.isLogged {
+		member.hold.attempt.fail()
+	}
+	if g.membersByID[member.manager.id] != member {
+		return
+	}
+	if delete(g.membersByID, member.manager.id); len(g.membersByID) == 0 {
+		delete(g.cutGroupsByCutID, g.cutID)
+	}
+}
+
+func (g *cutGroup) handleStep(request *api.Cut, respond func(*api.CutReply)) {
+	switch attempt := g.attempt; {
+	case request.Step == api.CutStep_CUT_STEP_PROBE:
+		respond(g.probeMembers(request))
+	case attempt == nil || attempt.number != request.AttemptNumber || attempt.phase == attemptFailed:
+		respond(&api.CutReply{})
+	case request.Step == api.CutStep_CUT_STEP_HOLD:
+		attempt.requestHolds(request, respond)
+	case request.Step == api.CutStep_CUT_STEP_RELEASE:
+		attempt.releaseHolds(request.Timestamp)
+		respond(&api.CutReply{Accepted: attempt.phase == attemptReleased})
+	case request.Step == api.CutStep_CUT_STEP_CONFIRM && attempt.phase == attemptReleased:
+		attempt.confirmRelease(respond)
+	default:
+		respond(&api.CutReply{})
+	}
+}
+
+func (g *cutGroup) probeMembers(probe *api.Cut) *api.CutReply {
+	partitionIDs := slices.Compact(slices.Sorted(slices.Values(probe.PartitionIds)))
+	lostIDs := slices.DeleteFunc(slices.Clone(partitionIDs), func(partitionID uint64) bool { return g.membersByID[partitionID].isServing() })
+	if len(lostIDs) > 0 {
+		return &api.CutReply{LostPartitionIds: lostIDs}
+	}
+	if g.attempt != nil {
+		if g.attempt.number >= probe.AttemptNumber {
+			return g.attempt.describeMembers()
+		}
+		g.attempt.fail()
+	}
+	g.attempt = &cutAttempt{Resources: g.Resources, number: probe.AttemptNumber, priority: probe.Priority, bounds: &api.RangeRead{Start: probe.Start, End: probe.End}}
+	for _, partitionID := range partitionIDs {
+		member := g.membersByID[partitionID]
+		member.recordStep()
+		member.hold = &commitHold{member: member, attempt: g.attempt}
+		g.attempt.holds = append(g.attempt.holds, member.hold)
+	}
+	return g.attempt.describeMembers()
+}
+
+// describeMembers includes the records that are only proposed, so a hold waits for no replication.
+func (a *cutAttempt) describeMembers() *api.CutReply {
+	reply := &api.CutReply{Accepted: true}
+	for _, hold := range a.holds {
+		m := hold.member.manager
+		reply.Clock = max(reply.Clock, m.getProposedClock())
+		// No participant is outside a range of all keys.
+		if len(a.bounds.Start)+len(a.bounds.End) > 0 {
+			reply.Writers = append(reply.Writers, m.listCutWriters(a.bounds)...)
+		}
+	}
+	return reply
+}
+
+func (a *cutAttempt) answerStep(reply *api.CutReply) {
+	if a.respond != nil {
+		a.respond(reply)
+		a.respond = nil
+	}
+}
+
+// fail resumes the commits in a later callback, since a closing Manager calls it.
+func (a *cutAttempt) fail() {
+	if a.phase == attemptQueued || a.phase == attemptHeld {
+		a.Loop.Post(a.endHolds)
+	}
+	a.phase = attemptFailed
+	a.answerStep(&api.CutReply{})
+}
+
+func (a *cutAttempt) requestHolds(request *api.Cut, respond func(*api.CutReply)) {
+	if a.phase != attemptProbed {
+		respond(nil)
+		return
+	}
+	if a.respond = respond; slices.ContainsFunc(a.holds, (*commitHold).isRefused) {
+		a.fail()
+		return
+	}
+	a.phase = attemptQueued
+	a.Loop.After(min(time.Duration(request.HoldTimeoutMs)*time.Millisecond, maxRoundTimeout), func() {
+		if a.phase == attemptQueued {
+			a.fail()
+		}
+		a.endHolds()
+	})
+	for _, hold := range a.holds {
+		hold.beginOrQueue()
+	}
+}
+
+func (a *cutAttempt) recordBegunHold() {
+	if a.begunCount++; a.begunCount == len(a.holds) && a.phase == attemptQueued {
+		a.phase = attemptHeld
+		a.answerStep(a.describeMembers())
+	}
+}
+
+func (a *cutAttempt) endHolds() {
+	for _, hold := range a.holds {
+		hold.end()
+	}
+}
+
+// releaseHolds fails the attempt unless timestamp is a valid cut of all members.
+func (a *cutAttempt) releaseHolds(timestamp int64) {
+	if a.phase == attemptReleased && timestamp == a.timestamp {
+		return
+	}
+	if a.phase != attemptHeld || timestamp <= 0 || slices.ContainsFunc(a.holds, func(hold *commitHold) bool { return !hold.acceptsTimestamp(timestamp) }) {
+		a.fail()
+		return
+	}
+	a.phase, a.timestamp = attemptReleased, timestamp
+	for _, hold := range a.holds {
+		state := &hold.member.manager.holds
+		state.minCommitTimestamp = max(state.minCommitTimestamp, timestamp+1)
+	}
+	a.endHolds()
+}
+
+// confirmRelease responds within retryInterval, so that a large group does not count as silent.
+func (a *cutAttempt) confirmRelease(respond func(*api.CutReply)) {
+	a.answerStep(&api.CutReply{Accepted: true, IsPending: true})
+	if a.respond = respond; a.unconfirmed == nil {
+		a.unconfirmed = a.holds
+	}
+	a.Loop.After(retryInterval, func() { a.answerStep(&api.CutReply{Accepted: true, IsPending: true}) })
+	a.scheduleConfirmation()
+}
+
+// scheduleConfirmation gives the records the class of pins, so that they do not overtake new transactions.
+func (a *cutAttempt) scheduleConfirmation() {
+	if a.loggedCount == len(a.holds) {
+		a.answerStep(&api.CutReply{Accepted: true})
+	} else {
+		a.Loop.Schedule(eventloop.ClassNew, a.advanceConfirmation)
+	}
+}
+
+func (a *cutAttempt) advanceConfirmation() {
+	for ; a.phase == attemptReleased && len(a.unconfirmed) > 0 && a.proposedCount-a.loggedCount < maxCutProposalCount; a.unconfirmed = a.unconfirmed[1:] {
+		if hold := a.unconfirmed[0]; !hold.isProposed {
+			hold.proposeRecord()
+		}
+	}
+}
+
+// proposeRecord logs the released timestamp. The applied entry proves that no other leader has
+// admitted a commit during the hold, and it binds the later ones.
+func (h *commitHold) proposeRecord() {
+	a, m := h.attempt, h.member.manager
+	if !h.member.isServing() {
+		a.fail()
+		return
+	}
+	h.isProposed = true
+	a.proposedCount++
+	m.propose(&api.Command{Body: &api.Command_Cut{Cut: &api.CutRecord{SnapshotId: h.member.snapshotID, Timestamp: a.timestamp}}}, func(storage.Effects) {
+		if h.isLogged = true; h.member.hold == h {
+			h.member.isAwaited = false
+		}
+		a.loggedCount++
+		if a.loggedCount == a.proposedCount {
+			a.scheduleConfirmation()
+		}
+	})
+}

@@ -1,0 +1,182 @@
+package txn
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// This file has a partition's side of a cut; see cut.go.
+
+// maxSwitchDelay bounds how long a cut keeps a planned switch from starting its handoff.
+const maxSwitchDelay = time.Second
+
+// cutMember is a leader's membership in a cutGroup. A leader has at most one for each snapshot.
+type cutMember struct {
+	manager    *Manager
+	group      *cutGroup
+	snapshotID uint64
+	// hold is that of the latest probe, or nil.
+	hold *commitHold
+	// minTimestamp is the highest response to a pin of the snapshot.
+	minTimestamp int64
+	// firstStepTime and lastStepTime span the latest series of steps that no logged cut has followed.
+	firstStepTime, lastStepTime time.Duration
+	isAwaited                   bool
+}
+
+// newCutResponder answers call. A nil reply is for a copy of a step that another copy answers.
+func newCutResponder(call Call) func(*api.CutReply) {
+	return func(reply *api.CutReply) {
+		if reply == nil {
+			call.Respond(nil)
+		} else {
+			call.Respond(&api.Response{CutReply: reply})
+		}
+	}
+}
+
+func (m *Manager) handleCut(request *api.Cut, respond func(*api.CutReply)) {
+	switch group := m.findCutGroup(request); {
+	case group != nil:
+		group.handleStep(request, respond)
+	case request.Step == api.CutStep_CUT_STEP_SURVEY && !m.isFrozen:
+		respond(m.answerSurvey(request))
+	case request.Step == api.CutStep_CUT_STEP_READ_CLOCK && !m.isFrozen:
+		m.replica.ConfirmLeadership(func() { respond(m.describeWriters(request.TransactionIds)) })
+	case request.Step == api.CutStep_CUT_STEP_RELAY:
+		m.handleRelayPoll(request, respond)
+	default:
+		respond(&api.CutReply{LostPartitionIds: request.PartitionIds})
+	}
+}
+
+func (m *Manager) answerSurvey(survey *api.Cut) *api.CutReply {
+	if survey.RangeGeneration != m.partition.State.Partition.RangeGeneration || m.replica.GetFormatVersion() < cutFormatVersion {
+		return &api.CutReply{}
+	}
+	if m.partition.GetPin(survey.SnapshotId) == nil {
+		return &api.CutReply{IsUnpinned: true}
+	}
+	isFirst := m.cutGroupsByCutID[survey.CutId] == nil
+	m.joinCut(survey)
+	reply := &api.CutReply{Accepted: true, GroupId: m.cutGroupsByCutID[survey.CutId].id}
+	if !isFirst || !survey.IncludesLoop {
+		return reply
+	}
+	for _, other := range m.startedManagersByID {
+		if other != m && !other.isFrozen && other.partition.GetPin(survey.SnapshotId) != nil {
+			other.joinCut(survey)
+			reply.IncludedPartitions = append(reply.IncludedPartitions, &api.CutPartition{Id: other.id, RangeGeneration: other.partition.State.Partition.RangeGeneration})
+		}
+	}
+	slices.SortFunc(reply.IncludedPartitions, func(a, b *api.CutPartition) int { return cmp.Compare(a.Id, b.Id) })
+	return reply
+}
+
+// joinCut replaces the membership in an earlier coordinator's cut.
+func (m *Manager) joinCut(survey *api.Cut) {
+	m.dropCutMembers(func(member *cutMember) bool {
+		return member.snapshotID == survey.SnapshotId && member.group.cutID != survey.CutId
+	})
+	member := m.findCutMember(survey.SnapshotId)
+	if member == nil {
+		member = &cutMember{manager: m, group: m.getOrAddCutGroup(survey.CutId), snapshotID: survey.SnapshotId}
+		member.group.membersByID[m.id], m.cutMembers = member, append(m.cutMembers, member)
+	}
+	member.recordStep()
+}
+
+func (m *Manager) findCutMember(snapshotID uint64) *cutMember {
+	for _, member := range m.cutMembers {
+		if member.snapshotID == snapshotID {
+			return member
+		}
+	}
+	return nil
+}
+
+func (m *Manager) dropCutMembers(isDropped func(*cutMember) bool) {
+	m.cutMembers = slices.DeleteFunc(m.cutMembers, func(member *cutMember) bool {
+		if !isDropped(member) {
+			return false
+		}
+		member.group.removeMember(member)
+		return true
+	})
+}
+
+// isServing is false from the start of a handoff, which also precedes a split.
+func (c *cutMember) isServing() bool { return c != nil && !c.manager.isFrozen }
+
+func (c *cutMember) recordStep() {
+	now := c.manager.Loop.Now()
+	if !c.isAwaited || now-c.lastStepTime >= maxSwitchDelay {
+		c.firstStepTime = now
+	}
+	c.lastStepTime, c.isAwaited = now, true
+}
+
+// DelaysSwitch reports whether a switch that began at startTime should wait for an earlier
+// cut. A new leader fails the attempt, so frequent switches would otherwise starve the snapshot.
+// A cut that is released is then logged ahead of the rest of its group.
+func (m *Manager) DelaysSwitch(startTime time.Duration) (isDelayed bool) {
+	now := m.Loop.Now()
+	isAwaited := func(firstTime, lastTime time.Duration) bool {
+		return firstTime <= startTime+maxJoinDelay && now-min(lastTime, startTime) < maxSwitchDelay
+	}
+	for _, member := range m.cutMembers {
+		if hold := member.hold; hold != nil && hold.attempt.phase == attemptReleased && !hold.isProposed {
+			hold.proposeRecord()
+		}
+		isDelayed = isDelayed || member.isAwaited && isAwaited(member.firstStepTime, member.lastStepTime)
+	}
+	for _, k := range m.cutsBySnapshotID {
+		isDelayed = isDelayed || k.call != nil && isAwaited(k.call.GetArrivalTime(), k.call.GetArrivalTime())
+	}
+	return isDelayed
+}
+
+// describeWriters omits the transactions that are not prepared. The clock covers those that have committed.
+func (m *Manager) describeWriters(ids [][]byte) *api.CutReply {
+	reply := &api.CutReply{Accepted: true, Clock: m.partition.State.Clock}
+	for _, id := range ids {
+		if len(id) != api.TransactionIDBytes {
+			return &api.CutReply{}
+		}
+		if prepared := m.partition.GetPrepared(api.TransactionID(id)); prepared != nil {
+			reply.Writers = append(reply.Writers, &api.CutWriter{TransactionId: id, Participants: prepared.Record.Participants, PartitionId: m.id})
+		}
+	}
+	return reply
+}
+
+// listCutWriters returns the prepared writers of bounds, and all transactions whose prepare record is proposed.
+func (m *Manager) listCutWriters(bounds *api.RangeRead) (writers []*api.CutWriter) {
+	contexts := m.listPreparedWriters(snapshotScope{timestamp: m.partition.State.Clock, bounds: bounds})
+	for _, c := range m.contexts.Members() {
+		if c.state == stateCommitting && len(c.participants) > 1 {
+			contexts = append(contexts, c)
+		}
+	}
+	for _, c := range contexts {
+		writers = append(writers, &api.CutWriter{TransactionId: slices.Clone(c.ID[:]), Participants: c.participants, PartitionId: m.id})
+	}
+	return writers
+}
+
+// respondToPin reports a timestamp that no successful cut of the snapshot is below, because the
+// client reads at the highest one that it receives.
+func (m *Manager) respondToPin(call Call) {
+	snapshotID := call.GetRequest().GetPin().SnapshotId
+	timestamp := cmp.Or(m.partition.GetPin(snapshotID).GetCutTimestamp(), m.partition.State.Clock)
+	if member := m.findCutMember(snapshotID); member != nil {
+		if member.hold != nil && member.hold.attempt.timestamp != 0 {
+			timestamp = min(timestamp, member.hold.attempt.timestamp)
+		}
+		member.minTimestamp = max(member.minTimestamp, timestamp)
+	}
+	call.Respond(&api.Response{Timestamp: timestamp})
+}

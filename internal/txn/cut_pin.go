@@ -1,0 +1,110 @@
+package txn
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// This file starts a coordinator of cut.go for a pin, and answers that pin.
+
+const (
+	// cutFormatVersion is the first whose leaders know api.Cut.
+	cutFormatVersion = 3
+	// pinCallTimeout ends the attempts for a client that has stopped resending its pin.
+	pinCallTimeout = 10 * time.Second
+	// missingPinTimeout is how long a client may take to pin a partition that has returned from an outage.
+	missingPinTimeout = 3 * pinCallTimeout
+)
+
+// completePin answers a pin that is applied, and whose prepared writers have ended.
+func (m *Manager) completePin(call Call) {
+	pin, bounds, state := call.GetRequest().GetPin(), call.GetRequest().PinRange, m.partition.State
+	// A client of format version 1 does not name its range.
+	if bounds == nil || m.replica.GetFormatVersion() < cutFormatVersion {
+		m.respondToPin(call)
+		return
+	}
+	start, end := state.Partition.ClampRange(bounds.Start, bounds.End)
+	isCoordinator := bytes.Equal(end, bounds.End) && api.IsBeforeEnd(start, end)
+	if !isCoordinator || bytes.Equal(start, bounds.Start) && len(m.listPreparedWriters(newPinScope(call.GetRequest(), state.Clock))) == 0 {
+		m.respondToPin(call)
+		return
+	}
+	k := m.cutsBySnapshotID[pin.SnapshotId]
+	if k == nil {
+		k = &cutCoordinator{
+			Manager: m, snapshotID: pin.SnapshotId, cutID: m.Runtime.GetRandom(), bounds: bounds, surveyed: make(map[uint64]*cutTarget),
+			expiryTime: m.Loop.Now() + time.Duration(pin.TimeoutMs)*time.Millisecond,
+		}
+		m.cutsBySnapshotID[pin.SnapshotId] = k
+	}
+	previous := k.call
+	switch k.call = call; {
+	case k.timestamp != 0:
+		k.answerPin(&api.Response{Timestamp: k.timestamp})
+	case previous != nil:
+		previous.Respond(nil)
+	default:
+		k.startAttempt()
+	}
+}
+
+func (k *cutCoordinator) answerPin(response *api.Response) {
+	k.call.Respond(response)
+	k.call = nil
+	k.relay.answerPoll(&api.CutReply{})
+}
+
+func (k *cutCoordinator) completeCut(timestamp int64) {
+	k.timestamp, k.surveyed = timestamp, nil
+	k.answerPin(&api.Response{Timestamp: timestamp})
+	// This also resumes a switch that has waited for the cut.
+	k.replica.ExpediteProposals()
+}
+
+func (k *cutCoordinator) dropIfAbandoned() (isAbandoned bool) {
+	if k.partition.GetPin(k.snapshotID) == nil {
+		k.answerPin(newExpiredResponse(k.id, k.snapshotID))
+	} else if k.Loop.Now()-k.call.GetArrivalTime() >= pinCallTimeout {
+		k.answerPin(nil)
+	}
+	return k.call == nil
+}
+
+// expireIfUnpinned fails the snapshot if a pin that surveyed lacks has expired, and is not merely late.
+func (k *cutCoordinator) expireIfUnpinned(surveyed []*cutTarget) (hasExpired bool) {
+	index := slices.IndexFunc(surveyed, func(target *cutTarget) bool { return target.reply.GetIsUnpinned() })
+	if index < 0 {
+		return false
+	}
+	now := k.Loop.Now()
+	if k.lastMissTime == 0 || now-k.lastMissTime >= pinCallTimeout {
+		k.firstMissTime = now
+	}
+	// The reply must not count again if its partition becomes silent.
+	k.lastMissTime, surveyed[index].reply = now, nil
+	if now >= max(k.expiryTime, k.firstMissTime+missingPinTimeout) {
+		k.answerPin(newExpiredResponse(surveyed[index].partitionID, k.snapshotID))
+	}
+	return k.call == nil
+}
+
+// sweepCuts forgets the cuts of closed snapshots.
+func (m *Manager) sweepCuts() {
+	m.dropCutMembers(func(member *cutMember) bool { return m.partition.GetPin(member.snapshotID) == nil })
+	maps.DeleteFunc(m.cutsBySnapshotID, func(snapshotID uint64, k *cutCoordinator) bool {
+		return k.call == nil && m.partition.GetPin(snapshotID) == nil
+	})
+}
+
+// closeCuts releases the holds on other partitions. The next leader makes new attempts.
+func (m *Manager) closeCuts() {
+	for _, snapshotID := range slices.Sorted(maps.Keys(m.cutsBySnapshotID)) {
+		m.cutsBySnapshotID[snapshotID].endAttempt()
+	}
+	m.dropCutMembers(func(*cutMember) bool { return true })
+}
