@@ -13,7 +13,7 @@ import (
 )
 
 var plantedCutBugs = []plantedBug{
-	{"a snapshot without a cut", "txn/cut_batch.go", []replacement{{"if bounds == nil ||", "if true ||"}}},
+	{"a snapshot without a cut", "txn/cut_pin.go", []replacement{{"if bounds == nil ||", "if true ||"}}},
 	{"a cut that holds no commit", "txn/cut_hold.go", []replacement{{"if len(holds.active) == 0 {\n\t\tholds.admittedCount++", "if true {"}}},
 }
 
