@@ -11,8 +11,10 @@ import (
 
 // dropCutsOfPartition1 makes that partition unavailable to the coordinators on other nodes.
 func (s *script) dropCutsOfPartition1() *filter {
-	return s.dropPeerMessages(func(_ *packet, message *api.PeerMessage) bool {
-		return message.GetPartitionId() == 1 && message.GetCall().GetRequest().GetCut() != nil
+	return s.network.addFilter(false, func(p *packet) bool {
+		message, _ := p.message.(*api.PeerMessage)
+		relayed, _ := p.message.(*api.Request)
+		return message.GetPartitionId() == 1 && message.GetCall().GetRequest().GetCut() != nil || relayed.GetPartitionId() == 1 && relayed.GetCut() != nil
 	})
 }
 
@@ -40,6 +42,35 @@ func TestBlockedWideSnapshotsDoNotDelayHealthyOne(t *testing.T) {
 		s.network.removeFilter(outage)
 		for _, task := range blocked {
 			s.requireSuccess("open a snapshot", s.waitForTask("OpenSnapshot", task))
+		}
+	})
+}
+
+func TestWideSnapshotsFromBeforeOutageDoNotDelayHealthyOne(t *testing.T) {
+	config := newScriptConfig()
+	for index := range 20 {
+		config.splitKeys = append(config.splitKeys, fmt.Sprintf("y%02d", index))
+	}
+	runScriptSeeds(t, config, 1, func(s *script) {
+		s.transferLeader(22, 2)
+		openSnapshot := func(start []byte) {
+			snapshot, err := s.store.OpenSnapshot(s.newContext(), start, nil)
+			s.requireSuccess("open a snapshot", err)
+			snapshot.Close()
+		}
+		var readers []*future
+		for index := range 50 {
+			readers = append(readers, s.control.startTask(func() error {
+				openSnapshot([]byte{byte(index)})
+				return nil
+			}))
+		}
+		s.sleepFor(300 * time.Millisecond)
+		outage := s.dropCutsOfPartition1()
+		s.requireMaxDuration("the healthy snapshot", time.Second, func() { openSnapshot(secondKey) })
+		s.network.removeFilter(outage)
+		for _, reader := range readers {
+			s.requireSuccess("run a reader", s.waitForTask("a reader", reader))
 		}
 	})
 }
