@@ -68,11 +68,13 @@ func (m *Manager) answerSurvey(survey *api.Cut) *api.CutReply {
 	}
 	for _, other := range m.startedManagersByID {
 		if other != m && !other.isFrozen && other.partition.GetPin(survey.SnapshotId) != nil {
-			other.joinCut(survey)
 			reply.IncludedPartitions = append(reply.IncludedPartitions, &api.CutPartition{Id: other.id, RangeGeneration: other.partition.State.Partition.RangeGeneration})
 		}
 	}
 	slices.SortFunc(reply.IncludedPartitions, func(a, b *api.CutPartition) int { return cmp.Compare(a.Id, b.Id) })
+	for _, partition := range reply.IncludedPartitions {
+		m.startedManagersByID[partition.Id].joinCut(survey)
+	}
 	return reply
 }
 
