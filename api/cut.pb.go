@@ -489,10 +489,11 @@ func (x *CutWriter) GetPartitionId() uint64 {
 
 // A request that the client sends on behalf of a coordinator that cannot reach partition_id.
 type RelayedCut struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	PartitionId   uint64                 `protobuf:"varint,2,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
-	Request       *Cut                   `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	PartitionId uint64                 `protobuf:"varint,2,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	// An encoded Cut. A message field would let a request nest without a bound.
+	Request       []byte `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,7 +542,7 @@ func (x *RelayedCut) GetPartitionId() uint64 {
 	return 0
 }
 
-func (x *RelayedCut) GetRequest() *Cut {
+func (x *RelayedCut) GetRequest() []byte {
 	if x != nil {
 		return x.Request
 	}
@@ -694,12 +695,12 @@ const file_cut_proto_rawDesc = "" +
 	"\tCutWriter\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12\"\n" +
 	"\fparticipants\x18\x02 \x03(\x04R\fparticipants\x12!\n" +
-	"\fpartition_id\x18\x03 \x01(\x04R\vpartitionId\"i\n" +
+	"\fpartition_id\x18\x03 \x01(\x04R\vpartitionId\"Y\n" +
 	"\n" +
 	"RelayedCut\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
-	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12(\n" +
-	"\arequest\x18\x03 \x01(\v2\x0e.handoffdb.CutR\arequest\"L\n" +
+	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12\x18\n" +
+	"\arequest\x18\x03 \x01(\fR\arequest\"L\n" +
 	"\x0fRelayedCutReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12)\n" +
 	"\x05reply\x18\x02 \x01(\v2\x13.handoffdb.CutReplyR\x05reply\"J\n" +
@@ -747,13 +748,12 @@ var file_cut_proto_depIdxs = []int32{
 	4, // 2: handoffdb.CutReply.writers:type_name -> handoffdb.CutWriter
 	5, // 3: handoffdb.CutReply.relayed_requests:type_name -> handoffdb.RelayedCut
 	3, // 4: handoffdb.CutReply.included_partitions:type_name -> handoffdb.CutPartition
-	1, // 5: handoffdb.RelayedCut.request:type_name -> handoffdb.Cut
-	2, // 6: handoffdb.RelayedCutReply.reply:type_name -> handoffdb.CutReply
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2, // 5: handoffdb.RelayedCutReply.reply:type_name -> handoffdb.CutReply
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_cut_proto_init() }

@@ -59,7 +59,11 @@ func (c *Client) forwardCutRequests(ctx context.Context, requests []*api.Relayed
 	defer batch.Close()
 	deadline := c.platform.GetMonotonicTime() + relayedCallTimeout
 	for _, relayed := range requests {
-		batch.Start(&router.Call{Request: newCutRequest(relayed.PartitionId, relayed.Request), Deadline: deadline, Owner: relayed.Id})
+		request := &api.Cut{}
+		if err := request.UnmarshalVT(relayed.Request); err != nil {
+			return nil, err
+		}
+		batch.Start(&router.Call{Request: newCutRequest(relayed.PartitionId, request), Deadline: deadline, Owner: relayed.Id})
 	}
 	for !batch.IsEmpty() {
 		call, err := batch.Wait(ctx)

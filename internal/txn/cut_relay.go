@@ -23,7 +23,7 @@ func (k *cutCoordinator) relayRequest(partitionID uint64, request *api.Cut, answ
 	id := k.Runtime.GetRandom()
 	callbacksByID[id] = answered
 	k.Loop.After(maxRoundTimeout, func() { delete(callbacksByID, id) })
-	k.relay.requests = append(k.relay.requests, &api.RelayedCut{Id: id, PartitionId: partitionID, Request: request})
+	k.relay.requests = append(k.relay.requests, &api.RelayedCut{Id: id, PartitionId: partitionID, Request: api.MustMarshal(request)})
 }
 
 // handleRelayPoll refuses the poll unless a cut of its snapshot is in progress.
