@@ -61,22 +61,21 @@ func FindLostVoters(newest *Descriptor, logs map[uint64]*RecoveryReply) []uint64
 // HasLostMajority reports whether one of ListConfigurations has no majority without lostIDs.
 func HasLostMajority(newest *Descriptor, logs map[uint64]*RecoveryReply, lostIDs []uint64) bool {
 	return slices.ContainsFunc(ListConfigurations(newest, logs), func(configuration *Descriptor) bool {
-		voterIDs := configuration.GetVoters()
-		return len(slices.DeleteFunc(slices.Clone(voterIDs), func(id uint64) bool { return slices.Contains(lostIDs, id) })) <= len(voterIDs)/2
+		return !configuration.HasQuorum(func(id uint64) bool { return !slices.Contains(lostIDs, id) })
 	})
 }
 
 // HasBlockedCandidate reports whether the newest log, which alone can win an election, has
-// applied a descriptor that needs lostIDs for a majority. It may never learn that a promotion
-// has committed.
-func HasBlockedCandidate(logs map[uint64]*RecoveryReply, lostIDs []uint64) bool {
+// applied a descriptor that needs lostIDs, or a replica that committed has removed, for a majority.
+// It may never learn of the commit of a change that a build of format version 2 has proposed.
+func HasBlockedCandidate(committed *Descriptor, logs map[uint64]*RecoveryReply, lostIDs []uint64) bool {
 	var newest *RecoveryReply
 	for _, nodeID := range slices.Sorted(maps.Keys(logs)) {
 		if newest == nil || newest.Last.IsOlderThan(logs[nodeID].Last) {
 			newest = logs[nodeID]
 		}
 	}
-	return newest.GetIsVoter() && HasLostMajority(newest.Partition, nil, lostIDs)
+	return newest.GetIsVoter() && !newest.Partition.HasQuorum(func(id uint64) bool { return committed.HasReplica(id) && !slices.Contains(lostIDs, id) })
 }
 
 // ListDescriptors returns the partition and its children.

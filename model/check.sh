@@ -65,6 +65,11 @@ require_violation PENDING_VOTER_NOT_ASKED membership DURABILITY
 require_violation DEPARTING_VOTER_COUNTED membership REDUNDANCY
 require_violation MARKED_LEARNER_PROMOTED membership ONE_MARK
 
+verify_model MOVE move
+verify_model JOINT_MOVE move JOINT DAMAGED_DISK
+require_violation CHANGE_TERM_IGNORED move AGREEMENT
+require_violation OLD_VOTERS_IGNORED move DURABILITY
+
 verify_model ELECTION election
 require_violation RESTART_FORGETS_EMPTY_VOTE election ONE_LEADER
 require_violation SPLIT_FORGETS_EMPTY_VOTE election ONE_LEADER

@@ -128,7 +128,7 @@ func (s *survey) collectLeaders(leaders map[uint64]*api.ReplicaStatus) (pendingN
 			continue
 		}
 		voters := slices.DeleteFunc(slices.Clone(partition.Voters), func(nodeID uint64) bool { return s.nodes[nodeID] == nil })
-		if len(voters) > len(partition.Voters)/2 {
+		if partition.HasQuorum(func(nodeID uint64) bool { return s.nodes[nodeID] != nil }) {
 			for _, nodeID := range voters {
 				pending[nodeID] = true
 			}

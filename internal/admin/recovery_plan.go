@@ -195,7 +195,7 @@ func (p *RecoveryPlan) addPartition(partition *api.Descriptor) error {
 	}
 	// A leader does not notice that the follower on which it depends waits for a lost voter.
 	voterIDs := api.ListPossibleVoters(partition, logs)
-	hasLostMajority := api.HasLostMajority(partition, logs, p.lostNodeIDs) || !hasLeader && api.HasBlockedCandidate(logs, p.lostNodeIDs)
+	hasLostMajority := api.HasLostMajority(partition, logs, p.lostNodeIDs) || !hasLeader && api.HasBlockedCandidate(partition, logs, p.lostNodeIDs)
 	if hasLeader && !hasLostMajority && (!isRecovering || !slices.ContainsFunc(voterIDs, p.isLost)) {
 		return nil
 	}

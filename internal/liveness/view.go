@@ -38,28 +38,17 @@ func (p Peer) IsDiskExhausted() bool { return p.DiskState == api.DiskState_DISK_
 // View maps node IDs, this node's included, to their state. It is immutable.
 type View map[uint64]Peer
 
-// hasMajority reports whether more than half of nodeIDs satisfy predicate.
-func hasMajority(nodeIDs []uint64, predicate func(nodeID uint64) bool) bool {
-	count := 0
-	for _, id := range nodeIDs {
-		if predicate(id) {
-			count++
-		}
-	}
-	return count > len(nodeIDs)/2
-}
-
-// CanReachMajority reports whether more than half of nodeIDs are reachable.
-func (v View) CanReachMajority(nodeIDs []uint64) bool {
-	return hasMajority(nodeIDs, func(id uint64) bool { return v[id].IsReachable })
+// CanReachMajority reports whether a quorum of partition is reachable.
+func (v View) CanReachMajority(partition *api.Descriptor) bool {
+	return v.CanReachMajorityWithout(partition, 0)
 }
 
 // CanReachMajorityWithout is CanReachMajority as if excludedID were unreachable.
-func (v View) CanReachMajorityWithout(nodeIDs []uint64, excludedID uint64) bool {
-	return hasMajority(nodeIDs, func(id uint64) bool { return v[id].IsReachable && id != excludedID })
+func (v View) CanReachMajorityWithout(partition *api.Descriptor, excludedID uint64) bool {
+	return partition.HasQuorum(func(id uint64) bool { return v[id].IsReachable && id != excludedID })
 }
 
-// NeedsDegradedNode reports whether each reachable majority of nodeIDs has a degraded node.
-func (v View) NeedsDegradedNode(nodeIDs []uint64) bool {
-	return v.CanReachMajority(nodeIDs) && !hasMajority(nodeIDs, func(id uint64) bool { return v[id].IsReachable && !v[id].IsDegraded })
+// NeedsDegradedNode reports whether each reachable quorum of partition has a degraded node.
+func (v View) NeedsDegradedNode(partition *api.Descriptor) bool {
+	return v.CanReachMajority(partition) && !partition.HasQuorum(func(id uint64) bool { return v[id].IsReachable && !v[id].IsDegraded })
 }

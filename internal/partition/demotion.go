@@ -68,8 +68,7 @@ func (l *leader) isDemotable(voterID uint64) bool {
 	}
 	// A demotion commits only on both remaining voters, even if this one returns meanwhile.
 	awaitsOther := slices.ContainsFunc(l.lagging.nodeIDs, func(id uint64) bool { return id != voterID })
-	healthyIDs := slices.DeleteFunc(slices.Clone(voterIDs), func(id uint64) bool { return id == voterID || !h.isHealthy(id) })
-	return !awaitsOther && len(healthyIDs) > (len(voterIDs)-1)/2
+	return !awaitsOther && l.descriptor.HasMajorityAfterRemoval(voterID, h.isHealthy)
 }
 
 // requestLivenessReports polls the voters whose reports the leader awaits, and reports whether there are any.
@@ -99,10 +98,19 @@ func (l *leader) handleLivenessReport(sender *follower, report *api.LivenessRepo
 			continue
 		}
 		if report == nil || slices.Contains(report.DeadIds, id) || l.mustSpareDisk(id) {
-			l.host.Metrics.Increment(metrics.VotersDemoted)
-			l.proposeMembership(pb.ConfChangeAddLearnerNode, id, l.descriptor.Leaving, nil)
+			l.demoteVoter(id)
 		}
 	}
+}
+
+// demoteVoter only ends a joint quorum, after which a later report demotes voterID.
+func (l *leader) demoteVoter(voterID uint64) {
+	if l.descriptor.IsJoint() {
+		l.dropLeavingReplica()
+		return
+	}
+	l.host.Metrics.Increment(metrics.VotersDemoted)
+	l.proposeMembership(pb.ConfChangeAddLearnerNode, voterID, l.descriptor.Leaving, nil)
 }
 
 // switchIfLinkIsCut makes sender the leader if it reaches all replicas, and this node does not.

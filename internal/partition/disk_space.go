@@ -8,9 +8,9 @@ import (
 // GetDiskShortage implements txn.Replica. A write needs space on the leader and on a
 // majority, since a full voter that the quorum depends on could not stop replicating.
 func (l *leader) GetDiskShortage() (shortage txn.DiskShortage) {
-	h, spaceCount := l.host, 0
+	h := l.host
 	ownState := h.Runtime.GetDiskState()
-	for _, id := range l.descriptor.Voters {
+	hasSpace := l.descriptor.HasQuorum(func(id uint64) bool {
 		peer := h.view[id]
 		if id == h.set.NodeID {
 			peer.DiskState = ownState
@@ -18,12 +18,13 @@ func (l *leader) GetDiskShortage() (shortage txn.DiskShortage) {
 		switch {
 		case !peer.IsReachable || l.isLagging(id):
 		case peer.DiskState == api.DiskState_DISK_STATE_NORMAL:
-			spaceCount++
+			return true
 		case peer.DiskState > shortage.State:
 			shortage.State, shortage.NodeID = peer.DiskState, id
 		}
-	}
-	shortage.IsTemporary = spaceCount > len(l.descriptor.Voters)/2
+		return false
+	})
+	shortage.IsTemporary = hasSpace
 	if shortage.IsTemporary && ownState == api.DiskState_DISK_STATE_NORMAL {
 		return txn.DiskShortage{}
 	}

@@ -51,7 +51,7 @@ type election struct {
 func (r *replica) shouldCampaign() bool {
 	view := r.host.view
 	return !r.isPaused() && r.leader == nil && r.isVoter() && !r.hasHealthyLeader() &&
-		!view[r.host.set.NodeID].IsStalled && view.CanReachMajority(r.descriptor.Voters)
+		!view[r.host.set.NodeID].IsStalled && view.CanReachMajority(r.descriptor)
 }
 
 func (r *replica) restartElectionTimer(isNewTerm bool) {
@@ -120,7 +120,7 @@ func (r *replica) getElectionDelay() time.Duration {
 	switch {
 	case isElecting:
 		delay += voteDelay << (shift * 2 / 3)
-		if h.view.NeedsDegradedNode(voters) {
+		if h.view.NeedsDegradedNode(r.descriptor) {
 			delay += slowVoteDelay
 		}
 	case h.view[r.leaderID].IsReachable:
@@ -210,7 +210,7 @@ func (r *replica) answerDeferredPreVote() {
 func (r *replica) shouldEndSplitVote(request *pb.Message, rivalPosition *api.LogPosition) bool {
 	status, rivalID := r.raft.BasicStatus(), request.GetFrom()
 	if request.GetType() != pb.MsgVote || status.RaftState != raft.StateCandidate || request.GetTerm() != status.GetTerm() ||
-		r.host.view.CanReachMajorityWithout(r.descriptor.Voters, rivalID) {
+		r.host.view.CanReachMajorityWithout(r.descriptor, rivalID) {
 		return false
 	}
 	position := r.log.getLastPosition()

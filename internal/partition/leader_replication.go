@@ -69,13 +69,10 @@ func (l *leader) getSendPolicy(nodeID uint64) sendPolicy {
 }
 
 func (l *leader) isAwaited(nodeID uint64) bool {
-	currentCount := 0
-	for _, id := range l.descriptor.Voters {
-		if l.host.view[id].IsHealthy() && id != l.excludedID && (id == l.host.set.NodeID || l.getFollower(id).isLive(l.log.commit)) {
-			currentCount++
-		}
+	isCurrent := func(id uint64) bool {
+		return l.host.view[id].IsHealthy() && id != l.excludedID && (id == l.host.set.NodeID || l.getFollower(id).isLive(l.log.commit))
 	}
-	return l.switcher.isTarget(nodeID) || l.descriptor.HasVoter(nodeID) && currentCount <= len(l.descriptor.Voters)/2
+	return l.switcher.isTarget(nodeID) || l.descriptor.HasVoter(nodeID) && !l.descriptor.HasQuorum(isCurrent)
 }
 
 func (l *leader) sendAppend(nodeID, previousIndex uint64, entries []*pb.Entry) {
@@ -186,7 +183,7 @@ func (l *leader) handleViewChange(previous liveness.View) {
 		}
 	})
 	l.sendHeartbeats()
-	if !view.CanReachMajority(l.descriptor.Voters) {
+	if !view.CanReachMajority(l.descriptor) {
 		l.redirectCalls()
 	}
 	l.switcher.switchIfDraining()

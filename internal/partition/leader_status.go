@@ -32,7 +32,7 @@ func (l *leader) describeCommitBlocker() string {
 	absentIDs := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool {
 		return l.host.view[id].IsHealthy() && id != l.excludedID && (id == l.host.set.NodeID || !l.getFollower(id).isRecovering)
 	})
-	if len(voters)-len(absentIDs) > len(voters)/2 {
+	if l.descriptor.HasQuorum(func(id uint64) bool { return !slices.Contains(absentIDs, id) }) {
 		return ""
 	}
 	slices.Sort(absentIDs)

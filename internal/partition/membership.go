@@ -48,12 +48,20 @@ func (l *leader) reconcileMembership() (isBusy bool) {
 	if partition.Leaving == 0 || slices.ContainsFunc(staying, isAwaited) {
 		return isBusy
 	}
-	if isLeaving(h.set.NodeID) {
-		l.switcher.switchToOtherVoter()
-	} else {
-		l.proposeMembership(pb.ConfChangeRemoveNode, partition.Leaving, 0, nil)
-	}
+	l.dropLeavingReplica()
 	return true
+}
+
+// dropLeavingReplica takes the next step toward the removal of the source of a move.
+func (l *leader) dropLeavingReplica() {
+	switch sourceID := l.descriptor.Leaving; {
+	case sourceID == l.host.set.NodeID:
+		l.switcher.switchToOtherVoter()
+	case l.descriptor.IsJoint():
+		l.proposeMembership(pb.ConfChangeAddLearnerNode, sourceID, sourceID, nil)
+	default:
+		l.proposeMembership(pb.ConfChangeRemoveNode, sourceID, 0, nil)
+	}
 }
 
 func (l *leader) isPromotable(learnerID uint64) bool {
@@ -101,7 +109,13 @@ func (l *leader) proposeMembership(kind pb.ConfChangeType, nodeID, leaving uint6
 			next.Demoted = append(next.Demoted, nodeID)
 		}
 	}
-	change := &pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{{Type: kind.Enum(), NodeId: new(nodeID)}}, Context: api.MustMarshal(next)}
+	change := &pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{{Type: kind.Enum(), NodeId: new(nodeID)}}}
+	if l.descriptor.IsJoint() {
+		leaveJointQuorum(next, change)
+	} else if kind == pb.ConfChangeAddNode && l.needsJointQuorum(nodeID) {
+		enterJointQuorum(next, change, nodeID)
+	}
+	change.Context = api.MustMarshal(next)
 	l.isChangingMembership, l.announcesCommit = true, true
 	l.excludedID = l.findDepartingVoter(next)
 	l.proposeEntry(&pb.Entry{Type: pb.EntryConfChangeV2.Enum(), Data: api.MustMarshal(change)}, proposal{applied: func(storage.Effects) {
@@ -137,9 +151,11 @@ func (r *replica) applyMembershipChange(change *pb.ConfChangeV2) {
 	}
 	r.leader.excludedID = r.findDepartingVoter(r.listPendingDescriptors()...)
 	// An earlier leader may have proposed the removal.
-	if single := change.Changes[0]; single.GetType() == pb.ConfChangeRemoveNode {
-		r.leader.dropFollower(single.GetNodeId())
-		r.send(single.GetNodeId(), env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_Partition{Partition: r.descriptor}})
+	for _, single := range change.Changes {
+		if single.GetType() == pb.ConfChangeRemoveNode {
+			r.leader.dropFollower(single.GetNodeId())
+			r.send(single.GetNodeId(), env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_Partition{Partition: r.descriptor}})
+		}
 	}
 }
 
@@ -170,7 +186,7 @@ func (l *leader) handleMoveReplica(c *call, move *api.MoveReplica) {
 		refuseCall(c, "node %d has no replica of partition %d", from, l.id)
 	case partition.HasVoter(from) && len(slices.DeleteFunc(partition.ListReplicas(), func(id uint64) bool { return id == partition.Leaving })) < api.ReplicaCount:
 		refuseCall(c, "partition %d moves a voter only once it has %d replicas; add nodes first", l.id, api.ReplicaCount)
-	case !l.canChangeMembership():
+	case !l.canChangeMembership() || partition.IsJoint():
 		refuseCall(c, "partition %d is changing its leader, range or replicas", l.id)
 	case partition.Leaving == to:
 		// This reverses a move, or lets another replica leave in its place.

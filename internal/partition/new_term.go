@@ -19,10 +19,9 @@ func (l *leader) excludeFollower(nodeID uint64) {
 
 // canCommitInTerm reports whether a majority is reachable and needs no new term.
 func (l *leader) canCommitInTerm() bool {
-	followerIDs := slices.DeleteFunc(slices.Clone(l.descriptor.Voters), func(id uint64) bool {
-		return !l.host.view[id].IsReachable || id == l.excludedID || slices.Contains(l.termWaiterIDs, id)
+	return l.descriptor.HasQuorum(func(id uint64) bool {
+		return l.host.view[id].IsReachable && id != l.excludedID && !slices.Contains(l.termWaiterIDs, id)
 	})
-	return len(followerIDs) > len(l.descriptor.Voters)/2
 }
 
 // isConsumingHandoff reports whether a new term would lose the open transactions, which

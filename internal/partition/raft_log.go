@@ -205,7 +205,7 @@ func (s raftStorage) getConfState() *pb.ConfState {
 	if s.state == nil {
 		return pb.EnsureConfState(nil)
 	}
-	return pb.EnsureConfState(&pb.ConfState{Voters: slices.Clone(s.descriptor.Voters), Learners: slices.Clone(s.descriptor.Learners)})
+	return newConfState(s.descriptor)
 }
 
 func (s raftStorage) Entries(low, high, maxSize uint64) ([]*pb.Entry, error) {

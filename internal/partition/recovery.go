@@ -149,12 +149,13 @@ func (r *replica) describeMissingQuorum() string {
 	view := r.host.view
 	// A pending demotion commits only on both of the remaining voters.
 	partitions := append(r.listPendingDescriptors(), r.getNewestDescriptor())
-	// A campaign needs a majority of the applied descriptor, although a promotion has committed.
+	// A campaign needs a majority of the applied descriptor, although a later one has committed.
 	if r.isVoter() && !r.hasHealthyLeader() {
 		partitions = append(partitions, r.descriptor)
 	}
+	canVote := func(id uint64) bool { return view[id].IsReachable && r.getNewestDescriptor().HasReplica(id) }
 	for _, partition := range partitions {
-		if remedy := r.describeRemedy(partition.Voters); remedy != "" && !view.CanReachMajority(partition.Voters) {
+		if remedy := r.describeRemedy(partition.Voters); remedy != "" && !partition.HasQuorum(canVote) {
 			unreachable := slices.DeleteFunc(slices.Clone(partition.Voters), func(id uint64) bool { return view[id].IsReachable })
 			return fmt.Sprintf("no majority without nodes %v%s", unreachable, remedy)
 		}

@@ -195,7 +195,7 @@ func (r *replica) getRoute() *api.Route {
 
 // canReachQuorum reports whether a majority of the voters is reachable and may take part.
 func (r *replica) canReachQuorum() bool {
-	return r.host.view.CanReachMajority(r.descriptor.Voters) && r.listLostVoters() == nil
+	return r.host.view.CanReachMajority(r.descriptor) && r.listLostVoters() == nil
 }
 
 func (r *replica) getStatus() *api.ReplicaStatus {
@@ -311,7 +311,7 @@ func (r *replica) handleViewChange(previous liveness.View) {
 // updateCounted keeps a former leader in the count until its successor is known,
 // so that a drain ends only when redirects can name the new leaders.
 func (r *replica) updateCounted() {
-	awaitsSuccessor := r.isCounted && r.leaderID == 0 && !r.isRemoved && r.host.view.CanReachMajority(r.descriptor.Voters)
+	awaitsSuccessor := r.isCounted && r.leaderID == 0 && !r.isRemoved && r.host.view.CanReachMajority(r.descriptor)
 	if isCounted := r.leader != nil || awaitsSuccessor; isCounted != r.isCounted {
 		if r.isCounted = isCounted; isCounted {
 			r.host.set.leaderCount.Add(1)

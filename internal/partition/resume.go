@@ -183,7 +183,7 @@ func (h *host) splitDescriptor(partition *api.Descriptor, splits []*api.Split) [
 func newResumedDescriptor(partition *api.Descriptor, resumptionCount, voterID uint64) *api.Descriptor {
 	resumed := proto.CloneOf(partition)
 	resumed.Generation = resumptionCount * api.GenerationsPerResumption
-	resumed.Voters, resumed.Demoted = []uint64{voterID}, nil
+	resumed.Voters, resumed.Demoted, resumed.Incoming = []uint64{voterID}, nil, 0
 	resumed.Learners = slices.DeleteFunc(partition.ListReplicas(), func(id uint64) bool { return id == voterID })
 	slices.Sort(resumed.Learners)
 	return resumed

@@ -49,6 +49,8 @@ type clusterConfig struct {
 	bulkLinkBytesPerSecond int
 	// formatVersion, if not 0, is the nodes' highest format version, and so the active one.
 	formatVersion uint32
+	// zones holds the zones that nodes have, by node ID.
+	zones map[uint64]string
 }
 
 // cluster holds the nodes and clients of one run.
@@ -147,7 +149,7 @@ func (c *cluster) startEmptyFounders(config clusterConfig) {
 	c.network.latency, c.replicaCount = config.networkLatency, min(config.nodeCount, api.ReplicaCount)
 	var nodes []*api.NodeInfo
 	for id := range uint64(config.nodeCount) {
-		nodes = append(nodes, &api.NodeInfo{Id: id + 1, Address: formatAddress(id + 1)})
+		nodes = append(nodes, &api.NodeInfo{Id: id + 1, Address: formatAddress(id + 1), Zone: config.zones[id+1]})
 	}
 	var splitKeys [][]byte
 	for _, key := range config.splitKeys {

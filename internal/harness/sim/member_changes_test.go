@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -80,4 +81,21 @@ func TestPartitionSurvivesLeaderFailureAtEndOfMove(t *testing.T) {
 			s.requireValue(s.store, []byte("b"), "before the move")
 		})
 	}
+}
+
+func TestOperatorResumesPartitionWhoseFollowersMissedCommitOfRemoval(t *testing.T) {
+	config := newScriptConfig()
+	config.nodeCount = 4
+	runScript(t, config, func(s *script) {
+		omission := s.omitChangeTerms()
+		s.stopLeaderAtEndOfMove()
+		s.sleepFor(settleDuration)
+		detail := s.getReplicaStatus(1, 2).GetDetail()
+		s.require(strings.Contains(detail, "partition recover --lost-nodes 1"), "the detail is %q, expected it to name the command", detail)
+		s.require(!s.recoverPartitions(1).HasLoss(), "the plan has a loss, expected none")
+		s.requireValue(s.store, []byte("b"), "before the move")
+		s.network.removeFilter(omission)
+		s.sleepFor(settleDuration)
+		s.getMachine(1).restartFrom(newDiskImage())
+	})
 }

@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// Nodes 1 and 4 lose their links once the move has logged entryCount changes of members, counted
+// over all replicas. The other zones must serve at once, and after the demotions also restart.
+func TestPartitionSurvivesZoneLossAtEachStepOfMove(t *testing.T) {
+	const maxEntryCount = 14
+	config := newScriptConfig()
+	config.zones = map[uint64]string{1: "east", 2: "west", 3: "north"}
+	for _, leaderID := range []uint64{1, 2} {
+		for entryCount := 3; entryCount <= maxEntryCount; entryCount++ {
+			t.Run(fmt.Sprintf("leader %d, entry %d", leaderID, entryCount), func(t *testing.T) {
+				runScriptSeeds(t, config, 1, func(s *script) {
+					_, err := s.joinMachine(s.newContext(), s.admin, "east")
+					s.requireSuccess("join", err)
+					s.sleepFor(time.Second)
+					s.transferLeader(1, leaderID)
+					s.putValue([]byte("b"), "before the move")
+					isLost := func() bool { return s.stepCounts[stepConfigurationEntry] >= uint64(entryCount) }
+					cut := s.network.addFilter(false, func(p *packet) bool { return isLost() && slices.ContainsFunc([]uint64{1, 4}, p.involvesEndpoint) })
+					_, err = s.admin.MoveReplica(s.newContext(), 1, 1, 4)
+					s.requireSuccess("move", err)
+					s.sleepFor(2 * time.Second)
+					s.require(isLost(), "the move has logged %d entries, expected %d", s.stepCounts[stepConfigurationEntry], entryCount)
+					s.requireWritable(firstKey)
+					s.sleepFor(settleDuration)
+					s.getMachine(2).crashProcess(crashPowerLoss)
+					s.getMachine(2).startProcess()
+					s.requireWritable(firstKey)
+					s.requireValue(s.store, []byte("b"), "before the move")
+					s.network.removeFilter(cut)
+				})
+			})
+		}
+	}
+}
+
+// runZoneSeed puts all nodes into one zone, so that moves have joint quorums beside old and empty disks.
+func runZoneSeed(seed uint64, trace io.Writer) result {
+	return runScenario(seed, trace, func(c *cluster) {
+		r := &randomRun{injector: &injector{cluster: c}, stressesMembership: true}
+		r.drawWorkload()
+		config := r.drawClusterConfig()
+		config.nodeCount, config.zones = max(config.nodeCount, 4), map[uint64]string{}
+		for id := range uint64(config.nodeCount) {
+			config.zones[id+1] = "east"
+		}
+		r.startNodes(config)
+		c.network.addFilter(false, func(p *packet) bool {
+			if message, _ := p.message.(*api.PeerMessage); message.GetRecoveryReply().GetPartition().IsJoint() {
+				c.counters["recovery_replies_with_joint_quorum"]++
+			}
+			return false
+		})
+		r.connectClients()
+		r.runWorkloadUnderFaults()
+		r.checkResults()
+	})
+}
+
+func TestZoneSeeds(t *testing.T) {
+	runSeeds(t, runZoneSeed, max(*seedCount/15, 1), []string{"recovery_replies_with_joint_quorum", "fault_wiped_disk", "fault_rolled_back_disk"})
+}
