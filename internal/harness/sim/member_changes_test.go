@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/handoffdb/handoffdb/api"
 )
 
@@ -53,19 +55,25 @@ func TestMissedSplitsNeedNoAnswerFromDeadVoter(t *testing.T) {
 	})
 }
 
-// stopLeaderAtEndOfMove moves a follower's replica of partition 1. Its leader, node 1, is killed
-// when only the source knows the commit index of its removal.
-func (s *script) stopLeaderAtEndOfMove() {
+// startFollowerMove moves a follower's replica of partition 1, which node 1 leads, and returns
+// the index that the removal of the source will have.
+func (s *script) startFollowerMove() (sourceID, removalIndex uint64) {
 	partition := s.locatePartition(1).Partition
 	sourceID, destinationID := partition.Voters[2], slices.DeleteFunc(s.listOtherNodes(0), partition.HasReplica)[0]
 	s.putValue([]byte("b"), "before the move")
 	// The move logs an addition, a promotion and the removal.
-	removalIndex := s.getReplicaStatus(1, 1).AppliedIndex + 3
+	removalIndex = s.getReplicaStatus(1, 1).AppliedIndex + 3
+	_, err := s.admin.MoveReplica(s.newContext(), 1, sourceID, destinationID)
+	s.requireSuccess("move", err)
+	return sourceID, removalIndex
+}
+
+// stopLeaderAtEndOfMove kills node 1 when only the source has the commit index of its removal.
+func (s *script) stopLeaderAtEndOfMove() {
+	sourceID, removalIndex := s.startFollowerMove()
 	cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
 		return p.to != sourceID && message.PartitionId == 1 && decodeRaftMessage(message).GetCommit() >= removalIndex
 	})
-	_, err := s.admin.MoveReplica(s.newContext(), 1, sourceID, destinationID)
-	s.requireSuccess("move", err)
 	s.waitForMetric("replicas_removed")
 	s.getMachine(1).crashProcess(crashKill)
 	s.network.removeFilter(cut)
@@ -97,5 +105,50 @@ func TestOperatorResumesPartitionWhoseFollowersMissedCommitOfRemoval(t *testing.
 		s.network.removeFilter(omission)
 		s.sleepFor(settleDuration)
 		s.getMachine(1).restartFrom(newDiskImage())
+	})
+}
+
+// A candidate wins with the vote of the source, which only then hears of its removal from node 1.
+func TestLeaderElectedByRemovedVoterServes(t *testing.T) {
+	config := newScriptConfig()
+	config.nodeCount, config.settings.DeadTimeout = 4, time.Hour
+	runScript(t, config, func(s *script) {
+		var sourceID, removalIndex uint64
+		isCommitted := false
+		isolation := s.network.addFilter(false, func(p *packet) bool {
+			message, _ := p.message.(*api.PeerMessage)
+			isCommitted = isCommitted || removalIndex != 0 && message.GetPartitionId() == 1 && decodeRaftMessage(message).GetCommit() >= removalIndex
+			return isCommitted && p.involvesEndpoint(1) && message.GetPartition() == nil
+		})
+		delay := s.network.addFilter(true, func(p *packet) bool { return isCommitted && p.from == 1 })
+		hasNewLeader := false
+		cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+			if !isCommitted || message.PartitionId != 1 || message.GetRaft() == nil {
+				return false
+			}
+			kind := decodeRaftMessage(message).GetType()
+			hasNewLeader = hasNewLeader || kind == raftpb.MsgApp
+			return p.to == sourceID && kind == raftpb.MsgApp || p.from == sourceID && kind == raftpb.MsgPreVote
+		})
+		sourceID, removalIndex = s.startFollowerMove()
+		s.sleepFor(3 * time.Second)
+		s.require(hasNewLeader, "partition 1 has no new leader")
+		s.network.removeFilter(delay)
+		s.waitForMetric("replicas_removed")
+		s.network.removeFilter(cut)
+		s.requireWritable(firstKey)
+		s.network.removeFilter(isolation)
+	})
+}
+
+// Expected to fail: node 1 must get a copy of the child.
+func TestKnownIssueChildBehindBlockedParentHasTwoCopies(t *testing.T) {
+	runScriptSeeds(t, newScriptConfig(), 1, func(s *script) {
+		s.putValue(firstKey, "before the split")
+		childID, cut := s.splitWithoutNode1()
+		s.sleepFor(livenessTimeout)
+		status := s.getReplicaStatus(childID, 1)
+		s.expectKnownIssue(status.GetAppliedIndex() == 0, status)
+		s.network.removeFilter(cut)
 	})
 }
