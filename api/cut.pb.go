@@ -34,7 +34,7 @@ const (
 	CutStep_CUT_STEP_PROBE CutStep = 5
 	// Delays a group's new commit and prepare records until the hold is released or times out.
 	CutStep_CUT_STEP_HOLD CutStep = 2
-	// Reads the clock of another participant, and its records of transaction_ids.
+	// Advances the clock of another participant to timestamp, and then reads it and the records of transaction_ids.
 	CutStep_CUT_STEP_READ_CLOCK CutStep = 3
 	// Ends a group's hold. Later records are above timestamp. 0 abandons the attempt.
 	CutStep_CUT_STEP_RELEASE CutStep = 4
@@ -429,7 +429,7 @@ func (x *CutPartition) GetRangeGeneration() uint64 {
 type CutWriter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransactionId []byte                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
-	// The list in the prepare record of partition_id.
+	// The list in the prepare record of partition_id. It is empty if that partition has the outcome.
 	Participants  []uint64 `protobuf:"varint,2,rep,packed,name=participants,proto3" json:"participants,omitempty"`
 	PartitionId   uint64   `protobuf:"varint,3,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -16,11 +16,11 @@ import (
 //  3. Hold: every group stops giving out timestamps, and reports its highest clock. The cut's
 //     instant is when the last one does.
 //  4. The other participants of prepared writers report their clocks, since those
-//     transactions may be acknowledged already.
+//     transactions may be acknowledged already. Those without the record log the highest clock.
 //  5. Release: every group confirms that it has held until now, and resumes above the highest clock.
 //  6. Confirm: every partition logs that clock, which proves that it has had no other leader.
 //
-// Commits wait only during steps 3 to 5, which send one message per loop and log nothing.
+// Commits wait only during steps 3 to 5, whose cost depends on the number of loops and prepared writers.
 //
 // Invariant: a commit that was acknowledged before that instant is at or below the cut, and one
 // that begins after it is above.
@@ -149,7 +149,7 @@ func listGroups(surveyed []*cutTarget) (groups []*cutTarget) {
 func (k *cutCoordinator) probeGroups(groups []*cutTarget) {
 	k.runRound(api.CutStep_CUT_STEP_PROBE, 0, groups, func(result roundResult) {
 		if result == roundAccepted {
-			k.readWriterClocks(groups, make(map[writerRecord]bool), 1, func(int64) { k.holdGroups(groups) })
+			k.newWriterSearch().readClocks(groups, func() { k.holdGroups(groups) })
 			return
 		}
 		for _, group := range groups {
@@ -165,49 +165,10 @@ func (k *cutCoordinator) probeGroups(groups []*cutTarget) {
 	})
 }
 
-// writerRecord names a transaction's prepare record on one partition.
-type writerRecord struct {
-	partitionID   uint64
-	transactionID string
-}
-
-// readWriterClocks calls next with the highest of clock, those of answered, and those of their writers'
-// participants. It follows the lists in all records, since only a split's parent may list its child.
-func (k *cutCoordinator) readWriterClocks(answered []*cutTarget, isRead map[writerRecord]bool, clock int64, next func(clock int64)) {
-	for _, target := range answered {
-		clock = max(clock, target.reply.Clock)
-		for _, writer := range target.reply.Writers {
-			isRead[writerRecord{writer.PartitionId, string(writer.TransactionId)}] = true
-		}
-	}
-	var unread []*cutTarget
-	unreadByID := make(map[uint64]*cutTarget)
-	for _, target := range answered {
-		for _, writer := range target.reply.Writers {
-			for _, partitionID := range writer.Participants {
-				record := writerRecord{partitionID, string(writer.TransactionId)}
-				if isRead[record] {
-					continue
-				}
-				if isRead[record] = true; unreadByID[partitionID] == nil {
-					unreadByID[partitionID] = &cutTarget{partitionID: partitionID}
-					unread = append(unread, unreadByID[partitionID])
-				}
-				unreadByID[partitionID].transactionIDs = append(unreadByID[partitionID].transactionIDs, writer.TransactionId)
-			}
-		}
-	}
-	if len(unread) == 0 {
-		next(clock)
-		return
-	}
-	k.requireRound(api.CutStep_CUT_STEP_READ_CLOCK, 0, unread, func() { k.readWriterClocks(unread, isRead, clock, next) })
-}
-
 func (k *cutCoordinator) holdGroups(groups []*cutTarget) {
 	k.held, k.holdStartTime = groups, k.Loop.Now()
 	k.requireRound(api.CutStep_CUT_STEP_HOLD, 0, groups, func() {
-		k.readWriterClocks(groups, make(map[writerRecord]bool), 1, func(timestamp int64) {
+		k.newWriterSearch().fixTimestamp(groups, func(timestamp int64) {
 			k.requireRound(api.CutStep_CUT_STEP_RELEASE, timestamp, groups, func() {
 				k.held, k.roundTimeoutCount = nil, 0
 				k.confirmGroups(groups, timestamp)

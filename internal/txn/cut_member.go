@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
 // This file has a partition's side of a cut; see cut.go.
@@ -45,7 +46,7 @@ func (m *Manager) handleCut(request *api.Cut, respond func(*api.CutReply)) {
 	case request.Step == api.CutStep_CUT_STEP_SURVEY && !m.isFrozen:
 		respond(m.answerSurvey(request))
 	case request.Step == api.CutStep_CUT_STEP_READ_CLOCK && !m.isFrozen:
-		m.replica.ConfirmLeadership(func() { respond(m.describeWriters(request.TransactionIds)) })
+		m.answerClockRead(request, respond)
 	case request.Step == api.CutStep_CUT_STEP_RELAY:
 		m.handleRelayPoll(request, respond)
 	default:
@@ -141,7 +142,20 @@ func (m *Manager) DelaysSwitch(startTime time.Duration) (isDelayed bool) {
 	return isDelayed
 }
 
-// describeWriters omits the transactions that are not prepared. The clock covers those that have committed.
+func (m *Manager) answerClockRead(request *api.Cut, respond func(*api.CutReply)) {
+	describe := func() { respond(m.describeWriters(request.TransactionIds)) }
+	switch {
+	case request.Timestamp <= m.partition.State.Clock:
+		m.replica.ConfirmLeadership(describe)
+	case request.Timestamp > m.getMaxTimestamp():
+		respond(&api.CutReply{})
+	default:
+		m.propose(&api.Command{Body: &api.Command_AdvanceClock{AdvanceClock: request.Timestamp}}, func(storage.Effects) { describe() })
+		m.replica.ExpediteProposals()
+	}
+}
+
+// describeWriters omits the transactions that may yet prepare. The clock covers those that have committed.
 func (m *Manager) describeWriters(ids [][]byte) *api.CutReply {
 	reply := &api.CutReply{Accepted: true, Clock: m.partition.State.Clock}
 	for _, id := range ids {
@@ -150,6 +164,8 @@ func (m *Manager) describeWriters(ids [][]byte) *api.CutReply {
 		}
 		if prepared := m.partition.GetPrepared(api.TransactionID(id)); prepared != nil {
 			reply.Writers = append(reply.Writers, &api.CutWriter{TransactionId: id, Participants: prepared.Record.Participants, PartitionId: m.id})
+		} else if m.getRecordedOutcome(api.TransactionID(id)) != nil {
+			reply.Writers = append(reply.Writers, &api.CutWriter{TransactionId: id, PartitionId: m.id})
 		}
 	}
 	return reply

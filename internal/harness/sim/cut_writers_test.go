@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/client"
+)
+
+// A payment prepares in the snapshot's range before the hold, and outside it only after a later commit.
+func TestCutExcludesPaymentThatPreparesOutsideItsRangeAfterTheCut(t *testing.T) {
+	runScript(t, newScriptConfig(), func(s *script) {
+		debitKey := []byte("g")
+		s.splitAtKey(debitKey)
+		s.transferLeader(3, 3)
+		s.getMachine(3).clockOffset = time.Hour
+		s.putValue(debitKey, "old")
+		s.getMachine(3).clockOffset = 0
+		cuts := s.network.addFilter(true, func(p *packet) bool {
+			message, _ := p.message.(*api.PeerMessage)
+			return message.GetCall().GetRequest().GetCut() != nil
+		})
+		prepares := s.network.addFilter(true, func(p *packet) bool {
+			request, _ := p.message.(*api.Request)
+			return request.GetPartitionId() == 2 && request.GetCommit() != nil
+		})
+		reader := s.control.connectClient(s.getClientConfig())
+		var snapshot *client.Snapshot
+		opening := s.control.startTask(func() (err error) {
+			snapshot, err = reader.OpenSnapshot(s.newContext(), nil, []byte("m"))
+			return err
+		})
+		s.sleepFor(100 * time.Millisecond)
+		payment := s.control.startTask(func() error {
+			return s.store.Apply(s.newContext(), client.Put(firstKey, []byte("new")), client.Put(secondKey, []byte("new")))
+		})
+		s.sleepFor(30 * time.Millisecond)
+		s.network.removeFilter(cuts)
+		s.requireSuccess("open a snapshot", s.waitForTask("OpenSnapshot", opening))
+		defer snapshot.Close()
+		s.putValue(debitKey, "new")
+		s.network.removeFilter(prepares)
+		s.requireSuccess("pay", s.waitForTask("the payment", payment))
+		s.requireValue(snapshot, debitKey, "old")
+		s.requireValue(snapshot, firstKey, "")
+	})
+}
