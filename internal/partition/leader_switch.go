@@ -56,6 +56,9 @@ func (l *leader) proposeHandoff(chunk *api.HandoffChunk) {
 	}
 	l.proposeEntry(&pb.Entry{Data: encoded}, proposal{})
 	l.trackChunk(chunk, l.getLastProposedIndex(), true)
+	if chunk.Seal && l.switcher.hasPurpose(purposeTransfer) {
+		l.keepSealedContexts()
+	}
 }
 
 func (l *leader) setCommitAnnouncements(isEnabled bool) {

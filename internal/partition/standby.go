@@ -11,6 +11,9 @@ func (r *replica) updateStandby(chunk *api.HandoffChunk) {
 	if r.leader != nil {
 		r.leader.updateSplitStandby(chunk)
 	}
+	if r.standby != nil && r.standby.HasPredecessor() {
+		return
+	}
 	if chunk.First {
 		if r.closeStandby(); chunk.TargetId == r.host.set.NodeID {
 			r.standby = txn.NewManager(&r.host.Resources, r.state)
@@ -19,6 +22,13 @@ func (r *replica) updateStandby(chunk *api.HandoffChunk) {
 	if r.standby != nil {
 		r.standby.ImportChunk(chunk.Contexts)
 	}
+}
+
+// keepSealedContexts lets this node serve again without an import if the target of its switch
+// does not take over. The first entry of the next term uses or closes the standby.
+func (l *leader) keepSealedContexts() {
+	l.closeStandby()
+	l.standby = l.manager.NewSuccessor()
 }
 
 func (r *replica) closeStandby() {

@@ -156,12 +156,16 @@ func newContext(id api.TransactionID, priority int64) *context {
 
 func (m *Manager) addContext(id api.TransactionID, priority int64) *context {
 	c := newContext(id, priority)
+	m.registerContext(c)
+	return c
+}
+
+func (m *Manager) registerContext(c *context) {
 	c.timeline.phaseStartTime = m.Loop.Now()
-	m.contextsByID[id] = c
+	m.contextsByID[c.ID] = c
 	m.contexts.Add(c)
 	m.busyManagers.Add(m)
 	m.recordChange(c)
-	return c
 }
 
 // openContext registers a context with the deadlines of header.

@@ -33,6 +33,9 @@ type handoffExport struct {
 	// endedIDs are copied transactions that the next chunk must remove.
 	endedIDs [][]byte
 	pacing   exportPacing
+	// predecessor holds the sealed export of this node's previous term, from NewSuccessor
+	// until the first ImportStep.
+	predecessor *sealedManager
 }
 
 // revokeCopy removes the copy of c, which has ended or has a record in the log.
@@ -216,6 +219,9 @@ func (m *Manager) ImportChunk(chunk []byte) {
 // ImportStep imports about Settings.BulkBytes of the chunks that follow those passed to
 // ImportChunk, and reports whether all of handoff is imported.
 func (m *Manager) ImportStep(handoff [][]byte) (isComplete bool) {
+	if m.HasPredecessor() {
+		m.reclaimContexts(len(handoff))
+	}
 	for byteCount := 0; m.importedCount < len(handoff) && byteCount < m.Settings.BulkBytes; {
 		byteCount += len(handoff[m.importedCount])
 		m.ImportChunk(handoff[m.importedCount])

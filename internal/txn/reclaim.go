@@ -1,0 +1,65 @@
+package txn
+
+import (
+	"time"
+
+	"github.com/handoffdb/handoffdb/internal/lock"
+)
+
+// sealedManager is a frozen Manager, with its state at the seal.
+type sealedManager struct {
+	*Manager
+	sealTime    time.Duration
+	copiedCount int
+}
+
+// NewSuccessor must directly follow Freeze. It returns a Manager for the case that this node
+// consumes that handoff itself. Its ImportStep then takes the contexts and their locks from m,
+// which must be closed by then, instead of building them again. Few switches need it, so only
+// that call initializes it.
+func (m *Manager) NewSuccessor() *Manager {
+	return &Manager{Resources: m.Resources, export: handoffExport{predecessor: &sealedManager{m, m.Loop.Now(), m.countCopiedContexts()}}}
+}
+
+// HasPredecessor reports whether m is a result of NewSuccessor, which takes no ImportChunk.
+func (m *Manager) HasPredecessor() bool { return m.export.predecessor != nil }
+
+// isCopied reports whether the exported chunks hold exactly the state of c.
+func (c *context) isCopied() bool { return !c.hasRecord() && c.copyState == copyCurrent }
+
+func (m *Manager) countCopiedContexts() (count int) {
+	for _, c := range m.contexts.Members() {
+		if c.isCopied() {
+			count++
+		}
+	}
+	return count
+}
+
+// reclaimContexts has the effect of importing all chunkCount chunks of the predecessor's handoff.
+// It does nothing if one of their contexts has changed since the seal.
+func (m *Manager) reclaimContexts(chunkCount int) {
+	previous := m.export.predecessor
+	*m = *NewManager(m.Resources, previous.partition)
+	if previous.export.chunkCount != chunkCount || previous.countCopiedContexts() != previous.copiedCount {
+		return
+	}
+	owners := make([]*lock.Owner[*context], previous.contexts.Len())
+	for index, c := range previous.contexts.Members() {
+		owners[index] = &c.Owner
+	}
+	m.locks, m.readOnlyCommits, m.importedCount = previous.locks.TakeLocks(owners), previous.readOnlyCommits, chunkCount
+	for _, c := range previous.contexts.Members() {
+		if !c.isCopied() {
+			// Start restores a prepared transaction from its record.
+			m.locks.ReleaseAll(&c.Owner)
+			continue
+		}
+		// These are the fields that importContext sets.
+		*c = context{
+			Owner: c.Owner, writes: c.writes, state: c.state, abortCause: c.abortCause, isIDListed: c.isIDListed, isInherited: true,
+			epoch: c.epoch, sequence: c.sequence, deadline: c.deadline, expiresWhenIdle: c.expiresWhenIdle, activityTime: c.activityTime - previous.sealTime,
+		}
+		m.registerContext(c)
+	}
+}
