@@ -11,7 +11,6 @@ var knownIssues = []knownIssue{
 	{name: "declined-payment-keeps-locks-in-network-partition", reason: `the declined payment still holds its lock`},
 	{name: "network-partition-blocks-scans-of-serving-partitions", reason: `all 16 partitions commit puts, but within 10 s`},
 
-	{name: "declined-switch-pauses-partition-for-whole-import", reason: `new transactions waited for more than 2 seconds`},
 	{name: "second-crash-during-catch-up-fails-payments", reason: `\d+ payments failed in attempt`, isIntermittent: true},
 	{name: "overload-leaves-outcomes-unknown", reason: `\d+ commits ended with an unknown outcome`, isIntermittent: true},
 	{name: "many-clients-collapse-goodput", reason: `BUG: the goodput is`, isIntermittent: true},
