@@ -76,6 +76,9 @@ func CreateCertificate(authorityDirectory string, role Role, hosts []string, opt
 	if err != nil {
 		return fmt.Errorf("load certificate authority from %s: %w", authorityDirectory, err)
 	}
+	if expiry := authority.Leaf.NotAfter; time.Now().After(expiry) {
+		return fmt.Errorf("certificate authority %s expired at %s, expected a valid one", authorityPath, expiry.Format(time.RFC3339))
+	}
 	trusted, err := mergeAuthorities(filepath.Join(options.Directory, authorityFile), authorityPath)
 	if err != nil {
 		return err

@@ -119,3 +119,12 @@ func TestApplicationCannotNameMetadataPartitionAsParticipant(t *testing.T) {
 		}
 	}
 }
+
+func TestExpiredAuthorityReplacesNoCertificate(t *testing.T) {
+	expired, directory, hosts := t.TempDir(), t.TempDir(), []string{"db1.test"}
+	require.NoError(t, CreateCertificate(createAuthority(t), RoleNode, hosts, Options{Directory: directory}))
+	require.NoError(t, CreateAuthority(Options{Directory: expired, Lifetime: time.Nanosecond}))
+	require.ErrorContains(t, CreateCertificate(expired, RoleNode, hosts, Options{Directory: directory, Overwrite: true}), "expired")
+	_, err := LoadNodeCredentials(directory, hosts[0])
+	require.NoError(t, err)
+}
