@@ -28,8 +28,8 @@ func (h *host) handleMessageWithoutReplica(fromNodeID uint64, message *api.PeerM
 		probe, log := body.RecoveryProbe, cmp.Or(h.emptyLogs[message.PartitionId], &raftLog{})
 		reply := &api.RecoveryReply{
 			Nonce: probe.Nonce, RecoveryCount: &probe.RecoveryCount, Partition: partition, Term: log.term, Progress: log.progress,
-			CheckedRecoveryCount: probe.ExpectedProgress.GetRecoveryCount(),
-			HeldIndex:            log.progress.findEntry(fromNodeID).GetHeldIndex(), Marked: new(h.needsMark(partition) || log.isOlderThan(probe.ExpectedProgress)),
+			CheckedRecoveryCount: probe.ExpectedProgress.GetRecoveryCount(), IsRecovering: true,
+			HeldIndex: log.progress.findEntry(fromNodeID).GetHeldIndex(), Marked: new(h.needsMark(partition) || log.isOlderThan(probe.ExpectedProgress)),
 		}
 		h.sendToPeer(fromNodeID, env.ClassData, &api.PeerMessage{PartitionId: message.PartitionId, Body: &api.PeerMessage_RecoveryReply{RecoveryReply: reply}})
 	case *api.PeerMessage_Partition:

@@ -47,6 +47,8 @@ type recovery struct {
 	tickCount   int
 	// probeTime is when the last probe was sent.
 	probeTime time.Duration
+	// evidenceStartTime is when awaitEvidence began to wait, or 0.
+	evidenceStartTime time.Duration
 }
 
 func (r *replica) startRecovery() {
@@ -74,7 +76,7 @@ func (r *replica) describeLog() *api.RecoveryReply {
 	return &api.RecoveryReply{
 		SenderNonce: r.recovery.nonce, Term: r.log.term, Last: r.log.getLastPosition(), CommitIndex: min(r.log.commit, r.log.getLastIndex()),
 		Partition: r.descriptor, Pending: r.listPendingDescriptors(), Marked: new(r.isMarked()), IsVoter: r.isVoter(),
-		LaggingVoters: r.lagging.nodeIDs,
+		LaggingVoters: r.lagging.nodeIDs, IsRecovering: r.raft == nil,
 	}
 }
 
@@ -119,6 +121,9 @@ func (r *replica) describeRecovery() string {
 		return fmt.Sprintf("waiting for nodes that advertise the --join addresses %v to confirm that the disk is current", unknownAddresses)
 	}
 	unanswered := r.listUnansweredVoters()
+	if len(unanswered) == 0 {
+		return "confirming that the disk is current"
+	}
 	return fmt.Sprintf("waiting for nodes %v to confirm that the disk is current%s", unanswered, r.describeRemedy(unanswered))
 }
 
@@ -206,6 +211,9 @@ func (r *replica) advanceRecovery() (unanswered []uint64) {
 		return nil
 	}
 	if !r.recovery.hasCount {
+		if learnerIDs, isWaiting := r.awaitEvidence(); isWaiting {
+			return learnerIDs
+		}
 		if r.dropRefutedReplies() {
 			return r.listUnansweredVoters()
 		}
@@ -287,7 +295,7 @@ func (r *replica) handleRecoveryProbe(fromNodeID uint64, probe *api.RecoveryProb
 	}
 	reply := r.describeLog()
 	reply.Nonce, reply.Partition, reply.HeldIndex = probe.Nonce, r.getNewestDescriptor(), r.log.progress.findEntry(fromNodeID).GetHeldIndex()
-	reply.Progress, reply.RecoveryCount, reply.IsRecovering = r.log.progress, &probe.RecoveryCount, r.raft == nil
+	reply.Progress, reply.RecoveryCount = r.log.progress, &probe.RecoveryCount
 	reply.CheckedRecoveryCount = max(probe.ExpectedProgress.GetRecoveryCount(), r.log.recoveryCount)
 	r.callAfterSync(func() {
 		r.send(fromNodeID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_RecoveryReply{RecoveryReply: reply}})
