@@ -47,6 +47,7 @@ type Command struct {
 	//	*Command_KeptOutcomes
 	//	*Command_Cut
 	//	*Command_PinTimers
+	//	*Command_HistoryNonce
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -251,6 +252,15 @@ func (x *Command) GetPinTimers() *PinTimers {
 	return nil
 }
 
+func (x *Command) GetHistoryNonce() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*Command_HistoryNonce); ok {
+			return x.HistoryNonce
+		}
+	}
+	return 0
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -338,6 +348,11 @@ type Command_PinTimers struct {
 	PinTimers *PinTimers `protobuf:"bytes,55,opt,name=pin_timers,json=pinTimers,proto3,oneof"`
 }
 
+type Command_HistoryNonce struct {
+	// Adds a HistoryPoint with this nonce. Needs format version 3.
+	HistoryNonce uint64 `protobuf:"fixed64,70,opt,name=history_nonce,json=historyNonce,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_Prepare) isCommand_Body() {}
@@ -373,6 +388,8 @@ func (*Command_KeptOutcomes) isCommand_Body() {}
 func (*Command_Cut) isCommand_Body() {}
 
 func (*Command_PinTimers) isCommand_Body() {}
+
+func (*Command_HistoryNonce) isCommand_Body() {}
 
 type Lock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1343,7 +1360,9 @@ type PartitionState struct {
 	// An operator has accepted that records of IDs with an earlier start time are lost.
 	LostBefore int64 `protobuf:"varint,30,opt,name=lost_before,json=lostBefore,proto3" json:"lost_before,omitempty"`
 	// Absent until a restore reaches the partition. A split copies it to the child.
-	Restore       *RestoreState `protobuf:"bytes,20,opt,name=restore,proto3" json:"restore,omitempty"`
+	Restore *RestoreState `protobuf:"bytes,20,opt,name=restore,proto3" json:"restore,omitempty"`
+	// The latest ones, in log order. A child of a split starts without any.
+	HistoryPoints []*HistoryPoint `protobuf:"bytes,70,rep,name=history_points,json=historyPoints,proto3" json:"history_points,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1490,6 +1509,76 @@ func (x *PartitionState) GetRestore() *RestoreState {
 	return nil
 }
 
+func (x *PartitionState) GetHistoryPoints() []*HistoryPoint {
+	if x != nil {
+		return x.HistoryPoints
+	}
+	return nil
+}
+
+// An entry that a leader logs after a restart of the voters. Logs that continue from
+// the same old disks have different ones, even if their terms are equal.
+type HistoryPoint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// Also the term of the entry before it.
+	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Nonce         uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryPoint) Reset() {
+	*x = HistoryPoint{}
+	mi := &file_log_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryPoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryPoint) ProtoMessage() {}
+
+func (x *HistoryPoint) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryPoint.ProtoReflect.Descriptor instead.
+func (*HistoryPoint) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *HistoryPoint) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *HistoryPoint) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *HistoryPoint) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
 type LogEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -1502,7 +1591,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1603,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1616,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16}
+	return file_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -1573,13 +1662,15 @@ type LogRecord struct {
 	Progress []*ReplicaProgress `protobuf:"bytes,11,rep,name=progress,proto3" json:"progress,omitempty"`
 	// The count of the replica's last recovery.
 	RecoveryCount *uint64 `protobuf:"varint,12,opt,name=recovery_count,json=recoveryCount,proto3,oneof" json:"recovery_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The newest generation known when the replicas were found to have diverged, or 0.
+	DivergedGeneration uint64 `protobuf:"varint,70,opt,name=diverged_generation,json=divergedGeneration,proto3" json:"diverged_generation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1682,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1695,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{17}
+	return file_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LogRecord) GetPartitionId() uint64 {
@@ -1691,6 +1782,13 @@ func (x *LogRecord) GetRecoveryCount() uint64 {
 	return 0
 }
 
+func (x *LogRecord) GetDivergedGeneration() uint64 {
+	if x != nil {
+		return x.DivergedGeneration
+	}
+	return 0
+}
+
 // The payload of one record of the write-ahead log.
 type LogBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1703,7 +1801,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1813,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1826,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{18}
+	return file_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LogBatch) GetRecords() []*LogRecord {
@@ -1749,7 +1847,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tcut.proto\x1a\rrestore.proto\"\x9b\a\n" +
+	"\tlog.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tcut.proto\x1a\rrestore.proto\"\xc2\a\n" +
 	"\aCommand\x126\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\x06commit\x128\n" +
 	"\aprepare\x18\x02 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\aprepare\x12+\n" +
@@ -1770,7 +1868,8 @@ const file_log_proto_rawDesc = "" +
 	"\rkept_outcomes\x18\x1f \x01(\v2\x17.handoffdb.KeptOutcomesH\x00R\fkeptOutcomes\x12(\n" +
 	"\x03cut\x18( \x01(\v2\x14.handoffdb.CutRecordH\x00R\x03cut\x125\n" +
 	"\n" +
-	"pin_timers\x187 \x01(\v2\x14.handoffdb.PinTimersH\x00R\tpinTimersB\x06\n" +
+	"pin_timers\x187 \x01(\v2\x14.handoffdb.PinTimersH\x00R\tpinTimers\x12%\n" +
+	"\rhistory_nonce\x18F \x01(\x06H\x00R\fhistoryNonceB\x06\n" +
 	"\x04body\"Y\n" +
 	"\x04Lock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
@@ -1843,7 +1942,7 @@ const file_log_proto_rawDesc = "" +
 	"\fremaining_ms\x18\n" +
 	" \x01(\rR\vremainingMs\"/\n" +
 	"\tPinTimers\x12\"\n" +
-	"\x04pins\x18\x01 \x03(\v2\x0e.handoffdb.PinR\x04pins\"\x94\x05\n" +
+	"\x04pins\x18\x01 \x03(\v2\x0e.handoffdb.PinR\x04pins\"\xd4\x05\n" +
 	"\x0ePartitionState\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
@@ -1863,11 +1962,16 @@ const file_log_proto_rawDesc = "" +
 	"\x05marks\x18\x0f \x03(\v2\x18.handoffdb.RetentionMarkR\x05marks\x12\x1f\n" +
 	"\vlost_before\x18\x1e \x01(\x03R\n" +
 	"lostBefore\x121\n" +
-	"\arestore\x18\x14 \x01(\v2\x17.handoffdb.RestoreStateR\arestore\"X\n" +
+	"\arestore\x18\x14 \x01(\v2\x17.handoffdb.RestoreStateR\arestore\x12>\n" +
+	"\x0ehistory_points\x18F \x03(\v2\x17.handoffdb.HistoryPointR\rhistoryPoints\"N\n" +
+	"\fHistoryPoint\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"X\n" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\rconfiguration\x18\x02 \x01(\bR\rconfiguration\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xba\x03\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xeb\x03\n" +
 	"\tLogRecord\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1882,7 +1986,8 @@ const file_log_proto_rawDesc = "" +
 	"\x06marked\x18\n" +
 	" \x01(\bR\x06marked\x126\n" +
 	"\bprogress\x18\v \x03(\v2\x1a.handoffdb.ReplicaProgressR\bprogress\x12*\n" +
-	"\x0erecovery_count\x18\f \x01(\x04H\x00R\rrecoveryCount\x88\x01\x01B\x11\n" +
+	"\x0erecovery_count\x18\f \x01(\x04H\x00R\rrecoveryCount\x88\x01\x01\x12/\n" +
+	"\x13diverged_generation\x18F \x01(\x04R\x12divergedGenerationB\x11\n" +
 	"\x0f_recovery_count\"h\n" +
 	"\bLogBatch\x12.\n" +
 	"\arecords\x18\x01 \x03(\v2\x14.handoffdb.LogRecordR\arecords\x12\x1f\n" +
@@ -1901,7 +2006,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_log_proto_goTypes = []any{
 	(*Command)(nil),             // 0: handoffdb.Command
 	(*Lock)(nil),                // 1: handoffdb.Lock
@@ -1919,63 +2024,65 @@ var file_log_proto_goTypes = []any{
 	(*SnapshotPin)(nil),         // 13: handoffdb.SnapshotPin
 	(*PinTimers)(nil),           // 14: handoffdb.PinTimers
 	(*PartitionState)(nil),      // 15: handoffdb.PartitionState
-	(*LogEntry)(nil),            // 16: handoffdb.LogEntry
-	(*LogRecord)(nil),           // 17: handoffdb.LogRecord
-	(*LogBatch)(nil),            // 18: handoffdb.LogBatch
-	(*Finish)(nil),              // 19: handoffdb.Finish
-	(*Split)(nil),               // 20: handoffdb.Split
-	(*Pin)(nil),                 // 21: handoffdb.Pin
-	(*Unpin)(nil),               // 22: handoffdb.Unpin
-	(*RestoreState)(nil),        // 23: handoffdb.RestoreState
-	(*CutRecord)(nil),           // 24: handoffdb.CutRecord
-	(*Mutation)(nil),            // 25: handoffdb.Mutation
-	(*TransactionHeader)(nil),   // 26: handoffdb.TransactionHeader
-	(AbortCause)(0),             // 27: handoffdb.AbortCause
-	(*Value)(nil),               // 28: handoffdb.Value
-	(*Descriptor)(nil),          // 29: handoffdb.Descriptor
-	(*ReplicaProgress)(nil),     // 30: handoffdb.ReplicaProgress
+	(*HistoryPoint)(nil),        // 16: handoffdb.HistoryPoint
+	(*LogEntry)(nil),            // 17: handoffdb.LogEntry
+	(*LogRecord)(nil),           // 18: handoffdb.LogRecord
+	(*LogBatch)(nil),            // 19: handoffdb.LogBatch
+	(*Finish)(nil),              // 20: handoffdb.Finish
+	(*Split)(nil),               // 21: handoffdb.Split
+	(*Pin)(nil),                 // 22: handoffdb.Pin
+	(*Unpin)(nil),               // 23: handoffdb.Unpin
+	(*RestoreState)(nil),        // 24: handoffdb.RestoreState
+	(*CutRecord)(nil),           // 25: handoffdb.CutRecord
+	(*Mutation)(nil),            // 26: handoffdb.Mutation
+	(*TransactionHeader)(nil),   // 27: handoffdb.TransactionHeader
+	(AbortCause)(0),             // 28: handoffdb.AbortCause
+	(*Value)(nil),               // 29: handoffdb.Value
+	(*Descriptor)(nil),          // 30: handoffdb.Descriptor
+	(*ReplicaProgress)(nil),     // 31: handoffdb.ReplicaProgress
 }
 var file_log_proto_depIdxs = []int32{
 	2,  // 0: handoffdb.Command.commit:type_name -> handoffdb.TransactionRecord
 	2,  // 1: handoffdb.Command.prepare:type_name -> handoffdb.TransactionRecord
-	19, // 2: handoffdb.Command.finish:type_name -> handoffdb.Finish
+	20, // 2: handoffdb.Command.finish:type_name -> handoffdb.Finish
 	2,  // 3: handoffdb.Command.spill:type_name -> handoffdb.TransactionRecord
 	7,  // 4: handoffdb.Command.handoff:type_name -> handoffdb.HandoffChunk
-	20, // 5: handoffdb.Command.split:type_name -> handoffdb.Split
-	21, // 6: handoffdb.Command.pin:type_name -> handoffdb.Pin
-	22, // 7: handoffdb.Command.unpin:type_name -> handoffdb.Unpin
+	21, // 5: handoffdb.Command.split:type_name -> handoffdb.Split
+	22, // 6: handoffdb.Command.pin:type_name -> handoffdb.Pin
+	23, // 7: handoffdb.Command.unpin:type_name -> handoffdb.Unpin
 	8,  // 8: handoffdb.Command.retention_tick:type_name -> handoffdb.RetentionTick
-	23, // 9: handoffdb.Command.restore_state:type_name -> handoffdb.RestoreState
+	24, // 9: handoffdb.Command.restore_state:type_name -> handoffdb.RestoreState
 	2,  // 10: handoffdb.Command.restore_rows:type_name -> handoffdb.TransactionRecord
 	9,  // 11: handoffdb.Command.kept_outcomes:type_name -> handoffdb.KeptOutcomes
-	24, // 12: handoffdb.Command.cut:type_name -> handoffdb.CutRecord
+	25, // 12: handoffdb.Command.cut:type_name -> handoffdb.CutRecord
 	14, // 13: handoffdb.Command.pin_timers:type_name -> handoffdb.PinTimers
-	25, // 14: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
+	26, // 14: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
 	1,  // 15: handoffdb.TransactionRecord.locks:type_name -> handoffdb.Lock
-	26, // 16: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
-	25, // 17: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
+	27, // 16: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
+	26, // 17: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
 	1,  // 18: handoffdb.TransactionContext.locks:type_name -> handoffdb.Lock
-	27, // 19: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
+	28, // 19: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
 	3,  // 20: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
 	6,  // 21: handoffdb.TransactionContexts.timers:type_name -> handoffdb.ContextTimers
 	5,  // 22: handoffdb.TransactionContexts.read_only_commits:type_name -> handoffdb.ReadOnlyCommit
-	19, // 23: handoffdb.KeptOutcomes.added:type_name -> handoffdb.Finish
-	28, // 24: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
-	21, // 25: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
-	21, // 26: handoffdb.PinTimers.pins:type_name -> handoffdb.Pin
-	29, // 27: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
+	20, // 23: handoffdb.KeptOutcomes.added:type_name -> handoffdb.Finish
+	29, // 24: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
+	22, // 25: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
+	22, // 26: handoffdb.PinTimers.pins:type_name -> handoffdb.Pin
+	30, // 27: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
 	11, // 28: handoffdb.PartitionState.owners:type_name -> handoffdb.ProvisionalOwner
 	13, // 29: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
 	10, // 30: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
-	23, // 31: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
-	16, // 32: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
-	30, // 33: handoffdb.LogRecord.progress:type_name -> handoffdb.ReplicaProgress
-	17, // 34: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	24, // 31: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
+	16, // 32: handoffdb.PartitionState.history_points:type_name -> handoffdb.HistoryPoint
+	17, // 33: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
+	31, // 34: handoffdb.LogRecord.progress:type_name -> handoffdb.ReplicaProgress
+	18, // 35: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -2006,16 +2113,17 @@ func file_log_proto_init() {
 		(*Command_KeptOutcomes)(nil),
 		(*Command_Cut)(nil),
 		(*Command_PinTimers)(nil),
+		(*Command_HistoryNonce)(nil),
 	}
-	file_log_proto_msgTypes[17].OneofWrappers = []any{}
 	file_log_proto_msgTypes[18].OneofWrappers = []any{}
+	file_log_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

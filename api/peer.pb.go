@@ -48,6 +48,7 @@ type PeerMessage struct {
 	//	*PeerMessage_ResumptionReply
 	//	*PeerMessage_DrainQuery
 	//	*PeerMessage_DrainReply
+	//	*PeerMessage_Padding
 	Body          isPeerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -268,6 +269,15 @@ func (x *PeerMessage) GetDrainReply() *DrainReply {
 	return nil
 }
 
+func (x *PeerMessage) GetPadding() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_Padding); ok {
+			return x.Padding
+		}
+	}
+	return nil
+}
+
 type isPeerMessage_Body interface {
 	isPeerMessage_Body()
 }
@@ -354,6 +364,11 @@ type PeerMessage_DrainReply struct {
 	DrainReply *DrainReply `protobuf:"bytes,51,opt,name=drain_reply,json=drainReply,proto3,oneof"`
 }
 
+type PeerMessage_Padding struct {
+	// Tests whether full-size packets arrive. The receiver discards it.
+	Padding []byte `protobuf:"bytes,70,opt,name=padding,proto3,oneof"`
+}
+
 func (*PeerMessage_Raft) isPeerMessage_Body() {}
 
 func (*PeerMessage_Ping) isPeerMessage_Body() {}
@@ -392,6 +407,8 @@ func (*PeerMessage_DrainQuery) isPeerMessage_Body() {}
 
 func (*PeerMessage_DrainReply) isPeerMessage_Body() {}
 
+func (*PeerMessage_Padding) isPeerMessage_Body() {}
+
 type RaftMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded Raft message, without its entries.
@@ -407,6 +424,7 @@ type RaftMessage struct {
 	LaggingVoters []uint64 `protobuf:"varint,11,rep,packed,name=lagging_voters,json=laggingVoters,proto3" json:"lagging_voters,omitempty"`
 	// From a leader: what it knows of each replica.
 	Progress []*ReplicaProgress `protobuf:"bytes,14,rep,name=progress,proto3" json:"progress,omitempty"`
+	History  *History           `protobuf:"bytes,70,opt,name=history,proto3" json:"history,omitempty"`
 	// In the response to a heartbeat. Builds without format version 3 omit it,
 	// and from that version on all omit an empty one.
 	Liveness      *LivenessReport `protobuf:"bytes,20,opt,name=liveness,proto3" json:"liveness,omitempty"`
@@ -482,6 +500,13 @@ func (x *RaftMessage) GetLaggingVoters() []uint64 {
 func (x *RaftMessage) GetProgress() []*ReplicaProgress {
 	if x != nil {
 		return x.Progress
+	}
+	return nil
+}
+
+func (x *RaftMessage) GetHistory() *History {
+	if x != nil {
+		return x.History
 	}
 	return nil
 }
@@ -1021,7 +1046,8 @@ type RecoveryProbe struct {
 	// What the sender knows of the receiver.
 	ExpectedProgress *ReplicaProgress `protobuf:"bytes,7,opt,name=expected_progress,json=expectedProgress,proto3" json:"expected_progress,omitempty"`
 	// LogRecord.recovery_count of the sender.
-	LoggedRecoveryCount *uint64 `protobuf:"varint,8,opt,name=logged_recovery_count,json=loggedRecoveryCount,proto3,oneof" json:"logged_recovery_count,omitempty"`
+	LoggedRecoveryCount *uint64  `protobuf:"varint,8,opt,name=logged_recovery_count,json=loggedRecoveryCount,proto3,oneof" json:"logged_recovery_count,omitempty"`
+	History             *History `protobuf:"bytes,70,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1110,6 +1136,13 @@ func (x *RecoveryProbe) GetLoggedRecoveryCount() uint64 {
 		return *x.LoggedRecoveryCount
 	}
 	return 0
+}
+
+func (x *RecoveryProbe) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
 }
 
 type SnapshotOffer struct {
@@ -1619,12 +1652,99 @@ func (x *DrainReply) GetPartitionIds() []uint64 {
 	return nil
 }
 
+// Summarizes the entries that a replica has applied. Builds without format version 3 omit it.
+type History struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Generation   uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	AppliedIndex uint64                 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	AppliedTerm  uint64                 `protobuf:"varint,3,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	// Of the last HistoryPoint, or 0.
+	PointIndex uint64 `protobuf:"varint,4,opt,name=point_index,json=pointIndex,proto3" json:"point_index,omitempty"`
+	PointNonce uint64 `protobuf:"fixed64,5,opt,name=point_nonce,json=pointNonce,proto3" json:"point_nonce,omitempty"`
+	// The replicas hold different commits. generation is then LogRecord.diverged_generation.
+	HasDiverged   bool `protobuf:"varint,6,opt,name=has_diverged,json=hasDiverged,proto3" json:"has_diverged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_peer_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *History) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *History) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *History) GetAppliedTerm() uint64 {
+	if x != nil {
+		return x.AppliedTerm
+	}
+	return 0
+}
+
+func (x *History) GetPointIndex() uint64 {
+	if x != nil {
+		return x.PointIndex
+	}
+	return 0
+}
+
+func (x *History) GetPointNonce() uint64 {
+	if x != nil {
+		return x.PointNonce
+	}
+	return 0
+}
+
+func (x *History) GetHasDiverged() bool {
+	if x != nil {
+		return x.HasDiverged
+	}
+	return false
+}
+
 var File_peer_proto protoreflect.FileDescriptor
 
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tlog.proto\"\x90\t\n" +
+	"peer.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tlog.proto\"\xac\t\n" +
 	"\vPeerMessage\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12,\n" +
 	"\x04raft\x18\x02 \x01(\v2\x16.handoffdb.RaftMessageH\x00R\x04raft\x12%\n" +
@@ -1649,8 +1769,9 @@ const file_peer_proto_rawDesc = "" +
 	"\vdrain_query\x182 \x01(\v2\x15.handoffdb.DrainQueryH\x00R\n" +
 	"drainQuery\x128\n" +
 	"\vdrain_reply\x183 \x01(\v2\x15.handoffdb.DrainReplyH\x00R\n" +
-	"drainReplyB\x06\n" +
-	"\x04body\"\xb1\x02\n" +
+	"drainReply\x12\x1a\n" +
+	"\apadding\x18F \x01(\fH\x00R\apaddingB\x06\n" +
+	"\x04body\"\xdf\x02\n" +
 	"\vRaftMessage\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\fR\amessage\x12%\n" +
 	"\x0eprogress_index\x18\x02 \x01(\x04R\rprogressIndex\x12-\n" +
@@ -1658,7 +1779,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x06marked\x18\n" +
 	" \x01(\bR\x06marked\x12%\n" +
 	"\x0elagging_voters\x18\v \x03(\x04R\rlaggingVoters\x126\n" +
-	"\bprogress\x18\x0e \x03(\v2\x1a.handoffdb.ReplicaProgressR\bprogress\x125\n" +
+	"\bprogress\x18\x0e \x03(\v2\x1a.handoffdb.ReplicaProgressR\bprogress\x12,\n" +
+	"\ahistory\x18F \x01(\v2\x12.handoffdb.HistoryR\ahistory\x125\n" +
 	"\bliveness\x18\x14 \x01(\v2\x19.handoffdb.LivenessReportR\blivenessJ\x04\b\x04\x10\x05\"P\n" +
 	"\x0eLivenessReport\x12#\n" +
 	"\runhealthy_ids\x18\x01 \x03(\x04R\funhealthyIds\x12\x19\n" +
@@ -1710,7 +1832,7 @@ const file_peer_proto_rawDesc = "" +
 	"\bTakeOver\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
-	"seal_index\x18\x02 \x01(\x04R\tsealIndex\"\xf6\x02\n" +
+	"seal_index\x18\x02 \x01(\x04R\tsealIndex\"\xa4\x03\n" +
 	"\rRecoveryProbe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12*\n" +
 	"\x04last\x18\x02 \x01(\v2\x16.handoffdb.LogPositionR\x04last\x12#\n" +
@@ -1719,7 +1841,8 @@ const file_peer_proto_rawDesc = "" +
 	"\rmarked_voters\x18\x05 \x03(\x04R\fmarkedVoters\x12%\n" +
 	"\x0erecovery_count\x18\x06 \x01(\x04R\rrecoveryCount\x12G\n" +
 	"\x11expected_progress\x18\a \x01(\v2\x1a.handoffdb.ReplicaProgressR\x10expectedProgress\x127\n" +
-	"\x15logged_recovery_count\x18\b \x01(\x04H\x00R\x13loggedRecoveryCount\x88\x01\x01B\x18\n" +
+	"\x15logged_recovery_count\x18\b \x01(\x04H\x00R\x13loggedRecoveryCount\x88\x01\x01\x12,\n" +
+	"\ahistory\x18F \x01(\v2\x12.handoffdb.HistoryR\ahistoryB\x18\n" +
 	"\x16_logged_recovery_count\"\x7f\n" +
 	"\rSnapshotOffer\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
@@ -1758,7 +1881,18 @@ const file_peer_proto_rawDesc = "" +
 	"DrainReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12#\n" +
-	"\rpartition_ids\x18\x03 \x03(\x04R\fpartitionIdsB$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
+	"\rpartition_ids\x18\x03 \x03(\x04R\fpartitionIds\"\xd6\x01\n" +
+	"\aHistory\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12#\n" +
+	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
+	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\x12\x1f\n" +
+	"\vpoint_index\x18\x04 \x01(\x04R\n" +
+	"pointIndex\x12\x1f\n" +
+	"\vpoint_nonce\x18\x05 \x01(\x06R\n" +
+	"pointNonce\x12!\n" +
+	"\fhas_diverged\x18\x06 \x01(\bR\vhasDivergedB$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -1772,7 +1906,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_peer_proto_goTypes = []any{
 	(*PeerMessage)(nil),     // 0: handoffdb.PeerMessage
 	(*RaftMessage)(nil),     // 1: handoffdb.RaftMessage
@@ -1791,29 +1925,30 @@ var file_peer_proto_goTypes = []any{
 	(*ResumptionReply)(nil), // 14: handoffdb.ResumptionReply
 	(*DrainQuery)(nil),      // 15: handoffdb.DrainQuery
 	(*DrainReply)(nil),      // 16: handoffdb.DrainReply
-	(*RecoveryReply)(nil),   // 17: handoffdb.RecoveryReply
-	(*Descriptor)(nil),      // 18: handoffdb.Descriptor
-	(*Response)(nil),        // 19: handoffdb.Response
-	(*LogEntry)(nil),        // 20: handoffdb.LogEntry
-	(*ReplicaProgress)(nil), // 21: handoffdb.ReplicaProgress
-	(DiskState)(0),          // 22: handoffdb.DiskState
-	(*NodeInfo)(nil),        // 23: handoffdb.NodeInfo
-	(*ClusterUpgrade)(nil),  // 24: handoffdb.ClusterUpgrade
-	(*LogPosition)(nil),     // 25: handoffdb.LogPosition
-	(*Row)(nil),             // 26: handoffdb.Row
-	(*Request)(nil),         // 27: handoffdb.Request
+	(*History)(nil),         // 17: handoffdb.History
+	(*RecoveryReply)(nil),   // 18: handoffdb.RecoveryReply
+	(*Descriptor)(nil),      // 19: handoffdb.Descriptor
+	(*Response)(nil),        // 20: handoffdb.Response
+	(*LogEntry)(nil),        // 21: handoffdb.LogEntry
+	(*ReplicaProgress)(nil), // 22: handoffdb.ReplicaProgress
+	(DiskState)(0),          // 23: handoffdb.DiskState
+	(*NodeInfo)(nil),        // 24: handoffdb.NodeInfo
+	(*ClusterUpgrade)(nil),  // 25: handoffdb.ClusterUpgrade
+	(*LogPosition)(nil),     // 26: handoffdb.LogPosition
+	(*Row)(nil),             // 27: handoffdb.Row
+	(*Request)(nil),         // 28: handoffdb.Request
 }
 var file_peer_proto_depIdxs = []int32{
 	1,  // 0: handoffdb.PeerMessage.raft:type_name -> handoffdb.RaftMessage
 	3,  // 1: handoffdb.PeerMessage.ping:type_name -> handoffdb.Ping
 	7,  // 2: handoffdb.PeerMessage.take_over:type_name -> handoffdb.TakeOver
 	8,  // 3: handoffdb.PeerMessage.recovery_probe:type_name -> handoffdb.RecoveryProbe
-	17, // 4: handoffdb.PeerMessage.recovery_reply:type_name -> handoffdb.RecoveryReply
-	18, // 5: handoffdb.PeerMessage.partition:type_name -> handoffdb.Descriptor
+	18, // 4: handoffdb.PeerMessage.recovery_reply:type_name -> handoffdb.RecoveryReply
+	19, // 5: handoffdb.PeerMessage.partition:type_name -> handoffdb.Descriptor
 	9,  // 6: handoffdb.PeerMessage.snapshot_offer:type_name -> handoffdb.SnapshotOffer
 	10, // 7: handoffdb.PeerMessage.snapshot_pull:type_name -> handoffdb.SnapshotPull
 	12, // 8: handoffdb.PeerMessage.call:type_name -> handoffdb.Call
-	19, // 9: handoffdb.PeerMessage.response:type_name -> handoffdb.Response
+	20, // 9: handoffdb.PeerMessage.response:type_name -> handoffdb.Response
 	4,  // 10: handoffdb.PeerMessage.directory_pull:type_name -> handoffdb.DirectoryPull
 	5,  // 11: handoffdb.PeerMessage.directory_update:type_name -> handoffdb.DirectoryUpdate
 	6,  // 12: handoffdb.PeerMessage.purge_report:type_name -> handoffdb.PurgeSummary
@@ -1822,25 +1957,27 @@ var file_peer_proto_depIdxs = []int32{
 	14, // 15: handoffdb.PeerMessage.resumption_reply:type_name -> handoffdb.ResumptionReply
 	15, // 16: handoffdb.PeerMessage.drain_query:type_name -> handoffdb.DrainQuery
 	16, // 17: handoffdb.PeerMessage.drain_reply:type_name -> handoffdb.DrainReply
-	20, // 18: handoffdb.RaftMessage.entries:type_name -> handoffdb.LogEntry
-	21, // 19: handoffdb.RaftMessage.progress:type_name -> handoffdb.ReplicaProgress
-	2,  // 20: handoffdb.RaftMessage.liveness:type_name -> handoffdb.LivenessReport
-	22, // 21: handoffdb.Ping.disk_state:type_name -> handoffdb.DiskState
-	18, // 22: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
-	23, // 23: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
-	24, // 24: handoffdb.DirectoryUpdate.upgrade:type_name -> handoffdb.ClusterUpgrade
-	25, // 25: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
-	21, // 26: handoffdb.RecoveryProbe.expected_progress:type_name -> handoffdb.ReplicaProgress
-	18, // 27: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
-	26, // 28: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
-	27, // 29: handoffdb.Call.request:type_name -> handoffdb.Request
-	18, // 30: handoffdb.ResumptionQuery.partition:type_name -> handoffdb.Descriptor
-	17, // 31: handoffdb.ResumptionReply.log:type_name -> handoffdb.RecoveryReply
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	21, // 18: handoffdb.RaftMessage.entries:type_name -> handoffdb.LogEntry
+	22, // 19: handoffdb.RaftMessage.progress:type_name -> handoffdb.ReplicaProgress
+	17, // 20: handoffdb.RaftMessage.history:type_name -> handoffdb.History
+	2,  // 21: handoffdb.RaftMessage.liveness:type_name -> handoffdb.LivenessReport
+	23, // 22: handoffdb.Ping.disk_state:type_name -> handoffdb.DiskState
+	19, // 23: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
+	24, // 24: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
+	25, // 25: handoffdb.DirectoryUpdate.upgrade:type_name -> handoffdb.ClusterUpgrade
+	26, // 26: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
+	22, // 27: handoffdb.RecoveryProbe.expected_progress:type_name -> handoffdb.ReplicaProgress
+	17, // 28: handoffdb.RecoveryProbe.history:type_name -> handoffdb.History
+	19, // 29: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
+	27, // 30: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
+	28, // 31: handoffdb.Call.request:type_name -> handoffdb.Request
+	19, // 32: handoffdb.ResumptionQuery.partition:type_name -> handoffdb.Descriptor
+	18, // 33: handoffdb.ResumptionReply.log:type_name -> handoffdb.RecoveryReply
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1871,6 +2008,7 @@ func file_peer_proto_init() {
 		(*PeerMessage_ResumptionReply)(nil),
 		(*PeerMessage_DrainQuery)(nil),
 		(*PeerMessage_DrainReply)(nil),
+		(*PeerMessage_Padding)(nil),
 	}
 	file_peer_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
@@ -1879,7 +2017,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -176,6 +176,7 @@ func (h *host) handlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
 		r.handleRecoveryReply(fromNodeID, body.RecoveryReply)
 	case *api.PeerMessage_Partition:
 		r.removeIfExcluded(body.Partition)
+		h.activateReplica(r)
 		r.scheduleElection()
 	case *api.PeerMessage_SnapshotOffer:
 		r.handleSnapshotOffer(fromNodeID, body.SnapshotOffer)

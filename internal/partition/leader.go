@@ -105,6 +105,7 @@ func (l *leader) takeOver(handoff [][]byte) {
 	if l.recordTakeover(handoff != nil); handoff == nil {
 		l.closeStandby()
 	}
+	l.proposeHistoryPoint()
 	l.startManager(handoff)
 }
 
@@ -380,6 +381,7 @@ func (l *leader) tick() (isBusy bool) {
 		isBusy = true
 	}
 	if l.isServing() {
+		l.checkNewestDescriptor()
 		isManagerBusy, isMembershipBusy := l.manager.Tick(), l.reconcileMembership()
 		isBusy = l.switcher.switchIfDraining() || isManagerBusy || isMembershipBusy || isBusy
 	}

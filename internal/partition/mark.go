@@ -34,6 +34,9 @@ type markState struct {
 	// reportedVoters are the lost voters that another replica's recovery has reported.
 	reportedVoters []uint64
 	reportDeadline time.Duration
+	// comparedLeader is the last one whose api.History was checked. omitsHistory is set if its last message had none.
+	comparedLeader termLeader
+	omitsHistory   bool
 }
 
 func (r *replica) isMarked() bool { return r.log.isMarked || r.mark.isClearing }
@@ -113,6 +116,9 @@ func (r *replica) describeLoss() string {
 	voterIDs := r.listLostVoters()
 	if voterIDs == nil {
 		return ""
+	}
+	if r.hasDiverged() {
+		return fmt.Sprintf("some of nodes %v have lost their data and served from old disks, so the replicas hold different commits: run \"handoffdb partition recover\"", voterIDs)
 	}
 	return fmt.Sprintf("nodes %v have lost their data, so acknowledged commits may be missing: put their disks back, or run \"handoffdb partition recover\"", voterIDs)
 }

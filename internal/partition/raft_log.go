@@ -23,6 +23,8 @@ type raftLog struct {
 	progress progressTable
 	// recoveryCount is that of the replica's last recovery.
 	recoveryCount uint64
+	// divergedGeneration is as in api.LogRecord.
+	divergedGeneration uint64
 	// replayedReplicatedIndex is the replica's replicatedIndex before its restart.
 	replayedReplicatedIndex uint64
 	// wasEmpty is set if a replica without state wrote the last replayed record.
@@ -111,6 +113,7 @@ func (l *raftLog) findIndexForSize(byteCount int) uint64 {
 // makeRecord returns the disk record of the hard state and entries.
 func (l *raftLog) makeRecord(partitionID uint64, entries []*pb.Entry) *api.LogRecord {
 	record := &api.LogRecord{PartitionId: partitionID, Term: l.term, Vote: l.vote, Commit: l.commit, Marked: l.isMarked, Progress: l.progress, RecoveryCount: &l.recoveryCount}
+	record.DivergedGeneration = l.divergedGeneration
 	if len(entries) > 0 {
 		record.FirstIndex, record.Entries = entries[0].GetIndex(), encodeEntries(entries)
 		record.PreviousTerm = l.getTerm(record.FirstIndex - 1)
@@ -159,7 +162,7 @@ func decodeEntries(firstIndex uint64, encoded []*api.LogEntry) []*pb.Entry {
 // replay applies a disk record.
 func (l *raftLog) replay(record *api.LogRecord) {
 	l.term, l.vote, l.isMarked = record.Term, record.Vote, record.Marked
-	l.progress, l.recoveryCount = record.Progress, record.GetRecoveryCount()
+	l.progress, l.recoveryCount, l.divergedGeneration = record.Progress, record.GetRecoveryCount(), record.DivergedGeneration
 	// In the log of an earlier release, an empty replica may follow one whose removal is not
 	// durable. That one needs its commit index to reach its splits.
 	if l.wasEmpty = record.Commit == 0; !l.wasEmpty {

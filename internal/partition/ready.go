@@ -30,7 +30,7 @@ func (r *replica) step(message *pb.Message) {
 
 func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *api.RaftMessage) {
 	message, err := decodeRaftMessage(envelope.Message)
-	if r.isPaused() || err != nil {
+	if r.isPaused() || err != nil || !r.checkRaftHistory(fromNodeID, message, envelope.History) {
 		return
 	}
 	r.observeRaftSender(fromNodeID, envelope.Marked)
@@ -158,6 +158,9 @@ func (r *replica) handleRoleChange(isNewTerm bool) {
 	if r.role == raft.StateLeader && r.leader == nil {
 		r.leader = newLeader(r)
 	}
+	if r.leaderID != 0 && r.leader == nil {
+		r.recovery.needsHistoryPoint = false
+	}
 	r.host.set.Directory.SetLeader(r.id, r.leaderID, r.log.term)
 	r.updateCounted()
 	r.restartElectionTimer(isNewTerm)
@@ -193,7 +196,14 @@ func (r *replica) deliverResponses(responses []*pb.Message) {
 }
 
 func (r *replica) sendRaftMessage(message *pb.Message) {
+	// Only the history point shows whether a learner's answer is about the same log.
+	if r.leader != nil && r.recovery.needsHistoryPoint && !r.descriptor.HasVoter(message.GetTo()) {
+		return
+	}
 	envelope := &api.RaftMessage{ProgressIndex: r.getAppliedIndex(), Marked: r.isMarked()}
+	if r.needsHistory(message) {
+		envelope.History = r.describeHistory()
+	}
 	if message.GetType() == pb.MsgApp || message.GetType() == pb.MsgHeartbeat {
 		envelope.ProgressIndex, envelope.Entries, message.Entries = r.replicatedIndex, encodeEntries(message.Entries), nil
 		envelope.LaggingVoters, envelope.Progress = r.lagging.nodeIDs, r.log.progress

@@ -49,6 +49,9 @@ type recovery struct {
 	probeTime time.Duration
 	// evidenceStartTime is when awaitEvidence began to wait, or 0.
 	evidenceStartTime time.Duration
+	// needsHistoryPoint is set from the end of the recovery until the replica has followed
+	// a leader, or has committed an api.HistoryPoint as the leader.
+	needsHistoryPoint bool
 }
 
 func (r *replica) startRecovery() {
@@ -190,7 +193,7 @@ func (r *replica) sendRecoveryProbes() {
 	nodeIDs := r.advanceRecovery()
 	if r.recovery.lostVoters != nil {
 		// The probes also give the other replicas the reason.
-		nodeIDs = r.listQueriedNodes(r.recovery.newest.Learners...)
+		nodeIDs = r.listQueriedNodes(slices.Concat(r.recovery.newest.Learners, r.descriptor.Voters)...)
 	}
 	for _, id := range nodeIDs {
 		r.sendRecoveryProbe(id)
@@ -201,6 +204,10 @@ func (r *replica) sendRecoveryProbes() {
 func (r *replica) advanceRecovery() (unanswered []uint64) {
 	if known := r.host.set.Directory.GetRoute(r.id).GetPartition(); known.GetGeneration() > r.recovery.newest.Generation {
 		r.recovery.newest = known
+	}
+	if r.hasDiverged() {
+		r.recovery.lostVoters = r.recovery.newest.Voters
+		return nil
 	}
 	unanswered, r.recovery.lostVoters = r.listUnansweredVoters(), nil
 	if _, unknownAddresses := r.listWitnesses(); len(unanswered) > 0 || len(unknownAddresses) > 0 {
@@ -245,6 +252,7 @@ func (r *replica) sendRecoveryProbe(nodeID uint64) {
 		Nonce: r.recovery.nonce, Last: r.log.getLastPosition(), AppliedIndex: r.getAppliedIndex(),
 		Marked: r.isMarked(), MarkedVoters: r.recovery.lostVoters,
 		RecoveryCount: r.recovery.syncedCount, ExpectedProgress: r.log.progress.findEntry(nodeID), LoggedRecoveryCount: &r.log.recoveryCount,
+		History: r.describeHistory(),
 	}
 	r.send(nodeID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_RecoveryProbe{RecoveryProbe: probe}})
 }
@@ -271,7 +279,7 @@ func (r *replica) tickRecovery() (isBusy bool) {
 }
 
 func (r *replica) handleRecoveryProbe(fromNodeID uint64, probe *api.RecoveryProbe) {
-	if r.processReady(); r.isRemoved || r.isInstalling() {
+	if r.processReady(); r.isRemoved || r.isInstalling() || !r.checkHistory(fromNodeID, probe.History) {
 		return
 	}
 	if r.raft == nil {
@@ -359,6 +367,7 @@ func (r *replica) finishRecovery() {
 		highestTerm = max(highestTerm, reply.Term)
 		r.recovery.lastIndex = max(r.recovery.lastIndex, reply.Last.GetIndex())
 	}
+	r.recovery.needsHistoryPoint = r.recovery.lastIndex > initialIndex
 	// A learner cannot campaign, so its log must not be the floor. It counted in no
 	// quorum: had it received its promotion, its reply would list it as a voter.
 	maps.DeleteFunc(r.recovery.replies, func(id uint64, _ *api.RecoveryReply) bool { return !r.recovery.newest.HasVoter(id) })

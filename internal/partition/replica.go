@@ -205,7 +205,8 @@ func (r *replica) getStatus() *api.ReplicaStatus {
 	status.MarkedVoters, status.LaggingVoters = r.listLostVoters(), r.lagging.nodeIDs
 	if status.Route.LeaderId == 0 || status.MarkedVoters != nil || !r.isVoter() || slices.ContainsFunc(status.Route.Partition.ListReplicas(), isUnreachable) {
 		status.Log, status.Detail = r.describeLog(), r.describeMissingQuorum()
-		if r.state != nil {
+		// A diverged replica may lack commits of any time.
+		if r.state != nil && !r.hasDiverged() {
 			status.Clock = r.state.State.Clock
 		}
 	}

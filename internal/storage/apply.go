@@ -75,6 +75,8 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 		p.applyPinTimers(body.PinTimers, now)
 	case *api.Command_Cut:
 		p.applyCut(body.Cut)
+	case *api.Command_HistoryNonce:
+		p.State.AddHistoryPoint(&api.HistoryPoint{Index: entry.Index, Term: entry.Term, Nonce: body.HistoryNonce})
 	case *api.Command_AdvanceClock:
 		p.State.Clock = max(p.State.Clock, body.AdvanceClock)
 	case *api.Command_RetentionTick:

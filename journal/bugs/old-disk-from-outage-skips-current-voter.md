@@ -27,8 +27,7 @@ With one node down, a second one's disk empty and the third restarted, a partiti
 
 ## What remains
 
-If both voters start from copies of that time, neither is marked, and they ask no learner. Their disks are those of two voters that
-restart during the third node's outage, which must recover unattended.
+Both voters may start from copies of that time; see [two old disks](two-old-disks-diverge-silently.md).
 
 ## Tests
 

@@ -1,0 +1,122 @@
+package partition
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/storage"
+)
+
+// Voters that restart from old disks serve if no running node has evidence against them. Their
+// log then diverges from that of an absent replica, which Raft cannot detect, since both may use
+// the same terms. The first leader after a restart therefore logs an api.HistoryPoint, and
+// messages carry their sender's api.History.
+//
+// Invariant: a replica that knows of a divergence keeps its state and stays out of Raft, also
+// across restarts, until an operator resumes the partition. Its probes stop the other replicas.
+
+// historyPointFormatVersion is the first whose builds apply an api.HistoryPoint.
+const historyPointFormatVersion = 3
+
+// termLeader identifies a leader. Diverged logs can have two in one term.
+type termLeader struct{ term, nodeID uint64 }
+
+// hasDiverged reports whether the replica is stopped for a divergence that no resumption has ended.
+func (r *replica) hasDiverged() bool { return r.isCurrentDivergence(r.log.divergedGeneration) }
+
+func (r *replica) isCurrentDivergence(generation uint64) bool {
+	return generation != 0 && generation/api.GenerationsPerResumption >= r.getNewestDescriptor().GetResumptionCount()
+}
+
+// describeHistory returns nil if the replica has nothing to compare.
+func (r *replica) describeHistory() *api.History {
+	switch {
+	case r.hasDiverged():
+		return &api.History{Generation: r.log.divergedGeneration, HasDiverged: true}
+	case r.state == nil:
+		return nil
+	}
+	return r.state.State.DescribeHistory()
+}
+
+// checkHistory reports whether the replica may process a message of peerID with history, which
+// may be nil. Otherwise r may have been replaced.
+func (r *replica) checkHistory(peerID uint64, history *api.History) bool {
+	if history == nil || r.hasDiverged() {
+		return true
+	}
+	hasConflict := history.HasDiverged || r.state != nil && r.state.State.ConflictsWith(history)
+	if !hasConflict || !r.isCurrentDivergence(history.Generation) {
+		return true
+	}
+	if !r.isInstalling() {
+		// No descriptor on this node need list peerID.
+		r.stopForDivergence(history.Generation).sendRecoveryProbe(peerID)
+	}
+	return false
+}
+
+// needsHistory is false between a leader and a follower that has answered it.
+func (r *replica) needsHistory(message *pb.Message) bool {
+	switch message.GetType() {
+	case pb.MsgApp, pb.MsgHeartbeat:
+		if r.leader != nil {
+			f := r.leader.getFollower(message.GetTo())
+			return f.responseCount == 0 || f.isRecovering
+		}
+	case pb.MsgAppResp, pb.MsgHeartbeatResp:
+		return !r.mark.omitsHistory
+	}
+	return true
+}
+
+// checkRaftHistory is checkHistory for a Raft message. A leader may omit history because it has
+// compared its log with that of an earlier replica on this node. A probe makes it compare again.
+func (r *replica) checkRaftHistory(peerID uint64, message *pb.Message, history *api.History) bool {
+	if kind := message.GetType(); (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && message.GetTerm() >= r.log.term {
+		sender := termLeader{message.GetTerm(), peerID}
+		if history == nil && sender != r.mark.comparedLeader && r.host.set.Directory.GetFormatVersion() >= historyPointFormatVersion {
+			r.sendRecoveryProbe(peerID)
+			return false
+		}
+		r.mark.comparedLeader, r.mark.omitsHistory = sender, history == nil
+	}
+	return r.checkHistory(peerID, history)
+}
+
+// stopForDivergence replaces the replica by one whose recovery is blocked. generation is that of the other log.
+func (r *replica) stopForDivergence(generation uint64) (stopped *replica) {
+	r.host.set.Logger.Error("replicas hold different commits, since voters have served from old disks; the partition stops until \"handoffdb partition recover\"",
+		"partition_id", r.id, "applied_index", r.getAppliedIndex())
+	r.close()
+	stopped = r.host.addReplica(r.descriptor, r.state, r.log)
+	stopped.log.divergedGeneration = max(generation, r.getNewestDescriptor().Generation)
+	stopped.writeMark(true)
+	stopped.startRecovery()
+	return stopped
+}
+
+// proposeHistoryPoint must precede the other proposals of a term.
+func (l *leader) proposeHistoryPoint() {
+	if l.recovery.needsHistoryPoint = l.recovery.needsHistoryPoint && l.GetFormatVersion() >= historyPointFormatVersion; l.recovery.needsHistoryPoint {
+		command := &api.Command{Body: &api.Command_HistoryNonce{HistoryNonce: l.recovery.nonce}}
+		l.Propose(command, func(storage.Effects) { l.recovery.needsHistoryPoint = false })
+	}
+}
+
+// checkNewestDescriptor stops a leader whose log lacks a committed descriptor, which any node may
+// have passed on. The confirmation excludes that a later leader has committed it.
+func (l *leader) checkNewestDescriptor() {
+	generation := l.getNewestDescriptor().Generation
+	if generation == l.descriptor.Generation || !l.canChangeMembership() {
+		return
+	}
+	l.ConfirmLeadership(func() {
+		// The confirmation runs within processReady.
+		l.host.Loop.Post(func() {
+			if !l.isPaused() && generation/api.GenerationsPerResumption == l.descriptor.GetResumptionCount() {
+				l.stopForDivergence(generation)
+			}
+		})
+	})
+}

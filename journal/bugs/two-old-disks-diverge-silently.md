@@ -1,0 +1,46 @@
+# Two old disks diverged from the third replica silently
+
+Found by a model tester, as the remainder of [an old disk from an outage](old-disk-from-outage-skips-current-voter.md).
+
+## Symptom
+
+The disks of nodes 2 and 3 were copied while node 1 was a learner. Node 1 returned, and a commit followed. The two copies then served
+without it, even while node 1 was running. Node 1 rejoined with other rows, and nothing was reported.
+
+## Cause
+
+Two unmarked voters asked no learner. Raft then took equal terms and indexes for equal entries, but the copies had elected the same terms again.
+
+## Fix
+
+- If all voters are recovering, and the partition has a learner or a marked voter, they ask the learners and wait a second for answers
+  and gossip. They wait up to 5 s for a healthy learner.
+- The first leader after a restart logs a *history point* with a random nonce, and the state keeps the last eight. Raft messages and probes have their sender's
+  applied position and last point. States of one log never conflict, so there is no false alarm.
+- A leader also stops if the directory has a newer descriptor than its log, and a quorum still confirms its term. That needs neither the absent replica nor format version 3.
+- A replica that finds a conflict keeps its state, leaves Raft, records that durably, and stops the others with its probes. Both logs may hold
+  acknowledged commits, so only `partition recover --accept-loss` ends it. Its report then has no lower bound in time.
+
+| Option | Why it was rejected, by reasoning |
+|---|---|
+| Compare recovery counts and held indexes at the return | The copies reach the same values again |
+| Compare descriptors only | A split or a move lets the copies reach the same generation |
+| Always wait for the learner | Two voters could not restart during an outage of the third node |
+
+## Cost
+
+A Raft message is 10 to 25 bytes longer, except between a leader and a follower that has answered it. Versions that
+lengthened those too, or only the heartbeats, failed `TestOverloadKeepsGoodputAndRecovers`. A restart of all voters logs one more entry per partition, and takes
+a second longer beside a learner or a marked voter. A state grows by up to about 170 bytes.
+
+## What remains
+
+- Until a node with evidence returns, the copies serve. Their disks are those of two voters that restart during an outage, so no rule can tell.
+- If the third replica has applied nothing since the copies, no disk knows that a later entry committed. Its unapplied entries look like those of a deposed leader.
+- There is evidence that is not used in three cases: more than eight restarts of all voters before the return; the copies have removed the absent replica, at a higher generation
+  than its own, and gossip reaches it before it sends a probe; and a range that the copies have split off meanwhile, which keeps serving.
+
+## Tests
+
+`TestTwoOldDisksAskRunningLearner` and `TestReturningReplicaReportsDivergence` fail without the fix. `model/old_disks.pml` has the query of a running learner and the history points,
+and also the rules of [a copy from before the upgrade](old-disk-from-before-upgrade-is-not-marked.md) and [from an outage](old-disk-from-outage-skips-current-voter.md), each with a planted bug.
