@@ -40,8 +40,9 @@ type link struct {
 	network *Network
 	nodeID  uint64
 	class   env.Class
-	// loggedState is used by run only.
-	loggedState string
+	// loggedState and firstDialFailureTime are used by run only.
+	loggedState          string
+	firstDialFailureTime time.Time
 
 	mutex   sync.Mutex
 	address string
@@ -52,7 +53,10 @@ type link struct {
 	// otherwise prolong until handshakeTimeout.
 	cancelDial context.CancelCauseFunc
 	// remote is the process at the other end of conn, once that is known.
-	remote Identity
+	remote      Identity
+	connectTime time.Time
+	// needsPadding makes paddingMessage precede the next message of a control link.
+	needsPadding bool
 	// isRunning is set while a goroutine executes run.
 	isRunning bool
 	// isUsed is set by Send, and cleared by each idle check.
@@ -69,6 +73,11 @@ func (l *link) Send(message proto.Message) {
 	l.mutex.Lock()
 	if l.conn == nil {
 		l.conn = &Conn{maxSendBytes: api.MaxPeerMessageBytes}
+		l.needsPadding = l.class == env.ClassControl && l.isSilent
+	}
+	if l.needsPadding {
+		l.needsPadding = false
+		_ = l.conn.Enqueue(paddingMessage) // It fails only if the connection has ended.
 	}
 	conn := l.conn
 	l.isUsed = true
@@ -156,7 +165,7 @@ func (l *link) run() {
 			continue
 		}
 		l.mutex.Lock()
-		isDropped := l.conn != conn
+		isDropped, wasConnected := l.conn != conn, l.connectTime.After(dialTime)
 		if !isDropped {
 			l.dropLocked(err)
 			l.isSilent = isTimeout(err)
@@ -164,6 +173,9 @@ func (l *link) run() {
 		l.mutex.Unlock()
 		if !isDropped && l.network.ctx.Err() == nil {
 			l.reportFailure(address, err)
+		}
+		if l.class == env.ClassData {
+			l.testControlLink(err, wasConnected)
 		}
 		time.Sleep(redialInterval - time.Since(dialTime))
 	}
@@ -186,7 +198,7 @@ func (l *link) connect(dialContext context.Context, conn *Conn, address string) 
 	l.network.wasAdmitted.Store(true)
 	l.mutex.Lock()
 	if l.conn == conn {
-		l.remote, l.isSilent = session.remote, false
+		l.remote, l.isSilent, l.connectTime = session.remote, false, time.Now()
 	}
 	l.mutex.Unlock()
 	// A superseded process would take a commit index that is meant for its successor's log.

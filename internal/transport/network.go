@@ -146,7 +146,7 @@ func (n *Network) Serve(conn *Conn) error {
 		}
 		p.mutex.RLock()
 		isCurrent := p.inbound[conn.hello.Class] == conn
-		if isCurrent {
+		if isCurrent && message.GetPadding() == nil {
 			n.handler.HandlePeerMessage(conn.remote.NodeID, message)
 		}
 		p.mutex.RUnlock()
