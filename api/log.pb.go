@@ -1363,8 +1363,10 @@ type PartitionState struct {
 	Restore *RestoreState `protobuf:"bytes,20,opt,name=restore,proto3" json:"restore,omitempty"`
 	// The latest ones, in log order. A child of a split starts without any.
 	HistoryPoints []*HistoryPoint `protobuf:"bytes,70,rep,name=history_points,json=historyPoints,proto3" json:"history_points,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The latest start time among the commits that were copied from the parent, or 0 without any.
+	InheritedStartTime int64 `protobuf:"varint,71,opt,name=inherited_start_time,json=inheritedStartTime,proto3" json:"inherited_start_time,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PartitionState) Reset() {
@@ -1514,6 +1516,13 @@ func (x *PartitionState) GetHistoryPoints() []*HistoryPoint {
 		return x.HistoryPoints
 	}
 	return nil
+}
+
+func (x *PartitionState) GetInheritedStartTime() int64 {
+	if x != nil {
+		return x.InheritedStartTime
+	}
+	return 0
 }
 
 // An entry that a leader logs after a restart of the voters. Logs that continue from
@@ -1942,7 +1951,7 @@ const file_log_proto_rawDesc = "" +
 	"\fremaining_ms\x18\n" +
 	" \x01(\rR\vremainingMs\"/\n" +
 	"\tPinTimers\x12\"\n" +
-	"\x04pins\x18\x01 \x03(\v2\x0e.handoffdb.PinR\x04pins\"\xd4\x05\n" +
+	"\x04pins\x18\x01 \x03(\v2\x0e.handoffdb.PinR\x04pins\"\x86\x06\n" +
 	"\x0ePartitionState\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
@@ -1963,7 +1972,8 @@ const file_log_proto_rawDesc = "" +
 	"\vlost_before\x18\x1e \x01(\x03R\n" +
 	"lostBefore\x121\n" +
 	"\arestore\x18\x14 \x01(\v2\x17.handoffdb.RestoreStateR\arestore\x12>\n" +
-	"\x0ehistory_points\x18F \x03(\v2\x17.handoffdb.HistoryPointR\rhistoryPoints\"N\n" +
+	"\x0ehistory_points\x18F \x03(\v2\x17.handoffdb.HistoryPointR\rhistoryPoints\x120\n" +
+	"\x14inherited_start_time\x18G \x01(\x03R\x12inheritedStartTime\"N\n" +
 	"\fHistoryPoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +

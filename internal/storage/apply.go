@@ -138,6 +138,8 @@ func (p *Partition) applyFinish(finish *api.Finish) {
 // applySplit creates the child. It inherits the clock, the pins, the restore state and
 // the handoff that precedes the split. Outcomes stay with the parent.
 func (p *Partition) applySplit(split *api.Split, now time.Duration) *api.Descriptor {
+	// This flushes the store, so it must precede all changes.
+	commits := p.listCommitsForChild()
 	parent := proto.CloneOf(p.State.Partition)
 	parent.Generation++
 	parent.RangeGeneration++
@@ -152,6 +154,7 @@ func (p *Partition) applySplit(split *api.Split, now time.Duration) *api.Descrip
 	state.Pins = append(state.Pins, p.State.Pins...)
 	childPartition := p.store.newPartition(state, now)
 	p.passHandoffToChild(childPartition)
+	childPartition.saveInheritedCommits(commits)
 	if len(p.State.UndoCursor) > 0 {
 		p.restartUndoTrim()
 		childPartition.restartUndoTrim()

@@ -30,6 +30,13 @@ func (p *Partition) ListIncomplete(request *api.ListIncomplete, hasLoss func(par
 		for prepared := range p.ListPrepared() {
 			filter.addUndecided(prepared.Record.Id, prepared.Record.Participants, "prepared")
 		}
+		for _, commit := range p.listInheritedCommits() {
+			// A commit on one partition lists no participants.
+			if len(commit.Outcome.Participants) == 0 {
+				commit.Outcome.Participants = []uint64{api.TransactionID(commit.TransactionId).HomePartitionID()}
+			}
+			filter.addCommitted(commit.TransactionId, commit.Outcome)
+		}
 		for command := range unapplied {
 			if record := cmp.Or(command.GetPrepare(), command.GetCommit()); record != nil {
 				filter.addUndecided(record.Id, record.Participants, "prepared")

@@ -12,6 +12,7 @@ func (p *Partition) purgeOutcomes(endTime int64) {
 		p.store.deleteSpan(p.makeOutcomeSpan(kindOutcomeBlock, p.State.PurgedBefore, endTime-1))
 		p.store.deleteSpan(p.makeOutcomeSpan(kindOutcome, p.State.PurgedBefore, endTime-1))
 		p.State.PurgedBefore = endTime
+		p.purgeInheritedCommits()
 	}
 }
 
