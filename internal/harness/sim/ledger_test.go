@@ -16,8 +16,6 @@ import (
 type ledger struct {
 	*randomRun
 	entries []*ledgerEntry
-	// participants holds the partition IDs of each transaction's latest commit request.
-	participants map[client.TransactionID][]uint64
 }
 
 type ledgerEntry struct {
@@ -30,14 +28,6 @@ type ledgerEntry struct {
 // startWriters returns tasks that end with the faults. No fault changes their clock.
 func (l *ledger) startWriters() (writers []*future) {
 	h := l.addHost()
-	l.participants = map[client.TransactionID][]uint64{}
-	// The filter blocks nothing.
-	l.network.addFilter(false, func(p *packet) bool {
-		if request, _ := p.message.(*api.Request); request.GetCommit() != nil {
-			l.participants[client.TransactionID(request.GetCommit().Header.Id)] = request.GetCommit().Participants
-		}
-		return false
-	})
 	for range 3 {
 		writers = append(writers, h.startTask(func() error {
 			store, err := client.Connect(h.newTimeoutContext(operationTimeout), l.getClientConfig())
@@ -78,21 +68,6 @@ func (l *ledger) checkEntries(plan *admin.RecoveryPlan) {
 			return p.HasLoss() && p.Partition.Id != api.MetadataPartitionID && p.Partition.ContainsKey(key)
 		})
 	}
-	// Records stay in the parent. If all participants have lost theirs, the report cannot name
-	// the transaction, and must name every range that has kept one of its rows.
-	hasLostAllRecords := func(entry *ledgerEntry) bool {
-		return len(l.participants[entry.id]) > 0 && !slices.ContainsFunc(l.participants[entry.id], func(id uint64) bool {
-			index := slices.IndexFunc(plan.Partitions, func(p *admin.PartitionRecovery) bool { return p.Partition.Id == id && p.HasLoss() })
-			if index < 0 {
-				return statuses[id] != nil
-			}
-			return slices.ContainsFunc(entry.keys, func(key []byte) bool { return rows[string(key)] && plan.Partitions[index].Partition.ContainsKey(key) })
-		})
-	}
-	splitOffRanges := plan.ListSplitOffRanges()
-	isUnreportedRow := func(key []byte) bool {
-		return rows[string(key)] && !slices.ContainsFunc(splitOffRanges, func(partition *api.Descriptor) bool { return partition.ContainsKey(key) })
-	}
 	transactions := plan.ListTransactions()
 	for _, entry := range l.entries {
 		missing := slices.DeleteFunc(slices.Clone(entry.keys), func(key []byte) bool { return rows[string(key)] })
@@ -104,8 +79,7 @@ func (l *ledger) checkEntries(plan *admin.RecoveryPlan) {
 			l.counters["ledger_damaged_transactions"]++
 			l.require(isAffected, "%s is in no reported range", subject)
 			isOutsideMissing := slices.ContainsFunc(missing, func(key []byte) bool { return !isInLostRange(key) })
-			isReportedByRange := hasEffects && hasLostAllRecords(entry) && !slices.ContainsFunc(entry.keys, isUnreportedRow)
-			l.require(isReported || isReportedByRange || !hasEffects && !isOutsideMissing, "%s is not reported", subject)
+			l.require(isReported || !hasEffects && !isOutsideMissing, "%s is not reported", subject)
 		}
 		if len(missing) > 0 && hasEffects {
 			l.counters["ledger_incomplete_transactions"]++
