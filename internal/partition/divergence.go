@@ -56,26 +56,28 @@ func (r *replica) checkHistory(peerID uint64, history *api.History) bool {
 	return false
 }
 
-// needsHistory is false between a leader and a follower that has answered it.
+// needsHistory is false between voters, which were compared in a recovery or before a promotion.
 func (r *replica) needsHistory(message *pb.Message) bool {
 	switch message.GetType() {
 	case pb.MsgApp, pb.MsgHeartbeat:
 		if r.leader != nil {
-			f := r.leader.getFollower(message.GetTo())
-			return f.responseCount == 0 || f.isRecovering
+			return !r.descriptor.HasVoter(message.GetTo()) || r.leader.getFollower(message.GetTo()).isRecovering
 		}
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
 		return !r.mark.omitsHistory
+	case pb.MsgPreVote, pb.MsgVote:
+		return !isTransferVote(message)
 	}
-	return true
+	return false
 }
 
-// checkRaftHistory is checkHistory for a Raft message. A leader may omit history because it has
-// compared its log with that of an earlier replica on this node. A probe makes it compare again.
+// checkRaftHistory is checkHistory for a Raft message. A leader that omits history may be a voter
+// only in a diverged log. A probe makes it send one.
 func (r *replica) checkRaftHistory(peerID uint64, message *pb.Message, history *api.History) bool {
 	if kind := message.GetType(); (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && message.GetTerm() >= r.log.term {
 		sender := termLeader{message.GetTerm(), peerID}
-		if history == nil && sender != r.mark.comparedLeader && r.host.set.Directory.GetFormatVersion() >= historyPointFormatVersion {
+		isCompared := r.descriptor.HasVoter(peerID) || sender == r.mark.comparedLeader
+		if history == nil && !isCompared && r.host.set.Directory.GetFormatVersion() >= historyPointFormatVersion {
 			r.sendRecoveryProbe(peerID)
 			return false
 		}

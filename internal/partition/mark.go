@@ -34,7 +34,7 @@ type markState struct {
 	// reportedVoters are the lost voters that another replica's recovery has reported.
 	reportedVoters []uint64
 	reportDeadline time.Duration
-	// comparedLeader is the last one whose api.History was checked. omitsHistory is set if its last message had none.
+	// comparedLeader is the last one that passed checkRaftHistory. omitsHistory is set if its last message had none.
 	comparedLeader termLeader
 	omitsHistory   bool
 }

@@ -29,8 +29,8 @@ Two unmarked voters asked no learner. Raft then took equal terms and indexes for
 
 ## Cost
 
-A Raft message is 10 to 25 bytes longer, except between a leader and a follower that has answered it. Versions that
-lengthened those too, or only the heartbeats, failed `TestOverloadKeepsGoodputAndRecovers`. A restart of all voters logs one more entry per partition, and takes
+Probes, campaigns after a failure, and the messages of learners are 10 to 25 bytes longer. Versions that
+also lengthened the messages between voters failed the simulator's overload tests. A restart of all voters logs one more entry per partition, and takes
 a second longer beside a learner or a marked voter. A state grows by up to about 170 bytes.
 
 ## What remains
