@@ -30,7 +30,9 @@ func (s *PartitionState) ConflictsWith(other *History) bool {
 		s.AppliedIndex >= other.AppliedIndex && (s.AppliedTerm < other.AppliedTerm || s.Partition.Generation < other.Generation) {
 		return true
 	}
-	isLastOfOther := func(point *HistoryPoint) bool { return point.Index == other.PointIndex && point.Nonce == other.PointNonce }
+	isLastOfOther := func(point *HistoryPoint) bool {
+		return point.Index == other.PointIndex && point.Nonce == other.PointNonce
+	}
 	mayBeDropped := len(s.HistoryPoints) == maxHistoryPointCount && other.PointIndex < s.HistoryPoints[0].Index
 	if other.PointIndex != 0 && other.PointIndex <= s.AppliedIndex && !mayBeDropped && !slices.ContainsFunc(s.HistoryPoints, isLastOfOther) {
 		return true
