@@ -2437,9 +2437,11 @@ type Status struct {
 	// the cause CONFLICT.
 	Conflict bool `protobuf:"varint,4,opt,name=conflict,proto3" json:"conflict,omitempty"`
 	// The sender has prepared the transaction, which thus belongs to this cluster.
-	Prepared      bool `protobuf:"varint,5,opt,name=prepared,proto3" json:"prepared,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Prepared bool `protobuf:"varint,5,opt,name=prepared,proto3" json:"prepared,omitempty"`
+	// With prepared: the timestamp of the sender's record, or 0 from a node of format version 1 or 2.
+	PrepareTimestamp int64 `protobuf:"varint,6,opt,name=prepare_timestamp,json=prepareTimestamp,proto3" json:"prepare_timestamp,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -2505,6 +2507,13 @@ func (x *Status) GetPrepared() bool {
 		return x.Prepared
 	}
 	return false
+}
+
+func (x *Status) GetPrepareTimestamp() int64 {
+	if x != nil {
+		return x.PrepareTimestamp
+	}
+	return 0
 }
 
 type Outcome struct {
@@ -3700,14 +3709,15 @@ const file_client_proto_rawDesc = "" +
 	"\aRelease\x12'\n" +
 	"\x0ftransaction_ids\x18\x01 \x03(\fR\x0etransactionIds\x12\x1d\n" +
 	"\n" +
-	"fenced_ids\x18\x02 \x03(\fR\tfencedIds\"\x9e\x01\n" +
+	"fenced_ids\x18\x02 \x03(\fR\tfencedIds\"\xcb\x01\n" +
 	"\x06Status\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12\x16\n" +
 	"\x06settle\x18\x02 \x01(\bR\x06settle\x12\x1d\n" +
 	"\n" +
 	"own_record\x18\x03 \x01(\bR\townRecord\x12\x1a\n" +
 	"\bconflict\x18\x04 \x01(\bR\bconflict\x12\x1a\n" +
-	"\bprepared\x18\x05 \x01(\bR\bprepared\"\xe2\x01\n" +
+	"\bprepared\x18\x05 \x01(\bR\bprepared\x12+\n" +
+	"\x11prepare_timestamp\x18\x06 \x01(\x03R\x10prepareTimestamp\"\xe2\x01\n" +
 	"\aOutcome\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.handoffdb.TransactionStateR\x05state\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12\"\n" +

@@ -2259,6 +2259,11 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PrepareTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PrepareTimestamp))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Prepared {
 		i--
 		if m.Prepared {
@@ -4192,6 +4197,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.Prepared {
 		n += 2
+	}
+	if m.PrepareTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PrepareTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9519,6 +9527,25 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Prepared = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrepareTimestamp", wireType)
+			}
+			m.PrepareTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PrepareTimestamp |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16450,6 +16477,25 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Prepared = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrepareTimestamp", wireType)
+			}
+			m.PrepareTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PrepareTimestamp |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -110,6 +110,7 @@ func New(config Config, environment env.Environment) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the replicas of node %d: %w", n.id, err)
 	}
+	n.publishClusterTag()
 	n.isDrained = storage.LoadDraining(n.Engine)
 	n.detector = liveness.NewDetector(n.id, n.Runtime.GetRandom()|1, config.Settings.DeadTimeout, n.sendPing)
 	n.loop.Post(n.tick)

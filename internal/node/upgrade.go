@@ -21,6 +21,10 @@ import (
 // GetClusterRecord returns the node's cluster. The result is immutable.
 func (n *Node) GetClusterRecord() *api.ClusterRecord { return n.record.Load() }
 
+func (n *Node) publishClusterTag() {
+	n.replicas.SetClusterTag(api.NewTransactionTag(api.ClusterIdentity(n.GetClusterRecord().GetIdentity())))
+}
+
 // IsKnown reports whether nodeID is in the directory, as a member or a removed one.
 func (n *Node) IsKnown(nodeID uint64) bool {
 	return n.directory.GetNode(nodeID) != nil || n.directory.IsRemoved(nodeID)
@@ -79,6 +83,7 @@ func (n *Node) adoptUpgrade(upgrade *api.ClusterUpgrade, done func(error)) {
 		if err != nil {
 			n.Logger.Error("cannot adopt the cluster identity", "error", err)
 		} else {
+			n.publishClusterTag()
 			n.Logger.Info("adopted the cluster identity; a downgrade to format version 1 is no longer possible", "cluster_identity", record.Identity)
 		}
 		done(err)

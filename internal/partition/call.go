@@ -66,6 +66,7 @@ func (c *call) Respond(response *api.Response) {
 		c.host.permits.describeWindow(response)
 	}
 	if c.client != nil {
+		c.addIDHints(response)
 		c.host.send(c.client, response)
 	} else if response.Error == nil {
 		message := &api.PeerMessage{PartitionId: c.callerPartitionID, Body: &api.PeerMessage_Response{Response: response}}

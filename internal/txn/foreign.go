@@ -11,17 +11,35 @@ import (
 // A restored cluster has the rows of the original cluster but not its outcomes, so
 // the absence of a record does not prove that a transaction has no effects.
 
+// maxRemoteResumptionCount is how many resumptions of another partition hasTag assumes. Each
+// adds a chance of 2^-24 that a foreign ID matches.
+const maxRemoteResumptionCount = 4
+
 // mayBeForeign reports whether id may belong to a cluster from whose backup this one
 // was restored. So may every ID of a client of format version 1, which adds no tag.
 func (m *Manager) mayBeForeign(id api.TransactionID) bool {
 	boundary := m.partition.State.Restore.GetBoundary()
-	return boundary != nil && !api.TransactionTag(boundary.TransactionTag).Matches(id)
+	return boundary != nil && !m.hasTag(id, api.TransactionTag(boundary.TransactionTag))
+}
+
+// hasTag reports whether id has clusterTag, as derived for any resumption of its home so far.
+func (m *Manager) hasTag(id api.TransactionID, clusterTag api.TransactionTag) bool {
+	maxCount := m.partition.State.Partition.GetResumptionCount()
+	if id.HomePartitionID() != m.id {
+		maxCount = maxRemoteResumptionCount
+	}
+	for count := range maxCount + 1 {
+		if clusterTag.DeriveForResumption(count).Matches(id) {
+			return true
+		}
+	}
+	return false
 }
 
 // mayAwaitRestoreOf reports whether a restore may yet bring the effects of id. That needs an
 // empty cluster, so a partition with rows can give a client of format version 1 a definite answer.
 func (m *Manager) mayAwaitRestoreOf(id api.TransactionID) bool {
-	if m.FoundingTag == 0 || m.FoundingTag.Matches(id) || m.id == api.MetadataPartitionID {
+	if m.FoundingTag == 0 || m.hasTag(id, m.FoundingTag) || m.id == api.MetadataPartitionID {
 		return false
 	}
 	span := m.partition.State.Partition

@@ -16,6 +16,41 @@ func (m *Manager) precedesLoss(id api.TransactionID) bool {
 	return id.StartTime() < m.partition.State.LostBefore
 }
 
+// lacksResumptionTag reports whether this partition is the home of id and has had a loss, of which
+// the client did not know at the start. Its clock may be ahead, so precedesLoss can miss such an ID.
+func (m *Manager) lacksResumptionTag(id api.TransactionID) bool {
+	state := m.partition.State
+	return state.LostBefore != 0 && id.HomePartitionID() == m.id && !m.ClusterTag.DeriveForResumption(state.Partition.GetResumptionCount()).Matches(id)
+}
+
+// NeedsResumedRoute reports whether the sender of request needs the partition's route to tag its next IDs.
+func (m *Manager) NeedsResumedRoute(request *api.Request) bool {
+	if m.partition.State.LostBefore == 0 {
+		return false
+	}
+	id := getHeader(request).GetId()
+	if status := request.GetStatus(); status != nil {
+		id = status.TransactionId
+	}
+	return len(id) == api.TransactionIDBytes && m.lacksResumptionTag(api.TransactionID(id))
+}
+
+// refuseIfRecordMayBeLost handles a settling query for a transaction without a context or record,
+// whose start time follows the loss. If it may have begun earlier, its refusal claims no abort.
+func (m *Manager) refuseIfRecordMayBeLost(call Call, id api.TransactionID) (isRefused bool) {
+	if status := call.GetRequest().GetStatus(); status.Prepared {
+		isRefused = status.PrepareTimestamp > 0 && status.PrepareTimestamp < m.partition.State.LostBefore
+	} else {
+		isRefused = m.lacksResumptionTag(id)
+	}
+	if isRefused {
+		c := m.addContext(id, 0)
+		c.addObserver(call)
+		m.logOutcome(c, api.NewLostOutcome(nil))
+	}
+	return isRefused
+}
+
 // countLostRecord handles the answer of a partition that may have lost its record. The
 // home still awaits the other participants, one of which may know the outcome.
 func (m *Manager) countLostRecord(c *context, round *resolution) {

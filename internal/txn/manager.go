@@ -120,6 +120,8 @@ type Resources struct {
 	Metrics  *metrics.Counters
 	// FoundingTag is the cluster's tag if it has had one since its founding, and otherwise 0.
 	FoundingTag api.TransactionTag
+	// ClusterTag is the cluster's current tag, or 0 if it is unknown.
+	ClusterTag api.TransactionTag
 	// PurgeSummary is the node's latest, or nil.
 	PurgeSummary *purge.Summary
 

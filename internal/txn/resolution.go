@@ -14,6 +14,8 @@ type resolution struct {
 	startTime time.Duration
 	// isSettling and isConflict are the fields of the round's status queries.
 	isSettling, isConflict bool
+	// prepareTimestamp is that of this partition's record.
+	prepareTimestamp int64
 	// participants is the union of the lists in the prepare records seen so far.
 	participants []uint64
 	isListed     map[uint64]bool
@@ -42,6 +44,7 @@ func (m *Manager) handleStatus(call Call, status *api.Status) {
 	case !status.Settle:
 		m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{Outcome: &api.Outcome{}}) })
 	case c == nil && m.refuseIfForeign(call, id):
+	case c == nil && m.refuseIfRecordMayBeLost(call, id):
 	default:
 		m.fenceTransaction(call, id, c)
 	}
@@ -111,7 +114,7 @@ func (m *Manager) allowNextRound(c *context) bool {
 func (m *Manager) startRound(c *context, shouldSettle, isConflict bool) {
 	m.Metrics.Increment(metrics.Resolutions)
 	round := &resolution{
-		startTime: m.Loop.Now(), isSettling: shouldSettle, isConflict: isConflict,
+		startTime: m.Loop.Now(), isSettling: shouldSettle, isConflict: isConflict, prepareTimestamp: m.partition.GetPrepared(c.ID).Record.Timestamp,
 		participants: []uint64{m.id}, isListed: map[uint64]bool{m.id: true}, observers: slices.Clone(c.observers),
 	}
 	c.resolution, c.hasSettled = round, c.hasSettled || shouldSettle
@@ -129,7 +132,9 @@ func (m *Manager) queryStatus(c *context, round *resolution, partitionID uint64)
 		m.countLostRecord(c, round)
 		return
 	}
-	request := &api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: c.ID[:], Settle: round.isSettling, Conflict: round.isConflict, Prepared: true}}}
+	request := &api.Request{Body: &api.Request_Status{Status: &api.Status{
+		TransactionId: c.ID[:], Settle: round.isSettling, Conflict: round.isConflict, Prepared: true, PrepareTimestamp: round.prepareTimestamp,
+	}}}
 	round.unansweredCount++
 	m.replica.CallPartition(partitionID, request, func(response *api.Response) {
 		if round.unansweredCount--; !m.isFrozen && c.state == statePrepared {

@@ -1,0 +1,21 @@
+package partition
+
+import "github.com/handoffdb/handoffdb/api"
+
+// SetClusterTag passes tag to the leaders.
+func (s *Set) SetClusterTag(tag api.TransactionTag) {
+	for _, h := range s.hosts {
+		h.Loop.Post(func() { h.ClusterTag = tag })
+	}
+}
+
+// addIDHints adds to response what the client of c must know to choose its next transaction IDs.
+func (c *call) addIDHints(response *api.Response) {
+	r := c.replica
+	if r == nil || r.leader == nil || r.leader.manager == nil {
+		return
+	}
+	if r.leader.manager.NeedsResumedRoute(c.request) {
+		response.Route = r.getRoute()
+	}
+}
