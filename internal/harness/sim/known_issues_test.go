@@ -13,19 +13,18 @@ func (s *script) expectKnownIssue(isShown bool, actual any) {
 	s.require(isShown, "the result is %v, expected the known issue; once it is fixed, require the right result, and remove it from the README", actual)
 }
 
-// Expected to fail: the status must be expired.
-func TestKnownIssueLostCommitOfClientWithFastClockIsReportedAborted(t *testing.T) {
-	runScript(t, newScriptConfig(), func(s *script) {
-		_, commit := s.newPutCommit("unrelated")
-		s.deposeNode1(commit)
+// Expected to fail: the resent commit must be answered as expired.
+func TestKnownIssueLostCommitOfClientWithFastClockIsExecutedAgain(t *testing.T) {
+	runScriptSeeds(t, newScriptConfig(), 1, func(s *script) {
+		s.getMachine(1).crashProcess(crashKill)
+		s.transferLeader(1, 2)
 		s.control.clockOffset = time.Hour
-		txn := s.store.Begin()
-		s.requireSuccess("commit", txn.Commit(s.newContext(), client.Put([]byte("b"), nil)))
+		token := s.beginAtFirstKey()
+		s.requireSuccess("commit", s.store.CommitDetached(s.newContext(), token, client.Put(firstKey, nil)))
 		s.control.clockOffset = 0
 		s.recoverFromNode1()
-		status, err := s.store.GetStatus(s.newContext(), txn.ID())
-		s.requireSuccess("get the status", err)
-		s.expectKnownIssue(status == client.StatusAborted, status)
+		err := s.store.CommitDetached(s.newContext(), token, client.Put(firstKey, nil))
+		s.expectKnownIssue(err == nil, err)
 	})
 }
 
