@@ -1,0 +1,47 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/handoffdb/handoffdb/client"
+)
+
+// measureLockWait returns the duration of a put of firstKey.
+func (s *script) measureLockWait() time.Duration {
+	startTime := s.now
+	s.requireSuccess("put", s.store.Run(s.newContext(), func(txn *client.Txn) error { return txn.Put(s.newContext(), firstKey, nil) }))
+	return s.now - startTime
+}
+
+// Expected to fail: Close must repeat the rollback.
+func TestKnownIssueLostRollbackOfClosedClientKeepsLocks(t *testing.T) {
+	runScriptSeeds(t, newScriptConfig(), 1, func(s *script) {
+		holder, finishes := s.lockKeys(firstKey), s.dropFinishes()
+		holder.Rollback()
+		s.requireSuccess("close", s.store.Close())
+		s.sleepFor(100 * time.Millisecond)
+		s.network.removeFilter(finishes)
+		s.store = s.control.connectClient(s.getClientConfig())
+		duration := s.measureLockWait()
+		s.expectKnownIssue(duration > 4*time.Second, duration)
+	})
+}
+
+func TestOutageAfterSealDoesNotExtendTimeout(t *testing.T) {
+	const timeout = 8 * time.Second
+	runScriptSeeds(t, newScriptConfig(), 1, func(s *script) {
+		_, token, err := s.store.BeginDetached(s.newContext(), firstKey, nil, client.WithTimeout(timeout))
+		s.requireSuccess("begin", err)
+		_, _, err = s.store.ExecuteDetached(s.newContext(), token, newPutsStatement("abandoned", firstKey))
+		s.requireSuccess("execute", err)
+		outage := s.isolateNodesAfterSeal()
+		// Only the target has imported the handoff, and started its timers.
+		s.getMachine(3).crashProcess(crashKill)
+		s.sleepFor(timeout)
+		s.network.removeFilter(outage)
+		s.putValue([]byte("b"), "unlocked")
+		duration := s.measureLockWait()
+		s.require(duration < time.Second, "the put took %v, expected less than 1s", duration)
+	})
+}
