@@ -105,8 +105,10 @@ func (s *Snapshot) Renew(ctx context.Context) error {
 	if s.isClosed.Load() {
 		return ErrSnapshotExpired
 	}
-	_, _, err := s.pinPartitions(ctx)
-	return err
+	if len(s.spans) == 0 {
+		return nil
+	}
+	return convertResponseError(s.client.router.VisitRange(ctx, s.bounds.Start, s.bounds.End, s.newRenewalRequest(), 0, func(call *router.Call) error { return call.Err }))
 }
 
 // GetTimestamp returns the instant of the snapshot, which is comparable with
