@@ -30,6 +30,8 @@ type holdState struct {
 	// waiters continue the delayed commits, of which the first arrived at waitStartTime.
 	waiters       []func()
 	waitStartTime time.Duration
+	// delayedCalls holds the calls of waiters.
+	delayedCalls map[Call]bool
 	// admittedCount counts the commits that have passed checkHolds.
 	admittedCount uint64
 	// minCommitTimestamp exceeds all released cuts, which may not be logged yet.
@@ -62,8 +64,9 @@ func (m *Manager) checkHolds(c *context) bool {
 		return true
 	}
 	if len(holds.waiters) == 0 {
-		holds.waitStartTime = m.Loop.Now()
+		holds.waitStartTime, holds.delayedCalls = m.Loop.Now(), make(map[Call]bool)
 	}
+	holds.delayedCalls[c.call] = true
 	holds.waiters = append(holds.waiters, m.newRepetition(c))
 	return false
 }
@@ -104,7 +107,7 @@ func (h *commitHold) end() {
 		return
 	}
 	waiters, queued := holds.waiters, holds.queued
-	holds.waiters, holds.queued = nil, nil
+	holds.waiters, holds.delayedCalls, holds.queued = nil, nil, nil
 	for _, resume := range waiters {
 		resume()
 	}

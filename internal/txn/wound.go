@@ -124,10 +124,13 @@ func (m *Manager) listWoundCandidates(c *context) (blockers []*context) {
 }
 
 // woundHolder aborts an open holder, or settles a prepared one. It reports false for
-// a holder whose next record is already proposed.
+// a holder whose next record is already proposed, or waits only for a cut.
 func (m *Manager) woundHolder(holder *context) bool {
 	switch holder.state {
 	case stateOpen:
+		if m.holds.delayedCalls[holder.call] {
+			return false
+		}
 		m.abort(holder, api.AbortCause_ABORT_CAUSE_CONFLICT)
 	case statePrepared:
 		m.startResolution(holder, true, true)

@@ -46,3 +46,26 @@ func TestCutExcludesPaymentThatPreparesOutsideItsRangeAfterTheCut(t *testing.T) 
 		s.requireValue(snapshot, firstKey, "")
 	})
 }
+
+func TestHeldCommitIsNotWounded(t *testing.T) {
+	runScript(t, newScriptConfig(), func(s *script) {
+		older := s.store.Begin()
+		s.requireSuccess("start the older transaction", older.Put(s.newContext(), []byte("b"), nil))
+		s.sleepFor(time.Second)
+		releases := s.network.addFilter(true, func(p *packet) bool {
+			message, _ := p.message.(*api.PeerMessage)
+			return message.GetCall().GetRequest().GetCut().GetStep() == api.CutStep_CUT_STEP_RELEASE
+		})
+		opening := s.control.startTask(func() error {
+			_, err := s.openSnapshotsUntil(s.now + 1)
+			return err
+		})
+		s.sleepFor(40 * time.Millisecond)
+		held := s.control.startTask(func() error { return s.store.Begin().Commit(s.newContext(), client.Put(firstKey, nil)) })
+		s.sleepFor(5 * time.Millisecond)
+		s.requireSuccess("commit the older transaction", older.Commit(s.newContext(), client.Put(firstKey, nil)))
+		s.requireSuccess("commit the held transaction", s.waitForTask("the held commit", held))
+		s.network.removeFilter(releases)
+		s.requireSuccess("open a snapshot", s.waitForTask("OpenSnapshot", opening))
+	})
+}
