@@ -168,6 +168,11 @@ func (m *Manager) handlePin(call Call, pin *api.Pin) {
 		return
 	}
 	isNew := m.partition.GetPin(pin.SnapshotId) == nil
+	// A renewal names an empty range. With skewed clocks, its new pin could serve a snapshot that included lost commits.
+	if bounds := call.GetRequest().PinRange; isNew && m.partition.State.LostBefore != 0 && !api.IsBeforeEnd(bounds.GetStart(), bounds.GetEnd()) {
+		m.replica.ConfirmLeadership(func() { call.Respond(newExpiredResponse(m.id, pin.SnapshotId)) })
+		return
+	}
 	if isNew && m.hasSilentPartition() && m.refuseIfAnyBlocked(call, m.listPreparedWriters(newPinScope(call.GetRequest(), m.partition.State.Clock))) {
 		return
 	}
