@@ -1,4 +1,5 @@
 // The links between nodes 1 to 3 and nodes 4 to 6 are cut. Clients reach all nodes, and all partitions serve.
+// A command of format version 2 does not relay the cut of its snapshot.
 package main
 
 import (
@@ -66,8 +67,10 @@ func main() {
 	for _, key := range strings.Split("a,"+splitKeys, ",") {
 		retryCommand("put", key, "1", "--endpoints", endpoints)
 	}
-	scanErr := runCommand("scan", "", "", "--timeout", "10s", "--endpoints", endpoints)
-	_, backupErr := exec.CommandContext(newContext(10*time.Second), binaryPath, "backup", "create", workDirectory+"/backup", "--endpoints", endpoints).CombinedOutput()
+	checkSetup(runCommand("scan", "", "", "--timeout", "10s", "--endpoints", endpoints), "scan with the current command")
+	releasedPath := workDirectory + "/handoffdb-b5b7aaa"
+	scanErr := exec.Command(releasedPath, "scan", "", "", "--timeout", "10s", "--endpoints", endpoints).Run()
+	_, backupErr := exec.CommandContext(newContext(10*time.Second), releasedPath, "backup", "create", workDirectory+"/backup", "--endpoints", endpoints).CombinedOutput()
 	if scanErr != nil || backupErr != nil {
 		fmt.Printf("BUG: all 16 partitions commit puts, but within 10 s: scan: %q; backup create: %q\n", fmt.Sprint(scanErr), fmt.Sprint(backupErr))
 		os.Exit(1)
