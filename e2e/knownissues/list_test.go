@@ -16,5 +16,4 @@ var knownIssues = []knownIssue{
 	{name: "many-clients-collapse-goodput", reason: `BUG: the goodput is`, isIntermittent: true},
 	{name: "drains-near-capacity-exceed-commit-bound", reason: `BUG: the slowest payment took`, isIntermittent: true},
 
-	{name: "wide-outage-expires-renewed-snapshot", reason: `the snapshot expired on a healthy partition`},
 }
