@@ -38,7 +38,7 @@ Opening a snapshot on several partitions delays their commits. With 6,000 partit
 | b5b7aaa | 629, 765, 921, 724 | 64, 96, 135, 59 |
 | With cuts | 955, 979, 961, 924 | 374, 310, 329, 419 |
 
-A model tester, also on four cores, saw payments of 1.55 s with 15,000 partitions and 3.3 s with 30,000, against 0.16 and 0.32 s without cuts. That is open. One message per node instead of per partition would shorten the hold. Without snapshots, a commit pays one comparison and two counters.
+A model tester, also on four cores, saw payments of 1.55 s with 15,000 partitions and 3.3 s with 30,000, against 0.16 and 0.32 s without cuts. [Holds per event loop](wide-cut-stalls-payments.md) removed that. Without snapshots, a commit pays one comparison and two counters.
 
 ## Tests
 

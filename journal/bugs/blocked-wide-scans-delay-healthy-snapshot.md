@@ -9,3 +9,5 @@
 **Fix.** A first attempt only repeated an unanswered survey without the turn, after which the first healthy scan still took 8.2 s. A survey keeps the turn for at most 100 µs per target, and a repetition for silent partitions needs none. The hold takes a turn of its own.
 
 **Test.** `TestBlockedWideSnapshotsDoNotDelayHealthyOne` failed before the fix. The reproduction passes.
+
+[Holds per event loop](wide-cut-stalls-payments.md) have since replaced this fix. The test remains.

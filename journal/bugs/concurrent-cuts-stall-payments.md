@@ -11,3 +11,5 @@
 **Result.** 64 snapshots opened in 1.8 s, and the slowest payment took 0.34 s, in one run. Without cuts the tester had measured 1.8 s and 0.39 s.
 
 **Test.** In `TestConcurrentWideSnapshotsDelayPaymentsBriefly`, a payment took 22 s before the fix.
+
+[Holds per event loop](wide-cut-stalls-payments.md) have since replaced this fix. The test remains.

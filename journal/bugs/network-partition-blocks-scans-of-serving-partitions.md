@@ -1,4 +1,4 @@
-# Open: a network partition blocks scans of partitions that serve
+# Partly open: a network partition blocks scans of partitions that serve
 
 **Found by** a model tester. It is a cost of the fix of [snapshots under clock skew](backup-has-credit-without-earlier-debit.md), and needs format version 3.
 
@@ -6,6 +6,8 @@
 
 **Cause.** That partition coordinates the snapshot's instant, and must reach a voter of every other one.
 
-**Why the fix stays.** A backup with a state that never existed is worse.
+**Fix.** A client that has waited for 500 ms polls the coordinator, and forwards its requests to the silent partitions. The cut's safety does not depend on their route. A relayed hold lasts at most 400 ms, so a slower client fails its attempts instead of stalling payments.
 
-**Options, not built.** The coordinator could name the silent partition in a retryable refusal. The client could relay the steps, but a slow client would then lengthen the holds.
+**Test.** `TestSnapshotOpensAcrossNetworkPartition` failed before the fix. The reproduction passes with the current command.
+
+**What remains.** A client of format version 2 carries nothing between the groups before it has chosen its timestamp, and cannot repeat a failed attempt. Answering it without a cut could give a backup a state that never existed, so it waits; `e2e/knownissues` shows that. The role `reader` may not relay, since it could then advance clocks without a bound.

@@ -1,4 +1,4 @@
-# Open: holds from before an outage delay a healthy snapshot
+# Holds from before an outage delayed a healthy snapshot
 
 **Found by** a model tester who tried the [turns of wide cuts](blocked-wide-scans-delay-healthy-snapshot.md).
 
@@ -6,4 +6,6 @@
 
 **Cause, by reading.** A queued hold starts however old its survey is, and keeps the turn for about 400 ms.
 
-**Not attempted.** A hold that times out could send those queued for the same partitions back to their surveys.
+**Fix.** [Holds per event loop](wide-cut-stalls-payments.md) need no turns, so no snapshot queues behind another.
+
+**Test.** In `TestWideSnapshotsFromBeforeOutageDoNotDelayHealthyOne`, the healthy snapshot took over 3 s before the fix, and 24 ms after it.

@@ -1,4 +1,4 @@
-# Open: a wide outage expires a renewed snapshot
+# A wide outage expired a renewed snapshot
 
 **Found by** a model tester.
 
@@ -6,4 +6,6 @@
 
 **Cause.** A renewal has 128 calls in flight, and each unavailable partition occupies one for 3 s.
 
-**Not attempted.** The limit could be per node, and omit parked calls.
+**Fix.** The client starts the renewals of 128 partitions at a time, evenly spaced over the interval, and none waits for earlier ones. A renewal also names an empty range, so it starts no new cut after the coordinator's leader has changed.
+
+**Tests.** `TestRenewedSnapshotOutlastsOutageOfMostPartitions` and `TestRenewalAfterSwitchNeedsNoCut` failed before the fix. The reproduction passes.
