@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/client"
+)
+
+// runWideScript adds 400 partitions after that of secondKey.
+func runWideScript(t *testing.T, body func(s *script)) {
+	config := newScriptConfig()
+	config.cpuSlowdown = 10
+	for index := range 400 {
+		config.splitKeys = append(config.splitKeys, fmt.Sprintf("y%04d", index))
+	}
+	runScriptSeeds(t, config, 1, body)
+}
+
+// Expected to fail: no payment may take longer than maxDuration.
+func TestKnownIssueClosingWideSnapshotDelaysPayments(t *testing.T) {
+	const maxDuration = 100 * time.Millisecond
+	runWideScript(t, func(s *script) {
+		payer := s.control.connectClient(s.getClientConfig())
+		s.sleepFor(3 * time.Second)
+		var snapshots []*client.Snapshot
+		for range 5 {
+			snapshot, err := s.store.OpenSnapshot(s.newContext(), nil, nil)
+			s.requireSuccess("open a snapshot", err)
+			snapshots = append(snapshots, snapshot)
+		}
+		for _, snapshot := range snapshots {
+			snapshot.Close()
+		}
+		endTime := s.now + time.Second
+		duration := s.payWhile(payer, func() bool { return s.now < endTime })
+		s.expectKnownIssue(duration > maxDuration, duration)
+	})
+}
+
+func TestRenewedSnapshotOutlastsOutageOfMostPartitions(t *testing.T) {
+	const timeout = 2 * time.Second
+	config := newScriptConfig()
+	for index := range 800 {
+		config.splitKeys = append(config.splitKeys, fmt.Sprintf("y%04d", index))
+	}
+	runScriptSeeds(t, config, 1, func(s *script) {
+		s.sleepFor(time.Second)
+		s.putValue(firstKey, "old")
+		snapshot, err := s.store.OpenSnapshot(s.newContext(), nil, nil, client.WithTimeout(timeout), client.WithRenewal())
+		s.requireSuccess("open a snapshot", err)
+		defer snapshot.Close()
+		s.putValue(firstKey, "new")
+		s.network.addFilter(false, func(p *packet) bool {
+			request, _ := p.message.(*api.Request)
+			return request.GetPartitionId() > 1 && request.GetPin() != nil
+		})
+		s.sleepFor(2 * timeout)
+		s.requireValue(snapshot, firstKey, "old")
+	})
+}
+
+func TestRenewalAfterSwitchNeedsNoCut(t *testing.T) {
+	runScript(t, newScriptConfig(), func(s *script) {
+		snapshot, err := s.store.OpenSnapshot(s.newContext(), nil, nil)
+		s.requireSuccess("open a snapshot", err)
+		defer snapshot.Close()
+		s.transferLeader(2, 3)
+		s.dropCutsOfPartition1()
+		s.requireSuccess("renew the snapshot", snapshot.Renew(s.control.newTimeoutContext(time.Second)))
+	})
+}
