@@ -13,3 +13,5 @@
 **Cost.** An opening takes two more round trips.
 
 **Tests.** `TestWideSnapshotDelaysPaymentsBriefly` failed before the fix. The stall at the end is open.
+
+**Result.** With three nodes and eight payers on four cores of a busy machine, the slowest payment during an opening took 68 to 841 ms at 6,000 partitions, and 399 and 471 ms at 30,000. Those two openings took 13 and 21 s. A third had not ended after about two minutes; its cause is unknown.
