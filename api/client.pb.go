@@ -2311,7 +2311,7 @@ func (x *Commit) GetAcceptsRecordRequest() bool {
 // participants answered prepared, aborted after one answered aborted or if no
 // Commit was sent. Sent with Request.id 0. A follower forwards it. Resolution
 // covers its loss for a prepared transaction, and Release for an open one. A prepared
-// participant takes an abort only as a reason to settle the transaction.
+// participant takes an abort without a receipt only as a reason to settle the transaction.
 type Finish struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransactionId []byte                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
@@ -2372,7 +2372,9 @@ type Release struct {
 	TransactionIds [][]byte               `protobuf:"bytes,1,rep,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
 	// Further transactions, whose first statement may still be in transit. The
 	// partition also logs a refusal for each, within a rate limit.
-	FencedIds     [][]byte `protobuf:"bytes,2,rep,name=fenced_ids,json=fencedIds,proto3" json:"fenced_ids,omitempty"`
+	FencedIds [][]byte `protobuf:"bytes,2,rep,name=fenced_ids,json=fencedIds,proto3" json:"fenced_ids,omitempty"`
+	// Outcome.abort_receipt, or 0, for each of transaction_ids and then each of fenced_ids. May be empty.
+	AbortReceipts []uint64 `protobuf:"fixed64,3,rep,packed,name=abort_receipts,json=abortReceipts,proto3" json:"abort_receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2417,6 +2419,13 @@ func (x *Release) GetTransactionIds() [][]byte {
 func (x *Release) GetFencedIds() [][]byte {
 	if x != nil {
 		return x.FencedIds
+	}
+	return nil
+}
+
+func (x *Release) GetAbortReceipts() []uint64 {
+	if x != nil {
+		return x.AbortReceipts
 	}
 	return nil
 }
@@ -2527,7 +2536,10 @@ type Outcome struct {
 	// limit instead, since a leader of format version 1 refuses a Finish with a new field.
 	Key []byte `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
 	// If prepared or committed: TransactionRecord.commit_digest.
-	CommitDigest  uint64 `protobuf:"fixed64,6,opt,name=commit_digest,json=commitDigest,proto3" json:"commit_digest,omitempty"`
+	CommitDigest uint64 `protobuf:"fixed64,6,opt,name=commit_digest,json=commitDigest,proto3" json:"commit_digest,omitempty"`
+	// In a client's answer from an applied abort record: a hash of the transaction's ID and the
+	// answering partition, which the client passes on in Finish. Never logged. Needs format version 3.
+	AbortReceipt  uint64 `protobuf:"fixed64,7,opt,name=abort_receipt,json=abortReceipt,proto3" json:"abort_receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2600,6 +2612,13 @@ func (x *Outcome) GetKey() []byte {
 func (x *Outcome) GetCommitDigest() uint64 {
 	if x != nil {
 		return x.CommitDigest
+	}
+	return 0
+}
+
+func (x *Outcome) GetAbortReceipt() uint64 {
+	if x != nil {
+		return x.AbortReceipt
 	}
 	return 0
 }
@@ -3705,11 +3724,12 @@ const file_client_proto_rawDesc = "" +
 	"\x16accepts_record_request\x18\a \x01(\bR\x14acceptsRecordRequest\"]\n" +
 	"\x06Finish\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12,\n" +
-	"\aoutcome\x18\x02 \x01(\v2\x12.handoffdb.OutcomeR\aoutcome\"Q\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x12.handoffdb.OutcomeR\aoutcome\"x\n" +
 	"\aRelease\x12'\n" +
 	"\x0ftransaction_ids\x18\x01 \x03(\fR\x0etransactionIds\x12\x1d\n" +
 	"\n" +
-	"fenced_ids\x18\x02 \x03(\fR\tfencedIds\"\xcb\x01\n" +
+	"fenced_ids\x18\x02 \x03(\fR\tfencedIds\x12%\n" +
+	"\x0eabort_receipts\x18\x03 \x03(\x06R\rabortReceipts\"\xcb\x01\n" +
 	"\x06Status\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12\x16\n" +
 	"\x06settle\x18\x02 \x01(\bR\x06settle\x12\x1d\n" +
@@ -3717,14 +3737,15 @@ const file_client_proto_rawDesc = "" +
 	"own_record\x18\x03 \x01(\bR\townRecord\x12\x1a\n" +
 	"\bconflict\x18\x04 \x01(\bR\bconflict\x12\x1a\n" +
 	"\bprepared\x18\x05 \x01(\bR\bprepared\x12+\n" +
-	"\x11prepare_timestamp\x18\x06 \x01(\x03R\x10prepareTimestamp\"\xe2\x01\n" +
+	"\x11prepare_timestamp\x18\x06 \x01(\x03R\x10prepareTimestamp\"\x87\x02\n" +
 	"\aOutcome\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.handoffdb.TransactionStateR\x05state\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12\"\n" +
 	"\fparticipants\x18\x03 \x03(\x04R\fparticipants\x12+\n" +
 	"\x05cause\x18\x04 \x01(\x0e2\x15.handoffdb.AbortCauseR\x05cause\x12\x10\n" +
 	"\x03key\x18\x05 \x01(\fR\x03key\x12#\n" +
-	"\rcommit_digest\x18\x06 \x01(\x06R\fcommitDigest\"\x85\x01\n" +
+	"\rcommit_digest\x18\x06 \x01(\x06R\fcommitDigest\x12#\n" +
+	"\rabort_receipt\x18\a \x01(\x06R\fabortReceipt\"\x85\x01\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12*\n" +
 	"\x05range\x18\x02 \x01(\v2\x14.handoffdb.RangeReadR\x05range\x12\x1f\n" +

@@ -247,7 +247,9 @@ func (t *Txn) releaseContexts(participants []*participant, outcome *api.Outcome,
 		isInDoubt := p.call.Request != nil && !p.isAnswered() && (!isShed || p.call.IsResent())
 		// A logged abort of the only request, such as a failed condition, leaves no context.
 		if !p.isFirstCall || !p.vote.IsFinal() {
-			c.releaser.addRelease(p.span, t.newRelease(p.needsFence || isInDoubt && p.isOpeningContext()))
+			release := t.newRelease(p.needsFence || isInDoubt && p.isOpeningContext())
+			release.abortReceipt = outcome.AbortReceipt
+			c.releaser.addRelease(p.span, release)
 		}
 		c.router.SendOneWayToRange(p.span.Start, p.span.End, finish)
 		// If the cached leader is dead, the context on its successor would keep its locks.

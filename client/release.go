@@ -18,7 +18,7 @@ const (
 	releaseTimeout = time.Second
 	// maxReleaseCalls bounds the requests of one round. No pause follows a full round.
 	maxReleaseCalls = 1024
-	// maxPendingReleases bounds the memory of a releaser to about 3 MB, plus 200 bytes per
+	// maxPendingReleases bounds the memory of a releaser to about 4 MB, plus 200 bytes per
 	// partition. It exceeds the 60,000 transactions that a node may have open. Further
 	// aborts rely on their Finish, and on expiry.
 	maxPendingReleases = 1 << 16
@@ -61,6 +61,8 @@ type pendingRelease struct {
 	// The contexts or pins have expired by the monotonic time deadline.
 	deadline   time.Duration
 	needsFence bool
+	// abortReceipt is that of api.Outcome.
+	abortReceipt uint64
 }
 
 // releaseBatch is the content of one Release or Unpin.
@@ -150,13 +152,15 @@ func (b *releaseBatch) newRequest() *api.Request {
 		return request
 	}
 	body := &api.Release{}
+	var fencedReceipts []uint64
 	for index := range b.releases {
 		if release := &b.releases[index]; release.needsFence {
-			body.FencedIds = append(body.FencedIds, release.id[:])
+			body.FencedIds, fencedReceipts = append(body.FencedIds, release.id[:]), append(fencedReceipts, release.abortReceipt)
 		} else {
-			body.TransactionIds = append(body.TransactionIds, release.id[:])
+			body.TransactionIds, body.AbortReceipts = append(body.TransactionIds, release.id[:]), append(body.AbortReceipts, release.abortReceipt)
 		}
 	}
+	body.AbortReceipts = append(body.AbortReceipts, fencedReceipts...)
 	request.Body = &api.Request_Release{Release: body}
 	return request
 }

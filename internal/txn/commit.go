@@ -124,7 +124,7 @@ func (m *Manager) reportRecord(call Call, id api.TransactionID, c *context) (isA
 		if outcome == nil {
 			return false
 		}
-		call.Respond(&api.Response{Outcome: outcome})
+		call.Respond(&api.Response{Outcome: m.addAbortReceipt(call, id, outcome)})
 	case !c.hasRecord():
 		return false
 	case c.state != statePrepared:
@@ -204,7 +204,7 @@ func (m *Manager) removeFinishedContext(c *context, outcome *api.Outcome) {
 	m.recordEnd(c, outcome.State)
 	m.removeContext(c)
 	for _, call := range c.observers {
-		call.Respond(&api.Response{Outcome: outcome})
+		call.Respond(&api.Response{Outcome: m.addAbortReceipt(call, c.ID, outcome)})
 	}
 	c.observers = nil
 	c.resumeSnapshotWaiters()
@@ -216,7 +216,7 @@ func (m *Manager) removeFinishedContext(c *context, outcome *api.Outcome) {
 func (m *Manager) handleFinish(call Call, finish *api.Finish) {
 	id, outcome := api.TransactionID(finish.TransactionId), finish.Outcome
 	if !outcome.IsCommitted() {
-		m.releaseTransaction(id)
+		m.releaseTransaction(id, outcome)
 	} else if c := m.contextsByID[id]; c != nil && c.state == statePrepared {
 		if err := m.checkCommittedOutcome(c, outcome); err != nil {
 			call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "%v", err))

@@ -17,12 +17,12 @@ const (
 )
 
 // releaseTransaction ends the context, if any, of a transaction that is reported as aborted.
-func (m *Manager) releaseTransaction(id api.TransactionID) {
+func (m *Manager) releaseTransaction(id api.TransactionID, reported *api.Outcome) {
 	switch c := m.contextsByID[id]; {
 	case c == nil:
 		m.markEnded(id)
 	case c.state == statePrepared, c.state == stateCommitting:
-		m.recordAbortReport(c)
+		m.recordAbortReport(c, reported)
 	case c.state == stateOpen || c.state == stateAborted:
 		if c.state == stateOpen {
 			m.abort(c, api.AbortCause_ABORT_CAUSE_ROLLBACK)
@@ -43,7 +43,11 @@ func (m *Manager) handleRelease(call Call, release *api.Release) {
 	outcome, hasProposal := api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_ROLLBACK), false
 	for index, encodedID := range slices.Concat(release.TransactionIds, release.FencedIds) {
 		id := api.TransactionID(encodedID)
-		m.releaseTransaction(id)
+		reported := api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_ROLLBACK)
+		if index < len(release.AbortReceipts) {
+			reported.AbortReceipt = release.AbortReceipts[index]
+		}
+		m.releaseTransaction(id, reported)
 		if index >= len(release.TransactionIds) {
 			m.refuseLateStatements(id, outcome)
 		}

@@ -6,14 +6,16 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 )
 
-// Invariant: a prepared participant aborts only on an abort that it has read from another
-// partition's record. The home may have counted its vote already, so a sender that is wrong
-// would otherwise abort one part of a committed transaction. An aborted Finish or a Release
-// therefore only starts a settling round, whoever has sent or forwarded it.
+// Invariant: a prepared participant aborts only on an abort that another partition has logged.
+// The home may have counted its vote already, so a sender that is wrong would otherwise abort
+// one part of a committed transaction. An aborted Finish or a Release without that partition's
+// receipt therefore only starts a settling round, whoever has sent or forwarded it.
 
 // recordAbortReport handles a reported abort of c, whose record is proposed or applied.
-func (m *Manager) recordAbortReport(c *context) {
-	if !c.hasAbortReport {
+func (m *Manager) recordAbortReport(c *context, reported *api.Outcome) {
+	if m.hasAbortReceipt(c, reported) {
+		m.abortOnReceipt(c, reported)
+	} else if !c.hasAbortReport {
 		c.hasAbortReport = true
 		m.verifyAbortReport(c)
 	} else if c.state == statePrepared {
