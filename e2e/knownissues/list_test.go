@@ -6,7 +6,6 @@ var knownIssues = []knownIssue{
 	{name: "old-disk-asks-replaced-learner", reason: `but a read returned 100 without an error`},
 	{name: "recover-report-omits-half-payment", reason: `expected a total of 200, and the report omits the payment`},
 
-	{name: "leader-that-cannot-replicate-is-never-replaced", reason: `partitions commit nothing after 40 s`},
 	{name: "restart-after-peer-death-blocks-partition", reason: `with two of three replicas running, the partition accepted no write`},
 	{name: "declined-payment-keeps-locks-in-network-partition", reason: `the declined payment still holds its lock`},
 	{name: "network-partition-blocks-scans-of-serving-partitions", reason: `all 16 partitions commit puts, but within 10 s`},
