@@ -1,4 +1,4 @@
-# The report of a loss omits half of a payment (open)
+# The report of a loss omits half of a payment (partly open)
 
 **Found by** a model tester, on real processes.
 
@@ -6,15 +6,21 @@
 
 **Cause.** The report finds transactions by their records. A split leaves those in the lower half, and the purge deletes them after the retention. Rows carry no transaction ID, so in both cases the ID is on no surviving disk, and no change to the command can find it.
 
-**What changed.** The report names each surviving range that was split off after the lost commits, and the time before which records have expired. An operator thus knows what else to reconcile, but still gets no ID. These ways to keep the ID were considered, and not built:
+**What changed.** A split copies the parent's latest commits to the child, up to 768 KiB or about 20,000, and the report lists them. The copy covers whole
+windows of 4.3 s, so a partition with more commits than that in one window passes on few or none. The report also names each surviving range that was split off after the lost
+commits, and the time before which records have expired, so it says where its list may be incomplete.
 
-| Option | Why not |
+**What remains.** Earlier commits, and expired ones, have no ID in the report. These options were not built:
+
+| Option | Assessment, by reasoning |
 |---|---|
-| A split copies all retained outcomes | It would copy a day of outcomes, at every split |
-| It copies those that a replica has not acknowledged | They have no bound while a node is down, and the loss of all three replicas remains |
-| The purge waits for every replica | One dead node of three would fill the other disks, and the loss of all three replicas remains |
-| A split waits for every replica | No partition of a dead node could split, and the loss of all three replicas remains |
+| A split copies all retained outcomes | It would copy a day of outcomes while the partition waits |
+| The purge waits for every replica | One dead node of three would fill the other disks |
+| A split waits for every replica | No partition of a dead node could split |
+| The purge keeps a commit while a participant on other nodes has a replica that was demoted before it | It looks feasible, and needs the time of the demotion in the descriptor |
 
-**Cost.** None outside the command.
+**Cost.** A split reads those outcomes on its event loop, several times if they exceed the limit. The child stores the copy until it has expired.
 
-**Tests.** `TestAcceptedLossReportsRangeThatWasSplitOffAfterLostCommit` and `TestAcceptedLossReportsThatRecordsOfLostCommitsHaveExpired` in the simulator. `TestMistakeSeeds` accepts a transaction without a record only if each of its surviving rows is in a named range.
+**Tests.** `TestAcceptedLossListsPaymentThatPrecededTwoSplits` fails without the copy, and `TestMistakeSeeds` no longer accepts a named range in place of an ID.
+`TestAcceptedLossReportsRangeThatWasSplitOffAfterLostCommit` and `TestAcceptedLossReportsThatRecordsOfLostCommitsHaveExpired` check the warnings.
+The known issue `recover-report-omits-half-payment` shows the expired case.
