@@ -7,7 +7,6 @@ var knownIssues = []knownIssue{
 	{name: "recover-report-omits-half-payment", reason: `expected a total of 200, and the report omits the payment`},
 
 	{name: "restart-after-peer-death-blocks-partition", reason: `with two of three replicas running, the partition accepted no write`},
-	{name: "declined-payment-keeps-locks-in-network-partition", reason: `the declined payment still holds its lock`},
 	{name: "network-partition-blocks-scans-of-serving-partitions", reason: `all 16 partitions commit puts, but within 10 s`},
 
 	{name: "second-crash-during-catch-up-fails-payments", reason: `\d+ payments failed in attempt`, isIntermittent: true},
