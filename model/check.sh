@@ -77,6 +77,7 @@ require_violation MARKED_LEARNER_PROMOTED membership ONE_MARK
 
 verify_model MOVE move
 verify_model JOINT_MOVE move JOINT DAMAGED_DISK
+verify_model SOURCE_RETURNS move SOURCE_RETURNS DAMAGED_DISK
 require_violation CHANGE_TERM_IGNORED move AGREEMENT
 require_violation OLD_VOTERS_IGNORED move DURABILITY
 

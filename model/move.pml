@@ -7,6 +7,9 @@
  * of four without. A replica's configuration is that of its commit index. It may take the commit
  * of a change from the directory. An election, and a recovery, read all their replies at once.
  *
+ * With SOURCE_RETURNS, the model starts after the joint quorum. Its two changes are the demotion
+ * of node 2, which may still run, and the promotion of node 0.
+ *
  * DURABILITY:   no leader lacks an entry that an earlier term has committed.
  * AGREEMENT:    all replicas commit the same entries.
  * AVAILABILITY: nodes 1 and 2 are always a quorum with JOINT.
@@ -42,7 +45,6 @@ hidden byte i, k;
 #define is_change(m, index, limit) (index <= limit && replica[m].entry[index] % 2)
 #define count_changes(m, limit) (is_change(m, 1, limit) + is_change(m, 2, limit) + is_change(m, 3, limit) + is_change(m, 4, limit))
 #define get_stage(m) count_changes(m, replica[m].commit)
-#define is_voter(m, stage) (m == 0 -> stage < 2 : (m != 3 || stage > 0))
 #define get_position(m) (replica[m].entry[replica[m].last] / 2 * 8 + replica[m].last)
 
 #define has_old_majority(set) (has(set, 0) + has(set, 1) + has(set, 2) >= 2)
@@ -54,7 +56,19 @@ hidden byte i, k;
 #else
 #define has_middle_quorum(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3) >= 3)
 #endif
+#ifdef SOURCE_RETURNS
+#define is_voter(m, stage) (m == 0 -> stage == 2 : (m != 2 || stage == 0))
+#define is_quorum(set, stage) (has(set, 0) * is_voter(0, stage) + has(set, 1) + has(set, 2) * is_voter(2, stage) + has(set, 3) >= 2)
+/* A node that has logged the demotion of node 2 counts neither its vote nor its acknowledgement. */
+#define list_counted(set) (count_changes(n, self.last) > 0 -> set & ~4 : set)
+#define has_promotion(m) (m != n && count_changes(m, replica[m].last) == 2)
+#define is_pending_voter(m) (m == 0 && (has_promotion(1) || has_promotion(3)))
+#else
+#define list_counted(set) set
+#define is_pending_voter(m) 0
+#define is_voter(m, stage) (m == 0 -> stage < 2 : (m != 3 || stage > 0))
 #define is_quorum(set, stage) (stage == 0 -> has_old_majority(set) : (stage == 1 -> has_middle_quorum(set) : has_new_majority(set)))
+#endif
 
 #define grants_vote(m) (replica[m].term <= self.term && get_position(n) >= get_position(m) && get_position(n) >= replica[m].floor)
 #define holds(m) (replica[m].term == self.term && replica[m].entry[self.last] == self.entry[self.last])
@@ -92,7 +106,7 @@ inline campaign() {
 		}
 		k = get_stage(n);
 		if
-		:: is_quorum(peers, k) ->
+		:: is_quorum(list_counted(peers), k) ->
 			assert(self.term < commit_term || self.entry[committed_count] == committed[committed_count]); /* DURABILITY */
 			if :: self.last < LENGTH -> self.is_leader = 1; append_entry(0) :: else fi
 		:: else
@@ -129,7 +143,7 @@ inline recover() {
 	self.term = self.entry[self.last] / 2; self.is_leader = 0;
 	for (k : 0 .. 3) {
 		if
-		:: k != n && (k != 0 || change_count < 2) && (k != 3 || change_count > 0) ->
+		:: k != n && (is_voter(k, change_count) || is_pending_voter(k)) ->
 			if :: replica[k].term > self.term -> self.term = replica[k].term :: else fi;
 			if :: get_position(k) > self.floor -> self.floor = get_position(k) :: else fi;
 			replica[k].is_leader = 0
@@ -151,7 +165,7 @@ end:
 #ifdef JOINT
 		assert(is_quorum(6, k)); /* AVAILABILITY */
 #endif
-		if :: is_quorum(peers, k) -> commit_entries(self.last) :: else fi;
+		if :: is_quorum(list_counted(peers), k) -> commit_entries(self.last) :: else fi;
 		self.is_leader = is_voter(n, get_stage(n));
 		peers = 0
 	}
@@ -172,7 +186,7 @@ init {
 	atomic {
 		for (peer : 0 .. 3) { replica[peer].term = 1 }
 		peer = 0;
-		if :: replica[0].is_leader = 1 :: replica[1].is_leader = 1 fi;
+		if :: is_voter(0, 0) -> replica[0].is_leader = 1 :: replica[1].is_leader = 1 fi;
 		run node(0); run node(1); run node(2); run node(3)
 	}
 }

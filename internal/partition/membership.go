@@ -64,8 +64,12 @@ func (l *leader) dropLeavingReplica() {
 	}
 }
 
+// isPromotable accepts the demoted source of a move only as the third voter, without which the
+// partition would tolerate no failure.
 func (l *leader) isPromotable(learnerID uint64) bool {
-	return learnerID != l.descriptor.Leaving && l.host.view[learnerID].IsHealthy() && !l.host.view[learnerID].IsDiskExhausted()
+	partition, peer := l.descriptor, l.host.view[learnerID]
+	isNeeded := learnerID != partition.Leaving || len(partition.Voters) == 2 && partition.HasDemoted(learnerID)
+	return isNeeded && peer.IsHealthy() && !peer.IsDiskExhausted()
 }
 
 // promoteIfReady makes a learner a voter if that adds to the partition's availability. A

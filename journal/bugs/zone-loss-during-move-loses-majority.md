@@ -22,7 +22,7 @@ Such a move promotes its destination into Raft's joint configuration. Its quorum
 
 ## Cost
 
-Earlier builds would restore four plain voters from such a descriptor, so the fix needs format version 3. The move takes one more entry and one more tick, and cannot be reversed while it is joint. If its destination dies just then, the partition has two voters until that is back or replaced, as after the move.
+Earlier builds would restore four plain voters from such a descriptor, so the fix needs format version 3. The move takes one more entry and one more tick, and cannot be reversed while it is joint. If another node dies just then, the source [loses its vote briefly](joint-exit-demotes-healthy-source.md).
 
 ## Tests
 

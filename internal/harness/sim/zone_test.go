@@ -44,6 +44,44 @@ func TestPartitionSurvivesZoneLossAtEachStepOfMove(t *testing.T) {
 	}
 }
 
+// A node fails while the move from node 1 to node 4 is joint. The other three must tolerate a second failure.
+func TestSourceOfMoveRegainsVoteAfterFailureInJointQuorum(t *testing.T) {
+	config := newScriptConfig()
+	config.zones = map[uint64]string{1: "east", 2: "west", 3: "north"}
+	for _, failedIDs := range [][]uint64{{2, 4}, {4, 2}} {
+		t.Run(fmt.Sprintf("nodes %v", failedIDs), func(t *testing.T) {
+			runScriptSeeds(t, config, 2, func(s *script) {
+				_, err := s.joinMachine(s.newContext(), s.admin, "east")
+				s.requireSuccess("join", err)
+				s.sleepFor(time.Second)
+				s.putValue([]byte("b"), "before the move")
+				// The addition of node 4 is logged at most 4 times, so entry 5 is its promotion.
+				proposal := &future{}
+				observer := s.network.addFilter(false, func(*packet) bool {
+					proposal.isDone = s.stepCounts[stepConfigurationEntry] >= 5
+					return false
+				})
+				_, err = s.admin.MoveReplica(s.newContext(), 1, 1, 4)
+				s.requireSuccess("move", err)
+				s.requireSuccess("propose the promotion", s.waitForTask("the promotion", proposal))
+				s.network.removeFilter(observer)
+				s.getMachine(failedIDs[0]).crashProcess(crashKill)
+				s.sleepFor(time.Second)
+				s.require(s.getReplicaStatus(1, 3).Route.Partition.IsJoint(), "the quorum of partition 1 is not joint")
+				s.sleepFor(settleDuration)
+				s.getMachine(failedIDs[1]).crashProcess(crashKill)
+				s.requireWritable(firstKey)
+				s.requireValue(s.store, []byte("b"), "before the move")
+				s.getMachine(2).startProcess()
+				s.getMachine(4).startProcess()
+				s.sleepFor(settleDuration)
+				partition := s.locatePartition(1).Partition
+				s.require(slices.Equal(partition.Voters, []uint64{2, 3, 4}) && !partition.HasReplica(1), "the descriptor is %v, expected a completed move", partition)
+			})
+		})
+	}
+}
+
 // runZoneSeed puts all nodes into one zone, so that moves have joint quorums beside old and empty disks.
 func runZoneSeed(seed uint64, trace io.Writer) result {
 	return runScenario(seed, trace, func(c *cluster) {
