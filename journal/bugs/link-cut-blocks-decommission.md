@@ -1,0 +1,19 @@
+# A link cut between the source and the destination blocks a move
+
+Found by a model tester, on real processes. Open: no fix has been attempted. Format version 2 has it too.
+
+## Symptom
+
+The decommission of node 2 timed out after 35 s while its link to its replacement was cut. The leaders reached all nodes, and the partitions kept serving.
+
+## Cause
+
+The recovery of the new learner needs a direct answer from every voter, the source included. The move completes when the link is restored.
+
+## Possible fix
+
+Relay recovery probes, as for [a restart during a link cut](restart-during-link-cut-blocks-majority.md).
+
+## Tests
+
+`TestKnownIssueLinkCutBlocksMove` shows it.
