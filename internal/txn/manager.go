@@ -131,6 +131,7 @@ type Resources struct {
 	reads                      readQueue
 	contendedKeys              contendedKeys
 	slowLog                    slowLog
+	unpins                     unpinQueue
 	// startedManagersByID holds the Managers between Start and Close.
 	startedManagersByID map[uint64]*Manager
 	cutGroupsByCutID    map[uint64]*cutGroup

@@ -192,18 +192,33 @@ func (m *Manager) handlePin(call Call, pin *api.Pin) {
 	})
 }
 
-// handleUnpin acknowledges only if no later leader of the request's range has the pin. The
-// one-way copy of an Unpin has no range generation.
 func (m *Manager) handleUnpin(call Call, unpin *api.Unpin) {
+	m.unpins.addJob(m.Loop, func(done func()) {
+		if m.isFrozen {
+			done()
+		} else {
+			m.executeUnpin(call, unpin, done)
+		}
+	})
+}
+
+// executeUnpin acknowledges only if no later leader of the request's range has the pin. The
+// one-way copy of an Unpin has no range generation.
+func (m *Manager) executeUnpin(call Call, unpin *api.Unpin, done func()) {
 	if call.GetRequest().RangeGeneration != 0 && m.rejectIfSplit(call) {
+		done()
 		return
 	}
 	if m.partition.GetPin(unpin.SnapshotId) == nil && m.pendingPinCount == 0 {
-		m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{}) })
+		m.replica.ConfirmLeadership(func() {
+			call.Respond(&api.Response{})
+			done()
+		})
 		return
 	}
 	m.propose(&api.Command{Body: &api.Command_Unpin{Unpin: unpin}}, func(storage.Effects) {
 		call.Respond(&api.Response{})
 		m.startCleanup()
+		done()
 	})
 }
