@@ -19,8 +19,7 @@ func runWideScript(t *testing.T, body func(s *script)) {
 	runScriptSeeds(t, config, 1, body)
 }
 
-// Expected to fail: no payment may take longer than maxDuration.
-func TestKnownIssueClosingWideSnapshotDelaysPayments(t *testing.T) {
+func TestClosingWideSnapshotDelaysPaymentsBriefly(t *testing.T) {
 	const maxDuration = 100 * time.Millisecond
 	runWideScript(t, func(s *script) {
 		payer := s.control.connectClient(s.getClientConfig())
@@ -36,7 +35,7 @@ func TestKnownIssueClosingWideSnapshotDelaysPayments(t *testing.T) {
 		}
 		endTime := s.now + time.Second
 		duration := s.payWhile(payer, func() bool { return s.now < endTime })
-		s.expectKnownIssue(duration > maxDuration, duration)
+		s.require(duration <= maxDuration, "a payment took %v after Close, expected at most %v", duration, maxDuration)
 	})
 }
 
