@@ -44,6 +44,44 @@ func TestPartitionSurvivesZoneLossAtEachStepOfMove(t *testing.T) {
 	}
 }
 
+// startJointMove moves the replica of node 1 to a new node in its zone, and returns once the joint quorum is proposed.
+func (s *script) startJointMove() {
+	_, err := s.joinMachine(s.newContext(), s.admin, "east")
+	s.requireSuccess("join", err)
+	s.sleepFor(time.Second)
+	s.putValue([]byte("b"), "before the move")
+	// The addition of node 4 is logged at most 4 times, so entry 5 is its promotion.
+	proposal := &future{}
+	observer := s.network.addFilter(false, func(*packet) bool {
+		proposal.isDone = s.stepCounts[stepConfigurationEntry] >= 5
+		return false
+	})
+	_, err = s.admin.MoveReplica(s.newContext(), 1, 1, 4)
+	s.requireSuccess("move", err)
+	s.requireSuccess("propose the promotion", s.waitForTask("the promotion", proposal))
+	s.network.removeFilter(observer)
+}
+
+func TestEmptyDiskRecoversInJointQuorum(t *testing.T) {
+	config := newScriptConfig()
+	config.zones = map[uint64]string{1: "east", 2: "west", 3: "north"}
+	runScript(t, config, func(s *script) {
+		s.startJointMove()
+		s.getMachine(2).crashProcess(crashKill)
+		s.sleepFor(time.Second)
+		hasJointReply := false
+		observer := s.dropPeerMessages(func(_ *packet, message *api.PeerMessage) bool {
+			hasJointReply = hasJointReply || message.GetRecoveryReply().GetPartition().IsJoint()
+			return false
+		})
+		s.getMachine(2).restartFrom(newDiskImage())
+		s.sleepFor(settleDuration)
+		s.network.removeFilter(observer)
+		s.require(hasJointReply, "no recovery reply has a joint quorum")
+		s.requireValue(s.store, []byte("b"), "before the move")
+	})
+}
+
 // A node fails while the move from node 1 to node 4 is joint. The other three must tolerate a second failure.
 func TestSourceOfMoveRegainsVoteAfterFailureInJointQuorum(t *testing.T) {
 	config := newScriptConfig()
@@ -51,20 +89,7 @@ func TestSourceOfMoveRegainsVoteAfterFailureInJointQuorum(t *testing.T) {
 	for _, failedIDs := range [][]uint64{{2, 4}, {4, 2}} {
 		t.Run(fmt.Sprintf("nodes %v", failedIDs), func(t *testing.T) {
 			runScriptSeeds(t, config, 2, func(s *script) {
-				_, err := s.joinMachine(s.newContext(), s.admin, "east")
-				s.requireSuccess("join", err)
-				s.sleepFor(time.Second)
-				s.putValue([]byte("b"), "before the move")
-				// The addition of node 4 is logged at most 4 times, so entry 5 is its promotion.
-				proposal := &future{}
-				observer := s.network.addFilter(false, func(*packet) bool {
-					proposal.isDone = s.stepCounts[stepConfigurationEntry] >= 5
-					return false
-				})
-				_, err = s.admin.MoveReplica(s.newContext(), 1, 1, 4)
-				s.requireSuccess("move", err)
-				s.requireSuccess("propose the promotion", s.waitForTask("the promotion", proposal))
-				s.network.removeFilter(observer)
+				s.startJointMove()
 				s.getMachine(failedIDs[0]).crashProcess(crashKill)
 				s.sleepFor(time.Second)
 				s.require(s.getReplicaStatus(1, 3).Route.Partition.IsJoint(), "the quorum of partition 1 is not joint")
@@ -106,5 +131,5 @@ func runZoneSeed(seed uint64, trace io.Writer) result {
 }
 
 func TestZoneSeeds(t *testing.T) {
-	runSeeds(t, runZoneSeed, max(*seedCount/15, 1), []string{"recovery_replies_with_joint_quorum", "fault_wiped_disk", "fault_rolled_back_disk"})
+	runSeeds(t, runZoneSeed, max(*seedCount/15, 1), []string{"fault_wiped_disk", "fault_rolled_back_disk"})
 }
