@@ -87,11 +87,11 @@ type Txn struct {
 func (c *Client) Begin(options ...TxnOption) *Txn {
 	c.counters.attempts.Add(1)
 	settings := c.applyOptions(options)
-	wallTime := max(c.platform.GetWallTime(), 0)
+	startTime := max(c.platform.GetWallTime(), 0)
 	return &Txn{
 		client:          c,
-		startTime:       c.router.AdjustStartTime(wallTime),
-		priority:        wallTime,
+		startTime:       startTime,
+		priority:        startTime,
 		deadline:        c.platform.GetMonotonicTime() + settings.timeout,
 		canRebuild:      settings.canRebuild,
 		expiresWhenIdle: settings.expiresWhenIdle,
