@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -24,5 +25,22 @@ func TestKnownIssueLostCommitOfClientWithFastClockIsExecutedAgain(t *testing.T) 
 		s.recoverFromNode1()
 		err := s.store.CommitDetached(s.newContext(), token, client.Put(firstKey, nil))
 		s.expectKnownIssue(err == nil, err)
+	})
+}
+
+// Expected to fail: the put must commit.
+func TestKnownIssueCorrectedClockRefusesTransactions(t *testing.T) {
+	config := newScriptConfig()
+	config.settings.Retention = 2 * time.Second
+	runScript(t, config, func(s *script) {
+		s.getMachine(1).clockOffset, s.control.clockOffset = time.Hour, time.Hour
+		for range 10 {
+			s.putValue(firstKey, "ahead")
+			s.sleepFor(time.Second)
+		}
+		s.getMachine(1).clockOffset, s.control.clockOffset = 0, 0
+		s.sleepFor(10 * time.Second)
+		err := s.control.connectClient(s.getClientConfig()).Put(s.newContext(), firstKey, []byte("corrected"))
+		s.expectKnownIssue(errors.Is(err, client.ErrOutcomeExpired), err)
 	})
 }
