@@ -56,8 +56,6 @@ type Client struct {
 	releaser releaser
 	unpinner releaser
 	counters counters
-	// overloadLatency is that of the commits of transactions that waited for a permit.
-	overloadLatency peakLatency
 	// background bounds the client's background tasks, and ends in Close.
 	background     context.Context
 	stopBackground context.CancelFunc

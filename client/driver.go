@@ -71,13 +71,6 @@ func (t *Txn) exchangeRequests(ctx context.Context) error {
 	if err := t.acquirePermits(ctx); err != nil {
 		return err
 	}
-	if t.isCommitting && t.hasWrites {
-		now := t.client.platform.GetMonotonicTime()
-		if err := t.checkCommitMargin(ctx, now); err != nil {
-			return err
-		}
-		defer t.recordCommitLatency(now)
-	}
 	if t.isCommitting {
 		t.assignCommitParticipants(t.participants)
 	}

@@ -188,9 +188,6 @@ func (n *Node) IsMetadataLeader() bool {
 // GetBacklog returns the amount of input that the node has not yet processed.
 func (n *Node) GetBacklog() int { return n.replicas.GetBacklog() + n.loop.GetBacklog() }
 
-// RecordReaderPause must be called repeatedly while the backlog keeps the node from reading requests.
-func (n *Node) RecordReaderPause() { n.replicas.RecordReaderPause() }
-
 // GetMetrics returns the node's counters.
 func (n *Node) GetMetrics() *metrics.Counters { return n.metrics }
 

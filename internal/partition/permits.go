@@ -91,8 +91,6 @@ type permitWindow struct {
 	// roomTime is when the window last had room, and applyTime when a proposal was last applied.
 	roomTime, applyTime time.Duration
 	overload            overloadDetector
-	// shortQueueTime is when hasLongQueue was last false.
-	shortQueueTime time.Duration
 	// waitingCount is the number of fresh calls that requests stands for.
 	waitingCount int
 	clients      clientCounter
@@ -141,10 +139,6 @@ func (w *permitWindow) recordApply(proposalTime time.Duration) {
 		w.periodEndTime, w.minLatencies = now+baseLatencyPeriod, [2]time.Duration{maxBaseLatency, cmp.Or(w.minLatencies[0], maxBaseLatency)}
 	}
 	w.minLatencies[0] = min(w.minLatencies[0], now-proposalTime)
-	// The clients of a long queue can delay proposals by their load alone.
-	if proposalTime <= w.shortQueueTime {
-		w.overload.recordProposal(now - proposalTime)
-	}
 	w.proposalCount--
 	w.applyTime = now
 	w.completedCount++
@@ -172,7 +166,6 @@ func (w *permitWindow) handleAcquire(c *call) {
 	c.arrivalTime = w.loop.Now()
 	w.metrics.Add(metrics.RequestsShed, int64(acquire.GetRefusedCount()))
 	if acquire.GetStale() {
-		w.overload.recordStaleQueue(acquire.GetCount())
 		w.insertRequest(&w.staleRequests, c)
 		return
 	}
@@ -209,9 +202,6 @@ func (w *permitWindow) grantPermits() {
 	w.decayTime = now
 	if w.getFreeCount() > 0 {
 		w.roomTime = now
-	}
-	if !w.hasLongQueue() {
-		w.shortQueueTime = now
 	}
 	// The permits of a long queue's clients can keep the window exceeded while the loop makes progress.
 	isStalled := now-w.roomTime > maxGrantInterval && (!w.hasLongQueue() || now-w.applyTime > maxGrantInterval)

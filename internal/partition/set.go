@@ -184,13 +184,6 @@ func (s *Set) GetBacklog() (backlog int) {
 	return backlog
 }
 
-// RecordReaderPause tells the hosts that the node has stopped reading its clients' requests.
-func (s *Set) RecordReaderPause() {
-	for _, h := range s.hosts {
-		h.InputLag.RecordBacklog(h.Loop.ReadClock())
-	}
-}
-
 // CollectStatus calls done, on some loop, with the status of all replicas.
 func (s *Set) CollectStatus(done func([]*api.ReplicaStatus)) {
 	results := make([][]*api.ReplicaStatus, len(s.hosts))

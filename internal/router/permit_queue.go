@@ -3,8 +3,6 @@ package router
 import (
 	"errors"
 	"math"
-	"slices"
-	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,13 +23,12 @@ const (
 )
 
 var (
-	errLastingOverload = NewQueueRefusal("a node has had more new transactions than it can serve for over 2s")
-	errQueueFull       = NewQueueRefusal("the client has reached its limit of 65536 calls that wait for a permit")
-	errLatePermit      = NewQueueRefusal("a node cannot start the call in time for its deadline")
+	errLastingOverload = newQueueRefusal("a node has had more new transactions than it can serve for over 2s")
+	errQueueFull       = newQueueRefusal("the client has reached its limit of 65536 calls that wait for a permit")
+	errLatePermit      = newQueueRefusal("a node cannot start the call in time for its deadline")
 )
 
-// NewQueueRefusal returns the error of a call that the client does not send because of an overload.
-func NewQueueRefusal(reason string) error {
+func newQueueRefusal(reason string) error {
 	return &ResponseError{Code: api.ErrorCode_ERROR_CODE_OVERLOADED, Message: reason, RetryAfter: maxFreshWait, IsQueueRefusal: true}
 }
 
@@ -68,8 +65,7 @@ type remoteLoop struct {
 // permitQueue is guarded by the mutex of its loop.
 type permitQueue struct {
 	loop *remoteLoop
-	// holders are the waiters that have a permit of another loop. They precede the others, and
-	// are ordered by staleTime, since that loop may have served the newest first.
+	// holders are the waiters that have a permit of another loop. They precede the others.
 	holders, waiters waiterList
 	// count is the number of both. It may be read without the mutex.
 	count        atomic.Int64
@@ -194,9 +190,6 @@ func (l *remoteLoop) cancelWait(w *permitWaiter, err error) {
 		return
 	}
 	if errors.Is(err, errLatePermit) {
-		if w.queue == &l.fresh {
-			l.recordExcess(l.router.platform.GetMonotonicTime())
-		}
 		l.countRefusal()
 	}
 	w.endWait(api.Permit_PERMIT_UNSPECIFIED, err)
@@ -255,7 +248,7 @@ func (list *waiterList) findNext(isNewest bool) *permitWaiter {
 }
 
 func (q *permitQueue) findNext(isNewest bool) *permitWaiter {
-	if w := q.holders.findNext(isNewest); w != nil {
+	if w := q.holders.findNext(false); w != nil {
 		return w
 	}
 	return q.waiters.findNext(isNewest)
@@ -263,8 +256,7 @@ func (q *permitQueue) findNext(isNewest bool) *permitWaiter {
 
 func (q *permitQueue) pushWaiter(w *permitWaiter) {
 	if w.queue = q; w.hasOtherPermit {
-		index := sort.Search(len(q.holders), func(index int) bool { return q.holders[index].staleTime > w.staleTime })
-		q.holders = slices.Insert(q.holders, index, w)
+		q.holders = append(q.holders, w)
 	} else {
 		q.waiters = append(q.waiters, w)
 	}

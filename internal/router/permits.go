@@ -19,9 +19,6 @@ const (
 	maxReservedTime = time.Second
 )
 
-// GetReservedTime returns the part of timeout that a call does not spend waiting for a permit.
-func GetReservedTime(timeout time.Duration) time.Duration { return min(timeout/2, maxReservedTime) }
-
 // Permits acquires the permits of one transaction's first requests, or of one read. The caller
 // sends none of them before it has all, so it holds no lock while it waits. See journal/admission.md.
 type Permits struct {
@@ -63,8 +60,7 @@ func (s *Permits) Acquire(ctx context.Context, partitionID uint64) (api.Permit, 
 			}
 			return permit, err
 		}
-		// A loop that has lost its leaders is idle, and grants more permits than their successors can serve.
-		if permit == api.Permit_PERMIT_ASSUMED || permit == api.Permit_PERMIT_GRANTED && loop.node.id == p.route.Load().LeaderId {
+		if permit != api.Permit_PERMIT_UNSPECIFIED {
 			s.recordPermit(loop, permit)
 			return permit, nil
 		}
@@ -101,7 +97,7 @@ func (s *Permits) waitForPermit(ctx context.Context, loop *remoteLoop, p *partit
 	if s.staleTime == 0 {
 		s.staleTime = now + maxFreshWait
 		if deadline := getEarlierDeadline(s.deadline, r.GetDeadline(ctx)); deadline != 0 {
-			s.waitDeadline = deadline - GetReservedTime(deadline-now)
+			s.waitDeadline = deadline - min((deadline-now)/2, maxReservedTime)
 		}
 	}
 	w := &permitWaiter{

@@ -113,7 +113,6 @@ func (c *clientSession) waitForCapacity() {
 	s.backlogMutex.Lock()
 	defer s.backlogMutex.Unlock()
 	for s.node.GetBacklog() > maxBacklog {
-		s.node.RecordReaderPause()
 		time.Sleep(pausePollInterval)
 	}
 }

@@ -124,8 +124,6 @@ type Resources struct {
 	ClusterTag api.TransactionTag
 	// PurgeSummary is the node's latest, or nil.
 	PurgeSummary *purge.Summary
-	// InputLag alone is also used outside the loop.
-	InputLag InputLag
 
 	// contextBytes is the estimated memory of all contexts, and requestBytes that of all
 	// unanswered requests.
@@ -297,7 +295,6 @@ func (m *Manager) Tick() (isBusy bool) {
 		return false
 	}
 	if now := m.Loop.Now(); now-m.sweepTime >= sweepInterval {
-		m.suspendIdleTimers(now - m.sweepTime)
 		m.sweepTime = now
 		m.sweepContexts()
 		m.tickPurge()

@@ -97,8 +97,6 @@ func (m *Manager) findUnavailableParticipant(c *context) (partitionID uint64, is
 // a lost message may have hidden an abort by a third participant.
 func (m *Manager) sweepPrepared(prepared []*context) {
 	now, awaitedIDs := m.Loop.Now(), map[uint64]bool{}
-	// The burst that delays this node probably delays the commits to the other participants too.
-	isLagging := m.InputLag.isActive(now)
 	var next *context
 	for _, c := range prepared {
 		if c.resolution != nil {
@@ -109,7 +107,7 @@ func (m *Manager) sweepPrepared(prepared []*context) {
 		record := m.partition.GetPrepared(c.ID)
 		if _, isBlocked := m.findUnavailableParticipant(c); !isBlocked {
 			if age := now - record.Time; age >= m.getFirstRoundDelay(c) {
-				m.resolvePrepared(c, age >= abandonedDelay && !isLagging)
+				m.resolvePrepared(c, age >= abandonedDelay)
 			}
 			continue
 		}
