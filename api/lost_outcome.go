@@ -9,6 +9,11 @@ func NewLostOutcome(participants []uint64) *Outcome {
 // IsLost reports whether the outcome is one of NewLostOutcome.
 func (o *Outcome) IsLost() bool { return o.GetCause() == AbortCause_ABORT_CAUSE_RECORD_LOST }
 
-// UnconfirmedState is the IncompleteTransaction.State of a commit that is in a replica's log,
-// but above its commit index.
-const UnconfirmedState = "unconfirmed"
+// The values of IncompleteTransaction.State.
+const (
+	PreparedState  = "prepared"
+	CommittedState = "committed"
+	DiscardedState = "discarded"
+	// UnconfirmedState is that of a commit that is in a replica's log, but above its commit index.
+	UnconfirmedState = "unconfirmed"
+)

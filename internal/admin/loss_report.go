@@ -13,11 +13,15 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 )
 
+// unknownState is the state of a commit whose only record is in a discarded replica, and has
+// expired in the resumed one if that ever had it.
+const unknownState = "unknown"
+
 // IncompleteTransaction spans a partition that has lost data, and may have been acknowledged.
 type IncompleteTransaction struct {
 	ID           api.TransactionID
 	Participants []uint64
-	// States holds the state of api.IncompleteTransaction by partition ID.
+	// States holds the state of api.IncompleteTransaction, or unknownState, by partition ID.
 	States map[uint64]string
 }
 
@@ -25,8 +29,16 @@ type IncompleteTransaction struct {
 // retained outcomes of every partition.
 func (a *Admin) ListIncompleteTransactions(ctx context.Context, plan *RecoveryPlan) error {
 	for _, partition := range plan.survey.listPartitions() {
+		var discardedIDs []uint64
 		for _, nodeID := range plan.survey.listRecordHolders(partition.Id) {
-			if err := a.readIncompleteTransactions(ctx, plan, partition.Id, nodeID); err != nil {
+			if plan.discardsCommitsOf(partition.Id, nodeID) {
+				discardedIDs = append(discardedIDs, nodeID)
+			} else if err := a.readIncompleteTransactions(ctx, plan, partition.Id, nodeID); err != nil {
+				return err
+			}
+		}
+		for _, nodeID := range discardedIDs {
+			if err := a.readDiscardedCommits(ctx, plan, partition.Id, nodeID); err != nil {
 				return err
 			}
 		}
@@ -50,6 +62,18 @@ func (s *survey) listRecordHolders(partitionID uint64) []uint64 {
 	return slices.DeleteFunc(nodeIDs, func(id uint64) bool { return replicas[id].AppliedIndex == 0 })
 }
 
+// discardsCommitsOf reports whether the replica on nodeID may have applied entries that the
+// resumed log lacks. A replica that has diverged reports no clock.
+func (p *RecoveryPlan) discardsCommitsOf(partitionID, nodeID uint64) bool {
+	recovery, replica := p.findResumption(partitionID), p.survey.replicas[partitionID][nodeID]
+	if recovery == nil || !recovery.HasLoss() || recovery.source == replica {
+		return false
+	}
+	source := recovery.source
+	return recovery.IsEmpty || recovery.isChild || source.Clock == 0 || replica.Log != nil && (replica.Clock == 0 ||
+		replica.AppliedIndex > source.Log.Last.GetIndex() || replica.Log.Partition.GetResumptionCount() != source.Log.Partition.GetResumptionCount())
+}
+
 // newIncompleteQuery returns the request for the first page of a partition.
 func (p *RecoveryPlan) newIncompleteQuery(partitionID uint64) *api.ListIncomplete {
 	query := &api.ListIncomplete{PartitionId: partitionID, Clocks: map[uint64]int64{}}
@@ -59,34 +83,61 @@ func (p *RecoveryPlan) newIncompleteQuery(partitionID uint64) *api.ListIncomplet
 		}
 		clock := recovery.source.GetClock()
 		query.Clocks[recovery.Partition.Id] = clock
-		if slices.Contains(recovery.ancestorIDs, partitionID) && (query.DescendantClock == nil || clock < *query.DescendantClock) {
+		// A split in a diverged log takes keys from the resumed one, which has no record of that split.
+		losesKeys := recovery.Partition.Id == partitionID && clock == 0 && !recovery.IsEmpty && !bytes.Equal(recovery.source.Log.Partition.End, recovery.Partition.End)
+		if (losesKeys || slices.Contains(recovery.ancestorIDs, partitionID)) && (query.DescendantClock == nil || clock < *query.DescendantClock) {
 			query.DescendantClock = &clock
 		}
 	}
 	return query
 }
 
-func (a *Admin) readIncompleteTransactions(ctx context.Context, plan *RecoveryPlan, partitionID, nodeID uint64) error {
+func (a *Admin) visitIncompletePages(ctx context.Context, plan *RecoveryPlan, partitionID, nodeID uint64, visit func(*api.IncompleteTransactions)) error {
 	query := plan.newIncompleteQuery(partitionID)
 	for hasMore := len(query.Clocks) > 0; hasMore; hasMore = len(query.Cursor) > 0 {
 		response, err := a.router.CallNode(ctx, nodeID, &api.Request{Body: &api.Request_ListIncomplete{ListIncomplete: query}}, nodeTimeout)
 		if err != nil {
 			return fmt.Errorf("list the transactions of partition %d: %w", partitionID, err)
 		}
-		for _, record := range response.GetIncomplete().GetTransactions() {
-			if record.State != api.UnconfirmedState {
-				plan.addTransaction(partitionID, record)
-			} else if recovery := plan.findResumption(partitionID); recovery != nil && recovery.SourceID == nodeID {
-				plan.unconfirmed = append(plan.unconfirmed, &IncompleteTransaction{api.TransactionID(record.Id), record.Participants, map[uint64]string{partitionID: record.State}})
-			}
-		}
-		plan.purgedBefore = max(plan.purgedBefore, response.GetIncomplete().GetPurgedBefore())
+		visit(response.GetIncomplete())
 		query.Cursor = response.GetIncomplete().GetCursor()
 	}
 	return nil
 }
 
-func (p *RecoveryPlan) addTransaction(partitionID uint64, record *api.IncompleteTransaction) {
+// readIncompleteTransactions reads a replica whose applied entries all survive.
+func (a *Admin) readIncompleteTransactions(ctx context.Context, plan *RecoveryPlan, partitionID, nodeID uint64) error {
+	return a.visitIncompletePages(ctx, plan, partitionID, nodeID, func(page *api.IncompleteTransactions) {
+		for _, record := range page.GetTransactions() {
+			if record.State != api.UnconfirmedState {
+				plan.ensureTransaction(record).States[partitionID] = record.State
+			} else if recovery := plan.findResumption(partitionID); recovery != nil && recovery.SourceID == nodeID {
+				plan.unconfirmed = append(plan.unconfirmed, &IncompleteTransaction{api.TransactionID(record.Id), record.Participants, map[uint64]string{partitionID: record.State}})
+			}
+		}
+		plan.purgedBefore = max(plan.purgedBefore, page.GetPurgedBefore())
+	})
+}
+
+// readDiscardedCommits adds the commits of a discarded replica that the surviving ones have not
+// listed. If those may have purged the record, nothing shows whether they have the rows.
+func (a *Admin) readDiscardedCommits(ctx context.Context, plan *RecoveryPlan, partitionID, nodeID uint64) error {
+	return a.visitIncompletePages(ctx, plan, partitionID, nodeID, func(page *api.IncompleteTransactions) {
+		for _, record := range page.GetTransactions() {
+			if record.State != api.CommittedState {
+				continue
+			}
+			transaction, state := plan.ensureTransaction(record), api.DiscardedState
+			if transaction.ID.StartTime() < plan.purgedBefore {
+				state = unknownState
+			}
+			transaction.States[partitionID] = cmp.Or(transaction.States[partitionID], state)
+		}
+	})
+}
+
+// ensureTransaction returns the entry of the transaction of record, with its participants added.
+func (p *RecoveryPlan) ensureTransaction(record *api.IncompleteTransaction) *IncompleteTransaction {
 	id := api.TransactionID(record.Id)
 	transaction := p.transactions[id]
 	if transaction == nil {
@@ -94,7 +145,7 @@ func (p *RecoveryPlan) addTransaction(partitionID uint64, record *api.Incomplete
 		p.transactions[id] = transaction
 	}
 	transaction.Participants = slices.Compact(slices.Sorted(slices.Values(append(transaction.Participants, record.Participants...))))
-	transaction.States[partitionID] = record.State
+	return transaction
 }
 
 // ListTransactions returns, in ID order, what ListIncompleteTransactions and

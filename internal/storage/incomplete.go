@@ -28,7 +28,7 @@ func (p *Partition) ListIncomplete(request *api.ListIncomplete, hasLoss func(par
 	filter := incompleteFilter{p.id, request, hasLoss, &api.IncompleteTransactions{PurgedBefore: p.State.PurgedBefore}}
 	if len(request.Cursor) == 0 {
 		for prepared := range p.ListPrepared() {
-			filter.addUndecided(prepared.Record.Id, prepared.Record.Participants, "prepared")
+			filter.addUndecided(prepared.Record.Id, prepared.Record.Participants, api.PreparedState)
 		}
 		for _, commit := range p.listInheritedCommits() {
 			// A commit on one partition lists no participants.
@@ -39,7 +39,7 @@ func (p *Partition) ListIncomplete(request *api.ListIncomplete, hasLoss func(par
 		}
 		for command := range unapplied {
 			if record := cmp.Or(command.GetPrepare(), command.GetCommit()); record != nil {
-				filter.addUndecided(record.Id, record.Participants, "prepared")
+				filter.addUndecided(record.Id, record.Participants, api.PreparedState)
 			}
 		}
 	}
@@ -55,7 +55,7 @@ func (p *Partition) ListIncomplete(request *api.ListIncomplete, hasLoss func(par
 		case outcome.IsCommitted():
 			filter.addCommitted(id[:], outcome)
 		case outcome.IsLost():
-			filter.addUndecided(id[:], outcome.Participants, "discarded")
+			filter.addUndecided(id[:], outcome.Participants, api.DiscardedState)
 		}
 	})
 	if !isDone {
@@ -77,7 +77,7 @@ func (f *incompleteFilter) addCommitted(id []byte, outcome *api.Outcome) {
 		return partitionID != f.partitionID && f.hasLoss(partitionID) && outcome.Timestamp > f.request.Clocks[partitionID]
 	}
 	if clock := f.request.DescendantClock; clock != nil && outcome.Timestamp > *clock || slices.ContainsFunc(outcome.Participants, mayLackCommit) {
-		f.addRecord(id, outcome.Participants, "committed")
+		f.addRecord(id, outcome.Participants, api.CommittedState)
 	}
 }
 
