@@ -179,6 +179,15 @@ func (t *Table[T]) ListBlockers(owner *Owner[T]) iter.Seq[*Owner[T]] {
 	}
 }
 
+// ListReadBlockers yields the holders that CheckRead of lock would wait for. An owner
+// can occur more than once. The table must not change meanwhile.
+func (t *Table[T]) ListReadBlockers(owner *Owner[T], lock Lock) iter.Seq[*Owner[T]] {
+	return func(yield func(*Owner[T]) bool) {
+		request := &waiter[T]{owner: owner, lock: lock, entry: t.findEntry(lock), isRead: true}
+		t.findHolder(request, func(holder *Owner[T]) bool { return !yield(holder) })
+	}
+}
+
 // findEntry returns the entry of a key lock, or nil if the key is free.
 func (t *Table[T]) findEntry(lock Lock) *entry[T] {
 	e, _ := t.findKeyState(nil, lock)

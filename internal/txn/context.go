@@ -107,6 +107,8 @@ type context struct {
 	// observers await the next record of the transaction.
 	observers  []Call
 	resolution *resolution
+	// undecidedTime is the start of the latest round that found a participant without a prepare record.
+	undecidedTime time.Duration
 	// snapshotWaiters continue the snapshot reads and pins that await the outcome.
 	snapshotWaiters []func()
 	// hasSettled is set once this leader has started a settling round.
@@ -187,11 +189,15 @@ func (m *Manager) recordChange(c *context) {
 	if c.IsLinked() {
 		byteCount = contextOverheadBytes + c.writes.byteCount + c.getTotalLockBytes()
 	}
-	m.ownBytes += byteCount - c.accountedBytes
-	m.contextBytes += byteCount - c.accountedBytes
+	m.addOwnBytes(byteCount - c.accountedBytes)
 	c.accountedBytes = byteCount
 	m.export.pacing.setChangedBytes(c, byteCount)
 	m.countRetainedRows()
+}
+
+func (m *Manager) addOwnBytes(delta int) {
+	m.ownBytes += delta
+	m.contextBytes += delta
 }
 
 // removeContext releases everything that c holds.

@@ -72,18 +72,40 @@ func (m *Manager) executeRead(c *context, read *api.Read) {
 			return
 		}
 	}
-	var result *api.ReadResult
-	if c.scan == nil {
-		result = m.readView(m.partition, storage.View{}, read)
-	} else {
-		result = m.readView(m.partition, storage.View{}, &api.Read{Keys: read.Keys})
-		result.Rows, result.ResumeKey = c.scan.page.GetRows()
-	}
+	result := m.readCurrentView(c, read)
 	if read.Range != nil {
 		if covered, ok := getPageLock(read.Range, result.ResumeKey); ok && !m.locks.CheckRead(&c.Owner, covered) {
 			return
 		}
 	}
+	m.respondToRead(c, result)
+}
+
+// readCurrentView returns the applied rows for the read of c.
+func (m *Manager) readCurrentView(c *context, read *api.Read) *api.ReadResult {
+	if c.scan == nil {
+		return m.readView(m.partition, storage.View{}, read)
+	}
+	result := m.readView(m.partition, storage.View{}, &api.Read{Keys: read.Keys})
+	result.Rows, result.ResumeKey = c.scan.page.GetRows()
+	return result
+}
+
+// listReadLocks returns the locks that cover the keys of read, and its range as far as result has read it.
+func listReadLocks(read *api.Read, result *api.ReadResult) (locks []lock.Lock) {
+	for _, key := range read.Keys {
+		locks = append(locks, lock.Lock{Key: key, Mode: lock.Shared})
+	}
+	if read.Range != nil {
+		if covered, ok := getPageLock(read.Range, result.ResumeKey); ok {
+			locks = append(locks, covered)
+		}
+	}
+	return locks
+}
+
+// respondToRead ends the read of c, and sends result once the leadership is confirmed.
+func (m *Manager) respondToRead(c *context, result *api.ReadResult) {
 	m.waitingReadCount--
 	call := m.takeCall(c)
 	respond := func() {

@@ -161,6 +161,9 @@ func (m *Manager) receiveStatus(c *context, round *resolution, outcome *api.Outc
 	case state == api.TransactionState_TRANSACTION_STATE_PREPARED && isHome:
 		m.countPrepared(c, round, outcome)
 	default:
+		if state == api.TransactionState_TRANSACTION_STATE_UNDECIDED {
+			c.undecidedTime = max(c.undecidedTime, round.startTime)
+		}
 		c.observers = slices.DeleteFunc(c.observers, func(call Call) bool {
 			if isSettlingQuery(call) || !slices.Contains(round.observers, call) {
 				return false

@@ -4,7 +4,9 @@ import "time"
 
 // A read outside a transaction needs an instant at which no prepared transaction holds its keys.
 // Later writers queue behind it, or overlapping ones would starve it. While it waits for a slow
-// holder, it yields instead: it lets them pass. See journal/bugs/reader-scan-aborts-prepared-payment.md.
+// holder, it yields instead: it lets them pass. Once slow holders overlap, it stops yielding, and
+// a tentativeRead ends its wait for those that are blocked on another partition.
+// See journal/bugs/reader-scan-aborts-prepared-payment.md.
 
 // initialMaxHolderAge exceeds the time for which a transaction is usually prepared.
 const initialMaxHolderAge = 50 * time.Millisecond
@@ -18,22 +20,29 @@ type readWait struct {
 	slowHolder *context
 	// prepareTime is that of slowHolder.
 	prepareTime time.Duration
+	// tentative may be nil.
+	tentative *tentativeRead
 }
 
 // reviewRead repeats itself for as long as the read of c waits.
 func (m *Manager) reviewRead(c *context, wait readWait) {
+	if c.call != nil && wait.tentative != nil {
+		wait.tentative = m.verifyTentativeRead(c, wait.tentative)
+	}
 	if c.call == nil {
+		m.discardTentativeRead(wait.tentative)
 		return
 	}
 	timeout := getRequestTimeout(c.call)
 	isAbandoned := timeout != 0 && m.Loop.Now()-c.call.GetArrivalTime() > timeout
 	if isAbandoned || wait.slowHolder != nil && m.refuseIfBlocked(c.call, wait.slowHolder) {
+		m.discardTentativeRead(wait.tentative)
 		m.waitingReadCount--
 		m.respond(c, nil)
 		return
 	}
 	if wait.slowHolder != nil && wait.slowHolder.state != statePrepared {
-		wait = readWait{maxHolderAge: 2 * (m.Loop.Now() - wait.prepareTime)}
+		wait.maxHolderAge, wait.slowHolder = 2*(m.Loop.Now()-wait.prepareTime), nil
 	}
 	if wait.slowHolder == nil {
 		if wait.slowHolder = m.findSlowHolder(c, wait.maxHolderAge); wait.slowHolder != nil {
@@ -44,6 +53,8 @@ func (m *Manager) reviewRead(c *context, wait readWait) {
 	if wait.slowHolder != nil {
 		delay = retryInterval
 		m.resolvePrepared(wait.slowHolder, false)
+	} else if wait.tentative == nil && wait.maxHolderAge > initialMaxHolderAge {
+		wait.tentative = m.startTentativeRead(c)
 	}
 	m.scheduleReview(c, wait, delay)
 	if isYielding := wait.slowHolder != nil; isYielding != c.IsYielding {

@@ -1,0 +1,70 @@
+package txn
+
+import (
+	"slices"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// tentativeRead is the result of a waiting read without the writes of the prepared transactions
+// that hold its keys. It is linearizable at readTime if none of them had committed by then,
+// which a later resolution round proves by finding a participant without a prepare record.
+type tentativeRead struct {
+	result    *api.ReadResult
+	byteCount int
+	readTime  time.Duration
+	// holders have yet to be found undecided.
+	holders []*context
+}
+
+// startTentativeRead returns nil if a holder has its outcome, or the loop lacks memory.
+// An earlier format version has homes that may report a committed transaction as undecided.
+func (m *Manager) startTentativeRead(c *context) *tentativeRead {
+	if m.replica.GetFormatVersion() < api.LatestFormatVersion || m.IsMemoryFull() || !c.IsWaiting() {
+		return nil
+	}
+	read := c.call.GetRequest().GetRead()
+	tentative := &tentativeRead{result: m.readCurrentView(c, read), readTime: m.Loop.Now()}
+	isListed := map[*context]bool{}
+	for _, requested := range listReadLocks(read, tentative.result) {
+		for holder := range m.locks.ListReadBlockers(&c.Owner, requested) {
+			if holder.Value.state != statePrepared || m.precedesLoss(holder.ID) {
+				return nil
+			}
+			if !isListed[holder.Value] {
+				tentative.holders, isListed[holder.Value] = append(tentative.holders, holder.Value), true
+			}
+		}
+	}
+	tentative.byteCount = tentative.result.SizeVT()
+	m.addOwnBytes(tentative.byteCount)
+	return tentative
+}
+
+// verifyTentativeRead answers the read of c once tentative is proven. It returns tentative
+// while that can still happen, and otherwise nil.
+func (m *Manager) verifyTentativeRead(c *context, tentative *tentativeRead) *tentativeRead {
+	tentative.holders = slices.DeleteFunc(tentative.holders, func(holder *context) bool { return holder.undecidedTime > tentative.readTime })
+	if len(tentative.holders) == 0 {
+		m.respondToRead(c, tentative.result)
+	}
+	if len(tentative.holders) == 0 || slices.ContainsFunc(tentative.holders, func(holder *context) bool { return holder.state != statePrepared }) {
+		m.discardTentativeRead(tentative)
+		return nil
+	}
+	for _, holder := range tentative.holders {
+		// An earlier holder's resolution may have ended this one.
+		if holder.state == statePrepared {
+			m.resolvePrepared(holder, false)
+		}
+	}
+	return tentative
+}
+
+// discardTentativeRead accepts nil.
+func (m *Manager) discardTentativeRead(tentative *tentativeRead) {
+	if tentative != nil {
+		m.addOwnBytes(-tentative.byteCount)
+	}
+}
