@@ -157,7 +157,8 @@ func (m *Manager) abort(c *context, cause api.AbortCause) {
 	m.recordEnd(c, api.TransactionState_TRANSACTION_STATE_ABORTED)
 	m.releaseLocks(c)
 	c.state, c.abortCause, c.writes = stateAborted, cause, writeSet{}
-	c.deadline = m.Loop.Now() + api.IdleTimeout
+	// A client that finds no context takes that for a failover, and rebuilds the transaction.
+	c.deadline, c.expiresWhenIdle = max(c.deadline, m.Loop.Now()+api.IdleTimeout), false
 	m.recordChange(c)
 	if c.call != nil {
 		m.reportAbort(c)
@@ -171,6 +172,7 @@ func (m *Manager) reportAbort(c *context) {
 	if commit := c.call.GetRequest().GetCommit(); commit != nil && !commit.ReadOnly {
 		m.logOutcome(c, outcome)
 	} else {
+		c.deadline = min(c.deadline, m.Loop.Now()+api.IdleTimeout)
 		m.respond(c, &api.Response{Outcome: outcome})
 	}
 }

@@ -17,7 +17,8 @@ type state uint8
 const (
 	// stateOpen accepts statements.
 	stateOpen state = iota
-	// stateAborted has no locks and no log entry, and keeps the cause for the client.
+	// stateAborted has no locks and no log entry, and keeps the cause for the client: until
+	// the transaction's timeout, or api.IdleTimeout after the client has been told.
 	stateAborted
 	// stateCommitting has proposed its commit or prepare record.
 	stateCommitting
@@ -136,8 +137,10 @@ func (c *context) getStateName() string {
 }
 
 func (c *context) isExpired(now time.Duration) bool {
-	return now >= c.deadline || c.expiresWhenIdle && now-c.activityTime >= api.IdleTimeout
+	return now >= c.deadline || c.expiresWhenIdle && c.isIdle(now)
 }
+
+func (c *context) isIdle(now time.Duration) bool { return now-c.activityTime >= api.IdleTimeout }
 
 // hasRecord reports whether the context's commit or outcome is in the log or proposed to it.
 func (c *context) hasRecord() bool { return c.state >= stateCommitting }

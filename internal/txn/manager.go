@@ -306,8 +306,15 @@ func (m *Manager) Tick() (isBusy bool) {
 	return m.contexts.Len()+len(m.ended[0])+len(m.ended[1])+len(m.readOnlyCommits)+len(m.queuesByKey)+len(m.partition.State.Pins)+len(m.cutsBySnapshotID)+len(m.cutMembers) > 0
 }
 
-// GetOpenCount returns the number of transactions with a context.
-func (m *Manager) GetOpenCount() int { return m.contexts.Len() }
+// GetOpenCount returns the number of transactions with a context that is not aborted.
+func (m *Manager) GetOpenCount() (openCount int) {
+	for _, c := range m.contexts.Members() {
+		if c.state != stateAborted {
+			openCount++
+		}
+	}
+	return openCount
+}
 
 func (m *Manager) sweepContexts() {
 	// A rollback overtakes a first statement for as long as that is queued, so the older
@@ -318,10 +325,11 @@ func (m *Manager) sweepContexts() {
 		m.ended[0], m.ended[1], m.endedRotationTime = nil, m.ended[0], now
 	}
 	var expired, unresolved []*context
+	isMemoryShort := m.getMemoryBytes() > m.Settings.BufferBytes/2
 	for _, c := range m.contexts.Members() {
 		switch c.state {
 		case stateOpen, stateAborted:
-			if c.isExpired(now) {
+			if c.isExpired(now) || c.state == stateAborted && isMemoryShort && c.isIdle(now) {
 				expired = append(expired, c)
 			}
 		case statePrepared:
@@ -348,7 +356,7 @@ func (m *Manager) handleKeepAlive(call Call, keepAlive *api.KeepAlive) {
 			c.activityTime, c.timeline.client = m.Loop.Now(), cmp.Or(c.timeline.client, call.GetClient())
 			if c.state == stateAborted {
 				// The client may still be waiting elsewhere, and has yet to learn the cause.
-				c.deadline = m.Loop.Now() + api.IdleTimeout
+				c.deadline = max(c.deadline, m.Loop.Now()+api.IdleTimeout)
 			}
 			if c.copyState == copyCurrent {
 				c.copyState = copyAged

@@ -1,0 +1,48 @@
+package txn
+
+import (
+	"testing"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// beginIdleTransaction returns a transaction with a write and a timeout of a minute, whose client then pauses.
+func (f *fixture) beginIdleTransaction() *transaction {
+	idle := f.begin()
+	idle.header.TimeoutMs, idle.header.ExpiresWhenIdle = api.ConvertToMilliseconds(time.Minute), true
+	idle.putRow("a", "1")
+	return idle
+}
+
+func TestPausedClientLearnsIdleExpiry(t *testing.T) {
+	for _, hasSwitch := range []bool{false, true} {
+		f := newFixture(t)
+		idle := f.beginIdleTransaction()
+		if f.advanceTime(3 * api.IdleTimeout); hasSwitch {
+			f.switchLeader()
+		}
+		if openCount := f.manager.GetOpenCount(); openCount != 0 {
+			t.Errorf("open count is %d, expected 0", openCount)
+		}
+		f.advanceTime(api.IdleTimeout)
+		f.requireAbort(idle.commit(), api.AbortCause_ABORT_CAUSE_TIMEOUT)
+	}
+}
+
+func TestAbortedContextOfVanishedClientIsDiscarded(t *testing.T) {
+	for name, discard := range map[string]func(*fixture){
+		"at its timeout": func(f *fixture) { f.advanceTime(time.Minute) },
+		"if memory is short": func(f *fixture) {
+			f.manager.AddRequestBytes(f.manager.Settings.BufferBytes / 2)
+			f.advanceTime(time.Second)
+		},
+	} {
+		f := newFixture(t)
+		f.beginIdleTransaction()
+		f.advanceTime(2 * api.IdleTimeout)
+		if discard(f); f.manager.ownBytes != 0 {
+			t.Errorf("%s: contexts have %d bytes, expected 0", name, f.manager.ownBytes)
+		}
+	}
+}
