@@ -49,6 +49,7 @@ type PeerMessage struct {
 	//	*PeerMessage_DrainQuery
 	//	*PeerMessage_DrainReply
 	//	*PeerMessage_Padding
+	//	*PeerMessage_RecoveryRelay
 	Body          isPeerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -278,6 +279,15 @@ func (x *PeerMessage) GetPadding() []byte {
 	return nil
 }
 
+func (x *PeerMessage) GetRecoveryRelay() *RecoveryRelay {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_RecoveryRelay); ok {
+			return x.RecoveryRelay
+		}
+	}
+	return nil
+}
+
 type isPeerMessage_Body interface {
 	isPeerMessage_Body()
 }
@@ -369,6 +379,10 @@ type PeerMessage_Padding struct {
 	Padding []byte `protobuf:"bytes,70,opt,name=padding,proto3,oneof"`
 }
 
+type PeerMessage_RecoveryRelay struct {
+	RecoveryRelay *RecoveryRelay `protobuf:"bytes,80,opt,name=recovery_relay,json=recoveryRelay,proto3,oneof"`
+}
+
 func (*PeerMessage_Raft) isPeerMessage_Body() {}
 
 func (*PeerMessage_Ping) isPeerMessage_Body() {}
@@ -409,6 +423,109 @@ func (*PeerMessage_DrainReply) isPeerMessage_Body() {}
 
 func (*PeerMessage_Padding) isPeerMessage_Body() {}
 
+func (*PeerMessage_RecoveryRelay) isPeerMessage_Body() {}
+
+// A message of a recovery that a third node forwards around a cut link. Builds
+// without format version 3 ignore it.
+type RecoveryRelay struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DestinationId uint64                 `protobuf:"varint,1,opt,name=destination_id,json=destinationId,proto3" json:"destination_id,omitempty"`
+	// The sender's process, set by the transport of the forwarding node.
+	Source *NodeProcess `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	// Types that are valid to be assigned to Body:
+	//
+	//	*RecoveryRelay_Probe
+	//	*RecoveryRelay_Reply
+	Body          isRecoveryRelay_Body `protobuf_oneof:"body"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryRelay) Reset() {
+	*x = RecoveryRelay{}
+	mi := &file_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryRelay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryRelay) ProtoMessage() {}
+
+func (x *RecoveryRelay) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryRelay.ProtoReflect.Descriptor instead.
+func (*RecoveryRelay) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RecoveryRelay) GetDestinationId() uint64 {
+	if x != nil {
+		return x.DestinationId
+	}
+	return 0
+}
+
+func (x *RecoveryRelay) GetSource() *NodeProcess {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *RecoveryRelay) GetBody() isRecoveryRelay_Body {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *RecoveryRelay) GetProbe() *RecoveryProbe {
+	if x != nil {
+		if x, ok := x.Body.(*RecoveryRelay_Probe); ok {
+			return x.Probe
+		}
+	}
+	return nil
+}
+
+func (x *RecoveryRelay) GetReply() *RecoveryReply {
+	if x != nil {
+		if x, ok := x.Body.(*RecoveryRelay_Reply); ok {
+			return x.Reply
+		}
+	}
+	return nil
+}
+
+type isRecoveryRelay_Body interface {
+	isRecoveryRelay_Body()
+}
+
+type RecoveryRelay_Probe struct {
+	Probe *RecoveryProbe `protobuf:"bytes,3,opt,name=probe,proto3,oneof"`
+}
+
+type RecoveryRelay_Reply struct {
+	Reply *RecoveryReply `protobuf:"bytes,4,opt,name=reply,proto3,oneof"`
+}
+
+func (*RecoveryRelay_Probe) isRecoveryRelay_Body() {}
+
+func (*RecoveryRelay_Reply) isRecoveryRelay_Body() {}
+
 type RaftMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded Raft message, without its entries.
@@ -434,7 +551,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +563,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +576,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{1}
+	return file_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RaftMessage) GetMessage() []byte {
@@ -531,7 +648,7 @@ type LivenessReport struct {
 
 func (x *LivenessReport) Reset() {
 	*x = LivenessReport{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +660,7 @@ func (x *LivenessReport) String() string {
 func (*LivenessReport) ProtoMessage() {}
 
 func (x *LivenessReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +673,7 @@ func (x *LivenessReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LivenessReport.ProtoReflect.Descriptor instead.
 func (*LivenessReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LivenessReport) GetUnhealthyIds() []uint64 {
@@ -614,7 +731,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +743,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +756,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Ping) GetIncarnation() uint64 {
@@ -764,7 +881,7 @@ type DirectoryPull struct {
 
 func (x *DirectoryPull) Reset() {
 	*x = DirectoryPull{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +893,7 @@ func (x *DirectoryPull) String() string {
 func (*DirectoryPull) ProtoMessage() {}
 
 func (x *DirectoryPull) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +906,7 @@ func (x *DirectoryPull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryPull.ProtoReflect.Descriptor instead.
 func (*DirectoryPull) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DirectoryPull) GetVersion() uint64 {
@@ -814,7 +931,7 @@ type DirectoryUpdate struct {
 
 func (x *DirectoryUpdate) Reset() {
 	*x = DirectoryUpdate{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +943,7 @@ func (x *DirectoryUpdate) String() string {
 func (*DirectoryUpdate) ProtoMessage() {}
 
 func (x *DirectoryUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +956,7 @@ func (x *DirectoryUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryUpdate.ProtoReflect.Descriptor instead.
 func (*DirectoryUpdate) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DirectoryUpdate) GetIncarnation() uint64 {
@@ -907,7 +1024,7 @@ type PurgeSummary struct {
 
 func (x *PurgeSummary) Reset() {
 	*x = PurgeSummary{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1036,7 @@ func (x *PurgeSummary) String() string {
 func (*PurgeSummary) ProtoMessage() {}
 
 func (x *PurgeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1049,7 @@ func (x *PurgeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeSummary.ProtoReflect.Descriptor instead.
 func (*PurgeSummary) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PurgeSummary) GetMaxWatermark() int64 {
@@ -989,7 +1106,7 @@ type TakeOver struct {
 
 func (x *TakeOver) Reset() {
 	*x = TakeOver{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1118,7 @@ func (x *TakeOver) String() string {
 func (*TakeOver) ProtoMessage() {}
 
 func (x *TakeOver) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1131,7 @@ func (x *TakeOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOver.ProtoReflect.Descriptor instead.
 func (*TakeOver) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TakeOver) GetTerm() uint64 {
@@ -1046,15 +1163,17 @@ type RecoveryProbe struct {
 	// What the sender knows of the receiver.
 	ExpectedProgress *ReplicaProgress `protobuf:"bytes,7,opt,name=expected_progress,json=expectedProgress,proto3" json:"expected_progress,omitempty"`
 	// LogRecord.recovery_count of the sender.
-	LoggedRecoveryCount *uint64  `protobuf:"varint,8,opt,name=logged_recovery_count,json=loggedRecoveryCount,proto3,oneof" json:"logged_recovery_count,omitempty"`
-	History             *History `protobuf:"bytes,70,opt,name=history,proto3" json:"history,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	LoggedRecoveryCount *uint64 `protobuf:"varint,8,opt,name=logged_recovery_count,json=loggedRecoveryCount,proto3,oneof" json:"logged_recovery_count,omitempty"`
+	// The node that forwards this probe and its reply, or 0.
+	RelayNodeId   uint64   `protobuf:"varint,80,opt,name=relay_node_id,json=relayNodeId,proto3" json:"relay_node_id,omitempty"`
+	History       *History `protobuf:"bytes,70,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryProbe) Reset() {
 	*x = RecoveryProbe{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1185,7 @@ func (x *RecoveryProbe) String() string {
 func (*RecoveryProbe) ProtoMessage() {}
 
 func (x *RecoveryProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1198,7 @@ func (x *RecoveryProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryProbe.ProtoReflect.Descriptor instead.
 func (*RecoveryProbe) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecoveryProbe) GetNonce() uint64 {
@@ -1138,6 +1257,13 @@ func (x *RecoveryProbe) GetLoggedRecoveryCount() uint64 {
 	return 0
 }
 
+func (x *RecoveryProbe) GetRelayNodeId() uint64 {
+	if x != nil {
+		return x.RelayNodeId
+	}
+	return 0
+}
+
 func (x *RecoveryProbe) GetHistory() *History {
 	if x != nil {
 		return x.History
@@ -1157,7 +1283,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1295,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1308,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotOffer) GetTransferId() uint64 {
@@ -1223,7 +1349,7 @@ type SnapshotPull struct {
 
 func (x *SnapshotPull) Reset() {
 	*x = SnapshotPull{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1361,7 @@ func (x *SnapshotPull) String() string {
 func (*SnapshotPull) ProtoMessage() {}
 
 func (x *SnapshotPull) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1374,7 @@ func (x *SnapshotPull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPull.ProtoReflect.Descriptor instead.
 func (*SnapshotPull) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotPull) GetTransferId() uint64 {
@@ -1293,7 +1419,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1431,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1444,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotChunk) GetTransferId() uint64 {
@@ -1360,7 +1486,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1498,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1511,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Call) GetRequest() *Request {
@@ -1417,7 +1543,7 @@ type ResumptionQuery struct {
 
 func (x *ResumptionQuery) Reset() {
 	*x = ResumptionQuery{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1555,7 @@ func (x *ResumptionQuery) String() string {
 func (*ResumptionQuery) ProtoMessage() {}
 
 func (x *ResumptionQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1568,7 @@ func (x *ResumptionQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumptionQuery.ProtoReflect.Descriptor instead.
 func (*ResumptionQuery) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ResumptionQuery) GetNonce() uint64 {
@@ -1488,7 +1614,7 @@ type ResumptionReply struct {
 
 func (x *ResumptionReply) Reset() {
 	*x = ResumptionReply{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1626,7 @@ func (x *ResumptionReply) String() string {
 func (*ResumptionReply) ProtoMessage() {}
 
 func (x *ResumptionReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1639,7 @@ func (x *ResumptionReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumptionReply.ProtoReflect.Descriptor instead.
 func (*ResumptionReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ResumptionReply) GetNonce() uint64 {
@@ -1554,7 +1680,7 @@ type DrainQuery struct {
 
 func (x *DrainQuery) Reset() {
 	*x = DrainQuery{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1692,7 @@ func (x *DrainQuery) String() string {
 func (*DrainQuery) ProtoMessage() {}
 
 func (x *DrainQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1705,7 @@ func (x *DrainQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainQuery.ProtoReflect.Descriptor instead.
 func (*DrainQuery) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DrainQuery) GetNonce() uint64 {
@@ -1603,7 +1729,7 @@ type DrainReply struct {
 
 func (x *DrainReply) Reset() {
 	*x = DrainReply{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1741,7 @@ func (x *DrainReply) String() string {
 func (*DrainReply) ProtoMessage() {}
 
 func (x *DrainReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1754,7 @@ func (x *DrainReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainReply.ProtoReflect.Descriptor instead.
 func (*DrainReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DrainReply) GetNonce() uint64 {
@@ -1669,7 +1795,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1807,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1820,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *History) GetGeneration() uint64 {
@@ -1744,7 +1870,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tlog.proto\"\xac\t\n" +
+	"peer.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tlog.proto\"\xef\t\n" +
 	"\vPeerMessage\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12,\n" +
 	"\x04raft\x18\x02 \x01(\v2\x16.handoffdb.RaftMessageH\x00R\x04raft\x12%\n" +
@@ -1770,7 +1896,14 @@ const file_peer_proto_rawDesc = "" +
 	"drainQuery\x128\n" +
 	"\vdrain_reply\x183 \x01(\v2\x15.handoffdb.DrainReplyH\x00R\n" +
 	"drainReply\x12\x1a\n" +
-	"\apadding\x18F \x01(\fH\x00R\apaddingB\x06\n" +
+	"\apadding\x18F \x01(\fH\x00R\apadding\x12A\n" +
+	"\x0erecovery_relay\x18P \x01(\v2\x18.handoffdb.RecoveryRelayH\x00R\rrecoveryRelayB\x06\n" +
+	"\x04body\"\xd2\x01\n" +
+	"\rRecoveryRelay\x12%\n" +
+	"\x0edestination_id\x18\x01 \x01(\x04R\rdestinationId\x12.\n" +
+	"\x06source\x18\x02 \x01(\v2\x16.handoffdb.NodeProcessR\x06source\x120\n" +
+	"\x05probe\x18\x03 \x01(\v2\x18.handoffdb.RecoveryProbeH\x00R\x05probe\x120\n" +
+	"\x05reply\x18\x04 \x01(\v2\x18.handoffdb.RecoveryReplyH\x00R\x05replyB\x06\n" +
 	"\x04body\"\xdf\x02\n" +
 	"\vRaftMessage\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\fR\amessage\x12%\n" +
@@ -1832,7 +1965,7 @@ const file_peer_proto_rawDesc = "" +
 	"\bTakeOver\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
-	"seal_index\x18\x02 \x01(\x04R\tsealIndex\"\xa4\x03\n" +
+	"seal_index\x18\x02 \x01(\x04R\tsealIndex\"\xc8\x03\n" +
 	"\rRecoveryProbe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12*\n" +
 	"\x04last\x18\x02 \x01(\v2\x16.handoffdb.LogPositionR\x04last\x12#\n" +
@@ -1841,7 +1974,8 @@ const file_peer_proto_rawDesc = "" +
 	"\rmarked_voters\x18\x05 \x03(\x04R\fmarkedVoters\x12%\n" +
 	"\x0erecovery_count\x18\x06 \x01(\x04R\rrecoveryCount\x12G\n" +
 	"\x11expected_progress\x18\a \x01(\v2\x1a.handoffdb.ReplicaProgressR\x10expectedProgress\x127\n" +
-	"\x15logged_recovery_count\x18\b \x01(\x04H\x00R\x13loggedRecoveryCount\x88\x01\x01\x12,\n" +
+	"\x15logged_recovery_count\x18\b \x01(\x04H\x00R\x13loggedRecoveryCount\x88\x01\x01\x12\"\n" +
+	"\rrelay_node_id\x18P \x01(\x04R\vrelayNodeId\x12,\n" +
 	"\ahistory\x18F \x01(\v2\x12.handoffdb.HistoryR\ahistoryB\x18\n" +
 	"\x16_logged_recovery_count\"\x7f\n" +
 	"\rSnapshotOffer\x12\x1f\n" +
@@ -1906,78 +2040,84 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_peer_proto_goTypes = []any{
 	(*PeerMessage)(nil),     // 0: handoffdb.PeerMessage
-	(*RaftMessage)(nil),     // 1: handoffdb.RaftMessage
-	(*LivenessReport)(nil),  // 2: handoffdb.LivenessReport
-	(*Ping)(nil),            // 3: handoffdb.Ping
-	(*DirectoryPull)(nil),   // 4: handoffdb.DirectoryPull
-	(*DirectoryUpdate)(nil), // 5: handoffdb.DirectoryUpdate
-	(*PurgeSummary)(nil),    // 6: handoffdb.PurgeSummary
-	(*TakeOver)(nil),        // 7: handoffdb.TakeOver
-	(*RecoveryProbe)(nil),   // 8: handoffdb.RecoveryProbe
-	(*SnapshotOffer)(nil),   // 9: handoffdb.SnapshotOffer
-	(*SnapshotPull)(nil),    // 10: handoffdb.SnapshotPull
-	(*SnapshotChunk)(nil),   // 11: handoffdb.SnapshotChunk
-	(*Call)(nil),            // 12: handoffdb.Call
-	(*ResumptionQuery)(nil), // 13: handoffdb.ResumptionQuery
-	(*ResumptionReply)(nil), // 14: handoffdb.ResumptionReply
-	(*DrainQuery)(nil),      // 15: handoffdb.DrainQuery
-	(*DrainReply)(nil),      // 16: handoffdb.DrainReply
-	(*History)(nil),         // 17: handoffdb.History
-	(*RecoveryReply)(nil),   // 18: handoffdb.RecoveryReply
-	(*Descriptor)(nil),      // 19: handoffdb.Descriptor
-	(*Response)(nil),        // 20: handoffdb.Response
-	(*LogEntry)(nil),        // 21: handoffdb.LogEntry
-	(*ReplicaProgress)(nil), // 22: handoffdb.ReplicaProgress
-	(DiskState)(0),          // 23: handoffdb.DiskState
-	(*NodeInfo)(nil),        // 24: handoffdb.NodeInfo
-	(*ClusterUpgrade)(nil),  // 25: handoffdb.ClusterUpgrade
-	(*LogPosition)(nil),     // 26: handoffdb.LogPosition
-	(*Row)(nil),             // 27: handoffdb.Row
-	(*Request)(nil),         // 28: handoffdb.Request
+	(*RecoveryRelay)(nil),   // 1: handoffdb.RecoveryRelay
+	(*RaftMessage)(nil),     // 2: handoffdb.RaftMessage
+	(*LivenessReport)(nil),  // 3: handoffdb.LivenessReport
+	(*Ping)(nil),            // 4: handoffdb.Ping
+	(*DirectoryPull)(nil),   // 5: handoffdb.DirectoryPull
+	(*DirectoryUpdate)(nil), // 6: handoffdb.DirectoryUpdate
+	(*PurgeSummary)(nil),    // 7: handoffdb.PurgeSummary
+	(*TakeOver)(nil),        // 8: handoffdb.TakeOver
+	(*RecoveryProbe)(nil),   // 9: handoffdb.RecoveryProbe
+	(*SnapshotOffer)(nil),   // 10: handoffdb.SnapshotOffer
+	(*SnapshotPull)(nil),    // 11: handoffdb.SnapshotPull
+	(*SnapshotChunk)(nil),   // 12: handoffdb.SnapshotChunk
+	(*Call)(nil),            // 13: handoffdb.Call
+	(*ResumptionQuery)(nil), // 14: handoffdb.ResumptionQuery
+	(*ResumptionReply)(nil), // 15: handoffdb.ResumptionReply
+	(*DrainQuery)(nil),      // 16: handoffdb.DrainQuery
+	(*DrainReply)(nil),      // 17: handoffdb.DrainReply
+	(*History)(nil),         // 18: handoffdb.History
+	(*RecoveryReply)(nil),   // 19: handoffdb.RecoveryReply
+	(*Descriptor)(nil),      // 20: handoffdb.Descriptor
+	(*Response)(nil),        // 21: handoffdb.Response
+	(*NodeProcess)(nil),     // 22: handoffdb.NodeProcess
+	(*LogEntry)(nil),        // 23: handoffdb.LogEntry
+	(*ReplicaProgress)(nil), // 24: handoffdb.ReplicaProgress
+	(DiskState)(0),          // 25: handoffdb.DiskState
+	(*NodeInfo)(nil),        // 26: handoffdb.NodeInfo
+	(*ClusterUpgrade)(nil),  // 27: handoffdb.ClusterUpgrade
+	(*LogPosition)(nil),     // 28: handoffdb.LogPosition
+	(*Row)(nil),             // 29: handoffdb.Row
+	(*Request)(nil),         // 30: handoffdb.Request
 }
 var file_peer_proto_depIdxs = []int32{
-	1,  // 0: handoffdb.PeerMessage.raft:type_name -> handoffdb.RaftMessage
-	3,  // 1: handoffdb.PeerMessage.ping:type_name -> handoffdb.Ping
-	7,  // 2: handoffdb.PeerMessage.take_over:type_name -> handoffdb.TakeOver
-	8,  // 3: handoffdb.PeerMessage.recovery_probe:type_name -> handoffdb.RecoveryProbe
-	18, // 4: handoffdb.PeerMessage.recovery_reply:type_name -> handoffdb.RecoveryReply
-	19, // 5: handoffdb.PeerMessage.partition:type_name -> handoffdb.Descriptor
-	9,  // 6: handoffdb.PeerMessage.snapshot_offer:type_name -> handoffdb.SnapshotOffer
-	10, // 7: handoffdb.PeerMessage.snapshot_pull:type_name -> handoffdb.SnapshotPull
-	12, // 8: handoffdb.PeerMessage.call:type_name -> handoffdb.Call
-	20, // 9: handoffdb.PeerMessage.response:type_name -> handoffdb.Response
-	4,  // 10: handoffdb.PeerMessage.directory_pull:type_name -> handoffdb.DirectoryPull
-	5,  // 11: handoffdb.PeerMessage.directory_update:type_name -> handoffdb.DirectoryUpdate
-	6,  // 12: handoffdb.PeerMessage.purge_report:type_name -> handoffdb.PurgeSummary
-	6,  // 13: handoffdb.PeerMessage.purge_reply:type_name -> handoffdb.PurgeSummary
-	13, // 14: handoffdb.PeerMessage.resumption_query:type_name -> handoffdb.ResumptionQuery
-	14, // 15: handoffdb.PeerMessage.resumption_reply:type_name -> handoffdb.ResumptionReply
-	15, // 16: handoffdb.PeerMessage.drain_query:type_name -> handoffdb.DrainQuery
-	16, // 17: handoffdb.PeerMessage.drain_reply:type_name -> handoffdb.DrainReply
-	21, // 18: handoffdb.RaftMessage.entries:type_name -> handoffdb.LogEntry
-	22, // 19: handoffdb.RaftMessage.progress:type_name -> handoffdb.ReplicaProgress
-	17, // 20: handoffdb.RaftMessage.history:type_name -> handoffdb.History
-	2,  // 21: handoffdb.RaftMessage.liveness:type_name -> handoffdb.LivenessReport
-	23, // 22: handoffdb.Ping.disk_state:type_name -> handoffdb.DiskState
-	19, // 23: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
-	24, // 24: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
-	25, // 25: handoffdb.DirectoryUpdate.upgrade:type_name -> handoffdb.ClusterUpgrade
-	26, // 26: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
-	22, // 27: handoffdb.RecoveryProbe.expected_progress:type_name -> handoffdb.ReplicaProgress
-	17, // 28: handoffdb.RecoveryProbe.history:type_name -> handoffdb.History
-	19, // 29: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
-	27, // 30: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
-	28, // 31: handoffdb.Call.request:type_name -> handoffdb.Request
-	19, // 32: handoffdb.ResumptionQuery.partition:type_name -> handoffdb.Descriptor
-	18, // 33: handoffdb.ResumptionReply.log:type_name -> handoffdb.RecoveryReply
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	2,  // 0: handoffdb.PeerMessage.raft:type_name -> handoffdb.RaftMessage
+	4,  // 1: handoffdb.PeerMessage.ping:type_name -> handoffdb.Ping
+	8,  // 2: handoffdb.PeerMessage.take_over:type_name -> handoffdb.TakeOver
+	9,  // 3: handoffdb.PeerMessage.recovery_probe:type_name -> handoffdb.RecoveryProbe
+	19, // 4: handoffdb.PeerMessage.recovery_reply:type_name -> handoffdb.RecoveryReply
+	20, // 5: handoffdb.PeerMessage.partition:type_name -> handoffdb.Descriptor
+	10, // 6: handoffdb.PeerMessage.snapshot_offer:type_name -> handoffdb.SnapshotOffer
+	11, // 7: handoffdb.PeerMessage.snapshot_pull:type_name -> handoffdb.SnapshotPull
+	13, // 8: handoffdb.PeerMessage.call:type_name -> handoffdb.Call
+	21, // 9: handoffdb.PeerMessage.response:type_name -> handoffdb.Response
+	5,  // 10: handoffdb.PeerMessage.directory_pull:type_name -> handoffdb.DirectoryPull
+	6,  // 11: handoffdb.PeerMessage.directory_update:type_name -> handoffdb.DirectoryUpdate
+	7,  // 12: handoffdb.PeerMessage.purge_report:type_name -> handoffdb.PurgeSummary
+	7,  // 13: handoffdb.PeerMessage.purge_reply:type_name -> handoffdb.PurgeSummary
+	14, // 14: handoffdb.PeerMessage.resumption_query:type_name -> handoffdb.ResumptionQuery
+	15, // 15: handoffdb.PeerMessage.resumption_reply:type_name -> handoffdb.ResumptionReply
+	16, // 16: handoffdb.PeerMessage.drain_query:type_name -> handoffdb.DrainQuery
+	17, // 17: handoffdb.PeerMessage.drain_reply:type_name -> handoffdb.DrainReply
+	1,  // 18: handoffdb.PeerMessage.recovery_relay:type_name -> handoffdb.RecoveryRelay
+	22, // 19: handoffdb.RecoveryRelay.source:type_name -> handoffdb.NodeProcess
+	9,  // 20: handoffdb.RecoveryRelay.probe:type_name -> handoffdb.RecoveryProbe
+	19, // 21: handoffdb.RecoveryRelay.reply:type_name -> handoffdb.RecoveryReply
+	23, // 22: handoffdb.RaftMessage.entries:type_name -> handoffdb.LogEntry
+	24, // 23: handoffdb.RaftMessage.progress:type_name -> handoffdb.ReplicaProgress
+	18, // 24: handoffdb.RaftMessage.history:type_name -> handoffdb.History
+	3,  // 25: handoffdb.RaftMessage.liveness:type_name -> handoffdb.LivenessReport
+	25, // 26: handoffdb.Ping.disk_state:type_name -> handoffdb.DiskState
+	20, // 27: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
+	26, // 28: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
+	27, // 29: handoffdb.DirectoryUpdate.upgrade:type_name -> handoffdb.ClusterUpgrade
+	28, // 30: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
+	24, // 31: handoffdb.RecoveryProbe.expected_progress:type_name -> handoffdb.ReplicaProgress
+	18, // 32: handoffdb.RecoveryProbe.history:type_name -> handoffdb.History
+	20, // 33: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
+	29, // 34: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
+	30, // 35: handoffdb.Call.request:type_name -> handoffdb.Request
+	20, // 36: handoffdb.ResumptionQuery.partition:type_name -> handoffdb.Descriptor
+	19, // 37: handoffdb.ResumptionReply.log:type_name -> handoffdb.RecoveryReply
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2009,15 +2149,20 @@ func file_peer_proto_init() {
 		(*PeerMessage_DrainQuery)(nil),
 		(*PeerMessage_DrainReply)(nil),
 		(*PeerMessage_Padding)(nil),
+		(*PeerMessage_RecoveryRelay)(nil),
 	}
-	file_peer_proto_msgTypes[8].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[1].OneofWrappers = []any{
+		(*RecoveryRelay_Probe)(nil),
+		(*RecoveryRelay_Reply)(nil),
+	}
+	file_peer_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -70,6 +70,12 @@ require_violation LEARNER_NOT_AWAITED old_disks DURABILITY FAULT_OLD_AND_EMPTY
 require_violation RUNNING_LEARNER_NOT_ASKED old_disks DURABILITY FAULT_TWO_OLD
 require_violation NO_HISTORY_POINT old_disks DIVERGENCE_DETECTED FAULT_TWO_OLD
 
+verify_model RELAY relay
+verify_model STALE_RELAYED_PROBE relay STALE_PROBE
+require_violation RELAY_DOES_NOT_FENCE relay DURABILITY
+require_violation RELAY_NODE_ANSWERS relay DURABILITY
+require_violation RELAYED_PROCESS_NOT_CHECKED relay DURABILITY STALE_PROBE
+
 verify_model MEMBERSHIP membership
 require_violation PENDING_VOTER_NOT_ASKED membership DURABILITY
 require_violation DEPARTING_VOTER_COUNTED membership REDUNDANCY

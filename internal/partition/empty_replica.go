@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/env"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -31,7 +30,7 @@ func (h *host) handleMessageWithoutReplica(fromNodeID uint64, message *api.PeerM
 			CheckedRecoveryCount: probe.ExpectedProgress.GetRecoveryCount(), IsRecovering: true,
 			HeldIndex: log.progress.findEntry(fromNodeID).GetHeldIndex(), Marked: new(h.needsMark(partition) || log.isOlderThan(probe.ExpectedProgress)),
 		}
-		h.sendToPeer(fromNodeID, env.ClassData, &api.PeerMessage{PartitionId: message.PartitionId, Body: &api.PeerMessage_RecoveryReply{RecoveryReply: reply}})
+		h.sendRecoveryReply(message.PartitionId, fromNodeID, probe.RelayNodeId, reply)
 	case *api.PeerMessage_Partition:
 		// No other message would create a voter if all voters have lost their disks.
 		if fromNodeID != h.set.NodeID || !h.set.isExpectedToVote(partition) {

@@ -255,6 +255,7 @@ func (r *replica) sendRecoveryProbe(nodeID uint64) {
 		History: r.describeHistory(),
 	}
 	r.send(nodeID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_RecoveryProbe{RecoveryProbe: probe}})
+	r.relayRecoveryProbe(nodeID, probe)
 }
 
 // checkAcknowledgedIndex reports whether the log reaches index, which the leader
@@ -305,9 +306,7 @@ func (r *replica) handleRecoveryProbe(fromNodeID uint64, probe *api.RecoveryProb
 	reply.Nonce, reply.Partition, reply.HeldIndex = probe.Nonce, r.getNewestDescriptor(), r.log.progress.findEntry(fromNodeID).GetHeldIndex()
 	reply.Progress, reply.RecoveryCount = r.log.progress, &probe.RecoveryCount
 	reply.CheckedRecoveryCount = max(probe.ExpectedProgress.GetRecoveryCount(), r.log.recoveryCount)
-	r.callAfterSync(func() {
-		r.send(fromNodeID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_RecoveryReply{RecoveryReply: reply}})
-	})
+	r.callAfterSync(func() { r.host.sendRecoveryReply(r.id, fromNodeID, probe.RelayNodeId, reply) })
 }
 
 // lowerFloor follows a voter that has restarted since it answered. It may no longer have

@@ -152,6 +152,8 @@ func (s *Set) HandlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
 			h.handleResumptionQuery(fromNodeID, body.ResumptionQuery)
 		case *api.PeerMessage_ResumptionReply:
 			h.handleResumptionReply(fromNodeID, body.ResumptionReply)
+		case *api.PeerMessage_RecoveryRelay:
+			h.forwardRecoveryRelay(message)
 		default:
 			h.handlePeerMessage(fromNodeID, message)
 		}

@@ -63,14 +63,18 @@ func (n *Network) isFenced(remote Identity) bool {
 // superseded. The caller holds no peer's mutex.
 func (n *Network) importProcesses(reply *api.RecoveryReply) {
 	for _, nodeID := range n.options.Fence.ImportProcesses(reply) {
-		p := n.getPeer(nodeID)
-		p.mutex.Lock()
-		for class := range env.ClassCount {
-			if conn := p.inbound[class]; conn != nil && n.isFenced(conn.remote) {
-				p.replaceInbound(class, nil)
-			}
-			p.links[class].dropProcess(n.isFenced)
+		n.closeFencedConnections(n.getPeer(nodeID))
+	}
+}
+
+// closeFencedConnections returns once no superseded process of p can deliver another message.
+func (n *Network) closeFencedConnections(p *peer) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for class := range env.ClassCount {
+		if conn := p.inbound[class]; conn != nil && n.isFenced(conn.remote) {
+			p.replaceInbound(class, nil)
 		}
-		p.mutex.Unlock()
+		p.links[class].dropProcess(n.isFenced)
 	}
 }

@@ -67,7 +67,7 @@ type link struct {
 
 // Send implements env.Sender.
 func (l *link) Send(message proto.Message) {
-	if reply := message.(*api.PeerMessage).GetRecoveryReply(); reply != nil {
+	if reply := message.(*api.PeerMessage).GetOwnRecoveryReply(); reply != nil {
 		l.network.options.Fence.ExportProcesses(reply)
 	}
 	l.mutex.Lock()

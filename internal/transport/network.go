@@ -72,6 +72,10 @@ type peer struct {
 	// newest is the admitted connection with the highest handshakeIndex. It
 	// belongs to the current process.
 	newest *Conn
+	// relayedProcess is the last process that was admitted for a relayed message.
+	relayedProcess Identity
+	// isAdmittingRelayedProcess is set while admitRelayedProcess runs.
+	isAdmittingRelayedProcess atomic.Bool
 }
 
 // NewNetwork returns a network that buffers messages until Start.
@@ -140,6 +144,13 @@ func (n *Network) Serve(conn *Conn) error {
 		}
 		if isFirst {
 			n.admitConnection(p, conn)
+		}
+		if relay := message.GetRecoveryRelay(); relay != nil {
+			if relay.DestinationId == n.options.Local.NodeID {
+				n.deliverRelayedMessage(message)
+				continue
+			}
+			relay.Source = &api.NodeProcess{NodeId: conn.remote.NodeID, Epoch: conn.remote.Epoch, Incarnation: conn.remote.Incarnation}
 		}
 		if reply := message.GetRecoveryReply(); reply != nil {
 			n.importProcesses(reply)

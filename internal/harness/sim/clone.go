@@ -64,7 +64,7 @@ func (p *process) admitMessage(source *process, message *api.PeerMessage) bool {
 		if source.hasExited {
 			return false
 		}
-		err := local.table.Admit(sourceID, remote.self, func() string { return p.findRival(source) })
+		err := local.table.Admit(sourceID, remote.self, func() string { return p.findRival(sourceID, remote.self) })
 		if conflict, isRefused := errors.AsType[*fence.Conflict](err); isRefused {
 			source.scheduleCallback(p.network.latency, func() { source.handleConflict(conflict) })
 			return false
@@ -77,9 +77,9 @@ func (p *process) admitMessage(source *process, message *api.PeerMessage) bool {
 	return true
 }
 
-func (p *process) findRival(source *process) (address string) {
-	m := p.getMachine(source.machine.id).getDestination(p.machine.id)
-	if m.process == nil || m.process == source || m.process.isPaused || m.cutPeerIDs[p.machine.id] {
+func (p *process) findRival(nodeID uint64, source fence.Process) (address string) {
+	m := p.getMachine(nodeID).getDestination(p.machine.id)
+	if m.process == nil || m.process.admission.self == source || m.process.isPaused || m.cutPeerIDs[p.machine.id] {
 		return ""
 	}
 	return m.config.Node.Address

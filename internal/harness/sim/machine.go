@@ -156,7 +156,11 @@ func (m *machine) receivePeerMessage(source *process, class env.Class, message *
 			return
 		}
 		m.traceMessage("receive", link{from: sourceID, to: m.id}, message)
-		receiver.node.HandlePeerMessage(sourceID, message)
+		if message.GetRecoveryRelay() != nil {
+			receiver.receiveRecoveryRelay(source, message)
+		} else {
+			receiver.node.HandlePeerMessage(sourceID, message)
+		}
 	})
 }
 
@@ -164,9 +168,12 @@ func (m *machine) acceptsMessage(source *process, message *api.PeerMessage) bool
 	if m.hasClones {
 		return m.process.admitMessage(source, message)
 	}
-	sourceID := source.machine.id
-	m.peerIncarnations[sourceID] = max(m.peerIncarnations[sourceID], source.incarnation)
-	return source.incarnation == m.peerIncarnations[sourceID]
+	return m.admitIncarnation(source.machine.id, source.incarnation)
+}
+
+func (m *machine) admitIncarnation(nodeID uint64, incarnation int) bool {
+	m.peerIncarnations[nodeID] = max(m.peerIncarnations[nodeID], incarnation)
+	return incarnation == m.peerIncarnations[nodeID]
 }
 
 func (m *machine) receiveRequest(client *clientNetwork, request *api.Request) {

@@ -132,8 +132,8 @@ func (s *sender) Send(message proto.Message) {
 	if response, _ := message.(*api.Response); response.GetNodeStatus() != nil {
 		response.NodeStatus.Counters = nil
 	}
-	if peerMessage, _ := message.(*api.PeerMessage); s.process.hasClones && peerMessage.GetRecoveryReply() != nil {
-		s.process.admission.table.ExportProcesses(peerMessage.GetRecoveryReply())
+	if peerMessage, _ := message.(*api.PeerMessage); s.process.hasClones && peerMessage.GetOwnRecoveryReply() != nil {
+		s.process.admission.table.ExportProcesses(peerMessage.GetOwnRecoveryReply())
 	}
 	encoded := s.process.network.encodePacket(s.link, message, s.receive)
 	s.buffer = append(s.buffer, encoded)

@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/fence"
+)
+
+// receiveRecoveryRelay takes the place of the transport for an api.RecoveryRelay from sender.
+func (p *process) receiveRecoveryRelay(sender *process, message *api.PeerMessage) {
+	relay := message.GetRecoveryRelay()
+	if relay.DestinationId != p.machine.id {
+		relay.Source = sender.describeProcess()
+		p.node.HandlePeerMessage(sender.machine.id, message)
+	} else if direct := message.UnwrapRecoveryRelay(); p.admitRelayedMessage(relay.Source, direct) {
+		p.node.HandlePeerMessage(relay.Source.NodeId, direct)
+	}
+}
+
+// describeProcess uses the count of starts as the epoch if the run has no fence.
+func (p *process) describeProcess() *api.NodeProcess {
+	if p.hasClones {
+		return &api.NodeProcess{NodeId: p.machine.id, Epoch: p.admission.self.Epoch, Incarnation: p.admission.self.Incarnation}
+	}
+	return &api.NodeProcess{NodeId: p.machine.id, Epoch: uint64(p.incarnation)}
+}
+
+func (p *process) admitRelayedMessage(source *api.NodeProcess, message *api.PeerMessage) bool {
+	if !p.hasClones {
+		return p.machine.admitIncarnation(source.NodeId, int(source.Epoch))
+	}
+	table, remote := p.admission.table, fence.Process{Epoch: source.Epoch, Incarnation: source.Incarnation}
+	if table.Admit(source.NodeId, remote, func() string { return p.findRival(source.NodeId, remote) }) != nil {
+		return false
+	}
+	if reply := message.GetRecoveryReply(); reply != nil {
+		table.ImportProcesses(reply)
+	}
+	return true
+}
