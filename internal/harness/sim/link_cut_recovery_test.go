@@ -5,8 +5,7 @@ import (
 	"time"
 )
 
-// Expected to fail: nodes 2 and 3 must commit the put.
-func TestKnownIssueRestartDuringLinkCutBlocksMajority(t *testing.T) {
+func TestMajorityServesAfterRestartDuringLinkCut(t *testing.T) {
 	runScriptSeeds(t, newScriptConfig(), 1, func(s *script) {
 		cut := s.cutLink(1, 2)
 		s.sleepFor(settleDuration)
@@ -18,13 +17,12 @@ func TestKnownIssueRestartDuringLinkCutBlocksMajority(t *testing.T) {
 		s.network.removeFilter(cut)
 		s.sleepFor(settleDuration)
 		err := s.store.Put(s.control.newTimeoutContext(failoverTimeout), firstKey, []byte("without node 1"))
-		s.expectKnownIssue(err != nil, err)
+		s.requireSuccess("put without node 1", err)
 		s.getMachine(1).startProcess()
 	})
 }
 
-// Expected to fail: the move must complete, since the leader reaches its source and destination.
-func TestKnownIssueLinkCutBlocksMove(t *testing.T) {
+func TestMoveCompletesDuringLinkCutBetweenSourceAndDestination(t *testing.T) {
 	runScriptSeeds(t, newScriptConfig(), 1, func(s *script) {
 		destinationID := s.joinNode().id
 		s.sleepFor(time.Second)
@@ -34,9 +32,7 @@ func TestKnownIssueLinkCutBlocksMove(t *testing.T) {
 		s.sleepFor(livenessTimeout)
 		s.requireWritable(firstKey)
 		partition := s.locatePartition(1).Partition
-		s.expectKnownIssue(partition.HasReplica(2), partition)
+		s.require(!partition.HasReplica(2), "the descriptor is %v during the cut, expected a completed move", partition)
 		s.network.removeFilter(cut)
-		s.sleepFor(settleDuration)
-		s.require(!s.locatePartition(1).Partition.HasReplica(2), "node 2 has a replica after the cut, expected a completed move")
 	})
 }
