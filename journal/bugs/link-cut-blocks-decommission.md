@@ -1,6 +1,6 @@
-# A link cut between the source and the destination blocks a move
+# A link cut between the source and the destination blocked a move
 
-Found by a model tester, on real processes. Open: no fix has been attempted. Format version 2 has it too.
+Found by a model tester, on real processes. Format version 2 has it too.
 
 ## Symptom
 
@@ -8,12 +8,12 @@ The decommission of node 2 timed out after 35 s while its link to its replacemen
 
 ## Cause
 
-The recovery of the new learner needs a direct answer from every voter, the source included. The move completes when the link is restored.
+The recovery of the new learner needed a direct answer from every voter, the source included.
 
-## Possible fix
+## Fix
 
-Relay recovery probes, as for [a restart during a link cut](restart-during-link-cut-blocks-majority.md).
+Recovery probes are relayed, as for [a restart during a link cut](restart-during-link-cut-blocks-majority.md).
 
 ## Tests
 
-`TestKnownIssueLinkCutBlocksMove` shows it.
+`TestMoveCompletesDuringLinkCutBetweenSourceAndDestination` fails without the fix.
