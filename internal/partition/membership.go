@@ -34,9 +34,8 @@ func (l *leader) reconcileMembership() (isBusy bool) {
 		isBusy = isBusy || l.isPromotable(id)
 	}
 	isBusy = l.requestLivenessReports() || isBusy
-	// A dead learner is of no use. Removing it ends the move even if another replica
-	// is dead too, so that the next move can begin.
-	if slices.Contains(partition.Learners, partition.Leaving) && (h.view[partition.Leaving].IsDead || h.view[partition.Leaving].IsDiskExhausted()) {
+	// Removing the source ends the move even if another replica is lost too, so that the next move can begin.
+	if slices.Contains(partition.Learners, partition.Leaving) && l.isUnusableLearner(partition.Leaving) {
 		l.proposeMembership(pb.ConfChangeRemoveNode, partition.Leaving, 0, nil)
 		return true
 	}
@@ -50,6 +49,12 @@ func (l *leader) reconcileMembership() (isBusy bool) {
 	}
 	l.dropLeavingReplica()
 	return true
+}
+
+// isUnusableLearner reports whether learnerID is dead, or cannot become a voter before its disk has space.
+func (l *leader) isUnusableLearner(learnerID uint64) bool {
+	peer := l.host.view[learnerID]
+	return peer.IsDead || peer.IsDiskExhausted() || peer.IsDiskFull() && (!l.isPromotable(learnerID) || l.getFollower(learnerID).isMarked)
 }
 
 // dropLeavingReplica takes the next step toward the removal of the source of a move.

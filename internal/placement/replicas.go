@@ -140,8 +140,9 @@ func (p *planner) planReplacement(part *partition, lost *node) {
 	switch {
 	case part.leaving == nil:
 		p.planMove(part, lost, math.MaxInt, false)
-	case part.leaving.IsLive && !part.isLost(part.leaving):
-		// The move in progress cannot complete, so the lost replica leaves instead.
+	case part.leaving.IsLive && (!part.isLost(part.leaving) || part.HasVoter(part.leaving.ID) && !part.HasVoter(lost.ID)):
+		// The move in progress cannot complete, so the lost replica leaves instead. If both are
+		// lost, the learner goes first, since the leader removes it without waiting for the others.
 		p.addMove(part, lost, part.leaving, false)
 	}
 }
