@@ -1715,8 +1715,10 @@ type NodeStatus struct {
 	RecoveryLock *RecoveryLock `protobuf:"bytes,90,opt,name=recovery_lock,json=recoveryLock,proto3" json:"recovery_lock,omitempty"`
 	// The GetNodeStatus.min_partition_id of the next page, or 0 after the last.
 	NextPartitionId uint64 `protobuf:"varint,91,opt,name=next_partition_id,json=nextPartitionId,proto3" json:"next_partition_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The peers that the node cannot reach. Absent from a build of format version 2 or less.
+	UnreachableIds []uint64 `protobuf:"varint,100,rep,packed,name=unreachable_ids,json=unreachableIds,proto3" json:"unreachable_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1901,6 +1903,13 @@ func (x *NodeStatus) GetNextPartitionId() uint64 {
 		return x.NextPartitionId
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetUnreachableIds() []uint64 {
+	if x != nil {
+		return x.UnreachableIds
+	}
+	return nil
 }
 
 // A node resumes partitions only for the run of "partition recover" that holds its lock.
@@ -2521,7 +2530,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\rrebuild_count\x18\x06 \x01(\x04R\frebuildCount\x12\x1f\n" +
 	"\vabort_count\x18\a \x01(\x04R\n" +
 	"abortCount\x12!\n" +
-	"\fmember_count\x18\b \x01(\rR\vmemberCount\"\xf2\a\n" +
+	"\fmember_count\x18\b \x01(\rR\vmemberCount\"\x9b\b\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.handoffdb.NodeInfoR\x04node\x12\x1a\n" +
@@ -2548,7 +2557,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0elacks_replicas\x183 \x01(\bR\rlacksReplicas\x125\n" +
 	"\bactivity\x18F \x03(\v2\x19.handoffdb.ActivitySampleR\bactivity\x12<\n" +
 	"\rrecovery_lock\x18Z \x01(\v2\x17.handoffdb.RecoveryLockR\frecoveryLock\x12*\n" +
-	"\x11next_partition_id\x18[ \x01(\x04R\x0fnextPartitionId\x1a;\n" +
+	"\x11next_partition_id\x18[ \x01(\x04R\x0fnextPartitionId\x12'\n" +
+	"\x0funreachable_ids\x18d \x03(\x04R\x0eunreachableIds\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"I\n" +

@@ -46,6 +46,11 @@ func (p *planner) planLeaderBalance() {
 	}
 }
 
+// acceptsLeader excludes a node with a cut link to another replica, which would give the leadership back.
+func (p *partition) acceptsLeader(n *node) bool {
+	return n.isEligible() && !n.IsDegraded && !slices.ContainsFunc(n.UnreachableIDs, p.HasReplica)
+}
+
 // planTransfer adds the transfer that evens the loads most, if any exceeds margin.
 func (p *planner) planTransfer(from *node, margin float64) (isPlanned bool) {
 	var (
@@ -59,7 +64,7 @@ func (p *planner) planTransfer(from *node, margin float64) (isPlanned bool) {
 		}
 		for _, to := range part.replicas {
 			surplus := from.weighLoad(from.leaderLoad-part.getLoad()/2) - to.weighLoad(to.leaderLoad+part.getLoad()/2)
-			if gain := surplus * part.getLoad(); surplus > margin && gain > maxGain && to.isEligible() && !to.IsDegraded && to.transferCount < maxTransfersPerNode {
+			if gain := surplus * part.getLoad(); surplus > margin && gain > maxGain && part.acceptsLeader(to) && to.transferCount < maxTransfersPerNode {
 				selected, target, maxGain = part, to, gain
 			}
 		}

@@ -74,7 +74,9 @@ type Node struct {
 	// IsStalled includes a full disk. HasLastingStall is set once that has lasted for ReplaceAfter.
 	IsStalled, HasLastingStall bool
 	// IsDegraded excludes the node from receiving leaders, but not replicas.
-	IsDegraded       bool
+	IsDegraded bool
+	// UnreachableIDs are the peers that the node cannot reach.
+	UnreachableIDs   []uint64
 	MaxFormatVersion uint32
 	FormatVersion    uint32
 }

@@ -96,7 +96,7 @@ func (t *tracker) buildState(observed observation) State {
 			IsLive: report != nil, IsDead: report == nil && recordCondition(condition{kind: conditionSilent, nodeID: member.Id}),
 			HasLastingStall: report.GetStalled() && recordCondition(condition{kind: conditionStalled, nodeID: member.Id}),
 			IsDraining:      report.GetDraining(), IsStalled: report.GetStalled(), IsDegraded: report.GetDegradation() != "",
-			MaxFormatVersion: report.GetFormats().GetMax(), FormatVersion: report.GetFormatVersion(),
+			MaxFormatVersion: report.GetFormats().GetMax(), FormatVersion: report.GetFormatVersion(), UnreachableIDs: report.GetUnreachableIds(),
 		})
 		leaders = append(leaders, report.GetReplicas()...)
 	}
