@@ -7,6 +7,9 @@ import (
 	"slices"
 )
 
+// MembershipKey is the row of the metadata partition that holds the Membership.
+const MembershipKey = "membership"
+
 // CompareNodes orders nodes by ID.
 func CompareNodes(a, b *NodeInfo) int { return cmp.Compare(a.Id, b.Id) }
 
@@ -45,6 +48,14 @@ func (m *Member) IsRemoved() bool { return m.GetState() == MemberState_MEMBER_ST
 // IsDecommissioning reports whether the member's replicas are being moved away.
 func (m *Member) IsDecommissioning() bool {
 	return m.GetState() == MemberState_MEMBER_STATE_DECOMMISSIONING
+}
+
+// HasBegunRemoval reports whether the member's decommission can no longer be cancelled.
+func (m *Member) HasBegunRemoval() bool { return m.IsDecommissioning() && m.IsLeaving }
+
+// NewLateCancellationError refuses the cancellation for a member that HasBegunRemoval.
+func NewLateCancellationError(nodeID uint64) error {
+	return fmt.Errorf("the decommission of node %d cannot be cancelled: the node has no replicas, and its removal has begun", nodeID)
 }
 
 // NewRemovedError explains why nodeID cannot be a member.

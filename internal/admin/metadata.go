@@ -12,14 +12,9 @@ import (
 	"github.com/handoffdb/handoffdb/internal/router"
 )
 
-// The rows of the metadata partition. Each is absent until its first update, which
-// derives it from the founding directory.
-const (
-	// membershipKey holds an api.Membership.
-	membershipKey = "membership"
-	// partitionIDKey holds the highest partition ID in use, as a varint.
-	partitionIDKey = "last-partition-id"
-)
+// partitionIDKey holds the highest partition ID in use, as a varint. Like api.MembershipKey, it is
+// absent until its first update, which derives it from the founding directory.
+const partitionIDKey = "last-partition-id"
 
 // metadataTimeout bounds one request to the metadata partition. It exceeds a
 // failover and the demotion of a dead voter.
@@ -27,7 +22,7 @@ const metadataTimeout = 10 * time.Second
 
 // GetMembership returns the committed members and format version.
 func (a *Admin) GetMembership(ctx context.Context) (*api.Membership, error) {
-	stored, err := a.readMetadata(ctx, membershipKey)
+	stored, err := a.readMetadata(ctx, api.MembershipKey)
 	if err != nil {
 		return nil, err
 	}
@@ -37,7 +32,7 @@ func (a *Admin) GetMembership(ctx context.Context) (*api.Membership, error) {
 // UpdateMembership atomically applies change, unless that returns an error. It
 // calls change again after a conflict, so change must be idempotent.
 func (a *Admin) UpdateMembership(ctx context.Context, change func(*api.Membership) error) error {
-	return a.updateMetadata(ctx, membershipKey, func(stored *api.Value) ([]byte, error) {
+	return a.updateMetadata(ctx, api.MembershipKey, func(stored *api.Value) ([]byte, error) {
 		membership, err := a.decodeMembership(ctx, stored)
 		if err == nil {
 			err = change(membership)

@@ -24,7 +24,7 @@ func StartDecommission(ctx context.Context, cluster *admin.Admin, nodeID uint64)
 		if member.IsRemoved() {
 			return nil
 		}
-		member.IsLeaving = member.IsLeaving && member.IsDecommissioning()
+		member.IsLeaving = member.HasBegunRemoval()
 		member.State = api.MemberState_MEMBER_STATE_DECOMMISSIONING
 		observed, err := observeCluster(ctx, cluster, membership)
 		if err != nil {
@@ -45,8 +45,8 @@ func CancelDecommission(ctx context.Context, cluster *admin.Admin, nodeID uint64
 			return fmt.Errorf("node %d is not a member of the cluster", nodeID)
 		case member.IsRemoved():
 			return api.NewRemovedError(nodeID)
-		case member.IsDecommissioning() && member.IsLeaving:
-			return fmt.Errorf("the decommission of node %d cannot be cancelled: the node has no replicas, and its removal has begun", nodeID)
+		case member.HasBegunRemoval():
+			return api.NewLateCancellationError(nodeID)
 		default:
 			member.State = api.MemberState_MEMBER_STATE_ACTIVE
 			return nil
