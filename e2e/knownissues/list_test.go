@@ -15,7 +15,6 @@ var knownIssues = []knownIssue{
 	{name: "drains-near-capacity-exceed-commit-bound", reason: `BUG: the slowest payment took`, isIntermittent: true},
 
 	{name: "idle-expired-transaction-commits", reason: `commit: .* expected an abort`},
-	{name: "released-cancel-removes-node", reason: `cancel: 0 .* members:`, isIntermittent: true},
 	{name: "waiting-get-aborts-unrelated-payments", reason: `BUG: unrelated payments`, isIntermittent: true},
 	{name: "declined-payments-hide-stalled-gateway-scans", reason: `BUG: the scan of one row failed`, isIntermittent: true},
 }
