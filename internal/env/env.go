@@ -11,6 +11,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/engine"
 	"github.com/handoffdb/handoffdb/internal/eventloop"
+	"github.com/handoffdb/handoffdb/internal/inputlag"
 )
 
 // Environment is the outside world of one run of one node.
@@ -21,6 +22,8 @@ type Environment struct {
 	Files   Files
 	Engine  engine.Engine
 	Logger  *slog.Logger
+	// InputLag covers the readers of all clients. It is nil if they never pause.
+	InputLag *inputlag.Meter
 }
 
 // Runtime provides scheduling, time and randomness.

@@ -9,6 +9,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/connlimit"
 	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/inputlag"
 	"github.com/handoffdb/handoffdb/internal/quota"
 	"github.com/handoffdb/handoffdb/internal/security"
 	"github.com/handoffdb/handoffdb/internal/transport"
@@ -44,6 +45,7 @@ type clientSession struct {
 	role    security.Role
 
 	requests, decodedRequests *quota.Account
+	inputLag                  *inputlag.Meter
 
 	// isReceiving is set while the reader holds a reservation for an incomplete request.
 	isReceiving atomic.Bool
@@ -58,7 +60,7 @@ type clientSession struct {
 func (s *Server) newClientSession(conn *transport.Conn, limited *connlimit.Conn) *clientSession {
 	return &clientSession{
 		Conn: conn, Account: s.limits.responses.NewAccount(), server: s, limited: limited, role: security.GetRole(conn.GetTLSState()),
-		requests: s.limits.requests.NewAccount(), decodedRequests: s.limits.decodedRequests.NewAccount(),
+		requests: s.limits.requests.NewAccount(), decodedRequests: s.limits.decodedRequests.NewAccount(), inputLag: newInputLagMeter(),
 	}
 }
 
@@ -110,6 +112,8 @@ func (c *clientSession) waitForCapacity() {
 	if s.node.GetBacklog() <= maxBacklog {
 		return
 	}
+	c.beginPause()
+	defer c.endPause()
 	s.backlogMutex.Lock()
 	defer s.backlogMutex.Unlock()
 	for s.node.GetBacklog() > maxBacklog {

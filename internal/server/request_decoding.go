@@ -102,7 +102,7 @@ func isListing(request *api.Request) bool {
 // reserveMemory waits for byteCount bytes of account, and adds them to received.release. All
 // requests reserve from the pools in the same order, so they cannot deadlock.
 func (c *clientSession) reserveMemory(received *receivedRequest, account *quota.Account, byteCount int) error {
-	if account.Wait(c.limited.Context, byteCount) != nil {
+	if c.waitForMemory(account, byteCount) != nil {
 		return net.ErrClosed
 	}
 	releasePrevious := received.release

@@ -27,6 +27,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/env"
 	"github.com/handoffdb/handoffdb/internal/fence"
 	"github.com/handoffdb/handoffdb/internal/gateway"
+	"github.com/handoffdb/handoffdb/internal/inputlag"
 	"github.com/handoffdb/handoffdb/internal/metrics"
 	"github.com/handoffdb/handoffdb/internal/node"
 	"github.com/handoffdb/handoffdb/internal/placement"
@@ -94,6 +95,7 @@ type Server struct {
 	limits clientLimits
 	// backlogMutex is held by the one client reader that polls the backlog.
 	backlogMutex sync.Mutex
+	inputLag     *inputlag.Meter
 	// warnings limits the log lines that other machines can cause.
 	warnings *rate.Limiter
 }
@@ -105,7 +107,7 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	allocateBallast()
 	const warningsPerSecond, warningBurst = 1, 20
 	s := &Server{config: config, logger: config.Logger, warnings: rate.NewLimiter(warningsPerSecond, warningBurst), reloads: make(chan struct{}, 1)}
-	s.conflicts = make(chan error, 1)
+	s.conflicts, s.inputLag = make(chan error, 1), newInputLagMeter()
 	s.acceptor.Local = transport.Identity{ClusterID: config.ClusterID, NodeID: config.Node.Node.Id, Incarnation: rand.Uint64()}
 	s.gatewayClient.server, s.gatewayClient.connect = s, client.Connect
 	s.consoleAdmin.server, s.consoleAdmin.connect = s, admin.Connect
@@ -229,7 +231,7 @@ func (s *Server) startNode(ctx context.Context) (err error) {
 	files.fatal = s.exitOnError
 	runtime := newRuntime(disk)
 	s.node, err = node.New(s.config.Node,
-		env.Environment{Runtime: runtime, Network: s.network, Log: s.log, Files: files, Engine: store, Logger: s.logger})
+		env.Environment{Runtime: runtime, Network: s.network, Log: s.log, Files: files, Engine: store, Logger: s.logger, InputLag: s.inputLag})
 	if err != nil {
 		return err
 	}

@@ -41,7 +41,7 @@ func (w *chunkWriter) writeContext(c *context) (isCopied bool) {
 		return false
 	}
 	timers.Id, timers.TimeoutMs = c.ID[:], uint32(max(c.deadline-m.Loop.Now(), 0).Milliseconds())
-	timers.IdleMs = uint32((m.Loop.Now() - c.activityTime).Milliseconds())
+	timers.IdleMs = uint32(m.getIdleDuration(c).Milliseconds())
 	if c.copyState == copyAged {
 		w.buffer = api.MustAppend(w.buffer, w.singleTimers)
 	} else {

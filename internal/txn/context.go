@@ -7,6 +7,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/escrow"
 	"github.com/handoffdb/handoffdb/internal/eventloop"
 	"github.com/handoffdb/handoffdb/internal/indexset"
+	"github.com/handoffdb/handoffdb/internal/inputlag"
 	"github.com/handoffdb/handoffdb/internal/lock"
 	"github.com/handoffdb/handoffdb/internal/metrics"
 	"github.com/handoffdb/handoffdb/internal/storage"
@@ -62,6 +63,8 @@ type context struct {
 	creationTime, activityTime time.Duration
 	deadline                   time.Duration
 	expiresWhenIdle            bool
+	// inputLag is that of the connection of the latest request or renewal, or nil.
+	inputLag *inputlag.Meter
 
 	writes writeSet
 	// spilledBytes is not 0 once a spill has been proposed. From then on only a
@@ -135,12 +138,6 @@ func (c *context) getStateName() string {
 	}
 	return "open"
 }
-
-func (c *context) isExpired(now time.Duration) bool {
-	return now >= c.deadline || c.expiresWhenIdle && c.isIdle(now)
-}
-
-func (c *context) isIdle(now time.Duration) bool { return now-c.activityTime >= api.IdleTimeout }
 
 // hasRecord reports whether the context's commit or outcome is in the log or proposed to it.
 func (c *context) hasRecord() bool { return c.state >= stateCommitting }

@@ -16,6 +16,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/env"
 	"github.com/handoffdb/handoffdb/internal/eventloop"
 	"github.com/handoffdb/handoffdb/internal/indexset"
+	"github.com/handoffdb/handoffdb/internal/inputlag"
 	"github.com/handoffdb/handoffdb/internal/lock"
 	"github.com/handoffdb/handoffdb/internal/metrics"
 	"github.com/handoffdb/handoffdb/internal/pacing"
@@ -71,6 +72,8 @@ type Call interface {
 	GetArrivalTime() time.Duration
 	// GetClient describes the sender for an operator, or returns "".
 	GetClient() string
+	// GetInputLag returns the Meter of the sender's connection, or nil.
+	GetInputLag() *inputlag.Meter
 	// Respond sends response, or nothing if it is nil. Later calls are ignored.
 	Respond(response *api.Response)
 	// ReserveResult reports whether the client has room for a result of byteCount bytes,
@@ -124,6 +127,8 @@ type Resources struct {
 	ClusterTag api.TransactionTag
 	// PurgeSummary is the node's latest, or nil.
 	PurgeSummary *purge.Summary
+	// InputLag covers all clients of the node. It may be nil.
+	InputLag *inputlag.Meter
 
 	// contextBytes is the estimated memory of all contexts, and requestBytes that of all
 	// unanswered requests.
@@ -329,7 +334,7 @@ func (m *Manager) sweepContexts() {
 	for _, c := range m.contexts.Members() {
 		switch c.state {
 		case stateOpen, stateAborted:
-			if c.isExpired(now) || c.state == stateAborted && isMemoryShort && c.isIdle(now) {
+			if m.isExpired(c) || c.state == stateAborted && isMemoryShort && m.isIdle(c) {
 				expired = append(expired, c)
 			}
 		case statePrepared:
@@ -354,6 +359,7 @@ func (m *Manager) handleKeepAlive(call Call, keepAlive *api.KeepAlive) {
 		}
 		if c := m.contextsByID[api.TransactionID(id)]; c != nil {
 			c.activityTime, c.timeline.client = m.Loop.Now(), cmp.Or(c.timeline.client, call.GetClient())
+			c.inputLag = cmp.Or(call.GetInputLag(), c.inputLag)
 			if c.state == stateAborted {
 				// The client may still be waiting elsewhere, and has yet to learn the cause.
 				c.deadline = max(c.deadline, m.Loop.Now()+api.IdleTimeout)

@@ -107,7 +107,7 @@ func (m *Manager) sweepPrepared(prepared []*context) {
 		record := m.partition.GetPrepared(c.ID)
 		if _, isBlocked := m.findUnavailableParticipant(c); !isBlocked {
 			if age := now - record.Time; age >= m.getFirstRoundDelay(c) {
-				m.resolvePrepared(c, age >= abandonedDelay)
+				m.resolvePrepared(c, m.isAbandoned(c, age))
 			}
 			continue
 		}

@@ -41,7 +41,7 @@ func (m *Manager) handleStatus(call Call, status *api.Status) {
 	}
 	switch {
 	case m.reportRecord(call, id, c):
-	case !status.Settle:
+	case !status.Settle, m.mayHaveQueuedCommit(c, status):
 		m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{Outcome: &api.Outcome{}}) })
 	case c == nil && m.refuseIfForeign(call, id):
 	case c == nil && m.refuseIfRecordMayBeLost(call, id):

@@ -77,7 +77,7 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 	if m.recordRequest(c, call, header); c.call != nil {
 		c.call.Respond(nil)
 	}
-	c.call, c.sequence, c.activityTime = call, header.Sequence, m.Loop.Now()
+	c.call, c.sequence, c.activityTime, c.inputLag = call, header.Sequence, m.Loop.Now(), call.GetInputLag()
 	switch {
 	case c.state == stateAborted:
 		m.reportAbort(c)

@@ -73,7 +73,7 @@ func (m *Manager) woundBlockers(c *context) {
 	hasWounded, blockers := false, m.listWoundCandidates(c)
 	for _, blocker := range blockers {
 		switch {
-		case blocker.state == stateOpen && blocker.isExpired(m.Loop.Now()):
+		case blocker.state == stateOpen && m.isExpired(blocker):
 			m.abort(blocker, api.AbortCause_ABORT_CAUSE_TIMEOUT)
 		case c.IsLinked() && c.IsOlderThan(&blocker.Owner):
 			hasWounded = m.woundHolder(blocker) || hasWounded

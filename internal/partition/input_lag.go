@@ -1,0 +1,14 @@
+package partition
+
+import (
+	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/inputlag"
+)
+
+// GetInputLag implements txn.Call.
+func (c *call) GetInputLag() *inputlag.Meter {
+	if client, canPause := c.client.(env.PausingSender); canPause {
+		return client.GetInputLag()
+	}
+	return nil
+}
