@@ -185,7 +185,8 @@ type isRestore_Step interface {
 }
 
 type Restore_Fence struct {
-	// Aborts the open transactions and refuses applications until the lift.
+	// Aborts the open transactions and refuses applications until the lift. The
+	// response has PartitionState.lost_before as its timestamp.
 	Fence *RestoreFence `protobuf:"bytes,2,opt,name=fence,proto3,oneof"`
 }
 
@@ -212,8 +213,10 @@ func (*Restore_Writes) isRestore_Step() {}
 func (*Restore_Read) isRestore_Step() {}
 
 type RestoreFence struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Boundary      *RestoreBoundary       `protobuf:"bytes,1,opt,name=boundary,proto3" json:"boundary,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Boundary *RestoreBoundary       `protobuf:"bytes,1,opt,name=boundary,proto3" json:"boundary,omitempty"`
+	// If set, a partition with any other loss refuses the lift.
+	KnownLosses   *KnownLosses `protobuf:"bytes,2,opt,name=known_losses,json=knownLosses,proto3" json:"known_losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,6 +258,60 @@ func (x *RestoreFence) GetBoundary() *RestoreBoundary {
 	return nil
 }
 
+func (x *RestoreFence) GetKnownLosses() *KnownLosses {
+	if x != nil {
+		return x.KnownLosses
+	}
+	return nil
+}
+
+// The accepted losses that precede a run's pass over the rows. A later one may have undone its writes.
+type KnownLosses struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The values of PartitionState.lost_before other than 0, in ascending order. Each loss
+	// changes that field, and a split copies it.
+	Times         []int64 `protobuf:"varint,1,rep,packed,name=times,proto3" json:"times,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KnownLosses) Reset() {
+	*x = KnownLosses{}
+	mi := &file_restore_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KnownLosses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KnownLosses) ProtoMessage() {}
+
+func (x *KnownLosses) ProtoReflect() protoreflect.Message {
+	mi := &file_restore_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KnownLosses.ProtoReflect.Descriptor instead.
+func (*KnownLosses) Descriptor() ([]byte, []int) {
+	return file_restore_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *KnownLosses) GetTimes() []int64 {
+	if x != nil {
+		return x.Times
+	}
+	return nil
+}
+
 // Separates a restored cluster's own transactions from those of the original.
 type RestoreBoundary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -275,7 +332,7 @@ type RestoreBoundary struct {
 
 func (x *RestoreBoundary) Reset() {
 	*x = RestoreBoundary{}
-	mi := &file_restore_proto_msgTypes[2]
+	mi := &file_restore_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +344,7 @@ func (x *RestoreBoundary) String() string {
 func (*RestoreBoundary) ProtoMessage() {}
 
 func (x *RestoreBoundary) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[2]
+	mi := &file_restore_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +357,7 @@ func (x *RestoreBoundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBoundary.ProtoReflect.Descriptor instead.
 func (*RestoreBoundary) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{2}
+	return file_restore_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RestoreBoundary) GetTransactionTag() uint64 {
@@ -340,7 +397,7 @@ type RestoreWrites struct {
 
 func (x *RestoreWrites) Reset() {
 	*x = RestoreWrites{}
-	mi := &file_restore_proto_msgTypes[3]
+	mi := &file_restore_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +409,7 @@ func (x *RestoreWrites) String() string {
 func (*RestoreWrites) ProtoMessage() {}
 
 func (x *RestoreWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[3]
+	mi := &file_restore_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +422,7 @@ func (x *RestoreWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreWrites.ProtoReflect.Descriptor instead.
 func (*RestoreWrites) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{3}
+	return file_restore_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RestoreWrites) GetWrites() []*RestoreWrite {
@@ -386,7 +443,7 @@ type RestoreWrite struct {
 
 func (x *RestoreWrite) Reset() {
 	*x = RestoreWrite{}
-	mi := &file_restore_proto_msgTypes[4]
+	mi := &file_restore_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +455,7 @@ func (x *RestoreWrite) String() string {
 func (*RestoreWrite) ProtoMessage() {}
 
 func (x *RestoreWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[4]
+	mi := &file_restore_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +468,7 @@ func (x *RestoreWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreWrite.ProtoReflect.Descriptor instead.
 func (*RestoreWrite) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{4}
+	return file_restore_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RestoreWrite) GetKey() []byte {
@@ -446,7 +503,7 @@ type RestoreRead struct {
 
 func (x *RestoreRead) Reset() {
 	*x = RestoreRead{}
-	mi := &file_restore_proto_msgTypes[5]
+	mi := &file_restore_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +515,7 @@ func (x *RestoreRead) String() string {
 func (*RestoreRead) ProtoMessage() {}
 
 func (x *RestoreRead) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[5]
+	mi := &file_restore_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +528,7 @@ func (x *RestoreRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRead.ProtoReflect.Descriptor instead.
 func (*RestoreRead) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{5}
+	return file_restore_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RestoreRead) GetStart() []byte {
@@ -500,7 +557,7 @@ type RestoreState struct {
 
 func (x *RestoreState) Reset() {
 	*x = RestoreState{}
-	mi := &file_restore_proto_msgTypes[6]
+	mi := &file_restore_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +569,7 @@ func (x *RestoreState) String() string {
 func (*RestoreState) ProtoMessage() {}
 
 func (x *RestoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[6]
+	mi := &file_restore_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +582,7 @@ func (x *RestoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreState.ProtoReflect.Descriptor instead.
 func (*RestoreState) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{6}
+	return file_restore_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RestoreState) GetGeneration() uint64 {
@@ -566,13 +623,15 @@ type RestoreRecord struct {
 	SourceTags []uint64 `protobuf:"fixed64,20,rep,packed,name=source_tags,json=sourceTags,proto3" json:"source_tags,omitempty"`
 	// The number of the metadata partition's latest resumption that is known not to have turned back this record.
 	ConfirmedResumptionCount uint64 `protobuf:"varint,21,opt,name=confirmed_resumption_count,json=confirmedResumptionCount,proto3" json:"confirmed_resumption_count,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Set once all rows are verified, or deleted. It guards the lift.
+	KnownLosses   *KnownLosses `protobuf:"bytes,22,opt,name=known_losses,json=knownLosses,proto3" json:"known_losses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreRecord) Reset() {
 	*x = RestoreRecord{}
-	mi := &file_restore_proto_msgTypes[7]
+	mi := &file_restore_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +643,7 @@ func (x *RestoreRecord) String() string {
 func (*RestoreRecord) ProtoMessage() {}
 
 func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[7]
+	mi := &file_restore_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +656,7 @@ func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecord.ProtoReflect.Descriptor instead.
 func (*RestoreRecord) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{7}
+	return file_restore_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RestoreRecord) GetGeneration() uint64 {
@@ -656,6 +715,13 @@ func (x *RestoreRecord) GetConfirmedResumptionCount() uint64 {
 	return 0
 }
 
+func (x *RestoreRecord) GetKnownLosses() *KnownLosses {
+	if x != nil {
+		return x.KnownLosses
+	}
+	return nil
+}
+
 var File_restore_proto protoreflect.FileDescriptor
 
 const file_restore_proto_rawDesc = "" +
@@ -669,9 +735,12 @@ const file_restore_proto_rawDesc = "" +
 	"\x04lift\x18\x03 \x01(\v2\x17.handoffdb.RestoreFenceH\x00R\x04lift\x122\n" +
 	"\x06writes\x18\x04 \x01(\v2\x18.handoffdb.RestoreWritesH\x00R\x06writes\x12,\n" +
 	"\x04read\x18\x05 \x01(\v2\x16.handoffdb.RestoreReadH\x00R\x04readB\x06\n" +
-	"\x04step\"F\n" +
+	"\x04step\"\x81\x01\n" +
 	"\fRestoreFence\x126\n" +
-	"\bboundary\x18\x01 \x01(\v2\x1a.handoffdb.RestoreBoundaryR\bboundary\"\xa9\x01\n" +
+	"\bboundary\x18\x01 \x01(\v2\x1a.handoffdb.RestoreBoundaryR\bboundary\x129\n" +
+	"\fknown_losses\x18\x02 \x01(\v2\x16.handoffdb.KnownLossesR\vknownLosses\"#\n" +
+	"\vKnownLosses\x12\x14\n" +
+	"\x05times\x18\x01 \x03(\x03R\x05times\"\xa9\x01\n" +
 	"\x0fRestoreBoundary\x12'\n" +
 	"\x0ftransaction_tag\x18\x01 \x01(\x06R\x0etransactionTag\x12\x1d\n" +
 	"\n" +
@@ -693,7 +762,7 @@ const file_restore_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x1b\n" +
 	"\tis_fenced\x18\x02 \x01(\bR\bisFenced\x126\n" +
-	"\bboundary\x18\x03 \x01(\v2\x1a.handoffdb.RestoreBoundaryR\bboundary\"\xcd\x02\n" +
+	"\bboundary\x18\x03 \x01(\v2\x1a.handoffdb.RestoreBoundaryR\bboundary\"\x88\x03\n" +
 	"\rRestoreRecord\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -707,7 +776,8 @@ const file_restore_proto_rawDesc = "" +
 	"isComplete\x12\x1f\n" +
 	"\vsource_tags\x18\x14 \x03(\x06R\n" +
 	"sourceTags\x12<\n" +
-	"\x1aconfirmed_resumption_count\x18\x15 \x01(\x04R\x18confirmedResumptionCount*\x94\x01\n" +
+	"\x1aconfirmed_resumption_count\x18\x15 \x01(\x04R\x18confirmedResumptionCount\x129\n" +
+	"\fknown_losses\x18\x16 \x01(\v2\x16.handoffdb.KnownLossesR\vknownLosses*\x94\x01\n" +
 	"\fRestorePhase\x12\x16\n" +
 	"\x12RESTORE_PHASE_NONE\x10\x00\x12\x1a\n" +
 	"\x16RESTORE_PHASE_CHECKING\x10\x01\x12\x19\n" +
@@ -728,32 +798,35 @@ func file_restore_proto_rawDescGZIP() []byte {
 }
 
 var file_restore_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_restore_proto_goTypes = []any{
 	(RestorePhase)(0),       // 0: handoffdb.RestorePhase
 	(*Restore)(nil),         // 1: handoffdb.Restore
 	(*RestoreFence)(nil),    // 2: handoffdb.RestoreFence
-	(*RestoreBoundary)(nil), // 3: handoffdb.RestoreBoundary
-	(*RestoreWrites)(nil),   // 4: handoffdb.RestoreWrites
-	(*RestoreWrite)(nil),    // 5: handoffdb.RestoreWrite
-	(*RestoreRead)(nil),     // 6: handoffdb.RestoreRead
-	(*RestoreState)(nil),    // 7: handoffdb.RestoreState
-	(*RestoreRecord)(nil),   // 8: handoffdb.RestoreRecord
+	(*KnownLosses)(nil),     // 3: handoffdb.KnownLosses
+	(*RestoreBoundary)(nil), // 4: handoffdb.RestoreBoundary
+	(*RestoreWrites)(nil),   // 5: handoffdb.RestoreWrites
+	(*RestoreWrite)(nil),    // 6: handoffdb.RestoreWrite
+	(*RestoreRead)(nil),     // 7: handoffdb.RestoreRead
+	(*RestoreState)(nil),    // 8: handoffdb.RestoreState
+	(*RestoreRecord)(nil),   // 9: handoffdb.RestoreRecord
 }
 var file_restore_proto_depIdxs = []int32{
-	2, // 0: handoffdb.Restore.fence:type_name -> handoffdb.RestoreFence
-	2, // 1: handoffdb.Restore.lift:type_name -> handoffdb.RestoreFence
-	4, // 2: handoffdb.Restore.writes:type_name -> handoffdb.RestoreWrites
-	6, // 3: handoffdb.Restore.read:type_name -> handoffdb.RestoreRead
-	3, // 4: handoffdb.RestoreFence.boundary:type_name -> handoffdb.RestoreBoundary
-	5, // 5: handoffdb.RestoreWrites.writes:type_name -> handoffdb.RestoreWrite
-	3, // 6: handoffdb.RestoreState.boundary:type_name -> handoffdb.RestoreBoundary
-	0, // 7: handoffdb.RestoreRecord.phase:type_name -> handoffdb.RestorePhase
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	2,  // 0: handoffdb.Restore.fence:type_name -> handoffdb.RestoreFence
+	2,  // 1: handoffdb.Restore.lift:type_name -> handoffdb.RestoreFence
+	5,  // 2: handoffdb.Restore.writes:type_name -> handoffdb.RestoreWrites
+	7,  // 3: handoffdb.Restore.read:type_name -> handoffdb.RestoreRead
+	4,  // 4: handoffdb.RestoreFence.boundary:type_name -> handoffdb.RestoreBoundary
+	3,  // 5: handoffdb.RestoreFence.known_losses:type_name -> handoffdb.KnownLosses
+	6,  // 6: handoffdb.RestoreWrites.writes:type_name -> handoffdb.RestoreWrite
+	4,  // 7: handoffdb.RestoreState.boundary:type_name -> handoffdb.RestoreBoundary
+	0,  // 8: handoffdb.RestoreRecord.phase:type_name -> handoffdb.RestorePhase
+	3,  // 9: handoffdb.RestoreRecord.known_losses:type_name -> handoffdb.KnownLosses
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_restore_proto_init() }
@@ -773,7 +846,7 @@ func file_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_restore_proto_rawDesc), len(file_restore_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

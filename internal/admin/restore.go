@@ -56,6 +56,20 @@ func (a *Admin) BroadcastRestore(ctx context.Context, restore *api.Restore) erro
 	return a.router.VisitRange(ctx, nil, nil, request, 0, func(call *router.Call) error { return call.Err })
 }
 
+// FencePartitions is BroadcastRestore for a fence. It returns the losses that the partitions have had.
+func (a *Admin) FencePartitions(ctx context.Context, generation uint64, fence *api.RestoreFence) (*api.KnownLosses, error) {
+	request := &api.Request{Body: &api.Request_Restore{Restore: &api.Restore{Generation: generation, Step: &api.Restore_Fence{Fence: fence}}}}
+	var times []int64
+	err := a.router.VisitRange(ctx, nil, nil, request, 0, func(call *router.Call) error {
+		if lostBefore := call.Response.GetTimestamp(); lostBefore != 0 {
+			times = append(times, lostBefore)
+		}
+		return call.Err
+	})
+	slices.Sort(times)
+	return &api.KnownLosses{Times: slices.Compact(times)}, err
+}
+
 // HasResumedPartition reports whether the known routes show a resumption by an operator.
 func (a *Admin) HasResumedPartition(ctx context.Context) (bool, error) {
 	spans, err := a.router.LookupRange(ctx, nil, nil, 0)

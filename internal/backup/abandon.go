@@ -43,9 +43,16 @@ func Abandon(ctx context.Context, cluster *admin.Admin) (*State, error) {
 // deleteRows leaves the deleting phase before any fence is lifted. A later run would
 // otherwise delete the rows of applications.
 func (r *run) deleteRows(ctx context.Context) error {
-	if err := r.fencePartitions(ctx); err != nil {
+	losses, err := r.repeatAfterLoss(ctx, r.deleteScannedRows)
+	if err != nil {
 		return err
 	}
+	return r.updateRecord(ctx, func(record *api.RestoreRecord) {
+		record.Phase, record.KnownLosses = api.RestorePhase_RESTORE_PHASE_CHECKING, losses
+	})
+}
+
+func (r *run) deleteScannedRows(ctx context.Context) error {
 	writer := r.newBatchWriter(ctx, semaphore.NewWeighted(deleteParallelism))
 	for row, err := range r.cluster.ScanUnderFence(writer.ctx, r.record.Generation, nil, nil) {
 		if err == nil {
@@ -55,8 +62,5 @@ func (r *run) deleteRows(ctx context.Context) error {
 			return writer.finishWrites(err)
 		}
 	}
-	if err := writer.finishWrites(nil); err != nil {
-		return err
-	}
-	return r.updateRecord(ctx, func(record *api.RestoreRecord) { record.Phase = api.RestorePhase_RESTORE_PHASE_CHECKING })
+	return writer.finishWrites(nil)
 }

@@ -105,7 +105,7 @@ func (r *restoreRun) claimCluster(ctx context.Context) error {
 }
 
 func (r *restoreRun) initializeRecord(record *api.RestoreRecord, phase api.RestorePhase) {
-	record.Phase, record.IsComplete, record.BoundaryTime, record.SourceTags = phase, false, 0, nil
+	record.Phase, record.IsComplete, record.BoundaryTime, record.SourceTags, record.KnownLosses = phase, false, 0, nil, nil
 	record.BackupChecksum, record.BackupTime = r.manifest.Checksum, r.manifest.CreationTime.UnixNano()
 }
 
@@ -115,7 +115,7 @@ func (r *restoreRun) adoptFences(ctx context.Context, state *State) error {
 	if err := r.takeOver(ctx, state, func(*api.RestoreRecord) {}); err != nil {
 		return err
 	}
-	if err := r.fencePartitions(ctx); err != nil {
+	if _, err := r.fencePartitions(ctx); err != nil {
 		return err
 	}
 	if err := r.checkRowsAreInBackup(ctx); err != nil {
@@ -130,7 +130,7 @@ func (r *restoreRun) adoptFences(ctx context.Context, state *State) error {
 // executePhases continues from the phase of the record.
 func (r *restoreRun) executePhases(ctx context.Context) error {
 	if r.record.Phase == api.RestorePhase_RESTORE_PHASE_CHECKING {
-		if err := r.fencePartitions(ctx); err != nil {
+		if _, err := r.fencePartitions(ctx); err != nil {
 			return err
 		}
 		if err := r.checkEmpty(ctx); errors.Is(err, errNotEmpty) {
@@ -138,24 +138,25 @@ func (r *restoreRun) executePhases(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
-		if err := r.enterPhase(ctx, api.RestorePhase_RESTORE_PHASE_WRITING); err != nil {
+		if err := r.enterPhase(ctx, api.RestorePhase_RESTORE_PHASE_WRITING, nil); err != nil {
 			return err
 		}
 	}
 	if r.record.Phase == api.RestorePhase_RESTORE_PHASE_WRITING {
-		if err := r.fillCluster(ctx); err != nil {
+		losses, err := r.repeatAfterLoss(ctx, r.fillCluster)
+		if err != nil {
 			return err
 		}
-		if err := r.enterPhase(ctx, api.RestorePhase_RESTORE_PHASE_LIFTING); err != nil {
+		if err := r.enterPhase(ctx, api.RestorePhase_RESTORE_PHASE_LIFTING, losses); err != nil {
 			return err
 		}
 	}
 	return r.liftFences(ctx)
 }
 
-func (r *restoreRun) enterPhase(ctx context.Context, phase api.RestorePhase) error {
+func (r *restoreRun) enterPhase(ctx context.Context, phase api.RestorePhase, losses *api.KnownLosses) error {
 	return r.updateRecord(ctx, func(record *api.RestoreRecord) {
-		record.Phase, record.IsComplete = phase, phase == api.RestorePhase_RESTORE_PHASE_LIFTING
+		record.Phase, record.IsComplete, record.KnownLosses = phase, phase == api.RestorePhase_RESTORE_PHASE_LIFTING, losses
 		r.advanceBoundary(record)
 	})
 }
@@ -192,9 +193,6 @@ func (r *restoreRun) checkRangeEmpty(ctx context.Context, start, end []byte) err
 // fillCluster returns nil once the fenced cluster has exactly the rows of the backup.
 func (r *restoreRun) fillCluster(ctx context.Context) error {
 	m := r.manifest
-	if err := r.fencePartitions(ctx); err != nil {
-		return err
-	}
 	if err := r.cluster.WriteUnderFence(ctx, r.record.Generation, []*api.RestoreWrite{{Key: markerKey, IsDelete: true}}); err != nil {
 		return err
 	}

@@ -3,11 +3,13 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/router"
 )
 
 var errSuperseded = errors.New("another restore, or an abandon, has taken over the cluster")
@@ -56,19 +58,44 @@ func (r *run) newFence() *api.RestoreFence {
 
 // fencePartitions sends a start time only if the run relies on existing fences. A partition
 // without one then refuses.
-func (r *run) fencePartitions(ctx context.Context) error {
-	fence := &api.Restore_Fence{Fence: r.newFence()}
+func (r *run) fencePartitions(ctx context.Context) (*api.KnownLosses, error) {
+	fence := r.newFence()
 	if r.record.Phase == api.RestorePhase_RESTORE_PHASE_CHECKING {
-		fence.Fence.Boundary.StartTime = 0
+		fence.Boundary.StartTime = 0
 	}
-	return r.cluster.BroadcastRestore(ctx, &api.Restore{Generation: r.record.Generation, Step: fence})
+	return r.cluster.FencePartitions(ctx, r.record.Generation, fence)
 }
 
-// liftFences admits applications, and ends the restore.
-func (r *run) liftFences(ctx context.Context) error {
-	lift := &api.Restore_Lift{Lift: r.newFence()}
-	if err := r.cluster.BroadcastRestore(ctx, &api.Restore{Generation: r.record.Generation, Step: lift}); err != nil {
-		return err
+// repeatAfterLoss fences the partitions and calls pass, which changes their rows, until no loss
+// is accepted during a call. It returns the earlier losses.
+func (r *run) repeatAfterLoss(ctx context.Context, pass func(context.Context) error) (*api.KnownLosses, error) {
+	for previous := (*api.KnownLosses)(nil); ; {
+		losses, err := r.fencePartitions(ctx)
+		if err != nil || proto.Equal(losses, previous) {
+			return losses, err
+		}
+		if err := pass(ctx); err != nil {
+			return nil, err
+		}
+		previous = losses
 	}
-	return r.updateRecord(ctx, func(record *api.RestoreRecord) { record.Phase = api.RestorePhase_RESTORE_PHASE_NONE })
+}
+
+// liftFences admits applications, and ends the restore. If a partition refuses because of a
+// loss, the record no longer explains the remaining fences, so State.IsUnknown is set.
+func (r *run) liftFences(ctx context.Context) error {
+	fence := r.newFence()
+	fence.KnownLosses = r.record.KnownLosses
+	liftErr := r.cluster.BroadcastRestore(ctx, &api.Restore{Generation: r.record.Generation, Step: &api.Restore_Lift{Lift: fence}})
+	// A refusal for another run's takeover fails the update too.
+	if liftErr != nil && (fence.KnownLosses == nil || router.GetErrorCode(liftErr) != api.ErrorCode_ERROR_CODE_REFUSED) {
+		return liftErr
+	}
+	err := r.updateRecord(ctx, func(record *api.RestoreRecord) {
+		record.Phase, record.IsComplete = api.RestorePhase_RESTORE_PHASE_NONE, record.IsComplete && liftErr == nil
+	})
+	if err == nil && liftErr != nil {
+		return fmt.Errorf(`%w; see "handoffdb backup status"`, liftErr)
+	}
+	return err
 }

@@ -135,8 +135,8 @@ func (p *Partition) applyFinish(finish *api.Finish) {
 	p.addOutcome(id, outcome)
 }
 
-// applySplit creates the child. It inherits the clock, the pins, the restore state and
-// the handoff that precedes the split. Outcomes stay with the parent.
+// applySplit creates the child. It inherits the clock, the pins, the restore state, the time of a
+// loss, which may include that state, and the handoff that precedes the split. Outcomes stay with the parent.
 func (p *Partition) applySplit(split *api.Split, now time.Duration) *api.Descriptor {
 	// This flushes the store, so it must precede all changes.
 	commits := p.listCommitsForChild()
@@ -150,7 +150,7 @@ func (p *Partition) applySplit(split *api.Split, now time.Duration) *api.Descrip
 	state := newState(child)
 	state.Clock, state.UndoSequence = p.State.Clock, p.State.UndoSequence
 	state.Watermark, state.PurgedBefore = p.State.Watermark, p.State.Watermark
-	state.Restore = p.State.Restore
+	state.Restore, state.LostBefore = p.State.Restore, p.State.LostBefore
 	state.Pins = append(state.Pins, p.State.Pins...)
 	childPartition := p.store.newPartition(state, now)
 	p.passHandoffToChild(childPartition)

@@ -60,6 +60,10 @@ func (m *Manager) handleRestore(call Call, restore *api.Restore) {
 	case restore.GetFence() != nil && (isLater || ownsFence):
 		m.proposeRestoreState(call, restore.Generation, true, restore.GetFence().Boundary)
 		m.abortOpenTransactions()
+	case (isLater || isCurrent) && m.hasLossOtherThan(restore.GetLift().GetKnownLosses()):
+		m.replica.ConfirmLeadership(func() {
+			call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "partition %d has lost data since its rows were checked", m.id))
+		})
 	case restore.GetLift() != nil && (isLater || isCurrent):
 		m.proposeRestoreState(call, restore.Generation, false, restore.GetLift().Boundary)
 	case restore.GetWrites() != nil && ownsFence:
@@ -78,6 +82,12 @@ func (m *Manager) handleRestore(call Call, restore *api.Restore) {
 				"run %d of the restore has ended, or another has taken over: partition %d is at run %d", restore.Generation, m.id, current.GetGeneration()))
 		})
 	}
+}
+
+// hasLossOtherThan is false if known is nil.
+func (m *Manager) hasLossOtherThan(known *api.KnownLosses) bool {
+	lostBefore := m.partition.State.LostBefore
+	return known != nil && lostBefore != 0 && !slices.Contains(known.Times, lostBefore)
 }
 
 // proposeRestoreState never lowers the boundary, on which earlier answers rely. One without
@@ -103,7 +113,7 @@ func (m *Manager) proposeRestoreState(call Call, generation uint64, isFenced boo
 	m.proposedRestore = state
 	m.propose(&api.Command{Body: &api.Command_RestoreState{RestoreState: state}}, func(storage.Effects) {
 		m.skipIfFrozen(m.discardForeignContexts)()
-		call.Respond(&api.Response{})
+		call.Respond(&api.Response{Timestamp: m.partition.State.LostBefore})
 	})
 }
 
