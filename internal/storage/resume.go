@@ -30,6 +30,8 @@ func (s *Store) Resume(survivor *Partition, partitions []*api.Descriptor, lostBe
 	survivor.discardHandoff()
 	if lostBefore != 0 {
 		survivor.discardUnpreparedWrites()
+		// A restore recognizes a loss by this change, whatever the clocks.
+		survivor.State.LostBefore = max(survivor.State.LostBefore+1, lostBefore)
 	}
 	for index, partition := range partitions {
 		p := survivor
@@ -40,7 +42,7 @@ func (s *Store) Resume(survivor *Partition, partitions []*api.Descriptor, lostBe
 		}
 		state := p.State
 		state.Partition, state.AppliedTerm, state.AppliedIndex = partition, partition.Generation, partition.Generation*entriesPerGeneration
-		state.LostBefore, state.Watermark, state.Clock = max(state.LostBefore, lostBefore), max(state.Watermark, lostBefore), max(state.Clock, lostBefore)
+		state.LostBefore, state.Watermark, state.Clock = survivor.State.LostBefore, max(state.Watermark, lostBefore), max(state.Clock, lostBefore)
 		if lostBefore != 0 {
 			// An open snapshot may have included a lost commit.
 			state.Pins = nil
