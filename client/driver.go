@@ -107,12 +107,14 @@ func (t *Txn) acquirePermits(ctx context.Context) (err error) {
 		return nil
 	}
 	permits := t.client.router.NewPermits(t.deadline)
-	for _, p := range t.participants {
-		if !t.isCommitting && !p.hasStatement() {
-			continue
-		}
-		if p.permit, err = permits.Acquire(ctx, p.span.Id); err != nil {
-			return t.convertRouterError(err)
+	for permits.StartPass() {
+		for _, p := range t.participants {
+			if !t.isCommitting && !p.hasStatement() {
+				continue
+			}
+			if p.permit, err = permits.Acquire(ctx, p.span.Id); err != nil {
+				return t.convertRouterError(err)
+			}
 		}
 	}
 	t.admissionWait += permits.GetWaitDuration()

@@ -21,8 +21,10 @@ func (r *Router) CallByKey(ctx context.Context, key []byte, newRequest func(span
 			request.Permit = api.Permit_PERMIT_EXEMPT
 		} else if read != nil {
 			permits := r.NewPermits(0)
-			if request.Permit, err = permits.Acquire(ctx, span.Id); err != nil {
-				return nil, err
+			for permits.StartPass() {
+				if request.Permit, err = permits.Acquire(ctx, span.Id); err != nil {
+					return nil, err
+				}
 			}
 		}
 		if response, err := r.Call(ctx, request, 0); GetErrorCode(err) != api.ErrorCode_ERROR_CODE_RANGE_CHANGED {

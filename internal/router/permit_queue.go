@@ -3,6 +3,8 @@ package router
 import (
 	"errors"
 	"math"
+	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +22,9 @@ const (
 	maxWaiterCount = 1 << 16
 	// shortQueueLength is the number of fresh calls that keep a loop busy.
 	shortQueueLength = 512
+	// maxSpareCount bounds the grants that are kept for later calls, to what a node grants
+	// for that purpose. Its window has long stopped counting them when they are used.
+	maxSpareCount = 4
 )
 
 var (
@@ -44,6 +49,8 @@ type remoteLoop struct {
 	isFull    atomic.Bool
 	// hasLongQueue is the last report's HasLongPermitQueue.
 	hasLongQueue atomic.Bool
+	// answerTime is that of the last report.
+	answerTime atomic.Int64
 	// overloadEndTime is when the last report's HasLastingOverload expires.
 	overloadEndTime atomic.Int64
 	// excessEndTime is maxFreshWait after a fresh call was last left unserved.
@@ -65,7 +72,8 @@ type remoteLoop struct {
 // permitQueue is guarded by the mutex of its loop.
 type permitQueue struct {
 	loop *remoteLoop
-	// holders are the waiters that have a permit of another loop. They precede the others.
+	// holders are the waiters that have a permit of another loop. They precede the others, and
+	// are ordered by staleTime, since that loop may have served the newest first.
 	holders, waiters waiterList
 	// count is the number of both. It may be read without the mutex.
 	count        atomic.Int64
@@ -108,9 +116,11 @@ func (l *remoteLoop) observeWindow(response *api.Response) {
 	l.freeCount.Store(freeCount)
 	l.isFull.Store(freeCount <= 1)
 	l.hasLongQueue.Store(response.HasLongPermitQueue)
+	now := l.router.platform.GetMonotonicTime()
+	l.answerTime.Store(int64(now))
 	var overloadEndTime time.Duration
 	if response.HasLastingOverload {
-		overloadEndTime = l.router.platform.GetMonotonicTime() + api.MaxPermitRequestDelay
+		overloadEndTime = now + api.MaxPermitRequestDelay
 	} else if freeCount > 0 {
 		// At the start of the next overload, the node could not refuse them.
 		l.spareCount.Store(0)
@@ -248,7 +258,7 @@ func (list *waiterList) findNext(isNewest bool) *permitWaiter {
 }
 
 func (q *permitQueue) findNext(isNewest bool) *permitWaiter {
-	if w := q.holders.findNext(false); w != nil {
+	if w := q.holders.findNext(isNewest); w != nil {
 		return w
 	}
 	return q.waiters.findNext(isNewest)
@@ -256,7 +266,8 @@ func (q *permitQueue) findNext(isNewest bool) *permitWaiter {
 
 func (q *permitQueue) pushWaiter(w *permitWaiter) {
 	if w.queue = q; w.hasOtherPermit {
-		q.holders = append(q.holders, w)
+		index := sort.Search(len(q.holders), func(index int) bool { return q.holders[index].staleTime > w.staleTime })
+		q.holders = slices.Insert(q.holders, index, w)
 	} else {
 		q.waiters = append(q.waiters, w)
 	}
@@ -270,15 +281,21 @@ func (q *permitQueue) pushWaiter(w *permitWaiter) {
 
 // distributePermits passes count permits to the next waiters.
 func (q *permitQueue) distributePermits(count int64, permit api.Permit) {
+	q.distributeInOrder(count, permit, false)
+}
+
+// distributeInOrder serves the oldest waiters first if isCompleteGrant. The loop has then granted
+// a permit for each call that was waiting, and later calls would take those of the oldest each time.
+func (q *permitQueue) distributeInOrder(count int64, permit api.Permit, isCompleteGrant bool) {
 	l := q.loop
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := l.router.platform.GetMonotonicTime()
 	l.demoteStaleWaiters(now)
-	for isNewestFirst := q == &l.fresh && l.isNewestFirst(now); count > 0 && q.count.Load() > 0; count-- {
+	for isNewestFirst := q == &l.fresh && !isCompleteGrant && l.isNewestFirst(now); count > 0 && q.count.Load() > 0; count-- {
 		q.findNext(isNewestFirst).endWait(permit, nil)
 	}
 	if permit == api.Permit_PERMIT_GRANTED && q == &l.fresh {
-		l.spareCount.Store(min(l.spareCount.Load()+count, assumedPermitCount))
+		l.spareCount.Store(min(l.spareCount.Load()+count, maxSpareCount))
 	}
 }

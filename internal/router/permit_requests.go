@@ -12,8 +12,8 @@ const (
 	// minQueryDelay is how long a full loop may be silent before other nodes are asked whether it
 	// has been replaced. No failover after a silence ends sooner.
 	minQueryDelay = 4 * silenceInterval
-	// leaderQueryTag marks such a query. AcquirePermits has the tag 0.
-	leaderQueryTag = 1
+	// leaderQueryTag marks such a query. The tag of an AcquirePermits is its count.
+	leaderQueryTag = 0
 )
 
 // planRequest returns the next AcquirePermits, or nil if pendingCount of them suffice. A long
@@ -63,7 +63,7 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 			q.distributePermits(assumedPermitCount, api.Permit_PERMIT_ASSUMED)
 			return false
 		case request != nil:
-			mailbox.Send(address, 0, request)
+			mailbox.Send(address, uint64(request.GetAcquirePermits().Count), request)
 			pendingCount++
 			continue
 		}
@@ -80,7 +80,8 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 			pendingCount--
 			answerTime = now
 			l.observeWindow(response)
-			q.distributePermits(int64(response.GrantedPermitCount), api.Permit_PERMIT_GRANTED)
+			isCompleteGrant := uint64(response.GrantedPermitCount) >= delivery.Tag && !response.HasLongPermitQueue
+			q.distributeInOrder(int64(response.GrantedPermitCount), api.Permit_PERMIT_GRANTED, isCompleteGrant)
 		case response != nil:
 			l.observeWindow(response)
 			q.distributePermits(math.MaxInt64, api.Permit_PERMIT_ASSUMED)

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -23,19 +24,39 @@ const (
 // sends none of them before it has all, so it holds no lock while it waits. See journal/admission.md.
 type Permits struct {
 	router *Router
-	// deadline is the caller's, and waitDeadline that of its waits. They are 0 for none.
-	deadline, waitDeadline time.Duration
-	// staleTime is 0 before the first wait.
-	staleTime    time.Duration
-	waitDuration time.Duration
-	// first and others are the loops whose permit is held. granted are those that granted it.
-	first           *remoteLoop
-	others, granted []*remoteLoop
+	// deadline is the caller's, or 0 for none.
+	deadline time.Duration
+	// startTime is that of the first wait, plus the time spent waiting for failed leaders.
+	// It and staleTime are 0 before the first wait.
+	startTime, staleTime time.Duration
+	waitDuration         time.Duration
+	// first and others are the permits that are held, one per loop. grantedCount of them were granted.
+	first        heldPermit
+	others       []heldPermit
+	grantedCount int
+	// passNumber counts the passes, and isCurrent is set if the latest has not waited.
+	passNumber int
+	isCurrent  bool
+}
+
+type heldPermit struct {
+	loop   *remoteLoop
+	permit api.Permit
+	// passNumber is the latest pass in which Acquire has returned permit.
+	passNumber int
 }
 
 // NewPermits returns an empty set for requests that must end by deadline.
 func (r *Router) NewPermits(deadline time.Duration) Permits {
 	return Permits{router: r, deadline: deadline}
+}
+
+// StartPass reports whether the caller must call Acquire for each of its partitions. It must do
+// so again after a wait, during which leaders may have moved to loops that have granted nothing.
+func (s *Permits) StartPass() (isNeeded bool) {
+	isNeeded, s.isCurrent = !s.isCurrent, true
+	s.passNumber++
+	return isNeeded
 }
 
 // Acquire returns the permit for a request to a partition. One permit covers all partitions of
@@ -45,23 +66,26 @@ func (s *Permits) Acquire(ctx context.Context, partitionID uint64) (api.Permit, 
 	p := s.router.cache.findPartition(partitionID)
 	for p != nil && !p.outage.isUnavailable.Load() {
 		loop := s.router.loops.getLeaderLoop(p, partitionID)
-		if loop == s.first || slices.Contains(s.others, loop) {
-			break
+		if held := s.findPermit(loop); held != nil {
+			if held.passNumber == s.passNumber {
+				break
+			}
+			held.passNumber = s.passNumber
+			return held.permit, nil
 		}
 		permit, err := loop.takeFreePermit(), error(nil)
 		if permit == api.Permit_PERMIT_UNSPECIFIED {
 			startTime := s.router.platform.GetMonotonicTime()
 			permit, err = s.waitForPermit(ctx, loop, p, partitionID)
 			s.waitDuration += s.router.platform.GetMonotonicTime() - startTime
+			s.isCurrent = false
 		}
 		if err != nil {
-			for _, loop := range s.granted {
-				loop.fresh.distributePermits(1, api.Permit_PERMIT_GRANTED)
-			}
+			s.returnPermits()
 			return permit, err
 		}
 		if permit != api.Permit_PERMIT_UNSPECIFIED {
-			s.recordPermit(loop, permit)
+			s.recordPermit(heldPermit{loop, permit, s.passNumber})
 			return permit, nil
 		}
 	}
@@ -71,22 +95,50 @@ func (s *Permits) Acquire(ctx context.Context, partitionID uint64) (api.Permit, 
 // GetWaitDuration returns how long the calls of Acquire have waited.
 func (s *Permits) GetWaitDuration() time.Duration { return s.waitDuration }
 
-func (s *Permits) recordPermit(loop *remoteLoop, permit api.Permit) {
-	if s.first == nil {
-		s.first = loop
+func (s *Permits) findPermit(loop *remoteLoop) *heldPermit {
+	if s.first.loop == loop {
+		return &s.first
+	}
+	if index := slices.IndexFunc(s.others, func(held heldPermit) bool { return held.loop == loop }); index >= 0 {
+		return &s.others[index]
+	}
+	return nil
+}
+
+func (s *Permits) recordPermit(held heldPermit) {
+	if s.first.loop == nil {
+		s.first = held
 	} else {
-		s.others = append(s.others, loop)
+		s.others = append(s.others, held)
 	}
-	if permit == api.Permit_PERMIT_GRANTED {
-		s.granted = append(s.granted, loop)
+	if held.permit == api.Permit_PERMIT_GRANTED {
+		s.grantedCount++
 	}
+}
+
+// returnPermits passes the granted permits to other calls.
+func (s *Permits) returnPermits() {
+	for _, held := range append(s.others, s.first) {
+		if held.permit == api.Permit_PERMIT_GRANTED {
+			held.loop.fresh.distributePermits(1, held.permit)
+		}
+	}
+}
+
+// getWaitDeadline returns when the call is refused unless it has all permits.
+func (s *Permits) getWaitDeadline(ctx context.Context) time.Duration {
+	deadline := getEarlierDeadline(s.deadline, s.router.GetDeadline(ctx))
+	if deadline == 0 {
+		return math.MaxInt64
+	}
+	return deadline - min((deadline-s.startTime)/2, maxReservedTime)
 }
 
 // waitForPermit returns neither a permit nor an error once p no longer belongs to loop.
 func (s *Permits) waitForPermit(ctx context.Context, loop *remoteLoop, p *partition, partitionID uint64) (api.Permit, error) {
 	r := s.router
 	now := r.platform.GetMonotonicTime()
-	if len(s.granted) == 0 {
+	if s.grantedCount == 0 {
 		if err := loop.checkQueueLength(now); err != nil {
 			return api.Permit_PERMIT_UNSPECIFIED, err
 		}
@@ -94,15 +146,10 @@ func (s *Permits) waitForPermit(ctx context.Context, loop *remoteLoop, p *partit
 	// The limits must also count the calls that wait for a mutex on their way into the queue.
 	loop.joiningCount.Add(1)
 	r.loops.waiterCount.Add(1)
-	if s.staleTime == 0 {
-		s.staleTime = now + maxFreshWait
-		if deadline := getEarlierDeadline(s.deadline, r.GetDeadline(ctx)); deadline != 0 {
-			s.waitDeadline = deadline - min((deadline-now)/2, maxReservedTime)
-		}
-	}
+	s.startTime, s.staleTime = cmp.Or(s.startTime, now), cmp.Or(s.staleTime, now+maxFreshWait)
 	w := &permitWaiter{
 		mailbox: r.network.NewMailbox(), partitionID: partitionID, joinTime: now,
-		staleTime: s.staleTime, deadline: limitToDeadline(math.MaxInt64, s.waitDeadline), hasOtherPermit: len(s.granted) > 0,
+		staleTime: s.staleTime, deadline: s.getWaitDeadline(ctx), hasOtherPermit: s.grantedCount > 0,
 	}
 	defer w.mailbox.Close()
 	defer p.watchers.remove(p.watchers.add(w.mailbox))
@@ -114,6 +161,7 @@ func (s *Permits) waitForPermit(ctx context.Context, loop *remoteLoop, p *partit
 			if loop.cancelWait(w, nil); !loop.isFull.Load() {
 				// The wait for a failed leader says nothing about the load of its successor.
 				s.staleTime = 0
+				s.startTime += max(now-max(w.joinTime, time.Duration(loop.answerTime.Load())), 0)
 			}
 		case now >= w.deadline:
 			loop.cancelWait(w, errLatePermit)

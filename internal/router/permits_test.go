@@ -1,0 +1,99 @@
+package router
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/platform/platformtest"
+)
+
+// runWithFullLoops runs body with partition 1 on node 1, partition 2 on node 2, and one loop
+// without a free permit on each node.
+func runWithFullLoops(t *testing.T, body func(*testing.T, *Router, *platformtest.Script)) {
+	synctest.Test(t, func(t *testing.T) {
+		second := platformtest.NewRoute(2, 1, "m", "")
+		second.LeaderId = 2
+		r, script := connectScript(t, platformtest.NewRoute(1, 1, "", "m"), second)
+		for _, key := range []string{"a", "x"} {
+			_, err := r.Lookup(script.GetContext(), []byte(key), 0)
+			require.NoError(t, err)
+		}
+		for nodeID := range uint64(3) {
+			// The first report tells the loop count.
+			for range 2 {
+				getTestLoop(r, nodeID+1).observeWindow(&api.Response{LoopCount: 1})
+			}
+		}
+		body(t, r, script)
+		r.Close()
+		time.Sleep(time.Minute)
+	})
+}
+
+func getTestLoop(r *Router, nodeID uint64) *remoteLoop {
+	return r.loops.getLoop(r.cache.findPartition(1), 1, nodeID)
+}
+
+func newGrant(count uint32) *api.Response {
+	return &api.Response{LoopCount: 1, GrantedPermitCount: count}
+}
+
+func moveLeader(r *Router, partitionID, leaderID uint64) {
+	r.cache.observeResponse(&api.Response{Routes: &api.Routes{Leaders: []*api.LeaderHint{{PartitionId: partitionID, LeaderId: leaderID, Term: 2}}}})
+}
+
+func acquireAll(ctx context.Context, permits Permits, partitionIDs ...uint64) error {
+	for permits.StartPass() {
+		for _, partitionID := range partitionIDs {
+			if _, err := permits.Acquire(ctx, partitionID); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func TestPermitOfPreviousLeaderDoesNotAdmitCall(t *testing.T) {
+	runWithFullLoops(t, func(t *testing.T, r *Router, script *platformtest.Script) {
+		script.Expect(
+			step{Request: "n1 p1 acquire_permits", Response: newGrant(1)},
+			step{Request: "n2 p2 acquire_permits", Response: newGrant(1), Delay: 20 * time.Millisecond},
+			step{Request: "n3 p1 acquire_permits", Response: newGrant(1)},
+		)
+		time.AfterFunc(10*time.Millisecond, func() { moveLeader(r, 1, 3) })
+		require.NoError(t, acquireAll(script.GetContext(), r.NewPermits(0), 1, 2))
+	})
+}
+
+func TestSwitchDoesNotExtendWaitForPermit(t *testing.T) {
+	runWithFullLoops(t, func(t *testing.T, r *Router, script *platformtest.Script) {
+		const timeout = 800 * time.Millisecond
+		script.SetFallback(func(string, *api.Request) *api.Response { return nil })
+		time.AfterFunc(timeout/4, func() {
+			getTestLoop(r, 1).observeWindow(&api.Response{LoopCount: 1, FreePermitCount: 10})
+			moveLeader(r, 1, 3)
+		})
+		startTime := script.GetMonotonicTime()
+		require.ErrorIs(t, acquireAll(script.GetContext(), r.NewPermits(startTime+timeout), 1), errLatePermit)
+		require.Equal(t, timeout/2, script.GetMonotonicTime()-startTime)
+	})
+}
+
+func TestCompleteGrantServesOldestCallAfterOverload(t *testing.T) {
+	runWithFullLoops(t, func(t *testing.T, r *Router, script *platformtest.Script) {
+		const roundTripTime = 10 * time.Millisecond
+		grant := step{Request: "n1 p1 acquire_permits", Response: newGrant(1), Delay: roundTripTime}
+		script.Expect(grant, grant)
+		startTime := script.GetMonotonicTime()
+		getTestLoop(r, 1).recordExcess(startTime)
+		time.AfterFunc(roundTripTime/2, func() { require.NoError(t, acquireAll(script.GetContext(), r.NewPermits(0), 1)) })
+		require.NoError(t, acquireAll(script.GetContext(), r.NewPermits(0), 1))
+		require.Equal(t, roundTripTime, script.GetMonotonicTime()-startTime)
+		time.Sleep(2 * roundTripTime)
+	})
+}
