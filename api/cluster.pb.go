@@ -1286,6 +1286,8 @@ type ReplicaStatus struct {
 	WriteRefusal string `protobuf:"bytes,40,opt,name=write_refusal,json=writeRefusal,proto3" json:"write_refusal,omitempty"`
 	// Set on a serving leader: why no entry can commit.
 	CommitBlocker string `protobuf:"bytes,41,opt,name=commit_blocker,json=commitBlocker,proto3" json:"commit_blocker,omitempty"`
+	// The replica can get no state until its node's replica of an ancestor has applied their split.
+	AwaitsSplit   bool `protobuf:"varint,50,opt,name=awaits_split,json=awaitsSplit,proto3" json:"awaits_split,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1444,6 +1446,13 @@ func (x *ReplicaStatus) GetCommitBlocker() string {
 		return x.CommitBlocker
 	}
 	return ""
+}
+
+func (x *ReplicaStatus) GetAwaitsSplit() bool {
+	if x != nil {
+		return x.AwaitsSplit
+	}
+	return false
 }
 
 type FollowerLag struct {
@@ -1717,8 +1726,10 @@ type NodeStatus struct {
 	NextPartitionId uint64 `protobuf:"varint,91,opt,name=next_partition_id,json=nextPartitionId,proto3" json:"next_partition_id,omitempty"`
 	// The peers that the node cannot reach. Absent from a build of format version 2 or less.
 	UnreachableIds []uint64 `protobuf:"varint,100,rep,packed,name=unreachable_ids,json=unreachableIds,proto3" json:"unreachable_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The partitions whose replica on the node has ReplicaStatus.awaits_split, also with leaders_only.
+	SplitAwaitingIds []uint64 `protobuf:"varint,101,rep,packed,name=split_awaiting_ids,json=splitAwaitingIds,proto3" json:"split_awaiting_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1908,6 +1919,13 @@ func (x *NodeStatus) GetNextPartitionId() uint64 {
 func (x *NodeStatus) GetUnreachableIds() []uint64 {
 	if x != nil {
 		return x.UnreachableIds
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetSplitAwaitingIds() []uint64 {
+	if x != nil {
+		return x.SplitAwaitingIds
 	}
 	return nil
 }
@@ -2486,7 +2504,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vNodeProcess\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\x82\x06\n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\xa5\x06\n" +
 	"\rReplicaStatus\x12&\n" +
 	"\x05route\x18\x01 \x01(\v2\x10.handoffdb.RouteR\x05route\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.handoffdb.ReplicaStateR\x05state\x12#\n" +
@@ -2507,7 +2525,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x12commits_per_second\x18\x1e \x01(\x01H\x01R\x10commitsPerSecond\x88\x01\x01\x12;\n" +
 	"\rfollower_lags\x18\x1f \x03(\v2\x16.handoffdb.FollowerLagR\ffollowerLags\x12#\n" +
 	"\rwrite_refusal\x18( \x01(\tR\fwriteRefusal\x12%\n" +
-	"\x0ecommit_blocker\x18) \x01(\tR\rcommitBlockerB\x12\n" +
+	"\x0ecommit_blocker\x18) \x01(\tR\rcommitBlocker\x12!\n" +
+	"\fawaits_split\x182 \x01(\bR\vawaitsSplitB\x12\n" +
 	"\x10_transfer_age_msB\x15\n" +
 	"\x13_commits_per_second\"i\n" +
 	"\vFollowerLag\x12\x17\n" +
@@ -2530,7 +2549,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\rrebuild_count\x18\x06 \x01(\x04R\frebuildCount\x12\x1f\n" +
 	"\vabort_count\x18\a \x01(\x04R\n" +
 	"abortCount\x12!\n" +
-	"\fmember_count\x18\b \x01(\rR\vmemberCount\"\x9b\b\n" +
+	"\fmember_count\x18\b \x01(\rR\vmemberCount\"\xc9\b\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.handoffdb.NodeInfoR\x04node\x12\x1a\n" +
@@ -2558,7 +2577,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\bactivity\x18F \x03(\v2\x19.handoffdb.ActivitySampleR\bactivity\x12<\n" +
 	"\rrecovery_lock\x18Z \x01(\v2\x17.handoffdb.RecoveryLockR\frecoveryLock\x12*\n" +
 	"\x11next_partition_id\x18[ \x01(\x04R\x0fnextPartitionId\x12'\n" +
-	"\x0funreachable_ids\x18d \x03(\x04R\x0eunreachableIds\x1a;\n" +
+	"\x0funreachable_ids\x18d \x03(\x04R\x0eunreachableIds\x12,\n" +
+	"\x12split_awaiting_ids\x18e \x03(\x04R\x10splitAwaitingIds\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"I\n" +

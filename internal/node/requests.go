@@ -109,6 +109,11 @@ func (n *Node) buildStatus(replicas []*api.ReplicaStatus, hasLeadersOnly bool) *
 		ClusterIdentity: n.GetClusterRecord().GetIdentity(), Lineage: n.GetClusterRecord().GetLineage(), LacksReplicas: n.lacksReplicas,
 		UnreachableIds: n.listUnreachablePeers(),
 	}
+	for _, replica := range replicas {
+		if replica.AwaitsSplit {
+			status.SplitAwaitingIds = append(status.SplitAwaitingIds, replica.Route.Partition.Id)
+		}
+	}
 	if hasLeadersOnly {
 		replicas = slices.DeleteFunc(replicas, func(replica *api.ReplicaStatus) bool { return replica.Route.LeaderId != n.id })
 		status.Counters = map[string]uint64{metrics.RequestsShed.GetName(): n.metrics.Get(metrics.RequestsShed)}

@@ -202,7 +202,7 @@ func (r *replica) getStatus() *api.ReplicaStatus {
 	status := &api.ReplicaStatus{Route: r.getRoute(), AppliedIndex: r.getAppliedIndex(), CommitCount: r.commitCount}
 	status.CommitsPerSecond = new(r.commitRate.GetRate(float64(r.commitCount), r.host.Loop.Now()))
 	isUnreachable := func(nodeID uint64) bool { return !r.host.view[nodeID].IsReachable }
-	status.MarkedVoters, status.LaggingVoters = r.listLostVoters(), r.lagging.nodeIDs
+	status.MarkedVoters, status.LaggingVoters, status.AwaitsSplit = r.listLostVoters(), r.lagging.nodeIDs, r.findBlockingAncestor() != nil
 	if status.Route.LeaderId == 0 || status.MarkedVoters != nil || !r.isVoter() || slices.ContainsFunc(status.Route.Partition.ListReplicas(), isUnreachable) {
 		status.Log, status.Detail = r.describeLog(), r.describeMissingQuorum()
 		// A diverged replica may lack commits of any time.

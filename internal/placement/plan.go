@@ -78,6 +78,9 @@ func (p *partition) isSettled() bool {
 
 // isLost reports whether the replica on n will not catch up again.
 func (p *partition) isLost(n *node) bool {
+	if slices.Contains(p.BlockedIDs, n.ID) {
+		return true
+	}
 	if n.IsStalled {
 		return p.isCatchingUp(n.ID) && (n.HasLastingStall || !n.isActive())
 	}

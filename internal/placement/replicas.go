@@ -56,12 +56,12 @@ func (p *planner) getReplicaMargin() float64 {
 // another zone, then a node that is not much fuller than the emptiest one, then one
 // that is already their peer. It ignores how busy a node is: waiting for the best
 // one keeps a copyset together.
-func (p *planner) selectDestination(others []*node) (selected *node) {
+func (p *planner) selectDestination(others []*node, excludedIDs ...uint64) (selected *node) {
 	var candidates []*node
 	minConflictCount, minReplicaCount := math.MaxInt, math.MaxInt
 	for _, n := range p.eligible {
 		conflictCount := countZoneConflicts(n, others)
-		if conflictCount > minConflictCount || slices.Contains(others, n) {
+		if conflictCount > minConflictCount || slices.Contains(others, n) || slices.Contains(excludedIDs, n.ID) {
 			continue
 		}
 		if conflictCount < minConflictCount {
@@ -154,7 +154,7 @@ func (p *planner) planMove(part *partition, from *node, maxConflictCount int, is
 		return
 	}
 	others := listOthers(part.replicas, from)
-	to := p.selectDestination(others)
+	to := p.selectDestination(others, part.BlockedIDs...)
 	if to != nil && to != from && to.moveCount < p.MaxMovesPerNode && countZoneConflicts(to, others) <= maxConflictCount {
 		p.addMove(part, from, to, isBalancing)
 	}

@@ -54,6 +54,7 @@ const (
 	conditionSilent conditionKind = iota
 	conditionStalled
 	conditionCatchingUp
+	conditionAwaitingSplit
 )
 
 type commitRate struct {
@@ -89,6 +90,7 @@ func (t *tracker) buildState(observed observation) State {
 		return continueTimer(previousTimes, t.conditionTimes, key, observed.time) >= t.ReplaceAfter
 	}
 	var leaders []*api.ReplicaStatus
+	blockedIDsByPartitionID := map[uint64][]uint64{}
 	for _, member := range observed.membership.Members {
 		report := observed.reports[member.Id]
 		state.Nodes = append(state.Nodes, Node{
@@ -99,6 +101,11 @@ func (t *tracker) buildState(observed observation) State {
 			MaxFormatVersion: report.GetFormats().GetMax(), FormatVersion: report.GetFormatVersion(), UnreachableIDs: report.GetUnreachableIds(),
 		})
 		leaders = append(leaders, report.GetReplicas()...)
+		for _, id := range report.GetSplitAwaitingIds() {
+			if recordCondition(condition{conditionAwaitingSplit, member.Id, id}) {
+				blockedIDsByPartitionID[id] = append(blockedIDsByPartitionID[id], member.Id)
+			}
+		}
 	}
 	// Around a switch, two nodes can report the same partition.
 	slices.SortFunc(leaders, func(a, b *api.ReplicaStatus) int {
@@ -109,7 +116,7 @@ func (t *tracker) buildState(observed observation) State {
 		_, hasFailedSplit := t.splitFailureTimes[leader.Route.Partition.Id]
 		partition := Partition{
 			Descriptor: leader.Route.Partition, LeaderID: leader.Route.LeaderId, LaggingVoters: leader.LaggingVoters, RowBytes: leader.RowBytes,
-			CommitRate: t.updateRate(leader, observed.time), HasFailedSplit: hasFailedSplit,
+			CommitRate: t.updateRate(leader, observed.time), HasFailedSplit: hasFailedSplit, BlockedIDs: blockedIDsByPartitionID[leader.Route.Partition.Id],
 			IsPinned: leader.TransferAgeMs != nil && *leader.TransferAgeMs < uint64(t.TransferCooldown.Milliseconds()),
 		}
 		for _, lag := range leader.FollowerLags {
