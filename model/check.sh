@@ -63,6 +63,8 @@ require_violation PROBE_DOES_NOT_MARK recovery DURABILITY OLD_DISK
 verify_model ONE_OLD_DISK old_disks FAULT_ONE_OLD
 verify_model OLD_AND_EMPTY_DISK old_disks FAULT_OLD_AND_EMPTY
 verify_model TWO_OLD_DISKS old_disks FAULT_TWO_OLD
+verify_model TWO_OLD_DISKS_AND_GOSSIP old_disks FAULT_TWO_OLD GOSSIP
+require_violation GOSSIP_NOT_AWAITED old_disks DURABILITY FAULT_TWO_OLD GOSSIP
 require_violation MAJORITY_ENDS_RECOVERY old_disks DURABILITY FAULT_ONE_OLD
 require_violation MISSING_COUNT_IS_UNKNOWN old_disks DURABILITY FAULT_OLD_AND_EMPTY
 require_violation MISSING_COUNT_IS_ZERO old_disks NO_FALSE_MARK FAULT_OLD_AND_EMPTY
@@ -90,6 +92,8 @@ require_violation OLD_VOTERS_IGNORED move DURABILITY
 verify_model ELECTION election
 require_violation RESTART_FORGETS_EMPTY_VOTE election ONE_LEADER
 require_violation SPLIT_FORGETS_EMPTY_VOTE election ONE_LEADER
+require_violation TOMBSTONE_IGNORED election ONE_LEADER
+require_violation OLD_SPLIT_IS_NEW election ONE_LEADER
 
 verify_workload TRANSFER
 verify_workload PAYMENT

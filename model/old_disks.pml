@@ -6,6 +6,9 @@
  * recovery.pml covers the interleavings of one recovery. Here a recovery, a commit and a
  * comparison of histories are each one step, and a log is a sequence of entries.
  *
+ * With GOSSIP, a running node without a replica has some descriptor from before the fault in its
+ * directory. Voters that restart beside a learner wait until gossip has brought it.
+ *
  * One FAULT_* macro selects what happens to the disks. Macros named BUG_* plant one bug each.
  */
 
@@ -37,6 +40,8 @@ byte start_count;
 /* The disk of node 2 knew more of node 0 than the restored copy has. */
 bit has_evidence;
 bit is_upgraded;
+/* The log length at the promotion that the directory has as its newest descriptor, or 0. */
+byte directory_length;
 hidden byte i, n, count, is_asked, source, is_different, has_conflict, point_index;
 
 inline copy_log(from, to) {
@@ -75,7 +80,14 @@ inline commit_entry(entry) {
 #define get_count (disk[0].has_logged_count -> disk[0].logged_count : get_missing_count)
 #define is_refuted_by(peer) (count < disk[peer].known_count || disk[0].length < disk[peer].known_length)
 
-#define is_third_learner disk[disk[1].length > disk[0].length].has_learner
+#define newest_disk disk[disk[1].length > disk[0].length]
+#define has_newer_directory (directory_length > newest_disk.length)
+
+#ifdef BUG_GOSSIP_NOT_AWAITED
+#define is_third_learner newest_disk.has_learner
+#else
+#define is_third_learner (newest_disk.has_learner && !has_newer_directory)
+#endif
 
 #ifdef BUG_MAJORITY_ENDS_RECOVERY
 #define needs_third_node false
@@ -105,7 +117,7 @@ inline recover_voters() {
 #if defined(FAULT_OLD_AND_EMPTY)
 		assert(!has_evidence);
 #elif defined(FAULT_TWO_OLD)
-		assert(!has_evidence || !is_third_running);
+		assert(!has_evidence || !is_third_running && !has_newer_directory);
 #endif
 		source = 0;
 		for (n : 1 .. 1 + is_asked) { source = (disk[n].length > disk[source].length -> n : source) }
@@ -165,6 +177,9 @@ end:
 		:: else -> copy_log(0, 2); disk[2].known_length = disk[0].length; disk[2].known_count = disk[1].known_count
 		fi
 	}
+#ifdef GOSSIP
+	:: d_step { is_serving && !has_fault && disk[0].length > 0 && disk[0].log[disk[0].length - 1] == PROMOTION -> directory_length = disk[0].length }
+#endif
 	:: is_third_running = !is_third_running
 	:: is_serving = 0
 	:: d_step {
