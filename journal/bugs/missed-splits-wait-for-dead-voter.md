@@ -21,3 +21,5 @@ One point read on the event loop, if the directory has a later descriptor. A chi
 ## Test
 
 `TestMissedSplitsNeedNoAnswerFromDeadVoter` fails without the fix.
+
+`model/election.pml` has the rule, and finds two leaders in one term if a child skips its recovery after a removal or a restart. It assumes that the replica which replaces a removed one has reached its term.

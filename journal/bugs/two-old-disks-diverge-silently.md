@@ -42,5 +42,5 @@ a second longer beside a learner or a marked voter. A state grows by up to about
 
 ## Tests
 
-`TestTwoOldDisksAskRunningLearner` and `TestReturningReplicaReportsDivergence` fail without the fix. `model/old_disks.pml` has the query of a running learner and the history points,
+`TestTwoOldDisksAskRunningLearner` and `TestReturningReplicaReportsDivergence` fail without the fix. `model/old_disks.pml` has the query of a running learner, the wait for gossip and the history points,
 and also the rules of [a copy from before the upgrade](old-disk-from-before-upgrade-is-not-marked.md) and [from an outage](old-disk-from-outage-skips-current-voter.md), each with a planted bug.
