@@ -31,6 +31,8 @@ func runScenario(t *testing.T, body func(*scenario)) {
 			t.Fatalf("Connect: %v", err)
 		}
 		defer connected.Close()
+		// The script covers only the requests of body.
+		defer connected.router.Close()
 		body(&scenario{t, script, t.Context(), connected})
 	})
 }
