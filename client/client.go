@@ -102,8 +102,15 @@ func validateTimeout(timeout time.Duration) error {
 
 // Close transmits buffered requests and closes the connections. Calls in progress
 // fail with ErrClosed. Transactions that are still open keep their locks for up
-// to 10 seconds.
+// to 10 seconds. It first waits up to a second for the acknowledgement of recent
+// rollbacks and closed snapshots.
 func (c *Client) Close() error {
+	now := c.platform.GetMonotonicTime()
+	for _, pending := range []*releaser{&c.releaser, &c.unpinner} {
+		if c.router.CheckUsable(c.background) == nil {
+			pending.sendBatches(pending.takeBatches(now), now+releaseTimeout)
+		}
+	}
 	c.router.Close()
 	c.stopBackground()
 	return nil

@@ -105,21 +105,29 @@ func (r *releaser) enqueueLocked(span *api.Descriptor, releases ...pendingReleas
 func (r *releaser) runRounds() {
 	c := r.client
 	for delay := releaseInterval; c.platform.Sleep(c.background, delay) == nil; {
-		batches, isRunning := r.takeBatches(c.platform.GetMonotonicTime())
-		if !isRunning {
+		now := c.platform.GetMonotonicTime()
+		batches := r.takeBatches(now)
+		if r.stopIfIdle() {
 			return
 		}
-		r.sendBatches(batches)
+		r.sendBatches(batches, now+releaseTimeout)
 		if delay = releaseInterval; len(batches) == maxReleaseCalls {
 			delay = 0
 		}
 	}
 }
 
-// takeBatches removes the batches of a round from the queue. If nothing is pending, it
-// marks the task as ended.
-// It takes none of an unavailable partition, which would delay the round.
-func (r *releaser) takeBatches(now time.Duration) (batches []*releaseBatch, isRunning bool) {
+// stopIfIdle marks the task as ended if nothing is pending.
+func (r *releaser) stopIfIdle() (isStopped bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isRunning = r.pendingCount > 0
+	return !r.isRunning
+}
+
+// takeBatches removes the batches of a round from the queue. It takes none of an
+// unavailable partition, which would delay the round.
+func (r *releaser) takeBatches(now time.Duration) (batches []*releaseBatch) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.queue = slices.DeleteFunc(r.queue, func(batch *releaseBatch) bool {
@@ -135,8 +143,7 @@ func (r *releaser) takeBatches(now time.Duration) (batches []*releaseBatch, isRu
 		}
 		return true
 	})
-	r.isRunning = r.pendingCount > 0
-	return batches, r.isRunning
+	return batches
 }
 
 func (b *releaseBatch) removeExpired(now time.Duration) (removedCount int) {
@@ -166,9 +173,12 @@ func (b *releaseBatch) newRequest() *api.Request {
 }
 
 // sendBatches runs one round.
-func (r *releaser) sendBatches(batches []*releaseBatch) {
+func (r *releaser) sendBatches(batches []*releaseBatch, deadline time.Duration) {
+	if len(batches) == 0 {
+		return
+	}
 	c := r.client
-	deadline, calls := c.platform.GetMonotonicTime()+releaseTimeout, c.router.NewBatch()
+	calls := c.router.NewBatch()
 	defer calls.Close()
 	for _, batch := range batches {
 		calls.Start(&router.Call{Request: batch.newRequest(), Deadline: deadline, Owner: batch})
