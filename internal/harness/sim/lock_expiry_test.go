@@ -14,8 +14,7 @@ func (s *script) measureLockWait() time.Duration {
 	return s.now - startTime
 }
 
-// Expected to fail: Close must repeat the rollback.
-func TestKnownIssueLostRollbackOfClosedClientKeepsLocks(t *testing.T) {
+func TestCloseRepeatsLostRollback(t *testing.T) {
 	runScriptSeeds(t, newScriptConfig(), 1, func(s *script) {
 		holder, finishes := s.lockKeys(firstKey), s.dropFinishes()
 		holder.Rollback()
@@ -24,7 +23,7 @@ func TestKnownIssueLostRollbackOfClosedClientKeepsLocks(t *testing.T) {
 		s.network.removeFilter(finishes)
 		s.store = s.control.connectClient(s.getClientConfig())
 		duration := s.measureLockWait()
-		s.expectKnownIssue(duration > 4*time.Second, duration)
+		s.require(duration < time.Second, "the put took %v, expected less than 1s", duration)
 	})
 }
 
