@@ -601,7 +601,7 @@ func (x *RelayedCutReply) GetReply() *CutReply {
 	return nil
 }
 
-// Advances the clock to timestamp, and lowers the pin's cut_timestamp to it.
+// Advances the clock to timestamp, and extends the pin's range of cut timestamps to it.
 type CutRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SnapshotId    uint64                 `protobuf:"fixed64,1,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`

@@ -1222,6 +1222,8 @@ type SnapshotPin struct {
 	Timestamp int64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// The lowest timestamp of a CutRecord of this snapshot, or 0.
 	CutTimestamp int64 `protobuf:"varint,3,opt,name=cut_timestamp,json=cutTimestamp,proto3" json:"cut_timestamp,omitempty"`
+	// The highest one, or 0.
+	MaxCutTimestamp int64 `protobuf:"varint,4,opt,name=max_cut_timestamp,json=maxCutTimestamp,proto3" json:"max_cut_timestamp,omitempty"`
 	// The time that the latest PinTimers has left it, or 0 if a renewal has followed.
 	RemainingMs   uint32 `protobuf:"varint,10,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1275,6 +1277,13 @@ func (x *SnapshotPin) GetTimestamp() int64 {
 func (x *SnapshotPin) GetCutTimestamp() int64 {
 	if x != nil {
 		return x.CutTimestamp
+	}
+	return 0
+}
+
+func (x *SnapshotPin) GetMaxCutTimestamp() int64 {
+	if x != nil {
+		return x.MaxCutTimestamp
 	}
 	return 0
 }
@@ -1943,11 +1952,12 @@ const file_log_proto_rawDesc = "" +
 	"UndoRecord\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12,\n" +
 	"\bprevious\x18\x02 \x01(\v2\x10.handoffdb.ValueR\bprevious\x12\x14\n" +
-	"\x05delta\x18\x03 \x01(\x12R\x05delta\"\x95\x01\n" +
+	"\x05delta\x18\x03 \x01(\x12R\x05delta\"\xc1\x01\n" +
 	"\vSnapshotPin\x12 \n" +
 	"\x03pin\x18\x01 \x01(\v2\x0e.handoffdb.PinR\x03pin\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12#\n" +
-	"\rcut_timestamp\x18\x03 \x01(\x03R\fcutTimestamp\x12!\n" +
+	"\rcut_timestamp\x18\x03 \x01(\x03R\fcutTimestamp\x12*\n" +
+	"\x11max_cut_timestamp\x18\x04 \x01(\x03R\x0fmaxCutTimestamp\x12!\n" +
 	"\fremaining_ms\x18\n" +
 	" \x01(\rR\vremainingMs\"/\n" +
 	"\tPinTimers\x12\"\n" +

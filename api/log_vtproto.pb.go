@@ -1249,6 +1249,11 @@ func (m *SnapshotPin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x50
 	}
+	if m.MaxCutTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxCutTimestamp))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.CutTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CutTimestamp))
 		i--
@@ -2344,6 +2349,9 @@ func (m *SnapshotPin) SizeVT() (n int) {
 	}
 	if m.CutTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CutTimestamp))
+	}
+	if m.MaxCutTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxCutTimestamp))
 	}
 	if m.RemainingMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemainingMs))
@@ -5187,6 +5195,25 @@ func (m *SnapshotPin) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CutTimestamp |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxCutTimestamp", wireType)
+			}
+			m.MaxCutTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxCutTimestamp |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9081,6 +9108,25 @@ func (m *SnapshotPin) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CutTimestamp |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxCutTimestamp", wireType)
+			}
+			m.MaxCutTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxCutTimestamp |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -76,11 +76,19 @@ func (s *Snapshot) pinPartitions(ctx context.Context) (minClock, maxClock int64,
 		return 0, 0, nil
 	}
 	minClock = math.MaxInt64
+	cutTimestamp := int64(math.MaxInt64)
 	err = s.client.router.VisitRange(ctx, s.bounds.Start, s.bounds.End, s.newPinRequest(), 0, func(call *router.Call) error {
 		clock := call.Response.GetTimestamp()
 		minClock, maxClock = min(minClock, clock), max(maxClock, clock)
+		if call.Response.GetCutReply().GetAccepted() {
+			cutTimestamp = min(cutTimestamp, clock)
+		}
 		return call.Err
 	})
+	if err == nil && maxClock > cutTimestamp {
+		// A pin has expired before its response arrived, and the resent request has created another.
+		return 0, 0, ErrSnapshotExpired
+	}
 	return minClock, maxClock, convertResponseError(err)
 }
 

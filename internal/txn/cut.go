@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -147,7 +148,13 @@ func listGroups(surveyed []*cutTarget) (groups []*cutTarget) {
 }
 
 func (k *cutCoordinator) probeGroups(groups []*cutTarget) {
+	startTime := k.Loop.Now()
 	k.runRound(api.CutStep_CUT_STEP_PROBE, 0, groups, func(result roundResult) {
+		// A hold lasts as long as a round, so another one through the same client would time out too.
+		if result == roundAccepted && k.holdTimeoutCount > 0 && hasRelayedTarget(groups) && k.Loop.Now()-startTime >= maxRelayedHoldTimeout {
+			k.retry()
+			return
+		}
 		if result == roundAccepted {
 			k.newWriterSearch().readClocks(groups, func() { k.holdGroups(groups) })
 			return
@@ -179,10 +186,14 @@ func (k *cutCoordinator) holdGroups(groups []*cutTarget) {
 
 func (k *cutCoordinator) getHoldTimeout() time.Duration {
 	timeout := (minHoldTimeout + time.Duration(len(k.held))*holdTimeoutPerGroup) << min(k.holdTimeoutCount, maxTimeoutShift)
-	if slices.ContainsFunc(k.held, func(group *cutTarget) bool { return group.route.isRelayed }) {
+	if hasRelayedTarget(k.held) {
 		return min(timeout, maxRelayedHoldTimeout)
 	}
 	return timeout
+}
+
+func hasRelayedTarget(targets []*cutTarget) bool {
+	return slices.ContainsFunc(targets, func(target *cutTarget) bool { return target.route.isRelayed })
 }
 
 // confirmGroups asks a silent group again, since another attempt would repeat the entries of all partitions.
@@ -215,8 +226,12 @@ func (k *cutCoordinator) endAttempt() {
 	k.held = nil
 }
 
-// retry first leaves the commits as much time as the failed attempt took from them.
+// retry first leaves the commits as much time as the failed attempt took from them. It surveys
+// relayed partitions again, since their direct route may have returned.
 func (k *cutCoordinator) retry() {
+	if k.holdTimeoutCount > 0 {
+		maps.DeleteFunc(k.surveyed, func(_ uint64, target *cutTarget) bool { return target.route.isRelayed })
+	}
 	backoff, holdDuration := min(time.Millisecond<<min(k.retryCount, 7), retryInterval), time.Duration(0)
 	if k.retryCount++; k.held != nil {
 		holdDuration = k.Loop.Now() - k.holdStartTime

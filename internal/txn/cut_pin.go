@@ -45,7 +45,7 @@ func (m *Manager) completePin(call Call) {
 	previous := k.call
 	switch k.call = call; {
 	case k.timestamp != 0:
-		k.answerPin(&api.Response{Timestamp: k.timestamp})
+		k.reportCut()
 	case previous != nil:
 		previous.Respond(nil)
 	default:
@@ -59,9 +59,13 @@ func (k *cutCoordinator) answerPin(response *api.Response) {
 	k.relay.answerPoll(&api.CutReply{})
 }
 
+func (k *cutCoordinator) reportCut() {
+	k.answerPin(&api.Response{Timestamp: k.timestamp, CutReply: &api.CutReply{Accepted: true}})
+}
+
 func (k *cutCoordinator) completeCut(timestamp int64) {
 	k.timestamp, k.surveyed = timestamp, nil
-	k.answerPin(&api.Response{Timestamp: timestamp})
+	k.reportCut()
 	// This also resumes a switch that has waited for the cut.
 	k.replica.ExpediteProposals()
 }

@@ -170,10 +170,10 @@ func newExpiredResponse(partitionID, snapshotID uint64) *api.Response {
 }
 
 // isPinned reports whether the versions of read are retained. A later pin is a renewal that
-// came after the expiry.
+// came after the expiry. A timestamp above the cut is the response of such a pin on another partition.
 func (m *Manager) isPinned(read *api.Read) bool {
 	pin := m.partition.GetPin(read.SnapshotId)
-	return pin != nil && read.Timestamp >= pin.Timestamp
+	return pin != nil && read.Timestamp >= pin.Timestamp && (pin.MaxCutTimestamp == 0 || read.Timestamp <= pin.MaxCutTimestamp)
 }
 
 func (m *Manager) respondToSnapshotRead(call Call, result *api.ReadResult) {
