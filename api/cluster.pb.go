@@ -260,9 +260,11 @@ type Descriptor struct {
 	ChangeTerm       uint64 `protobuf:"varint,11,opt,name=change_term,json=changeTerm,proto3" json:"change_term,omitempty"`
 	// The voter that replaces leaving in a joint quorum, or 0. A quorum then needs a majority
 	// of the voters without the one, and of those without the other. From format version 3 on.
-	Incoming      uint64 `protobuf:"varint,12,opt,name=incoming,proto3" json:"incoming,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Incoming uint64 `protobuf:"varint,12,opt,name=incoming,proto3" json:"incoming,omitempty"`
+	// The time of the last resumption, at or above the clock of the log that it has continued, or 0.
+	ResumptionClock int64 `protobuf:"varint,70,opt,name=resumption_clock,json=resumptionClock,proto3" json:"resumption_clock,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Descriptor) Reset() {
@@ -375,6 +377,13 @@ func (x *Descriptor) GetChangeTerm() uint64 {
 func (x *Descriptor) GetIncoming() uint64 {
 	if x != nil {
 		return x.Incoming
+	}
+	return 0
+}
+
+func (x *Descriptor) GetResumptionClock() int64 {
+	if x != nil {
+		return x.ResumptionClock
 	}
 	return 0
 }
@@ -2414,7 +2423,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\rcluster.proto\x12\thandoffdb\"\xe1\x02\n" +
+	"\rcluster.proto\x12\thandoffdb\"\x8c\x03\n" +
 	"\n" +
 	"Descriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -2432,7 +2441,8 @@ const file_cluster_proto_rawDesc = "" +
 	" \x01(\x04R\x10changeGeneration\x12\x1f\n" +
 	"\vchange_term\x18\v \x01(\x04R\n" +
 	"changeTerm\x12\x1a\n" +
-	"\bincoming\x18\f \x01(\x04R\bincoming\"m\n" +
+	"\bincoming\x18\f \x01(\x04R\bincoming\x12)\n" +
+	"\x10resumption_clock\x18F \x01(\x03R\x0fresumptionClock\"m\n" +
 	"\x05Route\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12\x1b\n" +
 	"\tleader_id\x18\x02 \x01(\x04R\bleaderId\x12\x12\n" +

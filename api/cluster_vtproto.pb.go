@@ -51,6 +51,13 @@ func (m *Descriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResumptionClock != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumptionClock))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Incoming != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incoming))
 		i--
@@ -2143,6 +2150,9 @@ func (m *Descriptor) SizeVT() (n int) {
 	if m.Incoming != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incoming))
 	}
+	if m.ResumptionClock != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResumptionClock))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3349,6 +3359,25 @@ func (m *Descriptor) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Incoming |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumptionClock", wireType)
+			}
+			m.ResumptionClock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumptionClock |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8761,6 +8790,25 @@ func (m *Descriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Incoming |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumptionClock", wireType)
+			}
+			m.ResumptionClock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumptionClock |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

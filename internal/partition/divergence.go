@@ -45,6 +45,9 @@ func (r *replica) checkHistory(peerID uint64, history *api.History) bool {
 	if history == nil || r.hasDiverged() {
 		return true
 	}
+	if !history.HasDiverged && !r.checkSenderGeneration(history.Generation) {
+		return false
+	}
 	hasConflict := history.HasDiverged || r.state != nil && r.state.State.ConflictsWith(history)
 	if !hasConflict || !r.isCurrentDivergence(history.Generation) {
 		return true
@@ -74,6 +77,10 @@ func (r *replica) needsHistory(message *pb.Message) bool {
 // checkRaftHistory is checkHistory for a Raft message. A leader that omits history may be a voter
 // only in a diverged log. A probe makes it send one.
 func (r *replica) checkRaftHistory(peerID uint64, message *pb.Message, history *api.History) bool {
+	// A resumed log starts at the term that equals its generation.
+	if !r.checkSenderGeneration(message.GetTerm() - message.GetTerm()%api.GenerationsPerResumption) {
+		return false
+	}
 	if kind := message.GetType(); (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && message.GetTerm() >= r.log.term {
 		sender := termLeader{message.GetTerm(), peerID}
 		isCompared := r.descriptor.HasVoter(peerID) || sender == r.mark.comparedLeader
@@ -90,8 +97,7 @@ func (r *replica) checkRaftHistory(peerID uint64, message *pb.Message, history *
 func (r *replica) stopForDivergence(generation uint64) (stopped *replica) {
 	r.host.set.Logger.Error("replicas hold different commits, since voters have served from old disks; the partition stops until \"handoffdb partition recover\"",
 		"partition_id", r.id, "applied_index", r.getAppliedIndex())
-	r.close()
-	stopped = r.host.addReplica(r.descriptor, r.state, r.log)
+	stopped = r.reopenReplica()
 	stopped.log.divergedGeneration = max(generation, r.getNewestDescriptor().Generation)
 	stopped.writeMark(true)
 	stopped.startRecovery()

@@ -51,7 +51,7 @@ type election struct {
 func (r *replica) shouldCampaign() bool {
 	view := r.host.view
 	return !r.isPaused() && r.leader == nil && r.isVoter() && !r.hasHealthyLeader() &&
-		!view[r.host.set.NodeID].IsStalled && view.CanReachMajority(r.descriptor)
+		!view[r.host.set.NodeID].IsStalled && view.CanReachMajority(r.descriptor) && !r.isSupersededBy(r.getNewestDescriptor())
 }
 
 func (r *replica) restartElectionTimer(isNewTerm bool) {

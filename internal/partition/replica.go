@@ -322,10 +322,11 @@ func (r *replica) updateCounted() {
 	}
 }
 
-// removeIfExcluded deletes the replica if a newer committed descriptor omits it.
+// removeIfExcluded deletes the replica if a newer committed descriptor omits it. A diverged one
+// is kept as evidence. r may also be replaced.
 func (r *replica) removeIfExcluded(successor *api.Descriptor) {
 	h := r.host
-	if r.isRemoved || successor.Generation < r.descriptor.Generation || successor.HasReplica(h.set.NodeID) {
+	if r.checkResumption(successor); r.isRemoved || r.hasDiverged() || successor.Generation < r.descriptor.Generation || successor.HasReplica(h.set.NodeID) {
 		return
 	}
 	if r.isInstalling() {
@@ -362,6 +363,12 @@ func (r *replica) close() {
 	h.logBytes -= r.logBytes
 	delete(h.replicasByID, r.id)
 	h.replicas.Remove(r)
+}
+
+// reopenReplica replaces the replica by one with the same state and log, which has yet to start its recovery.
+func (r *replica) reopenReplica() *replica {
+	r.close()
+	return r.host.addReplica(r.descriptor, r.state, r.log)
 }
 
 func (r *replica) checkDirectory() {

@@ -140,7 +140,7 @@ func (h *host) resumePartition(request *api.ResumePartition, done func()) error 
 	for _, partition := range append(h.splitDescriptor(request.Partition, splits), request.Children...) {
 		// A lost child had at least its parent's generation.
 		resumptionCount := max(partition.GetResumptionCount(), request.Partition.GetResumptionCount()) + 1
-		partitions = append(partitions, newResumedDescriptor(partition, resumptionCount, h.set.NodeID))
+		partitions = append(partitions, h.newResumedDescriptor(partition, resumptionCount))
 	}
 	lostBefore := request.LostBefore
 	if lostBefore != 0 {
@@ -180,9 +180,9 @@ func (h *host) splitDescriptor(partition *api.Descriptor, splits []*api.Split) [
 	return parts
 }
 
-func newResumedDescriptor(partition *api.Descriptor, resumptionCount, voterID uint64) *api.Descriptor {
-	resumed := proto.CloneOf(partition)
-	resumed.Generation = resumptionCount * api.GenerationsPerResumption
+func (h *host) newResumedDescriptor(partition *api.Descriptor, resumptionCount uint64) *api.Descriptor {
+	resumed, voterID := proto.CloneOf(partition), h.set.NodeID
+	resumed.Generation, resumed.ResumptionClock = resumptionCount*api.GenerationsPerResumption, h.Runtime.GetWallTime()
 	resumed.Voters, resumed.Demoted, resumed.Incoming = []uint64{voterID}, nil, 0
 	resumed.Learners = slices.DeleteFunc(partition.ListReplicas(), func(id uint64) bool { return id == voterID })
 	slices.Sort(resumed.Learners)

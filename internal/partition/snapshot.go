@@ -55,6 +55,9 @@ func (r *replica) handleSnapshotOffer(fromNodeID uint64, offer *api.SnapshotOffe
 	if r.processReady(); r.isPaused() || h.isDiskFull() || proto.Unmarshal(offer.Message, message) != nil || message.GetTerm() < r.log.term {
 		return
 	}
+	if !r.checkSenderGeneration(offer.Partition.GetGeneration()) {
+		return
+	}
 	if message.GetSnapshot().GetMetadata().GetIndex() <= r.log.commit {
 		r.step(message) // Raft answers with its commit index.
 		return

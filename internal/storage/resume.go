@@ -14,7 +14,8 @@ const entriesPerGeneration = 1 << 8
 
 // Resume replaces survivor, which may be nil, with one state for each of partitions, in
 // one batch. The first continues survivor, and the others take over rows beyond its end.
-// Each starts at a term and an index that follow from its generation.
+// Each starts at a term and an index that follow from its generation, and its ResumptionClock
+// is raised to its clock.
 //
 // A lostBefore other than 0 makes the earlier transactions without a record expire, so
 // that none is reported as aborted or can commit a second time.
@@ -43,6 +44,7 @@ func (s *Store) Resume(survivor *Partition, partitions []*api.Descriptor, lostBe
 		state := p.State
 		state.Partition, state.AppliedTerm, state.AppliedIndex = partition, partition.Generation, partition.Generation*entriesPerGeneration
 		state.LostBefore, state.Watermark, state.Clock = survivor.State.LostBefore, max(state.Watermark, lostBefore), max(state.Clock, lostBefore)
+		partition.ResumptionClock = max(partition.ResumptionClock, state.Clock)
 		if lostBefore != 0 {
 			// An open snapshot may have included a lost commit.
 			state.Pins = nil

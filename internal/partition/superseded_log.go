@@ -1,0 +1,54 @@
+package partition
+
+import "github.com/handoffdb/handoffdb/api"
+
+// A resumption supersedes the log of every other replica, which then gets a snapshot. Old disks
+// that do not know of it can continue that log, and their histories are not comparable with the new one.
+//
+// Invariant: a replica with a superseded log processes no message of the new log before it has
+// the descriptor, and has tested it with hasServedAfter. It then neither leads nor campaigns.
+
+// isSupersededBy reports whether the state precedes a resumption that partition follows.
+func (r *replica) isSupersededBy(partition *api.Descriptor) bool {
+	return r.state != nil && partition.GetResumptionCount() > r.descriptor.GetResumptionCount()
+}
+
+// hasServedAfter reports whether the superseded log was continued after the resumption of successor.
+func (r *replica) hasServedAfter(successor *api.Descriptor) bool {
+	// The operator has accepted the loss of a diverged log, whose clock may be ahead.
+	if generation := r.log.divergedGeneration; generation != 0 && generation/api.GenerationsPerResumption >= r.descriptor.GetResumptionCount() {
+		return false
+	}
+	hasLaterCommit := successor.ResumptionClock != 0 && r.state.State.Clock > successor.ResumptionClock
+	// A learner is promoted only with the new state, so this disk is old, and no recovery has marked it.
+	isUndetectedOldDisk := r.raft != nil && successor.HasVoter(r.host.set.NodeID) && r.recovery.newest.GetResumptionCount() < successor.GetResumptionCount()
+	return hasLaterCommit || isUndetectedOldDisk
+}
+
+// checkResumption replaces the replica if successor supersedes its log, and it has served since or leads.
+func (r *replica) checkResumption(successor *api.Descriptor) {
+	switch {
+	case r.isRemoved || r.isInstalling() || !r.isSupersededBy(successor) || r.hasDiverged():
+	case r.hasServedAfter(successor):
+		r.host.set.Directory.AddPartition(successor)
+		r.stopForDivergence(successor.Generation)
+	case r.leader != nil && successor.HasReplica(r.host.set.NodeID):
+		r.host.set.Directory.AddPartition(successor)
+		r.reopenReplica().startRecovery()
+	}
+}
+
+// checkSenderGeneration reports whether the replica may process a message whose sender has at
+// least generation. Otherwise r may have been replaced.
+func (r *replica) checkSenderGeneration(generation uint64) bool {
+	if r.state == nil || generation/api.GenerationsPerResumption <= r.descriptor.GetResumptionCount() {
+		return true
+	}
+	// Gossip brings the descriptor, and the sender repeats its message.
+	newest := r.getNewestDescriptor()
+	if newest.Generation < generation {
+		return false
+	}
+	r.checkResumption(newest)
+	return !r.isRemoved
+}
