@@ -215,7 +215,7 @@ func (m *Manager) handlePin(call Call, pin *api.Pin) {
 }
 
 func (m *Manager) handleUnpin(call Call, unpin *api.Unpin) {
-	m.unpins.addJob(m.Loop, func(done func()) {
+	m.unpins.addJob(m, func(done func()) {
 		if m.isFrozen {
 			done()
 		} else {

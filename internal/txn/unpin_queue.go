@@ -2,22 +2,31 @@ package txn
 
 import "github.com/handoffdb/handoffdb/internal/eventloop"
 
-// unpinBatchCount bounds the unpins that a loop starts at a time.
+// unpinBatchCount bounds the partitions whose unpins a loop starts at a time.
 const unpinBatchCount = 32
 
 // unpinQueue paces a loop's unpins. A client sends those of all partitions at once, and commits
-// would queue behind their entries.
+// would queue behind their entries. A partition's waiting unpins start together, so the queue
+// keeps up with any rate of pins.
 type unpinQueue struct {
-	// jobs call done once their unpin is complete.
-	jobs []func(done func())
-	// runningCount counts the incomplete jobs of the current batch.
+	// managers holds the keys of jobsByManager, oldest first.
+	managers []*Manager
+	// A job calls done once its unpin is complete.
+	jobsByManager map[*Manager][]func(done func())
+	// runningCount counts the partitions of the current batch whose last job is incomplete.
 	runningCount, batchNumber int
 	isDraining                bool
 }
 
-func (q *unpinQueue) addJob(loop *eventloop.Loop, job func(done func())) {
-	if q.jobs = append(q.jobs, job); !q.isDraining {
-		q.startJobs(loop)
+func (q *unpinQueue) addJob(m *Manager, job func(done func())) {
+	if q.jobsByManager == nil {
+		q.jobsByManager = make(map[*Manager][]func(done func()))
+	}
+	if q.jobsByManager[m] == nil {
+		q.managers = append(q.managers, m)
+	}
+	if q.jobsByManager[m] = append(q.jobsByManager[m], job); !q.isDraining {
+		q.startJobs(m.Loop)
 	}
 }
 
@@ -40,11 +49,15 @@ func (q *unpinQueue) startJobs(loop *eventloop.Loop) {
 			startNextBatch()
 		}
 	}
-	for len(q.jobs) > 0 && q.runningCount < unpinBatchCount {
-		job := q.jobs[0]
-		q.jobs[0], q.jobs = nil, q.jobs[1:]
+	for len(q.managers) > 0 && q.runningCount < unpinBatchCount {
+		jobs := q.jobsByManager[q.managers[0]]
+		delete(q.jobsByManager, q.managers[0])
+		q.managers[0], q.managers = nil, q.managers[1:]
 		q.runningCount++
-		job(done)
+		for _, job := range jobs[:len(jobs)-1] {
+			job(func() {})
+		}
+		jobs[len(jobs)-1](done)
 	}
 	if q.isDraining = q.runningCount == unpinBatchCount; q.isDraining {
 		loop.After(retryInterval, startNextBatch)
