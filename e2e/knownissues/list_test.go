@@ -14,7 +14,5 @@ var knownIssues = []knownIssue{
 	{name: "many-clients-collapse-goodput", reason: `BUG: the goodput is`, isIntermittent: true},
 	{name: "drains-near-capacity-exceed-commit-bound", reason: `BUG: the slowest payment took`, isIntermittent: true},
 
-	{name: "idle-expired-transaction-commits", reason: `commit: .* expected an abort`},
-	{name: "waiting-get-aborts-unrelated-payments", reason: `BUG: unrelated payments`, isIntermittent: true},
 	{name: "declined-payments-hide-stalled-gateway-scans", reason: `BUG: the scan of one row failed`, isIntermittent: true},
 }
