@@ -1,9 +1,9 @@
-# A transaction that expired while idle commits
-
-Open. No fix was attempted, for lack of time.
+# A transaction that expired while idle committed
 
 - **Found by:** a model tester.
-- **Symptom:** A client pauses for 14 s. Its transaction leaves `txn list`, and then commits. The rebuild validates its reads, and no wrong answer was seen.
-- **Cause, by reading:** `sweepContexts` aborts the context, and the next sweep discards it. The client treats the missing context as a failover, and rebuilds it.
-- **Fix to try:** answer with a timeout if the missing context's epoch is from the current leader, which needs no memory per transaction.
-- **Test:** `e2e/knownissues/testdata/idle-expired-transaction-commits`, expected to fail.
+- **Symptom:** A client paused for 14 s. Its transaction left `txn list`, and then committed. The rebuild validated its reads, and no wrong answer was seen.
+- **Cause:** the aborted context still counted as idle, so the next sweep discarded it. The client treats a missing context as a failover.
+- **Fix:** an aborted context stays until its client has been told, or until the transaction's timeout. A planned switch hands it off. This also covers a wounded transaction whose client is paused.
+- **Rejected:** recognizing the current leader's epochs needs no memory, but a planned switch before or after the expiry defeats it.
+- **Cost:** 512 bytes per transaction of a crashed client, until its timeout. A loop that has used half of its memory discards them. After that or a failover, the client still rebuilds the transaction, which is serializable.
+- **Tests:** `TestPausedClientLearnsIdleExpiry` fails without the fix. `TestAbortedContextOfVanishedClientIsDiscarded` guards the memory.

@@ -1,7 +1,7 @@
-# Open: locks outlast their transaction
+# Locks outlasted their transaction
 
-**Found by** a reading of the manual, which lists these cases. No row or answer is wrong, and no fix was attempted.
+**Found by** a reading of the manual, which lists these cases. No row or answer is wrong.
 
-If a rollback is lost and its client closes, the locks stay until they expire, because `Close` does not wait for the repeated `Release`. `TestKnownIssueLostRollbackOfClosedClientKeepsLocks` shows it.
+If a rollback was lost and its client closed, the locks stayed until they expired, because `Close` did not wait for the repeated `Release`. `Close` now runs one round of the pending releases and unpins, which takes a round trip, or a second if a partition is silent. In `TestCloseRepeatsLostRollback` the next writer waits 6 ms, and over 4 s without the fix.
 
 An outage of 8 s after the seal of a switch did not extend a transaction's timeout, with or without a crash of the target (`TestOutageAfterSealDoesNotExtendTimeout`). Idle expiry during a switch, 65,536 pending rollbacks and a late first request were not run.
