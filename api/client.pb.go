@@ -437,6 +437,9 @@ type Request struct {
 	// Set by the receiving node: the connection has no request ID base, so a replay of this
 	// request on another connection would not be recognized.
 	Replayable bool `protobuf:"varint,140,opt,name=replayable,proto3" json:"replayable,omitempty"`
+	// With Commit: how long ago the transaction's first Commit was sent, by a monotonic clock, or 0
+	// if this is the first. It is UnknownCopyAgeMs for a token with has_resumption_tag.
+	FirstCopyAgeMs uint32 `protobuf:"varint,190,opt,name=first_copy_age_ms,json=firstCopyAgeMs,proto3" json:"first_copy_age_ms,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Request_AcquirePermits
@@ -566,6 +569,13 @@ func (x *Request) GetReplayable() bool {
 		return x.Replayable
 	}
 	return false
+}
+
+func (x *Request) GetFirstCopyAgeMs() uint32 {
+	if x != nil {
+		return x.FirstCopyAgeMs
+	}
+	return 0
 }
 
 func (x *Request) GetBody() isRequest_Body {
@@ -3560,7 +3570,7 @@ var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
-	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\tcut.proto\x1a\x11diagnostics.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\x8e\x10\n" +
+	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\tcut.proto\x1a\x11diagnostics.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\xba\x10\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12)\n" +
@@ -3573,7 +3583,8 @@ const file_client_proto_rawDesc = "" +
 	"\x11admission_wait_us\x18F \x01(\x03R\x0fadmissionWaitUs\x12\x1f\n" +
 	"\n" +
 	"replayable\x18\x8c\x01 \x01(\bR\n" +
-	"replayable\x12D\n" +
+	"replayable\x12*\n" +
+	"\x11first_copy_age_ms\x18\xbe\x01 \x01(\rR\x0efirstCopyAgeMs\x12D\n" +
 	"\x0facquire_permits\x18= \x01(\v2\x19.handoffdb.AcquirePermitsH\x00R\x0eacquirePermits\x124\n" +
 	"\tstatement\x18\x04 \x01(\v2\x14.handoffdb.StatementH\x00R\tstatement\x12+\n" +
 	"\x06commit\x18\x05 \x01(\v2\x11.handoffdb.CommitH\x00R\x06commit\x12+\n" +

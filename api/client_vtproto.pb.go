@@ -59,6 +59,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.FirstCopyAgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstCopyAgeMs))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.RestoreGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreGeneration))
 		i--
@@ -3260,6 +3267,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.RestoreGeneration != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoreGeneration))
 	}
+	if m.FirstCopyAgeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstCopyAgeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6040,6 +6050,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Request_ResolveAbsent{ResolveAbsent: v}
 			}
 			iNdEx = postIndex
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstCopyAgeMs", wireType)
+			}
+			m.FirstCopyAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstCopyAgeMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13094,6 +13123,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Body = &Request_ResolveAbsent{ResolveAbsent: v}
 			}
 			iNdEx = postIndex
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstCopyAgeMs", wireType)
+			}
+			m.FirstCopyAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstCopyAgeMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

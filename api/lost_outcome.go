@@ -1,5 +1,10 @@
 package api
 
+import "math"
+
+// UnknownCopyAgeMs is the Request.FirstCopyAgeMs of a commit that another process may have sent before.
+const UnknownCopyAgeMs = math.MaxUint32
+
 // NewLostOutcome builds the outcome of a transaction that may have committed, but of which
 // a record was lost. A participant that logs it discards its writes.
 func NewLostOutcome(participants []uint64) *Outcome {

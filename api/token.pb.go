@@ -36,8 +36,10 @@ type TransactionToken struct {
 	Participants []*TokenParticipant `protobuf:"bytes,5,rep,name=participants,proto3" json:"participants,omitempty"`
 	// A ClusterIdentity, or empty at format version 1.
 	ClusterIdentity string `protobuf:"bytes,6,opt,name=cluster_identity,json=clusterIdentity,proto3" json:"cluster_identity,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The tag of id depends on the resumption count of its home. Earlier builds always use the count 0.
+	HasResumptionTag bool `protobuf:"varint,17,opt,name=has_resumption_tag,json=hasResumptionTag,proto3" json:"has_resumption_tag,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TransactionToken) Reset() {
@@ -110,6 +112,13 @@ func (x *TransactionToken) GetClusterIdentity() string {
 		return x.ClusterIdentity
 	}
 	return ""
+}
+
+func (x *TransactionToken) GetHasResumptionTag() bool {
+	if x != nil {
+		return x.HasResumptionTag
+	}
+	return false
 }
 
 type TokenParticipant struct {
@@ -203,7 +212,7 @@ var File_token_proto protoreflect.FileDescriptor
 
 const file_token_proto_rawDesc = "" +
 	"\n" +
-	"\vtoken.proto\x12\thandoffdb\"\xe5\x01\n" +
+	"\vtoken.proto\x12\thandoffdb\"\x93\x02\n" +
 	"\x10TransactionToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x1d\n" +
@@ -211,7 +220,8 @@ const file_token_proto_rawDesc = "" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12?\n" +
 	"\fparticipants\x18\x05 \x03(\v2\x1b.handoffdb.TokenParticipantR\fparticipants\x12)\n" +
-	"\x10cluster_identity\x18\x06 \x01(\tR\x0fclusterIdentity\"\xda\x01\n" +
+	"\x10cluster_identity\x18\x06 \x01(\tR\x0fclusterIdentity\x12,\n" +
+	"\x12has_resumption_tag\x18\x11 \x01(\bR\x10hasResumptionTag\"\xda\x01\n" +
 	"\x10TokenParticipant\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12)\n" +
 	"\x10range_generation\x18\x02 \x01(\x04R\x0frangeGeneration\x12\x14\n" +

@@ -26,6 +26,10 @@ type commitState struct {
 	isCommitSent bool
 	// isCommitRepeated is set once a split or a lost context has required a second Commit.
 	isCommitRepeated bool
+	// firstCommitTime is when the first Commit was started, or 0.
+	firstCommitTime time.Duration
+	// hasResumptionTag is set if the ID's tag shows which resumptions of its home preceded it.
+	hasResumptionTag bool
 	// commitDigest identifies the operations of a detached commit, and is otherwise 0.
 	commitDigest uint64
 	// outcome is a final answer to Commit or Status.
@@ -134,8 +138,25 @@ func (t *Txn) sendCommit(batch *router.Batch, p *participant) {
 		p.call.Deadline = t.deadline
 	} else {
 		t.isCommitSent = true
+		t.setCopyAge(&p.call)
 	}
 	t.startCall(batch, p)
+}
+
+// setCopyAge lets a partition that has lost data recognize the repetition of a lost commit,
+// even if the start time in its ID is ahead.
+func (t *Txn) setCopyAge(call *router.Call) {
+	if t.isDetached() {
+		if t.hasResumptionTag {
+			call.Request.FirstCopyAgeMs = api.UnknownCopyAgeMs
+		}
+		return
+	}
+	now := t.client.platform.GetMonotonicTime()
+	t.firstCommitTime = cmp.Or(t.firstCommitTime, now)
+	if call.FirstCopyTime = t.firstCommitTime; t.isCommitRepeated {
+		call.Request.FirstCopyAgeMs = api.ConvertToMilliseconds(now - t.firstCommitTime)
+	}
 }
 
 // handleVote processes a participant's answer to Commit.

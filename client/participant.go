@@ -112,7 +112,8 @@ func (t *Txn) ensureParticipant(ctx context.Context, key []byte) (*participant, 
 		return nil, t.failCall(t.convertRouterError(err))
 	}
 	if len(t.participants) == 0 {
-		tag := t.client.getTransactionTag().DeriveForResumption(t.client.router.GetRoute(span.Id).Partition.GetResumptionCount())
+		tag := t.client.getTransactionTag().DeriveForResumption(t.client.router.GetResumptionCount(ctx, span.Id))
+		t.hasResumptionTag = tag != 0
 		t.id = tag.Mark(api.NewTransactionID(t.startTime, t.client.platform.GetRandom(), span.Id))
 	}
 	p := &participant{span: span}

@@ -38,6 +38,8 @@ const (
 type Config struct {
 	// GetClient returns the node's connection to the cluster.
 	GetClient func(context.Context) (*client.Client, error)
+	// GetRoute, if not nil, reads the node's directory. It is called only after GetClient has succeeded.
+	GetRoute func(partitionID uint64) *api.Route
 	// IsServing is what the health service reports. Calls are served regardless.
 	IsServing func() bool
 	// TLS is nil for plaintext.
@@ -75,7 +77,7 @@ func (c Config) listServerOptions() []grpc.ServerOption {
 // NewServer returns a server that is not yet listening.
 func NewServer(config Config) *Server {
 	server := grpc.NewServer(config.listServerOptions()...)
-	server.RegisterService(interceptRequests(gatewayapi.Gateway_ServiceDesc, meterRequest), NewService(config.getClientOfCall))
+	server.RegisterService(interceptRequests(gatewayapi.Gateway_ServiceDesc, meterRequest), &service{getClient: config.getClientOfCall, getRoute: config.GetRoute})
 	healthapi.RegisterHealthServer(auxiliaryRegistrar{server, func(c *connection) *share { return c.healthRequests }}, &healthService{isServing: config.IsServing})
 	reflection.Register(auxiliaryRegistrar{server, func(c *connection) *share { return c.reflectionRequests }})
 	ctx, cancel := context.WithCancel(context.Background())

@@ -15,6 +15,7 @@ import (
 	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/platform"
+	"github.com/handoffdb/handoffdb/internal/router"
 )
 
 // defaultTimeout frees the locks of a vanished caller as soon as idle expiry frees
@@ -32,6 +33,8 @@ var statuses = map[client.Status]gatewayapi.Status{
 type service struct {
 	gatewayapi.UnimplementedGatewayServer
 	getClient func(context.Context) (*client.Client, error)
+	// getRoute is Config.GetRoute.
+	getRoute func(partitionID uint64) *api.Route
 }
 
 // NewService returns the gateway's calls on the client that getClient returns. Their
@@ -54,7 +57,7 @@ func (s *service) Begin(ctx context.Context, request *gatewayapi.BeginRequest) (
 		return nil, err
 	}
 	timeout := cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, defaultTimeout)
-	id, token, err := database.BeginDetached(ctx, request.Key, request.PreviousToken, client.WithTimeout(timeout))
+	id, token, err := database.BeginDetached(router.WithRouteSource(ctx, s.getRoute), request.Key, request.PreviousToken, client.WithTimeout(timeout))
 	return &gatewayapi.BeginResponse{TransactionId: id.String(), Token: token}, err
 }
 

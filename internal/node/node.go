@@ -188,6 +188,9 @@ func (n *Node) IsMetadataLeader() bool {
 // GetBacklog returns the amount of input that the node has not yet processed.
 func (n *Node) GetBacklog() int { return n.replicas.GetBacklog() + n.loop.GetBacklog() }
 
+// GetRoute returns the directory's route of partitionID, or nil. It is safe for concurrent use.
+func (n *Node) GetRoute(partitionID uint64) *api.Route { return n.directory.GetRoute(partitionID) }
+
 // GetMetrics returns the node's counters.
 func (n *Node) GetMetrics() *metrics.Counters { return n.metrics }
 

@@ -53,6 +53,8 @@ type Call struct {
 	// Deadline completes the call with ErrDeadline.
 	Deadline time.Duration
 	Shedding Shedding
+	// FirstCopyTime, if not 0, is the time from which each repeated copy counts its Request.FirstCopyAgeMs.
+	FirstCopyTime time.Duration
 	// Owner is for the caller's use.
 	Owner any
 	// isSearch marks the call that searches for a leader during an outage.
@@ -255,6 +257,9 @@ func (b *Batch) sendCopy(call *Call, nodeID uint64, now time.Duration) {
 		return
 	}
 	call.Request.TimeoutMs = b.getTimeoutMs(now)
+	if call.FirstCopyTime != 0 && (call.copyCount > 0 || call.Request.FirstCopyAgeMs != 0) {
+		call.Request.FirstCopyAgeMs = api.ConvertToMilliseconds(now - call.FirstCopyTime)
+	}
 	if call.copyCount > 0 && call.Request.HasPermit() {
 		call.Request.Permit = api.Permit_PERMIT_EXEMPT
 	}

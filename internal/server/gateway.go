@@ -5,6 +5,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/gateway"
 	"github.com/handoffdb/handoffdb/internal/security"
 )
@@ -18,6 +19,7 @@ func (s *Server) listenGateway(address *net.TCPAddr) error {
 		return err
 	}
 	config := gateway.Config{GetClient: s.gatewayClient.get, IsServing: s.isGatewayServing}
+	config.GetRoute = func(partitionID uint64) *api.Route { return s.node.GetRoute(partitionID) }
 	if s.credentials != nil {
 		config.TLS = &tls.Config{GetConfigForClient: s.getGatewayTLSConfig}
 	}

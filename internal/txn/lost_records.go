@@ -2,6 +2,7 @@ package txn
 
 import (
 	"slices"
+	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 )
@@ -46,6 +47,26 @@ func (m *Manager) refuseIfRecordMayBeLost(call Call, id api.TransactionID) (isRe
 	if isRefused {
 		c := m.addContext(id, 0)
 		c.addObserver(call)
+		m.logOutcome(c, api.NewLostOutcome(nil))
+	}
+	return isRefused
+}
+
+// refuseIfCommitMayBeLost ends c, whose start time follows the loss, if an earlier copy of its
+// commit may precede the loss. A detached commit has no age, so its home judges it by the tag. Its
+// other participants get it only with an epoch, or after the home has reported it as undecided.
+func (m *Manager) refuseIfCommitMayBeLost(c *context) (isRefused bool) {
+	ageMs, lostBefore := c.call.GetRequest().FirstCopyAgeMs, m.partition.State.LostBefore
+	if ageMs == 0 || lostBefore == 0 {
+		return false
+	}
+	if ageMs == api.UnknownCopyAgeMs {
+		isRefused = m.ClusterTag != 0 && m.lacksResumptionTag(c.ID)
+	} else {
+		age := time.Duration(ageMs)*time.Millisecond + m.Loop.Now() - c.call.GetArrivalTime()
+		isRefused = m.Runtime.GetWallTime()-int64(age) < lostBefore
+	}
+	if isRefused {
 		m.logOutcome(c, api.NewLostOutcome(nil))
 	}
 	return isRefused

@@ -10,6 +10,10 @@
 
 **Cost.** On a partition that has had a loss, a released client gets `expired` instead of `aborted` for ever for a transaction that has left nothing there. So does any client before its first answer from that partition, and in a cluster without an identity.
 
-**What remains.** If the fast client resends the lost commit, the partition executes it as a new one, and can then also abort it. Refusing all IDs without the proof would lock out released clients, and end a transaction of every client with a stale route as unknown. It was not built. A prepared participant whose own clock is ahead too still aborts.
+**A resent commit** of the fast client was still executed as a new one. Refusing all IDs without the proof would have locked out released clients, and ended a transaction of every client with a stale route as unknown. Instead, each repeated copy of a commit states the age of the first, by a monotonic clock, and a partition refuses it if that precedes its loss.
 
-**Tests.** `TestLostCommitOfClientWithFastClockIsReportedExpired` and `TestLostVoteForClientWithFastClockIsReportedExpired` fail without the fix. `TestKnownIssueLostCommitOfClientWithFastClockIsExecutedAgain` shows the rest.
+A detached commit has no known age, so its home requires the tag. A flag in the token exempts those of earlier builds. A gateway takes the resumption count from its node's directory, so an idle one issues no stale token. A Go program that calls `BeginDetached` with a stale route gets one expired outcome per partition.
+
+**What remains.** Released clients send neither the age nor the flag. The age is compared on the nodes' clocks, so a leader that is ahead of the resuming node by more than the outage misses the loss too. A prepared participant whose own clock is ahead too still aborts.
+
+**Tests.** `TestLostCommitOfClientWithFastClockIsReportedExpired`, `TestLostVoteForClientWithFastClockIsReportedExpired` and `TestLostCommitOfClientWithFastClockIsNotExecutedAgain` fail without the fixes. `TestRedirectedCommitOfClientThatMissedLossSucceeds` and `TestGatewayThatWasIdleDuringLossCommitsAfterIt` check that stale routes cost nothing.
