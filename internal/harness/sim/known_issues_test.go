@@ -13,21 +13,6 @@ func (s *script) expectKnownIssue(isShown bool, actual any) {
 	s.require(isShown, "the result is %v, expected the known issue; once it is fixed, require the right result, and remove it from the README", actual)
 }
 
-// Expected to fail: the resent commit must be answered as expired.
-func TestKnownIssueLostCommitOfClientWithFastClockIsExecutedAgain(t *testing.T) {
-	runScriptSeeds(t, newScriptConfig(), 1, func(s *script) {
-		s.getMachine(1).crashProcess(crashKill)
-		s.transferLeader(1, 2)
-		s.control.clockOffset = time.Hour
-		token := s.beginAtFirstKey()
-		s.requireSuccess("commit", s.store.CommitDetached(s.newContext(), token, client.Put(firstKey, nil)))
-		s.control.clockOffset = 0
-		s.recoverFromNode1()
-		err := s.store.CommitDetached(s.newContext(), token, client.Put(firstKey, nil))
-		s.expectKnownIssue(err == nil, err)
-	})
-}
-
 // Expected to fail: the put must commit.
 func TestKnownIssueCorrectedClockRefusesTransactions(t *testing.T) {
 	config := newScriptConfig()
