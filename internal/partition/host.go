@@ -97,7 +97,7 @@ func newHost(set *Set) *host {
 	h.snapshotWrites = jobQueue{runInBackground: h.Runtime.Go, post: h.postBulk, maxRunningCount: snapshotWriteCount}
 	h.prefetches = jobQueue{runInBackground: h.Runtime.Go, post: h.Loop.Post, maxRunningCount: maxPrefetchCount}
 	h.permits.loop, h.permits.metrics, h.permits.minSize, h.permits.loopCount = h.Loop, set.Metrics, set.Settings.MinPermitCount, set.LoopCount
-	h.store.GetFormatVersion = set.Directory.GetFormatVersion
+	h.store.GetFormatVersion, h.GetRoute = set.Directory.GetFormatVersion, set.Directory.GetRoute
 	h.store.SetClock(h.Loop.ReadClock)
 	h.Loop.SetEndTurn(h.endTurn)
 	h.Loop.Post(h.wakeLeaders)

@@ -11,10 +11,6 @@ import (
 // A restored cluster has the rows of the original cluster but not its outcomes, so
 // the absence of a record does not prove that a transaction has no effects.
 
-// maxRemoteResumptionCount is how many resumptions of another partition hasTag assumes. Each
-// adds a chance of 2^-24 that a foreign ID matches.
-const maxRemoteResumptionCount = 4
-
 // mayBeForeign reports whether id may belong to a cluster from whose backup this one
 // was restored. So may every ID of a client of format version 1, which adds no tag.
 func (m *Manager) mayBeForeign(id api.TransactionID) bool {
@@ -23,10 +19,11 @@ func (m *Manager) mayBeForeign(id api.TransactionID) bool {
 }
 
 // hasTag reports whether id has clusterTag, as derived for any resumption of its home so far.
+// For another home it can become true later, once the directory has that resumption.
 func (m *Manager) hasTag(id api.TransactionID, clusterTag api.TransactionTag) bool {
 	maxCount := m.partition.State.Partition.GetResumptionCount()
 	if id.HomePartitionID() != m.id {
-		maxCount = maxRemoteResumptionCount
+		maxCount = m.GetRoute(id.HomePartitionID()).GetPartition().GetResumptionCount()
 	}
 	for count := range maxCount + 1 {
 		if clusterTag.DeriveForResumption(count).Matches(id) {
@@ -66,10 +63,21 @@ func (m *Manager) getRecordedOutcome(id api.TransactionID) *api.Outcome {
 	if outcome == nil && m.precedesLoss(id) {
 		return api.NewLostOutcome(nil)
 	}
-	if outcome == nil && id.StartTime() < m.partition.State.Watermark || !outcome.IsCommitted() && m.precedesRestore(id) || m.isReplacedByRestore(outcome) {
+	// Without a record, precedesRestore is final only at the home.
+	cannotCommit := outcome != nil && !outcome.IsCommitted() || outcome == nil && id.HomePartitionID() == m.id
+	if outcome == nil && id.StartTime() < m.partition.State.Watermark || cannotCommit && m.precedesRestore(id) || m.isReplacedByRestore(outcome) {
 		return &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_EXPIRED}
 	}
 	return outcome
+}
+
+// rejectIfPrecedesRestore answers a statement or commit without a context or record. A later
+// copy may be admitted, so the answer is not an outcome on which the home could rely.
+func (m *Manager) rejectIfPrecedesRestore(call Call, id api.TransactionID) (isRejected bool) {
+	if isRejected = m.precedesRestore(id); isRejected {
+		call.Respond(&api.Response{Outcome: &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_EXPIRED}})
+	}
+	return isRejected
 }
 
 // refuseIfForeign handles a settling query for a transaction without a context or record.

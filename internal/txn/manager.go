@@ -125,6 +125,8 @@ type Resources struct {
 	FoundingTag api.TransactionTag
 	// ClusterTag is the cluster's current tag, or 0 if it is unknown.
 	ClusterTag api.TransactionTag
+	// GetRoute returns the route of a partition in the node's directory, or nil.
+	GetRoute func(partitionID uint64) *api.Route
 	// PurgeSummary is the node's latest, or nil.
 	PurgeSummary *purge.Summary
 	// InputLag covers all clients of the node. It may be nil.

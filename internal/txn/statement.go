@@ -29,7 +29,7 @@ func (m *Manager) answerFromRecord(call Call) (isAnswered bool) {
 		}
 		return true
 	}
-	return c == nil && m.answerResentReadOnlyCommit(call)
+	return c == nil && (m.rejectIfPrecedesRestore(call, id) || m.answerResentReadOnlyCommit(call))
 }
 
 // handleTransactional finds or creates the context of a statement or commit whose
