@@ -5,6 +5,10 @@ import (
 	"github.com/handoffdb/handoffdb/internal/txn"
 )
 
+// maxImportChunkCount is the size of a handoff, 4 MiB by default, that a leader imports after its
+// election within a few hundred milliseconds.
+const maxImportChunkCount = 16
+
 // updateStandby builds a handoff's contexts on its target, one applied chunk at a time.
 func (r *replica) updateStandby(chunk *api.HandoffChunk) {
 	r.trackChunk(chunk, r.getAppliedIndex(), false)
@@ -19,9 +23,40 @@ func (r *replica) updateStandby(chunk *api.HandoffChunk) {
 			r.standby = txn.NewManager(&r.host.Resources, r.state)
 		}
 	}
-	if r.standby != nil {
+	if chunk.TargetId != r.host.set.NodeID {
+		r.updateThirdVoterStandby(chunk.TargetId)
+	} else if r.standby != nil {
 		r.standby.ImportChunk(chunk.Contexts)
 	}
+}
+
+// updateThirdVoterStandby builds a large handoff for targetID here too, since this voter may win
+// the election if the switch fails. That is bulk work, so it delays no later entry.
+func (r *replica) updateThirdVoterStandby(targetID uint64) {
+	chunkCount := len(r.state.GetHandoffChunks())
+	switch {
+	case r.standby != nil && r.standby.GetImportedCount() == chunkCount-1:
+	case r.standby == nil && chunkCount == maxImportChunkCount+1 && r.leader == nil && r.isVoter() && targetID != 0 && targetID != r.leaderID:
+		r.standby = txn.NewManager(&r.host.Resources, r.state)
+	default:
+		// There is no standby, or its next step is scheduled.
+		return
+	}
+	r.scheduleStandbyStep(r.standby)
+}
+
+// scheduleStandbyStep continues until standby has all applied chunks. It discards standby rather
+// than take memory that the loop's own transactions need.
+func (r *replica) scheduleStandbyStep(standby *txn.Manager) {
+	r.host.postBulk(func() {
+		switch {
+		case r.standby != standby:
+		case !standby.HasMemoryForCopies(0):
+			r.closeStandby()
+		case !standby.ImportStep(r.state.GetHandoffChunks()):
+			r.scheduleStandbyStep(standby)
+		}
+	})
 }
 
 // keepSealedContexts lets this node serve again without an import if the target of its switch

@@ -26,6 +26,9 @@ func (p *Partition) GetSealedHandoff() [][]byte {
 	return p.handoffChunks
 }
 
+// GetHandoffChunks returns the applied chunks of the latest handoff, sealed or not.
+func (p *Partition) GetHandoffChunks() [][]byte { return p.handoffChunks }
+
 // passHandoffToChild stores the handoff with the child of a split only if one batch can take
 // it. A larger one stays in memory. A replica that restarts before the child's first election
 // then has none, which is safe: should it win, the contexts are lost as in any failover.

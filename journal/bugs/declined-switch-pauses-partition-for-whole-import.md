@@ -10,6 +10,6 @@
 
 Building a second copy on the old leader was rejected, since every large switch would pay for it in CPU and memory.
 
-**Cost.** The frozen contexts stay in memory until that entry, and count against no limit once the leader has stepped down. If the third voter wins, as when the old leader fails too, it still imports the whole handoff.
+**Cost.** The frozen contexts stay in memory until that entry, and count against no limit once the leader has stepped down. The case in which the third voter wins is [a bug of its own](third-voter-imports-handoff-after-election.md).
 
 **Tests.** `internal/txn/reclaim_test.go`.
