@@ -105,6 +105,7 @@ func (l *leader) takeOver(handoff [][]byte) {
 	if l.recordTakeover(handoff != nil); handoff == nil {
 		l.closeStandby()
 	}
+	l.host.permits.backlog.recordPause(l.takeoverTime, l.takeoverKind == api.TakeoverKind_TAKEOVER_KIND_UNPLANNED)
 	l.proposeHistoryPoint()
 	l.startManager(handoff)
 }

@@ -8,8 +8,11 @@ import (
 
 const (
 	// overloadDuration is how long fresh calls must exclude stale ones before an overload is lasting.
-	// The calls of a burst or a stall are all stale sooner.
+	// The calls of a burst are all stale sooner.
 	overloadDuration = 1500 * time.Millisecond
+	// stallSlowdown stretches overloadDuration while a loop has the backlog of a stall or a failover.
+	// It lacks capacity until the other nodes have caught up and taken their leaders back.
+	stallSlowdown = 10
 	// recoveryFactor is how many times faster time without saturation undoes that duration.
 	recoveryFactor = 4
 )
@@ -27,10 +30,17 @@ type overloadDetector struct {
 
 // recordTurn takes the state of a loop at the end of a turn. It is saturated if more fresh calls
 // wait than its window holds.
-func (d *overloadDetector) recordTurn(now time.Duration, isSaturated, hasStaleCalls, isStalled bool) {
-	elapsed := now - d.updateTime
+func (d *overloadDetector) recordTurn(now time.Duration, isSaturated, isStalled bool, backlog *permitBacklog) {
+	elapsed, hasStaleCalls := now-d.updateTime, backlog.staleCount > 0
 	saturated := min(max(d.saturationEndTime-d.updateTime, 0), elapsed)
-	if d.starvedDuration -= recoveryFactor * (elapsed - saturated); hasStaleCalls && !isStalled || d.isLasting {
+	switch d.starvedDuration -= recoveryFactor * (elapsed - saturated); {
+	case d.isLasting:
+		d.starvedDuration += saturated
+	case !hasStaleCalls || isStalled || backlog.hasPrecedence():
+	case backlog.followsStall():
+		// A backlog that does not grow is no overload, however long it lasts.
+		d.starvedDuration += time.Duration(float64(saturated) * backlog.getExcess() / stallSlowdown)
+	default:
 		d.starvedDuration += saturated
 	}
 	d.updateTime, d.starvedDuration = now, min(max(d.starvedDuration, 0), overloadDuration)

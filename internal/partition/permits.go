@@ -46,8 +46,8 @@ func getAcquireSource(c *call) acquireSource {
 	return acquireSource{c.getConnection(), c.request.GetAcquirePermits().GetStale()}
 }
 
-// sourceState describes the queued requests of one acquireSource.
-type sourceState struct{ pendingCount, lastRound int }
+// sourceState describes the queued requests of one acquireSource. callCount is the count of the latest.
+type sourceState struct{ pendingCount, lastRound, callCount int }
 
 // queuedAcquire is an AcquirePermits in a queue. A connection has at most one in each round, so
 // connections take turns however many requests they send.
@@ -91,6 +91,9 @@ type permitWindow struct {
 	// roomTime is when the window last had room, and applyTime when a proposal was last applied.
 	roomTime, applyTime time.Duration
 	overload            overloadDetector
+	backlog             permitBacklog
+	// shortQueueTime is when hasLongQueue was last false.
+	shortQueueTime time.Duration
 	// waitingCount is the number of fresh calls that requests stands for.
 	waitingCount int
 	clients      clientCounter
@@ -129,7 +132,9 @@ func (w *permitWindow) recordDequeue(request *api.Request) {
 		w.grantCount = max(w.grantCount-1, 0)
 	}
 	if !w.isOverloaded(request) {
-		w.completedCount++
+		if w.completedCount++; request.HasPermit() {
+			w.backlog.permitRate += 1 / (smoothingFactor * w.getTargetDelay().Seconds())
+		}
 	}
 }
 
@@ -139,9 +144,20 @@ func (w *permitWindow) recordApply(proposalTime time.Duration) {
 		w.periodEndTime, w.minLatencies = now+baseLatencyPeriod, [2]time.Duration{maxBaseLatency, cmp.Or(w.minLatencies[0], maxBaseLatency)}
 	}
 	w.minLatencies[0] = min(w.minLatencies[0], now-proposalTime)
+	if now-proposalTime >= minStallLatency {
+		w.recordStall(proposalTime)
+	}
 	w.proposalCount--
 	w.applyTime = now
 	w.completedCount++
+}
+
+// recordStall takes a stall, of this or another node, that began after startTime. The clients of a
+// long queue can cause one by their load alone, which does not count.
+func (w *permitWindow) recordStall(startTime time.Duration) {
+	if !w.hasLongQueue() || startTime <= w.shortQueueTime {
+		w.backlog.recordPause(w.loop.Now(), true)
+	}
 }
 
 func (w *permitWindow) hasLongQueue() bool { return len(w.requests) > w.minSize }
@@ -187,17 +203,20 @@ func (w *permitWindow) insertRequest(requests *[]queuedAcquire, c *call) {
 		state.lastRound = max(state.lastRound, queue[0].round)
 	}
 	round := state.lastRound + 1
-	w.sources[source] = sourceState{state.pendingCount + 1, round}
+	callCount := int(c.request.GetAcquirePermits().GetCount())
+	w.sources[source] = sourceState{state.pendingCount + 1, round, callCount}
+	w.backlog.addCalls(source, callCount-state.callCount)
 	*requests = slices.Insert(queue, sort.Search(len(queue), func(index int) bool { return queue[index].round > round }), queuedAcquire{c, round})
 }
 
-// grantPermits runs at the end of each turn. Stale calls get only the lowest quarter of the
-// window, so that they delay no others.
+// grantPermits runs at the end of each turn. Stale calls without precedence get only the
+// lowest quarter of the window, so that they delay no others.
 func (w *permitWindow) grantPermits() {
 	now := w.loop.Now()
 	w.recordSaturation(now - w.decayTime)
 	elapsed := float64(now-w.decayTime) / float64(w.getTargetDelay())
 	w.completedCount /= 1 + elapsed/smoothingFactor
+	w.backlog.permitRate /= 1 + elapsed/smoothingFactor
 	w.grantCount /= 1 + elapsed
 	w.decayTime = now
 	if w.getFreeCount() > 0 {
@@ -205,9 +224,16 @@ func (w *permitWindow) grantPermits() {
 	}
 	// The permits of a long queue's clients can keep the window exceeded while the loop makes progress.
 	isStalled := now-w.roomTime > maxGrantInterval && (!w.hasLongQueue() || now-w.applyTime > maxGrantInterval)
-	w.overload.recordTurn(now, w.waitingCount > w.getSize(), len(w.staleRequests) > 0, isStalled)
+	if !w.hasLongQueue() {
+		w.shortQueueTime = now
+	}
+	w.backlog.recordTurn(now, isStalled)
+	w.overload.recordTurn(now, w.waitingCount > w.getSize(), isStalled, &w.backlog)
 	if len(w.requests)+len(w.staleRequests) == 0 {
 		return
+	}
+	if w.backlog.hasPrecedence() && !w.overload.isLasting && !w.hasLongQueue() && w.getFreeCount() > 0 && w.backlog.takeStaleTurn() {
+		w.serveRequests(&w.staleRequests, w.getFreeCount(), api.MaxPermitRequestDelay)
 	}
 	freeCount, previousCount := w.getFreeCount(), len(w.requests)
 	if now-w.grantTime >= maxGrantInterval {
@@ -253,8 +279,9 @@ func (w *permitWindow) serveRequests(requests *[]queuedAcquire, freeCount int, t
 		answeredCount++
 		source := getAcquireSource(c.call)
 		if state := w.sources[source]; state.pendingCount > 1 {
-			w.sources[source] = sourceState{state.pendingCount - 1, state.lastRound}
+			w.sources[source] = sourceState{state.pendingCount - 1, state.lastRound, state.callCount}
 		} else {
+			w.backlog.addCalls(source, -state.callCount)
 			delete(w.sources, source)
 		}
 	}

@@ -48,8 +48,8 @@ type replica struct {
 	election  election
 	// takeOver is a request to campaign that awaits its entries.
 	takeOver *api.TakeOver
-	// standby holds the contexts of an unconsumed handoff that names this node as
-	// its target. It has imported all of the handoff's applied chunks.
+	// standby holds the contexts of an unconsumed handoff. On its target, it has imported all of
+	// the handoff's applied chunks, and on a third voter a prefix of them.
 	standby  *txn.Manager
 	incoming *incomingSnapshot
 	// outgoing holds at most one transfer per receiver.
@@ -290,6 +290,9 @@ func (r *replica) tick() (isBusy bool) {
 
 func (r *replica) handleViewChange(previous liveness.View) {
 	view := r.host.view
+	if slices.ContainsFunc(r.descriptor.Voters, func(nodeID uint64) bool { return view[nodeID].IsHealthy() != previous[nodeID].IsHealthy() }) {
+		r.host.permits.recordStall(r.host.Loop.Now())
+	}
 	switch {
 	case r.raft == nil:
 		r.sendRecoveryProbes()

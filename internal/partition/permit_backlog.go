@@ -1,0 +1,95 @@
+package partition
+
+import "time"
+
+const (
+	// minStallLatency is that of a proposal which shows a stall of the loop or of replication.
+	minStallLatency = 250 * time.Millisecond
+	// maxStaleInterval is the longest time from a pause to its first stale call, and between two
+	// stale calls of one backlog. It is twice the wait that makes a call stale.
+	maxStaleInterval = time.Second
+	// maxShortBacklog is the work up to which stale calls precede fresh ones. They have waited for
+	// half a second, so in the order of arrival they still start within a second.
+	maxShortBacklog = 500 * time.Millisecond
+	// minLongBacklogDuration is how long a backlog exceeds that before it is long. It lets the
+	// rate of permits recover from a pause.
+	minLongBacklogDuration = 2 * maxGrantInterval
+	// freshTurnInterval leaves fresh calls one in that many turns, so that a connection which
+	// keeps asking for stale permits cannot exclude them.
+	freshTurnInterval = 4
+	// fullExcessBacklog is the work of the fresh calls that wait at 1.25 times the capacity: a
+	// client keeps the excess of half a second.
+	fullExcessBacklog = 125 * time.Millisecond
+)
+
+// permitBacklog tracks the size and the origin of the calls that wait in the clients.
+//
+// Near the capacity, little is spare. If the stale calls of a pause got only that, half a second
+// would delay them for many seconds. They therefore go first, unless they are too many.
+type permitBacklog struct {
+	// freshCount and staleCount sum the latest counts of the connections with a queued request.
+	freshCount, staleCount int
+	// permitRate is the number of permits that are used per second, smoothed like permitWindow.completedCount.
+	permitRate float64
+	// The backlog had its first stale call at startTime, and its latest at staleTime.
+	startTime, staleTime time.Duration
+	// A backlog that starts before stallDeadline follows a stall or a failover. pauseDeadline
+	// also covers planned switches.
+	stallDeadline, pauseDeadline time.Duration
+	// shortTime is when the backlog was last within maxShortBacklog, or the loop stalled. isLong is
+	// set from minLongBacklogDuration after that, until the backlog ends.
+	shortTime time.Duration
+	isLong    bool
+	turnCount int
+}
+
+func (b *permitBacklog) addCalls(source acquireSource, count int) {
+	if source.isStale {
+		b.staleCount += count
+	} else {
+		b.freshCount += count
+	}
+}
+
+// recordPause takes the end of a planned switch or, with isStall, of a stall or a failover.
+func (b *permitBacklog) recordPause(now time.Duration, isStall bool) {
+	if b.pauseDeadline = now + maxStaleInterval; isStall {
+		b.stallDeadline = b.pauseDeadline
+	}
+}
+
+func (b *permitBacklog) recordTurn(now time.Duration, isStalled bool) {
+	if now-b.staleTime > maxStaleInterval {
+		b.startTime, b.shortTime, b.isLong = now, now, false
+	}
+	if b.staleCount > 0 {
+		b.staleTime = now
+	}
+	if isStalled || !b.exceedsWork(b.staleCount, maxShortBacklog) {
+		b.shortTime = now
+	}
+	b.isLong = b.isLong || now-b.shortTime > minLongBacklogDuration
+}
+
+// exceedsWork reports whether the loop needs more than duration for callCount calls.
+func (b *permitBacklog) exceedsWork(callCount int, duration time.Duration) bool {
+	return float64(callCount) > b.permitRate*duration.Seconds()
+}
+
+func (b *permitBacklog) followsStall() bool { return b.startTime < b.stallDeadline }
+
+// hasPrecedence reports whether the stale calls are the short backlog of a pause.
+func (b *permitBacklog) hasPrecedence() bool {
+	return b.startTime < b.pauseDeadline && !b.isLong && !b.exceedsWork(b.staleCount, maxShortBacklog)
+}
+
+// takeStaleTurn reports whether stale calls with precedence get the free permits of this turn.
+func (b *permitBacklog) takeStaleTurn() bool {
+	b.turnCount++
+	return b.turnCount%freshTurnInterval != 0
+}
+
+// getExcess returns 0 if the load is within the capacity, and at most 1.
+func (b *permitBacklog) getExcess() float64 {
+	return min(float64(b.freshCount)/max(b.permitRate*fullExcessBacklog.Seconds(), 1), 1)
+}
