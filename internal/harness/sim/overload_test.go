@@ -16,6 +16,8 @@ const (
 	paymentTimeout = 30 * time.Second
 	// warmUpDuration fills the pipeline before a rate is measured.
 	warmUpDuration = 500 * time.Millisecond
+	// overloadSlowdown is the cpuSlowdown of the nodes. A flush of the write buffer then takes about 350 ms.
+	overloadSlowdown = 150
 )
 
 type paymentKind struct {
@@ -47,12 +49,12 @@ type paymentSample struct {
 
 // runOverloadScript uses one seed, since a run has thousands of payments.
 func runOverloadScript(t *testing.T, kind paymentKind, clientCount int, body func(*overloadScript)) {
+	runConfiguredOverloadScript(t, newScriptConfig(), kind, clientCount, body)
+}
+
+func runConfiguredOverloadScript(t *testing.T, config clusterConfig, kind paymentKind, clientCount int, body func(*overloadScript)) {
 	t.Parallel()
-	const slowdown = 150
-	config := newScriptConfig()
 	config.settings.MinPermitCount = 16
-	// At this slowdown, a flush of the write buffer would stall a loop for a second.
-	config.settings.WriteBufferBytes *= slowdown
 	actual := runScenario(*firstSeed, getTraceWriter(), func(c *cluster) {
 		c.startNodes(config)
 		s := &overloadScript{script: &script{c, c.control.connectClient(c.getClientConfig()), c.control.connectAdmin()}, kind: kind}
@@ -70,7 +72,7 @@ func runOverloadScript(t *testing.T, kind paymentKind, clientCount int, body fun
 			})))
 		}
 		for _, m := range c.machines {
-			m.cpuSlowdown = slowdown
+			m.cpuSlowdown = overloadSlowdown
 		}
 		body(s)
 	})
@@ -190,7 +192,12 @@ func TestOverloadKeepsGoodputAndRecovers(t *testing.T) {
 					factor = 4
 				}
 				t.Run(fmt.Sprintf("%s, %d clients, factor %g", kind.name, clientCount, factor), func(t *testing.T) {
-					runOverloadScript(t, kind, clientCount, func(s *overloadScript) {
+					config := newScriptConfig()
+					if kind.isOneShot && !kind.isCrossPartition {
+						// Only this kind fills the write buffer, whose flush alone exceeds recoveredLatency.
+						config.settings.WriteBufferBytes *= overloadSlowdown
+					}
+					runConfiguredOverloadScript(t, config, kind, clientCount, func(s *overloadScript) {
 						capacity := s.measureCapacity()
 						startTime := s.now
 						s.offerLoad(factor*capacity, duration, paymentTimeout)
