@@ -46,10 +46,12 @@ type peerState struct {
 	echoTime time.Duration
 	// disconnectTime makes echoes of earlier pings count for nothing.
 	disconnectTime time.Duration
-	isReachable    bool
-	healthyTime    time.Duration
-	isMonitored    bool
-	replyDeadline  time.Duration
+	// isConnectionClosed is set from a disconnect until the next ping.
+	isConnectionClosed bool
+	isReachable        bool
+	healthyTime        time.Duration
+	isMonitored        bool
+	replyDeadline      time.Duration
 }
 
 // Detector tracks the peers of one node.
@@ -179,6 +181,7 @@ func (d *Detector) HandlePing(nodeID uint64, ping *api.Ping, now time.Duration) 
 	isAfterSilence := isNewProcess || max(time.Duration(ping.SendTime-peer.last.GetSendTime()), now-peer.receiveTime) > lateTickDelay
 	wasReachable := peer.isReachable && !isNewProcess
 	peer.last, peer.receiveTime, peer.silenceTime, peer.isReachable = ping, now, now, wasReachable
+	peer.isConnectionClosed = false
 	if ping.Monitoring {
 		peer.replyDeadline = now + replyDuration
 	}
@@ -216,7 +219,7 @@ func (d *Detector) HavePeersEchoed(sendTime time.Duration) bool {
 // HandleDisconnect makes a peer unreachable until it echoes a later ping.
 func (d *Detector) HandleDisconnect(nodeID uint64, now time.Duration) {
 	if peer := d.peers[nodeID]; peer != nil {
-		peer.isReachable, peer.disconnectTime = false, now
+		peer.isReachable, peer.isConnectionClosed, peer.disconnectTime = false, true, now
 	}
 }
 
@@ -230,6 +233,9 @@ func (d *Detector) evaluatePeer(peer *peerState, now time.Duration) Peer {
 		peer.healthyTime = now
 	}
 	result.IsDead = now-peer.healthyTime >= d.deadTimeout
+	// IsDead makes both fields change in one view after a failure.
+	isSilent := result.IsDead && now-peer.silenceTime >= d.deadTimeout
+	result.IsDisconnected = peer.last != nil && (isSilent || peer.isConnectionClosed)
 	return result
 }
 

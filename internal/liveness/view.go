@@ -18,6 +18,14 @@ type Peer struct {
 	DiskState  api.DiskState
 	// IsDead is set once the peer has not been healthy for the dead timeout.
 	IsDead bool
+	// IsDisconnected is set if the peer's connection has closed since its last ping, or none
+	// has arrived for the dead timeout. Unlike the fields above, delayed pings do not affect it.
+	IsDisconnected bool
+}
+
+// IsProcessConnected reports whether the peer's process with incarnation can still send messages, however late.
+func (p Peer) IsProcessConnected(incarnation uint64) bool {
+	return p.Incarnation == incarnation && !p.IsDisconnected
 }
 
 // IsHealthy reports whether the peer can replicate and lead.

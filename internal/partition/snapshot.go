@@ -21,6 +21,8 @@ import (
 // A snapshot holds only committed state, so a transfer outlives its sender's term.
 // The receiver sends notices to all other replicas meanwhile. Whichever of them
 // leads then offers no second snapshot, and has the entries that follow this one.
+//
+// A transfer continues while its peer is unreachable, since its own chunks can delay the pings.
 const (
 	// maxOutgoingCount and maxIncomingCount bound a node's transfers. A node that is
 	// rebuilt has at least two senders, and an offer that it ignores costs offerTimeout.
@@ -43,9 +45,9 @@ const (
 // incomingSnapshot is a transfer at the follower.
 type incomingSnapshot struct {
 	snapshotReceiver
-	fromNodeID uint64
-	message    *pb.Message
-	partition  *api.Descriptor
+	fromNodeID, fromIncarnation uint64
+	message                     *pb.Message
+	partition                   *api.Descriptor
 	// isInstalling pauses the replica while the engine replaces its data.
 	isInstalling bool
 }
@@ -75,7 +77,7 @@ func (r *replica) handleSnapshotOffer(fromNodeID uint64, offer *api.SnapshotOffe
 	}
 	h.acceptedOfferCount++
 	r.incoming = &incomingSnapshot{
-		fromNodeID: fromNodeID, message: message, partition: offer.Partition,
+		fromNodeID: fromNodeID, fromIncarnation: h.view[fromNodeID].Incarnation, message: message, partition: offer.Partition,
 		snapshotReceiver: snapshotReceiver{
 			id: offer.TransferId, ingestion: h.set.Engine.NewIngestion(storage.ListSpans(r.descriptor)), jobs: &h.snapshotWrites, rank: h.acceptedOfferCount,
 			timeout: h.getChunkTimeout(fromNodeID), getTime: h.Loop.Now,
@@ -104,7 +106,7 @@ func (r *replica) tickIncomingSnapshot() {
 	case transfer.isInstalling:
 	case transfer.isComplete && r.host.Loop.Now()-transfer.progressTime <= transferTimeout:
 		r.submitSnapshot()
-	case transfer.isComplete || !transfer.tick(r.host.view[transfer.fromNodeID].IsReachable):
+	case transfer.isComplete || !transfer.tick(r.host.view[transfer.fromNodeID].IsProcessConnected(transfer.fromIncarnation)):
 		r.cancelIncomingSnapshot()
 	}
 	if r.incoming != nil {

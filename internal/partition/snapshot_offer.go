@@ -14,7 +14,7 @@ import (
 // outgoingSnapshot is a transfer at its sender, which may no longer be the leader.
 type outgoingSnapshot struct {
 	snapshotSender
-	toNodeID, index uint64
+	toNodeID, toIncarnation, index uint64
 }
 
 // findOutgoingSnapshot returns the transfer to nodeID, or nil.
@@ -84,7 +84,7 @@ func (l *leader) startOutgoingSnapshot(nodeID uint64) {
 	message := &pb.Message{Type: pb.MsgSnap.Enum(), From: new(h.set.NodeID), To: new(nodeID), Term: new(l.log.term)}
 	message.Snapshot, _ = raftStorage{r}.Snapshot()
 	transfer := &outgoingSnapshot{
-		toNodeID: nodeID, index: l.getAppliedIndex(),
+		toNodeID: nodeID, toIncarnation: h.view[nodeID].Incarnation, index: l.getAppliedIndex(),
 		snapshotSender: snapshotSender{
 			id: h.Runtime.GetRandom(), reader: chunkReader{h.set.Engine.NewSnapshot(), storage.ListSpans(l.descriptor)}, chunkBytes: h.Settings.BulkBytes,
 			jobs: &h.snapshotReads, sendChunk: sendChunk, deadline: h.Loop.Now() + offerTimeout,
@@ -123,7 +123,7 @@ func (r *replica) endOutgoingSnapshot(transfer *outgoingSnapshot) {
 
 func (r *replica) tickOutgoingSnapshots() {
 	for _, transfer := range slices.Clone(r.outgoing) {
-		if r.host.Loop.Now() >= transfer.deadline || !r.host.view[transfer.toNodeID].IsReachable {
+		if r.host.Loop.Now() >= transfer.deadline || !r.host.view[transfer.toNodeID].IsProcessConnected(transfer.toIncarnation) {
 			r.endOutgoingSnapshot(transfer)
 		}
 	}

@@ -70,12 +70,12 @@ func (r *snapshotReceiver) requestChunks(maxSequence uint64) {
 }
 
 // tick sends a probe after an unanswered pull. It reports false if the transfer should be given up.
-func (r *snapshotReceiver) tick(isSenderReachable bool) (isAlive bool) {
+func (r *snapshotReceiver) tick(isSenderConnected bool) (isAlive bool) {
 	now := r.getTime()
 	if !r.isWaiting() || now-r.pullTime <= pullRetryDelay {
 		return true
 	}
-	if !isSenderReachable {
+	if !isSenderConnected {
 		return false
 	}
 	if wait := now - r.progressTime; wait > r.timeout.duration {

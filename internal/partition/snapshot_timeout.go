@@ -10,7 +10,7 @@ const (
 	chunkTimeoutDecayDivisor = 16
 )
 
-// chunkTimeout is how long the receivers of one loop wait for a chunk from one reachable node.
+// chunkTimeout is how long the receivers of one loop wait for a chunk from one connected node.
 // It adapts to the link, on which a chunk queues behind those of the node's other transfers.
 type chunkTimeout struct{ duration time.Duration }
 
