@@ -124,9 +124,7 @@ func validateDetachedStatement(statement *api.Statement) error {
 }
 
 func (t *Txn) executeDetached(ctx context.Context, statement *api.Statement) (*api.ReadResult, error) {
-	if err := t.followKnownSplits(ctx); err != nil {
-		return nil, err
-	}
+	// Splits are followed only afterwards, so that each copy of statement has the same recipients.
 	for _, mutation := range statement.Mutations {
 		p, err := t.ensureParticipant(ctx, mutation.Key)
 		if err != nil {
@@ -154,6 +152,9 @@ func (t *Txn) executeDetached(ctx context.Context, statement *api.Statement) (*a
 	t.clearResult = func() {
 		clear(values)
 		pending.result = page{}
+	}
+	if err := t.followKnownSplits(ctx); err != nil {
+		return nil, err
 	}
 	if err := t.exchangeWithParticipants(ctx); err != nil {
 		return nil, err

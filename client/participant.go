@@ -159,7 +159,7 @@ func (p *participant) clonePart(span *api.Descriptor) *participant {
 		replay:         filterLog(p.replay, span),
 	}
 	// The part's context may have inherited the current statement's number, so it must answer that statement.
-	part.answeredStatementNumber, part.mustReceiveStatement = p.answeredStatementNumber, p.answeredStatementNumber != 0
+	part.answeredStatementNumber, part.mustReceiveStatement = p.answeredStatementNumber, p.answeredStatementNumber != 0 && p.hasStatement()
 	// An unanswered statement may have executed before the split. Its writes are
 	// still in buffer, and repeating them later changes nothing.
 	part.isFlushing = p.isFlushing && len(part.buffer) > 0
