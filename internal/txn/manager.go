@@ -12,6 +12,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/env"
 	"github.com/handoffdb/handoffdb/internal/eventloop"
@@ -139,6 +141,8 @@ type Resources struct {
 	contendedKeys              contendedKeys
 	slowLog                    slowLog
 	unpins                     unpinQueue
+	// exhaustedRefusals is nil before its first use.
+	exhaustedRefusals *rate.Limiter
 	// startedManagersByID holds the Managers between Start and Close.
 	startedManagersByID map[uint64]*Manager
 	cutGroupsByCutID    map[uint64]*cutGroup

@@ -28,7 +28,7 @@ The ID in each request and response has 9 bytes instead of 1 to 4. The filter ha
 
 For a released client, each refusal of a one-shot commit, or of any commit for a full disk, takes a log entry and a replication round.
 Clients of format version 1 have no permits, so their overload costs the cluster more than before; that was not measured. A commit that
-such a client would have resent after the refusal aborts retryably. Once half of a disk's reserve is used, the commit gets no answer,
+such a client would have resent after the refusal aborts retryably. Once half of a disk's reserve is used, the commit gets no answer beyond [a rate](exhausted-disks-leave-released-commits-unanswered.md),
 and ends with an unknown outcome.
 
 ## Tests
