@@ -2301,7 +2301,9 @@ type IncompleteTransactions struct {
 	// Empty on the last page.
 	Cursor []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The records of transactions with an earlier start time may have expired.
-	PurgedBefore  int64 `protobuf:"varint,3,opt,name=purged_before,json=purgedBefore,proto3" json:"purged_before,omitempty"`
+	PurgedBefore int64 `protobuf:"varint,3,opt,name=purged_before,json=purgedBefore,proto3" json:"purged_before,omitempty"`
+	// PartitionState.inherited_from.
+	InheritedFrom int64 `protobuf:"varint,4,opt,name=inherited_from,json=inheritedFrom,proto3" json:"inherited_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2353,6 +2355,13 @@ func (x *IncompleteTransactions) GetCursor() []byte {
 func (x *IncompleteTransactions) GetPurgedBefore() int64 {
 	if x != nil {
 		return x.PurgedBefore
+	}
+	return 0
+}
+
+func (x *IncompleteTransactions) GetInheritedFrom() int64 {
+	if x != nil {
+		return x.InheritedFrom
 	}
 	return 0
 }
@@ -2619,11 +2628,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\vClocksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x13\n" +
-	"\x11_descendant_clock\"\x9b\x01\n" +
+	"\x11_descendant_clock\"\xc2\x01\n" +
 	"\x16IncompleteTransactions\x12D\n" +
 	"\ftransactions\x18\x01 \x03(\v2 .handoffdb.IncompleteTransactionR\ftransactions\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12#\n" +
-	"\rpurged_before\x18\x03 \x01(\x03R\fpurgedBefore\"a\n" +
+	"\rpurged_before\x18\x03 \x01(\x03R\fpurgedBefore\x12%\n" +
+	"\x0einherited_from\x18\x04 \x01(\x03R\rinheritedFrom\"a\n" +
 	"\x15IncompleteTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\"\n" +
 	"\fparticipants\x18\x02 \x03(\x04R\fparticipants\x12\x14\n" +

@@ -2000,6 +2000,11 @@ func (m *IncompleteTransactions) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InheritedFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InheritedFrom))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.PurgedBefore != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgedBefore))
 		i--
@@ -2875,6 +2880,9 @@ func (m *IncompleteTransactions) SizeVT() (n int) {
 	}
 	if m.PurgedBefore != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PurgedBefore))
+	}
+	if m.InheritedFrom != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InheritedFrom))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8123,6 +8131,25 @@ func (m *IncompleteTransactions) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PurgedBefore |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedFrom", wireType)
+			}
+			m.InheritedFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InheritedFrom |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13600,6 +13627,25 @@ func (m *IncompleteTransactions) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PurgedBefore |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedFrom", wireType)
+			}
+			m.InheritedFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InheritedFrom |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

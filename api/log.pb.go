@@ -1374,8 +1374,11 @@ type PartitionState struct {
 	HistoryPoints []*HistoryPoint `protobuf:"bytes,70,rep,name=history_points,json=historyPoints,proto3" json:"history_points,omitempty"`
 	// The latest start time among the commits that were copied from the parent, or 0 without any.
 	InheritedStartTime int64 `protobuf:"varint,71,opt,name=inherited_start_time,json=inheritedStartTime,proto3" json:"inherited_start_time,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The copy has all retained commits of the ancestors from this start time on. It is 1 if it
+	// omits none, and 0 if that time is unknown or the partition has never had a split.
+	InheritedFrom int64 `protobuf:"varint,90,opt,name=inherited_from,json=inheritedFrom,proto3" json:"inherited_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionState) Reset() {
@@ -1530,6 +1533,13 @@ func (x *PartitionState) GetHistoryPoints() []*HistoryPoint {
 func (x *PartitionState) GetInheritedStartTime() int64 {
 	if x != nil {
 		return x.InheritedStartTime
+	}
+	return 0
+}
+
+func (x *PartitionState) GetInheritedFrom() int64 {
+	if x != nil {
+		return x.InheritedFrom
 	}
 	return 0
 }
@@ -1961,7 +1971,7 @@ const file_log_proto_rawDesc = "" +
 	"\fremaining_ms\x18\n" +
 	" \x01(\rR\vremainingMs\"/\n" +
 	"\tPinTimers\x12\"\n" +
-	"\x04pins\x18\x01 \x03(\v2\x0e.handoffdb.PinR\x04pins\"\x86\x06\n" +
+	"\x04pins\x18\x01 \x03(\v2\x0e.handoffdb.PinR\x04pins\"\xad\x06\n" +
 	"\x0ePartitionState\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
@@ -1983,7 +1993,8 @@ const file_log_proto_rawDesc = "" +
 	"lostBefore\x121\n" +
 	"\arestore\x18\x14 \x01(\v2\x17.handoffdb.RestoreStateR\arestore\x12>\n" +
 	"\x0ehistory_points\x18F \x03(\v2\x17.handoffdb.HistoryPointR\rhistoryPoints\x120\n" +
-	"\x14inherited_start_time\x18G \x01(\x03R\x12inheritedStartTime\"N\n" +
+	"\x14inherited_start_time\x18G \x01(\x03R\x12inheritedStartTime\x12%\n" +
+	"\x0einherited_from\x18Z \x01(\x03R\rinheritedFrom\"N\n" +
 	"\fHistoryPoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +

@@ -1352,6 +1352,13 @@ func (m *PartitionState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InheritedFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InheritedFrom))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.InheritedStartTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InheritedStartTime))
 		i--
@@ -2450,6 +2457,9 @@ func (m *PartitionState) SizeVT() (n int) {
 	}
 	if m.InheritedStartTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.InheritedStartTime))
+	}
+	if m.InheritedFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InheritedFrom))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5821,6 +5831,25 @@ func (m *PartitionState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InheritedStartTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedFrom", wireType)
+			}
+			m.InheritedFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InheritedFrom |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9731,6 +9760,25 @@ func (m *PartitionState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InheritedStartTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedFrom", wireType)
+			}
+			m.InheritedFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InheritedFrom |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

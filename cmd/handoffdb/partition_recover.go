@@ -71,12 +71,19 @@ type recoveryReport struct {
 	IsRecovered  bool                    `json:"recovered"`
 	Partitions   []recoveredPartition    `json:"partitions"`
 	Transactions []incompleteTransaction `json:"incomplete_transactions"`
-	// SplitOffRanges and ExpiryTime bound the incomplete transactions that have no record.
-	SplitOffRanges []rangeFields `json:"split_off_ranges,omitempty"`
-	ExpiryTime     time.Time     `json:"records_expired_before,omitzero"`
+	// UnlistedSpans bound the incomplete transactions that have no record.
+	UnlistedSpans []unlistedSpan `json:"unlisted_spans"`
 
-	plan               *admin.RecoveryPlan
-	splitOffPartitions []*api.Descriptor
+	plan *admin.RecoveryPlan
+}
+
+type unlistedSpan struct {
+	rangeFields
+	CommittedAfter time.Time `json:"committed_after,omitzero"`
+	StartedBefore  time.Time `json:"started_before,omitzero"`
+	Reason         string    `json:"reason"`
+
+	partition *api.Descriptor
 }
 
 type recoveredPartition struct {
@@ -97,11 +104,10 @@ type incompleteTransaction struct {
 
 func newRecoveryReport(plan *admin.RecoveryPlan, isRecovered bool) recoveryReport {
 	report := recoveryReport{
-		IsRecovered: isRecovered, Partitions: []recoveredPartition{}, Transactions: []incompleteTransaction{}, ExpiryTime: plan.GetExpiryTime(),
-		plan: plan, splitOffPartitions: plan.ListSplitOffRanges(),
+		IsRecovered: isRecovered, Partitions: []recoveredPartition{}, Transactions: []incompleteTransaction{}, UnlistedSpans: []unlistedSpan{}, plan: plan,
 	}
-	for _, partition := range report.splitOffPartitions {
-		report.SplitOffRanges = append(report.SplitOffRanges, newRangeFields(partition))
+	for _, span := range plan.ListUnlistedSpans() {
+		report.UnlistedSpans = append(report.UnlistedSpans, unlistedSpan{newRangeFields(span.Partition), span.CommittedAfter, span.StartedBefore, span.Reason, span.Partition})
 	}
 	for _, p := range plan.Partitions {
 		id := p.Partition.Id
@@ -151,14 +157,12 @@ func (r recoveryReport) print(output io.Writer) {
 		}
 		fmt.Fprintf(output, "%s\t%s\t%s\n", transaction.ID, joinIDs(transaction.Participants), strings.Join(records, ", "))
 	}
-	if len(r.splitOffPartitions) > 0 {
-		fmt.Fprintln(output, "\nThese partitions were split off, and may hold parts of lost transactions that are not listed:\nPARTITION\tSTART\tEND")
+	if len(r.UnlistedSpans) > 0 {
+		fmt.Fprintln(output, "\nIncomplete transactions in these ranges and periods cannot be listed, since no record remains:\nSTART\tEND\tCOMMITTED AFTER\tSTARTED BEFORE\tREASON")
 	}
-	for _, partition := range r.splitOffPartitions {
-		fmt.Fprintf(output, "%d\t%s\t%s\n", partition.Id, quoteIfNeeded(partition.Start), quoteIfNeeded(partition.End))
-	}
-	if !r.ExpiryTime.IsZero() {
-		fmt.Fprintf(output, "\nIncomplete transactions that started before %s may not be listed: their records have expired.\n", r.ExpiryTime.Format(time.RFC3339Nano))
+	for _, span := range r.UnlistedSpans {
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n",
+			quoteIfNeeded(span.partition.Start), quoteIfNeeded(span.partition.End), formatTimeBound(span.CommittedAfter), formatTimeBound(span.StartedBefore), span.Reason)
 	}
 	switch {
 	case r.IsRecovered:
@@ -168,4 +172,11 @@ func (r recoveryReport) print(output io.Writer) {
 	default:
 		fmt.Fprintln(output, "\nTo resume these partitions, repeat the command with --confirm.")
 	}
+}
+
+func formatTimeBound(bound time.Time) string {
+	if bound.IsZero() {
+		return "any time"
+	}
+	return bound.Format(time.RFC3339Nano)
 }

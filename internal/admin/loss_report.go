@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 )
@@ -116,6 +114,7 @@ func (a *Admin) readIncompleteTransactions(ctx context.Context, plan *RecoveryPl
 			}
 		}
 		plan.purgedBefore = max(plan.purgedBefore, page.GetPurgedBefore())
+		plan.inheritedFrom[partitionID] = max(plan.inheritedFrom[partitionID], page.GetInheritedFrom())
 	})
 }
 
@@ -160,44 +159,6 @@ func (p *RecoveryPlan) ListUnconfirmedCommits() []*IncompleteTransaction { retur
 
 func (p *PartitionRecovery) mayLoseRows() bool {
 	return p.HasLoss() && p.Partition.Id != api.MetadataPartitionID
-}
-
-// GetExpiryTime returns the start time before which ListTransactions may lack incomplete
-// transactions because their records have expired. It is zero if no loss goes back that far.
-func (p *RecoveryPlan) GetExpiryTime() time.Time {
-	mayLackExpiredCommit := func(recovery *PartitionRecovery) bool {
-		return recovery.mayLoseRows() && recovery.source.GetClock()-int64(api.MaxTimeout) < p.purgedBefore
-	}
-	if p.purgedBefore == 0 || !slices.ContainsFunc(p.Partitions, mayLackExpiredCommit) {
-		return time.Time{}
-	}
-	return time.Unix(0, p.purgedBefore).UTC()
-}
-
-// ListSplitOffRanges returns, in key order, the partitions that may have been split off after
-// a lost commit. They keep its rows but never had its record, so ListTransactions may lack it.
-func (p *RecoveryPlan) ListSplitOffRanges() (ranges []*api.Descriptor) {
-	partitions := p.survey.listPartitions()
-	losses := slices.DeleteFunc(slices.Clone(p.Partitions), func(recovery *PartitionRecovery) bool { return !recovery.mayLoseRows() })
-	for _, partition := range partitions {
-		if own := p.findResumption(partition.Id); partition.RangeGeneration == 1 || own != nil && (own.IsEmpty || own.isChild) {
-			continue
-		}
-		getAncestorIDs := sync.OnceValue(func() []uint64 { return listAncestors(partitions, partition) })
-		hasLostSplit := func(loss *PartitionRecovery) bool {
-			switch known := cmp.Or(p.survey.partitions[loss.Partition.Id], loss.Partition); {
-			case bytes.Compare(known.Start, partition.Start) >= 0:
-				return false
-			case loss.IsEmpty:
-				return known.Generation == 0 || known.ContainsKey(partition.Start) || slices.Contains(getAncestorIDs(), known.Id)
-			}
-			return loss.source.Log.Partition.ContainsKey(partition.Start)
-		}
-		if slices.ContainsFunc(losses, hasLostSplit) {
-			ranges = append(ranges, partition)
-		}
-	}
-	return ranges
 }
 
 // listAncestors returns the IDs of the partitions that have held the range of child before

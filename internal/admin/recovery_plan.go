@@ -42,6 +42,8 @@ type RecoveryPlan struct {
 	undecidedIDs []uint64
 	// purgedBefore is the highest of the partitions whose records were read.
 	purgedBefore int64
+	// inheritedFrom holds api.PartitionState.InheritedFrom by ID of those partitions, if it is known.
+	inheritedFrom map[uint64]int64
 }
 
 // PartitionRecovery is the plan for one partition.
@@ -106,7 +108,7 @@ func (a *Admin) buildRecoveryPlan(ctx context.Context, lostNodeIDs []uint64) (*R
 			return nil, fmt.Errorf("node %d is not a member of the cluster", id)
 		}
 	}
-	plan := &RecoveryPlan{survey: s, lostNodeIDs: lostNodeIDs, transactions: map[api.TransactionID]*IncompleteTransaction{}}
+	plan := &RecoveryPlan{survey: s, lostNodeIDs: lostNodeIDs, transactions: map[api.TransactionID]*IncompleteTransaction{}, inheritedFrom: map[uint64]int64{}}
 	for index, partition := range partitions {
 		var nextStart []byte
 		if index+1 < len(partitions) {

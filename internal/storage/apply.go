@@ -139,7 +139,8 @@ func (p *Partition) applyFinish(finish *api.Finish) {
 // loss, which may include that state, and the handoff that precedes the split. Outcomes stay with the parent.
 func (p *Partition) applySplit(split *api.Split, now time.Duration) *api.Descriptor {
 	// This flushes the store, so it must precede all changes.
-	commits := p.listCommitsForChild()
+	entries, inheritedFrom := p.listEntriesForChild()
+	p.State.InheritedFrom = p.getInheritedFrom()
 	parent := proto.CloneOf(p.State.Partition)
 	parent.Generation++
 	parent.RangeGeneration++
@@ -151,10 +152,10 @@ func (p *Partition) applySplit(split *api.Split, now time.Duration) *api.Descrip
 	state.Clock, state.UndoSequence = p.State.Clock, p.State.UndoSequence
 	state.Watermark, state.PurgedBefore = p.State.Watermark, p.State.Watermark
 	state.Restore, state.LostBefore = p.State.Restore, p.State.LostBefore
-	state.Pins = append(state.Pins, p.State.Pins...)
+	state.Pins, state.InheritedFrom = append(state.Pins, p.State.Pins...), inheritedFrom
 	childPartition := p.store.newPartition(state, now)
 	p.passHandoffToChild(childPartition)
-	childPartition.saveInheritedCommits(commits)
+	childPartition.saveInheritedEntries(entries)
 	if len(p.State.UndoCursor) > 0 {
 		p.restartUndoTrim()
 		childPartition.restartUndoTrim()

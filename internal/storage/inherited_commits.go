@@ -2,6 +2,8 @@ package storage
 
 import (
 	"bytes"
+	"encoding/binary"
+	"iter"
 	"math"
 	"slices"
 
@@ -9,45 +11,85 @@ import (
 )
 
 // A split leaves the outcomes in the parent, although the child has some of their rows. The child
-// gets a copy of the latest commits, from which ListIncomplete names those that the parent has
+// gets a copy of the latest ones, from which ListIncomplete names the commits that the parent has
 // lost. Nothing else reads the copy, so a replica on an earlier build may lack it.
+//
+// The copy is a sequence of entries in ID order, each an ID and the body that a block has for it.
+// A split runs on the event loop, so it decodes no body.
 
-// maxInheritedBytes bounds the copy, and the outcomes that one scan for it visits, to about 20,000.
-const maxInheritedBytes = 768 << 10
+const (
+	// maxInheritedBytes bounds the copy, and the outcomes that one scan for it visits, to about 20,000.
+	maxInheritedBytes = 768 << 10
+	// minInheritedStep, 67 ms, is the least period of start times that the copy takes or omits whole.
+	minInheritedStep = 1 << 26
+	// CompleteInheritance is the PartitionState.InheritedFrom of a copy that omits no retained commit.
+	CompleteInheritance = 1
+)
 
-func getInheritedSize(outcome *api.Outcome) int { return api.TransactionIDBytes + outcome.SizeVT() }
-
-// listCommitsForChild returns, in ID order, the latest of the partition's own and inherited commits.
-func (p *Partition) listCommitsForChild() []*api.Finish {
-	commits, remainingBytes := p.listLatestCommits(maxInheritedBytes)
-	for _, commit := range slices.Backward(p.listInheritedCommits()) {
-		if remainingBytes -= getInheritedSize(commit.Outcome); remainingBytes >= 0 {
-			commits = append(commits, commit)
+// splitEntries yields the entries of encoded.
+func splitEntries(encoded []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for rest := encoded; len(rest) > 0; {
+			header, headerBytes := binary.Uvarint(rest[api.TransactionIDBytes:])
+			entryBytes := api.TransactionIDBytes + headerBytes + int(header>>1)
+			if !yield(rest[:entryBytes]) {
+				return
+			}
+			rest = rest[entryBytes:]
 		}
 	}
-	slices.SortFunc(commits, func(a, b *api.Finish) int { return bytes.Compare(a.TransactionId, b.TransactionId) })
-	return commits
 }
 
-func (p *Partition) saveInheritedCommits(commits []*api.Finish) {
-	if len(commits) == 0 {
+// getInheritedFrom is PartitionState.InheritedFrom, also before a founding partition's first split.
+func (p *Partition) getInheritedFrom() int64 {
+	if p.State.Partition.RangeGeneration == 1 {
+		return CompleteInheritance
+	}
+	return p.State.InheritedFrom
+}
+
+// listEntriesForChild returns, in ID order, the latest of the partition's own and inherited
+// outcomes, and the child's PartitionState.InheritedFrom.
+func (p *Partition) listEntriesForChild() (entries [][]byte, inheritedFrom int64) {
+	own, lastOmittedTime := p.encodeLatestOutcomes()
+	entries, remainingBytes := slices.Collect(splitEntries(own)), maxInheritedBytes-len(own)
+	for _, entry := range slices.Backward(slices.Collect(splitEntries(p.getInheritedEntries()))) {
+		if remainingBytes -= len(entry); remainingBytes < 0 {
+			lastOmittedTime = max(lastOmittedTime, api.TransactionID(entry).StartTime())
+			break
+		}
+		entries = append(entries, entry)
+	}
+	slices.SortFunc(entries, bytes.Compare)
+	if inheritedFrom = p.getInheritedFrom(); inheritedFrom == 0 || lastOmittedTime == math.MaxInt64 {
+		return entries, 0
+	}
+	return entries, max(inheritedFrom, lastOmittedTime+1)
+}
+
+func (p *Partition) saveInheritedEntries(entries [][]byte) {
+	if len(entries) == 0 {
 		return
 	}
-	p.State.InheritedStartTime = api.TransactionID(commits[len(commits)-1].TransactionId).StartTime()
-	p.store.set(p.makeKey(kindInheritedCommits, nil), api.MustMarshal(&api.KeptOutcomes{Added: commits}))
+	p.State.InheritedStartTime = api.TransactionID(entries[len(entries)-1]).StartTime()
+	p.store.set(p.makeKey(kindInheritedCommits, nil), bytes.Join(entries, nil))
 }
 
-// listLatestCommits goes back in whole windows of start times, so that its result does not depend
-// on a replica's blocks. The step doubles until a range exceeds maxBytes, and then halves.
-func (p *Partition) listLatestCommits(maxBytes int) (commits []*api.Finish, remainingBytes int) {
+// encodeLatestOutcomes goes back in whole periods of start times, so that its set of entries does not
+// depend on a replica's blocks. The step doubles until a period exceeds maxInheritedBytes, and then halves.
+// lastOmittedTime is at or after the start of every retained outcome that it omits, or 0 without any.
+func (p *Partition) encodeLatestOutcomes() (encoded []byte, lastOmittedTime int64) {
 	p.store.Flush()
 	endTime, maxTime, isGrowing := min(p.State.Clock, p.State.LatestStartTime)|blockWindowMask, int64(math.MaxInt64), true
-	for step := int64(blockWindowMask + 1); step > blockWindowMask && maxTime >= p.State.PurgedBefore; {
-		minTime := max(endTime-step+1, p.State.PurgedBefore)
-		if found, byteCount := p.listCommits(minTime, maxTime, maxBytes); byteCount <= maxBytes {
-			commits, maxBytes, endTime, maxTime = append(commits, found...), maxBytes-byteCount, minTime-1, minTime-1
+	for step := int64(blockWindowMask + 1); maxTime >= p.State.PurgedBefore; {
+		if step < minInheritedStep {
+			return encoded, min(maxTime, p.State.LatestStartTime)
+		}
+		minTime, acceptedBytes := max(endTime-step+1, p.State.PurgedBefore), len(encoded)
+		if encoded = p.appendOutcomes(encoded, minTime, maxTime); len(encoded) <= maxInheritedBytes {
+			endTime, maxTime = minTime-1, minTime-1
 		} else {
-			isGrowing = false
+			encoded, isGrowing = encoded[:acceptedBytes], false
 		}
 		if isGrowing {
 			step *= 2
@@ -55,30 +97,46 @@ func (p *Partition) listLatestCommits(maxBytes int) (commits []*api.Finish, rema
 			step /= 2
 		}
 	}
-	return commits, maxBytes
+	return encoded, 0
 }
 
-// listCommits covers the start times [minTime, maxTime]. It is incomplete if byteCount, the size
-// of all visited outcomes in that range, exceeds maxBytes.
-func (p *Partition) listCommits(minTime, maxTime int64, maxBytes int) (commits []*api.Finish, byteCount int) {
-	scan := outcomeScan{p.store.engine, p.listOutcomeSpans(minTime, maxTime)}
-	for isDone := false; !isDone && byteCount <= maxBytes; {
-		isDone = scan.visitPage(incompletePageCount, maxVisitedBytes, func(id api.TransactionID, outcome *api.Outcome, _ bool) {
-			if id.StartTime() < minTime || id.StartTime() > maxTime {
-				return
+// appendOutcomes appends the entries with start times in [minTime, maxTime]. It is incomplete if
+// the result exceeds maxInheritedBytes.
+func (p *Partition) appendOutcomes(encoded []byte, minTime, maxTime int64) []byte {
+	for _, span := range p.listOutcomeSpans(minTime, maxTime) {
+		iterator := p.store.engine.NewIterator(span)
+		for len(encoded) <= maxInheritedBytes && iterator.Next() {
+			switch key := iterator.Key(); {
+			case getKind(key) != kindOutcomeBlock:
+				id := getOutcomeKeyID(key)
+				encoded = appendOutcomeBody(append(encoded, id[:]...), id, api.MustUnmarshal(iterator.Value(), &api.Outcome{}))
+			case getBlockMinStartTime(key) <= maxTime:
+				for id, body := range listBlockBodies(key, iterator.Value()) {
+					if minTime <= id.StartTime() && id.StartTime() <= maxTime {
+						encoded = append(append(encoded, id[:]...), body...)
+					}
+				}
 			}
-			if byteCount += getInheritedSize(outcome); outcome.IsCommitted() {
-				commits = append(commits, &api.Finish{TransactionId: id[:], Outcome: outcome})
-			}
-		})
+		}
+		iterator.Close()
 	}
-	return commits, byteCount
+	return encoded
 }
 
-// listInheritedCommits returns the copy, in ID order.
-func (p *Partition) listInheritedCommits() []*api.Finish {
+func (p *Partition) getInheritedEntries() []byte {
 	encoded, _ := p.store.get(p.makeKey(kindInheritedCommits, nil))
-	return api.MustUnmarshal(encoded, &api.KeptOutcomes{}).Added
+	return encoded
+}
+
+// listInheritedCommits returns the commits of the copy, in ID order.
+func (p *Partition) listInheritedCommits() (commits []*api.Finish) {
+	for entry := range splitEntries(p.getInheritedEntries()) {
+		id := api.TransactionID(entry)
+		if outcome := decodeOutcomeBody(id, entry[api.TransactionIDBytes:]); outcome.IsCommitted() {
+			commits = append(commits, &api.Finish{TransactionId: id[:], Outcome: outcome})
+		}
+	}
+	return commits
 }
 
 // purgeInheritedCommits deletes the copy once all of it has expired.

@@ -26,7 +26,7 @@ const (
 // The kinds of key under prefixPartition.
 const (
 	kindHandoff          = 'h' // chunk index: api.TransactionContexts
-	kindInheritedCommits = 'i' // no suffix: api.KeptOutcomes, see inherited_commits.go
+	kindInheritedCommits = 'i' // no suffix: see inherited_commits.go
 	// The three kinds of outcome are adjacent.
 	kindKeptOutcome  = 'm' // transaction ID: api.Outcome that outlasts a purge
 	kindOutcomeBlock = 'n' // see outcome_block.go

@@ -6,21 +6,23 @@
 
 **Cause.** The report finds transactions by their records. A split leaves those in the lower half, and the purge deletes them after the retention. Rows carry no transaction ID, so in both cases the ID is on no surviving disk, and no change to the command can find it.
 
-**What changed.** A split copies the parent's latest commits to the child, up to 768 KiB or about 20,000, and the report lists them. The copy covers whole
-windows of 4.3 s, so a partition with more commits than that in one window passes on few or none. The report also names each surviving range that was split off after the lost
-commits, and the time before which records have expired, so it says where its list may be incomplete.
+**What changed.** A split copies the parent's latest outcomes to the child, up to 768 KiB or about 20,000, and the report lists their commits. The copy first took whole
+windows of 4.3 s, so a partition with more than that in one window passed on none. It now takes periods of 67 ms, and the child stores the start time from which its copy is complete.
+The report names each range and period for which no record remains: a lost range from its surviving clock to the purge, and a split-off range from its ancestor's surviving clock to the start of its copy.
 
-**What remains.** Earlier commits, and expired ones, have no ID in the report. These options were not built:
+**What remains.** The transactions of those periods have no ID in the report. With bounded storage no design can list all: a replica may be absent, and a partition that resumes empty has
+existed, for any length of time, and the list would need every commit of that time. `--retention` is that bound. These options would move it, and were not built:
 
 | Option | Assessment, by reasoning |
 |---|---|
 | A split copies all retained outcomes | It would copy a day of outcomes while the partition waits |
 | The purge waits for every replica | One dead node of three would fill the other disks |
 | A split waits for every replica | No partition of a dead node could split |
-| The purge keeps a commit while a participant on other nodes has a replica that was demoted before it | It looks feasible, and needs the time of the demotion in the descriptor |
+| The purge keeps a commit while a participant on other nodes has a replica that was demoted before it | The disks fill at the rate of payments if that replica cannot be replaced, unless a second retention limits it |
 
-**Cost.** A split reads those outcomes on its event loop, several times if they exceed the limit. The child stores the copy until it has expired.
+**Cost.** A split reads those outcomes on its event loop, several times if they exceed the limit. A model tester measured a pause of 245 ms instead of 50 while it decoded them, so it now copies their
+encoded bodies. Each child stores its copy until that has expired.
 
 **Tests.** `TestAcceptedLossListsPaymentThatPrecededTwoSplits` fails without the copy, and `TestMistakeSeeds` no longer accepts a named range in place of an ID.
-`TestAcceptedLossReportsRangeThatWasSplitOffAfterLostCommit` and `TestAcceptedLossReportsThatRecordsOfLostCommitsHaveExpired` check the warnings.
+`TestChildOfBusyPartitionInheritsAllCommitsFromTheTimeThatItStates` and `TestAcceptedLossNamesRangeAndPeriodOfExpiredRecords` check the periods.
 The known issue `recover-report-omits-half-payment` shows the expired case.

@@ -1,0 +1,109 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/storage"
+)
+
+// The values of UnlistedSpan.Reason.
+const (
+	// ReasonExpired means that the range has lost writes whose records have expired everywhere.
+	ReasonExpired = "expired"
+	// ReasonSplit means that the range has writes whose records a split has left in a partition that lost them.
+	ReasonSplit = "split"
+)
+
+// UnlistedSpan is a key range and a period in which ListTransactions may lack incomplete transactions.
+type UnlistedSpan struct {
+	Partition *api.Descriptor
+	// CommittedAfter is on the cluster's clock, and StartedBefore on that of the transaction's
+	// client. A zero time is no bound.
+	CommittedAfter, StartedBefore time.Time
+	Reason                        string
+}
+
+// ListUnlistedSpans returns the spans of ReasonExpired and then those of ReasonSplit, each in key order.
+func (p *RecoveryPlan) ListUnlistedSpans() (spans []UnlistedSpan) {
+	for _, recovery := range p.Partitions {
+		if p.mayLackExpiredCommit(recovery) {
+			spans = append(spans, UnlistedSpan{recovery.Partition, convertBound(recovery.source.GetClock()), convertBound(p.purgedBefore), ReasonExpired})
+		}
+	}
+	for partition, losses := range p.listLostSplits() {
+		if inheritedFrom := p.inheritedFrom[partition.Id]; inheritedFrom != storage.CompleteInheritance {
+			earliest := slices.MinFunc(losses, func(a, b *PartitionRecovery) int { return cmp.Compare(a.source.GetClock(), b.source.GetClock()) })
+			spans = append(spans, UnlistedSpan{partition, convertBound(earliest.source.GetClock()), convertBound(inheritedFrom), ReasonSplit})
+		}
+	}
+	return spans
+}
+
+// convertBound returns the zero time for 0.
+func convertBound(unixNanoseconds int64) time.Time {
+	if unixNanoseconds == 0 {
+		return time.Time{}
+	}
+	return time.Unix(0, unixNanoseconds).UTC()
+}
+
+func (p *RecoveryPlan) mayLackExpiredCommit(recovery *PartitionRecovery) bool {
+	return p.purgedBefore != 0 && recovery.mayLoseRows() && recovery.source.GetClock()-int64(api.MaxTimeout) < p.purgedBefore
+}
+
+// GetExpiryTime returns the start time before which ListTransactions may lack incomplete
+// transactions because their records have expired. It is zero if no loss goes back that far.
+func (p *RecoveryPlan) GetExpiryTime() time.Time {
+	if !slices.ContainsFunc(p.Partitions, p.mayLackExpiredCommit) {
+		return time.Time{}
+	}
+	return convertBound(p.purgedBefore)
+}
+
+// ListSplitOffRanges returns, in key order, the partitions that may have been split off after
+// a lost commit. They keep its rows, but have its record only if they have inherited it.
+func (p *RecoveryPlan) ListSplitOffRanges() (ranges []*api.Descriptor) {
+	for partition := range p.listLostSplits() {
+		ranges = append(ranges, partition)
+	}
+	return ranges
+}
+
+// listLostSplits yields each of ListSplitOffRanges, with the recoveries that may have lost its split.
+func (p *RecoveryPlan) listLostSplits() iter.Seq2[*api.Descriptor, []*PartitionRecovery] {
+	return func(yield func(*api.Descriptor, []*PartitionRecovery) bool) {
+		partitions := p.survey.listPartitions()
+		losses := slices.DeleteFunc(slices.Clone(p.Partitions), func(recovery *PartitionRecovery) bool { return !recovery.mayLoseRows() })
+		for _, partition := range partitions {
+			if own := p.findResumption(partition.Id); partition.RangeGeneration == 1 || own != nil && (own.IsEmpty || own.isChild) {
+				continue
+			}
+			getAncestorIDs := sync.OnceValue(func() []uint64 { return listAncestors(partitions, partition) })
+			var ancestors []*PartitionRecovery
+			for _, loss := range losses {
+				if p.hasLostSplit(loss, partition, getAncestorIDs) {
+					ancestors = append(ancestors, loss)
+				}
+			}
+			if len(ancestors) > 0 && !yield(partition, ancestors) {
+				return
+			}
+		}
+	}
+}
+
+func (p *RecoveryPlan) hasLostSplit(loss *PartitionRecovery, child *api.Descriptor, getAncestorIDs func() []uint64) bool {
+	switch known := cmp.Or(p.survey.partitions[loss.Partition.Id], loss.Partition); {
+	case bytes.Compare(known.Start, child.Start) >= 0:
+		return false
+	case loss.IsEmpty:
+		return known.Generation == 0 || known.ContainsKey(child.Start) || slices.Contains(getAncestorIDs(), known.Id)
+	}
+	return loss.source.Log.Partition.ContainsKey(child.Start)
+}
