@@ -14,6 +14,6 @@
 
 A detached commit has no known age, so its home requires the tag. A flag in the token exempts those of earlier builds. A gateway takes the resumption count from its node's directory, so an idle one issues no stale token. A Go program that calls `BeginDetached` with a stale route gets one expired outcome per partition.
 
-**What remains.** Released clients send neither the age nor the flag. The age is compared on the nodes' clocks, so a leader that is ahead of the resuming node by more than the outage misses the loss too. A prepared participant whose own clock is ahead too still aborts.
+**What remains.** Released clients send neither the age nor the flag, so the nodes cannot tell their resent commit from a new one (`TestKnownIssueLostCommitOfReleasedClientWithFastClockIsExecutedAgain`). The age is compared on the nodes' clocks, so a leader that is ahead of the resuming node by more than the outage misses the loss too. A prepared participant whose own clock is ahead too still aborts.
 
 **Tests.** `TestLostCommitOfClientWithFastClockIsReportedExpired`, `TestLostVoteForClientWithFastClockIsReportedExpired` and `TestLostCommitOfClientWithFastClockIsNotExecutedAgain` fail without the fixes. `TestRedirectedCommitOfClientThatMissedLossSucceeds` and `TestGatewayThatWasIdleDuringLossCommitsAfterIt` check that stale routes cost nothing.

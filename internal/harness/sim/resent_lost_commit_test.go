@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 )
@@ -60,5 +62,22 @@ func TestRedirectedCommitOfClientThatMissedLossSucceeds(t *testing.T) {
 		s.putValue(firstKey, "lost")
 		s.recoverFromNode1()
 		s.requireSuccess("commit", s.store.Begin().Commit(s.newContext(), client.Put(firstKey, nil)))
+	})
+}
+
+// Expected to fail: the resent commit must be answered as expired. Its request has no age.
+func TestKnownIssueLostCommitOfReleasedClientWithFastClockIsExecutedAgain(t *testing.T) {
+	runScriptSeeds(t, newScriptConfig(), 1, func(s *script) {
+		s.control.clockOffset = time.Hour
+		_, commit := s.newPutCommit("lost")
+		s.control.clockOffset = 0
+		s.getMachine(1).crashProcess(crashKill)
+		s.transferLeader(1, 2)
+		s.putValue([]byte("b"), "routed")
+		response, err := s.callNode(2, proto.CloneOf(commit))
+		s.require(response.GetOutcome().IsCommitted(), "the commit returned %v, %v, expected it to commit", response, err)
+		s.recoverFromNode1()
+		response, _ = s.callNode(1, commit)
+		s.expectKnownIssue(response.GetOutcome().IsCommitted(), response)
 	})
 }
