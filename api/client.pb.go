@@ -1101,8 +1101,10 @@ type Response struct {
 	SourceTags []uint64 `protobuf:"fixed64,121,rep,packed,name=source_tags,json=sourceTags,proto3" json:"source_tags,omitempty"`
 	// In response to ResolveAbsent: the partitions without a route that prepared transactions await.
 	UnknownPartitionIds []uint64 `protobuf:"varint,171,rep,packed,name=unknown_partition_ids,json=unknownPartitionIds,proto3" json:"unknown_partition_ids,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// With routes, or with an expired outcome.
+	ExpiryBound   *ExpiryBound `protobuf:"bytes,140,opt,name=expiry_bound,json=expiryBound,proto3" json:"expiry_bound,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -1310,6 +1312,68 @@ func (x *Response) GetUnknownPartitionIds() []uint64 {
 	return nil
 }
 
+func (x *Response) GetExpiryBound() *ExpiryBound {
+	if x != nil {
+		return x.ExpiryBound
+	}
+	return nil
+}
+
+// Lets a client choose IDs that are not expired, after a clock that was ahead has been corrected.
+type ExpiryBound struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Some partition refuses the IDs with an earlier start time.
+	Watermark int64 `protobuf:"varint,1,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	// The start time from which a client continues if its own is below watermark.
+	StartTime     int64 `protobuf:"varint,2,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiryBound) Reset() {
+	*x = ExpiryBound{}
+	mi := &file_client_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiryBound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiryBound) ProtoMessage() {}
+
+func (x *ExpiryBound) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiryBound.ProtoReflect.Descriptor instead.
+func (*ExpiryBound) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ExpiryBound) GetWatermark() int64 {
+	if x != nil {
+		return x.Watermark
+	}
+	return 0
+}
+
+func (x *ExpiryBound) GetStartTime() int64 {
+	if x != nil {
+		return x.StartTime
+	}
+	return 0
+}
+
 // Answered once the loop has room for at least one request, or without a permit
 // after MaxPermitRequestDelay.
 type AcquirePermits struct {
@@ -1327,7 +1391,7 @@ type AcquirePermits struct {
 
 func (x *AcquirePermits) Reset() {
 	*x = AcquirePermits{}
-	mi := &file_client_proto_msgTypes[2]
+	mi := &file_client_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1403,7 @@ func (x *AcquirePermits) String() string {
 func (*AcquirePermits) ProtoMessage() {}
 
 func (x *AcquirePermits) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[2]
+	mi := &file_client_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1416,7 @@ func (x *AcquirePermits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquirePermits.ProtoReflect.Descriptor instead.
 func (*AcquirePermits) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{2}
+	return file_client_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AcquirePermits) GetCount() uint32 {
@@ -1393,7 +1457,7 @@ type BusyKey struct {
 
 func (x *BusyKey) Reset() {
 	*x = BusyKey{}
-	mi := &file_client_proto_msgTypes[3]
+	mi := &file_client_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1469,7 @@ func (x *BusyKey) String() string {
 func (*BusyKey) ProtoMessage() {}
 
 func (x *BusyKey) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[3]
+	mi := &file_client_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1482,7 @@ func (x *BusyKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BusyKey.ProtoReflect.Descriptor instead.
 func (*BusyKey) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{3}
+	return file_client_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BusyKey) GetKey() []byte {
@@ -1471,7 +1535,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_client_proto_msgTypes[4]
+	mi := &file_client_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1547,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[4]
+	mi := &file_client_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1560,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{4}
+	return file_client_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -1590,7 +1654,7 @@ type TransactionHeader struct {
 
 func (x *TransactionHeader) Reset() {
 	*x = TransactionHeader{}
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1666,7 @@ func (x *TransactionHeader) String() string {
 func (*TransactionHeader) ProtoMessage() {}
 
 func (x *TransactionHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1679,7 @@ func (x *TransactionHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionHeader.ProtoReflect.Descriptor instead.
 func (*TransactionHeader) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{5}
+	return file_client_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TransactionHeader) GetId() []byte {
@@ -1719,7 +1783,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1795,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1808,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{6}
+	return file_client_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Mutation) GetKind() MutationKind {
@@ -1801,7 +1865,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1877,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1890,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{7}
+	return file_client_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Condition) GetKind() ConditionKind {
@@ -1860,7 +1924,7 @@ type KeyRead struct {
 
 func (x *KeyRead) Reset() {
 	*x = KeyRead{}
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +1936,7 @@ func (x *KeyRead) String() string {
 func (*KeyRead) ProtoMessage() {}
 
 func (x *KeyRead) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +1949,7 @@ func (x *KeyRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRead.ProtoReflect.Descriptor instead.
 func (*KeyRead) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{8}
+	return file_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KeyRead) GetKey() []byte {
@@ -1916,7 +1980,7 @@ type RangeRead struct {
 
 func (x *RangeRead) Reset() {
 	*x = RangeRead{}
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +1992,7 @@ func (x *RangeRead) String() string {
 func (*RangeRead) ProtoMessage() {}
 
 func (x *RangeRead) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2005,7 @@ func (x *RangeRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRead.ProtoReflect.Descriptor instead.
 func (*RangeRead) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{9}
+	return file_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RangeRead) GetStart() []byte {
@@ -1975,7 +2039,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2051,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2064,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{10}
+	return file_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Value) GetFound() bool {
@@ -2027,7 +2091,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_client_proto_msgTypes[11]
+	mi := &file_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +2103,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[11]
+	mi := &file_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +2116,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{11}
+	return file_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Row) GetKey() []byte {
@@ -2083,7 +2147,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_client_proto_msgTypes[12]
+	mi := &file_client_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2159,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[12]
+	mi := &file_client_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2172,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{12}
+	return file_client_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadResult) GetValues() []*Value {
@@ -2147,7 +2211,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_client_proto_msgTypes[13]
+	mi := &file_client_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2223,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[13]
+	mi := &file_client_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +2236,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{13}
+	return file_client_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Statement) GetHeader() *TransactionHeader {
@@ -2240,7 +2304,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_client_proto_msgTypes[14]
+	mi := &file_client_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2316,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[14]
+	mi := &file_client_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2329,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{14}
+	return file_client_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Commit) GetHeader() *TransactionHeader {
@@ -2333,7 +2397,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_client_proto_msgTypes[15]
+	mi := &file_client_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +2409,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[15]
+	mi := &file_client_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2422,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{15}
+	return file_client_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Finish) GetTransactionId() []byte {
@@ -2391,7 +2455,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_client_proto_msgTypes[16]
+	mi := &file_client_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2467,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[16]
+	mi := &file_client_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2480,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{16}
+	return file_client_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Release) GetTransactionIds() [][]byte {
@@ -2465,7 +2529,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +2541,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +2554,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{17}
+	return file_client_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Status) GetTransactionId() []byte {
@@ -2556,7 +2620,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_client_proto_msgTypes[18]
+	mi := &file_client_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2632,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[18]
+	mi := &file_client_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +2645,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{18}
+	return file_client_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Outcome) GetState() TransactionState {
@@ -2648,7 +2712,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_client_proto_msgTypes[19]
+	mi := &file_client_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2660,7 +2724,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[19]
+	mi := &file_client_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2673,7 +2737,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{19}
+	return file_client_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Read) GetKeys() [][]byte {
@@ -2717,7 +2781,7 @@ type KeepAlive struct {
 
 func (x *KeepAlive) Reset() {
 	*x = KeepAlive{}
-	mi := &file_client_proto_msgTypes[20]
+	mi := &file_client_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +2793,7 @@ func (x *KeepAlive) String() string {
 func (*KeepAlive) ProtoMessage() {}
 
 func (x *KeepAlive) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[20]
+	mi := &file_client_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +2806,7 @@ func (x *KeepAlive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAlive.ProtoReflect.Descriptor instead.
 func (*KeepAlive) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{20}
+	return file_client_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *KeepAlive) GetTransactionIds() [][]byte {
@@ -2776,7 +2840,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_client_proto_msgTypes[21]
+	mi := &file_client_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2788,7 +2852,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[21]
+	mi := &file_client_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2801,7 +2865,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{21}
+	return file_client_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Pin) GetSnapshotId() uint64 {
@@ -2827,7 +2891,7 @@ type Unpin struct {
 
 func (x *Unpin) Reset() {
 	*x = Unpin{}
-	mi := &file_client_proto_msgTypes[22]
+	mi := &file_client_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +2903,7 @@ func (x *Unpin) String() string {
 func (*Unpin) ProtoMessage() {}
 
 func (x *Unpin) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[22]
+	mi := &file_client_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +2916,7 @@ func (x *Unpin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unpin.ProtoReflect.Descriptor instead.
 func (*Unpin) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{22}
+	return file_client_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Unpin) GetSnapshotId() uint64 {
@@ -2871,7 +2935,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_client_proto_msgTypes[23]
+	mi := &file_client_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +2947,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[23]
+	mi := &file_client_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +2960,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{23}
+	return file_client_proto_rawDescGZIP(), []int{24}
 }
 
 // Succeeds if no transaction that started before start_time is prepared on the
@@ -2910,7 +2974,7 @@ type CheckFinished struct {
 
 func (x *CheckFinished) Reset() {
 	*x = CheckFinished{}
-	mi := &file_client_proto_msgTypes[24]
+	mi := &file_client_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +2986,7 @@ func (x *CheckFinished) String() string {
 func (*CheckFinished) ProtoMessage() {}
 
 func (x *CheckFinished) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[24]
+	mi := &file_client_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +2999,7 @@ func (x *CheckFinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckFinished.ProtoReflect.Descriptor instead.
 func (*CheckFinished) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{24}
+	return file_client_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CheckFinished) GetStartTime() int64 {
@@ -2956,7 +3020,7 @@ type TransferLeader struct {
 
 func (x *TransferLeader) Reset() {
 	*x = TransferLeader{}
-	mi := &file_client_proto_msgTypes[25]
+	mi := &file_client_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2968,7 +3032,7 @@ func (x *TransferLeader) String() string {
 func (*TransferLeader) ProtoMessage() {}
 
 func (x *TransferLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[25]
+	mi := &file_client_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2981,7 +3045,7 @@ func (x *TransferLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeader.ProtoReflect.Descriptor instead.
 func (*TransferLeader) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{25}
+	return file_client_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TransferLeader) GetNodeId() uint64 {
@@ -3003,7 +3067,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_client_proto_msgTypes[26]
+	mi := &file_client_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3079,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[26]
+	mi := &file_client_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3092,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{26}
+	return file_client_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Split) GetKey() []byte {
@@ -3057,7 +3121,7 @@ type MoveReplica struct {
 
 func (x *MoveReplica) Reset() {
 	*x = MoveReplica{}
-	mi := &file_client_proto_msgTypes[27]
+	mi := &file_client_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3069,7 +3133,7 @@ func (x *MoveReplica) String() string {
 func (*MoveReplica) ProtoMessage() {}
 
 func (x *MoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[27]
+	mi := &file_client_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3082,7 +3146,7 @@ func (x *MoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplica.ProtoReflect.Descriptor instead.
 func (*MoveReplica) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{27}
+	return file_client_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MoveReplica) GetFromNodeId() uint64 {
@@ -3109,7 +3173,7 @@ type ListTransactions struct {
 
 func (x *ListTransactions) Reset() {
 	*x = ListTransactions{}
-	mi := &file_client_proto_msgTypes[28]
+	mi := &file_client_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3121,7 +3185,7 @@ func (x *ListTransactions) String() string {
 func (*ListTransactions) ProtoMessage() {}
 
 func (x *ListTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[28]
+	mi := &file_client_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3134,7 +3198,7 @@ func (x *ListTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactions.ProtoReflect.Descriptor instead.
 func (*ListTransactions) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{28}
+	return file_client_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListTransactions) GetLimit() uint32 {
@@ -3156,7 +3220,7 @@ type ResolveAbsent struct {
 
 func (x *ResolveAbsent) Reset() {
 	*x = ResolveAbsent{}
-	mi := &file_client_proto_msgTypes[29]
+	mi := &file_client_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3232,7 @@ func (x *ResolveAbsent) String() string {
 func (*ResolveAbsent) ProtoMessage() {}
 
 func (x *ResolveAbsent) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[29]
+	mi := &file_client_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3245,7 @@ func (x *ResolveAbsent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveAbsent.ProtoReflect.Descriptor instead.
 func (*ResolveAbsent) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{29}
+	return file_client_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ResolveAbsent) GetPartitionIds() []uint64 {
@@ -3208,7 +3272,7 @@ type GetRoutes struct {
 
 func (x *GetRoutes) Reset() {
 	*x = GetRoutes{}
-	mi := &file_client_proto_msgTypes[30]
+	mi := &file_client_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3220,7 +3284,7 @@ func (x *GetRoutes) String() string {
 func (*GetRoutes) ProtoMessage() {}
 
 func (x *GetRoutes) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[30]
+	mi := &file_client_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3233,7 +3297,7 @@ func (x *GetRoutes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutes.ProtoReflect.Descriptor instead.
 func (*GetRoutes) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{30}
+	return file_client_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetRoutes) GetStart() []byte {
@@ -3286,7 +3350,7 @@ type GetNodeStatus struct {
 
 func (x *GetNodeStatus) Reset() {
 	*x = GetNodeStatus{}
-	mi := &file_client_proto_msgTypes[31]
+	mi := &file_client_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3298,7 +3362,7 @@ func (x *GetNodeStatus) String() string {
 func (*GetNodeStatus) ProtoMessage() {}
 
 func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[31]
+	mi := &file_client_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3311,7 +3375,7 @@ func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatus.ProtoReflect.Descriptor instead.
 func (*GetNodeStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{31}
+	return file_client_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetNodeStatus) GetWithSizes() bool {
@@ -3364,7 +3428,7 @@ type Announce struct {
 
 func (x *Announce) Reset() {
 	*x = Announce{}
-	mi := &file_client_proto_msgTypes[32]
+	mi := &file_client_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3376,7 +3440,7 @@ func (x *Announce) String() string {
 func (*Announce) ProtoMessage() {}
 
 func (x *Announce) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[32]
+	mi := &file_client_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3389,7 +3453,7 @@ func (x *Announce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announce.ProtoReflect.Descriptor instead.
 func (*Announce) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{32}
+	return file_client_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Announce) GetRemovedNodeIds() []uint64 {
@@ -3431,7 +3495,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_client_proto_msgTypes[33]
+	mi := &file_client_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3443,7 +3507,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[33]
+	mi := &file_client_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3456,7 +3520,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{33}
+	return file_client_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Leave) GetNodeId() uint64 {
@@ -3476,7 +3540,7 @@ type FindSplitKey struct {
 
 func (x *FindSplitKey) Reset() {
 	*x = FindSplitKey{}
-	mi := &file_client_proto_msgTypes[34]
+	mi := &file_client_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3488,7 +3552,7 @@ func (x *FindSplitKey) String() string {
 func (*FindSplitKey) ProtoMessage() {}
 
 func (x *FindSplitKey) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[34]
+	mi := &file_client_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3501,7 +3565,7 @@ func (x *FindSplitKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindSplitKey.ProtoReflect.Descriptor instead.
 func (*FindSplitKey) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{34}
+	return file_client_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FindSplitKey) GetPartitionId() uint64 {
@@ -3524,7 +3588,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_client_proto_msgTypes[35]
+	mi := &file_client_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3536,7 +3600,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[35]
+	mi := &file_client_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3549,7 +3613,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{35}
+	return file_client_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Drain) GetEnabled() bool {
@@ -3620,7 +3684,7 @@ const file_client_proto_rawDesc = "" +
 	"acceptLoss\x12>\n" +
 	"\rlock_recovery\x186 \x01(\v2\x17.handoffdb.LockRecoveryH\x00R\flockRecovery\x124\n" +
 	"\tbootstrap\x180 \x01(\v2\x14.handoffdb.BootstrapH\x00R\tbootstrapB\x06\n" +
-	"\x04body\"\xf1\b\n" +
+	"\x04body\"\xad\t\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.handoffdb.ErrorR\x05error\x12-\n" +
@@ -3651,7 +3715,12 @@ const file_client_proto_rawDesc = "" +
 	"\tcut_reply\x18x \x01(\v2\x13.handoffdb.CutReplyR\bcutReply\x12\x1f\n" +
 	"\vsource_tags\x18y \x03(\x06R\n" +
 	"sourceTags\x123\n" +
-	"\x15unknown_partition_ids\x18\xab\x01 \x03(\x04R\x13unknownPartitionIds\"a\n" +
+	"\x15unknown_partition_ids\x18\xab\x01 \x03(\x04R\x13unknownPartitionIds\x12:\n" +
+	"\fexpiry_bound\x18\x8c\x01 \x01(\v2\x16.handoffdb.ExpiryBoundR\vexpiryBound\"J\n" +
+	"\vExpiryBound\x12\x1c\n" +
+	"\twatermark\x18\x01 \x01(\x03R\twatermark\x12\x1d\n" +
+	"\n" +
+	"start_time\x18\x02 \x01(\x03R\tstartTime\"a\n" +
 	"\x0eAcquirePermits\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12#\n" +
 	"\rrefused_count\x18\x02 \x01(\rR\frefusedCount\x12\x14\n" +
@@ -3876,7 +3945,7 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_client_proto_goTypes = []any{
 	(Permit)(0),                    // 0: handoffdb.Permit
 	(ErrorCode)(0),                 // 1: handoffdb.ErrorCode
@@ -3886,128 +3955,130 @@ var file_client_proto_goTypes = []any{
 	(AbortCause)(0),                // 5: handoffdb.AbortCause
 	(*Request)(nil),                // 6: handoffdb.Request
 	(*Response)(nil),               // 7: handoffdb.Response
-	(*AcquirePermits)(nil),         // 8: handoffdb.AcquirePermits
-	(*BusyKey)(nil),                // 9: handoffdb.BusyKey
-	(*Error)(nil),                  // 10: handoffdb.Error
-	(*TransactionHeader)(nil),      // 11: handoffdb.TransactionHeader
-	(*Mutation)(nil),               // 12: handoffdb.Mutation
-	(*Condition)(nil),              // 13: handoffdb.Condition
-	(*KeyRead)(nil),                // 14: handoffdb.KeyRead
-	(*RangeRead)(nil),              // 15: handoffdb.RangeRead
-	(*Value)(nil),                  // 16: handoffdb.Value
-	(*Row)(nil),                    // 17: handoffdb.Row
-	(*ReadResult)(nil),             // 18: handoffdb.ReadResult
-	(*Statement)(nil),              // 19: handoffdb.Statement
-	(*Commit)(nil),                 // 20: handoffdb.Commit
-	(*Finish)(nil),                 // 21: handoffdb.Finish
-	(*Release)(nil),                // 22: handoffdb.Release
-	(*Status)(nil),                 // 23: handoffdb.Status
-	(*Outcome)(nil),                // 24: handoffdb.Outcome
-	(*Read)(nil),                   // 25: handoffdb.Read
-	(*KeepAlive)(nil),              // 26: handoffdb.KeepAlive
-	(*Pin)(nil),                    // 27: handoffdb.Pin
-	(*Unpin)(nil),                  // 28: handoffdb.Unpin
-	(*Locate)(nil),                 // 29: handoffdb.Locate
-	(*CheckFinished)(nil),          // 30: handoffdb.CheckFinished
-	(*TransferLeader)(nil),         // 31: handoffdb.TransferLeader
-	(*Split)(nil),                  // 32: handoffdb.Split
-	(*MoveReplica)(nil),            // 33: handoffdb.MoveReplica
-	(*ListTransactions)(nil),       // 34: handoffdb.ListTransactions
-	(*ResolveAbsent)(nil),          // 35: handoffdb.ResolveAbsent
-	(*GetRoutes)(nil),              // 36: handoffdb.GetRoutes
-	(*GetNodeStatus)(nil),          // 37: handoffdb.GetNodeStatus
-	(*Announce)(nil),               // 38: handoffdb.Announce
-	(*Leave)(nil),                  // 39: handoffdb.Leave
-	(*FindSplitKey)(nil),           // 40: handoffdb.FindSplitKey
-	(*Drain)(nil),                  // 41: handoffdb.Drain
-	(*Restore)(nil),                // 42: handoffdb.Restore
-	(*Cut)(nil),                    // 43: handoffdb.Cut
-	(*ResumePartition)(nil),        // 44: handoffdb.ResumePartition
-	(*AbandonVoters)(nil),          // 45: handoffdb.AbandonVoters
-	(*ListIncomplete)(nil),         // 46: handoffdb.ListIncomplete
-	(*AcceptLoss)(nil),             // 47: handoffdb.AcceptLoss
-	(*LockRecovery)(nil),           // 48: handoffdb.LockRecovery
-	(*Bootstrap)(nil),              // 49: handoffdb.Bootstrap
-	(*Route)(nil),                  // 50: handoffdb.Route
-	(*Routes)(nil),                 // 51: handoffdb.Routes
-	(*NodeStatus)(nil),             // 52: handoffdb.NodeStatus
-	(*Diagnostics)(nil),            // 53: handoffdb.Diagnostics
-	(*TransactionInfo)(nil),        // 54: handoffdb.TransactionInfo
-	(*IncompleteTransactions)(nil), // 55: handoffdb.IncompleteTransactions
-	(*BootstrapState)(nil),         // 56: handoffdb.BootstrapState
-	(*CutReply)(nil),               // 57: handoffdb.CutReply
-	(*ClusterUpgrade)(nil),         // 58: handoffdb.ClusterUpgrade
+	(*ExpiryBound)(nil),            // 8: handoffdb.ExpiryBound
+	(*AcquirePermits)(nil),         // 9: handoffdb.AcquirePermits
+	(*BusyKey)(nil),                // 10: handoffdb.BusyKey
+	(*Error)(nil),                  // 11: handoffdb.Error
+	(*TransactionHeader)(nil),      // 12: handoffdb.TransactionHeader
+	(*Mutation)(nil),               // 13: handoffdb.Mutation
+	(*Condition)(nil),              // 14: handoffdb.Condition
+	(*KeyRead)(nil),                // 15: handoffdb.KeyRead
+	(*RangeRead)(nil),              // 16: handoffdb.RangeRead
+	(*Value)(nil),                  // 17: handoffdb.Value
+	(*Row)(nil),                    // 18: handoffdb.Row
+	(*ReadResult)(nil),             // 19: handoffdb.ReadResult
+	(*Statement)(nil),              // 20: handoffdb.Statement
+	(*Commit)(nil),                 // 21: handoffdb.Commit
+	(*Finish)(nil),                 // 22: handoffdb.Finish
+	(*Release)(nil),                // 23: handoffdb.Release
+	(*Status)(nil),                 // 24: handoffdb.Status
+	(*Outcome)(nil),                // 25: handoffdb.Outcome
+	(*Read)(nil),                   // 26: handoffdb.Read
+	(*KeepAlive)(nil),              // 27: handoffdb.KeepAlive
+	(*Pin)(nil),                    // 28: handoffdb.Pin
+	(*Unpin)(nil),                  // 29: handoffdb.Unpin
+	(*Locate)(nil),                 // 30: handoffdb.Locate
+	(*CheckFinished)(nil),          // 31: handoffdb.CheckFinished
+	(*TransferLeader)(nil),         // 32: handoffdb.TransferLeader
+	(*Split)(nil),                  // 33: handoffdb.Split
+	(*MoveReplica)(nil),            // 34: handoffdb.MoveReplica
+	(*ListTransactions)(nil),       // 35: handoffdb.ListTransactions
+	(*ResolveAbsent)(nil),          // 36: handoffdb.ResolveAbsent
+	(*GetRoutes)(nil),              // 37: handoffdb.GetRoutes
+	(*GetNodeStatus)(nil),          // 38: handoffdb.GetNodeStatus
+	(*Announce)(nil),               // 39: handoffdb.Announce
+	(*Leave)(nil),                  // 40: handoffdb.Leave
+	(*FindSplitKey)(nil),           // 41: handoffdb.FindSplitKey
+	(*Drain)(nil),                  // 42: handoffdb.Drain
+	(*Restore)(nil),                // 43: handoffdb.Restore
+	(*Cut)(nil),                    // 44: handoffdb.Cut
+	(*ResumePartition)(nil),        // 45: handoffdb.ResumePartition
+	(*AbandonVoters)(nil),          // 46: handoffdb.AbandonVoters
+	(*ListIncomplete)(nil),         // 47: handoffdb.ListIncomplete
+	(*AcceptLoss)(nil),             // 48: handoffdb.AcceptLoss
+	(*LockRecovery)(nil),           // 49: handoffdb.LockRecovery
+	(*Bootstrap)(nil),              // 50: handoffdb.Bootstrap
+	(*Route)(nil),                  // 51: handoffdb.Route
+	(*Routes)(nil),                 // 52: handoffdb.Routes
+	(*NodeStatus)(nil),             // 53: handoffdb.NodeStatus
+	(*Diagnostics)(nil),            // 54: handoffdb.Diagnostics
+	(*TransactionInfo)(nil),        // 55: handoffdb.TransactionInfo
+	(*IncompleteTransactions)(nil), // 56: handoffdb.IncompleteTransactions
+	(*BootstrapState)(nil),         // 57: handoffdb.BootstrapState
+	(*CutReply)(nil),               // 58: handoffdb.CutReply
+	(*ClusterUpgrade)(nil),         // 59: handoffdb.ClusterUpgrade
 }
 var file_client_proto_depIdxs = []int32{
-	15, // 0: handoffdb.Request.pin_range:type_name -> handoffdb.RangeRead
+	16, // 0: handoffdb.Request.pin_range:type_name -> handoffdb.RangeRead
 	0,  // 1: handoffdb.Request.permit:type_name -> handoffdb.Permit
-	8,  // 2: handoffdb.Request.acquire_permits:type_name -> handoffdb.AcquirePermits
-	19, // 3: handoffdb.Request.statement:type_name -> handoffdb.Statement
-	20, // 4: handoffdb.Request.commit:type_name -> handoffdb.Commit
-	21, // 5: handoffdb.Request.finish:type_name -> handoffdb.Finish
-	23, // 6: handoffdb.Request.status:type_name -> handoffdb.Status
-	25, // 7: handoffdb.Request.read:type_name -> handoffdb.Read
-	26, // 8: handoffdb.Request.keep_alive:type_name -> handoffdb.KeepAlive
-	27, // 9: handoffdb.Request.pin:type_name -> handoffdb.Pin
-	28, // 10: handoffdb.Request.unpin:type_name -> handoffdb.Unpin
-	29, // 11: handoffdb.Request.locate:type_name -> handoffdb.Locate
-	30, // 12: handoffdb.Request.check_finished:type_name -> handoffdb.CheckFinished
-	22, // 13: handoffdb.Request.release:type_name -> handoffdb.Release
-	31, // 14: handoffdb.Request.transfer_leader:type_name -> handoffdb.TransferLeader
-	32, // 15: handoffdb.Request.split:type_name -> handoffdb.Split
-	33, // 16: handoffdb.Request.move_replica:type_name -> handoffdb.MoveReplica
-	34, // 17: handoffdb.Request.list_transactions:type_name -> handoffdb.ListTransactions
-	42, // 18: handoffdb.Request.restore:type_name -> handoffdb.Restore
-	43, // 19: handoffdb.Request.cut:type_name -> handoffdb.Cut
-	35, // 20: handoffdb.Request.resolve_absent:type_name -> handoffdb.ResolveAbsent
-	36, // 21: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
-	37, // 22: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
-	41, // 23: handoffdb.Request.drain:type_name -> handoffdb.Drain
-	38, // 24: handoffdb.Request.announce:type_name -> handoffdb.Announce
-	40, // 25: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
-	39, // 26: handoffdb.Request.leave:type_name -> handoffdb.Leave
-	44, // 27: handoffdb.Request.resume_partition:type_name -> handoffdb.ResumePartition
-	45, // 28: handoffdb.Request.abandon_voters:type_name -> handoffdb.AbandonVoters
-	46, // 29: handoffdb.Request.list_incomplete:type_name -> handoffdb.ListIncomplete
-	47, // 30: handoffdb.Request.accept_loss:type_name -> handoffdb.AcceptLoss
-	48, // 31: handoffdb.Request.lock_recovery:type_name -> handoffdb.LockRecovery
-	49, // 32: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
-	10, // 33: handoffdb.Response.error:type_name -> handoffdb.Error
-	18, // 34: handoffdb.Response.result:type_name -> handoffdb.ReadResult
-	24, // 35: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
-	50, // 36: handoffdb.Response.route:type_name -> handoffdb.Route
-	9,  // 37: handoffdb.Response.busy_key:type_name -> handoffdb.BusyKey
-	51, // 38: handoffdb.Response.routes:type_name -> handoffdb.Routes
-	52, // 39: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
-	53, // 40: handoffdb.Response.diagnostics:type_name -> handoffdb.Diagnostics
-	54, // 41: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
-	55, // 42: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
-	56, // 43: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
-	57, // 44: handoffdb.Response.cut_reply:type_name -> handoffdb.CutReply
-	1,  // 45: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
-	50, // 46: handoffdb.Error.route:type_name -> handoffdb.Route
-	2,  // 47: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
-	3,  // 48: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
-	16, // 49: handoffdb.ReadResult.values:type_name -> handoffdb.Value
-	17, // 50: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
-	11, // 51: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
-	12, // 52: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
-	14, // 53: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
-	15, // 54: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
-	11, // 55: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
-	13, // 56: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
-	12, // 57: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
-	24, // 58: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
-	4,  // 59: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
-	5,  // 60: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
-	15, // 61: handoffdb.Read.range:type_name -> handoffdb.RangeRead
-	15, // 62: handoffdb.KeepAlive.span:type_name -> handoffdb.RangeRead
-	58, // 63: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	9,  // 2: handoffdb.Request.acquire_permits:type_name -> handoffdb.AcquirePermits
+	20, // 3: handoffdb.Request.statement:type_name -> handoffdb.Statement
+	21, // 4: handoffdb.Request.commit:type_name -> handoffdb.Commit
+	22, // 5: handoffdb.Request.finish:type_name -> handoffdb.Finish
+	24, // 6: handoffdb.Request.status:type_name -> handoffdb.Status
+	26, // 7: handoffdb.Request.read:type_name -> handoffdb.Read
+	27, // 8: handoffdb.Request.keep_alive:type_name -> handoffdb.KeepAlive
+	28, // 9: handoffdb.Request.pin:type_name -> handoffdb.Pin
+	29, // 10: handoffdb.Request.unpin:type_name -> handoffdb.Unpin
+	30, // 11: handoffdb.Request.locate:type_name -> handoffdb.Locate
+	31, // 12: handoffdb.Request.check_finished:type_name -> handoffdb.CheckFinished
+	23, // 13: handoffdb.Request.release:type_name -> handoffdb.Release
+	32, // 14: handoffdb.Request.transfer_leader:type_name -> handoffdb.TransferLeader
+	33, // 15: handoffdb.Request.split:type_name -> handoffdb.Split
+	34, // 16: handoffdb.Request.move_replica:type_name -> handoffdb.MoveReplica
+	35, // 17: handoffdb.Request.list_transactions:type_name -> handoffdb.ListTransactions
+	43, // 18: handoffdb.Request.restore:type_name -> handoffdb.Restore
+	44, // 19: handoffdb.Request.cut:type_name -> handoffdb.Cut
+	36, // 20: handoffdb.Request.resolve_absent:type_name -> handoffdb.ResolveAbsent
+	37, // 21: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
+	38, // 22: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
+	42, // 23: handoffdb.Request.drain:type_name -> handoffdb.Drain
+	39, // 24: handoffdb.Request.announce:type_name -> handoffdb.Announce
+	41, // 25: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
+	40, // 26: handoffdb.Request.leave:type_name -> handoffdb.Leave
+	45, // 27: handoffdb.Request.resume_partition:type_name -> handoffdb.ResumePartition
+	46, // 28: handoffdb.Request.abandon_voters:type_name -> handoffdb.AbandonVoters
+	47, // 29: handoffdb.Request.list_incomplete:type_name -> handoffdb.ListIncomplete
+	48, // 30: handoffdb.Request.accept_loss:type_name -> handoffdb.AcceptLoss
+	49, // 31: handoffdb.Request.lock_recovery:type_name -> handoffdb.LockRecovery
+	50, // 32: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
+	11, // 33: handoffdb.Response.error:type_name -> handoffdb.Error
+	19, // 34: handoffdb.Response.result:type_name -> handoffdb.ReadResult
+	25, // 35: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
+	51, // 36: handoffdb.Response.route:type_name -> handoffdb.Route
+	10, // 37: handoffdb.Response.busy_key:type_name -> handoffdb.BusyKey
+	52, // 38: handoffdb.Response.routes:type_name -> handoffdb.Routes
+	53, // 39: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
+	54, // 40: handoffdb.Response.diagnostics:type_name -> handoffdb.Diagnostics
+	55, // 41: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
+	56, // 42: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
+	57, // 43: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
+	58, // 44: handoffdb.Response.cut_reply:type_name -> handoffdb.CutReply
+	8,  // 45: handoffdb.Response.expiry_bound:type_name -> handoffdb.ExpiryBound
+	1,  // 46: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
+	51, // 47: handoffdb.Error.route:type_name -> handoffdb.Route
+	2,  // 48: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
+	3,  // 49: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
+	17, // 50: handoffdb.ReadResult.values:type_name -> handoffdb.Value
+	18, // 51: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
+	12, // 52: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
+	13, // 53: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
+	15, // 54: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
+	16, // 55: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
+	12, // 56: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
+	14, // 57: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
+	13, // 58: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
+	25, // 59: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
+	4,  // 60: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
+	5,  // 61: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
+	16, // 62: handoffdb.Read.range:type_name -> handoffdb.RangeRead
+	16, // 63: handoffdb.KeepAlive.span:type_name -> handoffdb.RangeRead
+	59, // 64: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -4053,14 +4124,14 @@ func file_client_proto_init() {
 		(*Request_LockRecovery)(nil),
 		(*Request_Bootstrap)(nil),
 	}
-	file_client_proto_msgTypes[6].OneofWrappers = []any{}
+	file_client_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -87,11 +87,11 @@ type Txn struct {
 func (c *Client) Begin(options ...TxnOption) *Txn {
 	c.counters.attempts.Add(1)
 	settings := c.applyOptions(options)
-	startTime := max(c.platform.GetWallTime(), 0)
+	wallTime := max(c.platform.GetWallTime(), 0)
 	return &Txn{
 		client:          c,
-		startTime:       startTime,
-		priority:        startTime,
+		startTime:       c.router.AdjustStartTime(wallTime),
+		priority:        wallTime,
 		deadline:        c.platform.GetMonotonicTime() + settings.timeout,
 		canRebuild:      settings.canRebuild,
 		expiresWhenIdle: settings.expiresWhenIdle,

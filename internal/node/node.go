@@ -69,6 +69,8 @@ type Node struct {
 	view            liveness.View
 	gossip          gossip
 	purgeAggregator *purge.Aggregator
+	// maxWatermark is the highest known one of any partition. Only the control loop raises it.
+	maxWatermark atomic.Int64
 	// monitoredVersions are the versions of the replicas' descriptors and of the
 	// directory from which the monitored peers were derived.
 	monitoredVersions [2]uint64

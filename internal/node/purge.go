@@ -10,6 +10,14 @@ import (
 func (n *Node) startPurgeAggregator() {
 	n.purgeAggregator = purge.NewAggregator(n.id, func(nodeID uint64, message *api.PeerMessage) { n.sendToPeer(nodeID, env.ClassData, message) })
 	n.loop.Post(n.schedulePurgeStep)
+	// The first summary is a step away, and a restart often accompanies the correction of a clock.
+	n.replicas.CollectPurgeProgress(func(replicas []purge.Progress) {
+		n.loop.Post(func() {
+			for _, replica := range replicas {
+				n.raiseWatermark(replica.Watermark)
+			}
+		})
+	})
 }
 
 func (n *Node) schedulePurgeStep() {
@@ -22,7 +30,7 @@ func (n *Node) schedulePurgeStep() {
 				n.loop.Post(func() {
 					n.purgeAggregator.AllowsHigherSubstitutes = n.directory.GetFormatVersion() >= purge.HigherSubstituteFormatVersion
 					n.purgeAggregator.RunStep(n.directory.ListNodes(), replicas)
-					n.replicas.SetPurgeSummary(n.purgeAggregator.GetSummary())
+					n.publishPurgeSummary()
 				})
 			})
 		}
@@ -31,5 +39,25 @@ func (n *Node) schedulePurgeStep() {
 
 func (n *Node) handlePurgeReply(fromNodeID uint64, reply *api.PurgeSummary) {
 	n.purgeAggregator.HandleReply(fromNodeID, reply)
-	n.replicas.SetPurgeSummary(n.purgeAggregator.GetSummary())
+	n.publishPurgeSummary()
+}
+
+func (n *Node) publishPurgeSummary() {
+	summary := n.purgeAggregator.GetSummary()
+	if n.replicas.SetPurgeSummary(summary); summary != nil {
+		n.raiseWatermark(summary.MaxWatermark)
+	}
+}
+
+func (n *Node) raiseWatermark(watermark int64) {
+	n.maxWatermark.Store(max(n.maxWatermark.Load(), watermark))
+}
+
+// getExpiryBound returns nil until an outcome has expired.
+func (n *Node) getExpiryBound() *api.ExpiryBound {
+	watermark := n.maxWatermark.Load()
+	if watermark == 0 {
+		return nil
+	}
+	return &api.ExpiryBound{Watermark: watermark, StartTime: watermark + int64(n.config.Settings.Retention)}
 }

@@ -28,7 +28,7 @@ func (n *Node) handleNodeRequest(request *api.Request, client env.Sender) {
 	}
 	switch body := request.Body.(type) {
 	case *api.Request_GetRoutes:
-		respond(&api.Response{Routes: n.getRoutes(body.GetRoutes)})
+		respond(&api.Response{Routes: n.getRoutes(body.GetRoutes), ExpiryBound: n.getExpiryBound()})
 	case *api.Request_GetNodeStatus:
 		respond := selectStatusPage(body.GetNodeStatus.GetMinPartitionId(), respond)
 		n.loop.Post(func() { n.respondWithStatus(body.GetNodeStatus, n.addDiagnostics(body.GetNodeStatus, respond)) })

@@ -18,4 +18,8 @@ func (c *call) addIDHints(response *api.Response) {
 	if r.leader.manager.NeedsResumedRoute(c.request) {
 		response.Route = r.getRoute()
 	}
+	if response.Outcome.GetState() == api.TransactionState_TRANSACTION_STATE_EXPIRED {
+		watermark := r.state.State.Watermark
+		response.ExpiryBound = &api.ExpiryBound{Watermark: watermark, StartTime: max(watermark, r.state.GetPurgeLimit()+int64(c.host.Settings.Retention))}
+	}
 }

@@ -385,7 +385,7 @@ func (b *Batch) recordFailure(call *Call, route *api.Route, now time.Duration) {
 }
 
 func (b *Batch) handleDelivery(delivery platform.Delivery) {
-	b.router.cache.observeResponse(delivery.Response)
+	b.router.observeResponse(delivery.Response)
 	record := b.copies[delivery.Tag]
 	if record.probed != nil {
 		b.handleProbeResult(record, delivery)

@@ -77,7 +77,7 @@ func (r *Router) fetchSpan(ctx context.Context, key []byte, deadline time.Durati
 		}
 		if delivery, ok := mailbox.Receive(ctx, limitToDeadline(wakeTime, deadline)-now); ok {
 			lastFailure = getDeliveryError(delivery)
-			r.cache.observeResponse(delivery.Response)
+			r.observeResponse(delivery.Response)
 			r.cache.endFetch()
 			retryTime = r.platform.GetMonotonicTime() + r.GetBackoff(attemptCount)
 		}

@@ -108,6 +108,8 @@ type Router struct {
 	routeFetchLease lease
 	// fetchedGapEnds holds the end key of each gap for which continueFetch has a task.
 	fetchedGapEnds sync.Map
+	// startTimeOffset, unless it is 0, is added to the monotonic time to give the lowest start time of an ID.
+	startTimeOffset atomic.Int64
 
 	redirectCount, overloadCount atomic.Uint64
 }
@@ -161,7 +163,7 @@ func (r *Router) fetchFromAny(ctx context.Context, endpoints []string, query *ap
 		mailbox.Send(endpoints[index], index, newRoutesRequest(query))
 		if delivery, ok := mailbox.Receive(ctx, silenceInterval); ok {
 			if failures[delivery.Tag] = getDeliveryError(delivery); failures[delivery.Tag] == nil {
-				r.cache.observeResponse(delivery.Response)
+				r.observeResponse(delivery.Response)
 				return nil
 			}
 		}

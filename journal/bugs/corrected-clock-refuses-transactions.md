@@ -1,7 +1,5 @@
 # A partition refused transactions after its clock was corrected
 
-**Open.** The fix below is commit d24d00a, with 5a265aa and df34dd2, and is withdrawn. Its larger messages make seed 1 of `TestAdmittedPaymentsCommitDuringSwitchesInOverload` fail. That test fails for 13 of 40 seeds without the fix and 9 with it, so its cause must be fixed first.
-
 **Found by** a reading of the simulator's faults, which capped a clock jump at a quarter of the retention.
 
 **How it showed.** A leader and a client were an hour ahead for longer than the retention. After their correction, every commit there ended as expired.
@@ -15,3 +13,5 @@
 **What remains.** Released clients are still refused. A client that is already connected learns the watermark from a refusal, so the transactions that it has begun by then end as expired. So does the first one of a client whose node has just started and has no replica of that partition.
 
 **Tests.** `TestCorrectedClockRefusesOnlyExpiredTransactions` extends the former expected failure. `TestClockSeeds` has no cap on jumps; 4 of its 15 seeds failed while only routes carried the watermark.
+
+**Withdrawn once.** Its larger messages made seed 1 of `TestAdmittedPaymentsCommitDuringSwitchesInOverload` fail. That test failed for 13 of 40 seeds without this fix, because of a bug in permits, so the fix landed again after that bug's.

@@ -40,6 +40,8 @@ type injector struct {
 	workloadHosts []*host
 	// isDiskDamaged is set from the damage of a disk until its node has caught up.
 	isDiskDamaged bool
+	// hasLongClockJumps lets a wrong clock outlast the retention.
+	hasLongClockJumps bool
 	// hasSoleVoters is set while a partition may have one voter, whose disk is the only copy.
 	hasSoleVoters bool
 	operator      operator
@@ -274,10 +276,10 @@ func (i *injector) watchDiskRepair() {
 
 func (i *injector) jumpClock(name string, offset *time.Duration) {
 	limit := drawElement(i.scheduler, 100*time.Millisecond, 10*time.Second, time.Hour, 1000*time.Hour)
-	// A leader's clock that is ahead for a whole retention expires new transaction
-	// IDs, so the product assumes that a wrong clock is corrected sooner.
-	maxDuration := i.getMachine(1).config.Settings.Retention / 4
-	jump, duration := i.drawDuration(-limit, limit), min(i.drawFaultDuration(), maxDuration)
+	jump, duration := i.drawDuration(-limit, limit), i.drawFaultDuration()
+	if !i.hasLongClockJumps {
+		duration = min(duration, i.getMachine(1).config.Settings.Retention/4)
+	}
 	i.recordFault("clock_jump", "%s by %v for %v", name, jump, duration)
 	*offset += jump
 	i.schedulePending(duration, func() { *offset -= jump })
