@@ -263,8 +263,11 @@ type Descriptor struct {
 	Incoming uint64 `protobuf:"varint,12,opt,name=incoming,proto3" json:"incoming,omitempty"`
 	// The time of the last resumption, at or above the clock of the log that it has continued, or 0.
 	ResumptionClock int64 `protobuf:"varint,70,opt,name=resumption_clock,json=resumptionClock,proto3" json:"resumption_clock,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The partitions with the same start that a resumption has replaced by this one. Diverged logs
+	// can split off two partitions with one ID, or with one start.
+	ReplacedIds   []uint64 `protobuf:"varint,71,rep,packed,name=replaced_ids,json=replacedIds,proto3" json:"replaced_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Descriptor) Reset() {
@@ -386,6 +389,13 @@ func (x *Descriptor) GetResumptionClock() int64 {
 		return x.ResumptionClock
 	}
 	return 0
+}
+
+func (x *Descriptor) GetReplacedIds() []uint64 {
+	if x != nil {
+		return x.ReplacedIds
+	}
+	return nil
 }
 
 type Route struct {
@@ -2061,10 +2071,12 @@ type ResumePartition struct {
 	// this log, in key order. They resume with this replica's rows of their ranges.
 	Children []*Descriptor `protobuf:"bytes,4,rep,name=children,proto3" json:"children,omitempty"`
 	// Must hold the RecoveryLock of this node, and of all replicas that are not lost.
-	RunId         uint64   `protobuf:"fixed64,5,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	LostNodeIds   []uint64 `protobuf:"varint,6,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RunId       uint64   `protobuf:"fixed64,5,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	LostNodeIds []uint64 `protobuf:"varint,6,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	// If not 0, partition is new, and takes over the rows of this replica, which it replaces.
+	SourcePartitionId uint64 `protobuf:"varint,70,opt,name=source_partition_id,json=sourcePartitionId,proto3" json:"source_partition_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ResumePartition) Reset() {
@@ -2137,6 +2149,13 @@ func (x *ResumePartition) GetLostNodeIds() []uint64 {
 		return x.LostNodeIds
 	}
 	return nil
+}
+
+func (x *ResumePartition) GetSourcePartitionId() uint64 {
+	if x != nil {
+		return x.SourcePartitionId
+	}
+	return 0
 }
 
 // Sets ClusterRecord.has_accepted_loss durably, unless the cluster has an identity.
@@ -2432,7 +2451,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\rcluster.proto\x12\thandoffdb\"\x8c\x03\n" +
+	"\rcluster.proto\x12\thandoffdb\"\xaf\x03\n" +
 	"\n" +
 	"Descriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -2451,7 +2470,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\vchange_term\x18\v \x01(\x04R\n" +
 	"changeTerm\x12\x1a\n" +
 	"\bincoming\x18\f \x01(\x04R\bincoming\x12)\n" +
-	"\x10resumption_clock\x18F \x01(\x03R\x0fresumptionClock\"m\n" +
+	"\x10resumption_clock\x18F \x01(\x03R\x0fresumptionClock\x12!\n" +
+	"\freplaced_ids\x18G \x03(\x04R\vreplacedIds\"m\n" +
 	"\x05Route\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12\x1b\n" +
 	"\tleader_id\x18\x02 \x01(\x04R\bleaderId\x12\x12\n" +
@@ -2607,7 +2627,7 @@ const file_cluster_proto_rawDesc = "" +
 	"isResuming\"?\n" +
 	"\fLockRecovery\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x06R\aversion\"\x81\x02\n" +
+	"\aversion\x18\x02 \x01(\x06R\aversion\"\xb1\x02\n" +
 	"\x0fResumePartition\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12*\n" +
 	"\x04last\x18\x02 \x01(\v2\x16.handoffdb.LogPositionR\x04last\x12\x1f\n" +
@@ -2615,7 +2635,8 @@ const file_cluster_proto_rawDesc = "" +
 	"lostBefore\x121\n" +
 	"\bchildren\x18\x04 \x03(\v2\x15.handoffdb.DescriptorR\bchildren\x12\x15\n" +
 	"\x06run_id\x18\x05 \x01(\x06R\x05runId\x12\"\n" +
-	"\rlost_node_ids\x18\x06 \x03(\x04R\vlostNodeIds\"\f\n" +
+	"\rlost_node_ids\x18\x06 \x03(\x04R\vlostNodeIds\x12.\n" +
+	"\x13source_partition_id\x18F \x01(\x04R\x11sourcePartitionId\"\f\n" +
 	"\n" +
 	"AcceptLoss\"*\n" +
 	"\rAbandonVoters\x12\x19\n" +

@@ -10,6 +10,14 @@ func (s *PartitionState) AddHistoryPoint(point *HistoryPoint) {
 	s.HistoryPoints = append(s.HistoryPoints[max(len(s.HistoryPoints)+1-maxHistoryPointCount, 0):], point)
 }
 
+// InheritHistory gives the first state of a split's child the last point of parent. Children of
+// diverged logs then conflict, even if they have the same ID.
+func (s *PartitionState) InheritHistory(parent *PartitionState) {
+	if history := parent.DescribeHistory(); history.PointIndex != 0 {
+		s.AddHistoryPoint(&HistoryPoint{Index: s.AppliedIndex, Term: s.AppliedTerm, Nonce: history.PointNonce})
+	}
+}
+
 // DescribeHistory returns the summary of the applied entries.
 func (s *PartitionState) DescribeHistory() *History {
 	history := &History{Generation: s.Partition.Generation, AppliedIndex: s.AppliedIndex, AppliedTerm: s.AppliedTerm}

@@ -1370,7 +1370,7 @@ type PartitionState struct {
 	LostBefore int64 `protobuf:"varint,30,opt,name=lost_before,json=lostBefore,proto3" json:"lost_before,omitempty"`
 	// Absent until a restore reaches the partition. A split copies it to the child.
 	Restore *RestoreState `protobuf:"bytes,20,opt,name=restore,proto3" json:"restore,omitempty"`
-	// The latest ones, in log order. A child of a split starts without any.
+	// The latest ones, in log order. A child of a split starts with its parent's last nonce.
 	HistoryPoints []*HistoryPoint `protobuf:"bytes,70,rep,name=history_points,json=historyPoints,proto3" json:"history_points,omitempty"`
 	// The latest start time among the commits that were copied from the parent, or 0 without any.
 	InheritedStartTime int64 `protobuf:"varint,71,opt,name=inherited_start_time,json=inheritedStartTime,proto3" json:"inherited_start_time,omitempty"`

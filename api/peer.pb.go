@@ -48,6 +48,7 @@ type PeerMessage struct {
 	//	*PeerMessage_ResumptionReply
 	//	*PeerMessage_DrainQuery
 	//	*PeerMessage_DrainReply
+	//	*PeerMessage_Divergence
 	//	*PeerMessage_Padding
 	//	*PeerMessage_RecoveryRelay
 	Body          isPeerMessage_Body `protobuf_oneof:"body"`
@@ -270,6 +271,15 @@ func (x *PeerMessage) GetDrainReply() *DrainReply {
 	return nil
 }
 
+func (x *PeerMessage) GetDivergence() *History {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_Divergence); ok {
+			return x.Divergence
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetPadding() []byte {
 	if x != nil {
 		if x, ok := x.Body.(*PeerMessage_Padding); ok {
@@ -374,6 +384,11 @@ type PeerMessage_DrainReply struct {
 	DrainReply *DrainReply `protobuf:"bytes,51,opt,name=drain_reply,json=drainReply,proto3,oneof"`
 }
 
+type PeerMessage_Divergence struct {
+	// From a diverged replica of another partition, whose state has rows of the receiver's range.
+	Divergence *History `protobuf:"bytes,90,opt,name=divergence,proto3,oneof"`
+}
+
 type PeerMessage_Padding struct {
 	// Tests whether full-size packets arrive. The receiver discards it.
 	Padding []byte `protobuf:"bytes,70,opt,name=padding,proto3,oneof"`
@@ -420,6 +435,8 @@ func (*PeerMessage_ResumptionReply) isPeerMessage_Body() {}
 func (*PeerMessage_DrainQuery) isPeerMessage_Body() {}
 
 func (*PeerMessage_DrainReply) isPeerMessage_Body() {}
+
+func (*PeerMessage_Divergence) isPeerMessage_Body() {}
 
 func (*PeerMessage_Padding) isPeerMessage_Body() {}
 
@@ -1870,7 +1887,8 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tlog.proto\"\xef\t\n" +
+	"peer.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tlog.proto\"\xa5\n" +
+	"\n" +
 	"\vPeerMessage\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12,\n" +
 	"\x04raft\x18\x02 \x01(\v2\x16.handoffdb.RaftMessageH\x00R\x04raft\x12%\n" +
@@ -1895,7 +1913,10 @@ const file_peer_proto_rawDesc = "" +
 	"\vdrain_query\x182 \x01(\v2\x15.handoffdb.DrainQueryH\x00R\n" +
 	"drainQuery\x128\n" +
 	"\vdrain_reply\x183 \x01(\v2\x15.handoffdb.DrainReplyH\x00R\n" +
-	"drainReply\x12\x1a\n" +
+	"drainReply\x124\n" +
+	"\n" +
+	"divergence\x18Z \x01(\v2\x12.handoffdb.HistoryH\x00R\n" +
+	"divergence\x12\x1a\n" +
 	"\apadding\x18F \x01(\fH\x00R\apadding\x12A\n" +
 	"\x0erecovery_relay\x18P \x01(\v2\x18.handoffdb.RecoveryRelayH\x00R\rrecoveryRelayB\x06\n" +
 	"\x04body\"\xd2\x01\n" +
@@ -2093,31 +2114,32 @@ var file_peer_proto_depIdxs = []int32{
 	15, // 15: handoffdb.PeerMessage.resumption_reply:type_name -> handoffdb.ResumptionReply
 	16, // 16: handoffdb.PeerMessage.drain_query:type_name -> handoffdb.DrainQuery
 	17, // 17: handoffdb.PeerMessage.drain_reply:type_name -> handoffdb.DrainReply
-	1,  // 18: handoffdb.PeerMessage.recovery_relay:type_name -> handoffdb.RecoveryRelay
-	22, // 19: handoffdb.RecoveryRelay.source:type_name -> handoffdb.NodeProcess
-	9,  // 20: handoffdb.RecoveryRelay.probe:type_name -> handoffdb.RecoveryProbe
-	19, // 21: handoffdb.RecoveryRelay.reply:type_name -> handoffdb.RecoveryReply
-	23, // 22: handoffdb.RaftMessage.entries:type_name -> handoffdb.LogEntry
-	24, // 23: handoffdb.RaftMessage.progress:type_name -> handoffdb.ReplicaProgress
-	18, // 24: handoffdb.RaftMessage.history:type_name -> handoffdb.History
-	3,  // 25: handoffdb.RaftMessage.liveness:type_name -> handoffdb.LivenessReport
-	25, // 26: handoffdb.Ping.disk_state:type_name -> handoffdb.DiskState
-	20, // 27: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
-	26, // 28: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
-	27, // 29: handoffdb.DirectoryUpdate.upgrade:type_name -> handoffdb.ClusterUpgrade
-	28, // 30: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
-	24, // 31: handoffdb.RecoveryProbe.expected_progress:type_name -> handoffdb.ReplicaProgress
-	18, // 32: handoffdb.RecoveryProbe.history:type_name -> handoffdb.History
-	20, // 33: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
-	29, // 34: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
-	30, // 35: handoffdb.Call.request:type_name -> handoffdb.Request
-	20, // 36: handoffdb.ResumptionQuery.partition:type_name -> handoffdb.Descriptor
-	19, // 37: handoffdb.ResumptionReply.log:type_name -> handoffdb.RecoveryReply
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	18, // 18: handoffdb.PeerMessage.divergence:type_name -> handoffdb.History
+	1,  // 19: handoffdb.PeerMessage.recovery_relay:type_name -> handoffdb.RecoveryRelay
+	22, // 20: handoffdb.RecoveryRelay.source:type_name -> handoffdb.NodeProcess
+	9,  // 21: handoffdb.RecoveryRelay.probe:type_name -> handoffdb.RecoveryProbe
+	19, // 22: handoffdb.RecoveryRelay.reply:type_name -> handoffdb.RecoveryReply
+	23, // 23: handoffdb.RaftMessage.entries:type_name -> handoffdb.LogEntry
+	24, // 24: handoffdb.RaftMessage.progress:type_name -> handoffdb.ReplicaProgress
+	18, // 25: handoffdb.RaftMessage.history:type_name -> handoffdb.History
+	3,  // 26: handoffdb.RaftMessage.liveness:type_name -> handoffdb.LivenessReport
+	25, // 27: handoffdb.Ping.disk_state:type_name -> handoffdb.DiskState
+	20, // 28: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
+	26, // 29: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
+	27, // 30: handoffdb.DirectoryUpdate.upgrade:type_name -> handoffdb.ClusterUpgrade
+	28, // 31: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
+	24, // 32: handoffdb.RecoveryProbe.expected_progress:type_name -> handoffdb.ReplicaProgress
+	18, // 33: handoffdb.RecoveryProbe.history:type_name -> handoffdb.History
+	20, // 34: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
+	29, // 35: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
+	30, // 36: handoffdb.Call.request:type_name -> handoffdb.Request
+	20, // 37: handoffdb.ResumptionQuery.partition:type_name -> handoffdb.Descriptor
+	19, // 38: handoffdb.ResumptionReply.log:type_name -> handoffdb.RecoveryReply
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2148,6 +2170,7 @@ func file_peer_proto_init() {
 		(*PeerMessage_ResumptionReply)(nil),
 		(*PeerMessage_DrainQuery)(nil),
 		(*PeerMessage_DrainReply)(nil),
+		(*PeerMessage_Divergence)(nil),
 		(*PeerMessage_Padding)(nil),
 		(*PeerMessage_RecoveryRelay)(nil),
 	}

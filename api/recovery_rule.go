@@ -1,6 +1,8 @@
 package api
 
 import (
+	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -76,6 +78,16 @@ func HasBlockedCandidate(committed *Descriptor, logs map[uint64]*RecoveryReply, 
 		}
 	}
 	return newest.GetIsVoter() && !newest.Partition.HasQuorum(func(id uint64) bool { return committed.HasReplica(id) && !slices.Contains(lostIDs, id) })
+}
+
+// Replaces reports whether a resumption has created d in place of other.
+func (d *Descriptor) Replaces(other *Descriptor) bool {
+	return slices.Contains(d.GetReplacedIds(), other.GetId()) && bytes.Equal(d.Start, other.Start)
+}
+
+// GetSourceID returns the partition ID of the replica whose rows are resumed.
+func (r *ResumePartition) GetSourceID() uint64 {
+	return cmp.Or(r.GetSourcePartitionId(), r.GetPartition().GetId())
 }
 
 // ListDescriptors returns the partition and its children.

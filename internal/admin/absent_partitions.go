@@ -13,8 +13,8 @@ import (
 
 // resolveAbsentPartitions returns once no prepared transaction awaits a partition whose
 // descriptor was lost. It does not depend on a plan, so it also completes an interrupted run.
-func (a *Admin) resolveAbsentPartitions(ctx context.Context) error {
-	var absentIDs []uint64
+// absentIDs are known to be absent, although the router may have their descriptors.
+func (a *Admin) resolveAbsentPartitions(ctx context.Context, absentIDs []uint64) error {
 	for deadline := a.platform.GetMonotonicTime() + resumeTimeout; ; {
 		var unknownIDs []uint64
 		request := &api.Request{Body: &api.Request_ResolveAbsent{ResolveAbsent: &api.ResolveAbsent{PartitionIds: absentIDs}}}

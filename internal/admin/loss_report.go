@@ -64,6 +64,9 @@ func (s *survey) listRecordHolders(partitionID uint64) []uint64 {
 // resumed log lacks. A replica that has diverged reports no clock.
 func (p *RecoveryPlan) discardsCommitsOf(partitionID, nodeID uint64) bool {
 	recovery, replica := p.findResumption(partitionID), p.survey.replicas[partitionID][nodeID]
+	if replacement := p.findReplacement(replica.GetLog().GetPartition()); replacement != nil {
+		recovery = replacement
+	}
 	if recovery == nil || !recovery.HasLoss() || recovery.source == replica {
 		return false
 	}
@@ -81,6 +84,9 @@ func (p *RecoveryPlan) newIncompleteQuery(partitionID uint64) *api.ListIncomplet
 		}
 		clock := recovery.source.GetClock()
 		query.Clocks[recovery.Partition.Id] = clock
+		for _, id := range recovery.Partition.ReplacedIds {
+			query.Clocks[id] = 0
+		}
 		// A split in a diverged log takes keys from the resumed one, which has no record of that split.
 		losesKeys := recovery.Partition.Id == partitionID && clock == 0 && !recovery.IsEmpty && !bytes.Equal(recovery.source.Log.Partition.End, recovery.Partition.End)
 		if (losesKeys || slices.Contains(recovery.ancestorIDs, partitionID)) && (query.DescendantClock == nil || clock < *query.DescendantClock) {

@@ -86,7 +86,7 @@ func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error
 	}
 	isResumed := func(partition *api.Descriptor) bool { return partition.GetResumptionCount() > 0 }
 	if plan.HasLoss() || slices.ContainsFunc(plan.survey.listPartitions(), isResumed) {
-		return a.resolveAbsentPartitions(ctx)
+		return a.resolveAbsentPartitions(ctx, plan.listReplacedIDs())
 	}
 	return nil
 }
@@ -134,6 +134,7 @@ func (p *PartitionRecovery) expiresTransactions() bool {
 func (a *Admin) resumePartition(ctx context.Context, plan *RecoveryPlan, recovery *PartitionRecovery, runID uint64) error {
 	resume := &api.ResumePartition{
 		Partition: recovery.Partition, Last: recovery.source.GetLog().GetLast(), Children: recovery.children, RunId: runID, LostNodeIds: plan.lostNodeIDs,
+		SourcePartitionId: recovery.sourcePartitionID,
 	}
 	if recovery.expiresTransactions() {
 		resume.LostBefore = a.platform.GetWallTime()

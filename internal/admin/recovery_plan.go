@@ -58,6 +58,8 @@ type PartitionRecovery struct {
 	IsEmpty bool
 
 	source *api.ReplicaStatus
+	// sourcePartitionID is set if source belongs to a partition that this one replaces.
+	sourcePartitionID uint64
 	// children were split off after the end of the source's log, and resume with it.
 	children []*api.Descriptor
 	isChild  bool
@@ -66,11 +68,16 @@ type PartitionRecovery struct {
 	ancestorIDs []uint64
 }
 
-// HasProvisionalID reports whether the partition replaces one whose descriptor is lost, and
+// HasProvisionalID reports whether the partition replaces one whose descriptor is lost or ambiguous, and
 // RecoverPartitions has not allocated its ID yet.
 func (p *PartitionRecovery) HasProvisionalID() bool { return hasProvisionalID(p.Partition) }
 
 func hasProvisionalID(partition *api.Descriptor) bool { return partition.Id > api.MetadataPartitionID }
+
+// newProvisionalID returns the ID for the next entry of Partitions.
+func (p *RecoveryPlan) newProvisionalID() uint64 {
+	return api.MetadataPartitionID + uint64(len(p.Partitions)) + 1
+}
 
 // HasLoss reports whether acknowledged commits may be lost.
 func (p *PartitionRecovery) HasLoss() bool { return len(p.LostVoters) > 0 }
@@ -99,7 +106,11 @@ func (a *Admin) buildRecoveryPlan(ctx context.Context, lostNodeIDs []uint64) (*R
 			return nil, fmt.Errorf("node %d is resuming a partition: %w", id, errUnsettled)
 		}
 	}
-	partitions := s.listPartitions()
+	conflicts, err := s.findConflictingSplits()
+	if err != nil {
+		return nil, err
+	}
+	partitions := s.listPlannedPartitions(conflicts)
 	for _, id := range lostNodeIDs {
 		hasReplica := slices.ContainsFunc(partitions, func(partition *api.Descriptor) bool { return partition.HasReplica(id) })
 		if s.nodes[id] != nil {
@@ -121,7 +132,12 @@ func (a *Admin) buildRecoveryPlan(ctx context.Context, lostNodeIDs []uint64) (*R
 			partition.RangeGeneration++
 		}
 		plannedCount := len(plan.Partitions)
-		if err := plan.addPartition(partition); err != nil {
+		if group := conflicts[string(partition.Start)]; group != nil && partition.Id != api.MetadataPartitionID {
+			err = plan.addReplacement(partition, group)
+		} else {
+			err = plan.addPartition(partition)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("partition %d: %w", partition.Id, err)
 		}
 		if len(plan.Partitions) == plannedCount && s.isUndecided(partition) {
@@ -240,7 +256,8 @@ func (p *RecoveryPlan) addUnknownChild(previous *api.Descriptor, end []byte) {
 		recovery.SourceID = previous.Voters[index]
 	}
 	child := proto.CloneOf(previous)
-	child.Id, child.Start, child.End, child.Generation = api.MetadataPartitionID+uint64(len(p.Partitions))+1, previous.End, end, 0
+	child.Id, child.Start, child.End, child.Generation = p.newProvisionalID(), previous.End, end, 0
+	child.ReplacedIds = nil
 	p.survey.addPartition(child)
 	recovery.Partition = child
 	p.selectSource(recovery)

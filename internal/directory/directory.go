@@ -103,13 +103,52 @@ func (d *Directory) findPartition(partitionID uint64) *entry {
 	return item.entry
 }
 
+// isSuccessor compares two descriptors with one ID. Their starts differ only after splits of diverged logs.
+func isSuccessor(partition, previous *api.Descriptor) bool {
+	return cmp.Or(cmp.Compare(partition.Generation, previous.Generation), bytes.Compare(partition.Start, previous.Start)) > 0
+}
+
+func (d *Directory) removePartition(removed *entry) {
+	id := removed.route.Partition.Id
+	if indexed, _ := d.byStart.Get(removed); indexed == removed {
+		d.byStart.Delete(removed)
+	}
+	d.partitions.Delete(partitionItem{id: id})
+	d.byVersion.Delete(removed)
+	delete(d.hints, id)
+	d.digest -= removed.getHash()
+}
+
+func (d *Directory) findByStart(partition *api.Descriptor) *api.Descriptor {
+	if found, _ := d.byStart.Get(&entry{route: &api.Route{Partition: partition}}); found != nil && partition.Id != api.MetadataPartitionID {
+		return found.route.Partition
+	}
+	return nil
+}
+
+// FindByStart returns the user partition with the start of partition, or nil.
+func (d *Directory) FindByStart(partition *api.Descriptor) *api.Descriptor {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.findByStart(partition)
+}
+
 // AddPartition stores a committed descriptor, and reports whether it is new.
 func (d *Directory) AddPartition(partition *api.Descriptor) (isNew bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	previous := d.findPartition(partition.Id)
-	if previous != nil && previous.route.Partition.Generation >= partition.Generation {
+	if previous != nil && !isSuccessor(partition, previous.route.Partition) || d.findByStart(partition).Replaces(partition) {
 		return false
+	}
+	if previous != nil && !bytes.Equal(previous.route.Partition.Start, partition.Start) {
+		d.removePartition(previous)
+		previous = nil
+	}
+	for _, id := range partition.ReplacedIds {
+		if replaced := d.findPartition(id); replaced != nil && partition.Replaces(replaced.route.Partition) {
+			d.removePartition(replaced)
+		}
 	}
 	if hint := d.hints[partition.Id]; hint != nil {
 		route := &api.Route{Partition: partition, Term: hint.Term}

@@ -115,8 +115,12 @@ func (t *claimTable) claimRange(partition *api.Descriptor) (isClaimed bool) {
 func (t *claimTable) storeClaim(partition *api.Descriptor) {
 	t.descriptors[partition.Id], t.claimedIDs[partition.Id] = partition, true
 	t.version++
-	if partition.Id != api.MetadataPartitionID {
-		t.byStart.ReplaceOrInsert(partition)
+	if partition.Id == api.MetadataPartitionID {
+		return
+	}
+	if previous, _ := t.byStart.ReplaceOrInsert(partition); partition.Replaces(previous) {
+		delete(t.descriptors, previous.Id)
+		delete(t.claimedIDs, previous.Id)
 	}
 }
 

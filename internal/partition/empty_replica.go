@@ -66,6 +66,7 @@ func (s *Set) isExpectedToVote(partition *api.Descriptor) bool {
 // ObserveDescriptor shows a committed descriptor to the local replica, which may
 // have been removed, have lost its leader or be missing.
 func (s *Set) ObserveDescriptor(partition *api.Descriptor) {
+	s.notifyOverlappingReplicas(partition)
 	if s.claims.hasReplica(partition.Id) || s.isExpectedToVote(partition) {
 		s.HandlePeerMessage(s.NodeID, &api.PeerMessage{PartitionId: partition.Id, Body: &api.PeerMessage_Partition{Partition: partition}})
 	}

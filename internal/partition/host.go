@@ -174,6 +174,8 @@ func (h *host) handlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
 		r.handleRecoveryProbe(fromNodeID, body.RecoveryProbe)
 	case *api.PeerMessage_RecoveryReply:
 		r.handleRecoveryReply(fromNodeID, body.RecoveryReply)
+	case *api.PeerMessage_Divergence:
+		r.checkHistory(fromNodeID, body.Divergence)
 	case *api.PeerMessage_Partition:
 		r.removeIfExcluded(body.Partition)
 		h.activateReplica(r)

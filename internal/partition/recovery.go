@@ -198,6 +198,7 @@ func (r *replica) sendRecoveryProbes() {
 	for _, id := range nodeIDs {
 		r.sendRecoveryProbe(id)
 	}
+	r.stopSplitOffPartitions()
 }
 
 // advanceRecovery ends the recovery if it can, and returns the nodes that have yet to answer.

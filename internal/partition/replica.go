@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"math"
@@ -329,13 +330,24 @@ func (r *replica) updateCounted() {
 // is kept as evidence. r may also be replaced.
 func (r *replica) removeIfExcluded(successor *api.Descriptor) {
 	h := r.host
+	// finishSnapshot checks the directory again.
+	if r.isRemoved || r.isInstalling() {
+		return
+	}
+	if successor.Id != r.id || !bytes.Equal(successor.Start, r.descriptor.Start) {
+		r.checkConflictingSplit(successor)
+		return
+	}
 	if r.checkResumption(successor); r.isRemoved || r.hasDiverged() || successor.Generation < r.descriptor.Generation || successor.HasReplica(h.set.NodeID) {
 		return
 	}
-	if r.isInstalling() {
-		return // finishSnapshot checks the directory again.
-	}
 	h.set.Directory.AddPartition(successor)
+	r.deleteReplica(successor)
+}
+
+// deleteReplica deletes the state, and leaves successor as the tombstone.
+func (r *replica) deleteReplica(successor *api.Descriptor) {
+	h := r.host
 	r.saveIntactRange(successor)
 	r.close()
 	h.store.Remove(r.state, successor)
@@ -375,6 +387,9 @@ func (r *replica) reopenReplica() *replica {
 }
 
 func (r *replica) checkDirectory() {
+	if other := r.host.set.Directory.FindByStart(r.descriptor); other != nil && other.Id != r.id {
+		r.removeIfExcluded(other)
+	}
 	if route := r.host.set.Directory.GetRoute(r.id); route != nil {
 		r.removeIfExcluded(route.Partition)
 	}

@@ -26,7 +26,7 @@ func (s *Set) HandleRecoveryRequest(request *api.Request, respond func(*api.Resp
 			respond(&api.Response{})
 		}
 	case *api.Request_ResumePartition:
-		h := s.getHost(body.ResumePartition.GetPartition().GetId())
+		h := s.getHost(body.ResumePartition.GetSourceID())
 		h.Loop.Post(func() { h.handleResumePartition(body.ResumePartition, respond) })
 	case *api.Request_AbandonVoters:
 		s.runOnHosts(func(_ int, h *host, finished func()) {
@@ -122,7 +122,7 @@ func (h *host) handleResumePartition(request *api.ResumePartition, respond func(
 
 // resumePartition calls done once the result is durable, unless it returns an error.
 func (h *host) resumePartition(request *api.ResumePartition, done func()) error {
-	r := h.replicasByID[request.Partition.Id]
+	r := h.replicasByID[request.GetSourceID()]
 	if r == nil || r.state == nil {
 		if r != nil {
 			r.cancelIncomingSnapshot()
@@ -132,15 +132,15 @@ func (h *host) resumePartition(request *api.ResumePartition, done func()) error 
 		}
 	}
 	var splits []*api.Split
+	// A lost child had at least its parent's generation, and a divergence may be that of a resumed ancestor.
+	previousCount := request.Partition.GetResumptionCount()
 	if r != nil {
 		r.close()
-		splits = r.listUnappliedSplits()
+		splits, previousCount = r.listUnappliedSplits(), max(previousCount, r.log.divergedGeneration/api.GenerationsPerResumption)
 	}
 	var partitions []*api.Descriptor
 	for _, partition := range append(h.splitDescriptor(request.Partition, splits), request.Children...) {
-		// A lost child had at least its parent's generation.
-		resumptionCount := max(partition.GetResumptionCount(), request.Partition.GetResumptionCount()) + 1
-		partitions = append(partitions, h.newResumedDescriptor(partition, resumptionCount))
+		partitions = append(partitions, h.newResumedDescriptor(partition, max(partition.GetResumptionCount(), previousCount)+1))
 	}
 	lostBefore := request.LostBefore
 	if lostBefore != 0 {
@@ -174,6 +174,7 @@ func (h *host) splitDescriptor(partition *api.Descriptor, splits []*api.Split) [
 			parent.RangeGeneration++
 			child := proto.CloneOf(parent)
 			child.Id, child.Start, parent.End = split.ChildId, split.Key, split.Key
+			child.ReplacedIds = nil
 			parts = slices.Insert(parts, 1, child)
 		}
 	}
@@ -193,6 +194,7 @@ func (h *host) newResumedDescriptor(partition *api.Descriptor, resumptionCount u
 // done once their records are too.
 func (s *Set) startResumed(partitions []*api.Descriptor, done func()) {
 	s.updateClaims(partitions...)
+	s.notifyOverlappingReplicas(partitions[0])
 	s.runOnHosts(func(_ int, h *host, finished func()) {
 		for _, partition := range partitions {
 			if s.getHost(partition.Id) == h {

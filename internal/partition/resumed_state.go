@@ -19,7 +19,7 @@ func (h *host) writeResumedState(r *replica, partitions []*api.Descriptor, lostB
 		return
 	}
 	resumption := &api.ResumePartition{
-		Partition: partitions[0], Children: partitions[1:], LostBefore: lostBefore,
+		Partition: partitions[0], Children: partitions[1:], LostBefore: lostBefore, SourcePartitionId: r.id,
 		Last: &api.LogPosition{Term: r.log.term, Index: r.log.getLastIndex()},
 	}
 	// The log may lack applied entries after a crash, so they precede the record.
@@ -52,7 +52,7 @@ func (h *host) applyResumption(resumption *api.ResumePartition, state *storage.P
 func (s *Set) completeResumptions(getLog func(partitionID uint64) *raftLog) {
 	for _, resumption := range storage.LoadPendingResumptions(s.Engine) {
 		// An earlier release ignores the record, and may have continued or removed the replica.
-		id := resumption.Partition.Id
+		id := resumption.GetSourceID()
 		if h, log := s.getHost(id), *getLog(id); slices.Contains(storage.ListPartitionIDs(s.Engine), id) {
 			state := h.store.Load(id, h.Loop.Now())
 			if log.alignWith(state.State); log.term <= resumption.Last.Term && log.getLastIndex() <= resumption.Last.Index {

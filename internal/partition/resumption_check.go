@@ -78,7 +78,7 @@ func (h *host) sendResumptionQueries(check *resumptionCheck) {
 		return
 	}
 	for _, queried := range check.pending {
-		query := &api.ResumptionQuery{Nonce: check.nonce, RunId: check.request.RunId, Partition: queried.partition, CallerPartitionId: check.request.Partition.Id}
+		query := &api.ResumptionQuery{Nonce: check.nonce, RunId: check.request.RunId, Partition: queried.partition, CallerPartitionId: check.request.GetSourceID()}
 		h.sendToPeer(queried.nodeID, env.ClassData, &api.PeerMessage{PartitionId: queried.partition.Id, Body: &api.PeerMessage_ResumptionQuery{ResumptionQuery: query}})
 	}
 	h.Loop.After(tickInterval, func() { h.sendResumptionQueries(check) })
@@ -106,13 +106,13 @@ func (h *host) handleResumptionQuery(fromNodeID uint64, query *api.ResumptionQue
 }
 
 // isSuperseded reports whether the directory has a later descriptor of partition, or
-// another partition that starts in its range.
+// another partition that starts in its range and that it does not replace.
 func (s *Set) isSuperseded(partition *api.Descriptor) bool {
 	if s.Directory.GetRoute(partition.GetId()).GetPartition().GetGeneration() > partition.GetGeneration() {
 		return true
 	}
 	startsInside := func(route *api.Route) bool {
-		return route.Partition.Id != partition.GetId() && bytes.Compare(route.Partition.Start, partition.GetStart()) >= 0
+		return route.Partition.Id != partition.GetId() && bytes.Compare(route.Partition.Start, partition.GetStart()) >= 0 && !partition.Replaces(route.Partition)
 	}
 	return partition.GetId() != api.MetadataPartitionID &&
 		slices.ContainsFunc(s.Directory.ListRoutes(partition.GetStart(), partition.GetEnd(), api.MaxRoutesPerResponse), startsInside)
@@ -174,12 +174,15 @@ func (h *host) checkPremise(request *api.ResumePartition, logs map[uint64]*api.R
 
 // checkSource refuses a request that is malformed or was planned for another state of this node.
 func (h *host) checkSource(request *api.ResumePartition) error {
-	r := h.replicasByID[request.GetPartition().GetId()]
+	r := h.replicasByID[request.GetSourceID()]
 	partition, last := request.Partition, &api.LogPosition{}
+	if request.SourcePartitionId != 0 && (r == nil || r.state == nil || !partition.Replaces(r.descriptor)) {
+		return fmt.Errorf("node %d has no rows of partition %d to replace", h.set.NodeID, request.SourcePartitionId)
+	}
 	for _, resumed := range request.ListDescriptors() {
 		known := h.set.Directory.GetRoute(resumed.GetId()).GetPartition()
 		// Generation 0 creates a partition whose descriptor was lost too.
-		if known == nil && resumed.GetId() != 0 && resumed.Generation == 0 {
+		if known == nil && resumed.GetId() != 0 && (resumed.Generation == 0 || resumed == partition && request.SourcePartitionId != 0) {
 			known = resumed
 		}
 		if known == nil || known.Generation != resumed.Generation || !slices.Equal(known.Start, resumed.Start) || !known.ContainsRange(resumed) || !resumed.ContainsKey(resumed.Start) {

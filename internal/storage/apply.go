@@ -146,9 +146,10 @@ func (p *Partition) applySplit(split *api.Split, now time.Duration) *api.Descrip
 	parent.RangeGeneration++
 	child := proto.CloneOf(parent)
 	child.Id, child.Start, parent.End = split.ChildId, split.Key, split.Key
-	p.State.Partition = parent
+	p.State.Partition, child.ReplacedIds = parent, nil
 
 	state := newState(child)
+	state.InheritHistory(p.State)
 	state.Clock, state.UndoSequence = p.State.Clock, p.State.UndoSequence
 	state.Watermark, state.PurgedBefore = p.State.Watermark, p.State.Watermark
 	state.Restore, state.LostBefore = p.State.Restore, p.State.LostBefore

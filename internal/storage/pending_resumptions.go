@@ -19,7 +19,7 @@ func makePendingResumptionKey(partitionID uint64) []byte {
 // Store.Resume deletes the record.
 func SavePendingResumption(target engine.Engine, resumption *api.ResumePartition) {
 	batch := target.NewBatch()
-	batch.Set(makePendingResumptionKey(resumption.Partition.Id), api.MustMarshal(resumption))
+	batch.Set(makePendingResumptionKey(resumption.GetSourceID()), api.MustMarshal(resumption))
 	batch.Commit()
 }
 

@@ -13,7 +13,7 @@ import (
 const entriesPerGeneration = 1 << 8
 
 // Resume replaces survivor, which may be nil, with one state for each of partitions, in
-// one batch. The first continues survivor, and the others take over rows beyond its end.
+// one batch. The first continues or replaces survivor, and the others take over rows beyond its end.
 // Each starts at a term and an index that follow from its generation, and its ResumptionClock
 // is raised to its clock.
 //
@@ -24,6 +24,11 @@ func (s *Store) Resume(survivor *Partition, partitions []*api.Descriptor, lostBe
 		survivor = s.newPartition(newState(partitions[0]), now)
 	}
 	former := survivor.State.Partition
+	isReplaced := partitions[0].Replaces(former)
+	if isReplaced {
+		emptyRange := &api.Descriptor{Start: former.Start, End: former.Start}
+		survivor.endTransactionsOutside(emptyRange)
+	}
 	if !bytes.Equal(former.End, partitions[0].End) {
 		survivor.endTransactionsOutside(partitions[0])
 		survivor.deleteRowsOutside(partitions)
@@ -34,9 +39,9 @@ func (s *Store) Resume(survivor *Partition, partitions []*api.Descriptor, lostBe
 		// A restore recognizes a loss by this change, whatever the clocks.
 		survivor.State.LostBefore = max(survivor.State.LostBefore+1, lostBefore)
 	}
-	for index, partition := range partitions {
+	for _, partition := range partitions {
 		p := survivor
-		if index > 0 {
+		if partition.Id != survivor.id {
 			p = s.newPartition(newState(partition), now)
 			p.State.Clock, p.State.UndoSequence, p.State.Restore = survivor.State.Clock, survivor.State.UndoSequence, survivor.State.Restore
 			p.State.Watermark, p.State.Pins = survivor.State.Watermark, slices.Clone(survivor.State.Pins)
@@ -51,6 +56,11 @@ func (s *Store) Resume(survivor *Partition, partitions []*api.Descriptor, lostBe
 		}
 		p.restartUndoTrim()
 		p.markModified()
+	}
+	if isReplaced {
+		s.deleteSpan(MakeRecordSpan(former.Id))
+		s.deleteSpan(makePrefixSpan(makeIDKey(prefixState, former.Id)))
+		s.set(makeIDKey(prefixTombstone, former.Id), api.MustMarshal(former))
 	}
 	s.delete(makePendingResumptionKey(survivor.id))
 	s.Flush()

@@ -1,0 +1,56 @@
+package partition
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/env"
+)
+
+// Diverged logs split independently, and a diverged metadata partition allocates an ID twice.
+// Their children then overlap the other log's partitions, or share an ID or a start with one.
+// All of them stop. The recovery narrows the ranges, and replaces those with a shared ID or start.
+
+// stopSplitOffPartitions passes a divergence on to the partitions that start in the range of the state.
+func (r *replica) stopSplitOffPartitions() {
+	if r.state == nil || r.id == api.MetadataPartitionID || !r.hasDiverged() {
+		return
+	}
+	body := &api.PeerMessage_Divergence{Divergence: r.describeHistory()}
+	for _, route := range r.host.set.Directory.ListRoutes(r.descriptor.Start, r.descriptor.End, math.MaxInt) {
+		if other := route.Partition; other.Id != r.id && r.descriptor.ContainsKey(other.Start) {
+			for _, nodeID := range other.ListReplicas() {
+				r.host.sendToPeer(nodeID, env.ClassData, &api.PeerMessage{PartitionId: other.Id, Body: body})
+			}
+		}
+	}
+}
+
+// notifyOverlappingReplicas shows partition to the local replicas that it may replace, or that have its start.
+func (s *Set) notifyOverlappingReplicas(partition *api.Descriptor) {
+	ids := slices.Clone(partition.ReplacedIds)
+	if claim := s.claims.findAncestor(partition); claim != nil && bytes.Equal(claim.Start, partition.Start) {
+		ids = append(ids, claim.Id)
+	}
+	for _, id := range ids {
+		if s.claims.hasReplica(id) {
+			s.HandlePeerMessage(s.NodeID, &api.PeerMessage{PartitionId: id, Body: &api.PeerMessage_Partition{Partition: partition}})
+		}
+	}
+}
+
+// checkConflictingSplit deletes the replica if other replaces it, and stops it if they share only an ID or a start.
+func (r *replica) checkConflictingSplit(other *api.Descriptor) {
+	switch {
+	case other.Replaces(r.descriptor):
+		r.deleteReplica(r.descriptor)
+	case r.state == nil || r.hasDiverged() || r.descriptor.Replaces(other):
+	case other.Id == r.id:
+		r.stopForDivergence(other.Generation)
+	// A resumption gives a lost child's range a new ID, and that child may return.
+	case bytes.Equal(other.Start, r.descriptor.Start) && r.descriptor.ResumptionClock <= other.ResumptionClock && other.ResumptionClock <= r.state.State.Clock:
+		r.stopForDivergence(other.Generation)
+	}
+}
