@@ -2,19 +2,24 @@ package api
 
 import "slices"
 
-// maxHistoryPointCount bounds the size of a PartitionState.
+// maxHistoryPointCount bounds PartitionState.HistoryPoints.
 const maxHistoryPointCount = 8
 
-// AddHistoryPoint appends point, and drops the oldest one beyond maxHistoryPointCount.
+// AddHistoryPoint appends point, and drops the oldest one beyond maxHistoryPointCount. A point
+// beside a learner is also kept permanently: old disks can elect a leader only while a replica is
+// not needed for their recovery, and that replica may return at any time.
 func (s *PartitionState) AddHistoryPoint(point *HistoryPoint) {
 	s.HistoryPoints = append(s.HistoryPoints[max(len(s.HistoryPoints)+1-maxHistoryPointCount, 0):], point)
+	if len(s.Partition.Learners) > 0 {
+		s.PermanentPoints = append(s.PermanentPoints, point)
+	}
 }
 
 // InheritHistory gives the first state of a split's child the last point of parent. Children of
 // diverged logs then conflict, even if they have the same ID.
 func (s *PartitionState) InheritHistory(parent *PartitionState) {
 	if history := parent.DescribeHistory(); history.PointIndex != 0 {
-		s.AddHistoryPoint(&HistoryPoint{Index: s.AppliedIndex, Term: s.AppliedTerm, Nonce: history.PointNonce})
+		s.HistoryPoints = []*HistoryPoint{{Index: s.AppliedIndex, Term: s.AppliedTerm, Nonce: history.PointNonce}}
 	}
 }
 
@@ -23,6 +28,9 @@ func (s *PartitionState) DescribeHistory() *History {
 	history := &History{Generation: s.Partition.Generation, AppliedIndex: s.AppliedIndex, AppliedTerm: s.AppliedTerm}
 	if count := len(s.HistoryPoints); count > 0 {
 		history.PointIndex, history.PointNonce = s.HistoryPoints[count-1].Index, s.HistoryPoints[count-1].Nonce
+	}
+	if count := len(s.PermanentPoints); count > 0 {
+		history.PermanentPointIndex, history.PermanentPointNonce = s.PermanentPoints[count-1].Index, s.PermanentPoints[count-1].Nonce
 	}
 	return history
 }
@@ -38,14 +46,20 @@ func (s *PartitionState) ConflictsWith(other *History) bool {
 		s.AppliedIndex >= other.AppliedIndex && (s.AppliedTerm < other.AppliedTerm || s.Partition.Generation < other.Generation) {
 		return true
 	}
-	isLastOfOther := func(point *HistoryPoint) bool {
-		return point.Index == other.PointIndex && point.Nonce == other.PointNonce
-	}
 	mayBeDropped := len(s.HistoryPoints) == maxHistoryPointCount && other.PointIndex < s.HistoryPoints[0].Index
-	if other.PointIndex != 0 && other.PointIndex <= s.AppliedIndex && !mayBeDropped && !slices.ContainsFunc(s.HistoryPoints, isLastOfOther) {
-		return true
-	}
-	return slices.ContainsFunc(s.HistoryPoints, func(point *HistoryPoint) bool {
-		return other.PointIndex < point.Index && point.Index <= other.AppliedIndex || other.AppliedIndex == point.Index-1 && other.AppliedTerm != point.Term
+	return !mayBeDropped && s.lacksPoint(s.HistoryPoints, other.PointIndex, other.PointNonce) || other.lacksAnyPoint(s.HistoryPoints, other.PointIndex) ||
+		s.lacksPoint(s.PermanentPoints, other.PermanentPointIndex, other.PermanentPointNonce) || other.lacksAnyPoint(s.PermanentPoints, other.PermanentPointIndex)
+}
+
+// lacksPoint reports whether s has applied index, which may be 0, although points has no such point.
+func (s *PartitionState) lacksPoint(points []*HistoryPoint, index, nonce uint64) bool {
+	isSame := func(point *HistoryPoint) bool { return point.Index == index && point.Nonce == nonce }
+	return index != 0 && index <= s.AppliedIndex && !slices.ContainsFunc(points, isSame)
+}
+
+// lacksAnyPoint reports whether the log of h, whose last point of that list is at lastIndex, contradicts one of points.
+func (h *History) lacksAnyPoint(points []*HistoryPoint, lastIndex uint64) bool {
+	return slices.ContainsFunc(points, func(point *HistoryPoint) bool {
+		return lastIndex < point.Index && point.Index <= h.AppliedIndex || h.AppliedIndex == point.Index-1 && h.AppliedTerm != point.Term
 	})
 }

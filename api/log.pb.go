@@ -1372,6 +1372,8 @@ type PartitionState struct {
 	Restore *RestoreState `protobuf:"bytes,20,opt,name=restore,proto3" json:"restore,omitempty"`
 	// The latest ones, in log order. A child of a split starts with its parent's last nonce.
 	HistoryPoints []*HistoryPoint `protobuf:"bytes,70,rep,name=history_points,json=historyPoints,proto3" json:"history_points,omitempty"`
+	// All that were logged while the partition had a learner, in log order.
+	PermanentPoints []*HistoryPoint `protobuf:"bytes,110,rep,name=permanent_points,json=permanentPoints,proto3" json:"permanent_points,omitempty"`
 	// The latest start time among the commits that were copied from the parent, or 0 without any.
 	InheritedStartTime int64 `protobuf:"varint,71,opt,name=inherited_start_time,json=inheritedStartTime,proto3" json:"inherited_start_time,omitempty"`
 	// The copy has all retained commits of the ancestors from this start time on. It is 1 if it
@@ -1526,6 +1528,13 @@ func (x *PartitionState) GetRestore() *RestoreState {
 func (x *PartitionState) GetHistoryPoints() []*HistoryPoint {
 	if x != nil {
 		return x.HistoryPoints
+	}
+	return nil
+}
+
+func (x *PartitionState) GetPermanentPoints() []*HistoryPoint {
+	if x != nil {
+		return x.PermanentPoints
 	}
 	return nil
 }
@@ -1971,7 +1980,7 @@ const file_log_proto_rawDesc = "" +
 	"\fremaining_ms\x18\n" +
 	" \x01(\rR\vremainingMs\"/\n" +
 	"\tPinTimers\x12\"\n" +
-	"\x04pins\x18\x01 \x03(\v2\x0e.handoffdb.PinR\x04pins\"\xad\x06\n" +
+	"\x04pins\x18\x01 \x03(\v2\x0e.handoffdb.PinR\x04pins\"\xf1\x06\n" +
 	"\x0ePartitionState\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
@@ -1992,7 +2001,8 @@ const file_log_proto_rawDesc = "" +
 	"\vlost_before\x18\x1e \x01(\x03R\n" +
 	"lostBefore\x121\n" +
 	"\arestore\x18\x14 \x01(\v2\x17.handoffdb.RestoreStateR\arestore\x12>\n" +
-	"\x0ehistory_points\x18F \x03(\v2\x17.handoffdb.HistoryPointR\rhistoryPoints\x120\n" +
+	"\x0ehistory_points\x18F \x03(\v2\x17.handoffdb.HistoryPointR\rhistoryPoints\x12B\n" +
+	"\x10permanent_points\x18n \x03(\v2\x17.handoffdb.HistoryPointR\x0fpermanentPoints\x120\n" +
 	"\x14inherited_start_time\x18G \x01(\x03R\x12inheritedStartTime\x12%\n" +
 	"\x0einherited_from\x18Z \x01(\x03R\rinheritedFrom\"N\n" +
 	"\fHistoryPoint\x12\x14\n" +
@@ -2106,14 +2116,15 @@ var file_log_proto_depIdxs = []int32{
 	10, // 30: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
 	24, // 31: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
 	16, // 32: handoffdb.PartitionState.history_points:type_name -> handoffdb.HistoryPoint
-	17, // 33: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
-	31, // 34: handoffdb.LogRecord.progress:type_name -> handoffdb.ReplicaProgress
-	18, // 35: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	16, // 33: handoffdb.PartitionState.permanent_points:type_name -> handoffdb.HistoryPoint
+	17, // 34: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
+	31, // 35: handoffdb.LogRecord.progress:type_name -> handoffdb.ReplicaProgress
+	18, // 36: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }

@@ -1805,9 +1805,12 @@ type History struct {
 	PointIndex uint64 `protobuf:"varint,4,opt,name=point_index,json=pointIndex,proto3" json:"point_index,omitempty"`
 	PointNonce uint64 `protobuf:"fixed64,5,opt,name=point_nonce,json=pointNonce,proto3" json:"point_nonce,omitempty"`
 	// The replicas hold different commits. generation is then LogRecord.diverged_generation.
-	HasDiverged   bool `protobuf:"varint,6,opt,name=has_diverged,json=hasDiverged,proto3" json:"has_diverged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasDiverged bool `protobuf:"varint,6,opt,name=has_diverged,json=hasDiverged,proto3" json:"has_diverged,omitempty"`
+	// Of the last of PartitionState.permanent_points, or 0.
+	PermanentPointIndex uint64 `protobuf:"varint,7,opt,name=permanent_point_index,json=permanentPointIndex,proto3" json:"permanent_point_index,omitempty"`
+	PermanentPointNonce uint64 `protobuf:"fixed64,8,opt,name=permanent_point_nonce,json=permanentPointNonce,proto3" json:"permanent_point_nonce,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *History) Reset() {
@@ -1880,6 +1883,20 @@ func (x *History) GetHasDiverged() bool {
 		return x.HasDiverged
 	}
 	return false
+}
+
+func (x *History) GetPermanentPointIndex() uint64 {
+	if x != nil {
+		return x.PermanentPointIndex
+	}
+	return 0
+}
+
+func (x *History) GetPermanentPointNonce() uint64 {
+	if x != nil {
+		return x.PermanentPointNonce
+	}
+	return 0
 }
 
 var File_peer_proto protoreflect.FileDescriptor
@@ -2036,7 +2053,7 @@ const file_peer_proto_rawDesc = "" +
 	"DrainReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12#\n" +
-	"\rpartition_ids\x18\x03 \x03(\x04R\fpartitionIds\"\xd6\x01\n" +
+	"\rpartition_ids\x18\x03 \x03(\x04R\fpartitionIds\"\xbe\x02\n" +
 	"\aHistory\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2047,7 +2064,9 @@ const file_peer_proto_rawDesc = "" +
 	"pointIndex\x12\x1f\n" +
 	"\vpoint_nonce\x18\x05 \x01(\x06R\n" +
 	"pointNonce\x12!\n" +
-	"\fhas_diverged\x18\x06 \x01(\bR\vhasDivergedB$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
+	"\fhas_diverged\x18\x06 \x01(\bR\vhasDiverged\x122\n" +
+	"\x15permanent_point_index\x18\a \x01(\x04R\x13permanentPointIndex\x122\n" +
+	"\x15permanent_point_nonce\x18\b \x01(\x06R\x13permanentPointNonceB$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once

@@ -1894,6 +1894,17 @@ func (m *History) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PermanentPointNonce != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PermanentPointNonce))
+		i--
+		dAtA[i] = 0x41
+	}
+	if m.PermanentPointIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PermanentPointIndex))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.HasDiverged {
 		i--
 		if m.HasDiverged {
@@ -2760,6 +2771,12 @@ func (m *History) SizeVT() (n int) {
 	}
 	if m.HasDiverged {
 		n += 2
+	}
+	if m.PermanentPointIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PermanentPointIndex))
+	}
+	if m.PermanentPointNonce != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6820,6 +6837,35 @@ func (m *History) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasDiverged = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PermanentPointIndex", wireType)
+			}
+			m.PermanentPointIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PermanentPointIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PermanentPointNonce", wireType)
+			}
+			m.PermanentPointNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PermanentPointNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10893,6 +10939,35 @@ func (m *History) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasDiverged = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PermanentPointIndex", wireType)
+			}
+			m.PermanentPointIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PermanentPointIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PermanentPointNonce", wireType)
+			}
+			m.PermanentPointNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PermanentPointNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

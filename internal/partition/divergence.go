@@ -93,6 +93,24 @@ func (r *replica) checkRaftHistory(peerID uint64, message *pb.Message, history *
 	return r.checkHistory(peerID, history)
 }
 
+// needsComparison reports whether a replica that successor excludes must first have a probe
+// answered by a member. The descriptor may be that of a diverged log, against which the state is the only evidence.
+func (r *replica) needsComparison(successor *api.Descriptor) bool {
+	return r.state != nil && successor.Generation > r.descriptor.Generation && !r.isSupersededBy(successor) && !r.hasHealthyLeader() &&
+		r.host.set.Directory.GetFormatVersion() >= historyPointFormatVersion
+}
+
+// deleteIfCompared ends the wait of needsComparison. A member with state replies only if it finds no conflict.
+func (r *replica) deleteIfCompared(peerID uint64, reply *api.RecoveryReply) {
+	newest := r.getNewestDescriptor()
+	if reply.Partition.GetGeneration() > newest.Generation {
+		return
+	}
+	if !newest.HasReplica(r.host.set.NodeID) && newest.HasReplica(peerID) && reply.Last.GetIndex() > 0 && !r.hasDiverged() {
+		r.deleteReplica(newest)
+	}
+}
+
 // stopForDivergence replaces the replica by one whose recovery is blocked. generation is that of the other log.
 func (r *replica) stopForDivergence(generation uint64) (stopped *replica) {
 	r.host.set.Logger.Error("replicas hold different commits, since voters have served from old disks; the partition stops until \"handoffdb partition recover\"",

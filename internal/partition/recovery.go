@@ -210,6 +210,10 @@ func (r *replica) advanceRecovery() (unanswered []uint64) {
 		r.recovery.lostVoters = r.recovery.newest.Voters
 		return nil
 	}
+	if !r.recovery.newest.HasReplica(r.host.set.NodeID) {
+		r.recovery.lostVoters = nil
+		return r.listQueriedNodes()
+	}
 	unanswered, r.recovery.lostVoters = r.listUnansweredVoters(), nil
 	if _, unknownAddresses := r.listWitnesses(); len(unanswered) > 0 || len(unknownAddresses) > 0 {
 		return unanswered
@@ -328,6 +332,9 @@ func (r *replica) lowerFloor(nodeID uint64, probe *api.RecoveryProbe) {
 
 func (r *replica) handleRecoveryReply(fromNodeID uint64, reply *api.RecoveryReply) {
 	if r.raft != nil || reply.Nonce != r.recovery.nonce {
+		return
+	}
+	if r.deleteIfCompared(fromNodeID, reply); r.isRemoved {
 		return
 	}
 	if previous := r.recovery.replies[fromNodeID]; previous != nil && r.recovery.lostVoters == nil &&

@@ -342,7 +342,11 @@ func (r *replica) removeIfExcluded(successor *api.Descriptor) {
 		return
 	}
 	h.set.Directory.AddPartition(successor)
-	r.deleteReplica(successor)
+	if !r.needsComparison(successor) {
+		r.deleteReplica(successor)
+	} else if r.raft != nil {
+		r.reopenReplica().startRecovery()
+	}
 }
 
 // deleteReplica deletes the state, and leaves successor as the tombstone.

@@ -12,6 +12,7 @@ node 3 and node 1. The partition served without an acknowledged commit, and repo
 
 **What remains.** While node 4, and every node that knows of the move, is down, the partition serves the old rows. Compare the history in which
 nodes 2 and 3 stop at the moment of the copy, and node 3 loses its disk. The three running nodes hold the same in both, and that one has a single lost disk.
+Node 1 has been down since before the copy, node 2 is the copy, and node 3 is empty. Node 4 joined later, so none of them even has its address.
 
 **An attempt that failed.** One version stopped in both histories: `FindLostVoters` reported a loss whenever two voters were both recovering and one
 was marked. `TestCloneSeeds` (seed 25), `TestGatewaySeeds` (31) and `TestRollbackSeeds` (13), which damage one disk at a time, then never

@@ -33,12 +33,18 @@ Probes, campaigns after a failure, and the messages of learners are 10 to 25 byt
 also lengthened the messages between voters failed the simulator's overload tests. A restart of all voters logs one more entry per partition, and takes
 a second longer beside a learner or a marked voter. A state grows by up to about 170 bytes.
 
+## Evidence that the first fix did not use
+
+| Case | Fix | Cost | Test that fails without it |
+|---|---|---|---|
+| More than eight restarts of all voters before the return | A second list keeps every point that was logged beside a learner, and a history also has the last of those | About 20 bytes of state per restart of all voters beside a learner, for good. A history is then 11 bytes longer | `TestDivergenceIsReportedAfterManyRestartsOfCopies` |
+| The copies have replaced the absent replica, which deleted itself on the gossip | An excluded replica without a leader keeps its state until a member with state has answered its probe | One round trip. The replica stays while no such member is reachable | `TestDivergenceIsReportedByReplicaThatCopiesHaveReplaced` |
+| A range that the copies had split off kept serving | See [splits of diverged logs](diverged-splits-block-recover.md) | | `TestRecoveryResolvesSplitsOfDivergedLogs` |
+
 ## What remains
 
 - Until a node with evidence returns, the copies serve. Their disks are those of two voters that restart during an outage, so no rule can tell.
 - If the third replica has applied nothing since the copies, no disk knows that a later entry committed. Its unapplied entries look like those of a deposed leader.
-- There is evidence that is not used in three cases: more than eight restarts of all voters before the return; the copies have removed the absent replica, at a higher generation
-  than its own, and gossip reaches it before it sends a probe; and a range that the copies have split off meanwhile, which keeps serving.
 
 ## Tests
 
