@@ -2075,8 +2075,11 @@ type ResumePartition struct {
 	LostNodeIds []uint64 `protobuf:"varint,6,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
 	// If not 0, partition is new, and takes over the rows of this replica, which it replaces.
 	SourcePartitionId uint64 `protobuf:"varint,70,opt,name=source_partition_id,json=sourcePartitionId,proto3" json:"source_partition_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With lost_before: exceeds the clocks of all surviving partitions, and so the timestamp of each
+	// snapshot that spans one of them. The resumed clock starts here, so no new pin can serve such a snapshot.
+	MinClock      int64 `protobuf:"varint,90,opt,name=min_clock,json=minClock,proto3" json:"min_clock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResumePartition) Reset() {
@@ -2154,6 +2157,13 @@ func (x *ResumePartition) GetLostNodeIds() []uint64 {
 func (x *ResumePartition) GetSourcePartitionId() uint64 {
 	if x != nil {
 		return x.SourcePartitionId
+	}
+	return 0
+}
+
+func (x *ResumePartition) GetMinClock() int64 {
+	if x != nil {
+		return x.MinClock
 	}
 	return 0
 }
@@ -2323,6 +2333,8 @@ type IncompleteTransactions struct {
 	PurgedBefore int64 `protobuf:"varint,3,opt,name=purged_before,json=purgedBefore,proto3" json:"purged_before,omitempty"`
 	// PartitionState.inherited_from.
 	InheritedFrom int64 `protobuf:"varint,4,opt,name=inherited_from,json=inheritedFrom,proto3" json:"inherited_from,omitempty"`
+	// PartitionState.clock.
+	Clock         int64 `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2381,6 +2393,13 @@ func (x *IncompleteTransactions) GetPurgedBefore() int64 {
 func (x *IncompleteTransactions) GetInheritedFrom() int64 {
 	if x != nil {
 		return x.InheritedFrom
+	}
+	return 0
+}
+
+func (x *IncompleteTransactions) GetClock() int64 {
+	if x != nil {
+		return x.Clock
 	}
 	return 0
 }
@@ -2627,7 +2646,7 @@ const file_cluster_proto_rawDesc = "" +
 	"isResuming\"?\n" +
 	"\fLockRecovery\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x06R\aversion\"\xb1\x02\n" +
+	"\aversion\x18\x02 \x01(\x06R\aversion\"\xce\x02\n" +
 	"\x0fResumePartition\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12*\n" +
 	"\x04last\x18\x02 \x01(\v2\x16.handoffdb.LogPositionR\x04last\x12\x1f\n" +
@@ -2636,7 +2655,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\bchildren\x18\x04 \x03(\v2\x15.handoffdb.DescriptorR\bchildren\x12\x15\n" +
 	"\x06run_id\x18\x05 \x01(\x06R\x05runId\x12\"\n" +
 	"\rlost_node_ids\x18\x06 \x03(\x04R\vlostNodeIds\x12.\n" +
-	"\x13source_partition_id\x18F \x01(\x04R\x11sourcePartitionId\"\f\n" +
+	"\x13source_partition_id\x18F \x01(\x04R\x11sourcePartitionId\x12\x1b\n" +
+	"\tmin_clock\x18Z \x01(\x03R\bminClock\"\f\n" +
 	"\n" +
 	"AcceptLoss\"*\n" +
 	"\rAbandonVoters\x12\x19\n" +
@@ -2649,12 +2669,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\vClocksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x13\n" +
-	"\x11_descendant_clock\"\xc2\x01\n" +
+	"\x11_descendant_clock\"\xd8\x01\n" +
 	"\x16IncompleteTransactions\x12D\n" +
 	"\ftransactions\x18\x01 \x03(\v2 .handoffdb.IncompleteTransactionR\ftransactions\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12#\n" +
 	"\rpurged_before\x18\x03 \x01(\x03R\fpurgedBefore\x12%\n" +
-	"\x0einherited_from\x18\x04 \x01(\x03R\rinheritedFrom\"a\n" +
+	"\x0einherited_from\x18\x04 \x01(\x03R\rinheritedFrom\x12\x14\n" +
+	"\x05clock\x18\x05 \x01(\x03R\x05clock\"a\n" +
 	"\x15IncompleteTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\"\n" +
 	"\fparticipants\x18\x02 \x03(\x04R\fparticipants\x12\x14\n" +

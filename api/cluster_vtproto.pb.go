@@ -1775,6 +1775,13 @@ func (m *ResumePartition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinClock != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinClock))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.SourcePartitionId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourcePartitionId))
 		i--
@@ -2028,6 +2035,11 @@ func (m *IncompleteTransactions) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Clock != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Clock))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.InheritedFrom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InheritedFrom))
@@ -2842,6 +2854,9 @@ func (m *ResumePartition) SizeVT() (n int) {
 	if m.SourcePartitionId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourcePartitionId))
 	}
+	if m.MinClock != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinClock))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2922,6 +2937,9 @@ func (m *IncompleteTransactions) SizeVT() (n int) {
 	}
 	if m.InheritedFrom != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InheritedFrom))
+	}
+	if m.Clock != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Clock))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7730,6 +7748,25 @@ func (m *ResumePartition) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinClock", wireType)
+			}
+			m.MinClock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinClock |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8284,6 +8321,25 @@ func (m *IncompleteTransactions) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InheritedFrom |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Clock", wireType)
+			}
+			m.Clock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Clock |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13327,6 +13383,25 @@ func (m *ResumePartition) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinClock", wireType)
+			}
+			m.MinClock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinClock |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13875,6 +13950,25 @@ func (m *IncompleteTransactions) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InheritedFrom |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Clock", wireType)
+			}
+			m.Clock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Clock |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

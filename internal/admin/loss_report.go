@@ -119,7 +119,7 @@ func (a *Admin) readIncompleteTransactions(ctx context.Context, plan *RecoveryPl
 				plan.unconfirmed = append(plan.unconfirmed, &IncompleteTransaction{api.TransactionID(record.Id), record.Participants, map[uint64]string{partitionID: record.State}})
 			}
 		}
-		plan.purgedBefore = max(plan.purgedBefore, page.GetPurgedBefore())
+		plan.purgedBefore, plan.maxClock = max(plan.purgedBefore, page.GetPurgedBefore()), max(plan.maxClock, page.GetClock())
 		plan.inheritedFrom[partitionID] = max(plan.inheritedFrom[partitionID], page.GetInheritedFrom())
 	})
 }

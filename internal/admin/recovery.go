@@ -137,7 +137,7 @@ func (a *Admin) resumePartition(ctx context.Context, plan *RecoveryPlan, recover
 		SourcePartitionId: recovery.sourcePartitionID,
 	}
 	if recovery.expiresTransactions() {
-		resume.LostBefore = a.platform.GetWallTime()
+		resume.LostBefore, resume.MinClock = a.platform.GetWallTime(), plan.maxClock+1
 	}
 	_, err := a.router.CallNode(ctx, recovery.SourceID, &api.Request{Body: &api.Request_ResumePartition{ResumePartition: resume}}, resumeTimeout)
 	return err

@@ -40,8 +40,8 @@ type RecoveryPlan struct {
 	lostNodeIDs []uint64
 	// undecidedIDs are the partitions whose voters have yet to find out whether they have lost data.
 	undecidedIDs []uint64
-	// purgedBefore is the highest of the partitions whose records were read.
-	purgedBefore int64
+	// purgedBefore and maxClock are the highest of the partitions whose records were read.
+	purgedBefore, maxClock int64
 	// inheritedFrom holds api.PartitionState.InheritedFrom by ID of those partitions, if it is known.
 	inheritedFrom map[uint64]int64
 }

@@ -146,7 +146,7 @@ func (h *host) resumePartition(request *api.ResumePartition, done func()) error 
 	if lostBefore != 0 {
 		lostBefore = max(lostBefore, h.Runtime.GetWallTime())
 	}
-	h.writeResumedState(r, partitions, lostBefore)
+	h.writeResumedState(r, partitions, lostBefore, request.MinClock)
 	h.set.Logger.Warn("partition resumed from this replica", "partition_id", request.Partition.Id, "may_have_lost_commits", lostBefore != 0)
 	h.Runtime.Go(func() {
 		h.set.Engine.Flush()

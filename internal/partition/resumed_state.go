@@ -13,13 +13,13 @@ import (
 // may never commit, and have skipped splits and membership changes.
 
 // writeResumedState replaces the state of r, which may be nil or have none, by those of partitions.
-func (h *host) writeResumedState(r *replica, partitions []*api.Descriptor, lostBefore int64) {
+func (h *host) writeResumedState(r *replica, partitions []*api.Descriptor, lostBefore, minClock int64) {
 	if r == nil || r.state == nil {
-		h.store.Resume(nil, partitions, lostBefore, h.Loop.Now())
+		h.store.Resume(nil, partitions, lostBefore, minClock, h.Loop.Now())
 		return
 	}
 	resumption := &api.ResumePartition{
-		Partition: partitions[0], Children: partitions[1:], LostBefore: lostBefore, SourcePartitionId: r.id,
+		Partition: partitions[0], Children: partitions[1:], LostBefore: lostBefore, MinClock: minClock, SourcePartitionId: r.id,
 		Last: &api.LogPosition{Term: r.log.term, Index: r.log.getLastIndex()},
 	}
 	// The log may lack applied entries after a crash, so they precede the record.
@@ -45,7 +45,7 @@ func (h *host) applyResumption(resumption *api.ResumePartition, state *storage.P
 		}
 		state.Apply(decoded, h.Loop.Now())
 	}
-	h.store.Resume(state, append([]*api.Descriptor{resumption.Partition}, resumption.Children...), resumption.LostBefore, h.Loop.Now())
+	h.store.Resume(state, append([]*api.Descriptor{resumption.Partition}, resumption.Children...), resumption.LostBefore, resumption.MinClock, h.Loop.Now())
 }
 
 // completeResumptions writes the remaining batches of the resumptions that a crash has interrupted.

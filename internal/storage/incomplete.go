@@ -25,7 +25,7 @@ type incompleteFilter struct {
 // because they involve a partition that has lost data. The first page also covers unapplied,
 // the commands at the end of the log.
 func (p *Partition) ListIncomplete(request *api.ListIncomplete, hasLoss func(partitionID uint64) bool, unapplied iter.Seq[*api.Command]) *api.IncompleteTransactions {
-	filter := incompleteFilter{p.id, request, hasLoss, &api.IncompleteTransactions{PurgedBefore: p.State.PurgedBefore, InheritedFrom: p.State.InheritedFrom}}
+	filter := incompleteFilter{p.id, request, hasLoss, &api.IncompleteTransactions{PurgedBefore: p.State.PurgedBefore, InheritedFrom: p.State.InheritedFrom, Clock: p.State.Clock}}
 	if len(request.Cursor) == 0 {
 		for prepared := range p.ListPrepared() {
 			filter.addUndecided(prepared.Record.Id, prepared.Record.Participants, api.PreparedState)

@@ -15,11 +15,11 @@ const entriesPerGeneration = 1 << 8
 // Resume replaces survivor, which may be nil, with one state for each of partitions, in
 // one batch. The first continues or replaces survivor, and the others take over rows beyond its end.
 // Each starts at a term and an index that follow from its generation, and its ResumptionClock
-// is raised to its clock.
+// is raised to its clock. Its clock is then raised to minClock.
 //
 // A lostBefore other than 0 makes the earlier transactions without a record expire, so
 // that none is reported as aborted or can commit a second time.
-func (s *Store) Resume(survivor *Partition, partitions []*api.Descriptor, lostBefore int64, now time.Duration) {
+func (s *Store) Resume(survivor *Partition, partitions []*api.Descriptor, lostBefore, minClock int64, now time.Duration) {
 	if survivor == nil {
 		survivor = s.newPartition(newState(partitions[0]), now)
 	}
@@ -39,17 +39,18 @@ func (s *Store) Resume(survivor *Partition, partitions []*api.Descriptor, lostBe
 		// A restore recognizes a loss by this change, whatever the clocks.
 		survivor.State.LostBefore = max(survivor.State.LostBefore+1, lostBefore)
 	}
+	clock := max(survivor.State.Clock, lostBefore)
 	for _, partition := range partitions {
 		p := survivor
 		if partition.Id != survivor.id {
 			p = s.newPartition(newState(partition), now)
-			p.State.Clock, p.State.UndoSequence, p.State.Restore = survivor.State.Clock, survivor.State.UndoSequence, survivor.State.Restore
+			p.State.UndoSequence, p.State.Restore = survivor.State.UndoSequence, survivor.State.Restore
 			p.State.Watermark, p.State.Pins = survivor.State.Watermark, slices.Clone(survivor.State.Pins)
 		}
 		state := p.State
 		state.Partition, state.AppliedTerm, state.AppliedIndex = partition, partition.Generation, partition.Generation*entriesPerGeneration
-		state.LostBefore, state.Watermark, state.Clock = survivor.State.LostBefore, max(state.Watermark, lostBefore), max(state.Clock, lostBefore)
-		partition.ResumptionClock = max(partition.ResumptionClock, state.Clock)
+		state.LostBefore, state.Watermark, state.Clock = survivor.State.LostBefore, max(state.Watermark, lostBefore), max(clock, minClock)
+		partition.ResumptionClock = max(partition.ResumptionClock, clock)
 		if lostBefore != 0 {
 			// An open snapshot may have included a lost commit.
 			state.Pins = nil
