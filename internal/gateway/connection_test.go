@@ -11,7 +11,7 @@ import (
 )
 
 func TestConnectionIsStalledOnlyWithoutTransferredBytes(t *testing.T) {
-	for _, name := range []string{"requests", "responses", "scans"} {
+	for _, name := range []string{"requests", "health", "reflection"} {
 		t.Run(name, func(t *testing.T) {
 			listener, err := net.Listen("tcp", "127.0.0.1:0")
 			require.NoError(t, err)
@@ -23,13 +23,10 @@ func TestConnectionIsStalledOnlyWithoutTransferredBytes(t *testing.T) {
 			accepted, err := meteredListener{limiter.WrapListener(listener), newLimits(), t.Context()}.Accept()
 			require.NoError(t, err)
 			c := accepted.(*connection)
-			full := map[string]*share{"requests": c.requests, "responses": c.responses, "scans": c.scans}[name]
+			full := map[string]*share{"requests": c.requests, "health": c.healthRequests, "reflection": c.reflectionRequests}[name]
 			full.Charge(gatewayQuotaBytes)
 			full.startCount.Add(1)
-			sender, receiver := accepted, caller
-			if full == c.requests {
-				sender, receiver = caller, accepted
-			}
+			sender, receiver := caller, accepted
 			for range 3 {
 				transferBytes(t, sender, receiver, 8<<10)
 				require.Empty(t, limiter.CloseStalled(), "connections closed during a transfer")
