@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"net"
-	"slices"
 	"sync/atomic"
 
 	"google.golang.org/grpc/peer"
@@ -15,16 +14,6 @@ import (
 // minProgressBytes is the least transfer between two stall checks that counts as progress.
 // HTTP/2's pings and window updates stay below it.
 const minProgressBytes = 4 << 10
-
-// callOverheadBytes estimates the HTTP/2 headers, trailers, pings and window updates of a call.
-const callOverheadBytes = 96
-
-// payloadBytesPerFramingByte estimates the HTTP/2 frame headers and TLS records of a large message.
-const payloadBytesPerFramingByte = 512
-
-// maxBacklogCount is the number of consecutive stall checks, each with more unrelated than
-// transferred bytes, at which a share is stalled. A burst of responses can span two.
-const maxBacklogCount = 3
 
 // meteredListener gives each connection its shares of limits.
 type meteredListener struct {
@@ -44,12 +33,11 @@ func (l meteredListener) Accept() (net.Conn, error) {
 	}
 	c.requests = newShare(l.limits.requests, &c.readBytes)
 	c.healthRequests, c.reflectionRequests = newShare(l.limits.healthRequests, &c.readBytes), newShare(l.limits.reflectionRequests, &c.readBytes)
-	c.responses, c.scans = newShare(l.limits.responses, &c.writtenBytes), newShare(l.limits.scans, &c.writtenBytes)
+	c.responses, c.scans = newResponseShare(l.limits.responses, &c.responseCount), newResponseShare(l.limits.scans, &c.responseCount)
 	c.ctx, c.cancel = context.WithCancel(l.ctx)
 	context.AfterFunc(c.ctx, func() { conn.Close() })
 	if limited, isLimited := conn.(*connlimit.Conn); isLimited {
-		shares := []*share{c.requests, c.responses, c.scans, c.healthRequests, c.reflectionRequests}
-		limited.SetStallCheck(func() bool { return slices.ContainsFunc(shares, (*share).isStalled) })
+		limited.SetStallCheck(c.isStalled)
 	}
 	return c, nil
 }
@@ -58,10 +46,13 @@ func (l meteredListener) Accept() (net.Conn, error) {
 type connection struct {
 	net.Conn
 	limits                             *limits
-	requests, responses, scans         *share
+	requests                           *share
+	responses, scans                   *responseShare
 	healthRequests, reflectionRequests *share
 	decodedRequests, partialResults    *quota.Account
-	readBytes, writtenBytes            atomic.Int64
+	readBytes                          atomic.Int64
+	// responseCount numbers the responses and pages in the order of their encoding.
+	responseCount atomic.Uint64
 	// ctx ends when the connection is closed.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -81,10 +72,8 @@ func (c *connection) Read(data []byte) (int, error) {
 	return byteCount, err
 }
 
-func (c *connection) Write(data []byte) (int, error) {
-	byteCount, err := c.Conn.Write(data)
-	c.writtenBytes.Add(int64(byteCount))
-	return byteCount, err
+func (c *connection) isStalled() bool {
+	return c.requests.isStalled() || c.responses.isStalled() || c.scans.isStalled() || c.healthRequests.isStalled() || c.reflectionRequests.isStalled()
 }
 
 func (c *connection) Close() error {
@@ -103,14 +92,11 @@ type share struct {
 	*quota.Account
 	pool                 *quota.Pool
 	startCount, endCount atomic.Uint64
-	// transferredBytes is the connection's count for the direction of the transfers.
+	// transferredBytes counts the progress of the transfers. For requests, that is all that the connection reads.
 	transferredBytes *atomic.Int64
-	// unrelatedBytes estimates the messages outside this share that were queued since the last isStalled.
-	unrelatedBytes atomic.Int64
-	// isStalled records the counts at its previous call.
+	// isBlocked records the counts at its previous call.
 	stalledStartCount, stalledEndCount uint64
 	stalledBytes                       int64
-	backlogCount                       int
 }
 
 func newShare(pool *quota.Pool, transferredBytes *atomic.Int64) *share {
@@ -124,25 +110,13 @@ func (s *share) runTransfer(transfer func() error) error {
 	return transfer()
 }
 
-// excludeMessage keeps a queued message of byteCount bytes from counting as progress of this share.
-func (s *share) excludeMessage(byteCount int) {
-	s.unrelatedBytes.Add(int64(byteCount + byteCount/payloadBytesPerFramingByte + callOverheadBytes))
+// isBlocked reports whether the transfers that were in progress at the previous call all
+// still are, and have advanced by less than minProgressBytes.
+func (s *share) isBlocked() bool {
+	endCount, transferredBytes := s.endCount.Load(), s.transferredBytes.Load()
+	isBlocked := endCount == s.stalledEndCount && s.stalledStartCount > endCount && transferredBytes-s.stalledBytes < minProgressBytes
+	s.stalledStartCount, s.stalledEndCount, s.stalledBytes = s.startCount.Load(), endCount, transferredBytes
+	return isBlocked
 }
 
-// isStalled reports whether the pool is full, and the transfers that were in progress
-// at the previous call all still are, and have advanced by less than minProgressBytes.
-// Their advance is unknown while more unrelated bytes are queued than are transferred.
-func (s *share) isStalled() bool {
-	endCount, transferredBytes := s.endCount.Load(), s.transferredBytes.Load()
-	isPending := endCount == s.stalledEndCount && s.stalledStartCount > endCount
-	intervalBytes := transferredBytes - s.stalledBytes
-	ownBytes := intervalBytes - s.unrelatedBytes.Swap(0)
-	s.stalledStartCount, s.stalledEndCount, s.stalledBytes = s.startCount.Load(), endCount, transferredBytes
-	if !isPending || ownBytes >= minProgressBytes {
-		s.backlogCount = 0
-		return false
-	}
-	s.backlogCount++
-	isBurst := intervalBytes >= minProgressBytes && ownBytes <= -minProgressBytes && s.backlogCount < maxBacklogCount
-	return !isBurst && s.pool.IsFull()
-}
+func (s *share) isStalled() bool { return s.isBlocked() && s.pool.IsFull() }

@@ -27,9 +27,7 @@ func meterResponse(ctx context.Context, request any, info *grpc.UnaryServerInfo,
 	} else if err != nil {
 		return nil, err
 	} else if byteCount = proto.Size(response.(proto.Message)); byteCount < api.LargeMessageBytes {
-		c.responses.excludeMessage(byteCount)
-		c.scans.excludeMessage(byteCount)
-		return response, nil
+		return &meteredResponse{message: response.(proto.Message), connection: c, release: func() {}}, nil
 	}
 	if isDiscarded || !c.responses.TryReserve(byteCount) {
 		if err := c.responses.Wait(ctx, byteCount); err != nil {
@@ -40,7 +38,6 @@ func meterResponse(ctx context.Context, request any, info *grpc.UnaryServerInfo,
 			return nil, err
 		}
 	}
-	c.scans.excludeMessage(byteCount)
 	c.responses.startCount.Add(1)
 	release := sync.OnceFunc(func() {
 		c.responses.endCount.Add(1)
@@ -48,22 +45,11 @@ func meterResponse(ctx context.Context, request any, info *grpc.UnaryServerInfo,
 	})
 	// gRPC does not free the buffers that are queued on a connection when it closes.
 	stop := context.AfterFunc(c.ctx, release)
-	return &meteredResponse{message: response.(proto.Message), release: func() {
+	return &meteredResponse{message: response.(proto.Message), connection: c, share: c.responses, release: func() {
 		stop()
 		release()
 	}}, nil
 }
-
-// meteredResponse is a response with a reservation. It is the mem.BufferPool of its
-// own encoding, and so learns when gRPC has transmitted that.
-type meteredResponse struct {
-	mem.NopBufferPool
-	message proto.Message
-	release func()
-	once    sync.Once
-}
-
-func (r *meteredResponse) Put(*[]byte) { r.once.Do(r.release) }
 
 // cancellationWatcher releases a response whose call had ended by the time that gRPC queued
 // it. gRPC drops such a buffer without freeing it.
@@ -72,7 +58,7 @@ type cancellationWatcher struct{}
 func (cancellationWatcher) HandleRPC(ctx context.Context, event stats.RPCStats) {
 	if queued, isQueued := event.(*stats.OutPayload); isQueued && ctx.Err() != nil {
 		if response, isMetered := queued.Payload.(*meteredResponse); isMetered {
-			response.Put(nil)
+			response.releaseOnce()
 		}
 	}
 }
@@ -95,11 +81,5 @@ func (c meteringCodec) Marshal(message any) (mem.BufferSlice, error) {
 	if !isMetered {
 		return c.CodecV2.Marshal(message)
 	}
-	// A repeated call may have a small response, and gRPC returns no small buffer to its pool.
-	data, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, 0, api.LargeMessageBytes), response.message)
-	if response.message = nil; err != nil {
-		response.release()
-		return nil, err
-	}
-	return mem.BufferSlice{mem.NewBuffer(&data, response)}, nil
+	return response.encodeSegments()
 }

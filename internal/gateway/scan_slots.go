@@ -18,7 +18,7 @@ func limitScans(service any, stream grpc.ServerStream, info *grpc.StreamServerIn
 		if info.FullMethod != gatewayapi.Gateway_Scan_FullMethodName {
 			return handler(service, stream)
 		}
-		scan := &scanStream{ServerStream: stream, scans: c.scans}
+		scan := &scanStream{ServerStream: stream, connection: c}
 		if scan.Resume(stream.Context()); !scan.isCounted {
 			return stream.Context().Err()
 		}
@@ -32,8 +32,8 @@ func limitScans(service any, stream grpc.ServerStream, info *grpc.StreamServerIn
 // while it waits for an unavailable partition, which it mostly does before it holds a page.
 type scanStream struct {
 	grpc.ServerStream
-	scans     *share
-	isCounted bool
+	connection *connection
+	isCounted  bool
 	// transmitted is closed when gRPC has freed the latest large page. It is nil before the first.
 	transmitted chan struct{}
 }
@@ -46,20 +46,22 @@ func (s *scanStream) Context() context.Context {
 func (s *scanStream) Suspend() {
 	if s.isCounted {
 		s.isCounted = false
-		s.scans.Release(1)
+		s.connection.scans.Release(1)
 	}
 }
 
 // Resume implements router.Suspender.
-func (s *scanStream) Resume(ctx context.Context) { s.isCounted = s.scans.Wait(ctx, 1) == nil }
+func (s *scanStream) Resume(ctx context.Context) {
+	s.isCounted = s.connection.scans.Wait(ctx, 1) == nil
+}
 
 func (s *scanStream) SendMsg(page any) error {
-	if message := page.(proto.Message); proto.Size(message) >= api.LargeMessageBytes {
+	response := &meteredResponse{message: page.(proto.Message), connection: s.connection, share: s.connection.scans, release: func() {}}
+	if proto.Size(response.message) >= api.LargeMessageBytes {
 		transmitted := make(chan struct{})
-		page = &meteredResponse{message: message, release: func() { close(transmitted) }}
-		s.transmitted = transmitted
+		response.release, s.transmitted = func() { close(transmitted) }, transmitted
 	}
-	return s.scans.runTransfer(func() error { return s.ServerStream.SendMsg(page) })
+	return s.connection.scans.runTransfer(func() error { return s.ServerStream.SendMsg(response) })
 }
 
 // waitForTransmission blocks while gRPC holds a large page, which SendMsg only enqueues.
@@ -67,8 +69,8 @@ func (s *scanStream) waitForTransmission() {
 	if s.transmitted == nil {
 		return
 	}
-	s.scans.startCount.Add(1)
-	defer s.scans.endCount.Add(1)
+	s.connection.scans.startCount.Add(1)
+	defer s.connection.scans.endCount.Add(1)
 	select {
 	case <-s.transmitted:
 	case <-s.ServerStream.Context().Done():
