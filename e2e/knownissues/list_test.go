@@ -13,6 +13,4 @@ var knownIssues = []knownIssue{
 	{name: "overload-leaves-outcomes-unknown", reason: `\d+ commits ended with an unknown outcome`, isIntermittent: true},
 	{name: "many-clients-collapse-goodput", reason: `BUG: the goodput is`, isIntermittent: true},
 	{name: "drains-near-capacity-exceed-commit-bound", reason: `BUG: the slowest payment took`, isIntermittent: true},
-
-	{name: "declined-payments-hide-stalled-gateway-scans", reason: `BUG: the scan of one row failed`, isIntermittent: true},
 }
