@@ -9,8 +9,8 @@ const (
 	// stale calls of one backlog. It is twice the wait that makes a call stale.
 	maxStaleInterval = time.Second
 	// maxShortBacklog is the work up to which stale calls precede fresh ones. They have waited for
-	// half a second, so in the order of arrival they still start within a second.
-	maxShortBacklog = 500 * time.Millisecond
+	// half a second, so in the order of arrival they start within the 2 s that a switch may take.
+	maxShortBacklog = time.Second
 	// minLongBacklogDuration is how long a backlog exceeds that before it is long. It lets the
 	// rate of permits recover from a pause.
 	minLongBacklogDuration = 2 * maxGrantInterval
