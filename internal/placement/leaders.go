@@ -15,6 +15,9 @@ const (
 	leaderTolerance = 0.15
 	// maxTransfersPerNode bounds the leaders that a node gives or takes in one round.
 	maxTransfersPerNode = 8
+	// maxRelieverLoad is the load, as a fraction of the mean, below which a node takes leaders
+	// from a saturated one at once. A node that has returned from a failure has none.
+	maxRelieverLoad = 0.75
 )
 
 func (p *partition) getLoad() float64 { return idleLoad + p.CommitRate }
@@ -33,13 +36,13 @@ func (p *planner) planLeaderBalance() {
 			totalLoad += part.getLoad()
 		}
 	}
-	margin := leaderTolerance * totalLoad / float64(max(len(p.eligible), 1))
+	meanLoad := totalLoad / float64(max(len(p.eligible), 1))
 	for hasProgress := true; hasProgress; {
 		hasProgress = false
 		for _, from := range slices.SortedStableFunc(slices.Values(p.eligible), func(a, b *node) int {
 			return cmp.Compare(b.weighLoad(b.leaderLoad), a.weighLoad(a.leaderLoad))
 		}) {
-			if from.transferCount < maxTransfersPerNode && p.hasCapacity(ActionTransferLeader) && p.planTransfer(from, margin) {
+			if from.transferCount < maxTransfersPerNode && p.hasCapacity(ActionTransferLeader) && p.planTransfer(from, meanLoad) {
 				hasProgress = true
 			}
 		}
@@ -51,18 +54,30 @@ func (p *partition) acceptsLeader(n *node) bool {
 	return n.isEligible() && !n.IsDegraded && !slices.ContainsFunc(n.UnreachableIDs, p.HasReplica)
 }
 
-// planTransfer adds the transfer that evens the loads most, if any exceeds margin.
-func (p *planner) planTransfer(from *node, margin float64) (isPlanned bool) {
+// canRelieve reports whether calls wait at from that to could serve. Such a transfer waits neither
+// for BalanceAfter, unless an operator has raised that, nor for the third replica, which a saturated
+// leader is slow to bring up to date.
+func (p *planner) canRelieve(from, to *node, meanLoad float64) bool {
+	return from.IsSaturated && !to.IsSaturated && to.weighLoad(to.leaderLoad) < maxRelieverLoad*meanLoad && p.BalanceAfter <= DefaultSettings().BalanceAfter
+}
+
+// planTransfer adds the transfer that evens the loads most, if any exceeds leaderTolerance.
+func (p *planner) planTransfer(from *node, meanLoad float64) (isPlanned bool) {
+	margin := leaderTolerance * meanLoad
 	var (
 		selected *partition
 		target   *node
 		maxGain  float64
 	)
 	for _, part := range from.led {
-		if part.IsPinned || !part.isSettled() {
+		if part.IsPinned || part.hasAction || part.leaving != nil {
 			continue
 		}
+		isSettled := part.isSettled()
 		for _, to := range part.replicas {
+			if !isSettled && (part.isCatchingUp(to.ID) || !p.canRelieve(from, to, meanLoad)) {
+				continue
+			}
 			surplus := from.weighLoad(from.leaderLoad-part.getLoad()/2) - to.weighLoad(to.leaderLoad+part.getLoad()/2)
 			if gain := surplus * part.getLoad(); surplus > margin && gain > maxGain && part.acceptsLeader(to) && to.transferCount < maxTransfersPerNode {
 				selected, target, maxGain = part, to, gain
@@ -72,7 +87,7 @@ func (p *planner) planTransfer(from *node, margin float64) (isPlanned bool) {
 	if selected == nil {
 		return false
 	}
-	p.addAction(Action{Kind: ActionTransferLeader, PartitionID: selected.Id, FromID: from.ID, ToID: target.ID, IsBalancing: true})
+	p.addAction(Action{Kind: ActionTransferLeader, PartitionID: selected.Id, FromID: from.ID, ToID: target.ID, IsBalancing: !p.canRelieve(from, target, meanLoad)})
 	selected.hasAction = true
 	from.leaderLoad, target.leaderLoad = from.leaderLoad-selected.getLoad(), target.leaderLoad+selected.getLoad()
 	from.transferCount++

@@ -75,6 +75,8 @@ type Node struct {
 	IsStalled, HasLastingStall bool
 	// IsDegraded excludes the node from receiving leaders, but not replicas.
 	IsDegraded bool
+	// IsSaturated is set if the node lacked free permits for much of the time since the previous observation.
+	IsSaturated bool
 	// UnreachableIDs are the peers that the node cannot reach.
 	UnreachableIDs   []uint64
 	MaxFormatVersion uint32
