@@ -32,6 +32,9 @@ const (
 	minHoldTimeout      = 100 * time.Millisecond
 	holdTimeoutPerGroup = 20 * time.Microsecond
 	maxTimeoutShift     = 4
+	// minSilenceTimeout is how long a confirmation awaits a silent group. It doubles up to
+	// maxTimeoutShift times after attempts that it ended.
+	minSilenceTimeout = time.Second
 	// firstSurveyCount is the number of requests with which a survey begins.
 	firstSurveyCount = 16
 	// maxRelayedHoldTimeout bounds the delay that a slow client can cause; see cut_relay.go.
@@ -60,6 +63,8 @@ type cutCoordinator struct {
 	// holdTimeoutCount counts the attempts that outlasted their holds, and roundTimeoutCount the
 	// consecutive rounds outside holds and surveys that timed out.
 	holdTimeoutCount, roundTimeoutCount uint32
+	// silenceTimeoutCount counts the confirmations that a silent group has ended.
+	silenceTimeoutCount uint32
 	// held lists the groups that the current attempt may hold.
 	held          []*cutTarget
 	holdStartTime time.Duration
@@ -178,7 +183,7 @@ func (k *cutCoordinator) holdGroups(groups []*cutTarget) {
 		k.newWriterSearch().fixTimestamp(groups, func(timestamp int64) {
 			k.requireRound(api.CutStep_CUT_STEP_RELEASE, timestamp, groups, func() {
 				k.held, k.roundTimeoutCount = nil, 0
-				k.confirmGroups(groups, timestamp)
+				k.confirmGroups(groups, timestamp, k.Loop.Now())
 			})
 		})
 	})
@@ -196,9 +201,12 @@ func hasRelayedTarget(targets []*cutTarget) bool {
 	return slices.ContainsFunc(targets, func(target *cutTarget) bool { return target.route.isRelayed })
 }
 
-// confirmGroups asks a silent group again, since another attempt would repeat the entries of all partitions.
-func (k *cutCoordinator) confirmGroups(groups []*cutTarget, timestamp int64) {
-	const maxSilentRoundCount = 3
+// confirmGroups asks a silent group again, since another attempt would repeat the entries of all
+// partitions. It waits at least as long as that group's confirmation had lasted since startTime.
+func (k *cutCoordinator) confirmGroups(groups []*cutTarget, timestamp int64, startTime time.Duration) {
+	isSilent := func(group *cutTarget) bool {
+		return k.Loop.Now()-group.replyTime >= max(minSilenceTimeout<<min(k.silenceTimeoutCount, maxTimeoutShift), group.replyTime-startTime)
+	}
 	for _, group := range groups {
 		group.reply = nil
 	}
@@ -210,11 +218,14 @@ func (k *cutCoordinator) confirmGroups(groups []*cutTarget, timestamp int64) {
 		switch {
 		case len(pending) == 0:
 			k.completeCut(timestamp)
-		case result == roundRefused || k.roundTimeoutCount >= maxSilentRoundCount:
+		case slices.ContainsFunc(pending, isSilent):
+			k.silenceTimeoutCount++
+			fallthrough
+		case result == roundRefused:
 			k.roundTimeoutCount = 0
 			k.retry()
 		default:
-			k.confirmGroups(pending, timestamp)
+			k.confirmGroups(pending, timestamp, startTime)
 		}
 	})
 }

@@ -124,22 +124,34 @@ func (c *cutMember) recordStep() {
 
 // DelaysSwitch reports whether a switch that began at startTime should wait for an earlier
 // cut. A new leader fails the attempt, so frequent switches would otherwise starve the snapshot.
-// A cut that is released is then logged ahead of the rest of its group.
+// It also waits for the record of a released cut, however long ago the last step was.
 func (m *Manager) DelaysSwitch(startTime time.Duration) (isDelayed bool) {
 	now := m.Loop.Now()
+	isDelayed = m.proposeReleasedCuts() && now-startTime < maxSwitchDelay
 	isAwaited := func(firstTime, lastTime time.Duration) bool {
 		return firstTime <= startTime+maxJoinDelay && now-min(lastTime, startTime) < maxSwitchDelay
 	}
 	for _, member := range m.cutMembers {
-		if hold := member.hold; hold != nil && hold.attempt.phase == attemptReleased && !hold.isProposed {
-			hold.proposeRecord()
-		}
 		isDelayed = isDelayed || member.isAwaited && isAwaited(member.firstStepTime, member.lastStepTime)
 	}
 	for _, k := range m.cutsBySnapshotID {
 		isDelayed = isDelayed || k.call != nil && isAwaited(k.call.GetArrivalTime(), k.call.GetArrivalTime())
 	}
 	return isDelayed
+}
+
+// proposeReleasedCuts logs the records of released cuts ahead of the rest of their groups, since
+// no successor of this Manager can.
+func (m *Manager) proposeReleasedCuts() (hasUnloggedRecord bool) {
+	for _, member := range m.cutMembers {
+		if hold := member.hold; hold != nil && hold.attempt.phase == attemptReleased {
+			if !hold.isProposed {
+				hold.proposeRecord()
+			}
+			hasUnloggedRecord = hasUnloggedRecord || !hold.isLogged
+		}
+	}
+	return hasUnloggedRecord
 }
 
 func (m *Manager) answerClockRead(request *api.Cut, respond func(*api.CutReply)) {

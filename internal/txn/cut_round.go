@@ -27,9 +27,10 @@ type cutTarget struct {
 	partitionIDs []uint64
 	// transactionIDs are those whose records a read of the clock asks for.
 	transactionIDs [][]byte
-	// reply is the latest, and route is how it arrived.
-	reply *api.CutReply
-	route cutRoute
+	// reply is the latest, and route and replyTime are how and when it arrived.
+	reply     *api.CutReply
+	route     cutRoute
+	replyTime time.Duration
 }
 
 // cutRoute leads through a node or through the client. The zero value tries all routes.
@@ -117,7 +118,7 @@ func (k *cutCoordinator) sendRequest(target *cutTarget, request *api.Cut, answer
 	record := func(reply *api.CutReply, route cutRoute) {
 		if reply != nil && !isAnswered {
 			route.partitionID = target.partitionID
-			isAnswered, target.reply, target.route = true, reply, route
+			isAnswered, target.reply, target.route, target.replyTime = true, reply, route, k.Loop.Now()
 			k.recordIncludedPartitions(target)
 			answered(reply)
 		}

@@ -127,6 +127,7 @@ func (m *Manager) CancelExport() *api.HandoffChunk {
 // Waiting requests are not part of the handoff. Their clients resend them, and
 // the age order of the lock queues restores their positions.
 func (m *Manager) Freeze() (chunks []*api.HandoffChunk) {
+	m.proposeReleasedCuts()
 	m.isFrozen = true
 	for {
 		chunk, isComplete := m.ExportChunk(nil)
