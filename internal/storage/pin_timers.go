@@ -25,11 +25,28 @@ func getLoggedRemainder(pin *api.SnapshotPin) time.Duration {
 	return time.Duration(cmp.Or(pin.RemainingMs, pin.Pin.TimeoutMs)) * time.Millisecond
 }
 
+// getPinTimerTime returns when the remaining time of pin is due to be logged.
+func (p *Partition) getPinTimerTime(pin *api.SnapshotPin) time.Duration {
+	timeout := time.Duration(pin.Pin.TimeoutMs) * time.Millisecond
+	return p.pinDeadlines[pin.Pin.SnapshotId] - getLoggedRemainder(pin) + min(max(timeout/pinTimerCount, minPinTimerInterval), maxPinTimerInterval)
+}
+
+// GetPinCheckTime returns when the next pin expires or, if logsTimers is set, has a due timer. It
+// is at most maxPinTimerInterval after now.
+func (p *Partition) GetPinCheckTime(now time.Duration, logsTimers bool) time.Duration {
+	checkTime := now + maxPinTimerInterval
+	for _, pin := range p.State.Pins {
+		if checkTime = min(checkTime, p.pinDeadlines[pin.Pin.SnapshotId]); logsTimers {
+			checkTime = min(checkTime, p.getPinTimerTime(pin))
+		}
+	}
+	return checkTime
+}
+
 // ListDuePinTimers returns the content of the next api.PinTimers, or nil if none is due.
 func (p *Partition) ListDuePinTimers(now time.Duration) (timers []*api.Pin) {
 	for _, pin := range p.State.Pins {
-		timeout, remainder := time.Duration(pin.Pin.TimeoutMs)*time.Millisecond, p.pinDeadlines[pin.Pin.SnapshotId]-now
-		if remainder > 0 && getLoggedRemainder(pin)-remainder >= min(max(timeout/pinTimerCount, minPinTimerInterval), maxPinTimerInterval) {
+		if remainder := p.pinDeadlines[pin.Pin.SnapshotId] - now; remainder > 0 && now >= p.getPinTimerTime(pin) {
 			timers = append(timers, &api.Pin{SnapshotId: pin.Pin.SnapshotId, TimeoutMs: api.ConvertToMilliseconds(remainder)})
 		}
 	}

@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"time"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/metrics"
 	"github.com/handoffdb/handoffdb/internal/storage"
@@ -21,6 +23,8 @@ type cleanupState struct {
 	// isPromotion is set if the latest entry is a promotion. A trim may then precede the next one.
 	isPromotion bool
 	spills      spillPacer
+	// pinCheckTime is when the timer of schedulePinCheck is due.
+	pinCheckTime time.Duration
 }
 
 func (m *Manager) startCleanup() {
@@ -49,6 +53,26 @@ func (m *Manager) startCleanup() {
 	}
 }
 
+// schedulePinCheck lets a leader with pins stay idle, since ticks of all partitions of a wide
+// snapshot would occupy their loop. The timer retains no closed Manager.
+func (m *Manager) schedulePinCheck() {
+	if len(m.partition.State.Pins) == 0 {
+		return
+	}
+	now, resources, partitionID := m.Loop.Now(), m.Resources, m.id
+	checkTime := max(m.partition.GetPinCheckTime(now, m.replica.GetFormatVersion() >= storage.PinTimersFormatVersion), now+retryInterval)
+	if m.cleanup.pinCheckTime > now && m.cleanup.pinCheckTime <= checkTime {
+		return
+	}
+	m.cleanup.pinCheckTime = checkTime
+	m.Loop.After(checkTime-now, func() {
+		if current := resources.startedManagersByID[partitionID]; current != nil && current.cleanup.pinCheckTime == checkTime {
+			current.startCleanup()
+			current.schedulePinCheck()
+		}
+	})
+}
+
 // listDuePinTimers returns nil while a renewal may be unapplied, which the timers would undo.
 func (m *Manager) listDuePinTimers() []*api.Pin {
 	if len(m.partition.State.Pins) == 0 || m.pendingPinCount > 0 || m.replica.GetFormatVersion() < storage.PinTimersFormatVersion {
@@ -66,6 +90,7 @@ func (m *Manager) planCleanup(byteCount int, plan func() *api.Command) {
 	m.cleanup.isProposing, m.cleanup.isPromotion = true, false
 	m.scheduleBulk(byteCount, func() {
 		m.propose(plan(), func(storage.Effects) {
+			m.sweepCuts()
 			if m.cleanup.isProposing = false; m.cleanup.isPromotion {
 				// At half the rate of the promotions, a backlog shrinks.
 				m.releaseSpills((m.Settings.BulkBytes + 1) / 2)

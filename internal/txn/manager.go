@@ -314,7 +314,8 @@ func (m *Manager) Tick() (isBusy bool) {
 		m.sweepReadOnlyCommits()
 	}
 	m.startCleanup()
-	return m.contexts.Len()+len(m.ended[0])+len(m.ended[1])+len(m.readOnlyCommits)+len(m.queuesByKey)+len(m.partition.State.Pins)+len(m.cutsBySnapshotID)+len(m.cutMembers) > 0
+	m.schedulePinCheck()
+	return m.contexts.Len()+len(m.ended[0])+len(m.ended[1])+len(m.readOnlyCommits)+len(m.queuesByKey)+len(m.cutsBySnapshotID) > 0
 }
 
 // GetOpenCount returns the number of transactions with a context that is not aborted.

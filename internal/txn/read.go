@@ -207,6 +207,7 @@ func (m *Manager) handlePin(call Call, pin *api.Pin) {
 	m.pendingPinCount++
 	m.propose(&api.Command{Body: &api.Command_Pin{Pin: pin}}, func(storage.Effects) {
 		m.pendingPinCount--
+		m.schedulePinCheck()
 		respond := func() { m.completePin(call) }
 		if !m.waitForWriters(call, newPinScope(call.GetRequest(), m.partition.State.Clock), respond) {
 			respond()
@@ -240,6 +241,7 @@ func (m *Manager) executeUnpin(call Call, unpin *api.Unpin, done func()) {
 	}
 	m.propose(&api.Command{Body: &api.Command_Unpin{Unpin: unpin}}, func(storage.Effects) {
 		call.Respond(&api.Response{})
+		m.sweepCuts()
 		m.startCleanup()
 		done()
 	})
