@@ -46,8 +46,12 @@ type cutCoordinator struct {
 	*Manager
 	snapshotID, cutID uint64
 	bounds            *api.RangeRead
-	// call is the latest copy of the pin. It is set exactly while attempts are made.
+	// call is the latest unanswered copy of the pin. It is set exactly while attempts are made.
 	call Call
+	// pinTime is when the latest copy arrived.
+	pinTime time.Duration
+	// silentPartitionID did not answer the latest round, or is 0.
+	silentPartitionID uint64
 	// timestamp is the cut, or 0.
 	timestamp int64
 	// expiryTime is when the snapshot's first pins time out.
@@ -233,7 +237,7 @@ func (k *cutCoordinator) confirmGroups(groups []*cutTarget, timestamp int64, sta
 // endAttempt ends the current round, and releases the holds.
 func (k *cutCoordinator) endAttempt() {
 	k.roundID++
-	k.sendStep(api.CutStep_CUT_STEP_RELEASE, 0, k.held, func(*api.CutReply) {})
+	k.sendStep(api.CutStep_CUT_STEP_RELEASE, 0, k.held, func(*cutTarget) {})
 	k.held = nil
 }
 

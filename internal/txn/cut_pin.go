@@ -43,6 +43,11 @@ func (m *Manager) completePin(call Call) {
 		m.cutsBySnapshotID[pin.SnapshotId] = k
 	}
 	previous := k.call
+	if k.pinTime = call.GetArrivalTime(); previous != nil && k.silentPartitionID != 0 {
+		// The client repeats the pin, and can name the cause. The attempts continue for the previous copy.
+		call.Respond(newOutageResponse("partition %d does not answer partition %d, which coordinates the snapshot", k.silentPartitionID, k.id))
+		return
+	}
 	switch k.call = call; {
 	case k.timestamp != 0:
 		k.reportCut()
@@ -73,7 +78,7 @@ func (k *cutCoordinator) completeCut(timestamp int64) {
 func (k *cutCoordinator) dropIfAbandoned() (isAbandoned bool) {
 	if k.partition.GetPin(k.snapshotID) == nil {
 		k.answerPin(newExpiredResponse(k.id, k.snapshotID))
-	} else if k.Loop.Now()-k.call.GetArrivalTime() >= pinCallTimeout {
+	} else if k.Loop.Now()-k.pinTime >= pinCallTimeout {
 		k.answerPin(nil)
 	}
 	return k.call == nil

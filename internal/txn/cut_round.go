@@ -64,6 +64,7 @@ func (k *cutCoordinator) requireRound(step api.CutStep, timestamp int64, targets
 func (k *cutCoordinator) runRound(step api.CutStep, timestamp int64, targets []*cutTarget, ended func(roundResult)) {
 	k.roundID++
 	roundID, pendingCount, result := k.roundID, len(targets), roundAccepted
+	isAnswered := make(map[*cutTarget]bool, len(targets))
 	timeout := (2*minHoldTimeout + time.Duration(len(targets))*roundTimePerTarget) << min(max(k.holdTimeoutCount, k.roundTimeoutCount), maxTimeoutShift)
 	k.Loop.After(min(timeout, maxRoundTimeout), func() {
 		if k.roundID != roundID {
@@ -74,25 +75,28 @@ func (k *cutCoordinator) runRound(step api.CutStep, timestamp int64, targets []*
 			k.roundTimeoutCount++
 		}
 		k.roundID++
+		k.silentPartitionID = targets[slices.IndexFunc(targets, func(target *cutTarget) bool { return !isAnswered[target] })].partitionID
 		k.relay.isNeeded = k.relay.isNeeded || targets[0].groupID == 0
 		ended(roundTimedOut)
 	})
-	k.sendStep(step, timestamp, targets, func(reply *api.CutReply) {
+	k.sendStep(step, timestamp, targets, func(target *cutTarget) {
 		if k.roundID != roundID {
 			return
 		}
+		reply := target.reply
+		isAnswered[target] = true
 		if pendingCount--; !reply.Accepted {
 			result = roundRefused
 		}
 		if pendingCount == 0 || !reply.Accepted && k.held != nil {
-			k.roundID++
+			k.roundID, k.silentPartitionID = k.roundID+1, 0
 			ended(result)
 		}
 	})
 }
 
 // sendStep stores each target's first reply, and then calls answered, in a later callback.
-func (k *cutCoordinator) sendStep(step api.CutStep, timestamp int64, targets []*cutTarget, answered func(*api.CutReply)) {
+func (k *cutCoordinator) sendStep(step api.CutStep, timestamp int64, targets []*cutTarget, answered func(*cutTarget)) {
 	attemptNumber, priority, holdTimeoutMs := k.attemptNumber, k.failureCount, api.ConvertToMilliseconds(k.getHoldTimeout())
 	k.relay.requests = nil
 	for chunk := range slices.Chunk(targets, cutSendCount) {
@@ -113,14 +117,14 @@ func (k *cutCoordinator) sendStep(step api.CutStep, timestamp int64, targets []*
 	}
 }
 
-func (k *cutCoordinator) sendRequest(target *cutTarget, request *api.Cut, answered func(*api.CutReply)) {
+func (k *cutCoordinator) sendRequest(target *cutTarget, request *api.Cut, answered func(*cutTarget)) {
 	isAnswered := false
 	record := func(reply *api.CutReply, route cutRoute) {
 		if reply != nil && !isAnswered {
 			route.partitionID = target.partitionID
 			isAnswered, target.reply, target.route, target.replyTime = true, reply, route, k.Loop.Now()
 			k.recordIncludedPartitions(target)
-			answered(reply)
+			answered(target)
 		}
 	}
 	if target.partitionID == k.id {

@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -175,12 +174,16 @@ func (m *Manager) sendProbe(partitionID uint64) {
 func (m *Manager) refuseIfBlocked(call Call, holder *context) (isRefused bool) {
 	partitionID, isBlocked := m.findUnavailableParticipant(holder)
 	if isBlocked {
-		call.Respond(&api.Response{Error: &api.Error{
-			Code: api.ErrorCode_ERROR_CODE_OVERLOADED, RetryAfterMs: uint32(outageRetryDelay.Milliseconds()), ParticipantUnavailable: true,
-			Message: fmt.Sprintf("partition %d is unavailable, so transaction %s stays prepared on partition %d", partitionID, holder.ID, m.id),
-		}})
+		call.Respond(newOutageResponse("partition %d is unavailable, so transaction %s stays prepared on partition %d", partitionID, holder.ID, m.id))
 	}
 	return isBlocked
+}
+
+// newOutageResponse makes the client repeat a request that depends on an unavailable partition.
+func newOutageResponse(format string, arguments ...any) *api.Response {
+	response := api.NewErrorResponse(api.ErrorCode_ERROR_CODE_OVERLOADED, format, arguments...)
+	response.Error.RetryAfterMs, response.Error.ParticipantUnavailable = uint32(outageRetryDelay.Milliseconds()), true
+	return response
 }
 
 // refuseIfReadBlocked is refuseIfBlocked for the waiting read of c.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -94,5 +95,16 @@ func TestRenewedSnapshotOpensIfSurveyPrecedesPinAfterOutage(t *testing.T) {
 		s.sleepFor(9 * time.Second)
 		s.network.removeFilter(pins)
 		s.requireSuccess("open a snapshot", s.waitForTask("OpenSnapshot", opening))
+	})
+}
+
+func TestBlockedSnapshotNamesSilentPartition(t *testing.T) {
+	runScript(t, newScriptConfig(), func(s *script) {
+		s.transferLeader(1, 1)
+		s.transferLeader(2, 2)
+		outage := s.dropCutsOfPartition1()
+		err := s.openAndCloseSnapshot(3 * time.Second)
+		s.require(strings.Contains(fmt.Sprint(err), "partition 1 does not answer"), "the error is %v, expected it to name partition 1", err)
+		s.network.removeFilter(outage)
 	})
 }
