@@ -18,6 +18,8 @@ const (
 	// dials by members means anything.
 	observationTime = time.Second
 	retryInterval   = 20 * time.Millisecond
+	// startTimeout is how long a founder may take to create its replicas, of which it can have tens of thousands.
+	startTimeout = 2 * time.Minute
 )
 
 // ErrInitialized reports that a founder has data.
@@ -67,6 +69,7 @@ func Initialize(ctx context.Context, options InitOptions) (*Founding, error) {
 		return nil, fmt.Errorf("the cluster is founded with %v, and the remaining founders follow once they reach node %d: %w", record.GetAffiliation(), founders[0].Id, err)
 	}
 	// A founder answers nobody between storing the record and serving.
+	options.ResponseTimeout += startTimeout
 	if err := options.sendRecord(ctx, addresses, record); err != nil {
 		return nil, fmt.Errorf("the cluster is founded with %v, but not all founders serve yet: %w", record.GetAffiliation(), err)
 	}
