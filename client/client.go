@@ -16,6 +16,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -108,7 +109,7 @@ func (c *Client) Close() error {
 	now := c.platform.GetMonotonicTime()
 	for _, pending := range []*releaser{&c.releaser, &c.unpinner} {
 		if c.router.CheckUsable(c.background) == nil {
-			pending.sendBatches(pending.takeBatches(now), now+releaseTimeout)
+			pending.sendBatches(pending.takeBatches(now, math.MaxInt64), now+releaseTimeout)
 		}
 	}
 	c.router.Close()

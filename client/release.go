@@ -22,6 +22,9 @@ const (
 	// partition. It exceeds the 60,000 transactions that a node may have open. Further
 	// aborts rely on their Finish, and on expiry.
 	maxPendingReleases = 1 << 16
+	// unpinSpacing is the time per partition by which a snapshot's repeated Unpins are delayed, and then
+	// spaced. Nodes pace the one-way copies, behind which earlier ones would time out and send probes.
+	unpinSpacing = time.Millisecond
 )
 
 // releaser follows the one-way Finish of each aborted transaction by a Release, which it
@@ -58,6 +61,8 @@ type pendingRelease struct {
 	id TransactionID
 	// snapshotID is 0 for a transaction.
 	snapshotID uint64
+	// No round before the monotonic time startTime sends it.
+	startTime time.Duration
 	// The contexts or pins have expired by the monotonic time deadline.
 	deadline   time.Duration
 	needsFence bool
@@ -106,7 +111,7 @@ func (r *releaser) runRounds() {
 	c := r.client
 	for delay := releaseInterval; c.platform.Sleep(c.background, delay) == nil; {
 		now := c.platform.GetMonotonicTime()
-		batches := r.takeBatches(now)
+		batches := r.takeBatches(now, now)
 		if r.stopIfIdle() {
 			return
 		}
@@ -125,15 +130,15 @@ func (r *releaser) stopIfIdle() (isStopped bool) {
 	return !r.isRunning
 }
 
-// takeBatches removes the batches of a round from the queue. It takes none of an
-// unavailable partition, which would delay the round.
-func (r *releaser) takeBatches(now time.Duration) (batches []*releaseBatch) {
+// takeBatches removes the batches of a round from the queue, as far as they start by maxStartTime.
+// It takes none of an unavailable partition, which would delay the round.
+func (r *releaser) takeBatches(now, maxStartTime time.Duration) (batches []*releaseBatch) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.queue = slices.DeleteFunc(r.queue, func(batch *releaseBatch) bool {
 		r.pendingCount -= batch.removeExpired(now)
 		if len(batch.releases) > 0 {
-			if len(batches) == maxReleaseCalls || r.client.router.IsUnavailable(batch.span.Id) {
+			if len(batches) == maxReleaseCalls || batch.releases[0].startTime > maxStartTime || r.client.router.IsUnavailable(batch.span.Id) {
 				return false
 			}
 			batches = append(batches, batch)

@@ -165,10 +165,12 @@ func (s *Snapshot) Close() {
 		s.stopRenewal()
 	}
 	c, unpin := s.client, newUnpinRequest(s.view.snapshotID)
-	release := pendingRelease{snapshotID: s.view.snapshotID, deadline: c.platform.GetMonotonicTime() + s.timeout}
-	for _, span := range s.spans {
+	now := c.platform.GetMonotonicTime()
+	for index, span := range s.spans {
 		c.router.SendOneWayToRange(span.Start, span.End, unpin)
-		c.unpinner.addRelease(span, release)
+		c.unpinner.addRelease(span, pendingRelease{
+			snapshotID: s.view.snapshotID, startTime: now + time.Duration(len(s.spans)+index)*unpinSpacing, deadline: now + s.timeout,
+		})
 	}
 }
 

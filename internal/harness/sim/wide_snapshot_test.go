@@ -71,3 +71,22 @@ func TestRenewalAfterSwitchNeedsNoCut(t *testing.T) {
 		s.requireSuccess("renew the snapshot", snapshot.Renew(s.control.newTimeoutContext(time.Second)))
 	})
 }
+
+func TestRepeatedUnpinsFollowOneWayCopiesOfWideSnapshot(t *testing.T) {
+	runWideScript(t, func(s *script) {
+		snapshot, err := s.store.OpenSnapshot(s.newContext(), nil, nil)
+		s.requireSuccess("open a snapshot", err)
+		repeatedCount := 0
+		s.network.addFilter(false, func(p *packet) bool {
+			if request, _ := p.message.(*api.Request); request.GetUnpin() != nil && request.Id != 0 {
+				repeatedCount++
+			}
+			return false
+		})
+		snapshot.Close()
+		s.sleepFor(400 * time.Millisecond)
+		s.require(repeatedCount == 0, "%d unpins were repeated within 1 ms per partition, expected 0", repeatedCount)
+		s.sleepFor(2 * time.Second)
+		s.require(repeatedCount == 402, "%d unpins were repeated, expected 402", repeatedCount)
+	})
+}
