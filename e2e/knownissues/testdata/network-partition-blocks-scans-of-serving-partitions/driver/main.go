@@ -68,11 +68,15 @@ func main() {
 		retryCommand("put", key, "1", "--endpoints", endpoints)
 	}
 	checkSetup(runCommand("scan", "", "", "--timeout", "10s", "--endpoints", endpoints), "scan with the current command")
+	checkSetup(exec.CommandContext(newContext(10*time.Second), binaryPath, "backup", "create", workDirectory+"/current-backup", "--endpoints", endpoints).Run(), "back up with the current command")
 	releasedPath := workDirectory + "/handoffdb-b5b7aaa"
-	scanErr := exec.Command(releasedPath, "scan", "", "", "--timeout", "10s", "--endpoints", endpoints).Run()
+	scanOutput, scanErr := exec.Command(releasedPath, "scan", "", "", "--timeout", "10s", "--endpoints", endpoints).CombinedOutput()
+	if scanErr != nil && !strings.Contains(string(scanOutput), "does not answer partition") {
+		checkSetup(scanErr, fmt.Sprintf("the released scan printed %q, expected it to name a silent partition", scanOutput))
+	}
 	_, backupErr := exec.CommandContext(newContext(10*time.Second), releasedPath, "backup", "create", workDirectory+"/backup", "--endpoints", endpoints).CombinedOutput()
 	if scanErr != nil || backupErr != nil {
-		fmt.Printf("BUG: all 16 partitions commit puts, but within 10 s: scan: %q; backup create: %q\n", fmt.Sprint(scanErr), fmt.Sprint(backupErr))
+		fmt.Printf("BUG: all 16 partitions commit puts, but within 10 s: scan: %q; backup create: %q\n", scanOutput, fmt.Sprint(backupErr))
 		os.Exit(1)
 	}
 	fmt.Println("OK: the scan and the backup succeeded")
