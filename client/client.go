@@ -16,7 +16,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -106,12 +105,9 @@ func validateTimeout(timeout time.Duration) error {
 // to 10 seconds. It first waits up to a second for the acknowledgement of recent
 // rollbacks and closed snapshots.
 func (c *Client) Close() error {
-	now := c.platform.GetMonotonicTime()
-	for _, pending := range []*releaser{&c.releaser, &c.unpinner} {
-		if c.router.CheckUsable(c.background) == nil {
-			pending.sendBatches(pending.takeBatches(now, math.MaxInt64), now+releaseTimeout)
-		}
-	}
+	deadline := c.platform.GetMonotonicTime() + releaseTimeout
+	c.releaser.flushReleases(deadline)
+	c.unpinner.flushReleases(deadline)
 	c.router.Close()
 	c.stopBackground()
 	return nil

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -16,6 +17,8 @@ const (
 	// releaseTimeout bounds a round, and so how long a partition without a leader
 	// delays the releases on others.
 	releaseTimeout = time.Second
+	// flushPollInterval spaces the checks with which Close waits for a background round.
+	flushPollInterval = 5 * time.Millisecond
 	// maxReleaseCalls bounds the requests of one round. No pause follows a full round.
 	maxReleaseCalls = 1024
 	// maxPendingReleases bounds the memory of a releaser to about 4 MB, plus 200 bytes per
@@ -120,6 +123,22 @@ func (r *releaser) runRounds() {
 			delay = 0
 		}
 	}
+}
+
+// flushReleases runs rounds without their pause, until nothing is pending or deadline has passed.
+func (r *releaser) flushReleases(deadline time.Duration) {
+	c := r.client
+	for now := c.platform.GetMonotonicTime(); now < deadline && c.router.CheckUsable(c.background) == nil; now = c.platform.GetMonotonicTime() {
+		if r.sendBatches(r.takeBatches(now, math.MaxInt64), deadline); !r.hasPending() || c.platform.Sleep(c.background, flushPollInterval) != nil {
+			return
+		}
+	}
+}
+
+func (r *releaser) hasPending() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.pendingCount > 0
 }
 
 // stopIfIdle marks the task as ended if nothing is pending.

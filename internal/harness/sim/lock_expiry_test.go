@@ -44,3 +44,17 @@ func TestOutageAfterSealDoesNotExtendTimeout(t *testing.T) {
 		s.require(duration < time.Second, "the put took %v, expected less than 1s", duration)
 	})
 }
+
+func TestCloseWaitsForReleaseOfBackgroundRound(t *testing.T) {
+	runScriptSeeds(t, newScriptConfig(), 1, func(s *script) {
+		holder := s.lockKeys(firstKey)
+		outage := s.network.addFilter(false, func(p *packet) bool { return p.from == s.control.id })
+		holder.Rollback()
+		s.sleepFor(300 * time.Millisecond)
+		s.network.removeFilter(outage)
+		s.requireSuccess("close", s.store.Close())
+		s.store = s.control.connectClient(s.getClientConfig())
+		duration := s.measureLockWait()
+		s.require(duration < time.Second, "the put took %v, expected less than 1s", duration)
+	})
+}
