@@ -26,7 +26,8 @@ func (r *replica) updateStandby(chunk *api.HandoffChunk) {
 	if chunk.TargetId != r.host.set.NodeID {
 		r.updateThirdVoterStandby(chunk.TargetId)
 	} else if r.standby != nil {
-		r.standby.ImportChunk(chunk.Contexts)
+		// Earlier chunks may have named no target, and still await their step.
+		r.standby.ImportStep(r.state.GetHandoffChunks())
 	}
 }
 

@@ -1,0 +1,47 @@
+package partition
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/engine"
+	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/eventloop"
+	"github.com/handoffdb/handoffdb/internal/storage"
+	"github.com/handoffdb/handoffdb/internal/txn"
+)
+
+type constantRandomRuntime struct{ env.Runtime }
+
+func (constantRandomRuntime) GetRandom() uint64 { return 0 }
+
+// A leader that hands off to its own next term names itself only while it has memory to spare.
+func TestStandbyImportsEachChunkOnceIfTargetAlternates(t *testing.T) {
+	const nodeID = 1
+	memory, descriptor := engine.NewMemory(), &api.Descriptor{Id: 1, Voters: []uint64{nodeID}}
+	storage.Initialize(memory, nodeID, &api.DirectoryUpdate{Partitions: []*api.Descriptor{descriptor}})
+	h := &host{set: &Set{}}
+	h.set.NodeID, h.drain.handoffsByPartitionID = nodeID, map[uint64]trackedHandoff{}
+	h.Resources = txn.Resources{
+		Settings: txn.Settings{BulkBytes: 1, BufferBytes: 1 << 20},
+		Loop:     eventloop.New(func() time.Duration { return 0 }, func() {}), Runtime: constantRandomRuntime{},
+	}
+	r := &replica{host: h, id: 1, descriptor: descriptor, state: storage.NewStore(memory, 1<<10).Load(1, 0)}
+	targetIDs := []uint64{nodeID, 0, nodeID, nodeID, 0}
+	for index, targetID := range targetIDs {
+		id := api.NewTransactionID(int64(index+1), 0, 1)
+		chunk := &api.HandoffChunk{
+			FormatVersion: storage.HandoffFormatVersion, First: index == 0, TargetId: targetID,
+			Contexts: api.MustMarshal(&api.TransactionContexts{Contexts: []*api.TransactionContext{{Header: &api.TransactionHeader{Id: id[:], Epoch: 1}}}}),
+		}
+		r.state.Apply(storage.Entry{Index: r.getAppliedIndex() + 1, Term: 1, Command: &api.Command{Body: &api.Command_Handoff{Handoff: chunk}}}, 0)
+		r.updateStandby(chunk)
+	}
+	for h.Loop.GetBacklog() > 0 {
+		h.Loop.RunTurn()
+	}
+	require.Equal(t, len(targetIDs), r.standby.GetOpenCount())
+}
