@@ -27,13 +27,15 @@ func (s *script) measureWriteRate(workerCount int, duration time.Duration) float
 }
 
 func TestSaturatedRateIsInverseToCPUCost(t *testing.T) {
-	const workerCount, slowdown, duration = 100, 15, 200 * time.Millisecond
+	const workerCount, slowdown, duration = 400, 15, 300 * time.Millisecond
 	runScript(t, newScriptConfig(), func(s *script) {
 		var rates []float64
 		for _, factor := range []int{slowdown, 2 * slowdown} {
 			for _, m := range s.machines {
 				m.cpuSlowdown = factor
 			}
+			// The window of permits first grows to the loop's rate.
+			s.measureWriteRate(workerCount, duration/2)
 			rates = append(rates, s.measureWriteRate(workerCount, duration))
 		}
 		t.Logf("commits per second: %v", rates)
