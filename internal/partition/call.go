@@ -33,6 +33,8 @@ type call struct {
 	arrivalTime time.Duration
 	// parkTime is when the call began to wait for a serving leader, or 0.
 	parkTime time.Duration
+	// isCountedAsParked is set while permitWindow.parkedCount includes the call.
+	isCountedAsParked bool
 
 	client                          env.Sender
 	callerNodeID, callerPartitionID uint64
@@ -51,6 +53,7 @@ func (c *call) Respond(response *api.Response) {
 	}
 	c.isAnswered = true
 	defer c.quota.release()
+	c.host.permits.removeParkedCall(c)
 	if c.replica != nil {
 		c.replica.calls.Remove(c)
 		c.host.AddRequestBytes(-c.byteCount)
@@ -83,6 +86,9 @@ func isCountedInWindow(class eventloop.Class) bool {
 func (h *host) dequeueCall(received *call, class eventloop.Class) {
 	if isCountedInWindow(class) {
 		h.permits.recordDequeue(received.request)
+	}
+	if received.request.HasPermit() {
+		h.permits.recordPermitUse(received)
 	}
 	if r := h.replicasByID[received.request.PartitionId]; r != nil {
 		r.handleCall(received)
@@ -181,6 +187,7 @@ func (r *replica) dispatchCall(c *call) {
 	switch {
 	case r.leader != nil && canElect && r.leader.canExecute(c.request):
 		c.parkTime = 0
+		r.host.permits.removeParkedCall(c)
 		r.leader.execute(c)
 	case !canElect || r.leader == nil && r.hasHealthyLeader():
 		r.host.redirect(c, r.getRoute())
@@ -188,6 +195,9 @@ func (r *replica) dispatchCall(c *call) {
 		r.host.redirect(c, r.getRoute())
 	case c.parkTime == 0:
 		c.parkTime = r.host.Loop.Now() + 1
+		if l := r.leader; l != nil && (l.switcher.isInPhase(phaseDraining) || l.switcher.isInPhase(phaseSealed)) {
+			r.host.permits.addParkedCall(c)
+		}
 		r.host.activateReplica(r)
 	}
 }

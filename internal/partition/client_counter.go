@@ -30,5 +30,11 @@ func (c *call) getConnection() env.Sender {
 	return c.client
 }
 
+// hasConnection covers only the current period.
+func (c *clientCounter) hasConnection(connection env.Sender) bool {
+	_, hasConnection := c.clients[connection]
+	return hasConnection
+}
+
 // getCount returns at least 1.
 func (c *clientCounter) getCount() int { return max(len(c.clients), c.previousCount, 1) }

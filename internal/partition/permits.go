@@ -58,7 +58,7 @@ type queuedAcquire struct {
 
 // permitWindow bounds the work in progress on one event loop. See journal/admission.md.
 //
-// That work is the queued requests, the unapplied proposals and the unused grants, so a slow
+// That work is the queued and parked requests, the unapplied proposals and the unused grants, so a slow
 // processor, log, follower or apply fills the window alike. Idle transactions and lock waiters
 // are none of these. By Little's law, a window of what the loop completes in targetLoopDelay
 // holds the queue delay at that target.
@@ -73,6 +73,8 @@ type permitWindow struct {
 	queuedCount atomic.Int64
 	// proposalCount is the number of proposals that are not yet applied.
 	proposalCount int
+	// parkedCount is the number of requests with a granted permit that wait for the end of a switch.
+	parkedCount int
 	// grantCount decays with the target delay, since a client need not use its grants.
 	// completedCount, of requests and proposals, decays smoothingFactor times slower.
 	grantCount, completedCount float64
@@ -97,6 +99,7 @@ type permitWindow struct {
 	// waitingCount is the number of fresh calls that requests stands for.
 	waitingCount int
 	clients      clientCounter
+	usage        grantUsage
 
 	// isSaturated is set if the last turn left no free permit. saturatedTime sums the time after such turns.
 	isSaturated   bool
@@ -114,7 +117,7 @@ func (w *permitWindow) getSize() int {
 
 // getFreeCount returns a negative number if the window is exceeded.
 func (w *permitWindow) getFreeCount() int {
-	return w.getSize() - int(w.queuedCount.Load()) - w.proposalCount - int(w.grantCount)
+	return w.getSize() - int(w.queuedCount.Load()) - w.proposalCount - w.parkedCount - int(w.grantCount)
 }
 
 // isOverloaded reports whether the loop refuses request, if that is new work. A client that cannot
@@ -135,6 +138,24 @@ func (w *permitWindow) recordDequeue(request *api.Request) {
 		if w.completedCount++; request.HasPermit() {
 			w.backlog.permitRate += 1 / (smoothingFactor * w.getTargetDelay().Seconds())
 		}
+	}
+}
+
+// addParkedCall takes a call that the pause of a switch parks. The loop is idle meanwhile, and would
+// otherwise grant a backlog for the successor. Only a granted permit counts, so that below the
+// capacity a pause does not delay the loop's other partitions.
+func (w *permitWindow) addParkedCall(c *call) {
+	if c.request.Permit == api.Permit_PERMIT_GRANTED {
+		c.isCountedAsParked = true
+		w.parkedCount++
+	}
+}
+
+// removeParkedCall takes any call that is executed or answered.
+func (w *permitWindow) removeParkedCall(c *call) {
+	if c.isCountedAsParked {
+		c.isCountedAsParked = false
+		w.parkedCount--
 	}
 }
 
@@ -171,16 +192,27 @@ func (w *permitWindow) describeWindow(response *api.Response) {
 	}
 }
 
-// handleAcquire grants nothing to a request that gets no response, or that exceeds
-// maxPendingAcquireCount.
+// handleAcquire only describes the window if the count is 0, and ignores a request that gets no response.
 func (w *permitWindow) handleAcquire(c *call) {
-	if c.request.Id == 0 || w.sources[getAcquireSource(c)].pendingCount >= maxPendingAcquireCount {
+	acquire := c.request.GetAcquirePermits()
+	if c.request.Id == 0 || acquire.GetCount() == 0 {
+		c.Respond(&api.Response{})
+		return
+	}
+	c.arrivalTime = w.loop.Now()
+	w.metrics.Add(metrics.RequestsShed, int64(acquire.GetRefusedCount()))
+	if !w.throttleAcquire(c) {
+		w.queueAcquire(c)
+	}
+}
+
+// queueAcquire grants nothing to a request that exceeds maxPendingAcquireCount.
+func (w *permitWindow) queueAcquire(c *call) {
+	if w.sources[getAcquireSource(c)].pendingCount >= maxPendingAcquireCount {
 		c.Respond(&api.Response{})
 		return
 	}
 	acquire := c.request.GetAcquirePermits()
-	c.arrivalTime = w.loop.Now()
-	w.metrics.Add(metrics.RequestsShed, int64(acquire.GetRefusedCount()))
 	if acquire.GetStale() {
 		w.insertRequest(&w.staleRequests, c)
 		return
@@ -263,19 +295,26 @@ func (w *permitWindow) grantPermits() {
 func (w *permitWindow) serveRequests(requests *[]queuedAcquire, freeCount int, timeout time.Duration) {
 	share, answeredCount := max(freeCount/max(len(*requests), 1), minGrantCount), 0
 	for _, c := range *requests {
-		acquire, count := c.request.GetAcquirePermits(), 0
-		if freeCount > 0 {
-			count = min(share, int(acquire.GetCount()))
-		} else if w.loop.Now()-c.arrivalTime < timeout {
+		if freeCount <= 0 && w.loop.Now()-c.arrivalTime < timeout {
 			break
 		}
-		if freeCount -= count; !acquire.GetStale() {
+		acquire := c.request.GetAcquirePermits()
+		if !acquire.GetStale() {
 			w.waitingCount -= int(acquire.GetCount())
 		}
-		if w.grantCount += float64(count); count > 0 && w.hasLongQueue() {
-			count = max(count, minGrantCount)
+		switch {
+		case w.throttleAcquire(c.call):
+		case freeCount <= 0:
+			c.Respond(&api.Response{})
+		default:
+			count := min(share, int(acquire.GetCount()))
+			freeCount -= count
+			if w.grantCount += float64(count); w.hasLongQueue() {
+				count = max(count, minGrantCount)
+			}
+			w.usage.recordGrant(c.getConnection(), !w.clients.hasConnection(c.getConnection()), w.loop.Now())
+			c.Respond(&api.Response{GrantedPermitCount: uint32(count)})
 		}
-		c.Respond(&api.Response{GrantedPermitCount: uint32(count)})
 		answeredCount++
 		source := getAcquireSource(c.call)
 		if state := w.sources[source]; state.pendingCount > 1 {

@@ -101,7 +101,7 @@ type permitWaiter struct {
 func newRemoteLoop(router *Router, node *remoteNode, loopCount uint32) *remoteLoop {
 	l := &remoteLoop{router: router, node: node, loopCount: loopCount}
 	l.fresh.loop, l.stale.loop = l, l
-	l.freeCount.Store(assumedPermitCount)
+	l.freeCount.Store(node.initialCount.Load())
 	return l
 }
 
@@ -111,6 +111,7 @@ func (l *remoteLoop) observeWindow(response *api.Response) {
 	if response.LoopCount == 0 {
 		freeCount = math.MaxInt64
 	} else if response.LoopCount != l.loopCount {
+		l.node.initialCount.Store(min(max(freeCount, initialPermitCount), assumedPermitCount))
 		l.node.loopCount.Store(response.LoopCount)
 	}
 	l.freeCount.Store(freeCount)

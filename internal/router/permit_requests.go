@@ -14,6 +14,10 @@ const (
 	minQueryDelay = 4 * silenceInterval
 	// leaderQueryTag marks such a query. The tag of an AcquirePermits is its count.
 	leaderQueryTag = 0
+	// windowQueryTag marks an AcquirePermits with the count 0, which a loop answers at once.
+	windowQueryTag = math.MaxUint64
+	// windowQueryDelay is the part of a silenceInterval after which that is sent.
+	windowQueryDelay = silenceInterval / 4
 )
 
 // planRequest returns the next AcquirePermits, or nil if pendingCount of them suffice. A long
@@ -50,6 +54,8 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 	mailbox := r.network.NewMailbox()
 	defer mailbox.Close()
 	var queryTime time.Duration
+	var isWindowQueried bool
+	var partitionID uint64
 	answerTime := r.platform.GetMonotonicTime()
 	for pendingCount := 0; r.platform.GetMonotonicTime()-answerTime < 2*api.MaxPermitRequestDelay; {
 		request, isRequesting := q.planRequest(pendingCount)
@@ -64,21 +70,30 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 			return false
 		case request != nil:
 			mailbox.Send(address, uint64(request.GetAcquirePermits().Count), request)
-			pendingCount++
+			pendingCount, partitionID = pendingCount+1, request.PartitionId
 			continue
 		}
-		checkInterval := silenceInterval
-		if q == &l.stale || l.hasLongQueue.Load() {
+		checkInterval, needsWindowQuery := silenceInterval, q == &l.fresh && !l.isFull.Load() && !isWindowQueried
+		switch {
+		case q == &l.stale || l.hasLongQueue.Load():
 			checkInterval = maxFreshWait
+		case needsWindowQuery:
+			checkInterval = windowQueryDelay
+		case !l.isFull.Load():
+			checkInterval -= windowQueryDelay
 		}
 		delivery, ok := mailbox.Receive(r.background, checkInterval)
 		switch response, now := delivery.Response, r.platform.GetMonotonicTime(); {
 		case ok && delivery.Tag == leaderQueryTag:
 			r.cache.observeResponse(response)
 			l.queryPacer.recordResponse(now - queryTime)
+		case ok && delivery.Tag == windowQueryTag:
+			if response.GetLoopCount() != 0 {
+				l.observeWindow(response)
+			}
 		case response.GetLoopCount() != 0:
 			pendingCount--
-			answerTime = now
+			answerTime, isWindowQueried = now, false
 			l.observeWindow(response)
 			isCompleteGrant := uint64(response.GrantedPermitCount) >= delivery.Tag && !response.HasLongPermitQueue
 			q.distributeInOrder(int64(response.GrantedPermitCount), api.Permit_PERMIT_GRANTED, isCompleteGrant)
@@ -89,7 +104,12 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 		case ok:
 			q.distributePermits(assumedPermitCount, api.Permit_PERMIT_ASSUMED)
 			return false
+		case needsWindowQuery:
+			// The silence of a full loop would otherwise pass for a failure.
+			isWindowQueried = true
+			mailbox.Send(address, windowQueryTag, &api.Request{PartitionId: partitionID, Body: &api.Request_AcquirePermits{AcquirePermits: &api.AcquirePermits{}}})
 		case q == &l.fresh && !l.isFull.Load():
+			isWindowQueried = false
 			q.distributePermits(assumedPermitCount, api.Permit_PERMIT_ASSUMED)
 		case q == &l.fresh && now-answerTime >= minQueryDelay && !l.hasLongQueue.Load() && l.queryPacer.acquire(now):
 			queryTime = now

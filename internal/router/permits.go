@@ -13,7 +13,10 @@ import (
 )
 
 const (
-	// assumedPermitCount is what a client assumes of a loop that has not answered yet.
+	// initialPermitCount is what a client assumes of a node that has not answered yet. Thousands
+	// of clients may do so at once.
+	initialPermitCount = 2
+	// assumedPermitCount is the number of calls that proceed at a time while a loop is silent or unknown.
 	assumedPermitCount = 64
 	// maxReservedTime bounds the part of a call's remaining time, otherwise half, that is kept
 	// for its execution. A commit that began later might end with an unknown outcome.
@@ -157,20 +160,25 @@ func (s *Permits) waitForPermit(ctx context.Context, loop *remoteLoop, p *partit
 		switch err := r.CheckUsable(ctx); {
 		case err != nil:
 			loop.cancelWait(w, err)
+		case now >= w.deadline:
+			loop.cancelWait(w, errLatePermit)
 		case r.loops.getLeaderLoop(p, partitionID) != loop || p.outage.isUnavailable.Load():
 			if loop.cancelWait(w, nil); !loop.isFull.Load() {
 				// The wait for a failed leader says nothing about the load of its successor.
 				s.staleTime = 0
 				s.startTime += max(now-max(w.joinTime, time.Duration(loop.answerTime.Load())), 0)
 			}
-		case now >= w.deadline:
-			loop.cancelWait(w, errLatePermit)
 		case w.isEnding.Load():
 			// This returns once the wakeup is complete.
 			loop.cancelWait(w, nil)
 		default:
 			w.mailbox.Receive(ctx, min(w.deadline-now, parkedCheckInterval))
 		}
+	}
+	if w.permit != api.Permit_PERMIT_UNSPECIFIED && now >= w.deadline {
+		// A client that is short of processor time resumes the call long after its grant.
+		loop.countRefusal()
+		return api.Permit_PERMIT_UNSPECIFIED, errLatePermit
 	}
 	return w.permit, w.err
 }
@@ -197,6 +205,8 @@ type remoteNode struct {
 	id uint64
 	// loopCount is 0 until the node has reported it.
 	loopCount atomic.Uint32
+	// initialCount is the freeCount of a new loop. It follows the report that set loopCount.
+	initialCount atomic.Int64
 	// loops is indexed by loop count and loop index, since a restart can change the former.
 	loops map[[2]uint32]*remoteLoop
 }
@@ -215,6 +225,9 @@ func (t *loopTable) getLoop(p *partition, partitionID, nodeID uint64) *remoteLoo
 	node := t.nodes[nodeID]
 	if node == nil {
 		node = &remoteNode{id: nodeID, loops: map[[2]uint32]*remoteLoop{}}
+		if node.initialCount.Store(initialPermitCount); nodeID == 0 {
+			node.initialCount.Store(assumedPermitCount)
+		}
 		t.nodes[nodeID] = node
 	}
 	loopCount := node.loopCount.Load()

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/platform"
 	"github.com/handoffdb/handoffdb/internal/platform/platformtest"
 )
 
@@ -95,5 +96,56 @@ func TestCompleteGrantServesOldestCallAfterOverload(t *testing.T) {
 		require.NoError(t, acquireAll(script.GetContext(), r.NewPermits(0), 1))
 		require.Equal(t, roundTripTime, script.GetMonotonicTime()-startTime)
 		time.Sleep(2 * roundTripTime)
+	})
+}
+
+func TestGrantAfterWaitDeadlineDoesNotAdmitCall(t *testing.T) {
+	runWithFullLoops(t, func(t *testing.T, r *Router, script *platformtest.Script) {
+		const timeout = 800 * time.Millisecond
+		script.SetFallback(func(string, *api.Request) *api.Response { return nil })
+		r.network = &lateWakeNetwork{r.network, timeout / 2}
+		time.AfterFunc(time.Millisecond, func() { getTestLoop(r, 1).fresh.distributePermits(1, api.Permit_PERMIT_GRANTED) })
+		require.ErrorIs(t, acquireAll(script.GetContext(), r.NewPermits(script.GetMonotonicTime()+timeout), 1), errLatePermit)
+	})
+}
+
+// lateWakeNetwork resumes each Receive delay late, as a client that is short of processor time does.
+type lateWakeNetwork struct {
+	platform.Network
+	delay time.Duration
+}
+
+type lateWakeMailbox struct {
+	platform.Mailbox
+	delay time.Duration
+}
+
+func (n *lateWakeNetwork) NewMailbox() platform.Mailbox {
+	return &lateWakeMailbox{n.Network.NewMailbox(), n.delay}
+}
+
+func (m *lateWakeMailbox) Receive(ctx context.Context, timeout time.Duration) (platform.Delivery, bool) {
+	defer time.Sleep(m.delay)
+	return m.Mailbox.Receive(ctx, timeout)
+}
+
+func TestNewClientAssumesFewPermitsOfFullLoop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, script := connectScript(t, newWholeRoute())
+		_, err := r.Lookup(script.GetContext(), []byte("a"), 0)
+		require.NoError(t, err)
+		script.SetFallback(func(_ string, request *api.Request) *api.Response {
+			if request.GetAcquirePermits().Count == 0 {
+				return newGrant(0)
+			}
+			return nil
+		})
+		deadline := script.GetMonotonicTime() + time.Second
+		for range initialPermitCount {
+			require.NoError(t, acquireAll(script.GetContext(), r.NewPermits(deadline), 1))
+		}
+		require.ErrorIs(t, acquireAll(script.GetContext(), r.NewPermits(deadline), 1), errLatePermit)
+		r.Close()
+		time.Sleep(time.Minute)
 	})
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/handoffdb/handoffdb/api"
 )
 
 func TestBurstSoonAfterLastingOverloadCommitsCompletely(t *testing.T) {
@@ -69,5 +71,31 @@ func TestAdmittedPaymentsCommitDuringSwitchesInOverload(t *testing.T) {
 		s.requireOnlyRefusals()
 		goodput := s.getGoodput(startTime, duration)
 		s.require(goodput >= capacity/2, "goodput is %.0f/s, expected at least half of the capacity of %.0f/s", goodput, capacity)
+	})
+}
+
+func TestPauseOfSwitchInOverloadAdmitsNoBacklog(t *testing.T) {
+	runOverloadScript(t, paymentKind{}, 1, func(s *overloadScript) {
+		// The pause lasts for 400 ms, in which 200 payments arrive for partition 1.
+		const rate, maxAdmittedCount = 1000, 80
+		isPaused, admittedCount := false, 0
+		s.network.addFilter(false, func(p *packet) bool {
+			if request, isRequest := p.message.(*api.Request); isRequest && isPaused && p.to == 1 && request.HasPermit() {
+				admittedCount++
+			}
+			message, _ := p.message.(*api.PeerMessage)
+			isPaused = isPaused || message.GetTakeOver() != nil
+			return message.GetTakeOver() != nil
+		})
+		s.schedule(300*time.Millisecond, func() {
+			s.control.startTask(func() error {
+				_, err := s.admin.TransferLeader(s.newContext(), 1, 3)
+				return err
+			})
+		})
+		s.offerLoad(rate, 700*time.Millisecond, 2*goodputLatency)
+		t.Logf("%d payments were admitted", admittedCount)
+		s.require(isPaused && admittedCount <= maxAdmittedCount, "isPaused is %t and admittedCount %d, expected true and at most %d", isPaused, admittedCount, maxAdmittedCount)
+		s.waitForPayments()
 	})
 }
