@@ -1378,7 +1378,7 @@ func (x *ExpiryBound) GetStartTime() int64 {
 // after MaxPermitRequestDelay.
 type AcquirePermits struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The number of calls that wait in the client.
+	// The number of calls that wait in the client. With 0, the loop describes its window at once.
 	Count uint32 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
 	// The number of calls that the client has refused since its last request, for the
 	// node's metrics.

@@ -17,8 +17,13 @@ turns, with one request each per round. None failed then, and the slowest took 8
 **Cost.** One map update and one sorted insertion per request, only while a window is full. A reader's refusals are missing from
 `requests_shed_total`. The reproduction had 1,523 commits, the slowest in 24 ms (one run).
 
-**Not solved.** 500 such connections per node act like 500 busy clients: 8 of 58 commits failed, on four contended CPUs.
-Demoting a connection that leaves its permits unused was not tried. A real client does so too while it waits for
-another loop, and a hostile one could spend them on trivial reads.
+**Hundreds of connections.** With 500 per node, 24 of 141 commits still failed, since the unused grants filled the window.
+A connection that uses none of three grants in a second is now throttled: its requests leave the queues, and get one permit per
+250 ms outside the window. Its next request with a permit ends that. One of 1,483 commits then failed, presumably in the first second, so a single
+grant suffices if the connection has not used the loop recently. None of 1,623 and 1,593 failed, and the slowest took 35 ms.
 
-**Tests.** `TestUnusedPermitRequestsOfOneConnectionDoNotStarveAnother` and `TestConnectionsTakeTurnsForPermits` in `internal/partition`.
+A real client can be throttled while all its calls wait for another loop, or for one round trip after it was idle. Connections that spend
+their permits on trivial reads, or that are replaced after each grant, still count as busy clients.
+
+**Tests.** `TestUnusedPermitRequestsOfOneConnectionDoNotStarveAnother`, `TestConnectionsTakeTurnsForPermits` and
+`TestHundredsOfConnectionsWithUnusedPermitsLeaveWindowFree` in `internal/partition`.
