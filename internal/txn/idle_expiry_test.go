@@ -46,3 +46,18 @@ func TestAbortedContextOfVanishedClientIsDiscarded(t *testing.T) {
 		}
 	}
 }
+
+func TestAbortedContextsOfCrashedClientsAreBounded(t *testing.T) {
+	f := newFixture(t)
+	for range maxAbandonedAbortCount {
+		crashed := f.begin()
+		crashed.header.TimeoutMs, crashed.header.ExpiresWhenIdle = api.ConvertToMilliseconds(time.Minute), true
+		crashed.readKey("b")
+	}
+	f.advanceTime(time.Second)
+	latest := f.beginIdleTransaction()
+	if f.advanceTime(2 * api.IdleTimeout); f.manager.contexts.Len() != maxAbandonedAbortCount {
+		t.Errorf("%d contexts remain, expected %d", f.manager.contexts.Len(), maxAbandonedAbortCount)
+	}
+	f.requireAbort(latest.commit(), api.AbortCause_ABORT_CAUSE_TIMEOUT)
+}

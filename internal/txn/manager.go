@@ -40,6 +40,9 @@ const (
 	minRetryDelay = 50 * time.Millisecond
 	// sweepInterval spaces the checks of all contexts' deadlines.
 	sweepInterval = 500 * time.Millisecond
+	// maxAbandonedAbortCount bounds a partition's aborted contexts of silent clients, which every
+	// handoff copies. It exceeds a partition's share of 60,000 open transactions on 50.
+	maxAbandonedAbortCount = 2048
 	// maxClockLead is how far a client's timestamp may move a partition's clock past
 	// the wall clock. It exceeds any skew, and keeps the clock from overflowing.
 	maxClockLead = 100 * 365 * 24 * time.Hour
@@ -336,18 +339,20 @@ func (m *Manager) sweepContexts() {
 	if queueDelay < now-m.endedRotationTime {
 		m.ended[0], m.ended[1], m.endedRotationTime = nil, m.ended[0], now
 	}
-	var expired, unresolved []*context
-	isMemoryShort := m.getMemoryBytes() > m.Settings.BufferBytes/2
+	var expired, abandoned, unresolved []*context
 	for _, c := range m.contexts.Members() {
 		switch c.state {
 		case stateOpen, stateAborted:
-			if m.isExpired(c) || c.state == stateAborted && isMemoryShort && m.isIdle(c) {
+			if m.isExpired(c) {
 				expired = append(expired, c)
+			} else if c.state == stateAborted && m.isIdle(c) {
+				abandoned = append(abandoned, c)
 			}
 		case statePrepared:
 			unresolved = append(unresolved, c)
 		}
 	}
+	expired = append(expired, m.selectExcessAborts(abandoned)...)
 	m.sweepPrepared(unresolved)
 	for _, c := range expired {
 		if c.state == stateAborted {
@@ -357,6 +362,19 @@ func (m *Manager) sweepContexts() {
 		}
 	}
 	m.runWoken()
+}
+
+// selectExcessAborts returns those of abandoned, the aborted contexts of silent clients, that
+// the partition has no room for. It keeps the latest.
+func (m *Manager) selectExcessAborts(abandoned []*context) []*context {
+	switch {
+	case m.getMemoryBytes() > m.Settings.BufferBytes/2:
+		return abandoned
+	case len(abandoned) <= maxAbandonedAbortCount:
+		return nil
+	}
+	slices.SortStableFunc(abandoned, func(a, b *context) int { return cmp.Compare(b.activityTime, a.activityTime) })
+	return abandoned[maxAbandonedAbortCount:]
 }
 
 func (m *Manager) handleKeepAlive(call Call, keepAlive *api.KeepAlive) {
