@@ -116,7 +116,10 @@ func (n *Node) buildStatus(replicas []*api.ReplicaStatus, hasLeadersOnly bool) *
 	}
 	if hasLeadersOnly {
 		replicas = slices.DeleteFunc(replicas, func(replica *api.ReplicaStatus) bool { return replica.Route.LeaderId != n.id })
-		status.Counters = map[string]uint64{metrics.RequestsShed.GetName(): n.metrics.Get(metrics.RequestsShed)}
+		status.Counters = map[string]uint64{
+			metrics.RequestsShed.GetName():          n.metrics.Get(metrics.RequestsShed),
+			metrics.SaturatedMicroseconds.GetName(): n.metrics.Get(metrics.SaturatedMicroseconds),
+		}
 	} else {
 		status.Counters = n.metrics.Snapshot()
 	}
