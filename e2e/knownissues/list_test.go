@@ -9,7 +9,6 @@ var knownIssues = []knownIssue{
 	{name: "restart-after-peer-death-blocks-partition", reason: `with two of three replicas running, the partition accepted no write`},
 	{name: "network-partition-blocks-scans-of-serving-partitions", reason: `all 16 partitions commit puts, but within 10 s`},
 
-	{name: "second-crash-during-catch-up-fails-payments", reason: `\d+ payments failed in attempt`, isIntermittent: true},
 	{name: "overload-leaves-outcomes-unknown", reason: `\d+ commits ended with an unknown outcome`, isIntermittent: true},
 	{name: "many-clients-collapse-goodput", reason: `BUG: the goodput is`, isIntermittent: true},
 	{name: "drains-near-capacity-exceed-commit-bound", reason: `BUG: the slowest payment took`, isIntermittent: true},
