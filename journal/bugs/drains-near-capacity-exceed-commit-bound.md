@@ -16,4 +16,4 @@ payments then take 0.6 to 0.85 s. The bounds of switches and drains include the 
 
 **Open.** At 90% of the remaining nodes' capacity, with a limit of half a second of work, the slowest payments of three runs took 1.2, 3.3 and 3.5 s,
 against 0.7 and 3.3 s before. The machine was shared, and its capacity varied by half between runs, so the load may have exceeded it. The
-trace of one run shows 10 s without a stale call, and then a pause after which the nodes' rate stayed a third lower. A quiet machine must decide.
+trace of one run shows 10 s without a stale call, and then a pause after which the nodes' rate stayed a third lower. At 75%, one run took at most 536 ms. A quiet machine must decide.

@@ -19,4 +19,4 @@ long lag now ends later, and the prepared participant also waits for its own con
 
 **Tests.** `internal/txn/input_lag_test.go` and `internal/server/input_lag_test.go`.
 
-**Result.** Of 20,000 such commits, 5,739 aborted before the fix, and 483 and 0 with the lag that ended after a second.
+**Result.** Of 20,000 such commits, 5,739 aborted before the fix, and 483 and 0 with the lag that ended after a second. With the final rule, all of 60,000 committed, in 12 s.
