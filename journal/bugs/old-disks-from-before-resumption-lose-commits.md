@@ -20,6 +20,6 @@ Stopping whenever a superseded replica has a leader was rejected by reasoning: t
 stops the partition if its clock was ahead by more than the outage lasted, and it has commits that the resumed log lacks.
 
 **What remains.** Copies that are no voters of the resumed partition, and whose clocks are behind the time of the resumption, lose their own commits without a report.
-They hold what nodes that were declared lost may hold.
+They hold what nodes that were declared lost may hold (`TestKnownIssueOldDisksWithSlowClocksLoseCommitAfterResumption`).
 
 **Test.** `TestOldDisksFromBeforeResumptionAreReported` fails without the fix, in both cases.

@@ -10,6 +10,6 @@ The child of a split did not inherit the loss, and now does.
 
 The renewal of a client of format version 1 or 2 equals its first pin. The recovery therefore starts the resumed clock above those of all surviving replicas, so a recreated pin is too late for every snapshot that one of them has reached.
 
-**What remains.** Such a client's snapshot is still served if its timestamp was ahead by more than the outage lasted, and only the lost replicas had reached it. No surviving disk then bounds it.
+**What remains.** Such a client's snapshot is still served if its timestamp was ahead by more than the outage lasted, and only the lost replicas had reached it. No surviving disk then bounds it (`TestKnownIssueSnapshotOfReleasedClientReadsLostRange`).
 
 **Tests.** `TestRenewalRecreatesNoPinAfterLoss` and `TestRecreatedPinServesNoSnapshotFromBeforeLoss` failed before their fixes.
