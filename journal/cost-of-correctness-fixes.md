@@ -17,3 +17,12 @@ go test ./e2e -run '^$' -bench PaymentLatency
 The median throughput is 7% lower, which is within the spread of either build. An earlier comparison with 1645e32, on a noisier host, gave 7,091, 6,642 and 6,998 against 8,917, 6,222 and 8,109.
 
 The latencies are outside the spread. The gateway's first `Execute` waits for one more replication round, for its statement marker. The Go client's 0.2 ms were not profiled; the log's write of a sync marker after each sync is a candidate.
+
+## Later fixes
+
+Each pair ran alternately with the first command above. Both differences are within the spread.
+
+| Earlier commit | Payments per core-second | Later commit | Payments per core-second |
+|---|---|---|---|
+| 3034c52 | 8,043, 9,239, 8,953 | cb36b1a | 8,791, 9,112, 8,720 |
+| cb36b1a | 6,546, 8,804, 8,295 | 85729b7 | 7,774, 8,570, 7,346 |
