@@ -111,7 +111,7 @@ func (l *remoteLoop) observeWindow(response *api.Response) {
 	if response.LoopCount == 0 {
 		freeCount = math.MaxInt64
 	} else if response.LoopCount != l.loopCount {
-		l.node.initialCount.Store(min(max(freeCount, initialPermitCount), assumedPermitCount))
+		l.node.initialCount.Store(min(max(freeCount, 1), assumedPermitCount))
 		l.node.loopCount.Store(response.LoopCount)
 	}
 	l.freeCount.Store(freeCount)
