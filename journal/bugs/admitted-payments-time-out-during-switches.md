@@ -19,3 +19,7 @@ The first test then passed for 200 seeds, and the second for 15.
 `TestCompleteGrantServesOldestCallAfterOverload` in `internal/router`. With 64 spare grants, one of 60 seeds of the first simulator test fails.
 
 **Failed.** The third and fourth fixes, with room in the window for parked requests, made 34 of 60 seeds fail without the first two.
+
+**Remaining.** At twice the capacity, the fresh calls of cross-partition payments divide between two loops, and can stay below the
+threshold of a lasting overload. The stale calls then occupy the loops for seconds, and one seed of an intermediate build had a payment of 266 ms instead
+of at most 250. The threshold is unchanged, and 100 seeds of that case passed afterwards.
