@@ -12,4 +12,5 @@ var knownIssues = []knownIssue{
 	{name: "overload-leaves-outcomes-unknown", reason: `\d+ commits ended with an unknown outcome`, isIntermittent: true},
 	{name: "many-clients-collapse-goodput", reason: `BUG: the goodput is`, isIntermittent: true},
 	{name: "drains-near-capacity-exceed-commit-bound", reason: `BUG: the slowest payment took`, isIntermittent: true},
+	{name: "large-commits-delay-payments", reason: `BUG: the slowest payment took`, isIntermittent: true},
 }

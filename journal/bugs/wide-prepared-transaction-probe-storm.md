@@ -35,5 +35,8 @@ shared four contended cores. Each cell is one run without and one with the crash
 The nodes always recovered, within 930 MiB, but thousands of waiting participants still delay other payments.
 The last step costs up to 2 s after a lost outcome of such a transaction, unless a request waits for its locks.
 
+With three nodes and the client on two contended cores, the slowest payment took 5.5 to 7.6 s in three runs. With a wait of 18 s it took
+53 s (one run), and three of the eight commits were refused as overloaded. The known issue `large-commits-delay-payments` runs that load.
+
 **Tests.** `TestWideCommitThatWaitsCostsMessagesPerParticipant` in the simulator fails without the fix.
 `TestReadBlockedByWideTransactionNamesUnavailablePartition` guards the error message.
