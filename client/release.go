@@ -27,7 +27,7 @@ const (
 	maxPendingReleases = 1 << 16
 	// unpinSpacing is the time per partition by which a snapshot's repeated Unpins are delayed, and then
 	// spaced. Nodes pace the one-way copies, behind which earlier ones would time out and send probes.
-	unpinSpacing = time.Millisecond
+	unpinSpacing = 2 * time.Millisecond
 )
 
 // releaser follows the one-way Finish of each aborted transaction by a Release, which it
