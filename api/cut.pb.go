@@ -107,8 +107,8 @@ type Cut struct {
 	End   []byte `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
 	// The surveyed partition's Descriptor.range_generation must match.
 	RangeGeneration uint64 `protobuf:"varint,6,opt,name=range_generation,json=rangeGeneration,proto3" json:"range_generation,omitempty"`
-	// A hold may wait only for holds with a lower priority.
-	Priority       uint32   `protobuf:"varint,7,opt,name=priority,proto3" json:"priority,omitempty"`
+	// The coordinator's wall time at the start of the hold. A hold waits only for earlier ones.
+	HoldTime       int64    `protobuf:"varint,7,opt,name=hold_time,json=holdTime,proto3" json:"hold_time,omitempty"`
 	HoldTimeoutMs  uint32   `protobuf:"varint,8,opt,name=hold_timeout_ms,json=holdTimeoutMs,proto3" json:"hold_timeout_ms,omitempty"`
 	Timestamp      int64    `protobuf:"varint,9,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	TransactionIds [][]byte `protobuf:"bytes,10,rep,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
@@ -196,9 +196,9 @@ func (x *Cut) GetRangeGeneration() uint64 {
 	return 0
 }
 
-func (x *Cut) GetPriority() uint32 {
+func (x *Cut) GetHoldTime() int64 {
 	if x != nil {
-		return x.Priority
+		return x.HoldTime
 	}
 	return 0
 }
@@ -658,7 +658,7 @@ var File_cut_proto protoreflect.FileDescriptor
 
 const file_cut_proto_rawDesc = "" +
 	"\n" +
-	"\tcut.proto\x12\thandoffdb\"\x94\x04\n" +
+	"\tcut.proto\x12\thandoffdb\"\x95\x04\n" +
 	"\x03Cut\x12&\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x12.handoffdb.CutStepR\x04step\x12\x1f\n" +
 	"\vsnapshot_id\x18\x02 \x01(\x06R\n" +
@@ -666,8 +666,8 @@ const file_cut_proto_rawDesc = "" +
 	"\x06cut_id\x18\x03 \x01(\x06R\x05cutId\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x05 \x01(\fR\x03end\x12)\n" +
-	"\x10range_generation\x18\x06 \x01(\x04R\x0frangeGeneration\x12\x1a\n" +
-	"\bpriority\x18\a \x01(\rR\bpriority\x12&\n" +
+	"\x10range_generation\x18\x06 \x01(\x04R\x0frangeGeneration\x12\x1b\n" +
+	"\thold_time\x18\a \x01(\x03R\bholdTime\x12&\n" +
 	"\x0fhold_timeout_ms\x18\b \x01(\rR\rholdTimeoutMs\x12\x1c\n" +
 	"\ttimestamp\x18\t \x01(\x03R\ttimestamp\x12'\n" +
 	"\x0ftransaction_ids\x18\n" +

@@ -121,8 +121,8 @@ func (m *Cut) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.Priority != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Priority))
+	if m.HoldTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldTime))
 		i--
 		dAtA[i] = 0x38
 	}
@@ -573,8 +573,8 @@ func (m *Cut) SizeVT() (n int) {
 	if m.RangeGeneration != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RangeGeneration))
 	}
-	if m.Priority != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Priority))
+	if m.HoldTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HoldTime))
 	}
 	if m.HoldTimeoutMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HoldTimeoutMs))
@@ -914,9 +914,9 @@ func (m *Cut) UnmarshalVT(dAtA []byte) error {
 			}
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Priority", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldTime", wireType)
 			}
-			m.Priority = 0
+			m.HoldTime = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -926,7 +926,7 @@ func (m *Cut) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Priority |= uint32(b&0x7F) << shift
+				m.HoldTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2211,9 +2211,9 @@ func (m *Cut) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Priority", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldTime", wireType)
 			}
-			m.Priority = 0
+			m.HoldTime = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2223,7 +2223,7 @@ func (m *Cut) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Priority |= uint32(b&0x7F) << shift
+				m.HoldTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -28,10 +28,13 @@ import (
 
 const (
 	// minHoldTimeout bounds the delay of commits if a node fails during a cut. It grows by
-	// holdTimeoutPerGroup, and doubles up to maxTimeoutShift times after attempts that it ended.
+	// holdTimeoutPerGroup and holdAllowance, and doubles up to maxTimeoutShift times after attempts that it ended.
 	minHoldTimeout      = 100 * time.Millisecond
 	holdTimeoutPerGroup = 20 * time.Microsecond
 	maxTimeoutShift     = 4
+	// holdAllowance is this many probes, or reads of the writers' clocks. A hold takes up to half of
+	// that, and may first wait for another coordinator's.
+	probesPerHold, searchesPerHold = 16, 8
 	// minSilenceTimeout is how long a confirmation awaits a silent group. It doubles up to
 	// maxTimeoutShift times after attempts that it ended.
 	minSilenceTimeout = time.Second
@@ -62,8 +65,8 @@ type cutCoordinator struct {
 	// surveyed holds the latest survey of each partition.
 	surveyed      map[uint64]*cutTarget
 	attemptNumber uint64
-	// failureCount counts the failed holds, and retryCount all failed attempts.
-	failureCount, retryCount uint32
+	// retryCount counts the failed attempts.
+	retryCount uint32
 	// holdTimeoutCount counts the attempts that outlasted their holds, and roundTimeoutCount the
 	// consecutive rounds outside holds and surveys that timed out.
 	holdTimeoutCount, roundTimeoutCount uint32
@@ -72,6 +75,8 @@ type cutCoordinator struct {
 	// held lists the groups that the current attempt may hold.
 	held          []*cutTarget
 	holdStartTime time.Duration
+	// holdAllowance adapts the timeouts to the latency of the latest probe.
+	holdAllowance time.Duration
 	// roundID changes when a round ends.
 	roundID int
 	relay   cutRelay
@@ -165,7 +170,12 @@ func (k *cutCoordinator) probeGroups(groups []*cutTarget) {
 			return
 		}
 		if result == roundAccepted {
-			k.newWriterSearch().readClocks(groups, func() { k.holdGroups(groups) })
+			searchTime := k.Loop.Now()
+			k.holdAllowance = probesPerHold * (searchTime - startTime)
+			k.newWriterSearch().readClocks(groups, func() {
+				k.holdAllowance = max(k.holdAllowance, searchesPerHold*(k.Loop.Now()-searchTime))
+				k.holdBatcher.addHold(k.Resources, func() bool { return k.holdGroups(groups) })
+			})
 			return
 		}
 		for _, group := range groups {
@@ -181,20 +191,32 @@ func (k *cutCoordinator) probeGroups(groups []*cutTarget) {
 	})
 }
 
-func (k *cutCoordinator) holdGroups(groups []*cutTarget) {
+func (k *cutCoordinator) holdGroups(groups []*cutTarget) (isStarted bool) {
+	if k.isFrozen {
+		return false
+	}
 	k.held, k.holdStartTime = groups, k.Loop.Now()
 	k.requireRound(api.CutStep_CUT_STEP_HOLD, 0, groups, func() {
 		k.newWriterSearch().fixTimestamp(groups, func(timestamp int64) {
 			k.requireRound(api.CutStep_CUT_STEP_RELEASE, timestamp, groups, func() {
-				k.held, k.roundTimeoutCount = nil, 0
+				k.clearHeld()
+				k.roundTimeoutCount = 0
 				k.confirmGroups(groups, timestamp, k.Loop.Now())
 			})
 		})
 	})
+	return true
+}
+
+func (k *cutCoordinator) clearHeld() {
+	if k.held != nil {
+		k.held = nil
+		k.holdBatcher.endHold(k.Resources)
+	}
 }
 
 func (k *cutCoordinator) getHoldTimeout() time.Duration {
-	timeout := (minHoldTimeout + time.Duration(len(k.held))*holdTimeoutPerGroup) << min(k.holdTimeoutCount, maxTimeoutShift)
+	timeout := (minHoldTimeout + k.holdAllowance + time.Duration(len(k.held))*holdTimeoutPerGroup) << min(k.holdTimeoutCount, maxTimeoutShift)
 	if hasRelayedTarget(k.held) {
 		return min(timeout, maxRelayedHoldTimeout)
 	}
@@ -238,7 +260,7 @@ func (k *cutCoordinator) confirmGroups(groups []*cutTarget, timestamp int64, sta
 func (k *cutCoordinator) endAttempt() {
 	k.roundID++
 	k.sendStep(api.CutStep_CUT_STEP_RELEASE, 0, k.held, func(*cutTarget) {})
-	k.held = nil
+	k.clearHeld()
 }
 
 // retry first leaves the commits as much time as the failed attempt took from them. It surveys
@@ -250,7 +272,7 @@ func (k *cutCoordinator) retry() {
 	backoff, holdDuration := min(time.Millisecond<<min(k.retryCount, 7), retryInterval), time.Duration(0)
 	if k.retryCount++; k.held != nil {
 		holdDuration = k.Loop.Now() - k.holdStartTime
-		if k.failureCount++; holdDuration >= k.getHoldTimeout() {
+		if holdDuration >= k.getHoldTimeout() {
 			k.holdTimeoutCount++
 		}
 	}

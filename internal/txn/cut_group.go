@@ -39,9 +39,10 @@ const (
 // cutAttempt is the part of a coordinator's attempt on one group.
 type cutAttempt struct {
 	*Resources
-	number   uint64
-	bounds   *api.RangeRead
-	priority uint32
+	number uint64
+	bounds *api.RangeRead
+	// holdTime is that of api.Cut.
+	holdTime int64
 	phase    attemptPhase
 	holds    []*commitHold
 	// timestamp is that of the release, or 0.
@@ -127,7 +128,7 @@ func (g *cutGroup) probeMembers(probe *api.Cut) *api.CutReply {
 		}
 		g.attempt.fail()
 	}
-	g.attempt = &cutAttempt{Resources: g.Resources, number: probe.AttemptNumber, priority: probe.Priority, bounds: &api.RangeRead{Start: probe.Start, End: probe.End}}
+	g.attempt = &cutAttempt{Resources: g.Resources, number: probe.AttemptNumber, bounds: &api.RangeRead{Start: probe.Start, End: probe.End}}
 	for _, partitionID := range partitionIDs {
 		member := g.membersByID[partitionID]
 		member.recordStep()
@@ -172,11 +173,11 @@ func (a *cutAttempt) requestHolds(request *api.Cut, respond func(*api.CutReply))
 		respond(nil)
 		return
 	}
-	if a.respond = respond; slices.ContainsFunc(a.holds, (*commitHold).isRefused) {
+	if a.respond = respond; slices.ContainsFunc(a.holds, func(hold *commitHold) bool { return !hold.member.isServing() }) {
 		a.fail()
 		return
 	}
-	a.phase = attemptQueued
+	a.phase, a.holdTime = attemptQueued, request.HoldTime
 	a.Loop.After(min(time.Duration(request.HoldTimeoutMs)*time.Millisecond, maxRoundTimeout), func() {
 		if a.phase == attemptQueued {
 			a.fail()

@@ -10,7 +10,7 @@ import (
 
 // This file delays a partition's commits during a cut; see cut.go.
 
-// maxJoinDelay is how long a commit may have waited before no further hold begins
+// maxJoinDelay is how long a commit may have waited before no later hold begins
 // ahead of it. Overlapping holds would otherwise starve it.
 const maxJoinDelay = 5 * time.Millisecond
 
@@ -75,16 +75,11 @@ func (m *Manager) hasOverdueWaiters() bool {
 	return len(m.holds.waiters) > 0 && m.Loop.Now()-m.holds.waitStartTime >= maxJoinDelay
 }
 
-// isRefused lets a hold wait only for those of lower priority, so attempts cannot deadlock.
-func (h *commitHold) isRefused() bool {
-	m := h.member.manager
-	return !h.member.isServing() ||
-		m.hasOverdueWaiters() && slices.ContainsFunc(m.holds.active, func(active *commitHold) bool { return active.attempt.priority >= h.attempt.priority })
-}
-
+// beginOrQueue lets a hold wait only for earlier ones, so attempts cannot deadlock. Those that
+// join a later one cannot starve the commits, since the latest active hold does not advance.
 func (h *commitHold) beginOrQueue() {
 	m := h.member.manager
-	if m.hasOverdueWaiters() {
+	if m.hasOverdueWaiters() && !slices.ContainsFunc(m.holds.active, func(active *commitHold) bool { return active.attempt.holdTime >= h.attempt.holdTime }) {
 		m.holds.queued = append(m.holds.queued, h)
 		return
 	}

@@ -65,7 +65,7 @@ func (k *cutCoordinator) runRound(step api.CutStep, timestamp int64, targets []*
 	k.roundID++
 	roundID, pendingCount, result := k.roundID, len(targets), roundAccepted
 	isAnswered := make(map[*cutTarget]bool, len(targets))
-	timeout := (2*minHoldTimeout + time.Duration(len(targets))*roundTimePerTarget) << min(max(k.holdTimeoutCount, k.roundTimeoutCount), maxTimeoutShift)
+	timeout := (2*minHoldTimeout + k.holdAllowance + time.Duration(len(targets))*roundTimePerTarget) << min(max(k.holdTimeoutCount, k.roundTimeoutCount), maxTimeoutShift)
 	k.Loop.After(min(timeout, maxRoundTimeout), func() {
 		if k.roundID != roundID {
 			return
@@ -97,14 +97,14 @@ func (k *cutCoordinator) runRound(step api.CutStep, timestamp int64, targets []*
 
 // sendStep stores each target's first reply, and then calls answered, in a later callback.
 func (k *cutCoordinator) sendStep(step api.CutStep, timestamp int64, targets []*cutTarget, answered func(*cutTarget)) {
-	attemptNumber, priority, holdTimeoutMs := k.attemptNumber, k.failureCount, api.ConvertToMilliseconds(k.getHoldTimeout())
+	attemptNumber, holdTime, holdTimeoutMs := k.attemptNumber, k.holdBatcher.wallTime, api.ConvertToMilliseconds(k.getHoldTimeout())
 	k.relay.requests = nil
 	for chunk := range slices.Chunk(targets, cutSendCount) {
 		k.Loop.Post(func() {
 			for _, target := range chunk {
 				request := &api.Cut{
 					Step: step, SnapshotId: k.snapshotID, CutId: k.cutID, GroupId: target.groupID, AttemptNumber: attemptNumber, Timestamp: timestamp,
-					RangeGeneration: target.rangeGeneration, Priority: priority, HoldTimeoutMs: holdTimeoutMs, TransactionIds: target.transactionIDs,
+					RangeGeneration: target.rangeGeneration, HoldTime: holdTime, HoldTimeoutMs: holdTimeoutMs, TransactionIds: target.transactionIDs,
 					IncludesLoop: target.includesLoop,
 				}
 				if step == api.CutStep_CUT_STEP_PROBE {

@@ -195,6 +195,7 @@ type Manager struct {
 	cutsBySnapshotID map[uint64]*cutCoordinator
 	cutMembers       []*cutMember
 	holds            holdState
+	holdBatcher      holdBatcher
 	clockSurvey      clockSurvey
 
 	// proposedRestore is the latest that this Manager has proposed, or nil.
