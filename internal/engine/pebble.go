@@ -62,6 +62,8 @@ func OpenPebble(directory string, options PebbleOptions) (_ *Pebble, err error) 
 	databaseOptions.FS = rewrites
 	databaseOptions.AddEventListener(pebble.EventListener{ManifestCreated: manifests.handleManifestCreated, BlobFileRewriteBegin: rewrites.handleRewriteBegin})
 	databaseOptions.AddEventListener(p.levels.buildListener())
+	splitter := newCompactionSplitter()
+	databaseOptions.AddEventListener(pebble.EventListener{CompactionEnd: splitter.handleCompactionEnd})
 	databaseOptions.Cache = newBlockCache(getBlockCacheBytes(options.CacheBytes) + reservedCacheBytes)
 	defer databaseOptions.Cache.Unref()
 	if p.database, err = pebble.Open(directory, databaseOptions); err != nil {
@@ -83,6 +85,7 @@ func OpenPebble(directory string, options PebbleOptions) (_ *Pebble, err error) 
 	ctx, p.stopWorkers = context.WithCancel(context.Background())
 	p.workers.Go(func() { p.levels.watchLevels(ctx, p.database, p.tables) })
 	p.workers.Go(func() { p.collectGarbage(ctx) })
+	p.workers.Go(func() { splitter.splitTables(ctx, p.database, p.options) })
 	return p, nil
 }
 
@@ -135,6 +138,13 @@ func (p *Pebble) isUrgent() bool { return p.IsBacklogged() || p.buffer.isFlushUr
 // GetCacheBytes returns the memory that the caches and memtables take now.
 func (p *Pebble) GetCacheBytes() int64 {
 	return p.buffer.pool.residentBytes.Load() + p.values.getUsedBytes() + p.tables.residentBytes.Load()
+}
+
+// GetMaxUnflushedBytes returns the size of two memtables at the current rate of writes.
+func (p *Pebble) GetMaxUnflushedBytes() int64 {
+	p.buffer.mutex.Lock()
+	defer p.buffer.mutex.Unlock()
+	return 2 * int64(p.buffer.nextBytes)
 }
 
 // EstimateSize implements Engine. It counts a replaced or deleted row until it is compacted away.

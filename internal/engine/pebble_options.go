@@ -106,6 +106,14 @@ func (o *PebbleOptions) getSublevelCount() int {
 	return int(max(minCount, min(compactionSublevelCount, cmp.Or(o.DiskBytes, math.MaxInt64)/diskDivisor/int64(o.MemtableBytes))))
 }
 
+// getCompactionCountRange allows one compaction while space is low, since two that each fit can both fail.
+func (o *PebbleOptions) getCompactionCountRange() (minCount, maxCount int) {
+	if o.Space.IsSpaceLow() {
+		return 1, 1
+	}
+	return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), maxCompactionCount)
+}
+
 // getFlushedTableBytes returns the size of a table in level 0. A compaction takes one of
 // each sublevel, so they must be small on the small disks that have small memtables.
 func (o *PebbleOptions) getFlushedTableBytes() uint64 {
@@ -149,7 +157,7 @@ func (o *PebbleOptions) buildDatabaseOptions() *pebble.Options {
 		L0CompactionThreshold:       2 * o.getSublevelCount(), // Pebble counts each sublevel twice
 		L0StopWritesThreshold:       stopWritesSublevelCount,
 		MemTableStopWritesThreshold: math.MaxInt16, // the write buffer commits one batch at a time
-		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), maxCompactionCount) },
+		CompactionConcurrencyRange:  o.getCompactionCountRange,
 		// A compaction of level 0 then rewrites about as much as it adds.
 		LBaseMaxBytes: int64(o.getSublevelCount() * o.MemtableBytes),
 		EventListener: &pebble.EventListener{

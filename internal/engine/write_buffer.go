@@ -182,6 +182,8 @@ func (b *writeBuffer) getQueuedBytes() (byteCount int) {
 
 func (b *writeBuffer) freezeActive() {
 	switch table := b.state.Load().getActive().table; {
+	case b.options.Space.IsSpaceLow():
+		b.nextBytes = min(minMemtableBytes, b.options.MemtableBytes)
 	case table.getUsedFraction() > 0.75:
 		b.nextBytes = min(2*b.nextBytes, b.options.MemtableBytes)
 	case table.getUsedFraction() < 0.25:

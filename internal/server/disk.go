@@ -18,9 +18,10 @@ import (
 )
 
 const (
-	// maxReserveFileBytes holds a segment of the log and a flush.
-	maxReserveFileBytes = 96 << 20
-	reserveFileName     = "reserve"
+	// The reserve file holds a segment of the log and the engine's unflushed rows, which are
+	// flushed before any later delete. initialReserveFileBytes suffices for the smallest memtables.
+	reservedLogBytes, initialReserveFileBytes = 32 << 20, 96 << 20
+	reserveFileName                           = "reserve"
 	// minDiskCheckInterval is much shorter than the time in which writes use the reserve.
 	// The interval grows to the time that maxDiskBytesPerSecond needs for the spare bytes.
 	minDiskCheckInterval, maxDiskCheckInterval = 100 * time.Millisecond, time.Second
@@ -41,10 +42,12 @@ type diskMonitor struct {
 	// spareBytes is the free space beyond two and a half reserves, and may be negative.
 	// The retained log uses only that, so it is gone before space is low.
 	totalBytes, spareBytes atomic.Int64
+	// unflushedBytes follows engine.Pebble.GetMaxUnflushedBytes.
+	unflushedBytes atomic.Int64
 
 	mutex sync.Mutex
-	// hasReserveFile is set once this process has allocated the file, until it deletes it.
-	hasReserveFile bool
+	// reserveFileBytes is what this process has allocated for the file, until it deletes it.
+	reserveFileBytes int64
 }
 
 // startDiskMonitor makes room for the start of the node, if necessary.
@@ -72,7 +75,7 @@ func (m *diskMonitor) IsSpaceLow() bool { return m.isLow.Load() }
 func (m *diskMonitor) HandleNoSpace(cause error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.hasReserveFile = false
+	m.reserveFileBytes = 0
 	if err := os.Remove(filepath.Join(m.directory, reserveFileName)); !errors.Is(err, fs.ErrNotExist) {
 		m.logger.Warn("released the reserve file", "cause", cause, "error", err)
 	}
@@ -83,12 +86,16 @@ func (m *diskMonitor) checkDisk() {
 	usage, err := vfs.Default.GetDiskUsage(m.directory)
 	freeBytes, reserveBytes := usage.AvailBytes, engine.GetReserveBytes(usage.TotalBytes)
 	state := api.DiskState_DISK_STATE_NORMAL
-	switch fileBytes := min(maxReserveFileBytes, reserveBytes/2); {
+	switch fileBytes := min(initialReserveFileBytes, reserveBytes/2); {
 	case err != nil || freeBytes < reserveBytes/2:
 		state = api.DiskState_DISK_STATE_EXHAUSTED
 	case freeBytes < reserveBytes:
 		state = api.DiskState_DISK_STATE_FULL
 	case freeBytes >= reserveBytes+fileBytes:
+		m.allocateReserveFile(int64(fileBytes))
+	}
+	// While space is low, the engine uses its smallest memtables instead.
+	if fileBytes := uint64(reservedLogBytes + m.unflushedBytes.Load()); fileBytes > initialReserveFileBytes && freeBytes >= reserveBytes+max(reserveBytes, fileBytes) {
 		m.allocateReserveFile(int64(fileBytes))
 	}
 	m.isLow.Store(freeBytes < 2*reserveBytes)
@@ -106,10 +113,10 @@ func (m *diskMonitor) checkDisk() {
 func (m *diskMonitor) allocateReserveFile(byteCount int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.hasReserveFile {
+	if m.reserveFileBytes >= byteCount {
 		return
 	}
-	m.hasReserveFile = true
+	m.reserveFileBytes = byteCount
 	file, err := vfs.Default.OpenReadWrite(filepath.Join(m.directory, reserveFileName), vfs.WriteCategoryUnspecified)
 	if err == nil {
 		err = errors.Join(file.Preallocate(0, byteCount), file.Close())
@@ -123,6 +130,7 @@ func (m *diskMonitor) allocateReserveFile(byteCount int64) {
 func (m *diskMonitor) reclaimSpace(replicas *node.Node, store *engine.Pebble) {
 	for {
 		time.Sleep(reclaimInterval)
+		m.unflushedBytes.Store(store.GetMaxUnflushedBytes())
 		// The deletes of many large rows may be too small to leave the loops' buffers.
 		flushed := make(chan struct{})
 		replicas.FlushWriteBuffers(m.IsSpaceLow(), func() { close(flushed) })
