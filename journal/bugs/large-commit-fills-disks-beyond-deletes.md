@@ -28,6 +28,7 @@ file covers memtables of about 64 MiB. Beyond that, the other program has to giv
 Pebble also makes a manual compaction wait for a flush of large values that overlaps it, and runs none while an automatic one is
 due. So a compaction of level 0 that [exceeds the free space](../storage-cost.md#small-disks) remains open. Fitting it into 1 GiB
 would take much smaller memtables and a shallower level 0, and a larger reserve would make existing disks count as full.
+Both cases were [fixed later](deletes-free-nothing-behind-large-flush-or-compaction.md).
 
 ## Cost
 
