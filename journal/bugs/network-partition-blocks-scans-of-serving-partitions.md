@@ -10,4 +10,6 @@
 
 **Test.** `TestSnapshotOpensAcrossNetworkPartition` failed before the fix. The reproduction passes with the current command.
 
-**What remains.** A client of format version 2 carries nothing between the groups before it has chosen its timestamp, and cannot repeat a failed attempt. Answering it without a cut could give a backup a state that never existed, so it waits; `e2e/knownissues` shows that. The role `reader` may not relay, since it could then advance clocks without a bound.
+**The error.** The coordinator answers a resent pin with a retryable refusal that names a silent partition, and continues for the first copy. Every client reports that as its last failure. `TestBlockedSnapshotNamesSilentPartition` failed before.
+
+**What remains.** No node can route around a cut that separates all nodes. A client of format version 2 carries nothing between the groups before it has chosen its timestamp, and cannot repeat a failed attempt. Answering it without a cut could give a backup a state that never existed, so it waits; `e2e/knownissues` shows that. The role `reader` may not relay, since it could then advance clocks without a bound.

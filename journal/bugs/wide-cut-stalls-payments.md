@@ -14,4 +14,18 @@
 
 **Tests.** `TestWideSnapshotDelaysPaymentsBriefly` and `TestClosingWideSnapshotDelaysPaymentsBriefly` failed before the fix.
 
-**Result.** With three nodes and eight payers on four cores of a busy machine, the slowest payment during an opening took 68 to 841 ms at 6,000 partitions, and 399 and 471 ms at 30,000. Those two openings took 13 and 21 s. A third had not ended after about two minutes; its cause is unknown. At the end of a snapshot, the slowest payment took 128 to 347 ms at 6,000 partitions, and still 1.1 s at 30,000.
+**Result.** With three nodes and eight payers on four cores of a busy machine, the slowest payment during an opening took 68 to 841 ms at 6,000 partitions, and 399 and 471 ms at 30,000. Those two openings took 13 and 21 s. A third had not ended after about two minutes; see [its causes](wide-snapshot-does-not-open.md). At the end of a snapshot, the slowest payment took 128 to 347 ms at 6,000 partitions, and still 1.1 s at 30,000.
+
+## The remaining stall at the end
+
+**Cause.** A batch of unpins waited only for a quorum, and for at most 100 ms. Each unpin is followed by a trim of undo records, so the slowest node collected over 10,000 peer messages, behind which payments queued. The client's repeated unpins also waited in that queue, timed out, and probed the followers.
+
+**Fix.** After a full batch, a loop pauses for three times the latency of its unpins, up to a second. A partition with 256 waiting unpins does not wait, so it [stays below its limit](paced-unpins-exhaust-snapshot-limit.md). The client repeats its unpins after 2 ms per partition, and as far apart.
+
+**What failed.** The client's change alone left payments of 1.7 s. A pause within the 100 ms sufficed on five cores, but left 4.8 s on two.
+
+**Cost.** On saturated nodes, the pins of 30,000 partitions last for tens of seconds after `Close`. A lost unpin of such a snapshot is repeated after one to two minutes.
+
+**Tests.** `TestFullUnpinBatchPausesOnlyPartitionsWithFewUnpins` and `TestRepeatedUnpinsFollowOneWayCopiesOfWideSnapshot` failed before the fix.
+
+**Result.** With 30,000 partitions on two cores, the slowest payment after `Close` took 753 ms. The collection of replica statuses for placement still stops a loop with 15,000 replicas for 100 to 200 ms in each round, with or without snapshots.
