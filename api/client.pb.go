@@ -437,8 +437,9 @@ type Request struct {
 	// Set by the receiving node: the connection has no request ID base, so a replay of this
 	// request on another connection would not be recognized.
 	Replayable bool `protobuf:"varint,140,opt,name=replayable,proto3" json:"replayable,omitempty"`
-	// With Commit: how long ago the transaction's first Commit was sent, by a monotonic clock, or 0
-	// if this is the first. It is UnknownCopyAgeMs for a token with has_resumption_tag.
+	// With Commit, or a Statement that may follow one: how long ago the transaction's first Commit was
+	// sent, by a monotonic clock, or 0 if this is the first.
+	// It is UnknownCopyAgeMs for a token with has_resumption_tag.
 	FirstCopyAgeMs uint32 `protobuf:"varint,190,opt,name=first_copy_age_ms,json=firstCopyAgeMs,proto3" json:"first_copy_age_ms,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//

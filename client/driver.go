@@ -158,6 +158,10 @@ func (t *Txn) sendStatement(batch *router.Batch, p *participant, statement *api.
 	if !t.isStarted && !t.isCommitSent {
 		p.call.Shedding = router.ShedAlways
 	}
+	if t.isCommitSent || t.isDetached() {
+		// A context that follows a lost commit would let its partition report an abort.
+		t.setCopyAge(&p.call)
+	}
 	t.startCall(batch, p)
 }
 

@@ -151,7 +151,7 @@ func (p *Partition) applySplit(split *api.Split, now time.Duration) *api.Descrip
 	state := newState(child)
 	state.InheritHistory(p.State)
 	state.Clock, state.UndoSequence = p.State.Clock, p.State.UndoSequence
-	state.Watermark, state.PurgedBefore = p.State.Watermark, p.State.Watermark
+	state.Watermark, state.PurgedBefore = p.State.Watermark, p.GetPurgeLimit()
 	state.Restore, state.LostBefore = p.State.Restore, p.State.LostBefore
 	state.Pins, state.InheritedFrom = append(state.Pins, p.State.Pins...), inheritedFrom
 	childPartition := p.store.newPartition(state, now)

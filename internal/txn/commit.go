@@ -40,7 +40,7 @@ func (m *Manager) executeCommit(c *context, commit *api.Commit) {
 		m.abort(c, api.AbortCause_ABORT_CAUSE_TIMEOUT)
 		return
 	}
-	if m.refuseIfCommitMayBeLost(c) || m.refuseEarlyCeiling(c, commit) || m.refuseLateCancellation(c, commit) || m.refuseIfDiskFull(c, commit.Mutations) {
+	if m.refuseEarlyCeiling(c, commit) || m.refuseLateCancellation(c, commit) || m.refuseIfDiskFull(c, commit.Mutations) {
 		return
 	}
 	adds := m.combineAdds(commit)

@@ -79,6 +79,7 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 	}
 	c.call, c.sequence, c.activityTime, c.inputLag = call, header.Sequence, m.Loop.Now(), call.GetInputLag()
 	switch {
+	case m.refuseIfCommitMayBeLost(c):
 	case c.state == stateAborted:
 		m.reportAbort(c)
 	case m.checkMemoryLimits(c):
