@@ -20,6 +20,8 @@ type Partition struct {
 	// The remaining times are on this process's monotonic clock and start anew
 	// after a restart, which only postpones an expiry.
 
+	// LoadTime is when State was loaded, created or resumed. The loss of State.LostBefore precedes it.
+	LoadTime time.Duration
 	// RetentionTickTime is when the last retention tick was applied.
 	RetentionTickTime time.Duration
 	pinDeadlines      map[uint64]time.Duration
@@ -64,7 +66,7 @@ func newState(partition *api.Descriptor) *api.PartitionState {
 
 func (s *Store) newPartition(state *api.PartitionState, now time.Duration) *Partition {
 	p := &Partition{
-		State: state, RetentionTickTime: now, pinDeadlines: make(map[uint64]time.Duration),
+		State: state, LoadTime: now, RetentionTickTime: now, pinDeadlines: make(map[uint64]time.Duration),
 		store: s, id: state.Partition.Id, table: getTable(state.Partition.Id),
 		prepared: make(map[api.TransactionID]*Prepared), maxUnfilteredTime: state.LatestStartTime,
 	}

@@ -55,6 +55,7 @@ func (s *Store) Resume(survivor *Partition, partitions []*api.Descriptor, lostBe
 			// An open snapshot may have included a lost commit.
 			state.Pins = nil
 		}
+		p.LoadTime = now
 		p.restartUndoTrim()
 		p.markModified()
 	}

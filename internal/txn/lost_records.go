@@ -60,11 +60,11 @@ func (m *Manager) refuseIfCommitMayBeLost(c *context) (isRefused bool) {
 	if ageMs == 0 || lostBefore == 0 {
 		return false
 	}
-	if ageMs == api.UnknownCopyAgeMs {
-		isRefused = m.ClusterTag != 0 && m.lacksResumptionTag(c.ID)
-	} else {
+	isRefused = m.ClusterTag != 0 && m.lacksResumptionTag(c.ID)
+	if ageMs != api.UnknownCopyAgeMs {
 		age := time.Duration(ageMs)*time.Millisecond + m.Loop.Now() - c.call.GetArrivalTime()
-		isRefused = m.Runtime.GetWallTime()-int64(age) < lostBefore
+		// This node's wall clock may be ahead. Without the tag, only LoadTime then proves that the first copy follows the loss.
+		isRefused = isRefused && m.Loop.Now()-age < m.partition.LoadTime || m.Runtime.GetWallTime()-int64(age) < lostBefore
 	}
 	if isRefused {
 		m.logOutcome(c, api.NewLostOutcome(nil))

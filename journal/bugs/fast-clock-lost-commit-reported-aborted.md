@@ -14,6 +14,8 @@
 
 A detached commit has no known age, so its home requires the tag. A flag in the token exempts those of earlier builds. A gateway takes the resumption count from its node's directory, so an idle one issues no stale token. A Go program that calls `BeginDetached` with a stale route gets one expired outcome per partition.
 
-**What remains.** Released clients send neither the age nor the flag, so the nodes cannot tell their resent commit from a new one (`TestKnownIssueLostCommitOfReleasedClientWithFastClockIsExecutedAgain`). The age is compared on the nodes' clocks, so a leader that is ahead of the resuming node by more than the outage misses the loss too. A prepared participant whose own clock is ahead too still aborts.
+**A leader with a fast clock** still missed the loss, since it compared the age on its wall clock. A home now also refuses an ID without the tag if its first copy is older than the replica's state in this process, by the monotonic clock. That costs a client with a stale route one expired outcome, if it resends a commit to a node that has restarted since the first copy. `TestLeaderWithFastClockDoesNotExecuteLostCommitAgain` fails without the fix.
+
+**What remains.** Released clients send neither the age nor the flag, so the nodes cannot tell their resent commit from a new one (`TestKnownIssueLostCommitOfReleasedClientWithFastClockIsExecutedAgain`). A participant other than the home has no tag to check, so it compares the age only on its wall clock. A prepared participant whose own clock is ahead too still aborts.
 
 **Tests.** `TestLostCommitOfClientWithFastClockIsReportedExpired`, `TestLostVoteForClientWithFastClockIsReportedExpired` and `TestLostCommitOfClientWithFastClockIsNotExecutedAgain` fail without the fixes. `TestRedirectedCommitOfClientThatMissedLossSucceeds` and `TestGatewayThatWasIdleDuringLossCommitsAfterIt` check that stale routes cost nothing.
