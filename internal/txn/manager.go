@@ -144,8 +144,8 @@ type Resources struct {
 	contendedKeys              contendedKeys
 	slowLog                    slowLog
 	unpins                     unpinQueue
-	// exhaustedRefusals is nil before its first use.
-	exhaustedRefusals *rate.Limiter
+	// exhaustedRefusals and sweepRounds are nil before their first use.
+	exhaustedRefusals, sweepRounds *rate.Limiter
 	// startedManagersByID holds the Managers between Start and Close.
 	startedManagersByID map[uint64]*Manager
 	cutGroupsByCutID    map[uint64]*cutGroup

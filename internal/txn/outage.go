@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/handoffdb/handoffdb/api"
 )
 
@@ -20,6 +22,8 @@ const (
 	maxProbedParticipantCount = 4
 	// wideParticipantCount is the number of participants from which rounds are less frequent.
 	wideParticipantCount = 128
+	// maxSweepRoundRate is the budget of resolveInSweep, in rounds per second and event loop.
+	maxSweepRoundRate = 128
 )
 
 // outageMonitor tracks the partitions on which unresolved prepared transactions depend.
@@ -106,7 +110,7 @@ func (m *Manager) sweepPrepared(prepared []*context) {
 		record := m.partition.GetPrepared(c.ID)
 		if _, isBlocked := m.findUnavailableParticipant(c); !isBlocked {
 			if age := now - record.Time; age >= m.getFirstRoundDelay(c) {
-				m.resolvePrepared(c, m.isAbandoned(c, age))
+				m.resolveInSweep(c, m.isAbandoned(c, age))
 			}
 			continue
 		}
@@ -119,6 +123,25 @@ func (m *Manager) sweepPrepared(prepared []*context) {
 		m.startRound(next, true, false)
 	}
 	m.probePartitions(awaitedIDs)
+}
+
+// resolveInSweep is resolvePrepared within the loop's budget. The budget covers the rounds that
+// the home's announcement usually makes needless, and for which no request waits.
+func (m *Manager) resolveInSweep(c *context, shouldSettle bool) {
+	if len(c.participants) <= maxProbedParticipantCount || c.ID.HomePartitionID() == m.id || c.HasDependents() || len(c.snapshotWaiters) > 0 {
+		m.resolvePrepared(c, shouldSettle)
+		return
+	}
+	if m.sweepRounds == nil {
+		m.sweepRounds = rate.NewLimiter(maxSweepRoundRate, maxSweepRoundRate/2)
+	}
+	now, last := time.Time{}.Add(m.Loop.Now()), c.resolution
+	if m.sweepRounds.TokensAt(now) < 1 {
+		return
+	}
+	if m.resolvePrepared(c, shouldSettle); c.resolution != last {
+		m.sweepRounds.AllowN(now, 1)
+	}
 }
 
 // getFirstRoundDelay returns how long c is prepared before a sweep resolves it. The home announces
