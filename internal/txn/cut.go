@@ -35,6 +35,8 @@ const (
 	// holdAllowance is this many probes, or reads of the writers' clocks. A hold takes up to half of
 	// that, and may first wait for another coordinator's.
 	probesPerHold, searchesPerHold = 16, 8
+	// allowanceSampleCount probes tell a node's distance from a pause.
+	allowanceSampleCount = 3
 	// minSilenceTimeout is how long a confirmation awaits a silent group. It doubles up to
 	// maxTimeoutShift times after attempts that it ended.
 	minSilenceTimeout = time.Second
@@ -75,7 +77,7 @@ type cutCoordinator struct {
 	// held lists the groups that the current attempt may hold.
 	held          []*cutTarget
 	holdStartTime time.Duration
-	// holdAllowance adapts the timeouts to the latency of the latest probe.
+	// holdAllowance adapts the timeouts to the lowest latency of the partition's latest probes.
 	holdAllowance time.Duration
 	// roundID changes when a round ends.
 	roundID int
@@ -171,9 +173,12 @@ func (k *cutCoordinator) probeGroups(groups []*cutTarget) {
 		}
 		if result == roundAccepted {
 			searchTime := k.Loop.Now()
-			k.holdAllowance = probesPerHold * (searchTime - startTime)
 			k.newWriterSearch().readClocks(groups, func() {
-				k.holdAllowance = max(k.holdAllowance, searchesPerHold*(k.Loop.Now()-searchTime))
+				k.recordAllowance(max(probesPerHold*(searchTime-startTime), searchesPerHold*(k.Loop.Now()-searchTime)))
+				if k.holdAllowance > minHoldTimeout && len(k.holdBatcher.allowances) < allowanceSampleCount && !hasRelayedTarget(groups) {
+					k.probeGroups(groups)
+					return
+				}
 				k.holdBatcher.addHold(k.Resources, func() bool { return k.holdGroups(groups) })
 			})
 			return
@@ -189,6 +194,12 @@ func (k *cutCoordinator) probeGroups(groups []*cutTarget) {
 		}
 		k.retry()
 	})
+}
+
+func (k *cutCoordinator) recordAllowance(sample time.Duration) {
+	samples := append(k.holdBatcher.allowances, sample)
+	k.holdBatcher.allowances = samples[max(len(samples)-allowanceSampleCount, 0):]
+	k.holdAllowance = slices.Min(k.holdBatcher.allowances)
 }
 
 func (k *cutCoordinator) holdGroups(groups []*cutTarget) (isStarted bool) {

@@ -5,6 +5,9 @@ import "time"
 // holdBatcher starts the holds of one partition's cuts together. Their ranges overlap, so a
 // hold that followed another would find overdue commits, and wait for them.
 type holdBatcher struct {
+	// allowances are the samples of the latest probes for cutCoordinator.holdAllowance.
+	allowances []time.Duration
+
 	// waiters each start a hold of the next batch, and report whether they did.
 	waiters []func() (isStarted bool)
 	// activeCount counts the current batch's holds that have not ended.

@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+func TestOneSlowProbeDoesNotExtendHold(t *testing.T) {
+	runScriptSeeds(t, newScriptConfig(), 1, func(s *script) {
+		s.transferLeader(1, 1)
+		s.transferLeader(2, 2)
+		s.putValue(secondKey, "routed")
+		blockStep := func(step api.CutStep) *filter {
+			return s.network.addFilter(true, func(p *packet) bool {
+				message, _ := p.message.(*api.PeerMessage)
+				return message.GetCall().GetRequest().GetCut().GetStep() == step
+			})
+		}
+		probes, holds := blockStep(api.CutStep_CUT_STEP_PROBE), blockStep(api.CutStep_CUT_STEP_HOLD)
+		opening := s.control.startTask(func() error {
+			_, err := s.store.OpenSnapshot(s.newContext(), nil, nil)
+			return err
+		})
+		s.sleepFor(150 * time.Millisecond)
+		s.network.removeFilter(probes)
+		s.sleepFor(30 * time.Millisecond)
+		s.require(len(holds.blocked) > 0, "no hold was sent, expected one")
+		s.requireMaxDuration("a put", 200*time.Millisecond, func() { s.putValue(secondKey, "held") })
+		s.network.removeFilter(holds)
+		s.requireSuccess("open a snapshot", s.waitForTask("OpenSnapshot", opening))
+	})
+}
