@@ -12,7 +12,8 @@ import (
 )
 
 // unknownState is the state of a commit whose only record is in a discarded replica, and has
-// expired in the resumed one if that ever had it.
+// expired in the resumed one if that ever had it. It is also that of a part whose range resumes
+// from logs with and without the commit.
 const unknownState = "unknown"
 
 // IncompleteTransaction spans a partition that has lost data, and may have been acknowledged.
@@ -21,22 +22,29 @@ type IncompleteTransaction struct {
 	Participants []uint64
 	// States holds the state of api.IncompleteTransaction, or unknownState, by partition ID.
 	States map[uint64]string
+
+	// holders are the replicas with a committed record, and the surviving ones with a prepared record.
+	holders []*recordHolder
 }
 
 // ListIncompleteTransactions prepares plan.ListTransactions. If the plan has a loss, it reads the
 // retained outcomes of every partition.
 func (a *Admin) ListIncompleteTransactions(ctx context.Context, plan *RecoveryPlan) error {
 	for _, partition := range plan.survey.listPartitions() {
-		var discardedIDs []uint64
+		var discarded []*recordHolder
 		for _, nodeID := range plan.survey.listRecordHolders(partition.Id) {
-			if plan.discardsCommitsOf(partition.Id, nodeID) {
-				discardedIDs = append(discardedIDs, nodeID)
-			} else if err := a.readIncompleteTransactions(ctx, plan, partition.Id, nodeID); err != nil {
+			holder := plan.newRecordHolder(partition.Id, nodeID)
+			if holder.keptRanges == nil {
+				discarded = append(discarded, holder)
+				continue
+			}
+			plan.survivingHolders = append(plan.survivingHolders, holder)
+			if err := a.readIncompleteTransactions(ctx, plan, holder); err != nil {
 				return err
 			}
 		}
-		for _, nodeID := range discardedIDs {
-			if err := a.readDiscardedCommits(ctx, plan, partition.Id, nodeID); err != nil {
+		for _, holder := range discarded {
+			if err := a.readDiscardedCommits(ctx, plan, holder); err != nil {
 				return err
 			}
 		}
@@ -60,13 +68,15 @@ func (s *survey) listRecordHolders(partitionID uint64) []uint64 {
 	return slices.DeleteFunc(nodeIDs, func(id uint64) bool { return replicas[id].AppliedIndex == 0 })
 }
 
+// findRecoveryOfReplica returns the entry that resumes or replaces the replica on nodeID, or nil.
+func (p *RecoveryPlan) findRecoveryOfReplica(partitionID, nodeID uint64) *PartitionRecovery {
+	return cmp.Or(p.findReplacement(p.survey.replicas[partitionID][nodeID].GetLog().GetPartition()), p.findResumption(partitionID))
+}
+
 // discardsCommitsOf reports whether the replica on nodeID may have applied entries that the
 // resumed log lacks. A replica that has diverged reports no clock.
 func (p *RecoveryPlan) discardsCommitsOf(partitionID, nodeID uint64) bool {
-	recovery, replica := p.findResumption(partitionID), p.survey.replicas[partitionID][nodeID]
-	if replacement := p.findReplacement(replica.GetLog().GetPartition()); replacement != nil {
-		recovery = replacement
-	}
+	recovery, replica := p.findRecoveryOfReplica(partitionID, nodeID), p.survey.replicas[partitionID][nodeID]
 	if recovery == nil || !recovery.HasLoss() || recovery.source == replica {
 		return false
 	}
@@ -88,7 +98,8 @@ func (p *RecoveryPlan) newIncompleteQuery(partitionID uint64) *api.ListIncomplet
 			query.Clocks[id] = 0
 		}
 		// A split in a diverged log takes keys from the resumed one, which has no record of that split.
-		losesKeys := recovery.Partition.Id == partitionID && clock == 0 && !recovery.IsEmpty && !bytes.Equal(recovery.source.Log.Partition.End, recovery.Partition.End)
+		losesKeys := cmp.Or(recovery.sourcePartitionID, recovery.Partition.Id) == partitionID && recovery.hasDivergedSource() &&
+			!bytes.Equal(recovery.source.Log.Partition.End, recovery.Partition.End)
 		if (losesKeys || slices.Contains(recovery.ancestorIDs, partitionID)) && (query.DescendantClock == nil || clock < *query.DescendantClock) {
 			query.DescendantClock = &clock
 		}
@@ -110,24 +121,30 @@ func (a *Admin) visitIncompletePages(ctx context.Context, plan *RecoveryPlan, pa
 }
 
 // readIncompleteTransactions reads a replica whose applied entries all survive.
-func (a *Admin) readIncompleteTransactions(ctx context.Context, plan *RecoveryPlan, partitionID, nodeID uint64) error {
+func (a *Admin) readIncompleteTransactions(ctx context.Context, plan *RecoveryPlan, holder *recordHolder) error {
+	partitionID, nodeID := holder.partition.Id, holder.nodeID
 	return a.visitIncompletePages(ctx, plan, partitionID, nodeID, func(page *api.IncompleteTransactions) {
 		for _, record := range page.GetTransactions() {
 			if record.State != api.UnconfirmedState {
-				plan.ensureTransaction(record).States[partitionID] = record.State
+				transaction := plan.ensureTransaction(record)
+				if transaction.States[partitionID] = record.State; record.State != api.DiscardedState && holder.keptRanges != nil {
+					transaction.holders = append(transaction.holders, holder)
+				}
 			} else if recovery := plan.findResumption(partitionID); recovery != nil && recovery.SourceID == nodeID {
-				plan.unconfirmed = append(plan.unconfirmed, &IncompleteTransaction{api.TransactionID(record.Id), record.Participants, map[uint64]string{partitionID: record.State}})
+				plan.unconfirmed = append(plan.unconfirmed, &IncompleteTransaction{ID: api.TransactionID(record.Id), Participants: record.Participants, States: map[uint64]string{partitionID: record.State}})
 			}
 		}
 		plan.purgedBefore, plan.maxClock = max(plan.purgedBefore, page.GetPurgedBefore()), max(plan.maxClock, page.GetClock())
-		plan.inheritedFrom[partitionID] = max(plan.inheritedFrom[partitionID], page.GetInheritedFrom())
+		holder.inheritedFrom = page.GetInheritedFrom()
+		plan.inheritedFrom[partitionID] = max(plan.inheritedFrom[partitionID], holder.inheritedFrom)
 	})
 }
 
 // readDiscardedCommits adds the commits of a discarded replica that the surviving ones have not
 // listed. If those may have purged the record, nothing shows whether they have the rows.
-func (a *Admin) readDiscardedCommits(ctx context.Context, plan *RecoveryPlan, partitionID, nodeID uint64) error {
-	return a.visitIncompletePages(ctx, plan, partitionID, nodeID, func(page *api.IncompleteTransactions) {
+func (a *Admin) readDiscardedCommits(ctx context.Context, plan *RecoveryPlan, holder *recordHolder) error {
+	partitionID := holder.partition.Id
+	return a.visitIncompletePages(ctx, plan, partitionID, holder.nodeID, func(page *api.IncompleteTransactions) {
 		for _, record := range page.GetTransactions() {
 			if record.State != api.CommittedState {
 				continue
@@ -137,6 +154,7 @@ func (a *Admin) readDiscardedCommits(ctx context.Context, plan *RecoveryPlan, pa
 				state = unknownState
 			}
 			transaction.States[partitionID] = cmp.Or(transaction.States[partitionID], state)
+			transaction.holders = append(transaction.holders, holder)
 		}
 	})
 }
@@ -156,7 +174,12 @@ func (p *RecoveryPlan) ensureTransaction(record *api.IncompleteTransaction) *Inc
 // ListTransactions returns, in ID order, what ListIncompleteTransactions and
 // RecoverPartitions have found.
 func (p *RecoveryPlan) ListTransactions() []*IncompleteTransaction {
-	return slices.SortedFunc(maps.Values(p.transactions), func(a, b *IncompleteTransaction) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+	transactions := slices.SortedFunc(maps.Values(p.transactions), func(a, b *IncompleteTransaction) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+	descendants := p.indexPartialDescendants()
+	for index, transaction := range transactions {
+		transactions[index] = &IncompleteTransaction{ID: transaction.ID, Participants: transaction.Participants, States: p.resolveStates(transaction, descendants)}
+	}
+	return transactions
 }
 
 // ListUnconfirmedCommits returns the commits on one partition that the recovery applies whole,

@@ -75,7 +75,7 @@ func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error
 		id := recovery.Partition.Id
 		route, err := a.LocatePartition(ctx, id)
 		if err == nil && recovery.HasLoss() && id != api.MetadataPartitionID {
-			err = a.readIncompleteTransactions(ctx, plan, id, route.LeaderId)
+			err = a.readIncompleteTransactions(ctx, plan, &recordHolder{nodeID: route.LeaderId, partition: recovery.Partition})
 		}
 		if err != nil {
 			return err

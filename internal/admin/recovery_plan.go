@@ -44,6 +44,8 @@ type RecoveryPlan struct {
 	purgedBefore, maxClock int64
 	// inheritedFrom holds api.PartitionState.InheritedFrom by ID of those partitions, if it is known.
 	inheritedFrom map[uint64]int64
+	// survivingHolders are the replicas that were read before the recovery, except the discarded ones.
+	survivingHolders []*recordHolder
 }
 
 // PartitionRecovery is the plan for one partition.

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"bytes"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -73,4 +75,71 @@ func TestReportOfDivergenceListsCommitThatLosesSplitOffRows(t *testing.T) {
 		s.requireValue(s.store, childKey, "")
 		s.require(getReportedStates(plan, id) != nil, "the report has the transactions %v, expected %s", plan.ListTransactions(), id)
 	})
+}
+
+func TestReportOfDivergedSplitsAgreesWithRows(t *testing.T) {
+	// Each letter is a split key of the original disks or of the copies.
+	for _, splits := range [][2]string{{"", "f"}, {"f", ""}, {"f", "f"}, {"f", "h"}, {"h", "f"}} {
+		t.Run(fmt.Sprintf("%q", splits), func(t *testing.T) {
+			runScriptSeeds(t, newScriptConfig(), 1, func(s *script) {
+				var ids []client.TransactionID
+				var keyPairs [][2][]byte
+				commitPayments := func(suffix string) {
+					s.store = s.control.connectClient(s.getClientConfig())
+					for _, prefixes := range []string{"bx", "gx", "ix", "bg", "gi", "ij"} {
+						keys := [2][]byte{[]byte(prefixes[:1] + prefixes + suffix), []byte(prefixes[1:] + prefixes + suffix)}
+						ids, keyPairs = append(ids, s.commitPair(keys[0], keys[1], "paid")), append(keyPairs, keys)
+					}
+				}
+				commitPayments("common")
+				commonCount := len(ids)
+				s.divergeFromNode1(func() {
+					// Higher terms make node 1 the source of partition 1.
+					for _, nodeID := range []uint64{1, 2, 3, 1, 2, 3} {
+						s.transferLeader(1, nodeID)
+					}
+					commitPayments("original")
+					s.splitAtKeys(splits[0])
+					commitPayments("original-split")
+				}, func() {
+					commitPayments("copies")
+					s.splitAtKeys(splits[1])
+					commitPayments("copies-split")
+				})
+				plan := s.recoverPartitions()
+				s.store = s.control.connectClient(s.getClientConfig())
+				for index, id := range ids {
+					var hasRows [2]bool
+					for keyIndex, key := range keyPairs[index] {
+						_, found, err := s.store.Get(s.newContext(), key)
+						s.requireSuccess("get", err)
+						hasRows[keyIndex] = found
+					}
+					states := getReportedStates(plan, id)
+					description := fmt.Sprintf("the keys %q have the rows %v and the states %v", keyPairs[index], hasRows, states)
+					s.require(hasRows[0] == hasRows[1] || states != nil, "%s, expected an entry", description)
+					for partitionID, state := range states {
+						s.require(index >= commonCount || state == "committed", "%s, expected only committed", description)
+						for keyIndex, key := range keyPairs[index] {
+							isParticipantKey := partitionID == getParticipantID(key, splits)
+							s.require(!isParticipantKey || state == "unknown" || (state == "committed") == hasRows[keyIndex], "%s, expected them to agree", description)
+						}
+					}
+				}
+			})
+		})
+	}
+}
+
+// getParticipantID returns the partition that had key when TestReportOfDivergedSplitsAgreesWithRows wrote it.
+func getParticipantID(key []byte, splits [2]string) uint64 {
+	if key[0] == secondKey[0] {
+		return 2
+	}
+	for index, suffix := range []string{"original-split", "copies-split"} {
+		if bytes.HasSuffix(key, []byte(suffix)) && splits[index] != "" && string(key) >= splits[index] {
+			return 3
+		}
+	}
+	return 1
 }
