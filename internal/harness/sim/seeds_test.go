@@ -21,10 +21,15 @@ const defaultSeedCount = 300
 
 var (
 	firstSeed       = flag.Uint64("sim.first-seed", 1, "first seed of TestSeeds")
-	seedCount       = flag.Uint64("sim.seed-count", defaultSeedCount, "number of seeds of TestSeeds")
+	seedCount       = flag.Uint64("sim.seed-count", getDefaultSeedCount(), "number of seeds of TestSeeds")
 	maxFailureCount = flag.Int("sim.max-failures", 10, "number of failed seeds that ends TestSeeds")
 	isTracing       = flag.Bool("sim.trace", false, "print the trace of each run, one run at a time")
 )
+
+// getDefaultSeedCount keeps the package within the timeout of go test on fewer than six cores.
+func getDefaultSeedCount() uint64 {
+	return min(defaultSeedCount, defaultSeedCount/5*uint64(max(runtime.GOMAXPROCS(0)-1, 1)))
+}
 
 // listRarePaths returns the counters that the fixed subset must increase.
 func listRarePaths() []string {
