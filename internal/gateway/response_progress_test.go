@@ -66,12 +66,17 @@ type throttledGateway struct {
 	workers sync.WaitGroup
 }
 
+func newThrottledGateway(t *testing.T) *throttledGateway {
+	g := &throttledGateway{T: t, Server: NewServer(Config{}), limiter: connlimit.NewLimiter(1, nil)}
+	g.limits.scans = quota.NewPool(1, 1)
+	g.grpc = grpc.NewServer(Config{}.listServerOptions()...)
+	g.grpc.RegisterService(interceptRequests(gatewayapi.Gateway_ServiceDesc, meterRequest), sizedResponseService{})
+	return g
+}
+
 func runThrottledGateway(t *testing.T, bytesPerSecond int, body func(g *throttledGateway)) {
 	synctest.Test(t, func(t *testing.T) {
-		g := &throttledGateway{T: t, Server: NewServer(Config{}), limiter: connlimit.NewLimiter(1, nil)}
-		g.limits.scans = quota.NewPool(1, 1)
-		g.grpc = grpc.NewServer(Config{}.listServerOptions()...)
-		g.grpc.RegisterService(interceptRequests(gatewayapi.Gateway_ServiceDesc, meterRequest), sizedResponseService{})
+		g := newThrottledGateway(t)
 		listener := bufconn.Listen(testLinkBufferBytes)
 		go func() { _ = g.Serve(g.limiter.WrapListener(listener)) }() // Stop ends it.
 		conn, err := grpc.NewClient("passthrough:///gateway", grpc.WithTransportCredentials(insecure.NewCredentials()),
