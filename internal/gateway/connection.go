@@ -37,6 +37,7 @@ func (l meteredListener) Accept() (net.Conn, error) {
 	c.ctx, c.cancel = context.WithCancel(l.ctx)
 	context.AfterFunc(c.ctx, func() { conn.Close() })
 	if limited, isLimited := conn.(*connlimit.Conn); isLimited {
+		c.socket = limited.Conn
 		limited.SetStallCheck(c.isStalled)
 	}
 	return c, nil
@@ -50,7 +51,10 @@ type connection struct {
 	responses, scans                   *responseShare
 	healthRequests, reflectionRequests *share
 	decodedRequests, partialResults    *quota.Account
-	readBytes                          atomic.Int64
+	readBytes, writtenBytes            atomic.Int64
+	// socket is the connection below the limiter. Only isStalled uses it and socketProgress.
+	socket         net.Conn
+	socketProgress socketProgress
 	// responseCount numbers the responses and pages in the order of their encoding.
 	responseCount atomic.Uint64
 	// ctx ends when the connection is closed.
@@ -72,8 +76,15 @@ func (c *connection) Read(data []byte) (int, error) {
 	return byteCount, err
 }
 
+func (c *connection) Write(data []byte) (int, error) {
+	c.writtenBytes.Add(int64(len(data)))
+	return c.Conn.Write(data)
+}
+
 func (c *connection) isStalled() bool {
-	return c.requests.isStalled() || c.responses.isStalled() || c.scans.isStalled() || c.healthRequests.isStalled() || c.reflectionRequests.isStalled()
+	c.socketProgress.recordCheck(c.socket, c.writtenBytes.Load())
+	return c.requests.isStalled() || c.responses.isStalled(&c.socketProgress) || c.scans.isStalled(&c.socketProgress) ||
+		c.healthRequests.isStalled() || c.reflectionRequests.isStalled()
 }
 
 func (c *connection) Close() error {

@@ -25,10 +25,13 @@ const (
 type responseShare struct {
 	*share
 	responseCount *atomic.Uint64
-	// progressSequence is responseCount at the last stall check that found the share not blocked.
+	// progressSequence is responseCount at the last stall check that found the share's own bytes advancing.
 	progressSequence atomic.Uint64
 	// precedingBytes counts what other responses up to progressSequence have transmitted since the last check.
 	precedingBytes atomic.Int64
+	// ownEndOffset and precedingEndOffset bound the bytes in the socket that belong to the share, and
+	// to the responses ahead of it. Their delivery is progress, and that of later bytes is not.
+	ownEndOffset, precedingEndOffset int64
 }
 
 func newResponseShare(pool *quota.Pool, responseCount *atomic.Uint64) *responseShare {
@@ -44,13 +47,22 @@ func (s *responseShare) recordTransmission(response *meteredResponse, byteCount 
 }
 
 // isStalled reports whether the pool is full, and neither the share's responses nor those ahead of them advance.
-func (s *responseShare) isStalled() bool {
+func (s *responseShare) isStalled(socket *socketProgress) bool {
 	precedingBytes := s.precedingBytes.Swap(0)
-	if !s.isBlocked() {
+	// No case extends its own condition or an earlier one, so other traffic delays the result only for a bounded number of bytes.
+	switch {
+	case !s.isBlocked():
+		s.ownEndOffset = socket.writtenBytes
+		fallthrough
+	case socket.isDelivering(s.ownEndOffset):
 		s.progressSequence.Store(s.responseCount.Load())
+		fallthrough
+	case precedingBytes >= minProgressBytes:
+		s.precedingEndOffset = socket.writtenBytes
 		return false
+	default:
+		return !socket.isDelivering(s.precedingEndOffset) && s.pool.IsFull()
 	}
-	return precedingBytes < minProgressBytes && s.pool.IsFull()
 }
 
 // meteredResponse is the mem.BufferPool of the segments of its own encoding, and so learns

@@ -1,0 +1,9 @@
+package gateway
+
+import (
+	"errors"
+	"net"
+)
+
+// readDeliveredBytes fails, since nodes run on Linux. This file lets the commands compile on macOS.
+func readDeliveredBytes(*net.TCPConn) (int64, error) { return 0, errors.ErrUnsupported }
