@@ -62,11 +62,14 @@ func (m *Manager) listUnavailablePartitions(partitionIDs []uint64) (unavailableI
 }
 
 // listDependencies returns the partitions to probe for c, which has had a round. The home may
-// have learned of more than its own record lists. Beyond maxProbedParticipantCount, another
-// participant probes only the home, and one participant that the home reports as silent.
+// have learned of more than its own record lists. Beyond maxProbedParticipantCount, the home
+// probes only those whose votes it awaits. Another participant then probes only the home, and
+// one participant that the home reports as silent.
 func (m *Manager) listDependencies(c *context) []uint64 {
 	homeID := c.ID.HomePartitionID()
 	switch {
+	case homeID == m.id && len(c.participants) > maxProbedParticipantCount:
+		return c.resolution.awaitedIDs
 	case homeID == m.id:
 		return c.resolution.participants
 	case len(c.participants) <= maxProbedParticipantCount:
@@ -128,7 +131,8 @@ func (m *Manager) sweepPrepared(prepared []*context) {
 // resolveInSweep is resolvePrepared within the loop's budget. The budget covers the rounds that
 // the home's announcement usually makes needless, and for which no request waits.
 func (m *Manager) resolveInSweep(c *context, shouldSettle bool) {
-	if len(c.participants) <= maxProbedParticipantCount || c.ID.HomePartitionID() == m.id || c.HasDependents() || len(c.snapshotWaiters) > 0 {
+	isNeeded := c.ID.HomePartitionID() == m.id || c.hasAbortReport || c.HasDependents() || len(c.snapshotWaiters) > 0
+	if isNeeded || len(c.participants) <= maxProbedParticipantCount {
 		m.resolvePrepared(c, shouldSettle)
 		return
 	}

@@ -20,6 +20,7 @@ type resolution struct {
 	participants []uint64
 	isListed     map[uint64]bool
 	pendingCount int
+	queryQueue
 	// unansweredCount is the number of the round's status queries without a response.
 	unansweredCount int
 	timestamp       int64
@@ -104,11 +105,11 @@ func (m *Manager) startResolution(c *context, shouldSettle, isConflict bool) {
 }
 
 // allowNextRound reports whether the last round of c may be repeated now. A round costs messages
-// in proportion to the participants, and so does the interval between two.
+// in proportion to the participants, and so does the interval after its last query.
 func (m *Manager) allowNextRound(c *context) bool {
 	now, last := m.Loop.Now(), c.resolution
 	interval := retryInterval * time.Duration(1+len(c.participants)/wideParticipantCount)
-	return now-last.startTime >= interval && (last.unansweredCount == 0 || m.roundPacer.AllowRetry(now, last.startTime))
+	return now-last.queryTime >= interval && (last.unansweredCount == 0 || m.roundPacer.AllowRetry(now, last.queryTime))
 }
 
 func (m *Manager) startRound(c *context, shouldSettle, isConflict bool) {
@@ -116,6 +117,7 @@ func (m *Manager) startRound(c *context, shouldSettle, isConflict bool) {
 	round := &resolution{
 		startTime: m.Loop.Now(), isSettling: shouldSettle, isConflict: isConflict, prepareTimestamp: m.partition.GetPrepared(c.ID).Record.Timestamp,
 		participants: []uint64{m.id}, isListed: map[uint64]bool{m.id: true}, observers: slices.Clone(c.observers),
+		queryQueue: m.newQueryQueue(c),
 	}
 	c.resolution, c.hasSettled = round, c.hasSettled || shouldSettle
 	if home := c.ID.HomePartitionID(); home != m.id {
@@ -123,6 +125,18 @@ func (m *Manager) startRound(c *context, shouldSettle, isConflict bool) {
 		m.queryAbortRecord(c, round)
 	} else {
 		m.countPrepared(c, round, m.getPreparedOutcome(c))
+		m.sendQueuedQueries(c, round)
+	}
+}
+
+// sendQueuedQueries sends those queries of the home's round that its queue has room for.
+func (m *Manager) sendQueuedQueries(c *context, round *resolution) {
+	for c.state == statePrepared {
+		partitionID, isDue := round.takeNextParticipant()
+		if !isDue {
+			return
+		}
+		m.queryStatus(c, round, partitionID)
 	}
 }
 
@@ -136,9 +150,12 @@ func (m *Manager) queryStatus(c *context, round *resolution, partitionID uint64)
 		TransactionId: c.ID[:], Settle: round.isSettling, Conflict: round.isConflict, Prepared: true, PrepareTimestamp: round.prepareTimestamp,
 	}}}
 	round.unansweredCount++
+	round.recordQuery(partitionID, m.Loop.Now())
 	m.replica.CallPartition(partitionID, request, func(response *api.Response) {
+		round.recordAnswer(partitionID, response.Outcome)
 		if round.unansweredCount--; !m.isFrozen && c.state == statePrepared {
 			m.receiveStatus(c, round, response.Outcome)
+			m.sendQueuedQueries(c, round)
 			m.runWoken()
 		}
 	})
@@ -186,7 +203,7 @@ func (m *Manager) countPrepared(c *context, round *resolution, outcome *api.Outc
 		if !round.isListed[partitionID] {
 			round.participants, round.isListed[partitionID] = append(round.participants, partitionID), true
 			round.pendingCount++
-			m.queryStatus(c, round, partitionID)
+			round.addParticipant(partitionID)
 		}
 	}
 	if round.pendingCount > 0 {

@@ -1,0 +1,108 @@
+package txn
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// prepareWide prepares the transaction on partitionCount partitions, and returns their common vote.
+func (t *transaction) prepareWide(partitionCount uint64) *api.Response {
+	t.lastPartitionID = partitionCount
+	var participants []uint64
+	for index := range partitionCount {
+		participants = append(participants, index+1)
+	}
+	return &api.Response{Outcome: t.requireState(t.sendCommit(participants, []*api.Mutation{newAdd("a", 1)}), prepared)}
+}
+
+// takeStatusQueries removes all peer calls, and returns the status queries among them.
+func (f *fixture) takeStatusQueries() (queries []peerCall) {
+	for _, call := range f.peerCalls {
+		if call.request.GetStatus() != nil {
+			queries = append(queries, call)
+		}
+	}
+	f.peerCalls = nil
+	return queries
+}
+
+// answerStatusQueries gives response to all status queries, including those that the answers cause.
+func (f *fixture) answerStatusQueries(response *api.Response) (queryCount, maxBatchCount int) {
+	for queries := f.takeStatusQueries(); len(queries) > 0; queries = f.takeStatusQueries() {
+		queryCount, maxBatchCount = queryCount+len(queries), max(maxBatchCount, len(queries))
+		for _, query := range queries {
+			query.answered(response)
+		}
+	}
+	f.runPending()
+	return queryCount, maxBatchCount
+}
+
+func TestWideRoundLimitsUnansweredQueries(t *testing.T) {
+	f := newFixture(t)
+	txn := f.begin()
+	vote := txn.prepareWide(api.MaxParticipants)
+	settlement := txn.settle()
+	queryCount, maxBatchCount := f.answerStatusQueries(vote)
+	require.Equal(t, api.MaxParticipants-1, queryCount)
+	require.LessOrEqual(t, maxBatchCount, 64)
+	require.Len(t, f.requireState(settlement, committed).Participants, api.MaxParticipants)
+}
+
+func TestRepeatedWideRoundQueriesVotersLast(t *testing.T) {
+	const partitionCount = 200
+	f := newFixture(t)
+	txn := f.begin()
+	vote := txn.prepareWide(partitionCount)
+	settlement := txn.settle()
+	f.peerCalls[0].answered(&api.Response{Outcome: &api.Outcome{}})
+	f.peerCalls = f.peerCalls[1:]
+	f.answerStatusQueries(vote)
+
+	f.advanceTime(2 * retryInterval)
+	require.LessOrEqual(t, len(f.peerCalls), 2, "a query and a probe of the undecided participant")
+	queries := f.takeStatusQueries()
+	require.Len(t, queries, 1)
+	queries[0].answered(vote)
+	f.runPending()
+	f.requireWaiting(settlement)
+	queryCount, _ := f.answerStatusQueries(vote)
+	require.Equal(t, partitionCount-2, queryCount)
+	f.requireState(settlement, committed)
+}
+
+func TestWideRoundQueriesAllParticipantsDuringOutage(t *testing.T) {
+	const partitionCount = 200
+	f := newFixture(t)
+	txn := f.begin()
+	txn.prepareWide(partitionCount)
+	settlement := txn.settle()
+	f.advanceTime(outageDelay + sweepInterval)
+	f.peerCalls = nil
+	f.advanceTime(sweepInterval)
+	queries := f.takeStatusQueries()
+	require.Len(t, queries, partitionCount-1)
+	queries[len(queries)-1].answered(&api.Response{Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED)})
+	f.runPending()
+	f.requireState(settlement, aborted)
+}
+
+func TestSweepsLimitRoundsOfWideParticipants(t *testing.T) {
+	const transactionCount = 300
+	f := newFixture(t)
+	for range transactionCount {
+		f.beginWithRemoteHome().prepareWide(8)
+	}
+	outcome, totalCount := &api.Response{Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED)}, 0
+	for range 8 {
+		f.advanceTime(sweepInterval)
+		queryCount, _ := f.answerStatusQueries(outcome)
+		require.LessOrEqual(t, queryCount, 64)
+		totalCount += queryCount
+	}
+	require.Equal(t, transactionCount, totalCount)
+	require.Zero(t, f.manager.GetOpenCount())
+}
