@@ -38,5 +38,25 @@ The last step costs up to 2 s after a lost outcome of such a transaction, unless
 With three nodes and the client on two contended cores, the slowest payment took 5.5 to 7.6 s in three runs. With a wait of 18 s it took
 53 s (one run), and three of the eight commits were refused as overloaded. The known issue `large-commits-delay-payments` runs that load.
 
+**Rounds that outran their answers.** Counters per call site showed that the home's node sent about 5,000 status queries and
+2,000 probes per second. A round queried all 1,023 other participants at once, each answer listed all participants, and the pacer
+counted the round as one message. Once the answers took longer than 0.9 s, every round was repeated before it had ended.
+The other participants added a round each per 0.9 s. All this is urgent work, so the loop admitted no payments.
+
+- A round of the home awaits at most 64 answers, and the interval before the next one starts at its last query.
+- Participants that have voted are queried after all others, and are not probed. A repeated round costs one query per missing vote.
+- Sweeps start 128 rounds per second and loop for other participants, unless a request waits for them or an abort was reported.
+
+Deferring the voters without the limit of 64 did not help (7.7 and 8.6 s): in a backlog no vote arrives before the next round.
+Reusing earlier votes would save the last pass, but a voter may have lost its record or learned the outcome since.
+
+A round of 1,024 participants now takes 16 round trips. If an outcome is lost, a loop releases 128 participants per second
+for which no request waits.
+
+**Still open.** The prepare and outcome records of eight such commits, and of their reruns every 2 s, saturate two cores by themselves.
+A commit with 70,000 `Add`s is locked and evaluated in one turn of its loop; no fix was attempted.
+
 **Tests.** `TestWideCommitThatWaitsCostsMessagesPerParticipant` in the simulator fails without the fix.
 `TestReadBlockedByWideTransactionNamesUnavailablePartition` guards the error message.
+`TestWideRoundLimitsUnansweredQueries`, `TestRepeatedWideRoundQueriesVotersLast` and `TestSweepsLimitRoundsOfWideParticipants`
+in `internal/txn` fail without the limits.
