@@ -36,16 +36,19 @@ func (m *Manager) NeedsResumedRoute(request *api.Request) bool {
 	return len(id) == api.TransactionIDBytes && m.lacksResumptionTag(api.TransactionID(id))
 }
 
-// refuseIfRecordMayBeLost handles a settling query for a transaction without a context or record,
-// whose start time follows the loss. If it may have begun earlier, its refusal claims no abort.
-func (m *Manager) refuseIfRecordMayBeLost(call Call, id api.TransactionID) (isRefused bool) {
+// refuseIfRecordMayBeLost handles a settling query for a transaction without a record, whose start
+// time follows the loss. If it may have begun earlier, its refusal claims no abort. c is its context
+// or nil. At the home, refuseIfCommitMayBeLost has checked the requests of c.
+func (m *Manager) refuseIfRecordMayBeLost(call Call, id api.TransactionID, c *context) (isRefused bool) {
 	if status := call.GetRequest().GetStatus(); status.Prepared {
 		isRefused = status.PrepareTimestamp > 0 && status.PrepareTimestamp < m.partition.State.LostBefore
 	} else {
-		isRefused = m.lacksResumptionTag(id)
+		isRefused = c == nil && m.lacksResumptionTag(id)
 	}
 	if isRefused {
-		c := m.addContext(id, 0)
+		if c == nil {
+			c = m.addContext(id, 0)
+		}
 		c.addObserver(call)
 		m.logOutcome(c, api.NewLostOutcome(nil))
 	}

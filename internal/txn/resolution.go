@@ -45,7 +45,7 @@ func (m *Manager) handleStatus(call Call, status *api.Status) {
 	case !status.Settle, m.mayHaveQueuedCommit(c, status):
 		m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{Outcome: &api.Outcome{}}) })
 	case c == nil && m.refuseIfForeign(call, id):
-	case c == nil && m.refuseIfRecordMayBeLost(call, id):
+	case m.refuseIfRecordMayBeLost(call, id, c):
 	default:
 		m.fenceTransaction(call, id, c)
 	}
