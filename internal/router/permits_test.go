@@ -129,7 +129,7 @@ func (m *lateWakeMailbox) Receive(ctx context.Context, timeout time.Duration) (p
 	return m.Mailbox.Receive(ctx, timeout)
 }
 
-func TestNewClientAssumesFewPermitsOfFullLoop(t *testing.T) {
+func TestNewClientAssumesNoFurtherPermitsOfFullLoop(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, script := connectScript(t, newWholeRoute())
 		_, err := r.Lookup(script.GetContext(), []byte("a"), 0)
@@ -141,7 +141,7 @@ func TestNewClientAssumesFewPermitsOfFullLoop(t *testing.T) {
 			return nil
 		})
 		deadline := script.GetMonotonicTime() + time.Second
-		for range initialPermitCount {
+		for range getTestLoop(r, 1).freeCount.Load() {
 			require.NoError(t, acquireAll(script.GetContext(), r.NewPermits(deadline), 1))
 		}
 		require.ErrorIs(t, acquireAll(script.GetContext(), r.NewPermits(deadline), 1), errLatePermit)
