@@ -312,7 +312,7 @@ func (w *permitWindow) serveRequests(requests *[]queuedAcquire, freeCount int, t
 			if w.grantCount += float64(count); w.hasLongQueue() {
 				count = max(count, minGrantCount)
 			}
-			w.usage.recordGrant(c.getConnection(), !w.clients.hasConnection(c.getConnection()), w.loop.Now())
+			w.usage.recordGrant(c.getConnection(), w.hasLongQueue() && !w.clients.hasConnection(c.getConnection()), w.loop.Now())
 			c.Respond(&api.Response{GrantedPermitCount: uint32(count)})
 		}
 		answeredCount++

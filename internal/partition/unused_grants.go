@@ -11,7 +11,7 @@ import (
 const (
 	// A connection is throttled after minUnusedGrantCount grants that span minUnusedDuration, without
 	// a request that used a permit. That is twice the wait of a fresh call for another loop's permit.
-	// One grant suffices if the connection had not used the loop recently.
+	// One grant from a long queue suffices if the connection had not used the loop recently.
 	minUnusedGrantCount = 3
 	minUnusedDuration   = time.Second
 	// throttledGrantInterval is the time between the single permits of a throttled connection. It
@@ -23,14 +23,14 @@ const (
 type unusedGrants struct {
 	count               int
 	firstTime, lastTime time.Duration
-	// isNewClient is set if the clientCounter lacked the connection at firstTime.
-	isNewClient bool
+	// isNewInLongQueue is set if the clientCounter lacked the connection at a grant from a long queue.
+	isNewInLongQueue bool
 	// requests are the unanswered AcquirePermits of a throttled connection, oldest first.
 	requests []*call
 }
 
 func (g unusedGrants) isThrottled() bool {
-	return g.isNewClient || g.count >= minUnusedGrantCount && g.lastTime-g.firstTime >= minUnusedDuration
+	return g.isNewInLongQueue || g.count >= minUnusedGrantCount && g.lastTime-g.firstTime >= minUnusedDuration
 }
 
 // grantUsage keeps connections that do not use their permits out of the queues and the window of
@@ -41,7 +41,7 @@ type grantUsage struct {
 	purgeTime time.Duration
 }
 
-func (u *grantUsage) recordGrant(connection env.Sender, isNewClient bool, now time.Duration) {
+func (u *grantUsage) recordGrant(connection env.Sender, isNewInLongQueue bool, now time.Duration) {
 	if u.unusedByConnection == nil {
 		u.unusedByConnection = map[env.Sender]unusedGrants{}
 	}
@@ -53,8 +53,9 @@ func (u *grantUsage) recordGrant(connection env.Sender, isNewClient bool, now ti
 	}
 	grants := u.unusedByConnection[connection]
 	if grants.count == 0 {
-		grants.firstTime, grants.isNewClient = now, isNewClient
+		grants.firstTime = now
 	}
+	grants.isNewInLongQueue = grants.isNewInLongQueue || isNewInLongQueue
 	grants.count, grants.lastTime = grants.count+1, now
 	u.unusedByConnection[connection] = grants
 }

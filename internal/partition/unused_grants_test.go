@@ -92,3 +92,13 @@ func TestFullLoopAnswersRequestForNoPermitsAtOnce(t *testing.T) {
 	l.acquirePermits(requester, 0)
 	require.Zero(t, requester.pendingCount)
 }
+
+// The transactions of requester hold their permits while they wait for those of other loops.
+func TestIdleLoopDoesNotThrottleNewClient(t *testing.T) {
+	l, requester := newIdleLoop(), &permitRequester{}
+	for index := range 10 {
+		l.acquirePermits(requester, testPermitCount)
+		l.runFor(5 * targetLoopDelay)
+		require.Zero(t, requester.pendingCount, "unanswered requests after request %d", index)
+	}
+}

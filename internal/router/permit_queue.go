@@ -101,7 +101,7 @@ type permitWaiter struct {
 func newRemoteLoop(router *Router, node *remoteNode, loopCount uint32) *remoteLoop {
 	l := &remoteLoop{router: router, node: node, loopCount: loopCount}
 	l.fresh.loop, l.stale.loop = l, l
-	l.freeCount.Store(node.initialCount.Load())
+	l.freeCount.Store(assumedPermitCount)
 	return l
 }
 
@@ -111,7 +111,6 @@ func (l *remoteLoop) observeWindow(response *api.Response) {
 	if response.LoopCount == 0 {
 		freeCount = math.MaxInt64
 	} else if response.LoopCount != l.loopCount {
-		l.node.initialCount.Store(min(max(freeCount, 1), assumedPermitCount))
 		l.node.loopCount.Store(response.LoopCount)
 	}
 	l.freeCount.Store(freeCount)

@@ -13,10 +13,8 @@ import (
 )
 
 const (
-	// initialPermitCount is what a client assumes of a node that has not answered yet. Thousands
-	// of clients may do so at once.
-	initialPermitCount = 2
-	// assumedPermitCount is the number of calls that proceed at a time while a loop is silent or unknown.
+	// assumedPermitCount is the number of calls that proceed at a time while a loop is silent or has
+	// not reported its window. Each further call waits for a round trip per loop, also on idle nodes.
 	assumedPermitCount = 64
 	// maxReservedTime bounds the part of a call's remaining time, otherwise half, that is kept
 	// for its execution. A commit that began later might end with an unknown outcome.
@@ -205,8 +203,6 @@ type remoteNode struct {
 	id uint64
 	// loopCount is 0 until the node has reported it.
 	loopCount atomic.Uint32
-	// initialCount is the freeCount of a new loop. It follows the report that set loopCount.
-	initialCount atomic.Int64
 	// loops is indexed by loop count and loop index, since a restart can change the former.
 	loops map[[2]uint32]*remoteLoop
 }
@@ -225,9 +221,6 @@ func (t *loopTable) getLoop(p *partition, partitionID, nodeID uint64) *remoteLoo
 	node := t.nodes[nodeID]
 	if node == nil {
 		node = &remoteNode{id: nodeID, loops: map[[2]uint32]*remoteLoop{}}
-		if node.initialCount.Store(initialPermitCount); nodeID == 0 {
-			node.initialCount.Store(assumedPermitCount)
-		}
 		t.nodes[nodeID] = node
 	}
 	loopCount := node.loopCount.Load()

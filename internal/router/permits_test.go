@@ -149,3 +149,18 @@ func TestNewClientAssumesNoFurtherPermitsOfFullLoop(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+func TestNewClientStartsBurstWithoutWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, script := connectScript(t, newWholeRoute())
+		_, err := r.Lookup(script.GetContext(), []byte("a"), 0)
+		require.NoError(t, err)
+		for _, state := range []string{"before the node's first response", "of a loop that has not reported its window"} {
+			for index := range assumedPermitCount {
+				require.Equal(t, api.Permit_PERMIT_ASSUMED, getTestLoop(r, 1).takeFreePermit(), "permit %d %s", index, state)
+			}
+			// A grant reports no free permit, even on an idle loop.
+			getTestLoop(r, 1).observeWindow(newGrant(1))
+		}
+	})
+}
