@@ -102,8 +102,8 @@ func validateTimeout(timeout time.Duration) error {
 
 // Close transmits buffered requests and closes the connections. Calls in progress
 // fail with ErrClosed. Transactions that are still open keep their locks for up
-// to 10 seconds. It first waits up to a second for the acknowledgement of recent
-// rollbacks and closed snapshots.
+// to 10 seconds, or until their timeout if they use WithoutIdleExpiry. It first waits
+// up to a second for the acknowledgement of recent rollbacks and closed snapshots.
 func (c *Client) Close() error {
 	deadline := c.platform.GetMonotonicTime() + releaseTimeout
 	c.releaser.flushReleases(deadline)

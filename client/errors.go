@@ -100,7 +100,8 @@ func (e *OverloadedError) Error() string {
 	return fmt.Sprintf("cluster is overloaded; retry after %v", e.RetryAfter)
 }
 
-// InvalidError reports input that no retry can make acceptable.
+// InvalidError reports input that no retry can make acceptable, or a request that must wait for an
+// operator: the cluster is being restored, or the format version that it needs is not active yet.
 type InvalidError struct {
 	Reason string
 }

@@ -148,7 +148,7 @@ func (t *Txn) Add(ctx context.Context, key []byte, delta int64) error {
 
 // Apply adds operations to the commit. Afterwards, Get, Scan, Put and Delete of their
 // keys return an *InvalidError, as does an operation that overwrites the result of an
-// Add. The operations of a transaction are limited to about 4 MB in total.
+// Add. The operations of a transaction are limited to about 4 MiB in total.
 func (t *Txn) Apply(ctx context.Context, operations ...Operation) error {
 	if t.err != nil {
 		return t.err

@@ -1,4 +1,4 @@
-# Example scrape configuration. The HTTP port requires an admin certificate.
+# Example scrape configuration. The HTTP port requires a reader or admin certificate.
 rule_files:
   - alerts.yml
 scrape_configs:

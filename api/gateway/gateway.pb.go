@@ -31,9 +31,11 @@ const (
 	Status_STATUS_COMMITTED   Status = 1
 	// The transaction has no effects, and no delayed commit can change that.
 	Status_STATUS_ABORTED Status = 2
-	// The transaction is older than the cluster's retention. It may have committed.
+	// The transaction is older than the cluster's retention, may belong to the cluster
+	// from whose backup this one was restored, or may have had its record on lost disks.
+	// It may have committed.
 	Status_STATUS_EXPIRED Status = 3
-	// Only with GetStatusRequest.inspect.
+	// Only with GetStatusRequest.inspect. It includes a commit that is in progress.
 	Status_STATUS_UNDECIDED Status = 4
 )
 

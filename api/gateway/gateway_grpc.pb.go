@@ -38,9 +38,9 @@ const (
 // A gateway keeps no state between calls. Any call can go to any node's gateway.
 //
 // The calls of one transaction are sequential, and each takes the latest token.
-// After a call without a definite answer (UNAVAILABLE, DEADLINE_EXCEEDED or
-// CANCELLED), only three calls are allowed: the identical request, Rollback and
-// GetStatus.
+// After a call without a definite answer (UNAVAILABLE, DEADLINE_EXCEEDED,
+// CANCELLED, RESOURCE_EXHAUSTED or a code that docs/gateway.md does not list), only
+// three calls are allowed: the identical request, Rollback and GetStatus.
 //
 // A request with an unknown field is refused with INVALID_ARGUMENT. An Execute or
 // Commit that is refused with that code has aborted its transaction.
@@ -156,9 +156,9 @@ type Gateway_ScanClient = grpc.ServerStreamingClient[ScanResponse]
 // A gateway keeps no state between calls. Any call can go to any node's gateway.
 //
 // The calls of one transaction are sequential, and each takes the latest token.
-// After a call without a definite answer (UNAVAILABLE, DEADLINE_EXCEEDED or
-// CANCELLED), only three calls are allowed: the identical request, Rollback and
-// GetStatus.
+// After a call without a definite answer (UNAVAILABLE, DEADLINE_EXCEEDED,
+// CANCELLED, RESOURCE_EXHAUSTED or a code that docs/gateway.md does not list), only
+// three calls are allowed: the identical request, Rollback and GetStatus.
 //
 // A request with an unknown field is refused with INVALID_ARGUMENT. An Execute or
 // Commit that is refused with that code has aborted its transaction.
