@@ -274,19 +274,16 @@ func (k *cutCoordinator) endAttempt() {
 	k.clearHeld()
 }
 
-// retry first leaves the commits as much time as the failed attempt took from them. It surveys
-// relayed partitions again, since their direct route may have returned.
+// retry probes during the pause that follows a batch of holds, so that it can join the next one. It
+// surveys relayed partitions again, since their direct route may have returned.
 func (k *cutCoordinator) retry() {
 	if k.holdTimeoutCount > 0 {
 		maps.DeleteFunc(k.surveyed, func(_ uint64, target *cutTarget) bool { return target.route.isRelayed })
 	}
-	backoff, holdDuration := min(time.Millisecond<<min(k.retryCount, 7), retryInterval), time.Duration(0)
-	if k.retryCount++; k.held != nil {
-		holdDuration = k.Loop.Now() - k.holdStartTime
-		if holdDuration >= k.getHoldTimeout() {
-			k.holdTimeoutCount++
-		}
+	backoff := min(time.Millisecond<<min(k.retryCount, 7), retryInterval)
+	if k.retryCount++; k.held != nil && k.Loop.Now()-k.holdStartTime >= k.getHoldTimeout() {
+		k.holdTimeoutCount++
 	}
 	k.endAttempt()
-	k.Loop.After(holdDuration+backoff+time.Duration(k.Runtime.GetRandom()%uint64(backoff)), k.startAttempt)
+	k.Loop.After(backoff+time.Duration(k.Runtime.GetRandom()%uint64(backoff)), k.startAttempt)
 }

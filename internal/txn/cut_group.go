@@ -43,8 +43,10 @@ type cutAttempt struct {
 	bounds *api.RangeRead
 	// holdTime is that of api.Cut.
 	holdTime int64
-	phase    attemptPhase
-	holds    []*commitHold
+	// joinDelay is the result of getJoinDelay.
+	joinDelay time.Duration
+	phase     attemptPhase
+	holds     []*commitHold
 	// timestamp is that of the release, or 0.
 	timestamp int64
 	// These count the holds that have begun, and those whose record is proposed and applied.
@@ -177,8 +179,9 @@ func (a *cutAttempt) requestHolds(request *api.Cut, respond func(*api.CutReply))
 		a.fail()
 		return
 	}
-	a.phase, a.holdTime = attemptQueued, request.HoldTime
-	a.Loop.After(min(time.Duration(request.HoldTimeoutMs)*time.Millisecond, maxRoundTimeout), func() {
+	timeout := min(time.Duration(request.HoldTimeoutMs)*time.Millisecond, maxRoundTimeout)
+	a.phase, a.holdTime, a.joinDelay = attemptQueued, request.HoldTime, getJoinDelay(timeout)
+	a.Loop.After(timeout, func() {
 		if a.phase == attemptQueued {
 			a.fail()
 		}

@@ -10,9 +10,15 @@ import (
 
 // This file delays a partition's commits during a cut; see cut.go.
 
-// maxJoinDelay is how long a commit may have waited before no later hold begins
-// ahead of it. Overlapping holds would otherwise starve it.
+// maxJoinDelay is how long a commit may have waited before no later hold between adjacent
+// nodes begins ahead of it. Overlapping holds would otherwise starve it.
 const maxJoinDelay = 5 * time.Millisecond
+
+// getJoinDelay extends maxJoinDelay to the length of a hold. A queued hold delays the commits
+// of its other groups meanwhile, so queues among distant nodes form chains that outlast the timeout.
+func getJoinDelay(holdTimeout time.Duration) time.Duration {
+	return max(maxJoinDelay, (holdTimeout-minHoldTimeout)/2)
+}
 
 // commitHold is one attempt's hold on one partition.
 type commitHold struct {
@@ -71,15 +77,15 @@ func (m *Manager) checkHolds(c *context) bool {
 	return false
 }
 
-func (m *Manager) hasOverdueWaiters() bool {
-	return len(m.holds.waiters) > 0 && m.Loop.Now()-m.holds.waitStartTime >= maxJoinDelay
+func (m *Manager) hasOverdueWaiters(joinDelay time.Duration) bool {
+	return len(m.holds.waiters) > 0 && m.Loop.Now()-m.holds.waitStartTime >= joinDelay
 }
 
 // beginOrQueue lets a hold wait only for earlier ones, so attempts cannot deadlock. Those that
 // join a later one cannot starve the commits, since the latest active hold does not advance.
 func (h *commitHold) beginOrQueue() {
 	m := h.member.manager
-	if m.hasOverdueWaiters() && !slices.ContainsFunc(m.holds.active, func(active *commitHold) bool { return active.attempt.holdTime >= h.attempt.holdTime }) {
+	if m.hasOverdueWaiters(h.attempt.joinDelay) && !slices.ContainsFunc(m.holds.active, func(active *commitHold) bool { return active.attempt.holdTime >= h.attempt.holdTime }) {
 		m.holds.queued = append(m.holds.queued, h)
 		return
 	}
