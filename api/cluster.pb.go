@@ -2410,9 +2410,11 @@ type IncompleteTransaction struct {
 	Id           []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Participants []uint64               `protobuf:"varint,2,rep,packed,name=participants,proto3" json:"participants,omitempty"`
 	// One of prepared, committed, unconfirmed and discarded.
-	State         string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	// If committed: a lower bound of the partition's range generation at the commit, or 0.
+	MinRangeGeneration uint64 `protobuf:"varint,4,opt,name=min_range_generation,json=minRangeGeneration,proto3" json:"min_range_generation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *IncompleteTransaction) Reset() {
@@ -2464,6 +2466,13 @@ func (x *IncompleteTransaction) GetState() string {
 		return x.State
 	}
 	return ""
+}
+
+func (x *IncompleteTransaction) GetMinRangeGeneration() uint64 {
+	if x != nil {
+		return x.MinRangeGeneration
+	}
+	return 0
 }
 
 var File_cluster_proto protoreflect.FileDescriptor
@@ -2675,11 +2684,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12#\n" +
 	"\rpurged_before\x18\x03 \x01(\x03R\fpurgedBefore\x12%\n" +
 	"\x0einherited_from\x18\x04 \x01(\x03R\rinheritedFrom\x12\x14\n" +
-	"\x05clock\x18\x05 \x01(\x03R\x05clock\"a\n" +
+	"\x05clock\x18\x05 \x01(\x03R\x05clock\"\x93\x01\n" +
 	"\x15IncompleteTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\"\n" +
 	"\fparticipants\x18\x02 \x03(\x04R\fparticipants\x12\x14\n" +
-	"\x05state\x18\x03 \x01(\tR\x05state*b\n" +
+	"\x05state\x18\x03 \x01(\tR\x05state\x120\n" +
+	"\x14min_range_generation\x18\x04 \x01(\x04R\x12minRangeGeneration*b\n" +
 	"\vMemberState\x12\x17\n" +
 	"\x13MEMBER_STATE_ACTIVE\x10\x00\x12 \n" +
 	"\x1cMEMBER_STATE_DECOMMISSIONING\x10\x01\x12\x18\n" +

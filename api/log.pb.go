@@ -1379,6 +1379,8 @@ type PartitionState struct {
 	// The copy has all retained commits of the ancestors from this start time on. It is 1 if it
 	// omits none, and 0 if that time is unknown or the partition has never had a split.
 	InheritedFrom int64 `protobuf:"varint,90,opt,name=inherited_from,json=inheritedFrom,proto3" json:"inherited_from,omitempty"`
+	// The latest split that this replica has applied or was created by. An earlier build records none.
+	LastSplit     *SplitPoint `protobuf:"bytes,91,opt,name=last_split,json=lastSplit,proto3" json:"last_split,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1553,6 +1555,66 @@ func (x *PartitionState) GetInheritedFrom() int64 {
 	return 0
 }
 
+func (x *PartitionState) GetLastSplit() *SplitPoint {
+	if x != nil {
+		return x.LastSplit
+	}
+	return nil
+}
+
+// The partition's own commits with a timestamp above clock were applied at range_generation or later.
+type SplitPoint struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Clock           int64                  `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
+	RangeGeneration uint64                 `protobuf:"varint,2,opt,name=range_generation,json=rangeGeneration,proto3" json:"range_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SplitPoint) Reset() {
+	*x = SplitPoint{}
+	mi := &file_log_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitPoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitPoint) ProtoMessage() {}
+
+func (x *SplitPoint) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitPoint.ProtoReflect.Descriptor instead.
+func (*SplitPoint) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *SplitPoint) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *SplitPoint) GetRangeGeneration() uint64 {
+	if x != nil {
+		return x.RangeGeneration
+	}
+	return 0
+}
+
 // An entry that a leader logs after a restart of the voters. Logs that continue from
 // the same old disks have different ones, even if their terms are equal.
 type HistoryPoint struct {
@@ -1567,7 +1629,7 @@ type HistoryPoint struct {
 
 func (x *HistoryPoint) Reset() {
 	*x = HistoryPoint{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1641,7 @@ func (x *HistoryPoint) String() string {
 func (*HistoryPoint) ProtoMessage() {}
 
 func (x *HistoryPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1654,7 @@ func (x *HistoryPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPoint.ProtoReflect.Descriptor instead.
 func (*HistoryPoint) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16}
+	return file_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HistoryPoint) GetIndex() uint64 {
@@ -1628,7 +1690,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1702,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1715,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{17}
+	return file_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -1707,7 +1769,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1781,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1794,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{18}
+	return file_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LogRecord) GetPartitionId() uint64 {
@@ -1838,7 +1900,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1912,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1925,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{19}
+	return file_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LogBatch) GetRecords() []*LogRecord {
@@ -1980,7 +2042,7 @@ const file_log_proto_rawDesc = "" +
 	"\fremaining_ms\x18\n" +
 	" \x01(\rR\vremainingMs\"/\n" +
 	"\tPinTimers\x12\"\n" +
-	"\x04pins\x18\x01 \x03(\v2\x0e.handoffdb.PinR\x04pins\"\xf1\x06\n" +
+	"\x04pins\x18\x01 \x03(\v2\x0e.handoffdb.PinR\x04pins\"\xa7\a\n" +
 	"\x0ePartitionState\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
@@ -2004,7 +2066,13 @@ const file_log_proto_rawDesc = "" +
 	"\x0ehistory_points\x18F \x03(\v2\x17.handoffdb.HistoryPointR\rhistoryPoints\x12B\n" +
 	"\x10permanent_points\x18n \x03(\v2\x17.handoffdb.HistoryPointR\x0fpermanentPoints\x120\n" +
 	"\x14inherited_start_time\x18G \x01(\x03R\x12inheritedStartTime\x12%\n" +
-	"\x0einherited_from\x18Z \x01(\x03R\rinheritedFrom\"N\n" +
+	"\x0einherited_from\x18Z \x01(\x03R\rinheritedFrom\x124\n" +
+	"\n" +
+	"last_split\x18[ \x01(\v2\x15.handoffdb.SplitPointR\tlastSplit\"M\n" +
+	"\n" +
+	"SplitPoint\x12\x14\n" +
+	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12)\n" +
+	"\x10range_generation\x18\x02 \x01(\x04R\x0frangeGeneration\"N\n" +
 	"\fHistoryPoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -2047,7 +2115,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_log_proto_goTypes = []any{
 	(*Command)(nil),             // 0: handoffdb.Command
 	(*Lock)(nil),                // 1: handoffdb.Lock
@@ -2065,66 +2133,68 @@ var file_log_proto_goTypes = []any{
 	(*SnapshotPin)(nil),         // 13: handoffdb.SnapshotPin
 	(*PinTimers)(nil),           // 14: handoffdb.PinTimers
 	(*PartitionState)(nil),      // 15: handoffdb.PartitionState
-	(*HistoryPoint)(nil),        // 16: handoffdb.HistoryPoint
-	(*LogEntry)(nil),            // 17: handoffdb.LogEntry
-	(*LogRecord)(nil),           // 18: handoffdb.LogRecord
-	(*LogBatch)(nil),            // 19: handoffdb.LogBatch
-	(*Finish)(nil),              // 20: handoffdb.Finish
-	(*Split)(nil),               // 21: handoffdb.Split
-	(*Pin)(nil),                 // 22: handoffdb.Pin
-	(*Unpin)(nil),               // 23: handoffdb.Unpin
-	(*RestoreState)(nil),        // 24: handoffdb.RestoreState
-	(*CutRecord)(nil),           // 25: handoffdb.CutRecord
-	(*Mutation)(nil),            // 26: handoffdb.Mutation
-	(*TransactionHeader)(nil),   // 27: handoffdb.TransactionHeader
-	(AbortCause)(0),             // 28: handoffdb.AbortCause
-	(*Value)(nil),               // 29: handoffdb.Value
-	(*Descriptor)(nil),          // 30: handoffdb.Descriptor
-	(*ReplicaProgress)(nil),     // 31: handoffdb.ReplicaProgress
+	(*SplitPoint)(nil),          // 16: handoffdb.SplitPoint
+	(*HistoryPoint)(nil),        // 17: handoffdb.HistoryPoint
+	(*LogEntry)(nil),            // 18: handoffdb.LogEntry
+	(*LogRecord)(nil),           // 19: handoffdb.LogRecord
+	(*LogBatch)(nil),            // 20: handoffdb.LogBatch
+	(*Finish)(nil),              // 21: handoffdb.Finish
+	(*Split)(nil),               // 22: handoffdb.Split
+	(*Pin)(nil),                 // 23: handoffdb.Pin
+	(*Unpin)(nil),               // 24: handoffdb.Unpin
+	(*RestoreState)(nil),        // 25: handoffdb.RestoreState
+	(*CutRecord)(nil),           // 26: handoffdb.CutRecord
+	(*Mutation)(nil),            // 27: handoffdb.Mutation
+	(*TransactionHeader)(nil),   // 28: handoffdb.TransactionHeader
+	(AbortCause)(0),             // 29: handoffdb.AbortCause
+	(*Value)(nil),               // 30: handoffdb.Value
+	(*Descriptor)(nil),          // 31: handoffdb.Descriptor
+	(*ReplicaProgress)(nil),     // 32: handoffdb.ReplicaProgress
 }
 var file_log_proto_depIdxs = []int32{
 	2,  // 0: handoffdb.Command.commit:type_name -> handoffdb.TransactionRecord
 	2,  // 1: handoffdb.Command.prepare:type_name -> handoffdb.TransactionRecord
-	20, // 2: handoffdb.Command.finish:type_name -> handoffdb.Finish
+	21, // 2: handoffdb.Command.finish:type_name -> handoffdb.Finish
 	2,  // 3: handoffdb.Command.spill:type_name -> handoffdb.TransactionRecord
 	7,  // 4: handoffdb.Command.handoff:type_name -> handoffdb.HandoffChunk
-	21, // 5: handoffdb.Command.split:type_name -> handoffdb.Split
-	22, // 6: handoffdb.Command.pin:type_name -> handoffdb.Pin
-	23, // 7: handoffdb.Command.unpin:type_name -> handoffdb.Unpin
+	22, // 5: handoffdb.Command.split:type_name -> handoffdb.Split
+	23, // 6: handoffdb.Command.pin:type_name -> handoffdb.Pin
+	24, // 7: handoffdb.Command.unpin:type_name -> handoffdb.Unpin
 	8,  // 8: handoffdb.Command.retention_tick:type_name -> handoffdb.RetentionTick
-	24, // 9: handoffdb.Command.restore_state:type_name -> handoffdb.RestoreState
+	25, // 9: handoffdb.Command.restore_state:type_name -> handoffdb.RestoreState
 	2,  // 10: handoffdb.Command.restore_rows:type_name -> handoffdb.TransactionRecord
 	9,  // 11: handoffdb.Command.kept_outcomes:type_name -> handoffdb.KeptOutcomes
-	25, // 12: handoffdb.Command.cut:type_name -> handoffdb.CutRecord
+	26, // 12: handoffdb.Command.cut:type_name -> handoffdb.CutRecord
 	14, // 13: handoffdb.Command.pin_timers:type_name -> handoffdb.PinTimers
-	26, // 14: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
+	27, // 14: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
 	1,  // 15: handoffdb.TransactionRecord.locks:type_name -> handoffdb.Lock
-	27, // 16: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
-	26, // 17: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
+	28, // 16: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
+	27, // 17: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
 	1,  // 18: handoffdb.TransactionContext.locks:type_name -> handoffdb.Lock
-	28, // 19: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
+	29, // 19: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
 	3,  // 20: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
 	6,  // 21: handoffdb.TransactionContexts.timers:type_name -> handoffdb.ContextTimers
 	5,  // 22: handoffdb.TransactionContexts.read_only_commits:type_name -> handoffdb.ReadOnlyCommit
-	20, // 23: handoffdb.KeptOutcomes.added:type_name -> handoffdb.Finish
-	29, // 24: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
-	22, // 25: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
-	22, // 26: handoffdb.PinTimers.pins:type_name -> handoffdb.Pin
-	30, // 27: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
+	21, // 23: handoffdb.KeptOutcomes.added:type_name -> handoffdb.Finish
+	30, // 24: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
+	23, // 25: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
+	23, // 26: handoffdb.PinTimers.pins:type_name -> handoffdb.Pin
+	31, // 27: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
 	11, // 28: handoffdb.PartitionState.owners:type_name -> handoffdb.ProvisionalOwner
 	13, // 29: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
 	10, // 30: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
-	24, // 31: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
-	16, // 32: handoffdb.PartitionState.history_points:type_name -> handoffdb.HistoryPoint
-	16, // 33: handoffdb.PartitionState.permanent_points:type_name -> handoffdb.HistoryPoint
-	17, // 34: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
-	31, // 35: handoffdb.LogRecord.progress:type_name -> handoffdb.ReplicaProgress
-	18, // 36: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	25, // 31: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
+	17, // 32: handoffdb.PartitionState.history_points:type_name -> handoffdb.HistoryPoint
+	17, // 33: handoffdb.PartitionState.permanent_points:type_name -> handoffdb.HistoryPoint
+	16, // 34: handoffdb.PartitionState.last_split:type_name -> handoffdb.SplitPoint
+	18, // 35: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
+	32, // 36: handoffdb.LogRecord.progress:type_name -> handoffdb.ReplicaProgress
+	19, // 37: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -2157,15 +2227,15 @@ func file_log_proto_init() {
 		(*Command_PinTimers)(nil),
 		(*Command_HistoryNonce)(nil),
 	}
-	file_log_proto_msgTypes[18].OneofWrappers = []any{}
 	file_log_proto_msgTypes[19].OneofWrappers = []any{}
+	file_log_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -13,7 +13,7 @@ import (
 
 // unknownState is the state of a commit whose only record is in a discarded replica, and has
 // expired in the resumed one if that ever had it. It is also that of a part whose range resumes
-// from logs with and without the commit.
+// from logs with and without the commit, or has lost a half that may have been split off later.
 const unknownState = "unknown"
 
 // IncompleteTransaction spans a partition that has lost data, and may have been acknowledged.
@@ -25,6 +25,8 @@ type IncompleteTransaction struct {
 
 	// holders are the replicas with a committed record, and the surviving ones with a prepared record.
 	holders []*recordHolder
+	// mayLackRows holds the latest result of mayLackSplitOffRows by partition ID.
+	mayLackRows map[uint64]bool
 }
 
 // ListIncompleteTransactions prepares plan.ListTransactions. If the plan has a loss, it reads the
@@ -123,10 +125,12 @@ func (a *Admin) visitIncompletePages(ctx context.Context, plan *RecoveryPlan, pa
 // readIncompleteTransactions reads a replica whose applied entries all survive.
 func (a *Admin) readIncompleteTransactions(ctx context.Context, plan *RecoveryPlan, holder *recordHolder) error {
 	partitionID, nodeID := holder.partition.Id, holder.nodeID
+	lostDescendants := plan.listLostDescendants(holder.partition)
 	return a.visitIncompletePages(ctx, plan, partitionID, nodeID, func(page *api.IncompleteTransactions) {
 		for _, record := range page.GetTransactions() {
 			if record.State != api.UnconfirmedState {
 				transaction := plan.ensureTransaction(record)
+				transaction.mayLackRows[partitionID] = plan.mayLackSplitOffRows(record, holder.partition, lostDescendants)
 				if transaction.States[partitionID] = record.State; record.State != api.DiscardedState && holder.keptRanges != nil {
 					transaction.holders = append(transaction.holders, holder)
 				}
@@ -164,7 +168,7 @@ func (p *RecoveryPlan) ensureTransaction(record *api.IncompleteTransaction) *Inc
 	id := api.TransactionID(record.Id)
 	transaction := p.transactions[id]
 	if transaction == nil {
-		transaction = &IncompleteTransaction{ID: id, States: map[uint64]string{}}
+		transaction = &IncompleteTransaction{ID: id, States: map[uint64]string{}, mayLackRows: map[uint64]bool{}}
 		p.transactions[id] = transaction
 	}
 	transaction.Participants = slices.Compact(slices.Sorted(slices.Values(append(transaction.Participants, record.Participants...))))
@@ -177,7 +181,13 @@ func (p *RecoveryPlan) ListTransactions() []*IncompleteTransaction {
 	transactions := slices.SortedFunc(maps.Values(p.transactions), func(a, b *IncompleteTransaction) int { return bytes.Compare(a.ID[:], b.ID[:]) })
 	descendants := p.indexPartialDescendants()
 	for index, transaction := range transactions {
-		transactions[index] = &IncompleteTransaction{ID: transaction.ID, Participants: transaction.Participants, States: p.resolveStates(transaction, descendants)}
+		states := p.resolveStates(transaction, descendants)
+		for partitionID, mayLackRows := range transaction.mayLackRows {
+			if mayLackRows {
+				states[partitionID] = unknownState
+			}
+		}
+		transactions[index] = &IncompleteTransaction{ID: transaction.ID, Participants: transaction.Participants, States: states}
 	}
 	return transactions
 }

@@ -150,6 +150,8 @@ func (p *Partition) applySplit(split *api.Split, now time.Duration) *api.Descrip
 
 	state := newState(child)
 	state.InheritHistory(p.State)
+	p.State.LastSplit = &api.SplitPoint{Clock: p.State.Clock, RangeGeneration: parent.RangeGeneration}
+	state.LastSplit = p.State.LastSplit
 	state.Clock, state.UndoSequence = p.State.Clock, p.State.UndoSequence
 	state.Watermark, state.PurgedBefore = p.State.Watermark, p.GetPurgeLimit()
 	state.Restore, state.LostBefore = p.State.Restore, p.State.LostBefore

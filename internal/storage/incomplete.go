@@ -16,6 +16,7 @@ const incompletePageCount = 2048
 // incompleteFilter collects the records that a request selects.
 type incompleteFilter struct {
 	partitionID uint64
+	lastSplit   *api.SplitPoint
 	request     *api.ListIncomplete
 	hasLoss     func(partitionID uint64) bool
 	page        *api.IncompleteTransactions
@@ -25,7 +26,7 @@ type incompleteFilter struct {
 // because they involve a partition that has lost data. The first page also covers unapplied,
 // the commands at the end of the log.
 func (p *Partition) ListIncomplete(request *api.ListIncomplete, hasLoss func(partitionID uint64) bool, unapplied iter.Seq[*api.Command]) *api.IncompleteTransactions {
-	filter := incompleteFilter{p.id, request, hasLoss, &api.IncompleteTransactions{PurgedBefore: p.State.PurgedBefore, InheritedFrom: p.State.InheritedFrom, Clock: p.State.Clock}}
+	filter := incompleteFilter{p.id, p.State.LastSplit, request, hasLoss, &api.IncompleteTransactions{PurgedBefore: p.State.PurgedBefore, InheritedFrom: p.State.InheritedFrom, Clock: p.State.Clock}}
 	if len(request.Cursor) == 0 {
 		for prepared := range p.ListPrepared() {
 			filter.addUndecided(prepared.Record.Id, prepared.Record.Participants, api.PreparedState)
@@ -77,13 +78,18 @@ func (f *incompleteFilter) addCommitted(id []byte, outcome *api.Outcome) {
 		return partitionID != f.partitionID && f.hasLoss(partitionID) && outcome.Timestamp > f.request.Clocks[partitionID]
 	}
 	if clock := f.request.DescendantClock; clock != nil && outcome.Timestamp > *clock || slices.ContainsFunc(outcome.Participants, mayLackCommit) {
-		f.addRecord(id, outcome.Participants, api.CommittedState)
+		record := f.addRecord(id, outcome.Participants, api.CommittedState)
+		if outcome.Timestamp > f.lastSplit.GetClock() {
+			record.MinRangeGeneration = f.lastSplit.GetRangeGeneration()
+		}
 	}
 }
 
-func (f *incompleteFilter) addRecord(id []byte, participants []uint64, state string) {
+func (f *incompleteFilter) addRecord(id []byte, participants []uint64, state string) *api.IncompleteTransaction {
 	if len(participants) == 0 {
 		participants = []uint64{f.partitionID}
 	}
-	f.page.Transactions = append(f.page.Transactions, &api.IncompleteTransaction{Id: bytes.Clone(id), Participants: participants, State: state})
+	record := &api.IncompleteTransaction{Id: bytes.Clone(id), Participants: participants, State: state}
+	f.page.Transactions = append(f.page.Transactions, record)
+	return record
 }
