@@ -2614,7 +2614,10 @@ type Outcome struct {
 	CommitDigest uint64 `protobuf:"fixed64,6,opt,name=commit_digest,json=commitDigest,proto3" json:"commit_digest,omitempty"`
 	// In a client's answer from an applied abort record: a hash of the transaction's ID and the
 	// answering partition, which the client passes on in Finish. Never logged. Needs format version 3.
-	AbortReceipt  uint64 `protobuf:"fixed64,7,opt,name=abort_receipt,json=abortReceipt,proto3" json:"abort_receipt,omitempty"`
+	AbortReceipt uint64 `protobuf:"fixed64,7,opt,name=abort_receipt,json=abortReceipt,proto3" json:"abort_receipt,omitempty"`
+	// If undecided: a loss or a restore may have removed the record of a commit, so a settling
+	// query would find the transaction expired. It can still commit if it is a new one. Never logged.
+	MayLackRecord bool `protobuf:"varint,8,opt,name=may_lack_record,json=mayLackRecord,proto3" json:"may_lack_record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2696,6 +2699,13 @@ func (x *Outcome) GetAbortReceipt() uint64 {
 		return x.AbortReceipt
 	}
 	return 0
+}
+
+func (x *Outcome) GetMayLackRecord() bool {
+	if x != nil {
+		return x.MayLackRecord
+	}
+	return false
 }
 
 // Reads keys or one page outside a transaction, and is answered with result.
@@ -3818,7 +3828,7 @@ const file_client_proto_rawDesc = "" +
 	"own_record\x18\x03 \x01(\bR\townRecord\x12\x1a\n" +
 	"\bconflict\x18\x04 \x01(\bR\bconflict\x12\x1a\n" +
 	"\bprepared\x18\x05 \x01(\bR\bprepared\x12+\n" +
-	"\x11prepare_timestamp\x18\x06 \x01(\x03R\x10prepareTimestamp\"\x87\x02\n" +
+	"\x11prepare_timestamp\x18\x06 \x01(\x03R\x10prepareTimestamp\"\xaf\x02\n" +
 	"\aOutcome\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.handoffdb.TransactionStateR\x05state\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12\"\n" +
@@ -3826,7 +3836,8 @@ const file_client_proto_rawDesc = "" +
 	"\x05cause\x18\x04 \x01(\x0e2\x15.handoffdb.AbortCauseR\x05cause\x12\x10\n" +
 	"\x03key\x18\x05 \x01(\fR\x03key\x12#\n" +
 	"\rcommit_digest\x18\x06 \x01(\x06R\fcommitDigest\x12#\n" +
-	"\rabort_receipt\x18\a \x01(\x06R\fabortReceipt\"\x85\x01\n" +
+	"\rabort_receipt\x18\a \x01(\x06R\fabortReceipt\x12&\n" +
+	"\x0fmay_lack_record\x18\b \x01(\bR\rmayLackRecord\"\x85\x01\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12*\n" +
 	"\x05range\x18\x02 \x01(\v2\x14.handoffdb.RangeReadR\x05range\x12\x1f\n" +

@@ -53,7 +53,8 @@ func (c *Client) GetStatus(ctx context.Context, id TransactionID) (Status, error
 }
 
 // Inspect is like GetStatus, but leaves the transaction alone. It may also return
-// StatusUndecided or StatusPrepared.
+// StatusUndecided or StatusPrepared. A transaction that it reports as StatusExpired
+// may still commit, until GetStatus has reported that too.
 func (c *Client) Inspect(ctx context.Context, id TransactionID) (Status, error) {
 	return c.queryStatus(ctx, id, false)
 }
@@ -67,6 +68,9 @@ func (c *Client) queryStatus(ctx context.Context, id TransactionID, settle bool)
 		return StatusExpired, nil
 	} else if err != nil {
 		return "", err
+	}
+	if outcome.MayLackRecord {
+		return StatusExpired, nil
 	}
 	return statusByState[outcome.State], nil
 }

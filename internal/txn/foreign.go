@@ -80,10 +80,17 @@ func (m *Manager) rejectIfPrecedesRestore(call Call, id api.TransactionID) (isRe
 	return isRejected
 }
 
+// mayLackForeignRecord reports whether this partition is the home of the transaction of status, and
+// another cluster may have its record. It has no context or record here.
+func (m *Manager) mayLackForeignRecord(status *api.Status) bool {
+	id := api.TransactionID(status.TransactionId)
+	return id.HomePartitionID() == m.id && !status.Prepared && (m.mayBeForeign(id) || m.mayAwaitRestoreOf(id))
+}
+
 // refuseIfForeign handles a settling query for a transaction without a context or record.
 // If that may be foreign, its home logs a refusal as usual, but with the state expired.
 func (m *Manager) refuseIfForeign(call Call, id api.TransactionID) (isRefused bool) {
-	if id.HomePartitionID() != m.id || call.GetRequest().GetStatus().GetPrepared() || !m.mayBeForeign(id) && !m.mayAwaitRestoreOf(id) {
+	if !m.mayLackForeignRecord(call.GetRequest().GetStatus()) {
 		return false
 	}
 	c := m.addContext(id, 0)

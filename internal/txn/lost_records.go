@@ -36,16 +36,19 @@ func (m *Manager) NeedsResumedRoute(request *api.Request) bool {
 	return len(id) == api.TransactionIDBytes && m.lacksResumptionTag(api.TransactionID(id))
 }
 
-// refuseIfRecordMayBeLost handles a settling query for a transaction without a record, whose start
-// time follows the loss. If it may have begun earlier, its refusal claims no abort. c is its context
-// or nil. At the home, refuseIfCommitMayBeLost has checked the requests of c.
-func (m *Manager) refuseIfRecordMayBeLost(call Call, id api.TransactionID, c *context) (isRefused bool) {
-	if status := call.GetRequest().GetStatus(); status.Prepared {
-		isRefused = status.PrepareTimestamp > 0 && status.PrepareTimestamp < m.partition.State.LostBefore
-	} else {
-		isRefused = c == nil && m.lacksResumptionTag(id)
+// mayHaveLostRecord reports whether the transaction of status may have begun before the loss, although
+// its start time follows that. It has no record, and c is its context or nil. At the home,
+// refuseIfCommitMayBeLost has checked the requests of c.
+func (m *Manager) mayHaveLostRecord(status *api.Status, c *context) bool {
+	if status.Prepared {
+		return status.PrepareTimestamp > 0 && status.PrepareTimestamp < m.partition.State.LostBefore
 	}
-	if isRefused {
+	return c == nil && m.lacksResumptionTag(api.TransactionID(status.TransactionId))
+}
+
+// refuseIfRecordMayBeLost handles a settling query if mayHaveLostRecord holds. Its refusal claims no abort.
+func (m *Manager) refuseIfRecordMayBeLost(call Call, id api.TransactionID, c *context) (isRefused bool) {
+	if isRefused = m.mayHaveLostRecord(call.GetRequest().GetStatus(), c); isRefused {
 		if c == nil {
 			c = m.addContext(id, 0)
 		}

@@ -43,7 +43,8 @@ func (m *Manager) handleStatus(call Call, status *api.Status) {
 	switch {
 	case m.reportRecord(call, id, c):
 	case !status.Settle, m.mayHaveQueuedCommit(c, status):
-		m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{Outcome: &api.Outcome{}}) })
+		undecided := &api.Outcome{MayLackRecord: c == nil && m.mayLackForeignRecord(status) || m.mayHaveLostRecord(status, c)}
+		m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{Outcome: undecided}) })
 	case c == nil && m.refuseIfForeign(call, id):
 	case m.refuseIfRecordMayBeLost(call, id, c):
 	default:
@@ -185,7 +186,7 @@ func (m *Manager) receiveStatus(c *context, round *resolution, outcome *api.Outc
 			if isSettlingQuery(call) || !slices.Contains(round.observers, call) {
 				return false
 			}
-			call.Respond(&api.Response{Outcome: &api.Outcome{}})
+			call.Respond(&api.Response{Outcome: &api.Outcome{MayLackRecord: outcome.GetMayLackRecord()}})
 			return true
 		})
 	}
