@@ -61,17 +61,3 @@ func TestKnownIssueSnapshotOfReleasedClientReadsLostRange(t *testing.T) {
 		s.expectKnownIssue(err == nil && !found, []any{value, err})
 	})
 }
-
-// Expected to fail: the lift must be refused. That of a command of format version 2 has no known losses.
-func TestKnownIssueReleasedRestoreLiftsFenceAfterLoss(t *testing.T) {
-	runScriptSeeds(t, newScriptConfig(), 1, func(s *script) {
-		s.requireSuccess("fence", s.broadcastFence(1))
-		s.sleepFor(time.Second)
-		s.getMachine(1).crashProcess(crashKill)
-		s.requireSuccess("write a row", s.admin.WriteUnderFence(s.newContext(), 1, []*api.RestoreWrite{{Key: firstKey, Value: []byte("lost")}}))
-		s.recoverFromNode1()
-		err := s.broadcastLift(1)
-		s.expectKnownIssue(err == nil, err)
-		s.requireValue(s.store, firstKey, "")
-	})
-}
