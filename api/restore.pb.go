@@ -215,7 +215,8 @@ func (*Restore_Read) isRestore_Step() {}
 type RestoreFence struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Boundary *RestoreBoundary       `protobuf:"bytes,1,opt,name=boundary,proto3" json:"boundary,omitempty"`
-	// If set, a partition with any other loss refuses the lift.
+	// A partition with any other loss refuses the lift. Without it, a partition refuses a lift whose
+	// boundary has a start time, if its loss has followed its latest fence.
 	KnownLosses   *KnownLosses `protobuf:"bytes,2,opt,name=known_losses,json=knownLosses,proto3" json:"known_losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -547,12 +548,14 @@ func (x *RestoreRead) GetEnd() []byte {
 
 // The part of a partition's replicated state that Restore steps change.
 type RestoreState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	IsFenced      bool                   `protobuf:"varint,2,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
-	Boundary      *RestoreBoundary       `protobuf:"bytes,3,opt,name=boundary,proto3" json:"boundary,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	IsFenced   bool                   `protobuf:"varint,2,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
+	Boundary   *RestoreBoundary       `protobuf:"bytes,3,opt,name=boundary,proto3" json:"boundary,omitempty"`
+	// PartitionState.lost_before at the latest fence.
+	LostBeforeAtFence int64 `protobuf:"varint,4,opt,name=lost_before_at_fence,json=lostBeforeAtFence,proto3" json:"lost_before_at_fence,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RestoreState) Reset() {
@@ -604,6 +607,13 @@ func (x *RestoreState) GetBoundary() *RestoreBoundary {
 		return x.Boundary
 	}
 	return nil
+}
+
+func (x *RestoreState) GetLostBeforeAtFence() int64 {
+	if x != nil {
+		return x.LostBeforeAtFence
+	}
+	return 0
 }
 
 // The latest restore, stored in the metadata partition.
@@ -756,13 +766,14 @@ const file_restore_proto_rawDesc = "" +
 	"\tis_delete\x18\x03 \x01(\bR\bisDelete\"5\n" +
 	"\vRestoreRead\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\x83\x01\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xb4\x01\n" +
 	"\fRestoreState\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x1b\n" +
 	"\tis_fenced\x18\x02 \x01(\bR\bisFenced\x126\n" +
-	"\bboundary\x18\x03 \x01(\v2\x1a.handoffdb.RestoreBoundaryR\bboundary\"\x88\x03\n" +
+	"\bboundary\x18\x03 \x01(\v2\x1a.handoffdb.RestoreBoundaryR\bboundary\x12/\n" +
+	"\x14lost_before_at_fence\x18\x04 \x01(\x03R\x11lostBeforeAtFence\"\x88\x03\n" +
 	"\rRestoreRecord\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

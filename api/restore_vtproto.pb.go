@@ -503,6 +503,11 @@ func (m *RestoreState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LostBeforeAtFence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostBeforeAtFence))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Boundary != nil {
 		size, err := m.Boundary.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -830,6 +835,9 @@ func (m *RestoreState) SizeVT() (n int) {
 	if m.Boundary != nil {
 		l = m.Boundary.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LostBeforeAtFence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostBeforeAtFence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1956,6 +1964,25 @@ func (m *RestoreState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostBeforeAtFence", wireType)
+			}
+			m.LostBeforeAtFence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostBeforeAtFence |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3334,6 +3361,25 @@ func (m *RestoreState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostBeforeAtFence", wireType)
+			}
+			m.LostBeforeAtFence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostBeforeAtFence |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -88,7 +88,7 @@ func (r *run) liftFences(ctx context.Context) error {
 	fence.KnownLosses = r.record.KnownLosses
 	liftErr := r.cluster.BroadcastRestore(ctx, &api.Restore{Generation: r.record.Generation, Step: &api.Restore_Lift{Lift: fence}})
 	// A refusal for another run's takeover fails the update too.
-	if liftErr != nil && (fence.KnownLosses == nil || router.GetErrorCode(liftErr) != api.ErrorCode_ERROR_CODE_REFUSED) {
+	if liftErr != nil && router.GetErrorCode(liftErr) != api.ErrorCode_ERROR_CODE_REFUSED {
 		return liftErr
 	}
 	err := r.updateRecord(ctx, func(record *api.RestoreRecord) {

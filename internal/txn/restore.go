@@ -60,9 +60,10 @@ func (m *Manager) handleRestore(call Call, restore *api.Restore) {
 	case restore.GetFence() != nil && (isLater || ownsFence):
 		m.proposeRestoreState(call, restore.Generation, true, restore.GetFence().Boundary)
 		m.abortOpenTransactions()
-	case (isLater || isCurrent) && m.hasLossOtherThan(restore.GetLift().GetKnownLosses()):
+	case (isLater || isCurrent) && m.hasUncheckedLoss(restore.GetLift()):
 		m.replica.ConfirmLeadership(func() {
-			call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "partition %d has lost data since its rows were checked", m.id))
+			call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED,
+				"partition %d has lost data since its rows were checked, which a command of format version 2 cannot repair", m.id))
 		})
 	case restore.GetLift() != nil && (isLater || isCurrent):
 		m.proposeRestoreState(call, restore.Generation, false, restore.GetLift().Boundary)
@@ -84,16 +85,27 @@ func (m *Manager) handleRestore(call Call, restore *api.Restore) {
 	}
 }
 
-// hasLossOtherThan is false if known is nil.
-func (m *Manager) hasLossOtherThan(known *api.KnownLosses) bool {
-	lostBefore := m.partition.State.LostBefore
-	return known != nil && lostBefore != 0 && !slices.Contains(known.Times, lostBefore)
+// hasUncheckedLoss reports whether a loss may have undone the pass over the rows that precedes lift,
+// which may be nil.
+func (m *Manager) hasUncheckedLoss(lift *api.RestoreFence) bool {
+	switch lostBefore := m.partition.State.LostBefore; {
+	case lostBefore == 0:
+		return false
+	case lift.GetKnownLosses() != nil:
+		return !slices.Contains(lift.KnownLosses.Times, lostBefore)
+	default:
+		// A command of format version 2 fences before each pass. A run without a start time has had none.
+		return lift.GetBoundary().GetStartTime() > 0 && m.getRestoreState().GetLostBeforeAtFence() != lostBefore
+	}
 }
 
 // proposeRestoreState never lowers the boundary, on which earlier answers rely. One without
 // a start time ends with the fence, since that restore has written nothing.
 func (m *Manager) proposeRestoreState(call Call, generation uint64, isFenced bool, boundary *api.RestoreBoundary) {
-	state := &api.RestoreState{Generation: generation, IsFenced: isFenced}
+	state := &api.RestoreState{Generation: generation, IsFenced: isFenced, LostBeforeAtFence: m.getRestoreState().GetLostBeforeAtFence()}
+	if isFenced {
+		state.LostBeforeAtFence = m.partition.State.LostBefore
+	}
 	sourceTags := slices.Concat(m.getRestoreState().GetBoundary().GetSourceTags(), boundary.GetSourceTags())
 	replacedTimestamp := m.getRestoreState().GetBoundary().GetReplacedTimestamp()
 	if isFenced && boundary.GetStartTime() > 0 {
