@@ -384,7 +384,7 @@ func TestAcceptedLossReportsTransactionFromBeforeSplit(t *testing.T) {
 		s.sleepFor(time.Second)
 		s.wipeDisks(1, 2, 3)
 		s.requireLossReported(childKey)
-		s.requireReported(s.recoverPartitions(), id, "committed")
+		s.requireReported(s.recoverPartitions(), id, "unknown")
 		s.requireValue(s.store, secondKey, "old")
 		s.requireValue(s.store, childKey, "")
 	})
