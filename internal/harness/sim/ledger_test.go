@@ -80,6 +80,9 @@ func (l *ledger) checkEntries(plan *admin.RecoveryPlan) {
 			l.require(isAffected, "%s is in no reported range", subject)
 			isOutsideMissing := slices.ContainsFunc(missing, func(key []byte) bool { return !isInLostRange(key) })
 			l.require(isReported || !hasEffects && !isOutsideMissing, "%s is not reported", subject)
+			l.require(!slices.ContainsFunc(transactions, func(t *admin.IncompleteTransaction) bool {
+				return t.ID == entry.id && !slices.ContainsFunc(t.Participants, func(id uint64) bool { return t.States[id] != api.CommittedState })
+			}), "%s is reported as committed on all its partitions", subject)
 		}
 		if len(missing) > 0 && hasEffects {
 			l.counters["ledger_incomplete_transactions"]++
