@@ -18,4 +18,14 @@ A detached commit has no known age, so its home requires the tag. A flag in the 
 
 **What remains.** Released clients send neither the age nor the flag, so the nodes cannot tell their resent commit from a new one (`TestKnownIssueLostCommitOfReleasedClientWithFastClockIsExecutedAgain`). A participant other than the home has no tag to check, so it compares the age only on its wall clock. A prepared participant whose own clock is ahead too still aborts.
 
+These other signs of a released client's resent commit were rejected by reasoning:
+
+| Sign | Why it fails |
+|---|---|
+| A start time in the leader's future | Every new commit of that client has one too, and the resent one has none if it arrives late enough |
+| The old range generation, if a resumption raised it | The client can look up the new route before it resends, and new commits with a stale route would end as unknown |
+| A connection that precedes the loss | The survivor was down or cut off, so the connection is new |
+
+[`Inspect`](lost-commit-inspected-as-undecided.md) had the same fault as `GetStatus`.
+
 **Tests.** `TestLostCommitOfClientWithFastClockIsReportedExpired`, `TestLostVoteForClientWithFastClockIsReportedExpired` and `TestLostCommitOfClientWithFastClockIsNotExecutedAgain` fail without the fixes. `TestRedirectedCommitOfClientThatMissedLossSucceeds` and `TestGatewayThatWasIdleDuringLossCommitsAfterIt` check that stale routes cost nothing.

@@ -8,6 +8,10 @@
 
 **Fix.** A fence's response has the time of the partition's last loss, which every loss changes and a split copies. The restore fences again after its pass over the rows, and repeats the pass if the set of those times has changed. It stores the set in its record and sends it with the lift, which a partition with any other loss refuses. The state is then `unknown`, from which a second restore can continue. An abandon had the same fault with deleted rows, and has the same check.
 
-**Cost.** One more log entry per partition and restore. A command of format version 2 has no such check, since its lift does not differ from that of an abandon (`TestKnownIssueReleasedRestoreLiftsFenceAfterLoss`). A partition could refuse the lift of the run that owns its fence, which was rejected by reasoning. That command has already recorded the restore as complete, so its rerun would lift the fence under a later generation, as an abandon must be able to.
+**Cost.** One more log entry per partition and restore.
 
-**Tests.** `TestRestoreRewritesFinishedRangeThatIsLost` and `TestRestoreDoesNotLiftFenceOfRangeThatIsLostAfterVerification` fail without the fix.
+**The command of format version 2** sends no such set. Refusing only the lift of the run that owns the fence was rejected: that command has already recorded the restore as complete, so its rerun would lift the fence under a later generation. It does fence before each pass over the rows, however. A partition therefore stores the time of its last loss with each fence, and refuses a lift without the set, under any generation, if another loss has followed. The lift of a run that has written nothing, or that abandons an unknown state, has no start time in its boundary and is exempt.
+
+That command can then neither finish nor abandon the restore. The operator has a later one, which `partition recover` needs too.
+
+**Tests.** `TestRestoreRewritesFinishedRangeThatIsLost`, `TestRestoreDoesNotLiftFenceOfRangeThatIsLostAfterVerification` and `TestReleasedRestoreDoesNotLiftFenceAfterLoss` fail without the fixes. `TestReleasedRestoreLiftsFenceThatFollowsLoss` checks that an earlier loss does not block that command.

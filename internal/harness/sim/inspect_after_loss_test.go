@@ -33,7 +33,9 @@ func TestLostVoteForClientWithFastClockIsInspectedAsExpired(t *testing.T) {
 		settlingCalls := s.dropPeerMessages(func(_ *packet, message *api.PeerMessage) bool {
 			return message.GetCall().GetRequest().GetStatus().GetSettle()
 		})
-		calls := s.dropPeerMessages(func(_ *packet, message *api.PeerMessage) bool { return message.GetCall().GetRequest().GetStatus() != nil })
+		calls := s.dropPeerMessages(func(_ *packet, message *api.PeerMessage) bool {
+			return message.GetCall().GetRequest().GetStatus() != nil
+		})
 		s.getMachine(1).crashProcess(crashKill)
 		s.transferLeader(1, 2)
 		id := s.commitWithFastClock(secondKey, firstKey)
@@ -45,7 +47,7 @@ func TestLostVoteForClientWithFastClockIsInspectedAsExpired(t *testing.T) {
 	})
 }
 
-// The ID has no tag, like those of a client of format version 1.
+// The ID lacks the tag of the resumption, like those of a released client.
 func TestInspectionAfterLossDoesNotEndUntaggedTransaction(t *testing.T) {
 	runScriptSeeds(t, newScriptConfig(), 1, func(s *script) {
 		s.getMachine(1).crashProcess(crashKill)
@@ -55,5 +57,19 @@ func TestInspectionAfterLossDoesNotEndUntaggedTransaction(t *testing.T) {
 		response, err := s.callNode(s.locatePartition(1).LeaderId, commit)
 		s.require(response.GetOutcome().IsCommitted(), "the commit returned %v, %v, expected it to commit", response, err)
 		s.requireInspectedStatus(id, client.StatusCommitted)
+	})
+}
+
+// Expected to fail: the state must be expired, since a client of format version 1 or 2 reads nothing else.
+func TestKnownIssueLostCommitOfReleasedClientWithFastClockIsInspectedAsUndecided(t *testing.T) {
+	runScriptSeeds(t, newScriptConfig(), 1, func(s *script) {
+		s.getMachine(1).crashProcess(crashKill)
+		s.transferLeader(1, 2)
+		id := s.commitWithFastClock(firstKey)
+		s.recoverFromNode1()
+		query := &api.Request{PartitionId: 1, Body: &api.Request_Status{Status: &api.Status{TransactionId: id[:]}}}
+		response, err := s.callNode(s.locatePartition(1).LeaderId, query)
+		s.requireSuccess("inspect", err)
+		s.expectKnownIssue(!response.Outcome.IsFinal(), response)
 	})
 }
