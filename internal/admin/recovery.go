@@ -25,7 +25,11 @@ func (p *RecoveryPlan) HasLoss() bool {
 func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error {
 	runID := a.platform.GetRandom() | 1
 	if slices.ContainsFunc(plan.Partitions, func(recovery *PartitionRecovery) bool { return recovery.SourceID != 0 }) {
-		if err := a.lockNodes(ctx, plan.survey, runID); err != nil {
+		offsets, err := a.lockNodes(ctx, plan.survey, runID)
+		if err == nil {
+			err = offsets.checkLossTime(plan)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -93,18 +97,21 @@ func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error
 
 // lockNodes excludes all other runs. It fails if one has begun or resumed anything since the
 // survey. The order lets one of two simultaneous runs succeed.
-func (a *Admin) lockNodes(ctx context.Context, s *survey, runID uint64) error {
+func (a *Admin) lockNodes(ctx context.Context, s *survey, runID uint64) (clockOffsets, error) {
+	offsets := clockOffsets{operatorID: 0}
 	for _, nodeID := range slices.Sorted(maps.Keys(s.nodes)) {
 		lock := s.nodes[nodeID].RecoveryLock
 		if lock == nil {
-			return fmt.Errorf("node %d runs a build that cannot check a resumption: restart it with the build of this command", nodeID)
+			return nil, fmt.Errorf("node %d runs a build that cannot check a resumption: restart it with the build of this command", nodeID)
 		}
 		request := &api.Request{Body: &api.Request_LockRecovery{LockRecovery: &api.LockRecovery{RunId: runID, Version: lock.Version}}}
-		if _, err := a.router.CallNode(ctx, nodeID, request, nodeTimeout); err != nil {
-			return err
+		response, err := a.router.CallNode(ctx, nodeID, request, nodeTimeout)
+		if err != nil {
+			return nil, err
 		}
+		offsets[nodeID] = time.Duration(response.Timestamp - a.platform.GetWallTime())
 	}
-	return nil
+	return offsets, nil
 }
 
 // listDescriptors returns the partitions that one request resumes.

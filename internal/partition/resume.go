@@ -23,7 +23,8 @@ func (s *Set) HandleRecoveryRequest(request *api.Request, respond func(*api.Resp
 		if err := s.recoveryLock.setOwner(body.LockRecovery); err != nil {
 			respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "%v", err))
 		} else {
-			respond(&api.Response{})
+			// The operator's command compares the clocks before it dates a loss.
+			respond(&api.Response{Timestamp: s.Runtime.GetWallTime()})
 		}
 	case *api.Request_ResumePartition:
 		h := s.getHost(body.ResumePartition.GetSourceID())
