@@ -47,6 +47,8 @@ type Command struct {
 	//	*Command_KeptOutcomes
 	//	*Command_Cut
 	//	*Command_PinTimers
+	//	*Command_UnopenedPin
+	//	*Command_PinOpening
 	//	*Command_HistoryNonce
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -252,6 +254,24 @@ func (x *Command) GetPinTimers() *PinTimers {
 	return nil
 }
 
+func (x *Command) GetUnopenedPin() *Pin {
+	if x != nil {
+		if x, ok := x.Body.(*Command_UnopenedPin); ok {
+			return x.UnopenedPin
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetPinOpening() *PinOpening {
+	if x != nil {
+		if x, ok := x.Body.(*Command_PinOpening); ok {
+			return x.PinOpening
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetHistoryNonce() uint64 {
 	if x != nil {
 		if x, ok := x.Body.(*Command_HistoryNonce); ok {
@@ -348,6 +368,16 @@ type Command_PinTimers struct {
 	PinTimers *PinTimers `protobuf:"bytes,55,opt,name=pin_timers,json=pinTimers,proto3,oneof"`
 }
 
+type Command_UnopenedPin struct {
+	// Like pin, but a new one has SnapshotPin.is_unopened. Needs format version 3.
+	UnopenedPin *Pin `protobuf:"bytes,56,opt,name=unopened_pin,json=unopenedPin,proto3,oneof"`
+}
+
+type Command_PinOpening struct {
+	// Needs format version 3.
+	PinOpening *PinOpening `protobuf:"bytes,57,opt,name=pin_opening,json=pinOpening,proto3,oneof"`
+}
+
 type Command_HistoryNonce struct {
 	// Adds a HistoryPoint with this nonce. Needs format version 3.
 	HistoryNonce uint64 `protobuf:"fixed64,70,opt,name=history_nonce,json=historyNonce,proto3,oneof"`
@@ -388,6 +418,10 @@ func (*Command_KeptOutcomes) isCommand_Body() {}
 func (*Command_Cut) isCommand_Body() {}
 
 func (*Command_PinTimers) isCommand_Body() {}
+
+func (*Command_UnopenedPin) isCommand_Body() {}
+
+func (*Command_PinOpening) isCommand_Body() {}
 
 func (*Command_HistoryNonce) isCommand_Body() {}
 
@@ -1225,9 +1259,13 @@ type SnapshotPin struct {
 	// The highest one, or 0.
 	MaxCutTimestamp int64 `protobuf:"varint,4,opt,name=max_cut_timestamp,json=maxCutTimestamp,proto3" json:"max_cut_timestamp,omitempty"`
 	// The time that the latest PinTimers has left it, or 0 if a renewal has followed.
-	RemainingMs   uint32 `protobuf:"varint,10,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RemainingMs uint32 `protobuf:"varint,10,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
+	// The pin follows a loss, and may be the renewal of a snapshot that precedes it.
+	IsUnopened bool `protobuf:"varint,11,opt,name=is_unopened,json=isUnopened,proto3" json:"is_unopened,omitempty"`
+	// With is_unopened: the timestamps that the pin may have reported, and at which it serves reads.
+	ReportedTimestamps []int64 `protobuf:"varint,12,rep,packed,name=reported_timestamps,json=reportedTimestamps,proto3" json:"reported_timestamps,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SnapshotPin) Reset() {
@@ -1295,6 +1333,74 @@ func (x *SnapshotPin) GetRemainingMs() uint32 {
 	return 0
 }
 
+func (x *SnapshotPin) GetIsUnopened() bool {
+	if x != nil {
+		return x.IsUnopened
+	}
+	return false
+}
+
+func (x *SnapshotPin) GetReportedTimestamps() []int64 {
+	if x != nil {
+		return x.ReportedTimestamps
+	}
+	return nil
+}
+
+// A step in the opening of a snapshot whose pin has is_unopened.
+type PinOpening struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SnapshotId uint64                 `protobuf:"fixed64,1,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	// The pin's first response. With 0, the client has advanced the clocks, which clears is_unopened.
+	ReportedTimestamp int64 `protobuf:"varint,2,opt,name=reported_timestamp,json=reportedTimestamp,proto3" json:"reported_timestamp,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *PinOpening) Reset() {
+	*x = PinOpening{}
+	mi := &file_log_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinOpening) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinOpening) ProtoMessage() {}
+
+func (x *PinOpening) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinOpening.ProtoReflect.Descriptor instead.
+func (*PinOpening) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *PinOpening) GetSnapshotId() uint64 {
+	if x != nil {
+		return x.SnapshotId
+	}
+	return 0
+}
+
+func (x *PinOpening) GetReportedTimestamp() int64 {
+	if x != nil {
+		return x.ReportedTimestamp
+	}
+	return 0
+}
+
 // Records the age of pins, so that a restart does not renew them.
 type PinTimers struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1306,7 +1412,7 @@ type PinTimers struct {
 
 func (x *PinTimers) Reset() {
 	*x = PinTimers{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1424,7 @@ func (x *PinTimers) String() string {
 func (*PinTimers) ProtoMessage() {}
 
 func (x *PinTimers) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1437,7 @@ func (x *PinTimers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinTimers.ProtoReflect.Descriptor instead.
 func (*PinTimers) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PinTimers) GetPins() []*Pin {
@@ -1387,7 +1493,7 @@ type PartitionState struct {
 
 func (x *PartitionState) Reset() {
 	*x = PartitionState{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1505,7 @@ func (x *PartitionState) String() string {
 func (*PartitionState) ProtoMessage() {}
 
 func (x *PartitionState) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1518,7 @@ func (x *PartitionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionState.ProtoReflect.Descriptor instead.
 func (*PartitionState) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15}
+	return file_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PartitionState) GetPartition() *Descriptor {
@@ -1573,7 +1679,7 @@ type SplitPoint struct {
 
 func (x *SplitPoint) Reset() {
 	*x = SplitPoint{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1691,7 @@ func (x *SplitPoint) String() string {
 func (*SplitPoint) ProtoMessage() {}
 
 func (x *SplitPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1704,7 @@ func (x *SplitPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitPoint.ProtoReflect.Descriptor instead.
 func (*SplitPoint) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16}
+	return file_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SplitPoint) GetClock() int64 {
@@ -1629,7 +1735,7 @@ type HistoryPoint struct {
 
 func (x *HistoryPoint) Reset() {
 	*x = HistoryPoint{}
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1747,7 @@ func (x *HistoryPoint) String() string {
 func (*HistoryPoint) ProtoMessage() {}
 
 func (x *HistoryPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1760,7 @@ func (x *HistoryPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPoint.ProtoReflect.Descriptor instead.
 func (*HistoryPoint) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{17}
+	return file_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HistoryPoint) GetIndex() uint64 {
@@ -1690,7 +1796,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1808,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1821,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{18}
+	return file_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -1769,7 +1875,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1887,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1900,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{19}
+	return file_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LogRecord) GetPartitionId() uint64 {
@@ -1900,7 +2006,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2018,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2031,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{20}
+	return file_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LogBatch) GetRecords() []*LogRecord {
@@ -1946,7 +2052,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tcut.proto\x1a\rrestore.proto\"\xc2\a\n" +
+	"\tlog.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tcut.proto\x1a\rrestore.proto\"\xb1\b\n" +
 	"\aCommand\x126\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\x06commit\x128\n" +
 	"\aprepare\x18\x02 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\aprepare\x12+\n" +
@@ -1967,7 +2073,10 @@ const file_log_proto_rawDesc = "" +
 	"\rkept_outcomes\x18\x1f \x01(\v2\x17.handoffdb.KeptOutcomesH\x00R\fkeptOutcomes\x12(\n" +
 	"\x03cut\x18( \x01(\v2\x14.handoffdb.CutRecordH\x00R\x03cut\x125\n" +
 	"\n" +
-	"pin_timers\x187 \x01(\v2\x14.handoffdb.PinTimersH\x00R\tpinTimers\x12%\n" +
+	"pin_timers\x187 \x01(\v2\x14.handoffdb.PinTimersH\x00R\tpinTimers\x123\n" +
+	"\funopened_pin\x188 \x01(\v2\x0e.handoffdb.PinH\x00R\vunopenedPin\x128\n" +
+	"\vpin_opening\x189 \x01(\v2\x15.handoffdb.PinOpeningH\x00R\n" +
+	"pinOpening\x12%\n" +
 	"\rhistory_nonce\x18F \x01(\x06H\x00R\fhistoryNonceB\x06\n" +
 	"\x04body\"Y\n" +
 	"\x04Lock\x12\x10\n" +
@@ -2033,14 +2142,22 @@ const file_log_proto_rawDesc = "" +
 	"UndoRecord\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12,\n" +
 	"\bprevious\x18\x02 \x01(\v2\x10.handoffdb.ValueR\bprevious\x12\x14\n" +
-	"\x05delta\x18\x03 \x01(\x12R\x05delta\"\xc1\x01\n" +
+	"\x05delta\x18\x03 \x01(\x12R\x05delta\"\x93\x02\n" +
 	"\vSnapshotPin\x12 \n" +
 	"\x03pin\x18\x01 \x01(\v2\x0e.handoffdb.PinR\x03pin\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12#\n" +
 	"\rcut_timestamp\x18\x03 \x01(\x03R\fcutTimestamp\x12*\n" +
 	"\x11max_cut_timestamp\x18\x04 \x01(\x03R\x0fmaxCutTimestamp\x12!\n" +
 	"\fremaining_ms\x18\n" +
-	" \x01(\rR\vremainingMs\"/\n" +
+	" \x01(\rR\vremainingMs\x12\x1f\n" +
+	"\vis_unopened\x18\v \x01(\bR\n" +
+	"isUnopened\x12/\n" +
+	"\x13reported_timestamps\x18\f \x03(\x03R\x12reportedTimestamps\"\\\n" +
+	"\n" +
+	"PinOpening\x12\x1f\n" +
+	"\vsnapshot_id\x18\x01 \x01(\x06R\n" +
+	"snapshotId\x12-\n" +
+	"\x12reported_timestamp\x18\x02 \x01(\x03R\x11reportedTimestamp\"/\n" +
 	"\tPinTimers\x12\"\n" +
 	"\x04pins\x18\x01 \x03(\v2\x0e.handoffdb.PinR\x04pins\"\xa7\a\n" +
 	"\x0ePartitionState\x123\n" +
@@ -2115,7 +2232,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_log_proto_goTypes = []any{
 	(*Command)(nil),             // 0: handoffdb.Command
 	(*Lock)(nil),                // 1: handoffdb.Lock
@@ -2131,70 +2248,73 @@ var file_log_proto_goTypes = []any{
 	(*ProvisionalOwner)(nil),    // 11: handoffdb.ProvisionalOwner
 	(*UndoRecord)(nil),          // 12: handoffdb.UndoRecord
 	(*SnapshotPin)(nil),         // 13: handoffdb.SnapshotPin
-	(*PinTimers)(nil),           // 14: handoffdb.PinTimers
-	(*PartitionState)(nil),      // 15: handoffdb.PartitionState
-	(*SplitPoint)(nil),          // 16: handoffdb.SplitPoint
-	(*HistoryPoint)(nil),        // 17: handoffdb.HistoryPoint
-	(*LogEntry)(nil),            // 18: handoffdb.LogEntry
-	(*LogRecord)(nil),           // 19: handoffdb.LogRecord
-	(*LogBatch)(nil),            // 20: handoffdb.LogBatch
-	(*Finish)(nil),              // 21: handoffdb.Finish
-	(*Split)(nil),               // 22: handoffdb.Split
-	(*Pin)(nil),                 // 23: handoffdb.Pin
-	(*Unpin)(nil),               // 24: handoffdb.Unpin
-	(*RestoreState)(nil),        // 25: handoffdb.RestoreState
-	(*CutRecord)(nil),           // 26: handoffdb.CutRecord
-	(*Mutation)(nil),            // 27: handoffdb.Mutation
-	(*TransactionHeader)(nil),   // 28: handoffdb.TransactionHeader
-	(AbortCause)(0),             // 29: handoffdb.AbortCause
-	(*Value)(nil),               // 30: handoffdb.Value
-	(*Descriptor)(nil),          // 31: handoffdb.Descriptor
-	(*ReplicaProgress)(nil),     // 32: handoffdb.ReplicaProgress
+	(*PinOpening)(nil),          // 14: handoffdb.PinOpening
+	(*PinTimers)(nil),           // 15: handoffdb.PinTimers
+	(*PartitionState)(nil),      // 16: handoffdb.PartitionState
+	(*SplitPoint)(nil),          // 17: handoffdb.SplitPoint
+	(*HistoryPoint)(nil),        // 18: handoffdb.HistoryPoint
+	(*LogEntry)(nil),            // 19: handoffdb.LogEntry
+	(*LogRecord)(nil),           // 20: handoffdb.LogRecord
+	(*LogBatch)(nil),            // 21: handoffdb.LogBatch
+	(*Finish)(nil),              // 22: handoffdb.Finish
+	(*Split)(nil),               // 23: handoffdb.Split
+	(*Pin)(nil),                 // 24: handoffdb.Pin
+	(*Unpin)(nil),               // 25: handoffdb.Unpin
+	(*RestoreState)(nil),        // 26: handoffdb.RestoreState
+	(*CutRecord)(nil),           // 27: handoffdb.CutRecord
+	(*Mutation)(nil),            // 28: handoffdb.Mutation
+	(*TransactionHeader)(nil),   // 29: handoffdb.TransactionHeader
+	(AbortCause)(0),             // 30: handoffdb.AbortCause
+	(*Value)(nil),               // 31: handoffdb.Value
+	(*Descriptor)(nil),          // 32: handoffdb.Descriptor
+	(*ReplicaProgress)(nil),     // 33: handoffdb.ReplicaProgress
 }
 var file_log_proto_depIdxs = []int32{
 	2,  // 0: handoffdb.Command.commit:type_name -> handoffdb.TransactionRecord
 	2,  // 1: handoffdb.Command.prepare:type_name -> handoffdb.TransactionRecord
-	21, // 2: handoffdb.Command.finish:type_name -> handoffdb.Finish
+	22, // 2: handoffdb.Command.finish:type_name -> handoffdb.Finish
 	2,  // 3: handoffdb.Command.spill:type_name -> handoffdb.TransactionRecord
 	7,  // 4: handoffdb.Command.handoff:type_name -> handoffdb.HandoffChunk
-	22, // 5: handoffdb.Command.split:type_name -> handoffdb.Split
-	23, // 6: handoffdb.Command.pin:type_name -> handoffdb.Pin
-	24, // 7: handoffdb.Command.unpin:type_name -> handoffdb.Unpin
+	23, // 5: handoffdb.Command.split:type_name -> handoffdb.Split
+	24, // 6: handoffdb.Command.pin:type_name -> handoffdb.Pin
+	25, // 7: handoffdb.Command.unpin:type_name -> handoffdb.Unpin
 	8,  // 8: handoffdb.Command.retention_tick:type_name -> handoffdb.RetentionTick
-	25, // 9: handoffdb.Command.restore_state:type_name -> handoffdb.RestoreState
+	26, // 9: handoffdb.Command.restore_state:type_name -> handoffdb.RestoreState
 	2,  // 10: handoffdb.Command.restore_rows:type_name -> handoffdb.TransactionRecord
 	9,  // 11: handoffdb.Command.kept_outcomes:type_name -> handoffdb.KeptOutcomes
-	26, // 12: handoffdb.Command.cut:type_name -> handoffdb.CutRecord
-	14, // 13: handoffdb.Command.pin_timers:type_name -> handoffdb.PinTimers
-	27, // 14: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
-	1,  // 15: handoffdb.TransactionRecord.locks:type_name -> handoffdb.Lock
-	28, // 16: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
-	27, // 17: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
-	1,  // 18: handoffdb.TransactionContext.locks:type_name -> handoffdb.Lock
-	29, // 19: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
-	3,  // 20: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
-	6,  // 21: handoffdb.TransactionContexts.timers:type_name -> handoffdb.ContextTimers
-	5,  // 22: handoffdb.TransactionContexts.read_only_commits:type_name -> handoffdb.ReadOnlyCommit
-	21, // 23: handoffdb.KeptOutcomes.added:type_name -> handoffdb.Finish
-	30, // 24: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
-	23, // 25: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
-	23, // 26: handoffdb.PinTimers.pins:type_name -> handoffdb.Pin
-	31, // 27: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
-	11, // 28: handoffdb.PartitionState.owners:type_name -> handoffdb.ProvisionalOwner
-	13, // 29: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
-	10, // 30: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
-	25, // 31: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
-	17, // 32: handoffdb.PartitionState.history_points:type_name -> handoffdb.HistoryPoint
-	17, // 33: handoffdb.PartitionState.permanent_points:type_name -> handoffdb.HistoryPoint
-	16, // 34: handoffdb.PartitionState.last_split:type_name -> handoffdb.SplitPoint
-	18, // 35: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
-	32, // 36: handoffdb.LogRecord.progress:type_name -> handoffdb.ReplicaProgress
-	19, // 37: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	27, // 12: handoffdb.Command.cut:type_name -> handoffdb.CutRecord
+	15, // 13: handoffdb.Command.pin_timers:type_name -> handoffdb.PinTimers
+	24, // 14: handoffdb.Command.unopened_pin:type_name -> handoffdb.Pin
+	14, // 15: handoffdb.Command.pin_opening:type_name -> handoffdb.PinOpening
+	28, // 16: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
+	1,  // 17: handoffdb.TransactionRecord.locks:type_name -> handoffdb.Lock
+	29, // 18: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
+	28, // 19: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
+	1,  // 20: handoffdb.TransactionContext.locks:type_name -> handoffdb.Lock
+	30, // 21: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
+	3,  // 22: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
+	6,  // 23: handoffdb.TransactionContexts.timers:type_name -> handoffdb.ContextTimers
+	5,  // 24: handoffdb.TransactionContexts.read_only_commits:type_name -> handoffdb.ReadOnlyCommit
+	22, // 25: handoffdb.KeptOutcomes.added:type_name -> handoffdb.Finish
+	31, // 26: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
+	24, // 27: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
+	24, // 28: handoffdb.PinTimers.pins:type_name -> handoffdb.Pin
+	32, // 29: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
+	11, // 30: handoffdb.PartitionState.owners:type_name -> handoffdb.ProvisionalOwner
+	13, // 31: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
+	10, // 32: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
+	26, // 33: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
+	18, // 34: handoffdb.PartitionState.history_points:type_name -> handoffdb.HistoryPoint
+	18, // 35: handoffdb.PartitionState.permanent_points:type_name -> handoffdb.HistoryPoint
+	17, // 36: handoffdb.PartitionState.last_split:type_name -> handoffdb.SplitPoint
+	19, // 37: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
+	33, // 38: handoffdb.LogRecord.progress:type_name -> handoffdb.ReplicaProgress
+	20, // 39: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -2225,17 +2345,19 @@ func file_log_proto_init() {
 		(*Command_KeptOutcomes)(nil),
 		(*Command_Cut)(nil),
 		(*Command_PinTimers)(nil),
+		(*Command_UnopenedPin)(nil),
+		(*Command_PinOpening)(nil),
 		(*Command_HistoryNonce)(nil),
 	}
-	file_log_proto_msgTypes[19].OneofWrappers = []any{}
 	file_log_proto_msgTypes[20].OneofWrappers = []any{}
+	file_log_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

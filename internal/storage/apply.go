@@ -68,7 +68,11 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 		effects.Child = p.applySplit(body.Split, now)
 		p.discardHandoff()
 	case *api.Command_Pin:
-		p.applyPin(body.Pin, now)
+		p.applyPin(body.Pin, false, now)
+	case *api.Command_UnopenedPin:
+		p.applyPin(body.UnopenedPin, true, now)
+	case *api.Command_PinOpening:
+		p.applyPinOpening(body.PinOpening)
 	case *api.Command_Unpin:
 		p.applyUnpin(body.Unpin.SnapshotId)
 	case *api.Command_PinTimers:

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
 )
@@ -12,5 +13,8 @@ func (p *Partition) applyCut(cut *api.CutRecord) {
 	if pin := p.GetPin(cut.SnapshotId); pin != nil {
 		pin = p.unsharePin(pin)
 		pin.CutTimestamp, pin.MaxCutTimestamp = min(cmp.Or(pin.CutTimestamp, cut.Timestamp), cut.Timestamp), max(pin.MaxCutTimestamp, cut.Timestamp)
+		if pin.IsUnopened && !slices.Contains(pin.ReportedTimestamps, cut.Timestamp) {
+			pin.ReportedTimestamps = append(pin.ReportedTimestamps, cut.Timestamp)
+		}
 	}
 }

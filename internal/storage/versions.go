@@ -65,13 +65,24 @@ func (p *Partition) FindExpiredPin(now time.Duration) *api.SnapshotPin {
 	return nil
 }
 
-func (p *Partition) applyPin(pin *api.Pin, now time.Duration) {
+func (p *Partition) applyPin(pin *api.Pin, isUnopened bool, now time.Duration) {
 	if previous := p.GetPin(pin.SnapshotId); previous == nil {
-		p.State.Pins = append(p.State.Pins, &api.SnapshotPin{Pin: pin, Timestamp: p.State.Clock})
+		p.State.Pins = append(p.State.Pins, &api.SnapshotPin{Pin: pin, Timestamp: p.State.Clock, IsUnopened: isUnopened})
 	} else if previous.RemainingMs != 0 {
 		p.unsharePin(previous).RemainingMs = 0
 	}
 	p.pinDeadlines[pin.SnapshotId] = now + time.Duration(pin.TimeoutMs)*time.Millisecond
+}
+
+func (p *Partition) applyPinOpening(opening *api.PinOpening) {
+	switch pin := p.GetPin(opening.SnapshotId); {
+	case !pin.GetIsUnopened():
+	case opening.ReportedTimestamp == 0:
+		pin = p.unsharePin(pin)
+		pin.IsUnopened, pin.ReportedTimestamps = false, nil
+	case len(pin.ReportedTimestamps) == 0:
+		p.unsharePin(pin).ReportedTimestamps = []int64{opening.ReportedTimestamp}
+	}
 }
 
 func (p *Partition) applyUnpin(snapshotID uint64) {

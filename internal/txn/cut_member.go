@@ -208,5 +208,5 @@ func (m *Manager) respondToPin(call Call) {
 		}
 		member.minTimestamp = max(member.minTimestamp, timestamp)
 	}
-	call.Respond(&api.Response{Timestamp: timestamp})
+	m.reportPinTimestamp(call, timestamp)
 }

@@ -22,7 +22,7 @@ func (m *Manager) handleRead(call Call, read *api.Read) {
 	case m.rejectIfSplit(call) || m.rejectIfFenced(call):
 	case read.SnapshotId != 0:
 		m.readSnapshot(call, read, false)
-	case len(read.Keys) == 0 && read.Range == nil:
+	case isEmptyRead(read):
 		m.replica.ConfirmLeadership(func() {
 			call.Respond(&api.Response{Result: &api.ReadResult{}, Timestamp: m.getStartTimeBound(), SourceTags: m.partition.State.Restore.GetBoundary().GetSourceTags()})
 		})
@@ -32,6 +32,8 @@ func (m *Manager) handleRead(call Call, read *api.Read) {
 		m.startRead(call, false, nil)
 	}
 }
+
+func isEmptyRead(read *api.Read) bool { return len(read.Keys) == 0 && read.Range == nil }
 
 // startRead executes a linearizable read. isConfirmed is set if a quorum has confirmed
 // this leader since call arrived. Without scan, it reads any range on the loop.
@@ -154,7 +156,9 @@ func (m *Manager) readSnapshot(call Call, read *api.Read, isRepeated bool) {
 		m.shedCall(call, fmt.Sprintf("timestamp %d is ahead of all clocks that partition %d knows", timestamp, m.id))
 	case m.partition.State.Clock < timestamp:
 		m.propose(&api.Command{Body: &api.Command_AdvanceClock{AdvanceClock: timestamp}}, func(storage.Effects) { retry() })
-	case len(read.Keys) == 0 && read.Range == nil:
+	case isEmptyRead(read) && pin.IsUnopened:
+		m.proposePinOpening(read.SnapshotId, 0, retry)
+	case isEmptyRead(read):
 		// An empty read only advances the clock, so it waits for no prepared transaction.
 		call.Respond(&api.Response{Result: &api.ReadResult{}})
 	case m.waitForWriters(call, newReadScope(read, timestamp), retry):
@@ -173,7 +177,7 @@ func newExpiredResponse(partitionID, snapshotID uint64) *api.Response {
 // came after the expiry. A timestamp above the cut is the response of such a pin on another partition.
 func (m *Manager) isPinned(read *api.Read) bool {
 	pin := m.partition.GetPin(read.SnapshotId)
-	return pin != nil && read.Timestamp >= pin.Timestamp && (pin.MaxCutTimestamp == 0 || read.Timestamp <= pin.MaxCutTimestamp)
+	return pin != nil && read.Timestamp >= pin.Timestamp && (pin.MaxCutTimestamp == 0 || read.Timestamp <= pin.MaxCutTimestamp) && !mayPrecedeLoss(read, pin)
 }
 
 func (m *Manager) respondToSnapshotRead(call Call, result *api.ReadResult) {
@@ -190,8 +194,8 @@ func (m *Manager) handlePin(call Call, pin *api.Pin) {
 		return
 	}
 	isNew := m.partition.GetPin(pin.SnapshotId) == nil
-	// A renewal names an empty range. With skewed clocks, its new pin could serve a snapshot that included lost commits.
-	if bounds := call.GetRequest().PinRange; isNew && m.partition.State.LostBefore != 0 && !api.IsBeforeEnd(bounds.GetStart(), bounds.GetEnd()) {
+	// With skewed clocks, a renewal's new pin could serve a snapshot that included lost commits.
+	if isNew && m.partition.State.LostBefore != 0 && isMarkedRenewal(call.GetRequest()) {
 		m.replica.ConfirmLeadership(func() { call.Respond(newExpiredResponse(m.id, pin.SnapshotId)) })
 		return
 	}
@@ -205,7 +209,7 @@ func (m *Manager) handlePin(call Call, pin *api.Pin) {
 		return
 	}
 	m.pendingPinCount++
-	m.propose(&api.Command{Body: &api.Command_Pin{Pin: pin}}, func(storage.Effects) {
+	m.propose(m.newPinCommand(pin), func(storage.Effects) {
 		m.pendingPinCount--
 		m.schedulePinCheck()
 		respond := func() { m.completePin(call) }

@@ -10,6 +10,10 @@ The child of a split did not inherit the loss, and now does.
 
 The renewal of a client of format version 1 or 2 equals its first pin. The recovery therefore starts the resumed clock above those of all surviving replicas, so a recreated pin is too late for every snapshot that one of them has reached.
 
-**What remains.** Such a client's snapshot is still served if its timestamp was ahead by more than the outage lasted, and only the lost replicas had reached it. No surviving disk then bounds it (`TestKnownIssueSnapshotOfReleasedClientReadsLostRange`).
+**A timestamp that only lost replicas had reached** was still served to such a client, since no surviving disk bounds it. Its later requests do differ, however. To open a snapshot, every client either gets one timestamp from all its pins and reads at that, or first sends each partition an empty read. A renewal does neither. On a partition that has had a loss, a new pin therefore logs the timestamp that it reports, and serves only that one and those of its cuts until an empty read has been logged.
 
-**Tests.** `TestRenewalRecreatesNoPinAfterLoss` and `TestRecreatedPinServesNoSnapshotFromBeforeLoss` failed before their fixes.
+Two cheaper checks were rejected by reasoning. Refusing a read above the partition's clock misses one that follows the next commit. Keeping the reported timestamps in the leader's memory either misses a read after a switch, or ends a new snapshot then.
+
+**Cost.** On a partition that has had a loss, and on those split off it, opening a snapshot takes up to two more log entries, for ever. A released client's renewal no longer revives an expired pin there. The entries need format version 3, so the bug remains until that is active.
+
+**Tests.** `TestRenewalRecreatesNoPinAfterLoss`, `TestRecreatedPinServesNoSnapshotFromBeforeLoss` and `TestSnapshotOfReleasedClientDoesNotReadLostRange` failed before their fixes. `TestSnapshotsOpenAfterLossDuringPaymentsAndSwitches` checks that no new snapshot is refused.
