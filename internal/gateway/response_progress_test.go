@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/reflection"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/test/bufconn"
 
@@ -71,18 +72,24 @@ func newThrottledGateway(t *testing.T) *throttledGateway {
 	g.limits.scans = quota.NewPool(1, 1)
 	g.grpc = grpc.NewServer(Config{}.listServerOptions()...)
 	g.grpc.RegisterService(interceptRequests(gatewayapi.Gateway_ServiceDesc, meterRequest), sizedResponseService{})
+	reflection.Register(auxiliaryRegistrar{g.grpc, func(c *connection) *share { return c.reflectionRequests }})
 	return g
 }
 
 func runThrottledGateway(t *testing.T, bytesPerSecond int, body func(g *throttledGateway)) {
+	runGatewayWithLink(t, testLinkBufferBytes, func(conn net.Conn) net.Conn { return throttledConn{conn, bytesPerSecond} }, body)
+}
+
+// runGatewayWithLink buffers bufferBytes in each direction, and passes the caller's end of the link through wrapConn.
+func runGatewayWithLink(t *testing.T, bufferBytes int, wrapConn func(net.Conn) net.Conn, body func(g *throttledGateway)) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newThrottledGateway(t)
-		listener := bufconn.Listen(testLinkBufferBytes)
+		listener := bufconn.Listen(bufferBytes)
 		go func() { _ = g.Serve(g.limiter.WrapListener(listener)) }() // Stop ends it.
 		conn, err := grpc.NewClient("passthrough:///gateway", grpc.WithTransportCredentials(insecure.NewCredentials()),
 			grpc.WithStaticStreamWindowSize(streamWindowBytes), grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
 				conn, err := listener.DialContext(ctx)
-				return throttledConn{conn, bytesPerSecond}, err
+				return wrapConn(conn), err
 			}))
 		require.NoError(t, err)
 		g.conn, g.caller = conn, gatewayapi.NewGatewayClient(conn)
