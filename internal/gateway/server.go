@@ -14,6 +14,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	healthapi "google.golang.org/grpc/health/grpc_health_v1"
@@ -29,6 +30,8 @@ const (
 	// maxStreamsPerConnection bounds the calls that one connection has in progress.
 	// Further calls queue in the caller.
 	maxStreamsPerConnection = 1024
+	// connectionWindowBytes bounds the data that a caller has in transit.
+	connectionWindowBytes = api.MaxRequestBytes
 	// minPingInterval admits the keepalive pings of a caller that detects a silent
 	// gateway quickly.
 	minPingInterval = time.Second
@@ -61,17 +64,21 @@ func (c Config) listServerOptions() []grpc.ServerOption {
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingInterval, PermitWithoutStream: true}),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
-		grpc.StaticConnWindowSize(api.MaxRequestBytes),
+		grpc.StaticConnWindowSize(connectionWindowBytes),
+		// registerStream requires that gRPC does not read ahead.
+		grpc.ReadBufferSize(0),
+		grpc.InTapHandle(registerStream),
 		grpc.ForceServerCodecV2(meteringCodec{encoding.GetCodecV2(proto.Name)}),
 		grpc.StatsHandler(cancellationWatcher{}),
 		grpc.ChainUnaryInterceptor(convertUnaryError, meterResponse),
 		grpc.ChainStreamInterceptor(convertStreamError, limitScans),
 	}
+	transportCredentials := insecure.NewCredentials()
 	if c.TLS != nil {
-		options = append(options, grpc.Creds(credentials.NewTLS(c.TLS)),
-			grpc.ChainUnaryInterceptor(authorizeUnaryCall), grpc.ChainStreamInterceptor(authorizeStream))
+		transportCredentials = credentials.NewTLS(c.TLS)
+		options = append(options, grpc.ChainUnaryInterceptor(authorizeUnaryCall), grpc.ChainStreamInterceptor(authorizeStream))
 	}
-	return options
+	return append(options, grpc.Creds(scanningCredentials{transportCredentials}))
 }
 
 // NewServer returns a server that is not yet listening.
