@@ -52,9 +52,9 @@ type connection struct {
 	responses, scans                   *responseShare
 	healthRequests, reflectionRequests *share
 	decodedRequests, partialResults    *quota.Account
-	readBytes, writtenBytes            atomic.Int64
+	readBytes                          atomic.Int64
 	requestProgress                    requestProgress
-	// socket is the connection below the limiter. Only isStalled uses it and socketProgress.
+	// socket is the connection below the limiter. Only isStalled uses it.
 	socket         net.Conn
 	socketProgress socketProgress
 	// responseCount numbers the responses and pages in the order of their encoding.
@@ -79,12 +79,12 @@ func (c *connection) Read(data []byte) (int, error) {
 }
 
 func (c *connection) Write(data []byte) (int, error) {
-	c.writtenBytes.Add(int64(len(data)))
+	c.socketProgress.writtenBytes.Add(int64(len(data)))
 	return c.Conn.Write(data)
 }
 
 func (c *connection) isStalled() bool {
-	c.socketProgress.recordCheck(c.socket, c.writtenBytes.Load())
+	c.socketProgress.recordCheck(c.socket)
 	return c.requests.isStalled() || c.responses.isStalled(&c.socketProgress) || c.scans.isStalled(&c.socketProgress) ||
 		c.healthRequests.isStalled() || c.reflectionRequests.isStalled() || c.requestProgress.isStalled()
 }

@@ -52,13 +52,13 @@ func (s *responseShare) isStalled(socket *socketProgress) bool {
 	// No case extends its own condition or an earlier one, so other traffic delays the result only for a bounded number of bytes.
 	switch {
 	case !s.isBlocked():
-		s.ownEndOffset = socket.writtenBytes
+		s.ownEndOffset = socket.writtenBytes.Load()
 		fallthrough
 	case socket.isDelivering(s.ownEndOffset):
 		s.progressSequence.Store(s.responseCount.Load())
 		fallthrough
 	case precedingBytes >= minProgressBytes:
-		s.precedingEndOffset = socket.writtenBytes
+		s.precedingEndOffset = socket.writtenBytes.Load()
 		return false
 	default:
 		return !socket.isDelivering(s.precedingEndOffset) && s.pool.IsFull()
