@@ -5,5 +5,5 @@ import (
 	"net"
 )
 
-// readDeliveredBytes fails, since nodes run on Linux. This file lets the commands compile on macOS.
+// readDeliveredBytes fails, since nodes run on Linux. This file lets the package compile on macOS.
 func readDeliveredBytes(*net.TCPConn) (int64, error) { return 0, errors.ErrUnsupported }
