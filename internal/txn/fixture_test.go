@@ -101,6 +101,8 @@ func (f *fixture) GetDiskShortage() DiskShortage { return DiskShortage{} }
 
 func (f *fixture) IsKnownPartition(partitionID uint64) bool { return partitionID <= f.lastPartitionID }
 
+func (f *fixture) GetLossTime(uint64) int64 { return 0 }
+
 func (f *fixture) GetBacklog() Backlog { return BacklogNone }
 
 func (f *fixture) GetFormatVersion() uint32 { return f.formatVersion }
