@@ -265,7 +265,9 @@ type Descriptor struct {
 	ResumptionClock int64 `protobuf:"varint,70,opt,name=resumption_clock,json=resumptionClock,proto3" json:"resumption_clock,omitempty"`
 	// The partitions with the same start that a resumption has replaced by this one. Diverged logs
 	// can split off two partitions with one ID, or with one start.
-	ReplacedIds   []uint64 `protobuf:"varint,71,rep,packed,name=replaced_ids,json=replacedIds,proto3" json:"replaced_ids,omitempty"`
+	ReplacedIds []uint64 `protobuf:"varint,71,rep,packed,name=replaced_ids,json=replacedIds,proto3" json:"replaced_ids,omitempty"`
+	// The PartitionState.lost_before of the last resumption, for the other participants of its transactions.
+	LostBefore    int64 `protobuf:"varint,72,opt,name=lost_before,json=lostBefore,proto3" json:"lost_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +398,13 @@ func (x *Descriptor) GetReplacedIds() []uint64 {
 		return x.ReplacedIds
 	}
 	return nil
+}
+
+func (x *Descriptor) GetLostBefore() int64 {
+	if x != nil {
+		return x.LostBefore
+	}
+	return 0
 }
 
 type Route struct {
@@ -2479,7 +2488,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\rcluster.proto\x12\thandoffdb\"\xaf\x03\n" +
+	"\rcluster.proto\x12\thandoffdb\"\xd0\x03\n" +
 	"\n" +
 	"Descriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -2499,7 +2508,9 @@ const file_cluster_proto_rawDesc = "" +
 	"changeTerm\x12\x1a\n" +
 	"\bincoming\x18\f \x01(\x04R\bincoming\x12)\n" +
 	"\x10resumption_clock\x18F \x01(\x03R\x0fresumptionClock\x12!\n" +
-	"\freplaced_ids\x18G \x03(\x04R\vreplacedIds\"m\n" +
+	"\freplaced_ids\x18G \x03(\x04R\vreplacedIds\x12\x1f\n" +
+	"\vlost_before\x18H \x01(\x03R\n" +
+	"lostBefore\"m\n" +
 	"\x05Route\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12\x1b\n" +
 	"\tleader_id\x18\x02 \x01(\x04R\bleaderId\x12\x12\n" +

@@ -26,8 +26,8 @@ func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error
 	runID := a.platform.GetRandom() | 1
 	if slices.ContainsFunc(plan.Partitions, func(recovery *PartitionRecovery) bool { return recovery.SourceID != 0 }) {
 		offsets, err := a.lockNodes(ctx, plan.survey, runID)
-		if err == nil {
-			err = offsets.checkLossTime(plan)
+		if err == nil && slices.ContainsFunc(plan.Partitions, (*PartitionRecovery).expiresTransactions) {
+			plan.clockOffset, err = offsets.getLossTimeOffset(plan)
 		}
 		if err != nil {
 			return err
@@ -75,15 +75,20 @@ func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error
 			return err
 		}
 	}
+	lossTimes := map[uint64]int64{}
 	for _, recovery := range plan.Partitions {
 		id := recovery.Partition.Id
 		route, err := a.LocatePartition(ctx, id)
-		if err == nil && recovery.HasLoss() && id != api.MetadataPartitionID {
+		if err == nil && recovery.mayLoseRows() {
+			lossTimes[id] = route.Partition.LostBefore
 			err = a.readIncompleteTransactions(ctx, plan, &recordHolder{nodeID: route.LeaderId, partition: recovery.Partition})
 		}
 		if err != nil {
 			return err
 		}
+	}
+	if err := a.readLatePrepares(ctx, plan, lossTimes); err != nil {
+		return err
 	}
 	if len(plan.undecidedIDs) > 0 {
 		return plan.CheckComplete()
@@ -98,7 +103,7 @@ func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error
 // lockNodes excludes all other runs. It fails if one has begun or resumed anything since the
 // survey. The order lets one of two simultaneous runs succeed.
 func (a *Admin) lockNodes(ctx context.Context, s *survey, runID uint64) (clockOffsets, error) {
-	offsets := clockOffsets{operatorID: 0}
+	offsets := clockOffsets{}
 	for _, nodeID := range slices.Sorted(maps.Keys(s.nodes)) {
 		lock := s.nodes[nodeID].RecoveryLock
 		if lock == nil {
@@ -144,7 +149,7 @@ func (a *Admin) resumePartition(ctx context.Context, plan *RecoveryPlan, recover
 		SourcePartitionId: recovery.sourcePartitionID,
 	}
 	if recovery.expiresTransactions() {
-		resume.LostBefore, resume.MinClock = a.platform.GetWallTime(), plan.maxClock+1
+		resume.LostBefore, resume.MinClock = a.platform.GetWallTime()+int64(plan.clockOffset), plan.maxClock+1
 	}
 	_, err := a.router.CallNode(ctx, recovery.SourceID, &api.Request{Body: &api.Request_ResumePartition{ResumePartition: resume}}, resumeTimeout)
 	return err

@@ -8,33 +8,31 @@ import (
 	"time"
 )
 
-// maxClockLead bounds how long one wrong clock can make a resumed partition refuse new
+// maxClockError bounds how long one wrong clock can make a resumed partition refuse new
 // transactions. It exceeds nodeTimeout, which bounds the error of a measured offset.
-const maxClockLead = 10 * time.Second
+const maxClockError = 10 * time.Second
 
-// operatorID stands for this process among node IDs.
-const operatorID = 0
-
-// clockOffsets holds how far each node's wall clock is ahead of this process's. It has
-// operatorID and at least one node.
+// clockOffsets holds how far the wall clock of each node, at least one, is ahead of this process's.
 type clockOffsets map[uint64]time.Duration
 
-// checkLossTime refuses a plan whose loss would be dated by a clock that no other confirms. Its
-// time is the higher of the operator's and the source's, since an early one could let a
-// lost commit apply again. A late one expires all transactions until then, and is never lowered.
-func (offsets clockOffsets) checkLossTime(plan *RecoveryPlan) error {
-	ids := slices.SortedFunc(maps.Keys(offsets), func(a, b uint64) int { return cmp.Compare(offsets[b], offsets[a]) })
-	fastestID, lead := ids[0], offsets[ids[0]]-offsets[ids[1]]
-	datesLoss := func(recovery *PartitionRecovery) bool {
-		return recovery.expiresTransactions() && (fastestID == operatorID || fastestID == recovery.SourceID)
+// getLossTimeOffset selects the highest clock to date the losses of plan, since an earlier time could
+// make a lost commit count as aborted. A time in the future expires all transactions until then, and is
+// never lowered, so this process's clock and the highest of the nodes must confirm each other.
+func (offsets clockOffsets) getLossTimeOffset(plan *RecoveryPlan) (time.Duration, error) {
+	nodeIDs := slices.Sorted(maps.Keys(offsets))
+	slices.SortStableFunc(nodeIDs, func(a, b uint64) int { return cmp.Compare(offsets[b], offsets[a]) })
+	// Two other nodes outvote one that is ahead. A source cannot be ignored, since it also uses its own clock.
+	isSource := slices.ContainsFunc(plan.Partitions, func(p *PartitionRecovery) bool { return p.expiresTransactions() && p.SourceID == nodeIDs[0] })
+	if len(nodeIDs) > 2 && !isSource && offsets[nodeIDs[0]]-offsets[nodeIDs[1]] > maxClockError {
+		nodeIDs = nodeIDs[1:]
 	}
-	if lead <= maxClockLead || !slices.ContainsFunc(plan.Partitions, datesLoss) {
-		return nil
+	nodeID, offset := nodeIDs[0], offsets[nodeIDs[0]]
+	if offset.Abs() <= maxClockError {
+		return max(offset, 0), nil
 	}
-	owner := fmt.Sprintf("node %d", fastestID)
-	if fastestID == operatorID {
-		owner = "this machine"
+	mismatch := fmt.Sprintf("the clock of node %d is %v ahead of this machine's", nodeID, offset.Round(time.Second))
+	if offset < 0 {
+		mismatch = fmt.Sprintf("the clock of this machine is %v ahead of node %d's", -offset.Round(time.Second), nodeID)
 	}
-	return fmt.Errorf("the clock of %s is %v ahead of all others, so the resumed partitions could refuse transactions for that long: "+
-		"correct the clocks to within %v, and repeat the command", owner, lead.Round(time.Second), maxClockLead)
+	return 0, fmt.Errorf("%s, so the loss cannot be dated: correct the clocks to within %v, and repeat the command", mismatch, maxClockError)
 }

@@ -46,6 +46,8 @@ type RecoveryPlan struct {
 	inheritedFrom map[uint64]int64
 	// survivingHolders are the replicas that were read before the recovery, except the discarded ones.
 	survivingHolders []*recordHolder
+	// clockOffset is added to this process's wall time to date a loss.
+	clockOffset time.Duration
 }
 
 // PartitionRecovery is the plan for one partition.

@@ -354,6 +354,11 @@ func (l *leader) IsKnownPartition(partitionID uint64) bool {
 	return l.host.set.Directory.GetRoute(partitionID) != nil
 }
 
+// GetLossTime implements txn.Replica.
+func (l *leader) GetLossTime(partitionID uint64) int64 {
+	return l.host.set.Directory.GetRoute(partitionID).GetPartition().GetLostBefore()
+}
+
 func (l *leader) handleResponse(response *api.Response, fromNodeID uint64) {
 	if answered := l.callbacks[response.Id]; answered != nil {
 		delete(l.callbacks, response.Id)

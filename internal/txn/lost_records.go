@@ -68,12 +68,43 @@ func (m *Manager) refuseIfCommitMayBeLost(c *context) (isRefused bool) {
 	}
 	isRefused = m.ClusterTag != 0 && m.lacksResumptionTag(c.ID)
 	if ageMs != api.UnknownCopyAgeMs {
-		age := time.Duration(ageMs)*time.Millisecond + m.Loop.Now() - c.call.GetArrivalTime()
+		age := m.getFirstCopyAge(c.call)
 		// This node's wall clock may be ahead. Without the tag, only LoadTime then proves that the first copy follows the loss.
-		isRefused = isRefused && m.Loop.Now()-age < m.partition.LoadTime || m.Runtime.GetWallTime()-int64(age) < lostBefore
+		isRefused = m.Loop.Now()-age < m.partition.LoadTime && (isRefused || m.Runtime.GetWallTime()-int64(age) < lostBefore)
 	}
 	if isRefused {
 		m.logOutcome(c, api.NewLostOutcome(nil))
+	}
+	return isRefused
+}
+
+// getFirstCopyAge returns the least time that has passed since the first copy of a commit was sent.
+func (m *Manager) getFirstCopyAge(call Call) time.Duration {
+	age := m.Loop.Now() - call.GetArrivalTime()
+	if ageMs := call.GetRequest().FirstCopyAgeMs; ageMs != api.UnknownCopyAgeMs {
+		age += time.Duration(ageMs) * time.Millisecond
+	}
+	return age
+}
+
+// refuseIfVoteMayBeLost aborts c if its client may hold another participant's vote from before
+// that one's loss. With this partition's vote, the client would commit the remaining part. The
+// abort is definite, since this partition has lost no record of c.
+func (m *Manager) refuseIfVoteMayBeLost(c *context, participants []uint64) (isRefused bool) {
+	isRefused = slices.ContainsFunc(participants, func(partitionID uint64) bool {
+		if partitionID == m.id {
+			return false
+		}
+		lossTime := m.replica.GetLossTime(partitionID)
+		if lossTime == 0 {
+			return false
+		}
+		// The client's clock may be ahead. This node's tells nothing while it is behind lossTime.
+		sinceLoss := time.Duration(m.Runtime.GetWallTime() - lossTime)
+		return c.ID.StartTime() < lossTime || sinceLoss >= 0 && sinceLoss < m.getFirstCopyAge(c.call)
+	})
+	if isRefused {
+		m.logOutcome(c, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED))
 	}
 	return isRefused
 }

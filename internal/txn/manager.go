@@ -112,6 +112,8 @@ type Replica interface {
 	// IsKnownPartition reports whether CallPartition has a route to partitionID.
 	// The route of a recent split may still be missing.
 	IsKnownPartition(partitionID uint64) bool
+	// GetLossTime returns the api.Descriptor.LostBefore of partitionID's route, or 0.
+	GetLossTime(partitionID uint64) int64
 	// GetDiskShortage reports whether the partition's replicas lack disk space.
 	GetDiskShortage() DiskShortage
 	// GetFormatVersion returns the cluster's active format version, or an earlier one.
