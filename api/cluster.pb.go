@@ -267,9 +267,11 @@ type Descriptor struct {
 	// can split off two partitions with one ID, or with one start.
 	ReplacedIds []uint64 `protobuf:"varint,71,rep,packed,name=replaced_ids,json=replacedIds,proto3" json:"replaced_ids,omitempty"`
 	// The PartitionState.lost_before of the last resumption, for the other participants of its transactions.
-	LostBefore    int64 `protobuf:"varint,72,opt,name=lost_before,json=lostBefore,proto3" json:"lost_before,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostBefore int64 `protobuf:"varint,72,opt,name=lost_before,json=lostBefore,proto3" json:"lost_before,omitempty"`
+	// The history of the log that the last resumption has continued. An earlier build records none.
+	ResumedHistory *ResumedHistory `protobuf:"bytes,75,opt,name=resumed_history,json=resumedHistory,proto3" json:"resumed_history,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Descriptor) Reset() {
@@ -407,6 +409,67 @@ func (x *Descriptor) GetLostBefore() int64 {
 	return 0
 }
 
+func (x *Descriptor) GetResumedHistory() *ResumedHistory {
+	if x != nil {
+		return x.ResumedHistory
+	}
+	return nil
+}
+
+type ResumedHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of PartitionState.history_points and permanent_points, in ascending order.
+	Nonces []uint64 `protobuf:"fixed64,1,rep,packed,name=nonces,proto3" json:"nonces,omitempty"`
+	// The points with a lower index are missing from nonces, unless they are permanent.
+	MinIndex      uint64 `protobuf:"varint,2,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumedHistory) Reset() {
+	*x = ResumedHistory{}
+	mi := &file_cluster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumedHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumedHistory) ProtoMessage() {}
+
+func (x *ResumedHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumedHistory.ProtoReflect.Descriptor instead.
+func (*ResumedHistory) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ResumedHistory) GetNonces() []uint64 {
+	if x != nil {
+		return x.Nonces
+	}
+	return nil
+}
+
+func (x *ResumedHistory) GetMinIndex() uint64 {
+	if x != nil {
+		return x.MinIndex
+	}
+	return 0
+}
+
 type Route struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition *Descriptor            `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -420,7 +483,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_cluster_proto_msgTypes[1]
+	mi := &file_cluster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +495,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[1]
+	mi := &file_cluster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +508,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{1}
+	return file_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Route) GetPartition() *Descriptor {
@@ -487,7 +550,7 @@ type NodeInfo struct {
 
 func (x *NodeInfo) Reset() {
 	*x = NodeInfo{}
-	mi := &file_cluster_proto_msgTypes[2]
+	mi := &file_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +562,7 @@ func (x *NodeInfo) String() string {
 func (*NodeInfo) ProtoMessage() {}
 
 func (x *NodeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[2]
+	mi := &file_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +575,7 @@ func (x *NodeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeInfo.ProtoReflect.Descriptor instead.
 func (*NodeInfo) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{2}
+	return file_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NodeInfo) GetId() uint64 {
@@ -573,7 +636,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +648,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +661,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{3}
+	return file_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Membership) GetMembers() []*Member {
@@ -635,7 +698,7 @@ type ClusterUpgrade struct {
 
 func (x *ClusterUpgrade) Reset() {
 	*x = ClusterUpgrade{}
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +710,7 @@ func (x *ClusterUpgrade) String() string {
 func (*ClusterUpgrade) ProtoMessage() {}
 
 func (x *ClusterUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +723,7 @@ func (x *ClusterUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterUpgrade.ProtoReflect.Descriptor instead.
 func (*ClusterUpgrade) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{4}
+	return file_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClusterUpgrade) GetIdentity() string {
@@ -692,7 +755,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +767,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +780,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{5}
+	return file_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Member) GetId() uint64 {
@@ -759,7 +822,7 @@ type FormatRange struct {
 
 func (x *FormatRange) Reset() {
 	*x = FormatRange{}
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +834,7 @@ func (x *FormatRange) String() string {
 func (*FormatRange) ProtoMessage() {}
 
 func (x *FormatRange) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +847,7 @@ func (x *FormatRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormatRange.ProtoReflect.Descriptor instead.
 func (*FormatRange) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FormatRange) GetMin() uint32 {
@@ -815,7 +878,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +890,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +903,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Routes) GetRoutes() []*Route {
@@ -876,7 +939,7 @@ type LeaderHint struct {
 
 func (x *LeaderHint) Reset() {
 	*x = LeaderHint{}
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +951,7 @@ func (x *LeaderHint) String() string {
 func (*LeaderHint) ProtoMessage() {}
 
 func (x *LeaderHint) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +964,7 @@ func (x *LeaderHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderHint.ProtoReflect.Descriptor instead.
 func (*LeaderHint) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LeaderHint) GetPartitionId() uint64 {
@@ -935,7 +998,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1010,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1023,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -1016,7 +1079,7 @@ type RecoveryReply struct {
 
 func (x *RecoveryReply) Reset() {
 	*x = RecoveryReply{}
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1091,7 @@ func (x *RecoveryReply) String() string {
 func (*RecoveryReply) ProtoMessage() {}
 
 func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1104,7 @@ func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
 func (*RecoveryReply) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RecoveryReply) GetNonce() uint64 {
@@ -1170,7 +1233,7 @@ type ReplicaProgress struct {
 
 func (x *ReplicaProgress) Reset() {
 	*x = ReplicaProgress{}
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1245,7 @@ func (x *ReplicaProgress) String() string {
 func (*ReplicaProgress) ProtoMessage() {}
 
 func (x *ReplicaProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1258,7 @@ func (x *ReplicaProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaProgress.ProtoReflect.Descriptor instead.
 func (*ReplicaProgress) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaProgress) GetNodeId() uint64 {
@@ -1231,7 +1294,7 @@ type NodeProcess struct {
 
 func (x *NodeProcess) Reset() {
 	*x = NodeProcess{}
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1306,7 @@ func (x *NodeProcess) String() string {
 func (*NodeProcess) ProtoMessage() {}
 
 func (x *NodeProcess) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1319,7 @@ func (x *NodeProcess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeProcess.ProtoReflect.Descriptor instead.
 func (*NodeProcess) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeProcess) GetNodeId() uint64 {
@@ -1322,7 +1385,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1397,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1410,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplicaStatus) GetRoute() *Route {
@@ -1496,7 +1559,7 @@ type FollowerLag struct {
 
 func (x *FollowerLag) Reset() {
 	*x = FollowerLag{}
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1571,7 @@ func (x *FollowerLag) String() string {
 func (*FollowerLag) ProtoMessage() {}
 
 func (x *FollowerLag) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1584,7 @@ func (x *FollowerLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowerLag.ProtoReflect.Descriptor instead.
 func (*FollowerLag) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FollowerLag) GetNodeId() uint64 {
@@ -1560,7 +1623,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1635,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1648,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Takeover) GetAgeUs() int64 {
@@ -1630,7 +1693,7 @@ type ActivitySample struct {
 
 func (x *ActivitySample) Reset() {
 	*x = ActivitySample{}
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1705,7 @@ func (x *ActivitySample) String() string {
 func (*ActivitySample) ProtoMessage() {}
 
 func (x *ActivitySample) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1718,7 @@ func (x *ActivitySample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivitySample.ProtoReflect.Descriptor instead.
 func (*ActivitySample) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ActivitySample) GetUnixSecond() int64 {
@@ -1762,7 +1825,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1837,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1850,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeStatus) GetNode() *NodeInfo {
@@ -1971,7 +2034,7 @@ type RecoveryLock struct {
 
 func (x *RecoveryLock) Reset() {
 	*x = RecoveryLock{}
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2046,7 @@ func (x *RecoveryLock) String() string {
 func (*RecoveryLock) ProtoMessage() {}
 
 func (x *RecoveryLock) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2059,7 @@ func (x *RecoveryLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryLock.ProtoReflect.Descriptor instead.
 func (*RecoveryLock) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecoveryLock) GetVersion() uint64 {
@@ -2024,7 +2087,7 @@ type LockRecovery struct {
 
 func (x *LockRecovery) Reset() {
 	*x = LockRecovery{}
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2099,7 @@ func (x *LockRecovery) String() string {
 func (*LockRecovery) ProtoMessage() {}
 
 func (x *LockRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2112,7 @@ func (x *LockRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecovery.ProtoReflect.Descriptor instead.
 func (*LockRecovery) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LockRecovery) GetRunId() uint64 {
@@ -2093,7 +2156,7 @@ type ResumePartition struct {
 
 func (x *ResumePartition) Reset() {
 	*x = ResumePartition{}
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2168,7 @@ func (x *ResumePartition) String() string {
 func (*ResumePartition) ProtoMessage() {}
 
 func (x *ResumePartition) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2181,7 @@ func (x *ResumePartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumePartition.ProtoReflect.Descriptor instead.
 func (*ResumePartition) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ResumePartition) GetPartition() *Descriptor {
@@ -2186,7 +2249,7 @@ type AcceptLoss struct {
 
 func (x *AcceptLoss) Reset() {
 	*x = AcceptLoss{}
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2261,7 @@ func (x *AcceptLoss) String() string {
 func (*AcceptLoss) ProtoMessage() {}
 
 func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2274,7 @@ func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLoss.ProtoReflect.Descriptor instead.
 func (*AcceptLoss) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 // Ends the wait of the node's recovering replicas for voters that will never return.
@@ -2224,7 +2287,7 @@ type AbandonVoters struct {
 
 func (x *AbandonVoters) Reset() {
 	*x = AbandonVoters{}
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2299,7 @@ func (x *AbandonVoters) String() string {
 func (*AbandonVoters) ProtoMessage() {}
 
 func (x *AbandonVoters) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2312,7 @@ func (x *AbandonVoters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonVoters.ProtoReflect.Descriptor instead.
 func (*AbandonVoters) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AbandonVoters) GetNodeIds() []uint64 {
@@ -2277,7 +2340,7 @@ type ListIncomplete struct {
 
 func (x *ListIncomplete) Reset() {
 	*x = ListIncomplete{}
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2352,7 @@ func (x *ListIncomplete) String() string {
 func (*ListIncomplete) ProtoMessage() {}
 
 func (x *ListIncomplete) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2365,7 @@ func (x *ListIncomplete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIncomplete.ProtoReflect.Descriptor instead.
 func (*ListIncomplete) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{23}
+	return file_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListIncomplete) GetPartitionId() uint64 {
@@ -2350,7 +2413,7 @@ type IncompleteTransactions struct {
 
 func (x *IncompleteTransactions) Reset() {
 	*x = IncompleteTransactions{}
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2425,7 @@ func (x *IncompleteTransactions) String() string {
 func (*IncompleteTransactions) ProtoMessage() {}
 
 func (x *IncompleteTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2438,7 @@ func (x *IncompleteTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncompleteTransactions.ProtoReflect.Descriptor instead.
 func (*IncompleteTransactions) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{24}
+	return file_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *IncompleteTransactions) GetTransactions() []*IncompleteTransaction {
@@ -2428,7 +2491,7 @@ type IncompleteTransaction struct {
 
 func (x *IncompleteTransaction) Reset() {
 	*x = IncompleteTransaction{}
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2503,7 @@ func (x *IncompleteTransaction) String() string {
 func (*IncompleteTransaction) ProtoMessage() {}
 
 func (x *IncompleteTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2516,7 @@ func (x *IncompleteTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncompleteTransaction.ProtoReflect.Descriptor instead.
 func (*IncompleteTransaction) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{25}
+	return file_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *IncompleteTransaction) GetId() []byte {
@@ -2488,7 +2551,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\rcluster.proto\x12\thandoffdb\"\xd0\x03\n" +
+	"\rcluster.proto\x12\thandoffdb\"\x94\x04\n" +
 	"\n" +
 	"Descriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -2510,7 +2573,11 @@ const file_cluster_proto_rawDesc = "" +
 	"\x10resumption_clock\x18F \x01(\x03R\x0fresumptionClock\x12!\n" +
 	"\freplaced_ids\x18G \x03(\x04R\vreplacedIds\x12\x1f\n" +
 	"\vlost_before\x18H \x01(\x03R\n" +
-	"lostBefore\"m\n" +
+	"lostBefore\x12B\n" +
+	"\x0fresumed_history\x18K \x01(\v2\x19.handoffdb.ResumedHistoryR\x0eresumedHistory\"E\n" +
+	"\x0eResumedHistory\x12\x16\n" +
+	"\x06nonces\x18\x01 \x03(\x06R\x06nonces\x12\x1b\n" +
+	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\"m\n" +
 	"\x05Route\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12\x1b\n" +
 	"\tleader_id\x18\x02 \x01(\x04R\bleaderId\x12\x12\n" +
@@ -2734,77 +2801,79 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_cluster_proto_goTypes = []any{
 	(MemberState)(0),               // 0: handoffdb.MemberState
 	(ReplicaState)(0),              // 1: handoffdb.ReplicaState
 	(TakeoverKind)(0),              // 2: handoffdb.TakeoverKind
 	(DiskState)(0),                 // 3: handoffdb.DiskState
 	(*Descriptor)(nil),             // 4: handoffdb.Descriptor
-	(*Route)(nil),                  // 5: handoffdb.Route
-	(*NodeInfo)(nil),               // 6: handoffdb.NodeInfo
-	(*Membership)(nil),             // 7: handoffdb.Membership
-	(*ClusterUpgrade)(nil),         // 8: handoffdb.ClusterUpgrade
-	(*Member)(nil),                 // 9: handoffdb.Member
-	(*FormatRange)(nil),            // 10: handoffdb.FormatRange
-	(*Routes)(nil),                 // 11: handoffdb.Routes
-	(*LeaderHint)(nil),             // 12: handoffdb.LeaderHint
-	(*LogPosition)(nil),            // 13: handoffdb.LogPosition
-	(*RecoveryReply)(nil),          // 14: handoffdb.RecoveryReply
-	(*ReplicaProgress)(nil),        // 15: handoffdb.ReplicaProgress
-	(*NodeProcess)(nil),            // 16: handoffdb.NodeProcess
-	(*ReplicaStatus)(nil),          // 17: handoffdb.ReplicaStatus
-	(*FollowerLag)(nil),            // 18: handoffdb.FollowerLag
-	(*Takeover)(nil),               // 19: handoffdb.Takeover
-	(*ActivitySample)(nil),         // 20: handoffdb.ActivitySample
-	(*NodeStatus)(nil),             // 21: handoffdb.NodeStatus
-	(*RecoveryLock)(nil),           // 22: handoffdb.RecoveryLock
-	(*LockRecovery)(nil),           // 23: handoffdb.LockRecovery
-	(*ResumePartition)(nil),        // 24: handoffdb.ResumePartition
-	(*AcceptLoss)(nil),             // 25: handoffdb.AcceptLoss
-	(*AbandonVoters)(nil),          // 26: handoffdb.AbandonVoters
-	(*ListIncomplete)(nil),         // 27: handoffdb.ListIncomplete
-	(*IncompleteTransactions)(nil), // 28: handoffdb.IncompleteTransactions
-	(*IncompleteTransaction)(nil),  // 29: handoffdb.IncompleteTransaction
-	nil,                            // 30: handoffdb.NodeStatus.CountersEntry
-	nil,                            // 31: handoffdb.ListIncomplete.ClocksEntry
+	(*ResumedHistory)(nil),         // 5: handoffdb.ResumedHistory
+	(*Route)(nil),                  // 6: handoffdb.Route
+	(*NodeInfo)(nil),               // 7: handoffdb.NodeInfo
+	(*Membership)(nil),             // 8: handoffdb.Membership
+	(*ClusterUpgrade)(nil),         // 9: handoffdb.ClusterUpgrade
+	(*Member)(nil),                 // 10: handoffdb.Member
+	(*FormatRange)(nil),            // 11: handoffdb.FormatRange
+	(*Routes)(nil),                 // 12: handoffdb.Routes
+	(*LeaderHint)(nil),             // 13: handoffdb.LeaderHint
+	(*LogPosition)(nil),            // 14: handoffdb.LogPosition
+	(*RecoveryReply)(nil),          // 15: handoffdb.RecoveryReply
+	(*ReplicaProgress)(nil),        // 16: handoffdb.ReplicaProgress
+	(*NodeProcess)(nil),            // 17: handoffdb.NodeProcess
+	(*ReplicaStatus)(nil),          // 18: handoffdb.ReplicaStatus
+	(*FollowerLag)(nil),            // 19: handoffdb.FollowerLag
+	(*Takeover)(nil),               // 20: handoffdb.Takeover
+	(*ActivitySample)(nil),         // 21: handoffdb.ActivitySample
+	(*NodeStatus)(nil),             // 22: handoffdb.NodeStatus
+	(*RecoveryLock)(nil),           // 23: handoffdb.RecoveryLock
+	(*LockRecovery)(nil),           // 24: handoffdb.LockRecovery
+	(*ResumePartition)(nil),        // 25: handoffdb.ResumePartition
+	(*AcceptLoss)(nil),             // 26: handoffdb.AcceptLoss
+	(*AbandonVoters)(nil),          // 27: handoffdb.AbandonVoters
+	(*ListIncomplete)(nil),         // 28: handoffdb.ListIncomplete
+	(*IncompleteTransactions)(nil), // 29: handoffdb.IncompleteTransactions
+	(*IncompleteTransaction)(nil),  // 30: handoffdb.IncompleteTransaction
+	nil,                            // 31: handoffdb.NodeStatus.CountersEntry
+	nil,                            // 32: handoffdb.ListIncomplete.ClocksEntry
 }
 var file_cluster_proto_depIdxs = []int32{
-	4,  // 0: handoffdb.Route.partition:type_name -> handoffdb.Descriptor
-	9,  // 1: handoffdb.Membership.members:type_name -> handoffdb.Member
-	8,  // 2: handoffdb.Membership.upgrade:type_name -> handoffdb.ClusterUpgrade
-	0,  // 3: handoffdb.Member.state:type_name -> handoffdb.MemberState
-	5,  // 4: handoffdb.Routes.routes:type_name -> handoffdb.Route
-	6,  // 5: handoffdb.Routes.nodes:type_name -> handoffdb.NodeInfo
-	12, // 6: handoffdb.Routes.leaders:type_name -> handoffdb.LeaderHint
-	13, // 7: handoffdb.RecoveryReply.last:type_name -> handoffdb.LogPosition
-	4,  // 8: handoffdb.RecoveryReply.partition:type_name -> handoffdb.Descriptor
-	4,  // 9: handoffdb.RecoveryReply.pending:type_name -> handoffdb.Descriptor
-	16, // 10: handoffdb.RecoveryReply.processes:type_name -> handoffdb.NodeProcess
-	15, // 11: handoffdb.RecoveryReply.progress:type_name -> handoffdb.ReplicaProgress
-	5,  // 12: handoffdb.ReplicaStatus.route:type_name -> handoffdb.Route
-	1,  // 13: handoffdb.ReplicaStatus.state:type_name -> handoffdb.ReplicaState
-	19, // 14: handoffdb.ReplicaStatus.takeover:type_name -> handoffdb.Takeover
-	14, // 15: handoffdb.ReplicaStatus.log:type_name -> handoffdb.RecoveryReply
-	18, // 16: handoffdb.ReplicaStatus.follower_lags:type_name -> handoffdb.FollowerLag
-	2,  // 17: handoffdb.Takeover.kind:type_name -> handoffdb.TakeoverKind
-	6,  // 18: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
-	17, // 19: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
-	30, // 20: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
-	10, // 21: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
-	3,  // 22: handoffdb.NodeStatus.disk_state:type_name -> handoffdb.DiskState
-	20, // 23: handoffdb.NodeStatus.activity:type_name -> handoffdb.ActivitySample
-	22, // 24: handoffdb.NodeStatus.recovery_lock:type_name -> handoffdb.RecoveryLock
-	4,  // 25: handoffdb.ResumePartition.partition:type_name -> handoffdb.Descriptor
-	13, // 26: handoffdb.ResumePartition.last:type_name -> handoffdb.LogPosition
-	4,  // 27: handoffdb.ResumePartition.children:type_name -> handoffdb.Descriptor
-	31, // 28: handoffdb.ListIncomplete.clocks:type_name -> handoffdb.ListIncomplete.ClocksEntry
-	29, // 29: handoffdb.IncompleteTransactions.transactions:type_name -> handoffdb.IncompleteTransaction
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	5,  // 0: handoffdb.Descriptor.resumed_history:type_name -> handoffdb.ResumedHistory
+	4,  // 1: handoffdb.Route.partition:type_name -> handoffdb.Descriptor
+	10, // 2: handoffdb.Membership.members:type_name -> handoffdb.Member
+	9,  // 3: handoffdb.Membership.upgrade:type_name -> handoffdb.ClusterUpgrade
+	0,  // 4: handoffdb.Member.state:type_name -> handoffdb.MemberState
+	6,  // 5: handoffdb.Routes.routes:type_name -> handoffdb.Route
+	7,  // 6: handoffdb.Routes.nodes:type_name -> handoffdb.NodeInfo
+	13, // 7: handoffdb.Routes.leaders:type_name -> handoffdb.LeaderHint
+	14, // 8: handoffdb.RecoveryReply.last:type_name -> handoffdb.LogPosition
+	4,  // 9: handoffdb.RecoveryReply.partition:type_name -> handoffdb.Descriptor
+	4,  // 10: handoffdb.RecoveryReply.pending:type_name -> handoffdb.Descriptor
+	17, // 11: handoffdb.RecoveryReply.processes:type_name -> handoffdb.NodeProcess
+	16, // 12: handoffdb.RecoveryReply.progress:type_name -> handoffdb.ReplicaProgress
+	6,  // 13: handoffdb.ReplicaStatus.route:type_name -> handoffdb.Route
+	1,  // 14: handoffdb.ReplicaStatus.state:type_name -> handoffdb.ReplicaState
+	20, // 15: handoffdb.ReplicaStatus.takeover:type_name -> handoffdb.Takeover
+	15, // 16: handoffdb.ReplicaStatus.log:type_name -> handoffdb.RecoveryReply
+	19, // 17: handoffdb.ReplicaStatus.follower_lags:type_name -> handoffdb.FollowerLag
+	2,  // 18: handoffdb.Takeover.kind:type_name -> handoffdb.TakeoverKind
+	7,  // 19: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
+	18, // 20: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
+	31, // 21: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
+	11, // 22: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
+	3,  // 23: handoffdb.NodeStatus.disk_state:type_name -> handoffdb.DiskState
+	21, // 24: handoffdb.NodeStatus.activity:type_name -> handoffdb.ActivitySample
+	23, // 25: handoffdb.NodeStatus.recovery_lock:type_name -> handoffdb.RecoveryLock
+	4,  // 26: handoffdb.ResumePartition.partition:type_name -> handoffdb.Descriptor
+	14, // 27: handoffdb.ResumePartition.last:type_name -> handoffdb.LogPosition
+	4,  // 28: handoffdb.ResumePartition.children:type_name -> handoffdb.Descriptor
+	32, // 29: handoffdb.ListIncomplete.clocks:type_name -> handoffdb.ListIncomplete.ClocksEntry
+	30, // 30: handoffdb.IncompleteTransactions.transactions:type_name -> handoffdb.IncompleteTransaction
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2812,16 +2881,16 @@ func file_cluster_proto_init() {
 	if File_cluster_proto != nil {
 		return
 	}
-	file_cluster_proto_msgTypes[10].OneofWrappers = []any{}
-	file_cluster_proto_msgTypes[13].OneofWrappers = []any{}
-	file_cluster_proto_msgTypes[23].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[11].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[14].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

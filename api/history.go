@@ -63,3 +63,26 @@ func (h *History) lacksAnyPoint(points []*HistoryPoint, lastIndex uint64) bool {
 		return lastIndex < point.Index && point.Index <= h.AppliedIndex || h.AppliedIndex == point.Index-1 && h.AppliedTerm != point.Term
 	})
 }
+
+// DescribeResumedHistory returns the Descriptor.ResumedHistory of a resumption from s.
+func (s *PartitionState) DescribeResumedHistory() *ResumedHistory {
+	history := &ResumedHistory{}
+	for _, point := range slices.Concat(s.HistoryPoints, s.PermanentPoints) {
+		history.Nonces = append(history.Nonces, point.Nonce)
+	}
+	history.Nonces = slices.Compact(slices.Sorted(slices.Values(history.Nonces)))
+	if len(s.HistoryPoints) == maxHistoryPointCount {
+		history.MinIndex = s.HistoryPoints[0].Index
+	}
+	return history
+}
+
+// LacksPointOf reports whether the log of other has a history point after initialIndex that the
+// resumed log has never had. It is false if h is nil.
+func (h *ResumedHistory) LacksPointOf(other *History, initialIndex uint64) bool {
+	if h == nil {
+		return false
+	}
+	return other.PointIndex > initialIndex && other.PointIndex >= h.MinIndex && !slices.Contains(h.Nonces, other.PointNonce) ||
+		other.PermanentPointIndex != 0 && !slices.Contains(h.Nonces, other.PermanentPointNonce)
+}

@@ -13,7 +13,7 @@ func (r *replica) isSupersededBy(partition *api.Descriptor) bool {
 	return r.state != nil && partition.GetResumptionCount() > r.descriptor.GetResumptionCount()
 }
 
-// hasServedAfter reports whether the superseded log was continued after the resumption of successor.
+// hasServedAfter reports whether the superseded log may have been continued after the resumption of successor.
 func (r *replica) hasServedAfter(successor *api.Descriptor) bool {
 	// The operator has accepted the loss of a diverged log, whose clock may be ahead.
 	if generation := r.log.divergedGeneration; generation != 0 && generation/api.GenerationsPerResumption >= r.descriptor.GetResumptionCount() {
@@ -22,7 +22,10 @@ func (r *replica) hasServedAfter(successor *api.Descriptor) bool {
 	hasLaterCommit := successor.ResumptionClock != 0 && r.state.State.Clock > successor.ResumptionClock
 	// A learner is promoted only with the new state, so this disk is old, and no recovery has marked it.
 	isUndetectedOldDisk := r.raft != nil && successor.HasVoter(r.host.set.NodeID) && r.recovery.newest.GetResumptionCount() < successor.GetResumptionCount()
-	return hasLaterCommit || isUndetectedOldDisk
+	// The clocks may be wrong, so a restart that the resumed log has missed counts as a later one. The
+	// point at initialIndex is the parent's, which a child that has resumed without state lacks.
+	hasUnknownRestart := successor.ResumedHistory.LacksPointOf(r.state.State.DescribeHistory(), initialIndex)
+	return hasLaterCommit || isUndetectedOldDisk || hasUnknownRestart
 }
 
 // checkResumption replaces the replica if successor supersedes its log, and it has served since or leads.

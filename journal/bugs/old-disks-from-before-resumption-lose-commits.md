@@ -19,7 +19,15 @@ Stopping whenever a superseded replica has a leader was rejected by reasoning: t
 **Cost.** The descriptor of a resumed partition is 11 bytes longer. A survivor waits for gossip before it gets its snapshot. A node that was declared lost and returns
 stops the partition if its clock was ahead by more than the outage lasted, and it has commits that the resumed log lacks.
 
-**What remains.** Copies that are no voters of the resumed partition, and whose clocks are behind the time of the resumption, lose their own commits without a report.
-They hold what nodes that were declared lost may hold (`TestKnownIssueOldDisksWithSlowClocksLoseCommitAfterResumption`).
+**Copies with slow clocks** that were no voters of the resumed partition still lost their own commits without a report. They hold what a disk that was declared lost may hold, so no rule can
+stop only for them. Copies serve only after a restart, however, which logs a history point. The resumed descriptor now lists the points of the log that it continues, and a superseded
+replica with another one reports a divergence.
 
-**Test.** `TestOldDisksFromBeforeResumptionAreReported` fails without the fix, in both cases.
+**Cost of that.** A lost disk that is started against the manual now also stops the partition, if its voters had restarted together without the survivor. A second `partition recover --accept-loss` keeps
+the resumed log (`TestLostDiskWithUnknownRestartStopsPartitionWithoutLoss`). The descriptor grows by 8 bytes for each of the last eight points, and for each one that was logged beside a learner.
+
+**What remains.** Only the clock tells in these cases: before format version 3, for nodes that were declared lost and serve on without a restart, and for copies of all three voters
+from before the last eight points.
+
+**Tests.** `TestOldDisksFromBeforeResumptionAreReported` and `TestOldDisksWithSlowClocksAreReportedAfterResumption` fail without the fixes. `TestLostDiskWithPrefixOfResumedLogDoesNotStopPartition` checks
+that a lagging replica is not reported.
