@@ -90,14 +90,25 @@ func (p *RecoveryPlan) discardsCommitsOf(partitionID, nodeID uint64) bool {
 // newIncompleteQuery returns the request for the first page of a partition.
 func (p *RecoveryPlan) newIncompleteQuery(partitionID uint64) *api.ListIncomplete {
 	query := &api.ListIncomplete{PartitionId: partitionID, Clocks: map[uint64]int64{}}
+	lowerClock := func(id uint64, clock int64) {
+		if current, isSet := query.Clocks[id]; !isSet || clock < current {
+			query.Clocks[id] = clock
+		}
+	}
 	for _, recovery := range p.Partitions {
 		if !recovery.mayLoseRows() {
 			continue
 		}
 		clock := recovery.source.GetClock()
-		query.Clocks[recovery.Partition.Id] = clock
+		lowerClock(recovery.Partition.Id, clock)
 		for _, id := range recovery.Partition.ReplacedIds {
-			query.Clocks[id] = 0
+			lowerClock(id, 0)
+		}
+		// An earlier loss may have left the records of an ancestor's commits only on their other participants.
+		for _, id := range recovery.ancestorIDs {
+			if p.survey.partitions[id].GetResumptionCount() > 0 {
+				lowerClock(id, clock)
+			}
 		}
 		// A split in a diverged log takes keys from the resumed one, which has no record of that split.
 		losesKeys := cmp.Or(recovery.sourcePartitionID, recovery.Partition.Id) == partitionID && recovery.hasDivergedSource() &&
