@@ -8,7 +8,6 @@ package partition
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -184,17 +183,6 @@ func (s *Set) GetBacklog() (backlog int) {
 		backlog += h.Loop.GetBacklog()
 	}
 	return backlog
-}
-
-// CollectStatus calls done, on some loop, with the status of all replicas.
-func (s *Set) CollectStatus(done func([]*api.ReplicaStatus)) {
-	results := make([][]*api.ReplicaStatus, len(s.hosts))
-	s.runOnHosts(func(index int, h *host, finished func()) {
-		for _, r := range h.replicas.Members() {
-			results[index] = append(results[index], r.getStatus())
-		}
-		finished()
-	}, func() { done(slices.Concat(results...)) })
 }
 
 // runOnHosts runs task on every host, and done after each has called finished.
