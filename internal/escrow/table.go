@@ -1,6 +1,6 @@
 // Package escrow decides whether an Add may run beside the pending Adds of its key.
 //
-// An Add is pending from the proposal of its record until it is applied or aborted. Any
+// An Add is pending from its admission until it is applied or aborted. Any
 // subset of the pending Adds may commit, and a snapshot sees them in timestamp order, which
 // is not the order in which they were admitted.
 //
@@ -38,6 +38,8 @@ type Table struct {
 type account struct {
 	key              string
 	reservationCount int
+	// hasOverlap is set once reservationCount has exceeded 1.
+	hasOverlap bool
 	// decrease and increase are the sums of the negative and of the positive deltas. They may
 	// wrap around, but their sums with the key's value are exact, since those fit in an int64.
 	decrease, increase int64
@@ -55,6 +57,9 @@ type Reservation struct {
 
 // GetKey returns the key of a Reservation that has been passed to Table.Reserve.
 func (r *Reservation) GetKey() string { return r.account.key }
+
+// HasOverlapped reports whether another Add of the key has been pending together with r.
+func (r *Reservation) HasOverlapped() bool { return r.account.hasOverlap }
 
 // HasReservations reports whether key has pending Adds.
 func (t *Table) HasReservations(key []byte) bool { return t.accounts[string(key)] != nil }
@@ -89,6 +94,7 @@ func (t *Table) Reserve(reservation *Reservation, key []byte, addition Addition)
 	}
 	decrease, increase := min(addition.delta, 0), max(addition.delta, 0)
 	a.reservationCount++
+	a.hasOverlap = a.hasOverlap || a.reservationCount > 1
 	a.decrease, a.increase = a.decrease+decrease, a.increase+increase
 	// The possible values include the reservation's own delta, and its range does not.
 	*reservation = Reservation{a, addition.delta, limit{value: addition.lowest + decrease}, limit{value: ^(addition.highest + increase)}}

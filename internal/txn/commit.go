@@ -43,23 +43,9 @@ func (m *Manager) executeCommit(c *context, commit *api.Commit) {
 	if m.refuseEarlyCeiling(c, commit) || m.refuseLateCancellation(c, commit) || m.refuseIfDiskFull(c, commit.Mutations) {
 		return
 	}
-	adds := m.combineAdds(commit)
-	if !m.loadAddedRows(c, adds) {
+	if !m.decideCommit(c, commit) {
 		return
 	}
-	hasLocks := c.uncheckedConditions != nil || m.checkParticipants(c, commit.Participants) && m.checkPromotionBacklog(c, commit) && m.lockCommit(c, commit, adds)
-	if !hasLocks || !m.checkHolds(c) || !m.checkConditions(c, commit) {
-		return
-	}
-	areDecided, areAdmitted := m.checkAdds(c, adds)
-	if !areDecided {
-		return
-	}
-	if failure := m.evaluateCommit(c, commit, areAdmitted); failure != nil {
-		m.logOutcome(c, failure)
-		return
-	}
-	m.reserveAdds(c, adds, len(commit.Participants) > 1)
 	writes, ok := m.planCommitWrites(c, len(commit.Participants) > 1)
 	if !ok {
 		return
@@ -76,6 +62,32 @@ func (m *Manager) executeCommit(c *context, commit *api.Commit) {
 		m.replica.ExpediteProposals()
 		m.requestPeerVote(c)
 	}
+}
+
+// decideCommit reports whether c has the locks, writes and reservations of commit, and may propose
+// its record now. Otherwise it has aborted c, or the call of c is executed again.
+func (m *Manager) decideCommit(c *context, commit *api.Commit) bool {
+	if countOperations(commit) > m.getStepOperationCount() {
+		return m.decideLargeCommit(c, commit)
+	}
+	adds := m.combineAdds(commit)
+	if !m.loadAddedRows(c, adds) {
+		return false
+	}
+	hasLocks := c.uncheckedConditions != nil || m.checkParticipants(c, commit.Participants) && m.checkPromotionBacklog(c, commit) && m.lockCommit(c, commit, adds)
+	if !hasLocks || !m.checkHolds(c) || !m.checkConditions(c, commit) {
+		return false
+	}
+	areDecided, areAdmitted := m.checkAdds(c, adds)
+	if !areDecided {
+		return false
+	}
+	if failure := m.evaluateCommit(c, commit, areAdmitted); failure != nil {
+		m.logOutcome(c, failure)
+		return false
+	}
+	m.reserveAdds(c, adds, len(commit.Participants) > 1)
+	return true
 }
 
 func (m *Manager) proposeCommit(c *context, record *api.TransactionRecord) {

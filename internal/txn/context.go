@@ -85,6 +85,8 @@ type context struct {
 	// uncheckedConditions is not nil while call is a commit that holds all its locks and
 	// has checked the others. They are in key order.
 	uncheckedConditions []*api.Condition
+	// largeCommit is not nil while call is a commit that is executed in steps.
+	largeCommit *largeCommit
 	// addedRows retains the rows that a commit adds to, until it releases its locks. It may be nil.
 	addedRows *storage.RowLoader
 	// lockReadBytes is what acquireLock has read since it last ended a turn.
@@ -106,7 +108,7 @@ type context struct {
 
 	// participants is the logged list, from stateCommitting on.
 	participants []uint64
-	// reservations are the pending Adds of the record.
+	// reservations are the pending Adds of the record, or of largeCommit.
 	reservations []*escrow.Reservation
 	// observers await the next record of the transaction.
 	observers  []Call
@@ -188,6 +190,9 @@ func (m *Manager) recordChange(c *context) {
 	byteCount := 0
 	if c.IsLinked() {
 		byteCount = contextOverheadBytes + c.writes.byteCount + c.getTotalLockBytes()
+		if c.largeCommit != nil {
+			byteCount += c.largeCommit.writes.byteCount
+		}
 	}
 	m.addOwnBytes(byteCount - c.accountedBytes)
 	c.accountedBytes = byteCount
@@ -235,8 +240,8 @@ func (m *Manager) hasEnded(id api.TransactionID) bool {
 // takeCall removes and returns the executing request of c, if any.
 func (m *Manager) takeCall(c *context) Call {
 	call := c.call
-	c.scan = nil
-	c.call, c.uncheckedConditions, c.queue = nil, nil, nil
+	c.call, c.scan, c.queue = nil, nil, nil
+	m.discardCommitProgress(c)
 	m.locks.CancelWait(&c.Owner)
 	m.recordCallEnd(c)
 	if c.hasWaited {
@@ -290,7 +295,7 @@ func (m *Manager) newRepetition(c *context) func() {
 	})
 }
 
-// executeCall runs c.call from its beginning. All steps before the first proposal
+// executeCall runs c.call from its beginning, or continues a largeCommit. All steps before the first proposal
 // are idempotent, so a request that had to wait is simply run again.
 func (m *Manager) executeCall(c *context) {
 	defer m.recordChange(c)
@@ -299,7 +304,10 @@ func (m *Manager) executeCall(c *context) {
 	}
 	queue := c.queue
 	// A request that has to queue has returned nothing under its own locks, so it gives them up.
-	c.KeepLocks()
+	// The steps of a large commit count as one execution.
+	if c.largeCommit == nil {
+		c.KeepLocks()
+	}
 	switch body := c.call.GetRequest().Body.(type) {
 	case *api.Request_Statement:
 		m.executeStatement(c, body.Statement)

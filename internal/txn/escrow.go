@@ -12,9 +12,9 @@ import (
 // A transaction that only adds to a key takes its credit lock, and reserves the total in
 // the escrow table. See journal/escrow.md.
 //
-// Invariant: a context has reservations exactly from the proposal of its record until it
-// releases its locks. A handoff or a split therefore has none to export, and a new leader
-// finds them all in the prepare records.
+// Invariant: a context has reservations from the proposal of its record until it releases its
+// locks, and before that only during the call of a largeCommit. A handoff or a split therefore
+// has none to export, and a new leader finds them all in the prepare records.
 
 const (
 	// ceilingFormatVersion is the first format version whose leaders know a ceiling.
@@ -63,34 +63,45 @@ func (m *Manager) refuseEarlyCeiling(c *context, commit *api.Commit) (isRefused 
 // combineAdds returns, for each key that commit adds to, one Add with the effect of all.
 // It holds a put instead for a key that needs the exclusive lock.
 func (m *Manager) combineAdds(commit *api.Commit) (adds writeSet) {
-	exclude := func(key []byte) { adds.put(&api.Mutation{Key: key}) }
-	for _, add := range commit.Mutations {
-		if !isAdd(add) {
-			continue
-		}
-		combined := add
-		if earlier := adds.get(add.Key); isAdd(earlier) {
-			combined = escrow.Combine(earlier, add)
-		} else if earlier != nil {
-			continue
-		}
-		if combined != nil && m.isReservable(combined) {
-			adds.put(combined)
-		} else {
-			exclude(add.Key)
+	for _, mutation := range commit.Mutations {
+		m.combineAdd(&adds, mutation)
+	}
+	excludeOtherOperations(&adds, commit)
+	return adds
+}
+
+// combineAdd adds mutation to adds, if it is an Add.
+func (m *Manager) combineAdd(adds *writeSet, mutation *api.Mutation) {
+	if !isAdd(mutation) {
+		return
+	}
+	combined := mutation
+	if earlier := adds.get(mutation.Key); isAdd(earlier) {
+		combined = escrow.Combine(earlier, mutation)
+	} else if earlier != nil {
+		return
+	}
+	if combined == nil || !m.isReservable(combined) {
+		combined = &api.Mutation{Key: mutation.Key}
+	}
+	adds.put(combined)
+}
+
+// excludeOtherOperations replaces by a put each of adds whose key commit also writes or tests.
+func excludeOtherOperations(adds *writeSet, commit *api.Commit) {
+	exclude := func(key []byte) {
+		if isAdd(adds.get(key)) {
+			adds.put(&api.Mutation{Key: key})
 		}
 	}
 	for _, mutation := range commit.Mutations {
-		if !isAdd(mutation) && isAdd(adds.get(mutation.Key)) {
+		if !isAdd(mutation) {
 			exclude(mutation.Key)
 		}
 	}
 	for _, condition := range commit.Conditions {
-		if isAdd(adds.get(condition.Key)) {
-			exclude(condition.Key)
-		}
+		exclude(condition.Key)
 	}
-	return adds
 }
 
 func (m *Manager) isReservable(add *api.Mutation) bool {
@@ -202,10 +213,14 @@ func (m *Manager) restoreReservations(c *context, writes []*api.Mutation) {
 // releaseLocks drops the locks and reservations of c, which has aborted or been applied.
 func (m *Manager) releaseLocks(c *context) {
 	m.locks.ReleaseAll(&c.Owner)
+	m.releaseReservations(c)
+	c.releaseAddedRows()
+}
+
+func (m *Manager) releaseReservations(c *context) {
 	for _, reservation := range c.reservations {
 		m.escrow.Release(reservation)
 		m.wakeDecidedWaiters(reservation.GetKey())
 	}
 	c.reservations = nil
-	c.releaseAddedRows()
 }

@@ -117,7 +117,10 @@ func (q *keyQueue) admitRerun(delay, timeout time.Duration) bool {
 func (m *Manager) updateQueues(c *context, previous *keyQueue) {
 	m.recordExecution(c)
 	if c.queue = nil; c.IsWaiting() && c.IsLinked() {
-		m.locks.ReleaseTentative(&c.Owner)
+		lockCount := c.GetLockCount()
+		if m.locks.ReleaseTentative(&c.Owner); c.GetLockCount() < lockCount {
+			m.discardEvaluation(c)
+		}
 		switch awaited := c.GetAwaitedLock(); {
 		case awaited.IsRange:
 		case previous != nil && bytes.Equal(previous.key, awaited.Key):

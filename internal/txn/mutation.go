@@ -8,21 +8,24 @@ import (
 // lockCommit acquires the locks of commit's conditions and mutations. adds is the result
 // of combineAdds.
 func (m *Manager) lockCommit(c *context, commit *api.Commit, adds writeSet) bool {
-	for _, mutation := range commit.Mutations {
-		mode := lock.Exclusive
-		if isAdd(mutation) && isAdd(adds.get(mutation.Key)) && !m.hasProvisionalWrite(c, mutation.Key) {
-			mode = lock.Credit
-		}
-		if !m.acquireLock(c, lock.Lock{Key: mutation.Key, Mode: mode}) {
-			return false
-		}
-	}
-	for _, condition := range commit.Conditions {
-		if !m.acquireLock(c, lock.Lock{Key: condition.Key, Mode: lock.Shared}) {
+	for index := range countOperations(commit) {
+		if !m.lockOperation(c, commit, adds, index) {
 			return false
 		}
 	}
 	return true
+}
+
+// lockOperation is lockCommit for one operation. index counts the mutations, and then the conditions.
+func (m *Manager) lockOperation(c *context, commit *api.Commit, adds writeSet, index int) bool {
+	if index >= len(commit.Mutations) {
+		return m.acquireLock(c, lock.Lock{Key: commit.Conditions[index-len(commit.Mutations)].Key, Mode: lock.Shared})
+	}
+	mutation, mode := commit.Mutations[index], lock.Exclusive
+	if isAdd(mutation) && isAdd(adds.get(mutation.Key)) && !m.hasProvisionalWrite(c, mutation.Key) {
+		mode = lock.Credit
+	}
+	return m.acquireLock(c, lock.Lock{Key: mutation.Key, Mode: mode})
 }
 
 func parseBalance(value *api.Value) (balance int64, suffix []byte, ok bool) {
@@ -37,38 +40,47 @@ func parseBalance(value *api.Value) (balance int64, suffix []byte, ok bool) {
 func (m *Manager) evaluateCommit(c *context, commit *api.Commit, skipsAdds bool) *api.Outcome {
 	addedBytes := 0
 	for _, mutation := range commit.Mutations {
-		if condition := mutation.GetCondition(); condition != nil {
-			// Validation does not ensure that a write precedes the condition.
-			value := m.readKey(c, condition.Key)
-			if c.writes.get(condition.Key) == nil {
-				addedBytes += len(value.Value)
-			}
-			if addedBytes > api.MaxAddedBytes {
-				return newKeyAbort(api.AbortCause_ABORT_CAUSE_INVALID_ADD, condition.Key)
-			}
-			if !isSatisfied(condition, value) {
-				return newKeyAbort(api.AbortCause_ABORT_CAUSE_CONDITION_FAILED, condition.Key)
-			}
+		if skipsAdds && isAdd(mutation) {
 			continue
 		}
-		if !isAdd(mutation) {
-			c.writes.put(mutation)
-			continue
+		if failure := m.evaluateMutation(c, &c.writes, mutation, &addedBytes); failure != nil {
+			return failure
 		}
-		if skipsAdds {
-			continue
-		}
-		value := m.readKey(c, mutation.Key)
-		balance, suffix, ok := parseBalance(value)
-		sum := balance + mutation.Delta
-		if addedBytes += len(value.Value); !ok || (sum < balance) != (mutation.Delta < 0) || addedBytes > api.MaxAddedBytes {
-			return newKeyAbort(api.AbortCause_ABORT_CAUSE_INVALID_ADD, mutation.Key)
-		}
-		if mutation.Floor != nil && sum < *mutation.Floor || mutation.Ceiling != nil && sum > *mutation.Ceiling {
-			return newKeyAbort(api.AbortCause_ABORT_CAUSE_CONDITION_FAILED, mutation.Key)
-		}
-		c.writes.put(&api.Mutation{Key: mutation.Key, Value: api.FormatInteger(sum, suffix)})
 	}
+	return nil
+}
+
+// evaluateMutation is evaluateCommit for one mutation, with writes in place of those of c. addedBytes
+// sums the values that the mutations have read.
+func (m *Manager) evaluateMutation(c *context, writes *writeSet, mutation *api.Mutation, addedBytes *int) *api.Outcome {
+	if condition := mutation.GetCondition(); condition != nil {
+		// Validation does not ensure that a write precedes the condition.
+		value := m.readKeyWithWrites(c, writes, condition.Key)
+		if writes.get(condition.Key) == nil {
+			*addedBytes += len(value.Value)
+		}
+		if *addedBytes > api.MaxAddedBytes {
+			return newKeyAbort(api.AbortCause_ABORT_CAUSE_INVALID_ADD, condition.Key)
+		}
+		if !isSatisfied(condition, value) {
+			return newKeyAbort(api.AbortCause_ABORT_CAUSE_CONDITION_FAILED, condition.Key)
+		}
+		return nil
+	}
+	if !isAdd(mutation) {
+		writes.put(mutation)
+		return nil
+	}
+	value := m.readKeyWithWrites(c, writes, mutation.Key)
+	balance, suffix, ok := parseBalance(value)
+	sum := balance + mutation.Delta
+	if *addedBytes += len(value.Value); !ok || (sum < balance) != (mutation.Delta < 0) || *addedBytes > api.MaxAddedBytes {
+		return newKeyAbort(api.AbortCause_ABORT_CAUSE_INVALID_ADD, mutation.Key)
+	}
+	if mutation.Floor != nil && sum < *mutation.Floor || mutation.Ceiling != nil && sum > *mutation.Ceiling {
+		return newKeyAbort(api.AbortCause_ABORT_CAUSE_CONDITION_FAILED, mutation.Key)
+	}
+	writes.put(&api.Mutation{Key: mutation.Key, Value: api.FormatInteger(sum, suffix)})
 	return nil
 }
 

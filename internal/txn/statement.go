@@ -69,9 +69,9 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 			return
 		}
 	}
-	hasProgress := c.uncheckedConditions != nil || c.addedRows != nil
+	hasProgress := c.uncheckedConditions != nil || c.addedRows != nil || c.largeCommit != nil
 	if hasProgress && (c.call == nil || !proto.Equal(c.call.GetRequest().GetCommit(), call.GetRequest().GetCommit())) {
-		c.uncheckedConditions = nil
+		m.discardCommitProgress(c)
 		c.releaseAddedRows()
 	}
 	if m.recordRequest(c, call, header); c.call != nil {
@@ -194,7 +194,12 @@ func readValues[T any](partition *storage.Partition, stepBytes int, keys []T, re
 
 // readKey returns the value of key as transaction c sees it.
 func (m *Manager) readKey(c *context, key []byte) *api.Value {
-	if write := cmp.Or(c.writes.get(key), m.findReleasedWrite(key)); write != nil {
+	return m.readKeyWithWrites(c, &c.writes, key)
+}
+
+// readKeyWithWrites is readKey with writes in place of those of c.
+func (m *Manager) readKeyWithWrites(c *context, writes *writeSet, key []byte) *api.Value {
+	if write := cmp.Or(writes.get(key), m.findReleasedWrite(key)); write != nil {
 		return storage.GetWrittenValue(write)
 	}
 	return m.partition.Get(storage.View{TransactionID: c.ID[:]}, key)

@@ -1,0 +1,162 @@
+package txn
+
+import (
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/escrow"
+	"github.com/handoffdb/handoffdb/internal/eventloop"
+	"github.com/handoffdb/handoffdb/internal/lock"
+)
+
+// A commit with more operations than a step is combined, locked and evaluated over several turns.
+// Its locks keep the rows of its other operations unchanged meanwhile, but not those of its Adds.
+// It therefore reserves each Add when it evaluates it, and later Adds respect that reservation.
+
+// operationBytes is the share of a step that combining, locking or evaluating one operation takes.
+const operationBytes = 1 << 10
+
+// largeCommit is the progress of the call of an open context.
+//
+// Invariant: the context holds the locks of the first lockedCount operations, except the key on
+// which it waits for pending Adds. Its writes exclude the commit's, since a handoff exports
+// them, and the successor executes the commit from its beginning.
+type largeCommit struct {
+	// adds is the result of combineAdds for the first combinedCount mutations.
+	adds          writeSet
+	combinedCount int
+	// budget is the number of operations that remain in the current step.
+	budget int
+	commitEvaluation
+}
+
+// commitEvaluation is the part of a largeCommit that depends on its locks.
+type commitEvaluation struct {
+	lockedCount, evaluatedCount, addedBytes int
+	areConditionsChecked                    bool
+	// writes holds those of the context, and the results of the first evaluatedCount mutations.
+	writes writeSet
+	// reservedAdds holds the Add of each reservation of the context.
+	reservedAdds []*api.Mutation
+}
+
+func (m *Manager) getStepOperationCount() int { return max(m.Settings.StepBytes/operationBytes, 1) }
+
+func countOperations(commit *api.Commit) int { return len(commit.Mutations) + len(commit.Conditions) }
+
+// decideLargeCommit is decideCommit for a commit with more than getStepOperationCount operations.
+func (m *Manager) decideLargeCommit(c *context, commit *api.Commit) bool {
+	if c.largeCommit == nil {
+		c.largeCommit = &largeCommit{}
+	}
+	progress := c.largeCommit
+	progress.budget = m.getStepOperationCount()
+	isEvaluated := m.combineInSteps(c, commit) && m.loadAddedRows(c, progress.adds) && m.lockInSteps(c, commit) &&
+		m.checkConditionsOnce(c, commit) && m.evaluateInSteps(c, commit)
+	if !isEvaluated || !m.checkHolds(c) {
+		return false
+	}
+	// As in reserveAdds, a result is final only if no other Add can have changed the row, or can still.
+	for index, add := range progress.reservedAdds {
+		if len(commit.Participants) > 1 || c.reservations[index].HasOverlapped() {
+			progress.writes.put(add)
+		}
+	}
+	c.writes, c.largeCommit = progress.writes, nil
+	return true
+}
+
+// runStep calls visit with *index until that reaches count, and reports whether it has. If visit
+// reports false, it has arranged how the call of c continues. Otherwise that is in the next turn.
+func (m *Manager) runStep(c *context, index *int, count int, visit func(index int) bool) bool {
+	for progress := c.largeCommit; *index < count; *index++ {
+		if progress.budget--; progress.budget < 0 {
+			// As bulk work on a busy loop, the steps could outlast abandonedDelay in every attempt.
+			m.Loop.Schedule(eventloop.ClassStarted, m.newRepetition(c))
+			return false
+		}
+		if !visit(*index) {
+			return false
+		}
+	}
+	return true
+}
+
+func (m *Manager) combineInSteps(c *context, commit *api.Commit) bool {
+	progress := c.largeCommit
+	return m.runStep(c, &progress.combinedCount, len(commit.Mutations), func(index int) bool {
+		if m.combineAdd(&progress.adds, commit.Mutations[index]); index == len(commit.Mutations)-1 {
+			excludeOtherOperations(&progress.adds, commit)
+		}
+		return true
+	})
+}
+
+func (m *Manager) lockInSteps(c *context, commit *api.Commit) bool {
+	progress, count := c.largeCommit, countOperations(commit)
+	if progress.lockedCount == count {
+		// This regains the lock that waitForPendingAdds has given up.
+		return progress.evaluatedCount == len(commit.Mutations) || m.lockOperation(c, commit, progress.adds, progress.evaluatedCount)
+	}
+	return m.checkParticipants(c, commit.Participants) && m.checkPromotionBacklog(c, commit) &&
+		m.runStep(c, &progress.lockedCount, count, func(index int) bool { return m.lockOperation(c, commit, progress.adds, index) })
+}
+
+func (m *Manager) checkConditionsOnce(c *context, commit *api.Commit) bool {
+	progress := c.largeCommit
+	if !progress.areConditionsChecked && m.checkConditions(c, commit) {
+		progress.areConditionsChecked = true
+		for _, write := range c.writes.list() {
+			progress.writes.put(write)
+		}
+	}
+	return progress.areConditionsChecked
+}
+
+func (m *Manager) evaluateInSteps(c *context, commit *api.Commit) bool {
+	progress := c.largeCommit
+	return m.runStep(c, &progress.evaluatedCount, len(commit.Mutations), func(index int) bool {
+		mutation := commit.Mutations[index]
+		if !m.reserveIfAdmitted(c, mutation.Key) {
+			return false
+		}
+		failure := m.evaluateMutation(c, &progress.writes, mutation, &progress.addedBytes)
+		if failure != nil {
+			m.logOutcome(c, failure)
+		}
+		return failure == nil
+	})
+}
+
+// reserveIfAdmitted precedes the evaluation of each mutation of key. Before the first, it reserves the
+// combined Add if c has only the credit lock. It reports false if c has to wait for pending Adds.
+// An Add that is refused also fails on the applied value, so its evaluation ends the commit.
+func (m *Manager) reserveIfAdmitted(c *context, key []byte) (isDecided bool) {
+	progress := c.largeCommit
+	add := progress.adds.get(key)
+	if !isAdd(add) || progress.writes.get(key) != nil || m.locks.GetMode(&c.Owner, key) != lock.Credit {
+		return true
+	}
+	switch m.checkAdd(add, m.readKey(c, key)) {
+	case escrow.Undecided:
+		m.waitForPendingAdds(c, add)
+		return false
+	case escrow.Admitted:
+		m.reserveAdd(c, add)
+		progress.reservedAdds = append(progress.reservedAdds, add)
+	}
+	return true
+}
+
+// discardEvaluation makes a large commit start again at its first lock. It must follow each
+// release of its locks, and precede the end of its call.
+func (m *Manager) discardEvaluation(c *context) {
+	if c.largeCommit != nil {
+		c.largeCommit.commitEvaluation, c.uncheckedConditions = commitEvaluation{}, nil
+		m.releaseReservations(c)
+	}
+}
+
+// discardCommitProgress forgets the steps of the call of c.
+func (m *Manager) discardCommitProgress(c *context) {
+	m.discardEvaluation(c)
+	c.largeCommit, c.uncheckedConditions = nil, nil
+}
