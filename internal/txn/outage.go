@@ -145,6 +145,18 @@ func (m *Manager) resolveInSweep(c *context, shouldSettle bool) {
 	}
 	if m.resolvePrepared(c, shouldSettle); c.resolution != last {
 		m.sweepRounds.AllowN(now, 1)
+		c.resolution.isBudgeted = true
+	}
+}
+
+// resolveOnLoop starts a round for each participant of id on this loop, outside the budget. It follows
+// a budgeted round that has found the outcome, which the home has therefore not announced. A home
+// without a prepare record never does, since it does not know the participants.
+func (r *Resources) resolveOnLoop(id api.TransactionID) {
+	for _, m := range r.busyManagers.Members() {
+		if c := m.contextsByID[id]; c != nil && c.state == statePrepared && !m.isFrozen {
+			m.resolvePrepared(c, true)
+		}
 	}
 }
 

@@ -14,6 +14,8 @@ type resolution struct {
 	startTime time.Duration
 	// isSettling and isConflict are the fields of the round's status queries.
 	isSettling, isConflict bool
+	// isBudgeted is set if the round counts against maxSweepRoundRate.
+	isBudgeted bool
 	// prepareTimestamp is that of this partition's record.
 	prepareTimestamp int64
 	// participants is the union of the lists in the prepare records seen so far.
@@ -156,6 +158,9 @@ func (m *Manager) queryStatus(c *context, round *resolution, partitionID uint64)
 		round.recordAnswer(partitionID, response.Outcome)
 		if round.unansweredCount--; !m.isFrozen && c.state == statePrepared {
 			m.receiveStatus(c, round, response.Outcome)
+			if round.isBudgeted && c.state != statePrepared {
+				m.resolveOnLoop(c.ID)
+			}
 			m.sendQueuedQueries(c, round)
 			m.runWoken()
 		}
