@@ -1,6 +1,9 @@
 #!/usr/bin/env bash
+# Usage: run.sh [LOAD PARTITION_COUNT MAX_LATENCY]
 source "$(dirname "$0")/../lib.sh"
+load=${1:-wide-commits} partition_count=${2:-1024} max_latency=${3:-500ms}
 build_driver "$(dirname "$0")/driver"
-"$HANDOFFDB_BINARY" cluster start --dir "$WORK_DIRECTORY/cluster" --detach --split-keys "$(seq -s, -f 'p%04g' 1023)" >/dev/null || exit 2
+seq -f 'p%05g' $((partition_count - 1)) >"$WORK_DIRECTORY/split-keys"
+"$HANDOFFDB_BINARY" cluster start --dir "$WORK_DIRECTORY/cluster" --detach --split-keys-file "$WORK_DIRECTORY/split-keys" >/dev/null || exit 2
 endpoints=$(jq -r '[.nodes[].address] | join(",")' "$WORK_DIRECTORY/cluster/cluster.json") || exit 2
-"$WORK_DIRECTORY/driver" "$endpoints"
+"$WORK_DIRECTORY/driver" "$endpoints" "$load" "$partition_count" "$max_latency"

@@ -1,5 +1,6 @@
-// Payments run beside one commit with many Adds, and then beside wide commits that wait for a lock.
-// They share no key with those commits. A panic exits with status 2.
+// Usage: driver ENDPOINTS LOAD PARTITION_COUNT MAX_LATENCY
+//
+// Payments run beside a load of loadsByName, with which they share no key. A panic exits with status 2.
 package main
 
 import (
@@ -7,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,12 +18,16 @@ import (
 )
 
 const (
-	partitionCount  = 1024
 	addCount        = 70_000
 	wideCommitCount = 8
 	lockDuration    = 6 * time.Second
-	maxLatency      = 500 * time.Millisecond
 )
+
+var partitionCount int
+
+var loadsByName = map[string]func(context.Context, *client.Client){
+	"many-adds": commitManyAdds, "wide-commits": runWaitingWideCommits, "wide-snapshot": openWideSnapshot,
+}
 
 func checkSetup(err error) {
 	if err != nil {
@@ -30,7 +36,7 @@ func checkSetup(err error) {
 }
 
 func makeKey(partitionIndex int, name any) []byte {
-	return fmt.Appendf(nil, "p%04d/%v", partitionIndex, name)
+	return fmt.Appendf(nil, "p%05d/%v", partitionIndex, name)
 }
 
 func connectClient(ctx context.Context) *client.Client {
@@ -82,15 +88,25 @@ func runWaitingWideCommits(ctx context.Context, store *client.Client) {
 	commits.Wait()
 }
 
+func openWideSnapshot(ctx context.Context, store *client.Client) {
+	snapshot, err := store.OpenSnapshot(ctx, nil, nil)
+	checkSetup(err)
+	snapshot.Close()
+}
+
 func main() {
+	loadName := os.Args[2]
+	maxLatency, err := time.ParseDuration(os.Args[4])
+	checkSetup(err)
+	partitionCount, err = strconv.Atoi(os.Args[3])
+	checkSetup(err)
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
 	defer cancel()
 	store, payer := connectClient(ctx), connectClient(ctx)
 	idleLatency := measureSlowestPayment(ctx, payer, func() { time.Sleep(3 * time.Second) })
-	addsLatency := measureSlowestPayment(ctx, payer, func() { commitManyAdds(ctx, store) })
-	wideLatency := measureSlowestPayment(ctx, payer, func() { runWaitingWideCommits(ctx, store) })
-	summary := fmt.Sprintf("the slowest payment took %v beside the Adds, %v beside the wide commits, and %v alone", addsLatency, wideLatency, idleLatency)
-	if max(addsLatency, wideLatency) > maxLatency {
+	loadedLatency := measureSlowestPayment(ctx, payer, func() { loadsByName[loadName](ctx, store) })
+	summary := fmt.Sprintf("the slowest payment took %v beside %s, and %v alone", loadedLatency, loadName, idleLatency)
+	if loadedLatency > maxLatency {
 		fmt.Println("BUG:", summary)
 		os.Exit(1)
 	}
