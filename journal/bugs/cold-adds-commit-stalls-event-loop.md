@@ -12,6 +12,6 @@
 
 **Cost.** A map entry per added key of such a commit, and at most 64 MiB of values per partition. A follower's replica answers no append while it loads. A restart or a Raft snapshot between a prepare and its outcome still leaves that replica to read the rows on its loop.
 
-**Remaining.** Locking and evaluating a commit is still one callback, and so is applying it. With 80,000 `Add`s in memory, each took 0.4 to 0.8 s on an overloaded machine. The slowest payment of the reproduction took 0.4 s there.
+**Remaining.** Locking and evaluating a commit is still one callback, and so is applying it. With 80,000 `Add`s in memory, each took 0.4 to 0.8 s on an overloaded machine. The slowest payment of the reproduction took 0.4 s there. The leader's part was [later divided into steps](large-commit-stalls-event-loop.md).
 
 **Tests.** `TestCommitWithManyColdRowsDelaysNoOtherPartition` in the simulator, and `TestRetainedRowsMatchAppliedRows`.

@@ -28,4 +28,6 @@
 
 **Tests.** `TestFullUnpinBatchPausesOnlyPartitionsWithFewUnpins` and `TestRepeatedUnpinsFollowOneWayCopiesOfWideSnapshot` failed before the fix.
 
-**Result.** With 30,000 partitions on two cores, the slowest payment after `Close` took 753 ms. The collection of replica statuses for placement still stops a loop with 15,000 replicas for 100 to 200 ms in each round, with or without snapshots.
+**Result.** With 30,000 partitions on two cores, the slowest payment after `Close` took 753 ms. The [collection of replica statuses](status-collection-stalls-event-loop.md) caused further stalls.
+
+**Still open.** With three nodes on a busy machine, the slowest payment during an opening and closing took 0.6 and 1.0 s with 30,000 partitions on four cores, 1.1 s on two, and 62 ms with 3,000 on two. The number of replicas per node has no documented limit, so this is the known issue `wide-snapshot-delays-payments`.

@@ -51,10 +51,20 @@ Deferring the voters without the limit of 64 did not help (7.7 and 8.6 s): in a 
 Reusing earlier votes would save the last pass, but a voter may have lost its record or learned the outcome since.
 
 A round of 1,024 participants now takes 16 round trips. If an outcome is lost, a loop releases 128 participants per second
-for which no request waits.
+for which no request waits, [unless one has found it](orphaned-wide-commit-resolves-slowly.md).
 
-**Still open.** The prepare and outcome records of eight such commits, and of their reruns every 2 s, saturate two cores by themselves.
-A commit with 70,000 `Add`s is locked and evaluated in one turn of its loop; no fix was attempted.
+With these limits, on a busy machine, the slowest payment of each run took:
+
+| Cores | Wait for the lock | Slowest payment |
+|---|---|---|
+| 4 | 6 s | 0.46, 0.54, 0.63, 0.64, 0.68, 0.74, 1.0 and 3.3 s |
+| 2 | 6 s | 1.2 and 2.3 s |
+| 2 | 18 s | 1.0, 1.5 and 3.2 s. In one run, a wide commit was refused as overloaded |
+
+**Still open.** The prepare and outcome records of eight such commits, and of their reruns every 2 s, saturate the nodes by themselves.
+A client collects a commit's permits and then sends all its requests at once, so admission does not spread them. A profile
+shows no dominant cost: flushing the prepare records takes 9%, and looking up the participants 6%. Pacing the requests was
+rejected by reasoning, since all participants must prepare within 2 s of the first.
 
 **Tests.** `TestWideCommitThatWaitsCostsMessagesPerParticipant` in the simulator fails without the fix.
 `TestReadBlockedByWideTransactionNamesUnavailablePartition` guards the error message.
