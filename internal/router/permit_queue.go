@@ -17,6 +17,9 @@ const (
 	// maxFreshWait is how long a call waits before it is stale. A fresh call can still commit
 	// within a second.
 	maxFreshWait = 500 * time.Millisecond
+	// excessWaitDivisor shortens the wait of a call in an excess that is lasting for it. An older
+	// one would start with less time left, in place of a new one.
+	excessWaitDivisor = 4
 	// maxWaiterCount bounds the waiting calls of a client, apart from shortQueueLength for each
 	// loop. It exceeds the 60,000 transactions that a node may have open.
 	maxWaiterCount = 1 << 16
@@ -61,6 +64,7 @@ type remoteLoop struct {
 	joiningCount atomic.Int64
 	// refusedCount is reported with the next AcquirePermits.
 	refusedCount atomic.Uint32
+	excess       excessDetector
 
 	// queryPacer spaces the queries for leaders while the loop is silent.
 	queryPacer probePacer
@@ -84,8 +88,10 @@ type permitQueue struct {
 type waiterList []*permitWaiter
 
 type permitWaiter struct {
-	mailbox                       platform.Mailbox
-	partitionID                   uint64
+	mailbox     platform.Mailbox
+	partitionID uint64
+	// startTime is that of Permits.
+	startTime                     time.Duration
 	joinTime, staleTime, deadline time.Duration
 	hasOtherPermit                bool
 
@@ -145,13 +151,15 @@ func (l *remoteLoop) hasLastingOverload(now time.Duration) bool {
 	return int64(now) < l.overloadEndTime.Load()
 }
 
-// checkQueueLength refuses a new call at once if the queue must stay short.
-func (l *remoteLoop) checkQueueLength(now time.Duration) (err error) {
+// checkQueueLength refuses a new call, which may wait for maxWait, if the queue must stay short.
+func (l *remoteLoop) checkQueueLength(now, maxWait time.Duration) (err error) {
 	switch {
 	case l.fresh.count.Load()+l.joiningCount.Load() < shortQueueLength:
 		return nil
 	case l.hasLastingOverload(now) && l.isNewestFirst(now):
 		err = errLastingOverload
+	case l.excess.isLastingFor(maxWait, now):
+		err = errLatePermit
 	case l.router.loops.waiterCount.Load() >= maxWaiterCount:
 		err = errQueueFull
 	default:
@@ -208,6 +216,9 @@ func (l *remoteLoop) cancelWait(w *permitWaiter, err error) {
 // demoteStaleWaiters leaves the calls that have become stale to the spare capacity. A lasting
 // overload has none and refuses them, in steps that do not occupy the client's processors.
 func (l *remoteLoop) demoteStaleWaiters(now time.Duration) {
+	for _, list := range []*waiterList{&l.fresh.holders, &l.fresh.waiters, &l.stale.holders, &l.stale.waiters} {
+		l.refuseExcessWaiters(list, now)
+	}
 	for _, list := range []*waiterList{&l.fresh.holders, &l.fresh.waiters} {
 		for w := list.findNext(false); w != nil && now >= w.staleTime; w = list.findNext(false) {
 			(*list)[0], *list = nil, (*list)[1:]
@@ -218,6 +229,21 @@ func (l *remoteLoop) demoteStaleWaiters(now time.Duration) {
 	}
 	for count := 0; count < assumedPermitCount && l.stale.count.Load() > 0 && l.hasLastingOverload(now); count++ {
 		l.refuseWaiter(l.stale.findNext(false), errLastingOverload)
+	}
+}
+
+// refuseExcessWaiters ends some of the calls that have waited too long in an excess.
+func (l *remoteLoop) refuseExcessWaiters(list *waiterList, now time.Duration) {
+	for range assumedPermitCount {
+		w := list.findNext(false)
+		if w == nil {
+			return
+		}
+		if maxWait := w.deadline - w.startTime; now-w.startTime < maxWait/excessWaitDivisor || !l.excess.isLastingFor(maxWait, now) {
+			return
+		}
+		l.recordExcess(now)
+		l.refuseWaiter(w, errLatePermit)
 	}
 }
 

@@ -95,6 +95,7 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 			pendingCount--
 			answerTime, isWindowQueried = now, false
 			l.observeWindow(response)
+			l.excess.recordGrants(response.GrantedPermitCount, now)
 			isCompleteGrant := uint64(response.GrantedPermitCount) >= delivery.Tag && !response.HasLongPermitQueue
 			q.distributeInOrder(int64(response.GrantedPermitCount), api.Permit_PERMIT_GRANTED, isCompleteGrant)
 		case response != nil:

@@ -65,7 +65,7 @@ func (s *Permits) StartPass() (isNeeded bool) {
 // error, the permits of earlier calls are void.
 func (s *Permits) Acquire(ctx context.Context, partitionID uint64) (api.Permit, error) {
 	p := s.router.cache.findPartition(partitionID)
-	for p != nil && !p.outage.isUnavailable.Load() {
+	for hasMoved := false; p != nil && !p.outage.isUnavailable.Load(); hasMoved = true {
 		loop := s.router.loops.getLeaderLoop(p, partitionID)
 		if held := s.findPermit(loop); held != nil {
 			if held.passNumber == s.passNumber {
@@ -77,6 +77,9 @@ func (s *Permits) Acquire(ctx context.Context, partitionID uint64) (api.Permit, 
 		permit, err := loop.takeFreePermit(), error(nil)
 		if permit == api.Permit_PERMIT_UNSPECIFIED {
 			startTime := s.router.platform.GetMonotonicTime()
+			if !hasMoved {
+				loop.excess.recordArrival(startTime)
+			}
 			permit, err = s.waitForPermit(ctx, loop, p, partitionID)
 			s.waitDuration += s.router.platform.GetMonotonicTime() - startTime
 			s.isCurrent = false
@@ -139,18 +142,19 @@ func (s *Permits) getWaitDeadline(ctx context.Context) time.Duration {
 func (s *Permits) waitForPermit(ctx context.Context, loop *remoteLoop, p *partition, partitionID uint64) (api.Permit, error) {
 	r := s.router
 	now := r.platform.GetMonotonicTime()
+	s.startTime, s.staleTime = cmp.Or(s.startTime, now), cmp.Or(s.staleTime, now+maxFreshWait)
+	deadline := s.getWaitDeadline(ctx)
 	if s.grantedCount == 0 {
-		if err := loop.checkQueueLength(now); err != nil {
+		if err := loop.checkQueueLength(now, deadline-s.startTime); err != nil {
 			return api.Permit_PERMIT_UNSPECIFIED, err
 		}
 	}
 	// The limits must also count the calls that wait for a mutex on their way into the queue.
 	loop.joiningCount.Add(1)
 	r.loops.waiterCount.Add(1)
-	s.startTime, s.staleTime = cmp.Or(s.startTime, now), cmp.Or(s.staleTime, now+maxFreshWait)
 	w := &permitWaiter{
-		mailbox: r.network.NewMailbox(), partitionID: partitionID, joinTime: now,
-		staleTime: s.staleTime, deadline: s.getWaitDeadline(ctx), hasOtherPermit: s.grantedCount > 0,
+		mailbox: r.network.NewMailbox(), partitionID: partitionID, startTime: s.startTime, joinTime: now,
+		staleTime: s.staleTime, deadline: deadline, hasOtherPermit: s.grantedCount > 0,
 	}
 	defer w.mailbox.Close()
 	defer p.watchers.remove(p.watchers.add(w.mailbox))
@@ -161,6 +165,7 @@ func (s *Permits) waitForPermit(ctx context.Context, loop *remoteLoop, p *partit
 		case now >= w.deadline:
 			loop.cancelWait(w, errLatePermit)
 		case r.loops.getLeaderLoop(p, partitionID) != loop || p.outage.isUnavailable.Load():
+			r.loops.getLeaderLoop(p, partitionID).excess.inheritExcess(&loop.excess, now)
 			if loop.cancelWait(w, nil); !loop.isFull.Load() {
 				// The wait for a failed leader says nothing about the load of its successor.
 				s.staleTime = 0
