@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 )
@@ -44,5 +45,26 @@ func TestStallsForFlushesOfWriteBufferRefuseNoPayment(t *testing.T) {
 		s.offerLoad(0.9*capacity, 8*time.Second, paymentTimeout)
 		s.waitForPayments()
 		s.requireCommits(startTime, paymentTimeout)
+	})
+}
+
+func TestDrainsNearCapacityDelayNoPaymentBeyondOneSecond(t *testing.T) {
+	runOverloadScript(t, paymentKind{}, 1, func(s *overloadScript) {
+		const drainCount = 6
+		// Two nodes lead one partition each, before and after each drain.
+		capacity := s.measureCapacity()
+		startTime := s.now
+		drains := s.control.startTask(func() (err error) {
+			for index := range uint64(drainCount) {
+				s.sleepFor(startTime + time.Duration(index+1)*time.Second - s.now)
+				nodeID := 1 + index%3
+				err = errors.Join(err, s.admin.Drain(s.newContext(), nodeID), s.admin.Undrain(s.newContext(), nodeID))
+			}
+			return err
+		})
+		s.offerLoad(0.9*capacity, (drainCount+1)*time.Second, paymentTimeout)
+		s.requireSuccess("drain the nodes in turn", s.waitForTask("the drains", drains))
+		s.waitForPayments()
+		s.requireCommits(startTime, time.Second)
 	})
 }
