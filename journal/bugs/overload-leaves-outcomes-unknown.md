@@ -1,21 +1,50 @@
-# An overload with drains leaves outcomes unknown
+# An overload with drains left outcomes unknown
 
-**Open**, and reduced. Found by a model tester, with `bench overload --factor 4 --timeout 1s --drain-interval 500ms`.
+**Found by** a model tester, with `bench overload --factor 4 --timeout 1s --drain-interval 500ms`. Five runs on six CPUs left 77 to 1,382 commits
+with an unknown outcome.
+
+## Cause
+
+Traces of the loops and the client showed idle nodes beside a client with 35,000 goroutines. Only a node's report of a lasting overload kept the
+client's queue short, and it never came. It needs stale calls, but with a deadline of 1 s a call is refused just before it is stale. It also needs
+1.5 s of saturation, and a drain ended that first.
+
+So each excess call waited for 500 ms, and each switch woke thousands. One garbage collection then took a second. Meanwhile the queue admitted calls
+that had waited for up to 499 ms, and these missed their deadlines after sending their commits.
+
+## Fix
+
+The client measures for how long its calls have arrived at over twice the rate of a loop's grants (`excessDetector`), and that time follows a leader
+to its next loop. Once it exceeds half of what a call may wait, the call is refused at once if 512 others wait, and otherwise after a quarter of that wait.
+A stall, or one burst, adds at most 100 ms to that time.
+
+| On four CPUs | Unknown outcomes per run |
+|---|---|
+| Deadline 1 s | 0 in nine runs. Goodput was 0.66–0.98 of the capacity, against 0.46–0.63 before on six CPUs |
+| The same before the last change, which scaled the wait from a fixed 125 ms | 0, 0, 0 |
+| That build with a deadline of 1.5 s; of 3 s | 0; 0, 0 |
+
+**Cost.** A surge above twice the capacity is refused sooner: with a deadline of 1 s after about 300 ms, instead of 670 ms at factor 4. A client without
+processor time can still miss any deadline, as in `many-clients-collapse-goodput.md`.
+
+**Tests.** `TestExcessKeepsQueueShortAcrossSwitch` and `TestExcessAdmitsNoCallNearItsWaitDeadline` in `internal/router` fail without the fix.
+Two others in their file check that stalls and a shorter surge refuse nothing.
+
+## Earlier changes
+
+They reduced the unknown outcomes of 30 simulated runs from 135 to 21, but left up to 1,156 on real processes.
 
 | Cause | Change | Test |
 |---|---|---|
 | Bursts after a change of leader | See `admitted-payments-time-out-during-switches.md` | |
-| A loop is idle while a switch parks its requests. In the simulator it admitted 260 payments in one pause, which then queued at the successor | A parked request with a granted permit stays in the window: 14 to 26 | `TestPauseOfSwitchInOverloadAdmitsNoBacklog` |
+| A loop is idle while a switch parks its requests. In the simulator it admitted 260 payments in one pause, which then queued at the successor | A parked request with a granted permit stays in the window: 14 to 26. In an overload, that pause also delays the loop's other partitions | `TestPauseOfSwitchInOverloadAdmitsNoBacklog` |
 | A call that resumed long after its grant started with less than half of its time | It is refused | `TestGrantAfterWaitDeadlineDoesNotAdmitCall` |
 
-**Cost.** In an overload, the pause of one partition's switch also delays new calls to the other partitions of its loop.
+## What failed
 
-**Result.** In 30 simulated runs with a deadline of 1 s, the last two changes and those of `many-clients-collapse-goodput.md`
-reduced the unknown outcomes from 135 to 21. On real processes with five CPUs, factor 4 still left 53, 1,156 and 984,
-against 1,870 and 1,579. The benchmark's client then needs three of those CPUs, mostly for the calls that it refuses. Factor 2 left 0, 0, 0 and 35,
-and none in three runs without these changes.
-
-**Failed.** Commit 429be88 did not send a commit with less time left than three times the slowest recent one. That left 0, 72 and 667
-unknown outcomes, and aborted 1,200 to 2,900 started transactions per run, which an overload must not do. It is withdrawn.
-
-**Left to try.** Refuse a call before it starts if recently admitted ones took longer than its remaining time.
+| Attempt | Unknown outcomes | Reason |
+|---|---|---|
+| Send no commit with less time left than three times the slowest recent one (429be88) | 0, 72, 667 | It also aborted 1,200 to 2,900 started transactions per run |
+| Count refusals instead of arrivals, and refuse only new calls | 0, 5, 67, 0, 361 | Refusals begin too late, and the old calls were then served with the least time left |
+| Also refuse old calls, for deadlines up to 1 s | 0 in four runs | Without that addition, a deadline of 1.5 s had left 3,070 and 4,079, and the rule did not cover it |
+| Periods of 512 grants, whose result expired 500 ms after the last | 3, 0; 447 at a deadline of 3 s | The slower the client, the fewer its grants, so the result expired when it was needed most |
