@@ -9,9 +9,7 @@ var knownIssues = []knownIssue{
 	{name: "restart-after-peer-death-blocks-partition", reason: `with two of three replicas running, the partition accepted no write`},
 	{name: "network-partition-blocks-scans-of-serving-partitions", reason: `all 16 partitions commit puts, but within 10 s`},
 
-	{name: "overload-leaves-outcomes-unknown", reason: `\d+ commits ended with an unknown outcome`, isIntermittent: true},
 	{name: "many-clients-collapse-goodput", reason: `BUG: the goodput is`, isIntermittent: true},
-	{name: "drains-near-capacity-exceed-commit-bound", reason: `BUG: the slowest payment took`, isIntermittent: true},
 	{name: "large-commits-delay-payments", reason: `BUG: the slowest payment took`, isIntermittent: true},
 	{name: "large-entry-delays-payments", reason: `BUG: the slowest payment took`, isIntermittent: true},
 	{name: "wide-snapshot-delays-payments", reason: `BUG: the slowest payment took`, isIntermittent: true},
