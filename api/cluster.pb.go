@@ -418,7 +418,7 @@ func (x *Descriptor) GetResumedHistory() *ResumedHistory {
 
 type ResumedHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Those of PartitionState.history_points and permanent_points, in ascending order.
+	// Those of PartitionState.history_points and permanent_points, and of ResumePartition.history_nonces, in ascending order.
 	Nonces []uint64 `protobuf:"fixed64,1,rep,packed,name=nonces,proto3" json:"nonces,omitempty"`
 	// The points with a lower index are missing from nonces, unless they are permanent.
 	MinIndex      uint64 `protobuf:"varint,2,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
@@ -1378,7 +1378,9 @@ type ReplicaStatus struct {
 	// Set on a serving leader: why no entry can commit.
 	CommitBlocker string `protobuf:"bytes,41,opt,name=commit_blocker,json=commitBlocker,proto3" json:"commit_blocker,omitempty"`
 	// The replica can get no state until its node's replica of an ancestor has applied their split.
-	AwaitsSplit   bool `protobuf:"varint,50,opt,name=awaits_split,json=awaitsSplit,proto3" json:"awaits_split,omitempty"`
+	AwaitsSplit bool `protobuf:"varint,50,opt,name=awaits_split,json=awaitsSplit,proto3" json:"awaits_split,omitempty"`
+	// Set with log: the ResumedHistory.nonces of the replica's state.
+	HistoryNonces []uint64 `protobuf:"fixed64,51,rep,packed,name=history_nonces,json=historyNonces,proto3" json:"history_nonces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1544,6 +1546,13 @@ func (x *ReplicaStatus) GetAwaitsSplit() bool {
 		return x.AwaitsSplit
 	}
 	return false
+}
+
+func (x *ReplicaStatus) GetHistoryNonces() []uint64 {
+	if x != nil {
+		return x.HistoryNonces
+	}
+	return nil
 }
 
 type FollowerLag struct {
@@ -2149,7 +2158,9 @@ type ResumePartition struct {
 	SourcePartitionId uint64 `protobuf:"varint,70,opt,name=source_partition_id,json=sourcePartitionId,proto3" json:"source_partition_id,omitempty"`
 	// With lost_before: exceeds the clocks of all surviving partitions, and so the timestamp of each
 	// snapshot that spans one of them. The resumed clock starts here, so no new pin can serve such a snapshot.
-	MinClock      int64 `protobuf:"varint,90,opt,name=min_clock,json=minClock,proto3" json:"min_clock,omitempty"`
+	MinClock int64 `protobuf:"varint,90,opt,name=min_clock,json=minClock,proto3" json:"min_clock,omitempty"`
+	// The ReplicaStatus.history_nonces of all surveyed replicas, removed ones too. They precede the resumption.
+	HistoryNonces []uint64 `protobuf:"fixed64,91,rep,packed,name=history_nonces,json=historyNonces,proto3" json:"history_nonces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2238,6 +2249,13 @@ func (x *ResumePartition) GetMinClock() int64 {
 		return x.MinClock
 	}
 	return 0
+}
+
+func (x *ResumePartition) GetHistoryNonces() []uint64 {
+	if x != nil {
+		return x.HistoryNonces
+	}
+	return nil
 }
 
 // Sets ClusterRecord.has_accepted_loss durably, unless the cluster has an identity.
@@ -2649,7 +2667,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vNodeProcess\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\xa5\x06\n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\xcc\x06\n" +
 	"\rReplicaStatus\x12&\n" +
 	"\x05route\x18\x01 \x01(\v2\x10.handoffdb.RouteR\x05route\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.handoffdb.ReplicaStateR\x05state\x12#\n" +
@@ -2671,7 +2689,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\rfollower_lags\x18\x1f \x03(\v2\x16.handoffdb.FollowerLagR\ffollowerLags\x12#\n" +
 	"\rwrite_refusal\x18( \x01(\tR\fwriteRefusal\x12%\n" +
 	"\x0ecommit_blocker\x18) \x01(\tR\rcommitBlocker\x12!\n" +
-	"\fawaits_split\x182 \x01(\bR\vawaitsSplitB\x12\n" +
+	"\fawaits_split\x182 \x01(\bR\vawaitsSplit\x12%\n" +
+	"\x0ehistory_nonces\x183 \x03(\x06R\rhistoryNoncesB\x12\n" +
 	"\x10_transfer_age_msB\x15\n" +
 	"\x13_commits_per_second\"i\n" +
 	"\vFollowerLag\x12\x17\n" +
@@ -2733,7 +2752,7 @@ const file_cluster_proto_rawDesc = "" +
 	"isResuming\"?\n" +
 	"\fLockRecovery\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x06R\aversion\"\xce\x02\n" +
+	"\aversion\x18\x02 \x01(\x06R\aversion\"\xf5\x02\n" +
 	"\x0fResumePartition\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12*\n" +
 	"\x04last\x18\x02 \x01(\v2\x16.handoffdb.LogPositionR\x04last\x12\x1f\n" +
@@ -2743,7 +2762,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06run_id\x18\x05 \x01(\x06R\x05runId\x12\"\n" +
 	"\rlost_node_ids\x18\x06 \x03(\x04R\vlostNodeIds\x12.\n" +
 	"\x13source_partition_id\x18F \x01(\x04R\x11sourcePartitionId\x12\x1b\n" +
-	"\tmin_clock\x18Z \x01(\x03R\bminClock\"\f\n" +
+	"\tmin_clock\x18Z \x01(\x03R\bminClock\x12%\n" +
+	"\x0ehistory_nonces\x18[ \x03(\x06R\rhistoryNonces\"\f\n" +
 	"\n" +
 	"AcceptLoss\"*\n" +
 	"\rAbandonVoters\x12\x19\n" +

@@ -64,9 +64,10 @@ func (h *History) lacksAnyPoint(points []*HistoryPoint, lastIndex uint64) bool {
 	})
 }
 
-// DescribeResumedHistory returns the Descriptor.ResumedHistory of a resumption from s.
-func (s *PartitionState) DescribeResumedHistory() *ResumedHistory {
-	history := &ResumedHistory{}
+// DescribeResumedHistory returns the Descriptor.ResumedHistory of a resumption from s, which also
+// follows the points with otherNonces.
+func (s *PartitionState) DescribeResumedHistory(otherNonces []uint64) *ResumedHistory {
+	history := &ResumedHistory{Nonces: slices.Clone(otherNonces)}
 	for _, point := range slices.Concat(s.HistoryPoints, s.PermanentPoints) {
 		history.Nonces = append(history.Nonces, point.Nonce)
 	}

@@ -71,7 +71,7 @@ type recoveryReport struct {
 	IsRecovered  bool                    `json:"recovered"`
 	Partitions   []recoveredPartition    `json:"partitions"`
 	Transactions []incompleteTransaction `json:"incomplete_transactions"`
-	// UnlistedSpans bound the incomplete transactions that have no record.
+	// UnlistedSpans bound the incomplete transactions that are not listed.
 	UnlistedSpans []unlistedSpan `json:"unlisted_spans"`
 
 	plan *admin.RecoveryPlan
@@ -158,7 +158,7 @@ func (r recoveryReport) print(output io.Writer) {
 		fmt.Fprintf(output, "%s\t%s\t%s\n", transaction.ID, joinIDs(transaction.Participants), strings.Join(records, ", "))
 	}
 	if len(r.UnlistedSpans) > 0 {
-		fmt.Fprintln(output, "\nIncomplete transactions in these ranges and periods cannot be listed, since no record remains:\nSTART\tEND\tCOMMITTED AFTER\tSTARTED BEFORE\tREASON")
+		fmt.Fprintln(output, "\nIncomplete transactions in these ranges and periods could not be listed:\nSTART\tEND\tCOMMITTED AFTER\tSTARTED BEFORE\tREASON")
 	}
 	for _, span := range r.UnlistedSpans {
 		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n",

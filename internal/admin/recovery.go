@@ -53,6 +53,10 @@ func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error
 			return err
 		}
 	}
+	// The partitions that await the lost nodes must not vote before they know of the losses.
+	if err := a.waitForLossTimes(ctx, plan); err != nil {
+		return err
+	}
 	if err := a.abandonLostNodes(ctx, plan); err != nil {
 		return err
 	}
@@ -75,19 +79,17 @@ func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error
 			return err
 		}
 	}
-	lossTimes := map[uint64]int64{}
 	for _, recovery := range plan.Partitions {
 		id := recovery.Partition.Id
 		route, err := a.LocatePartition(ctx, id)
 		if err == nil && recovery.mayLoseRows() {
-			lossTimes[id] = route.Partition.LostBefore
 			err = a.readIncompleteTransactions(ctx, plan, &recordHolder{nodeID: route.LeaderId, partition: recovery.Partition})
 		}
 		if err != nil {
 			return err
 		}
 	}
-	if err := a.readLatePrepares(ctx, plan, lossTimes); err != nil {
+	if err := a.readLatePrepares(ctx, plan); err != nil {
 		return err
 	}
 	if len(plan.undecidedIDs) > 0 {
@@ -150,6 +152,14 @@ func (a *Admin) resumePartition(ctx context.Context, plan *RecoveryPlan, recover
 	}
 	if recovery.expiresTransactions() {
 		resume.LostBefore, resume.MinClock = a.platform.GetWallTime()+int64(plan.clockOffset), plan.maxClock+1
+	}
+	for _, partition := range recovery.listDescriptors() {
+		for _, nodeID := range slices.Sorted(maps.Keys(plan.survey.replicas[partition.Id])) {
+			resume.HistoryNonces = append(resume.HistoryNonces, plan.survey.replicas[partition.Id][nodeID].HistoryNonces...)
+		}
+		if resume.LostBefore != 0 {
+			plan.pendingLossTimes[partition.Id] = resume.LostBefore
+		}
 	}
 	_, err := a.router.CallNode(ctx, recovery.SourceID, &api.Request{Body: &api.Request_ResumePartition{ResumePartition: resume}}, resumeTimeout)
 	return err

@@ -48,6 +48,9 @@ type RecoveryPlan struct {
 	survivingHolders []*recordHolder
 	// clockOffset is added to this process's wall time to date a loss.
 	clockOffset time.Duration
+	// pendingLossTimes holds a lower bound of api.Descriptor.LostBefore by ID of each partition that may
+	// have resumed with one, until readLatePrepares has completed the report.
+	pendingLossTimes map[uint64]int64
 }
 
 // PartitionRecovery is the plan for one partition.
@@ -123,7 +126,10 @@ func (a *Admin) buildRecoveryPlan(ctx context.Context, lostNodeIDs []uint64) (*R
 			return nil, fmt.Errorf("node %d is not a member of the cluster", id)
 		}
 	}
-	plan := &RecoveryPlan{survey: s, lostNodeIDs: lostNodeIDs, transactions: map[api.TransactionID]*IncompleteTransaction{}, inheritedFrom: map[uint64]int64{}}
+	plan := &RecoveryPlan{
+		survey: s, lostNodeIDs: lostNodeIDs, transactions: map[api.TransactionID]*IncompleteTransaction{},
+		inheritedFrom: map[uint64]int64{}, pendingLossTimes: map[uint64]int64{},
+	}
 	for index, partition := range partitions {
 		var nextStart []byte
 		if index+1 < len(partitions) {

@@ -18,6 +18,9 @@ const (
 	ReasonExpired = "expired"
 	// ReasonSplit means that the range has writes whose records a split has left in a partition that lost them.
 	ReasonSplit = "split"
+	// ReasonInterrupted means that the range may have resumed, and the run has ended before it had
+	// read the commits that were in progress.
+	ReasonInterrupted = "interrupted"
 )
 
 // UnlistedSpan is a key range and a period in which ListTransactions may lack incomplete transactions.
@@ -29,7 +32,8 @@ type UnlistedSpan struct {
 	Reason                        string
 }
 
-// ListUnlistedSpans returns the spans of ReasonExpired and then those of ReasonSplit, each in key order.
+// ListUnlistedSpans returns the spans of ReasonExpired, and then those of ReasonSplit and
+// ReasonInterrupted, each in key order.
 func (p *RecoveryPlan) ListUnlistedSpans() (spans []UnlistedSpan) {
 	for _, recovery := range p.Partitions {
 		if p.mayLackExpiredCommit(recovery) {
@@ -40,6 +44,11 @@ func (p *RecoveryPlan) ListUnlistedSpans() (spans []UnlistedSpan) {
 		if inheritedFrom := p.inheritedFrom[partition.Id]; inheritedFrom != storage.CompleteInheritance {
 			earliest := slices.MinFunc(losses, func(a, b *PartitionRecovery) int { return cmp.Compare(a.source.GetClock(), b.source.GetClock()) })
 			spans = append(spans, UnlistedSpan{partition, convertBound(earliest.source.GetClock()), convertBound(inheritedFrom), ReasonSplit})
+		}
+	}
+	for _, recovery := range p.Partitions {
+		if recovery.mayLoseRows() && p.pendingLossTimes[recovery.Partition.Id] != 0 {
+			spans = append(spans, UnlistedSpan{recovery.Partition, convertBound(recovery.source.GetClock()), time.Time{}, ReasonInterrupted})
 		}
 	}
 	return spans

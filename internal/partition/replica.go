@@ -208,7 +208,7 @@ func (r *replica) getStatus() *api.ReplicaStatus {
 		status.Log, status.Detail = r.describeLog(), r.describeMissingQuorum()
 		// A diverged replica may lack commits of any time.
 		if r.state != nil && !r.hasDiverged() {
-			status.Clock = r.state.State.Clock
+			status.Clock, status.HistoryNonces = r.state.State.Clock, r.state.State.DescribeResumedHistory(nil).Nonces
 		}
 	}
 	switch {

@@ -141,7 +141,9 @@ func (h *host) resumePartition(request *api.ResumePartition, done func()) error 
 	}
 	var partitions []*api.Descriptor
 	for _, partition := range append(h.splitDescriptor(request.Partition, splits), request.Children...) {
-		partitions = append(partitions, h.newResumedDescriptor(partition, max(partition.GetResumptionCount(), previousCount)+1))
+		resumed := h.newResumedDescriptor(partition, max(partition.GetResumptionCount(), previousCount)+1)
+		resumed.ResumedHistory = &api.ResumedHistory{Nonces: request.HistoryNonces}
+		partitions = append(partitions, resumed)
 	}
 	lostBefore := request.LostBefore
 	if lostBefore != 0 {

@@ -51,7 +51,7 @@ func (s *Store) Resume(survivor *Partition, partitions []*api.Descriptor, lostBe
 		state.Partition, state.AppliedTerm, state.AppliedIndex = partition, partition.Generation, partition.Generation*entriesPerGeneration
 		state.LostBefore, state.Watermark, state.Clock = survivor.State.LostBefore, max(state.Watermark, lostBefore), max(clock, minClock)
 		partition.ResumptionClock, partition.LostBefore = max(partition.ResumptionClock, clock), state.LostBefore
-		partition.ResumedHistory = survivor.State.DescribeResumedHistory()
+		partition.ResumedHistory = survivor.State.DescribeResumedHistory(partition.ResumedHistory.GetNonces())
 		if lostBefore != 0 {
 			// An open snapshot may have included a lost commit.
 			state.Pins = nil

@@ -40,7 +40,8 @@ func (m *Manager) executeCommit(c *context, commit *api.Commit) {
 		m.abort(c, api.AbortCause_ABORT_CAUSE_TIMEOUT)
 		return
 	}
-	if m.refuseEarlyCeiling(c, commit) || m.refuseLateCancellation(c, commit) || m.refuseIfDiskFull(c, commit.Mutations) {
+	if m.refuseEarlyCeiling(c, commit) || m.refuseLateCancellation(c, commit) || m.refuseIfDiskFull(c, commit.Mutations) ||
+		m.refuseIfVoteMayBeLost(c, commit.Participants) {
 		return
 	}
 	if !m.decideCommit(c, commit) {

@@ -26,7 +26,7 @@ func (m *Manager) checkParticipants(c *context, participants []uint64) bool {
 		unknownIDs, pollInterval = m.listUnavailablePartitions(participants), retryInterval
 	}
 	if len(unknownIDs) == 0 {
-		return !m.refuseIfVoteMayBeLost(c, participants)
+		return true
 	}
 	m.locks.CancelWait(&c.Owner)
 	if c.participantDeadline == 0 {
