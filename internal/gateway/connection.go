@@ -31,7 +31,6 @@ func (l meteredListener) Accept() (net.Conn, error) {
 		Conn: conn, limits: l.limits,
 		decodedRequests: l.limits.decodedRequests.NewAccount(), partialResults: l.limits.partialResults.NewAccount(),
 	}
-	c.requestProgress.streamsByID = make(map[uint32]*requestStream)
 	c.requests = newShare(l.limits.requests, &c.readBytes)
 	c.healthRequests, c.reflectionRequests = newShare(l.limits.healthRequests, &c.readBytes), newShare(l.limits.reflectionRequests, &c.readBytes)
 	c.responses, c.scans = newResponseShare(l.limits.responses, &c.responseCount), newResponseShare(l.limits.scans, &c.responseCount)
@@ -53,7 +52,6 @@ type connection struct {
 	healthRequests, reflectionRequests *share
 	decodedRequests, partialResults    *quota.Account
 	readBytes                          atomic.Int64
-	requestProgress                    requestProgress
 	// socket is the connection below the limiter. Only isStalled uses it.
 	socket         net.Conn
 	socketProgress socketProgress
@@ -86,7 +84,7 @@ func (c *connection) Write(data []byte) (int, error) {
 func (c *connection) isStalled() bool {
 	c.socketProgress.recordCheck(c.socket)
 	return c.requests.isStalled() || c.responses.isStalled(&c.socketProgress) || c.scans.isStalled(&c.socketProgress) ||
-		c.healthRequests.isStalled() || c.reflectionRequests.isStalled() || c.requestProgress.isStalled()
+		c.healthRequests.isStalled() || c.reflectionRequests.isStalled()
 }
 
 func (c *connection) Close() error {
@@ -105,8 +103,7 @@ type share struct {
 	*quota.Account
 	pool                 *quota.Pool
 	startCount, endCount atomic.Uint64
-	// transferredBytes counts the progress of the transfers. For requests, that is all that the connection
-	// reads, and requestProgress finds one that has stopped among others.
+	// transferredBytes counts the progress of the transfers. For requests, that is all that the connection reads.
 	transferredBytes *atomic.Int64
 	// isBlocked records the counts at its previous call.
 	stalledStartCount, stalledEndCount uint64

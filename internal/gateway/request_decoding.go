@@ -28,11 +28,9 @@ func (s *share) readRequest(ctx context.Context, receive func(any) error) (encod
 	if err := s.Wait(ctx, api.MaxRequestBytes); err != nil {
 		return nil, status.FromContextError(err).Err()
 	}
-	endRead := trackRead(ctx, s.pool)
 	if err = s.runTransfer(func() error { return receive(&encoded) }); err != nil {
 		encoded = nil
 	}
-	endRead()
 	s.Charge(len(encoded) - api.MaxRequestBytes)
 	return encoded, err
 }

@@ -14,7 +14,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	healthapi "google.golang.org/grpc/health/grpc_health_v1"
@@ -30,8 +29,6 @@ const (
 	// maxStreamsPerConnection bounds the calls that one connection has in progress.
 	// Further calls queue in the caller.
 	maxStreamsPerConnection = 1024
-	// connectionWindowBytes bounds the data that a caller has in transit.
-	connectionWindowBytes = api.MaxRequestBytes
 	// minPingInterval admits the keepalive pings of a caller that detects a silent
 	// gateway quickly.
 	minPingInterval = time.Second
@@ -64,21 +61,17 @@ func (c Config) listServerOptions() []grpc.ServerOption {
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingInterval, PermitWithoutStream: true}),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
-		grpc.StaticConnWindowSize(connectionWindowBytes),
-		// registerStream requires that gRPC does not read ahead.
-		grpc.ReadBufferSize(0),
-		grpc.InTapHandle(registerStream),
+		grpc.StaticConnWindowSize(api.MaxRequestBytes),
 		grpc.ForceServerCodecV2(meteringCodec{encoding.GetCodecV2(proto.Name)}),
 		grpc.StatsHandler(cancellationWatcher{}),
 		grpc.ChainUnaryInterceptor(convertUnaryError, meterResponse),
 		grpc.ChainStreamInterceptor(convertStreamError, limitScans),
 	}
-	transportCredentials := insecure.NewCredentials()
 	if c.TLS != nil {
-		transportCredentials = credentials.NewTLS(c.TLS)
-		options = append(options, grpc.ChainUnaryInterceptor(authorizeUnaryCall), grpc.ChainStreamInterceptor(authorizeStream))
+		options = append(options, grpc.Creds(credentials.NewTLS(c.TLS)),
+			grpc.ChainUnaryInterceptor(authorizeUnaryCall), grpc.ChainStreamInterceptor(authorizeStream))
 	}
-	return append(options, grpc.Creds(scanningCredentials{transportCredentials}))
+	return options
 }
 
 // NewServer returns a server that is not yet listening.
