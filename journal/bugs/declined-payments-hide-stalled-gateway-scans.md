@@ -12,6 +12,6 @@ That alone would close a slow link on which a scan waits for its turn behind man
 
 Parsing HTTP/2 frames was rejected: it needs a wrapper above TLS, and gRPC does not tell a call its stream ID.
 
-**Cost.** A buffer object per 4 KiB, and 1 KiB more memory per response, since gRPC reports no smaller buffer. Requests needed [a fix of their own](other-requests-hide-unsent-gateway-request.md).
+**Cost.** A buffer object per 4 KiB, and 1 KiB more memory per response, since gRPC reports no smaller buffer. Requests are still measured by all bytes that the connection reads, so a caller that stops within one request and sends others keeps its share.
 
 **Tests.** `TestOtherResponsesDoNotHideUnreadScan`, `TestScanDoesNotHideUnreadResponse` and `TestSlowScanIsNotStalled` use a real gRPC client on a throttled link, and fail without the fix. They replace the tests of the two earlier fixes. The original reproduction passed 3 of 3 runs.
