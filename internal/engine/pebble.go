@@ -147,6 +147,12 @@ func (p *Pebble) GetMaxUnflushedBytes() int64 {
 	return 2 * int64(p.buffer.nextBytes)
 }
 
+// WaitForBacklogChange returns the size of the full memtables that wait for another one's flush,
+// once it differs from previousBytes. GetMaxUnflushedBytes does not include them.
+func (p *Pebble) WaitForBacklogChange(previousBytes int) int {
+	return p.buffer.waitForBacklogChange(previousBytes)
+}
+
 // EstimateSize implements Engine. It counts a replaced or deleted row until it is compacted away.
 func (p *Pebble) EstimateSize(span Span) uint64 {
 	if span.isEmpty() {

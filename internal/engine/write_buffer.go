@@ -51,8 +51,8 @@ type writeBuffer struct {
 
 	// mutex serializes the changes of state, and guards the remaining fields.
 	mutex sync.Mutex
-	// The conditions wake flushMemtables, mergeRuns and those who wait for a flush.
-	flushNeeded, mergeNeeded, flushEnded sync.Cond
+	// The conditions wake flushMemtables, mergeRuns, those who wait for a flush, and waitForBacklogChange.
+	flushNeeded, mergeNeeded, flushEnded, queueChanged sync.Cond
 	// requestedCount is the flushedCount that callers of flush wait for.
 	requestedCount int
 	// nextBytes is the size of the next memtable. It follows the rate of writes, since a
@@ -63,7 +63,7 @@ type writeBuffer struct {
 
 func newWriteBuffer(options *PebbleOptions) *writeBuffer {
 	b := &writeBuffer{options: options, pool: &memtablePool{}, nextBytes: min(minMemtableBytes, options.MemtableBytes)}
-	b.flushNeeded.L, b.mergeNeeded.L, b.flushEnded.L = &b.mutex, &b.mutex, &b.mutex
+	b.flushNeeded.L, b.mergeNeeded.L, b.flushEnded.L, b.queueChanged.L = &b.mutex, &b.mutex, &b.mutex, &b.mutex
 	b.state.Store(&bufferState{})
 	return b
 }
@@ -180,6 +180,24 @@ func (b *writeBuffer) getQueuedBytes() (byteCount int) {
 	return byteCount
 }
 
+// getBacklogBytes returns the size of the memtables that wait behind the one being flushed.
+func (b *writeBuffer) getBacklogBytes() int {
+	if !b.isBacklogged() {
+		return 0
+	}
+	views := b.state.Load().views
+	return b.getQueuedBytes() - views[len(views)-1].table.usedBytes
+}
+
+func (b *writeBuffer) waitForBacklogChange(previousBytes int) int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for b.getBacklogBytes() == previousBytes {
+		b.queueChanged.Wait()
+	}
+	return b.getBacklogBytes()
+}
+
 func (b *writeBuffer) freezeActive() {
 	switch table := b.state.Load().getActive().table; {
 	case b.options.Space.IsSpaceLow():
@@ -190,6 +208,7 @@ func (b *writeBuffer) freezeActive() {
 		b.nextBytes = min(max(b.nextBytes/2, minMemtableBytes), b.options.MemtableBytes)
 	}
 	b.changeState(func(state *bufferState) { state.frozenCount++ })
+	b.queueChanged.Broadcast()
 	b.flushNeeded.Signal()
 }
 
@@ -227,6 +246,7 @@ func (b *writeBuffer) flushMemtables(writeMemtable func(memtableView)) {
 			})
 			b.pool.retireMemory(memory, b.options.MemtableBytes)
 			b.flushEnded.Broadcast()
+			b.queueChanged.Broadcast()
 		case state.flushedCount < b.requestedCount:
 			b.freezeActive()
 		default:

@@ -133,3 +133,23 @@ func TestSizeEstimateIsNotDistortedByOneLargeUnflushedRow(t *testing.T) {
 	commitRows(engine, rows)
 	require.InEpsilon(t, largeBytes, engine.EstimateSize(ingestedSpan), 0.1)
 }
+
+func TestBacklogCountsMemtablesBehindTheFlushedOne(t *testing.T) {
+	const memtableCount = 4
+	resumeFlush := make(chan struct{})
+	engine := openPebbleWith(t, PebbleOptions{fileSystem: interceptBlobFiles(errorfs.OpCreate, func() error {
+		<-resumeFlush
+		return nil
+	})})
+	defer close(resumeFlush)
+	// Each batch fills a memtable. The first is being flushed, and the last is active.
+	for index := range memtableCount {
+		batch := engine.NewBatch()
+		batch.Set(formatRowKey(index), make([]byte, maxSeparatedBytes))
+		batch.Commit()
+	}
+	backlogBytes := engine.WaitForBacklogChange(0)
+	require.InEpsilon(t, (memtableCount-2)*maxSeparatedBytes, backlogBytes, 0.01)
+	resumeFlush <- struct{}{}
+	require.InEpsilon(t, (memtableCount-3)*maxSeparatedBytes, engine.WaitForBacklogChange(backlogBytes), 0.01)
+}

@@ -45,6 +45,7 @@ type diskMonitor struct {
 	// unflushedBytes follows engine.Pebble.GetMaxUnflushedBytes.
 	unflushedBytes atomic.Int64
 
+	// mutex also serializes the changes to the backlog file.
 	mutex sync.Mutex
 	// reserveFileBytes is what this process has allocated for the file, until it deletes it.
 	reserveFileBytes int64
@@ -76,6 +77,7 @@ func (m *diskMonitor) HandleNoSpace(cause error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.reserveFileBytes = 0
+	m.releaseBacklogFile()
 	if err := os.Remove(filepath.Join(m.directory, reserveFileName)); !errors.Is(err, fs.ErrNotExist) {
 		m.logger.Warn("released the reserve file", "cause", cause, "error", err)
 	}

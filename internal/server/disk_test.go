@@ -134,3 +134,29 @@ func TestNodeStartsOnDiskThatAnotherProgramHasFilled(t *testing.T) {
 	waitForLog(t, cluster, 1, "disk has space again")
 	require.NoError(t, store.Put(ctx, makeRowKey(0), nil))
 }
+
+func TestNodeReservesSpaceForMemtablesThatWaitForAFlush(t *testing.T) {
+	const expectedBytes, valueBytes = 64 << 20, 64 << 10
+	cluster := startCluster(t, localcluster.Options{NodeCount: 1})
+	require.NoError(t, cluster.Stop())
+	// The engine gets a file system of its own that no memtable fits in, so the log runs ahead of it.
+	directory, saved := filepath.Join(cluster.Nodes[0].DataDirectory, "state"), filepath.Join(t.TempDir(), "saved")
+	require.NoError(t, os.CopyFS(saved, os.DirFS(directory)))
+	if output, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=16M", "tmpfs", directory).CombinedOutput(); err != nil {
+		t.Skipf("cannot mount a tmpfs: %v: %s", err, output)
+	}
+	t.Cleanup(func() {
+		require.NoError(t, cluster.Kill(1))
+		require.NoError(t, syscall.Unmount(directory, 0))
+	})
+	require.NoError(t, os.CopyFS(directory, os.DirFS(saved)))
+	require.NoError(t, cluster.Restart(1))
+	ctx, store := connectClient(t, cluster)
+	for rowCount := 0; ; rowCount++ {
+		if info, err := os.Stat(filepath.Join(cluster.Nodes[0].DataDirectory, "reserve-backlog")); err == nil && info.Size() >= expectedBytes {
+			return
+		}
+		require.Less(t, rowCount*valueBytes, 5*expectedBytes, "the backlog file has not reached %d bytes", expectedBytes)
+		require.NoError(t, putRandomRows(ctx, store, rowCount, 1, valueBytes))
+	}
+}

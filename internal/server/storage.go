@@ -28,6 +28,9 @@ func (s *Server) openStorage(disk *diskMonitor) error {
 	if isCorrupt || errors.Is(err, wal.ErrIncomplete) || errors.Is(err, engine.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: put the files back, or empty the whole data directory", err)
 	}
+	if err == nil {
+		go disk.trackBacklog(s.store)
+	}
 	return err
 }
 
