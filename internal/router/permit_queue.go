@@ -118,6 +118,10 @@ func (l *remoteLoop) observeWindow(response *api.Response) {
 		freeCount = math.MaxInt64
 	} else if response.LoopCount != l.loopCount {
 		l.node.loopCount.Store(response.LoopCount)
+		// Each of the node's loops starts with assumedPermitCount, which a full node must not get.
+		if freeCount > 1 || response.GrantedPermitCount > 0 && !response.HasLongPermitQueue {
+			defer l.wakeWaiters()
+		}
 	}
 	l.freeCount.Store(freeCount)
 	l.isFull.Store(freeCount <= 1)
@@ -132,6 +136,17 @@ func (l *remoteLoop) observeWindow(response *api.Response) {
 		l.spareCount.Store(0)
 	}
 	l.overloadEndTime.Store(int64(overloadEndTime))
+}
+
+// wakeWaiters lets the waiters of a loop whose loopCount is outdated move to their partitions' loops.
+func (l *remoteLoop) wakeWaiters() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, w := range slices.Concat(l.stale.holders, l.stale.waiters, l.fresh.holders, l.fresh.waiters) {
+		if w.queue != nil {
+			w.mailbox.Wake()
+		}
+	}
 }
 
 // takeFreePermit returns PERMIT_UNSPECIFIED if the caller must wait.

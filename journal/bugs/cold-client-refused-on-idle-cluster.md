@@ -15,3 +15,8 @@ grant only if its queue is long.
 **Cost.** Thousands of new clients can again send 64 calls each to a full loop.
 
 **Tests.** `TestNewClientStartsBurstWithoutWait` in `internal/router`, and `TestIdleLoopDoesNotThrottleNewClient` in `internal/partition`.
+
+**A third fault** remained, as another model tester showed with four loops per node: 1,141 to 1,641 of 3,000 reads were refused. Until a node has reported its loop count, all calls
+to it wait in one queue, and nothing moved them to their loops. That report now wakes them, unless it says that the node is full. Waking them always let a new client assume
+further permits of a full loop, which an existing test forbids. The reproduction then refused none in nine bursts. `TestWaiterMovesToItsLoopOnceNodeReportsLoopCount` fails
+without the fix, and also bounds the initial permits.
