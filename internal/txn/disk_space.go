@@ -8,8 +8,13 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 )
 
-// diskFullRetryDelay is what a client waits after a refusal that only freed space ends.
-const diskFullRetryDelay = time.Second
+const (
+	// diskFullRetryDelay is what a client waits after a refusal that only freed space ends.
+	diskFullRetryDelay = time.Second
+	// maxExhaustedSpillBytes bounds the spilled writes of a loop's unfinished transactions, up
+	// to which a partition with an exhausted disk spills. It is less than one commit may carry.
+	maxExhaustedSpillBytes = 1 << 20
+)
 
 // DiskShortage says why a partition admits no writes that need space. It is zero if it does.
 type DiskShortage struct {
@@ -30,14 +35,53 @@ func (m *Manager) refuseIfDiskFull(c *context, mutations []*api.Mutation) (isRef
 	return refusal != nil
 }
 
+// checkSpillSpace reports whether c may spill byteCount more bytes, and otherwise aborts it.
+//
+// Invariant: spills leave half of the reserve to the flushes and compactions that end their
+// transactions. A spilled delete takes space, and frees none before its promotion.
+func (m *Manager) checkSpillSpace(c *context, byteCount int) bool {
+	refusal := m.checkDiskSpace(c.writes.list(), nil)
+	if shortage := m.getDiskShortage(); refusal == nil && shortage.State == api.DiskState_DISK_STATE_EXHAUSTED && m.sumSpilledBytes()+byteCount > maxExhaustedSpillBytes {
+		refusal = m.newDiskFullResponse(shortage, "accepts deletes only in smaller transactions until space is freed")
+	}
+	if refusal == nil {
+		return true
+	}
+	if c.call != nil {
+		m.sendRefusal(m.takeCall(c), refusal)
+	}
+	// The logged refusal of a commit has already aborted c.
+	if c.state == stateOpen {
+		m.abortAtLimit(c, refusal.Error.Message)
+	}
+	return false
+}
+
+// sumSpilledBytes returns what the unfinished transactions on all partitions of the loop have spilled.
+func (r *Resources) sumSpilledBytes() (byteCount int) {
+	for _, m := range r.busyManagers.Members() {
+		for _, c := range m.contextsByID {
+			byteCount += c.spilledBytes
+		}
+	}
+	return byteCount
+}
+
+// getDiskShortage exempts the small writes of the metadata partition, so that nodes can be added.
+func (m *Manager) getDiskShortage() DiskShortage {
+	if m.id == api.MetadataPartitionID {
+		return DiskShortage{}
+	}
+	return m.replica.GetDiskShortage()
+}
+
 // checkDiskSpace returns the refusal of a request with these writes, or nil.
 //
 // Deletes are admitted, since they free space. While a snapshot is open they first copy
-// their rows, for which they may use only half of the reserve. The small writes of the
-// metadata partition are admitted too, so that nodes can be added.
+// their rows, for which they may use only half of the reserve.
 func (m *Manager) checkDiskSpace(buffered, mutations []*api.Mutation) *api.Response {
-	shortage := m.replica.GetDiskShortage()
-	if shortage.State == api.DiskState_DISK_STATE_NORMAL || m.id == api.MetadataPartitionID {
+	shortage := m.getDiskShortage()
+	if shortage.State == api.DiskState_DISK_STATE_NORMAL {
 		return nil
 	}
 	needsSpace := func(write *api.Mutation) bool { return write.Kind != api.MutationKind_MUTATION_KIND_DELETE }
@@ -49,6 +93,10 @@ func (m *Manager) checkDiskSpace(buffered, mutations []*api.Mutation) *api.Respo
 		}
 		remedy = "accepts deletes only while no snapshot or scan is open"
 	}
+	return m.newDiskFullResponse(shortage, remedy)
+}
+
+func (m *Manager) newDiskFullResponse(shortage DiskShortage, remedy string) *api.Response {
 	if shortage.IsTemporary {
 		return m.newShedResponse("the leader's disk is full, and another node is taking over", minRetryDelay)
 	}

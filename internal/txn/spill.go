@@ -25,8 +25,7 @@ func (m *Manager) shouldSpill(c *context) bool {
 // The writes stay buffered until the last entry is proposed, so a handoff between two
 // entries has them all, and its successor spills them again.
 func (m *Manager) spillWrites(c *context) {
-	if m.refuseIfDiskFull(c, nil) {
-		m.abortAtLimit(c, "a replica's disk is full")
+	if !m.checkSpillSpace(c, c.writes.byteCount) {
 		return
 	}
 	c.isSpilling = true
@@ -44,7 +43,8 @@ func (m *Manager) spillWrites(c *context) {
 
 func (m *Manager) scheduleSpill(c *context, writes []*api.Mutation, byteCount int, isLast bool) {
 	m.scheduleBulk(byteCount, func() {
-		if c.state != stateOpen || !m.checkOwnerLimit(c) {
+		// The entries of other transactions may have taken the space while this one waited.
+		if c.state != stateOpen || !m.checkOwnerLimit(c) || !m.checkSpillSpace(c, byteCount) {
 			return
 		}
 		applied := func() {}

@@ -1,0 +1,64 @@
+package txn
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// submitDeletes submits a statement that deletes keys of about byteCount bytes in total.
+func (t *transaction) submitDeletes(prefix string, byteCount int) *testCall {
+	const keyBytes = 4000
+	t.header.Sequence++
+	statement := &api.Statement{Header: t.header}
+	for index := range byteCount / keyBytes {
+		key := fmt.Append(nil, prefix, index, strings.Repeat("k", keyBytes))
+		statement.Mutations = append(statement.Mutations, &api.Mutation{Kind: api.MutationKind_MUTATION_KIND_DELETE, Key: key})
+	}
+	return t.submit(&api.Request{Body: &api.Request_Statement{Statement: statement}})
+}
+
+func TestExhaustedDiskBoundsSpillsOfConcurrentTransactions(t *testing.T) {
+	f := newFixture(t)
+	f.manager.replica = exhaustedReplica{f}
+	// The second round needs the bytes that the first one's commits and aborts release.
+	for range 2 {
+		calls := map[*transaction]*testCall{}
+		for index := range 8 {
+			txn := f.begin()
+			calls[txn] = f.requireWaiting(txn.submitDeletes(fmt.Sprint(index, "/"), maxExhaustedSpillBytes*2/5))
+		}
+		f.runPending()
+		require.Len(t, f.manager.partition.State.Owners, 2)
+		for txn, call := range calls {
+			if refusal := call.response.GetError(); refusal != nil {
+				require.True(t, refusal.DiskFull)
+				require.Contains(t, refusal.Message, "node 1 has too little disk space")
+				require.Nil(t, f.manager.partition.GetOwner(txn.header.Id))
+				continue
+			}
+			txn.header.Epoch = call.response.Epoch
+			f.requireState(txn.commit(), committed)
+		}
+	}
+}
+
+func TestExhaustedDiskAbortsLargeDeleteAtItsNextSpill(t *testing.T) {
+	f := newFixture(t)
+	txn := f.begin()
+	call := txn.submitDeletes("a", 2*maxExhaustedSpillBytes)
+	f.runPending()
+	require.Len(t, f.manager.partition.State.Owners, 1)
+
+	f.manager.replica, txn.header.Epoch = exhaustedReplica{f}, call.response.Epoch
+	call = txn.submitDeletes("b", maxExhaustedSpillBytes/100)
+	require.True(t, call.response.GetError().GetDiskFull(), "the response is %v, expected a refusal before any entry is applied", call.response)
+	require.Contains(t, call.response.Error.Message, "smaller transactions")
+	f.runPending()
+	require.Empty(t, f.manager.partition.State.Owners)
+	f.requireAbort(txn.commit(), api.AbortCause_ABORT_CAUSE_OVERLOADED)
+}
