@@ -106,3 +106,21 @@ func TestSplitTablesKeepRowsAndSnapshots(t *testing.T) {
 		}
 	}
 }
+
+func TestCompactionCopiesNoValuesWhileSpaceIsLow(t *testing.T) {
+	const flushCount = maxBlobReferenceDepth + 10
+	for space, expectsCopy := range map[SpaceMonitor]bool{unmonitoredSpace{}: true, &lowSpaceMonitor{}: false} {
+		engine := openPebbleWith(t, PebbleOptions{Space: space, garbageCheckInterval: time.Hour})
+		// Each flush adds a blob file that overlaps all others.
+		for index := range flushCount {
+			batch := engine.NewBatch()
+			batch.Set(formatRowKey(index), makeRandomBytes(separatedValueBytes))
+			batch.Set(formatRowKey(2*flushCount-index), makeRandomBytes(separatedValueBytes))
+			batch.Commit()
+			engine.Flush()
+		}
+		engine.compactSpan(context.Background(), Span{formatRowKey(0), formatRowKey(2 * flushCount)}, func() bool { return true })
+		fileCount := engine.database.Metrics().BlobFiles.LiveCount
+		require.Equal(t, expectsCopy, fileCount < flushCount, "%d flushes left %d blob files with a %T", flushCount, fileCount, space)
+	}
+}

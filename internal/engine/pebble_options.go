@@ -34,6 +34,9 @@ const (
 	// separatedValueBytes is the size from which values live in blob files,
 	// which compactions do not rewrite.
 	separatedValueBytes = 2 << 10
+	// maxBlobReferenceDepth is the number of overlapping blob files beyond which a compaction
+	// copies its values. A lower depth rewrites more values.
+	maxBlobReferenceDepth = 100
 	// maxCompactionCount bounds concurrent compactions, which also never take
 	// more than half of the cores from the event loops.
 	maxCompactionCount = 3
@@ -114,6 +117,15 @@ func (o *PebbleOptions) getCompactionCountRange() (minCount, maxCount int) {
 	return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), maxCompactionCount)
 }
 
+// getMaxBlobReferenceDepth lets no compaction copy values while space is low. The copies would
+// free nothing until every other table had released the old blob files too.
+func (o *PebbleOptions) getMaxBlobReferenceDepth() int {
+	if o.Space.IsSpaceLow() {
+		return math.MaxInt32
+	}
+	return maxBlobReferenceDepth
+}
+
 // getFlushedTableBytes returns the size of a table in level 0. A compaction takes one of
 // each sublevel, so they must be small on the small disks that have small memtables.
 func (o *PebbleOptions) getFlushedTableBytes() uint64 {
@@ -183,7 +195,7 @@ func (o *PebbleOptions) buildDatabaseOptions() *pebble.Options {
 		return pebble.ValueSeparationPolicy{
 			Enabled:               true,
 			MinimumSize:           separatedValueBytes,
-			MaxBlobReferenceDepth: 100, // a lower depth rewrites more values
+			MaxBlobReferenceDepth: o.getMaxBlobReferenceDepth(),
 			RewriteMinimumAge:     o.blobRewriteAge,
 			TargetGarbageRatio:    o.getGarbageRatio(),
 		}
