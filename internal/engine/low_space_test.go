@@ -124,3 +124,29 @@ func TestCompactionCopiesNoValuesWhileSpaceIsLow(t *testing.T) {
 		require.Equal(t, expectsCopy, fileCount < flushCount, "%d flushes left %d blob files with a %T", flushCount, fileCount, space)
 	}
 }
+
+func TestFlushOnExhaustedDiskCompactsStoredTombstonesFirst(t *testing.T) {
+	const keyBytes, flushCount = 1000, 4
+	const keysPerFlush = maxStoredTombstoneBytes / keyBytes * 5 / 4
+	engine := openPebbleWith(t, PebbleOptions{
+		Space: &lowSpaceMonitor{}, garbageCheckInterval: time.Hour, DiskBytes: 1 << 40,
+		fileSystem: &scriptedDisk{vfs.NewMem(), func(string) uint64 { return maxReserveBytes / 4 }},
+	})
+	keys, batch := make([][]byte, flushCount*keysPerFlush), engine.NewBatch()
+	for index := range keys {
+		keys[index] = append(formatRowKey(index), makeRandomBytes(keyBytes)...)
+		batch.Set(keys[index], nil)
+	}
+	batch.Commit()
+	engine.Flush()
+	for firstIndex := range flushCount {
+		batch := engine.NewBatch()
+		for index := firstIndex; index < len(keys); index += flushCount {
+			batch.Delete(keys[index])
+		}
+		batch.Commit()
+		engine.Flush()
+		require.Less(t, engine.sumTombstoneBytes(), uint64(maxStoredTombstoneBytes+len(keys[0])*keysPerFlush*11/10), "flush %d followed uncompacted tombstones", firstIndex)
+	}
+	require.Empty(t, readRows(t, engine.NewIterator(fullSpan)))
+}

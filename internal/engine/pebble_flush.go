@@ -39,6 +39,7 @@ func (v memtableView) listWrites() iter.Seq[bufferedWrite] {
 // writeMemtable stores view in the database, atomically and durably. It then updates the value
 // cache, which no Get of these keys consults until the memtable is dropped.
 func (p *Pebble) writeMemtable(view memtableView) {
+	p.reclaimBeforeFlush(context.Background(), view.table.usedBytes)
 	if view.table.usedBytes <= p.options.maxBatchFlushBytes || view.table.hasMostlySeparatedValues() {
 		p.options.checkError("flush", p.commitMemtable(view))
 	} else {

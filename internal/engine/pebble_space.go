@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -27,6 +28,11 @@ const (
 	noSpaceDelay = 500 * time.Millisecond
 	// deletionFlushTimeout is how long the search for deleted rows waits for a flush.
 	deletionFlushTimeout = 2 * time.Second
+	// maxStoredTombstoneBytes is the size of uncompacted tombstones up to which a flush does not
+	// wait for them. A few scattered ones could take a compaction of all rows, and free little.
+	maxStoredTombstoneBytes = 8 << 20
+	// reclaimStallTimeout allows for several halvings of a compaction that does not fit.
+	reclaimStallTimeout, reclaimRetryDelay = 30 * time.Second, 10 * time.Millisecond
 	// blobRewriteCategory is Pebble's mark on the output of a blob file's rewrite.
 	blobRewriteCategory = "pebble-blob-file-rewrite"
 	// blobRewriteAge is how long a partly deleted blob file keeps its space at least. Pebble
@@ -73,17 +79,58 @@ func (p *Pebble) flushDeletions(ctx context.Context) {
 // low. It blocks.
 func (p *Pebble) ReclaimSpace() {
 	p.flushDeletions(context.Background())
-	levels, err := p.database.SSTables(pebble.WithProperties())
-	p.options.checkError("list tables", err)
-	upper := slices.Concat(levels[:len(levels)-1]...)
-	slices.SortFunc(upper, func(a, b pebble.SSTableInfo) int {
-		return cmp.Compare(b.Properties.NumDeletions, a.Properties.NumDeletions)
-	})
-	for _, table := range upper {
-		if table.Properties.NumDeletions == 0 || !p.options.Space.IsSpaceLow() {
+	p.compactDeletions(context.Background(), p.options.Space.IsSpaceLow)
+}
+
+// compactDeletions compacts each table of listDeletingTables for as long as isNeeded.
+func (p *Pebble) compactDeletions(ctx context.Context, isNeeded func() bool) {
+	for _, table := range p.listDeletingTables() {
+		if !isNeeded() {
 			return
 		}
-		p.compactSpan(context.Background(), Span{table.Smallest.UserKey, append(bytes.Clone(table.Largest.UserKey), 0)}, p.options.Space.IsSpaceLow)
+		p.compactSpan(ctx, Span{table.Smallest.UserKey, append(bytes.Clone(table.Largest.UserKey), 0)}, isNeeded)
+	}
+}
+
+// listDeletingTables returns the tables with deletions above the bottom level, those with the most first.
+func (p *Pebble) listDeletingTables() []pebble.SSTableInfo {
+	levels, err := p.database.SSTables(pebble.WithProperties())
+	p.options.checkError("list tables", err)
+	tables := slices.DeleteFunc(slices.Concat(levels[:len(levels)-1]...), func(table pebble.SSTableInfo) bool { return table.Properties.NumDeletions == 0 })
+	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int {
+		return cmp.Compare(b.Properties.NumDeletions, a.Properties.NumDeletions)
+	})
+	return tables
+}
+
+func (p *Pebble) sumTombstoneBytes() (byteCount uint64) {
+	for _, table := range p.listDeletingTables() {
+		byteCount += table.Properties.RawPointTombstoneKeySize
+	}
+	return byteCount
+}
+
+// reclaimBeforeFlush compacts stored tombstones while a flush of flushBytes would leave less
+// than half of the reserve. Flushes of tombstones are faster than their compactions, and would
+// otherwise take the space for the compactions' output. The delay paces bulk writes.
+//
+// It returns after reclaimStallTimeout without progress, since the flush may then be what frees space.
+func (p *Pebble) reclaimBeforeFlush(ctx context.Context, flushBytes int) {
+	isNeeded := func() bool {
+		return ctx.Err() == nil && p.options.Space.IsSpaceLow() &&
+			checkFreeBytes(p.fileSystem, p.stagingDirectory, GetReserveBytes(uint64(p.options.DiskBytes))/2+uint64(flushBytes)) != nil
+	}
+	for minBytes, deadline := uint64(math.MaxUint64), (time.Time{}); isNeeded(); time.Sleep(reclaimRetryDelay) {
+		tombstoneBytes := p.sumTombstoneBytes()
+		if tombstoneBytes < minBytes {
+			minBytes, deadline = tombstoneBytes, time.Now().Add(reclaimStallTimeout)
+		}
+		if tombstoneBytes <= maxStoredTombstoneBytes || time.Now().After(deadline) {
+			return
+		}
+		passContext, cancel := context.WithDeadline(ctx, deadline)
+		p.compactDeletions(passContext, func() bool { return passContext.Err() == nil && isNeeded() })
+		cancel()
 	}
 }
 
