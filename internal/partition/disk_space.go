@@ -28,6 +28,7 @@ func (l *leader) GetDiskShortage() (shortage txn.DiskShortage) {
 	if shortage.IsTemporary && ownState == api.DiskState_DISK_STATE_NORMAL {
 		return txn.DiskShortage{}
 	}
+	shortage.IsBacklogged = shortage.State != api.DiskState_DISK_STATE_NORMAL && h.set.Engine.IsBacklogged()
 	return shortage
 }
 

@@ -23,12 +23,24 @@ type DiskShortage struct {
 	NodeID uint64
 	// IsTemporary is set if a majority has space, so that a new leader ends the shortage.
 	IsTemporary bool
+	// IsBacklogged is set while the flushes or compactions of the leader's engine are behind.
+	IsBacklogged bool
 }
 
 // refuseIfDiskFull answers the request of c, and reports true, if logging its buffered
-// writes and mutations needs space that the partition lacks.
+// writes and mutations needs space that the partition lacks. While a full disk's engine is
+// behind, it repeats the call until the lock deadline instead: the log keeps all unflushed
+// deletes, so they would take the space for their own compactions.
 func (m *Manager) refuseIfDiskFull(c *context, mutations []*api.Mutation) (isRefused bool) {
 	refusal := m.checkDiskSpace(c.writes.list(), mutations)
+	if refusal == nil && c.call != nil && c.writes.byteCount+len(mutations) > 0 && m.getDiskShortage().IsBacklogged {
+		if remainingTime := getLockDeadline(c.call) - m.Loop.Now(); remainingTime > 0 {
+			m.locks.CancelWait(&c.Owner)
+			m.repeatCall(c, min(retryInterval, remainingTime))
+			return true
+		}
+		refusal = m.newShedResponse("the disk is full, and the leader is still compacting earlier deletes", minRetryDelay)
+	}
 	if refusal != nil && c.call != nil {
 		m.sendRefusal(m.takeCall(c), refusal)
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -61,4 +62,28 @@ func TestExhaustedDiskAbortsLargeDeleteAtItsNextSpill(t *testing.T) {
 	f.runPending()
 	require.Empty(t, f.manager.partition.State.Owners)
 	f.requireAbort(txn.commit(), api.AbortCause_ABORT_CAUSE_OVERLOADED)
+}
+
+type backloggedReplica struct{ *fixture }
+
+func (backloggedReplica) GetDiskShortage() DiskShortage {
+	return DiskShortage{State: api.DiskState_DISK_STATE_FULL, NodeID: 1, IsBacklogged: true}
+}
+
+func TestDeletesWaitWhileEngineOfFullDiskIsBacklogged(t *testing.T) {
+	f := newFixture(t)
+	f.requireState(f.begin().commit(newPut("a", "1")), committed)
+	deletion := &api.Mutation{Kind: api.MutationKind_MUTATION_KIND_DELETE, Key: []byte("a")}
+	f.manager.replica = backloggedReplica{f}
+	call := f.requireWaiting(f.begin().commit(deletion))
+	call.request.TimeoutMs = 1000
+	f.advanceTime(time.Second)
+	f.requireError(call, api.ErrorCode_ERROR_CODE_OVERLOADED)
+	require.False(t, call.response.Error.DiskFull, "Run would not retry the delete")
+	f.requireValue("a", "1")
+
+	call = f.requireWaiting(f.begin().commit(deletion))
+	f.manager.replica = f
+	f.advanceTime(retryInterval)
+	f.requireState(call, committed)
 }
