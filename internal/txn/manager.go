@@ -146,8 +146,8 @@ type Resources struct {
 	contendedKeys              contendedKeys
 	slowLog                    slowLog
 	unpins                     unpinQueue
-	// exhaustedRefusals and sweepRounds are nil before their first use.
-	exhaustedRefusals, sweepRounds *rate.Limiter
+	// These limiters are nil before their first use.
+	exhaustedRefusals, exhaustedRecords, sweepRounds *rate.Limiter
 	// startedManagersByID holds the Managers between Start and Close.
 	startedManagersByID map[uint64]*Manager
 	cutGroupsByCutID    map[uint64]*cutGroup
