@@ -22,8 +22,8 @@ const (
 )
 
 func (m *Manager) needsRecordToken() bool {
-	shortage := m.replica.GetDiskShortage()
-	return shortage.State == api.DiskState_DISK_STATE_EXHAUSTED && !shortage.IsTemporary && m.id != api.MetadataPartitionID
+	shortage := m.getDiskShortage()
+	return shortage.State == api.DiskState_DISK_STATE_EXHAUSTED && !shortage.IsTemporary
 }
 
 func (r *Resources) takeRecordToken() bool {
@@ -34,7 +34,7 @@ func (r *Resources) takeRecordToken() bool {
 }
 
 func (m *Manager) newBudgetRefusal() *api.Response {
-	shortage := m.replica.GetDiskShortage()
+	shortage := m.getDiskShortage()
 	return m.newShedResponse(fmt.Sprintf("node %d has too little disk space, so partition %d records few transactions other than deletes", shortage.NodeID, m.id), diskFullRetryDelay)
 }
 
