@@ -20,33 +20,93 @@ func (a *Admin) readLatePrepares(ctx context.Context, plan *RecoveryPlan) error 
 	if err := a.waitForLossTimes(ctx, plan); err != nil {
 		return err
 	}
-	current, err := a.queryNodes(ctx, slices.Sorted(maps.Keys(plan.survey.nodes)), &api.GetNodeStatus{})
-	if err != nil {
-		return err
+	listed, isRead := maps.Clone(plan.transactions), map[uint64]bool{api.MetadataPartitionID: true}
+	// RecoverPartitions has read those that have lost rows.
+	for _, recovery := range plan.Partitions {
+		isRead[recovery.Partition.Id] = isRead[recovery.Partition.Id] || recovery.mayLoseRows()
 	}
-	listed := maps.Clone(plan.transactions)
-	for _, partition := range current.listPartitions() {
-		// RecoverPartitions has read those that have lost rows.
-		if own := plan.findResumption(partition.Id); own != nil && own.mayLoseRows() || partition.Id == api.MetadataPartitionID {
-			continue
+	// These do not serve, and may have no data.
+	for _, partitionID := range plan.undecidedIDs {
+		isRead[partitionID] = true
+	}
+	for deadline := a.platform.GetMonotonicTime() + resumeTimeout; ; {
+		current, err := a.surveyCluster(ctx)
+		if err != nil {
+			return err
 		}
-		for _, nodeID := range current.listRecordHolders(partition.Id) {
-			err := a.visitIncompletePages(ctx, plan, partition.Id, nodeID, func(page *api.IncompleteTransactions) {
-				for _, record := range page.GetTransactions() {
-					id := api.TransactionID(record.Id)
-					precedesLoss := func(partitionID uint64) bool { return id.StartTime() < plan.pendingLossTimes[partitionID] }
-					if listed[id] == nil && slices.ContainsFunc(record.Participants, precedesLoss) {
-						plan.ensureTransaction(record).States[partition.Id] = record.State
-					}
-				}
-			})
-			if err != nil {
-				return err
+		var lastErr error
+		for _, partition := range current.listPartitions() {
+			if isRead[partition.Id] {
+				continue
+			}
+			// The replica may have moved since the survey.
+			if err := a.readLateRecords(ctx, plan, listed, partition.Id, current.listRecordHolders(partition.Id)); err != nil {
+				lastErr = err
+			} else {
+				isRead[partition.Id], deadline = true, a.platform.GetMonotonicTime()+resumeTimeout
 			}
 		}
+		if lastErr == nil {
+			clear(plan.pendingLossTimes)
+			return nil
+		}
+		if a.platform.GetMonotonicTime() >= deadline || a.platform.Sleep(ctx, planRetryInterval) != nil {
+			return lastErr
+		}
 	}
-	clear(plan.pendingLossTimes)
+}
+
+// readLateRecords adds the transactions that listed lacks, from the replicas of partitionID on nodeIDs.
+func (a *Admin) readLateRecords(ctx context.Context, plan *RecoveryPlan, listed map[api.TransactionID]*IncompleteTransaction, partitionID uint64, nodeIDs []uint64) error {
+	if len(nodeIDs) == 0 {
+		return fmt.Errorf("list the transactions of partition %d: no replica answers", partitionID)
+	}
+	var records []*api.IncompleteTransaction
+	for _, nodeID := range nodeIDs {
+		err := a.visitIncompletePages(ctx, plan, partitionID, nodeID, func(page *api.IncompleteTransactions) {
+			for _, record := range page.GetTransactions() {
+				if listed[api.TransactionID(record.Id)] == nil {
+					records = append(records, record)
+				}
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, record := range records {
+		isIncomplete, err := a.mayHaveLostVote(ctx, plan, record)
+		if err != nil {
+			return err
+		}
+		if isIncomplete {
+			plan.ensureTransaction(record).States[partitionID] = record.State
+		}
+	}
 	return nil
+}
+
+// mayHaveLostVote tells a transaction from before a loss from a later one. The start time of a commit
+// may be from a fast clock, but each participant of a later one has a record.
+func (a *Admin) mayHaveLostVote(ctx context.Context, plan *RecoveryPlan, record *api.IncompleteTransaction) (bool, error) {
+	for _, partitionID := range record.Participants {
+		lossTime := plan.pendingLossTimes[partitionID]
+		if api.TransactionID(record.Id).StartTime() < lossTime {
+			return true, nil
+		}
+		if lossTime == 0 || record.State != api.CommittedState {
+			continue
+		}
+		request := &api.Request{PartitionId: partitionID, Body: &api.Request_Status{Status: &api.Status{TransactionId: record.Id, OwnRecord: true}}}
+		response, err := a.router.Call(ctx, request, a.platform.GetMonotonicTime()+resumeTimeout)
+		if err != nil {
+			return false, err
+		}
+		if outcome := response.GetOutcome(); !outcome.IsCommitted() && outcome.GetState() != api.TransactionState_TRANSACTION_STATE_PREPARED {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // waitForLossTimes returns once the routes of all nodes have plan.pendingLossTimes.
