@@ -36,7 +36,6 @@ func TestOldDisksWithSlowClocksAreReportedAfterResumption(t *testing.T) {
 				s.store = s.control.connectClient(s.getClientConfig())
 				s.putValue([]byte("b"), "diverged")
 				s.sleepFor(time.Second)
-				s.getMachine(2).clockOffset, s.getMachine(3).clockOffset = 0, 0
 				s.getMachine(1).startProcess()
 				s.acceptReportedLoss()
 				s.requireValue(s.store, firstKey, "acknowledged")
