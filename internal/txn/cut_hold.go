@@ -14,10 +14,13 @@ import (
 // nodes begins ahead of it. Overlapping holds would otherwise starve it.
 const maxJoinDelay = 5 * time.Millisecond
 
-// getJoinDelay extends maxJoinDelay to the length of a hold. A queued hold delays the commits
+// maxDistantJoinDelay leaves most of abandonedDelay to the holds that have joined.
+const maxDistantJoinDelay = 300 * time.Millisecond
+
+// getJoinDelay extends maxJoinDelay to about four round trips. A queued hold delays the commits
 // of its other groups meanwhile, so queues among distant nodes form chains that outlast the timeout.
 func getJoinDelay(holdTimeout time.Duration) time.Duration {
-	return max(maxJoinDelay, (holdTimeout-minHoldTimeout)/2)
+	return max(maxJoinDelay, min((holdTimeout-minHoldTimeout)*4/probesPerHold, maxDistantJoinDelay))
 }
 
 // commitHold is one attempt's hold on one partition.

@@ -31,7 +31,13 @@ An unrelated change to permits made it fail. On 12 seeds, the slowest snapshot e
 | No second pause | 4 of 12 | 8.7 s | 1.9 s |
 | And no pause for the time in queues | 2 of 12 | 6.2 s | 1.9 s, and a median 40% higher |
 | No second pause, and holds join for four round trips | 6 of 48 | 8.4 s | 1.9 s |
-| The same for eight round trips (chosen) | 2 of 48 | 6.8 s | 2.2 s |
+| The same for eight round trips | 2 of 48 | 6.8 s | 2.2 s |
+| The same for four, and at most 300 ms (chosen) | 0 of 48 | 5.2 s | 1.9 s |
 
-Every snapshot opened in all of these. The test is unchanged, so a change that reorders its messages has about one chance in 25 of failing it.
+Every snapshot opened in all of these, and the test is unchanged. Eight round trips were chosen first, but that window doubled with the timeouts. With 32 snapshot workers
+and 100 ms between real processes, a model tester then saw payments take 4.9 to 7.9 s, and 1 to 7 abort per run. With the limit, three runs took 2.2 to 2.4 s and aborted none.
+`TestJoinDelayStaysShortAfterHoldTimeoutsHaveDoubled` fails without it.
+
+**Open.** Those seconds exceed the documented delay, and with skewed clocks the build from before these changes aborted two payments too
+(`TestKnownIssueConcurrentSnapshotsOnDistantNodesDelayPayments`).
 An attempt can still time out after a wait in a queue. Renewing the holds once all have begun would end that, and was not built.
