@@ -25,5 +25,24 @@ grant suffices if the connection has not used the loop recently. None of 1,623 a
 A real client can be throttled while all its calls wait for another loop, or for one round trip after it was idle. Connections that spend
 their permits on trivial reads, or that are replaced after each grant, still count as busy clients.
 
+**A suspected regression that did not repeat.** A model tester sent bursts of 15,000 two-key `Apply` calls from 1,000 new clients, with a timeout of 2 s, to three
+nodes with 48 partitions and `--loops 4`. At least 6 of 37 bursts left unknown outcomes, against none of 46 on nodes of cb36b1a and b5b7aaa, and none of 16 on nodes
+whose `isThrottled` ignored `isNewInLongQueue`. The medians of the refusals were 143, 38 (cb36b1a) and 22.
+
+The measurement was repeated with the client of 93ae3c7. It shared six cores with the nodes, on a busy machine. In the first series, each build in turn got
+a new cluster for four bursts. In the second, all three clusters ran at once and got one burst each per round, in random order, so that a change in the machine's load affected them alike.
+
+| Series | Nodes | Bursts with unknown outcomes | Most in one burst | Median refusals (quartiles) |
+|---|---|---|---|---|
+| First | 93ae3c7 | 1 of 16 | 7 | 357 (107, 603) |
+| First | 93ae3c7 without `isNewInLongQueue` | 3 of 16 | 4,904 | 99 (16, 308) |
+| First | cb36b1a | 0 of 16 | 0 | 100 (36, 176) |
+| Second | 93ae3c7 | 11 of 57 | 7,143 | 254 (147, 664) |
+| Second | 93ae3c7 without `isNewInLongQueue` | 8 of 57 | 6,060 | 434 (112, 678) |
+| Second | cb36b1a | 7 of 57 | 1,634 | 274 (106, 575) |
+
+All three builds leave unknown outcomes, and the first series' difference in refusals is absent from the second, so the throttle is unchanged.
+The variance is too high to exclude a small effect, such as 100 refusals per burst. The cause of the bursts with thousands of unknown outcomes was not traced.
+
 **Tests.** `TestUnusedPermitRequestsOfOneConnectionDoNotStarveAnother`, `TestConnectionsTakeTurnsForPermits` and
 `TestHundredsOfConnectionsWithUnusedPermitsLeaveWindowFree` in `internal/partition`.
