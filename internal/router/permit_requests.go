@@ -95,8 +95,13 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 			pendingCount--
 			answerTime, isWindowQueried = now, false
 			l.observeWindow(response)
-			l.excess.recordGrants(response.GrantedPermitCount, now)
 			isCompleteGrant := uint64(response.GrantedPermitCount) >= delivery.Tag && !response.HasLongPermitQueue
+			if isCompleteGrant && response.GrantedPermitCount >= minPeriodGrantCount {
+				// A whole period's calls have waited only for the round trip.
+				l.excess.restartMeasurement(0, now)
+			} else {
+				l.excess.recordGrants(response.GrantedPermitCount, now)
+			}
 			q.distributeInOrder(int64(response.GrantedPermitCount), api.Permit_PERMIT_GRANTED, isCompleteGrant)
 		case response != nil:
 			l.observeWindow(response)
@@ -111,6 +116,7 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 			mailbox.Send(address, windowQueryTag, &api.Request{PartitionId: partitionID, Body: &api.Request_AcquirePermits{AcquirePermits: &api.AcquirePermits{}}})
 		case q == &l.fresh && !l.isFull.Load():
 			isWindowQueried = false
+			l.excess.recordGrants(assumedPermitCount, now)
 			q.distributePermits(assumedPermitCount, api.Permit_PERMIT_ASSUMED)
 		case q == &l.fresh && now-answerTime >= minQueryDelay && !l.hasLongQueue.Load() && l.queryPacer.acquire(now):
 			queryTime = now
