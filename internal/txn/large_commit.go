@@ -1,6 +1,9 @@
 package txn
 
 import (
+	"slices"
+	"sort"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/escrow"
 	"github.com/handoffdb/handoffdb/internal/eventloop"
@@ -69,8 +72,7 @@ func (m *Manager) decideLargeCommit(c *context, commit *api.Commit) bool {
 func (m *Manager) runStep(c *context, index *int, count int, visit func(index int) bool) bool {
 	for progress := c.largeCommit; *index < count; *index++ {
 		if progress.budget--; progress.budget < 0 {
-			// As bulk work on a busy loop, the steps could outlast abandonedDelay in every attempt.
-			m.Loop.Schedule(eventloop.ClassStarted, m.newRepetition(c))
+			m.scheduleStep(c)
 			return false
 		}
 		if !visit(*index) {
@@ -78,6 +80,24 @@ func (m *Manager) runStep(c *context, index *int, count int, visit func(index in
 		}
 	}
 	return true
+}
+
+// pendingStep continues the largeCommit of context.
+type pendingStep struct {
+	context *context
+	run     func()
+}
+
+// scheduleStep gives a turn to the oldest large commit of the loop. In turn with the others, or as bulk
+// work on a busy loop, its steps could outlast abandonedDelay in every attempt.
+func (m *Manager) scheduleStep(c *context) {
+	index := sort.Search(len(m.pendingSteps), func(index int) bool { return c.IsOlderThan(&m.pendingSteps[index].context.Owner) })
+	m.pendingSteps = slices.Insert(m.pendingSteps, index, pendingStep{c, m.newRepetition(c)})
+	m.Loop.Schedule(eventloop.ClassStarted, func() {
+		oldest := m.pendingSteps[0]
+		m.pendingSteps = slices.Delete(m.pendingSteps, 0, 1)
+		oldest.run()
+	})
 }
 
 func (m *Manager) combineInSteps(c *context, commit *api.Commit) bool {

@@ -146,6 +146,8 @@ type Resources struct {
 	contendedKeys              contendedKeys
 	slowLog                    slowLog
 	unpins                     unpinQueue
+	// pendingSteps is ordered by age, and has a scheduled callback for each element.
+	pendingSteps []pendingStep
 	// These limiters are nil before their first use.
 	exhaustedRefusals, exhaustedRecords, sweepRounds *rate.Limiter
 	// startedManagersByID holds the Managers between Start and Close.

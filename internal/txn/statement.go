@@ -70,7 +70,7 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 		}
 	}
 	hasProgress := c.uncheckedConditions != nil || c.addedRows != nil || c.largeCommit != nil
-	if hasProgress && (c.call == nil || !proto.Equal(c.call.GetRequest().GetCommit(), call.GetRequest().GetCommit())) {
+	if hasProgress && (c.call == nil || !isSameCommit(c.call.GetRequest().GetCommit(), call.GetRequest().GetCommit())) {
 		m.discardCommitProgress(c)
 		c.releaseAddedRows()
 	}
@@ -85,6 +85,17 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 	case m.checkMemoryLimits(c):
 		m.executeCall(c)
 	}
+}
+
+// isSameCommit ignores the timeouts in the header, which differ between the copies of a commit.
+func isSameCommit(first, second *api.Commit) bool {
+	getContent := func(commit *api.Commit) *api.Commit {
+		return &api.Commit{
+			Header: &api.TransactionHeader{Sequence: commit.Header.Sequence}, Participants: commit.Participants,
+			Conditions: commit.Conditions, Mutations: commit.Mutations, ReadOnly: commit.ReadOnly, Digest: commit.Digest,
+		}
+	}
+	return first != nil && second != nil && proto.Equal(getContent(first), getContent(second))
 }
 
 // hasStatementUnknownTo reports whether c has received a detached statement that the token behind
