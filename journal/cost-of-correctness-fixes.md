@@ -20,9 +20,10 @@ The latencies are outside the spread. The gateway's first `Execute` waits for on
 
 ## Later fixes
 
-Each pair ran alternately with the first command above. Both differences are within the spread.
+Each pair ran alternately with the first command above. All differences are within the spread.
 
 | Earlier commit | Payments per core-second | Later commit | Payments per core-second |
 |---|---|---|---|
 | 3034c52 | 8,043, 9,239, 8,953 | cb36b1a | 8,791, 9,112, 8,720 |
 | cb36b1a | 6,546, 8,804, 8,295 | 85729b7 | 7,774, 8,570, 7,346 |
+| cb36b1a | 6,611, 7,655, 7,471 | c247b54 | 8,776, 7,448, 6,875 |

@@ -1,13 +1,32 @@
 # Checking the promises
 
-Four independent checks, newest first. Each was made by a model that wrote neither the product nor its tests.
+Five independent checks, newest first. Each was made by a model that wrote neither the product nor its tests.
 
 | Commit | Where | Result |
 |---|---|---|
+| de31105 to 263a5d1 | One machine, 44 scenarios | No wrong answer in about 2.3 million commits, 187 backups and 16 restores |
 | 5346fbc | One machine, 39 scenarios | No wrong answer in 2,829,540 attempts. A sudden overload of a very slow node can leave a few outcomes unknown |
 | b8e1754 | Five machines | No wrong answer in 1,934,086 attempts. A compaction can delay a node's start by over 10 s |
 | cff9ea1 | One machine, 28 scenarios | No wrong answer in 480,038 attempts. Four faults were found up to that commit |
 | 2526d38 | Several machines, and one | No wrong answer. Four findings about delays |
+
+## Check of de31105 to 263a5d1, on one machine
+
+A model tester made 68 runs with a ledger checker of its own, and a search for a strict serial order of contended transactions. Both rejected doctored records, and the ledger checker
+found two known bugs on nodes of b5b7aaa. The runs had planned changes, kills, pauses, cuts, power loss, skew, replays, upgrades with clients of three builds, backups and restores.
+
+| Case | Slowest |
+|---|---|
+| Drain or SIGTERM with 60,000 open transactions | Commit 606 ms; new transaction 718 ms, or 1,055 ms behind abandoned locks |
+| 100 MB of handoffs | Commit 400 ms |
+| A transaction of 500 MB across 265 switches | Small commit 54 ms |
+| One kill, pause or cut at a time, with the Go client | New transaction 1,595 ms |
+
+No conflict-free transaction aborted under planned changes with latency spikes of up to 60 ms. Twelve runs failed. Six left locks after the harness had rolled back with a stale token, and four were
+other errors of the harness. In one, a payment took 2.09 s on a link of 2 to 40 Mbit/s. In one, a gateway transaction kept its locks with a retention of 6 s and skew, which was not traced.
+Overlapping faults delayed payments by up to 12.6 s, and gateway callers waited 4 to 8 s during cuts between nodes, for an unknown reason.
+
+Not checked: scale, lock fairness, limits, the loss of two disks, downgrades, the command line, roles and monitoring. All but one of the runs with time bounds used tmpfs.
 
 ## Check of 5346fbc, on one machine
 

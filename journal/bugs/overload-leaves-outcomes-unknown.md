@@ -48,3 +48,6 @@ They reduced the unknown outcomes of 30 simulated runs from 135 to 21, but left 
 | Count refusals instead of arrivals, and refuse only new calls | 0, 5, 67, 0, 361 | Refusals begin too late, and the old calls were then served with the least time left |
 | Also refuse old calls, for deadlines up to 1 s | 0 in four runs | Without that addition, a deadline of 1.5 s had left 3,070 and 4,079, and the rule did not cover it |
 | Periods of 512 grants, whose result expired 500 ms after the last | 3, 0; 447 at a deadline of 3 s | The slower the client, the fewer its grants, so the result expired when it was needed most |
+
+**A second model tester** ran the removed script on the fix: nine attempts left no outcome unknown, against 120 in one run before. It noted that only the router's unit tests guard the fix, since the simulator
+does not charge a client for its waiting calls. It also saw more refusals under repeated stalls of 350 ms (0 to 447, against 0 to 132), before [this correction](periodic-bursts-refused-as-excess.md). That was not measured again.
