@@ -21,13 +21,13 @@ import (
 
 const smallDiskBytes = 768 << 20
 
-// startOnSmallDisk returns a cluster of one node, whose data directory is a file system of smallDiskBytes.
-func startOnSmallDisk(t *testing.T) *localcluster.Cluster {
+// startOnSmallDisk returns a cluster of one node, whose data directory is a file system of diskBytes.
+func startOnSmallDisk(t *testing.T, diskBytes int) *localcluster.Cluster {
 	cluster := startCluster(t, localcluster.Options{NodeCount: 1})
 	require.NoError(t, cluster.Stop())
 	directory, saved := cluster.Nodes[0].DataDirectory, filepath.Join(t.TempDir(), "saved")
 	require.NoError(t, os.CopyFS(saved, os.DirFS(directory)))
-	if output, err := exec.Command("mount", "-t", "tmpfs", "-o", fmt.Sprint("size=", smallDiskBytes), "tmpfs", directory).CombinedOutput(); err != nil {
+	if output, err := exec.Command("mount", "-t", "tmpfs", "-o", fmt.Sprint("size=", diskBytes), "tmpfs", directory).CombinedOutput(); err != nil {
 		t.Skipf("cannot mount a tmpfs: %v: %s", err, output)
 	}
 	t.Cleanup(func() {
@@ -63,7 +63,7 @@ func TestDeletesEmptyFullDiskAfterRestart(t *testing.T) {
 	for _, valueBytes := range []int{1 << 10, 64 << 10} {
 		t.Run(fmt.Sprint(valueBytes), func(t *testing.T) {
 			t.Parallel()
-			cluster := startOnSmallDisk(t)
+			cluster := startOnSmallDisk(t, smallDiskBytes)
 			ctx, store := connectClient(t, cluster)
 			batchRowCount, rowCount := 1<<20/valueBytes, 0
 			// A compaction can fill the disk for a moment.
@@ -114,7 +114,7 @@ func TestDeletesEmptyFullDiskAfterRestart(t *testing.T) {
 }
 
 func TestNodeStartsOnDiskThatAnotherProgramHasFilled(t *testing.T) {
-	cluster := startOnSmallDisk(t)
+	cluster := startOnSmallDisk(t, smallDiskBytes)
 	ctx, store := connectClient(t, cluster)
 	require.NoError(t, putRandomRows(ctx, store, 0, 2, 1<<20))
 	require.NoError(t, cluster.Kill(1))
