@@ -198,7 +198,7 @@ func formatFile(file vfs.File, salt uint64, capacity int, stop <-chan struct{}) 
 		}
 		unsyncedBytes += len(zeros)
 	}
-	return writeDurably(file, encodeSegmentHeader(salt), 0)
+	return writeDurably(file, encodeCapacity(encodeSegmentHeader(salt), capacity), 0)
 }
 
 func writeDurably(file vfs.File, data []byte, offset int) error {

@@ -12,7 +12,8 @@ import (
 // records of one sync and is padded to whole blocks, so that no write touches a
 // block with acknowledged records. Integers are little-endian.
 //
-//	segment header: magic (8), version (4), salt (8), CRC of these (4)
+//	segment header: magic (8), version (4), salt (8), CRC of these (4),
+//	                capacity (8), CRC of the capacity (4)
 //	group header:   salt (8), position (8), payload size (8), payload CRC (4),
 //	                CRC of these (4)
 //	payload:        per record, its size (uvarint) and its bytes
@@ -20,11 +21,15 @@ import (
 // The salt is drawn each time a file becomes a segment, so neither stale groups
 // in a recycled file nor the bytes of a record can pass as a group header. A
 // group's position is the padded size of all groups before it, in any segment.
+//
+// Builds of the cluster's format versions 1 and 2 ignore the capacity and its
+// CRC, and write zeros there.
 const (
 	blockBytes         = 4096
 	formatVersion      = 1
 	segmentMagic       = "HANDOFFL"
 	segmentHeaderBytes = 24
+	capacityFieldBytes = 12
 	groupHeaderBytes   = 32
 	checksumBytes      = 4
 )
@@ -69,6 +74,21 @@ func decodeSegmentHeader(data []byte) (salt uint64, err error) {
 		return 0, fmt.Errorf("format version is %d, but this binary reads version %d", version, formatVersion)
 	}
 	return binary.LittleEndian.Uint64(data[12:]), nil
+}
+
+// encodeCapacity records capacity in header, the first block of a segment, and returns header.
+func encodeCapacity(header []byte, capacity int) []byte {
+	copy(header[segmentHeaderBytes:], appendChecksum(binary.LittleEndian.AppendUint64(nil, uint64(capacity))))
+	return header
+}
+
+// decodeCapacity returns the capacity with which the segment with header and sequence was
+// prepared. A build that records none uses the default sizes.
+func decodeCapacity(header []byte, sequence uint64) int {
+	if field := header[segmentHeaderBytes:][:capacityFieldBytes]; hasValidChecksum(field) {
+		return int(binary.LittleEndian.Uint64(field))
+	}
+	return getSegmentCapacity(sequence, defaultSegmentBytes)
 }
 
 // startGroup overwrites buffer with a group that has no records.

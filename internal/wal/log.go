@@ -51,6 +51,7 @@ type Options struct {
 	// Open refuses a log that ends before it.
 	SyncMarker *syncmarker.Marker
 	// TruncationBytes is about how much one Truncate frees, which the log keeps for reuse.
+	// Below 128 MiB, it also makes the segments smaller.
 	TruncationBytes int
 
 	// Tests replace these.
@@ -66,7 +67,7 @@ func (o Options) applyDefaults() Options {
 		o.HandleNoSpace = func(error) {}
 	}
 	o.fileSystem = cmp.Or(o.fileSystem, vfs.Default)
-	o.segmentBytes = cmp.Or(o.segmentBytes, defaultSegmentBytes)
+	o.segmentBytes = cmp.Or(o.segmentBytes, getSegmentBytes(o.TruncationBytes))
 	return o
 }
 

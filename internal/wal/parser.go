@@ -19,6 +19,9 @@ type segment struct {
 	salt     uint64
 	// capacity is the allocated size of the file, in bytes.
 	capacity int
+	// preparedCapacity is the size that the file had at least when it became a segment.
+	// Only the parser sets it.
+	preparedCapacity int
 	// endOffset and endPosition follow the segment's last group.
 	endOffset   int
 	endPosition uint64
@@ -90,7 +93,8 @@ func (p *parser) parseSegment(sequence uint64, path string, data []byte) error {
 		p.lastGroup = append(p.lastGroup[:0], data[lastGroupOffset:min(chainOffset, len(data))]...)
 	}
 	p.segments = append(p.segments, segment{
-		sequence: sequence, salt: salt, capacity: len(data), endOffset: chainOffset, endPosition: p.endPosition,
+		sequence: sequence, salt: salt, capacity: len(data), preparedCapacity: decodeCapacity(data, sequence),
+		endOffset: chainOffset, endPosition: p.endPosition,
 	})
 	return nil
 }

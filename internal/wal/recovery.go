@@ -51,7 +51,7 @@ func (l *Log) recoverSegments() error {
 	}
 	l.recoveredSequences = sequences[:len(segments)]
 	if len(segments) == 0 {
-		l.active, err = l.directory.prepareSegment(firstSequence, firstSequence, l.getSegmentCapacity(firstSequence), l.stop)
+		l.active, err = l.directory.prepareSegment(firstSequence, firstSequence, getSegmentCapacity(firstSequence, l.options.segmentBytes), l.stop)
 	} else {
 		l.replayPosition = segments[0].endPosition - uint64(segments[0].endOffset-blockBytes)
 		l.fullSegments = slices.Clone(segments[:len(segments)-1])

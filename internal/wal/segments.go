@@ -14,19 +14,30 @@ const (
 	// defaultSegmentBytes is the largest capacity, and the granularity of
 	// truncation.
 	defaultSegmentBytes = 32 << 20
-	// maxSpareCount covers the segments that one truncation of 128 MB frees, unless
-	// Options.TruncationBytes is larger.
-	maxSpareCount = 5
+	// segmentsPerTruncation keeps the active segment and the next one, which no truncation
+	// frees, at half of Options.TruncationBytes.
+	segmentsPerTruncation = 4
+	// maxSpareCount covers the segments that one truncation frees, unless
+	// Options.TruncationBytes exceeds 128 MiB.
+	maxSpareCount = segmentsPerTruncation + 1
 	// noSpaceDelay spaces the attempts to prepare or drop a segment on a full disk.
 	noSpaceDelay = time.Second
 )
 
-func (l *Log) getSegmentCapacity(sequence uint64) int {
+// getSegmentBytes returns the largest capacity for Options.TruncationBytes.
+func getSegmentBytes(truncationBytes int) int {
+	if truncationBytes == 0 {
+		return defaultSegmentBytes
+	}
+	return min(max(roundUpToBlock(truncationBytes/segmentsPerTruncation), initialSegmentBytes), defaultSegmentBytes)
+}
+
+func getSegmentCapacity(sequence uint64, maxCapacity int) int {
 	capacity := initialSegmentBytes
-	for ; sequence > firstSequence && capacity < l.options.segmentBytes; sequence-- {
+	for ; sequence > firstSequence && capacity < maxCapacity; sequence-- {
 		capacity *= 2
 	}
-	return min(capacity, l.options.segmentBytes)
+	return min(capacity, maxCapacity)
 }
 
 // prepareSegments keeps the next segment ready until the log is closed.
@@ -56,7 +67,7 @@ func (l *Log) prepareWhenSpaceIsFree(sequence uint64) (next *openSegment, err er
 		case spareSequence = <-l.spares:
 		default:
 		}
-		next, err = l.directory.prepareSegment(spareSequence, sequence, l.getSegmentCapacity(sequence), l.stop)
+		next, err = l.directory.prepareSegment(spareSequence, sequence, getSegmentCapacity(sequence, l.options.segmentBytes), l.stop)
 		if errors.Is(err, syscall.ENOSPC) {
 			if err := l.directory.removeFile(spareSequence, spareSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err

@@ -53,8 +53,8 @@ func (l *Log) checkSyncedEnd(parsed *parser) error {
 	for _, s := range parsed.segments {
 		path := l.directory.getPath(s.sequence, segmentSuffix)
 		// A file has its capacity, durably, before it becomes a segment.
-		if capacity := l.getSegmentCapacity(s.sequence); s.capacity < capacity && l.options.MustExist {
-			return &CorruptionError{Path: path, Offset: s.capacity, Reason: fmt.Sprintf("the file is truncated, expected at least %d bytes", capacity)}
+		if s.capacity < s.preparedCapacity && l.options.MustExist {
+			return &CorruptionError{Path: path, Offset: s.capacity, Reason: fmt.Sprintf("the file is truncated, expected at least %d bytes", s.preparedCapacity)}
 		}
 		if s.sequence == synced.FileNumber && parsed.endPosition < synced.Offset {
 			return &CorruptionError{Path: path, Offset: s.endOffset, Reason: fmt.Sprintf(
