@@ -28,8 +28,16 @@ func (l *leader) GetDiskShortage() (shortage txn.DiskShortage) {
 	if shortage.IsTemporary && ownState == api.DiskState_DISK_STATE_NORMAL {
 		return txn.DiskShortage{}
 	}
-	shortage.IsBacklogged = shortage.State != api.DiskState_DISK_STATE_NORMAL && h.set.Engine.IsBacklogged()
+	shortage.IsBacklogged = shortage.State != api.DiskState_DISK_STATE_NORMAL && (h.set.Engine.IsBacklogged() || h.set.isCheckpointBehind())
 	return shortage
+}
+
+// isCheckpointBehind reports whether the next checkpoint is due before the current one has
+// truncated the log. The engine reports a backlog only after two memtables, which can exceed
+// the reserve of a small disk.
+func (s *Set) isCheckpointBehind() bool {
+	nextDuePosition := s.checkpointPosition.Load() + 2*s.Settings.CheckpointBytes
+	return s.isCheckpointing.Load() && s.Log.GetPosition() >= nextDuePosition
 }
 
 // mustSpareDisk reports whether further writes would fill the last space of a voter. It

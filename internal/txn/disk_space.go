@@ -23,7 +23,7 @@ type DiskShortage struct {
 	NodeID uint64
 	// IsTemporary is set if a majority has space, so that a new leader ends the shortage.
 	IsTemporary bool
-	// IsBacklogged is set while the flushes or compactions of the leader's engine are behind.
+	// IsBacklogged is set while the leader's flushes, compactions or checkpoints are behind.
 	IsBacklogged bool
 }
 
