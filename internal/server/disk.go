@@ -22,9 +22,8 @@ const (
 	// flushed before any later delete. initialReserveFileBytes suffices for the smallest memtables.
 	reservedLogBytes, initialReserveFileBytes = 32 << 20, 96 << 20
 	reserveFileName                           = "reserve"
-	// minDiskCheckInterval is much shorter than the time in which writes use the reserve.
-	// The interval grows to the time that maxDiskBytesPerSecond needs for the spare bytes.
-	minDiskCheckInterval, maxDiskCheckInterval = 100 * time.Millisecond, time.Second
+	// The checks of the free space keep up with writes of maxDiskBytesPerSecond.
+	minDiskCheckInterval, maxDiskCheckInterval = 5 * time.Millisecond, time.Second
 	maxDiskBytesPerSecond                      = 4 << 30
 	// reclaimInterval spaces the searches for deleted rows.
 	reclaimInterval = 2 * time.Second
@@ -59,11 +58,20 @@ func startDiskMonitor(directory string, logger *slog.Logger) *diskMonitor {
 	}
 	go func() {
 		for ; ; m.checkDisk() {
-			fillDuration := time.Duration(m.spareBytes.Load()/maxDiskBytesPerSecond) * time.Second
-			time.Sleep(min(max(fillDuration, minDiskCheckInterval), maxDiskCheckInterval))
+			time.Sleep(getDiskCheckInterval(m.totalBytes.Load(), m.spareBytes.Load()))
 		}
 	}()
 	return m
+}
+
+// getDiskCheckInterval returns the time in which writes can use two fifths of the reserve of a disk
+// of totalBytes, so that it counts as full before it is exhausted. Enough spareBytes allow the maximum.
+func getDiskCheckInterval(totalBytes, spareBytes int64) time.Duration {
+	if float64(spareBytes) >= maxDiskBytesPerSecond*maxDiskCheckInterval.Seconds() {
+		return maxDiskCheckInterval
+	}
+	byteCount := engine.GetReserveBytes(uint64(totalBytes)) * 2 / 5
+	return max(time.Duration(byteCount/(maxDiskBytesPerSecond/1000))*time.Millisecond, minDiskCheckInterval)
 }
 
 func (m *diskMonitor) getState() api.DiskState { return api.DiskState(m.state.Load()) }

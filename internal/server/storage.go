@@ -1,20 +1,31 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 
 	"github.com/handoffdb/handoffdb/internal/engine"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/wal"
 )
 
+// diskBytesPerCheckpointByte keeps the log of deletes within half of a small disk's reserve. On a
+// full disk they take up to three checkpoint intervals, and the unfilled segments half of another.
+const diskBytesPerCheckpointByte = 32
+
+// getCheckpointBytes returns the checkpoint interval for a disk of diskBytes, which is 0 if unknown.
+func getCheckpointBytes(configuredBytes, memtableBytes, diskBytes uint64) uint64 {
+	// A checkpoint flushes the memtable, however little it holds.
+	return min(max(configuredBytes, memtableBytes), cmp.Or(diskBytes, math.MaxUint64)/diskBytesPerCheckpointByte)
+}
+
 // openStorage opens the engine and the log. It changes no file until both have passed their checks.
 func (s *Server) openStorage(disk *diskMonitor) error {
 	memtableBytes, settings := engine.GetMemtableBytes(s.config.CacheBytes, disk.totalBytes.Load()), &s.config.Node.Settings
-	// A checkpoint flushes the memtable, however little it holds.
-	settings.CheckpointBytes = max(settings.CheckpointBytes, uint64(memtableBytes))
+	settings.CheckpointBytes = getCheckpointBytes(settings.CheckpointBytes, uint64(memtableBytes), uint64(disk.totalBytes.Load()))
 	marker, err := s.directory.LoadManifestMarker()
 	if err != nil {
 		return err
