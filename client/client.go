@@ -56,8 +56,6 @@ type Client struct {
 	releaser releaser
 	unpinner releaser
 	counters counters
-	// diskRefusals is used only by detached transactions.
-	diskRefusals diskRefusals
 	// background bounds the client's background tasks, and ends in Close.
 	background     context.Context
 	stopBackground context.CancelFunc

@@ -180,11 +180,8 @@ func (t *Txn) handleVote(batch *router.Batch, p *participant, vote *api.Outcome)
 // settleOutcome asks the home partition for the outcome, after the client gave up on the
 // commit for reason.
 func (t *Txn) settleOutcome(ctx context.Context, reason error) error {
-	deadline := t.getSettleDeadline(reason)
-	outcome, err := t.client.queryOutcome(ctx, t.id, true, deadline)
+	outcome, err := t.client.queryOutcome(ctx, t.id, true, 0)
 	switch cause := errors.Unwrap(reason); {
-	case deadline != 0 && errors.Is(err, router.ErrDeadline):
-		return t.endWithUnknownOutcome(reason)
 	case err != nil && errors.Is(cause, err):
 		// ctx had already ended, and cause names the partition that did not answer.
 		return t.endWithUnknownOutcome(cause)

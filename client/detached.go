@@ -156,7 +156,7 @@ func (t *Txn) executeDetached(ctx context.Context, statement *api.Statement) (*a
 	if err := t.followKnownSplits(ctx); err != nil {
 		return nil, err
 	}
-	if err := t.exchangeDetachedStatement(ctx); err != nil {
+	if err := t.exchangeWithParticipants(ctx); err != nil {
 		return nil, err
 	}
 	result := &api.ReadResult{Rows: pending.result.rows}

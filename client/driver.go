@@ -77,11 +77,7 @@ func (t *Txn) exchangeRequests(ctx context.Context) error {
 	batch := t.client.router.NewBatch()
 	defer batch.Close()
 	batch.SetCallerDeadline(ctx)
-	if t.awaitsHome {
-		t.sendNextRequests(batch, t.participants[0])
-	} else {
-		t.sendNextRequests(batch, t.participants...)
-	}
+	t.sendNextRequests(batch, t.participants...)
 	for !batch.IsEmpty() && t.outcome == nil {
 		call, err := batch.Wait(ctx)
 		if err != nil {
@@ -89,10 +85,6 @@ func (t *Txn) exchangeRequests(ctx context.Context) error {
 		}
 		if err := t.handleCall(ctx, batch, call.Owner.(*participant)); err != nil {
 			return err
-		}
-		if t.awaitsHome && batch.IsEmpty() {
-			t.awaitsHome = false
-			t.sendNextRequests(batch, t.participants...)
 		}
 		if t.resultBytes >= api.LargeMessageBytes && !batch.IsEmpty() {
 			t.reserveOrDiscardResult(ctx)

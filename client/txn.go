@@ -60,8 +60,6 @@ type Txn struct {
 	sequence uint64
 	// isStarted is set once a partition has answered a statement.
 	isStarted bool
-	// awaitsHome withholds the requests to the other participants until the home has answered.
-	awaitsHome bool
 
 	// Invariant: the spans of the participants are disjoint, and the first is the
 	// home partition. No participant is ever removed, since it may hold a context.

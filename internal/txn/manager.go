@@ -148,8 +148,8 @@ type Resources struct {
 	unpins                     unpinQueue
 	// pendingSteps is ordered by age, and has a scheduled callback for each element.
 	pendingSteps []pendingStep
-	// These limiters are nil before their first use.
-	exhaustedRefusals, exhaustedRecords, sweepRounds *rate.Limiter
+	// exhaustedRefusals and sweepRounds are nil before their first use.
+	exhaustedRefusals, sweepRounds *rate.Limiter
 	// startedManagersByID holds the Managers between Start and Close.
 	startedManagersByID map[uint64]*Manager
 	cutGroupsByCutID    map[uint64]*cutGroup

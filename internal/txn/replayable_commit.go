@@ -40,9 +40,6 @@ func (m *Manager) sendRefusal(call Call, refusal *api.Response) {
 	switch request := call.GetRequest(); {
 	case !request.Replayable || !mayEndCommit(request.GetCommit(), refusal):
 		call.Respond(refusal)
-		if commit := request.GetCommit(); commit != nil && commit.Header.Epoch == 0 && refusal.Error.DiskFull {
-			m.removeIfEmpty(m.contextsByID[api.TransactionID(commit.Header.Id)])
-		}
 	case m.replica.GetDiskShortage().State == api.DiskState_DISK_STATE_EXHAUSTED && !m.allowExhaustedRefusal():
 		// The records of repeated refusals would use up the rest of the reserve. The client resends its commit.
 		call.Respond(nil)

@@ -47,7 +47,6 @@ func (m *Manager) handleStatus(call Call, status *api.Status) {
 	case !status.Settle, m.mayHaveQueuedCommit(c, status):
 		undecided := &api.Outcome{MayLackRecord: c == nil && m.mayLackForeignRecord(status) || m.mayHaveLostRecord(status, c)}
 		m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{Outcome: undecided}) })
-	case c == nil && m.refuseIfStatusExceedsBudget(call, status):
 	case c == nil && m.refuseIfForeign(call, id):
 	case m.refuseIfRecordMayBeLost(call, id, c):
 	default:

@@ -40,9 +40,6 @@ func (m *Manager) ensureStatementMarker(c *context, header *api.TransactionHeade
 		m.abort(c, api.AbortCause_ABORT_CAUSE_TIMEOUT)
 		return false
 	}
-	if m.refuseIfMarkerExceedsBudget(c) {
-		return false
-	}
 	if m.isMarkerPending == nil {
 		m.isMarkerPending = make(map[api.TransactionID]bool)
 	}
