@@ -396,7 +396,7 @@ func (b *Batch) handleDelivery(delivery platform.Delivery) {
 		return
 	}
 	if delivery.Response != nil && call.Request.HasPermit() {
-		b.router.loops.getLoop(call.partition, call.Request.PartitionId, record.nodeID).observeWindow(delivery.Response)
+		b.router.loops.getLoop(call.partition, call.Request.PartitionId, record.nodeID).observeCompletion(delivery.Response)
 	}
 	if err := getDeliveryError(delivery); err == nil {
 		if delivery.Tag == call.lastTag || call.route.LeaderId == 0 {

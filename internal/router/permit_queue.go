@@ -82,6 +82,8 @@ type permitQueue struct {
 	// count is the number of both. It may be read without the mutex.
 	count        atomic.Int64
 	isRequesting bool
+	// transit needs no mutex.
+	transit transitDetector
 }
 
 // waiterList is in the order of arrival. A waiter that has left stays until it is at an end.
@@ -136,6 +138,20 @@ func (l *remoteLoop) observeWindow(response *api.Response) {
 		l.spareCount.Store(0)
 	}
 	l.overloadEndTime.Store(int64(overloadEndTime))
+}
+
+// observeCompletion records the response to a request that used a permit. If the loop has room, and
+// only the distance delays its grants, the next waiter assumes a permit. Grants alone are a few
+// windows per round trip, which can be below the arrival rate, and the queue would then never empty.
+//
+// One waiter per response only replaces the completed request, so a long queue causes no burst.
+// See journal/bugs/distant-client-refusals-outlast-overload.md.
+func (l *remoteLoop) observeCompletion(response *api.Response) {
+	l.observeWindow(response)
+	if response.FreePermitCount > 1 && l.fresh.count.Load() > 0 && l.fresh.transit.isLimiting.Load() {
+		l.excess.recordGrants(1, l.router.platform.GetMonotonicTime())
+		l.fresh.distributePermits(1, api.Permit_PERMIT_ASSUMED)
+	}
 }
 
 // wakeWaiters lets the waiters of a loop whose loopCount is outdated move to their partitions' loops.

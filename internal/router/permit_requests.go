@@ -57,8 +57,10 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 	var isWindowQueried bool
 	var partitionID uint64
 	answerTime := r.platform.GetMonotonicTime()
-	for pendingCount := 0; r.platform.GetMonotonicTime()-answerTime < 2*api.MaxPermitRequestDelay; {
-		request, isRequesting := q.planRequest(pendingCount)
+	// sendTimes are those of the pending AcquirePermits, which a loop answers in order.
+	var sendTimes []time.Duration
+	for r.platform.GetMonotonicTime()-answerTime < 2*api.MaxPermitRequestDelay {
+		request, isRequesting := q.planRequest(len(sendTimes))
 		switch {
 		case !isRequesting:
 			return true
@@ -70,7 +72,7 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 			return false
 		case request != nil:
 			mailbox.Send(address, uint64(request.GetAcquirePermits().Count), request)
-			pendingCount, partitionID = pendingCount+1, request.PartitionId
+			sendTimes, partitionID = append(sendTimes, r.platform.GetMonotonicTime()), request.PartitionId
 			continue
 		}
 		checkInterval, needsWindowQuery := silenceInterval, q == &l.fresh && !l.isFull.Load() && !isWindowQueried
@@ -92,7 +94,8 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 				l.observeWindow(response)
 			}
 		case response.GetLoopCount() != 0:
-			pendingCount--
+			q.transit.recordRoundTrip(now - sendTimes[0])
+			sendTimes = sendTimes[1:]
 			answerTime, isWindowQueried = now, false
 			l.observeWindow(response)
 			isCompleteGrant := uint64(response.GrantedPermitCount) >= delivery.Tag && !response.HasLongPermitQueue
