@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// Expected to fail: the client must again commit every payment at the rate that it sustained before the overload.
-func TestKnownIssueDistantClientRefusesPaymentsAfterOverload(t *testing.T) {
+// The client must again commit every payment at the rate that it sustained before the overload.
+func TestDistantClientRecoversFromOverload(t *testing.T) {
 	runOverloadScript(t, paymentKind{isOneShot: true}, 1, func(s *overloadScript) {
 		const roundTripTime, timeout, rate = 200 * time.Millisecond, time.Second, 2000
 		setSlowdown := func(slowdown int) {
@@ -32,12 +32,11 @@ func TestKnownIssueDistantClientRefusesPaymentsAfterOverload(t *testing.T) {
 		s.offerLoad(rate, time.Second, timeout)
 		setSlowdown(1)
 		s.offerLoad(rate, 2*time.Second, timeout)
-		refusalCount := s.clients[0].GetStatistics().Overloads
-		s.require(refusalCount > 0, "no payment was refused, expected an overload")
+		s.require(s.clients[0].GetStatistics().Overloads > 0, "no payment was refused, expected an overload")
 
+		startTime = s.now
 		s.offerLoad(rate, time.Second, timeout)
 		s.waitForPayments()
-		refusalCount = s.clients[0].GetStatistics().Overloads - refusalCount
-		s.expectKnownIssue(refusalCount > rate/20, refusalCount)
+		s.requireCommits(startTime, timeout)
 	})
 }
