@@ -5,38 +5,58 @@ import (
 	"time"
 )
 
+// overloadDistantClient requires that the client sustains rate, and then slows the nodes for a second.
+func (s *overloadScript) overloadDistantClient(rate float64, timeout time.Duration) {
+	const roundTripTime = 200 * time.Millisecond
+	setSlowdown := func(slowdown int) {
+		for _, m := range s.machines {
+			m.cpuSlowdown = slowdown
+		}
+	}
+	s.network.getDelay = func(route link) time.Duration {
+		if clientID := s.clientHosts[0].id; route.from == clientID || route.to == clientID {
+			return roundTripTime / 2
+		}
+		return 0
+	}
+	setSlowdown(1)
+	for _, divisor := range []float64{32, 16, 8, 4, 2} {
+		s.offerLoad(rate/divisor, 2*roundTripTime, timeout)
+	}
+	startTime := s.now
+	s.offerLoad(rate, time.Second, timeout)
+	s.requireCommits(startTime, timeout)
+
+	setSlowdown(overloadSlowdown)
+	s.offerLoad(rate, time.Second, timeout)
+	setSlowdown(1)
+}
+
 // The client must again commit every payment at the rate that it sustained before the overload.
 func TestDistantClientRecoversFromOverload(t *testing.T) {
 	runOverloadScript(t, paymentKind{isOneShot: true}, 1, func(s *overloadScript) {
-		const roundTripTime, timeout, rate = 200 * time.Millisecond, time.Second, 2000
-		setSlowdown := func(slowdown int) {
-			for _, m := range s.machines {
-				m.cpuSlowdown = slowdown
-			}
-		}
-		s.network.getDelay = func(route link) time.Duration {
-			if clientID := s.clientHosts[0].id; route.from == clientID || route.to == clientID {
-				return roundTripTime / 2
-			}
-			return 0
-		}
-		setSlowdown(1)
-		for _, divisor := range []float64{32, 16, 8, 4, 2} {
-			s.offerLoad(rate/divisor, 2*roundTripTime, timeout)
-		}
-		startTime := s.now
-		s.offerLoad(rate, time.Second, timeout)
-		s.requireCommits(startTime, timeout)
-
-		setSlowdown(overloadSlowdown)
-		s.offerLoad(rate, time.Second, timeout)
-		setSlowdown(1)
+		const timeout, rate = time.Second, 2000
+		s.overloadDistantClient(rate, timeout)
 		s.offerLoad(rate, 2*time.Second, timeout)
 		s.require(s.clients[0].GetStatistics().Overloads > 0, "no payment was refused, expected an overload")
 
-		startTime = s.now
+		startTime := s.now
 		s.offerLoad(rate, time.Second, timeout)
 		s.waitForPayments()
 		s.requireCommits(startTime, timeout)
+	})
+}
+
+// Expected to fail: a second after the overload, the client must refuse no payment on two partitions.
+func TestKnownIssueDistantClientRecoversSlowlyFromOverload(t *testing.T) {
+	runOverloadScript(t, paymentKind{isOneShot: true, isCrossPartition: true}, 1, func(s *overloadScript) {
+		const timeout, rate = time.Second, 4000
+		s.overloadDistantClient(rate, timeout)
+		s.offerLoad(rate, time.Second, timeout)
+		refusalCount := s.clients[0].GetStatistics().Overloads
+		s.offerLoad(rate, time.Second, timeout)
+		s.waitForPayments()
+		refusalCount = s.clients[0].GetStatistics().Overloads - refusalCount
+		s.expectKnownIssue(refusalCount > 0, refusalCount)
 	})
 }
