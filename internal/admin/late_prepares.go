@@ -17,7 +17,7 @@ func (a *Admin) readLatePrepares(ctx context.Context, plan *RecoveryPlan) error 
 	if len(plan.pendingLossTimes) == 0 {
 		return nil
 	}
-	if err := a.waitForLossTimes(ctx, plan); err != nil {
+	if err := a.waitForLossTimes(ctx, plan.survey, plan.pendingLossTimes); err != nil {
 		return err
 	}
 	listed, isRead := maps.Clone(plan.transactions), map[uint64]bool{api.MetadataPartitionID: true}
@@ -109,10 +109,25 @@ func (a *Admin) mayHaveLostVote(ctx context.Context, plan *RecoveryPlan, record 
 	return false, nil
 }
 
-// waitForLossTimes returns once the routes of all nodes have plan.pendingLossTimes.
-func (a *Admin) waitForLossTimes(ctx context.Context, plan *RecoveryPlan) error {
-	for _, nodeID := range slices.Sorted(maps.Keys(plan.survey.nodes)) {
-		if err := a.waitForNodeLossTimes(ctx, nodeID, plan.pendingLossTimes); err != nil {
+// collectLossTimes returns pendingLossTimes and the loss times of earlier runs, which may have
+// ended before all nodes had them. It omits those of the descriptors that the plan supersedes.
+func (p *RecoveryPlan) collectLossTimes() map[uint64]int64 {
+	lossTimes, replacedIDs := maps.Clone(p.pendingLossTimes), p.listReplacedIDs()
+	for id, partition := range p.survey.partitions {
+		if partition.LostBefore == 0 || slices.Contains(replacedIDs, id) {
+			continue
+		}
+		if recovery := p.findResumption(id); recovery == nil || !recovery.expiresTransactions() {
+			lossTimes[id] = max(lossTimes[id], partition.LostBefore)
+		}
+	}
+	return lossTimes
+}
+
+// waitForLossTimes returns once the routes of all nodes of s have lossTimes, by partition ID.
+func (a *Admin) waitForLossTimes(ctx context.Context, s *survey, lossTimes map[uint64]int64) error {
+	for _, nodeID := range slices.Sorted(maps.Keys(s.nodes)) {
+		if err := a.waitForNodeLossTimes(ctx, nodeID, lossTimes); err != nil {
 			return err
 		}
 	}

@@ -42,20 +42,30 @@ func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error
 		}
 	}
 	// The metadata partition, which may be in the plan, allocates the new IDs.
-	var deferred []*PartitionRecovery
+	var deferred, lossless []*PartitionRecovery
 	for _, recovery := range plan.Partitions {
-		if recovery.SourceID == 0 || recovery.isChild {
-			continue
-		}
-		if slices.ContainsFunc(recovery.listDescriptors(), hasProvisionalID) {
+		switch {
+		case recovery.SourceID == 0 || recovery.isChild:
+		case slices.ContainsFunc(recovery.listDescriptors(), hasProvisionalID):
 			deferred = append(deferred, recovery)
-		} else if err := a.resumePartition(ctx, plan, recovery, runID); err != nil {
+		case !recovery.expiresTransactions():
+			lossless = append(lossless, recovery)
+		default:
+			if err := a.resumePartition(ctx, plan, recovery, runID); err != nil {
+				return err
+			}
+		}
+	}
+	// A partition that gets no loss time of its own must not vote before it knows those of the others.
+	if len(plan.Partitions) > 0 {
+		if err := a.waitForLossTimes(ctx, plan.survey, plan.collectLossTimes()); err != nil {
 			return err
 		}
 	}
-	// The partitions that await the lost nodes must not vote before they know of the losses.
-	if err := a.waitForLossTimes(ctx, plan); err != nil {
-		return err
+	for _, recovery := range lossless {
+		if err := a.resumePartition(ctx, plan, recovery, runID); err != nil {
+			return err
+		}
 	}
 	if err := a.abandonLostNodes(ctx, plan); err != nil {
 		return err
