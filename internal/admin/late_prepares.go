@@ -29,6 +29,7 @@ func (a *Admin) readLatePrepares(ctx context.Context, plan *RecoveryPlan) error 
 	for _, partitionID := range plan.undecidedIDs {
 		isRead[partitionID] = true
 	}
+	commits := &lateCommits{records: map[participantVote][]lateRecord{}}
 	for deadline := a.platform.GetMonotonicTime() + resumeTimeout; ; {
 		current, err := a.surveyCluster(ctx)
 		if err != nil {
@@ -40,33 +41,44 @@ func (a *Admin) readLatePrepares(ctx context.Context, plan *RecoveryPlan) error 
 				continue
 			}
 			// The replica may have moved since the survey.
-			if err := a.readLateRecords(ctx, plan, listed, partition.Id, current.listRecordHolders(partition.Id)); err != nil {
+			if err := a.readLateRecords(ctx, plan, listed, commits, partition.Id, current.listRecordHolders(partition.Id)); err != nil {
 				lastErr = err
 			} else {
 				isRead[partition.Id], deadline = true, a.platform.GetMonotonicTime()+resumeTimeout
 			}
 		}
 		if lastErr == nil {
-			clear(plan.pendingLossTimes)
-			return nil
+			break
 		}
 		if a.platform.GetMonotonicTime() >= deadline || a.platform.Sleep(ctx, planRetryInterval) != nil {
 			return lastErr
 		}
 	}
+	// The partitions serve, so a query before the last read would let the number of commits grow.
+	if err := a.reportLostVotes(ctx, plan, commits); err != nil {
+		return err
+	}
+	clear(plan.pendingLossTimes)
+	return nil
 }
 
-// readLateRecords adds the transactions that listed lacks, from the replicas of partitionID on nodeIDs.
-func (a *Admin) readLateRecords(ctx context.Context, plan *RecoveryPlan, listed map[api.TransactionID]*IncompleteTransaction, partitionID uint64, nodeIDs []uint64) error {
+// readLateRecords reads the replicas of partitionID on nodeIDs. Of the transactions that listed lacks, it
+// adds those that started before a loss to the report, and the other commits to commits.
+func (a *Admin) readLateRecords(ctx context.Context, plan *RecoveryPlan, listed map[api.TransactionID]*IncompleteTransaction, commits *lateCommits, partitionID uint64, nodeIDs []uint64) error {
 	if len(nodeIDs) == 0 {
 		return fmt.Errorf("list the transactions of partition %d: no replica answers", partitionID)
 	}
-	var records []*api.IncompleteTransaction
 	for _, nodeID := range nodeIDs {
 		err := a.visitIncompletePages(ctx, plan, partitionID, nodeID, func(page *api.IncompleteTransactions) {
 			for _, record := range page.GetTransactions() {
-				if listed[api.TransactionID(record.Id)] == nil {
-					records = append(records, record)
+				id := api.TransactionID(record.Id)
+				precedesLoss := func(participantID uint64) bool { return id.StartTime() < plan.pendingLossTimes[participantID] }
+				switch {
+				case listed[id] != nil:
+				case slices.ContainsFunc(record.Participants, precedesLoss):
+					plan.ensureTransaction(record).States[partitionID] = record.State
+				case record.State == api.CommittedState:
+					commits.addRecord(partitionID, record, plan.pendingLossTimes)
 				}
 			}
 		})
@@ -74,39 +86,7 @@ func (a *Admin) readLateRecords(ctx context.Context, plan *RecoveryPlan, listed 
 			return err
 		}
 	}
-	for _, record := range records {
-		isIncomplete, err := a.mayHaveLostVote(ctx, plan, record)
-		if err != nil {
-			return err
-		}
-		if isIncomplete {
-			plan.ensureTransaction(record).States[partitionID] = record.State
-		}
-	}
 	return nil
-}
-
-// mayHaveLostVote tells a transaction from before a loss from a later one. The start time of a commit
-// may be from a fast clock, but each participant of a later one has a record.
-func (a *Admin) mayHaveLostVote(ctx context.Context, plan *RecoveryPlan, record *api.IncompleteTransaction) (bool, error) {
-	for _, partitionID := range record.Participants {
-		lossTime := plan.pendingLossTimes[partitionID]
-		if api.TransactionID(record.Id).StartTime() < lossTime {
-			return true, nil
-		}
-		if lossTime == 0 || record.State != api.CommittedState {
-			continue
-		}
-		request := &api.Request{PartitionId: partitionID, Body: &api.Request_Status{Status: &api.Status{TransactionId: record.Id, OwnRecord: true}}}
-		response, err := a.router.Call(ctx, request, a.platform.GetMonotonicTime()+resumeTimeout)
-		if err != nil {
-			return false, err
-		}
-		if outcome := response.GetOutcome(); !outcome.IsCommitted() && outcome.GetState() != api.TransactionState_TRANSACTION_STATE_PREPARED {
-			return true, nil
-		}
-	}
-	return false, nil
 }
 
 // collectLossTimes returns pendingLossTimes and the loss times of earlier runs, which may have
