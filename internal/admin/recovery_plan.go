@@ -309,6 +309,9 @@ func (p *RecoveryPlan) selectSource(recovery *PartitionRecovery) {
 			recovery.SourceID, recovery.source = nodeID, replica
 		}
 	}
+	if recovery.HasLoss() {
+		p.selectRemovedSource(recovery)
+	}
 	if recovery.IsEmpty = recovery.source.GetAppliedIndex() == 0; recovery.IsEmpty {
 		if ancestor := p.findAncestor(partition); ancestor != nil {
 			recovery.SourceID, recovery.source, recovery.IsEmpty, recovery.isChild = ancestor.SourceID, ancestor.source, false, true
@@ -319,6 +322,21 @@ func (p *RecoveryPlan) selectSource(recovery *PartitionRecovery) {
 		recovery.SourceID = p.findSpareNode(partition)
 	}
 	recovery.Partition = p.assignReplicas(partition, recovery.SourceID)
+}
+
+// selectRemovedSource replaces the source by a newer replica that was moved away while its node was down.
+func (p *RecoveryPlan) selectRemovedSource(recovery *PartitionRecovery) {
+	partition := recovery.Partition
+	for _, nodeID := range slices.Sorted(maps.Keys(p.survey.replicas[partition.Id])) {
+		replica, best := p.survey.replicas[partition.Id][nodeID], recovery.source
+		if partition.HasReplica(nodeID) || replica.Log == nil || replica.AppliedIndex == 0 || !replica.Log.Partition.ContainsRange(partition) {
+			continue
+		}
+		// A diverged replica reports no clock. Of diverged logs, that of the newest descriptor is kept.
+		if best.GetAppliedIndex() == 0 || best.Clock != 0 && replica.Clock != 0 && best.Log.Last.IsOlderThan(replica.Log.Last) {
+			recovery.SourceID, recovery.source = nodeID, replica
+		}
+	}
 }
 
 // findAncestor returns the planned partition whose source has the rows of partition, or nil.
