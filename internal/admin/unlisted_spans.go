@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -40,8 +41,17 @@ func (p *RecoveryPlan) ListUnlistedSpans() (spans []UnlistedSpan) {
 			spans = append(spans, UnlistedSpan{recovery.Partition, convertBound(recovery.source.GetClock()), convertBound(p.purgedBefore), ReasonExpired})
 		}
 	}
-	for partition, losses := range p.listLostSplits() {
-		if inheritedFrom := p.inheritedFrom[partition.Id]; inheritedFrom != storage.CompleteInheritance {
+	partitions, lostSplits := p.survey.listPartitions(), maps.Collect(p.listLostSplits())
+	hasEarlierLoss := slices.ContainsFunc(partitions, func(partition *api.Descriptor) bool { return partition.LostBefore != 0 })
+	for _, partition := range partitions {
+		inheritedFrom, losses := p.inheritedFrom[partition.Id], lostSplits[partition]
+		if inheritedFrom == storage.CompleteInheritance {
+			continue
+		}
+		if hasEarlierLoss {
+			losses = append(losses, p.listLossesOfUnrecordedCommits(partitions, partition)...)
+		}
+		if len(losses) > 0 {
 			earliest := slices.MinFunc(losses, func(a, b *PartitionRecovery) int { return cmp.Compare(a.source.GetClock(), b.source.GetClock()) })
 			spans = append(spans, UnlistedSpan{partition, convertBound(earliest.source.GetClock()), convertBound(inheritedFrom), ReasonSplit})
 		}
@@ -52,6 +62,27 @@ func (p *RecoveryPlan) ListUnlistedSpans() (spans []UnlistedSpan) {
 		}
 	}
 	return spans
+}
+
+// listLossesOfUnrecordedCommits returns the recoveries that may lose the other part of a commit whose rows
+// child keeps, and whose record an ancestor of child has lost before this plan. partitions is in key order.
+func (p *RecoveryPlan) listLossesOfUnrecordedCommits(partitions []*api.Descriptor, child *api.Descriptor) (losses []*PartitionRecovery) {
+	if own := p.findResumption(child.Id); child.RangeGeneration == 1 || own != nil && own.IsEmpty {
+		return nil
+	}
+	var lossTime int64
+	for _, id := range listAncestors(partitions, child) {
+		// With an equal loss time, child has its rows from the resumed ancestor.
+		if lostBefore := p.survey.partitions[id].GetLostBefore(); lostBefore != child.LostBefore {
+			lossTime = max(lossTime, lostBefore)
+		}
+	}
+	for _, recovery := range p.Partitions {
+		if recovery.mayLoseRows() && recovery.source.GetClock() < lossTime {
+			losses = append(losses, recovery)
+		}
+	}
+	return losses
 }
 
 // convertBound returns the zero time for 0.
