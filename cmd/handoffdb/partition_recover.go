@@ -74,7 +74,8 @@ type recoveryReport struct {
 	// UnlistedSpans bound the incomplete transactions that are not listed.
 	UnlistedSpans []unlistedSpan `json:"unlisted_spans"`
 
-	plan *admin.RecoveryPlan
+	plan           *admin.RecoveryPlan
+	mayHaveResumed bool
 }
 
 type unlistedSpan struct {
@@ -104,7 +105,8 @@ type incompleteTransaction struct {
 
 func newRecoveryReport(plan *admin.RecoveryPlan, isRecovered bool) recoveryReport {
 	report := recoveryReport{
-		IsRecovered: isRecovered, Partitions: []recoveredPartition{}, Transactions: []incompleteTransaction{}, UnlistedSpans: []unlistedSpan{}, plan: plan,
+		IsRecovered: isRecovered, Partitions: []recoveredPartition{}, Transactions: []incompleteTransaction{}, UnlistedSpans: []unlistedSpan{},
+		plan: plan, mayHaveResumed: plan.MayHaveResumed(),
 	}
 	for _, span := range plan.ListUnlistedSpans() {
 		report.UnlistedSpans = append(report.UnlistedSpans, unlistedSpan{newRangeFields(span.Partition), span.CommittedAfter, span.StartedBefore, span.Reason, span.Partition})
@@ -167,8 +169,10 @@ func (r recoveryReport) print(output io.Writer) {
 	switch {
 	case r.IsRecovered:
 		fmt.Fprintln(output, "\nThese partitions serve again. Never start the lost disks or nodes.")
+	case r.mayHaveResumed:
+		fmt.Fprintln(output, "\nSome of these partitions may already serve again. Never start the lost disks or nodes. Keep this output, and repeat the command with the same flags.")
 	case r.plan.HasLoss():
-		fmt.Fprintln(output, "\nPut the lost disks back if you can. Otherwise repeat the command with --accept-loss.")
+		fmt.Fprintln(output, "\nPut the lost disks back if you can, unless an earlier run has resumed a partition without them. Otherwise repeat the command with --accept-loss.")
 	default:
 		fmt.Fprintln(output, "\nTo resume these partitions, repeat the command with --confirm.")
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/router"
 )
 
 // resumeTimeout covers a flush of the node's engine.
@@ -18,6 +19,10 @@ const resumeTimeout = time.Minute
 func (p *RecoveryPlan) HasLoss() bool {
 	return slices.ContainsFunc(p.Partitions, (*PartitionRecovery).HasLoss)
 }
+
+// MayHaveResumed reports whether RecoverPartitions, even if it has failed, may have made a partition
+// serve without the lost disks or nodes.
+func (p *RecoveryPlan) MayHaveResumed() bool { return p.mayHaveResumed }
 
 // RecoverPartitions carries out plan, and returns once its partitions serve. It adds what has
 // become of their prepared transactions to the report. After a failure, a new plan
@@ -172,6 +177,9 @@ func (a *Admin) resumePartition(ctx context.Context, plan *RecoveryPlan, recover
 		}
 	}
 	_, err := a.router.CallNode(ctx, recovery.SourceID, &api.Request{Body: &api.Request_ResumePartition{ResumePartition: resume}}, resumeTimeout)
+	if router.GetErrorCode(err) != api.ErrorCode_ERROR_CODE_REFUSED {
+		plan.mayHaveResumed = true
+	}
 	return err
 }
 
@@ -186,6 +194,7 @@ func (a *Admin) abandonLostNodes(ctx context.Context, plan *RecoveryPlan) error 
 	slices.Sort(nodeIDs)
 	request := &api.Request{Body: &api.Request_AbandonVoters{AbandonVoters: &api.AbandonVoters{NodeIds: plan.lostNodeIDs}}}
 	for _, nodeID := range slices.Compact(nodeIDs) {
+		plan.mayHaveResumed = true
 		if _, err := a.router.CallNode(ctx, nodeID, request, nodeTimeout); err != nil {
 			return err
 		}

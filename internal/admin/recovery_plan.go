@@ -51,6 +51,8 @@ type RecoveryPlan struct {
 	// pendingLossTimes holds a lower bound of api.Descriptor.LostBefore by ID of each partition that may
 	// have resumed with one, until readLatePrepares has completed the report.
 	pendingLossTimes map[uint64]int64
+	// mayHaveResumed is set once a node may have executed a ResumePartition or AbandonVoters request.
+	mayHaveResumed bool
 }
 
 // PartitionRecovery is the plan for one partition.
