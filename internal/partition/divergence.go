@@ -101,12 +101,13 @@ func (r *replica) needsComparison(successor *api.Descriptor) bool {
 }
 
 // deleteIfCompared ends the wait of needsComparison. A member with state replies only if it finds no conflict.
+// One that lacks applied entries does not count, since this replica may then be the best source of a resumption.
 func (r *replica) deleteIfCompared(peerID uint64, reply *api.RecoveryReply) {
 	newest := r.getNewestDescriptor()
 	if reply.Partition.GetGeneration() > newest.Generation {
 		return
 	}
-	if !newest.HasReplica(r.host.set.NodeID) && newest.HasReplica(peerID) && reply.Last.GetIndex() > 0 && !r.hasDiverged() {
+	if !newest.HasReplica(r.host.set.NodeID) && newest.HasReplica(peerID) && reply.Last.GetIndex() >= max(r.getAppliedIndex(), 1) && !r.hasDiverged() {
 		r.deleteReplica(newest)
 	}
 }
