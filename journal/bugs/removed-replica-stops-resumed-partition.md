@@ -4,5 +4,5 @@
 - **Symptom:** A replica was moved away while its node was down. The partition lost all its disks, that node started, and the partition resumed empty. All nodes then reported different commits, and `partition recover` did not end.
 - **Cause:** The removed replica had a history point that the empty state lacked, so it seemed to have served after the resumption.
 - **Fix:** The command passes the points of every replica that it has surveyed, and the resumed descriptor lists them too.
-- **Not changed:** A removed replica is no source of a resumption, although it may have most of the rows.
-- **Test:** `TestRemovedReplicaDoesNotStopPartitionThatResumesEmpty` fails without the fix. The reproduction passes.
+- **Later:** Such a replica [became the source](recover-deletes-rows-of-removed-replica.md), so the partition of the test no longer resumes empty.
+- **Test:** `TestRemovedReplicaDoesNotStopResumedPartition` failed without the fix. The reproduction passes.

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestRemovedReplicaDoesNotStopPartitionThatResumesEmpty(t *testing.T) {
+func TestRemovedReplicaDoesNotStopResumedPartition(t *testing.T) {
 	runDisjointScript(t, func(s *script) {
 		s.putValue(firstKey, "old")
 		s.restartFirstThreeNodes()
