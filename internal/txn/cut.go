@@ -174,7 +174,8 @@ func (k *cutCoordinator) probeGroups(groups []*cutTarget) {
 		if result == roundAccepted {
 			searchTime := k.Loop.Now()
 			k.newWriterSearch().readClocks(groups, func() {
-				k.recordAllowance(max(probesPerHold*(searchTime-startTime), searchesPerHold*(k.Loop.Now()-searchTime)))
+				sample := max(probesPerHold*(searchTime-startTime), searchesPerHold*(k.Loop.Now()-searchTime))
+				k.holdAllowance = k.holdBatcher.recordAllowance(sample, startTime, k.Loop.Now())
 				if k.holdAllowance > minHoldTimeout && len(k.holdBatcher.allowances) < allowanceSampleCount && !hasRelayedTarget(groups) {
 					k.probeGroups(groups)
 					return
@@ -194,12 +195,6 @@ func (k *cutCoordinator) probeGroups(groups []*cutTarget) {
 		}
 		k.retry()
 	})
-}
-
-func (k *cutCoordinator) recordAllowance(sample time.Duration) {
-	samples := append(k.holdBatcher.allowances, sample)
-	k.holdBatcher.allowances = samples[max(len(samples)-allowanceSampleCount, 0):]
-	k.holdAllowance = slices.Min(k.holdBatcher.allowances)
 }
 
 func (k *cutCoordinator) holdGroups(groups []*cutTarget) (isStarted bool) {

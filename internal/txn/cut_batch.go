@@ -1,12 +1,17 @@
 package txn
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // holdBatcher starts the holds of one partition's cuts together. Their ranges overlap, so a
 // hold that followed another would find overdue commits, and wait for them.
 type holdBatcher struct {
 	// allowances are the samples of the latest probes for cutCoordinator.holdAllowance.
 	allowances []time.Duration
+	// sampleEndTime is when the probe of the last sample ended.
+	sampleEndTime time.Duration
 
 	// waiters each start a hold of the next batch, and report whether they did.
 	waiters []func() (isStarted bool)
@@ -41,4 +46,14 @@ func (b *holdBatcher) endHold(r *Resources) {
 	if b.activeCount--; b.activeCount == 0 {
 		r.Loop.After(r.Loop.Now()-b.startTime, func() { b.startBatch(r) })
 	}
+}
+
+// recordAllowance returns the hold allowance after a probe from startTime to endTime. It keeps no
+// sample that overlaps the previous one, since both may have measured the same pause.
+func (b *holdBatcher) recordAllowance(sample, startTime, endTime time.Duration) time.Duration {
+	if startTime >= b.sampleEndTime {
+		b.allowances = append(b.allowances[max(len(b.allowances)+1-allowanceSampleCount, 0):], sample)
+		b.sampleEndTime = endTime
+	}
+	return min(sample, slices.Min(b.allowances))
 }
