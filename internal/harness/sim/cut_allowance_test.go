@@ -7,7 +7,11 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 )
 
-func TestOneSlowProbeDoesNotExtendHold(t *testing.T) {
+func TestOneSlowProbeDoesNotExtendHold(t *testing.T) { checkHoldAfterPausedProbes(t, 1) }
+
+func TestConcurrentSlowProbesDoNotExtendHold(t *testing.T) { checkHoldAfterPausedProbes(t, 8) }
+
+func checkHoldAfterPausedProbes(t *testing.T, snapshotCount int) {
 	runScriptSeeds(t, newScriptConfig(), 1, func(s *script) {
 		s.transferLeader(1, 1)
 		s.transferLeader(2, 2)
@@ -19,16 +23,19 @@ func TestOneSlowProbeDoesNotExtendHold(t *testing.T) {
 			})
 		}
 		probes, holds := blockStep(api.CutStep_CUT_STEP_PROBE), blockStep(api.CutStep_CUT_STEP_HOLD)
-		opening := s.control.startTask(func() error {
-			_, err := s.store.OpenSnapshot(s.newContext(), nil, nil)
-			return err
-		})
+		openings := make([]*future, snapshotCount)
+		for index := range openings {
+			openings[index] = s.control.startTask(func() error {
+				_, err := s.store.OpenSnapshot(s.newContext(), nil, nil)
+				return err
+			})
+		}
 		s.sleepFor(150 * time.Millisecond)
 		s.network.removeFilter(probes)
 		s.sleepFor(30 * time.Millisecond)
 		s.require(len(holds.blocked) > 0, "no hold was sent, expected one")
 		s.requireMaxDuration("a put", 200*time.Millisecond, func() { s.putValue(secondKey, "held") })
 		s.network.removeFilter(holds)
-		s.requireSuccess("open a snapshot", s.waitForTask("OpenSnapshot", opening))
+		s.waitForAll("OpenSnapshot", openings)
 	})
 }
