@@ -25,7 +25,11 @@ func (m *Manager) loadAddedRows(c *context, adds writeSet) bool {
 		return true
 	}
 	m.locks.CancelWait(&c.Owner)
-	loader.LoadInBackground(maxBackgroundReadCount, m.addBackgroundJob, m.skipIfFrozen(func() {
+	addJob := m.addBackgroundJob
+	if c.largeCommit != nil {
+		addJob = func(run, done func()) { m.addJobByAge(c, run, done) }
+	}
+	loader.LoadInBackground(maxBackgroundReadCount, addJob, m.skipIfFrozen(func() {
 		if c.addedRows == loader && c.call != nil {
 			if m.recordChange(c); m.checkMemoryLimits(c) {
 				m.executeCall(c)
@@ -46,13 +50,21 @@ func (m *Manager) countRetainedRows() {
 }
 
 // addBackgroundJob is addBackgroundRead for a job without a result for a client.
-func (r *Resources) addBackgroundJob(run, done func()) {
-	r.addBackgroundRead(func() (func() int, func()) {
+func (r *Resources) addBackgroundJob(run, done func()) { r.addBackgroundRead(newJobRead(run, done)) }
+
+// addJobByAge is addBackgroundJob for the large commit of c. As in scheduleStep, the oldest goes first.
+func (r *Resources) addJobByAge(c *context, run, done func()) {
+	r.pendingLoads.addWork(c, newJobRead(run, done))
+	r.addBackgroundRead(func() (func() int, func()) { return r.pendingLoads.takeOldest()() })
+}
+
+func newJobRead(run, done func()) backgroundRead {
+	return func() (func() int, func()) {
 		return func() int {
 			run()
 			return 0
 		}, done
-	})
+	}
 }
 
 func (c *context) releaseAddedRows() {

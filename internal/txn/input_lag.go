@@ -47,17 +47,6 @@ func (m *Manager) isExpired(c *context) bool {
 
 func (m *Manager) isIdle(c *context) bool { return m.getIdleDuration(c) >= api.IdleTimeout }
 
-// mayHaveQueuedCommit reports whether the commit of a transaction without a record may be waiting
-// for this node, while a prepared participant sends status. c may be nil. A conflict is settled
-// regardless, since it may be a deadlock.
-func (m *Manager) mayHaveQueuedCommit(c *context, status *api.Status) bool {
-	if !status.Prepared || status.Conflict || c != nil && (c.state != stateOpen || c.IsWaiting()) {
-		return false
-	}
-	queueDelay := m.Loop.GetClassDelay(eventloop.ClassStarted)
-	return m.hasInputLag(c, queueDelay) || c != nil && queueDelay >= minInputLag
-}
-
 // isAbandoned reports whether c, which has been prepared for age, is settled without cause. A client
 // that lags here may have yet to send the other commits. Outages are only found by settling, so
 // that waits for at most api.IdleTimeout.

@@ -1,8 +1,7 @@
 package txn
 
 import (
-	"slices"
-	"sort"
+	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/escrow"
@@ -28,6 +27,8 @@ type largeCommit struct {
 	combinedCount int
 	// budget is the number of operations that remain in the current step.
 	budget int
+	// advanceTime is when an operation was last combined, locked or evaluated.
+	advanceTime time.Duration
 	commitEvaluation
 }
 
@@ -78,26 +79,16 @@ func (m *Manager) runStep(c *context, index *int, count int, visit func(index in
 		if !visit(*index) {
 			return false
 		}
+		progress.advanceTime = m.Loop.Now()
 	}
 	return true
 }
 
-// pendingStep continues the largeCommit of context.
-type pendingStep struct {
-	context *context
-	run     func()
-}
-
-// scheduleStep gives a turn to the oldest large commit of the loop. In turn with the others, or as bulk
-// work on a busy loop, its steps could outlast abandonedDelay in every attempt.
+// scheduleStep gives a turn to the oldest large commit of the loop. In turn with the others, each
+// would hold its locks and memory for as long as all of them take together.
 func (m *Manager) scheduleStep(c *context) {
-	index := sort.Search(len(m.pendingSteps), func(index int) bool { return c.IsOlderThan(&m.pendingSteps[index].context.Owner) })
-	m.pendingSteps = slices.Insert(m.pendingSteps, index, pendingStep{c, m.newRepetition(c)})
-	m.Loop.Schedule(eventloop.ClassStarted, func() {
-		oldest := m.pendingSteps[0]
-		m.pendingSteps = slices.Delete(m.pendingSteps, 0, 1)
-		oldest.run()
-	})
+	m.pendingSteps.addWork(c, m.newRepetition(c))
+	m.Loop.Schedule(eventloop.ClassStarted, func() { m.pendingSteps.takeOldest()() })
 }
 
 func (m *Manager) combineInSteps(c *context, commit *api.Commit) bool {

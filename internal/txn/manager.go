@@ -146,8 +146,10 @@ type Resources struct {
 	contendedKeys              contendedKeys
 	slowLog                    slowLog
 	unpins                     unpinQueue
-	// pendingSteps is ordered by age, and has a scheduled callback for each element.
-	pendingSteps []pendingStep
+	// Large commits have a scheduled callback for each of pendingSteps, and an element
+	// of reads for each of pendingLoads.
+	pendingSteps ageQueue[func()]
+	pendingLoads ageQueue[backgroundRead]
 	// exhaustedRefusals and sweepRounds are nil before their first use.
 	exhaustedRefusals, sweepRounds *rate.Limiter
 	// startedManagersByID holds the Managers between Start and Close.
@@ -207,6 +209,8 @@ type Manager struct {
 	// absentIDs holds the partitions of the latest ResolveAbsent.
 	absentIDs []uint64
 
+	// startTime is when Start was called.
+	startTime time.Duration
 	sweepTime time.Duration
 	cleanup   cleanupState
 	purge     purgeState
@@ -235,7 +239,7 @@ func NewManager(resources *Resources, partition *storage.Partition) *Manager {
 // term's first entry, or a split, consumed. Those passed to ImportChunk must be
 // a prefix of them.
 func (m *Manager) Start(replica Replica, handoff [][]byte) {
-	m.replica = replica
+	m.replica, m.startTime = replica, m.Loop.Now()
 	if m.startedManagersByID == nil {
 		m.startedManagersByID = make(map[uint64]*Manager)
 	}

@@ -36,7 +36,9 @@ type resolution struct {
 	observers []Call
 }
 
-func (m *Manager) handleStatus(call Call, status *api.Status) {
+func (m *Manager) handleStatus(call Call, status *api.Status) { m.answerStatus(call, status, true) }
+
+func (m *Manager) answerStatus(call Call, status *api.Status, mayDefer bool) {
 	id := api.TransactionID(status.TransactionId)
 	c := m.contextsByID[id]
 	if status.OwnRecord && c != nil && c.state == stateCommitting {
@@ -44,11 +46,12 @@ func (m *Manager) handleStatus(call Call, status *api.Status) {
 	}
 	switch {
 	case m.reportRecord(call, id, c):
-	case !status.Settle, m.mayHaveQueuedCommit(c, status):
+	case !status.Settle, isAbandonmentQuery(status) && m.mayHavePendingCommit(c):
 		undecided := &api.Outcome{MayLackRecord: c == nil && m.mayLackForeignRecord(status) || m.mayHaveLostRecord(status, c)}
 		m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{Outcome: undecided}) })
 	case c == nil && m.refuseIfForeign(call, id):
 	case m.refuseIfRecordMayBeLost(call, id, c):
+	case mayDefer && m.deferBehindQueuedCommits(call, status):
 	default:
 		m.fenceTransaction(call, id, c)
 	}

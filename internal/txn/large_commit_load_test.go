@@ -1,0 +1,39 @@
+package txn
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+func TestRowLoadOfOldestLargeCommitIsNotDelayedByYoungerOnes(t *testing.T) {
+	countCallbacks := func(commitCount int) (callbackCount int) {
+		f := newFixture(t)
+		f.resources.Settings.StepBytes = 64 * operationBytes
+		var contexts []*context
+		for commitIndex := range commitCount {
+			var credits []*api.Mutation
+			for index := range 8192 {
+				credits = append(credits, newAdd(fmt.Sprint(commitIndex, "/", index), 1))
+			}
+			txn := f.begin()
+			txn.submitCommit([]uint64{1}, credits...)
+			contexts = append(contexts, txn.getContext())
+		}
+		// The jobs stay in f.pending until every commit has started its load.
+		for contexts[commitCount-1].addedRows == nil {
+			f.resources.Loop.RunTurn()
+		}
+		for ; !contexts[0].addedRows.IsComplete(); f.resources.Loop.RunTurn() {
+			for ; len(f.pending) > 0; f.pending = f.pending[1:] {
+				f.pending[0]()
+				callbackCount++
+			}
+		}
+		return callbackCount
+	}
+	require.Less(t, countCallbacks(4), 2*countCallbacks(1), "background jobs until the oldest commit has its rows")
+}

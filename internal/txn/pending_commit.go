@@ -1,0 +1,55 @@
+package txn
+
+import (
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/eventloop"
+)
+
+// A prepared participant cannot distinguish a crashed client from a commit that is slow elsewhere, and
+// settles either after abandonedDelay. The participant without a record can, and answers as undecided
+// while the commit is pending there. A rerun would be equally slow, so a refusal could repeat for ever.
+
+// isAbandonmentQuery reports whether settling query status leaves a pending commit undecided. A
+// conflict is settled regardless, since it may be a deadlock.
+func isAbandonmentQuery(status *api.Status) bool { return status.Prepared && !status.Conflict }
+
+// mayHavePendingCommit reports whether the commit of a transaction without a record is executing
+// here, or may be waiting for this node. c is its context, or nil.
+func (m *Manager) mayHavePendingCommit(c *context) bool {
+	queueDelay := m.Loop.GetClassDelay(eventloop.ClassStarted)
+	switch {
+	case c == nil:
+		return m.hasInputLag(nil, queueDelay)
+	case c.state != stateOpen:
+		return false
+	case c.IsWaiting():
+		// A large commit on keys that are in use advances between many short waits.
+		return c.largeCommit != nil && m.Loop.Now()-max(c.waitStartTime, c.largeCommit.advanceTime) < abandonedDelay
+	}
+	return m.hasAwaitedCommit(c) || m.mayAwaitResentCommit(c) || m.hasInputLag(c, queueDelay) || queueDelay >= minInputLag
+}
+
+// hasAwaitedCommit reports whether the call of c is a commit whose caller is waiting, or may still resend it.
+func (m *Manager) hasAwaitedCommit(c *context) bool {
+	if c.call == nil || c.call.GetRequest().GetCommit() == nil {
+		return false
+	}
+	timeout := getRequestTimeout(c.call)
+	return timeout == 0 || m.Loop.Now()-c.call.GetArrivalTime() < timeout+abandonedDelay
+}
+
+// mayAwaitResentCommit reports whether a handoff may just have interrupted the commit of c. Its idle
+// duration continues across handoffs, so frequent ones cannot retain the locks of a crashed client.
+func (m *Manager) mayAwaitResentCommit(c *context) bool {
+	return c.isInherited && m.Loop.Now()-m.startTime < abandonedDelay && !m.isIdle(c)
+}
+
+// deferBehindQueuedCommits reports whether status may have overtaken its commit in the loop's queue.
+// It then handles call again after the requests that are queued now.
+func (m *Manager) deferBehindQueuedCommits(call Call, status *api.Status) (isDeferred bool) {
+	if !isAbandonmentQuery(status) || m.Loop.GetClassDelay(eventloop.ClassStarted) == 0 {
+		return false
+	}
+	m.Loop.Schedule(eventloop.ClassStarted, m.skipIfFrozen(func() { m.answerStatus(call, status, false) }))
+	return true
+}

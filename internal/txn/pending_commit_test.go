@@ -1,0 +1,107 @@
+package txn
+
+import (
+	"testing"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/eventloop"
+)
+
+// submitAbandonmentQuery sends the query of a participant that has been prepared for abandonedDelay.
+func (t *transaction) submitAbandonmentQuery() *testCall {
+	return t.submit(&api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: t.header.Id, Settle: true, Prepared: true}}})
+}
+
+func TestExecutingCommitIsSettledOnlyForConflictOrClient(t *testing.T) {
+	phases := map[string]func(*context) bool{
+		"combining":  func(c *context) bool { return c.largeCommit != nil },
+		"loading":    func(c *context) bool { return c.addedRows != nil && !c.addedRows.IsComplete() },
+		"evaluating": func(c *context) bool { return c.largeCommit.evaluatedCount > 0 },
+	}
+	for name, isInPhase := range phases {
+		t.Run(name, func(t *testing.T) {
+			for _, testCase := range []struct {
+				isPrepared, isConflict bool
+				expected               api.TransactionState
+			}{{true, false, prepared}, {true, true, aborted}, {false, false, aborted}} {
+				f := newStepFixture(t)
+				txn := f.begin()
+				commit := txn.submitCommit([]uint64{1, 2}, newCredits()...)
+				f.runTurnsUntil(func() bool { return isInPhase(txn.getContext()) })
+				f.now += abandonedDelay / 10
+				status := &api.Status{TransactionId: txn.header.Id, Settle: true, Prepared: testCase.isPrepared, Conflict: testCase.isConflict}
+				f.submit(&api.Request{Body: &api.Request_Status{Status: status}})
+				f.requireState(f.waitForResponse(commit), testCase.expected)
+			}
+		})
+	}
+}
+
+func TestExecutingCommitIsSettledAfterItsRequestTimeout(t *testing.T) {
+	for delay, expected := range map[time.Duration]api.TransactionState{abandonedDelay: prepared, time.Second + abandonedDelay: aborted} {
+		f := newStepFixture(t)
+		txn := f.begin()
+		commit := txn.startPayroll(1, 2)
+		commit.request.TimeoutMs = 1000
+		f.now += delay
+		f.resources.Loop.RunTurn()
+		txn.submitAbandonmentQuery()
+		f.requireState(f.waitForResponse(commit), expected)
+	}
+}
+
+func TestLargeCommitIsSettledOnlyAfterLongLockWait(t *testing.T) {
+	for delay, expected := range map[time.Duration]api.TransactionState{abandonedDelay / 2: prepared, abandonedDelay: aborted} {
+		f := newStepFixture(t)
+		firstHolder, secondHolder := f.begin(), f.begin()
+		firstHolder.putRow("credit1", "")
+		secondHolder.putRow("credit9", "")
+		txn := f.begin()
+		commit := txn.submitCommit([]uint64{1, 2}, newCredits()...)
+		for _, holder := range []*transaction{firstHolder, secondHolder} {
+			f.runTurnsUntil(func() bool { return commit.isAnswered || txn.getContext().IsWaiting() })
+			f.now += delay
+			f.resources.Loop.RunTurn()
+			f.waitForResponse(txn.submitAbandonmentQuery())
+			holder.settle()
+		}
+		f.requireState(f.waitForResponse(commit), expected)
+	}
+}
+
+func TestAbandonmentQueryDoesNotOvertakeQueuedCommit(t *testing.T) {
+	f := newFixture(t)
+	queued, orphaned := f.begin(), f.begin()
+	var commit *testCall
+	f.resources.Loop.Schedule(eventloop.ClassStarted, func() { commit = queued.submitCommit([]uint64{1, 2}, newPut("a", "1")) })
+	f.now += abandonedDelay
+	queued.submitAbandonmentQuery()
+	f.requireState(f.waitForResponse(orphaned.submitAbandonmentQuery()), aborted)
+	f.runTurnsUntil(func() bool { return commit != nil })
+	f.requireState(f.waitForResponse(commit), prepared)
+}
+
+func TestCommitInterruptedBySwitchIsSettledOnlyIfNotResent(t *testing.T) {
+	for delay, expected := range map[time.Duration]api.TransactionState{abandonedDelay / 2: prepared, abandonedDelay: aborted} {
+		f := newStepFixture(t)
+		txn := f.begin()
+		request := txn.startPayroll(1, 2).GetRequest()
+		f.switchLeader()
+		f.advanceTime(delay)
+		f.waitForResponse(txn.submitAbandonmentQuery())
+		f.requireState(f.waitForResponse(f.submit(request)), expected)
+	}
+}
+
+func TestFrequentSwitchesDoNotRetainOrphanedTransaction(t *testing.T) {
+	f := newFixture(t)
+	txn := f.begin()
+	txn.header.TimeoutMs = uint32(time.Hour.Milliseconds())
+	txn.putRow("a", "1")
+	for range api.IdleTimeout/time.Second + 1 {
+		f.advanceTime(time.Second)
+		f.switchLeader()
+	}
+	f.requireAbort(f.waitForResponse(txn.submitAbandonmentQuery()), api.AbortCause_ABORT_CAUSE_SETTLED)
+}
