@@ -13,5 +13,6 @@ var knownIssues = []knownIssue{
 	{name: "many-clients-collapse-goodput", reason: `BUG: the goodput is`, isIntermittent: true},
 	{name: "large-commits-delay-payments", reason: `BUG: the slowest payment took`, isIntermittent: true},
 	{name: "large-entry-delays-payments", reason: `BUG: the slowest payment took`, isIntermittent: true},
+	{name: "concurrent-large-commits-delay-payments", reason: `BUG: the slowest payment took`, isIntermittent: true},
 	{name: "wide-snapshot-delays-payments", reason: `BUG: the slowest payment took`, isIntermittent: true},
 }

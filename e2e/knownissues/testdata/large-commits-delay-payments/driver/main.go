@@ -1,4 +1,4 @@
-// Usage: driver ENDPOINTS LOAD PARTITION_COUNT MAX_LATENCY
+// Usage: driver ENDPOINTS LOAD PARTITION_COUNT MAX_LATENCY PAYER_COUNT
 //
 // Payments run beside a load of loadsByName, with which they share no key. A panic exits with status 2.
 package main
@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -19,14 +20,16 @@ import (
 
 const (
 	addCount        = 70_000
+	payoutCount     = 20
 	wideCommitCount = 8
 	lockDuration    = 6 * time.Second
 )
 
-var partitionCount int
+var partitionCount, payerCount int
 
 var loadsByName = map[string]func(context.Context, *client.Client){
 	"many-adds": commitManyAdds, "wide-commits": runWaitingWideCommits, "wide-snapshot": openWideSnapshot,
+	"concurrent-adds": commitAddsConcurrently,
 }
 
 func checkSetup(err error) {
@@ -47,12 +50,20 @@ func connectClient(ctx context.Context) *client.Client {
 }
 
 // measureSlowestPayment pays until runLoad returns. A refused payment is repeated, and counts as one.
-func measureSlowestPayment(ctx context.Context, payer *client.Client, runLoad func()) (slowest time.Duration) {
+func measureSlowestPayment(ctx context.Context, payer *client.Client, runLoad func()) time.Duration {
 	var isDone atomic.Bool
-	go func() {
-		runLoad()
-		isDone.Store(true)
-	}()
+	var payers sync.WaitGroup
+	latencies := make([]time.Duration, payerCount)
+	for index := range latencies {
+		payers.Go(func() { latencies[index] = runPayer(ctx, payer, &isDone) })
+	}
+	runLoad()
+	isDone.Store(true)
+	payers.Wait()
+	return slices.Max(latencies)
+}
+
+func runPayer(ctx context.Context, payer *client.Client, isDone *atomic.Bool) (slowest time.Duration) {
 	for ; !isDone.Load(); time.Sleep(5 * time.Millisecond) {
 		startTime, payment := time.Now(), client.Add(makeKey(rand.IntN(partitionCount), "account"), 1)
 		for err := payer.Apply(ctx, payment); err != nil; err = payer.Apply(ctx, payment) {
@@ -64,10 +75,20 @@ func measureSlowestPayment(ctx context.Context, payer *client.Client, runLoad fu
 	return slowest.Round(time.Millisecond)
 }
 
-func commitManyAdds(ctx context.Context, store *client.Client) {
-	var adds []client.Operation
+func commitManyAdds(ctx context.Context, store *client.Client) { commitAddsFrom(ctx, store, 0) }
+
+func commitAddsConcurrently(ctx context.Context, _ *client.Client) {
+	var commits sync.WaitGroup
+	for index := range payoutCount {
+		debit := client.Add(makeKey(1, index), -addCount)
+		commits.Go(func() { commitAddsFrom(ctx, connectClient(ctx), index*addCount, debit) })
+	}
+	commits.Wait()
+}
+
+func commitAddsFrom(ctx context.Context, store *client.Client, firstIndex int, adds ...client.Operation) {
 	for index := range addCount {
-		adds = append(adds, client.Add(makeKey(0, index), 1))
+		adds = append(adds, client.Add(makeKey(0, firstIndex+index), 1))
 	}
 	checkSetup(store.Apply(ctx, adds...))
 }
@@ -99,6 +120,8 @@ func main() {
 	maxLatency, err := time.ParseDuration(os.Args[4])
 	checkSetup(err)
 	partitionCount, err = strconv.Atoi(os.Args[3])
+	checkSetup(err)
+	payerCount, err = strconv.Atoi(os.Args[5])
 	checkSetup(err)
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
 	defer cancel()
