@@ -11,15 +11,21 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 )
 
-// submitDeletes submits a statement that deletes keys of about byteCount bytes in total.
-func (t *transaction) submitDeletes(prefix string, byteCount int) *testCall {
-	const keyBytes = 4000
-	t.header.Sequence++
-	statement := &api.Statement{Header: t.header}
-	for index := range byteCount / keyBytes {
-		key := fmt.Append(nil, prefix, index, strings.Repeat("k", keyBytes))
-		statement.Mutations = append(statement.Mutations, &api.Mutation{Kind: api.MutationKind_MUTATION_KIND_DELETE, Key: key})
+const deletedKeyBytes = 4000
+
+// newDeletes returns deletes of keys of about byteCount bytes in total.
+func newDeletes(prefix string, byteCount int) (deletes []*api.Mutation) {
+	for index := range byteCount / deletedKeyBytes {
+		key := fmt.Append(nil, prefix, index, strings.Repeat("k", deletedKeyBytes))
+		deletes = append(deletes, &api.Mutation{Kind: api.MutationKind_MUTATION_KIND_DELETE, Key: key})
 	}
+	return deletes
+}
+
+// submitDeletes submits a statement with the result of newDeletes.
+func (t *transaction) submitDeletes(prefix string, byteCount int) *testCall {
+	t.header.Sequence++
+	statement := &api.Statement{Header: t.header, Mutations: newDeletes(prefix, byteCount)}
 	return t.submit(&api.Request{Body: &api.Request_Statement{Statement: statement}})
 }
 
