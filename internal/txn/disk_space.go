@@ -14,6 +14,9 @@ const (
 	// maxExhaustedSpillBytes bounds the spilled writes of a loop's unfinished transactions, up
 	// to which a partition with an exhausted disk spills. It is less than one commit may carry.
 	maxExhaustedSpillBytes = 1 << 20
+	// minFullDiskBacklogOwnerCount is the number of unpromoted transactions from which deletes wait on
+	// a full disk. It exceeds 1 so that they do not wait for the promotion of a single large transaction.
+	minFullDiskBacklogOwnerCount = 4
 )
 
 // DiskShortage says why a partition admits no writes that need space. It is zero if it does.
@@ -28,23 +31,40 @@ type DiskShortage struct {
 }
 
 // refuseIfDiskFull answers the request of c, and reports true, if logging its buffered
-// writes and mutations needs space that the partition lacks. While a full disk's engine is
-// behind, it repeats the call until the lock deadline instead: the log keeps all unflushed
-// deletes, so they would take the space for their own compactions.
+// writes and mutations needs space that the partition lacks. It also reports true if it
+// has delayed them.
 func (m *Manager) refuseIfDiskFull(c *context, mutations []*api.Mutation) (isRefused bool) {
 	refusal := m.checkDiskSpace(c.writes.list(), mutations)
-	if refusal == nil && c.call != nil && c.writes.byteCount+len(mutations) > 0 && m.getDiskShortage().IsBacklogged {
-		if remainingTime := getLockDeadline(c.call) - m.Loop.Now(); remainingTime > 0 {
-			m.locks.CancelWait(&c.Owner)
-			m.repeatCall(c, min(retryInterval, remainingTime))
-			return true
-		}
-		refusal = m.newShedResponse("the disk is full, and the leader is still compacting earlier deletes", minRetryDelay)
+	if refusal == nil && c.call != nil && c.writes.byteCount+len(mutations) > 0 && m.hasDeleteBacklog() {
+		m.delayDeletes(c)
+		return true
 	}
 	if refusal != nil && c.call != nil {
 		m.sendRefusal(m.takeCall(c), refusal)
 	}
 	return refusal != nil
+}
+
+// hasDeleteBacklog reports whether further deletes would take the space that earlier ones need on
+// a full disk. The log keeps all unflushed deletes, and spilled ones free nothing before their promotion.
+func (m *Manager) hasDeleteBacklog() bool {
+	shortage := m.getDiskShortage()
+	return shortage.IsBacklogged || shortage.State != api.DiskState_DISK_STATE_NORMAL && m.partition.CountUnpromotedOwners() >= minFullDiskBacklogOwnerCount
+}
+
+// delayDeletes repeats the call of c, or refuses it at its lock deadline.
+func (m *Manager) delayDeletes(c *context) {
+	const reason = "the disk is full, and the leader is still compacting earlier deletes"
+	switch remainingTime := getLockDeadline(c.call) - m.Loop.Now(); {
+	case remainingTime > 0:
+		m.locks.CancelWait(&c.Owner)
+		m.repeatCall(c, min(retryInterval, remainingTime))
+	case c.call.GetArrivalTime() > c.creationTime:
+		// The call may be a resent commit, whose client accepts only a logged outcome as final.
+		m.abortAtLimit(c, reason)
+	default:
+		m.shedRequest(m.takeCall(c), reason)
+	}
 }
 
 // checkSpillSpace reports whether c may spill byteCount more bytes, and otherwise aborts it.
@@ -69,11 +89,23 @@ func (m *Manager) checkSpillSpace(c *context, byteCount int) bool {
 	return false
 }
 
-// sumSpilledBytes returns what the unfinished transactions on all partitions of the loop have spilled.
+// hasLargeWriteSet reports whether the commit or prepare record of c counts as a spill. Its deletes
+// take as much space, and many such records can be proposed before the engine reports a backlog.
+func (r *Resources) hasLargeWriteSet(c *context) bool {
+	return c.writes.byteCount > r.Settings.SpillBytes
+}
+
+// sumSpilledBytes returns what the unfinished transactions on all partitions of the loop have
+// spilled, or proposed in large records.
 func (r *Resources) sumSpilledBytes() (byteCount int) {
 	for _, m := range r.busyManagers.Members() {
 		for _, c := range m.contextsByID {
-			byteCount += c.spilledBytes
+			if c.participants != nil && r.hasLargeWriteSet(c) {
+				// spilledBytes includes the writes if the commit has spilled them.
+				byteCount += max(c.spilledBytes, c.writes.byteCount)
+			} else {
+				byteCount += c.spilledBytes
+			}
 		}
 	}
 	return byteCount

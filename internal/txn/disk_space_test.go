@@ -93,3 +93,67 @@ func TestDeletesWaitWhileEngineOfFullDiskIsBacklogged(t *testing.T) {
 	f.advanceTime(retryInterval)
 	f.requireState(call, committed)
 }
+
+func TestResentDelayedDeleteIsAbortedWithLoggedOutcome(t *testing.T) {
+	f := newFixture(t)
+	f.manager.replica = backloggedReplica{f}
+	txn := f.begin()
+	request := f.requireWaiting(txn.commit(newDeletes("a", deletedKeyBytes)...)).request
+	f.advanceTime(time.Second)
+	request.TimeoutMs = 1000
+	resent := f.requireWaiting(f.send(request))
+	f.advanceTime(time.Second)
+	f.requireAbort(resent, api.AbortCause_ABORT_CAUSE_OVERLOADED)
+
+	f.startTerm()
+	f.requireAbort(f.send(request), api.AbortCause_ABORT_CAUSE_OVERLOADED)
+}
+
+func TestExhaustedDiskBoundsLargeCommitRecords(t *testing.T) {
+	f := newFixture(t)
+	f.manager.replica = exhaustedReplica{f}
+	requireDiskFull := func(call *testCall) {
+		t.Helper()
+		require.True(t, call.response.GetError().GetDiskFull(), "the response is %v, expected DiskFull", call.response)
+	}
+	requireDiskFull(f.begin().commit(newDeletes("a", 2*maxExhaustedSpillBytes)...))
+
+	const byteCount = maxExhaustedSpillBytes * 3 / 5
+	first := f.begin()
+	timestamp := first.prepare(newDeletes("a", byteCount)...)
+	requireDiskFull(f.begin().sendCommit([]uint64{1, 2}, newDeletes("b", byteCount)))
+	first.finishCommitted(timestamp)
+	f.begin().prepare(newDeletes("b", byteCount)...)
+}
+
+// pausedBulkReplica has a full disk, and holds bulk work in jobs.
+type pausedBulkReplica struct {
+	*fixture
+	jobs []func()
+}
+
+func (*pausedBulkReplica) GetDiskShortage() DiskShortage {
+	return DiskShortage{State: api.DiskState_DISK_STATE_FULL, NodeID: 1}
+}
+
+func (r *pausedBulkReplica) ScheduleBulk(_ int, ready func()) { r.jobs = append(r.jobs, ready) }
+
+func TestDeletesWaitForPromotionsOnFullDisk(t *testing.T) {
+	f := newFixture(t)
+	var spilled []*transaction
+	for index := range minFullDiskBacklogOwnerCount {
+		txn := f.begin()
+		txn.execute(&api.Statement{Mutations: newDeletes(fmt.Sprint(index, "/"), deletedKeyBytes)})
+		spilled = append(spilled, txn)
+	}
+	replica := &pausedBulkReplica{fixture: f}
+	f.manager.replica = replica
+	for _, txn := range spilled {
+		f.requireState(txn.commit(), committed)
+	}
+	call := f.requireWaiting(f.begin().commit(newDeletes("a", deletedKeyBytes)...))
+
+	f.pending = replica.jobs
+	f.advanceTime(2 * retryInterval)
+	f.requireState(call, committed)
+}

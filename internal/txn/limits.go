@@ -111,6 +111,9 @@ func (m *Manager) mayHavePin() bool { return len(m.partition.State.Pins)+m.pendi
 // are proposed in one callback, so no handoff separates them. It reports false if it
 // has aborted c.
 func (m *Manager) planCommitWrites(c *context, isPrepare bool) (writes []*api.Mutation, ok bool) {
+	if m.hasLargeWriteSet(c) && !m.checkSpillSpace(c, c.writes.byteCount) {
+		return nil, false
+	}
 	writes = c.writes.list()
 	// A pin can be applied between a prepare and its outcome.
 	hasPin := isPrepare || m.mayHavePin()
