@@ -1,0 +1,12 @@
+# Concurrent commits of deletes took the rest of a full disk
+
+- **Found by:** a model tester, as a gap in [the fix for large deletes](large-delete-exhausts-full-disk.md).
+- **Symptom:** another program left 2 MiB of a disk, and 32 callers each applied 3.5 MB of deletes on three partitions. None got `ErrDiskFull`. The node exited, or stayed at 6 MiB, also after a restart.
+- **Cause:** only the spills of statements were bounded. Commit and prepare records, and the spills that precede them, were not, and the engine reports a backlog only after two memtables. Each unpromoted transaction also made later commits spill, so they outran the promotions.
+- **Fix:** a commit with over 256 KiB of buffered writes counts toward the 1 MiB that a loop may spill on an exhausted disk. On a full disk, deletes also wait while four transactions of their partition are unpromoted.
+- **Cost:** on an exhausted disk, an `Apply` beyond that limit fails with `ErrDiskFull`, even if it would have fitted. No format changed.
+- **Failed attempts:** checking only the commits that spill left the node at 1 MiB (1 run), since the records alone took the space. Adding a checkpoint every 8 MiB left it at 7 MiB, and made small deletes several times slower (1 run each).
+- **What remains:** both are known issues.
+  - The participants below the limit still prepare a transaction that another one refuses. With 50 to 80 such calls per second, free space fell from 100 to about 10 MiB at times, and returned (2 runs). `TestKnownIssuePreparesWithoutWritesLogWithoutBound` shows such records.
+  - [Deletes do not wait for followers](deletes-exhaust-small-disks.md). With 64 callers on three disks of 1,000 MiB, one node briefly had about 10 MiB (2 of 2 runs).
+- **Tests:** `TestExhaustedDiskBoundsLargeCommitRecords` and `TestDeletesWaitForPromotionsOnFullDisk` fail without the fix.
