@@ -95,8 +95,9 @@ func (r *replica) checkRaftHistory(peerID uint64, message *pb.Message, history *
 
 // needsComparison reports whether a replica that successor excludes must first have a probe
 // answered by a member. The descriptor may be that of a diverged log, against which the state is the only evidence.
+// A leader that seems healthy replaces no probe, since it may have been lost while this process was paused.
 func (r *replica) needsComparison(successor *api.Descriptor) bool {
-	return r.state != nil && successor.Generation > r.descriptor.Generation && !r.isSupersededBy(successor) && !r.hasHealthyLeader() &&
+	return r.state != nil && successor.Generation > r.descriptor.Generation && !r.isSupersededBy(successor) &&
 		r.host.set.Directory.GetFormatVersion() >= historyPointFormatVersion
 }
 
