@@ -334,8 +334,9 @@ func (p *RecoveryPlan) selectRemovedSource(recovery *PartitionRecovery) {
 		if partition.HasReplica(nodeID) || replica.Log == nil || replica.AppliedIndex == 0 || !replica.Log.Partition.ContainsRange(partition) {
 			continue
 		}
-		// A diverged replica reports no clock. Of diverged logs, that of the newest descriptor is kept.
-		if best.GetAppliedIndex() == 0 || best.Clock != 0 && replica.Clock != 0 && best.Log.Last.IsOlderThan(replica.Log.Last) {
+		// Of diverged logs, that of the newest descriptor is kept. They report no clock, like logs without writes.
+		mayBeSuperseded := (best.GetClock() == 0 || replica.Clock == 0) && replica.Log.Partition.Generation < best.GetLog().GetPartition().GetGeneration()
+		if best.GetAppliedIndex() == 0 || !mayBeSuperseded && best.Log.Last.IsOlderThan(replica.Log.Last) {
 			recovery.SourceID, recovery.source = nodeID, replica
 		}
 	}

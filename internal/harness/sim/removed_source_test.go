@@ -84,3 +84,42 @@ func TestRemovedReplicaIsKeptUntilLostDisksAreBack(t *testing.T) {
 		s.recoverPartitions()
 	})
 }
+
+// After the pause, node 1 still takes the lost leader for healthy.
+func TestPausedNodeKeepsLastRemovedReplica(t *testing.T) {
+	runDisjointScript(t, func(s *script) {
+		s.transferLeader(1, 2)
+		s.putValue(firstKey, "kept")
+		s.sleepFor(time.Second)
+		s.getMachine(1).process.isPaused = true
+		s.sleepFor(2 * time.Second)
+		s.completeMove(1, 1, 4)
+		s.wipeDisks(2, 3, 4)
+		s.sleepFor(2 * time.Second)
+		s.getMachine(1).process.resumeExecution()
+		s.acceptReportedLoss()
+		s.waitUntilHealthy()
+		s.requireValue(s.store, firstKey, "kept")
+	})
+}
+
+// A replica without writes reports no clock, like a diverged one.
+func TestRemovedReplicaIsPreferredToMemberWithoutWrites(t *testing.T) {
+	runDisjointScript(t, func(s *script) {
+		s.sleepFor(time.Second)
+		unwrittenDisk := s.copyDisk(2)
+		s.removeReplicaOfStoppedNode()
+		s.sleepFor(time.Second)
+		s.getMachine(3).crashProcess(crashKill)
+		s.getMachine(4).crashProcess(crashKill)
+		s.getMachine(2).restartFrom(unwrittenDisk)
+		s.sleepFor(2 * time.Second)
+		s.getMachine(1).startProcess()
+		s.sleepFor(settleDuration)
+		s.recoverPartitions(3, 4)
+		s.getMachine(3).restartFrom(newDiskImage())
+		s.getMachine(4).restartFrom(newDiskImage())
+		s.waitUntilHealthy()
+		s.requireValue(s.store, firstKey, "kept")
+	})
+}
