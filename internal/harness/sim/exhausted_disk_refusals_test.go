@@ -67,3 +67,16 @@ func TestResentCommitsOnExhaustedDisksReturnDiskFull(t *testing.T) {
 		}
 	})
 }
+
+func TestDetachedDeleteCommitsOnExhaustedDisks(t *testing.T) {
+	runAfterManyRefusals(t, 200*time.Millisecond, func(s *script) {
+		deletion := &api.Statement{
+			Keys:      []*api.KeyRead{{Key: firstKey}},
+			Mutations: []*api.Mutation{{Kind: api.MutationKind_MUTATION_KIND_DELETE, Key: secondKey}},
+		}
+		_, token, err := s.store.ExecuteDetached(s.newContext(), s.beginAtFirstKey(), deletion)
+		s.requireSuccess("delete in a first statement", err)
+		s.requireSuccess("commit the delete", s.store.CommitDetached(s.newContext(), token))
+		s.requireValue(s.store, secondKey, "")
+	})
+}
