@@ -16,13 +16,7 @@ func checkHoldAfterPausedProbes(t *testing.T, snapshotCount int) {
 		s.transferLeader(1, 1)
 		s.transferLeader(2, 2)
 		s.putValue(secondKey, "routed")
-		blockStep := func(step api.CutStep) *filter {
-			return s.network.addFilter(true, func(p *packet) bool {
-				message, _ := p.message.(*api.PeerMessage)
-				return message.GetCall().GetRequest().GetCut().GetStep() == step
-			})
-		}
-		probes, holds := blockStep(api.CutStep_CUT_STEP_PROBE), blockStep(api.CutStep_CUT_STEP_HOLD)
+		probes, holds := s.blockCutStep(api.CutStep_CUT_STEP_PROBE), s.blockCutStep(api.CutStep_CUT_STEP_HOLD)
 		openings := make([]*future, snapshotCount)
 		for index := range openings {
 			openings[index] = s.control.startTask(func() error {
@@ -37,5 +31,12 @@ func checkHoldAfterPausedProbes(t *testing.T, snapshotCount int) {
 		s.requireMaxDuration("a put", 200*time.Millisecond, func() { s.putValue(secondKey, "held") })
 		s.network.removeFilter(holds)
 		s.waitForAll("OpenSnapshot", openings)
+	})
+}
+
+func (s *script) blockCutStep(step api.CutStep) *filter {
+	return s.network.addFilter(true, func(p *packet) bool {
+		message, _ := p.message.(*api.PeerMessage)
+		return message.GetCall().GetRequest().GetCut().GetStep() == step
 	})
 }
