@@ -60,3 +60,19 @@ func TestKnownIssueDistantClientRecoversSlowlyFromOverload(t *testing.T) {
 		s.expectKnownIssue(refusalCount > 0, refusalCount)
 	})
 }
+
+// Expected to fail: the client must also recover if its round trip was shorter in an earlier overload.
+func TestKnownIssueRefusalsOutlastOverloadAfterRoundTripIncrease(t *testing.T) {
+	runOverloadScript(t, paymentKind{isOneShot: true}, 1, func(s *overloadScript) {
+		const timeout, rate = time.Second, 4000
+		s.offerLoad(rate, 500*time.Millisecond, timeout)
+		s.waitForPayments()
+		s.overloadDistantClient(rate, timeout)
+		s.offerLoad(rate, 5*time.Second, timeout)
+		refusalCount := s.clients[0].GetStatistics().Overloads
+		s.offerLoad(rate, time.Second, timeout)
+		s.waitForPayments()
+		refusalCount = s.clients[0].GetStatistics().Overloads - refusalCount
+		s.expectKnownIssue(refusalCount > rate/20, refusalCount)
+	})
+}
