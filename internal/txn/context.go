@@ -119,6 +119,9 @@ type context struct {
 	snapshotWaiters []func()
 	// hasSettled is set once this leader has started a settling round.
 	hasSettled bool
+	// mustAbortPendingCommit makes all further settling rounds report a conflict. It is set by a wound,
+	// whose own round may be skipped, and once a client's settling query waits for a pending commit.
+	mustAbortPendingCommit bool
 	// hasAbortReport is set once a Finish or Release has reported an abort after the record was proposed.
 	hasAbortReport bool
 	// recordQueryCount counts the calls of queryAbortRecord.

@@ -105,3 +105,38 @@ func TestFrequentSwitchesDoNotRetainOrphanedTransaction(t *testing.T) {
 	}
 	f.requireAbort(f.waitForResponse(txn.submitAbandonmentQuery()), api.AbortCause_ABORT_CAUSE_SETTLED)
 }
+
+// answerAsPendingParticipant answers the next three rounds as a participant that is executing the commit.
+func (f *fixture) answerAsPendingParticipant() {
+	for range 3 * retryInterval / time.Millisecond {
+		for _, query := range f.takeStatusQueries() {
+			outcome := &api.Outcome{}
+			if status := query.request.GetStatus(); status.Settle && !isAbandonmentQuery(status) {
+				outcome = api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_CONFLICT)
+			}
+			query.answered(&api.Response{Outcome: outcome})
+		}
+		f.advanceTime(time.Millisecond)
+	}
+}
+
+func TestClientQueryAtPreparedHomeAbortsPendingCommit(t *testing.T) {
+	f := newFixture(t)
+	txn := f.begin()
+	txn.prepare(newPut("a", "1"))
+	query := txn.settle()
+	f.answerAsPendingParticipant()
+	f.requireState(query, aborted)
+}
+
+func TestAbandonmentRoundsDoNotSuppressWound(t *testing.T) {
+	f := newFixture(t)
+	older, younger := f.begin(), f.begin()
+	younger.prepare(newPut("a", "1"))
+	query := younger.submitAbandonmentQuery()
+	f.answerAsPendingParticipant()
+	f.requireWaiting(query)
+	older.putRow("a", "2")
+	f.answerAsPendingParticipant()
+	f.requireState(query, aborted)
+}

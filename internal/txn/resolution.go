@@ -91,6 +91,10 @@ func (m *Manager) resolveForObservers(c *context) {
 
 func isSettlingQuery(call Call) bool { return call.GetRequest().GetStatus().GetSettle() }
 
+func isSettlingClientQuery(call Call) bool {
+	return isSettlingQuery(call) && !call.GetRequest().GetStatus().GetPrepared()
+}
+
 func isConflictQuery(call Call) bool { return call.GetRequest().GetStatus().GetConflict() }
 
 // resolvePrepared is startResolution for any reason but a wound.
@@ -102,6 +106,7 @@ func (m *Manager) resolvePrepared(c *context, shouldSettle bool) {
 // participants, and any other participant asks the home. With shouldSettle, a
 // participant that is not prepared refuses the transaction.
 func (m *Manager) startResolution(c *context, shouldSettle, isConflict bool) {
+	c.mustAbortPendingCommit = c.mustAbortPendingCommit || isConflict
 	if last := c.resolution; last != nil && (last.isSettling || !shouldSettle) && !m.allowNextRound(c) {
 		return
 	}
@@ -120,6 +125,7 @@ func (m *Manager) allowNextRound(c *context) bool {
 
 func (m *Manager) startRound(c *context, shouldSettle, isConflict bool) {
 	m.Metrics.Increment(metrics.Resolutions)
+	isConflict = isConflict || shouldSettle && c.mustAbortPendingCommit
 	round := &resolution{
 		startTime: m.Loop.Now(), isSettling: shouldSettle, isConflict: isConflict, prepareTimestamp: m.partition.GetPrepared(c.ID).Record.Timestamp,
 		participants: []uint64{m.id}, isListed: map[uint64]bool{m.id: true}, observers: slices.Clone(c.observers),
@@ -189,6 +195,7 @@ func (m *Manager) receiveStatus(c *context, round *resolution, outcome *api.Outc
 	default:
 		if state == api.TransactionState_TRANSACTION_STATE_UNDECIDED {
 			c.undecidedTime = max(c.undecidedTime, round.startTime)
+			c.mustAbortPendingCommit = c.mustAbortPendingCommit || round.isSettling && slices.ContainsFunc(c.observers, isSettlingClientQuery)
 		}
 		c.observers = slices.DeleteFunc(c.observers, func(call Call) bool {
 			if isSettlingQuery(call) || !slices.Contains(round.observers, call) {
