@@ -101,6 +101,13 @@ func (r *replica) needsComparison(successor *api.Descriptor) bool {
 		r.host.set.Directory.GetFormatVersion() >= historyPointFormatVersion
 }
 
+// hasJustBegunComparison reports whether the wait of needsComparison is in its first ticks. An
+// ordinary move causes such a wait, which must not make its source unready.
+func (r *replica) hasJustBegunComparison() bool {
+	const graceTickCount = 3
+	return r.raft == nil && r.recovery.tickCount < graceTickCount && !r.getNewestDescriptor().HasReplica(r.host.set.NodeID)
+}
+
 // deleteIfCompared ends the wait of needsComparison. A member with state replies only if it finds no conflict.
 // One that lacks applied entries does not count, since this replica may then be the best source of a resumption.
 func (r *replica) deleteIfCompared(peerID uint64, reply *api.RecoveryReply) {

@@ -214,6 +214,8 @@ func (r *replica) getStatus() *api.ReplicaStatus {
 	switch {
 	case status.MarkedVoters != nil:
 		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, r.describeLoss()
+	case r.hasJustBegunComparison():
+		status.State = api.ReplicaState_REPLICA_STATE_FOLLOWER
 	case r.raft == nil:
 		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, r.describeRecovery()
 	case r.state == nil || r.isMarked() || r.isBelowFloor(r.log.getLastPosition()) || r.isCatchingUp() || r.isReceivingLate():

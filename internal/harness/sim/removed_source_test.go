@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/handoffdb/handoffdb/api"
 )
 
 // removeReplicaOfStoppedNode moves partition 1 from the stopped node 1 to node 4. It returns a
@@ -121,5 +123,28 @@ func TestRemovedReplicaIsPreferredToMemberWithoutWrites(t *testing.T) {
 		s.getMachine(4).restartFrom(newDiskImage())
 		s.waitUntilHealthy()
 		s.requireValue(s.store, firstKey, "kept")
+	})
+}
+
+func TestRemovedReplicaCountsAsRecoveringOnlyInLongComparison(t *testing.T) {
+	runDisjointScript(t, func(s *script) {
+		s.transferLeader(1, 2)
+		s.getMachine(1).process.isPaused = true
+		s.sleepFor(2 * time.Second)
+		s.completeMove(1, 1, 4)
+		isComparing := false
+		cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+			isReply := p.to == 1 && message.PartitionId == 1 && message.GetRecoveryReply() != nil
+			isComparing = isComparing || isReply
+			return isReply
+		})
+		s.getMachine(1).process.resumeExecution()
+		for attempt := 0; attempt < 500 && !isComparing; attempt++ {
+			s.sleepFor(10 * time.Millisecond)
+		}
+		s.require(isComparing && !s.getReplicaStatus(1, 1).IsCatchingUp(1), "isComparing is %t, expected a comparison that does not count as recovering", isComparing)
+		s.sleepFor(settleDuration)
+		s.require(s.getReplicaStatus(1, 1).IsCatchingUp(1), "the unanswered replica on node 1 is not recovering after %v", settleDuration)
+		s.network.removeFilter(cut)
 	})
 }
