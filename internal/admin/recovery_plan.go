@@ -321,7 +321,7 @@ func (p *RecoveryPlan) selectSource(recovery *PartitionRecovery) {
 		}
 	}
 	if recovery.SourceID == 0 {
-		recovery.SourceID = p.findSpareNode(partition)
+		recovery.SourceID = p.findSpareNode(partition, 0)
 	}
 	recovery.Partition = p.assignReplicas(partition, recovery.SourceID)
 }
@@ -353,9 +353,14 @@ func (p *RecoveryPlan) findAncestor(partition *api.Descriptor) *PartitionRecover
 }
 
 // findSpareNode returns the reachable node with the fewest replicas that has none of partition, or 0.
-func (p *RecoveryPlan) findSpareNode(partition *api.Descriptor) (spareID uint64) {
-	nodes := p.survey.nodes
+// It skips a removed replica with a newer log than that of sourceID, for which the source would refuse to resume.
+func (p *RecoveryPlan) findSpareNode(partition *api.Descriptor, sourceID uint64) (spareID uint64) {
+	nodes, replicas := p.survey.nodes, p.survey.replicas[partition.Id]
+	sourceLog := replicas[sourceID].GetLog()
 	for _, id := range slices.Sorted(maps.Keys(nodes)) {
+		if log := replicas[id].GetLog(); log != nil && sourceLog != nil && sourceLog.Last.IsOlderThan(log.Last) {
+			continue
+		}
 		if !partition.HasReplica(id) && (spareID == 0 || len(nodes[id].Replicas) < len(nodes[spareID].Replicas)) {
 			spareID = id
 		}
@@ -379,7 +384,7 @@ func (p *RecoveryPlan) assignReplicas(partition *api.Descriptor, sourceID uint64
 		replaceReplica(sourceID)
 	}
 	reachableCount := len(slices.DeleteFunc(slices.Clone(assigned.Voters), p.isLost))
-	if spareID := p.findSpareNode(assigned); reachableCount == 1 && len(assigned.Voters) > 1 && spareID != 0 {
+	if spareID := p.findSpareNode(assigned, sourceID); reachableCount == 1 && len(assigned.Voters) > 1 && spareID != 0 {
 		replaceReplica(spareID)
 	}
 	return assigned
