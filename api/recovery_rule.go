@@ -60,6 +60,18 @@ func FindLostVoters(newest *Descriptor, logs map[uint64]*RecoveryReply) []uint64
 	return markedIDs
 }
 
+// LacksCommittedDescriptor reports whether no log has applied or appended committed, which proves
+// that their disks are old. Each log's Partition must be its applied descriptor.
+func LacksCommittedDescriptor(committed *Descriptor, logs map[uint64]*RecoveryReply) bool {
+	isCurrent := func(partition *Descriptor) bool { return partition.GetGeneration() >= committed.Generation }
+	for _, log := range logs {
+		if isCurrent(log.Partition) || slices.ContainsFunc(log.Pending, isCurrent) {
+			return false
+		}
+	}
+	return true
+}
+
 // HasLostMajority reports whether one of ListConfigurations has no majority without lostIDs.
 func HasLostMajority(newest *Descriptor, logs map[uint64]*RecoveryReply, lostIDs []uint64) bool {
 	return slices.ContainsFunc(ListConfigurations(newest, logs), func(configuration *Descriptor) bool {

@@ -245,6 +245,9 @@ func (p *RecoveryPlan) addPartition(partition *api.Descriptor) error {
 		}
 	}
 	recovery := &PartitionRecovery{Partition: partition, LostVoters: api.FindLostVoters(partition, logs)}
+	if !recovery.HasLoss() && api.LacksCommittedDescriptor(partition, logs) {
+		recovery.LostVoters = slices.Sorted(slices.Values(partition.Voters))
+	}
 	if recovery.HasLoss() || hasLostMajority {
 		p.selectSource(recovery)
 	}

@@ -166,7 +166,8 @@ func (h *host) checkPremise(request *api.ResumePartition, logs map[uint64]*api.R
 		}
 	}
 	newest := h.set.Directory.GetRoute(request.Partition.Id).GetPartition()
-	if newest != nil && api.FindLostVoters(newest, logs) == nil && !api.HasLostMajority(newest, logs, request.LostNodeIds) && !api.HasBlockedCandidate(newest, logs, request.LostNodeIds) {
+	if newest != nil && api.FindLostVoters(newest, logs) == nil && !api.LacksCommittedDescriptor(newest, logs) &&
+		!api.HasLostMajority(newest, logs, request.LostNodeIds) && !api.HasBlockedCandidate(newest, logs, request.LostNodeIds) {
 		return errors.New("a majority of its voters is intact: repeat the command")
 	}
 	return nil
