@@ -27,3 +27,4 @@ Each pair ran alternately with the first command above. All differences are with
 | 3034c52 | 8,043, 9,239, 8,953 | cb36b1a | 8,791, 9,112, 8,720 |
 | cb36b1a | 6,546, 8,804, 8,295 | 85729b7 | 7,774, 8,570, 7,346 |
 | cb36b1a | 6,611, 7,655, 7,471 | c247b54 | 8,776, 7,448, 6,875 |
+| cb36b1a | 6,399, 7,552, 7,760 | 3fcc494 | 7,826, 7,308, 8,463 |

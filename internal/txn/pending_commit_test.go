@@ -140,3 +140,16 @@ func TestAbandonmentRoundsDoNotSuppressWound(t *testing.T) {
 	f.answerAsPendingParticipant()
 	f.requireState(query, aborted)
 }
+
+// Expected to fail: planned switches must not delay the abort of a small commit whose client has crashed.
+func TestKnownIssueSwitchesDelayAbortOfOrphanedCommit(t *testing.T) {
+	f := newFixture(t)
+	txn := f.begin()
+	txn.header.TimeoutMs = uint32(time.Hour.Milliseconds())
+	txn.putRow("a", "1")
+	for range 3 * abandonedDelay / time.Second {
+		f.advanceTime(time.Second)
+		f.switchLeader()
+	}
+	f.requireState(f.waitForResponse(txn.submitAbandonmentQuery()), api.TransactionState_TRANSACTION_STATE_UNDECIDED)
+}
