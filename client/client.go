@@ -37,7 +37,8 @@ type Config struct {
 	// TLS enables TLS, and holds the client's certificate.
 	TLS *tls.Config
 	// DisableRebuild makes a failover abort open transactions. By default the client
-	// repeats their statements on the new leader, and aborts only if a result differs.
+	// repeats their statements on the new leader, and aborts only if a result differs,
+	// the transaction is large, or one call meets nine failovers of a partition in a row.
 	DisableRebuild bool
 	// TransactionTimeout bounds the lifetime of each transaction and snapshot, and
 	// is at most 24 hours.
@@ -101,9 +102,10 @@ func validateTimeout(timeout time.Duration) error {
 }
 
 // Close transmits buffered requests and closes the connections. Calls in progress
-// fail with ErrClosed. Transactions that are still open keep their locks for up
-// to 10 seconds, or until their timeout if they use WithoutIdleExpiry. It first waits
-// up to a second for the acknowledgement of recent rollbacks and closed snapshots.
+// fail with ErrClosed, which for a commit may be the cause of an *OutcomeUnknownError.
+// Transactions that are still open keep their locks for up to 10 seconds, or until their
+// timeout if they use WithoutIdleExpiry. Close first waits up to a second for the
+// acknowledgement of recent rollbacks and closed snapshots.
 func (c *Client) Close() error {
 	deadline := c.platform.GetMonotonicTime() + releaseTimeout
 	c.releaser.flushReleases(deadline)

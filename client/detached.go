@@ -35,10 +35,10 @@ var ErrCommitted = errors.New("transaction has already committed")
 // or a token of an aborted attempt whose age it inherits.
 //
 // Calls must be sequential, and each must pass the latest token. After an
-// *OutcomeUnknownError or an error of ctx, the caller may only repeat the identical
-// call, call RollbackDetached or query the status. The transaction is never rebuilt
-// after a failover, and keeps its locks until its timeout, which starts with its
-// first statement.
+// *OutcomeUnknownError, an *OverloadedError or an error of ctx, the caller may only repeat
+// the identical call, call RollbackDetached or query the status. The transaction is never
+// rebuilt after a failover, and keeps its locks until its timeout, which each partition
+// counts from its first statement there.
 func (c *Client) BeginDetached(ctx context.Context, key []byte, previous Token, options ...TxnOption) (TransactionID, Token, error) {
 	t := c.Begin(options...)
 	if t.err != nil {
@@ -170,8 +170,9 @@ func (t *Txn) executeDetached(ctx context.Context, statement *api.Statement) (*a
 }
 
 // CommitDetached is Txn.Commit for a detached transaction. Repeating it with the
-// same arguments, on any Client, applies the transaction at most once. Of calls with
-// different operations, at most one takes effect, and the others then return ErrCommitted.
+// same arguments, on any Client, applies the transaction at most once. From format version
+// 3 on, at most one of several calls with different operations takes effect, and the others
+// then return ErrCommitted.
 func (c *Client) CommitDetached(ctx context.Context, token Token, operations ...Operation) error {
 	t, err := c.resumeOrRefuse(ctx, token)
 	if err != nil {

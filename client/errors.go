@@ -12,15 +12,20 @@ import (
 
 // The causes of an AbortedError, besides the error of a context that ended.
 var (
-	// ErrConflict means that an older transaction needed one of the locks.
+	// ErrConflict means that an older transaction needed one of the locks, that a key
+	// was busy, or that a status query or rollback ended the transaction during a lock
+	// wait or a commit. A split that takes it beyond 1,024 partitions causes it too.
 	ErrConflict = errors.New("lock conflict with an older transaction")
 	// ErrTimeout means that the transaction's timeout passed, or that the cluster
-	// did not hear from the client for 10 seconds.
+	// did not hear from the client for 10 seconds. If the cause also matches
+	// ErrOutcomeExpired, a partition treated the transaction's ID as expired.
 	ErrTimeout = errors.New("transaction timeout passed")
 	// ErrRolledBack means that a partition had been told to roll back.
 	ErrRolledBack = errors.New("rolled back")
 	// ErrSettled means that the transaction was refused before it was prepared
-	// everywhere: by a status query, or because its commit stalled for 2 seconds.
+	// everywhere: by a status query, or because its commit stalled or a leader could not
+	// reach another of its partitions for 2 seconds. A commit that is only slow to execute
+	// is not refused. A restore, an accepted loss or a misused Token causes it too.
 	ErrSettled = errors.New("settled before it was prepared")
 	// ErrContextLost means that a failover lost the transaction's locks and writes,
 	// and that the client could not rebuild them.
@@ -34,7 +39,7 @@ var (
 	// ErrClosed reports use of a closed Client.
 	ErrClosed = router.ErrClosed
 	// ErrDiskFull is the cause of an OverloadedError for a write that needs more disk
-	// space than a partition has. Reads and deletes still succeed.
+	// space than a partition has. Reads, and all but large deletes, still succeed.
 	ErrDiskFull = errors.New("disk is full")
 	// ErrPermissionDenied reports that the client's role forbids a request.
 	ErrPermissionDenied = errors.New("permission denied")
@@ -42,8 +47,8 @@ var (
 	// closed.
 	ErrSnapshotExpired = errors.New("snapshot has expired")
 	// ErrOutcomeExpired is the cause of an OutcomeUnknownError for a transaction
-	// that, by its start time, is older than the cluster's retention, or that may
-	// belong to another cluster.
+	// that, by its start time, is older than the cluster's retention, that may
+	// belong to another cluster, or whose record may have been on lost disks.
 	ErrOutcomeExpired = errors.New("transaction is older than the outcome retention, or from another cluster; check the client's clock")
 )
 
@@ -63,8 +68,9 @@ func (e *AbortedError) Error() string {
 
 func (e *AbortedError) Unwrap() error { return e.Cause }
 
-// OutcomeUnknownError reports that a transaction may have committed. It is the
-// only error after which that is possible. Call Client.GetStatus before rerunning.
+// OutcomeUnknownError reports that a transaction may have committed. Apart from
+// ErrCommitted, it is the only error after which that is possible. Call Client.GetStatus
+// before rerunning. With errors.Is it matches Cause, such as the error of a context.
 type OutcomeUnknownError struct {
 	TransactionID TransactionID
 	Cause         error
@@ -100,8 +106,9 @@ func (e *OverloadedError) Error() string {
 	return fmt.Sprintf("cluster is overloaded; retry after %v", e.RetryAfter)
 }
 
-// InvalidError reports input that no retry can make acceptable, or a request that must wait for an
-// operator: the cluster is being restored, or the format version that it needs is not active yet.
+// InvalidError reports input that no retry can make acceptable, a call after Rollback, or a
+// request that must wait for an operator: the cluster is being restored, or the format
+// version that it needs is not active yet.
 type InvalidError struct {
 	Reason string
 }

@@ -55,7 +55,8 @@ func (c *Client) Get(ctx context.Context, key []byte) (value []byte, found bool,
 
 // Scan yields the rows of [start, end) in key order, as of one instant between the
 // start of the iteration and its first row. An empty end is unbounded. An error is
-// yielded last. Scan takes no locks, and must finish within the transaction timeout.
+// yielded last. Scan takes no locks, and must finish within the transaction timeout
+// unless Config.RenewSnapshots is set.
 func (c *Client) Scan(ctx context.Context, start, end []byte) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
 		if err := api.ValidateRange(start, end); err != nil {

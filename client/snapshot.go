@@ -107,8 +107,8 @@ func (s *Snapshot) advanceClocks(ctx context.Context) error {
 }
 
 // Renew restarts the snapshot's timeout, so that a long reader can use a short
-// one. It does not recover rows that were discarded after the timeout had passed;
-// reading them still fails.
+// one. After the timeout has passed it may still return nil, but reading rows that were
+// discarded meanwhile fails with ErrSnapshotExpired.
 func (s *Snapshot) Renew(ctx context.Context) error {
 	if s.isClosed.Load() {
 		return ErrSnapshotExpired

@@ -21,7 +21,7 @@ type Statistics struct {
 	Rebuilds uint64
 	// Redirects counts the requests that reached a replica other than the leader.
 	Redirects uint64
-	// Overloads counts the requests that were refused because a node was overloaded.
+	// Overloads counts the requests that a node or the client refused because of an overload.
 	Overloads uint64
 }
 
