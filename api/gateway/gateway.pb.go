@@ -169,7 +169,8 @@ type BeginRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Any key that the transaction will use. Its partition records the outcome.
 	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// Time from the first statement until the transaction aborts. 0 means 10 seconds.
+	// Time from the first statement until the transaction aborts, at most 24 hours.
+	// 0 means 10 seconds.
 	TimeoutMs uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// For a rerun: any token of the aborted attempt. The rerun inherits its age, and
 	// so eventually wins every lock conflict.

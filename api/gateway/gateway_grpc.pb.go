@@ -43,7 +43,8 @@ const (
 // three calls are allowed: the identical request, Rollback and GetStatus.
 //
 // A request with an unknown field is refused with INVALID_ARGUMENT. An Execute or
-// Commit that is refused with that code has aborted its transaction.
+// Commit that is refused with that code has aborted its transaction, unless its token
+// is malformed and so names none.
 type GatewayClient interface {
 	// Creates a transaction ID and its first token. It has no effect on the cluster.
 	Begin(ctx context.Context, in *BeginRequest, opts ...grpc.CallOption) (*BeginResponse, error)
@@ -161,7 +162,8 @@ type Gateway_ScanClient = grpc.ServerStreamingClient[ScanResponse]
 // three calls are allowed: the identical request, Rollback and GetStatus.
 //
 // A request with an unknown field is refused with INVALID_ARGUMENT. An Execute or
-// Commit that is refused with that code has aborted its transaction.
+// Commit that is refused with that code has aborted its transaction, unless its token
+// is malformed and so names none.
 type GatewayServer interface {
 	// Creates a transaction ID and its first token. It has no effect on the cluster.
 	Begin(context.Context, *BeginRequest) (*BeginResponse, error)
