@@ -1,0 +1,28 @@
+# Exemptions that remain in the fault tests
+
+## The write buffer of the overload test
+
+`TestOverloadKeepsGoodputAndRecovers` runs loops that are 150 times slower than a real core, and requires commits within 250 ms
+after the overload. For one-shot payments it enlarges the write buffer, so that no flush happens. A flush of the default 256 KiB
+takes about 350 ms there, which stands for 2.3 ms on a real core.
+
+| Write buffer | Result |
+|---|---|
+| Enlarged for one-shot payments, as committed | Seeds 18, 19, 22 and 27 of the first 30 fail, with 88 to 90% of the capacity instead of at least 90%. Seed 18 also has a payment of 270 ms |
+| The default | Seed 1 fails in two of 16 cases, with payments of 257 and 570 ms |
+| Divided by 150 for all kinds, so that a flush takes its real time | 20 of 30 seeds fail, with payments of 251 to 414 ms. The cause was not traced |
+| Divided by 150 for one-shot payments only | The first 12 seeds pass |
+
+The last row replaces one special setting by another, so the test was left as it is. A flush still runs in one callback, also for
+[a large entry](bugs/large-commit-stalls-event-loop.md), where users do notice it.
+
+## The workers of `verify`
+
+The default of 12 workers cannot exceed a loop's minimum of 64 permits, so nothing is shed. CI now also runs `verify` with its
+maximum of 256 workers. Fourteen such runs of 20 s, with seeds 2 to 12 on three CPUs, and one with 200 workers, verified. Whether
+they shed a call after an election was not measured. That trigger needed thousands of waiting calls on real processes, and the
+simulator's seeds cover it.
+
+## A child behind a blocked parent
+
+The mistake seeds still exempt it, since [the bug](bugs/child-behind-blocked-parent-has-two-copies.md) is open.
