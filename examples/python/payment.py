@@ -47,9 +47,15 @@ class Gateways:
                 if error.code() not in RESENDABLE_CODES:
                     raise
                 failure = error.details()
+                self.wait_before_retry(error, RETRY_DELAY_SECONDS)
             self._stubs.append(self._stubs.pop(0))
-            time.sleep(RETRY_DELAY_SECONDS)
         raise TimeoutError(f"no gateway answered before the deadline: {failure}")
+
+    def wait_before_retry(self, error: grpc.RpcError, min_delay_seconds: float = 0.0) -> None:
+        """Sleeps for the delay that the trailers of error request, but not past the deadline."""
+        requested_ms = int(dict(error.trailing_metadata() or ()).get("handoffdb-retry-after-ms", 0))
+        delay_seconds = max(min_delay_seconds, requested_ms / 1000)
+        time.sleep(max(0.0, min(delay_seconds, self._deadline - time.monotonic())))
 
 
 class Transaction:
@@ -119,6 +125,7 @@ def run_payment(gateways: Gateways, arguments: argparse.Namespace) -> Result:
                 raise
             print(f"rerunning: {error.details()}", flush=True)
             previous_token = transaction.token
+            gateways.wait_before_retry(error)
 
 
 def get_balance_key(account: str) -> bytes:
