@@ -16,7 +16,7 @@ A detached commit has no known age, so its home requires the tag. A flag in the 
 
 **A leader with a fast clock** still missed the loss, since it compared the age on its wall clock. A home now also refuses an ID without the tag if its first copy is older than the replica's state in this process, by the monotonic clock. That costs a client with a stale route one expired outcome, if it resends a commit to a node that has restarted since the first copy. `TestLeaderWithFastClockDoesNotExecuteLostCommitAgain` fails without the fix.
 
-**What remains.** Released clients send neither the age nor the flag, so the nodes cannot tell their resent commit from a new one (`TestKnownIssueLostCommitOfReleasedClientWithFastClockIsExecutedAgain`). A participant other than the home has no tag to check, so it compares the age only on its wall clock. A prepared participant whose own clock is ahead too still aborts.
+**What remains.** Released clients send neither the age nor the flag, so the nodes cannot tell their resent commit from a new one (`TestKnownIssueLostCommitOfReleasedClientWithFastClockIsExecutedAgain`). A participant other than the home has no tag to check, so it compares the age only on its wall clock. A prepared participant whose own clock is ahead too still aborts. `TestKnownIssueParticipantWithFastClockPreparesLostCommitAgain` and `TestKnownIssueParticipantWithFastClockReportsLostCommitAsAborted` show both, with node clocks that change around the command, since it refuses a mismatch. An exact fix would put every participant's resumption count into the commit and the prepare record. That changes the protocol, and was not attempted.
 
 These other signs of a released client's resent commit were rejected by reasoning:
 
