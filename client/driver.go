@@ -231,6 +231,8 @@ func (t *Txn) handleCall(ctx context.Context, batch *router.Batch, p *participan
 		// A refused first request needs no rollback, which would add to the overload.
 		p.mayHaveContext = !p.isFirstCall || p.call.IsResent() || t.isDetached()
 		return t.convertRouterError(p.call.Err)
+	case p.call.Err != nil && t.client.router.IsDiscarded(p.span):
+		return t.convertRouterError(router.ErrDiscardedSplit)
 	case p.call.Err != nil:
 		return t.convertRouterError(p.call.Err)
 	case p.call.Response.BusyKey != nil:
@@ -323,6 +325,8 @@ func (t *Txn) convertRouterError(err error) error {
 		return &AbortedError{t.id, ErrTimeout}
 	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return &AbortedError{t.id, err}
+	case errors.Is(err, router.ErrDiscardedSplit):
+		return &AbortedError{t.id, fmt.Errorf("%w: %w", ErrContextLost, err)}
 	}
 	return convertResponseError(err)
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 
@@ -108,6 +109,9 @@ func (t *Txn) ensureParticipant(ctx context.Context, key []byte) (*participant, 
 		return nil, t.failCall(newInvalidError("key %q exceeds the limit of %d partitions per transaction", key, api.MaxParticipants))
 	}
 	span, err := t.client.router.Lookup(ctx, key, t.deadline)
+	if err == nil {
+		err = t.checkNewSpans(nil, span)
+	}
 	if err != nil {
 		return nil, t.failCall(t.convertRouterError(err))
 	}
@@ -121,10 +125,33 @@ func (t *Txn) ensureParticipant(ctx context.Context, key []byte) (*participant, 
 	return p, nil
 }
 
+// checkNewSpans refuses consecutive spans by which the transaction would reach a key through two
+// participants, or lose the partition of parent, which they replace unless it is nil. Both can
+// follow a discarded split.
+func (t *Txn) checkNewSpans(parent *participant, spans ...*api.Descriptor) error {
+	if parent != nil && spans[0].Id != parent.span.Id {
+		return router.ErrDiscardedSplit
+	}
+	for index, span := range spans[1:] {
+		if !bytes.Equal(span.Start, spans[index].End) {
+			return router.ErrDiscardedSplit
+		}
+	}
+	for _, p := range t.participants {
+		if p != parent && p.span.Overlaps(spans[0].Start, spans[len(spans)-1].End) {
+			return router.ErrDiscardedSplit
+		}
+	}
+	return nil
+}
+
 // splitParticipant divides the state of parent among the partitions that now cover
 // its span, as the cluster has divided its context. It returns the new participants.
 func (t *Txn) splitParticipant(ctx context.Context, parent *participant) ([]*participant, error) {
 	spans, err := t.client.router.LookupRange(ctx, parent.span.Start, parent.span.End, t.deadline)
+	if err == nil {
+		err = t.checkNewSpans(parent, spans...)
+	}
 	if err != nil {
 		return nil, t.convertRouterError(err)
 	}

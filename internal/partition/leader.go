@@ -184,7 +184,12 @@ func (l *leader) canExecute(request *api.Request) bool {
 
 func (l *leader) execute(c *call) {
 	if err := c.request.Validate(l.descriptor); err != nil {
-		c.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "%v", err))
+		response := api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "%v", err)
+		if l.descriptor.GetResumptionCount() > 0 {
+			// The client may have the range of a discarded split, with the same range generation.
+			response.Error.Route = l.getRoute()
+		}
+		c.Respond(response)
 		return
 	}
 	switch body := c.request.Body.(type) {

@@ -22,11 +22,12 @@ var ErrAbsentPartition = errors.New("the cluster has no such partition")
 func (r *Router) CallUnlessAbsent(ctx context.Context, request *api.Request, deadline time.Duration) (*api.Response, error) {
 	for {
 		response, err := r.Call(ctx, request, deadline)
-		if !errors.Is(err, ErrUnknownPartition) {
+		if !errors.Is(err, ErrUnknownPartition) && !errors.Is(err, ErrDiscardedSplit) {
 			return response, err
 		}
-		switch err := r.confirmRanges(ctx); {
-		case r.GetRoute(request.PartitionId).Partition != nil, errors.Is(err, ErrDeadline):
+		err = r.confirmRanges(ctx)
+		switch p := r.cache.findPartition(request.PartitionId); {
+		case p != nil && p.hasDescriptor() && !p.isDiscarded.Load(), errors.Is(err, ErrDeadline):
 		case err != nil:
 			return nil, fmt.Errorf("find partition %d: %w", request.PartitionId, err)
 		default:

@@ -120,6 +120,9 @@ type sentCopy struct {
 	probed   *partition
 	route    *api.Route
 	sendTime time.Duration
+	// A query for the descriptor of refreshed has its destination in address.
+	refreshed *partition
+	address   string
 }
 
 // Batch drives concurrent calls. It is not safe for concurrent use, and its calls
@@ -306,6 +309,8 @@ func (b *Batch) checkCalls(now time.Duration) {
 			b.completeCall(call, nil, call.describeFailure(ErrDeadline))
 		case route.Partition == nil && call.failureCount >= maxUnknownAttempts:
 			b.completeCall(call, nil, fmt.Errorf("partition %d: %w", call.Request.PartitionId, ErrUnknownPartition))
+		case call.partition.hasDiscardedGeneration(call.Request.RangeGeneration):
+			b.completeCall(call, nil, fmt.Errorf("partition %d: %w", call.Request.PartitionId, ErrDiscardedSplit))
 		case call.isParked:
 			b.checkParkedCall(call, now)
 		case call.isResuming && now < call.timerTime:
@@ -371,7 +376,7 @@ func (b *Batch) checkUnansweredCall(call *Call, route *api.Route, now time.Durat
 func (b *Batch) refreshDescriptor(call *Call, now time.Duration) {
 	if call.partition.refreshLease.acquire(now, refreshInterval) {
 		address := b.router.cache.selectAddress(b.router.platform.GetRandom())
-		b.send(address, newRoutesRequest(&api.GetRoutes{PartitionId: call.Request.PartitionId}), sentCopy{})
+		b.send(address, newRoutesRequest(&api.GetRoutes{PartitionId: call.Request.PartitionId}), sentCopy{refreshed: call.partition, address: address})
 	}
 }
 
@@ -390,6 +395,9 @@ func (b *Batch) handleDelivery(delivery platform.Delivery) {
 	if record.probed != nil {
 		b.handleProbeResult(record, delivery)
 		return
+	}
+	if routes := delivery.Response.GetRoutes(); record.refreshed != nil && routes != nil && len(routes.Routes) == 0 {
+		b.queryStartKey(record.address, record.refreshed)
 	}
 	call := record.call
 	if call == nil || call.partition == nil || delivery.Tag < call.firstTag {

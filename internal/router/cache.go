@@ -21,6 +21,8 @@ type partition struct {
 	route atomic.Pointer[api.Route]
 	// span is nil until the descriptor is known.
 	span *api.Descriptor
+	// isDiscarded is set while the index omits the partition, because a resumption has discarded it.
+	isDiscarded atomic.Bool
 	// callCount is the number of calls in progress, until the descriptor is known.
 	callCount int
 	// watchers holds the mailboxes to wake when the leader changes.
@@ -237,7 +239,7 @@ func (c *cache) isRouteNew(route *api.Route) bool {
 
 func (p *partition) isDescriptorNew(descriptor *api.Descriptor) bool {
 	cached := p.route.Load().Partition
-	return cached == nil || descriptor.Generation > cached.Generation
+	return cached == nil || descriptor.Generation > cached.Generation || p.isDiscarded.Load()
 }
 
 // isLeaderNew prefers the leader of the higher term. Within a term the later hint wins,
@@ -262,13 +264,13 @@ func (c *cache) forgetAddress(address string) {
 
 // mergeRoute keeps the descriptor of the higher generation.
 func (c *cache) mergeRoute(route *api.Route) {
-	if route.GetPartition() == nil {
+	if route.GetPartition() == nil || c.isDescriptorDiscarded(route.Partition) {
 		return
 	}
 	p := c.getPartitionLocked(route.Partition.Id)
 	if cached := p.route.Load(); p.isDescriptorNew(route.Partition) {
 		p.route.Store(&api.Route{Partition: route.Partition, LeaderId: cached.LeaderId, Term: cached.Term})
-		c.indexPartition(p, route.Partition)
+		c.indexPartition(p, route.Partition, route.Partition.ResumptionClock != cached.Partition.GetResumptionClock())
 		if !route.Partition.HasReplica(cached.LeaderId) {
 			p.setLeader(0, cached.Term)
 		}
@@ -283,8 +285,13 @@ func (p *partition) mergeLeader(leaderID, term uint64) {
 }
 
 // indexPartition derives the span of p, and trims that of a stale parent.
-func (c *cache) indexPartition(p *partition, descriptor *api.Descriptor) {
-	if descriptor.Id == api.MetadataPartitionID || p.span.GetRangeGeneration() == descriptor.RangeGeneration {
+func (c *cache) indexPartition(p *partition, descriptor *api.Descriptor, hasNewResumption bool) {
+	switch wasDiscarded := p.isDiscarded.Swap(false); {
+	case descriptor.Id == api.MetadataPartitionID:
+		return
+	case hasNewResumption, wasDiscarded:
+		c.removeDiscardedChildren(descriptor)
+	case p.span.GetRangeGeneration() == descriptor.RangeGeneration:
 		return
 	}
 	if previous := c.findPrevious(descriptor.Start); previous != nil && previous != p && previous.span.ContainsKey(descriptor.Start) {

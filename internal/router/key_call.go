@@ -7,8 +7,8 @@ import (
 )
 
 // CallByKey executes the request that newRequest builds on the partition of key. After
-// a split it calls newRequest again, with the new span. A read outside a snapshot first
-// waits for a permit.
+// a split, or the loss of one, it calls newRequest again, with the new span. A read outside
+// a snapshot first waits for a permit.
 func (r *Router) CallByKey(ctx context.Context, key []byte, newRequest func(span *api.Descriptor) *api.Request) (*api.Response, error) {
 	for {
 		span, err := r.Lookup(ctx, key, 0)
@@ -27,7 +27,8 @@ func (r *Router) CallByKey(ctx context.Context, key []byte, newRequest func(span
 				}
 			}
 		}
-		if response, err := r.Call(ctx, request, 0); GetErrorCode(err) != api.ErrorCode_ERROR_CODE_RANGE_CHANGED {
+		response, err := r.Call(ctx, request, 0)
+		if err == nil || GetErrorCode(err) != api.ErrorCode_ERROR_CODE_RANGE_CHANGED && !r.IsDiscarded(span) {
 			return response, err
 		}
 	}

@@ -102,8 +102,8 @@ func (r *Router) LookupRange(ctx context.Context, start, end []byte, deadline ti
 
 // VisitRange sends request to every partition that overlaps [start, end), and
 // passes the completed calls to visit in no particular order. If a partition
-// turns out to have split, the request is repeated on its parts. A callTimeout of
-// 0 is unlimited.
+// turns out to have split or to be discarded, the request is repeated on the partitions
+// that now cover its span. A callTimeout of 0 is unlimited.
 func (r *Router) VisitRange(ctx context.Context, start, end []byte, request *api.Request, callTimeout time.Duration, visit func(*Call) error) error {
 	spans, err := r.LookupRange(ctx, start, end, 0)
 	if err != nil {
@@ -117,6 +117,8 @@ func (r *Router) VisitSpans(ctx context.Context, spans []*api.Descriptor, start,
 	batch := r.NewBatch()
 	defer batch.Close()
 	batch.SetCallerDeadline(ctx)
+	// One partition can cover several discarded spans.
+	addedParts := map[*api.Descriptor]bool{}
 	for len(spans) > 0 || !batch.IsEmpty() {
 		for ; len(spans) > 0 && len(batch.calls) < maxParallelVisits; spans = spans[1:] {
 			call := &Call{Owner: spans[0], Request: &api.Request{
@@ -132,7 +134,7 @@ func (r *Router) VisitSpans(ctx context.Context, spans []*api.Descriptor, start,
 			return err
 		}
 		var parts []*api.Descriptor
-		if span := call.Owner.(*api.Descriptor); r.HasSplit(span) {
+		if span := call.Owner.(*api.Descriptor); r.HasSplit(span) || r.IsDiscarded(span) {
 			partsStart, partsEnd := span.ClampRange(start, end)
 			parts, err = r.LookupRange(ctx, partsStart, partsEnd, 0)
 		} else {
@@ -141,7 +143,11 @@ func (r *Router) VisitSpans(ctx context.Context, spans []*api.Descriptor, start,
 		if err != nil {
 			return err
 		}
-		spans = append(spans, parts...)
+		for _, part := range parts {
+			if !addedParts[part] {
+				addedParts[part], spans = true, append(spans, part)
+			}
+		}
 	}
 	return nil
 }
