@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/handoffdb/handoffdb/client"
 )
@@ -93,5 +94,19 @@ func TestStatusOfCachedHomeIsExpiredAfterLostSplit(t *testing.T) {
 	runAfterLostSplit(t, func(s *script) func() {
 		id := s.commitPair(splitKey, firstKey, "lost")
 		return func() { s.requireStatus(id, client.StatusExpired) }
+	})
+}
+
+func TestParkedReadCompletesAfterLostSplit(t *testing.T) {
+	runDisjointScript(t, func(s *script) {
+		s.loseSplit(func() { s.requireValue(s.store, splitKey, "") })
+		ctx := s.newContext()
+		read := s.control.startTask(func() error {
+			_, _, err := s.store.Get(ctx, splitKey)
+			return err
+		})
+		s.sleepFor(5 * time.Second)
+		s.recoverPartitions()
+		s.requireSuccess("get", s.waitForTask("the read", read))
 	})
 }
