@@ -21,7 +21,7 @@ func newRecoverCommand() *cobra.Command {
 	var isConfirmed, acceptsLoss bool
 	command := &cobra.Command{
 		Use:   "recover",
-		Short: "Resume the partitions that have lost their majority for good",
+		Short: "Resume the partitions that have permanently lost their majority",
 		Long: "Report the partitions that cannot serve because disks or nodes are lost, and the transactions\n" +
 			"that may be incomplete. With --confirm or --accept-loss, resume them from the best surviving\n" +
 			"replica. The lost disks and nodes must never be started again.\n\n" +

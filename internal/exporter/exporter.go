@@ -34,13 +34,13 @@ var (
 	degradedGauge       = newDescriptor("degraded", "1 if the node's disk or network is much slower than those of its peers.")
 	diskFullGauge       = newDescriptor("disk_full", "1 if the node uses its reserve of disk space.")
 	connectionsGauge    = newDescriptor("connections", "Connections of clients on all ports.")
-	maxConnectionsGauge = newDescriptor("max_connections", "Their limit, at which each new one closes an idle one.")
+	maxConnectionsGauge = newDescriptor("max_connections", "Limit of client connections, at which each new one closes an idle one.")
 	closedCounter       = newDescriptor("connections_closed_total", "Connections closed to free a descriptor or memory for other clients.", "reason")
 	expiryGauge         = newDescriptor("certificate_expiry_timestamp_seconds", "When the node's certificate, or an authority above it, expires. Absent without TLS.")
 	commitHistogram     = newDescriptor("commit_duration_seconds", "Time from the arrival of a commit request at this node to its outcome or vote.")
 	syncHistogram       = newDescriptor("log_sync_duration_seconds", "Time from the submission of a log write until it is durable.")
 	laggingGauge        = newDescriptor("lagging_followers", "Reachable followers that do not keep up with a partition that the node leads.")
-	lagGauge            = newDescriptor("follower_lag_entries", "Committed entries that those followers lack, in total.")
+	lagGauge            = newDescriptor("follower_lag_entries", "Committed entries that lagging followers lack, in total.")
 )
 
 func newDescriptor(name, help string, labels ...string) *prometheus.Desc {

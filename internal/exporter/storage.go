@@ -8,13 +8,13 @@ import (
 
 var (
 	diskSizeGauge          = newDescriptor("disk_size_bytes", "Size of the file system of the data directory.")
-	diskFreeGauge          = newDescriptor("disk_free_bytes", "Its space that is available to the node.")
+	diskFreeGauge          = newDescriptor("disk_free_bytes", "Space that is available to the node on the file system of the data directory.")
 	engineSizeGauge        = newDescriptor("engine_size_bytes", "Size of the engine's files, without the log.")
 	compactionDebtGauge    = newDescriptor("compaction_debt_bytes", "Estimate of what compactions have yet to rewrite.")
 	sublevelsGauge         = newDescriptor("level0_sublevels", "Depth of level 0, which each read searches.")
 	compactionsCounter     = newDescriptor("compactions_total", "Compactions of the engine.")
-	compactionTimeCounter  = newDescriptor("compaction_seconds_total", "Their duration, pauses included.")
-	compactionBytesCounter = newDescriptor("compaction_written_bytes_total", "Their output.")
+	compactionTimeCounter  = newDescriptor("compaction_seconds_total", "Duration of compactions, pauses included.")
+	compactionBytesCounter = newDescriptor("compaction_written_bytes_total", "Output of compactions.")
 )
 
 // Storage describes a node's disk and engine.
