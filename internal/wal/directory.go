@@ -161,7 +161,7 @@ func (d logDirectory) prepareSegment(spareSequence, sequence uint64, capacity in
 	if err := d.renameFile(d.getPath(spareSequence, spareSuffix), d.getPath(sequence, segmentSuffix)); err != nil {
 		return nil, err
 	}
-	return d.reopenSegment(segment{sequence: sequence, salt: salt, capacity: capacity, endOffset: blockBytes})
+	return d.reopenSegment(segment{sequence: sequence, salt: salt, capacity: capacity, preparedCapacity: capacity, endOffset: blockBytes})
 }
 
 func (d logDirectory) reopenSegment(description segment) (*openSegment, error) {

@@ -102,6 +102,8 @@ type Log struct {
 	// syncedSequence is the sequence number of the segment with the latest durable group.
 	syncedSequence uint64
 
+	// markerMutex serializes the changes to Options.SyncMarker.
+	markerMutex sync.Mutex
 	// truncateMutex orders the removal of segments and the sends to spares.
 	truncateMutex sync.Mutex
 	// spares holds the sequence numbers of the files that await reuse.
@@ -186,7 +188,7 @@ func (l *Log) Close() error {
 		_, l.writeError = l.writeGroup(startGroup(nil))
 	}
 	if l.writeError == nil {
-		l.writeError = l.options.SyncMarker.Advance(l.getSyncedEnd())
+		l.writeError = l.advanceMarker()
 	}
 	return errors.Join(l.writeError, l.active.file.Close(), l.lock.Close())
 }
@@ -206,7 +208,7 @@ func (l *Log) runWriter() {
 			return
 		}
 		if group.data, l.writeError = l.writeGroup(group.data); l.writeError == nil {
-			l.writeError = l.writeTrailer()
+			l.writeError = l.recordSync()
 		}
 		if l.writeError != nil {
 			l.markClosed()

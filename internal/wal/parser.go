@@ -20,7 +20,6 @@ type segment struct {
 	// capacity is the allocated size of the file, in bytes.
 	capacity int
 	// preparedCapacity is the size that the file had at least when it became a segment.
-	// Only the parser sets it.
 	preparedCapacity int
 	// endOffset and endPosition follow the segment's last group.
 	endOffset   int

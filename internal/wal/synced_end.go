@@ -8,7 +8,8 @@ import (
 )
 
 // Open drops an invalid last group as a torn write. Two records tell it that a group was
-// synced, so that damage to it is refused instead. Neither adds a sync to an append.
+// synced, so that damage to it is refused instead. Neither adds a sync to an append that fits
+// in its segment.
 //
 //   - The trailer is an empty group that follows each sync, before the acknowledgements. It is
 //     not synced, and the next group overwrites it. It outlasts a crash of the process.
@@ -17,6 +18,21 @@ import (
 
 // markerInterval is how far Options.SyncMarker may lag.
 const markerInterval = time.Second
+
+// recordSync precedes the acknowledgements of the last group. Beyond the segment's prepared capacity,
+// a truncation removes the trailer and leaves a valid file size, so only the marker can show it.
+func (l *Log) recordSync() error {
+	if err := l.writeTrailer(); err != nil || l.active.endOffset <= l.active.preparedCapacity {
+		return err
+	}
+	return l.advanceMarker()
+}
+
+func (l *Log) advanceMarker() error {
+	l.markerMutex.Lock()
+	defer l.markerMutex.Unlock()
+	return l.options.SyncMarker.Advance(l.getSyncedEnd())
+}
 
 func (l *Log) writeTrailer() error {
 	l.trailer, l.hasTrailer = finishGroup(startGroup(l.trailer), l.active.salt, l.active.endPosition), true
@@ -38,8 +54,8 @@ func (l *Log) updateMarker(openedEnd syncmarker.Position) {
 		case <-l.stop:
 			return
 		}
-		if end := l.getSyncedEnd(); end != openedEnd {
-			if err := l.options.SyncMarker.Advance(end); err != nil {
+		if l.getSyncedEnd() != openedEnd {
+			if err := l.advanceMarker(); err != nil {
 				l.options.Fatal(wrapError("record the synced end", err))
 				return
 			}
