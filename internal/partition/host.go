@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -203,6 +204,11 @@ func (h *host) handlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
 func (h *host) setView(view liveness.View) {
 	previous := h.view
 	h.view = view
+	for _, nodeID := range slices.Sorted(maps.Keys(view)) {
+		if previous[nodeID].IsHealthy() && !view[nodeID].IsHealthy() {
+			h.InterruptCuts(nodeID)
+		}
+	}
 	for _, r := range h.replicas.Members() {
 		isChanged := func(nodeID uint64) bool { return view[nodeID] != previous[nodeID] }
 		if slices.ContainsFunc(r.descriptor.Voters, isChanged) || slices.ContainsFunc(r.descriptor.Learners, isChanged) {

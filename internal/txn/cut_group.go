@@ -22,6 +22,8 @@ type cutGroup struct {
 	membersByID map[uint64]*cutMember
 	// attempt is the latest, or nil.
 	attempt *cutAttempt
+	// failedNodeIDs are the nodes for which InterruptCuts has ended an attempt.
+	failedNodeIDs []uint64
 }
 
 type attemptPhase int

@@ -1,0 +1,28 @@
+package txn
+
+import (
+	"maps"
+	"slices"
+)
+
+// InterruptCuts ends the unreleased attempts on this loop after nodeID has become unhealthy. They may
+// wait for that node, and its earlier pauses may have extended their timeouts to seconds.
+//
+// A group does not know the nodes of its cut. Each node therefore interrupts it at most once,
+// so that the repeated failures of an uninvolved one cannot starve the snapshot.
+func (r *Resources) InterruptCuts(nodeID uint64) {
+	for _, cutID := range slices.Sorted(maps.Keys(r.cutGroupsByCutID)) {
+		group := r.cutGroupsByCutID[cutID]
+		if group.attempt == nil || group.attempt.phase > attemptHeld || slices.Contains(group.failedNodeIDs, nodeID) {
+			continue
+		}
+		group.failedNodeIDs = append(group.failedNodeIDs, nodeID)
+		group.attempt.fail()
+		// The coordinator also releases the nodes that do not monitor nodeID.
+		for _, hold := range group.attempt.holds {
+			if k := hold.member.manager.cutsBySnapshotID[hold.member.snapshotID]; k != nil && k.held != nil {
+				k.retry()
+			}
+		}
+	}
+}
