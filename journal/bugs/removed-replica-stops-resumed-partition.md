@@ -5,4 +5,4 @@
 - **Cause:** The removed replica had a history point that the empty state lacked, so it seemed to have served after the resumption.
 - **Fix:** The command passes the points of every replica that it has surveyed, and the resumed descriptor lists them too.
 - **Later:** Such a replica [became the source](recover-deletes-rows-of-removed-replica.md), so the partition of the test no longer resumes empty.
-- **Test:** `TestRemovedReplicaDoesNotStopResumedPartition` failed without the fix. The reproduction passes.
+- **Test:** `TestRemovedReplicaDoesNotStopResumedPartition` failed without the fix. The reproduction passes. Since the later change, only `TestResumedDescriptorHasHistoryNoncesOfAllSurveyedReplicas` fails if the command omits the points.
