@@ -170,6 +170,9 @@ func (a *Admin) buildRecoveryPlan(ctx context.Context, lostNodeIDs []uint64) (*R
 	if err := plan.checkAllNodesAnswer(); err != nil {
 		return nil, err
 	}
+	if err := plan.checkAllPartitionsAnswer(partitions); err != nil {
+		return nil, err
+	}
 	for _, recovery := range plan.Partitions {
 		if recovery.IsEmpty || recovery.isChild {
 			recovery.ancestorIDs = listAncestors(s.listPartitions(), recovery.Partition)
@@ -216,6 +219,18 @@ func (p *RecoveryPlan) checkAllNodesAnswer() error {
 	}
 	slices.Sort(nodeIDs)
 	return fmt.Errorf("nodes %v do not answer, and may have the only records of incomplete transactions: start them, or name them in --lost-nodes", slices.Compact(nodeIDs))
+}
+
+// checkAllPartitionsAnswer refuses a plan if an earlier run may have resumed one of partitions, and
+// only silent nodes have its loss time. The planned partitions would accept its lost votes.
+func (p *RecoveryPlan) checkAllPartitionsAnswer(partitions []*api.Descriptor) error {
+	isAccountedFor := func(nodeID uint64) bool { return p.survey.nodes[nodeID] != nil || p.isLost(nodeID) }
+	for _, partition := range partitions {
+		if nodeIDs := partition.ListReplicas(); len(p.Partitions) > 0 && partition.Id != api.MetadataPartitionID && !slices.ContainsFunc(nodeIDs, isAccountedFor) {
+			return fmt.Errorf("nodes %v do not answer, and an earlier run may have resumed their partition %d: start them, or name them in --lost-nodes", nodeIDs, partition.Id)
+		}
+	}
+	return nil
 }
 
 func (p *RecoveryPlan) isLost(nodeID uint64) bool { return slices.Contains(p.lostNodeIDs, nodeID) }

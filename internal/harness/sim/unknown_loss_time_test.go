@@ -68,3 +68,24 @@ func TestRecoveryLetsNoPartitionVoteBeforeItKnowsLossTime(t *testing.T) {
 		})
 	}
 }
+
+// Partition 1 awaits the lost node 1, and nothing shows whether partition 2 has resumed.
+func TestRecoveryIsRefusedWhileAllReplicasOfAnotherPartitionAreSilent(t *testing.T) {
+	runDisjointScript(t, func(s *script) {
+		for _, m := range s.machines {
+			m.crashProcess(crashKill)
+		}
+		for _, m := range s.machines[1:3] {
+			m.startProcess()
+		}
+		s.sleepFor(settleDuration)
+		_, err := s.admin.PlanRecovery(s.newContext(), []uint64{1})
+		s.require(err != nil, "PlanRecovery succeeded, expected a refusal")
+		for _, m := range s.machines[3:] {
+			m.startProcess()
+		}
+		s.sleepFor(settleDuration)
+		s.recoverPartitions(1)
+		s.getMachine(1).restartFrom(newDiskImage())
+	})
+}
