@@ -40,8 +40,6 @@ type RecoveryPlan struct {
 	lostNodeIDs []uint64
 	// undecidedIDs are the partitions whose voters have yet to find out whether they have lost data.
 	undecidedIDs []uint64
-	// missingGenerations holds, by partition ID, the committed generation that no surveyed log has.
-	missingGenerations map[uint64]uint64
 	// purgedBefore and maxClock are the highest of the partitions whose records were read.
 	purgedBefore, maxClock int64
 	// inheritedFrom holds api.PartitionState.InheritedFrom by ID of those partitions, if it is known.
@@ -95,19 +93,32 @@ func (p *PartitionRecovery) HasLoss() bool { return len(p.LostVoters) > 0 }
 
 // PlanRecovery changes nothing. lostNodeIDs are the nodes that will never return.
 func (a *Admin) PlanRecovery(ctx context.Context, lostNodeIDs []uint64) (*RecoveryPlan, error) {
-	var previousGenerations map[uint64]uint64
+	var previousLosses []*PartitionRecovery
 	for deadline := a.platform.GetMonotonicTime() + planTimeout; ; {
 		plan, err := a.buildRecoveryPlan(ctx, lostNodeIDs)
-		// A descriptor proves a loss only against logs that were read after it.
-		if err == nil && len(plan.missingGenerations) > 0 && !maps.Equal(plan.missingGenerations, previousGenerations) {
-			previousGenerations = plan.missingGenerations
-			plan, err = nil, fmt.Errorf("a descriptor is newer than the surveyed logs: %w", errUnsettled)
+		// A survey is not atomic, so a concurrent split or move can appear as a loss in one of them.
+		if err == nil && plan.HasLoss() && !slices.EqualFunc(plan.listLosses(), previousLosses, isSameLoss) {
+			if previousLosses == nil {
+				// The first plan may have taken longer than planTimeout.
+				deadline = max(deadline, a.platform.GetMonotonicTime()+planRetryInterval)
+			}
+			previousLosses = plan.listLosses()
+			plan, err = nil, fmt.Errorf("two surveys show different losses: %w", errUnsettled)
 		}
 		isUnsettled := errors.Is(err, errUnsettled) || err == nil && len(plan.undecidedIDs) > 0
 		if !isUnsettled || a.platform.GetMonotonicTime() >= deadline || a.platform.Sleep(ctx, planRetryInterval) != nil {
 			return plan, err
 		}
 	}
+}
+
+func (p *RecoveryPlan) listLosses() []*PartitionRecovery {
+	return slices.DeleteFunc(slices.Clone(p.Partitions), func(recovery *PartitionRecovery) bool { return !recovery.HasLoss() })
+}
+
+// isSameLoss also compares the starts, since different ranges can get the same provisional ID.
+func isSameLoss(a, b *PartitionRecovery) bool {
+	return a.Partition.Id == b.Partition.Id && a.Partition.Generation == b.Partition.Generation && bytes.Equal(a.Partition.Start, b.Partition.Start)
 }
 
 func (a *Admin) buildRecoveryPlan(ctx context.Context, lostNodeIDs []uint64) (*RecoveryPlan, error) {
@@ -138,7 +149,7 @@ func (a *Admin) buildRecoveryPlan(ctx context.Context, lostNodeIDs []uint64) (*R
 	}
 	plan := &RecoveryPlan{
 		survey: s, lostNodeIDs: lostNodeIDs, transactions: map[api.TransactionID]*IncompleteTransaction{},
-		inheritedFrom: map[uint64]int64{}, pendingLossTimes: map[uint64]int64{}, missingGenerations: map[uint64]uint64{},
+		inheritedFrom: map[uint64]int64{}, pendingLossTimes: map[uint64]int64{},
 	}
 	for index, partition := range partitions {
 		var nextStart []byte
@@ -270,7 +281,6 @@ func (p *RecoveryPlan) addPartition(partition *api.Descriptor) error {
 	recovery := &PartitionRecovery{Partition: partition, LostVoters: api.FindLostVoters(partition, logs)}
 	if !recovery.HasLoss() && api.LacksCommittedDescriptor(partition, logs) {
 		recovery.LostVoters = slices.Sorted(slices.Values(partition.Voters))
-		p.missingGenerations[partition.Id] = partition.Generation
 	}
 	if recovery.HasLoss() || hasLostMajority {
 		p.selectSource(recovery)
