@@ -94,7 +94,7 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 				l.observeWindow(response)
 			}
 		case response.GetLoopCount() != 0:
-			q.transit.recordRoundTrip(now - sendTimes[0])
+			q.transit.recordRoundTrip(now-sendTimes[0], now)
 			sendTimes = sendTimes[1:]
 			answerTime, isWindowQueried = now, false
 			l.observeWindow(response)
