@@ -25,13 +25,14 @@ func TestCompletionAdmitsOneWaiterOfDistantUncongestedLoop(t *testing.T) {
 		{"distant loop after congestion", []time.Duration{distant, 2 * distant, distant + near}, 64, 1},
 		{"near loop with room", []time.Duration{near}, 64, 0},
 		{"near loop in congestion", []time.Duration{near, distant}, 64, 0},
+		{"loop that has become distant", []time.Duration{near, distant, distant}, 64, 1},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			runWithFullLoops(t, func(t *testing.T, r *Router, script *platformtest.Script) {
 				script.SetFallback(func(string, *api.Request) *api.Response { return nil })
-				for _, roundTrip := range testCase.roundTrips {
-					getTestLoop(r, 1).fresh.transit.recordRoundTrip(roundTrip)
+				for index, roundTrip := range testCase.roundTrips {
+					getTestLoop(r, 1).fresh.transit.recordRoundTrip(roundTrip, time.Duration(index)*roundTripPeriod)
 				}
 				results := make(chan error, waiterCount)
 				for range waiterCount {

@@ -61,18 +61,18 @@ func TestKnownIssueDistantClientRecoversSlowlyFromOverload(t *testing.T) {
 	})
 }
 
-// Expected to fail: the client must also recover if its round trip was shorter in an earlier overload.
-func TestKnownIssueRefusalsOutlastOverloadAfterRoundTripIncrease(t *testing.T) {
+// The client must also recover if its round trip was shorter in an earlier overload.
+func TestClientRecoversFromOverloadAfterRoundTripIncrease(t *testing.T) {
 	runOverloadScript(t, paymentKind{isOneShot: true}, 1, func(s *overloadScript) {
 		const timeout, rate = time.Second, 4000
 		s.offerLoad(rate, 500*time.Millisecond, timeout)
 		s.waitForPayments()
 		s.overloadDistantClient(rate, timeout)
 		s.offerLoad(rate, 5*time.Second, timeout)
-		refusalCount := s.clients[0].GetStatistics().Overloads
+
+		startTime := s.now
 		s.offerLoad(rate, time.Second, timeout)
 		s.waitForPayments()
-		refusalCount = s.clients[0].GetStatistics().Overloads - refusalCount
-		s.expectKnownIssue(refusalCount > rate/20, refusalCount)
+		s.requireCommits(startTime, timeout)
 	})
 }
