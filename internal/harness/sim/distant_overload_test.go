@@ -76,3 +76,24 @@ func TestClientRecoversFromOverloadAfterRoundTripIncrease(t *testing.T) {
 		s.requireCommits(startTime, timeout)
 	})
 }
+
+// Expected to fail: the client must also recover if its round trip varies by over a quarter.
+func TestKnownIssueRefusalsOutlastOverloadWithVaryingRoundTrip(t *testing.T) {
+	runOverloadScript(t, paymentKind{isOneShot: true}, 1, func(s *overloadScript) {
+		const timeout, rate, cycleDuration = time.Second, 4000, 700 * time.Millisecond
+		s.overloadDistantClient(rate, timeout)
+		getMaxDelay := s.network.getDelay
+		s.network.getDelay = func(route link) time.Duration {
+			if s.now%cycleDuration < cycleDuration/4 {
+				return getMaxDelay(route) / 2
+			}
+			return getMaxDelay(route)
+		}
+		s.offerLoad(rate, 5*time.Second, timeout)
+		refusalCount := s.clients[0].GetStatistics().Overloads
+		s.offerLoad(rate, time.Second, timeout)
+		s.waitForPayments()
+		refusalCount = s.clients[0].GetStatistics().Overloads - refusalCount
+		s.expectKnownIssue(refusalCount > 0, refusalCount)
+	})
+}
