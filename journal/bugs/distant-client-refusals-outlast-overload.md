@@ -5,7 +5,7 @@
 - **Cause:** The client has two stable states. While its queue for a loop is empty, calls assume permits without a round trip. Once a call waits, `takeFreePermit` gives none, although the loop reports free permits. Grants are at most eight windows per round trip, and the window shrinks with the completions. If that is below the arrival rate, the queue never empties.
 - **Fix:** Each response that reports free permits lets one waiting call assume a permit. That keeps the current rate, and the grants add to it until the queue is empty. It applies only if the shortest round trip of an `AcquirePermits` is 10 ms or more, and the latest was at most a quarter longer (`transitDetector`).
 - **Tests:** `TestDistantClientRecoversFromOverload` fails without the fix. `TestCompletionAdmitsOneWaiterOfDistantUncongestedLoop` covers the conditions.
-- **Still open:** The rate grows by the grants of each round trip, so recovery takes time. In the simulator, with a round trip of 200 ms, refusals of payments on two partitions ended within 3 s at 3,000 per second, and within 6 s at 8,000. `TestKnownIssueDistantClientRecoversSlowlyFromOverload` is expected to fail. The shortest round trip never expires, so the fix does not apply to a client whose distance has since grown by over a quarter. After a change from 60 to 80 ms, a model tester saw 46 to 72% still refused 10 s after a surge (4 of 4 runs). `TestKnownIssueRefusalsOutlastOverloadAfterRoundTripIncrease` is expected to fail.
+- **Still open:** The rate grows by the grants of each round trip, so recovery takes time. In the simulator, with a round trip of 200 ms, refusals of payments on two partitions ended within 3 s at 3,000 per second, and within 6 s at 8,000. `TestKnownIssueDistantClientRecoversSlowlyFromOverload` is expected to fail. A round trip that keeps varying counts as congestion: see [the round-trip increase](refusals-outlast-overload-after-round-trip-increase.md).
 - **Cost:** With 30 distant clients, a median of 23 instead of 2 payments per run aborted at their deadline (12 runs each). 100 near clients had more unknown outcomes in 5 of 6 pairs of runs, such as 1,914 against 468. The cause of that was not established.
 
 ## Measurements
