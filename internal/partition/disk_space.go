@@ -1,9 +1,19 @@
 package partition
 
 import (
+	"slices"
+	"time"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/txn"
 )
+
+// minorityBacklogTimeout is how long deletes wait for a backlogged voter that the quorum does not
+// need. It exceeds the time for which the engine lets a flush wait for compactions without progress.
+const minorityBacklogTimeout = time.Minute
+
+// frozenReportFormatVersion is the first whose leaders keep sending to a voter that reports a frozen index.
+const frozenReportFormatVersion = 3
 
 // GetDiskShortage implements txn.Replica. A write needs space on the leader and on a
 // majority, since a full voter that the quorum depends on could not stop replicating.
@@ -16,7 +26,7 @@ func (l *leader) GetDiskShortage() (shortage txn.DiskShortage) {
 			peer.DiskState = ownState
 		}
 		switch {
-		case !peer.IsReachable || l.isLagging(id):
+		case !l.isReplicating(id):
 		case peer.DiskState == api.DiskState_DISK_STATE_NORMAL:
 			return true
 		case peer.DiskState > shortage.State:
@@ -26,11 +36,48 @@ func (l *leader) GetDiskShortage() (shortage txn.DiskShortage) {
 	})
 	shortage.IsTemporary = hasSpace
 	if shortage.IsTemporary && ownState == api.DiskState_DISK_STATE_NORMAL {
-		return txn.DiskShortage{}
+		shortage = txn.DiskShortage{}
 	}
-	shortage.IsBacklogged = shortage.State != api.DiskState_DISK_STATE_NORMAL && (h.set.Engine.IsBacklogged() || h.set.isCheckpointBehind())
+	shortage.IsBacklogged = shortage.State != api.DiskState_DISK_STATE_NORMAL && h.set.isBacklogged() || l.awaitsBackloggedVoter()
 	return shortage
 }
+
+// isReplicating reports whether the voter nodeID can acknowledge new entries.
+func (l *leader) isReplicating(nodeID uint64) bool {
+	needsSnapshot := nodeID != l.host.set.NodeID && l.getFollower(nodeID).nextIndex <= l.getRetainedBase()
+	return l.host.view[nodeID].IsReachable && !l.isLagging(nodeID) && !needsSnapshot
+}
+
+// updateReportedIndex returns the applied index for a Raft message. It stops advancing while a
+// voter is backlogged on a full disk, so that the leader delays deletes, which the log would have to keep.
+// It is 0 only for a replica without state.
+func (r *replica) updateReportedIndex() uint64 {
+	isFrozen := r.reportedIndex != 0 && r.host.isDiskFull() && r.host.set.isBacklogged() && r.isVoter() &&
+		r.host.set.Directory.GetFormatVersion() >= frozenReportFormatVersion
+	if index := r.getAppliedIndex(); !isFrozen || index < r.reportedIndex {
+		r.reportedIndex = index
+	}
+	return r.reportedIndex
+}
+
+// isBackloggedVoter reports whether nodeID is a follower with a full disk whose reported index is behind.
+func (l *leader) isBackloggedVoter(nodeID uint64) bool {
+	peer := l.host.view[nodeID]
+	return peer.IsDiskFull() && peer.IsReachable && nodeID != l.host.set.NodeID && l.descriptor.HasVoter(nodeID) && l.getFollower(nodeID).isApplyOverdue()
+}
+
+func (l *leader) awaitsBackloggedVoter() bool {
+	if !slices.ContainsFunc(l.descriptor.Voters, l.isBackloggedVoter) {
+		return false
+	}
+	isWithinTimeout := func(id uint64) bool {
+		return l.isBackloggedVoter(id) && l.host.Loop.Now()-l.getFollower(id).overdueTime < minorityBacklogTimeout
+	}
+	return slices.ContainsFunc(l.descriptor.Voters, isWithinTimeout) ||
+		!l.descriptor.HasQuorum(func(id uint64) bool { return l.isReplicating(id) && !l.isBackloggedVoter(id) })
+}
+
+func (s *Set) isBacklogged() bool { return s.Engine.IsBacklogged() || s.isCheckpointBehind() }
 
 // isCheckpointBehind reports whether the next checkpoint is due before the current one has
 // truncated the log. The engine reports a backlog only after two memtables, which can exceed
@@ -42,9 +89,12 @@ func (s *Set) isCheckpointBehind() bool {
 
 // mustSpareDisk reports whether further writes would fill the last space of a voter. It
 // then becomes a learner, which may drop them. Without such writes it stays, so that it
-// receives the deletes.
+// receives the deletes. It also stays while another voter is far behind: nothing commits
+// after the demotion until that one has caught up, which can take a snapshot that does not fit.
 func (l *leader) mustSpareDisk(voterID uint64) bool {
-	return l.host.view[voterID].IsDiskExhausted() && l.GetDiskShortage().State == api.DiskState_DISK_STATE_NORMAL
+	blocksDemotion := func(id uint64) bool { return id != voterID && id != l.host.set.NodeID && l.isFarBehind(id) }
+	return l.host.view[voterID].IsDiskExhausted() && l.GetDiskShortage().State == api.DiskState_DISK_STATE_NORMAL &&
+		!slices.ContainsFunc(l.descriptor.Voters, blocksDemotion)
 }
 
 func (h *host) isDiskFull() bool { return h.Runtime.GetDiskState() != api.DiskState_DISK_STATE_NORMAL }

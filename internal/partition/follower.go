@@ -32,6 +32,10 @@ type follower struct {
 	matchIndex, appliedIndex uint64
 	isMarked                 bool
 	responseCount            int
+	// dueApplyIndex is that of the last acknowledged append. The follower's applied index has
+	// been below it since overdueTime, if it is now.
+	dueApplyIndex uint64
+	overdueTime   time.Duration
 	// quietTickCount counts the ticks since the follower's log last advanced.
 	quietTickCount int
 	// needsHeartbeat is set until the follower answers a heartbeat.
@@ -64,6 +68,9 @@ type sentAppend struct {
 	class                 appendClass
 	byteCount             int
 	sendTime              time.Duration
+	// dueApplyIndex is the last committed entry that the follower had synced at sendTime. It can
+	// apply that entry before it acknowledges this append.
+	dueApplyIndex uint64
 }
 
 // restartProbing returns all credit, and finds the end of the follower's log again.
@@ -80,9 +87,21 @@ func (f *follower) releaseAppends(count int) {
 	f.inFlight = slices.Delete(f.inFlight, 0, count)
 }
 
+// releaseAcknowledged returns the credit of the acknowledged appends up to maxApplyIndex.
+func (f *follower) releaseAcknowledged(maxApplyIndex uint64) {
+	count := 0
+	for count < len(f.inFlight) && f.inFlight[count].lastIndex <= f.matchIndex && f.inFlight[count].applyIndex <= maxApplyIndex {
+		count++
+	}
+	f.releaseAppends(count)
+}
+
 // handleResponse processes an answer of the current term to an append or a heartbeat.
 func (f *follower) handleResponse(response *pb.Message, appliedIndex uint64, now time.Duration) {
 	previousMatchIndex, previousAppliedIndex := f.matchIndex, f.appliedIndex
+	if !f.isApplyOverdue() {
+		f.overdueTime = now
+	}
 	f.appliedIndex, f.hasResponded, f.isRecovering = appliedIndex, true, false
 	f.responseCount++
 	switch {
@@ -93,11 +112,7 @@ func (f *follower) handleResponse(response *pb.Message, appliedIndex uint64, now
 	default:
 		f.handleAcknowledgement(response.GetIndex(), now)
 	}
-	count := 0
-	for count < len(f.inFlight) && f.inFlight[count].lastIndex <= f.matchIndex && f.inFlight[count].applyIndex <= appliedIndex {
-		count++
-	}
-	f.releaseAppends(count)
+	f.releaseAcknowledged(appliedIndex)
 	// Without progress the next tick asks, so that duplicate answers cannot multiply.
 	if f.isApplying() && (f.matchIndex > previousMatchIndex || appliedIndex > previousAppliedIndex) {
 		f.needsHeartbeat = true
@@ -108,6 +123,8 @@ func (f *follower) handleResponse(response *pb.Message, appliedIndex uint64, now
 // isApplying reports whether credit waits for an applied index that no acknowledgement will report.
 func (f *follower) isApplying() bool { return len(f.inFlight) > 0 && f.matchIndex == f.nextIndex-1 }
 
+func (f *follower) isApplyOverdue() bool { return f.appliedIndex < f.dueApplyIndex }
+
 func (f *follower) handleAcknowledgement(index uint64, now time.Duration) {
 	if index > f.matchIndex {
 		for _, sent := range f.inFlight {
@@ -115,6 +132,7 @@ func (f *follower) handleAcknowledgement(index uint64, now time.Duration) {
 				break
 			} else if sent.lastIndex > f.matchIndex {
 				f.window.observeAcknowledgement(sent, now)
+				f.dueApplyIndex = sent.dueApplyIndex
 			}
 		}
 		f.matchIndex, f.quietTickCount = index, 0
@@ -210,7 +228,7 @@ func (f *follower) sendAppends(log logBounds, announcesCommit bool) {
 
 func (f *follower) sendEntries(log logBounds) {
 	for f.nextIndex <= log.lastIndex {
-		sent := sentAppend{class: classLive}
+		sent := sentAppend{class: classLive, dueApplyIndex: min(log.commitIndex, f.matchIndex)}
 		if f.nextIndex <= log.commitIndex {
 			if sent.class, sent.applyIndex = classBackground, f.sentCommitIndex; f.source.isAwaited(f.nodeID) {
 				sent.class = classUrgent

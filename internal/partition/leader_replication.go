@@ -107,6 +107,11 @@ func (l *leader) observeResponse(nodeID uint64, response *pb.Message, envelope *
 	previousMatchIndex := f.matchIndex
 	f.isMarked = envelope.Marked
 	f.handleResponse(response, envelope.ProgressIndex, l.host.Loop.Now())
+	if l.isBackloggedVoter(nodeID) {
+		// It applies more than it reports. Without credit it could fall behind the retained log,
+		// and a full disk accepts no snapshot.
+		f.releaseAcknowledged(f.matchIndex)
+	}
 	l.markDirty()
 	if transfer := l.findOutgoingSnapshot(nodeID); transfer != nil && f.matchIndex > previousMatchIndex && f.matchIndex >= transfer.index {
 		l.endOutgoingSnapshot(transfer)
@@ -162,6 +167,7 @@ func (l *leader) tickReplication() (isBusy bool) {
 	}
 	shouldSend, log := false, l.getLogBounds()
 	l.visitFollowers(func(f *follower) {
+		f.needsHeartbeat = f.needsHeartbeat || l.isBackloggedVoter(f.nodeID)
 		isBusy = f.tick(log) || isBusy
 		shouldSend = f.needsHeartbeat && f.allowPoll(&l.host.pollPacer, log.now) || shouldSend
 	})

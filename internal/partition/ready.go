@@ -200,7 +200,7 @@ func (r *replica) sendRaftMessage(message *pb.Message) {
 	if r.leader != nil && r.recovery.needsHistoryPoint && !r.descriptor.HasVoter(message.GetTo()) {
 		return
 	}
-	envelope := &api.RaftMessage{ProgressIndex: r.getAppliedIndex(), Marked: r.isMarked()}
+	envelope := &api.RaftMessage{ProgressIndex: r.updateReportedIndex(), Marked: r.isMarked()}
 	if r.needsHistory(message) {
 		envelope.History = r.describeHistory()
 	}

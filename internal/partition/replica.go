@@ -65,6 +65,8 @@ type replica struct {
 	syncCount uint64
 	// replicatedIndex is an index that all replicas have.
 	replicatedIndex uint64
+	// reportedIndex is the applied index in the replica's last Raft message.
+	reportedIndex uint64
 	// logBytes is the replica's share of host.logBytes.
 	logBytes    int
 	commitCount uint64

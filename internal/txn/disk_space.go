@@ -19,14 +19,15 @@ const (
 	minFullDiskBacklogOwnerCount = 4
 )
 
-// DiskShortage says why a partition admits no writes that need space. It is zero if it does.
+// DiskShortage says why a partition admits no writes that need space. State is normal if it does.
 type DiskShortage struct {
 	// State is that of NodeID, the voter with the fullest disk.
 	State  api.DiskState
 	NodeID uint64
 	// IsTemporary is set if a majority has space, so that a new leader ends the shortage.
 	IsTemporary bool
-	// IsBacklogged is set while the leader's flushes, compactions or checkpoints are behind.
+	// IsBacklogged is set while the flushes, compactions or checkpoints of a follower with a full disk
+	// are behind. Unless State is normal, those of the leader count too.
 	IsBacklogged bool
 }
 
@@ -35,7 +36,7 @@ type DiskShortage struct {
 // has delayed them.
 func (m *Manager) refuseIfDiskFull(c *context, mutations []*api.Mutation) (isRefused bool) {
 	refusal := m.checkDiskSpace(c.writes.list(), mutations)
-	if refusal == nil && c.call != nil && c.writes.byteCount+len(mutations) > 0 && m.hasDeleteBacklog() {
+	if refusal == nil && c.call != nil && c.writes.byteCount+len(mutations) > 0 && m.hasDeleteBacklog() && hasOnlyDeletes(c.writes.list(), mutations) {
 		m.delayDeletes(c)
 		return true
 	}
@@ -54,7 +55,7 @@ func (m *Manager) hasDeleteBacklog() bool {
 
 // delayDeletes repeats the call of c, or refuses it at its lock deadline.
 func (m *Manager) delayDeletes(c *context) {
-	const reason = "the disk is full, and the leader is still compacting earlier deletes"
+	const reason = "the disk is full, and a node is still compacting earlier deletes"
 	switch remainingTime := getLockDeadline(c.call) - m.Loop.Now(); {
 	case remainingTime > 0:
 		m.locks.CancelWait(&c.Owner)
@@ -128,9 +129,8 @@ func (m *Manager) checkDiskSpace(buffered, mutations []*api.Mutation) *api.Respo
 	if shortage.State == api.DiskState_DISK_STATE_NORMAL {
 		return nil
 	}
-	needsSpace := func(write *api.Mutation) bool { return write.Kind != api.MutationKind_MUTATION_KIND_DELETE }
 	remedy := "accepts only reads and deletes until space is freed"
-	if !slices.ContainsFunc(buffered, needsSpace) && !slices.ContainsFunc(mutations, needsSpace) {
+	if hasOnlyDeletes(buffered, mutations) {
 		hasDeletes := len(buffered)+len(mutations) > 0
 		if !hasDeletes || len(m.partition.State.Pins) == 0 || shortage.State != api.DiskState_DISK_STATE_EXHAUSTED {
 			return nil
@@ -138,6 +138,11 @@ func (m *Manager) checkDiskSpace(buffered, mutations []*api.Mutation) *api.Respo
 		remedy = "accepts deletes only while no snapshot or scan is open"
 	}
 	return m.newDiskFullResponse(shortage, remedy)
+}
+
+func hasOnlyDeletes(buffered, mutations []*api.Mutation) bool {
+	needsSpace := func(write *api.Mutation) bool { return write.Kind != api.MutationKind_MUTATION_KIND_DELETE }
+	return !slices.ContainsFunc(buffered, needsSpace) && !slices.ContainsFunc(mutations, needsSpace)
 }
 
 func (m *Manager) newDiskFullResponse(shortage DiskShortage, remedy string) *api.Response {

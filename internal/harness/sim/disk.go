@@ -76,6 +76,8 @@ type diskState struct {
 	stallEnd time.Duration
 	// A full disk is exhausted, unless it hasReserve.
 	isFull, hasReserve bool
+	// isBacklogged makes the engine report that its flushes are behind.
+	isBacklogged bool
 }
 
 // scheduleDiskOperation runs complete once an operation that starts now has ended.
@@ -169,7 +171,10 @@ type simulatedEngine struct {
 	process *process
 }
 
-func (e simulatedEngine) IsBacklogged() bool { return e.process.now < e.process.machine.disk.stallEnd }
+func (e simulatedEngine) IsBacklogged() bool {
+	disk := &e.process.machine.disk
+	return disk.isBacklogged || e.process.now < disk.stallEnd
+}
 
 func (e simulatedEngine) EstimateSize(span engine.Span) uint64 {
 	e.process.estimateCount++
