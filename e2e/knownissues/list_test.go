@@ -7,7 +7,7 @@ var knownIssues = []knownIssue{
 	{name: "recover-report-omits-half-payment", reason: `expected a total of 200, and the report omits the payment`},
 
 	{name: "restart-after-peer-death-blocks-partition", reason: `with two of three replicas running, the partition accepted no write`},
-	{name: "deletes-exhaust-small-disks", reason: `BUG: a node has exited for lack of space`, isIntermittent: true},
+	{name: "deletes-exhaust-small-disks", reason: `BUG: a node has too little space to flush`, isIntermittent: true},
 	{name: "network-partition-blocks-scans-of-serving-partitions", reason: `all 16 partitions commit puts, but within 10 s`},
 
 	{name: "many-clients-collapse-goodput", reason: `BUG: the goodput is`, isIntermittent: true},

@@ -13,6 +13,11 @@ done
 sleep 1
 "$HANDOFFDB_BINARY" cluster init --endpoints "${endpoints[0]}" >/dev/null || exit 2
 timeout 90 "$WORK_DIRECTORY/driver" "${endpoints[@]}"
-grep 'fatal error.*no space left on device' "$WORK_DIRECTORY"/node?.log || exit 0
-echo "BUG: a node has exited for lack of space"
+grep 'fatal error.*no space left on device' "$WORK_DIRECTORY"/node?.log
+for _ in {1..20}; do
+	full_disk_count=$(df -m --output=avail "$WORK_DIRECTORY"/disk? | awk 'NR > 1 && $1 < 16' | wc -l)
+	((full_disk_count == 0)) && exit 0
+	sleep 1
+done
+echo "BUG: a node has too little space to flush"
 exit 1
