@@ -6,8 +6,8 @@
 - **Fix:** a commit with over 256 KiB of buffered writes counts toward the 1 MiB that a loop may spill on an exhausted disk. On a full disk, deletes also wait while four transactions of their partition are unpromoted.
 - **Cost:** on an exhausted disk, an `Apply` beyond that limit fails with `ErrDiskFull`, even if it would have fitted. No format changed.
 - **Failed attempts:** checking only the commits that spill left the node at 1 MiB (1 run), since the records alone took the space. Adding a checkpoint every 8 MiB left it at 7 MiB, and made small deletes several times slower (1 run each).
-- **What remains:** both are known issues.
+- **What remains:** the first is a known issue.
   - The participants below the limit still prepare a transaction that another one refuses. With 50 to 80 such calls per second, free space fell from 100 to about 10 MiB at times, and returned (2 runs). `TestKnownIssuePreparesWithoutWritesLogWithoutBound` shows such records.
-  - [Deletes do not wait for followers](deletes-exhaust-small-disks.md). With 64 callers on three disks of 1,000 MiB, one node briefly had about 10 MiB (2 of 2 runs).
+  - [Deletes did not wait for followers](deletes-exhaust-small-disks.md). With 64 callers on three disks of 1,000 MiB, one node briefly had about 10 MiB (2 of 2 runs).
 - **Not explained:** after another program had left 2 MiB, 32 callers with small deletes also kept a node at 7 to 15 MiB for 15 s or more, while its log grew (1 of 5 runs without this fix, 3 of 7 with it). The one run that lasted longer recovered after 35 s.
 - **Tests:** `TestExhaustedDiskBoundsLargeCommitRecords` and `TestDeletesWaitForPromotionsOnFullDisk` fail without the fix.

@@ -36,7 +36,7 @@ compactions, and so does a node's last flush when it stops. No format changed.
 
 ## Limits
 
-The third part knows only the leader's engine, so a follower with less space and slower compactions still lets its log grow.
+The third part knew only the leader's engine, until [a later fix](deletes-exhaust-small-disks.md).
 With two disks of 800 MiB beside one of 1,400 MiB, writes resumed (1 run).
 The 1 MiB applies per leading loop, and a new leader counts 256 KiB for each transaction that it inherits.
 

@@ -12,5 +12,5 @@
   3. The interval of the checks is proportional to the reserve, and at least 5 ms.
 - **Measured:** writers filled a tmpfs, logged 256 MiB of deletes of absent keys, deleted all rows, and wrote again. Before, the deletes timed out on 200 MiB (2 of 2 runs). With the first two parts alone, they did in 2 of 5 runs on 100 and 200 MiB, with at most 8 MiB free. With all three, 7 of 7 runs passed, on 100 to 400 MiB, with 8 to 64 writers and one or three nodes. Free space still fell to 8 MiB in two of them.
 - **Cost:** on a disk under 4 GiB, more and smaller flushes, and up to 200 checks of the free space per second. The effect on throughput was not measured.
-- **Limits:** deletes wait only for the leader's checkpoint, as they do [for its engine](large-delete-exhausts-full-disk.md), so [followers can still exit](deletes-exhaust-small-disks.md). A segment that does not fit still takes all free space for a moment. Small segments also exposed [a gap in the check for truncation](truncated-extended-segment-is-accepted.md).
+- **Limits:** with this fix alone, deletes waited only for the leader's checkpoint, so [followers could still exit](deletes-exhaust-small-disks.md). A segment that does not fit still takes all free space for a moment. Small segments also exposed [a gap in the check for truncation](truncated-extended-segment-is-accepted.md).
 - **Tests:** `TestFullDiskLogsMoreDeletesThanItsSize`, which needs root, `TestSmallSegmentsAreReadWithOtherTruncationBytes` and `TestFullDiskIsBackloggedWhileCheckpointIsBehind` fail without the fix. `TestSegmentWithoutRecordedCapacityNeedsDefaultSize`, `TestGetCheckpointBytes` and `TestGetDiskCheckInterval` cover the sizes and intervals.
