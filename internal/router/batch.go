@@ -447,6 +447,9 @@ func (b *Batch) handleFailure(call *Call, err error) {
 	case !isResponse:
 		call.disconnectCount++
 		call.partition.unreachable.record(call.nodeID, now)
+		if call.nodeID == route.LeaderId {
+			call.partition.outage.disconnectedID.Store(call.nodeID)
+		}
 	case responseErr.Code == api.ErrorCode_ERROR_CODE_NOT_LEADER:
 		b.router.handleRedirect(call.nodeID, call.Request.PartitionId, now)
 	case responseErr.Code == api.ErrorCode_ERROR_CODE_OVERLOADED && !responseErr.IsDiskFull:

@@ -31,6 +31,8 @@ type outage struct {
 	// isFailing is set from a failure until the next sign of a leader.
 	isFailing, isUnavailable atomic.Bool
 	parkedCount              atomic.Int32
+	// disconnectedID is the leader whose connection has failed since the last sign of a leader, or 0.
+	disconnectedID atomic.Uint64
 
 	mutex sync.Mutex
 	// firstTime and lastTime are those of the current series of failures.
@@ -43,6 +45,7 @@ type outage struct {
 func (o *outage) recordLeader() {
 	if o.isFailing.Load() {
 		o.isFailing.Store(false)
+		o.disconnectedID.Store(0)
 	}
 }
 

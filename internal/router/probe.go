@@ -2,6 +2,7 @@ package router
 
 import (
 	"cmp"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -122,9 +123,13 @@ func (b *Batch) probeFollower(call *Call, route *api.Route, now time.Duration) {
 // handleProbeResult paces further probes. The cache has already merged the response.
 func (b *Batch) handleProbeResult(probe sentCopy, delivery platform.Delivery) {
 	p, now := probe.probed, b.router.platform.GetMonotonicTime()
-	if cmp.Or(delivery.Response.GetRoute(), delivery.Response.GetError().GetRoute()).GetLeaderId() != 0 {
+	if leaderID := cmp.Or(delivery.Response.GetRoute(), delivery.Response.GetError().GetRoute()).GetLeaderId(); leaderID != 0 {
 		probe.call.hasProbeRoute = true
-		p.outage.recordLeader()
+		if leaderID != probe.nodeID && leaderID == p.outage.disconnectedID.Load() {
+			b.router.recordMissingLeader(p, fmt.Errorf("node %d leads, but this client's connection to it has failed", leaderID), now)
+		} else {
+			p.outage.recordLeader()
+		}
 	} else if err := getDeliveryError(delivery); GetErrorCode(err) == api.ErrorCode_ERROR_CODE_NOT_LEADER {
 		b.router.recordMissingLeader(p, err, now)
 	}
