@@ -92,6 +92,23 @@ func (c *testCluster) cutPowerUnderLoad(round int) rows {
 	return acknowledged
 }
 
+// requireRowsAfterPowerLoss first mounts the disks again, and starts the nodes.
+func (c *testCluster) requireRowsAfterPowerLoss(expected rows) {
+	for _, node := range c.Nodes {
+		// The kernel may still be closing the files of the killed process.
+		c.waitUntil("the disk is unmounted", func() bool { return exec.Command("umount", node.DataDirectory).Run() == nil })
+		c.mountLoopDevice(node.DataDirectory)
+		// The node may have logged the failure of its disk, which stopAndCheckLogs would report.
+		c.requireSuccess(errors.Join(os.Truncate(c.GetLogPath(node.ID), 0), c.Restart(node.ID)))
+	}
+	c.waitUntilHealthy()
+	actual, err := collectRows(c.store.Scan(c.ctx, nil, []byte("m")))
+	c.requireSuccess(err)
+	// A commit without an acknowledgement may have taken effect.
+	maps.DeleteFunc(actual, func(key, _ string) bool { return expected[key] == "" })
+	c.requireEqualRows(actual, expected)
+}
+
 func TestPowerLossOfAllNodes(t *testing.T) {
 	if *powerLossCount == 0 {
 		t.Skip("needs -power-loss.count")
@@ -107,19 +124,7 @@ func TestPowerLossOfAllNodes(t *testing.T) {
 	expected := rows{}
 	for round := range *powerLossCount {
 		maps.Copy(expected, c.cutPowerUnderLoad(round))
-		for _, node := range c.Nodes {
-			// The kernel may still be closing the files of the killed process.
-			c.waitUntil("the disk is unmounted", func() bool { return exec.Command("umount", node.DataDirectory).Run() == nil })
-			c.mountLoopDevice(node.DataDirectory)
-			// The node may have logged the failure of its disk, which stopAndCheckLogs would report.
-			c.requireSuccess(errors.Join(os.Truncate(c.GetLogPath(node.ID), 0), c.Restart(node.ID)))
-		}
-		c.waitUntilHealthy()
-		actual, err := collectRows(c.store.Scan(c.ctx, nil, []byte("m")))
-		c.requireSuccess(err)
-		// A commit without an acknowledgement may have taken effect.
-		maps.DeleteFunc(actual, func(key, _ string) bool { return expected[key] == "" })
-		c.requireEqualRows(actual, expected)
+		c.requireRowsAfterPowerLoss(expected)
 		t.Logf("power loss %d: all %d acknowledged rows exist; node 1 has %v", round+1, len(expected), c.listDataFiles(1, "*/*.synced"))
 	}
 	if len(expected) == 0 {
