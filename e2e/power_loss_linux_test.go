@@ -131,3 +131,25 @@ func TestPowerLossOfAllNodes(t *testing.T) {
 		t.Error("no commit was acknowledged, expected a load")
 	}
 }
+
+func TestPowerLossOfAllNodesOnCopiedDirectories(t *testing.T) {
+	if *powerLossCount == 0 {
+		t.Skip("needs -power-loss.count")
+	}
+	options := localcluster.Options{SplitKeys: []string{"m"}, ServerArguments: []string{"--cache-size=256MiB"}}
+	c := startLocalCluster(t.Context(), t, 2*testTimeout, options)
+	c.attachToCluster()
+	expected := rows{"before the copy": "kept"}
+	c.commitRows(expected)
+	c.requireSuccess(c.Stop())
+	for _, node := range c.Nodes {
+		originalDirectory := node.DataDirectory + ".original"
+		c.requireSuccess(errors.Join(os.Rename(node.DataDirectory, originalDirectory), os.Mkdir(node.DataDirectory, 0o700)))
+		c.moveToLoopDevice(node.DataDirectory)
+		c.runTool("cp", "--archive", originalDirectory+"/.", node.DataDirectory)
+		c.requireSuccess(c.Restart(node.ID))
+	}
+	c.waitUntilHealthy()
+	maps.Copy(expected, c.cutPowerUnderLoad(0))
+	c.requireRowsAfterPowerLoss(expected)
+}

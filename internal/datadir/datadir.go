@@ -58,7 +58,7 @@ type Directory struct {
 	stored identity
 }
 
-// Open locks path, which it creates if necessary, for the given node.
+// Open locks path, which it creates if necessary, for the given node, and syncs its files.
 func Open(path, clusterID string, nodeID uint64) (*Directory, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
@@ -70,6 +70,9 @@ func Open(path, clusterID string, nodeID uint64) (*Directory, error) {
 	directory := &Directory{path: path, lock: lock}
 	if err = directory.acquireLock(); err == nil {
 		err = directory.checkIdentity(identity{FormatVersion: minFormatVersion, ClusterID: clusterID, NodeID: nodeID})
+	}
+	if err == nil {
+		err = directory.syncContents()
 	}
 	if err != nil {
 		lock.Close()

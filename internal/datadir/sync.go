@@ -1,0 +1,48 @@
+package datadir
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/handoffdb/handoffdb/internal/atomicfile"
+)
+
+// syncContents makes the directory durable. An operator may just have copied it, and the node
+// must not acknowledge a commit that depends on files which exist only in the page cache.
+func (d *Directory) syncContents() error {
+	return errors.Join(syncTree(d.path), syncPath(filepath.Join(d.path, "..")))
+}
+
+func syncTree(directory string) error {
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return ignoreForeignFile(err)
+	}
+	for _, entry := range entries {
+		switch name, path := entry.Name(), filepath.Join(directory, entry.Name()); {
+		case name == lockFile:
+			// Closing any descriptor of this file would release the lock.
+		case entry.Type().IsRegular():
+			err = syncPath(path)
+		case entry.IsDir(), name == logDirectory, name == stateDirectory: // These two may be symbolic links.
+			err = syncTree(path)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return syncPath(directory)
+}
+
+// syncPath syncs a file or a directory, which take the same system calls.
+func syncPath(path string) error { return ignoreForeignFile(atomicfile.SyncDirectory(path)) }
+
+// ignoreForeignFile drops the error for a path that the node cannot depend on, such as lost+found.
+func ignoreForeignFile(err error) error {
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
