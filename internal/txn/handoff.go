@@ -17,7 +17,7 @@ type copyState uint8
 const (
 	copyAbsent copyState = iota
 	copyCurrent
-	// copyAged is current except for its timers: it precedes a call of setActivityTime.
+	// copyAged is current except for its timers: it precedes a renewal.
 	copyAged
 	copyStale
 )
@@ -43,13 +43,6 @@ func (e *handoffExport) revokeCopy(c *context) {
 	if c.copyState != copyAbsent {
 		c.copyState = copyAbsent
 		e.endedIDs = append(e.endedIDs, c.ID[:])
-	}
-}
-
-// setActivityTime makes a handoff in progress export the timers of c again.
-func (c *context) setActivityTime(activityTime time.Duration) {
-	if c.activityTime = activityTime; c.copyState == copyCurrent {
-		c.copyState = copyAged
 	}
 }
 

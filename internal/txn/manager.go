@@ -392,12 +392,14 @@ func (m *Manager) handleKeepAlive(call Call, keepAlive *api.KeepAlive) {
 			continue
 		}
 		if c := m.contextsByID[api.TransactionID(id)]; c != nil {
-			c.setActivityTime(m.Loop.Now())
-			c.timeline.client = cmp.Or(c.timeline.client, call.GetClient())
+			c.activityTime, c.timeline.client = m.Loop.Now(), cmp.Or(c.timeline.client, call.GetClient())
 			c.inputLag = cmp.Or(call.GetInputLag(), c.inputLag)
 			if c.state == stateAborted {
 				// The client may still be waiting elsewhere, and has yet to learn the cause.
 				c.deadline = max(c.deadline, m.Loop.Now()+api.IdleTimeout)
+			}
+			if c.copyState == copyCurrent {
+				c.copyState = copyAged
 			}
 		}
 	}

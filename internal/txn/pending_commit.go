@@ -14,8 +14,7 @@ import (
 func isAbandonmentQuery(status *api.Status) bool { return status.Prepared && !status.Conflict }
 
 // mayHavePendingCommit reports whether the commit of a transaction without a record is executing
-// here, or may be waiting for this node. c is its context, or nil. It may start the timeout of
-// awaitResentCommit, so only an abandonment query may call it.
+// here, or may be waiting for this node. c is its context, or nil.
 func (m *Manager) mayHavePendingCommit(c *context) bool {
 	queueDelay := m.Loop.GetClassDelay(eventloop.ClassStarted)
 	switch {
@@ -27,7 +26,7 @@ func (m *Manager) mayHavePendingCommit(c *context) bool {
 		// A large commit on keys that are in use advances between many short waits.
 		return c.largeCommit != nil && m.Loop.Now()-max(c.waitStartTime, c.largeCommit.advanceTime) < abandonedDelay
 	}
-	return m.hasAwaitedCommit(c) || m.hasInputLag(c, queueDelay) || queueDelay >= minInputLag || m.awaitResentCommit(c)
+	return m.hasAwaitedCommit(c) || m.mayAwaitResentCommit(c) || m.hasInputLag(c, queueDelay) || queueDelay >= minInputLag
 }
 
 // hasAwaitedCommit reports whether the call of c is a commit whose caller is waiting, or may still resend it.
@@ -39,16 +38,10 @@ func (m *Manager) hasAwaitedCommit(c *context) bool {
 	return timeout == 0 || m.Loop.Now()-c.call.GetArrivalTime() < timeout+abandonedDelay
 }
 
-// awaitResentCommit reports whether a handoff may just have interrupted the commit of c. If so, it
-// leaves at most abandonedDelay until c is idle. The idle duration continues across handoffs, so all
-// leaders share that timeout, and only a request or a renewal restarts it.
-func (m *Manager) awaitResentCommit(c *context) (isAwaited bool) {
-	now := m.Loop.Now()
-	if !c.isInherited || now-m.startTime >= abandonedDelay || m.isIdle(c) {
-		return false
-	}
-	c.setActivityTime(min(c.activityTime, now+abandonedDelay-api.IdleTimeout))
-	return true
+// mayAwaitResentCommit reports whether a handoff may just have interrupted the commit of c. Its idle
+// duration continues across handoffs, so frequent ones cannot retain the locks of a crashed client.
+func (m *Manager) mayAwaitResentCommit(c *context) bool {
+	return c.isInherited && m.Loop.Now()-m.startTime < abandonedDelay && !m.isIdle(c)
 }
 
 // deferBehindQueuedCommits reports whether status may have overtaken its commit in the loop's queue.

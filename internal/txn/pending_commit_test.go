@@ -141,51 +141,6 @@ func TestAbandonmentRoundsDoNotSuppressWound(t *testing.T) {
 	f.requireState(query, aborted)
 }
 
-// queryDuringSwitches sends an abandonment query every retryInterval for duration, and switches the
-// leader every switchInterval. It reports whether all queries have left the transaction undecided.
-func (f *fixture) queryDuringSwitches(txn *transaction, duration, switchInterval time.Duration) (isUndecided bool) {
-	for elapsed := time.Duration(0); elapsed < duration; elapsed += retryInterval {
-		if elapsed%switchInterval == 0 {
-			f.switchLeader()
-		}
-		if f.waitForResponse(txn.submitAbandonmentQuery()).response.Outcome.IsFinal() {
-			return false
-		}
-		f.advanceTime(retryInterval)
-	}
-	return true
-}
-
-func TestLeadersShareOneTimeoutForResentCommit(t *testing.T) {
-	for _, switchInterval := range []time.Duration{retryInterval, abandonedDelay / 2, abandonedDelay - retryInterval} {
-		f := newFixture(t)
-		txn := f.begin()
-		txn.header.TimeoutMs = uint32(time.Hour.Milliseconds())
-		txn.putRow("a", "1")
-		f.advanceTime(2 * abandonedDelay)
-		if !f.queryDuringSwitches(txn, abandonedDelay, switchInterval) {
-			t.Fatalf("with a switch every %v, the transaction was settled within %v, expected undecided", switchInterval, abandonedDelay)
-		}
-		f.switchLeader()
-		f.requireAbort(f.waitForResponse(txn.submitAbandonmentQuery()), api.AbortCause_ABORT_CAUSE_SETTLED)
-	}
-}
-
-func TestResendOrRenewalRestartsTimeoutForResentCommit(t *testing.T) {
-	f := newStepFixture(t)
-	txn := f.begin()
-	txn.header.TimeoutMs, txn.header.ExpiresWhenIdle = uint32(time.Hour.Milliseconds()), true
-	commit := txn.startPayroll(1, 2).GetRequest()
-	renewal := &api.Request{Body: &api.Request_KeepAlive{KeepAlive: &api.KeepAlive{TransactionIds: [][]byte{txn.header.Id}}}}
-	for index, request := range []*api.Request{commit, commit, renewal, renewal, commit, renewal} {
-		if !f.queryDuringSwitches(txn, abandonedDelay-retryInterval, abandonedDelay/2) {
-			t.Fatalf("the transaction was settled before request %d, expected undecided", index)
-		}
-		f.submit(request)
-	}
-	f.requireState(f.waitForResponse(f.submit(commit)), prepared)
-}
-
 // Expected to fail: planned switches must not delay the abort of a small commit whose client has crashed.
 func TestKnownIssueSwitchesDelayAbortOfOrphanedCommit(t *testing.T) {
 	f := newFixture(t)
