@@ -25,9 +25,13 @@ func (m *Manager) lacksResumptionTag(id api.TransactionID) bool {
 }
 
 // NeedsResumedRoute reports whether the sender of request needs the partition's route to tag its next IDs.
+// A pin needs it too: it has no key by which a leader could notice the range of a discarded split.
 func (m *Manager) NeedsResumedRoute(request *api.Request) bool {
 	if m.partition.State.LostBefore == 0 {
 		return false
+	}
+	if request.GetPin() != nil {
+		return true
 	}
 	id := getHeader(request).GetId()
 	if status := request.GetStatus(); status != nil {
