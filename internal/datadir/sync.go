@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/handoffdb/handoffdb/internal/atomicfile"
 )
 
@@ -39,10 +41,13 @@ func syncTree(directory string) error {
 // syncPath syncs a file or a directory, which take the same system calls.
 func syncPath(path string) error { return ignoreForeignFile(atomicfile.SyncDirectory(path)) }
 
-// ignoreForeignFile drops the error for a path that the node cannot depend on, such as lost+found.
+// ignoreForeignFile drops the error for a path that the node cannot depend on, such as lost+found,
+// or that is in a file system without syncs, such as a parent in squashfs.
 func ignoreForeignFile(err error) error {
-	if errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist) {
-		return nil
+	for _, ignored := range []error{fs.ErrPermission, fs.ErrNotExist, errors.ErrUnsupported, unix.ENOTDIR, unix.EINVAL, unix.EROFS} {
+		if errors.Is(err, ignored) {
+			return nil
+		}
 	}
 	return err
 }

@@ -5,5 +5,6 @@
 - **Cause:** The start built on files that existed only in the page cache.
 - **Fix:** `datadir.Open` syncs every file and directory, and the parent.
 - **Rejected by reasoning:** One `syncfs` would be shorter, but a start would then wait for the dirty pages of every other program on that file system.
+- **Regression:** A model tester found that a directory under a squashfs or erofs parent no longer started, since those have no sync. Such errors are now ignored (`TestOpenAcceptsParentWithoutSync`).
 - **Cost:** One sync per file and start.
 - **Test:** `TestPowerLossOfAllNodesOnCopiedDirectories` fails without the fix. The reproduction passes in 3 of 3 runs.
