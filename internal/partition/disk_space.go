@@ -28,7 +28,7 @@ func (l *leader) GetDiskShortage() (shortage txn.DiskShortage) {
 		switch {
 		case !l.isReplicating(id):
 		case peer.DiskState == api.DiskState_DISK_STATE_NORMAL:
-			return true
+			return !l.delaysDiskDemotion(id)
 		case peer.DiskState > shortage.State:
 			shortage.State, shortage.NodeID = peer.DiskState, id
 		}
@@ -46,6 +46,14 @@ func (l *leader) GetDiskShortage() (shortage txn.DiskShortage) {
 func (l *leader) isReplicating(nodeID uint64) bool {
 	needsSnapshot := nodeID != l.host.set.NodeID && l.getFollower(nodeID).nextIndex <= l.getRetainedBase()
 	return l.host.view[nodeID].IsReachable && !l.isLagging(nodeID) && !needsSnapshot
+}
+
+// delaysDiskDemotion reports whether an exhausted voter stays a voter until nodeID has caught up.
+// Writes would take its last space meanwhile. A match index of 0 is not known yet.
+func (l *leader) delaysDiskDemotion(nodeID uint64) bool {
+	isExhausted := func(id uint64) bool { return l.host.view[id].IsDiskExhausted() }
+	return nodeID != l.host.set.NodeID && slices.ContainsFunc(l.descriptor.Voters, isExhausted) &&
+		l.getFollower(nodeID).matchIndex > 0 && l.isFarBehind(nodeID)
 }
 
 // updateReportedIndex returns the applied index for a Raft message. It stops advancing while a

@@ -85,3 +85,26 @@ func TestExhaustedVoterIsNotDemotedWhileAnotherNeedsSnapshot(t *testing.T) {
 		s.network.removeFilter(cut)
 	})
 }
+
+// Node 2 stays a voter while node 3 catches up from the log, so puts would take its last space.
+func TestPutsAreRefusedWhileDemotionAwaitsSlowVoter(t *testing.T) {
+	config := newScriptConfig()
+	config.settings.ReplicaLogBytes, config.settings.RetainedLogBytes = 200, 1<<20
+	runScript(t, config, func(s *script) {
+		cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+			return p.to == 3 && message.PartitionId == 1 && len(message.GetRaft().GetEntries()) > 0
+		})
+		for range 20 {
+			s.putValue(firstKey, "fills the log")
+		}
+		s.sleepFor(time.Second)
+		s.setDisksFull(true, false, 2)
+		s.sleepFor(time.Second)
+		s.requireDiskFull("a put", s.store.Put(s.newContext(), firstKey, nil))
+		s.requireSuccess("delete", s.repeatDelete())
+		s.network.removeFilter(cut)
+		s.sleepFor(3 * time.Second)
+		s.putValue(firstKey, "after the demotion")
+		s.setDisksFull(false, false, 2)
+	})
+}
