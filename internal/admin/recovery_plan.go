@@ -237,7 +237,12 @@ func (p *RecoveryPlan) checkAllNodesAnswer() error {
 func (p *RecoveryPlan) checkAllPartitionsAnswer(partitions []*api.Descriptor) error {
 	isAccountedFor := func(nodeID uint64) bool { return p.survey.nodes[nodeID] != nil || p.isLost(nodeID) }
 	for _, partition := range partitions {
-		if nodeIDs := partition.ListReplicas(); len(p.Partitions) > 0 && partition.Id != api.MetadataPartitionID && !slices.ContainsFunc(nodeIDs, isAccountedFor) {
+		// Only a leader proves that the surveyed replicas have not missed a resumption.
+		hasLeader := slices.ContainsFunc(partition.Voters, func(nodeID uint64) bool {
+			return p.survey.replicas[partition.Id][nodeID].GetState() == api.ReplicaState_REPLICA_STATE_LEADER
+		})
+		nodeIDs := slices.DeleteFunc(partition.ListReplicas(), isAccountedFor)
+		if len(p.Partitions) > 0 && partition.Id != api.MetadataPartitionID && !hasLeader && len(nodeIDs) > 0 {
 			return fmt.Errorf("nodes %v do not answer, and an earlier run may have resumed their partition %d: start them, or name them in --lost-nodes", nodeIDs, partition.Id)
 		}
 	}

@@ -89,3 +89,24 @@ func TestRecoveryIsRefusedWhileAllReplicasOfAnotherPartitionAreSilent(t *testing
 		s.getMachine(1).restartFrom(newDiskImage())
 	})
 }
+
+// Node 4 may have missed a resumption of partition 2 from node 5 or 6.
+func TestRecoveryIsRefusedWhileLeaderlessPartitionHasSilentReplica(t *testing.T) {
+	runDisjointScript(t, func(s *script) {
+		for _, m := range s.machines {
+			m.crashProcess(crashKill)
+		}
+		for _, m := range s.machines[1:4] {
+			m.startProcess()
+		}
+		s.sleepFor(settleDuration)
+		_, err := s.admin.PlanRecovery(s.newContext(), []uint64{1})
+		s.require(err != nil, "PlanRecovery succeeded, expected a refusal")
+		for _, m := range s.machines[4:] {
+			m.startProcess()
+		}
+		s.sleepFor(settleDuration)
+		s.recoverPartitions(1)
+		s.getMachine(1).restartFrom(newDiskImage())
+	})
+}
