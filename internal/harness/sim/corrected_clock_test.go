@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 )
 
@@ -67,4 +68,24 @@ func runClockSeed(seed uint64, trace io.Writer) result {
 
 func TestClockSeeds(t *testing.T) {
 	runSeeds(t, runClockSeed, *seedCount/20, []string{"outcome_purges"})
+}
+
+// Expected to fail: the commit must succeed. A client of format version 1 or 2 ignores the reported
+// watermark, and takes the start time of an ID from its clock, as newPutCommit does.
+func TestKnownIssueCorrectedClockRefusesReleasedClient(t *testing.T) {
+	config := newScriptConfig()
+	config.settings.Retention = 2 * time.Second
+	runScriptSeeds(t, config, 1, func(s *script) {
+		s.getMachine(1).clockOffset, s.control.clockOffset = time.Hour, time.Hour
+		for range 10 {
+			s.putValue(firstKey, "ahead")
+			s.sleepFor(time.Second)
+		}
+		s.getMachine(1).clockOffset, s.control.clockOffset = 0, 0
+		s.sleepFor(10 * time.Second)
+		_, commit := s.newPutCommit("corrected")
+		response, err := s.callNode(1, commit)
+		s.requireSuccess("send the commit", err)
+		s.expectKnownIssue(response.GetOutcome().GetState() == api.TransactionState_TRANSACTION_STATE_EXPIRED, response)
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 )
 
@@ -56,5 +57,29 @@ func TestCloseWaitsForReleaseOfBackgroundRound(t *testing.T) {
 		s.store = s.control.connectClient(s.getClientConfig())
 		duration := s.measureLockWait()
 		s.require(duration < time.Second, "the put took %v, expected less than 1s", duration)
+	})
+}
+
+// measureLockWaitAfterOutage is measureLockWait for the lock of a closed client, after an outage of api.IdleTimeout.
+func (s *script) measureLockWaitAfterOutage(startOutage func() *filter) time.Duration {
+	holder := s.control.connectClient(s.getClientConfig())
+	_, _, err := holder.Begin(client.WithTimeout(time.Minute)).GetForUpdate(s.newContext(), firstKey)
+	s.requireSuccess("lock the key", err)
+	s.requireSuccess("close", holder.Close())
+	outage := startOutage()
+	s.sleepFor(api.IdleTimeout)
+	s.network.removeFilter(outage)
+	s.putValue([]byte("b"), "unlocked")
+	return s.measureLockWait()
+}
+
+// Expected to fail: the lock must expire during the outage, as it does without the switch.
+func TestKnownIssueOutageDuringSwitchDelaysIdleExpiry(t *testing.T) {
+	runScriptSeeds(t, newScriptConfig(), 1, func(s *script) {
+		duration := s.measureLockWaitAfterOutage(s.isolateNodesAfterSeal)
+		s.expectKnownIssue(duration > api.IdleTimeout/2, duration)
+		controlDuration := s.measureLockWaitAfterOutage(s.isolateNodes)
+		s.require(controlDuration < time.Second, "without a switch the put took %v, expected less than 1s", controlDuration)
+		t.Logf("the put took %v with the switch and %v without it", duration, controlDuration)
 	})
 }

@@ -143,3 +143,18 @@ func TestRestoreOntoFullDisksFailsWithReason(t *testing.T) {
 		s.requireSuccess("lift", s.broadcastLift(1))
 	})
 }
+
+// Expected to fail: the status must be expired, as it is while the cluster has no rows.
+func TestKnownIssueRestoreTargetWithRowsReportsForeignTransactionAsAborted(t *testing.T) {
+	runScriptSeeds(t, newScriptConfig(), 1, func(s *script) {
+		foreignTag := s.getMachine(1).process.node.GetClusterRecord().GetFoundingTag() ^ 1
+		newForeignID := func() client.TransactionID {
+			return foreignTag.Mark(api.NewTransactionID(s.control.GetWallTime(), 1, 1))
+		}
+		s.requireStatus(newForeignID(), client.StatusExpired)
+		s.putValue(firstKey, "existing")
+		status, err := s.store.GetStatus(s.newContext(), newForeignID())
+		s.requireSuccess("get the status", err)
+		s.expectKnownIssue(status == client.StatusAborted, status)
+	})
+}

@@ -28,3 +28,26 @@ func TestCommitsWithDifferentTokensDoNotMix(t *testing.T) {
 		s.requireValue(s.store, firstKey, "")
 	})
 }
+
+// Expected to fail: the transaction must abort, as it does if one partition receives both statements.
+func TestKnownIssueChangedUnansweredStatementIsNotDetected(t *testing.T) {
+	runScriptSeeds(t, newScriptConfig(), 1, func(s *script) {
+		firstToken := s.beginAtFirstKey()
+		// The home would otherwise learn of the first statement.
+		homeRequests := s.network.addFilter(false, func(p *packet) bool {
+			request, _ := p.message.(*api.Request)
+			return request.GetPartitionId() == 1
+		})
+		_, _, err := s.store.ExecuteDetached(s.control.newTimeoutContext(100*time.Millisecond), firstToken, newPutsStatement("debit", secondKey))
+		s.require(err != nil, "the first statement succeeded, expected a timeout")
+		s.network.removeFilter(homeRequests)
+		s.require(s.checkNoTransactions(s.locatePartition(2)) != nil, "partition 2 has no transaction, expected that of the first statement")
+		_, token, err := s.store.ExecuteDetached(s.newContext(), firstToken, newPutsStatement("credit", firstKey))
+		if err == nil {
+			err = s.store.CommitDetached(s.newContext(), token)
+		}
+		s.expectKnownIssue(err == nil, err)
+		s.requireValue(s.store, firstKey, "credit")
+		s.requireValue(s.store, secondKey, "")
+	})
+}
