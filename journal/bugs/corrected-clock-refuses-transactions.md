@@ -10,7 +10,7 @@
 
 **Cost.** Outcomes of such IDs are kept, on all partitions, until the true time has passed them. A client that is behind by more than the retention also moves its IDs.
 
-**What remains.** Released clients are still refused. A client that is already connected learns the watermark from a refusal, so the transactions that it has begun by then end as expired. So does the first one of a client whose node has just started and has no replica of that partition.
+**What remains.** Released clients are still refused (`TestKnownIssueCorrectedClockRefusesReleasedClient`, which sends a commit with an ID from the true time). A client that is already connected learns the watermark from a refusal, so the transactions that it has begun by then end as expired. So does the first one of a client whose node has just started and has no replica of that partition.
 
 **Tests.** `TestCorrectedClockRefusesOnlyExpiredTransactions` extends the former expected failure. `TestClockSeeds` has no cap on jumps; 4 of its 15 seeds failed while only routes carried the watermark.
 

@@ -21,4 +21,4 @@ large responses, and small requests as that of large ones.
 
 ## Test
 
-`TestLargeResponsesDoNotHideStalledScans` fails without the fix.
+A [later fix](declined-payments-hide-stalled-gateway-scans.md) replaced this one and its test. `TestOtherResponsesDoNotHideUnreadScan` covers the case.

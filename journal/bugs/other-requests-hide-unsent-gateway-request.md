@@ -15,7 +15,7 @@ A request's own bytes are not enough: on a slow link it waits for seconds in the
 - Subtracting the other requests' bytes needs an estimate, as [failed for responses](declined-payments-hide-stalled-gateway-scans.md).
 - A timeout per request closes slow links, unless it is the 17 minutes that 4 MiB take at 4 KiB/s.
 - Reading gRPC's internal stream type in pieces would limit a request to 64 KiB per round trip, and shows only whole frames.
-- Without the ping, or if earlier requests counted as overtaking, `TestSlowRequestIsNotStalled` closed a transferring link.
+- Without the ping, or if earlier requests counted as overtaking, the gateway closed a transferring link, in a test that was withdrawn with the fix.
 
 **Cost.** A map entry per call, and a mutex per frame. In alternating runs on two cores of a busy machine, a small call on loopback took 51 to 64 µs before and 55 to 84 µs after, including its client. The rule assumes that a caller serves its streams in turn. One that starves an older request for a whole round trip is closed while the pool is full, and so is a connection with an idle reflection stream while 32 of those are open. As before, a caller that deliberately sends 4 KiB/s of a request, or of frames that belong to none, keeps its memory.
 

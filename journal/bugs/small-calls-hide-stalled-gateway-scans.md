@@ -21,4 +21,4 @@ carries between two checks can thus make its connection count as stalled. Error 
 
 ## Tests
 
-`TestSmallResponsesDoNotHideStalledScans` fails without the fix.
+A [later fix](declined-payments-hide-stalled-gateway-scans.md) replaced this one and its test. `TestOtherResponsesDoNotHideUnreadScan` covers the case.

@@ -22,4 +22,4 @@ completes no large message and its other responses are queued faster than its li
 
 ## Test
 
-`TestBurstOfResponsesDoesNotStallTransferringConnection` fails without the fix.
+A [later fix](declined-payments-hide-stalled-gateway-scans.md) replaced this one and its test. Nothing is subtracted any more. `TestSlowScanIsNotStalled` checks a slow transfer among small responses.

@@ -10,6 +10,6 @@ Found by a model tester, on real processes.
 
 **Cost.** One more request and confirmation per snapshot and partition.
 
-**What remains.** A client that closes at once, as a command does, repeats nothing. Such a pin ends at its timeout.
+**What remains.** Since a [later fix](locks-outlast-their-transaction.md), `Client.Close` repeats the `Unpin` for up to a second. If the client crashes, or no leader answers in that second, the pin ends at its timeout.
 
 **Test.** `TestSnapshotCloseFollowsFailoverAndSplit` in `client`, and `TestRepeatedUnpinNeedsLeadershipAndCurrentRange` in `internal/txn`.
