@@ -10,4 +10,6 @@
 
 **Cost.** A client of format version 1 gets `expired` for a lost commit whose home has no rows. Such a query reads one row on the loop.
 
+**What remains.** A home that still has rows answers `aborted` (`TestKnownIssueRestoreTargetWithRowsReportsForeignTransactionAsAborted`).
+
 **Test.** `TestEmptyClusterDoesNotReportCommitOfAnotherAsAborted` in `e2e` failed before the fix. The reproduction passes.
