@@ -13,7 +13,9 @@ done
 sleep 1
 "$HANDOFFDB_BINARY" cluster init --endpoints "${endpoints[0]}" >/dev/null || exit 2
 timeout 90 "$WORK_DIRECTORY/driver" "${endpoints[@]}"
-grep 'fatal error.*no space left on device' "$WORK_DIRECTORY"/node?.log
+exited_node_count=$(grep -l 'fatal error.*no space left on device' "$WORK_DIRECTORY"/node?.log | wc -l)
+echo "$exited_node_count nodes have exited for lack of space, expected at most 1"
+((exited_node_count <= 1)) || exit 2
 for _ in {1..20}; do
 	full_disk_count=$(df -m --output=avail "$WORK_DIRECTORY"/disk? | awk 'NR > 1 && $1 < 16' | wc -l)
 	((full_disk_count == 0)) && exit 0
