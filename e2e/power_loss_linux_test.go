@@ -153,3 +153,47 @@ func TestPowerLossOfAllNodesOnCopiedDirectories(t *testing.T) {
 	maps.Copy(expected, c.cutPowerUnderLoad(0))
 	c.requireRowsAfterPowerLoss(expected)
 }
+
+func TestPowerLossOfAllNodesBehindNewSymbolicLinks(t *testing.T) {
+	if *powerLossCount == 0 {
+		t.Skip("needs -power-loss.count")
+	}
+	c := startLocalCluster(t.Context(), t, 2*testTimeout, localcluster.Options{ServerArguments: []string{"--cache-size=256MiB"}})
+	c.attachToCluster()
+	c.requireSuccess(c.Stop())
+	for index, node := range c.Nodes {
+		// Only the link to the parent of the data directory is on the disk that loses power.
+		parent, link := node.DataDirectory+".parent", node.DataDirectory+"/parent"
+		c.requireSuccess(errors.Join(os.Mkdir(parent, 0o700), os.Rename(node.DataDirectory, parent+"/data"), os.Mkdir(node.DataDirectory, 0o700)))
+		// The harness finds the process through this file.
+		c.requireSuccess(os.Symlink(link+"/data/LOCK", node.DataDirectory+"/LOCK"))
+		c.moveToLoopDevice(node.DataDirectory)
+		c.Nodes[index].Arguments = append(c.Nodes[index].Arguments, "--data-dir="+link+"/data")
+		c.requireSuccess(errors.Join(os.Symlink(parent, link), c.Restart(node.ID)))
+	}
+	c.waitUntilHealthy()
+	expected := rows{"after the move": "kept"}
+	c.commitRows(expected)
+	maps.Copy(expected, c.cutPowerUnderLoad(0))
+	c.requireRowsAfterPowerLoss(expected)
+}
+
+func TestPowerLossOfAllNodesWithLinkToCopiedFile(t *testing.T) {
+	if *powerLossCount == 0 {
+		t.Skip("needs -power-loss.count")
+	}
+	c := startLocalCluster(t.Context(), t, 2*testTimeout, localcluster.Options{ServerArguments: []string{"--cache-size=256MiB"}})
+	c.attachToCluster()
+	c.requireSuccess(c.Stop())
+	for index, node := range c.Nodes {
+		// Only the copy of one file is on the disk that loses power.
+		directory, copyPath := node.DataDirectory+".moved", node.DataDirectory+"/identity.json"
+		c.requireSuccess(errors.Join(os.Rename(node.DataDirectory, directory), os.Mkdir(node.DataDirectory, 0o700), os.Symlink(directory+"/LOCK", node.DataDirectory+"/LOCK")))
+		c.moveToLoopDevice(node.DataDirectory)
+		c.runTool("mv", directory+"/identity.json", copyPath)
+		c.Nodes[index].Arguments = append(c.Nodes[index].Arguments, "--data-dir="+directory)
+		c.requireSuccess(errors.Join(os.Symlink(copyPath, directory+"/identity.json"), c.Restart(node.ID)))
+	}
+	c.waitUntilHealthy()
+	c.requireRowsAfterPowerLoss(c.cutPowerUnderLoad(0))
+}

@@ -14,7 +14,18 @@ import (
 // syncContents makes the directory durable. An operator may just have copied it, and the node
 // must not acknowledge a commit that depends on files which exist only in the page cache.
 func (d *Directory) syncContents() error {
-	return errors.Join(syncTree(d.path), syncPath(filepath.Join(d.path, "..")))
+	parent := filepath.Join(d.path, "..")
+	err := errors.Join(syncTree(d.path), syncPath(parent))
+	syncAncestors(parent)
+	return err
+}
+
+// syncAncestors makes a new symbolic link in path durable, without which a power loss could restore
+// the previous directory. It ignores errors, since the ancestors may be in any file system.
+func syncAncestors(path string) {
+	for path, _ = filepath.Abs(path); path != filepath.Dir(path); path = filepath.Dir(path) {
+		_ = syncPath(filepath.Dir(path))
+	}
 }
 
 func syncTree(directory string) error {
@@ -30,12 +41,24 @@ func syncTree(directory string) error {
 			err = syncPath(path)
 		case entry.IsDir(), name == logDirectory, name == stateDirectory: // These two may be symbolic links.
 			err = syncTree(path)
+		case entry.Type() == fs.ModeSymlink:
+			err = syncLinkedFile(path)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return syncPath(directory)
+}
+
+// syncLinkedFile syncs the target of link, if that is a regular file.
+func syncLinkedFile(link string) error {
+	target, _ := filepath.EvalSymlinks(link)
+	if info, _ := os.Stat(target); info == nil || !info.Mode().IsRegular() || info.Name() == lockFile {
+		return nil
+	}
+	syncAncestors(target)
+	return syncPath(target)
 }
 
 // syncPath syncs a file or a directory, which take the same system calls.
