@@ -20,7 +20,7 @@ The latencies are outside the spread. The gateway's first `Execute` waits for on
 
 ## Later fixes
 
-Each pair ran alternately with the first command above. All differences are within the spread.
+Each pair ran alternately with the first command above. No later commit is slower beyond the spread.
 
 | Earlier commit | Payments per core-second | Later commit | Payments per core-second |
 |---|---|---|---|
@@ -28,3 +28,4 @@ Each pair ran alternately with the first command above. All differences are with
 | cb36b1a | 6,546, 8,804, 8,295 | 85729b7 | 7,774, 8,570, 7,346 |
 | cb36b1a | 6,611, 7,655, 7,471 | c247b54 | 8,776, 7,448, 6,875 |
 | cb36b1a | 6,399, 7,552, 7,760 | 3fcc494 | 7,826, 7,308, 8,463 |
+| ad9ad80 | 6,136, 6,762, 6,755 | 7e07995 | 6,441, 7,713, 7,745 |
