@@ -5,4 +5,5 @@
 - **Cause:** `mustSpareDisk` postponed the demotion for the slow voter, but `GetDiskShortage` still counted that one toward the majority with space.
 - **Fix:** A voter that delays such a demotion does not count.
 - **Cost:** Writes get `ErrDiskFull` until it has caught up, which took about 4 s in the reproduction.
+- **Still open:** Deletes are admitted meanwhile. A second model tester kept a voter on a 20 Mbit/s link behind with 175,000 of them per second, and puts were refused to the end of both runs, for 36 and 54 s. Before either change, all commits timed out for about 15 s, and then ran at the link's rate. Pacing the deletes was not attempted. `TestKnownIssueDeletesOutpaceVoterThatPutsAwait` shows it.
 - **Test:** `TestPutsAreRefusedWhileDemotionAwaitsSlowVoter` fails without the fix.

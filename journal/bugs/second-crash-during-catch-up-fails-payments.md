@@ -15,7 +15,7 @@ Commit 874fa8f judged the trend by the reported stale queues, which are up to 5 
 
 **Result.** Four runs of five on a shared machine failed no payment, and their slowest took 1.9 to 15 s. One beside a compiler on the same
 processors, with a stall of 4.2 s, refused 12,970. Four of the five had `--crash-delay 500ms`: at the default, about half of all runs crash the
-second node before the first votes again, and end without a majority.
+second node before the first votes again, and end without a majority. That is open, and `TestKnownIssueVoterFailureBeforePromotionStopsPartition` shows it.
 
 **Cost.** A real overload that begins with a stall is refused after 15 s instead of 2 s, or later if it is slight. With more than 64 queued
 requests for permits, a stall counts only if it began before them, so thousands of clients may still be refused.
