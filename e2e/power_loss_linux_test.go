@@ -155,6 +155,11 @@ func TestPowerLossOfAllNodesOnCopiedDirectories(t *testing.T) {
 }
 
 func TestPowerLossOfAllNodesBehindNewSymbolicLinks(t *testing.T) {
+	testPowerLossBehindNewLink(t, func(link string) string { return link })
+}
+
+// testPowerLossBehindNewLink starts each node on the path that createAlias returns for its new link.
+func testPowerLossBehindNewLink(t *testing.T, createAlias func(link string) string) {
 	if *powerLossCount == 0 {
 		t.Skip("needs -power-loss.count")
 	}
@@ -168,7 +173,7 @@ func TestPowerLossOfAllNodesBehindNewSymbolicLinks(t *testing.T) {
 		// The harness finds the process through this file.
 		c.requireSuccess(os.Symlink(link+"/data/LOCK", node.DataDirectory+"/LOCK"))
 		c.moveToLoopDevice(node.DataDirectory)
-		c.Nodes[index].Arguments = append(c.Nodes[index].Arguments, "--data-dir="+link+"/data")
+		c.Nodes[index].Arguments = append(c.Nodes[index].Arguments, "--data-dir="+createAlias(link)+"/data")
 		c.requireSuccess(errors.Join(os.Symlink(parent, link), c.Restart(node.ID)))
 	}
 	c.waitUntilHealthy()
