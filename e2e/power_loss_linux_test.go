@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -201,4 +202,14 @@ func TestPowerLossOfAllNodesWithLinkToCopiedFile(t *testing.T) {
 	}
 	c.waitUntilHealthy()
 	c.requireRowsAfterPowerLoss(c.cutPowerUnderLoad(0))
+}
+
+func TestPowerLossOfAllNodesBehindNestedSymbolicLinks(t *testing.T) {
+	testPowerLossBehindNewLink(t, func(link string) string {
+		alias := filepath.Dir(link) + ".alias"
+		if err := os.Symlink(link, alias); err != nil {
+			t.Fatal(err)
+		}
+		return alias
+	})
 }

@@ -14,35 +14,44 @@ import (
 // syncContents makes the directory durable. An operator may just have copied it, and the node
 // must not acknowledge a commit that depends on files which exist only in the page cache.
 func (d *Directory) syncContents() error {
-	parent := filepath.Join(d.path, "..")
-	err := errors.Join(syncTree(d.path), syncPath(parent))
-	syncAncestors(parent)
-	return err
+	syncAncestors(d.path, map[string]bool{})
+	return errors.Join(d.syncTree(d.path), syncPath(filepath.Join(d.path, "..")))
 }
 
-// syncAncestors makes a new symbolic link in path durable, without which a power loss could restore
-// the previous directory. It ignores errors, since the ancestors may be in any file system.
-func syncAncestors(path string) {
-	for path, _ = filepath.Abs(path); path != filepath.Dir(path); path = filepath.Dir(path) {
-		_ = syncPath(filepath.Dir(path))
+// syncAncestors syncs every directory through which path resolves. A power loss could otherwise revert a new
+// symbolic link, and restore the previous data. It ignores errors, since the ancestors may be in any file system.
+func syncAncestors(path string, isVisited map[string]bool) {
+	for path, _ = filepath.Abs(path); !isVisited[path]; path = filepath.Dir(path) {
+		isVisited[path] = true
+		parent, err := filepath.EvalSymlinks(filepath.Dir(path))
+		if err != nil {
+			continue
+		}
+		_ = syncPath(parent)
+		if target, err := os.Readlink(path); err == nil {
+			if !filepath.IsAbs(target) {
+				target = filepath.Join(parent, target)
+			}
+			syncAncestors(target, isVisited)
+		}
 	}
 }
 
-func syncTree(directory string) error {
+func (d *Directory) syncTree(directory string) error {
 	entries, err := os.ReadDir(directory)
 	if err != nil {
 		return ignoreForeignFile(err)
 	}
 	for _, entry := range entries {
-		switch name, path := entry.Name(), filepath.Join(directory, entry.Name()); {
-		case name == lockFile:
-			// Closing any descriptor of this file would release the lock.
-		case entry.Type().IsRegular():
-			err = syncPath(path)
-		case entry.IsDir(), name == logDirectory, name == stateDirectory: // These two may be symbolic links.
-			err = syncTree(path)
-		case entry.Type() == fs.ModeSymlink:
-			err = syncLinkedFile(path)
+		name, path := entry.Name(), filepath.Join(directory, entry.Name())
+		if entry.Type() == fs.ModeSymlink {
+			syncAncestors(path, map[string]bool{})
+		}
+		// Links to other directories are not followed.
+		if entry.IsDir() || name == logDirectory || name == stateDirectory {
+			err = d.syncTree(path)
+		} else {
+			err = d.syncRegularFile(path)
 		}
 		if err != nil {
 			return err
@@ -51,14 +60,13 @@ func syncTree(directory string) error {
 	return syncPath(directory)
 }
 
-// syncLinkedFile syncs the target of link, if that is a regular file.
-func syncLinkedFile(link string) error {
-	target, _ := filepath.EvalSymlinks(link)
-	if info, _ := os.Stat(target); info == nil || !info.Mode().IsRegular() || info.Name() == lockFile {
-		return nil
+// syncRegularFile skips the lock file under any name, since closing a descriptor of it would release the lock.
+func (d *Directory) syncRegularFile(path string) error {
+	lockInfo, err := d.lock.Stat()
+	if info, _ := os.Stat(path); err == nil && info != nil && info.Mode().IsRegular() && !os.SameFile(info, lockInfo) {
+		return syncPath(path)
 	}
-	syncAncestors(target)
-	return syncPath(target)
+	return err
 }
 
 // syncPath syncs a file or a directory, which take the same system calls.

@@ -1,0 +1,26 @@
+package datadir
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestLinksToLockFileDoNotReleaseLock(t *testing.T) {
+	t.Chdir(t.TempDir())
+	lock, err := os.Create(lockFile)
+	require.NoError(t, err)
+	defer lock.Close()
+	require.NoError(t, os.Link(lockFile, "hard"))
+	require.NoError(t, os.Symlink("hard", "symbolic"))
+	directory, err := Open(".", "wallet", 2)
+	require.NoError(t, err)
+	defer directory.Close()
+
+	// Unlike F_GETLK, this query reports the record locks of its own process.
+	query := unix.Flock_t{Type: unix.F_WRLCK}
+	require.NoError(t, unix.FcntlFlock(lock.Fd(), unix.F_OFD_GETLK, &query))
+	require.EqualValues(t, unix.F_WRLCK, query.Type)
+}
