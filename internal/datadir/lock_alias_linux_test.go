@@ -15,6 +15,7 @@ func TestLinksToLockFileDoNotReleaseLock(t *testing.T) {
 	defer lock.Close()
 	require.NoError(t, os.Link(lockFile, "hard"))
 	require.NoError(t, os.Symlink("hard", "symbolic"))
+	require.NoError(t, os.Symlink("hard/child", "dangling"))
 	directory, err := Open(".", "wallet", 2)
 	require.NoError(t, err)
 	defer directory.Close()
