@@ -213,3 +213,14 @@ func TestPowerLossOfAllNodesBehindNestedSymbolicLinks(t *testing.T) {
 		return alias
 	})
 }
+
+func TestPowerLossOfAllNodesBehindParentOfSymbolicLink(t *testing.T) {
+	testPowerLossBehindNewLink(t, func(link string) string {
+		disk := filepath.Dir(link)
+		alias, sibling := disk+".alias", disk+".sibling"
+		if err := errors.Join(os.Symlink(disk+"/lost+found", sibling), os.Symlink(sibling+"/../"+filepath.Base(link), alias)); err != nil {
+			t.Fatal(err)
+		}
+		return alias
+	})
+}

@@ -25,3 +25,16 @@ func TestLinksToLockFileDoNotReleaseLock(t *testing.T) {
 	require.NoError(t, unix.FcntlFlock(lock.Fd(), unix.F_OFD_GETLK, &query))
 	require.EqualValues(t, unix.F_WRLCK, query.Type)
 }
+
+// A repeated "ln -s /disk/wal data/wal" creates the link /disk/wal/wal.
+func TestOpenAcceptsLinkLoopInLogDirectory(t *testing.T) {
+	t.Chdir(t.TempDir())
+	directory, err := Open(".", "wallet", 2)
+	require.NoError(t, err)
+	directory.Close()
+	require.NoError(t, os.MkdirAll(logDirectory, 0o700))
+	require.NoError(t, os.Symlink(".", logDirectory+"/"+logDirectory))
+	directory, err = Open(".", "wallet", 2)
+	require.NoError(t, err)
+	directory.Close()
+}

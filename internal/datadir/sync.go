@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -14,26 +15,37 @@ import (
 // syncContents makes the directory durable. An operator may just have copied it, and the node
 // must not acknowledge a commit that depends on files which exist only in the page cache.
 func (d *Directory) syncContents() error {
-	syncAncestors(d.path, map[string]bool{})
+	syncAncestors(d.path)
 	return errors.Join(d.syncTree(d.path), syncPath(filepath.Join(d.path, "..")))
 }
 
 // syncAncestors syncs every directory through which path resolves. A power loss could otherwise revert a new
 // symbolic link, and restore the previous data. It ignores errors, since the ancestors may be in any file system.
-func syncAncestors(path string, isVisited map[string]bool) {
-	for path, _ = filepath.Abs(path); !isVisited[path]; path = filepath.Dir(path) {
-		isVisited[path] = true
-		parent, err := filepath.EvalSymlinks(filepath.Dir(path))
-		if err != nil {
-			continue
-		}
+//
+// It cleans no path, since ".." after a link is the parent of that link's target. It therefore follows
+// the same links as the kernel, whose number is bounded if path exists.
+func syncAncestors(path string) {
+	if _, err := os.Stat(path); err != nil {
+		return
+	}
+	if !filepath.IsAbs(path) {
+		workingDirectory, _ := os.Getwd()
+		path = workingDirectory + "/" + path
+	}
+	syncComponents("", path)
+}
+
+// syncComponents is syncAncestors for path, which is relative to parent unless it is absolute.
+func syncComponents(parent, path string) {
+	if filepath.IsAbs(path) {
+		parent = ""
+	}
+	for name := range strings.SplitSeq(path, "/") {
 		_ = syncPath(parent)
-		if target, err := os.Readlink(path); err == nil {
-			if !filepath.IsAbs(target) {
-				target = filepath.Join(parent, target)
-			}
-			syncAncestors(target, isVisited)
+		if target, err := os.Readlink(parent + name); err == nil {
+			syncComponents(parent, target)
 		}
+		parent += name + "/"
 	}
 }
 
@@ -45,10 +57,10 @@ func (d *Directory) syncTree(directory string) error {
 	for _, entry := range entries {
 		name, path := entry.Name(), filepath.Join(directory, entry.Name())
 		if entry.Type() == fs.ModeSymlink {
-			syncAncestors(path, map[string]bool{})
+			syncAncestors(path)
 		}
 		// Links to other directories are not followed.
-		if entry.IsDir() || name == logDirectory || name == stateDirectory {
+		if entry.IsDir() || directory == d.path && (name == logDirectory || name == stateDirectory) {
 			err = d.syncTree(path)
 		} else {
 			err = d.syncRegularFile(path)
