@@ -67,7 +67,7 @@ func Open(path, clusterID string, nodeID uint64) (*Directory, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock data directory: %w", err)
 	}
-	directory := &Directory{path: path, lock: lock}
+	directory := &Directory{path: filepath.Clean(path), lock: lock}
 	if err = directory.acquireLock(); err == nil {
 		err = directory.checkIdentity(identity{FormatVersion: minFormatVersion, ClusterID: clusterID, NodeID: nodeID})
 	}
