@@ -1,14 +1,26 @@
 # Checking the promises
 
-Five independent checks, newest first. Each was made by a model that wrote neither the product nor its tests.
+Six independent checks, newest first. Each was made by a model that wrote neither the product nor its tests.
 
 | Commit | Where | Result |
 |---|---|---|
+| 44cfaba | One machine, 29 scenarios | No wrong answer or missed time bound in about 900,000 commits |
 | de31105 to 263a5d1 | One machine, 44 scenarios | No wrong answer in about 2.3 million commits, 187 backups and 16 restores |
 | 5346fbc | One machine, 39 scenarios | No wrong answer in 2,829,540 attempts. A sudden overload of a very slow node can leave a few outcomes unknown |
 | b8e1754 | Five machines | No wrong answer in 1,934,086 attempts. A compaction can delay a node's start by over 10 s |
 | cff9ea1 | One machine, 28 scenarios | No wrong answer in 480,038 attempts. Four faults were found up to that commit |
 | 2526d38 | Several machines, and one | No wrong answer. Four findings about delays |
+
+## Check of 44cfaba, on one machine
+
+A model tester wrote 29 scenarios: planned changes, latency spikes, replays, kills, pauses, cuts, old, wiped and full disks, skew of up to 900 s, power loss, restores, TLS,
+a short retention, and mixes with b5b7aaa. Its checker rejected 73 of 75 planted violations of 15 kinds, and missed two doubled `Add`s.
+
+All 29 passed on 44cfaba, and before that on 5092e20. On 44cfaba, planned changes aborted none of about 54,000 idle transactions. The slowest first statement took 181 ms, and the slowest commit 145 ms.
+On three earlier commits, 48 of 54 runs passed. Three failures were errors of the harness, one was an expiry with skew above the retention, and two were
+[a power loss on a copied directory](bugs/power-loss-after-copied-directory-destroys-node.md).
+
+Not checked: scale, and the time bounds near the capacity or under long latency spikes. Monitoring, `partition recover`, format 1 and most limits were left to the repository's tests.
 
 ## Check of de31105 to 263a5d1, on one machine
 
