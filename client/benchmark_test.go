@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/platform"
-	"github.com/handoffdb/handoffdb/internal/platform/platformtest"
+	"github.com/handoffdb/handoffdb/internal/base/platform"
+	"github.com/handoffdb/handoffdb/internal/base/platform/platformtest"
 )
 
 // instantNode is a platform, network and mailbox that answers one caller's payment

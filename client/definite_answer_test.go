@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/platform/platformtest"
+	"github.com/handoffdb/handoffdb/internal/base/platform/platformtest"
 )
 
 // runScenarioWithIdentity is runScenario in a cluster that has an identity, and so takes

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/platform/platformtest"
+	"github.com/handoffdb/handoffdb/internal/base/platform/platformtest"
 )
 
 var undecided = &api.Response{Outcome: &api.Outcome{}}

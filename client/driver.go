@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/platform"
+	"github.com/handoffdb/handoffdb/internal/base/platform"
 	"github.com/handoffdb/handoffdb/internal/router"
 )
 

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/platform/platformtest"
+	"github.com/handoffdb/handoffdb/internal/base/platform/platformtest"
 )
 
 func TestRefusedTransactionWithoutIdleExpiryFencesUnansweredStatement(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/platform"
-	"github.com/handoffdb/handoffdb/internal/platform/platformtest"
+	"github.com/handoffdb/handoffdb/internal/base/platform"
+	"github.com/handoffdb/handoffdb/internal/base/platform/platformtest"
 )
 
 func TestOnlyRenewalOfParentNamesSpanBeforeSplit(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/platform/platformtest"
+	"github.com/handoffdb/handoffdb/internal/base/platform/platformtest"
 	"github.com/handoffdb/handoffdb/internal/router"
 )
 

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/platform/platformtest"
+	"github.com/handoffdb/handoffdb/internal/base/platform/platformtest"
 )
 
 func getScanError(rows iter.Seq2[Row, error]) (err error) {

@@ -3,9 +3,9 @@ package e2e
 import (
 	"testing"
 
+	"github.com/handoffdb/handoffdb/internal/cluster/placement"
 	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
 	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
-	"github.com/handoffdb/handoffdb/internal/placement"
 )
 
 func TestLocalClusterReopensAfterBackgroundDecommission(t *testing.T) {

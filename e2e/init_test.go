@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/bootstrap"
+	"github.com/handoffdb/handoffdb/internal/cluster/bootstrap"
 	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
 	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
 )

@@ -18,7 +18,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/client"
-	"github.com/handoffdb/handoffdb/internal/backup"
+	"github.com/handoffdb/handoffdb/internal/admin/backup"
 	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
 	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
 	"github.com/handoffdb/handoffdb/internal/router"

@@ -26,7 +26,7 @@ change. It is stored in the data directory, and a joining node adopts the cluste
 |---|---|
 | Replica states were string literals in nine packages | An enum in `api` |
 | Four test packages defined the same `requireNoError` | testify |
-| Nine packages had their own cancellable sleep or polling loop | `internal/wait` |
+| Nine packages had their own cancellable sleep or polling loop | `internal/util/wait` |
 | The end-to-end tests set up a cluster twice, and had two checks for a failing command | One of each |
 | One command file held subcommands of three groups | One job per file |
 | Six identifiers were exported for no other package | Unexported or removed |

@@ -13,7 +13,7 @@ cores of a shared AMD EPYC machine.
 | 10,000 writes by an owner of 12,000 ranges | 2,940 ms | 75 ms | Own rights from the interval tree |
 | Uncontended key lock and release | 523 ns | 388 ns | |
 
-The first three and the last are `go test ./internal/lock -bench .`.
+The first three and the last are `go test ./internal/txn/lock -bench .`.
 
 ## Waking
 

@@ -26,7 +26,7 @@ cost of one sync matters more than bandwidth. Recovery must also tell a torn wri
 - `O_DSYNC` was expected to win by saving a system call, and did not.
 - `O_DIRECT` saves about 7%, but not every file system accepts it, and it needs aligned buffers. Rejected.
 
-`go test -bench . ./internal/wal`, one run, 400-byte records: 215 µs for one record per sync, 213 µs for 64,
+`go test -bench . ./internal/disk/wal`, one run, 400-byte records: 215 µs for one record per sync, 213 µs for 64,
 and 927 MB/s for 2,048. Creating and closing a new log takes 6.4 ms. It occupies 3 MiB, because segments
 double from 1 MiB to 32 MiB.
 

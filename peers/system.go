@@ -7,7 +7,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
 	"github.com/handoffdb/handoffdb/internal/harness/workload"
-	"github.com/handoffdb/handoffdb/internal/wait"
+	"github.com/handoffdb/handoffdb/internal/util/wait"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
-	"github.com/handoffdb/handoffdb/internal/backup"
+	"github.com/handoffdb/handoffdb/internal/admin/backup"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/admin"
-	"github.com/handoffdb/handoffdb/internal/backup"
+	"github.com/handoffdb/handoffdb/internal/admin/backup"
 )
 
 // restoreStatus is the output of "backup status" and "backup abandon".

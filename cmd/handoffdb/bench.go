@@ -19,7 +19,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/harness/bench"
 	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
 	"github.com/handoffdb/handoffdb/internal/harness/workload"
-	"github.com/handoffdb/handoffdb/internal/splitkeys"
+	"github.com/handoffdb/handoffdb/internal/util/splitkeys"
 )
 
 // zeroAllowedFlags are the numeric benchmark flags that need not be positive.

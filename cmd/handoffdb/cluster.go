@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
-	"github.com/handoffdb/handoffdb/internal/wait"
+	"github.com/handoffdb/handoffdb/internal/util/wait"
 )
 
 // stopPollInterval is how soon a foreground cluster notices "cluster stop".

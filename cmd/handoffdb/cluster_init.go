@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/handoffdb/handoffdb/internal/bootstrap"
+	"github.com/handoffdb/handoffdb/internal/cluster/bootstrap"
 )
 
 // defaultFounderTimeout allows for founders that were started just before the command.

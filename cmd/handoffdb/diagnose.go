@@ -10,7 +10,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/admin"
-	"github.com/handoffdb/handoffdb/internal/diagnosis"
+	"github.com/handoffdb/handoffdb/internal/admin/diagnosis"
 )
 
 func init() {

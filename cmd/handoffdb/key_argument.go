@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/handoffdb/handoffdb/internal/keytext"
+	"github.com/handoffdb/handoffdb/internal/util/keytext"
 )
 
 // argumentFormat says how an argument encodes a key or a value. It is empty if the

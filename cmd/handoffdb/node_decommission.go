@@ -6,8 +6,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/cluster/placement"
 	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
-	"github.com/handoffdb/handoffdb/internal/placement"
 )
 
 func newDecommissionCommand() *cobra.Command {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/handoffdb/handoffdb/internal/logqueue"
 	"github.com/handoffdb/handoffdb/internal/server"
+	"github.com/handoffdb/handoffdb/internal/util/logqueue"
 )
 
 // minEpochVariable carries server.Config.MinEpoch through restartProcess.

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
-	"github.com/handoffdb/handoffdb/internal/splitkeys"
+	"github.com/handoffdb/handoffdb/internal/util/splitkeys"
 )
 
 // splitKeyFlags are the flags that divide the key space of a new cluster.

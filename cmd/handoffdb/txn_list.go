@@ -12,7 +12,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/admin"
-	"github.com/handoffdb/handoffdb/internal/diagnosis"
+	"github.com/handoffdb/handoffdb/internal/admin/diagnosis"
 )
 
 // transactionSummary describes a transaction on one partition.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
-	"github.com/handoffdb/handoffdb/internal/keytext"
+	"github.com/handoffdb/handoffdb/internal/util/keytext"
 )
 
 const (

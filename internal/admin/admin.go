@@ -15,7 +15,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
-	"github.com/handoffdb/handoffdb/internal/platform"
+	"github.com/handoffdb/handoffdb/internal/base/platform"
 	"github.com/handoffdb/handoffdb/internal/router"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/diagnosis"
+	"github.com/handoffdb/handoffdb/internal/admin/diagnosis"
 )
 
 // Diagnose reports what slows or stops transactions. It waits as GetOverview does. limit bounds

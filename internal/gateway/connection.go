@@ -7,8 +7,8 @@ import (
 
 	"google.golang.org/grpc/peer"
 
-	"github.com/handoffdb/handoffdb/internal/connlimit"
-	"github.com/handoffdb/handoffdb/internal/quota"
+	"github.com/handoffdb/handoffdb/internal/transport/connlimit"
+	"github.com/handoffdb/handoffdb/internal/util/quota"
 )
 
 // minProgressBytes is the least transfer between two stall checks that counts as progress.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/handoffdb/handoffdb/internal/connlimit"
+	"github.com/handoffdb/handoffdb/internal/transport/connlimit"
 )
 
 func TestConnectionIsStalledOnlyWithoutTransferredBytes(t *testing.T) {

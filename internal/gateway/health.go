@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
-	"github.com/handoffdb/handoffdb/internal/wait"
+	"github.com/handoffdb/handoffdb/internal/util/wait"
 )
 
 // watchInterval is how far a Watch lags the node's state.

@@ -6,7 +6,7 @@ import (
 	"google.golang.org/grpc"
 
 	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
-	"github.com/handoffdb/handoffdb/internal/platform"
+	"github.com/handoffdb/handoffdb/internal/base/platform"
 )
 
 // meterPartialResult reserves what an Execute has read while it waits for further responses.

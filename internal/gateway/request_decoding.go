@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/wirescan"
+	"github.com/handoffdb/handoffdb/internal/transport/wirescan"
 )
 
 // encodedRequest is the only type that the server's codec receives, so no request is decoded

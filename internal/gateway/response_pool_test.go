@@ -7,7 +7,7 @@ import (
 	"google.golang.org/grpc"
 
 	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
-	"github.com/handoffdb/handoffdb/internal/quota"
+	"github.com/handoffdb/handoffdb/internal/util/quota"
 )
 
 func TestUnreadScanIsNotStalledUnlessPoolIsFull(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/stats"
 
 	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
-	"github.com/handoffdb/handoffdb/internal/quota"
+	"github.com/handoffdb/handoffdb/internal/util/quota"
 )
 
 type largeValueService struct {

@@ -14,7 +14,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/client"
-	"github.com/handoffdb/handoffdb/internal/platform"
+	"github.com/handoffdb/handoffdb/internal/base/platform"
 	"github.com/handoffdb/handoffdb/internal/router"
 )
 

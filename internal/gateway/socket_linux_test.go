@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
-	"github.com/handoffdb/handoffdb/internal/connlimit"
+	"github.com/handoffdb/handoffdb/internal/transport/connlimit"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/handoffdb/handoffdb/internal/quota"
+	"github.com/handoffdb/handoffdb/internal/util/quota"
 )
 
 func TestBytesWrittenDuringStallCheckCountAsProgress(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/env"
-	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/base/metrics"
 )
 
 // maxLeaderHints keeps an answer below 2.5 MB. It is far above a node's replica count.

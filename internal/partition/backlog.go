@@ -3,7 +3,7 @@ package partition
 import (
 	"time"
 
-	"github.com/handoffdb/handoffdb/internal/eventloop"
+	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 )
 
 // CallAfterHandling calls done, on some loop, delay after the bulk requests that are now

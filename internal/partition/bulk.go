@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/handoffdb/handoffdb/internal/eventloop"
+	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 

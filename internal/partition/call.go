@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/env"
-	"github.com/handoffdb/handoffdb/internal/eventloop"
-	"github.com/handoffdb/handoffdb/internal/indexset"
-	"github.com/handoffdb/handoffdb/internal/metrics"
-	"github.com/handoffdb/handoffdb/internal/wirescan"
+	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/base/eventloop"
+	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/transport/wirescan"
+	"github.com/handoffdb/handoffdb/internal/util/indexset"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/handoffdb/handoffdb/internal/engine"
-	"github.com/handoffdb/handoffdb/internal/wal"
+	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/disk/wal"
 )
 
 func TestRestartKeepsTheProgressTowardACheckpoint(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/base/env"
 )
 
 // Diverged logs split independently, and a diverged metadata partition allocates an ID twice.

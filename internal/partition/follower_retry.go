@@ -3,7 +3,7 @@ package partition
 import (
 	"time"
 
-	"github.com/handoffdb/handoffdb/internal/pacing"
+	"github.com/handoffdb/handoffdb/internal/util/pacing"
 )
 
 // maxUnpacedPollCount is how often a follower that answers without progress is polled before

@@ -9,12 +9,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/env"
-	"github.com/handoffdb/handoffdb/internal/indexset"
-	"github.com/handoffdb/handoffdb/internal/liveness"
-	"github.com/handoffdb/handoffdb/internal/pacing"
+	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn"
+	"github.com/handoffdb/handoffdb/internal/util/indexset"
+	"github.com/handoffdb/handoffdb/internal/util/pacing"
 )
 
 const (

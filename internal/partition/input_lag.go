@@ -1,8 +1,8 @@
 package partition
 
 import (
-	"github.com/handoffdb/handoffdb/internal/env"
-	"github.com/handoffdb/handoffdb/internal/inputlag"
+	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/transport/inputlag"
 )
 
 // GetInputLag implements txn.Call.

@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/liveness"
+	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 )
 
 // maxFollowerLagBytes is how far a healthy follower may be behind before bulk

@@ -6,7 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/handoffdb/handoffdb/internal/logstore"
+	"github.com/handoffdb/handoffdb/internal/disk/logstore"
 )
 
 // Every replica keeps the applied entries above replicatedIndex, since any may lead when

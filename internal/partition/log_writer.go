@@ -2,7 +2,7 @@ package partition
 
 import (
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/base/metrics"
 )
 
 // maxBatchBytes ends a batch of log records early, to keep it far below the log's

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/handoffdb/handoffdb/internal/liveness"
+	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 )
 
 // progressMonitor lets another loop see how long a host's log writes take, and whether

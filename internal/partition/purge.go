@@ -3,7 +3,7 @@ package partition
 import (
 	"slices"
 
-	"github.com/handoffdb/handoffdb/internal/purge"
+	"github.com/handoffdb/handoffdb/internal/txn/purge"
 )
 
 // CollectPurgeProgress calls done, on some loop, with the progress of all replicas that have data.

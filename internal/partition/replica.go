@@ -10,13 +10,13 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/env"
-	"github.com/handoffdb/handoffdb/internal/indexset"
-	"github.com/handoffdb/handoffdb/internal/liveness"
-	"github.com/handoffdb/handoffdb/internal/logstore"
-	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
+	"github.com/handoffdb/handoffdb/internal/disk/logstore"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn"
+	"github.com/handoffdb/handoffdb/internal/util/indexset"
 )
 
 // replica is one partition's state on this node. Its Raft ID is the node ID.

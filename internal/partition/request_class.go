@@ -2,7 +2,7 @@ package partition
 
 import (
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/eventloop"
+	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 )
 
 // classifyRequest returns the scheduling class of a client's request. Requests of different

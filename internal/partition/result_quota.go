@@ -1,6 +1,6 @@
 package partition
 
-import "github.com/handoffdb/handoffdb/internal/env"
+import "github.com/handoffdb/handoffdb/internal/base/env"
 
 // resultQuota is the state of a call whose result is large.
 type resultQuota struct {

@@ -3,7 +3,7 @@ package partition
 import (
 	"sort"
 
-	"github.com/handoffdb/handoffdb/internal/logstore"
+	"github.com/handoffdb/handoffdb/internal/disk/logstore"
 )
 
 // retainedLog extends a replica's log to the disk, with the applied entries that

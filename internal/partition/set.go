@@ -12,11 +12,11 @@ import (
 	"sync/atomic"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/directory"
-	"github.com/handoffdb/handoffdb/internal/env"
-	"github.com/handoffdb/handoffdb/internal/liveness"
-	"github.com/handoffdb/handoffdb/internal/logstore"
-	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/cluster/directory"
+	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
+	"github.com/handoffdb/handoffdb/internal/disk/logstore"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 

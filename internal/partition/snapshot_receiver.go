@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/engine"
+	"github.com/handoffdb/handoffdb/internal/disk/engine"
 )
 
 // snapshotReceiver pulls the chunks of one transfer, and stages them in an ingestion.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/handoffdb/handoffdb/internal/eventloop"
-	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/base/eventloop"
+	"github.com/handoffdb/handoffdb/internal/base/metrics"
 )
 
 // maxCopyCount bounds the switches of a node that copy at the same time, and so

@@ -12,7 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/platform/platformtest"
+	"github.com/handoffdb/handoffdb/internal/base/platform/platformtest"
 )
 
 func TestLookupFetchesPagesLazilyAndOnce(t *testing.T) {

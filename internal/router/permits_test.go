@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/platform"
-	"github.com/handoffdb/handoffdb/internal/platform/platformtest"
+	"github.com/handoffdb/handoffdb/internal/base/platform"
+	"github.com/handoffdb/handoffdb/internal/base/platform/platformtest"
 )
 
 // runWithFullLoops runs body with partition 1 on node 1, partition 2 on node 2, and one loop

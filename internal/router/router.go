@@ -22,7 +22,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/platform"
+	"github.com/handoffdb/handoffdb/internal/base/platform"
 )
 
 const (

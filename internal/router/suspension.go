@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/handoffdb/handoffdb/internal/platform"
+	"github.com/handoffdb/handoffdb/internal/base/platform"
 )
 
 // Suspender lets a caller give up a shared resource while only an outage delays its calls.

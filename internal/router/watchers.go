@@ -3,7 +3,7 @@ package router
 import (
 	"sync"
 
-	"github.com/handoffdb/handoffdb/internal/platform"
+	"github.com/handoffdb/handoffdb/internal/base/platform"
 )
 
 // watcherList holds the mailboxes that wait for a change of the cache. It has its

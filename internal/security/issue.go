@@ -18,7 +18,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/handoffdb/handoffdb/internal/atomicfile"
+	"github.com/handoffdb/handoffdb/internal/util/atomicfile"
 )
 
 const (

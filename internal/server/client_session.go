@@ -7,12 +7,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/connlimit"
-	"github.com/handoffdb/handoffdb/internal/env"
-	"github.com/handoffdb/handoffdb/internal/inputlag"
-	"github.com/handoffdb/handoffdb/internal/quota"
+	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/security"
 	"github.com/handoffdb/handoffdb/internal/transport"
+	"github.com/handoffdb/handoffdb/internal/transport/connlimit"
+	"github.com/handoffdb/handoffdb/internal/transport/inputlag"
+	"github.com/handoffdb/handoffdb/internal/util/quota"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/handoffdb/handoffdb/internal/fence"
-	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/cluster/fence"
 )
 
 // refusalLifetime exceeds the time between two refusals by a peer that keeps refusing.

@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/handoffdb/handoffdb/internal/connlimit"
 	"github.com/handoffdb/handoffdb/internal/transport"
+	"github.com/handoffdb/handoffdb/internal/transport/connlimit"
 )
 
 // acceptRetryInterval keeps a shortage of file descriptors from using a core.

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/exporter"
+	"github.com/handoffdb/handoffdb/internal/server/exporter"
 )
 
 // statusTimeout is how long the event loops may take to report before the node

@@ -12,9 +12,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/handoffdb/handoffdb/internal/console"
-	"github.com/handoffdb/handoffdb/internal/exporter"
+	"github.com/handoffdb/handoffdb/internal/admin/console"
 	"github.com/handoffdb/handoffdb/internal/security"
+	"github.com/handoffdb/handoffdb/internal/server/exporter"
 )
 
 const (

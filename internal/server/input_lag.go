@@ -3,8 +3,8 @@ package server
 import (
 	"time"
 
-	"github.com/handoffdb/handoffdb/internal/inputlag"
-	"github.com/handoffdb/handoffdb/internal/quota"
+	"github.com/handoffdb/handoffdb/internal/transport/inputlag"
+	"github.com/handoffdb/handoffdb/internal/util/quota"
 )
 
 func newInputLagMeter() *inputlag.Meter {

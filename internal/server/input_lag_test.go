@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/handoffdb/handoffdb/internal/connlimit"
-	"github.com/handoffdb/handoffdb/internal/env"
-	"github.com/handoffdb/handoffdb/internal/quota"
+	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/transport/connlimit"
+	"github.com/handoffdb/handoffdb/internal/util/quota"
 )
 
 var _ env.PausingSender = &releasingSender{}

@@ -9,9 +9,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/connlimit"
-	"github.com/handoffdb/handoffdb/internal/exporter"
-	"github.com/handoffdb/handoffdb/internal/quota"
+	"github.com/handoffdb/handoffdb/internal/server/exporter"
+	"github.com/handoffdb/handoffdb/internal/transport/connlimit"
+	"github.com/handoffdb/handoffdb/internal/util/quota"
 )
 
 const (

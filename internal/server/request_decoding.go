@@ -7,9 +7,9 @@ import (
 	"sync"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/quota"
 	"github.com/handoffdb/handoffdb/internal/security"
-	"github.com/handoffdb/handoffdb/internal/wirescan"
+	"github.com/handoffdb/handoffdb/internal/transport/wirescan"
+	"github.com/handoffdb/handoffdb/internal/util/quota"
 )
 
 // receivedRequest is a client's request with the reservations for its memory.

@@ -22,18 +22,18 @@ import (
 
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
-	"github.com/handoffdb/handoffdb/internal/datadir"
-	"github.com/handoffdb/handoffdb/internal/engine"
-	"github.com/handoffdb/handoffdb/internal/env"
-	"github.com/handoffdb/handoffdb/internal/fence"
+	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/cluster/fence"
+	"github.com/handoffdb/handoffdb/internal/cluster/placement"
+	"github.com/handoffdb/handoffdb/internal/disk/datadir"
+	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/disk/wal"
 	"github.com/handoffdb/handoffdb/internal/gateway"
-	"github.com/handoffdb/handoffdb/internal/inputlag"
-	"github.com/handoffdb/handoffdb/internal/metrics"
 	"github.com/handoffdb/handoffdb/internal/node"
-	"github.com/handoffdb/handoffdb/internal/placement"
 	"github.com/handoffdb/handoffdb/internal/security"
 	"github.com/handoffdb/handoffdb/internal/transport"
-	"github.com/handoffdb/handoffdb/internal/wal"
+	"github.com/handoffdb/handoffdb/internal/transport/inputlag"
 )
 
 // Config describes one server.

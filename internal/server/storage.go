@@ -7,9 +7,9 @@ import (
 	"io/fs"
 	"math"
 
-	"github.com/handoffdb/handoffdb/internal/engine"
+	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/disk/wal"
 	"github.com/handoffdb/handoffdb/internal/storage"
-	"github.com/handoffdb/handoffdb/internal/wal"
 )
 
 // diskBytesPerCheckpointByte keeps the log of deletes within half of a small disk's reserve. On a

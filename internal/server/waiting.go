@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/bootstrap"
-	"github.com/handoffdb/handoffdb/internal/connlimit"
-	"github.com/handoffdb/handoffdb/internal/engine"
+	"github.com/handoffdb/handoffdb/internal/cluster/bootstrap"
+	"github.com/handoffdb/handoffdb/internal/disk/engine"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/transport"
+	"github.com/handoffdb/handoffdb/internal/transport/connlimit"
 )
 
 // bootstrapRequestTimeout frees the socket of a silent caller of a waiting node.

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/engine"
+	"github.com/handoffdb/handoffdb/internal/disk/engine"
 )
 
 // A build of format version 1 ignores these keys.

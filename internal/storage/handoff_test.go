@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/engine"
+	"github.com/handoffdb/handoffdb/internal/disk/engine"
 )
 
 func TestUnsavedHandoffsAreBoundedPerStore(t *testing.T) {

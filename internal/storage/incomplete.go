@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/engine"
+	"github.com/handoffdb/handoffdb/internal/disk/engine"
 )
 
 // incompletePageCount is the number of outcomes that one page visits, in about a millisecond.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/engine"
+	"github.com/handoffdb/handoffdb/internal/disk/engine"
 )
 
 // formatVersion is the version of the key layout and of the log's commands.

@@ -1,6 +1,6 @@
 package storage
 
-import "github.com/handoffdb/handoffdb/internal/engine"
+import "github.com/handoffdb/handoffdb/internal/disk/engine"
 
 // DeleteAllLogPages deletes the log entries that a node of format version 1 may have left
 // in its engine, if it stopped while another replica received a snapshot.

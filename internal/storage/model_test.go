@@ -11,7 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/engine"
+	"github.com/handoffdb/handoffdb/internal/disk/engine"
 )
 
 // modelKeys exercise the escaping of undo keys.

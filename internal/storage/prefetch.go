@@ -4,7 +4,7 @@ import (
 	"bytes"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/engine"
+	"github.com/handoffdb/handoffdb/internal/disk/engine"
 )
 
 // A value of minEvictableBytes or more may be cached only with its block, which can take a

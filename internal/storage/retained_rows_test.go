@@ -8,7 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/engine"
+	"github.com/handoffdb/handoffdb/internal/disk/engine"
 )
 
 func TestRetainedRowsMatchAppliedRows(t *testing.T) {

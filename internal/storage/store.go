@@ -7,7 +7,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/handoffdb/handoffdb/internal/engine"
+	"github.com/handoffdb/handoffdb/internal/disk/engine"
 )
 
 // maxDeferredFactor bounds, as a multiple of the buffer's limit, the writes that

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/engine"
+	"github.com/handoffdb/handoffdb/internal/disk/engine"
 )
 
 // tombstoneCounter counts the deletions of single keys, each of which a later iterator has to skip.

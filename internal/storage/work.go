@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/engine"
+	"github.com/handoffdb/handoffdb/internal/disk/engine"
 )
 
 // The size of a request or entry does not bound its work: a delete of a few bytes

@@ -5,8 +5,8 @@ import (
 	"crypto/tls"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/env"
-	"github.com/handoffdb/handoffdb/internal/fence"
+	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/cluster/fence"
 )
 
 func (i Identity) getProcess() fence.Process {

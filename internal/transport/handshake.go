@@ -7,8 +7,8 @@ import (
 	"io"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/env"
-	"github.com/handoffdb/handoffdb/internal/fence"
+	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/cluster/fence"
 )
 
 // The dialer sends a hello and the node answers with a reply. Each is the magic,

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/env"
-	"github.com/handoffdb/handoffdb/internal/fence"
+	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/cluster/fence"
 )
 
 // defaultIdleTimeout is how long an unused data or bulk connection stays open.

@@ -5,7 +5,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/handoffdb/handoffdb/internal/wait"
+	"github.com/handoffdb/handoffdb/internal/util/wait"
 )
 
 // connectFunction opens a TCP connection, like net.Dialer.DialContext.

@@ -4,13 +4,13 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/escrow"
-	"github.com/handoffdb/handoffdb/internal/eventloop"
-	"github.com/handoffdb/handoffdb/internal/indexset"
-	"github.com/handoffdb/handoffdb/internal/inputlag"
-	"github.com/handoffdb/handoffdb/internal/lock"
-	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/base/eventloop"
+	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/storage"
+	"github.com/handoffdb/handoffdb/internal/transport/inputlag"
+	"github.com/handoffdb/handoffdb/internal/txn/escrow"
+	"github.com/handoffdb/handoffdb/internal/txn/lock"
+	"github.com/handoffdb/handoffdb/internal/util/indexset"
 )
 
 type state uint8

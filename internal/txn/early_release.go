@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/lock"
-	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/txn/lock"
 )
 
 // maxEarlyReleaseCount bounds both the transactions whose writes a read searches

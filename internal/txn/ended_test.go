@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/eventloop"
+	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 )
 
 func TestEndedTransactionsAreForgottenDuringLastingBacklog(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/escrow"
-	"github.com/handoffdb/handoffdb/internal/lock"
+	"github.com/handoffdb/handoffdb/internal/txn/escrow"
+	"github.com/handoffdb/handoffdb/internal/txn/lock"
 )
 
 // A transaction that only adds to a key takes its credit lock, and reserves the total in

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/inputlag"
+	"github.com/handoffdb/handoffdb/internal/transport/inputlag"
 )
 
 // laggingCall arrives on a connection with its own Meter.

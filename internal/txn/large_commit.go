@@ -4,9 +4,9 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/escrow"
-	"github.com/handoffdb/handoffdb/internal/eventloop"
-	"github.com/handoffdb/handoffdb/internal/lock"
+	"github.com/handoffdb/handoffdb/internal/base/eventloop"
+	"github.com/handoffdb/handoffdb/internal/txn/escrow"
+	"github.com/handoffdb/handoffdb/internal/txn/lock"
 )
 
 // A commit with more operations than a step is combined, locked and evaluated over several turns.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/engine"
+	"github.com/handoffdb/handoffdb/internal/disk/engine"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 

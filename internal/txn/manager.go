@@ -15,15 +15,15 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/env"
-	"github.com/handoffdb/handoffdb/internal/eventloop"
-	"github.com/handoffdb/handoffdb/internal/indexset"
-	"github.com/handoffdb/handoffdb/internal/inputlag"
-	"github.com/handoffdb/handoffdb/internal/lock"
-	"github.com/handoffdb/handoffdb/internal/metrics"
-	"github.com/handoffdb/handoffdb/internal/pacing"
-	"github.com/handoffdb/handoffdb/internal/purge"
+	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/base/eventloop"
+	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/storage"
+	"github.com/handoffdb/handoffdb/internal/transport/inputlag"
+	"github.com/handoffdb/handoffdb/internal/txn/lock"
+	"github.com/handoffdb/handoffdb/internal/txn/purge"
+	"github.com/handoffdb/handoffdb/internal/util/indexset"
+	"github.com/handoffdb/handoffdb/internal/util/pacing"
 )
 
 const (

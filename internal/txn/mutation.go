@@ -2,7 +2,7 @@ package txn
 
 import (
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/lock"
+	"github.com/handoffdb/handoffdb/internal/txn/lock"
 )
 
 // lockCommit acquires the locks of commit's conditions and mutations. adds is the result

@@ -8,7 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/lock"
+	"github.com/handoffdb/handoffdb/internal/txn/lock"
 )
 
 func TestPackedWritesMatchMap(t *testing.T) {

@@ -2,7 +2,7 @@ package txn
 
 import (
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/eventloop"
+	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 )
 
 // A prepared participant cannot distinguish a crashed client from a commit that is slow elsewhere, and

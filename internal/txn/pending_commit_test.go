@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/eventloop"
+	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 )
 
 // submitAbandonmentQuery sends the query of a participant that has been prepared for abandonedDelay.

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/metrics"
-	"github.com/handoffdb/handoffdb/internal/purge"
+	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/storage"
+	"github.com/handoffdb/handoffdb/internal/txn/purge"
 )
 
 // A prepared participant takes a missing outcome for an abort. A commit's outcome is

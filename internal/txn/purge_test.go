@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/purge"
+	"github.com/handoffdb/handoffdb/internal/txn/purge"
 )
 
 // publishSummary lists partitions 1 to lastID as resolved up to the present.

@@ -2,7 +2,7 @@ package txn
 
 import (
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/lock"
+	"github.com/handoffdb/handoffdb/internal/txn/lock"
 )
 
 // Transactions that read a key under a shared lock and then write it deadlock with each other,

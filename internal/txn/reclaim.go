@@ -3,7 +3,7 @@ package txn
 import (
 	"time"
 
-	"github.com/handoffdb/handoffdb/internal/lock"
+	"github.com/handoffdb/handoffdb/internal/txn/lock"
 )
 
 // sealedManager is a frozen Manager, with its state at the seal.

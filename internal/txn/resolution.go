@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/base/metrics"
 )
 
 // resolution is one round of asking for the outcome of a prepared transaction.

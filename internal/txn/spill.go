@@ -2,7 +2,7 @@ package txn
 
 import (
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/lock"
+	"github.com/handoffdb/handoffdb/internal/txn/lock"
 )
 
 // spillEntryDivisor divides Settings.SpillBytes into entries. Each stage of replication

@@ -3,7 +3,7 @@ package txn
 import (
 	"time"
 
-	"github.com/handoffdb/handoffdb/internal/eventloop"
+	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/lock"
+	"github.com/handoffdb/handoffdb/internal/txn/lock"
 )
 
 // maxUnindexedWrites is the size up to which a linear search beats a map.

@@ -14,4 +14,4 @@
 
 **Cost.** The other nodes need space for a full node's learners, as they do for a dead node's replicas. If copies outlast `--replace-after`, a leader can exceed `--max-moves`; it still sends only four snapshots at once. A learner behind a cut link is not replaced, since the reports do not show which end is faulty.
 
-**Tests.** `internal/placement/blocked_learner_test.go`.
+**Tests.** `internal/cluster/placement/blocked_learner_test.go`.

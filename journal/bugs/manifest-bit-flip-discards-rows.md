@@ -16,7 +16,7 @@ was restored alone from an older copy had the same effect.
 ## Fix
 
 - After each sync of the manifest, and before Pebble acts on it, its number and length go into the name of an empty file in `wal`
-  (`internal/syncmarker`). A start refuses a manifest that ends earlier. That covers the last record, a truncation and an older copy.
+  (`internal/disk/syncmarker`). A start refuses a manifest that ends earlier. That covers the last record, a truncation and an older copy.
 - A valid record after an invalid one is refused too. That check needs no marker, so it also protects a directory of an earlier release.
 - If such a directory has lost the manifest's last records, and the log no longer has their entries, the replicas are
   [marked](readded-replica-drops-split-child-commits.md).

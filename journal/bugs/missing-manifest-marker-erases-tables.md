@@ -15,7 +15,7 @@ engine with its log only afterwards.
 ## Fix
 
 A start has two phases. The first changes nothing: it checks the markers, the manifest and the files that it lists
-(`internal/engine/pebble_check.go`), reads the node's records through a read-only database, and checks the log against them.
+(`internal/disk/engine/pebble_check.go`), reads the node's records through a read-only database, and checks the log against them.
 Only then are the log and the engine opened for writing. Tables without one of Pebble's two markers are refused.
 
 A test with a power loss before every write found a second way to that state. Pebble creates a manifest, creates its marker

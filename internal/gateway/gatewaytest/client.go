@@ -14,8 +14,8 @@ import (
 
 	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/base/platform"
 	"github.com/handoffdb/handoffdb/internal/gateway"
-	"github.com/handoffdb/handoffdb/internal/platform"
 )
 
 const (

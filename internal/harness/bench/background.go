@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/internal/harness/workload"
-	"github.com/handoffdb/handoffdb/internal/wait"
+	"github.com/handoffdb/handoffdb/internal/util/wait"
 )
 
 // BackgroundOptions configures the standard payments that accompany a benchmark.

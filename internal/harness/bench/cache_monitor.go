@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/wait"
+	"github.com/handoffdb/handoffdb/internal/util/wait"
 )
 
 // cacheMonitor holds the size of the caches that each local node has last reported. It is

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/handoffdb/handoffdb/internal/wait"
+	"github.com/handoffdb/handoffdb/internal/util/wait"
 )
 
 // DrainFigures describes the drains during a run of payments.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/harness/workload"
-	"github.com/handoffdb/handoffdb/internal/wait"
+	"github.com/handoffdb/handoffdb/internal/util/wait"
 )
 
 // hotKeyConcurrency keeps a key's lock in use without a long queue.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/client"
-	"github.com/handoffdb/handoffdb/internal/wait"
+	"github.com/handoffdb/handoffdb/internal/util/wait"
 )
 
 // LargeTxnOptions configures RunLargeTxn.

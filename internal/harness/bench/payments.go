@@ -10,7 +10,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/harness/workload"
-	"github.com/handoffdb/handoffdb/internal/wait"
+	"github.com/handoffdb/handoffdb/internal/util/wait"
 )
 
 // The phases of RunPayments.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/handoffdb/handoffdb/internal/wait"
+	"github.com/handoffdb/handoffdb/internal/util/wait"
 )
 
 // PhaseOptions configures the periods around the faults of a benchmark. Both may be 0.

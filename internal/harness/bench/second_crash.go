@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/handoffdb/handoffdb/internal/wait"
+	"github.com/handoffdb/handoffdb/internal/util/wait"
 )
 
 // SecondCrashRound describes one FaultSecondCrash.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/base/metrics"
 )
 
 // snapshotCounter sums the snapshots that local nodes have installed. A node's own

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/handoffdb/handoffdb/internal/harness/workload"
-	"github.com/handoffdb/handoffdb/internal/wait"
+	"github.com/handoffdb/handoffdb/internal/util/wait"
 )
 
 // The modes of RunStorm.

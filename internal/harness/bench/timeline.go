@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/internal/harness/workload"
-	"github.com/handoffdb/handoffdb/internal/wait"
+	"github.com/handoffdb/handoffdb/internal/util/wait"
 )
 
 // Phase describes the payments that arrived in one period, and the nodes' processes.

@@ -6,7 +6,7 @@ import (
 	"crypto/tls"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/platform"
+	"github.com/handoffdb/handoffdb/internal/base/platform"
 )
 
 // NewClientContext returns a context for client.Connect or admin.Connect, with which

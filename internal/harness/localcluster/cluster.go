@@ -23,8 +23,8 @@ import (
 	"sync"
 
 	"github.com/handoffdb/handoffdb/client"
-	"github.com/handoffdb/handoffdb/internal/atomicfile"
 	"github.com/handoffdb/handoffdb/internal/security"
+	"github.com/handoffdb/handoffdb/internal/util/atomicfile"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"github.com/handoffdb/handoffdb/internal/bootstrap"
+	"github.com/handoffdb/handoffdb/internal/cluster/bootstrap"
 	"github.com/handoffdb/handoffdb/internal/transport"
 )
 

@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/handoffdb/handoffdb/internal/datadir"
+	"github.com/handoffdb/handoffdb/internal/disk/datadir"
 	"github.com/handoffdb/handoffdb/internal/transport"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/transport"
-	"github.com/handoffdb/handoffdb/internal/wait"
+	"github.com/handoffdb/handoffdb/internal/util/wait"
 )
 
 const (

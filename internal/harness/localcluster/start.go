@@ -16,7 +16,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/security"
-	"github.com/handoffdb/handoffdb/internal/splitkeys"
+	"github.com/handoffdb/handoffdb/internal/util/splitkeys"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/bootstrap"
-	"github.com/handoffdb/handoffdb/internal/platform"
+	"github.com/handoffdb/handoffdb/internal/base/platform"
+	"github.com/handoffdb/handoffdb/internal/cluster/bootstrap"
 	"github.com/handoffdb/handoffdb/internal/router"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )

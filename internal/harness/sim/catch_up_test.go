@@ -8,7 +8,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
-	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/base/env"
 )
 
 // catchUpLogRate is about how many bytes per second startCatchUpLoad writes.

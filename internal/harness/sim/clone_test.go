@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/internal/metrics"
+	"github.com/handoffdb/handoffdb/internal/base/metrics"
 )
 
 func runCloneSeed(seed uint64, trace io.Writer) result {

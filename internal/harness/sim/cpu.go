@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/handoffdb/handoffdb/internal/engine"
+	"github.com/handoffdb/handoffdb/internal/disk/engine"
 )
 
 // The CPU time of a loop's operations at a cpuSlowdown of 1. They are rounded from

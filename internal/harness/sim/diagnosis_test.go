@@ -11,7 +11,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
-	"github.com/handoffdb/handoffdb/internal/diagnosis"
+	"github.com/handoffdb/handoffdb/internal/admin/diagnosis"
 )
 
 const (

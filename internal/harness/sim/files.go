@@ -9,7 +9,7 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/base/env"
 )
 
 // simulatedFiles implements env.Files. A file is durable at once, and never modified.

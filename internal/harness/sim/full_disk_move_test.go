@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/internal/placement"
+	"github.com/handoffdb/handoffdb/internal/cluster/placement"
 )
 
 // Neither end of the move can catch up, since each needs a snapshot.

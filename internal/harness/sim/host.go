@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/handoffdb/handoffdb/internal/platform"
+	"github.com/handoffdb/handoffdb/internal/base/platform"
 )
 
 // errRunEnded unwinds a task when the run ends.

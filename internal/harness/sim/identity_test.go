@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/bootstrap"
-	"github.com/handoffdb/handoffdb/internal/placement"
+	"github.com/handoffdb/handoffdb/internal/cluster/bootstrap"
+	"github.com/handoffdb/handoffdb/internal/cluster/placement"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 

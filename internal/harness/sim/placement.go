@@ -11,8 +11,8 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
-	"github.com/handoffdb/handoffdb/internal/placement"
-	"github.com/handoffdb/handoffdb/internal/platform"
+	"github.com/handoffdb/handoffdb/internal/base/platform"
+	"github.com/handoffdb/handoffdb/internal/cluster/placement"
 )
 
 // startController runs the placement controller of m on a host of its own. It

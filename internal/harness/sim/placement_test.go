@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/placement"
+	"github.com/handoffdb/handoffdb/internal/cluster/placement"
 )
 
 func TestPlacementSeeds(t *testing.T) {

@@ -90,7 +90,7 @@ var plantedMarkBugs = []plantedBug{
 
 // plantedPurgeBugs need a transaction that stays prepared for longer than the retention.
 var plantedPurgeBugs = []plantedBug{
-	{"purging the outcomes that name a silent partition", "purge/summary.go", []replacement{{
+	{"purging the outcomes that name a silent partition", "txn/purge/summary.go", []replacement{{
 		"timestamp >= s.ResolvedBefore || s.IsSilent(partitionID)",
 		"timestamp >= s.ResolvedBefore",
 	}}},

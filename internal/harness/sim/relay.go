@@ -2,7 +2,7 @@ package sim
 
 import (
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/fence"
+	"github.com/handoffdb/handoffdb/internal/cluster/fence"
 )
 
 // receiveRecoveryRelay takes the place of the transport for an api.RecoveryRelay from sender.

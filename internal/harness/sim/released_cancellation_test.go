@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/placement"
+	"github.com/handoffdb/handoffdb/internal/cluster/placement"
 )
 
 // The command of format version 2 sets the state, whatever Member.IsLeaving says.

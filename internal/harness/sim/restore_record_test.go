@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/backup"
+	"github.com/handoffdb/handoffdb/internal/admin/backup"
 )
 
 func TestLosslessRecoveryKeepsRestoreState(t *testing.T) {

@@ -14,10 +14,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/directory"
+	"github.com/handoffdb/handoffdb/internal/cluster/directory"
+	"github.com/handoffdb/handoffdb/internal/cluster/placement"
 	"github.com/handoffdb/handoffdb/internal/node"
 	"github.com/handoffdb/handoffdb/internal/partition"
-	"github.com/handoffdb/handoffdb/internal/placement"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/client"
-	"github.com/handoffdb/handoffdb/internal/env"
+	"github.com/handoffdb/handoffdb/internal/base/env"
 )
 
 func (s *script) startTransfer(partitionID, nodeID uint64) *future {

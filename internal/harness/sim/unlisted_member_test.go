@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/placement"
+	"github.com/handoffdb/handoffdb/internal/cluster/placement"
 )
 
 func TestOverviewListsMemberOfInterruptedJoin(t *testing.T) {

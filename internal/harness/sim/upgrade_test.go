@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/placement"
+	"github.com/handoffdb/handoffdb/internal/cluster/placement"
 )
 
 // ignoreUpgrades makes m treat an api.ClusterUpgrade as an unknown field, as a build of

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/handoffdb/handoffdb/internal/cluster/placement"
 	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
-	"github.com/handoffdb/handoffdb/internal/placement"
 )
 
 // maxReplacementCount bounds the nodes that a run adds, each of which needs

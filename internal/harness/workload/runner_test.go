@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/handoffdb/handoffdb/internal/wait"
+	"github.com/handoffdb/handoffdb/internal/util/wait"
 )
 
 // slowStore delays every payment and rejects every tenth.

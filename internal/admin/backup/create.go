@@ -1,0 +1,82 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/util/atomicfile"
+	"github.com/handoffdb/handoffdb/internal/util/splitkeys"
+)
+
+// snapshotTimeout is how long the cluster retains overwritten rows for a backup
+// whose process has died.
+const snapshotTimeout = 5 * time.Minute
+
+// Create writes a snapshot of all rows to a directory that is absent or empty.
+func Create(ctx context.Context, database *client.Client, cluster *admin.Admin, options Options) (*Manifest, error) {
+	// The routes only divide the work, so they may be stale.
+	routes, err := cluster.ListPartitions(ctx)
+	if err != nil {
+		return nil, err
+	}
+	m := &Manifest{Version: 1, CreationTime: time.Now().UTC(), Files: make([]File, len(routes))}
+	var splitKeys []string
+	for index := 1; index < len(routes); index++ {
+		m.Files[index].StartKey = routes[index].Partition.Start
+		splitKeys = append(splitKeys, string(routes[index].Partition.Start))
+	}
+	snapshot, err := database.OpenSnapshot(ctx, nil, nil, client.WithTimeout(snapshotTimeout), client.WithRenewal())
+	if err != nil {
+		return nil, fmt.Errorf("open snapshot: %w", err)
+	}
+	defer snapshot.Close()
+	if _, isRestoring, err := snapshot.Get(ctx, markerKey); err != nil {
+		return nil, err
+	} else if isRestoring {
+		return nil, fmt.Errorf("cluster holds an incomplete restore: key %q exists", markerKey)
+	}
+	if err := createEmptyDirectory(options.Directory); err != nil {
+		return nil, err
+	}
+	err = options.processFiles(ctx, "copying", m, func(ctx context.Context, index int) error {
+		rows := snapshot.Scan(ctx, m.Files[index].StartKey, m.getEndKey(index))
+		return writeRows(getDataPath(options.Directory, index), rows, &m.Files[index], options.Progress)
+	})
+	// A cluster of format version 1 may yet be downgraded, and must then read its backups.
+	if m.ClusterIdentity = cluster.GetClusterIdentity(); err == nil && m.ClusterIdentity != "" {
+		m.Version = api.IdentityFormatVersion
+		m.StartTimeBound, m.SourceTags, err = cluster.GetTransactionOrigins(ctx)
+	}
+	if len(m.SourceTags) > 0 {
+		m.Version = formatVersion
+	}
+	if err == nil {
+		// This also syncs the directory, so the manifest cannot outlast a data file.
+		err = splitkeys.WriteFile(filepath.Join(options.Directory, splitKeysFile), splitKeys)
+	}
+	if err == nil {
+		err = m.write(options.Directory)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("backup in %s is incomplete: %w", options.Directory, err)
+	}
+	return m, nil
+}
+
+func createEmptyDirectory(directory string) error {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(directory)
+	if len(entries) > 0 {
+		return fmt.Errorf("%s holds %s, expected an empty or absent directory", directory, entries[0].Name())
+	}
+	return errors.Join(err, atomicfile.SyncDirectory(filepath.Dir(filepath.Clean(directory))))
+}

@@ -1,0 +1,87 @@
+package platform
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/util/wait"
+)
+
+const (
+	silenceCheckInterval = time.Second
+	// pingDelay is the silence after which a connection sends a request that a node answers
+	// at once. The others may be waiting for locks.
+	pingDelay = 2 * silenceCheckInterval
+	// silenceTimeout is the silence after which a connection fails. TCP's own timeouts do not
+	// detect it if a proxy acknowledges the data.
+	silenceTimeout = 10 * time.Second
+	// minBytesPerSecond extends silenceTimeout for a large request that precedes the ping.
+	minBytesPerSecond = 64 << 10
+)
+
+// watchSilence closes the attached connection once it has received nothing for silenceTimeout
+// although a response is due. It counts intervals, so a pause of this process adds no silence.
+func (c *connection) watchSilence(ctx context.Context, address string) {
+	var (
+		silence, transferTime time.Duration
+		previousReadBytes     int64
+	)
+	for wait.Sleep(ctx, silenceCheckInterval) == nil {
+		c.mutex.Lock()
+		isResponseDue, largestBytes := c.isResponseDue, c.largestUnreadBytes
+		c.mutex.Unlock()
+		if readBytes, _ := c.conn.GetTransferredBytes(); !isResponseDue || readBytes != previousReadBytes {
+			silence, previousReadBytes = 0, readBytes
+			continue
+		}
+		switch silence += silenceCheckInterval; {
+		case silence == pingDelay:
+			transferTime = time.Duration(largestBytes) * time.Second / minBytesPerSecond
+			c.sendPing()
+		case silence >= silenceTimeout+transferTime:
+			c.fail(fmt.Errorf("connection to %s: no response for %v", address, silence))
+			c.conn.Close()
+			return
+		}
+	}
+}
+
+// sendPing sends a request whose response has no recipient.
+func (c *connection) sendPing() {
+	c.mutex.Lock()
+	c.lastID++
+	// An error means that the connection has failed, or that its buffer is full of other requests.
+	_ = c.conn.Enqueue(&api.Request{
+		Id: addIDBase(c.conn, c.lastID), Body: &api.Request_GetRoutes{GetRoutes: &api.GetRoutes{PartitionId: api.MetadataPartitionID}},
+	})
+	c.mutex.Unlock()
+	c.conn.Flush()
+}
+
+// requestProgress records how far the node has got with a connection's requests, including
+// the cancelled ones.
+type requestProgress struct {
+	// isResponseDue is set from a request until a response leaves none pending.
+	isResponseDue bool
+	// highestAnsweredID is the latest request that the node is known to have read.
+	highestAnsweredID uint64
+	// largestUnreadBytes bounds the size of the large requests after it. The last is lastLargeID.
+	largestUnreadBytes int
+	lastLargeID        uint64
+}
+
+func (p *requestProgress) recordRequest(request *api.Request) {
+	p.isResponseDue = true
+	if byteCount := request.SizeVT(); byteCount >= api.LargeMessageBytes {
+		p.largestUnreadBytes, p.lastLargeID = max(p.largestUnreadBytes, byteCount), request.Id
+	}
+}
+
+func (p *requestProgress) recordResponse(id uint64, hasPendingRequests bool) {
+	p.isResponseDue, p.highestAnsweredID = hasPendingRequests, max(p.highestAnsweredID, id)
+	if p.highestAnsweredID >= p.lastLargeID {
+		p.largestUnreadBytes = 0
+	}
+}

@@ -1,0 +1,198 @@
+package placement
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/base/platform"
+)
+
+const (
+	// intervalPerNode lengthens the rounds of a large cluster, so that the controller
+	// handles at most 100 reports a second.
+	intervalPerNode = 10 * time.Millisecond
+	// quietIntervalCount is the number of intervals between two observations of a
+	// cluster that needs nothing, unless its membership changes.
+	quietIntervalCount = 10
+	// actionTimeout exceeds a split's wait for prepared transactions.
+	actionTimeout = 8 * time.Second
+)
+
+// ControllerConfig describes the node on which a controller runs.
+type ControllerConfig struct {
+	Settings Settings
+	NodeID   uint64
+	// GetClientConfig returns how to reach the cluster, with administrative rights.
+	GetClientConfig func() client.Config
+	// IsActive reports whether the node leads the metadata partition.
+	IsActive func() bool
+	Logger   *slog.Logger
+}
+
+// RunController runs rounds whenever config.IsActive holds, until ctx ends.
+func RunController(ctx context.Context, config ControllerConfig) {
+	for platform.FromContext(ctx).Sleep(ctx, config.Settings.Interval) == nil {
+		if !config.IsActive() {
+			continue
+		}
+		cluster, err := admin.Connect(ctx, config.GetClientConfig())
+		if err != nil {
+			config.Logger.Warn("placement controller cannot connect", "error", err)
+			continue
+		}
+		c := &controller{ControllerConfig: config, cluster: cluster, tracker: newTracker(config.Settings)}
+		c.runWhileActive(ctx)
+		cluster.Close()
+	}
+}
+
+// controller is one period of activity.
+type controller struct {
+	ControllerConfig
+	cluster *admin.Admin
+	tracker *tracker
+	// nodeCount is that of the last observation.
+	nodeCount int
+	// While the membership equals quietMembership, the next observation is at quietDeadline.
+	quietMembership *api.Membership
+	quietDeadline   time.Duration
+}
+
+func (c *controller) runWhileActive(ctx context.Context) {
+	c.Logger.Info("placement controller started")
+	defer c.Logger.Info("placement controller stopped")
+	for c.IsActive() {
+		if err := c.runRound(ctx); err != nil && ctx.Err() == nil {
+			// The silence of other nodes is no evidence while this one may be cut off.
+			c.tracker = newTracker(c.Settings)
+			c.Logger.Warn("placement round failed", "error", err)
+		}
+		if platform.FromContext(ctx).Sleep(ctx, max(c.Settings.Interval, time.Duration(c.nodeCount)*intervalPerNode)) != nil {
+			return
+		}
+	}
+}
+
+func (c *controller) runRound(ctx context.Context) error {
+	membership, err := c.cluster.GetMembership(ctx)
+	if err != nil {
+		return err
+	}
+	if platform.FromContext(ctx).GetMonotonicTime() < c.quietDeadline && proto.Equal(membership, c.quietMembership) {
+		return nil
+	}
+	observed, err := observeCluster(ctx, c.cluster, membership)
+	if err != nil {
+		return err
+	}
+	state := c.tracker.buildState(observed)
+	planned := Plan(state, c.Settings)
+	c.nodeCount, c.quietMembership = len(observed.nodes), nil
+	if len(planned) == 0 && state.isQuiet() {
+		c.pauseObservations(observed)
+	}
+	var drains, others []Action
+	for _, action := range c.tracker.selectDue(planned, state, observed.time) {
+		if action.Kind == ActionDrain {
+			drains = append(drains, action)
+		} else {
+			others = append(others, action)
+		}
+	}
+	// A decommissioning node loses its leaders before its replicas.
+	c.executeActions(ctx, drains, observed)
+	c.executeActions(ctx, others, observed)
+	return c.announceRemovals(ctx, observed)
+}
+
+func (c *controller) pauseObservations(observed observation) {
+	c.quietMembership, c.quietDeadline = observed.membership, observed.time+quietIntervalCount*c.Settings.Interval
+}
+
+// executeActions only logs a failure, since the next round plans anew.
+func (c *controller) executeActions(ctx context.Context, actions []Action, observed observation) {
+	errs := platform.RunTasks(ctx, actionTimeout, actions, func(ctx context.Context, index int) error {
+		return c.executeAction(ctx, actions[index], observed)
+	})
+	for index, action := range actions {
+		if errs[index] == nil {
+			c.Logger.Info("placement action", "action", action)
+			continue
+		}
+		c.Logger.Warn("placement action failed", "action", action, "error", errs[index])
+		if action.Kind == ActionSplit {
+			c.tracker.splitFailureTimes[action.PartitionID] = observed.time
+		}
+		// A sole founder refuses until the operator restarts it.
+		if action.Kind == ActionAddReplica {
+			c.pauseObservations(observed)
+		}
+	}
+}
+
+func (c *controller) executeAction(ctx context.Context, action Action, observed observation) (err error) {
+	switch action.Kind {
+	case ActionDrain:
+		err = c.cluster.Drain(ctx, action.FromID)
+	case ActionAddReplica, ActionMoveReplica:
+		_, err = c.cluster.RequestMove(ctx, action.PartitionID, action.FromID, action.ToID)
+	case ActionTransferLeader:
+		_, err = c.cluster.TransferLeader(ctx, action.PartitionID, action.ToID)
+	case ActionSplit:
+		var key []byte
+		if key, err = c.cluster.FindSplitKey(ctx, action.PartitionID, action.FromID); err == nil {
+			_, err = c.cluster.SplitPartition(ctx, key)
+		}
+	case ActionAnnounceFormat:
+		err = c.announceFormat(ctx, action.ToID, action.FormatVersion, observed)
+	case ActionRemoveNode:
+		err = c.removeNode(ctx, action.FromID, observed.reports[action.FromID] != nil)
+	case ActionRaiseFormat:
+		err = c.raiseFormat(ctx, action.FormatVersion, observed)
+	}
+	return err
+}
+
+// removeNode lets a live node confirm that it is empty. That cannot be undone, so it first
+// excludes a cancellation.
+func (c *controller) removeNode(ctx context.Context, nodeID uint64, isLive bool) error {
+	err := c.cluster.UpdateMembership(ctx, func(membership *api.Membership) error {
+		member := membership.GetMember(nodeID)
+		if !member.IsDecommissioning() {
+			return fmt.Errorf("node %d has state %s", nodeID, member.GetState())
+		}
+		member.IsLeaving = true
+		return nil
+	})
+	if err == nil && isLive {
+		err = c.cluster.RequestLeave(ctx, nodeID)
+	}
+	if err != nil {
+		return err
+	}
+	return c.cluster.UpdateMembership(ctx, func(membership *api.Membership) error {
+		membership.GetMember(nodeID).State = api.MemberState_MEMBER_STATE_REMOVED
+		return nil
+	})
+}
+
+// announceRemovals puts the removals that the directory lacks into this node's.
+func (c *controller) announceRemovals(ctx context.Context, observed observation) error {
+	announce := &api.Announce{}
+	for _, node := range observed.nodes {
+		if observed.membership.GetMember(node.Id).IsRemoved() {
+			announce.RemovedNodeIds = append(announce.RemovedNodeIds, node.Id)
+		}
+	}
+	if len(announce.RemovedNodeIds) == 0 {
+		return nil
+	}
+	return c.cluster.Announce(ctx, c.NodeID, announce)
+}

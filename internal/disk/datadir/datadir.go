@@ -1,0 +1,224 @@
+// Package datadir guards a node's data directory: one process at a time uses it,
+// and only as the node that created it.
+//
+// The lock is a POSIX record lock, for which the kernel reports the holder. It
+// belongs to the process, so a process must not call Open twice, or GetOwnerPID
+// after Open, on the same directory.
+package datadir
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/cluster/fence"
+	"github.com/handoffdb/handoffdb/internal/disk/syncmarker"
+	"github.com/handoffdb/handoffdb/internal/util/atomicfile"
+)
+
+const (
+	// A directory has the format version that its cluster's record requires. A build
+	// without that version refuses it.
+	minFormatVersion = 1
+	maxFormatVersion = api.LatestFormatVersion
+
+	lockFile       = "LOCK"
+	identityFile   = "identity.json"
+	foundingFile   = "founding-digest"
+	processesFile  = "processes.json"
+	logDirectory   = "wal"
+	stateDirectory = "state"
+
+	// lockTimeout lets the kernel finish removing a process that was just killed.
+	lockTimeout      = 2 * time.Second
+	lockPollInterval = 10 * time.Millisecond
+)
+
+type identity struct {
+	FormatVersion uint32 `json:"format_version"`
+	ClusterID     string `json:"cluster_id"`
+	NodeID        uint64 `json:"node_id"`
+	// ClusterIdentity is a copy, for operators, of that in the engine.
+	ClusterIdentity string `json:"cluster_identity,omitempty"`
+}
+
+// Directory is a locked data directory.
+type Directory struct {
+	path string
+	lock *os.File
+	// stored is the content of identityFile.
+	stored identity
+}
+
+// Open locks path, which it creates if necessary, for the given node, and syncs its files.
+func Open(path, clusterID string, nodeID uint64) (*Directory, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, fmt.Errorf("create data directory: %w", err)
+	}
+	lock, err := os.OpenFile(filepath.Join(path, lockFile), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("lock data directory: %w", err)
+	}
+	directory := &Directory{path: filepath.Clean(path), lock: lock}
+	if err = directory.acquireLock(); err == nil {
+		err = directory.checkIdentity(identity{FormatVersion: minFormatVersion, ClusterID: clusterID, NodeID: nodeID})
+	}
+	if err == nil {
+		err = directory.syncContents()
+	}
+	if err != nil {
+		lock.Close()
+		return nil, fmt.Errorf("data directory %s: %w", path, err)
+	}
+	return directory, nil
+}
+
+// GetLogPath returns the directory of the write-ahead log.
+func (d *Directory) GetLogPath() string { return filepath.Join(d.path, logDirectory) }
+
+// GetStatePath returns the directory of the storage engine.
+func (d *Directory) GetStatePath() string { return filepath.Join(d.path, stateDirectory) }
+
+// LoadLogMarker returns the record of the log's end. The log and the engine each hold the other's
+// marker, so neither can be replaced by an older copy alone.
+func (d *Directory) LoadLogMarker() (*syncmarker.Marker, error) {
+	return syncmarker.Load(vfs.Default, d.GetStatePath(), "wal")
+}
+
+// LoadManifestMarker returns the record of the end of the engine's manifest.
+func (d *Directory) LoadManifestMarker() (*syncmarker.Marker, error) {
+	return syncmarker.Load(vfs.Default, d.GetLogPath(), "manifest")
+}
+
+// SaveClusterRecord durably records which cluster the data belongs to, in the files that
+// a build of format version 1 reads.
+func (d *Directory) SaveClusterRecord(record *api.ClusterRecord) error {
+	if digest, _ := d.LoadFoundingDigest(); digest != record.FoundingDigest {
+		if err := atomicfile.Write(filepath.Join(d.path, foundingFile), []byte(record.FoundingDigest), 0o644); err != nil {
+			return err
+		}
+	}
+	updated := d.stored
+	if updated.FormatVersion, updated.ClusterIdentity = record.GetMinFormatVersion(), record.Identity; updated == d.stored {
+		return nil
+	}
+	return d.writeIdentity(updated)
+}
+
+// LoadFoundingDigest returns which founding the directory's data belongs to.
+func (d *Directory) LoadFoundingDigest() (string, error) {
+	digest, err := os.ReadFile(filepath.Join(d.path, foundingFile))
+	return string(digest), err
+}
+
+// LoadFence returns the table of the newest process of each node. handleNoSpace is told
+// when the table does not fit on the disk, so that the next attempt to save it may.
+func (d *Directory) LoadFence(handleNoSpace func(error)) (*fence.Table, error) {
+	path := filepath.Join(d.path, processesFile)
+	content, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	table, err := fence.Load(content, func(content []byte) error {
+		err := atomicfile.Write(path, content, 0o644)
+		if errors.Is(err, unix.ENOSPC) {
+			handleNoSpace(err)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%s is damaged: %w", path, err)
+	}
+	return table, nil
+}
+
+// Close releases the lock.
+func (d *Directory) Close() error { return d.lock.Close() }
+
+func (d *Directory) acquireLock() error {
+	for deadline := time.Now().Add(lockTimeout); ; time.Sleep(lockPollInterval) {
+		err := unix.FcntlFlock(d.lock.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
+		if !errors.Is(err, unix.EAGAIN) {
+			return os.NewSyscallError("fcntl", err)
+		}
+		if time.Now().After(deadline) {
+			pid, err := getLockHolder(d.lock)
+			return errors.Join(fmt.Errorf("in use by process %d", pid), err)
+		}
+	}
+}
+
+func (d *Directory) checkIdentity(expected identity) error {
+	content, err := os.ReadFile(filepath.Join(d.path, identityFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return d.createIdentity(expected)
+	} else if err != nil {
+		return err
+	}
+	var stored identity
+	if err := json.Unmarshal(content, &stored); err != nil {
+		return fmt.Errorf("%s is damaged: %w", identityFile, err)
+	}
+	if stored.FormatVersion < minFormatVersion || stored.FormatVersion > maxFormatVersion {
+		return fmt.Errorf("%s: format version is %d, but this build supports %d to %d", identityFile, stored.FormatVersion, minFormatVersion, maxFormatVersion)
+	}
+	if d.stored = stored; stored.ClusterID != expected.ClusterID || stored.NodeID != expected.NodeID {
+		return fmt.Errorf("belongs to node %d of cluster %q according to %s, expected node %d of cluster %q",
+			stored.NodeID, stored.ClusterID, identityFile, expected.NodeID, expected.ClusterID)
+	}
+	return nil
+}
+
+func (d *Directory) createIdentity(expected identity) error {
+	for _, path := range []string{d.GetLogPath(), d.GetStatePath()} {
+		if entries, _ := os.ReadDir(path); len(entries) > 0 {
+			return fmt.Errorf("%s holds data, but %s is missing, so its owner is unknown", filepath.Base(path), identityFile)
+		}
+	}
+	if err := d.writeIdentity(expected); err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(filepath.Join(d.path, ".."))
+}
+
+func (d *Directory) writeIdentity(updated identity) error {
+	content, err := json.Marshal(updated)
+	if err == nil {
+		err = atomicfile.Write(filepath.Join(d.path, identityFile), append(content, '\n'), 0o644)
+	}
+	if err == nil {
+		d.stored = updated
+	}
+	return err
+}
+
+// GetOwnerPID returns the process that has path open, or 0 if there is none.
+func GetOwnerPID(path string) (int, error) {
+	lock, err := os.Open(filepath.Join(path, lockFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	defer lock.Close()
+	return getLockHolder(lock)
+}
+
+func getLockHolder(lock *os.File) (int, error) {
+	query := unix.Flock_t{Type: unix.F_WRLCK}
+	if err := unix.FcntlFlock(lock.Fd(), unix.F_GETLK, &query); err != nil || query.Type == unix.F_UNLCK {
+		return 0, os.NewSyscallError("fcntl", err)
+	}
+	if query.Pid <= 0 {
+		return 0, fmt.Errorf("%s is held by a process outside this PID namespace", lock.Name())
+	}
+	return int(query.Pid), nil
+}

@@ -1,0 +1,276 @@
+// Package wal is a node's write-ahead log: opaque records in segment files,
+// made durable by group commit.
+//
+// One goroutine writes and syncs everything appended since its last sync.
+// Another prepares the next segment, so that the writer only overwrites
+// allocated blocks and never waits for a directory. Open drops a torn final
+// group and refuses any other damage.
+//
+// A Log is safe for concurrent use. Append does not block, so the caller must
+// bound the bytes that it has in flight. Callbacks run on the writer goroutine
+// and must not block.
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/disk/syncmarker"
+)
+
+// maxRetainedBufferBytes is the largest group buffer that is reused, so that a
+// burst does not pin its memory.
+const maxRetainedBufferBytes = 8 << 20
+
+// Options configures Open. The zero value is valid.
+type Options struct {
+	// Fatal receives a failed write or sync, on any goroutine, and should end
+	// the process. If it returns after a group has failed, no later record is
+	// acknowledged. The default panics.
+	Fatal func(error)
+	// HandleNoSpace, if set, is told when a new segment does not fit on the disk.
+	// The log then extends the current one, and tries again.
+	HandleNoSpace func(error)
+	// MustExist makes Open return ErrIncomplete instead of starting a new log, and refuse a
+	// segment that is shorter than it was created.
+	MustExist bool
+	// MustBeWhole makes it return ErrIncomplete if the oldest or newest segment is missing. It must
+	// not be set while a build of format version 1, which records no extent, may have used the log.
+	MustBeWhole bool
+	// MustBeEmpty makes it return ErrNotEmpty if the log has a record.
+	MustBeEmpty bool
+	// SyncMarker, if set, follows the sequence number and the position at which the log ends.
+	// Open refuses a log that ends before it.
+	SyncMarker *syncmarker.Marker
+	// TruncationBytes is about how much one Truncate frees, which the log keeps for reuse.
+	// Below 128 MiB, it also makes the segments smaller.
+	TruncationBytes int
+
+	// Tests replace these.
+	fileSystem   vfs.FS
+	segmentBytes int
+}
+
+func (o Options) applyDefaults() Options {
+	if o.Fatal == nil {
+		o.Fatal = func(err error) { panic(err) }
+	}
+	if o.HandleNoSpace == nil {
+		o.HandleNoSpace = func(error) {}
+	}
+	o.fileSystem = cmp.Or(o.fileSystem, vfs.Default)
+	o.segmentBytes = cmp.Or(o.segmentBytes, getSegmentBytes(o.TruncationBytes))
+	return o
+}
+
+// Log implements env.Log.
+type Log struct {
+	options   Options
+	directory logDirectory
+	lock      io.Closer
+	extent    extentFile
+	// recoveredSequences lists the segments that Replay reads.
+	recoveredSequences []uint64
+	// replayPosition is that of their first group.
+	replayPosition uint64
+
+	// active, writeError and the trailer belong to the writer goroutine.
+	active     *openSegment
+	writeError error
+	trailer    []byte
+	hasTrailer bool
+	// position is the end of the last durable group.
+	position atomic.Uint64
+
+	mutex sync.Mutex
+	// hasWork wakes the writer.
+	hasWork sync.Cond
+	pending pendingGroup
+	// isClosed is set by Close and by a failed group.
+	isClosed bool
+	// fullSegments are the segments before the one with the latest durable
+	// group. That one is never dropped, as it records the position.
+	fullSegments []segment
+	// syncedSequence is the sequence number of the segment with the latest durable group.
+	syncedSequence uint64
+
+	// markerMutex serializes the changes to Options.SyncMarker.
+	markerMutex sync.Mutex
+	// truncateMutex orders the removal of segments and the sends to spares.
+	truncateMutex sync.Mutex
+	// spares holds the sequence numbers of the files that await reuse.
+	spares      chan uint64
+	nextSegment chan *openSegment
+	stop        chan struct{}
+	goroutines  sync.WaitGroup
+}
+
+var _ env.Log = (*Log)(nil)
+
+// pendingGroup is the records that wait for one sync.
+type pendingGroup struct {
+	data []byte
+	// callbacks has one element per record.
+	callbacks []func()
+}
+
+// Open opens or creates the log in directory, and locks it against other
+// processes. Damaged files cause a *CorruptionError. A refusal changes no file.
+func Open(directory string, options Options) (*Log, error) {
+	options = options.applyDefaults()
+	l := &Log{
+		options:     options,
+		directory:   logDirectory{fileSystem: options.fileSystem, path: directory},
+		pending:     pendingGroup{data: startGroup(nil)},
+		spares:      make(chan uint64, max(maxSpareCount, options.TruncationBytes/options.segmentBytes+1)),
+		nextSegment: make(chan *openSegment),
+		stop:        make(chan struct{}),
+	}
+	l.hasWork.L, l.extent.directory = &l.mutex, l.directory
+	_, err := options.fileSystem.Stat(directory)
+	if options.MustExist && errors.Is(err, fs.ErrNotExist) {
+		return nil, wrapError("open "+directory, fmt.Errorf("%w: the directory does not exist", ErrIncomplete))
+	}
+	if l.lock, err = l.directory.createAndLock(); err != nil {
+		return nil, wrapError("open "+directory, err)
+	}
+	if err := l.recoverSegments(); err != nil {
+		return nil, wrapError("open "+directory, errors.Join(err, l.lock.Close()))
+	}
+	l.syncedSequence = l.active.sequence
+	nextSequence, openedEnd := l.active.sequence+1, l.getSyncedEnd()
+	l.goroutines.Go(func() { l.updateMarker(openedEnd) })
+	l.goroutines.Go(func() { l.prepareSegments(nextSequence) })
+	l.goroutines.Go(l.runWriter)
+	return l, nil
+}
+
+func wrapError(operation string, err error) error {
+	return fmt.Errorf("write-ahead log: %s: %w", operation, err)
+}
+
+// Append implements env.Log. The callback may be nil. After Close, the record
+// is dropped and the callback is not called.
+func (l *Log) Append(record []byte, done func()) {
+	l.mutex.Lock()
+	if !l.isClosed {
+		l.pending.data = appendRecord(l.pending.data, record)
+		l.pending.callbacks = append(l.pending.callbacks, done)
+	}
+	l.mutex.Unlock()
+	l.hasWork.Signal()
+}
+
+// GetPosition implements env.Log. Positions include the padding of each sync to
+// 4 KiB, so they measure disk usage, and they continue across restarts.
+func (l *Log) GetPosition() uint64 {
+	return l.position.Load()
+}
+
+// Close makes the appended records durable and releases the directory. It must
+// be called once.
+func (l *Log) Close() error {
+	l.markClosed()
+	close(l.stop)
+	l.goroutines.Wait()
+	l.truncateMutex.Lock()
+	defer l.truncateMutex.Unlock()
+	if l.writeError == nil {
+		// An empty group lets Open tell damage in the last one from a torn write.
+		_, l.writeError = l.writeGroup(startGroup(nil))
+	}
+	if l.writeError == nil {
+		l.writeError = l.advanceMarker()
+	}
+	return errors.Join(l.writeError, l.active.file.Close(), l.lock.Close())
+}
+
+func (l *Log) markClosed() {
+	l.mutex.Lock()
+	l.isClosed = true
+	l.mutex.Unlock()
+	l.hasWork.Signal()
+}
+
+// runWriter commits groups until the log is closed or a write fails.
+func (l *Log) runWriter() {
+	var group pendingGroup
+	for {
+		if group = l.exchangeGroup(group); len(group.callbacks) == 0 {
+			return
+		}
+		if group.data, l.writeError = l.writeGroup(group.data); l.writeError == nil {
+			l.writeError = l.recordSync()
+		}
+		if l.writeError != nil {
+			l.markClosed()
+			l.options.Fatal(wrapError("append", l.writeError))
+			return
+		}
+		for _, done := range group.callbacks {
+			if done != nil {
+				done()
+			}
+		}
+	}
+}
+
+// exchangeGroup waits for records and returns them, leaving the buffers of
+// previous for the next ones. The result is empty once the log is closed.
+func (l *Log) exchangeGroup(previous pendingGroup) pendingGroup {
+	if cap(previous.data) > maxRetainedBufferBytes {
+		previous.data = nil
+	}
+	clear(previous.callbacks)
+	empty := pendingGroup{data: startGroup(previous.data), callbacks: previous.callbacks[:0]}
+
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for len(l.pending.callbacks) == 0 && !l.isClosed {
+		l.hasWork.Wait()
+	}
+	group := l.pending
+	l.pending = empty
+	return group
+}
+
+// writeGroup makes group durable at the end of the log, and returns its buffer.
+func (l *Log) writeGroup(group []byte) ([]byte, error) {
+	previous := l.active
+	// The last block is left to the trailer.
+	if previous.hasGroups() && previous.endOffset+len(group)+blockBytes > previous.capacity {
+		select {
+		case next := <-l.nextSegment:
+			// The trailer may have reached the disk, so the next segment cannot reuse its position.
+			if l.hasTrailer {
+				if err := previous.appendGroup(l.trailer); err != nil {
+					return nil, errors.Join(err, next.file.Close())
+				}
+			}
+			l.active, next.endPosition = next, previous.endPosition
+		default:
+			// Extending the file is faster than waiting for the next one.
+		}
+	}
+	active := l.active
+	group, l.hasTrailer = finishGroup(group, active.salt, active.endPosition), false
+	if err := active.appendGroup(group); err != nil {
+		return nil, err
+	}
+	l.position.Store(active.endPosition)
+	if active == previous {
+		return group, nil
+	}
+	l.mutex.Lock()
+	l.fullSegments, l.syncedSequence = append(l.fullSegments, previous.segment), active.sequence
+	l.mutex.Unlock()
+	return group, previous.file.Close()
+}

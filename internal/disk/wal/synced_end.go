@@ -1,0 +1,84 @@
+package wal
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/handoffdb/handoffdb/internal/disk/syncmarker"
+)
+
+// Open drops an invalid last group as a torn write. Two records tell it that a group was
+// synced, so that damage to it is refused instead. Neither adds a sync to an append that fits
+// in its segment.
+//
+//   - The trailer is an empty group that follows each sync, before the acknowledgements. It is
+//     not synced, and the next group overwrites it. It outlasts a crash of the process.
+//   - Options.SyncMarker follows the end of the log. It also outlasts a power loss, and damage
+//     to the whole end of a segment.
+
+// markerInterval is how far Options.SyncMarker may lag.
+const markerInterval = time.Second
+
+// recordSync precedes the acknowledgements of the last group. Beyond the segment's prepared capacity,
+// a truncation removes the trailer and leaves a valid file size, so only the marker can show it.
+func (l *Log) recordSync() error {
+	if err := l.writeTrailer(); err != nil || l.active.endOffset <= l.active.preparedCapacity {
+		return err
+	}
+	return l.advanceMarker()
+}
+
+func (l *Log) advanceMarker() error {
+	l.markerMutex.Lock()
+	defer l.markerMutex.Unlock()
+	return l.options.SyncMarker.Advance(l.getSyncedEnd())
+}
+
+func (l *Log) writeTrailer() error {
+	l.trailer, l.hasTrailer = finishGroup(startGroup(l.trailer), l.active.salt, l.active.endPosition), true
+	_, err := l.active.file.WriteAt(l.trailer, int64(l.active.endOffset))
+	return err
+}
+
+func (l *Log) getSyncedEnd() syncmarker.Position {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return syncmarker.Position{FileNumber: l.syncedSequence, Offset: l.position.Load()}
+}
+
+// updateMarker advances the marker whenever the log has grown beyond openedEnd, until it is closed.
+func (l *Log) updateMarker(openedEnd syncmarker.Position) {
+	for {
+		select {
+		case <-time.After(markerInterval):
+		case <-l.stop:
+			return
+		}
+		if l.getSyncedEnd() != openedEnd {
+			if err := l.advanceMarker(); err != nil {
+				l.options.Fatal(wrapError("record the synced end", err))
+				return
+			}
+		}
+	}
+}
+
+// checkSyncedEnd refuses a log that has lost synced bytes at its end.
+func (l *Log) checkSyncedEnd(parsed *parser) error {
+	synced := l.options.SyncMarker.GetPosition()
+	for _, s := range parsed.segments {
+		path := l.directory.getPath(s.sequence, segmentSuffix)
+		// A file has its capacity, durably, before it becomes a segment.
+		if s.capacity < s.preparedCapacity && l.options.MustExist {
+			return &CorruptionError{Path: path, Offset: s.capacity, Reason: fmt.Sprintf("the file is truncated, expected at least %d bytes", s.preparedCapacity)}
+		}
+		if s.sequence == synced.FileNumber && parsed.endPosition < synced.Offset {
+			return &CorruptionError{Path: path, Offset: s.endOffset, Reason: fmt.Sprintf(
+				"the file is damaged or outdated: the log ends at position %d, but was synced up to %d", parsed.endPosition, synced.Offset)}
+		}
+	}
+	if parsed.endPosition < synced.Offset {
+		return l.directory.buildMissingError(synced.FileNumber)
+	}
+	return nil
+}
