@@ -1,3 +1,4 @@
 version: v2
 modules:
   - path: api
+  - path: internal/protocol

@@ -1,4 +1,4 @@
-// Package api defines HandoffDB's wire and log formats and the limits that
+// Package api defines HandoffDB's client protocol and the limits that
 // clients and nodes both enforce. Applications use package client instead.
 package api
 

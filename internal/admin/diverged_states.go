@@ -20,7 +20,7 @@ type recordHolder struct {
 	// keptRanges are the ranges in which the replica's rows survive, in key order. It is nil
 	// for a discarded replica, and for one that is read after its resumption.
 	keptRanges []*api.Descriptor
-	// inheritedFrom is the replica's api.PartitionState.InheritedFrom.
+	// inheritedFrom is the replica's logpb.PartitionState.InheritedFrom.
 	inheritedFrom int64
 }
 

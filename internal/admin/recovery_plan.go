@@ -42,7 +42,7 @@ type RecoveryPlan struct {
 	undecidedIDs []uint64
 	// purgedBefore and maxClock are the highest of the partitions whose records were read.
 	purgedBefore, maxClock int64
-	// inheritedFrom holds api.PartitionState.InheritedFrom by ID of those partitions, if it is known.
+	// inheritedFrom holds logpb.PartitionState.InheritedFrom by ID of those partitions, if it is known.
 	inheritedFrom map[uint64]int64
 	// survivingHolders are the replicas that were read before the recovery, except the discarded ones.
 	survivingHolders []*recordHolder

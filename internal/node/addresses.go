@@ -9,6 +9,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // Gossip spreads a new address only among nodes that already reach each other. Two
@@ -39,7 +40,7 @@ func (n *Node) tickIntroductions() {
 }
 
 func (n *Node) sendNodeEntry(nodeID uint64, entry *api.NodeInfo) {
-	n.sendDirectoryUpdate(nodeID, env.ClassControl, &api.DirectoryUpdate{Nodes: []*api.NodeInfo{entry}})
+	n.sendDirectoryUpdate(nodeID, env.ClassControl, &peerpb.DirectoryUpdate{Nodes: []*api.NodeInfo{entry}})
 }
 
 // reconcileAddresses follows the merge of entries. Generations cannot order the entries
@@ -103,7 +104,7 @@ func (n *Node) HandleSeedEntries(seedID uint64, entries []*api.NodeInfo) {
 		// A seed also answers a superseded process, which must not supersede its successor's
 		// entry: clients would keep that address. A peer that admits this one sends the entry.
 		entries = slices.DeleteFunc(entries, func(entry *api.NodeInfo) bool { return entry.Id == n.id && !entry.Removed })
-		n.handleDirectoryUpdate(seedID, &api.DirectoryUpdate{Nodes: entries})
+		n.handleDirectoryUpdate(seedID, &peerpb.DirectoryUpdate{Nodes: entries})
 		if self := n.directory.GetNode(n.id); self != nil && !n.view[seedID].IsReachable {
 			n.sendNodeEntry(seedID, self)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // Before a drain, a node asks the other replicas' nodes in which partitions they have caught up.
@@ -25,7 +26,7 @@ const (
 type drainCheck struct {
 	nonce    uint64
 	deadline time.Duration
-	replies  map[uint64]*api.DrainReply
+	replies  map[uint64]*peerpb.DrainReply
 	// partitions are the node's descriptors at the start of the check.
 	partitions []*api.Descriptor
 	// waiters receive the refusal, or nil.
@@ -41,7 +42,7 @@ func (n *Node) checkDrain(done func(refusal *api.Response)) {
 	}
 	n.drainCheck = &drainCheck{
 		nonce: n.Runtime.GetRandom(), deadline: n.loop.Now() + drainQueryTimeout,
-		replies: make(map[uint64]*api.DrainReply), waiters: []func(*api.Response){done},
+		replies: make(map[uint64]*peerpb.DrainReply), waiters: []func(*api.Response){done},
 	}
 	n.drainCheck.partitions, _ = n.replicas.ListDescriptors()
 	n.sendDrainQueries(n.drainCheck)
@@ -77,16 +78,16 @@ func (n *Node) sendDrainQueries(check *drainCheck) {
 	slices.Sort(nodeIDs)
 	for _, id := range slices.Compact(nodeIDs) {
 		if id != n.id && check.needsReply(id, n.loop.Now()) {
-			n.sendToPeer(id, env.ClassControl, &api.PeerMessage{Body: &api.PeerMessage_DrainQuery{DrainQuery: &api.DrainQuery{Nonce: check.nonce}}})
+			n.sendToPeer(id, env.ClassControl, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_DrainQuery{DrainQuery: &peerpb.DrainQuery{Nonce: check.nonce}}})
 		}
 	}
 	n.loop.After(drainQueryInterval, func() { n.sendDrainQueries(check) })
 }
 
-func (n *Node) handleDrainQuery(fromNodeID uint64, query *api.DrainQuery) {
+func (n *Node) handleDrainQuery(fromNodeID uint64, query *peerpb.DrainQuery) {
 	n.replicas.CollectStatus(func(replicas []*api.ReplicaStatus) {
 		n.loop.Post(func() {
-			reply := &api.DrainReply{Nonce: query.Nonce}
+			reply := &peerpb.DrainReply{Nonce: query.Nonce}
 			for _, replica := range replicas {
 				if partition := replica.Route.Partition; partition.HasReplica(fromNodeID) && partition.HasVoter(n.id) && !replica.IsCatchingUp(n.id) &&
 					n.view.CanReachMajorityWithout(partition, fromNodeID) {
@@ -96,16 +97,16 @@ func (n *Node) handleDrainQuery(fromNodeID uint64, query *api.DrainQuery) {
 			slices.Sort(reply.PartitionIds)
 			check := n.drainCheck
 			reply.Draining = n.isDrained || n.isStopping || check != nil && n.id < fromNodeID
-			n.sendToPeer(fromNodeID, env.ClassControl, &api.PeerMessage{Body: &api.PeerMessage_DrainReply{DrainReply: reply}})
+			n.sendToPeer(fromNodeID, env.ClassControl, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_DrainReply{DrainReply: reply}})
 			if check != nil && n.id > fromNodeID {
-				check.replies[fromNodeID] = &api.DrainReply{Draining: true}
+				check.replies[fromNodeID] = &peerpb.DrainReply{Draining: true}
 				n.advanceDrainCheck()
 			}
 		})
 	})
 }
 
-func (n *Node) handleDrainReply(fromNodeID uint64, reply *api.DrainReply) {
+func (n *Node) handleDrainReply(fromNodeID uint64, reply *peerpb.DrainReply) {
 	if check := n.drainCheck; check != nil && check.nonce == reply.Nonce && check.needsReply(fromNodeID, n.loop.Now()) {
 		check.replies[fromNodeID] = reply
 		n.advanceDrainCheck()

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // copysetsPerNode is the number of distinct replica sets that a founding node is
@@ -33,7 +34,7 @@ func ComputeFoundingDigest(nodes []*api.NodeInfo, splitKeys [][]byte) string {
 // PlanFounding returns the founding directory. Each founder computes it once, when the
 // cluster is initialized. Their builds may differ, so the result for given arguments must
 // be the same in all builds.
-func PlanFounding(nodes []*api.NodeInfo, splitKeys [][]byte) (*api.DirectoryUpdate, error) {
+func PlanFounding(nodes []*api.NodeInfo, splitKeys [][]byte) (*peerpb.DirectoryUpdate, error) {
 	if len(nodes) == 0 {
 		return nil, fmt.Errorf("a cluster with %d split keys has no founding nodes", len(splitKeys))
 	}
@@ -44,7 +45,7 @@ func PlanFounding(nodes []*api.NodeInfo, splitKeys [][]byte) (*api.DirectoryUpda
 		copysets[index] = plan.addCopyset()
 	}
 	partitionCounts := make([]int, len(copysets))
-	founding := &api.DirectoryUpdate{}
+	founding := &peerpb.DirectoryUpdate{}
 	for _, f := range plan.founders {
 		founding.Nodes = append(founding.Nodes, f.NodeInfo)
 	}

@@ -8,9 +8,10 @@ import (
 	"testing"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
-func planTestFounding(t *testing.T, nodeCount, zoneCount, partitionCount int) *api.DirectoryUpdate {
+func planTestFounding(t *testing.T, nodeCount, zoneCount, partitionCount int) *peerpb.DirectoryUpdate {
 	t.Helper()
 	var nodes []*api.NodeInfo
 	for index := range nodeCount {

@@ -9,6 +9,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/cluster/directory"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -87,7 +88,7 @@ func (n *Node) tickGossip() {
 }
 
 // saveDirectory returns the entries that it wrote, or nil.
-func (n *Node) saveDirectory() *api.DirectoryUpdate {
+func (n *Node) saveDirectory() *peerpb.DirectoryUpdate {
 	if version, _ := n.directory.GetVersion(); version == n.gossip.savedVersion {
 		return nil
 	}
@@ -98,7 +99,7 @@ func (n *Node) saveDirectory() *api.DirectoryUpdate {
 }
 
 // mergeDirectory returns the descriptors that were new.
-func (n *Node) mergeDirectory(update *api.DirectoryUpdate) (added []*api.Descriptor) {
+func (n *Node) mergeDirectory(update *peerpb.DirectoryUpdate) (added []*api.Descriptor) {
 	for _, node := range update.Nodes {
 		if n.directory.AddNode(node) {
 			n.setAddress(node)
@@ -119,7 +120,7 @@ func (n *Node) setAddress(node *api.NodeInfo) {
 	}
 }
 
-func (n *Node) pullDirectory(nodeID uint64, ping *api.Ping) {
+func (n *Node) pullDirectory(nodeID uint64, ping *peerpb.Ping) {
 	cursor, now := n.gossip.cursors[nodeID], n.loop.Now()
 	if cursor == nil || cursor.incarnation != ping.Incarnation {
 		cursor = &gossipCursor{incarnation: ping.Incarnation}
@@ -149,20 +150,20 @@ func (n *Node) pullNextPage(nodeID uint64, cursor *gossipCursor) {
 }
 
 func (n *Node) sendDirectoryPull(nodeID, version uint64) {
-	n.sendToPeer(nodeID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_DirectoryPull{DirectoryPull: &api.DirectoryPull{Version: version}}})
+	n.sendToPeer(nodeID, env.ClassData, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_DirectoryPull{DirectoryPull: &peerpb.DirectoryPull{Version: version}}})
 }
 
-func (n *Node) sendDirectoryUpdate(nodeID uint64, class env.Class, update *api.DirectoryUpdate) {
-	n.sendToPeer(nodeID, class, &api.PeerMessage{Body: &api.PeerMessage_DirectoryUpdate{DirectoryUpdate: update}})
+func (n *Node) sendDirectoryUpdate(nodeID uint64, class env.Class, update *peerpb.DirectoryUpdate) {
+	n.sendToPeer(nodeID, class, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_DirectoryUpdate{DirectoryUpdate: update}})
 }
 
-func (n *Node) handleDirectoryPull(nodeID uint64, pull *api.DirectoryPull) {
+func (n *Node) handleDirectoryPull(nodeID uint64, pull *peerpb.DirectoryPull) {
 	update := n.directory.ListChanges(pull.Version, maxUpdateEntries)
 	update.Incarnation = n.detector.Self.Incarnation
 	n.sendDirectoryUpdate(nodeID, env.ClassData, update)
 }
 
-func (n *Node) handleDirectoryUpdate(nodeID uint64, update *api.DirectoryUpdate) {
+func (n *Node) handleDirectoryUpdate(nodeID uint64, update *peerpb.DirectoryUpdate) {
 	if !n.admitDirectoryUpdate(update) {
 		return
 	}

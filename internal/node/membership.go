@@ -7,6 +7,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // GetFormats returns the format versions that the node supports.
@@ -98,10 +99,10 @@ func (n *Node) newExclusionResponse(request *api.Request) *api.Response {
 }
 
 // handleRemovedPeer tells a node of its removal, which it may have missed.
-func (n *Node) handleRemovedPeer(nodeID uint64, message *api.PeerMessage) {
+func (n *Node) handleRemovedPeer(nodeID uint64, message *peerpb.PeerMessage) {
 	if message.GetPing() != nil {
 		removed := api.NewRemovedNode(nodeID, n.directory.GetFormatVersion())
-		n.sendDirectoryUpdate(nodeID, env.ClassControl, &api.DirectoryUpdate{Nodes: []*api.NodeInfo{removed}})
+		n.sendDirectoryUpdate(nodeID, env.ClassControl, &peerpb.DirectoryUpdate{Nodes: []*api.NodeInfo{removed}})
 	}
 	// An introduction supplies the address, if this node has restarted since.
 	for _, node := range message.GetDirectoryUpdate().GetNodes() {

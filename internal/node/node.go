@@ -17,9 +17,11 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/base/nodeenv"
 	"github.com/handoffdb/handoffdb/internal/cluster/directory"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/partition"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn/purge"
 )
@@ -51,7 +53,7 @@ type Config struct {
 
 // Node is one run of a node. It implements env.Handler.
 type Node struct {
-	env.Environment
+	nodeenv.Environment
 	id        uint64
 	loop      *eventloop.Loop
 	metrics   *metrics.Counters
@@ -91,7 +93,7 @@ type Node struct {
 }
 
 // New loads a node from its log and its initialized engine, and starts it.
-func New(config Config, environment env.Environment) (*Node, error) {
+func New(config Config, environment nodeenv.Environment) (*Node, error) {
 	n := &Node{
 		Environment: environment, config: config, id: config.Node.Id, loop: environment.Runtime.NewLoop(),
 		metrics:       &metrics.Counters{},
@@ -133,7 +135,7 @@ func (n *Node) HandleRequest(request *api.Request, client env.Sender) {
 }
 
 // HandlePeerMessage implements env.Handler.
-func (n *Node) HandlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
+func (n *Node) HandlePeerMessage(fromNodeID uint64, message *peerpb.PeerMessage) {
 	if n.isExcluded() || n.isFenced.Load() && (message.GetRaft() != nil || message.GetSnapshotOffer() != nil) {
 		return
 	}
@@ -147,24 +149,24 @@ func (n *Node) HandlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
 			return
 		}
 		switch body := message.Body.(type) {
-		case *api.PeerMessage_Ping:
+		case *peerpb.PeerMessage_Ping:
 			if n.detector.HandlePing(fromNodeID, body.Ping, n.loop.Now()) {
 				n.publishView()
 			}
 			n.completeEchoWaiters()
 			n.offerUpgrade(fromNodeID, body.Ping)
 			n.pullDirectory(fromNodeID, body.Ping)
-		case *api.PeerMessage_DirectoryPull:
+		case *peerpb.PeerMessage_DirectoryPull:
 			n.handleDirectoryPull(fromNodeID, body.DirectoryPull)
-		case *api.PeerMessage_DirectoryUpdate:
+		case *peerpb.PeerMessage_DirectoryUpdate:
 			n.handleDirectoryUpdate(fromNodeID, body.DirectoryUpdate)
-		case *api.PeerMessage_DrainQuery:
+		case *peerpb.PeerMessage_DrainQuery:
 			n.handleDrainQuery(fromNodeID, body.DrainQuery)
-		case *api.PeerMessage_DrainReply:
+		case *peerpb.PeerMessage_DrainReply:
 			n.handleDrainReply(fromNodeID, body.DrainReply)
-		case *api.PeerMessage_PurgeReport:
+		case *peerpb.PeerMessage_PurgeReport:
 			n.purgeAggregator.HandleReport(fromNodeID, body.PurgeReport)
-		case *api.PeerMessage_PurgeReply:
+		case *peerpb.PeerMessage_PurgeReply:
 			n.handlePurgeReply(fromNodeID, body.PurgeReply)
 		}
 	})
@@ -264,13 +266,13 @@ func (n *Node) updateMonitoredPeers() {
 	n.detector.SetMonitored(slices.Compact(peerIDs), n.loop.Now())
 }
 
-func (n *Node) sendPing(nodeID uint64, ping *api.Ping) {
+func (n *Node) sendPing(nodeID uint64, ping *peerpb.Ping) {
 	ping.DirectoryVersion, ping.DirectoryDigest = n.directory.GetVersion()
 	ping.LacksIdentity = n.lacksIdentity()
-	n.sendToPeer(nodeID, env.ClassControl, &api.PeerMessage{Body: &api.PeerMessage_Ping{Ping: ping}})
+	n.sendToPeer(nodeID, env.ClassControl, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_Ping{Ping: ping}})
 }
 
-func (n *Node) sendToPeer(nodeID uint64, class env.Class, message *api.PeerMessage) {
+func (n *Node) sendToPeer(nodeID uint64, class env.Class, message *peerpb.PeerMessage) {
 	sender := n.Network.GetSender(nodeID, class)
 	sender.Send(message)
 	sender.Flush()

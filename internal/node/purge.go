@@ -3,12 +3,13 @@ package node
 import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn/purge"
 )
 
 func (n *Node) startPurgeAggregator() {
-	n.purgeAggregator = purge.NewAggregator(n.id, func(nodeID uint64, message *api.PeerMessage) { n.sendToPeer(nodeID, env.ClassData, message) })
+	n.purgeAggregator = purge.NewAggregator(n.id, func(nodeID uint64, message *peerpb.PeerMessage) { n.sendToPeer(nodeID, env.ClassData, message) })
 	n.loop.Post(n.schedulePurgeStep)
 	// The first summary is a step away, and a restart often accompanies the correction of a clock.
 	n.replicas.CollectPurgeProgress(func(replicas []purge.Progress) {
@@ -37,7 +38,7 @@ func (n *Node) schedulePurgeStep() {
 	})
 }
 
-func (n *Node) handlePurgeReply(fromNodeID uint64, reply *api.PurgeSummary) {
+func (n *Node) handlePurgeReply(fromNodeID uint64, reply *peerpb.PurgeSummary) {
 	n.purgeAggregator.HandleReply(fromNodeID, reply)
 	n.publishPurgeSummary()
 }

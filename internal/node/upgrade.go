@@ -8,6 +8,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -41,15 +42,15 @@ func (n *Node) requiresIdentity(formatVersion uint32) bool {
 }
 
 // offerUpgrade answers the ping of a node without an identity.
-func (n *Node) offerUpgrade(nodeID uint64, ping *api.Ping) {
+func (n *Node) offerUpgrade(nodeID uint64, ping *peerpb.Ping) {
 	if record := n.GetClusterRecord(); ping.LacksIdentity && record.GetIdentity() != "" {
 		upgrade := &api.ClusterUpgrade{Identity: record.Identity, Lineages: record.ParticipantLineages}
-		n.sendDirectoryUpdate(nodeID, env.ClassControl, &api.DirectoryUpdate{Upgrade: upgrade})
+		n.sendDirectoryUpdate(nodeID, env.ClassControl, &peerpb.DirectoryUpdate{Upgrade: upgrade})
 	}
 }
 
 // admitDirectoryUpdate reports whether update may be merged. The node pulls a dropped one again.
-func (n *Node) admitDirectoryUpdate(update *api.DirectoryUpdate) bool {
+func (n *Node) admitDirectoryUpdate(update *peerpb.DirectoryUpdate) bool {
 	if update.Upgrade != nil {
 		n.adoptUpgrade(update.Upgrade, func(error) {})
 		return false

@@ -8,6 +8,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/transport/wirescan"
 	"github.com/handoffdb/handoffdb/internal/util/indexset"
 )
@@ -72,7 +73,7 @@ func (c *call) Respond(response *api.Response) {
 		c.addIDHints(response)
 		c.host.send(c.client, response)
 	} else if response.Error == nil {
-		message := &api.PeerMessage{PartitionId: c.callerPartitionID, Body: &api.PeerMessage_Response{Response: response}}
+		message := &peerpb.PeerMessage{PartitionId: c.callerPartitionID, Body: &peerpb.PeerMessage_Response{Response: response}}
 		c.host.sendToPeer(c.callerNodeID, env.ClassData, message)
 	}
 }
@@ -104,7 +105,7 @@ func (h *host) redirect(c *call, route *api.Route) {
 		h.forwardCall(c, route)
 	} else if isOneWay(c.request) && c.client != nil && !route.GetPartition().HasReplica(h.set.NodeID) {
 		// The replica has moved, and only the others know the leader.
-		h.sendToVoters(c.request.PartitionId, &api.Call{Request: &api.Request{Body: c.request.Body}})
+		h.sendToVoters(c.request.PartitionId, &peerpb.Call{Request: &api.Request{Body: c.request.Body}})
 	}
 	failure := &api.Error{Code: api.ErrorCode_ERROR_CODE_NOT_LEADER, Route: route}
 	if c.replica != nil {
@@ -130,12 +131,12 @@ func isOneWay(request *api.Request) bool {
 
 // sendToVoters skips those that have stopped answering pings. A paused node would
 // otherwise find all repetitions of each call, and forward them to the leaders.
-func (h *host) sendToVoters(partitionID uint64, call *api.Call) {
+func (h *host) sendToVoters(partitionID uint64, call *peerpb.Call) {
 	for _, nodeID := range h.set.Directory.GetRoute(partitionID).GetPartition().GetVoters() {
 		if peer := h.view[nodeID]; peer.Incarnation != 0 && !peer.IsReachable {
 			continue
 		}
-		h.sendToPeer(nodeID, env.ClassData, &api.PeerMessage{PartitionId: partitionID, Body: &api.PeerMessage_Call{Call: call}})
+		h.sendToPeer(nodeID, env.ClassData, &peerpb.PeerMessage{PartitionId: partitionID, Body: &peerpb.PeerMessage_Call{Call: call}})
 	}
 }
 
@@ -149,7 +150,7 @@ func (h *host) forwardCall(c *call, route *api.Route) {
 	if !isRelayed && !isOneWay(c.request) {
 		return
 	}
-	forwarded := &api.Call{Request: &api.Request{Body: c.request.Body}}
+	forwarded := &peerpb.Call{Request: &api.Request{Body: c.request.Body}}
 	if isRelayed {
 		h.lastCallID++
 		id := h.lastCallID
@@ -157,7 +158,7 @@ func (h *host) forwardCall(c *call, route *api.Route) {
 		h.relays[id] = &call{host: h, request: c.request, callerNodeID: c.callerNodeID, callerPartitionID: c.callerPartitionID}
 		h.Loop.After(callTimeout, func() { delete(h.relays, id) })
 	}
-	h.sendToPeer(route.LeaderId, env.ClassData, &api.PeerMessage{PartitionId: partitionID, Body: &api.PeerMessage_Call{Call: forwarded}})
+	h.sendToPeer(route.LeaderId, env.ClassData, &peerpb.PeerMessage{PartitionId: partitionID, Body: &peerpb.PeerMessage_Call{Call: forwarded}})
 }
 
 // estimateRequestMemory includes the decoded operations of a request that has many, since they

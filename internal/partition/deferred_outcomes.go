@@ -1,6 +1,8 @@
 package partition
 
-import "github.com/handoffdb/handoffdb/api"
+import (
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+)
 
 // minDeferringBatchCount is the number of batches per tick from which a loop defers
 // outcomes. On a quieter loop, few would find a batch to join.
@@ -18,7 +20,7 @@ type outcomeDeferral struct {
 }
 
 // recordProposal follows the proposal of command, which is nil for a configuration change.
-func (d *outcomeDeferral) recordProposal(l *leader, command *api.Command) {
+func (d *outcomeDeferral) recordProposal(l *leader, command *logpb.Command) {
 	if l.host.permits.proposalCount >= l.host.set.Settings.BusyProposalCount {
 		// A busy loop batches anyway, and deferred entries would occupy its window of permits.
 		d.resumeLeaders()

@@ -6,9 +6,9 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // A dead voter becomes a learner, which lets the others recover from a restart without it. That
@@ -24,7 +24,7 @@ const (
 	livenessReportFormatVersion = 3
 )
 
-var emptyReport = &api.LivenessReport{}
+var emptyReport = &peerpb.LivenessReport{}
 
 func (r *replica) hasMatchingReplica(predicate func(nodeID uint64) bool) bool {
 	return slices.ContainsFunc(r.descriptor.Voters, predicate) || slices.ContainsFunc(r.descriptor.Learners, predicate)
@@ -33,11 +33,11 @@ func (r *replica) hasMatchingReplica(predicate func(nodeID uint64) bool) bool {
 func (h *host) isHealthy(nodeID uint64) bool { return h.view[nodeID].IsHealthy() }
 func (h *host) isDead(nodeID uint64) bool    { return h.view[nodeID].IsDead }
 
-func (r *replica) describeLiveness() *api.LivenessReport {
+func (r *replica) describeLiveness() *peerpb.LivenessReport {
 	h := r.host
 	switch {
 	case r.hasMatchingReplica(func(id uint64) bool { return !h.isHealthy(id) }):
-		return &api.LivenessReport{
+		return &peerpb.LivenessReport{
 			UnhealthyIds: slices.DeleteFunc(r.descriptor.ListReplicas(), h.isHealthy),
 			DeadIds:      slices.DeleteFunc(r.descriptor.ListReplicas(), func(id uint64) bool { return !h.isDead(id) }),
 		}
@@ -88,7 +88,7 @@ func (l *leader) requestLivenessReports() (isBusy bool) {
 
 // handleLivenessReport acts on the answer of a voter. An earlier build sends no report, which
 // counts as agreement.
-func (l *leader) handleLivenessReport(sender *follower, report *api.LivenessReport) {
+func (l *leader) handleLivenessReport(sender *follower, report *peerpb.LivenessReport) {
 	if report == nil && l.GetFormatVersion() >= livenessReportFormatVersion {
 		report = emptyReport
 	}
@@ -115,7 +115,7 @@ func (l *leader) demoteVoter(voterID uint64) {
 
 // switchIfLinkIsCut makes sender the leader if it reaches all replicas, and this node does not.
 // The unreachable one would otherwise get no entries, and as a learner no promotion.
-func (l *leader) switchIfLinkIsCut(sender *follower, report *api.LivenessReport) {
+func (l *leader) switchIfLinkIsCut(sender *follower, report *peerpb.LivenessReport) {
 	switch now := l.host.Loop.Now(); {
 	case report == nil || len(report.UnhealthyIds) > 0 || !l.hasMatchingReplica(l.host.isDead):
 		sender.linkCutTime = 0

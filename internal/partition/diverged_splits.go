@@ -7,6 +7,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // Diverged logs split independently, and a diverged metadata partition allocates an ID twice.
@@ -18,11 +19,11 @@ func (r *replica) stopSplitOffPartitions() {
 	if r.state == nil || r.id == api.MetadataPartitionID || !r.hasDiverged() {
 		return
 	}
-	body := &api.PeerMessage_Divergence{Divergence: r.describeHistory()}
+	body := &peerpb.PeerMessage_Divergence{Divergence: r.describeHistory()}
 	for _, route := range r.host.set.Directory.ListRoutes(r.descriptor.Start, r.descriptor.End, math.MaxInt) {
 		if other := route.Partition; other.Id != r.id && r.descriptor.ContainsKey(other.Start) {
 			for _, nodeID := range other.ListReplicas() {
-				r.host.sendToPeer(nodeID, env.ClassData, &api.PeerMessage{PartitionId: other.Id, Body: body})
+				r.host.sendToPeer(nodeID, env.ClassData, &peerpb.PeerMessage{PartitionId: other.Id, Body: body})
 			}
 		}
 	}
@@ -36,7 +37,7 @@ func (s *Set) notifyOverlappingReplicas(partition *api.Descriptor) {
 	}
 	for _, id := range ids {
 		if s.claims.hasReplica(id) {
-			s.HandlePeerMessage(s.NodeID, &api.PeerMessage{PartitionId: id, Body: &api.PeerMessage_Partition{Partition: partition}})
+			s.HandlePeerMessage(s.NodeID, &peerpb.PeerMessage{PartitionId: id, Body: &peerpb.PeerMessage_Partition{Partition: partition}})
 		}
 	}
 }

@@ -4,18 +4,19 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
 // Voters that restart from old disks serve if no running node has evidence against them. Their
 // log then diverges from that of an absent replica, which Raft cannot detect, since both may use
-// the same terms. The first leader after a restart therefore logs an api.HistoryPoint, and
-// messages carry their sender's api.History.
+// the same terms. The first leader after a restart therefore logs an logpb.HistoryPoint, and
+// messages carry their sender's logpb.History.
 //
 // Invariant: a replica that knows of a divergence keeps its state and stays out of Raft, also
 // across restarts, until an operator resumes the partition. Its probes stop the other replicas.
 
-// historyPointFormatVersion is the first whose builds apply an api.HistoryPoint.
+// historyPointFormatVersion is the first whose builds apply an logpb.HistoryPoint.
 const historyPointFormatVersion = 3
 
 // termLeader identifies a leader. Diverged logs can have two in one term.
@@ -29,10 +30,10 @@ func (r *replica) isCurrentDivergence(generation uint64) bool {
 }
 
 // describeHistory returns nil if the replica has nothing to compare.
-func (r *replica) describeHistory() *api.History {
+func (r *replica) describeHistory() *logpb.History {
 	switch {
 	case r.hasDiverged():
-		return &api.History{Generation: r.log.divergedGeneration, HasDiverged: true}
+		return &logpb.History{Generation: r.log.divergedGeneration, HasDiverged: true}
 	case r.state == nil:
 		return nil
 	}
@@ -41,7 +42,7 @@ func (r *replica) describeHistory() *api.History {
 
 // checkHistory reports whether the replica may process a message of peerID with history, which
 // may be nil. Otherwise r may have been replaced.
-func (r *replica) checkHistory(peerID uint64, history *api.History) bool {
+func (r *replica) checkHistory(peerID uint64, history *logpb.History) bool {
 	if history == nil || r.hasDiverged() {
 		return true
 	}
@@ -76,7 +77,7 @@ func (r *replica) needsHistory(message *pb.Message) bool {
 
 // checkRaftHistory is checkHistory for a Raft message. A leader that omits history may be a voter
 // only in a diverged log. A probe makes it send one.
-func (r *replica) checkRaftHistory(peerID uint64, message *pb.Message, history *api.History) bool {
+func (r *replica) checkRaftHistory(peerID uint64, message *pb.Message, history *logpb.History) bool {
 	// A resumed log starts at the term that equals its generation.
 	if !r.checkSenderGeneration(message.GetTerm() - message.GetTerm()%api.GenerationsPerResumption) {
 		return false
@@ -134,7 +135,7 @@ func (r *replica) stopForDivergence(generation uint64) (stopped *replica) {
 // proposeHistoryPoint must precede the other proposals of a term.
 func (l *leader) proposeHistoryPoint() {
 	if l.recovery.needsHistoryPoint = l.recovery.needsHistoryPoint && l.GetFormatVersion() >= historyPointFormatVersion; l.recovery.needsHistoryPoint {
-		command := &api.Command{Body: &api.Command_HistoryNonce{HistoryNonce: l.recovery.nonce}}
+		command := &logpb.Command{Body: &logpb.Command_HistoryNonce{HistoryNonce: l.recovery.nonce}}
 		l.Propose(command, func(storage.Effects) { l.recovery.needsHistoryPoint = false })
 	}
 }

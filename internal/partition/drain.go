@@ -5,7 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 // maxDrainCopyCount is how many copies of one partition's handoff count as the progress of
@@ -80,7 +80,7 @@ func (h *host) getDrainStatus() DrainStatus {
 }
 
 // trackChunk records that chunk is in the log at index. isOwn is set for a proposal of this node.
-func (r *replica) trackChunk(chunk *api.HandoffChunk, index uint64, isOwn bool) {
+func (r *replica) trackChunk(chunk *logpb.HandoffChunk, index uint64, isOwn bool) {
 	h := r.host
 	handoff := h.drain.handoffsByPartitionID[r.id]
 	// Switches between other nodes must not prolong a drain.

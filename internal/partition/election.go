@@ -10,6 +10,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 const (
@@ -166,7 +167,7 @@ func (r *replica) campaign() {
 func (r *replica) checkCandidate(request *pb.Message) bool {
 	h, candidateID := r.host, request.GetFrom()
 	if newest := r.getRoute().Partition; !newest.HasReplica(candidateID) {
-		r.send(candidateID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_Partition{Partition: newest}})
+		r.send(candidateID, env.ClassData, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_Partition{Partition: newest}})
 	}
 	// A candidate that only lacks a link or a heartbeat must not depose a healthy leader.
 	if r.isDisruptiveCandidate(request) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -20,10 +21,10 @@ import (
 
 // handleMessageWithoutReplica answers probes, and creates an empty replica when
 // another replica addresses one that the directory expects here.
-func (h *host) handleMessageWithoutReplica(fromNodeID uint64, message *api.PeerMessage) {
+func (h *host) handleMessageWithoutReplica(fromNodeID uint64, message *peerpb.PeerMessage) {
 	partition := h.set.Directory.GetRoute(message.PartitionId).GetPartition()
 	switch body := message.Body.(type) {
-	case *api.PeerMessage_RecoveryProbe:
+	case *peerpb.PeerMessage_RecoveryProbe:
 		probe, log := body.RecoveryProbe, cmp.Or(h.emptyLogs[message.PartitionId], &raftLog{})
 		reply := &api.RecoveryReply{
 			Nonce: probe.Nonce, RecoveryCount: &probe.RecoveryCount, Partition: partition, Term: log.term, Progress: log.progress,
@@ -31,12 +32,12 @@ func (h *host) handleMessageWithoutReplica(fromNodeID uint64, message *api.PeerM
 			HeldIndex: log.progress.findEntry(fromNodeID).GetHeldIndex(), Marked: new(h.needsMark(partition) || log.isOlderThan(probe.ExpectedProgress)),
 		}
 		h.sendRecoveryReply(message.PartitionId, fromNodeID, probe.RelayNodeId, reply)
-	case *api.PeerMessage_Partition:
+	case *peerpb.PeerMessage_Partition:
 		// No other message would create a voter if all voters have lost their disks.
 		if fromNodeID != h.set.NodeID || !h.set.isExpectedToVote(partition) {
 			return
 		}
-	case *api.PeerMessage_Raft, *api.PeerMessage_SnapshotOffer:
+	case *peerpb.PeerMessage_Raft, *peerpb.PeerMessage_SnapshotOffer:
 	default:
 		return
 	}
@@ -68,7 +69,7 @@ func (s *Set) isExpectedToVote(partition *api.Descriptor) bool {
 func (s *Set) ObserveDescriptor(partition *api.Descriptor) {
 	s.notifyOverlappingReplicas(partition)
 	if s.claims.hasReplica(partition.Id) || s.isExpectedToVote(partition) {
-		s.HandlePeerMessage(s.NodeID, &api.PeerMessage{PartitionId: partition.Id, Body: &api.PeerMessage_Partition{Partition: partition}})
+		s.HandlePeerMessage(s.NodeID, &peerpb.PeerMessage{PartitionId: partition.Id, Body: &peerpb.PeerMessage_Partition{Partition: partition}})
 	}
 }
 

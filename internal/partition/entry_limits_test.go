@@ -9,18 +9,20 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
 func newNodeWithVoters(voters ...uint64) *testNode {
 	node := &testNode{engine: engine.NewMemory()}
-	storage.Initialize(node.engine, 1, &api.DirectoryUpdate{Partitions: []*api.Descriptor{{Id: 1, RangeGeneration: 1, Voters: voters}}})
+	storage.Initialize(node.engine, 1, &peerpb.DirectoryUpdate{Partitions: []*api.Descriptor{{Id: 1, RangeGeneration: 1, Voters: voters}}})
 	return node
 }
 
-func newChunkCommand(byteCount int) *api.Command {
-	chunk := &api.HandoffChunk{FormatVersion: storage.HandoffFormatVersion, First: true, Contexts: make([]byte, byteCount)}
-	return &api.Command{Body: &api.Command_Handoff{Handoff: chunk}}
+func newChunkCommand(byteCount int) *logpb.Command {
+	chunk := &logpb.HandoffChunk{FormatVersion: storage.HandoffFormatVersion, First: true, Contexts: make([]byte, byteCount)}
+	return &logpb.Command{Body: &logpb.Command_Handoff{Handoff: chunk}}
 }
 
 // proposeAsSoleVoter proposes entries of the given sizes in one turn. It returns how many
@@ -74,12 +76,12 @@ func TestRestartErasesEntryThatCouldNotBeReplicated(t *testing.T) {
 	}
 	for _, testCase := range testCases {
 		node := newNodeWithVoters(testCase.voters...)
-		entries := []*api.LogEntry{{Term: 2, Data: small}, {Term: 2, Data: oversized}, {Term: 2, Data: small}}
-		node.Append(api.MustMarshal(&api.LogBatch{Records: []*api.LogRecord{{PartitionId: 1, Term: 2, Commit: 1, FirstIndex: 2, Entries: entries}}}), func() {})
+		entries := []*logpb.LogEntry{{Term: 2, Data: small}, {Term: 2, Data: oversized}, {Term: 2, Data: small}}
+		node.Append(api.MustMarshal(&logpb.LogBatch{Records: []*logpb.LogRecord{{PartitionId: 1, Term: 2, Commit: 1, FirstIndex: 2, Entries: entries}}}), func() {})
 		node.start(t)
 		replayed := &raftLog{}
 		for _, encoded := range node.records {
-			for _, record := range api.MustUnmarshal(encoded, &api.LogBatch{}).Records {
+			for _, record := range api.MustUnmarshal(encoded, &logpb.LogBatch{}).Records {
 				replayed.replay(record)
 			}
 		}
@@ -95,20 +97,20 @@ func TestFollowerAppliesBacklogOfCostlyEntriesInSeveralTurns(t *testing.T) {
 	const creditCount, maxTurnEntryCount = 200, 64
 	node := newNodeWithVoters(1, 2, 3)
 	set := node.start(t)
-	var entries []*api.LogEntry
+	var entries []*logpb.LogEntry
 	write := &api.Mutation{Key: []byte("a"), Value: append([]byte("0"), bytes.Repeat([]byte(" "), api.MaxValueBytes/2)...)}
 	for index := range uint64(1 + creditCount) {
 		id := api.NewTransactionID(1, index, 1)
-		command := &api.Command{Body: &api.Command_Commit{Commit: &api.TransactionRecord{Id: id[:], Writes: []*api.Mutation{write}}}}
-		entries = append(entries, &api.LogEntry{Term: 2, Data: api.MustMarshal(command)})
+		command := &logpb.Command{Body: &logpb.Command_Commit{Commit: &logpb.TransactionRecord{Id: id[:], Writes: []*api.Mutation{write}}}}
+		entries = append(entries, &logpb.LogEntry{Term: 2, Data: api.MustMarshal(command)})
 		write = &api.Mutation{Kind: api.MutationKind_MUTATION_KIND_ADD, Key: write.Key, Delta: 1}
 	}
 	lastIndex := uint64(1 + len(entries))
 	appendRequest := &pb.Message{
 		Type: pb.MsgApp.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(uint64(2)), Index: new(uint64(1)), LogTerm: new(uint64(1)), Commit: &lastIndex,
 	}
-	envelope := &api.RaftMessage{Message: api.MustMarshal(appendRequest), Entries: entries}
-	set.HandlePeerMessage(2, &api.PeerMessage{PartitionId: 1, Body: &api.PeerMessage_Raft{Raft: envelope}})
+	envelope := &peerpb.RaftMessage{Message: api.MustMarshal(appendRequest), Entries: entries}
+	set.HandlePeerMessage(2, &peerpb.PeerMessage{PartitionId: 1, Body: &peerpb.PeerMessage_Raft{Raft: envelope}})
 	r := set.hosts[0].replicasByID[1]
 	for node.loop.GetBacklog() > 0 {
 		previousIndex := r.getAppliedIndex()

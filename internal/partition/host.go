@@ -8,9 +8,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn"
 	"github.com/handoffdb/handoffdb/internal/util/indexset"
@@ -63,7 +64,7 @@ type host struct {
 	switches      switchScheduler
 	drain         drainTracker
 	spareBuffers  [][]byte
-	commitDecoder api.CommitDecoder
+	commitDecoder logpb.CommitDecoder
 	// snapshotReads and snapshotWrites are separate, since each may wait for the disk.
 	snapshotReads, snapshotWrites jobQueue
 	snapshotBackoffs              snapshotBackoffs
@@ -148,7 +149,7 @@ func (h *host) send(sender env.Sender, message proto.Message) {
 	}
 }
 
-func (h *host) sendToPeer(nodeID uint64, class env.Class, message *api.PeerMessage) {
+func (h *host) sendToPeer(nodeID uint64, class env.Class, message *peerpb.PeerMessage) {
 	if nodeID == h.set.NodeID {
 		h.set.HandlePeerMessage(nodeID, proto.CloneOf(message))
 	} else {
@@ -156,42 +157,42 @@ func (h *host) sendToPeer(nodeID uint64, class env.Class, message *api.PeerMessa
 	}
 }
 
-func (h *host) handlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
+func (h *host) handlePeerMessage(fromNodeID uint64, message *peerpb.PeerMessage) {
 	r := h.replicasByID[message.PartitionId]
 	if r == nil {
 		h.handleMessageWithoutReplica(fromNodeID, message)
 		return
 	}
 	switch body := message.Body.(type) {
-	case *api.PeerMessage_Raft:
+	case *peerpb.PeerMessage_Raft:
 		if window := h.sendWindows[fromNodeID]; window != nil {
 			window.senderDelay = h.Loop.GetQueueDelay()
 		}
 		r.handleRaftMessage(fromNodeID, body.Raft)
-	case *api.PeerMessage_TakeOver:
+	case *peerpb.PeerMessage_TakeOver:
 		r.takeOver = body.TakeOver
 		r.markDirty()
-	case *api.PeerMessage_RecoveryProbe:
+	case *peerpb.PeerMessage_RecoveryProbe:
 		r.handleRecoveryProbe(fromNodeID, body.RecoveryProbe)
-	case *api.PeerMessage_RecoveryReply:
+	case *peerpb.PeerMessage_RecoveryReply:
 		r.handleRecoveryReply(fromNodeID, body.RecoveryReply)
-	case *api.PeerMessage_Divergence:
+	case *peerpb.PeerMessage_Divergence:
 		r.checkHistory(fromNodeID, body.Divergence)
-	case *api.PeerMessage_Partition:
+	case *peerpb.PeerMessage_Partition:
 		r.removeIfExcluded(body.Partition)
 		h.activateReplica(r)
 		r.scheduleElection()
-	case *api.PeerMessage_SnapshotOffer:
+	case *peerpb.PeerMessage_SnapshotOffer:
 		r.handleSnapshotOffer(fromNodeID, body.SnapshotOffer)
-	case *api.PeerMessage_SnapshotPull:
+	case *peerpb.PeerMessage_SnapshotPull:
 		r.handleSnapshotPull(fromNodeID, body.SnapshotPull)
-	case *api.PeerMessage_SnapshotChunk:
+	case *peerpb.PeerMessage_SnapshotChunk:
 		r.handleSnapshotChunk(body.SnapshotChunk)
-	case *api.PeerMessage_Call:
+	case *peerpb.PeerMessage_Call:
 		if body.Call.Request != nil {
 			r.handleCall(&call{host: h, request: body.Call.Request, callerNodeID: fromNodeID, callerPartitionID: body.Call.CallerPartitionId})
 		}
-	case *api.PeerMessage_Response:
+	case *peerpb.PeerMessage_Response:
 		if relayed := h.relays[body.Response.GetId()]; relayed != nil {
 			relayed.Respond(body.Response)
 		} else if r.leader != nil {

@@ -10,6 +10,8 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn"
 )
@@ -77,7 +79,7 @@ type leader struct {
 
 type proposal struct {
 	// command is nil if it must be decoded from the entry.
-	command *api.Command
+	command *logpb.Command
 	applied func(storage.Effects)
 	time    time.Duration
 }
@@ -233,11 +235,11 @@ func refuseCall(c *call, format string, arguments ...any) {
 }
 
 // Propose implements txn.Replica.
-func (l *leader) Propose(command *api.Command, applied func(storage.Effects)) {
+func (l *leader) Propose(command *logpb.Command, applied func(storage.Effects)) {
 	l.proposeEntry(l.encodeCommand(command), proposal{command: command, applied: applied})
 }
 
-func (l *leader) encodeCommand(command *api.Command) *pb.Entry {
+func (l *leader) encodeCommand(command *logpb.Command) *pb.Entry {
 	if l.encoded == nil {
 		l.encoded = l.host.acquireBuffer()
 	}
@@ -329,7 +331,7 @@ func (l *leader) handleConfirmation(encodedRound []byte) {
 // instead of tracking the other partition's leader.
 func (l *leader) CallPartition(partitionID uint64, request *api.Request, answered func(*api.Response)) {
 	if answered == nil {
-		l.host.sendToVoters(partitionID, &api.Call{Request: request, CallerPartitionId: l.id})
+		l.host.sendToVoters(partitionID, &peerpb.Call{Request: request, CallerPartitionId: l.id})
 		return
 	}
 	l.CallPartitionVia(partitionID, 0, request, func(response *api.Response, _ uint64) { answered(response) })
@@ -342,10 +344,10 @@ func (l *leader) CallPartitionVia(partitionID, nodeID uint64, request *api.Reque
 	id := h.lastCallID
 	request.Id, l.callbacks[id] = id, answered
 	h.Loop.After(callTimeout, func() { delete(l.callbacks, id) })
-	if call := (&api.Call{Request: request, CallerPartitionId: l.id}); nodeID == 0 {
+	if call := (&peerpb.Call{Request: request, CallerPartitionId: l.id}); nodeID == 0 {
 		h.sendToVoters(partitionID, call)
 	} else {
-		h.sendToPeer(nodeID, env.ClassData, &api.PeerMessage{PartitionId: partitionID, Body: &api.PeerMessage_Call{Call: call}})
+		h.sendToPeer(nodeID, env.ClassData, &peerpb.PeerMessage{PartitionId: partitionID, Body: &peerpb.PeerMessage_Call{Call: call}})
 	}
 }
 

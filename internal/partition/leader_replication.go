@@ -7,8 +7,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // maxFollowerLagBytes is how far a healthy follower may be behind before bulk
@@ -92,7 +92,7 @@ func (l *leader) sendAppend(nodeID, previousIndex uint64, entries []*pb.Entry) {
 }
 
 // observeResponse reports whether Raft needs response too.
-func (l *leader) observeResponse(nodeID uint64, response *pb.Message, envelope *api.RaftMessage) (isForRaft bool) {
+func (l *leader) observeResponse(nodeID uint64, response *pb.Message, envelope *peerpb.RaftMessage) (isForRaft bool) {
 	// The last acknowledgements of a removed replica must not count for a later,
 	// empty one on the same node.
 	if !l.descriptor.HasReplica(nodeID) {

@@ -6,6 +6,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 func TestFollowerGetsEntriesAgainWhoseAcknowledgementRaftIgnored(t *testing.T) {
@@ -15,7 +17,7 @@ func TestFollowerGetsEntriesAgainWhoseAcknowledgementRaftIgnored(t *testing.T) {
 	deliver(pb.MsgVoteResp, 3, 3)
 	respond := func(response *pb.Message) {
 		response.Type, response.From, response.To, response.Term = pb.MsgAppResp.Enum(), new(uint64(2)), new(uint64(1)), new(uint64(3))
-		r.handleRaftMessage(2, &api.RaftMessage{Message: api.MustMarshal(response)})
+		r.handleRaftMessage(2, &peerpb.RaftMessage{Message: api.MustMarshal(response)})
 	}
 	r.leader.excludedID = 2
 	respond(&pb.Message{Index: new(uint64(2))})
@@ -31,14 +33,14 @@ func TestRemovalByEarlierLeaderReturnsCredit(t *testing.T) {
 		Changes: []*pb.ConfChangeSingle{{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(3))}},
 		Context: api.MustMarshal(&api.Descriptor{Id: r.id, Generation: 2, RangeGeneration: 1, Voters: []uint64{1, 2}}),
 	}
-	deliver(pb.MsgApp, 2, 2, &api.LogEntry{Term: 2, Configuration: true, Data: api.MustMarshal(removal)})
+	deliver(pb.MsgApp, 2, 2, &logpb.LogEntry{Term: 2, Configuration: true, Data: api.MustMarshal(removal)})
 	deliver(pb.MsgTimeoutNow, 2, 2)
 	deliver(pb.MsgVoteResp, 2, 3)
 	window := r.leader.getSendWindow(3)
 	requireCount(t, "liveBytes before the removal", window.liveBytes, entryOverheadBytes)
 
 	response := &pb.Message{Type: pb.MsgAppResp.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(uint64(3)), Index: new(uint64(3))}
-	r.handleRaftMessage(2, &api.RaftMessage{Message: api.MustMarshal(response)})
+	r.handleRaftMessage(2, &peerpb.RaftMessage{Message: api.MustMarshal(response)})
 	r.processReady()
 	requireCount(t, "voters", len(r.descriptor.Voters), 2)
 	requireCount(t, "liveBytes after the removal", window.liveBytes, 0)

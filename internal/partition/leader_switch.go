@@ -7,6 +7,8 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/txn"
 )
 
@@ -45,12 +47,12 @@ type chunkBuffer struct {
 	proposer *leader
 }
 
-func (l *leader) proposeHandoff(chunk *api.HandoffChunk) {
+func (l *leader) proposeHandoff(chunk *logpb.HandoffChunk) {
 	buffer := &l.host.switches.commandBuffer
 	if buffer.proposer != nil && len(buffer.proposer.unsubmitted) > 0 {
 		buffer.encoded = nil
 	}
-	encoded := api.MustAppend(buffer.encoded[:0], &api.Command{Body: &api.Command_Handoff{Handoff: chunk}})
+	encoded := api.MustAppend(buffer.encoded[:0], &logpb.Command{Body: &logpb.Command_Handoff{Handoff: chunk}})
 	if cap(encoded) <= maxSpareBufferBytes {
 		*buffer = chunkBuffer{encoded, l}
 	}
@@ -66,8 +68,8 @@ func (l *leader) setCommitAnnouncements(isEnabled bool) {
 }
 
 func (l *leader) sendTakeOver(targetID uint64) {
-	request := &api.TakeOver{Term: l.log.term, SealIndex: l.log.getLastIndex()}
-	l.send(targetID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_TakeOver{TakeOver: request}})
+	request := &peerpb.TakeOver{Term: l.log.term, SealIndex: l.log.getLastIndex()}
+	l.send(targetID, env.ClassData, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_TakeOver{TakeOver: request}})
 }
 
 func (l *leader) handleTransferLeader(c *call, targetID uint64) {

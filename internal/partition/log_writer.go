@@ -3,6 +3,7 @@ package partition
 import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 // maxBatchBytes ends a batch of log records early, to keep it far below the log's
@@ -11,7 +12,7 @@ const maxBatchBytes = 4 << 20
 
 // logWriter batches a host's records for the node's log.
 type logWriter struct {
-	batch      api.LogBatch
+	batch      logpb.LogBatch
 	batchBytes int
 	buffer     []byte
 	// callbacks wait for batch, and submitted[i] for the i-th unsynced batch.
@@ -22,7 +23,7 @@ type logWriter struct {
 }
 
 // writeRecord queues record, and returns the syncedCount at which it is durable.
-func (h *host) writeRecord(record *api.LogRecord) uint64 {
+func (h *host) writeRecord(record *logpb.LogRecord) uint64 {
 	w := &h.writer
 	if w.batchBytes > maxBatchBytes {
 		h.submitRecords()

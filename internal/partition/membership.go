@@ -9,6 +9,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -163,7 +164,7 @@ func (r *replica) applyMembershipChange(change *pb.ConfChangeV2) {
 	for _, single := range change.Changes {
 		if single.GetType() == pb.ConfChangeRemoveNode {
 			r.leader.dropFollower(single.GetNodeId())
-			r.send(single.GetNodeId(), env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_Partition{Partition: r.descriptor}})
+			r.send(single.GetNodeId(), env.ClassData, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_Partition{Partition: r.descriptor}})
 		}
 	}
 }

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 func TestPeerQueueIsBoundedAndKeepsLocalMessages(t *testing.T) {
@@ -16,7 +16,7 @@ func TestPeerQueueIsBoundedAndKeepsLocalMessages(t *testing.T) {
 	h := &host{replicasByID: map[uint64]*replica{1: {}}}
 	h.Loop = eventloop.New(func() time.Duration { return 0 }, func() {})
 	s := &Set{Config: Config{NodeID: nodeID, Metrics: &metrics.Counters{}}, hosts: []*host{h}}
-	message := &api.PeerMessage{PartitionId: 1}
+	message := &peerpb.PeerMessage{PartitionId: 1}
 	for range 2 * maxPeerMessageCount {
 		s.HandlePeerMessage(peerID, message)
 	}

@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 // entryOverheadBytes is the estimated memory of an entry without its data.
@@ -23,7 +24,7 @@ type raftLog struct {
 	progress progressTable
 	// recoveryCount is that of the replica's last recovery.
 	recoveryCount uint64
-	// divergedGeneration is as in api.LogRecord.
+	// divergedGeneration is as in logpb.LogRecord.
 	divergedGeneration uint64
 	// replayedReplicatedIndex is the replica's replicatedIndex before its restart.
 	replayedReplicatedIndex uint64
@@ -111,8 +112,8 @@ func (l *raftLog) findIndexForSize(byteCount int) uint64 {
 }
 
 // makeRecord returns the disk record of the hard state and entries.
-func (l *raftLog) makeRecord(partitionID uint64, entries []*pb.Entry) *api.LogRecord {
-	record := &api.LogRecord{PartitionId: partitionID, Term: l.term, Vote: l.vote, Commit: l.commit, Marked: l.isMarked, Progress: l.progress, RecoveryCount: &l.recoveryCount}
+func (l *raftLog) makeRecord(partitionID uint64, entries []*pb.Entry) *logpb.LogRecord {
+	record := &logpb.LogRecord{PartitionId: partitionID, Term: l.term, Vote: l.vote, Commit: l.commit, Marked: l.isMarked, Progress: l.progress, RecoveryCount: &l.recoveryCount}
 	record.DivergedGeneration = l.divergedGeneration
 	if len(entries) > 0 {
 		record.FirstIndex, record.Entries = entries[0].GetIndex(), encodeEntries(entries)
@@ -131,8 +132,8 @@ func limitEntries(entries []*pb.Entry, maxBytes int) []*pb.Entry {
 	return slices.Clip(entries)
 }
 
-func encodeEntries(entries []*pb.Entry) []*api.LogEntry {
-	values, encoded := make([]api.LogEntry, len(entries)), make([]*api.LogEntry, len(entries))
+func encodeEntries(entries []*pb.Entry) []*logpb.LogEntry {
+	values, encoded := make([]logpb.LogEntry, len(entries)), make([]*logpb.LogEntry, len(entries))
 	for index, entry := range entries {
 		value := &values[index]
 		value.Term, value.Configuration, value.Data = entry.GetTerm(), entry.GetType() == pb.EntryConfChangeV2, entry.Data
@@ -141,7 +142,7 @@ func encodeEntries(entries []*pb.Entry) []*api.LogEntry {
 	return encoded
 }
 
-func decodeEntries(firstIndex uint64, encoded []*api.LogEntry) []*pb.Entry {
+func decodeEntries(firstIndex uint64, encoded []*logpb.LogEntry) []*pb.Entry {
 	values := make([]struct {
 		entry       pb.Entry
 		index, term uint64
@@ -160,7 +161,7 @@ func decodeEntries(firstIndex uint64, encoded []*api.LogEntry) []*pb.Entry {
 }
 
 // replay applies a disk record.
-func (l *raftLog) replay(record *api.LogRecord) {
+func (l *raftLog) replay(record *logpb.LogRecord) {
 	l.term, l.vote, l.isMarked = record.Term, record.Vote, record.Marked
 	l.progress, l.recoveryCount, l.divergedGeneration = record.Progress, record.GetRecoveryCount(), record.DivergedGeneration
 	// In the log of an earlier release, an empty replica may follow one whose removal is not
@@ -179,7 +180,7 @@ func (l *raftLog) replay(record *api.LogRecord) {
 
 // alignWith makes a replayed log continue from state. It reports whether the
 // entries had to be dropped, because they predate a snapshot in the engine.
-func (l *raftLog) alignWith(state *api.PartitionState) (isDropped bool) {
+func (l *raftLog) alignWith(state *logpb.PartitionState) (isDropped bool) {
 	index, term := state.AppliedIndex, state.AppliedTerm
 	switch {
 	case index == l.baseIndex:

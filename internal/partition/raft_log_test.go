@@ -7,7 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"pgregory.net/rapid"
 
-	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 func newEntries(firstIndex uint64, terms ...uint64) (entries []*pb.Entry) {
@@ -31,7 +31,7 @@ func TestReplayRestoresLog(t *testing.T) {
 		log := &raftLog{term: 1, commit: 1, baseIndex: 1, baseTerm: 1}
 		// terms[i] is the expected term of entry i.
 		terms := []uint64{0, 1}
-		var records []*api.LogRecord
+		var records []*logpb.LogRecord
 		truncatableCount, durableIndex := 0, uint64(1)
 		drawIndex := func(low, high uint64) uint64 { return rapid.Uint64Range(low, high).Draw(t, "index") }
 		t.Repeat(map[string]func(*rapid.T){
@@ -56,7 +56,7 @@ func TestReplayRestoresLog(t *testing.T) {
 				for _, record := range records[rapid.IntRange(0, truncatableCount).Draw(t, "truncation"):] {
 					replayed.replay(record)
 				}
-				replayed.alignWith(&api.PartitionState{AppliedIndex: applied, AppliedTerm: terms[applied]})
+				replayed.alignWith(&logpb.PartitionState{AppliedIndex: applied, AppliedTerm: terms[applied]})
 				for _, actual := range []*raftLog{log, replayed} {
 					actualTerms := append([]uint64{actual.baseTerm}, listTerms(actual.entries)...)
 					if actual.baseIndex > applied || !slices.Equal(actualTerms, terms[actual.baseIndex:]) || actual.commit != log.commit {
@@ -75,8 +75,8 @@ func TestReplayRestoresLog(t *testing.T) {
 func TestAlignmentDropsEntriesThatPredateSnapshot(t *testing.T) {
 	for _, index := range []uint64{3, 9} {
 		log := &raftLog{}
-		log.replay(&api.LogRecord{Term: 2, Vote: 2, Commit: 1, FirstIndex: 2, Entries: encodeEntries(newEntries(2, 2, 2, 2))})
-		isDropped := log.alignWith(&api.PartitionState{AppliedIndex: index, AppliedTerm: 3})
+		log.replay(&logpb.LogRecord{Term: 2, Vote: 2, Commit: 1, FirstIndex: 2, Entries: encodeEntries(newEntries(2, 2, 2, 2))})
+		isDropped := log.alignWith(&logpb.PartitionState{AppliedIndex: index, AppliedTerm: 3})
 		if last := log.getLastPosition(); !isDropped || last.Index != index || last.Term != 3 || log.commit != index || log.term != 3 || log.vote != 0 {
 			t.Errorf("alignWith = %t and leaves %+v, expected an empty log after index %d of term 3, without a vote", isDropped, log, index)
 		}

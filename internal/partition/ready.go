@@ -6,6 +6,8 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -28,7 +30,7 @@ func (r *replica) step(message *pb.Message) {
 	r.markDirty()
 }
 
-func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *api.RaftMessage) {
+func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *peerpb.RaftMessage) {
 	message, err := decodeRaftMessage(envelope.Message)
 	if r.isPaused() || err != nil || !r.checkRaftHistory(fromNodeID, message, envelope.History) {
 		return
@@ -200,7 +202,7 @@ func (r *replica) sendRaftMessage(message *pb.Message) {
 	if r.leader != nil && r.recovery.needsHistoryPoint && !r.descriptor.HasVoter(message.GetTo()) {
 		return
 	}
-	envelope := &api.RaftMessage{ProgressIndex: r.updateReportedIndex(), Marked: r.isMarked()}
+	envelope := &peerpb.RaftMessage{ProgressIndex: r.updateReportedIndex(), Marked: r.isMarked()}
 	if r.needsHistory(message) {
 		envelope.History = r.describeHistory()
 	}
@@ -215,7 +217,7 @@ func (r *replica) sendRaftMessage(message *pb.Message) {
 		envelope.Liveness = r.describeLiveness()
 	}
 	envelope.Message = encodeRaftMessage(message)
-	r.send(message.GetTo(), getConnectionClass(message), &api.PeerMessage{Body: &api.PeerMessage_Raft{Raft: envelope}})
+	r.send(message.GetTo(), getConnectionClass(message), &peerpb.PeerMessage{Body: &peerpb.PeerMessage_Raft{Raft: envelope}})
 }
 
 // decodeEntry returns entry for the storage, and its configuration change, if any.
@@ -225,7 +227,7 @@ func decodeEntry(entry *pb.Entry) (decoded storage.Entry, change *pb.ConfChangeV
 		change = api.MustUnmarshal(entry.Data, &pb.ConfChangeV2{})
 		decoded.Partition = api.MustUnmarshal(change.Context, &api.Descriptor{})
 	} else {
-		decoded.Command = api.MustUnmarshalShared(entry.Data, &api.Command{})
+		decoded.Command = api.MustUnmarshalShared(entry.Data, &logpb.Command{})
 	}
 	return decoded, change
 }

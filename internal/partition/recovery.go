@@ -13,6 +13,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // A replica cannot tell from its own disk whether that disk is old or was wiped,
@@ -50,7 +51,7 @@ type recovery struct {
 	// evidenceStartTime is when awaitEvidence began to wait, or 0.
 	evidenceStartTime time.Duration
 	// needsHistoryPoint is set from the end of the recovery until the replica has followed
-	// a leader, or has committed an api.HistoryPoint as the leader.
+	// a leader, or has committed an logpb.HistoryPoint as the leader.
 	needsHistoryPoint bool
 }
 
@@ -253,13 +254,13 @@ func (r *replica) dropRefutedReplies() (hasDropped bool) {
 
 func (r *replica) sendRecoveryProbe(nodeID uint64) {
 	r.recovery.probeTime = r.host.Loop.Now()
-	probe := &api.RecoveryProbe{
+	probe := &peerpb.RecoveryProbe{
 		Nonce: r.recovery.nonce, Last: r.log.getLastPosition(), AppliedIndex: r.getAppliedIndex(),
 		Marked: r.isMarked(), MarkedVoters: r.recovery.lostVoters,
 		RecoveryCount: r.recovery.syncedCount, ExpectedProgress: r.log.progress.findEntry(nodeID), LoggedRecoveryCount: &r.log.recoveryCount,
 		History: r.describeHistory(),
 	}
-	r.send(nodeID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_RecoveryProbe{RecoveryProbe: probe}})
+	r.send(nodeID, env.ClassData, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_RecoveryProbe{RecoveryProbe: probe}})
 	r.relayRecoveryProbe(nodeID, probe)
 }
 
@@ -284,7 +285,7 @@ func (r *replica) tickRecovery() (isBusy bool) {
 	return r.raft == nil
 }
 
-func (r *replica) handleRecoveryProbe(fromNodeID uint64, probe *api.RecoveryProbe) {
+func (r *replica) handleRecoveryProbe(fromNodeID uint64, probe *peerpb.RecoveryProbe) {
 	if r.processReady(); r.isRemoved || r.isInstalling() || !r.checkHistory(fromNodeID, probe.History) {
 		return
 	}
@@ -317,7 +318,7 @@ func (r *replica) handleRecoveryProbe(fromNodeID uint64, probe *api.RecoveryProb
 // lowerFloor follows a voter that has restarted since it answered. It may no longer have
 // that log, and no one could then reach the floor. If both replicas have lost data, the
 // floor stays, since it is the only trace of what they had.
-func (r *replica) lowerFloor(nodeID uint64, probe *api.RecoveryProbe) {
+func (r *replica) lowerFloor(nodeID uint64, probe *peerpb.RecoveryProbe) {
 	reply := r.recovery.replies[nodeID]
 	if reply == nil || reply.SenderNonce == probe.Nonce || !probe.Last.IsOlderThan(reply.Last) {
 		return
@@ -412,7 +413,7 @@ func (r *replica) isBelowFloor(position *api.LogPosition) bool {
 // checkRestartedFollower reports whether the follower still has all entries that
 // it acknowledged in this term. Raft cannot take an acknowledgement back, so
 // otherwise the leader starts a new term, keeping its transactions.
-func (l *leader) checkRestartedFollower(nodeID uint64, probe *api.RecoveryProbe) (isConsistent bool) {
+func (l *leader) checkRestartedFollower(nodeID uint64, probe *peerpb.RecoveryProbe) (isConsistent bool) {
 	f := l.getFollower(nodeID)
 	f.appliedIndex, f.needsHeartbeat, f.isRecovering = probe.AppliedIndex, true, true
 	l.host.activateReplica(l.replica)

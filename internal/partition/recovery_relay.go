@@ -7,6 +7,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // A recovery needs the answer of every voter, also of one whose link to this node is cut. Another
@@ -21,7 +22,7 @@ const (
 )
 
 // relayRecoveryProbe sends a copy of probe through one reachable replica if nodeID is unreachable.
-func (r *replica) relayRecoveryProbe(nodeID uint64, probe *api.RecoveryProbe) {
+func (r *replica) relayRecoveryProbe(nodeID uint64, probe *peerpb.RecoveryProbe) {
 	h := r.host
 	if r.raft != nil || r.recovery.tickCount < relayTickCount || h.view[nodeID].IsReachable || h.set.Directory.GetFormatVersion() < relayFormatVersion {
 		return
@@ -32,24 +33,24 @@ func (r *replica) relayRecoveryProbe(nodeID uint64, probe *api.RecoveryProbe) {
 	}
 	relayed := proto.CloneOf(probe)
 	relayed.RelayNodeId = relayIDs[h.Runtime.GetRandom()%uint64(len(relayIDs))]
-	h.sendRecoveryRelay(r.id, relayed.RelayNodeId, &api.RecoveryRelay{DestinationId: nodeID, Body: &api.RecoveryRelay_Probe{Probe: relayed}})
+	h.sendRecoveryRelay(r.id, relayed.RelayNodeId, &peerpb.RecoveryRelay{DestinationId: nodeID, Body: &peerpb.RecoveryRelay_Probe{Probe: relayed}})
 }
 
 // sendRecoveryReply sends reply to nodeID, through relayNodeID unless that is 0.
 func (h *host) sendRecoveryReply(partitionID, nodeID, relayNodeID uint64, reply *api.RecoveryReply) {
 	if relayNodeID == 0 {
-		h.sendToPeer(nodeID, env.ClassData, &api.PeerMessage{PartitionId: partitionID, Body: &api.PeerMessage_RecoveryReply{RecoveryReply: reply}})
+		h.sendToPeer(nodeID, env.ClassData, &peerpb.PeerMessage{PartitionId: partitionID, Body: &peerpb.PeerMessage_RecoveryReply{RecoveryReply: reply}})
 	} else {
-		h.sendRecoveryRelay(partitionID, relayNodeID, &api.RecoveryRelay{DestinationId: nodeID, Body: &api.RecoveryRelay_Reply{Reply: reply}})
+		h.sendRecoveryRelay(partitionID, relayNodeID, &peerpb.RecoveryRelay{DestinationId: nodeID, Body: &peerpb.RecoveryRelay_Reply{Reply: reply}})
 	}
 }
 
-func (h *host) sendRecoveryRelay(partitionID, relayNodeID uint64, relay *api.RecoveryRelay) {
-	h.sendToPeer(relayNodeID, env.ClassData, &api.PeerMessage{PartitionId: partitionID, Body: &api.PeerMessage_RecoveryRelay{RecoveryRelay: relay}})
+func (h *host) sendRecoveryRelay(partitionID, relayNodeID uint64, relay *peerpb.RecoveryRelay) {
+	h.sendToPeer(relayNodeID, env.ClassData, &peerpb.PeerMessage{PartitionId: partitionID, Body: &peerpb.PeerMessage_RecoveryRelay{RecoveryRelay: relay}})
 }
 
 // forwardRecoveryRelay needs no replica. It drops a message to a node that is known to be down.
-func (h *host) forwardRecoveryRelay(message *api.PeerMessage) {
+func (h *host) forwardRecoveryRelay(message *peerpb.PeerMessage) {
 	destinationID := message.GetRecoveryRelay().DestinationId
 	if destinationID != h.set.NodeID && h.view[destinationID].IsReachable {
 		h.sendToPeer(destinationID, env.ClassData, message)

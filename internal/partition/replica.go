@@ -14,6 +14,8 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/disk/logstore"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn"
 	"github.com/handoffdb/handoffdb/internal/util/indexset"
@@ -48,7 +50,7 @@ type replica struct {
 	isCounted bool
 	election  election
 	// takeOver is a request to campaign that awaits its entries.
-	takeOver *api.TakeOver
+	takeOver *peerpb.TakeOver
 	// standby holds the contexts of an unconsumed handoff. On its target, it has imported all of
 	// the handoff's applied chunks, and on a third voter a prefix of them.
 	standby  *txn.Manager
@@ -244,12 +246,12 @@ func (r *replica) markDirty() {
 	}
 }
 
-func (r *replica) send(nodeID uint64, class env.Class, message *api.PeerMessage) {
+func (r *replica) send(nodeID uint64, class env.Class, message *peerpb.PeerMessage) {
 	message.PartitionId = r.id
 	r.host.sendToPeer(nodeID, class, message)
 }
 
-func (r *replica) writeRecord(record *api.LogRecord) {
+func (r *replica) writeRecord(record *logpb.LogRecord) {
 	record.ReplicatedIndex, r.mark.saveTickCount = r.replicatedIndex, 0
 	r.syncCount = r.host.writeRecord(record)
 }

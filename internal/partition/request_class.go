@@ -3,6 +3,8 @@ package partition
 import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // classifyRequest returns the scheduling class of a client's request. Requests of different
@@ -46,16 +48,16 @@ func isStarted(header *api.TransactionHeader) bool {
 func isBulkRequest(request *api.Request) bool { return request.SizeVT() >= api.LargeMessageBytes }
 
 // isBulkCommand reports whether applying command counts against the share of bulk work.
-func isBulkCommand(command *api.Command) bool {
+func isBulkCommand(command *logpb.Command) bool {
 	switch command.GetBody().(type) {
-	case *api.Command_Commit, *api.Command_Prepare, *api.Command_Finish, nil:
+	case *logpb.Command_Commit, *logpb.Command_Prepare, *logpb.Command_Finish, nil:
 		return false
 	}
 	return true
 }
 
 // classifyPeerMessage returns the scheduling class of a peer's message.
-func classifyPeerMessage(message *api.PeerMessage) eventloop.Class {
+func classifyPeerMessage(message *peerpb.PeerMessage) eventloop.Class {
 	if message.GetSnapshotPull() != nil || message.GetSnapshotChunk() != nil {
 		return eventloop.ClassBulk
 	}

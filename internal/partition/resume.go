@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 // An operator resumes a partition without a quorum from one replica. That replica applies
@@ -67,7 +68,7 @@ func (h *host) listIncomplete(request *api.ListIncomplete) *api.Response {
 		return found || h.set.Directory.GetRoute(partitionID) == nil
 	}
 	// A replica learns late, or without a leader never, that an entry is committed.
-	unapplied := func(yield func(*api.Command) bool) {
+	unapplied := func(yield func(*logpb.Command) bool) {
 		for _, entry := range r.log.listAfter(r.getAppliedIndex()) {
 			if decoded, _ := decodeEntry(entry); !yield(decoded.Command) {
 				return

@@ -10,6 +10,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // A resumption discards all other replicas, and its request may be arbitrarily old. The
@@ -78,17 +79,17 @@ func (h *host) sendResumptionQueries(check *resumptionCheck) {
 		return
 	}
 	for _, queried := range check.pending {
-		query := &api.ResumptionQuery{Nonce: check.nonce, RunId: check.request.RunId, Partition: queried.partition, CallerPartitionId: check.request.GetSourceID()}
-		h.sendToPeer(queried.nodeID, env.ClassData, &api.PeerMessage{PartitionId: queried.partition.Id, Body: &api.PeerMessage_ResumptionQuery{ResumptionQuery: query}})
+		query := &peerpb.ResumptionQuery{Nonce: check.nonce, RunId: check.request.RunId, Partition: queried.partition, CallerPartitionId: check.request.GetSourceID()}
+		h.sendToPeer(queried.nodeID, env.ClassData, &peerpb.PeerMessage{PartitionId: queried.partition.Id, Body: &peerpb.PeerMessage_ResumptionQuery{ResumptionQuery: query}})
 	}
 	h.Loop.After(tickInterval, func() { h.sendResumptionQueries(check) })
 }
 
 func (h *host) endResumptionCheck(err error) { h.set.resumptionCheck.Swap(nil).done(err) }
 
-func (h *host) handleResumptionQuery(fromNodeID uint64, query *api.ResumptionQuery) {
+func (h *host) handleResumptionQuery(fromNodeID uint64, query *peerpb.ResumptionQuery) {
 	id := query.GetPartition().GetId()
-	reply, r := &api.ResumptionReply{Nonce: query.Nonce, PartitionId: id}, h.replicasByID[id]
+	reply, r := &peerpb.ResumptionReply{Nonce: query.Nonce, PartitionId: id}, h.replicasByID[id]
 	if r != nil {
 		r.processReady()
 	}
@@ -102,7 +103,7 @@ func (h *host) handleResumptionQuery(fromNodeID uint64, query *api.ResumptionQue
 	case r != nil:
 		reply.Log = r.describeLog()
 	}
-	h.sendToPeer(fromNodeID, env.ClassData, &api.PeerMessage{PartitionId: query.CallerPartitionId, Body: &api.PeerMessage_ResumptionReply{ResumptionReply: reply}})
+	h.sendToPeer(fromNodeID, env.ClassData, &peerpb.PeerMessage{PartitionId: query.CallerPartitionId, Body: &peerpb.PeerMessage_ResumptionReply{ResumptionReply: reply}})
 }
 
 // isSuperseded reports whether the directory has a later descriptor of partition, or
@@ -118,7 +119,7 @@ func (s *Set) isSuperseded(partition *api.Descriptor) bool {
 		slices.ContainsFunc(s.Directory.ListRoutes(partition.GetStart(), partition.GetEnd(), api.MaxRoutesPerResponse), startsInside)
 }
 
-func (h *host) handleResumptionReply(fromNodeID uint64, reply *api.ResumptionReply) {
+func (h *host) handleResumptionReply(fromNodeID uint64, reply *peerpb.ResumptionReply) {
 	check := h.set.resumptionCheck.Load()
 	if check == nil || reply.Nonce != check.nonce || h.Loop.Now() >= check.deadline {
 		return

@@ -3,7 +3,7 @@
 //
 // The replicas are divided among hosts, one for each event loop. They are
 // deterministic state machines whose clock, randomness, network and disk come
-// from an env.Environment. The methods of Set are safe for concurrent use.
+// from an nodeenv.Environment. The methods of Set are safe for concurrent use.
 package partition
 
 import (
@@ -14,15 +14,18 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/base/nodeenv"
 	"github.com/handoffdb/handoffdb/internal/cluster/directory"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/disk/logstore"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
 // Config describes the node around a Set.
 type Config struct {
-	env.Environment
+	nodeenv.Environment
 	NodeID    uint64
 	LoopCount int
 	Settings  Settings
@@ -81,7 +84,7 @@ func NewSet(config Config) (*Set, error) {
 	}
 	savedCounts := storage.LoadRecoveryCounts(s.Engine)
 	err = s.Log.Replay(func(encoded []byte) error {
-		batch := &api.LogBatch{}
+		batch := &logpb.LogBatch{}
 		if err := api.Unmarshal(encoded, batch); err != nil {
 			return fmt.Errorf("decode a record of %d bytes: %w", len(encoded), err)
 		}
@@ -137,7 +140,7 @@ func (s *Set) HandleRequest(request *api.Request, client env.Sender) {
 
 // HandlePeerMessage queues a message to a replica. Beyond maxPeerMessageCount, one from another
 // node is dropped, as the network may do. Not reading it would only move the queue to its sender.
-func (s *Set) HandlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
+func (s *Set) HandlePeerMessage(fromNodeID uint64, message *peerpb.PeerMessage) {
 	h := s.getHost(message.PartitionId)
 	if fromNodeID != s.NodeID && h.peerMessageCount.Load() >= maxPeerMessageCount {
 		s.Metrics.Increment(metrics.PeerMessagesDropped)
@@ -147,11 +150,11 @@ func (s *Set) HandlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
 	h.Loop.Schedule(classifyPeerMessage(message), func() {
 		h.peerMessageCount.Add(-1)
 		switch body := message.Body.(type) {
-		case *api.PeerMessage_ResumptionQuery:
+		case *peerpb.PeerMessage_ResumptionQuery:
 			h.handleResumptionQuery(fromNodeID, body.ResumptionQuery)
-		case *api.PeerMessage_ResumptionReply:
+		case *peerpb.PeerMessage_ResumptionReply:
 			h.handleResumptionReply(fromNodeID, body.ResumptionReply)
-		case *api.PeerMessage_RecoveryRelay:
+		case *peerpb.PeerMessage_RecoveryRelay:
 			h.forwardRecoveryRelay(message)
 		default:
 			h.handlePeerMessage(fromNodeID, message)
@@ -170,7 +173,7 @@ func (s *Set) SetView(view liveness.View) {
 // once that is durable. It uses the log, since flushing the engine can take seconds.
 func (s *Set) SaveDraining(isDraining bool, done func()) {
 	storage.SaveDraining(s.Engine, isDraining)
-	s.Log.Append(api.MustMarshal(&api.LogBatch{Draining: &isDraining}), done)
+	s.Log.Append(api.MustMarshal(&logpb.LogBatch{Draining: &isDraining}), done)
 }
 
 // GetLeaderCount returns the number of partitions that this node leads, or has

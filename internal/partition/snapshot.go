@@ -11,6 +11,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -52,7 +53,7 @@ type incomingSnapshot struct {
 	isInstalling bool
 }
 
-func (r *replica) handleSnapshotOffer(fromNodeID uint64, offer *api.SnapshotOffer) {
+func (r *replica) handleSnapshotOffer(fromNodeID uint64, offer *peerpb.SnapshotOffer) {
 	h, message := r.host, &pb.Message{}
 	if r.processReady(); r.isPaused() || h.isDiskFull() || proto.Unmarshal(offer.Message, message) != nil || message.GetTerm() < r.log.term {
 		return
@@ -81,7 +82,7 @@ func (r *replica) handleSnapshotOffer(fromNodeID uint64, offer *api.SnapshotOffe
 		snapshotReceiver: snapshotReceiver{
 			id: offer.TransferId, ingestion: h.set.Engine.NewIngestion(storage.ListSpans(r.descriptor)), jobs: &h.snapshotWrites, rank: h.acceptedOfferCount,
 			timeout: h.getChunkTimeout(fromNodeID), getTime: h.Loop.Now,
-			sendPull: func(pull *api.SnapshotPull) { r.sendPull(fromNodeID, pull) }, finish: r.handleStagedSnapshot,
+			sendPull: func(pull *peerpb.SnapshotPull) { r.sendPull(fromNodeID, pull) }, finish: r.handleStagedSnapshot,
 		},
 	}
 	r.incoming.start()
@@ -89,14 +90,14 @@ func (r *replica) handleSnapshotOffer(fromNodeID uint64, offer *api.SnapshotOffe
 	h.activateReplica(r)
 }
 
-func (r *replica) sendPull(nodeID uint64, pull *api.SnapshotPull) {
-	r.send(nodeID, env.ClassBulk, &api.PeerMessage{Body: &api.PeerMessage_SnapshotPull{SnapshotPull: pull}})
+func (r *replica) sendPull(nodeID uint64, pull *peerpb.SnapshotPull) {
+	r.send(nodeID, env.ClassBulk, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_SnapshotPull{SnapshotPull: pull}})
 }
 
 func (r *replica) sendSnapshotNotices() {
 	for _, nodeID := range r.getNewestDescriptor().ListReplicas() {
 		if nodeID != r.host.set.NodeID {
-			r.sendPull(nodeID, &api.SnapshotPull{TransferId: r.incoming.id})
+			r.sendPull(nodeID, &peerpb.SnapshotPull{TransferId: r.incoming.id})
 		}
 	}
 }
@@ -124,7 +125,7 @@ func (r *replica) cancelIncomingSnapshot() {
 }
 
 func (r *replica) endIncomingSnapshot() {
-	r.sendPull(r.incoming.fromNodeID, &api.SnapshotPull{TransferId: r.incoming.id, Ended: true})
+	r.sendPull(r.incoming.fromNodeID, &peerpb.SnapshotPull{TransferId: r.incoming.id, Ended: true})
 	r.incoming = nil
 	r.host.set.incomingCount.Add(-1)
 }

@@ -9,9 +9,10 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
-// The field numbers of api.SnapshotChunk and api.Row. Their generated code would allocate
+// The field numbers of peerpb.SnapshotChunk and api.Row. Their generated code would allocate
 // three objects for each row.
 const (
 	fieldChunkTransferID, fieldChunkSequence, fieldChunkRow, fieldChunkLast = 1, 2, 3, 4
@@ -20,7 +21,7 @@ const (
 
 var errMalformedChunk = errors.New("snapshot chunk is malformed")
 
-// chunkReader encodes the rows of an engine snapshot as api.SnapshotChunk messages.
+// chunkReader encodes the rows of an engine snapshot as peerpb.SnapshotChunk messages.
 type chunkReader struct {
 	view engine.Snapshot
 	// spans are the keys that remain to be read.
@@ -29,7 +30,7 @@ type chunkReader struct {
 
 // appendChunk appends a chunk of about maxBytes to buffer. It blocks on the disk.
 func (r *chunkReader) appendChunk(buffer []byte, transferID, sequence uint64, maxBytes int) (chunk []byte, isLast bool) {
-	chunk = append(buffer, api.MustMarshal(&api.SnapshotChunk{TransferId: transferID, Sequence: sequence})...)
+	chunk = append(buffer, api.MustMarshal(&peerpb.SnapshotChunk{TransferId: transferID, Sequence: sequence})...)
 	for endOffset := len(chunk) + maxBytes; len(r.spans) > 0 && len(chunk) < endOffset; {
 		// An iterator that outlived the chunk would pin the engine's memtables.
 		iterator := r.view.NewIterator(r.spans[0])

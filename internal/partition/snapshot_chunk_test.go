@@ -10,6 +10,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 func listTestSpans() []engine.Span {
@@ -37,7 +38,7 @@ func (r *rowRecorder) Add(key, value []byte) error {
 
 // Format version 1 uses the generated code on both sides.
 func TestChunkEncodingMatchesGeneratedCode(t *testing.T) {
-	expected := &api.SnapshotChunk{TransferId: 1 << 60, Sequence: 300, Last: true, Rows: []*api.Row{
+	expected := &peerpb.SnapshotChunk{TransferId: 1 << 60, Sequence: 300, Last: true, Rows: []*api.Row{
 		{Key: []byte("a1")}, {Key: []byte("r1"), Value: []byte("value")}, {Key: bytes.Repeat([]byte("r"), 200), Value: make([]byte, 20_000)},
 	}}
 	source := engine.NewMemory()
@@ -46,9 +47,9 @@ func TestChunkEncodingMatchesGeneratedCode(t *testing.T) {
 	chunk, isLast := reader.appendChunk(nil, expected.TransferId, expected.Sequence, 1<<20)
 	require.True(t, isLast)
 	generated := api.MustMarshal(expected)
-	require.Equal(t, generated, api.MustMarshal(api.MustUnmarshal(chunk, &api.SnapshotChunk{})))
+	require.Equal(t, generated, api.MustMarshal(api.MustUnmarshal(chunk, &peerpb.SnapshotChunk{})))
 
-	decoded, recorder := &api.SnapshotChunk{}, &rowRecorder{}
+	decoded, recorder := &peerpb.SnapshotChunk{}, &rowRecorder{}
 	decoded.TransferId, decoded.Sequence = decodeChunkHeader(generated)
 	isLast, err := stageChunk(recorder, generated)
 	require.NoError(t, err)

@@ -8,6 +8,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -91,9 +92,9 @@ func (l *leader) startOutgoingSnapshot(nodeID uint64) {
 		},
 	}
 	l.outgoing = append(l.outgoing, transfer)
-	offer := &api.SnapshotOffer{TransferId: transfer.id, Message: api.MustMarshal(message), Partition: l.descriptor}
+	offer := &peerpb.SnapshotOffer{TransferId: transfer.id, Message: api.MustMarshal(message), Partition: l.descriptor}
 	// Behind the chunks of other transfers, the offer could exceed offerTimeout.
-	l.send(nodeID, env.ClassData, &api.PeerMessage{Body: &api.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
+	l.send(nodeID, env.ClassData, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
 	h.activateReplica(r)
 }
 
@@ -130,14 +131,14 @@ func (r *replica) tickOutgoingSnapshots() {
 }
 
 func (r *replica) sendChunk(nodeID uint64, chunk []byte) {
-	r.send(nodeID, env.ClassBulk, &api.PeerMessage{Body: &api.PeerMessage_SnapshotChunk{SnapshotChunk: chunk}})
+	r.send(nodeID, env.ClassBulk, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_SnapshotChunk{SnapshotChunk: chunk}})
 }
 
 func (r *replica) sendTransferEnd(nodeID, transferID uint64) {
-	r.sendChunk(nodeID, api.MustMarshal(&api.SnapshotChunk{TransferId: transferID}))
+	r.sendChunk(nodeID, api.MustMarshal(&peerpb.SnapshotChunk{TransferId: transferID}))
 }
 
-func (r *replica) handleSnapshotPull(fromNodeID uint64, pull *api.SnapshotPull) {
+func (r *replica) handleSnapshotPull(fromNodeID uint64, pull *peerpb.SnapshotPull) {
 	if !pull.Ended {
 		r.recordSnapshotProgress(fromNodeID)
 	}

@@ -3,8 +3,8 @@ package partition
 import (
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // snapshotReceiver pulls the chunks of one transfer, and stages them in an ingestion.
@@ -27,7 +27,7 @@ type snapshotReceiver struct {
 	rank     uint64
 	timeout  *chunkTimeout
 	getTime  func() time.Duration
-	sendPull func(*api.SnapshotPull)
+	sendPull func(*peerpb.SnapshotPull)
 	// finish reports that all chunks are staged, or why they cannot be.
 	finish func(error)
 
@@ -66,7 +66,7 @@ func (r *snapshotReceiver) pullChunks() {
 
 func (r *snapshotReceiver) requestChunks(maxSequence uint64) {
 	r.pullTime, r.staleProbeCount = r.getTime(), r.probeCount
-	r.sendPull(&api.SnapshotPull{TransferId: r.id, Sequence: r.pulledSequence, MaxSequence: maxSequence})
+	r.sendPull(&peerpb.SnapshotPull{TransferId: r.id, Sequence: r.pulledSequence, MaxSequence: maxSequence})
 }
 
 // tick sends a probe after an unanswered pull. It reports false if the transfer should be given up.
@@ -84,7 +84,7 @@ func (r *snapshotReceiver) tick(isSenderConnected bool) (isAlive bool) {
 	}
 	r.pullTime, r.windowChunkCount = now, 1
 	r.probeCount++
-	r.sendPull(&api.SnapshotPull{TransferId: r.id + r.probeCount, Sequence: r.pulledSequence})
+	r.sendPull(&peerpb.SnapshotPull{TransferId: r.id + r.probeCount, Sequence: r.pulledSequence})
 	return true
 }
 

@@ -3,7 +3,7 @@ package partition
 import (
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // snapshotSender answers the pulls of one transfer. It reads a chunk only once the receiver
@@ -30,7 +30,7 @@ type snapshotSender struct {
 }
 
 // handlePull ignores a pull that a later one has overtaken.
-func (s *snapshotSender) handlePull(pull *api.SnapshotPull, now time.Duration) {
+func (s *snapshotSender) handlePull(pull *peerpb.SnapshotPull, now time.Duration) {
 	s.deadline = now + transferTimeout
 	if pull.Sequence == 0 || pull.Sequence < s.pulledSequence || pull.Sequence > s.sentSequence+1 {
 		return

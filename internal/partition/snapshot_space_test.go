@@ -10,13 +10,14 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
 func TestSnapshotThatDoesNotFitIsRepeatedWithBackoff(t *testing.T) {
 	descriptor := &api.Descriptor{Id: 1, RangeGeneration: 1, Voters: []uint64{1, 2, 3}}
 	node := &testNode{engine: engine.NewMemory()}
-	storage.Initialize(node.engine, 1, &api.DirectoryUpdate{Partitions: []*api.Descriptor{descriptor}})
+	storage.Initialize(node.engine, 1, &peerpb.DirectoryUpdate{Partitions: []*api.Descriptor{descriptor}})
 	set := node.start(t)
 	r := set.hosts[0].replicasByID[1]
 	request := &pb.Message{
@@ -24,8 +25,8 @@ func TestSnapshotThatDoesNotFitIsRepeatedWithBackoff(t *testing.T) {
 		Snapshot: &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(uint64(3)), Term: new(uint64(3))}},
 	}
 	offerSnapshot := func() (isAccepted bool) {
-		offer := &api.SnapshotOffer{TransferId: 7, Message: api.MustMarshal(request), Partition: descriptor}
-		set.HandlePeerMessage(3, &api.PeerMessage{PartitionId: 1, Body: &api.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
+		offer := &peerpb.SnapshotOffer{TransferId: 7, Message: api.MustMarshal(request), Partition: descriptor}
+		set.HandlePeerMessage(3, &peerpb.PeerMessage{PartitionId: 1, Body: &peerpb.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
 		node.runUntilIdle()
 		return r.incoming != nil
 	}

@@ -13,8 +13,10 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/base/nodeenv"
 	"github.com/handoffdb/handoffdb/internal/cluster/directory"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -70,7 +72,7 @@ func (n *testNode) runUntilIdle() {
 func (n *testNode) start(t testing.TB) *Set {
 	settings := DefaultSettings()
 	set, err := NewSet(Config{
-		Environment: env.Environment{Runtime: n, Network: n, Log: n, Files: n, Engine: n.engine, Logger: slog.New(slog.DiscardHandler)},
+		Environment: nodeenv.Environment{Runtime: n, Network: n, Log: n, Files: n, Engine: n.engine, Logger: slog.New(slog.DiscardHandler)},
 		NodeID:      1, LoopCount: 1, Settings: settings, Directory: directory.New(), Metrics: &metrics.Counters{},
 	})
 	if err != nil {
@@ -90,9 +92,9 @@ func (n *testNode) start(t testing.TB) *Set {
 func TestCrashWhileInstallingSnapshotAppliesNoUncommittedEntry(t *testing.T) {
 	descriptor := &api.Descriptor{Id: 1, RangeGeneration: 1, Voters: []uint64{1, 2, 3}}
 	node := &testNode{engine: engine.NewMemory()}
-	storage.Initialize(node.engine, 1, &api.DirectoryUpdate{Partitions: []*api.Descriptor{descriptor}})
+	storage.Initialize(node.engine, 1, &peerpb.DirectoryUpdate{Partitions: []*api.Descriptor{descriptor}})
 	set := node.start(t)
-	deliver := func(fromNodeID uint64, message *api.PeerMessage) {
+	deliver := func(fromNodeID uint64, message *peerpb.PeerMessage) {
 		message.PartitionId = 1
 		set.HandlePeerMessage(fromNodeID, message)
 		node.runUntilIdle()
@@ -102,7 +104,7 @@ func TestCrashWhileInstallingSnapshotAppliesNoUncommittedEntry(t *testing.T) {
 	appendRequest := &pb.Message{
 		Type: pb.MsgApp.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(uint64(2)), Index: new(uint64(1)), LogTerm: new(uint64(1)),
 	}
-	deliver(2, &api.PeerMessage{Body: &api.PeerMessage_Raft{Raft: &api.RaftMessage{
+	deliver(2, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_Raft{Raft: &peerpb.RaftMessage{
 		Message: api.MustMarshal(appendRequest), Entries: encodeEntries(newEntries(2, 2, 2)),
 	}}})
 	// Node 3 replaces them with a snapshot from term 3.
@@ -112,10 +114,10 @@ func TestCrashWhileInstallingSnapshotAppliesNoUncommittedEntry(t *testing.T) {
 			Index: new(uint64(3)), Term: new(uint64(3)), ConfState: pb.EnsureConfState(&pb.ConfState{Voters: descriptor.Voters}),
 		}},
 	}
-	deliver(3, &api.PeerMessage{Body: &api.PeerMessage_SnapshotOffer{SnapshotOffer: &api.SnapshotOffer{
+	deliver(3, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_SnapshotOffer{SnapshotOffer: &peerpb.SnapshotOffer{
 		TransferId: 7, Message: api.MustMarshal(snapshotRequest), Partition: descriptor,
 	}}})
-	deliver(3, &api.PeerMessage{Body: &api.PeerMessage_SnapshotChunk{SnapshotChunk: api.MustMarshal(&api.SnapshotChunk{TransferId: 7, Sequence: 1, Last: true})}})
+	deliver(3, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_SnapshotChunk{SnapshotChunk: api.MustMarshal(&peerpb.SnapshotChunk{TransferId: 7, Sequence: 1, Last: true})}})
 	node.jobs[len(node.jobs)-1]() // stages the chunk
 	node.runUntilIdle()
 	if transfer := set.hosts[0].replicasByID[1].incoming; transfer == nil || !transfer.isInstalling {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -100,7 +101,7 @@ func (l *leader) proposeSplit() {
 	}
 	var handoff [][]byte
 	l.proposals[len(l.proposals)-1].applied = func(storage.Effects) { handoff = l.state.GetSealedHandoff() }
-	l.Propose(&api.Command{Body: &api.Command_Split{Split: l.split.split}}, func(storage.Effects) {
+	l.Propose(&logpb.Command{Body: &logpb.Command_Split{Split: l.split.split}}, func(storage.Effects) {
 		l.split = nil
 		l.closeManager()
 		l.startManager(handoff)

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/txn"
 )
 
@@ -14,7 +15,7 @@ type splitStandby struct {
 	childHost *host
 }
 
-func (l *leader) updateSplitStandby(chunk *api.HandoffChunk) {
+func (l *leader) updateSplitStandby(chunk *logpb.HandoffChunk) {
 	if chunk.First {
 		if l.closeSplitStandby(); l.split != nil && !chunk.Seal && l.manager.HasMemoryForCopies(2) {
 			l.startSplitStandby(l.split.split)

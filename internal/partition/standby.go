@@ -1,7 +1,7 @@
 package partition
 
 import (
-	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/txn"
 )
 
@@ -10,7 +10,7 @@ import (
 const maxImportChunkCount = 16
 
 // updateStandby builds a handoff's contexts on its target, one applied chunk at a time.
-func (r *replica) updateStandby(chunk *api.HandoffChunk) {
+func (r *replica) updateStandby(chunk *logpb.HandoffChunk) {
 	r.trackChunk(chunk, r.getAppliedIndex(), false)
 	if r.leader != nil {
 		r.leader.updateSplitStandby(chunk)

@@ -10,6 +10,8 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn"
 )
@@ -22,7 +24,7 @@ func (constantRandomRuntime) GetRandom() uint64 { return 0 }
 func TestStandbyImportsEachChunkOnceIfTargetAlternates(t *testing.T) {
 	const nodeID = 1
 	memory, descriptor := engine.NewMemory(), &api.Descriptor{Id: 1, Voters: []uint64{nodeID}}
-	storage.Initialize(memory, nodeID, &api.DirectoryUpdate{Partitions: []*api.Descriptor{descriptor}})
+	storage.Initialize(memory, nodeID, &peerpb.DirectoryUpdate{Partitions: []*api.Descriptor{descriptor}})
 	h := &host{set: &Set{}}
 	h.set.NodeID, h.drain.handoffsByPartitionID = nodeID, map[uint64]trackedHandoff{}
 	h.Resources = txn.Resources{
@@ -33,11 +35,11 @@ func TestStandbyImportsEachChunkOnceIfTargetAlternates(t *testing.T) {
 	targetIDs := []uint64{nodeID, 0, nodeID, nodeID, 0}
 	for index, targetID := range targetIDs {
 		id := api.NewTransactionID(int64(index+1), 0, 1)
-		chunk := &api.HandoffChunk{
+		chunk := &logpb.HandoffChunk{
 			FormatVersion: storage.HandoffFormatVersion, First: index == 0, TargetId: targetID,
-			Contexts: api.MustMarshal(&api.TransactionContexts{Contexts: []*api.TransactionContext{{Header: &api.TransactionHeader{Id: id[:], Epoch: 1}}}}),
+			Contexts: api.MustMarshal(&logpb.TransactionContexts{Contexts: []*logpb.TransactionContext{{Header: &api.TransactionHeader{Id: id[:], Epoch: 1}}}}),
 		}
-		r.state.Apply(storage.Entry{Index: r.getAppliedIndex() + 1, Term: 1, Command: &api.Command{Body: &api.Command_Handoff{Handoff: chunk}}}, 0)
+		r.state.Apply(storage.Entry{Index: r.getAppliedIndex() + 1, Term: 1, Command: &logpb.Command{Body: &logpb.Command_Handoff{Handoff: chunk}}}, 0)
 		r.updateStandby(chunk)
 	}
 	for h.Loop.GetBacklog() > 0 {

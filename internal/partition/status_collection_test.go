@@ -8,6 +8,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -20,7 +21,7 @@ func TestCollectStatusRunsInStepsAndListsFinalReplicas(t *testing.T) {
 		})
 	}
 	node := &testNode{engine: engine.NewMemory()}
-	storage.Initialize(node.engine, 1, &api.DirectoryUpdate{Partitions: descriptors})
+	storage.Initialize(node.engine, 1, &peerpb.DirectoryUpdate{Partitions: descriptors})
 	set := node.start(t)
 	h := set.hosts[0]
 

@@ -1,6 +1,9 @@
 package partition
 
-import "github.com/handoffdb/handoffdb/api"
+import (
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+)
 
 // A resumption supersedes the log of every other replica, which then gets a snapshot. Old disks
 // that do not know of it can continue that log, and their histories are not comparable with the new one.
@@ -24,7 +27,7 @@ func (r *replica) hasServedAfter(successor *api.Descriptor) bool {
 	isUndetectedOldDisk := r.raft != nil && successor.HasVoter(r.host.set.NodeID) && r.recovery.newest.GetResumptionCount() < successor.GetResumptionCount()
 	// The clocks may be wrong, so a restart that the resumed log has missed counts as a later one. The
 	// point at initialIndex is the parent's, which a child that has resumed without state lacks.
-	hasUnknownRestart := successor.ResumedHistory.LacksPointOf(r.state.State.DescribeHistory(), initialIndex)
+	hasUnknownRestart := logpb.LacksPointOf(successor.ResumedHistory, r.state.State.DescribeHistory(), initialIndex)
 	return hasLaterCommit || isUndetectedOldDisk || hasUnknownRestart
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/txn"
 )
 
@@ -73,7 +74,7 @@ type switchSource interface {
 	countLeaders() map[uint64]int
 
 	// proposeHandoff does not retain chunk.
-	proposeHandoff(chunk *api.HandoffChunk)
+	proposeHandoff(chunk *logpb.HandoffChunk)
 	sendHeartbeats()
 	// setCommitAnnouncements selects whether followers get the commit index at once.
 	setCommitAnnouncements(isEnabled bool)
@@ -312,7 +313,7 @@ func (s *switcher) sealHandoff() {
 }
 
 // proposeChunk does not retain chunk.
-func (s *switcher) proposeChunk(chunk *api.HandoffChunk) {
+func (s *switcher) proposeChunk(chunk *logpb.HandoffChunk) {
 	// A leader that is its own target holds the contexts twice.
 	if s.hasPurpose(purposeTransfer) || s.hasPurpose(purposeNewTerm) && s.source.getManager().HasMemoryForCopies(1) {
 		chunk.TargetId = s.attempt.targetID

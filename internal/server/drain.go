@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/node"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/transport"
 )
 
@@ -63,7 +63,7 @@ type peerHandler struct {
 	successors *successorSet
 }
 
-func (h peerHandler) HandlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
+func (h peerHandler) HandlePeerMessage(fromNodeID uint64, message *peerpb.PeerMessage) {
 	if ping := message.GetPing(); ping.GetDraining() || ping.GetStalled() {
 		h.successors.pingTimes.Delete(fromNodeID)
 	} else if ping != nil {

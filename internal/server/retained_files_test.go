@@ -7,10 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/base/nodeenv"
 	"github.com/handoffdb/handoffdb/internal/disk/logstore"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 const testPageBytes = 600 << 10
@@ -44,7 +45,7 @@ func newRetainedFixture(t *testing.T) *retainedFixture {
 
 func (f *retainedFixture) openStore() (pages map[uint64][]logstore.Page) {
 	var err error
-	f.store, pages, err = logstore.Open(env.Environment{Runtime: &f.runtime, Files: f.files, Logger: slog.New(slog.DiscardHandler)}, &metrics.Counters{}, 1<<40)
+	f.store, pages, err = logstore.Open(nodeenv.Environment{Runtime: &f.runtime, Files: f.files, Logger: slog.New(slog.DiscardHandler)}, &metrics.Counters{}, 1<<40)
 	require.NoError(f, err)
 	return pages
 }
@@ -56,7 +57,7 @@ func (f *retainedFixture) writeFile(index uint64) []logstore.Page {
 		data := append(make([]byte, testPageBytes), byte(id), byte(index))
 		contents = append(contents, logstore.Content{
 			Range:   logstore.Range{PartitionID: id, BaseIndex: index - 1, BaseTerm: 3, LastIndex: index, Term: 3},
-			Entries: []*api.LogEntry{{Term: 3, Data: data}},
+			Entries: []*logpb.LogEntry{{Term: 3, Data: data}},
 		})
 	}
 	return f.store.Write(contents)

@@ -22,6 +22,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/cluster/fence"
 	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/security"
 	"github.com/handoffdb/handoffdb/internal/transport"
 )
@@ -98,7 +99,7 @@ func (o handshakeObserver) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-func (handshakeObserver) HandlePeerMessage(uint64, *api.PeerMessage) {}
+func (handshakeObserver) HandlePeerMessage(uint64, *peerpb.PeerMessage) {}
 
 func (handshakeObserver) HandlePeerDisconnect(uint64) {}
 
@@ -124,7 +125,7 @@ func isPeerAccepted(t *testing.T, clusterID string, gate openGate, node localclu
 	network.Start(observer)
 	network.SetAddress(node.ID, node.Address)
 	sender := network.GetSender(node.ID, env.ClassControl)
-	sender.Send(&api.PeerMessage{})
+	sender.Send(&peerpb.PeerMessage{})
 	sender.Flush()
 	line := <-observer
 	isAccepted := strings.Contains(line, "peer connected")

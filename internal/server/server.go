@@ -22,8 +22,8 @@ import (
 
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
-	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/base/nodeenv"
 	"github.com/handoffdb/handoffdb/internal/cluster/fence"
 	"github.com/handoffdb/handoffdb/internal/cluster/placement"
 	"github.com/handoffdb/handoffdb/internal/disk/datadir"
@@ -231,7 +231,7 @@ func (s *Server) startNode(ctx context.Context) (err error) {
 	files.fatal = s.exitOnError
 	runtime := newRuntime(disk)
 	s.node, err = node.New(s.config.Node,
-		env.Environment{Runtime: runtime, Network: s.network, Log: s.log, Files: files, Engine: store, Logger: s.logger, InputLag: s.inputLag})
+		nodeenv.Environment{Runtime: runtime, Network: s.network, Log: s.log, Files: files, Engine: store, Logger: s.logger, InputLag: s.inputLag})
 	if err != nil {
 		return err
 	}

@@ -7,13 +7,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 // Entry is a committed log entry. At most one of Command and Partition is set.
 type Entry struct {
 	Index, Term uint64
 	// Command belongs to the partition after Apply.
-	Command *api.Command
+	Command *logpb.Command
 	// Partition is the descriptor after a membership change.
 	Partition *api.Descriptor
 }
@@ -43,53 +44,53 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 		if len(entry.Command.ProtoReflect().GetUnknown()) > 0 {
 			panic(fmt.Errorf("entry %d of partition %d holds a command of a later format version", entry.Index, p.id))
 		}
-	case *api.Command_Commit:
+	case *logpb.Command_Commit:
 		effects.Timestamp = p.assignTimestamp(body.Commit)
 		p.commitWrites(body.Commit, effects.Timestamp)
 		p.addOutcome(api.TransactionID(body.Commit.Id), &api.Outcome{
 			State: api.TransactionState_TRANSACTION_STATE_COMMITTED, Timestamp: effects.Timestamp, CommitDigest: body.Commit.CommitDigest,
 		})
-	case *api.Command_Prepare:
+	case *logpb.Command_Prepare:
 		effects.Timestamp = p.assignTimestamp(body.Prepare)
 		p.addPrepared(&Prepared{Record: body.Prepare, Time: now})
-	case *api.Command_Finish:
+	case *logpb.Command_Finish:
 		p.applyFinish(body.Finish)
-	case *api.Command_Spill:
+	case *logpb.Command_Spill:
 		p.applySpill(body.Spill)
-	case *api.Command_RestoreState:
+	case *logpb.Command_RestoreState:
 		p.State.Restore = body.RestoreState
-	case *api.Command_RestoreRows:
+	case *logpb.Command_RestoreRows:
 		p.commitWrites(body.RestoreRows, p.assignTimestamp(body.RestoreRows))
-	case *api.Command_PromoteBytes:
+	case *logpb.Command_PromoteBytes:
 		p.promoteBatch(int(body.PromoteBytes))
-	case *api.Command_Handoff:
+	case *logpb.Command_Handoff:
 		p.applyHandoffChunk(body.Handoff)
-	case *api.Command_Split:
+	case *logpb.Command_Split:
 		effects.Child = p.applySplit(body.Split, now)
 		p.discardHandoff()
-	case *api.Command_Pin:
+	case *logpb.Command_Pin:
 		p.applyPin(body.Pin, false, now)
-	case *api.Command_UnopenedPin:
+	case *logpb.Command_UnopenedPin:
 		p.applyPin(body.UnopenedPin, true, now)
-	case *api.Command_PinOpening:
+	case *logpb.Command_PinOpening:
 		p.applyPinOpening(body.PinOpening)
-	case *api.Command_Unpin:
+	case *logpb.Command_Unpin:
 		p.applyUnpin(body.Unpin.SnapshotId)
-	case *api.Command_PinTimers:
+	case *logpb.Command_PinTimers:
 		p.applyPinTimers(body.PinTimers, now)
-	case *api.Command_Cut:
+	case *logpb.Command_Cut:
 		p.applyCut(body.Cut)
-	case *api.Command_HistoryNonce:
-		p.State.AddHistoryPoint(&api.HistoryPoint{Index: entry.Index, Term: entry.Term, Nonce: body.HistoryNonce})
-	case *api.Command_AdvanceClock:
+	case *logpb.Command_HistoryNonce:
+		p.State.AddHistoryPoint(&logpb.HistoryPoint{Index: entry.Index, Term: entry.Term, Nonce: body.HistoryNonce})
+	case *logpb.Command_AdvanceClock:
 		p.State.Clock = max(p.State.Clock, body.AdvanceClock)
-	case *api.Command_RetentionTick:
+	case *logpb.Command_RetentionTick:
 		p.applyRetentionTick(body.RetentionTick, now)
-	case *api.Command_PurgeOutcomes:
+	case *logpb.Command_PurgeOutcomes:
 		p.purgeOutcomes(body.PurgeOutcomes)
-	case *api.Command_KeptOutcomes:
+	case *logpb.Command_KeptOutcomes:
 		p.applyKeptOutcomes(body.KeptOutcomes)
-	case *api.Command_TrimUndoCount:
+	case *logpb.Command_TrimUndoCount:
 		p.trimUndoRecords(int(body.TrimUndoCount))
 	}
 	p.State.AppliedIndex, p.State.AppliedTerm, p.entryPosition = entry.Index, entry.Term, 0
@@ -105,7 +106,7 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 
 // assignTimestamp orders record after everything applied so far, including the
 // reads of snapshots, whatever the clock of the leader that proposed it.
-func (p *Partition) assignTimestamp(record *api.TransactionRecord) int64 {
+func (p *Partition) assignTimestamp(record *logpb.TransactionRecord) int64 {
 	if p.entryPosition == 0 {
 		p.State.Clock = max(p.State.Clock+1, record.Timestamp)
 	}
@@ -113,7 +114,7 @@ func (p *Partition) assignTimestamp(record *api.TransactionRecord) int64 {
 	return record.Timestamp
 }
 
-func (p *Partition) commitWrites(record *api.TransactionRecord, timestamp int64) {
+func (p *Partition) commitWrites(record *logpb.TransactionRecord, timestamp int64) {
 	p.commitProvisional(record.Id, timestamp)
 	for index := p.entryPosition; index < len(record.Writes); index++ {
 		p.promoteKey(record.Writes[index].Key)
@@ -154,7 +155,7 @@ func (p *Partition) applySplit(split *api.Split, now time.Duration) *api.Descrip
 
 	state := newState(child)
 	state.InheritHistory(p.State)
-	p.State.LastSplit = &api.SplitPoint{Clock: p.State.Clock, RangeGeneration: parent.RangeGeneration}
+	p.State.LastSplit = &logpb.SplitPoint{Clock: p.State.Clock, RangeGeneration: parent.RangeGeneration}
 	state.LastSplit = p.State.LastSplit
 	state.Clock, state.UndoSequence = p.State.Clock, p.State.UndoSequence
 	state.Watermark, state.PurgedBefore = p.State.Watermark, p.GetPurgeLimit()

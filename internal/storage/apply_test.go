@@ -7,13 +7,14 @@ import (
 	"weak"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 func TestHandoffIsValidOnlyIfSealedAndForOneTerm(t *testing.T) {
 	_, store, p := newTestPartition(1 << 20)
 	logChunk := func(contexts string, isFirst, isSeal bool) {
-		chunk := &api.HandoffChunk{FormatVersion: HandoffFormatVersion, Contexts: []byte(contexts), First: isFirst, Seal: isSeal}
-		applyCommand(p, &api.Command{Body: &api.Command_Handoff{Handoff: chunk}})
+		chunk := &logpb.HandoffChunk{FormatVersion: HandoffFormatVersion, Contexts: []byte(contexts), First: isFirst, Seal: isSeal}
+		applyCommand(p, &logpb.Command{Body: &logpb.Command_Handoff{Handoff: chunk}})
 	}
 	checkAfterRestart := func(expected ...string) {
 		t.Helper()
@@ -48,14 +49,14 @@ func TestWatermarkNeedsBothClocksToAdvance(t *testing.T) {
 	for _, testCase := range testCases {
 		_, _, p := newTestPartition(1)
 		id := api.NewTransactionID(startTime, 1, 1)
-		applyCommand(p, &api.Command{Body: &api.Command_Commit{Commit: &api.TransactionRecord{Id: id[:]}}})
-		for _, tick := range []*api.RetentionTick{
+		applyCommand(p, &logpb.Command{Body: &logpb.Command_Commit{Commit: &logpb.TransactionRecord{Id: id[:]}}})
+		for _, tick := range []*logpb.RetentionTick{
 			{WallTime: startTime + 1, Retention: retention},
 			{WallTime: startTime + 1 + testCase.wallElapsed, Retention: retention, Elapsed: testCase.elapsed},
 		} {
-			applyCommand(p, &api.Command{Body: &api.Command_RetentionTick{RetentionTick: tick}})
+			applyCommand(p, &logpb.Command{Body: &logpb.Command_RetentionTick{RetentionTick: tick}})
 		}
-		applyCommand(p, &api.Command{Body: &api.Command_PurgeOutcomes{PurgeOutcomes: p.State.Watermark}})
+		applyCommand(p, &logpb.Command{Body: &logpb.Command_PurgeOutcomes{PurgeOutcomes: p.State.Watermark}})
 		if actual := p.GetOutcome(id) == nil; actual != testCase.expected {
 			t.Errorf("%s: the outcome is purged: %t, expected %t", testCase.name, actual, testCase.expected)
 		}
@@ -66,10 +67,10 @@ func TestSpillDoesNotRetainItsEntry(t *testing.T) {
 	_, _, p := newTestPartition(1 << 20)
 	id := api.NewTransactionID(1, 1, p.id)
 	for _, key := range []string{"b", "a", "c"} {
-		record := &api.TransactionRecord{Id: id[:], Writes: []*api.Mutation{{Key: []byte(key), Value: make([]byte, 1000)}}}
-		encoded := api.MustMarshal(&api.Command{Body: &api.Command_Spill{Spill: record}})
+		record := &logpb.TransactionRecord{Id: id[:], Writes: []*api.Mutation{{Key: []byte(key), Value: make([]byte, 1000)}}}
+		encoded := api.MustMarshal(&logpb.Command{Body: &logpb.Command_Spill{Spill: record}})
 		entryPointer := weak.Make(&encoded[0])
-		applyCommand(p, api.MustUnmarshalShared(encoded, &api.Command{}))
+		applyCommand(p, api.MustUnmarshalShared(encoded, &logpb.Command{}))
 		if runtime.GC(); entryPointer.Value() != nil {
 			t.Errorf("the entry that spilled key %q is still reachable", key)
 		}

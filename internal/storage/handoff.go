@@ -4,10 +4,10 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
-// HandoffFormatVersion is the version of api.TransactionContexts.
+// HandoffFormatVersion is the version of logpb.TransactionContexts.
 const HandoffFormatVersion = 1
 
 // maxUnsavedHandoffBytes bounds the chunks of all partitions that one engine batch must take, and
@@ -58,7 +58,7 @@ func (p *Partition) makeHandoffKey(chunkIndex uint32) []byte {
 	return p.makeKey(kindHandoff, binary.BigEndian.AppendUint32(nil, chunkIndex))
 }
 
-func (p *Partition) applyHandoffChunk(chunk *api.HandoffChunk) {
+func (p *Partition) applyHandoffChunk(chunk *logpb.HandoffChunk) {
 	if chunk.FormatVersion != HandoffFormatVersion {
 		panic(fmt.Errorf("handoff of partition %d has format version %d, expected %d", p.id, chunk.FormatVersion, HandoffFormatVersion))
 	}

@@ -5,11 +5,13 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 func TestUnsavedHandoffsAreBoundedPerStore(t *testing.T) {
 	const partitionCount, chunkCount, chunkBytes = 20, 4, 256 << 10
-	memory, update := engine.NewMemory(), &api.DirectoryUpdate{}
+	memory, update := engine.NewMemory(), &peerpb.DirectoryUpdate{}
 	for index := range byte(partitionCount) {
 		update.Partitions = append(update.Partitions, &api.Descriptor{Id: uint64(index) + 1, Start: []byte{index}, End: []byte{index + 1}, Voters: []uint64{1}})
 	}
@@ -21,8 +23,8 @@ func TestUnsavedHandoffsAreBoundedPerStore(t *testing.T) {
 	}
 	for index := range chunkCount {
 		for _, p := range partitions {
-			chunk := &api.HandoffChunk{FormatVersion: HandoffFormatVersion, First: index == 0, Contexts: make([]byte, chunkBytes)}
-			applyCommand(p, &api.Command{Body: &api.Command_Handoff{Handoff: chunk}})
+			chunk := &logpb.HandoffChunk{FormatVersion: HandoffFormatVersion, First: index == 0, Contexts: make([]byte, chunkBytes)}
+			applyCommand(p, &logpb.Command{Body: &logpb.Command_Handoff{Handoff: chunk}})
 		}
 	}
 	unsavedBytes := 0

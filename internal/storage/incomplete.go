@@ -8,6 +8,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 // incompletePageCount is the number of outcomes that one page visits, in about a millisecond.
@@ -16,7 +17,7 @@ const incompletePageCount = 2048
 // incompleteFilter collects the records that a request selects.
 type incompleteFilter struct {
 	partitionID uint64
-	lastSplit   *api.SplitPoint
+	lastSplit   *logpb.SplitPoint
 	request     *api.ListIncomplete
 	hasLoss     func(partitionID uint64) bool
 	page        *api.IncompleteTransactions
@@ -25,7 +26,7 @@ type incompleteFilter struct {
 // ListIncomplete returns one page of the transactions that may be only partly applied,
 // because they involve a partition that has lost data. The first page also covers unapplied,
 // the commands at the end of the log.
-func (p *Partition) ListIncomplete(request *api.ListIncomplete, hasLoss func(partitionID uint64) bool, unapplied iter.Seq[*api.Command]) *api.IncompleteTransactions {
+func (p *Partition) ListIncomplete(request *api.ListIncomplete, hasLoss func(partitionID uint64) bool, unapplied iter.Seq[*logpb.Command]) *api.IncompleteTransactions {
 	filter := incompleteFilter{p.id, p.State.LastSplit, request, hasLoss, &api.IncompleteTransactions{PurgedBefore: p.State.PurgedBefore, InheritedFrom: p.State.InheritedFrom, Clock: p.State.Clock}}
 	if len(request.Cursor) == 0 {
 		for prepared := range p.ListPrepared() {

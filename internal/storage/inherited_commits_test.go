@@ -6,10 +6,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 func splitOffChild(p *Partition, key string, childID uint64) *Partition {
-	applyCommand(p, &api.Command{Body: &api.Command_Split{Split: &api.Split{Key: []byte(key), ChildId: childID}}})
+	applyCommand(p, &logpb.Command{Body: &logpb.Command_Split{Split: &api.Split{Key: []byte(key), ChildId: childID}}})
 	p.store.Flush()
 	return p.store.Load(childID, 0)
 }

@@ -18,20 +18,20 @@ const (
 	prefixNode       = 'n' // node ID: cached api.NodeInfo
 	prefixPartition  = 'p' // partition ID, kind, suffix
 	prefixRow        = 'r' // table, key: the current value
-	prefixState      = 's' // partition ID: api.PartitionState
+	prefixState      = 's' // partition ID: logpb.PartitionState
 	prefixTombstone  = 't' // partition ID: the api.Descriptor that removed the replica
-	prefixUndo       = 'u' // table, escaped key, clock, closed timestamp, sequence: api.UndoRecord
+	prefixUndo       = 'u' // table, escaped key, clock, closed timestamp, sequence: logpb.UndoRecord
 )
 
 // The kinds of key under prefixPartition.
 const (
-	kindHandoff          = 'h' // chunk index: api.TransactionContexts
+	kindHandoff          = 'h' // chunk index: logpb.TransactionContexts
 	kindInheritedCommits = 'i' // no suffix: see inherited_commits.go
 	// The three kinds of outcome are adjacent.
 	kindKeptOutcome  = 'm' // transaction ID: api.Outcome that outlasts a purge
 	kindOutcomeBlock = 'n' // see outcome_block.go
 	kindOutcome      = 'o' // transaction ID: api.Outcome, written at format version 1
-	kindPrepared     = 'p' // transaction ID: api.TransactionRecord
+	kindPrepared     = 'p' // transaction ID: logpb.TransactionRecord
 	kindProvisional  = 'w' // transaction ID, key: api.MutationKind, value
 )
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // formatVersion is the version of the key layout and of the log's commands.
@@ -27,7 +28,7 @@ func IsInitialized(source engine.Getter) (bool, error) {
 
 // Initialize durably writes the founding directory, and an empty replica of
 // each of its partitions that lists nodeID.
-func Initialize(target engine.Engine, nodeID uint64, founding *api.DirectoryUpdate) {
+func Initialize(target engine.Engine, nodeID uint64, founding *peerpb.DirectoryUpdate) {
 	SaveDirectory(target, founding)
 	batch := target.NewBatch()
 	for _, partition := range founding.Partitions {
@@ -41,7 +42,7 @@ func Initialize(target engine.Engine, nodeID uint64, founding *api.DirectoryUpda
 }
 
 // SaveDirectory caches directory entries.
-func SaveDirectory(target engine.Engine, update *api.DirectoryUpdate) {
+func SaveDirectory(target engine.Engine, update *peerpb.DirectoryUpdate) {
 	batch := target.NewBatch()
 	for _, partition := range update.Partitions {
 		batch.Set(makeIDKey(prefixDescriptor, partition.Id), api.MustMarshal(partition))
@@ -54,8 +55,8 @@ func SaveDirectory(target engine.Engine, update *api.DirectoryUpdate) {
 
 // LoadDirectory returns the cached directory entries and the descriptors that
 // removed replicas from this node.
-func LoadDirectory(source engine.Reader) *api.DirectoryUpdate {
-	update := &api.DirectoryUpdate{}
+func LoadDirectory(source engine.Reader) *peerpb.DirectoryUpdate {
+	update := &peerpb.DirectoryUpdate{}
 	for _, prefix := range []byte{prefixDescriptor, prefixTombstone} {
 		visitValues(source, []byte{prefix}, func(value []byte) {
 			update.Partitions = append(update.Partitions, api.MustUnmarshal(value, &api.Descriptor{}))

@@ -12,6 +12,8 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // modelKeys exercise the escaping of undo keys.
@@ -47,16 +49,16 @@ type model struct {
 
 func newTestPartition(bufferLimit int) (*engine.Memory, *Store, *Partition) {
 	memory := engine.NewMemory()
-	Initialize(memory, 1, &api.DirectoryUpdate{Partitions: []*api.Descriptor{{Id: 1, Voters: []uint64{1}}}})
+	Initialize(memory, 1, &peerpb.DirectoryUpdate{Partitions: []*api.Descriptor{{Id: 1, Voters: []uint64{1}}}})
 	store := NewStore(memory, bufferLimit)
 	return memory, store, store.Load(1, 0)
 }
 
-func applyCommand(p *Partition, command *api.Command) Effects {
+func applyCommand(p *Partition, command *logpb.Command) Effects {
 	return p.Apply(Entry{Index: p.State.AppliedIndex + 1, Term: 1, Command: command}, 0)
 }
 
-func (m *model) apply(command *api.Command) Effects {
+func (m *model) apply(command *logpb.Command) Effects {
 	m.log = append(m.log, api.MustMarshal(command))
 	return applyCommand(m.partition, command)
 }
@@ -111,24 +113,24 @@ func (m *model) advanceTransaction() {
 		m.open = append(m.open, &modelTransaction{id: m.drawID(), writes: make(map[string]*api.Mutation)})
 	}
 	txn := m.open[index]
-	record := &api.TransactionRecord{Id: txn.id}
+	record := &logpb.TransactionRecord{Id: txn.id}
 	switch action := m.drawInt(0, 5); {
 	case action == 5 || txn.prepareTimestamp != 0:
 		outcome := api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_ROLLBACK)
 		if action != 5 {
 			outcome = &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED, Timestamp: txn.prepareTimestamp + int64(m.drawInt(0, 5))}
 		}
-		m.apply(&api.Command{Body: &api.Command_Finish{Finish: &api.Finish{TransactionId: txn.id, Outcome: outcome}}})
+		m.apply(&logpb.Command{Body: &logpb.Command_Finish{Finish: &api.Finish{TransactionId: txn.id, Outcome: outcome}}})
 		m.endTransaction(txn, outcome.Timestamp)
 	case action < 2:
 		record.Writes = m.drawWrites(txn, int(api.MutationKind_MUTATION_KIND_ADD))
-		txn.prepareTimestamp = m.apply(&api.Command{Body: &api.Command_Prepare{Prepare: record}}).Timestamp
+		txn.prepareTimestamp = m.apply(&logpb.Command{Body: &logpb.Command_Prepare{Prepare: record}}).Timestamp
 	case action == 2:
 		record.Writes = m.drawWrites(txn, int(api.MutationKind_MUTATION_KIND_ADD))
-		m.endTransaction(txn, m.apply(&api.Command{Body: &api.Command_Commit{Commit: record}}).Timestamp)
+		m.endTransaction(txn, m.apply(&logpb.Command{Body: &logpb.Command_Commit{Commit: record}}).Timestamp)
 	default:
 		if record.Writes = m.drawWrites(txn, int(api.MutationKind_MUTATION_KIND_DELETE)); len(record.Writes) > 0 {
-			m.apply(&api.Command{Body: &api.Command_Spill{Spill: record}})
+			m.apply(&logpb.Command{Body: &logpb.Command_Spill{Spill: record}})
 		}
 	}
 }
@@ -140,7 +142,7 @@ func (m *model) crashAndReplay() {
 	m.store.maxBatchBytes = crashed.maxBatchBytes
 	m.partition = m.store.Load(m.partition.id, 0)
 	for _, encoded := range m.log[m.partition.State.AppliedIndex-1:] {
-		applyCommand(m.partition, api.MustUnmarshal(encoded, &api.Command{}))
+		applyCommand(m.partition, api.MustUnmarshal(encoded, &logpb.Command{}))
 	}
 }
 
@@ -151,7 +153,7 @@ func (m *model) split() {
 		return
 	}
 	m.lastID++
-	child := m.apply(&api.Command{Body: &api.Command_Split{Split: &api.Split{Key: []byte(key), ChildId: 1 + m.lastID}}}).Child
+	child := m.apply(&logpb.Command{Body: &logpb.Command_Split{Split: &api.Split{Key: []byte(key), ChildId: 1 + m.lastID}}}).Child
 	if m.drawInt(0, 1) == 0 {
 		m.memory.Flush()
 		m.partition, m.log = m.store.Load(child.Id, 0), nil
@@ -223,12 +225,12 @@ func (m *model) checkViews() {
 }
 
 func (m *model) unpin(snapshotID uint64) {
-	m.apply(&api.Command{Body: &api.Command_Unpin{Unpin: &api.Unpin{SnapshotId: snapshotID}}})
+	m.apply(&logpb.Command{Body: &logpb.Command_Unpin{Unpin: &api.Unpin{SnapshotId: snapshotID}}})
 }
 
 func (m *model) runCleanup() {
-	m.apply(&api.Command{Body: &api.Command_PromoteBytes{PromoteBytes: uint32(m.drawInt(1, 400))}})
-	m.apply(&api.Command{Body: &api.Command_TrimUndoCount{TrimUndoCount: uint32(m.drawInt(1, 5))}})
+	m.apply(&logpb.Command{Body: &logpb.Command_PromoteBytes{PromoteBytes: uint32(m.drawInt(1, 400))}})
+	m.apply(&logpb.Command{Body: &logpb.Command_TrimUndoCount{TrimUndoCount: uint32(m.drawInt(1, 5))}})
 }
 
 // checkReclamation requires that cleanup leaves no undo record or provisional write.
@@ -265,7 +267,7 @@ func TestPartitionMatchesModel(t *testing.T) {
 			case "write":
 				m.advanceTransaction()
 			case "pin":
-				m.apply(&api.Command{Body: &api.Command_Pin{Pin: &api.Pin{SnapshotId: uint64(m.drawInt(1, 2))}}})
+				m.apply(&logpb.Command{Body: &logpb.Command_Pin{Pin: &api.Pin{SnapshotId: uint64(m.drawInt(1, 2))}}})
 			case "check":
 				m.checkViews()
 			case "cleanup":
@@ -285,7 +287,7 @@ func TestPartitionMatchesModel(t *testing.T) {
 // commitWrite commits one write, and returns its timestamp.
 func commitWrite(p *Partition, write *api.Mutation) int64 {
 	id := api.NewTransactionID(1, p.State.AppliedIndex, 1)
-	return applyCommand(p, &api.Command{Body: &api.Command_Commit{Commit: &api.TransactionRecord{Id: id[:], Writes: []*api.Mutation{write}}}}).Timestamp
+	return applyCommand(p, &logpb.Command{Body: &logpb.Command_Commit{Commit: &logpb.TransactionRecord{Id: id[:], Writes: []*api.Mutation{write}}}}).Timestamp
 }
 
 // countingEngine counts the steps of all iterators.
@@ -312,7 +314,7 @@ func newPinnedPartition() (*countingEngine, *Partition) {
 	memory, store, p := newTestPartition(1 << 20)
 	counter := &countingEngine{Engine: memory}
 	store.engine = counter
-	applyCommand(p, &api.Command{Body: &api.Command_Pin{Pin: &api.Pin{SnapshotId: 1}}})
+	applyCommand(p, &logpb.Command{Body: &logpb.Command_Pin{Pin: &api.Pin{SnapshotId: 1}}})
 	return counter, p
 }
 

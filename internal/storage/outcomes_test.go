@@ -14,6 +14,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 const (
@@ -47,23 +48,23 @@ func loadAtVersion(source engine.Engine, bufferLimit int, version uint32) *Parti
 // applyOutcome prepares id first if it commits.
 func applyOutcome(p *Partition, id api.TransactionID, outcome *api.Outcome) {
 	if outcome.IsCommitted() {
-		applyCommand(p, &api.Command{Body: &api.Command_Prepare{Prepare: &api.TransactionRecord{Id: id[:]}}})
+		applyCommand(p, &logpb.Command{Body: &logpb.Command_Prepare{Prepare: &logpb.TransactionRecord{Id: id[:]}}})
 	}
-	applyCommand(p, &api.Command{Body: &api.Command_Finish{Finish: &api.Finish{TransactionId: id[:], Outcome: outcome}}})
+	applyCommand(p, &logpb.Command{Body: &logpb.Command_Finish{Finish: &api.Finish{TransactionId: id[:], Outcome: outcome}}})
 }
 
 func commitAt(p *Partition, id api.TransactionID, wallTime int64) {
-	applyCommand(p, &api.Command{Body: &api.Command_Commit{Commit: &api.TransactionRecord{Id: id[:], Timestamp: wallTime}}})
+	applyCommand(p, &logpb.Command{Body: &logpb.Command_Commit{Commit: &logpb.TransactionRecord{Id: id[:], Timestamp: wallTime}}})
 }
 
 func applyPurge(p *Partition, endTime int64, isSilent bool) {
 	planner := p.NewPurgePlanner(endTime, true)
 	for isDone := false; !isDone; {
-		var changes *api.KeptOutcomes
+		var changes *logpb.KeptOutcomes
 		changes, isDone = planner.PlanPage(3, math.MaxInt, func(partitionID uint64, _ int64) bool { return isSilent && partitionID == silentID })
-		applyCommand(p, &api.Command{Body: &api.Command_KeptOutcomes{KeptOutcomes: changes}})
+		applyCommand(p, &logpb.Command{Body: &logpb.Command_KeptOutcomes{KeptOutcomes: changes}})
 	}
-	applyCommand(p, &api.Command{Body: &api.Command_PurgeOutcomes{PurgeOutcomes: endTime}})
+	applyCommand(p, &logpb.Command{Body: &logpb.Command_PurgeOutcomes{PurgeOutcomes: endTime}})
 }
 
 // measureOutcomes returns the number and the size of the keys that hold outcomes, with their values.
@@ -198,7 +199,7 @@ func TestIncompleteTransactionsAreListedOnceFromAllKindsOfKey(t *testing.T) {
 	}
 	applyPurge(p, testStartTime+int64(300*time.Millisecond), true)
 	for request := (&api.ListIncomplete{}); actual == nil || len(request.Cursor) > 0; {
-		page := p.ListIncomplete(request, func(partitionID uint64) bool { return partitionID == silentID }, slices.Values([]*api.Command{}))
+		page := p.ListIncomplete(request, func(partitionID uint64) bool { return partitionID == silentID }, slices.Values([]*logpb.Command{}))
 		for _, transaction := range page.Transactions {
 			actual = append(actual, transaction.Id)
 		}

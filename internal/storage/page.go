@@ -8,6 +8,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 // A scan may wait for the disk, or skip any number of deleted rows, so it runs outside the
@@ -71,7 +72,7 @@ func (e snapshotEngine) NewIterator(span engine.Span) engine.Iterator {
 // one goroutine. The caller must call release after the last read.
 func (p *Partition) Detach() (detached *Partition, release func()) {
 	p.store.Flush()
-	state := &api.PartitionState{Partition: p.State.Partition}
+	state := &logpb.PartitionState{Partition: p.State.Partition}
 	for _, owner := range p.State.Owners {
 		state.Owners = append(state.Owners, proto.CloneOf(owner))
 	}

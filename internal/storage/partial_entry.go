@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 // A leader of format version 1 did not measure its entries, so one can write more than
@@ -28,17 +29,17 @@ func (p *Partition) savePartialEntry(position int) {
 	p.store.engine.Flush()
 }
 
-func encodeState(state *api.PartitionState, entryPosition int) []byte {
+func encodeState(state *logpb.PartitionState, entryPosition int) []byte {
 	if entryPosition == 0 {
 		return api.MustMarshal(state)
 	}
 	return api.MustAppend(binary.AppendUvarint([]byte{partialStateTag}, uint64(entryPosition)), state)
 }
 
-func decodeState(encoded []byte) (state *api.PartitionState, entryPosition int) {
+func decodeState(encoded []byte) (state *logpb.PartitionState, entryPosition int) {
 	if encoded[0] == partialStateTag {
 		position, length := binary.Uvarint(encoded[1:])
 		encoded, entryPosition = encoded[1+length:], int(position)
 	}
-	return api.MustUnmarshal(encoded, &api.PartitionState{}), entryPosition
+	return api.MustUnmarshal(encoded, &logpb.PartitionState{}), entryPosition
 }

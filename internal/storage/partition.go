@@ -9,13 +9,14 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 // Partition is the applied state of one replica.
 type Partition struct {
 	// State is read-only outside this package. Its descriptor is immutable and
 	// replaced on change.
-	State *api.PartitionState
+	State *logpb.PartitionState
 
 	// The remaining times are on this process's monotonic clock and start anew
 	// after a restart, which only postpones an expiry.
@@ -51,7 +52,7 @@ type Partition struct {
 
 // Prepared is a transaction that has a prepare record and no outcome.
 type Prepared struct {
-	Record *api.TransactionRecord
+	Record *logpb.TransactionRecord
 	// Time is when this process applied or loaded the record.
 	Time     time.Duration
 	isStored bool
@@ -60,11 +61,11 @@ type Prepared struct {
 
 // newState returns the state of a new partition. It starts after entry 1, so a
 // replica without any state needs a snapshot.
-func newState(partition *api.Descriptor) *api.PartitionState {
-	return &api.PartitionState{Partition: partition, AppliedIndex: 1, AppliedTerm: 1}
+func newState(partition *api.Descriptor) *logpb.PartitionState {
+	return &logpb.PartitionState{Partition: partition, AppliedIndex: 1, AppliedTerm: 1}
 }
 
-func (s *Store) newPartition(state *api.PartitionState, now time.Duration) *Partition {
+func (s *Store) newPartition(state *logpb.PartitionState, now time.Duration) *Partition {
 	p := &Partition{
 		State: state, LoadTime: now, RetentionTickTime: now, pinDeadlines: make(map[uint64]time.Duration),
 		store: s, id: state.Partition.Id, table: getTable(state.Partition.Id),
@@ -83,11 +84,11 @@ func (s *Store) Load(partitionID uint64, now time.Duration) *Partition {
 	p := s.newPartition(state, now)
 	p.entryPosition = entryPosition
 	p.preloadOutcomeFilter()
-	var records []*api.TransactionRecord
+	var records []*logpb.TransactionRecord
 	visitValues(s.engine, p.makeKey(kindPrepared, nil), func(value []byte) {
-		records = append(records, api.MustUnmarshal(value, &api.TransactionRecord{}))
+		records = append(records, api.MustUnmarshal(value, &logpb.TransactionRecord{}))
 	})
-	slices.SortFunc(records, func(a, b *api.TransactionRecord) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
+	slices.SortFunc(records, func(a, b *logpb.TransactionRecord) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
 	for _, record := range records {
 		p.addPrepared(&Prepared{Record: record, Time: now, isStored: true})
 	}

@@ -8,10 +8,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 const (
-	// PinTimersFormatVersion is the first that has api.PinTimers.
+	// PinTimersFormatVersion is the first that has logpb.PinTimers.
 	PinTimersFormatVersion = 3
 	// A pin's remaining time is logged pinTimerCount times per timeout, at an interval within
 	// these bounds. A restart extends the pin by up to one interval.
@@ -21,12 +22,12 @@ const (
 )
 
 // getLoggedRemainder returns the remaining time of pin as of its latest entry.
-func getLoggedRemainder(pin *api.SnapshotPin) time.Duration {
+func getLoggedRemainder(pin *logpb.SnapshotPin) time.Duration {
 	return time.Duration(cmp.Or(pin.RemainingMs, pin.Pin.TimeoutMs)) * time.Millisecond
 }
 
 // getPinTimerTime returns when the remaining time of pin is due to be logged.
-func (p *Partition) getPinTimerTime(pin *api.SnapshotPin) time.Duration {
+func (p *Partition) getPinTimerTime(pin *logpb.SnapshotPin) time.Duration {
 	timeout := time.Duration(pin.Pin.TimeoutMs) * time.Millisecond
 	return p.pinDeadlines[pin.Pin.SnapshotId] - getLoggedRemainder(pin) + min(max(timeout/pinTimerCount, minPinTimerInterval), maxPinTimerInterval)
 }
@@ -43,7 +44,7 @@ func (p *Partition) GetPinCheckTime(now time.Duration, logsTimers bool) time.Dur
 	return checkTime
 }
 
-// ListDuePinTimers returns the content of the next api.PinTimers, or nil if none is due.
+// ListDuePinTimers returns the content of the next logpb.PinTimers, or nil if none is due.
 func (p *Partition) ListDuePinTimers(now time.Duration) (timers []*api.Pin) {
 	for _, pin := range p.State.Pins {
 		if remainder := p.pinDeadlines[pin.Pin.SnapshotId] - now; remainder > 0 && now >= p.getPinTimerTime(pin) {
@@ -53,7 +54,7 @@ func (p *Partition) ListDuePinTimers(now time.Duration) (timers []*api.Pin) {
 	return timers
 }
 
-func (p *Partition) applyPinTimers(timers *api.PinTimers, now time.Duration) {
+func (p *Partition) applyPinTimers(timers *logpb.PinTimers, now time.Duration) {
 	for _, timer := range timers.Pins {
 		if pin := p.GetPin(timer.SnapshotId); pin != nil {
 			pin = p.unsharePin(pin)
@@ -64,7 +65,7 @@ func (p *Partition) applyPinTimers(timers *api.PinTimers, now time.Duration) {
 }
 
 // unsharePin replaces pin by a copy that may be modified. The halves of a split share their pins.
-func (p *Partition) unsharePin(pin *api.SnapshotPin) *api.SnapshotPin {
+func (p *Partition) unsharePin(pin *logpb.SnapshotPin) *logpb.SnapshotPin {
 	unshared := proto.CloneOf(pin)
 	p.State.Pins[slices.Index(p.State.Pins, pin)] = unshared
 	return unshared

@@ -6,19 +6,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 func TestPromotionDoesNotStoreATransactionTwice(t *testing.T) {
 	const rowCount, valueBytes = 20, 10_000
 	memory, store, p := newTestPartition(1 << 20)
-	record := &api.TransactionRecord{Id: make([]byte, api.TransactionIDBytes)}
+	record := &logpb.TransactionRecord{Id: make([]byte, api.TransactionIDBytes)}
 	for index := range byte(rowCount) {
 		record.Writes = append(record.Writes, &api.Mutation{Kind: api.MutationKind_MUTATION_KIND_PUT, Key: []byte{'k', index}, Value: make([]byte, valueBytes)})
 	}
 	commitSpilled(p, record)
 	require.True(t, p.HasUnpromotedWrites())
 	for p.HasUnpromotedWrites() {
-		applyCommand(p, &api.Command{Body: &api.Command_PromoteBytes{PromoteBytes: 2 * valueBytes}})
+		applyCommand(p, &logpb.Command{Body: &logpb.Command_PromoteBytes{PromoteBytes: 2 * valueBytes}})
 		store.Flush()
 		storedBytes := 0
 		for _, span := range ListSpans(p.State.Partition) {

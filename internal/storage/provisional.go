@@ -6,6 +6,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 // A large transaction's writes are stored under its ID. Commit only marks their
@@ -23,7 +24,7 @@ func getPromotionBytes(write *api.Mutation) int {
 }
 
 // GetOwner returns the provisional owner record of id, or nil.
-func (p *Partition) GetOwner(id []byte) *api.ProvisionalOwner {
+func (p *Partition) GetOwner(id []byte) *logpb.ProvisionalOwner {
 	for _, owner := range p.State.Owners {
 		if bytes.Equal(owner.Id, id) {
 			return owner
@@ -40,18 +41,18 @@ func (p *Partition) CountUnpromotedOwners() int { return len(p.listLayers(View{}
 
 // HasUnpromotedKey reports whether key has a committed provisional write.
 func (p *Partition) HasUnpromotedKey(key []byte) bool {
-	return slices.ContainsFunc(p.State.Owners, func(owner *api.ProvisionalOwner) bool {
+	return slices.ContainsFunc(p.State.Owners, func(owner *logpb.ProvisionalOwner) bool {
 		return owner.CommitTimestamp != 0 && p.HasProvisionalKey(owner, key)
 	})
 }
 
 // HasProvisionalKey reports whether owner has a write on key.
-func (p *Partition) HasProvisionalKey(owner *api.ProvisionalOwner, key []byte) bool {
+func (p *Partition) HasProvisionalKey(owner *logpb.ProvisionalOwner, key []byte) bool {
 	return p.getProvisional(owner, key) != nil
 }
 
 // HasProvisionalRange reports whether owner has a write in [start, end).
-func (p *Partition) HasProvisionalRange(owner *api.ProvisionalOwner, start, end []byte) bool {
+func (p *Partition) HasProvisionalRange(owner *logpb.ProvisionalOwner, start, end []byte) bool {
 	span, ok := p.makeProvisionalSpan(owner, start, end)
 	if !ok {
 		return false
@@ -61,7 +62,7 @@ func (p *Partition) HasProvisionalRange(owner *api.ProvisionalOwner, start, end 
 	return iterator.Next()
 }
 
-func (p *Partition) getOldestCommittedOwner() *api.ProvisionalOwner {
+func (p *Partition) getOldestCommittedOwner() *logpb.ProvisionalOwner {
 	for _, owner := range p.State.Owners {
 		if owner.CommitTimestamp != 0 {
 			return owner
@@ -76,18 +77,18 @@ func (p *Partition) makeProvisionalKey(id, key []byte) []byte {
 
 // makeProvisionalSpan returns the engine keys of owner's writes in [start, end),
 // or false if there can be none.
-func (p *Partition) makeProvisionalSpan(owner *api.ProvisionalOwner, start, end []byte) (engine.Span, bool) {
+func (p *Partition) makeProvisionalSpan(owner *logpb.ProvisionalOwner, start, end []byte) (engine.Span, bool) {
 	bounds := api.Descriptor{Start: owner.FirstKey, End: api.GetKeySuccessor(owner.LastKey)}
 	start, end = bounds.ClampRange(start, end)
 	span := engine.Span{Start: p.makeProvisionalKey(owner.Id, start), End: p.makeProvisionalKey(owner.Id, end)}
 	return span, bytes.Compare(start, end) < 0
 }
 
-func mayHaveProvisionalKey(owner *api.ProvisionalOwner, key []byte) bool {
+func mayHaveProvisionalKey(owner *logpb.ProvisionalOwner, key []byte) bool {
 	return bytes.Compare(owner.FirstKey, key) <= 0 && bytes.Compare(key, owner.LastKey) <= 0
 }
 
-func (p *Partition) getProvisional(owner *api.ProvisionalOwner, key []byte) *api.Mutation {
+func (p *Partition) getProvisional(owner *logpb.ProvisionalOwner, key []byte) *api.Mutation {
 	if !mayHaveProvisionalKey(owner, key) {
 		return nil
 	}
@@ -105,11 +106,11 @@ func decodeProvisional(key, encoded []byte) *api.Mutation {
 const provisionalPrefixLength = 10 + api.TransactionIDBytes
 
 // applySpill copies what the owner keeps, which would otherwise retain the whole entry.
-func (p *Partition) applySpill(record *api.TransactionRecord) {
+func (p *Partition) applySpill(record *logpb.TransactionRecord) {
 	owner := p.GetOwner(record.Id)
 	if owner == nil {
 		firstKey := record.Writes[0].Key
-		owner = &api.ProvisionalOwner{Id: bytes.Clone(record.Id), FirstKey: firstKey, LastKey: firstKey}
+		owner = &logpb.ProvisionalOwner{Id: bytes.Clone(record.Id), FirstKey: firstKey, LastKey: firstKey}
 		p.State.Owners = append(p.State.Owners, owner)
 	}
 	for _, write := range record.Writes {
@@ -123,7 +124,7 @@ func (p *Partition) applySpill(record *api.TransactionRecord) {
 	owner.FirstKey, owner.LastKey = bytes.Clone(owner.FirstKey), bytes.Clone(owner.LastKey)
 }
 
-func (p *Partition) removeOwner(owner *api.ProvisionalOwner) {
+func (p *Partition) removeOwner(owner *logpb.ProvisionalOwner) {
 	index := slices.Index(p.State.Owners, owner)
 	p.State.Owners = slices.Delete(p.State.Owners, index, index+1)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 // purgeOutcomes reads nothing. A block that also has later outcomes stays until those expire.
@@ -16,7 +17,7 @@ func (p *Partition) purgeOutcomes(endTime int64) {
 	}
 }
 
-func (p *Partition) applyKeptOutcomes(changes *api.KeptOutcomes) {
+func (p *Partition) applyKeptOutcomes(changes *logpb.KeptOutcomes) {
 	for _, id := range changes.DeletedIds {
 		p.store.delete(p.makeKey(kindKeptOutcome, id))
 	}
@@ -50,8 +51,8 @@ func (p *Partition) NewPurgePlanner(endTime int64, includesKept bool) *PurgePlan
 
 // PlanPage reads about maxCount outcomes or maxBytes, and returns the changes that must be
 // logged before the purge. mayAsk reports whether a commit with timestamp may be prepared on a partition.
-func (p *PurgePlanner) PlanPage(maxCount, maxBytes int, mayAsk func(partitionID uint64, timestamp int64) bool) (changes *api.KeptOutcomes, isDone bool) {
-	changes = &api.KeptOutcomes{}
+func (p *PurgePlanner) PlanPage(maxCount, maxBytes int, mayAsk func(partitionID uint64, timestamp int64) bool) (changes *logpb.KeptOutcomes, isDone bool) {
+	changes = &logpb.KeptOutcomes{}
 	isDone = p.scan.visitPage(maxCount, maxBytes, func(id api.TransactionID, outcome *api.Outcome, isKept bool) {
 		// A prepared participant takes a missing outcome for an abort.
 		if !isKept && (!outcome.IsCommitted() || id.StartTime() < p.minTime || id.StartTime() >= p.endTime) {

@@ -9,12 +9,14 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 func TestRetainedRowsMatchAppliedRows(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		memory := engine.NewMemory()
-		Initialize(memory, 1, &api.DirectoryUpdate{Partitions: []*api.Descriptor{{Id: 1, Voters: []uint64{1}}}})
+		Initialize(memory, 1, &peerpb.DirectoryUpdate{Partitions: []*api.Descriptor{{Id: 1, Voters: []uint64{1}}}})
 		p := NewStore(memory, rapid.IntRange(0, 100).Draw(t, "bufferLimit")).Load(1, 0)
 		keys, expected := [][]byte{[]byte("a"), []byte("b"), []byte("c")}, map[string]int64{}
 		var loaders []*RowLoader
@@ -33,9 +35,9 @@ func TestRetainedRowsMatchAppliedRows(t *testing.T) {
 				delete(expected, key)
 			}
 			id := api.NewTransactionID(1, p.State.AppliedIndex, p.id)
-			applyCommand(p, &api.Command{Body: &api.Command_Prepare{Prepare: &api.TransactionRecord{Id: id[:], Writes: []*api.Mutation{mutation}}}})
+			applyCommand(p, &logpb.Command{Body: &logpb.Command_Prepare{Prepare: &logpb.TransactionRecord{Id: id[:], Writes: []*api.Mutation{mutation}}}})
 			outcome := &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED, Timestamp: p.State.Clock}
-			applyCommand(p, &api.Command{Body: &api.Command_Finish{Finish: &api.Finish{TransactionId: id[:], Outcome: outcome}}})
+			applyCommand(p, &logpb.Command{Body: &logpb.Command_Finish{Finish: &api.Finish{TransactionId: id[:], Outcome: outcome}}})
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"write": write,

@@ -4,16 +4,16 @@ import (
 	"slices"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 // applyRetentionTick advances the watermark. An ID expires only after both the
 // monotonic and the wall clock have advanced by the retention, so a clock jump
 // cannot expire an outcome early.
-func (p *Partition) applyRetentionTick(tick *api.RetentionTick, now time.Duration) {
+func (p *Partition) applyRetentionTick(tick *logpb.RetentionTick, now time.Duration) {
 	state := p.State
 	p.RetentionTickTime = now
-	state.Marks = slices.DeleteFunc(state.Marks, func(mark *api.RetentionMark) bool {
+	state.Marks = slices.DeleteFunc(state.Marks, func(mark *logpb.RetentionMark) bool {
 		// Every tick bounds the mark. A watermark in the future, which refuses all new
 		// transactions, thus needs a clock that is ahead for the whole retention.
 		mark.Age += tick.Elapsed
@@ -24,7 +24,7 @@ func (p *Partition) applyRetentionTick(tick *api.RetentionTick, now time.Duratio
 		state.Watermark = max(state.Watermark, mark.StartTime)
 		return true
 	})
-	state.Marks = append(state.Marks, &api.RetentionMark{StartTime: min(tick.WallTime-1, state.LatestStartTime) + 1})
+	state.Marks = append(state.Marks, &logpb.RetentionMark{StartTime: min(tick.WallTime-1, state.LatestStartTime) + 1})
 }
 
 // GetPurgeLimit returns the start time before which outcomes have expired. A loss advances

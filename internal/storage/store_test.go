@@ -6,20 +6,22 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 func TestFullBufferSkipsPartitionThatReceivesHandoff(t *testing.T) {
 	const bufferLimit = 1000
 	memory := engine.NewMemory()
-	Initialize(memory, 1, &api.DirectoryUpdate{Partitions: []*api.Descriptor{
+	Initialize(memory, 1, &peerpb.DirectoryUpdate{Partitions: []*api.Descriptor{
 		{Id: 1, End: []byte("m"), Voters: []uint64{1}}, {Id: 2, Start: []byte("m"), Voters: []uint64{1}},
 	}})
 	store := NewStore(memory, bufferLimit)
 	receiving, other := store.Load(1, 0), store.Load(2, 0)
 	fillBuffer := func(p *Partition, key string) {
 		id := api.NewTransactionID(1, p.State.AppliedIndex, p.id)
-		record := &api.TransactionRecord{Id: id[:], Writes: []*api.Mutation{{Key: []byte(key), Value: make([]byte, bufferLimit)}}}
-		applyCommand(p, &api.Command{Body: &api.Command_Commit{Commit: record}})
+		record := &logpb.TransactionRecord{Id: id[:], Writes: []*api.Mutation{{Key: []byte(key), Value: make([]byte, bufferLimit)}}}
+		applyCommand(p, &logpb.Command{Body: &logpb.Command_Commit{Commit: record}})
 	}
 	// checkStored requires the row and the applied index to reach the engine together.
 	checkStored := func(p *Partition, key string, expected bool) {
@@ -30,7 +32,7 @@ func TestFullBufferSkipsPartitionThatReceivesHandoff(t *testing.T) {
 			t.Fatalf("row %q is stored: %t, with its applied index: %t, expected %t; it is readable: %t", key, hasRow, isCurrent, expected, isReadable)
 		}
 	}
-	applyCommand(receiving, &api.Command{Body: &api.Command_Handoff{Handoff: &api.HandoffChunk{FormatVersion: HandoffFormatVersion, First: true}}})
+	applyCommand(receiving, &logpb.Command{Body: &logpb.Command_Handoff{Handoff: &logpb.HandoffChunk{FormatVersion: HandoffFormatVersion, First: true}}})
 	fillBuffer(receiving, "a")
 	fillBuffer(other, "x")
 	checkStored(receiving, "a", false)

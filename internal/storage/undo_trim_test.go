@@ -6,6 +6,8 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // tombstoneCounter counts the deletions of single keys, each of which a later iterator has to skip.
@@ -29,21 +31,21 @@ func (b countedBatch) Delete(key []byte) {
 func TestUndoTrimLeavesFewTombstones(t *testing.T) {
 	const rowCount, maxTombstoneCount = 10_000, 500
 	counter := &tombstoneCounter{Engine: engine.NewMemory()}
-	Initialize(counter, 1, &api.DirectoryUpdate{Partitions: []*api.Descriptor{{Id: 1, Voters: []uint64{1}}}})
+	Initialize(counter, 1, &peerpb.DirectoryUpdate{Partitions: []*api.Descriptor{{Id: 1, Voters: []uint64{1}}}})
 	p := NewStore(counter, 0).Load(1, 0)
 	putRows := func(stride int, value string) {
 		id := api.NewTransactionID(1, p.State.AppliedIndex, p.id)
-		record := &api.TransactionRecord{Id: id[:]}
+		record := &logpb.TransactionRecord{Id: id[:]}
 		for index := 0; index < rowCount; index += stride {
 			record.Writes = append(record.Writes, &api.Mutation{Key: fmt.Appendf(nil, "%05d", index), Value: []byte(value)})
 		}
-		applyCommand(p, &api.Command{Body: &api.Command_Commit{Commit: record}})
+		applyCommand(p, &logpb.Command{Body: &logpb.Command_Commit{Commit: record}})
 	}
 	unpinAndTrim := func(snapshotID uint64, expectedCount int) {
 		t.Helper()
-		applyCommand(p, &api.Command{Body: &api.Command_Unpin{Unpin: &api.Unpin{SnapshotId: snapshotID}}})
+		applyCommand(p, &logpb.Command{Body: &logpb.Command_Unpin{Unpin: &api.Unpin{SnapshotId: snapshotID}}})
 		for len(p.State.UndoCursor) > 0 {
-			applyCommand(p, &api.Command{Body: &api.Command_TrimUndoCount{TrimUndoCount: 1024}})
+			applyCommand(p, &logpb.Command{Body: &logpb.Command_TrimUndoCount{TrimUndoCount: 1024}})
 		}
 		iterator, recordCount := p.store.newIterator(p.makeUndoSpan(nil, nil)), 0
 		defer iterator.Close()
@@ -54,9 +56,9 @@ func TestUndoTrimLeavesFewTombstones(t *testing.T) {
 			t.Fatalf("%d undo records and %d tombstones remain, expected %d and at most %d", recordCount, counter.tombstoneCount, expectedCount, maxTombstoneCount)
 		}
 	}
-	applyCommand(p, &api.Command{Body: &api.Command_Pin{Pin: &api.Pin{SnapshotId: 1}}})
+	applyCommand(p, &logpb.Command{Body: &logpb.Command_Pin{Pin: &api.Pin{SnapshotId: 1}}})
 	putRows(1, "old")
-	applyCommand(p, &api.Command{Body: &api.Command_Pin{Pin: &api.Pin{SnapshotId: 2}}})
+	applyCommand(p, &logpb.Command{Body: &logpb.Command_Pin{Pin: &api.Pin{SnapshotId: 2}}})
 	putRows(rowCount/4, "new")
 	unpinAndTrim(1, 4)
 	if value := p.Get(View{Timestamp: p.GetPin(2).Timestamp}, []byte("02500")); string(value.Value) != "old" {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 // Rows are updated in place. While a snapshot is pinned, each write also saves
@@ -25,7 +26,7 @@ func (p *Partition) writeRow(write *api.Mutation, timestamp int64) {
 	if len(p.State.Pins) > 0 {
 		p.State.UndoSequence++
 		undoKey := makeUndoKey(makeUndoPrefix(p.table, write.Key), p.State.Clock, p.GetClosedTimestamp(), p.State.UndoSequence)
-		p.store.set(undoKey, api.MustMarshal(&api.UndoRecord{Timestamp: timestamp, Previous: previous, Delta: write.Delta}))
+		p.store.set(undoKey, api.MustMarshal(&logpb.UndoRecord{Timestamp: timestamp, Previous: previous, Delta: write.Delta}))
 	}
 	value, found := write.Value, write.Kind != api.MutationKind_MUTATION_KIND_DELETE
 	if isCredit {
@@ -46,7 +47,7 @@ func addCredit(value []byte, delta int64) []byte {
 }
 
 // GetPin returns the pin of snapshotID, or nil.
-func (p *Partition) GetPin(snapshotID uint64) *api.SnapshotPin {
+func (p *Partition) GetPin(snapshotID uint64) *logpb.SnapshotPin {
 	for _, pin := range p.State.Pins {
 		if pin.Pin.SnapshotId == snapshotID {
 			return pin
@@ -56,7 +57,7 @@ func (p *Partition) GetPin(snapshotID uint64) *api.SnapshotPin {
 }
 
 // FindExpiredPin returns a pin whose timeout has passed, or nil.
-func (p *Partition) FindExpiredPin(now time.Duration) *api.SnapshotPin {
+func (p *Partition) FindExpiredPin(now time.Duration) *logpb.SnapshotPin {
 	for _, pin := range p.State.Pins {
 		if now >= p.pinDeadlines[pin.Pin.SnapshotId] {
 			return pin
@@ -67,14 +68,14 @@ func (p *Partition) FindExpiredPin(now time.Duration) *api.SnapshotPin {
 
 func (p *Partition) applyPin(pin *api.Pin, isUnopened bool, now time.Duration) {
 	if previous := p.GetPin(pin.SnapshotId); previous == nil {
-		p.State.Pins = append(p.State.Pins, &api.SnapshotPin{Pin: pin, Timestamp: p.State.Clock, IsUnopened: isUnopened})
+		p.State.Pins = append(p.State.Pins, &logpb.SnapshotPin{Pin: pin, Timestamp: p.State.Clock, IsUnopened: isUnopened})
 	} else if previous.RemainingMs != 0 {
 		p.unsharePin(previous).RemainingMs = 0
 	}
 	p.pinDeadlines[pin.SnapshotId] = now + time.Duration(pin.TimeoutMs)*time.Millisecond
 }
 
-func (p *Partition) applyPinOpening(opening *api.PinOpening) {
+func (p *Partition) applyPinOpening(opening *logpb.PinOpening) {
 	switch pin := p.GetPin(opening.SnapshotId); {
 	case !pin.GetIsUnopened():
 	case opening.ReportedTimestamp == 0:
@@ -134,7 +135,7 @@ func (p *Partition) trimUndoRecords(maxCount int) {
 			return
 		case isNeeded:
 			run.deleteBefore(key)
-		case len(p.State.Pins) > 0 && api.MustUnmarshal(iterator.Value(), &api.UndoRecord{}).Timestamp > p.State.Pins[0].Timestamp:
+		case len(p.State.Pins) > 0 && api.MustUnmarshal(iterator.Value(), &logpb.UndoRecord{}).Timestamp > p.State.Pins[0].Timestamp:
 			neededPrefix = bytes.Clone(getUndoPrefix(key))
 			run.deleteBefore(key)
 		default:
@@ -174,7 +175,7 @@ func (c *undoCursor) readValue(prefix []byte, timestamp int64) (value *api.Value
 			c.seek(makePrefixSpan(prefix).End)
 			break
 		}
-		record := api.MustUnmarshal(c.iterator.Value(), &api.UndoRecord{})
+		record := api.MustUnmarshal(c.iterator.Value(), &logpb.UndoRecord{})
 		if value == nil && record.Timestamp > timestamp {
 			value = record.Previous
 		} else if value != nil && record.Timestamp <= timestamp {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 const (
@@ -24,12 +25,12 @@ type View struct {
 	Timestamp int64
 }
 
-func (v View) includes(owner *api.ProvisionalOwner) bool {
+func (v View) includes(owner *logpb.ProvisionalOwner) bool {
 	return owner.CommitTimestamp != 0 && (v.Timestamp == 0 || owner.CommitTimestamp <= v.Timestamp)
 }
 
 // listLayers returns the provisional owners in view, highest precedence first.
-func (p *Partition) listLayers(view View) (layers []*api.ProvisionalOwner) {
+func (p *Partition) listLayers(view View) (layers []*logpb.ProvisionalOwner) {
 	if own := p.GetOwner(view.TransactionID); own != nil {
 		layers = append(layers, own)
 	}

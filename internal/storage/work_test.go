@@ -8,6 +8,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 // recordingEngine measures its batches and reads, and keeps what a crash after each
@@ -55,25 +56,25 @@ func (i recordingIterator) Value() []byte {
 
 // newLargeRows returns a pinned partition with rowCount integers of 1 MiB, and a record
 // with a write of kind for each.
-func newLargeRows(rowCount int, kind api.MutationKind) (*recordingEngine, *Partition, *api.TransactionRecord) {
+func newLargeRows(rowCount int, kind api.MutationKind) (*recordingEngine, *Partition, *logpb.TransactionRecord) {
 	memory, store, p := newTestPartition(1 << 20)
 	recorder := &recordingEngine{Memory: memory}
 	store.engine = recorder
 	id := api.NewTransactionID(2, 0, 1)
-	record, value := &api.TransactionRecord{Id: id[:]}, append([]byte("1"), bytes.Repeat([]byte(" "), api.MaxValueBytes-32)...)
+	record, value := &logpb.TransactionRecord{Id: id[:]}, append([]byte("1"), bytes.Repeat([]byte(" "), api.MaxValueBytes-32)...)
 	for index := range rowCount {
 		key := fmt.Appendf(nil, "%04d", index)
 		commitWrite(p, &api.Mutation{Key: key, Value: value})
 		record.Writes = append(record.Writes, &api.Mutation{Kind: kind, Key: key, Delta: 1})
 	}
-	applyCommand(p, &api.Command{Body: &api.Command_Pin{Pin: &api.Pin{SnapshotId: 1}}})
+	applyCommand(p, &logpb.Command{Body: &logpb.Command_Pin{Pin: &api.Pin{SnapshotId: 1}}})
 	return recorder, p, record
 }
 
 // commitSpilled leaves the writes of record committed and unpromoted.
-func commitSpilled(p *Partition, record *api.TransactionRecord) {
-	applyCommand(p, &api.Command{Body: &api.Command_Spill{Spill: record}})
-	applyCommand(p, &api.Command{Body: &api.Command_Commit{Commit: &api.TransactionRecord{Id: record.Id}}})
+func commitSpilled(p *Partition, record *logpb.TransactionRecord) {
+	applyCommand(p, &logpb.Command{Body: &logpb.Command_Spill{Spill: record}})
+	applyCommand(p, &logpb.Command{Body: &logpb.Command_Commit{Commit: &logpb.TransactionRecord{Id: record.Id}}})
 }
 
 func hashContent(p *Partition) [sha256.Size]byte {
@@ -92,36 +93,36 @@ func hashContent(p *Partition) [sha256.Size]byte {
 func TestUnmeasuredEntryIsAppliedInBoundedBatchesAndSurvivesCrashes(t *testing.T) {
 	const rowCount, maxBatchBytes = 72, 68 << 20
 	const deletion, credit = api.MutationKind_MUTATION_KIND_DELETE, api.MutationKind_MUTATION_KIND_ADD
-	newCommit := func(_ *Partition, record *api.TransactionRecord) *api.Command {
-		return &api.Command{Body: &api.Command_Commit{Commit: record}}
+	newCommit := func(_ *Partition, record *logpb.TransactionRecord) *logpb.Command {
+		return &logpb.Command{Body: &logpb.Command_Commit{Commit: record}}
 	}
 	testCases := []struct {
 		name       string
 		kind       api.MutationKind
-		newCommand func(*Partition, *api.TransactionRecord) *api.Command
+		newCommand func(*Partition, *logpb.TransactionRecord) *logpb.Command
 	}{
 		{"deletes", deletion, newCommit},
 		{"credits", credit, newCommit},
-		{"promotion", deletion, func(p *Partition, record *api.TransactionRecord) *api.Command {
+		{"promotion", deletion, func(p *Partition, record *logpb.TransactionRecord) *logpb.Command {
 			commitSpilled(p, record)
-			return &api.Command{Body: &api.Command_PromoteBytes{PromoteBytes: (rowCount - 2) * (4 + promoteRowOverhead)}}
+			return &logpb.Command{Body: &logpb.Command_PromoteBytes{PromoteBytes: (rowCount - 2) * (4 + promoteRowOverhead)}}
 		}},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			recorder, p, record := newLargeRows(rowCount, testCase.kind)
 			encoded := api.MustMarshal(testCase.newCommand(p, record))
-			applyCommand(p, api.MustUnmarshal(encoded, &api.Command{}))
+			applyCommand(p, api.MustUnmarshal(encoded, &logpb.Command{}))
 			expected := hashContent(p)
 			if recorder.maxBatchBytes > maxBatchBytes || len(recorder.crashes) == 0 {
 				t.Fatalf("a batch has %d bytes after %d flushes, expected at most %d", recorder.maxBatchBytes, len(recorder.crashes), maxBatchBytes)
 			}
 			for index, memory := range recorder.crashes {
-				if stored, _ := memory.Get(makeIDKey(prefixState, 1)); api.Unmarshal(stored, &api.PartitionState{}) == nil {
+				if stored, _ := memory.Get(makeIDKey(prefixState, 1)); api.Unmarshal(stored, &logpb.PartitionState{}) == nil {
 					t.Errorf("the state after crash %d decodes as that of a whole entry", index)
 				}
 				restarted := NewStore(memory, 1<<20).Load(ListPartitionIDs(memory)[0], 0)
-				if applyCommand(restarted, api.MustUnmarshal(encoded, &api.Command{})); hashContent(restarted) != expected {
+				if applyCommand(restarted, api.MustUnmarshal(encoded, &logpb.Command{})); hashContent(restarted) != expected {
 					t.Errorf("the replica differs after crash %d", index)
 				}
 			}
@@ -146,6 +147,6 @@ func TestScanPageOverDeletedLargeRowsReadsFewBytes(t *testing.T) {
 		}
 	}
 	requireEmpty(View{})
-	applyCommand(p, &api.Command{Body: &api.Command_PromoteBytes{PromoteBytes: 1 << 20}})
+	applyCommand(p, &logpb.Command{Body: &logpb.Command_PromoteBytes{PromoteBytes: 1 << 20}})
 	requireEmpty(View{Timestamp: p.State.Clock})
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/cluster/fence"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 const (
@@ -67,7 +68,7 @@ type link struct {
 
 // Send implements env.Sender.
 func (l *link) Send(message proto.Message) {
-	if reply := message.(*api.PeerMessage).GetOwnRecoveryReply(); reply != nil {
+	if reply := message.(*peerpb.PeerMessage).GetOwnRecoveryReply(); reply != nil {
 		l.network.options.Fence.ExportProcesses(reply)
 	}
 	l.mutex.Lock()
@@ -223,7 +224,7 @@ func (l *link) waitForEnd(conn *Conn) error {
 				return conn.socket.explainError(err)
 			}
 		}
-		if err := conn.Receive(&api.PeerMessage{}); !errors.Is(err, os.ErrDeadlineExceeded) {
+		if err := conn.Receive(&peerpb.PeerMessage{}); !errors.Is(err, os.ErrDeadlineExceeded) {
 			return err
 		}
 		l.mutex.Lock()

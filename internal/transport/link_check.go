@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // Pings are small and use an established connection, so they can arrive while data does not.
@@ -20,7 +20,7 @@ const (
 )
 
 var (
-	paddingMessage    = &api.PeerMessage{Body: &api.PeerMessage_Padding{Padding: make([]byte, paddingBytes)}}
+	paddingMessage    = &peerpb.PeerMessage{Body: &peerpb.PeerMessage_Padding{Padding: make([]byte, paddingBytes)}}
 	errDataDialFailed = errors.New("the dials of the data connection fail")
 )
 

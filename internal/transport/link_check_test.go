@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 func TestFailedDataDialsEndControlConnection(t *testing.T) {
@@ -29,7 +29,7 @@ func TestPaddingPrecedesPingAfterTimeout(t *testing.T) {
 	for _, class := range []env.Class{env.ClassData, env.ClassControl} {
 		sender, paddingSizes := startNode(t, 2, 1, NetworkOptions{}), make(chan int, 4096)
 		listener := listen(t, &Acceptor{Local: testIdentity}, func(conn *Conn, err error) {
-			for message := (&api.PeerMessage{}); err == nil && conn.Receive(message) == nil; message.Reset() {
+			for message := (&peerpb.PeerMessage{}); err == nil && conn.Receive(message) == nil; message.Reset() {
 				paddingSizes <- len(message.GetPadding())
 			}
 		})

@@ -13,6 +13,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/cluster/fence"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // defaultIdleTimeout is how long an unused data or bulk connection stays open.
@@ -23,7 +24,7 @@ var errSuperseded = errors.New("superseded by a newer connection")
 
 // PeerHandler is the part of env.Handler that a Network calls.
 type PeerHandler interface {
-	HandlePeerMessage(fromNodeID uint64, message *api.PeerMessage)
+	HandlePeerMessage(fromNodeID uint64, message *peerpb.PeerMessage)
 	HandlePeerDisconnect(nodeID uint64)
 }
 
@@ -138,7 +139,7 @@ func (n *Network) Serve(conn *Conn) error {
 	defer context.AfterFunc(n.ctx, func() { conn.abort(net.ErrClosed) })()
 	p := n.getPeer(conn.remote.NodeID)
 	for isFirst := true; ; isFirst = false {
-		message := &api.PeerMessage{}
+		message := &peerpb.PeerMessage{}
 		if err := conn.Receive(message); err != nil {
 			return err
 		}

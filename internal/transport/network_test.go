@@ -14,6 +14,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/cluster/fence"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // testNode is one process of a node. Messages are numbered by their partition ID.
@@ -26,7 +27,7 @@ type testNode struct {
 	serveErrors chan error
 }
 
-func (n *testNode) HandlePeerMessage(fromNodeID uint64, message *api.PeerMessage) {
+func (n *testNode) HandlePeerMessage(fromNodeID uint64, message *peerpb.PeerMessage) {
 	n.messages <- [2]uint64{fromNodeID, message.PartitionId}
 }
 
@@ -62,7 +63,7 @@ func (n *testNode) getAddress() string { return n.listener.Addr().String() }
 
 func (n *testNode) sendMessage(nodeID uint64, class env.Class, number uint64) {
 	sender := n.GetSender(nodeID, class)
-	sender.Send(&api.PeerMessage{PartitionId: number})
+	sender.Send(&peerpb.PeerMessage{PartitionId: number})
 	sender.Flush()
 }
 
@@ -145,7 +146,7 @@ func TestNewProcessSupersedesPreviousOne(t *testing.T) {
 
 	current.sendMessage(1, env.ClassControl, 2)
 	receiver.expectMessage(t, 2, 2)
-	delayed.Send(&api.PeerMessage{PartitionId: 3})
+	delayed.Send(&peerpb.PeerMessage{PartitionId: 3})
 	delayed.Flush()
 	for range 2 {
 		if err := receiveValue(t, receiver.serveErrors); !errors.Is(err, errSuperseded) {

@@ -1,13 +1,15 @@
 package transport
 
-import "github.com/handoffdb/handoffdb/api"
+import (
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
+)
 
-// deliverRelayedMessage passes the content of an api.RecoveryRelay to the handler, as a message of
+// deliverRelayedMessage passes the content of an peerpb.RecoveryRelay to the handler, as a message of
 // its source. It drops the source's messages until that process is admitted, since the admission
 // can block, and the calling connection carries another node's traffic. Recovery repeats them.
 //
 // Invariant: as on a connection, no message of an earlier process of the source follows.
-func (n *Network) deliverRelayedMessage(message *api.PeerMessage) {
+func (n *Network) deliverRelayedMessage(message *peerpb.PeerMessage) {
 	process, direct := message.GetRecoveryRelay().Source, message.UnwrapRecoveryRelay()
 	source := Identity{NodeID: process.GetNodeId(), Epoch: process.GetEpoch(), Incarnation: process.GetIncarnation()}
 	if source.Epoch == 0 || source.NodeID == n.options.Local.NodeID || n.isFenced(source) {

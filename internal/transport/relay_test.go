@@ -8,6 +8,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 const relayDestinationID, relaySourceID, relayNodeID = 1, 2, 3
@@ -20,10 +21,10 @@ func startSourceProcess(t *testing.T, epoch uint64) *testNode {
 func forwardProbe(t *testing.T, relay, destination *testNode, epoch uint64) (isDelivered bool) {
 	const probeNumber, markerNumber = 10, 11
 	relay.SetAddress(relayDestinationID, destination.getAddress())
-	relay.GetSender(relayDestinationID, env.ClassData).Send(&api.PeerMessage{
-		PartitionId: probeNumber, Body: &api.PeerMessage_RecoveryRelay{RecoveryRelay: &api.RecoveryRelay{
+	relay.GetSender(relayDestinationID, env.ClassData).Send(&peerpb.PeerMessage{
+		PartitionId: probeNumber, Body: &peerpb.PeerMessage_RecoveryRelay{RecoveryRelay: &peerpb.RecoveryRelay{
 			DestinationId: relayDestinationID, Source: &api.NodeProcess{NodeId: relaySourceID, Epoch: epoch, Incarnation: epoch},
-			Body: &api.RecoveryRelay_Probe{Probe: &api.RecoveryProbe{}},
+			Body: &peerpb.RecoveryRelay_Probe{Probe: &peerpb.RecoveryProbe{}},
 		}},
 	})
 	relay.sendMessage(relayDestinationID, env.ClassData, markerNumber)

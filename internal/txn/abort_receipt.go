@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -51,7 +52,7 @@ func (m *Manager) abortOnReceipt(c *context, reported *api.Outcome) {
 	case m.isFrozen:
 	case c.state == stateCommitting:
 		// An empty entry is applied after the record.
-		m.propose(&api.Command{}, func(storage.Effects) { m.abortOnReceipt(c, reported) })
+		m.propose(&logpb.Command{}, func(storage.Effects) { m.abortOnReceipt(c, reported) })
 	case c.state == statePrepared:
 		outcome := proto.CloneOf(reported)
 		outcome.AbortReceipt = 0

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 // chunkWriter encodes the contexts of one handoff chunk. Concatenated encodings decode as one
@@ -15,14 +16,14 @@ type chunkWriter struct {
 	buffer  []byte
 	// overheadBytes is the memory that the contexts need beyond their encoding.
 	overheadBytes int
-	exported      *api.TransactionContext
-	singleTimers  *api.TransactionContexts
+	exported      *logpb.TransactionContext
+	singleTimers  *logpb.TransactionContexts
 }
 
 func newChunkWriter(manager *Manager, buffer []byte) *chunkWriter {
 	return &chunkWriter{
-		manager: manager, buffer: buffer, exported: &api.TransactionContext{Header: &api.TransactionHeader{}},
-		singleTimers: &api.TransactionContexts{Timers: []*api.ContextTimers{{}}},
+		manager: manager, buffer: buffer, exported: &logpb.TransactionContext{Header: &api.TransactionHeader{}},
+		singleTimers: &logpb.TransactionContexts{Timers: []*logpb.ContextTimers{{}}},
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -35,13 +36,13 @@ func (m *Manager) startCleanup() {
 	expiredPin, sinceTick := m.partition.FindExpiredPin(now), now-m.partition.RetentionTickTime
 	switch {
 	case expiredPin != nil:
-		m.proposeCleanup(0, &api.Command{Body: &api.Command_Unpin{Unpin: &api.Unpin{SnapshotId: expiredPin.Pin.SnapshotId}}})
+		m.proposeCleanup(0, &logpb.Command{Body: &logpb.Command_Unpin{Unpin: &api.Unpin{SnapshotId: expiredPin.Pin.SnapshotId}}})
 	case sinceTick >= m.Settings.Retention/RetentionTickCount && state.Watermark <= state.LatestStartTime && state.LatestStartTime > 0:
-		tick := &api.RetentionTick{Elapsed: int64(sinceTick), WallTime: m.Runtime.GetWallTime(), Retention: int64(m.Settings.Retention)}
-		m.proposeCleanup(0, &api.Command{Body: &api.Command_RetentionTick{RetentionTick: tick}})
+		tick := &logpb.RetentionTick{Elapsed: int64(sinceTick), WallTime: m.Runtime.GetWallTime(), Retention: int64(m.Settings.Retention)}
+		m.proposeCleanup(0, &logpb.Command{Body: &logpb.Command_RetentionTick{RetentionTick: tick}})
 	case m.listDuePinTimers() != nil:
-		m.planCleanup(0, func() *api.Command {
-			return &api.Command{Body: &api.Command_PinTimers{PinTimers: &api.PinTimers{Pins: m.listDuePinTimers()}}}
+		m.planCleanup(0, func() *logpb.Command {
+			return &logpb.Command{Body: &logpb.Command_PinTimers{PinTimers: &logpb.PinTimers{Pins: m.listDuePinTimers()}}}
 		})
 	case m.partition.HasUnpromotedWrites() && (!m.cleanup.isPromotion || len(state.UndoCursor) == 0):
 		m.Metrics.Increment(metrics.Promotions)
@@ -81,12 +82,12 @@ func (m *Manager) listDuePinTimers() []*api.Pin {
 	return m.partition.ListDuePinTimers(m.Loop.Now())
 }
 
-func (m *Manager) proposeCleanup(byteCount int, command *api.Command) {
-	m.planCleanup(byteCount, func() *api.Command { return command })
+func (m *Manager) proposeCleanup(byteCount int, command *logpb.Command) {
+	m.planCleanup(byteCount, func() *logpb.Command { return command })
 }
 
 // planCleanup calls plan directly before the proposal, so that it knows all earlier entries.
-func (m *Manager) planCleanup(byteCount int, plan func() *api.Command) {
+func (m *Manager) planCleanup(byteCount int, plan func() *logpb.Command) {
 	m.cleanup.isProposing, m.cleanup.isPromotion = true, false
 	m.scheduleBulk(byteCount, func() {
 		m.propose(plan(), func(storage.Effects) {

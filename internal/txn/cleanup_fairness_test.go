@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 func TestUndoTrimDoesNotWaitForAllPromotions(t *testing.T) {
@@ -14,7 +15,7 @@ func TestUndoTrimDoesNotWaitForAllPromotions(t *testing.T) {
 	for index := range ownerCount {
 		f.addUnpromotedOwner(newPut(formatRowKey(index), "1"))
 	}
-	f.applyCommand(&api.Command{Body: &api.Command_Unpin{Unpin: &api.Unpin{SnapshotId: 1}}})
+	f.applyCommand(&logpb.Command{Body: &logpb.Command_Unpin{Unpin: &api.Unpin{SnapshotId: 1}}})
 	for f.manager.Tick(); len(f.partition.State.UndoCursor) > 0; f.pending = f.pending[1:] {
 		f.pending[0]()
 	}

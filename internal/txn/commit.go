@@ -6,6 +6,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -53,7 +54,7 @@ func (m *Manager) executeCommit(c *context, commit *api.Commit) {
 	}
 	c.state, c.participants = stateCommitting, commit.Participants
 	c.addObserver(m.takeCall(c))
-	record := &api.TransactionRecord{Id: c.ID[:], Timestamp: max(m.Runtime.GetWallTime(), m.holds.minCommitTimestamp), Writes: writes, CommitDigest: m.getLoggedDigest(commit)}
+	record := &logpb.TransactionRecord{Id: c.ID[:], Timestamp: max(m.Runtime.GetWallTime(), m.holds.minCommitTimestamp), Writes: writes, CommitDigest: m.getLoggedDigest(commit)}
 	if len(commit.Participants) == 1 {
 		m.proposeCommit(c, record)
 	} else {
@@ -91,8 +92,8 @@ func (m *Manager) decideCommit(c *context, commit *api.Commit) bool {
 	return true
 }
 
-func (m *Manager) proposeCommit(c *context, record *api.TransactionRecord) {
-	m.propose(&api.Command{Body: &api.Command_Commit{Commit: record}}, func(effects storage.Effects) {
+func (m *Manager) proposeCommit(c *context, record *logpb.TransactionRecord) {
+	m.propose(&logpb.Command{Body: &logpb.Command_Commit{Commit: record}}, func(effects storage.Effects) {
 		m.Metrics.Increment(metrics.Commits)
 		m.removeFinishedContext(c, &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED, Timestamp: effects.Timestamp, CommitDigest: record.CommitDigest})
 	})
@@ -100,9 +101,9 @@ func (m *Manager) proposeCommit(c *context, record *api.TransactionRecord) {
 
 // proposePrepare logs the read locks too. Without them, a later leader could
 // admit a conflicting write while another participant is still unprepared.
-func (m *Manager) proposePrepare(c *context, record *api.TransactionRecord) {
+func (m *Manager) proposePrepare(c *context, record *logpb.TransactionRecord) {
 	record.Locks, record.Participants, record.Priority = exportLocks(c), c.participants, c.Priority
-	m.propose(&api.Command{Body: &api.Command_Prepare{Prepare: record}}, func(storage.Effects) {
+	m.propose(&logpb.Command{Body: &logpb.Command_Prepare{Prepare: record}}, func(storage.Effects) {
 		m.Metrics.Increment(metrics.Prepares)
 		c.state, c.IsCommitting = statePrepared, true
 		m.recordEnd(c, api.TransactionState_TRANSACTION_STATE_PREPARED)
@@ -206,7 +207,7 @@ func (m *Manager) logOutcome(c *context, outcome *api.Outcome) {
 	if call := m.takeCall(c); call != nil {
 		c.addObserver(call)
 	}
-	command := &api.Command{Body: &api.Command_Finish{Finish: &api.Finish{TransactionId: c.ID[:], Outcome: outcome}}}
+	command := &logpb.Command{Body: &logpb.Command_Finish{Finish: &api.Finish{TransactionId: c.ID[:], Outcome: outcome}}}
 	m.propose(command, func(storage.Effects) { m.removeFinishedContext(c, outcome) })
 	if isAwaited {
 		m.expediteOutcome(c)

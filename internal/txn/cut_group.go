@@ -6,6 +6,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -261,7 +262,7 @@ func (h *commitHold) proposeRecord() {
 	}
 	h.isProposed = true
 	a.proposedCount++
-	m.propose(&api.Command{Body: &api.Command_Cut{Cut: &api.CutRecord{SnapshotId: h.member.snapshotID, Timestamp: a.timestamp}}}, func(storage.Effects) {
+	m.propose(&logpb.Command{Body: &logpb.Command_Cut{Cut: &api.CutRecord{SnapshotId: h.member.snapshotID, Timestamp: a.timestamp}}}, func(storage.Effects) {
 		if h.isLogged = true; h.member.hold == h {
 			h.member.isAwaited = false
 		}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 // This file delays a partition's commits during a cut; see cut.go.
@@ -54,7 +54,7 @@ func (m *Manager) getProposedClock() int64 {
 }
 
 // advanceProposedClock must follow every command with which storage.Partition.Apply advances the clock.
-func (m *Manager) advanceProposedClock(command *api.Command) {
+func (m *Manager) advanceProposedClock(command *logpb.Command) {
 	clock := max(m.getProposedClock(), command.GetAdvanceClock(), command.GetCut().GetTimestamp())
 	if record := cmp.Or(command.GetCommit(), command.GetPrepare(), command.GetRestoreRows()); record != nil {
 		clock = max(clock+1, record.Timestamp)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -162,7 +163,7 @@ func (m *Manager) answerClockRead(request *api.Cut, respond func(*api.CutReply))
 	case request.Timestamp > m.getMaxTimestamp():
 		respond(&api.CutReply{})
 	default:
-		m.propose(&api.Command{Body: &api.Command_AdvanceClock{AdvanceClock: request.Timestamp}}, func(storage.Effects) { describe() })
+		m.propose(&logpb.Command{Body: &logpb.Command_AdvanceClock{AdvanceClock: request.Timestamp}}, func(storage.Effects) { describe() })
 		m.replica.ExpediteProposals()
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -84,7 +86,7 @@ func (c *testCall) Respond(response *api.Response) {
 func newFixture(t testing.TB) *fixture {
 	memory := &meteredEngine{Engine: engine.NewMemory()}
 	descriptor := &api.Descriptor{Id: 1, RangeGeneration: 1, Voters: []uint64{1}}
-	storage.Initialize(memory, 1, &api.DirectoryUpdate{Partitions: []*api.Descriptor{descriptor}})
+	storage.Initialize(memory, 1, &peerpb.DirectoryUpdate{Partitions: []*api.Descriptor{descriptor}})
 	f := &fixture{TB: t, engine: memory, store: storage.NewStore(memory, 1<<10), now: time.Second, term: 1, formatVersion: 2, lastPartitionID: 3}
 	f.resources = Resources{
 		Settings: Settings{SpillBytes: 1 << 10, EscalationBytes: 1 << 10, BulkBytes: 1 << 10, StepBytes: 4 << 20, CleanupCount: 4, BufferBytes: 1 << 30, Retention: time.Minute},
@@ -129,15 +131,15 @@ func (f *fixture) CallPartitionVia(partitionID, nodeID uint64, request *api.Requ
 
 func (f *fixture) ListRoutes(_, _ []byte) []*api.Route { return nil }
 
-func (f *fixture) Propose(command *api.Command, applied func(storage.Effects)) {
+func (f *fixture) Propose(command *logpb.Command, applied func(storage.Effects)) {
 	encoded := api.MustMarshal(command)
 	if len(encoded) >= api.MaxPeerMessageBytes {
 		f.Fatalf("an entry has %d bytes, expected less than a peer message's %d", len(encoded), api.MaxPeerMessageBytes)
 	}
-	f.pending = append(f.pending, func() { applied(f.applyCommand(api.MustUnmarshal(encoded, &api.Command{}))) })
+	f.pending = append(f.pending, func() { applied(f.applyCommand(api.MustUnmarshal(encoded, &logpb.Command{}))) })
 }
 
-func (f *fixture) applyCommand(command *api.Command) storage.Effects {
+func (f *fixture) applyCommand(command *logpb.Command) storage.Effects {
 	clock := f.partition.State.Clock
 	effects := f.partition.Apply(storage.Entry{Index: f.partition.State.AppliedIndex + 1, Term: f.term, Command: command}, f.now)
 	if f.partition.State.Clock < clock {
@@ -185,8 +187,8 @@ func (f *fixture) startTerm() {
 	f.runPending()
 }
 
-func (f *fixture) logChunk(chunk *api.HandoffChunk) {
-	f.Propose(&api.Command{Body: &api.Command_Handoff{Handoff: chunk}}, func(storage.Effects) {})
+func (f *fixture) logChunk(chunk *logpb.HandoffChunk) {
+	f.Propose(&logpb.Command{Body: &logpb.Command_Handoff{Handoff: chunk}}, func(storage.Effects) {})
 }
 
 func (f *fixture) switchLeader() {

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
 )
@@ -22,7 +23,7 @@ const (
 	copyStale
 )
 
-// timerBytes is the estimated size of an api.ContextTimers.
+// timerBytes is the estimated size of an logpb.ContextTimers.
 const timerBytes = 40
 
 // handoffExport is the progress of a handoff at the old leader.
@@ -89,7 +90,7 @@ func (m *Manager) CanSplit() bool {
 // ExportChunk returns the next chunk of a handoff, whose contexts it appends to
 // buffer, and whether it leaves nothing uncopied but changes since StartPacing. The
 // Manager keeps serving; a context that changes is exported again.
-func (m *Manager) ExportChunk(buffer []byte) (chunk *api.HandoffChunk, isComplete bool) {
+func (m *Manager) ExportChunk(buffer []byte) (chunk *logpb.HandoffChunk, isComplete bool) {
 	export, writer := &m.export, newChunkWriter(m, buffer)
 	if m.HasManyChanges() && export.pacing.creditBytes >= 0 {
 		writer.writeChanged()
@@ -98,15 +99,15 @@ func (m *Manager) ExportChunk(buffer []byte) (chunk *api.HandoffChunk, isComplet
 	isComplete = writer.writeUnchanged()
 	export.pacing.creditBytes += writer.getBytes() - 2*changedBytes
 	writer.writeChanged()
-	buffer = api.MustAppend(writer.buffer, &api.TransactionContexts{EndedIds: export.endedIDs})
+	buffer = api.MustAppend(writer.buffer, &logpb.TransactionContexts{EndedIds: export.endedIDs})
 	export.endedIDs = nil
 	export.chunkCount++
-	return &api.HandoffChunk{FormatVersion: storage.HandoffFormatVersion, Contexts: buffer, First: export.chunkCount == 1}, isComplete
+	return &logpb.HandoffChunk{FormatVersion: storage.HandoffFormatVersion, Contexts: buffer, First: export.chunkCount == 1}, isComplete
 }
 
 // CancelExport abandons the handoff. It returns a chunk that discards the exported
 // ones, or nil if there are none.
-func (m *Manager) CancelExport() *api.HandoffChunk {
+func (m *Manager) CancelExport() *logpb.HandoffChunk {
 	for _, c := range m.export.pacing.changed {
 		c.changedBytes = 0
 	}
@@ -117,7 +118,7 @@ func (m *Manager) CancelExport() *api.HandoffChunk {
 	for _, c := range m.contexts.Members() {
 		c.copyState = copyAbsent
 	}
-	return &api.HandoffChunk{FormatVersion: storage.HandoffFormatVersion, First: true}
+	return &logpb.HandoffChunk{FormatVersion: storage.HandoffFormatVersion, First: true}
 }
 
 // Freeze stops the Manager at a statement boundary, and returns the remaining
@@ -126,7 +127,7 @@ func (m *Manager) CancelExport() *api.HandoffChunk {
 //
 // Waiting requests are not part of the handoff. Their clients resend them, and
 // the age order of the lock queues restores their positions.
-func (m *Manager) Freeze() (chunks []*api.HandoffChunk) {
+func (m *Manager) Freeze() (chunks []*logpb.HandoffChunk) {
 	m.proposeReleasedCuts()
 	m.isFrozen = true
 	for {
@@ -139,22 +140,22 @@ func (m *Manager) Freeze() (chunks []*api.HandoffChunk) {
 }
 
 // exportContext omits the packed writes.
-func exportContext(c *context, timers *api.ContextTimers, exported *api.TransactionContext) {
+func exportContext(c *context, timers *logpb.ContextTimers, exported *logpb.TransactionContext) {
 	*exported.Header = api.TransactionHeader{
 		Id: c.ID[:], Priority: c.Priority, Epoch: c.epoch, Sequence: c.sequence,
 		TimeoutMs: timers.TimeoutMs, ExpiresWhenIdle: c.expiresWhenIdle,
 	}
-	*exported = api.TransactionContext{
+	*exported = logpb.TransactionContext{
 		Header: exported.Header, Writes: c.writes.writes, Locks: exportLocks(c),
 		IdleMs: timers.IdleMs, AbortCause: c.abortCause, IdListed: c.isIDListed,
 	}
 }
 
 // exportLocks returns the locks of c that its writes do not imply.
-func exportLocks(c *context) (locks []*api.Lock) {
+func exportLocks(c *context) (locks []*logpb.Lock) {
 	for held := range c.ListLocks() {
 		if !c.writes.implies(held) {
-			locks = append(locks, &api.Lock{Key: held.Key, End: held.End, IsRange: held.IsRange, Mode: uint32(held.Mode)})
+			locks = append(locks, &logpb.Lock{Key: held.Key, End: held.End, IsRange: held.IsRange, Mode: uint32(held.Mode)})
 		}
 	}
 	return locks
@@ -162,7 +163,7 @@ func exportLocks(c *context) (locks []*api.Lock) {
 
 // restoreLocks gives c the writes and locks that are inside the partition, which
 // after a split is only a part of them.
-func (m *Manager) restoreLocks(c *context, writes []*api.Mutation, locks []*api.Lock) {
+func (m *Manager) restoreLocks(c *context, writes []*api.Mutation, locks []*logpb.Lock) {
 	partition := m.partition.State.Partition
 	for _, write := range writes {
 		if partition.ContainsKey(write.Key) {
@@ -196,16 +197,16 @@ func (m *Manager) restorePrepared() {
 // different times can hold conflicting locks, but a sealed handoff cannot.
 func (m *Manager) ImportChunk(chunk []byte) {
 	m.importedCount++
-	batch := &api.TransactionContexts{}
+	batch := &logpb.TransactionContexts{}
 	contexts := decodeExcept(chunk, contextsField, batch)
 	for _, id := range batch.EndedIds {
 		m.removeCopy(id)
 	}
-	exported := &api.TransactionContext{Header: &api.TransactionHeader{}}
+	exported := &logpb.TransactionContext{Header: &api.TransactionHeader{}}
 	for field := range listFields(contexts) {
 		if field.number == contextsField {
 			*exported.Header = api.TransactionHeader{}
-			*exported = api.TransactionContext{Header: exported.Header}
+			*exported = logpb.TransactionContext{Header: exported.Header}
 			m.importContext(exported, decodeExcept(field.content, writesField, exported))
 		}
 	}
@@ -251,7 +252,7 @@ func (m *Manager) removeCopy(id []byte) {
 }
 
 // importContext takes the encoded writes apart from exported, which it does not retain.
-func (m *Manager) importContext(exported *api.TransactionContext, writes []byte) {
+func (m *Manager) importContext(exported *logpb.TransactionContext, writes []byte) {
 	m.removeCopy(exported.Header.Id)
 	c := m.openContext(exported.Header, exported.Header.Epoch)
 	c.sequence, c.isInherited = exported.Header.Sequence, true
@@ -260,7 +261,7 @@ func (m *Manager) importContext(exported *api.TransactionContext, writes []byte)
 		c.state = stateAborted
 	}
 	if !m.restorePackedWrites(c, writes) {
-		exported.Writes = api.MustUnmarshalShared(writes, &api.TransactionContext{}).Writes
+		exported.Writes = api.MustUnmarshalShared(writes, &logpb.TransactionContext{}).Writes
 	}
 	m.restoreLocks(c, exported.Writes, exported.Locks)
 	m.importTimers(c, exported.Header.TimeoutMs, exported.IdleMs)

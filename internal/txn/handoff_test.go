@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 // BenchmarkHandoffOfStorm reports what one context with the writes of bench storm costs.
@@ -36,7 +37,7 @@ func BenchmarkHandoffOfStorm(b *testing.B) {
 		for _, leader := range leaders {
 			standby := NewManager(&leader.resources, leader.partition)
 			for isComplete := false; !isComplete; {
-				var chunk *api.HandoffChunk
+				var chunk *logpb.HandoffChunk
 				startTime := time.Now()
 				chunk, isComplete = leader.manager.ExportChunk(buffer[:0])
 				exportTime, buffer = exportTime+time.Since(startTime), chunk.Contexts

@@ -6,6 +6,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
 )
@@ -135,26 +136,26 @@ func (m *Manager) planCommitWrites(c *context, isPrepare bool) (writes []*api.Mu
 func (m *Manager) proposeSpill(c *context, writes []*api.Mutation, byteCount int, applied func()) {
 	c.spilledBytes += byteCount
 	m.Metrics.Increment(metrics.Spills)
-	record := &api.TransactionRecord{Id: c.ID[:], Writes: writes}
-	m.propose(&api.Command{Body: &api.Command_Spill{Spill: record}}, func(storage.Effects) { applied() })
+	record := &logpb.TransactionRecord{Id: c.ID[:], Writes: writes}
+	m.propose(&logpb.Command{Body: &logpb.Command_Spill{Spill: record}}, func(storage.Effects) { applied() })
 }
 
 // planPromotion returns the next promotion. Under a pin, it also copies the rows that it replaces.
-func (m *Manager) planPromotion() *api.Command {
+func (m *Manager) planPromotion() *logpb.Command {
 	byteCount := m.Settings.BulkBytes
 	if m.mayHavePin() {
 		byteCount = m.partition.PlanPromotion(byteCount, func(key []byte) bool {
 			return m.locks.HasWriter(key, func(holder *lock.Owner[*context]) bool { return holder.Value.hasRecord() })
 		})
 	}
-	return &api.Command{Body: &api.Command_PromoteBytes{PromoteBytes: uint32(byteCount)}}
+	return &logpb.Command{Body: &logpb.Command_PromoteBytes{PromoteBytes: uint32(byteCount)}}
 }
 
 // planUndoTrim returns the next trim. Under a pin, it reads the records that it visits.
-func (m *Manager) planUndoTrim() *api.Command {
+func (m *Manager) planUndoTrim() *logpb.Command {
 	count := m.Settings.CleanupCount
 	if m.mayHavePin() {
 		count = m.partition.PlanUndoTrim(count, m.Settings.BulkBytes)
 	}
-	return &api.Command{Body: &api.Command_TrimUndoCount{TrimUndoCount: uint32(count)}}
+	return &logpb.Command{Body: &logpb.Command_TrimUndoCount{TrimUndoCount: uint32(count)}}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -109,8 +110,8 @@ func TestPromotionStaysBoundedBehindUnappliedCommitOfItsKeys(t *testing.T) {
 	f.send(newPin(1))
 	id := api.NewTransactionID(f.GetWallTime(), f.GetRandom(), 1)
 	writes := append(listRowMutations(api.MutationKind_MUTATION_KIND_DELETE, rowCount), newPut("a", largeInteger))
-	f.applyCommand(&api.Command{Body: &api.Command_Spill{Spill: &api.TransactionRecord{Id: id[:], Writes: writes}}})
-	f.applyCommand(&api.Command{Body: &api.Command_Commit{Commit: &api.TransactionRecord{Id: id[:]}}})
+	f.applyCommand(&logpb.Command{Body: &logpb.Command_Spill{Spill: &logpb.TransactionRecord{Id: id[:], Writes: writes}}})
+	f.applyCommand(&logpb.Command{Body: &logpb.Command_Commit{Commit: &logpb.TransactionRecord{Id: id[:]}}})
 	f.manager.Tick()
 	call := f.begin().submitCommit([]uint64{1}, newPut("a", "2"))
 	f.runBoundedCallbacks()
@@ -123,9 +124,9 @@ func TestCommitThatOverwritesUnpromotedRowsIsAppliedInSteps(t *testing.T) {
 	f := newLargeRowFixture(t, 0)
 	id := api.NewTransactionID(f.GetWallTime(), f.GetRandom(), 1)
 	for index := range rowCount {
-		f.applyCommand(&api.Command{Body: &api.Command_Spill{Spill: &api.TransactionRecord{Id: id[:], Writes: []*api.Mutation{newPut(formatRowKey(index), largeInteger)}}}})
+		f.applyCommand(&logpb.Command{Body: &logpb.Command_Spill{Spill: &logpb.TransactionRecord{Id: id[:], Writes: []*api.Mutation{newPut(formatRowKey(index), largeInteger)}}}})
 	}
-	f.applyCommand(&api.Command{Body: &api.Command_Commit{Commit: &api.TransactionRecord{Id: id[:]}}})
+	f.applyCommand(&logpb.Command{Body: &logpb.Command_Commit{Commit: &logpb.TransactionRecord{Id: id[:]}}})
 	mutations := append(listRowMutations(api.MutationKind_MUTATION_KIND_DELETE, rowCount), newAdd("sum", 5))
 	f.requireState(f.submitBounded(func() *testCall { return f.begin().submitCommit([]uint64{1}, mutations...) }), committed)
 	if rows, _ := f.partition.Scan(storage.View{}, &api.RangeRead{}, nil); len(rows) != 1 || string(rows[0].Value) != "5" {
@@ -284,8 +285,8 @@ func TestManyAddsWaitForPromotionBacklog(t *testing.T) {
 	f := newFixture(t)
 	for index := range ownerCount {
 		id := api.NewTransactionID(f.GetWallTime(), f.GetRandom(), 1)
-		f.applyCommand(&api.Command{Body: &api.Command_Spill{Spill: &api.TransactionRecord{Id: id[:], Writes: listInterleavedWrites(index)}}})
-		f.applyCommand(&api.Command{Body: &api.Command_Commit{Commit: &api.TransactionRecord{Id: id[:]}}})
+		f.applyCommand(&logpb.Command{Body: &logpb.Command_Spill{Spill: &logpb.TransactionRecord{Id: id[:], Writes: listInterleavedWrites(index)}}})
+		f.applyCommand(&logpb.Command{Body: &logpb.Command_Commit{Commit: &logpb.TransactionRecord{Id: id[:]}}})
 	}
 	call := f.begin().commit(listRowMutations(api.MutationKind_MUTATION_KIND_ADD, addCount)...)
 	if f.advanceTime(time.Second); f.engine.getCount > maxGetCount {

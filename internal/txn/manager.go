@@ -18,6 +18,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/transport/inputlag"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
@@ -93,7 +94,7 @@ type Call interface {
 // method returns, nor after the Manager is closed.
 type Replica interface {
 	// Propose logs command, and calls applied after the storage has applied it.
-	Propose(command *api.Command, applied func(storage.Effects))
+	Propose(command *logpb.Command, applied func(storage.Effects))
 	// ExpediteProposals sends the proposals so far without waiting for a larger batch.
 	ExpediteProposals()
 	// ConfirmLeadership calls confirmed after a quorum has answered a message
@@ -421,7 +422,7 @@ func (m *Manager) handleListTransactions(call Call, list *api.ListTransactions) 
 }
 
 // propose logs command, and resumes the waiters that applying it releases.
-func (m *Manager) propose(command *api.Command, applied func(storage.Effects)) {
+func (m *Manager) propose(command *logpb.Command, applied func(storage.Effects)) {
 	m.advanceProposedClock(command)
 	m.replica.Propose(command, func(effects storage.Effects) {
 		applied(effects)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 // largeValue exceeds the fixture's SpillBytes.
@@ -246,7 +247,7 @@ func TestHandoffReflectsChangesAfterCopy(t *testing.T) {
 	rolledBack.putRow("b", "1")
 	finished.putRow("c", "1")
 	for isComplete := false; !isComplete; {
-		var chunk *api.HandoffChunk
+		var chunk *logpb.HandoffChunk
 		chunk, isComplete = f.manager.ExportChunk(nil)
 		f.logChunk(chunk)
 	}

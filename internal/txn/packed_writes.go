@@ -8,13 +8,14 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 // maxPackedBytes bounds writeSet.byteCount while its writes are packed, and so the linear
 // search for a key to 128 writes.
 const maxPackedBytes = 8 << 10
 
-// The field numbers of api.TransactionContexts.Contexts, api.TransactionContext.Writes, and
+// The field numbers of logpb.TransactionContexts.Contexts, logpb.TransactionContext.Writes, and
 // api.Mutation.Key and Value.
 const (
 	contextsField = 1
@@ -64,7 +65,7 @@ func findField(message []byte, number protowire.Number) []byte {
 }
 
 // packedWrites are puts and deletes of distinct keys, encoded as the writes of an
-// api.TransactionContext. The garbage collector sees one object without pointers, and a
+// logpb.TransactionContext. The garbage collector sees one object without pointers, and a
 // handoff copies it as it is. Its bytes never change, since reads return parts of them.
 type packedWrites []byte
 
@@ -115,7 +116,7 @@ func (s *writeSet) unpack() {
 	if len(s.packed) == 0 {
 		return
 	}
-	s.writes = api.MustUnmarshalShared(s.packed, &api.TransactionContext{}).Writes
+	s.writes = api.MustUnmarshalShared(s.packed, &logpb.TransactionContext{}).Writes
 	s.packed = nil
 	s.extendIndex()
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -13,7 +14,7 @@ import (
 // Every client either reads at the timestamp that all its pins have reported, or first sends each
 // partition an empty read. A renewal does neither, so after a loss a pin awaits one of the two.
 
-// pinOpeningFormatVersion is the first whose builds apply an api.PinOpening.
+// pinOpeningFormatVersion is the first whose builds apply an logpb.PinOpening.
 const pinOpeningFormatVersion = 3
 
 // isMarkedRenewal reports whether a pin request names an empty range, as a renewal of format version 3 does.
@@ -21,15 +22,15 @@ func isMarkedRenewal(request *api.Request) bool {
 	return !api.IsBeforeEnd(request.PinRange.GetStart(), request.PinRange.GetEnd())
 }
 
-func (m *Manager) newPinCommand(pin *api.Pin) *api.Command {
+func (m *Manager) newPinCommand(pin *api.Pin) *logpb.Command {
 	if m.partition.State.LostBefore != 0 && m.replica.GetFormatVersion() >= pinOpeningFormatVersion {
-		return &api.Command{Body: &api.Command_UnopenedPin{UnopenedPin: pin}}
+		return &logpb.Command{Body: &logpb.Command_UnopenedPin{UnopenedPin: pin}}
 	}
-	return &api.Command{Body: &api.Command_Pin{Pin: pin}}
+	return &logpb.Command{Body: &logpb.Command_Pin{Pin: pin}}
 }
 
 // mayPrecedeLoss reports whether read may belong to a snapshot that was opened before pin was recreated.
-func mayPrecedeLoss(read *api.Read, pin *api.SnapshotPin) bool {
+func mayPrecedeLoss(read *api.Read, pin *logpb.SnapshotPin) bool {
 	return pin.IsUnopened && !isEmptyRead(read) && !slices.Contains(pin.ReportedTimestamps, read.Timestamp)
 }
 
@@ -49,6 +50,6 @@ func (m *Manager) reportPinTimestamp(call Call, timestamp int64) {
 }
 
 func (m *Manager) proposePinOpening(snapshotID uint64, reportedTimestamp int64, applied func()) {
-	opening := &api.PinOpening{SnapshotId: snapshotID, ReportedTimestamp: reportedTimestamp}
-	m.propose(&api.Command{Body: &api.Command_PinOpening{PinOpening: opening}}, func(storage.Effects) { applied() })
+	opening := &logpb.PinOpening{SnapshotId: snapshotID, ReportedTimestamp: reportedTimestamp}
+	m.propose(&logpb.Command{Body: &logpb.Command_PinOpening{PinOpening: opening}}, func(storage.Effects) { applied() })
 }

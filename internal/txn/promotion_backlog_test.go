@@ -6,12 +6,13 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 func (f *fixture) addUnpromotedOwner(writes ...*api.Mutation) {
 	id := api.NewTransactionID(f.GetWallTime(), f.GetRandom(), 1)
-	f.applyCommand(&api.Command{Body: &api.Command_Spill{Spill: &api.TransactionRecord{Id: id[:], Writes: writes}}})
-	f.applyCommand(&api.Command{Body: &api.Command_Commit{Commit: &api.TransactionRecord{Id: id[:]}}})
+	f.applyCommand(&logpb.Command{Body: &logpb.Command_Spill{Spill: &logpb.TransactionRecord{Id: id[:], Writes: writes}}})
+	f.applyCommand(&logpb.Command{Body: &logpb.Command_Commit{Commit: &logpb.TransactionRecord{Id: id[:]}}})
 }
 
 func TestAddsIgnorePromotionBacklogOfOtherKeys(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn/purge"
 )
@@ -60,7 +61,7 @@ func (m *Manager) planAdvance(current, target, limit int64) int64 {
 func (m *Manager) followClusterClock(clock int64) {
 	if clock > max(m.partition.State.Clock, m.purge.proposedClock) {
 		m.purge.proposedClock = clock
-		m.propose(&api.Command{Body: &api.Command_AdvanceClock{AdvanceClock: clock}}, func(storage.Effects) {})
+		m.propose(&logpb.Command{Body: &logpb.Command_AdvanceClock{AdvanceClock: clock}}, func(storage.Effects) {})
 	}
 }
 
@@ -144,7 +145,7 @@ func (m *Manager) runPurgePlanner(planner *storage.PurgePlanner, mayAsk func(par
 			}
 			m.scheduleBulk(changes.SizeVT(), func() {
 				m.Metrics.Add(metrics.OutcomesKept, int64(len(changes.Added)))
-				m.propose(&api.Command{Body: &api.Command_KeptOutcomes{KeptOutcomes: changes}}, func(storage.Effects) { m.skipIfFrozen(next)() })
+				m.propose(&logpb.Command{Body: &logpb.Command_KeptOutcomes{KeptOutcomes: changes}}, func(storage.Effects) { m.skipIfFrozen(next)() })
 			})
 		}))
 	})
@@ -156,5 +157,5 @@ func (m *Manager) proposePurge(endTime int64, done func()) {
 		return
 	}
 	m.Metrics.Increment(metrics.OutcomePurges)
-	m.propose(&api.Command{Body: &api.Command_PurgeOutcomes{PurgeOutcomes: endTime}}, func(storage.Effects) { done() })
+	m.propose(&logpb.Command{Body: &logpb.Command_PurgeOutcomes{PurgeOutcomes: endTime}}, func(storage.Effects) { done() })
 }

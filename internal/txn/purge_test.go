@@ -4,13 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/txn/purge"
 )
 
 // publishSummary lists partitions 1 to lastID as resolved up to the present.
 func (f *fixture) publishSummary(lastID uint64) {
-	f.resources.PurgeSummary = purge.DecodeSummary(&api.PurgeSummary{MaxWatermark: f.GetWallTime(), ResolvedBefore: f.GetWallTime(), RunLengths: []uint64{1, lastID}})
+	f.resources.PurgeSummary = purge.DecodeSummary(&peerpb.PurgeSummary{MaxWatermark: f.GetWallTime(), ResolvedBefore: f.GetWallTime(), RunLengths: []uint64{1, lastID}})
 	f.advanceTime(2 * sweepInterval)
 }
 
@@ -49,7 +49,7 @@ func TestPurgeKeepsCommitUntilItsTimestampIsResolved(t *testing.T) {
 	f.advanceTime(2 * f.resources.Settings.Retention)
 	for _, resolvedBefore := range []int64{f.GetWallTime(), timestamp, timestamp + 1} {
 		f.requireState(txn.settle(), committed)
-		f.resources.PurgeSummary = purge.DecodeSummary(&api.PurgeSummary{ResolvedBefore: resolvedBefore, RunLengths: []uint64{1, 2}})
+		f.resources.PurgeSummary = purge.DecodeSummary(&peerpb.PurgeSummary{ResolvedBefore: resolvedBefore, RunLengths: []uint64{1, 2}})
 		f.advanceTime(2 * sweepInterval)
 	}
 	f.requireState(txn.settle(), expired)
@@ -58,7 +58,7 @@ func TestPurgeKeepsCommitUntilItsTimestampIsResolved(t *testing.T) {
 func TestWatermarkInFutureRefusesNothingElsewhere(t *testing.T) {
 	f := newFixture(t)
 	watermark := f.GetWallTime() + int64(time.Hour)
-	f.resources.PurgeSummary = purge.DecodeSummary(&api.PurgeSummary{MaxWatermark: watermark})
+	f.resources.PurgeSummary = purge.DecodeSummary(&peerpb.PurgeSummary{MaxWatermark: watermark})
 	f.advanceTime(2 * sweepInterval)
 	if timestamp := f.begin().prepare(newPut("a", "1")); timestamp <= watermark {
 		t.Errorf("the prepare record has timestamp %d, expected one after %d", timestamp, watermark)

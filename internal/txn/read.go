@@ -5,6 +5,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
 )
@@ -155,7 +156,7 @@ func (m *Manager) readSnapshot(call Call, read *api.Read, isRepeated bool) {
 	case !m.verifyTimestamp(timestamp):
 		m.shedCall(call, fmt.Sprintf("timestamp %d is ahead of all clocks that partition %d knows", timestamp, m.id))
 	case m.partition.State.Clock < timestamp:
-		m.propose(&api.Command{Body: &api.Command_AdvanceClock{AdvanceClock: timestamp}}, func(storage.Effects) { retry() })
+		m.propose(&logpb.Command{Body: &logpb.Command_AdvanceClock{AdvanceClock: timestamp}}, func(storage.Effects) { retry() })
 	case isEmptyRead(read) && pin.IsUnopened:
 		m.proposePinOpening(read.SnapshotId, 0, retry)
 	case isEmptyRead(read):
@@ -243,7 +244,7 @@ func (m *Manager) executeUnpin(call Call, unpin *api.Unpin, done func()) {
 		})
 		return
 	}
-	m.propose(&api.Command{Body: &api.Command_Unpin{Unpin: unpin}}, func(storage.Effects) {
+	m.propose(&logpb.Command{Body: &logpb.Command_Unpin{Unpin: unpin}}, func(storage.Effects) {
 		call.Respond(&api.Response{})
 		m.sweepCuts()
 		m.startCleanup()

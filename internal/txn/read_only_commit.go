@@ -6,6 +6,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -48,7 +49,7 @@ func (m *Manager) commitReadOnly(c *context) {
 	}
 	// The transaction may have read an unapplied commit, whose timestamp must reach
 	// the clock before a later writer gets its locks. An empty entry waits for that.
-	m.propose(&api.Command{}, func(storage.Effects) { confirm() })
+	m.propose(&logpb.Command{}, func(storage.Effects) { confirm() })
 }
 
 // recordIfListed gives the read-only commit of c a record if a listing has shown its ID, since a
@@ -63,7 +64,7 @@ func (m *Manager) recordIfListed(c *context) (isListed bool) {
 	default:
 		c.state = stateCommitting
 		c.addObserver(m.takeCall(c))
-		m.proposeCommit(c, &api.TransactionRecord{Id: c.ID[:], Timestamp: m.Runtime.GetWallTime()})
+		m.proposeCommit(c, &logpb.TransactionRecord{Id: c.ID[:], Timestamp: m.Runtime.GetWallTime()})
 	}
 	return true
 }
@@ -92,10 +93,10 @@ func (m *Manager) sweepReadOnlyCommits() {
 	}
 }
 
-// exportReadOnlyCommits appends them to buffer, which is an encoded api.TransactionContexts.
+// exportReadOnlyCommits appends them to buffer, which is an encoded logpb.TransactionContexts.
 func (m *Manager) exportReadOnlyCommits(buffer []byte) []byte {
-	exported, now := &api.ReadOnlyCommit{}, m.Loop.Now()
-	single := &api.TransactionContexts{ReadOnlyCommits: []*api.ReadOnlyCommit{exported}}
+	exported, now := &logpb.ReadOnlyCommit{}, m.Loop.Now()
+	single := &logpb.TransactionContexts{ReadOnlyCommits: []*logpb.ReadOnlyCommit{exported}}
 	for _, known := range m.readOnlyCommits {
 		exported.Epoch, exported.TimeoutMs = known.epoch, uint32(max(known.deadline-now, 0).Milliseconds())
 		buffer = api.MustAppend(buffer, single)

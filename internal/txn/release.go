@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -56,7 +57,7 @@ func (m *Manager) handleRelease(call Call, release *api.Release) {
 	acknowledge := func() { call.Respond(&api.Response{}) }
 	if hasProposal {
 		// An empty entry is applied after the outcomes.
-		m.propose(&api.Command{}, func(storage.Effects) { acknowledge() })
+		m.propose(&logpb.Command{}, func(storage.Effects) { acknowledge() })
 	} else {
 		m.replica.ConfirmLeadership(acknowledge)
 	}

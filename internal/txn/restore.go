@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -123,7 +124,7 @@ func (m *Manager) proposeRestoreState(call Call, generation uint64, isFenced boo
 		state.Boundary.SourceTags, state.Boundary.ReplacedTimestamp = slices.Compact(sourceTags), replacedTimestamp
 	}
 	m.proposedRestore = state
-	m.propose(&api.Command{Body: &api.Command_RestoreState{RestoreState: state}}, func(storage.Effects) {
+	m.propose(&logpb.Command{Body: &logpb.Command_RestoreState{RestoreState: state}}, func(storage.Effects) {
 		m.skipIfFrozen(m.discardForeignContexts)()
 		call.Respond(&api.Response{Timestamp: m.partition.State.LostBefore})
 	})
@@ -158,7 +159,7 @@ func (m *Manager) proposeRestoreWrites(call Call, batch *api.RestoreWrites) {
 	if m.shedIfUnsettled(call) {
 		return
 	}
-	record := &api.TransactionRecord{Timestamp: m.Runtime.GetWallTime()}
+	record := &logpb.TransactionRecord{Timestamp: m.Runtime.GetWallTime()}
 	for _, write := range batch.Writes {
 		mutation := &api.Mutation{Key: write.Key, Value: write.Value}
 		if write.IsDelete {
@@ -170,7 +171,7 @@ func (m *Manager) proposeRestoreWrites(call Call, batch *api.RestoreWrites) {
 		call.Respond(refusal)
 		return
 	}
-	m.propose(&api.Command{Body: &api.Command_RestoreRows{RestoreRows: record}}, func(storage.Effects) { call.Respond(&api.Response{}) })
+	m.propose(&logpb.Command{Body: &logpb.Command_RestoreRows{RestoreRows: record}}, func(storage.Effects) { call.Respond(&api.Response{}) })
 }
 
 // IsFencedBy reports whether the run with generation owns the fence after all proposals so far.

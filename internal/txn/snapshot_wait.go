@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
 )
 
@@ -33,7 +34,7 @@ func (s snapshotScope) containsWrite(write *api.Mutation) bool {
 }
 
 // isWriterIn reports whether the prepared transaction of record writes a key of scope.
-func (m *Manager) isWriterIn(scope snapshotScope, record *api.TransactionRecord) bool {
+func (m *Manager) isWriterIn(scope snapshotScope, record *logpb.TransactionRecord) bool {
 	if slices.ContainsFunc(record.Writes, scope.containsWrite) {
 		return true
 	}

@@ -2,13 +2,14 @@ package txn
 
 import (
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
 // NewManagerForRange returns a Manager for one half of a split that is not applied yet. It
 // can import the part of a handoff within the range of half. SetPartition must precede Start.
 func NewManagerForRange(resources *Resources, half *api.Descriptor) *Manager {
-	return NewManager(resources, &storage.Partition{State: &api.PartitionState{Partition: half}})
+	return NewManager(resources, &storage.Partition{State: &logpb.PartitionState{Partition: half}})
 }
 
 // SetPartition gives the result of NewManagerForRange the state of its half.

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -46,7 +47,7 @@ func (m *Manager) ensureStatementMarker(c *context, header *api.TransactionHeade
 	m.isMarkerPending[c.ID] = true
 	markerID := getMarkerID(c.ID)
 	marker := &api.Finish{TransactionId: markerID[:], Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_UNSPECIFIED)}
-	m.propose(&api.Command{Body: &api.Command_Finish{Finish: marker}}, func(storage.Effects) {
+	m.propose(&logpb.Command{Body: &logpb.Command_Finish{Finish: marker}}, func(storage.Effects) {
 		if delete(m.isMarkerPending, c.ID); !m.isFrozen {
 			m.executeCall(c)
 		}

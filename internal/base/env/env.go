@@ -4,27 +4,12 @@
 package env
 
 import (
-	"log/slog"
-
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
-	"github.com/handoffdb/handoffdb/internal/disk/engine"
-	"github.com/handoffdb/handoffdb/internal/transport/inputlag"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
-
-// Environment is the outside world of one run of one node.
-type Environment struct {
-	Runtime Runtime
-	Network Network
-	Log     Log
-	Files   Files
-	Engine  engine.Engine
-	Logger  *slog.Logger
-	// InputLag covers the readers of all clients. It is nil if they never pause.
-	InputLag *inputlag.Meter
-}
 
 // Runtime provides scheduling, time and randomness.
 type Runtime interface {
@@ -69,7 +54,7 @@ const (
 type Network interface {
 	// SetAddress records or changes the address of a peer.
 	SetAddress(nodeID uint64, address string)
-	// GetSender returns the sender of *api.PeerMessage to another node. It
+	// GetSender returns the sender of *peerpb.PeerMessage to another node. It
 	// returns the same comparable value for the same arguments.
 	GetSender(nodeID uint64, class Class) Sender
 }
@@ -80,7 +65,7 @@ type Handler interface {
 	// *api.Response to client, which must be comparable.
 	HandleRequest(request *api.Request, client Sender)
 	// HandlePeerMessage takes ownership of message.
-	HandlePeerMessage(fromNodeID uint64, message *api.PeerMessage)
+	HandlePeerMessage(fromNodeID uint64, message *peerpb.PeerMessage)
 	// HandlePeerDisconnect reports that the peer closed or refused a control
 	// connection, as it does when its process ends.
 	HandlePeerDisconnect(nodeID uint64)

@@ -13,6 +13,7 @@ import (
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/base/platform"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 const (
@@ -134,7 +135,7 @@ func (w *Waiter) joinCluster(members []member) error {
 		return err
 	})[0]
 	if err == nil {
-		w.initializeEngine("joined the cluster without replicas", record, &api.DirectoryUpdate{Nodes: nodes})
+		w.initializeEngine("joined the cluster without replicas", record, &peerpb.DirectoryUpdate{Nodes: nodes})
 	}
 	return err
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/platform"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
 	"github.com/handoffdb/handoffdb/internal/node"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -211,7 +212,7 @@ func (w *Waiter) createFoundingReplicas(record *api.ClusterRecord) error {
 }
 
 // initializeEngine ends the wait, unless another call has.
-func (w *Waiter) initializeEngine(event string, record *api.ClusterRecord, directory *api.DirectoryUpdate) {
+func (w *Waiter) initializeEngine(event string, record *api.ClusterRecord, directory *peerpb.DirectoryUpdate) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.record == nil {

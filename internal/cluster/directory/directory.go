@@ -13,6 +13,7 @@ import (
 	"github.com/google/btree"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // maxRouteBytes leaves room in a response for one more route, and for the nodes.
@@ -301,10 +302,10 @@ func (d *Directory) GetVersion() (version, digest uint64) {
 }
 
 // ListChanges returns up to limit entries that changed after version.
-func (d *Directory) ListChanges(version uint64, limit int) *api.DirectoryUpdate {
+func (d *Directory) ListChanges(version uint64, limit int) *peerpb.DirectoryUpdate {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	update := &api.DirectoryUpdate{FirstVersion: version, LastVersion: version}
+	update := &peerpb.DirectoryUpdate{FirstVersion: version, LastVersion: version}
 	d.byVersion.AscendGreaterOrEqual(&entry{version: version + 1}, func(e *entry) bool {
 		if update.LastVersion = e.version; e.route != nil {
 			update.Partitions = append(update.Partitions, e.route.Partition)

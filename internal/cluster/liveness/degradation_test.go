@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // trio is node 1, and the pings that it receives from nodes 2 and 3.
@@ -18,11 +18,11 @@ type tickInput struct {
 	progress             Progress
 	roundTrip, tickDelay time.Duration
 	// peerPings holds the reports of nodes 2 and 3.
-	peerPings [2]*api.Ping
+	peerPings [2]*peerpb.Ping
 }
 
 func newTrio() *trio {
-	nodes := &trio{detector: NewDetector(1, 100, testDeadTimeout, func(uint64, *api.Ping) {})}
+	nodes := &trio{detector: NewDetector(1, 100, testDeadTimeout, func(uint64, *peerpb.Ping) {})}
 	nodes.detector.SetMonitored([]uint64{2, 3}, 0)
 	nodes.runTicks(2*windowLength, newFastInput())
 	return nodes
@@ -32,7 +32,7 @@ func newFastInput() tickInput {
 	const latency = time.Millisecond
 	input := tickInput{progress: Progress{LogLatency: latency}, roundTrip: latency}
 	for index := range input.peerPings {
-		input.peerPings[index] = &api.Ping{EchoDelay: 1, LogLatency: int64(latency), LinkLatency: int64(latency)}
+		input.peerPings[index] = &peerpb.Ping{EchoDelay: 1, LogLatency: int64(latency), LinkLatency: int64(latency)}
 	}
 	return input
 }
@@ -57,7 +57,7 @@ func TestNodeJudgesItselfAgainstItsPeers(t *testing.T) {
 	slowPeer := func(input *tickInput) {
 		input.peerPings[0].LogLatency, input.peerPings[0].LinkLatency = int64(minStallDuration), int64(slow)
 	}
-	formatOnePeer := func(input *tickInput) { input.peerPings[0] = &api.Ping{} }
+	formatOnePeer := func(input *tickInput) { input.peerPings[0] = &peerpb.Ping{} }
 	type changes = []func(*tickInput)
 	testCases := []struct {
 		name                  string

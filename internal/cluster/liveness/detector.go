@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 const (
@@ -36,7 +36,7 @@ const (
 
 type peerState struct {
 	// last is the newest ping from the peer, or nil. It arrived at receiveTime.
-	last        *api.Ping
+	last        *peerpb.Ping
 	receiveTime time.Duration
 	// silenceTime is receiveTime, plus any later pause of this process.
 	silenceTime time.Duration
@@ -61,7 +61,7 @@ type Detector struct {
 
 	nodeID      uint64
 	deadTimeout time.Duration
-	send        func(nodeID uint64, ping *api.Ping)
+	send        func(nodeID uint64, ping *peerpb.Ping)
 	peers       map[uint64]*peerState
 	tickTime    time.Duration
 	tickCount   int
@@ -71,7 +71,7 @@ type Detector struct {
 
 // NewDetector returns a detector that sends pings through send, which may fill
 // in further fields.
-func NewDetector(nodeID, incarnation uint64, deadTimeout time.Duration, send func(uint64, *api.Ping)) *Detector {
+func NewDetector(nodeID, incarnation uint64, deadTimeout time.Duration, send func(uint64, *peerpb.Ping)) *Detector {
 	return &Detector{
 		Self:   Peer{Incarnation: incarnation, IsReachable: true},
 		nodeID: nodeID, deadTimeout: deadTimeout, send: send, peers: make(map[uint64]*peerState),
@@ -158,7 +158,7 @@ func (d *Detector) PingPeers(now time.Duration) {
 
 func (d *Detector) sendPing(nodeID uint64, now time.Duration) {
 	peer := d.peers[nodeID]
-	ping := &api.Ping{
+	ping := &peerpb.Ping{
 		Incarnation: d.Self.Incarnation, SendTime: int64(now), Monitoring: peer.isMonitored,
 		EchoIncarnation: peer.last.GetIncarnation(), EchoTime: peer.last.GetSendTime(),
 		Stalled: d.Self.IsStalled || d.Self.IsDiskFull(), Draining: d.Self.IsDraining, Degraded: d.Self.IsDegraded,
@@ -172,7 +172,7 @@ func (d *Detector) sendPing(nodeID uint64, now time.Duration) {
 }
 
 // HandlePing processes a ping, and reports whether the view may have changed.
-func (d *Detector) HandlePing(nodeID uint64, ping *api.Ping, now time.Duration) (isChanged bool) {
+func (d *Detector) HandlePing(nodeID uint64, ping *peerpb.Ping, now time.Duration) (isChanged bool) {
 	peer := d.getPeer(nodeID, now)
 	isNewProcess := ping.Incarnation != peer.last.GetIncarnation()
 	if !isNewProcess && ping.SendTime < peer.last.GetSendTime() {

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 const testDeadTimeout = 3 * time.Second
@@ -30,7 +30,7 @@ func newPair(t *testing.T) *pair {
 }
 
 func (p *pair) startNode(nodeID, incarnation uint64) {
-	p.detectors[nodeID] = NewDetector(nodeID, incarnation, testDeadTimeout, func(receiverID uint64, ping *api.Ping) {
+	p.detectors[nodeID] = NewDetector(nodeID, incarnation, testDeadTimeout, func(receiverID uint64, ping *peerpb.Ping) {
 		if !p.isCut[receiverID] {
 			p.inFlight = append(p.inFlight, func() { p.detectors[receiverID].HandlePing(nodeID, ping, p.now) })
 		}

@@ -8,10 +8,11 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 // A file is a fileHeader, one pageHeader per page, and the pages in that order. A
-// page is an api.LogRecord that has only entries. Integers are little-endian.
+// page is an logpb.LogRecord that has only entries. Integers are little-endian.
 
 // formatVersion is that of the files. A file of another version is deleted.
 const formatVersion = 1
@@ -41,7 +42,7 @@ func getIndexBytes(pageCount int) int64 { return fileHeaderBytes + int64(pageCou
 func getFileBytes(contents []Content) int64 {
 	byteCount := getIndexBytes(len(contents))
 	for _, content := range contents {
-		byteCount += int64((&api.LogRecord{Entries: content.Entries}).SizeVT())
+		byteCount += int64((&logpb.LogRecord{Entries: content.Entries}).SizeVT())
 	}
 	return byteCount
 }
@@ -52,7 +53,7 @@ func encodeFile(contents []Content, byteCount int64) ([]byte, []pageHeader) {
 	data, headers := make([]byte, indexBytes, byteCount), make([]pageHeader, len(contents))
 	for index, content := range contents {
 		start := len(data)
-		data = api.MustAppend(data, &api.LogRecord{Entries: content.Entries})
+		data = api.MustAppend(data, &logpb.LogRecord{Entries: content.Entries})
 		headers[index] = pageHeader{content.Range, uint32(len(data) - start), computeChecksum(data[start:])}
 	}
 	// Encoding fails only for a short buffer or a type without a fixed size.

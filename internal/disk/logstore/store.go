@@ -15,6 +15,8 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/base/nodeenv"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 // Range describes a partition's entries in (BaseIndex, LastIndex], which all have Term.
@@ -26,7 +28,7 @@ type Range struct {
 // Content is a page that is yet to be written.
 type Content struct {
 	Range
-	Entries []*api.LogEntry
+	Entries []*logpb.LogEntry
 }
 
 // Page locates stored entries. Its owner must release it once.
@@ -45,7 +47,7 @@ type file struct {
 
 // Store is the retained log of a node.
 type Store struct {
-	environment env.Environment
+	environment nodeenv.Environment
 	metrics     *metrics.Counters
 	maxBytes    int64
 
@@ -59,7 +61,7 @@ type Store struct {
 }
 
 // Open returns a store of at most maxBytes, and its pages by partition ID, oldest first.
-func Open(environment env.Environment, counters *metrics.Counters, maxBytes int64) (*Store, map[uint64][]Page, error) {
+func Open(environment nodeenv.Environment, counters *metrics.Counters, maxBytes int64) (*Store, map[uint64][]Page, error) {
 	infos, err := environment.Files.ListFiles()
 	if err != nil {
 		return nil, nil, fmt.Errorf("list the retained log: %w", err)
@@ -115,14 +117,14 @@ func (s *Store) Write(contents []Content) []Page {
 }
 
 // Read returns the entries of page, or nil if its file is deleted or damaged.
-func (s *Store) Read(page Page) []*api.LogEntry {
+func (s *Store) Read(page Page) []*logpb.LogEntry {
 	data, err := s.environment.Files.ReadFile(page.file.ID, page.offset, int64(page.ByteCount))
 	if err == nil && computeChecksum(data) != page.Checksum {
 		err = errChecksum
 	}
 	if err == nil {
 		s.metrics.Add(metrics.RetainedLogReadBytes, int64(len(data)))
-		return api.MustUnmarshalShared(data, &api.LogRecord{}).Entries
+		return api.MustUnmarshalShared(data, &logpb.LogRecord{}).Entries
 	}
 	if !s.IsDeleted(page) {
 		s.environment.Logger.Warn("cannot read the retained log", "partition_id", page.PartitionID, "file_id", page.file.ID, "error", err)

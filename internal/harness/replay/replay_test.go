@@ -22,6 +22,8 @@ import (
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
 	"github.com/handoffdb/handoffdb/internal/harness/workload"
 	"github.com/handoffdb/handoffdb/internal/partition"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -46,7 +48,7 @@ func makeDescriptor(index int) *api.Descriptor {
 
 // loadAccounts ingests the accounts, which is 50 times faster than committing them.
 func loadAccounts(b *testing.B, target engine.Engine) workload.Layout {
-	founding, prefixes := &api.DirectoryUpdate{}, [][]byte{}
+	founding, prefixes := &peerpb.DirectoryUpdate{}, [][]byte{}
 	for index := range partitionCount {
 		founding.Partitions = append(founding.Partitions, makeDescriptor(index))
 		prefixes = append(prefixes, fmt.Appendf(makeDescriptor(index).Start, "/bench-0123456789/"))
@@ -111,7 +113,7 @@ func runLoop(b *testing.B, target engine.Engine, turns <-chan []accountChange) {
 				}
 			}
 			// Unlike a commit, this command records no outcome.
-			command := &api.Command{Body: &api.Command_RestoreRows{RestoreRows: &api.TransactionRecord{Writes: change.writes}}}
+			command := &logpb.Command{Body: &logpb.Command_RestoreRows{RestoreRows: &logpb.TransactionRecord{Writes: change.writes}}}
 			replica.Apply(storage.Entry{Index: replica.State.AppliedIndex + 1, Term: 1, Command: command}, 0)
 		}
 	}

@@ -7,12 +7,13 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 func TestDeclinedPaymentReleasesLocksWithoutCallsBetweenPartitions(t *testing.T) {
 	runScriptSeeds(t, newScriptConfig(), 2, func(s *script) {
 		s.waitForFormatVersion(api.LatestFormatVersion)
-		defer s.network.removeFilter(s.dropPeerMessages(func(_ *packet, message *api.PeerMessage) bool { return message.GetCall() != nil }))
+		defer s.network.removeFilter(s.dropPeerMessages(func(_ *packet, message *peerpb.PeerMessage) bool { return message.GetCall() != nil }))
 		debit, credit := client.AddWithFloor(firstKey, -1, 0), client.Add(secondKey, 1)
 		declinePayments := func() {
 			for _, operations := range [][]client.Operation{{debit, credit}, {credit, debit}} {

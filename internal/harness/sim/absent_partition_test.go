@@ -3,8 +3,8 @@ package sim
 import (
 	"testing"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // loseSplit splits partition 1 at splitKey and calls useChild. It then wipes nodes 1 to 3, and
@@ -39,7 +39,7 @@ func TestRecoveryEndsTransactionThatAwaitsAbsentPartition(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runDisjointScript(t, func(s *script) {
 				finishes := s.dropFinishes()
-				calls := s.dropPeerMessages(func(_ *packet, message *api.PeerMessage) bool {
+				calls := s.dropPeerMessages(func(_ *packet, message *peerpb.PeerMessage) bool {
 					return message.GetCall().GetRequest().GetStatus() != nil
 				})
 				s.loseSplit(func() {

@@ -8,10 +8,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/base/nodeenv"
 	"github.com/handoffdb/handoffdb/internal/cluster/directory"
 	"github.com/handoffdb/handoffdb/internal/partition"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -30,16 +31,16 @@ type acknowledgement struct {
 type acknowledgements map[uint64]acknowledgement
 
 // getEndIndex returns the last index of the log after record, if record determines it.
-func getEndIndex(record *api.LogRecord) (index uint64, isDetermined bool) {
+func getEndIndex(record *logpb.LogRecord) (index uint64, isDetermined bool) {
 	if len(record.Entries) > 0 {
 		return record.FirstIndex + uint64(len(record.Entries)) - 1, true
 	}
 	return record.Commit, record.ResetLog || record.Commit == 0
 }
 
-func decodeLogRecords(batches []logRecord) (records []*api.LogRecord) {
+func decodeLogRecords(batches []logRecord) (records []*logpb.LogRecord) {
 	for _, batch := range batches {
-		records = append(records, api.MustUnmarshalShared(batch.data, &api.LogBatch{}).Records...)
+		records = append(records, api.MustUnmarshalShared(batch.data, &logpb.LogBatch{}).Records...)
 	}
 	return records
 }
@@ -116,7 +117,7 @@ func (m *machine) loadReplicas(image *diskImage) (map[uint64]uint64, *directory.
 	copied := &diskImage{engine: image.engine.Clone(), records: image.records, endPosition: image.endPosition, files: maps.Clone(image.files)}
 	routes := directory.New()
 	replicas, err := partition.NewSet(partition.Config{
-		Environment: env.Environment{
+		Environment: nodeenv.Environment{
 			Runtime: runtime, Network: p, Log: &simulatedLog{process: p, image: copied}, Files: simulatedFiles{p, copied},
 			Engine: copied.engine, Logger: slog.New(slog.DiscardHandler),
 		},

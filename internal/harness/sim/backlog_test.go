@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 func TestBurstSoonAfterLastingOverloadCommitsCompletely(t *testing.T) {
@@ -83,7 +84,7 @@ func TestPauseOfSwitchInOverloadAdmitsNoBacklog(t *testing.T) {
 			if request, isRequest := p.message.(*api.Request); isRequest && isPaused && p.to == 1 && request.HasPermit() {
 				admittedCount++
 			}
-			message, _ := p.message.(*api.PeerMessage)
+			message, _ := p.message.(*peerpb.PeerMessage)
 			isPaused = isPaused || message.GetTakeOver() != nil
 			return message.GetTakeOver() != nil
 		})

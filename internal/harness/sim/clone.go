@@ -4,9 +4,9 @@ import (
 	"errors"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/cluster/fence"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // cloneState is the part of a machine that only runs with cluster.hasClones use.
@@ -55,7 +55,7 @@ func (m *machine) getDestination(senderID uint64) *machine {
 }
 
 // admitMessage reports whether p may receive message from source.
-func (p *process) admitMessage(source *process, message *api.PeerMessage) bool {
+func (p *process) admitMessage(source *process, message *peerpb.PeerMessage) bool {
 	local, remote, sourceID := p.admission, source.admission, source.machine.id
 	if source.machine.cutPeerIDs[p.machine.id] || remote.table.IsFenced(p.machine.id, local.self) {
 		return false

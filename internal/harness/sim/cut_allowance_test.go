@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 func TestOneSlowProbeDoesNotExtendHold(t *testing.T) { checkHoldAfterPausedProbes(t, 1) }
@@ -36,7 +37,7 @@ func checkHoldAfterPausedProbes(t *testing.T, snapshotCount int) {
 
 func (s *script) blockCutStep(step api.CutStep) *filter {
 	return s.network.addFilter(true, func(p *packet) bool {
-		message, _ := p.message.(*api.PeerMessage)
+		message, _ := p.message.(*peerpb.PeerMessage)
 		return message.GetCall().GetRequest().GetCut().GetStep() == step
 	})
 }

@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // blockConfirmations blocks those of each attempt for duration after its first one.
 func (s *script) blockConfirmations(duration time.Duration) (blocker *filter, startTimesByAttempt map[uint64]time.Duration) {
 	startTimesByAttempt = make(map[uint64]time.Duration)
 	blocker = s.network.addFilter(true, func(p *packet) bool {
-		message, _ := p.message.(*api.PeerMessage)
+		message, _ := p.message.(*peerpb.PeerMessage)
 		request := message.GetCall().GetRequest().GetCut()
 		if request.GetStep() != api.CutStep_CUT_STEP_CONFIRM {
 			return false

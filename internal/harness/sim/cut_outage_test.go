@@ -8,12 +8,13 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // dropCutsOfPartition1 makes that partition unavailable to the coordinators on other nodes.
 func (s *script) dropCutsOfPartition1() *filter {
 	return s.network.addFilter(false, func(p *packet) bool {
-		message, _ := p.message.(*api.PeerMessage)
+		message, _ := p.message.(*peerpb.PeerMessage)
 		relayed, _ := p.message.(*api.Request)
 		return message.GetPartitionId() == 1 && message.GetCall().GetRequest().GetCut() != nil || relayed.GetPartitionId() == 1 && relayed.GetCut() != nil
 	})

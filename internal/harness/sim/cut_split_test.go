@@ -6,6 +6,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // The record in the snapshot's range lists partition 2, and only that one's record lists partition 4.
@@ -25,7 +26,7 @@ func TestCutIncludesCommitWhoseTimestampComesFromUnlistedChild(t *testing.T) {
 			return request.GetFinish() != nil
 		})
 		cuts := s.network.addFilter(true, func(p *packet) bool {
-			message, _ := p.message.(*api.PeerMessage)
+			message, _ := p.message.(*peerpb.PeerMessage)
 			return message.GetCall().GetRequest().GetCut() != nil
 		})
 		var snapshot *client.Snapshot

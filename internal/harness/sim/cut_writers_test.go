@@ -6,6 +6,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // A payment prepares in the snapshot's range before the hold, and outside it only after a later commit.
@@ -18,7 +19,7 @@ func TestCutExcludesPaymentThatPreparesOutsideItsRangeAfterTheCut(t *testing.T) 
 		s.putValue(debitKey, "old")
 		s.getMachine(3).clockOffset = 0
 		cuts := s.network.addFilter(true, func(p *packet) bool {
-			message, _ := p.message.(*api.PeerMessage)
+			message, _ := p.message.(*peerpb.PeerMessage)
 			return message.GetCall().GetRequest().GetCut() != nil
 		})
 		prepares := s.network.addFilter(true, func(p *packet) bool {
@@ -53,7 +54,7 @@ func TestHeldCommitIsNotWounded(t *testing.T) {
 		s.requireSuccess("start the older transaction", older.Put(s.newContext(), []byte("b"), nil))
 		s.sleepFor(time.Second)
 		releases := s.network.addFilter(true, func(p *packet) bool {
-			message, _ := p.message.(*api.PeerMessage)
+			message, _ := p.message.(*peerpb.PeerMessage)
 			return message.GetCall().GetRequest().GetCut().GetStep() == api.CutStep_CUT_STEP_RELEASE
 		})
 		opening := s.control.startTask(func() error {

@@ -12,6 +12,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin/diagnosis"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 const (
@@ -250,7 +251,7 @@ func TestDiagnosisNamesFullDisks(t *testing.T) {
 func TestDiagnosisNamesReplicaThatReceivesNoEntries(t *testing.T) {
 	runScript(t, newScriptConfig(), func(s *script) {
 		loss := s.network.addFilter(false, func(p *packet) bool {
-			message, _ := p.message.(*api.PeerMessage)
+			message, _ := p.message.(*peerpb.PeerMessage)
 			return p.to == 3 && message.GetPartitionId() == 1
 		})
 		s.runWrites(2 * time.Second)

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // divergenceSeedCount keeps these scripts, which outlast several dead timeouts, cheap.
@@ -38,7 +38,7 @@ func (s *script) commitAfterCopies() (restoreCopies func()) {
 // delayGossip lets nodeID send only recovery replies for half a second.
 func (s *script) delayGossip(nodeID uint64) {
 	endTime := s.now + 500*time.Millisecond
-	s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+	s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 		return p.from == nodeID && s.now < endTime && message.GetRecoveryReply() == nil
 	})
 }

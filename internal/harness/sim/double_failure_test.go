@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // demotionWaitDuration exceeds the absence after which a voter becomes a learner.
@@ -50,7 +50,7 @@ func TestKnownIssueDeletesOutpaceVoterThatPutsAwait(t *testing.T) {
 	config := newScriptConfig()
 	config.settings.ReplicaLogBytes, config.settings.RetainedLogBytes = 200, 1<<20
 	runScriptSeeds(t, config, 1, func(s *script) {
-		cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+		cut := s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 			return p.to == 3 && message.PartitionId == 1 && len(message.GetRaft().GetEntries()) > 0
 		})
 		for range 20 {

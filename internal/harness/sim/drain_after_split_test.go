@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // Node 3 answers the first query before it has applied the split.
@@ -12,7 +12,7 @@ func TestSplitBeforeDrainCheckDoesNotRefuseDrain(t *testing.T) {
 	runScriptSeeds(t, newScriptConfig(), 4, func(s *script) {
 		s.requireSuccess("transfer", s.waitForTask("the transfer", s.startTransfer(1, 1)))
 		s.sleepFor(time.Second)
-		s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+		s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 			isDelayed := p.to == 3 && message.PartitionId == 1
 			if isDelayed {
 				s.schedule(100*time.Millisecond, p.deliver)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 func (s *script) requireDrainRefusal(nodeID uint64) {
@@ -30,7 +31,7 @@ func TestDrainIsRefusedWhileUndemotedVoterCatchesUp(t *testing.T) {
 	for name, event := range events {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, newScriptConfig(), func(s *script) {
-				cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+				cut := s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 					return p.to == 3 && len(message.GetRaft().GetEntries()) > 0
 				})
 				s.putValue(firstKey, "missed")
@@ -71,7 +72,9 @@ func TestDrainCountsReplicasAfterMove(t *testing.T) {
 			c.startNodes(config)
 			s := &script{c, c.control.connectClient(c.getClientConfig()), c.control.connectAdmin()}
 			s.waitUntilHealthy()
-			s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool { return p.to == 4 && message.GetSnapshotOffer() != nil })
+			s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
+				return p.to == 4 && message.GetSnapshotOffer() != nil
+			})
 			_, err := s.admin.MoveReplica(s.newContext(), 1, 3, 4)
 			s.requireSuccess("move", err)
 			s.sleepFor(time.Second)
@@ -93,7 +96,7 @@ func TestUnansweredDrainQueryRefusesOnlyAtLatestFormatVersion(t *testing.T) {
 		config := newScriptConfig()
 		config.formatVersion = version
 		runScript(t, config, func(s *script) {
-			s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool { return p.to == 3 && message.GetDrainQuery() != nil })
+			s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool { return p.to == 3 && message.GetDrainQuery() != nil })
 			if version == api.LatestFormatVersion {
 				s.requireDrainRefusal(1)
 			} else {
@@ -107,7 +110,7 @@ func TestMoveEndsOnlyAfterUndemotedVoterHasCaughtUp(t *testing.T) {
 	config := newScriptConfig()
 	config.nodeCount = 4
 	runScript(t, config, func(s *script) {
-		cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+		cut := s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 			return p.to == 2 && message.PartitionId == 1 && len(message.GetRaft().GetEntries()) > 0
 		})
 		_, err := s.admin.MoveReplica(s.newContext(), 1, 3, 4)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // backlogDuration is about how long node 3 needs for its backlog after returnWithBacklog.
@@ -122,7 +123,7 @@ func TestOperatorResumesPartitionWhoseFollowerMissedCommitOfPromotion(t *testing
 		var cut *filter
 		limit := s.returnWithBacklog(func() {
 			commitIndex := s.getReplicaStatus(1, 1).AppliedIndex
-			cut = s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+			cut = s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 				return p.to == 2 && message.PartitionId == 1 && message.GetRaft() != nil && decodeRaftMessage(message).GetCommit() > commitIndex
 			})
 			s.getMachine(3).startProcess()

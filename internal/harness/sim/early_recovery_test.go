@@ -4,12 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 func TestRecoveryCoversPartitionThatReportsItsLossLate(t *testing.T) {
 	runScript(t, newScriptConfig(), func(s *script) {
-		replies := s.dropPeerMessages(func(_ *packet, message *api.PeerMessage) bool {
+		replies := s.dropPeerMessages(func(_ *packet, message *peerpb.PeerMessage) bool {
 			return message.PartitionId == 2 && message.GetRecoveryReply() != nil
 		})
 		s.wipeDisks(2, 3)

@@ -8,8 +8,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 const (
@@ -81,7 +81,7 @@ func TestSplitVoteEndsWithoutTimeout(t *testing.T) {
 		// Both voters become candidates if their pre-votes cross.
 		var hasSent [4]bool
 		preVotes := s.network.addFilter(true, func(p *packet) bool {
-			envelope, _ := p.message.(*api.PeerMessage)
+			envelope, _ := p.message.(*peerpb.PeerMessage)
 			message := &pb.Message{}
 			isPreVote := envelope.GetPartitionId() == 1 && proto.Unmarshal(envelope.GetRaft().GetMessage(), message) == nil && message.GetType() == pb.MsgPreVote
 			if isPreVote {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // The survey waits for the paused leader, and the move falls between its statuses and its routes.
@@ -14,7 +15,7 @@ func TestMoveDuringSurveyIsNoLoss(t *testing.T) {
 		s.transferLeader(1, 1)
 		s.putValue(firstKey, "acknowledged")
 		s.getMachine(1).process.isPaused = true
-		votes := s.dropPeerMessages(func(_ *packet, message *api.PeerMessage) bool { return message.PartitionId == 1 })
+		votes := s.dropPeerMessages(func(_ *packet, message *peerpb.PeerMessage) bool { return message.PartitionId == 1 })
 		s.sleepFor(2 * time.Second)
 		var plan *admin.RecoveryPlan
 		planning := s.control.startTask(func() (err error) {
@@ -38,7 +39,7 @@ func (s *script) crashFollowersWithUnappliedSplit(childKey []byte) (cut *filter)
 	s.putValue(childKey, "acknowledged")
 	s.sleepFor(time.Second)
 	hasSentSplit := false
-	cut = s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+	cut = s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 		isSplit := message.PartitionId == 1 && len(message.GetRaft().GetEntries()) > 0
 		hasSentSplit = hasSentSplit || isSplit
 		return p.from == 1 && message.PartitionId != 0 && hasSentSplit && !isSplit
@@ -75,7 +76,7 @@ func TestOldDisksWithUnappliedSplitAreReportedAsLoss(t *testing.T) {
 		cut := s.crashFollowersWithUnappliedSplit(childKey)
 		images := []*diskImage{s.copyDisk(2), s.copyDisk(3)}
 		// The old disks would repeat the term of an election in the other partitions.
-		elections := s.dropPeerMessages(func(_ *packet, message *api.PeerMessage) bool {
+		elections := s.dropPeerMessages(func(_ *packet, message *peerpb.PeerMessage) bool {
 			return message.PartitionId == 2 || message.PartitionId == api.MetadataPartitionID
 		})
 		s.network.removeFilter(cut)

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 func (s *script) commitWithFastClock(keys ...[]byte) client.TransactionID {
@@ -27,7 +27,7 @@ func TestLostCommitOfClientWithFastClockIsReportedExpired(t *testing.T) {
 func TestLostVoteForClientWithFastClockIsReportedExpired(t *testing.T) {
 	runDisjointScript(t, func(s *script) {
 		finishes := s.dropFinishes()
-		calls := s.dropPeerMessages(func(_ *packet, message *api.PeerMessage) bool { return message.GetCall() != nil })
+		calls := s.dropPeerMessages(func(_ *packet, message *peerpb.PeerMessage) bool { return message.GetCall() != nil })
 		s.getMachine(1).crashProcess(crashKill)
 		s.transferLeader(1, 2)
 		id := s.commitWithFastClock(secondKey, firstKey)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 func (s *script) setNodeClockOffsets(offset time.Duration) {
@@ -18,7 +19,7 @@ func (s *script) setNodeClockOffsets(offset time.Duration) {
 func TestKnownIssueParticipantWithFastClockReportsLostCommitAsAborted(t *testing.T) {
 	runDisjointScript(t, func(s *script) {
 		finishes := s.dropFinishes()
-		calls := s.dropPeerMessages(func(_ *packet, message *api.PeerMessage) bool { return message.GetCall() != nil })
+		calls := s.dropPeerMessages(func(_ *packet, message *peerpb.PeerMessage) bool { return message.GetCall() != nil })
 		s.getMachine(1).crashProcess(crashKill)
 		s.transferLeader(1, 2)
 		s.setNodeClockOffsets(time.Hour)

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 const (
@@ -56,7 +56,7 @@ type raftTraffic struct {
 func (s *script) recordRaftTraffic(bytesPerSecond int) *raftTraffic {
 	traffic, queueEnd := &raftTraffic{}, s.now
 	s.network.addFilter(false, func(p *packet) bool {
-		if message, _ := p.message.(*api.PeerMessage); p.to == 3 && message.GetRaft() != nil {
+		if message, _ := p.message.(*peerpb.PeerMessage); p.to == 3 && message.GetRaft() != nil {
 			traffic.messageCount++
 			traffic.entryBytes += getEntryBytes(p)
 			queueEnd = max(queueEnd, s.now) + time.Duration(getEntryBytes(p))*time.Second/time.Duration(bytesPerSecond)
@@ -104,7 +104,7 @@ func TestCatchUpThatQuorumNeedsGoesFirst(t *testing.T) {
 		s.sleepFor(suspicionDelay)
 		s.writeBacklog()
 		loss := s.network.addFilter(false, func(p *packet) bool {
-			message, _ := p.message.(*api.PeerMessage)
+			message, _ := p.message.(*peerpb.PeerMessage)
 			return p.to == 2 && message.GetPartitionId() == partitionID
 		})
 		write := s.control.startTask(func() error { return s.store.Put(s.newContext(), formatBacklogKey(partitionID), nil) })

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 func (s *script) setEnginesBacklogged(isBacklogged bool, nodeIDs ...uint64) {
@@ -70,7 +70,7 @@ func TestExhaustedVoterIsNotDemotedWhileAnotherNeedsSnapshot(t *testing.T) {
 	config := newScriptConfig()
 	config.settings.ReplicaLogBytes, config.settings.RetainedLogBytes = 200, 0
 	runScript(t, config, func(s *script) {
-		cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+		cut := s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 			return p.to == 3 && message.PartitionId == 1 && (message.GetSnapshotOffer() != nil || len(message.GetRaft().GetEntries()) > 0)
 		})
 		for range 20 {
@@ -91,7 +91,7 @@ func TestPutsAreRefusedWhileDemotionAwaitsSlowVoter(t *testing.T) {
 	config := newScriptConfig()
 	config.settings.ReplicaLogBytes, config.settings.RetainedLogBytes = 200, 1<<20
 	runScript(t, config, func(s *script) {
-		cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+		cut := s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 			return p.to == 3 && message.PartitionId == 1 && len(message.GetRaft().GetEntries()) > 0
 		})
 		for range 20 {

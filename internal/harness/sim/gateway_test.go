@@ -8,6 +8,7 @@ import (
 	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/internal/gateway/gatewaytest"
 	"github.com/handoffdb/handoffdb/internal/harness/history"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // runGatewaySeed is runSeed with workers that use gateways.
@@ -59,7 +60,7 @@ func TestTokenIsValidAlthoughDeposedLeaderReportsOldRange(t *testing.T) {
 
 		// Node 1 still serves, until it hears of its successor.
 		news := s.network.addFilter(true, func(p *packet) bool {
-			_, isFromPeer := p.message.(*api.PeerMessage)
+			_, isFromPeer := p.message.(*peerpb.PeerMessage)
 			return isFromPeer && p.to == 1
 		})
 		deposed.deferred = nil

@@ -8,6 +8,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 const copiedTransactionCount, copiedValueBytes = 20, 1000
@@ -37,7 +38,7 @@ func (s *script) openCopiedTransactions() (commitAll func()) {
 }
 
 func getEntryBytes(p *packet) (byteCount int) {
-	message, _ := p.message.(*api.PeerMessage)
+	message, _ := p.message.(*peerpb.PeerMessage)
 	for _, entry := range message.GetRaft().GetEntries() {
 		byteCount += len(entry.Data)
 	}

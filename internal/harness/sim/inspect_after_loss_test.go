@@ -5,6 +5,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 func (s *script) requireInspectedStatus(id client.TransactionID, expected client.Status) {
@@ -30,10 +31,10 @@ func TestLostCommitOfClientWithFastClockIsInspectedAsExpired(t *testing.T) {
 func TestLostVoteForClientWithFastClockIsInspectedAsExpired(t *testing.T) {
 	runDisjointScript(t, func(s *script) {
 		finishes := s.dropFinishes()
-		settlingCalls := s.dropPeerMessages(func(_ *packet, message *api.PeerMessage) bool {
+		settlingCalls := s.dropPeerMessages(func(_ *packet, message *peerpb.PeerMessage) bool {
 			return message.GetCall().GetRequest().GetStatus().GetSettle()
 		})
-		calls := s.dropPeerMessages(func(_ *packet, message *api.PeerMessage) bool {
+		calls := s.dropPeerMessages(func(_ *packet, message *peerpb.PeerMessage) bool {
 			return message.GetCall().GetRequest().GetStatus() != nil
 		})
 		s.getMachine(1).crashProcess(crashKill)

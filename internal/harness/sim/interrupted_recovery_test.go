@@ -6,6 +6,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // startRecovery runs "partition recover --accept-loss" in the background, and interrupts it after timeout.
@@ -67,11 +68,13 @@ func TestRepeatedRecoveryRepairsMetadata(t *testing.T) {
 // loseChildDescriptor splits partition 1 at childKey and calls useChild. It then wipes nodes 1
 // to 3. The other nodes have learnt of the split only the parent's new range.
 func (s *script) loseChildDescriptor(childKey []byte, useChild func()) (childID uint64) {
-	cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool { return p.to > 3 && message.GetDirectoryUpdate() != nil })
+	cut := s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
+		return p.to > 3 && message.GetDirectoryUpdate() != nil
+	})
 	childID = s.createChild(childKey)
 	useChild()
-	update := &api.DirectoryUpdate{Partitions: []*api.Descriptor{s.locatePartition(1).Partition}}
-	s.getMachine(4).process.node.HandlePeerMessage(1, &api.PeerMessage{Body: &api.PeerMessage_DirectoryUpdate{DirectoryUpdate: update}})
+	update := &peerpb.DirectoryUpdate{Partitions: []*api.Descriptor{s.locatePartition(1).Partition}}
+	s.getMachine(4).process.node.HandlePeerMessage(1, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_DirectoryUpdate{DirectoryUpdate: update}})
 	s.wipeDisks(1, 2, 3)
 	s.sleepFor(time.Second)
 	s.network.removeFilter(cut)

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 func TestDivergenceIsReportedAfterManyRestartsOfCopies(t *testing.T) {
@@ -48,7 +48,7 @@ func TestDivergenceIsReportedByReplicaThatCopiesHaveReplaced(t *testing.T) {
 			}
 			s.putValue([]byte("b"), "diverged")
 		}
-		cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+		cut := s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 			return p.from == 1 && message.GetRecoveryProbe() != nil
 		})
 		s.getMachine(1).startProcess()

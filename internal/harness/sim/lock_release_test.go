@@ -7,6 +7,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 const (
@@ -34,7 +35,7 @@ func (s *script) isolateNodes() *filter {
 func (s *script) isolateNodesAfterSeal() *filter {
 	isSealed := false
 	cut := s.network.addFilter(false, func(p *packet) bool {
-		message, isFromPeer := p.message.(*api.PeerMessage)
+		message, isFromPeer := p.message.(*peerpb.PeerMessage)
 		isSealed = isSealed || message.GetTakeOver() != nil
 		return isSealed && isFromPeer
 	})
@@ -88,7 +89,7 @@ func TestLocksOfLostRollbackExpireAfterOutage(t *testing.T) {
 func TestPreparedLocksEndWithOutageOfOtherParticipant(t *testing.T) {
 	runScript(t, newScriptConfig(), func(s *script) {
 		cut := s.network.addFilter(false, func(p *packet) bool {
-			message, _ := p.message.(*api.PeerMessage)
+			message, _ := p.message.(*peerpb.PeerMessage)
 			return message.GetPartitionId() == 2
 		})
 		s.commitWithUnknownOutcome(client.Put(firstKey, []byte("debit")), client.Put(secondKey, []byte("credit")))

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // Node 1 logs the split, but does not learn that node 2 has committed it.
@@ -18,7 +18,7 @@ func TestLosslessRecoveryKeepsUnappliedSplit(t *testing.T) {
 		s.transferLeader(1, 2)
 		s.sleepFor(time.Second)
 		hasSentSplit := false
-		cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+		cut := s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 			isSplit := message.PartitionId == 1 && len(message.GetRaft().GetEntries()) > 0
 			hasSentSplit = hasSentSplit || isSplit
 			return p.to == 1 && hasSentSplit && !isSplit

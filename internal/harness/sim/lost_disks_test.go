@@ -11,6 +11,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -47,9 +48,9 @@ func (s *script) waitForSnapshot(partitionID, nodeID uint64) {
 }
 
 // dropPeerMessages loses the selected messages between nodes.
-func (s *script) dropPeerMessages(isSelected func(p *packet, message *api.PeerMessage) bool) *filter {
+func (s *script) dropPeerMessages(isSelected func(p *packet, message *peerpb.PeerMessage) bool) *filter {
 	return s.network.addFilter(false, func(p *packet) bool {
-		message, _ := p.message.(*api.PeerMessage)
+		message, _ := p.message.(*peerpb.PeerMessage)
 		return message != nil && isSelected(p, message)
 	})
 }
@@ -121,7 +122,7 @@ func TestMarkOutlastsSnapshotCheckpointAndRestart(t *testing.T) {
 			runScript(t, config, func(s *script) {
 				s.transferLeader(1, 3)
 				// Only the leader logs the entry. Node 2 gets no append while it has state.
-				cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+				cut := s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 					hasState := slices.Contains(storage.ListPartitionIDs(s.getMachine(p.to).image.engine), 1)
 					return message.PartitionId == 1 && p.from == 3 && len(message.GetRaft().GetEntries()) > 0 && hasState
 				})
@@ -157,7 +158,7 @@ func TestTwoRolledBackFollowersAreMarked(t *testing.T) {
 			s.waitUntilHealthy()
 		}
 		// No reply may reach them before both know of their rollback.
-		cut := s.dropPeerMessages(func(p *packet, _ *api.PeerMessage) bool { return p.connects([]uint64{2, 3}, []uint64{2, 3}) })
+		cut := s.dropPeerMessages(func(p *packet, _ *peerpb.PeerMessage) bool { return p.connects([]uint64{2, 3}, []uint64{2, 3}) })
 		s.getMachine(3).crashProcess(crashKill)
 		s.getMachine(2).restartFrom(images[0])
 		original := s.getMachine(3).restartFrom(images[1])
@@ -178,7 +179,7 @@ func TestWipedDiskBesideChildThatMissedSplitStaysAvailable(t *testing.T) {
 			runScript(t, config, func(s *script) {
 				childKey, isParentCut := []byte("d"), true
 				// Node 3 gets no data of the child, and for now none of the parent.
-				cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+				cut := s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 					isData := message.GetSnapshotOffer() != nil || len(message.GetRaft().GetEntries()) > 0
 					return p.to == 3 && isData && (message.PartitionId == 3 || message.PartitionId == 1 && isParentCut)
 				})
@@ -213,7 +214,7 @@ func TestWipedVoterAcceptsSnapshotFromBeforeKnownSplit(t *testing.T) {
 		s.sleepFor(settleDuration)
 		s.transferLeader(1, 2)
 		// Node 1 receives the split, but not the commit index.
-		cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+		cut := s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 			return message.PartitionId == 1 && p.from == 2 && len(message.GetRaft().GetEntries()) == 0
 		})
 		_, _ = s.admin.SplitPartition(s.control.newTimeoutContext(time.Second), []byte("d")) // The child has no quorum yet.
@@ -229,7 +230,9 @@ func TestWipedDiskBesideTargetOfMoveStaysAvailable(t *testing.T) {
 	config.nodeCount, config.splitKeys = 4, []string{"m"}
 	runScript(t, config, func(s *script) {
 		s.putValue(firstKey, "acknowledged")
-		cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool { return p.to == 4 && message.GetSnapshotOffer() != nil })
+		cut := s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
+			return p.to == 4 && message.GetSnapshotOffer() != nil
+		})
 		_, err := s.admin.MoveReplica(s.newContext(), 1, 3, 4)
 		s.requireSuccess("move", err)
 		s.wipeDisks(2)
@@ -245,7 +248,7 @@ func TestDelayedAcknowledgementOfRemovedReplicaPromotesNoEmptyOne(t *testing.T) 
 	config.nodeCount = 4
 	runScript(t, config, func(s *script) {
 		delay := s.network.addFilter(true, func(p *packet) bool {
-			message, _ := p.message.(*api.PeerMessage)
+			message, _ := p.message.(*peerpb.PeerMessage)
 			return p.from == 3 && message.GetPartitionId() == 1 && message.GetRaft() != nil && !message.GetRaft().Marked
 		})
 		s.putValue(firstKey, "acknowledged")
@@ -254,7 +257,7 @@ func TestDelayedAcknowledgementOfRemovedReplicaPromotesNoEmptyOne(t *testing.T) 
 		_, err = s.admin.WaitForMove(s.newContext(), 1, 3, 4)
 		s.requireSuccess("wait for the move", err)
 		s.sleepFor(time.Second)
-		cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+		cut := s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 			return message.PartitionId == 1 && (p.to == 3 || p.from == 3 && message.GetRaft() == nil)
 		})
 		_, err = s.admin.MoveReplica(s.newContext(), 1, 4, 3)
@@ -441,7 +444,7 @@ func TestAcceptedLossCoversRangeOfUnknownChild(t *testing.T) {
 		s.getMachine(1).crashProcess(crashKill)
 		_, err := s.admin.SplitPartition(s.newContext(), childKey)
 		s.requireSuccess("split", err)
-		cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+		cut := s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 			return p.to == 1 && message.GetPing() == nil && (message.GetRecoveryReply() == nil || message.PartitionId != 1)
 		})
 		s.getMachine(1).startProcess()

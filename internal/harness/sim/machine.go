@@ -5,7 +5,9 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/base/nodeenv"
 	"github.com/handoffdb/handoffdb/internal/node"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -70,7 +72,7 @@ func (m *machine) startProcess() {
 	if m.hasClones {
 		p.startAdmission()
 	}
-	started, err := node.New(m.config, env.Environment{
+	started, err := node.New(m.config, nodeenv.Environment{
 		Runtime: p,
 		Network: p,
 		Log:     &simulatedLog{process: p, image: m.image},
@@ -140,7 +142,7 @@ func (m *machine) resetPeerConnection(peer *process) {
 	}))
 }
 
-func (m *machine) receivePeerMessage(source *process, class env.Class, message *api.PeerMessage) {
+func (m *machine) receivePeerMessage(source *process, class env.Class, message *peerpb.PeerMessage) {
 	receiver, sourceID := m.process, source.machine.id
 	if receiver == nil {
 		if m.waiting != nil {
@@ -164,7 +166,7 @@ func (m *machine) receivePeerMessage(source *process, class env.Class, message *
 	})
 }
 
-func (m *machine) acceptsMessage(source *process, message *api.PeerMessage) bool {
+func (m *machine) acceptsMessage(source *process, message *peerpb.PeerMessage) bool {
 	if m.hasClones {
 		return m.process.admitMessage(source, message)
 	}

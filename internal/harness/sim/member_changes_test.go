@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // failoverTimeout covers the detection of a failure and a few elections, but no demotion.
@@ -22,7 +23,7 @@ func (s *script) cutLink(firstID, secondID uint64) *filter {
 // omitChangeTerms makes the descriptors that nodes send each other look like those of a leader of
 // format version 2. A packet is encoded before it is filtered, so only its repetition gets through.
 func (s *script) omitChangeTerms() *filter {
-	return s.dropPeerMessages(func(_ *packet, message *api.PeerMessage) (hadTerm bool) {
+	return s.dropPeerMessages(func(_ *packet, message *peerpb.PeerMessage) (hadTerm bool) {
 		partitions := []*api.Descriptor{message.GetPartition(), message.GetRecoveryReply().GetPartition()}
 		for _, partition := range append(partitions, message.GetDirectoryUpdate().GetPartitions()...) {
 			if partition.GetId() == 1 && partition.ChangeTerm != 0 {
@@ -41,7 +42,7 @@ func TestMissedSplitsNeedNoAnswerFromDeadVoter(t *testing.T) {
 	runScript(t, newScriptConfig(), func(s *script) {
 		s.transferLeader(api.MetadataPartitionID, 1)
 		// The directory of node 2 learns of both splits before its replica does.
-		cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool { return p.to == 2 && message.PartitionId != 0 })
+		cut := s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool { return p.to == 2 && message.PartitionId != 0 })
 		for _, key := range []string{"b", "c"} {
 			_, err := s.admin.SplitPartition(s.newContext(), []byte(key))
 			s.requireSuccess("split", err)
@@ -71,7 +72,7 @@ func (s *script) startFollowerMove() (sourceID, removalIndex uint64) {
 // stopLeaderAtEndOfMove kills node 1 when only the source has the commit index of its removal.
 func (s *script) stopLeaderAtEndOfMove() {
 	sourceID, removalIndex := s.startFollowerMove()
-	cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+	cut := s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 		return p.to != sourceID && message.PartitionId == 1 && decodeRaftMessage(message).GetCommit() >= removalIndex
 	})
 	s.waitForMetric("replicas_removed")
@@ -116,13 +117,13 @@ func TestLeaderElectedByRemovedVoterServes(t *testing.T) {
 		var sourceID, removalIndex uint64
 		isCommitted := false
 		isolation := s.network.addFilter(false, func(p *packet) bool {
-			message, _ := p.message.(*api.PeerMessage)
+			message, _ := p.message.(*peerpb.PeerMessage)
 			isCommitted = isCommitted || removalIndex != 0 && message.GetPartitionId() == 1 && decodeRaftMessage(message).GetCommit() >= removalIndex
 			return isCommitted && p.involvesEndpoint(1) && message.GetPartition() == nil
 		})
 		delay := s.network.addFilter(true, func(p *packet) bool { return isCommitted && p.from == 1 })
 		hasNewLeader := false
-		cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+		cut := s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 			if !isCommitted || message.PartitionId != 1 || message.GetRaft() == nil {
 				return false
 			}

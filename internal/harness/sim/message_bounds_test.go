@@ -9,13 +9,14 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // limitPeerMessages ends the run at once, before a storm exhausts the memory, if the nodes send
 // more than maxCount messages other than pings during run.
 func (s *script) limitPeerMessages(maxCount int, run func()) (count int) {
 	counter := s.network.addFilter(false, func(p *packet) bool {
-		if message, isPeer := p.message.(*api.PeerMessage); isPeer && message.GetPing() == nil {
+		if message, isPeer := p.message.(*peerpb.PeerMessage); isPeer && message.GetPing() == nil {
 			if count++; count == maxCount+1 {
 				s.reportFailure("the nodes sent more than %d messages", maxCount)
 			}
@@ -70,7 +71,7 @@ func TestReadBlockedByWideTransactionNamesUnavailablePartition(t *testing.T) {
 		s.transferLeader(uint64(len(keys)), 3)
 		outage := s.network.addFilter(false, func(p *packet) bool {
 			request, _ := p.message.(*api.Request)
-			message, _ := p.message.(*api.PeerMessage)
+			message, _ := p.message.(*peerpb.PeerMessage)
 			return request.GetPartitionId() == unavailableID || message.GetPartitionId() == unavailableID
 		})
 		s.commitWithUnknownOutcome(newIncrements(keys)...)

@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // Node 2 has the promotion of node 3 in its log, and must take its commit from the directory.
@@ -13,7 +13,7 @@ func TestFollowerLearnsMissedCommitOfPromotion(t *testing.T) {
 		var cut *filter
 		limit := s.returnWithBacklog(func() {
 			commitIndex := s.getReplicaStatus(1, 1).AppliedIndex
-			cut = s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+			cut = s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 				return p.to == 2 && message.PartitionId == 1 && message.GetRaft() != nil && decodeRaftMessage(message).GetCommit() > commitIndex
 			})
 			s.getMachine(3).startProcess()

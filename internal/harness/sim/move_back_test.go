@@ -12,6 +12,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/partition"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -36,7 +37,7 @@ func (s *script) startMoveBack() (*machine, *filter) {
 	sourceID, destinationID := parent.Voters[2], slices.DeleteFunc(s.listOtherNodes(0), parent.HasReplica)[0]
 	s.requireSuccess("move away", completeMove(s.newContext(), s.admin, 1, sourceID, destinationID))
 	s.waitUntilHealthy()
-	offers := s.dropPeerMessages(func(_ *packet, message *api.PeerMessage) bool { return message.GetSnapshotOffer() != nil })
+	offers := s.dropPeerMessages(func(_ *packet, message *peerpb.PeerMessage) bool { return message.GetSnapshotOffer() != nil })
 	_, err := s.admin.MoveReplica(s.newContext(), 1, destinationID, sourceID)
 	s.requireSuccess("move back", err)
 	s.sleepFor(2 * time.Second)
@@ -68,7 +69,7 @@ func TestReplicaMovesBackOnlyAfterItsRemovalIsDurable(t *testing.T) {
 // restartIsolated restarts m after change has modified its disk, and returns the status of a
 // replica before any peer can have repaired it.
 func (s *script) restartIsolated(m *machine, partitionID uint64, change func(*diskImage)) *api.ReplicaStatus {
-	cut := s.dropPeerMessages(func(p *packet, _ *api.PeerMessage) bool { return p.involvesEndpoint(m.id) })
+	cut := s.dropPeerMessages(func(p *packet, _ *peerpb.PeerMessage) bool { return p.involvesEndpoint(m.id) })
 	defer s.network.removeFilter(cut)
 	m.crashProcess(crashKill)
 	change(m.image)
@@ -101,7 +102,7 @@ func TestCommittedEntriesWithoutStateMarkReplica(t *testing.T) {
 		deleteState := func(image *diskImage) {
 			// With this ancestor, a replica without state passes for one that has missed its split.
 			storage.SaveIntactRange(image.engine, ancestor)
-			storage.SaveDirectory(image.engine, &api.DirectoryUpdate{Partitions: []*api.Descriptor{child}})
+			storage.SaveDirectory(image.engine, &peerpb.DirectoryUpdate{Partitions: []*api.Descriptor{child}})
 			batch := image.engine.NewBatch()
 			for _, span := range storage.ListSpans(child) {
 				batch.DeleteRange(span)

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // wipeDiskWithHeldProbes restarts node 3 with an empty disk, and returns the function that
@@ -14,7 +15,7 @@ import (
 func (s *script) wipeDiskWithHeldProbes() (deliver func()) {
 	probed := &future{}
 	probes := s.network.addFilter(true, func(p *packet) bool {
-		message, _ := p.message.(*api.PeerMessage)
+		message, _ := p.message.(*peerpb.PeerMessage)
 		isProbe := message.GetRecoveryProbe() != nil && message.PartitionId == 1 && p.from == 3 && p.to == 1
 		probed.isDone = probed.isDone || isProbe
 		return isProbe
@@ -28,7 +29,7 @@ func (s *script) wipeDiskWithHeldProbes() (deliver func()) {
 // newer term, to the leader of partition 1.
 func (s *script) prepareNewerTerm() (deliver func()) {
 	answer := &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(uint64(3)), To: new(uint64(1)), Term: new(s.locatePartition(1).Term + 1)}
-	message := &api.PeerMessage{PartitionId: 1, Body: &api.PeerMessage_Raft{Raft: &api.RaftMessage{Message: api.MustMarshal(answer)}}}
+	message := &peerpb.PeerMessage{PartitionId: 1, Body: &peerpb.PeerMessage_Raft{Raft: &peerpb.RaftMessage{Message: api.MustMarshal(answer)}}}
 	return func() { s.getMachine(1).process.node.HandlePeerMessage(3, message) }
 }
 

@@ -7,6 +7,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // step is a point in a protocol that the simulator can observe.
@@ -98,7 +100,7 @@ func (c *cluster) observeMessage(route link, message proto.Message) {
 
 // observeMessage also checks the messages of a leader, whose node ID a clone may share.
 func (p *process) observeMessage(route link, message proto.Message) {
-	if peerMessage, ok := message.(*api.PeerMessage); ok && peerMessage.GetRaft() != nil {
+	if peerMessage, ok := message.(*peerpb.PeerMessage); ok && peerMessage.GetRaft() != nil {
 		p.traceMessage("send", route, message)
 		if len(peerMessage.GetRaft().LaggingVoters) > 0 {
 			p.counters["messages_with_lagging_voter"]++
@@ -106,21 +108,21 @@ func (p *process) observeMessage(route link, message proto.Message) {
 		p.observeRaftMessage(route, peerMessage.PartitionId, decodeRaftMessage(peerMessage))
 		return
 	}
-	if peerMessage, _ := message.(*api.PeerMessage); decodeSnapshotChunk(peerMessage).Last {
+	if peerMessage, _ := message.(*peerpb.PeerMessage); decodeSnapshotChunk(peerMessage).Last {
 		newest := partitionTerm{peerMessage.PartitionId, p.newestTerms[peerMessage.PartitionId]}
 		if p.leaders[newest] != p {
 			p.counters["snapshots_completed_by_former_leader"]++
 		}
 	}
-	if peerMessage, _ := message.(*api.PeerMessage); peerMessage.GetSnapshotPull() != nil {
+	if peerMessage, _ := message.(*peerpb.PeerMessage); peerMessage.GetSnapshotPull() != nil {
 		p.machine.image.acknowledged.observeSnapshotPull(peerMessage.PartitionId)
 	}
 	p.cluster.observeMessage(route, message)
 }
 
 // decodeSnapshotChunk returns an empty chunk for any other message.
-func decodeSnapshotChunk(message *api.PeerMessage) *api.SnapshotChunk {
-	return api.MustUnmarshal(message.GetSnapshotChunk(), &api.SnapshotChunk{})
+func decodeSnapshotChunk(message *peerpb.PeerMessage) *peerpb.SnapshotChunk {
+	return api.MustUnmarshal(message.GetSnapshotChunk(), &peerpb.SnapshotChunk{})
 }
 
 func (p *process) observeRaftMessage(route link, partitionID uint64, message *raftpb.Message) {
@@ -143,7 +145,7 @@ func (p *process) observeRaftMessage(route link, partitionID uint64, message *ra
 
 // decodeRaftMessage returns the Raft message inside message, or nil.
 func decodeRaftMessage(message proto.Message) *raftpb.Message {
-	peerMessage, _ := message.(*api.PeerMessage)
+	peerMessage, _ := message.(*peerpb.PeerMessage)
 	if peerMessage.GetRaft() == nil {
 		return nil
 	}
@@ -154,19 +156,19 @@ func decodeRaftMessage(message proto.Message) *raftpb.Message {
 // message, or "".
 func classifyMessage(message proto.Message) step {
 	switch message := message.(type) {
-	case *api.PeerMessage:
+	case *peerpb.PeerMessage:
 		switch body := message.Body.(type) {
-		case *api.PeerMessage_Call:
+		case *peerpb.PeerMessage_Call:
 			return classifyMessage(body.Call.Request)
-		case *api.PeerMessage_Response:
+		case *peerpb.PeerMessage_Response:
 			return classifyMessage(body.Response)
-		case *api.PeerMessage_TakeOver:
+		case *peerpb.PeerMessage_TakeOver:
 			return stepTakeOver
-		case *api.PeerMessage_RecoveryReply:
+		case *peerpb.PeerMessage_RecoveryReply:
 			return stepRecoveryReply
-		case *api.PeerMessage_SnapshotOffer:
+		case *peerpb.PeerMessage_SnapshotOffer:
 			return stepSnapshotOffer
-		case *api.PeerMessage_SnapshotChunk:
+		case *peerpb.PeerMessage_SnapshotChunk:
 			return stepSnapshotChunk
 		}
 	case *api.Request:
@@ -197,7 +199,7 @@ func classifyMessage(message proto.Message) step {
 // observeLogRecord inspects a record that is being appended to the log.
 func (p *process) observeLogRecord(data []byte) {
 	p.updateTraceHash(data)
-	for _, record := range api.MustUnmarshal(data, &api.LogBatch{}).Records {
+	for _, record := range api.MustUnmarshal(data, &logpb.LogBatch{}).Records {
 		if p.trace != nil {
 			p.writeTrace("n%d appends %s", p.machine.id, formatMessage(record.ProtoReflect()))
 		}
@@ -211,26 +213,26 @@ func (p *process) observeLogRecord(data []byte) {
 }
 
 // classifyEntry returns the step that appends entry, or "".
-func classifyEntry(entry *api.LogEntry) step {
+func classifyEntry(entry *logpb.LogEntry) step {
 	if entry.Configuration {
 		return stepConfigurationEntry
 	}
-	switch body := api.MustUnmarshal(entry.Data, &api.Command{}).Body.(type) {
+	switch body := api.MustUnmarshal(entry.Data, &logpb.Command{}).Body.(type) {
 	case nil:
 		return stepFirstEntryOfTerm
-	case *api.Command_Commit:
+	case *logpb.Command_Commit:
 		return stepCommitEntry
-	case *api.Command_Prepare:
+	case *logpb.Command_Prepare:
 		return stepPrepareEntry
-	case *api.Command_Finish:
+	case *logpb.Command_Finish:
 		return stepFinishEntry
-	case *api.Command_Spill:
+	case *logpb.Command_Spill:
 		return stepSpillEntry
-	case *api.Command_PromoteBytes:
+	case *logpb.Command_PromoteBytes:
 		return stepPromoteEntry
-	case *api.Command_Split:
+	case *logpb.Command_Split:
 		return stepSplitEntry
-	case *api.Command_Handoff:
+	case *logpb.Command_Handoff:
 		if body.Handoff.Seal {
 			return stepSealEntry
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // newOldDiskConfig keeps a stopped node a voter.
@@ -29,7 +30,9 @@ func (s *script) requireLossAfterWipe(key []byte, image *diskImage) {
 	s.getMachine(2).restartFrom(image)
 	s.getMachine(1).startProcess()
 	// Nodes 1 and 3 must not rely on an answer that node 2 gives before its own recovery ends.
-	cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool { return p.to == 2 && message.GetRecoveryReply() != nil })
+	cut := s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
+		return p.to == 2 && message.GetRecoveryReply() != nil
+	})
 	s.requireLossReported(key)
 	s.network.removeFilter(cut)
 	s.requireLossReported(key)
@@ -106,7 +109,7 @@ func TestMarkOfEmptyReplicaOutlastsRestart(t *testing.T) {
 	runScript(t, config, func(s *script) {
 		const childID = 3
 		childKey, isParentCut := []byte("d"), true
-		isData := func(p *packet, message *api.PeerMessage) bool {
+		isData := func(p *packet, message *peerpb.PeerMessage) bool {
 			hasData := message.GetSnapshotOffer() != nil || len(message.GetRaft().GetEntries()) > 0
 			return p.to == 2 && hasData && (message.PartitionId == childID || message.PartitionId == 1 && isParentCut)
 		}
@@ -133,7 +136,7 @@ func TestMarkOfEmptyReplicaOutlastsRestart(t *testing.T) {
 		s.sleepFor(time.Second)
 		s.network.removeFilter(cut)
 		// No peer can set the mark a second time.
-		cut = s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool { return p.to == 2 && message.PartitionId == childID })
+		cut = s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool { return p.to == 2 && message.PartitionId == childID })
 		s.getMachine(2).restartFrom(s.copyDisk(2))
 		s.sleepFor(time.Second)
 		status := s.getReplicaStatus(childID, 2)
@@ -147,7 +150,7 @@ func TestPowerLossesMarkNoReplica(t *testing.T) {
 	config := newOldDiskConfig()
 	config.settings.CheckpointBytes = 8 << 10
 	runScript(t, config, func(s *script) {
-		s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+		s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 			isMarked := message.GetRecoveryProbe().GetMarked() || message.GetRaft().GetMarked()
 			s.require(!isMarked, "the replica of partition %d on node %d is marked, expected no mark", message.PartitionId, p.from)
 			return false

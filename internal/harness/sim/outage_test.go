@@ -10,6 +10,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // outageDetectionDelay exceeds the time after which clients and leaders know of an outage.
@@ -51,7 +52,7 @@ func (s *script) startPayment(store *client.Client, index int, timeout time.Dura
 func (s *script) countMessages(duration time.Duration) int {
 	messageCount := 0
 	counter := s.network.addFilter(false, func(p *packet) bool {
-		if message, _ := p.message.(*api.PeerMessage); message.GetPing() == nil {
+		if message, _ := p.message.(*peerpb.PeerMessage); message.GetPing() == nil {
 			messageCount++
 		}
 		return false

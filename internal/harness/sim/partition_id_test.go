@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // moveReplicaAway moves the replica on nodeID, if there is one, to a node without any.
@@ -31,7 +32,7 @@ func TestSplitAfterRecoveryDoesNotReuseIDOfRecreatedChild(t *testing.T) {
 		s.putValue(childKey, "old")
 		s.sleepFor(time.Second)
 		s.getMachine(1).crashProcess(crashKill)
-		cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+		cut := s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 			isOfChild := message.GetDirectoryUpdate() != nil || message.PartitionId == 3 || message.PartitionId == 1 && message.GetRecoveryReply() == nil
 			return (p.to == 1 || p.to == 4) && isOfChild
 		})

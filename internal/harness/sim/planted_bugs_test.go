@@ -38,7 +38,7 @@ var plantedBugs = []plantedBug{
 	}}},
 	{"dropping read locks from a handoff", "txn/handoff.go", []replacement{{
 		"Locks: exportLocks(c),",
-		"Locks: slices.DeleteFunc(exportLocks(c), func(l *api.Lock) bool { return lock.Mode(l.Mode) == lock.Shared }),",
+		"Locks: slices.DeleteFunc(exportLocks(c), func(l *logpb.Lock) bool { return lock.Mode(l.Mode) == lock.Shared }),",
 	}}},
 	// The handoff stays in the state until the next one replaces it.
 	{"reusing a consumed handoff", "storage/apply.go", []replacement{{

@@ -9,6 +9,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/node"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // maxTurnDelay bounds the time between the wakeup of a loop and its turn.
@@ -100,7 +101,7 @@ func (p *process) GetSender(nodeID uint64, class env.Class) env.Sender {
 	if p.peerSenders[route] == nil {
 		peer := p.getMachine(nodeID)
 		p.peerSenders[route] = &sender{process: p, link: route, receive: func(message proto.Message) {
-			peer.getDestination(p.machine.id).receivePeerMessage(p, class, message.(*api.PeerMessage))
+			peer.getDestination(p.machine.id).receivePeerMessage(p, class, message.(*peerpb.PeerMessage))
 		}}
 	}
 	return p.peerSenders[route]
@@ -132,7 +133,7 @@ func (s *sender) Send(message proto.Message) {
 	if response, _ := message.(*api.Response); response.GetNodeStatus() != nil {
 		response.NodeStatus.Counters = nil
 	}
-	if peerMessage, _ := message.(*api.PeerMessage); s.process.hasClones && peerMessage.GetOwnRecoveryReply() != nil {
+	if peerMessage, _ := message.(*peerpb.PeerMessage); s.process.hasClones && peerMessage.GetOwnRecoveryReply() != nil {
 		s.process.admission.table.ExportProcesses(peerMessage.GetOwnRecoveryReply())
 	}
 	encoded := s.process.network.encodePacket(s.link, message, s.receive)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 var purgeNodeCount = flag.Int("sim.purge-nodes", 12, "nodes of the large cluster in TestPurgeCostIsFlat, with 50 partitions each")
@@ -25,7 +26,7 @@ func (c *cluster) withholdOutcomes(partitionID uint64) *filter {
 		switch message := p.message.(type) {
 		case *api.Request:
 			return message.PartitionId == partitionID && message.GetFinish() != nil
-		case *api.PeerMessage:
+		case *peerpb.PeerMessage:
 			call := message.GetCall()
 			return message.PartitionId == partitionID && call != nil || call.GetCallerPartitionId() == partitionID
 		}
@@ -143,7 +144,7 @@ func measurePurge(t *testing.T, nodeCount int) (measured purgeCost) {
 		c.sleepFor(retention / 2)
 		messageCounts, byteCounts := map[uint64]float64{}, map[uint64]float64{}
 		counter := c.network.addFilter(false, func(p *packet) bool {
-			if message, isPeer := p.message.(*api.PeerMessage); isPeer && message.GetPing() == nil {
+			if message, isPeer := p.message.(*peerpb.PeerMessage); isPeer && message.GetPing() == nil {
 				c.require(message.GetCall() == nil, "node %d called partition %d, expected no call between partitions", p.from, message.PartitionId)
 				messageCounts[p.from]++
 				byteCounts[p.from] += float64(proto.Size(message))

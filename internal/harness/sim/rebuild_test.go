@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 func TestSnapshotCompletesOverLinkThatQueuesChunks(t *testing.T) {
@@ -43,7 +43,7 @@ func TestIgnoredOffersDoNotDelaySnapshotToOtherNode(t *testing.T) {
 	}
 	runScriptSeeds(t, config, 2, func(s *script) {
 		ignoring, accepting := s.joinNode(), s.joinNode()
-		offers := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+		offers := s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 			return p.to == ignoring.id && message.GetSnapshotOffer() != nil
 		})
 		startMove := func(partitionID, destinationID uint64) {

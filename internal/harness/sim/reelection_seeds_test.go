@@ -12,6 +12,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // reelectionRun sheds one-shot payments while leaders are elected for a second term with
@@ -59,7 +60,7 @@ func runReelectionSeed(seed uint64, trace io.Writer) result {
 func (r *reelectionRun) failSwitches() *filter {
 	sealedTerms := map[uint64]uint64{}
 	return r.network.addFilter(false, func(p *packet) bool {
-		message, _ := p.message.(*api.PeerMessage)
+		message, _ := p.message.(*peerpb.PeerMessage)
 		if takeOver := message.GetTakeOver(); takeOver != nil {
 			sealedTerms[message.PartitionId] = cmp.Or(sealedTerms[message.PartitionId], takeOver.Term)
 			return takeOver.Term == sealedTerms[message.PartitionId]

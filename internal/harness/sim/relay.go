@@ -3,10 +3,11 @@ package sim
 import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/cluster/fence"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
-// receiveRecoveryRelay takes the place of the transport for an api.RecoveryRelay from sender.
-func (p *process) receiveRecoveryRelay(sender *process, message *api.PeerMessage) {
+// receiveRecoveryRelay takes the place of the transport for an peerpb.RecoveryRelay from sender.
+func (p *process) receiveRecoveryRelay(sender *process, message *peerpb.PeerMessage) {
 	relay := message.GetRecoveryRelay()
 	if relay.DestinationId != p.machine.id {
 		relay.Source = sender.describeProcess()
@@ -24,7 +25,7 @@ func (p *process) describeProcess() *api.NodeProcess {
 	return &api.NodeProcess{NodeId: p.machine.id, Epoch: uint64(p.incarnation)}
 }
 
-func (p *process) admitRelayedMessage(source *api.NodeProcess, message *api.PeerMessage) bool {
+func (p *process) admitRelayedMessage(source *api.NodeProcess, message *peerpb.PeerMessage) bool {
 	if !p.hasClones {
 		return p.machine.admitIncarnation(source.NodeId, int(source.Epoch))
 	}

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // Only node 1 still has the commit, and node 2 hears of it only through node 3.
@@ -18,7 +18,7 @@ func TestRelayedRecoveryOfLostDiskCastsNoVoteBeforeCatchUp(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScriptSeeds(t, newOldDiskConfig(), 2, func(s *script) {
 				image := getImage(s)
-				appends := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+				appends := s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 					return p.to == 3 && message.PartitionId == 1 && (len(message.GetRaft().GetEntries()) > 0 || message.GetSnapshotOffer() != nil)
 				})
 				s.putValue(firstKey, "acknowledged")

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // removeReplicaOfStoppedNode moves partition 1 from the stopped node 1 to node 4. It returns a
@@ -133,7 +133,7 @@ func TestRemovedReplicaCountsAsRecoveringOnlyInLongComparison(t *testing.T) {
 		s.sleepFor(2 * time.Second)
 		s.completeMove(1, 1, 4)
 		isComparing := false
-		cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+		cut := s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 			isReply := p.to == 1 && message.PartitionId == 1 && message.GetRecoveryReply() != nil
 			isComparing = isComparing || isReply
 			return isReply

@@ -6,6 +6,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 func (s *script) planRecovery(lostNodeIDs ...uint64) *admin.RecoveryPlan {
@@ -70,7 +71,7 @@ func TestDelayedResumptionKeepsPartitionThatServesAgain(t *testing.T) {
 		s.getMachine(3).restartFrom(originals[1])
 		s.waitUntilHealthy()
 		s.transferLeader(1, 2)
-		cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool { return p.to == 1 && message.GetRaft() != nil })
+		cut := s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool { return p.to == 1 && message.GetRaft() != nil })
 		s.putValue(firstKey, "acknowledged")
 		s.network.removeFilter(delay)
 		s.sleepFor(2 * time.Second)

@@ -4,7 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -17,7 +18,7 @@ func TestCrashDuringResumptionLeavesAllOrNothing(t *testing.T) {
 		m := s.getMachine(1)
 		s.putValue(firstKey, "acknowledged")
 		committedIndex := s.getReplicaStatus(1, m.id).AppliedIndex
-		appends := s.dropPeerMessages(func(_ *packet, message *api.PeerMessage) bool { return message.GetRaft() != nil })
+		appends := s.dropPeerMessages(func(_ *packet, message *peerpb.PeerMessage) bool { return message.GetRaft() != nil })
 		s.control.startTask(func() error {
 			return s.store.Put(s.control.newTimeoutContext(time.Second), childKey, []byte("uncommitted"))
 		})
@@ -62,6 +63,6 @@ func TestCrashDuringResumptionLeavesAllOrNothing(t *testing.T) {
 	})
 }
 
-func loadState(image *diskImage, partitionID uint64) *api.PartitionState {
+func loadState(image *diskImage, partitionID uint64) *logpb.PartitionState {
 	return storage.NewStore(image.engine, 0).Load(partitionID, 0).State
 }

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // promotionDuration is 15 round trips of a script. Recovery and the promotion take about
@@ -99,7 +99,7 @@ func (s *script) splitWithoutNode1() (childID uint64, cut *filter) {
 	s.getMachine(1).crashProcess(crashKill)
 	childID = s.splitPartition(splitKey)
 	s.putValue(splitKey, "acknowledged")
-	cut = s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+	cut = s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 		return p.to == 1 && message.PartitionId == 1 && len(message.GetRaft().GetEntries()) > 0
 	})
 	s.getMachine(1).startProcess()
@@ -133,7 +133,7 @@ func TestEmptyReplicaKeepsItsTermAcrossRestarts(t *testing.T) {
 		s.sleepFor(time.Second)
 		expected := s.getReplicaStatus(childID, 1).GetLog().GetTerm()
 		s.require(expected == s.locatePartition(childID).Term, "node 1 is in term %d, expected that of the leader", expected)
-		isolation := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool { return p.to == 1 && message.PartitionId == childID })
+		isolation := s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool { return p.to == 1 && message.PartitionId == childID })
 		for range 2 {
 			s.getMachine(1).crashProcess(crashPowerLoss)
 			s.getMachine(1).startProcess()

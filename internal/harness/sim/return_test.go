@@ -8,9 +8,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // beginIdleTransaction writes key in a transaction that aborts if its context is lost.
@@ -164,7 +164,7 @@ func TestLeaderKeepsTransactionsWhenCandidateReturnsWithNewerTerm(t *testing.T) 
 		s.sleepFor(time.Second)
 		isCandidate := false
 		candidateCut := s.network.addFilter(true, func(p *packet) bool {
-			envelope, _ := p.message.(*api.PeerMessage)
+			envelope, _ := p.message.(*peerpb.PeerMessage)
 			kind := decodeRaftMessage(p.message).GetType()
 			isCandidate = isCandidate || p.from == 3 && envelope.GetPartitionId() == 1 && kind == raftpb.MsgVote
 			return isCandidate && p.involvesEndpoint(3)

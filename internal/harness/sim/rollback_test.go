@@ -12,6 +12,7 @@ import (
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/gateway"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // maxRollbackDelay is the documented time from a reachable leader to the release of
@@ -262,7 +263,7 @@ func TestDeposedLeaderDoesNotAcknowledgeRelease(t *testing.T) {
 		peerMessages := s.resumeDeposedLeader()
 		// Neither a forwarded Finish nor a query of the home releases the lock.
 		s.network.addFilter(false, func(p *packet) bool {
-			message, _ := p.message.(*api.PeerMessage)
+			message, _ := p.message.(*peerpb.PeerMessage)
 			return message.GetCall() != nil
 		})
 		s.rollBackOnGateway(newGateway(stale), token)

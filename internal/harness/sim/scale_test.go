@@ -18,6 +18,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/cluster/placement"
 	"github.com/handoffdb/handoffdb/internal/node"
 	"github.com/handoffdb/handoffdb/internal/partition"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -72,7 +73,7 @@ func (r *scaleRun) countPacket(p *packet) (isBlocked bool) {
 		counts.controllerBytes += byteCount
 	}
 	switch message := p.message.(type) {
-	case *api.PeerMessage:
+	case *peerpb.PeerMessage:
 		if message.GetDirectoryUpdate() != nil {
 			counts.directoryBytes += byteCount
 		}
@@ -101,7 +102,7 @@ func (r *scaleRun) startFounders(nodeCount int) {
 	founding, err := node.PlanFounding(nodes, splitKeys)
 	r.requireSuccess("plan the founding", err)
 	identity := api.NewRandomID(r.random.Uint64)
-	shared, replicas := directory.New(), make([]api.DirectoryUpdate, nodeCount+1)
+	shared, replicas := directory.New(), make([]peerpb.DirectoryUpdate, nodeCount+1)
 	for _, descriptor := range founding.Partitions {
 		shared.AddPartition(descriptor)
 		for _, id := range descriptor.Voters {

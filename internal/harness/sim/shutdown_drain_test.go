@@ -9,6 +9,7 @@ import (
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/node"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // terminateNode drains and ends a node, as SIGTERM does.
@@ -60,7 +61,7 @@ func TestStoppingSwitchTargetKeepsOpenTransactions(t *testing.T) {
 			commitAll := s.openIdleTransactions("c", 3, 100)
 			s.delayPeerData(0, 35*time.Millisecond)
 			sealed := &future{}
-			takeOvers := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+			takeOvers := s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 				isTakeOver := message.GetTakeOver() != nil && p.to == 3
 				if isTakeOver && !sealed.isDone {
 					sealed.isDone = true
@@ -98,7 +99,7 @@ func TestShutdownDrainWaitsForProgressingCopy(t *testing.T) {
 func TestShutdownDrainTimesOutIfEveryCopyFails(t *testing.T) {
 	runScriptSeeds(t, newCopyConfig(), 1, func(s *script) {
 		s.openIdleTransactions("c", 100, copiedValueBytes)
-		cut := s.dropPeerMessages(func(p *packet, _ *api.PeerMessage) bool { return getEntryBytes(p) >= copiedValueBytes })
+		cut := s.dropPeerMessages(func(p *packet, _ *peerpb.PeerMessage) bool { return getEntryBytes(p) >= copiedValueBytes })
 		s.requireMaxDuration("the drain", 3*api.DrainTimeout, func() {
 			state := s.terminateNode(1)
 			s.require(state == node.DrainTimedOut, "the drain ended in state %d, expected a timeout", state)

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 func TestSnapshotContinuesWhilePingsAreDelayed(t *testing.T) {
@@ -14,7 +14,7 @@ func TestSnapshotContinuesWhilePingsAreDelayed(t *testing.T) {
 		s.waitForChunk(s.recordTransfers())
 		traffic := s.recordChunks(nil)
 		delay := s.network.addFilter(false, func(p *packet) bool {
-			message, _ := p.message.(*api.PeerMessage)
+			message, _ := p.message.(*peerpb.PeerMessage)
 			if p.to != 3 || message.GetPing() == nil {
 				return false
 			}
@@ -51,7 +51,7 @@ func TestSnapshotEndsAfterItsSenderIsCutOff(t *testing.T) {
 		cut := s.network.addFilter(false, func(p *packet) bool { return p.involvesEndpoint(1) })
 		s.sleepFor(config.settings.DeadTimeout + time.Second)
 		isEnded := true
-		s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+		s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 			isEnded = isEnded && (p.from != 3 || message.PartitionId != 1 || message.GetSnapshotPull() == nil)
 			return false
 		})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 var plantedCutBugs = []plantedBug{
@@ -153,7 +154,7 @@ func TestLostReleaseDelaysCommitsBrieflyAndRepeatsTheCut(t *testing.T) {
 	runScript(t, newScriptConfig(), func(s *script) {
 		s.advanceSecondClock()
 		releases := s.network.addFilter(true, func(p *packet) bool {
-			message, _ := p.message.(*api.PeerMessage)
+			message, _ := p.message.(*peerpb.PeerMessage)
 			return message.GetCall().GetRequest().GetCut().GetStep() == api.CutStep_CUT_STEP_RELEASE
 		})
 		var snapshot *client.Snapshot
@@ -185,7 +186,7 @@ func TestCutIncludesAcknowledgedCommitWhoseTimestampComesFromOutsideItsRange(t *
 			return request.GetFinish() != nil
 		})
 		delayed := s.network.addFilter(true, func(p *packet) bool {
-			message, _ := p.message.(*api.PeerMessage)
+			message, _ := p.message.(*peerpb.PeerMessage)
 			return message.GetCall().GetRequest().GetCut() != nil
 		})
 		var snapshot *client.Snapshot

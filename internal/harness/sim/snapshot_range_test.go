@@ -8,6 +8,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // leavePrepared commits a write of value to firstKey with a timestamp from the clock of
@@ -18,7 +19,7 @@ func (s *script) leavePrepared(value []byte) *filter {
 	isFinish := func(request *api.Request) bool { return request.GetFinish() != nil || request.GetStatus() != nil }
 	outcomes := s.network.addFilter(true, func(p *packet) bool {
 		request, _ := p.message.(*api.Request)
-		message, _ := p.message.(*api.PeerMessage)
+		message, _ := p.message.(*peerpb.PeerMessage)
 		return isFinish(request) || isFinish(message.GetCall().GetRequest())
 	})
 	s.requireSuccess("commit", s.store.Run(s.newContext(), func(txn *client.Txn) error {

@@ -8,8 +8,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // slowCopyDuration is about how long a snapshot of partition 1 takes in a script
@@ -62,7 +62,7 @@ func (s *script) waitForVoterCount(partitionID uint64, expected int) {
 func (s *script) recordTransfers() map[uint64]int {
 	chunkCounts := map[uint64]int{}
 	s.network.addFilter(false, func(p *packet) bool {
-		if message, _ := p.message.(*api.PeerMessage); message.GetPartitionId() == 1 && len(decodeSnapshotChunk(message).Rows) > 0 {
+		if message, _ := p.message.(*peerpb.PeerMessage); message.GetPartitionId() == 1 && len(decodeSnapshotChunk(message).Rows) > 0 {
 			chunkCounts[decodeSnapshotChunk(message).TransferId]++
 		}
 		return false
@@ -119,7 +119,7 @@ func TestLostAcknowledgementCausesNoSecondSnapshot(t *testing.T) {
 		s.waitForChunk(transfers)
 		s.putValue(firstKey, "follows the snapshot")
 		s.network.addFilter(false, func(p *packet) bool {
-			message, _ := p.message.(*api.PeerMessage)
+			message, _ := p.message.(*peerpb.PeerMessage)
 			response := decodeRaftMessage(p.message)
 			if isLost || p.from != 3 || message.GetPartitionId() != 1 || response.GetType() != raftpb.MsgAppResp || response.GetReject() {
 				return false

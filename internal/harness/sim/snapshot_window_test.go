@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 const (
@@ -30,9 +30,9 @@ type chunkTraffic struct {
 }
 
 // recordChunks passes each chunk of partition 1 to isDropped.
-func (s *script) recordChunks(isDropped func(p *packet, chunk *api.SnapshotChunk) bool) *chunkTraffic {
+func (s *script) recordChunks(isDropped func(p *packet, chunk *peerpb.SnapshotChunk) bool) *chunkTraffic {
 	traffic := &chunkTraffic{transferIDs: map[uint64]bool{}}
-	s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+	s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 		chunk := decodeSnapshotChunk(message)
 		if message.PartitionId != 1 || chunk.Sequence == 0 {
 			return false
@@ -76,7 +76,7 @@ func TestSnapshotWaitsForStalledDiskOfReceiver(t *testing.T) {
 	runScript(t, newFastCopyConfig(), func(s *script) {
 		s.startWipedLearner()
 		disk := &s.getMachine(3).disk
-		traffic := s.recordChunks(func(_ *packet, chunk *api.SnapshotChunk) bool {
+		traffic := s.recordChunks(func(_ *packet, chunk *peerpb.SnapshotChunk) bool {
 			if chunk.Sequence == stalledSequence {
 				disk.stallEnd = s.now + stallDuration
 			}
@@ -89,17 +89,17 @@ func TestSnapshotWaitsForStalledDiskOfReceiver(t *testing.T) {
 }
 
 func TestSnapshotRepeatsOnlyLostChunks(t *testing.T) {
-	for name, isLost := range map[string]func(*api.SnapshotChunk) bool{
-		"the first": func(chunk *api.SnapshotChunk) bool { return chunk.Sequence == 1 },
-		"the last":  func(chunk *api.SnapshotChunk) bool { return chunk.Last },
-		"scattered": func(chunk *api.SnapshotChunk) bool { return chunk.Sequence%30 == 0 },
-		"a window":  func(chunk *api.SnapshotChunk) bool { return chunk.Sequence/windowChunkCount == 3 },
+	for name, isLost := range map[string]func(*peerpb.SnapshotChunk) bool{
+		"the first": func(chunk *peerpb.SnapshotChunk) bool { return chunk.Sequence == 1 },
+		"the last":  func(chunk *peerpb.SnapshotChunk) bool { return chunk.Last },
+		"scattered": func(chunk *peerpb.SnapshotChunk) bool { return chunk.Sequence%30 == 0 },
+		"a window":  func(chunk *peerpb.SnapshotChunk) bool { return chunk.Sequence/windowChunkCount == 3 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, newFastCopyConfig(), func(s *script) {
 				s.startWipedLearner()
 				lost := map[uint64]bool{}
-				traffic := s.recordChunks(func(_ *packet, chunk *api.SnapshotChunk) bool {
+				traffic := s.recordChunks(func(_ *packet, chunk *peerpb.SnapshotChunk) bool {
 					if lost[chunk.Sequence] || !isLost(chunk) {
 						return false
 					}
@@ -119,7 +119,7 @@ func TestSnapshotToleratesDuplicatedAndReorderedMessages(t *testing.T) {
 	runScript(t, newFastCopyConfig(), func(s *script) {
 		s.startWipedLearner()
 		traffic := s.recordChunks(nil)
-		s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+		s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 			if message.GetSnapshotChunk() == nil && message.GetSnapshotPull() == nil {
 				return false
 			}

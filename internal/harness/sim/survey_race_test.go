@@ -6,12 +6,13 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // Only the delayed status of node 3 has the split parent. No status has the child, nor has the directory of node 1.
 func TestSplitBetweenStatusesIsNoLoss(t *testing.T) {
 	runDisjointScript(t, func(s *script) {
-		gossip := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool { return message.PartitionId == 0 && p.to == 1 })
+		gossip := s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool { return message.PartitionId == 0 && p.to == 1 })
 		isSurveying := true
 		delay := s.network.addFilter(true, func(p *packet) bool {
 			request, _ := p.message.(*api.Request)

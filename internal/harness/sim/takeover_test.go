@@ -6,8 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // A leader whose followers apply its first entry before its own log has synced is
@@ -21,7 +21,7 @@ func TestLeaderExpiresTransactionsAfterSlowSyncOfItsFirstEntry(t *testing.T) {
 		s.requireSuccess("flush", txn.Flush(s.newContext()))
 		var leaderID uint64
 		s.network.addFilter(false, func(p *packet) bool {
-			message, _ := p.message.(*api.PeerMessage)
+			message, _ := p.message.(*peerpb.PeerMessage)
 			if leaderID == 0 && p.from != 1 && message.GetPartitionId() == 1 && decodeRaftMessage(p.message).GetType() == raftpb.MsgApp {
 				leaderID, s.getMachine(p.from).disk.stallEnd = p.from, s.now+stallDuration
 			}

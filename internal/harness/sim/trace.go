@@ -12,15 +12,17 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/harness/history"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // embeddedMessages gives the type of each bytes field that holds a message.
 var embeddedMessages = map[protoreflect.FullName]proto.Message{
 	"handoffdb.RaftMessage.message":        (*raftpb.Message)(nil),
 	"handoffdb.SnapshotOffer.message":      (*raftpb.Message)(nil),
-	"handoffdb.PeerMessage.snapshot_chunk": (*api.SnapshotChunk)(nil),
-	"handoffdb.HandoffChunk.contexts":      (*api.TransactionContexts)(nil),
-	"handoffdb.LogEntry.data":              (*api.Command)(nil),
+	"handoffdb.PeerMessage.snapshot_chunk": (*peerpb.SnapshotChunk)(nil),
+	"handoffdb.HandoffChunk.contexts":      (*logpb.TransactionContexts)(nil),
+	"handoffdb.LogEntry.data":              (*logpb.Command)(nil),
 }
 
 // traceMessage traces any message but a ping.
@@ -28,7 +30,7 @@ func (s *scheduler) traceMessage(verb string, route link, message proto.Message)
 	if s.trace == nil {
 		return
 	}
-	if peerMessage, _ := message.(*api.PeerMessage); peerMessage.GetPing() == nil {
+	if peerMessage, _ := message.(*peerpb.PeerMessage); peerMessage.GetPing() == nil {
 		s.writeTrace("%s %s->%s %s", verb, formatEndpoint(route.from), formatEndpoint(route.to), formatMessage(message.ProtoReflect()))
 	}
 }

@@ -8,13 +8,14 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // deposeNode1 cuts off the leader of partition 1, lets it log request, and crashes it.
 func (s *script) deposeNode1(request *api.Request) {
 	s.transferLeader(1, 1)
 	s.sleepFor(time.Second)
-	cut := s.dropPeerMessages(func(p *packet, _ *api.PeerMessage) bool { return p.involvesEndpoint(1) })
+	cut := s.dropPeerMessages(func(p *packet, _ *peerpb.PeerMessage) bool { return p.involvesEndpoint(1) })
 	_, _ = s.callNode(1, request) // The entry cannot commit.
 	s.getMachine(1).crashProcess(crashKill)
 	s.network.removeFilter(cut)

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // Partition 1 awaits the lost node 3, and its nodes cannot learn that partition 2 has resumed.
@@ -41,7 +41,7 @@ func TestRecoveryLetsNoPartitionVoteBeforeItKnowsLossTime(t *testing.T) {
 					s.getMachine(nodeID).startProcess()
 				}
 				s.sleepFor(4 * time.Second)
-				cut := s.dropPeerMessages(func(p *packet, message *api.PeerMessage) bool {
+				cut := s.dropPeerMessages(func(p *packet, message *peerpb.PeerMessage) bool {
 					return message.PartitionId == 0 && (p.from <= 3) != (p.to <= 3)
 				})
 				for runIndex := range 2 {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/cluster/placement"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // ignoreUpgrades makes m treat an api.ClusterUpgrade as an unknown field, as a build of
@@ -25,7 +26,7 @@ func (s *script) ignoreUpgrades(m *machine) *filter {
 				}
 			}
 		}
-		message, _ := p.message.(*api.PeerMessage)
+		message, _ := p.message.(*peerpb.PeerMessage)
 		return p.to == m.id && message.GetDirectoryUpdate().GetUpgrade() != nil
 	})
 }

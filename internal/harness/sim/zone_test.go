@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // Nodes 1 and 4 lose their links once the move has logged entryCount changes of members, counted
@@ -70,7 +70,7 @@ func TestEmptyDiskRecoversInJointQuorum(t *testing.T) {
 		s.getMachine(2).crashProcess(crashKill)
 		s.sleepFor(time.Second)
 		hasJointReply := false
-		observer := s.dropPeerMessages(func(_ *packet, message *api.PeerMessage) bool {
+		observer := s.dropPeerMessages(func(_ *packet, message *peerpb.PeerMessage) bool {
 			hasJointReply = hasJointReply || message.GetRecoveryReply().GetPartition().IsJoint()
 			return false
 		})
@@ -119,7 +119,7 @@ func runZoneSeed(seed uint64, trace io.Writer) result {
 		}
 		r.startNodes(config)
 		c.network.addFilter(false, func(p *packet) bool {
-			if message, _ := p.message.(*api.PeerMessage); message.GetRecoveryReply().GetPartition().IsJoint() {
+			if message, _ := p.message.(*peerpb.PeerMessage); message.GetRecoveryReply().GetPartition().IsJoint() {
 				c.counters["recovery_replies_with_joint_quorum"]++
 			}
 			return false

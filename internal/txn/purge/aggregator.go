@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 const (
@@ -43,7 +44,7 @@ type Aggregator struct {
 	AllowsHigherSubstitutes bool
 
 	nodeID uint64
-	send   func(nodeID uint64, message *api.PeerMessage)
+	send   func(nodeID uint64, message *peerpb.PeerMessage)
 	// summary is the latest for the whole cluster, or nil.
 	summary  *Summary
 	step     int
@@ -71,7 +72,7 @@ type childReport struct {
 }
 
 // NewAggregator returns the aggregator of nodeID, which sends its messages through send.
-func NewAggregator(nodeID uint64, send func(nodeID uint64, message *api.PeerMessage)) *Aggregator {
+func NewAggregator(nodeID uint64, send func(nodeID uint64, message *peerpb.PeerMessage)) *Aggregator {
 	return &Aggregator{nodeID: nodeID, send: send, children: make(map[uint64]childReport)}
 }
 
@@ -125,8 +126,8 @@ func (a *Aggregator) acceptsChild(childID uint64) bool {
 	return childID > a.nodeID || a.parentID < childID && a.skipCount == 0
 }
 
-func (a *Aggregator) sendReport(nodeID uint64, report *api.PurgeSummary) {
-	a.send(nodeID, &api.PeerMessage{Body: &api.PeerMessage_PurgeReport{PurgeReport: report}})
+func (a *Aggregator) sendReport(nodeID uint64, report *peerpb.PurgeSummary) {
+	a.send(nodeID, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_PurgeReport{PurgeReport: report}})
 }
 
 // summarizeReplicas takes the lowest ResolvedBefore of the replicas that have recently
@@ -156,11 +157,11 @@ func (a *Aggregator) summarizeReplicas(replicas []Progress) *Summary {
 }
 
 // HandleReport records the report of a child, and replies.
-func (a *Aggregator) HandleReport(childID uint64, report *api.PurgeSummary) {
+func (a *Aggregator) HandleReport(childID uint64, report *peerpb.PurgeSummary) {
 	if !a.acceptsChild(childID) {
 		return
 	}
-	reply := &api.PurgeSummary{}
+	reply := &peerpb.PurgeSummary{}
 	if a.summary != nil {
 		reply = a.summary.encodeChanges(nil)
 	}
@@ -173,11 +174,11 @@ func (a *Aggregator) HandleReport(childID uint64, report *api.PurgeSummary) {
 		subtree.partitionIDs = toggleIDs(base, subtree.partitionIDs)
 		a.children[childID] = childReport{subtree, a.step + maxStaleStepCount}
 	}
-	a.send(childID, &api.PeerMessage{Body: &api.PeerMessage_PurgeReply{PurgeReply: reply}})
+	a.send(childID, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_PurgeReply{PurgeReply: reply}})
 }
 
 // HandleReply adopts the summary of the parent or of its substitute.
-func (a *Aggregator) HandleReply(fromNodeID uint64, reply *api.PurgeSummary) {
+func (a *Aggregator) HandleReply(fromNodeID uint64, reply *peerpb.PurgeSummary) {
 	if a.unansweredCount = 0; fromNodeID == a.parentID {
 		a.skipCount = 0
 	}

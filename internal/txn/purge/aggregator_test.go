@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // testCluster has one partition on each node, with the node's ID. It delivers messages at once.
@@ -26,7 +27,7 @@ func newTestCluster(nodeCount uint64) *testCluster {
 	c := &testCluster{aggregators: map[uint64]*Aggregator{}, isDown: map[uint64]bool{}, isStuck: map[uint64]bool{}, resolvedBefore: map[uint64]int64{}, sentBytes: map[uint64]int{}}
 	for id := uint64(1); id <= nodeCount; id++ {
 		c.nodes = append(c.nodes, &api.NodeInfo{Id: id})
-		c.aggregators[id] = NewAggregator(id, func(toID uint64, message *api.PeerMessage) {
+		c.aggregators[id] = NewAggregator(id, func(toID uint64, message *peerpb.PeerMessage) {
 			switch c.sentBytes[id] += message.SizeVT(); {
 			case c.isDown[toID]:
 			case message.GetPurgeReport() != nil:

@@ -3,7 +3,7 @@ package purge
 import (
 	"testing"
 
-	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 func TestTreeStaysWholeAfterACutOfOneLink(t *testing.T) {
@@ -23,7 +23,7 @@ func TestTreeStaysWholeAfterACutOfOneLink(t *testing.T) {
 			for id, a := range c.aggregators {
 				send := a.send
 				a.AllowsHigherSubstitutes = true
-				a.send = func(toID uint64, message *api.PeerMessage) {
+				a.send = func(toID uint64, message *peerpb.PeerMessage) {
 					if !isCut || testCase.link != [2]uint64{min(id, toID), max(id, toID)} {
 						send(toID, message)
 					}

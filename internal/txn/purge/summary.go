@@ -7,9 +7,11 @@
 // clock or a second root can only keep outcomes longer.
 package purge
 
-import "github.com/handoffdb/handoffdb/api"
+import (
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
+)
 
-// Summary is a decoded api.PurgeSummary. It is immutable once shared.
+// Summary is a decoded peerpb.PurgeSummary. It is immutable once shared.
 type Summary struct {
 	// MaxWatermark is the start time before which some partition has expired outcomes.
 	MaxWatermark int64
@@ -21,13 +23,13 @@ type Summary struct {
 }
 
 // DecodeSummary decodes a message without a base.
-func DecodeSummary(message *api.PurgeSummary) *Summary {
+func DecodeSummary(message *peerpb.PurgeSummary) *Summary {
 	return &Summary{message.MaxWatermark, message.MaxClock, message.ResolvedBefore, decodeIDSet(message.RunLengths)}
 }
 
 // encodeChanges lists the partitions that differ from base, which may be empty.
-func (s *Summary) encodeChanges(base idSet) *api.PurgeSummary {
-	return &api.PurgeSummary{
+func (s *Summary) encodeChanges(base idSet) *peerpb.PurgeSummary {
+	return &peerpb.PurgeSummary{
 		MaxWatermark: s.MaxWatermark, MaxClock: s.MaxClock, ResolvedBefore: s.ResolvedBefore,
 		RunLengths: toggleIDs(base, s.partitionIDs).encode(), BaseDigest: base.getDigest(),
 	}

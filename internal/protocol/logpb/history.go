@@ -1,6 +1,10 @@
-package api
+package logpb
 
-import "slices"
+import (
+	"slices"
+
+	api "github.com/handoffdb/handoffdb/api"
+)
 
 // maxHistoryPointCount bounds PartitionState.HistoryPoints.
 const maxHistoryPointCount = 8
@@ -38,7 +42,7 @@ func (s *PartitionState) DescribeHistory() *History {
 // ConflictsWith reports whether s and other cannot result from prefixes of one log. It is
 // false across a resumption, which replaces the log.
 func (s *PartitionState) ConflictsWith(other *History) bool {
-	if other.Generation/GenerationsPerResumption != s.Partition.GetResumptionCount() {
+	if other.Generation/api.GenerationsPerResumption != s.Partition.GetResumptionCount() {
 		return false
 	}
 	// Neither terms nor generations decrease along a log.
@@ -66,8 +70,8 @@ func (h *History) lacksAnyPoint(points []*HistoryPoint, lastIndex uint64) bool {
 
 // DescribeResumedHistory returns the Descriptor.ResumedHistory of a resumption from s, which also
 // follows the points with otherNonces.
-func (s *PartitionState) DescribeResumedHistory(otherNonces []uint64) *ResumedHistory {
-	history := &ResumedHistory{Nonces: slices.Clone(otherNonces)}
+func (s *PartitionState) DescribeResumedHistory(otherNonces []uint64) *api.ResumedHistory {
+	history := &api.ResumedHistory{Nonces: slices.Clone(otherNonces)}
 	for _, point := range slices.Concat(s.HistoryPoints, s.PermanentPoints) {
 		history.Nonces = append(history.Nonces, point.Nonce)
 	}
@@ -80,7 +84,7 @@ func (s *PartitionState) DescribeResumedHistory(otherNonces []uint64) *ResumedHi
 
 // LacksPointOf reports whether the log of other has a history point after initialIndex that the
 // resumed log has never had. It is false if h is nil.
-func (h *ResumedHistory) LacksPointOf(other *History, initialIndex uint64) bool {
+func LacksPointOf(h *api.ResumedHistory, other *History, initialIndex uint64) bool {
 	if h == nil {
 		return false
 	}

@@ -1,9 +1,11 @@
-package api
+package logpb
 
 import (
 	"iter"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	api "github.com/handoffdb/handoffdb/api"
 )
 
 // prepareField is Command.prepare. kindField and keyField are those of Mutation.
@@ -11,8 +13,8 @@ const prepareField, kindField, keyField = 2, 1, 2
 
 // ListLoggedWrites returns the kind and key of each write of an encoded Command that is a
 // commit or a prepare. It decodes nothing else, and the keys point into command.
-func ListLoggedWrites(command []byte) iter.Seq2[MutationKind, []byte] {
-	return func(yield func(MutationKind, []byte) bool) {
+func ListLoggedWrites(command []byte) iter.Seq2[api.MutationKind, []byte] {
+	return func(yield func(api.MutationKind, []byte) bool) {
 		number, fields, _ := splitField(command)
 		if number != commitField && number != prepareField {
 			return
@@ -26,13 +28,13 @@ func ListLoggedWrites(command []byte) iter.Seq2[MutationKind, []byte] {
 	}
 }
 
-func decodeKindAndKey(mutation []byte) (kind MutationKind, key []byte) {
+func decodeKindAndKey(mutation []byte) (kind api.MutationKind, key []byte) {
 	for len(mutation) > 0 {
 		number, content, remainder := splitField(mutation)
 		switch number {
 		case kindField:
 			value, _ := protowire.ConsumeVarint(mutation[protowire.SizeTag(kindField):])
-			kind = MutationKind(value)
+			kind = api.MutationKind(value)
 		case keyField:
 			key = content
 		}

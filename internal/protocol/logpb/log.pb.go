@@ -4,11 +4,12 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: log.proto
+// source: logpb/log.proto
 
-package api
+package logpb
 
 import (
+	api "github.com/handoffdb/handoffdb/api"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -57,7 +58,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_log_proto_msgTypes[0]
+	mi := &file_logpb_log_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -69,7 +70,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[0]
+	mi := &file_logpb_log_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -82,7 +83,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{0}
+	return file_logpb_log_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Command) GetBody() isCommand_Body {
@@ -110,7 +111,7 @@ func (x *Command) GetPrepare() *TransactionRecord {
 	return nil
 }
 
-func (x *Command) GetFinish() *Finish {
+func (x *Command) GetFinish() *api.Finish {
 	if x != nil {
 		if x, ok := x.Body.(*Command_Finish); ok {
 			return x.Finish
@@ -146,7 +147,7 @@ func (x *Command) GetHandoff() *HandoffChunk {
 	return nil
 }
 
-func (x *Command) GetSplit() *Split {
+func (x *Command) GetSplit() *api.Split {
 	if x != nil {
 		if x, ok := x.Body.(*Command_Split); ok {
 			return x.Split
@@ -155,7 +156,7 @@ func (x *Command) GetSplit() *Split {
 	return nil
 }
 
-func (x *Command) GetPin() *Pin {
+func (x *Command) GetPin() *api.Pin {
 	if x != nil {
 		if x, ok := x.Body.(*Command_Pin); ok {
 			return x.Pin
@@ -164,7 +165,7 @@ func (x *Command) GetPin() *Pin {
 	return nil
 }
 
-func (x *Command) GetUnpin() *Unpin {
+func (x *Command) GetUnpin() *api.Unpin {
 	if x != nil {
 		if x, ok := x.Body.(*Command_Unpin); ok {
 			return x.Unpin
@@ -209,7 +210,7 @@ func (x *Command) GetTrimUndoCount() uint32 {
 	return 0
 }
 
-func (x *Command) GetRestoreState() *RestoreState {
+func (x *Command) GetRestoreState() *api.RestoreState {
 	if x != nil {
 		if x, ok := x.Body.(*Command_RestoreState); ok {
 			return x.RestoreState
@@ -236,7 +237,7 @@ func (x *Command) GetKeptOutcomes() *KeptOutcomes {
 	return nil
 }
 
-func (x *Command) GetCut() *CutRecord {
+func (x *Command) GetCut() *api.CutRecord {
 	if x != nil {
 		if x, ok := x.Body.(*Command_Cut); ok {
 			return x.Cut
@@ -254,7 +255,7 @@ func (x *Command) GetPinTimers() *PinTimers {
 	return nil
 }
 
-func (x *Command) GetUnopenedPin() *Pin {
+func (x *Command) GetUnopenedPin() *api.Pin {
 	if x != nil {
 		if x, ok := x.Body.(*Command_UnopenedPin); ok {
 			return x.UnopenedPin
@@ -296,7 +297,7 @@ type Command_Prepare struct {
 
 type Command_Finish struct {
 	// Ends a prepared transaction, or refuses one that is not prepared.
-	Finish *Finish `protobuf:"bytes,3,opt,name=finish,proto3,oneof"`
+	Finish *api.Finish `protobuf:"bytes,3,opt,name=finish,proto3,oneof"`
 }
 
 type Command_Spill struct {
@@ -314,15 +315,15 @@ type Command_Handoff struct {
 }
 
 type Command_Split struct {
-	Split *Split `protobuf:"bytes,7,opt,name=split,proto3,oneof"`
+	Split *api.Split `protobuf:"bytes,7,opt,name=split,proto3,oneof"`
 }
 
 type Command_Pin struct {
-	Pin *Pin `protobuf:"bytes,8,opt,name=pin,proto3,oneof"`
+	Pin *api.Pin `protobuf:"bytes,8,opt,name=pin,proto3,oneof"`
 }
 
 type Command_Unpin struct {
-	Unpin *Unpin `protobuf:"bytes,9,opt,name=unpin,proto3,oneof"`
+	Unpin *api.Unpin `protobuf:"bytes,9,opt,name=unpin,proto3,oneof"`
 }
 
 type Command_AdvanceClock struct {
@@ -345,7 +346,7 @@ type Command_TrimUndoCount struct {
 
 type Command_RestoreState struct {
 	// Replaces PartitionState.restore. Needs format version 2.
-	RestoreState *RestoreState `protobuf:"bytes,20,opt,name=restore_state,json=restoreState,proto3,oneof"`
+	RestoreState *api.RestoreState `protobuf:"bytes,20,opt,name=restore_state,json=restoreState,proto3,oneof"`
 }
 
 type Command_RestoreRows struct {
@@ -360,7 +361,7 @@ type Command_KeptOutcomes struct {
 
 type Command_Cut struct {
 	// Needs format version 3.
-	Cut *CutRecord `protobuf:"bytes,40,opt,name=cut,proto3,oneof"`
+	Cut *api.CutRecord `protobuf:"bytes,40,opt,name=cut,proto3,oneof"`
 }
 
 type Command_PinTimers struct {
@@ -370,7 +371,7 @@ type Command_PinTimers struct {
 
 type Command_UnopenedPin struct {
 	// Like pin, but a new one has SnapshotPin.is_unopened. Needs format version 3.
-	UnopenedPin *Pin `protobuf:"bytes,56,opt,name=unopened_pin,json=unopenedPin,proto3,oneof"`
+	UnopenedPin *api.Pin `protobuf:"bytes,56,opt,name=unopened_pin,json=unopenedPin,proto3,oneof"`
 }
 
 type Command_PinOpening struct {
@@ -438,7 +439,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_log_proto_msgTypes[1]
+	mi := &file_logpb_log_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +451,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[1]
+	mi := &file_logpb_log_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +464,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{1}
+	return file_logpb_log_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Lock) GetKey() []byte {
@@ -501,7 +502,7 @@ type TransactionRecord struct {
 	// prepare timestamp.
 	Timestamp int64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// At most one for each key.
-	Writes []*Mutation `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`
+	Writes []*api.Mutation `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`
 	// Locks that writes do not imply.
 	Locks        []*Lock  `protobuf:"bytes,4,rep,name=locks,proto3" json:"locks,omitempty"`
 	Participants []uint64 `protobuf:"varint,5,rep,packed,name=participants,proto3" json:"participants,omitempty"`
@@ -514,7 +515,7 @@ type TransactionRecord struct {
 
 func (x *TransactionRecord) Reset() {
 	*x = TransactionRecord{}
-	mi := &file_log_proto_msgTypes[2]
+	mi := &file_logpb_log_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +527,7 @@ func (x *TransactionRecord) String() string {
 func (*TransactionRecord) ProtoMessage() {}
 
 func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[2]
+	mi := &file_logpb_log_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +540,7 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
 func (*TransactionRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{2}
+	return file_logpb_log_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TransactionRecord) GetId() []byte {
@@ -556,7 +557,7 @@ func (x *TransactionRecord) GetTimestamp() int64 {
 	return 0
 }
 
-func (x *TransactionRecord) GetWrites() []*Mutation {
+func (x *TransactionRecord) GetWrites() []*api.Mutation {
 	if x != nil {
 		return x.Writes
 	}
@@ -595,12 +596,12 @@ func (x *TransactionRecord) GetCommitDigest() uint64 {
 type TransactionContext struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// timeout_ms is the remaining time.
-	Header *TransactionHeader `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Writes []*Mutation        `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
-	Locks  []*Lock            `protobuf:"bytes,3,rep,name=locks,proto3" json:"locks,omitempty"`
-	IdleMs uint32             `protobuf:"varint,4,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`
+	Header *api.TransactionHeader `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Writes []*api.Mutation        `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
+	Locks  []*Lock                `protobuf:"bytes,3,rep,name=locks,proto3" json:"locks,omitempty"`
+	IdleMs uint32                 `protobuf:"varint,4,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`
 	// Set if the transaction was aborted and its client has not been told.
-	AbortCause AbortCause `protobuf:"varint,5,opt,name=abort_cause,json=abortCause,proto3,enum=handoffdb.AbortCause" json:"abort_cause,omitempty"`
+	AbortCause api.AbortCause `protobuf:"varint,5,opt,name=abort_cause,json=abortCause,proto3,enum=handoffdb.AbortCause" json:"abort_cause,omitempty"`
 	// A listing has shown the ID, so even a read-only commit is recorded.
 	IdListed      bool `protobuf:"varint,6,opt,name=id_listed,json=idListed,proto3" json:"id_listed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -609,7 +610,7 @@ type TransactionContext struct {
 
 func (x *TransactionContext) Reset() {
 	*x = TransactionContext{}
-	mi := &file_log_proto_msgTypes[3]
+	mi := &file_logpb_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +622,7 @@ func (x *TransactionContext) String() string {
 func (*TransactionContext) ProtoMessage() {}
 
 func (x *TransactionContext) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[3]
+	mi := &file_logpb_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,17 +635,17 @@ func (x *TransactionContext) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionContext.ProtoReflect.Descriptor instead.
 func (*TransactionContext) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{3}
+	return file_logpb_log_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *TransactionContext) GetHeader() *TransactionHeader {
+func (x *TransactionContext) GetHeader() *api.TransactionHeader {
 	if x != nil {
 		return x.Header
 	}
 	return nil
 }
 
-func (x *TransactionContext) GetWrites() []*Mutation {
+func (x *TransactionContext) GetWrites() []*api.Mutation {
 	if x != nil {
 		return x.Writes
 	}
@@ -665,11 +666,11 @@ func (x *TransactionContext) GetIdleMs() uint32 {
 	return 0
 }
 
-func (x *TransactionContext) GetAbortCause() AbortCause {
+func (x *TransactionContext) GetAbortCause() api.AbortCause {
 	if x != nil {
 		return x.AbortCause
 	}
-	return AbortCause_ABORT_CAUSE_UNSPECIFIED
+	return api.AbortCause(0)
 }
 
 func (x *TransactionContext) GetIdListed() bool {
@@ -695,7 +696,7 @@ type TransactionContexts struct {
 
 func (x *TransactionContexts) Reset() {
 	*x = TransactionContexts{}
-	mi := &file_log_proto_msgTypes[4]
+	mi := &file_logpb_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +708,7 @@ func (x *TransactionContexts) String() string {
 func (*TransactionContexts) ProtoMessage() {}
 
 func (x *TransactionContexts) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[4]
+	mi := &file_logpb_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +721,7 @@ func (x *TransactionContexts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionContexts.ProtoReflect.Descriptor instead.
 func (*TransactionContexts) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{4}
+	return file_logpb_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TransactionContexts) GetContexts() []*TransactionContext {
@@ -764,7 +765,7 @@ type ReadOnlyCommit struct {
 
 func (x *ReadOnlyCommit) Reset() {
 	*x = ReadOnlyCommit{}
-	mi := &file_log_proto_msgTypes[5]
+	mi := &file_logpb_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +777,7 @@ func (x *ReadOnlyCommit) String() string {
 func (*ReadOnlyCommit) ProtoMessage() {}
 
 func (x *ReadOnlyCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[5]
+	mi := &file_logpb_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +790,7 @@ func (x *ReadOnlyCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadOnlyCommit.ProtoReflect.Descriptor instead.
 func (*ReadOnlyCommit) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{5}
+	return file_logpb_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadOnlyCommit) GetEpoch() uint64 {
@@ -818,7 +819,7 @@ type ContextTimers struct {
 
 func (x *ContextTimers) Reset() {
 	*x = ContextTimers{}
-	mi := &file_log_proto_msgTypes[6]
+	mi := &file_logpb_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +831,7 @@ func (x *ContextTimers) String() string {
 func (*ContextTimers) ProtoMessage() {}
 
 func (x *ContextTimers) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[6]
+	mi := &file_logpb_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +844,7 @@ func (x *ContextTimers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextTimers.ProtoReflect.Descriptor instead.
 func (*ContextTimers) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{6}
+	return file_logpb_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ContextTimers) GetId() []byte {
@@ -886,7 +887,7 @@ type HandoffChunk struct {
 
 func (x *HandoffChunk) Reset() {
 	*x = HandoffChunk{}
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_logpb_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +899,7 @@ func (x *HandoffChunk) String() string {
 func (*HandoffChunk) ProtoMessage() {}
 
 func (x *HandoffChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_logpb_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +912,7 @@ func (x *HandoffChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoffChunk.ProtoReflect.Descriptor instead.
 func (*HandoffChunk) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{7}
+	return file_logpb_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HandoffChunk) GetFormatVersion() uint32 {
@@ -961,7 +962,7 @@ type RetentionTick struct {
 
 func (x *RetentionTick) Reset() {
 	*x = RetentionTick{}
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_logpb_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +974,7 @@ func (x *RetentionTick) String() string {
 func (*RetentionTick) ProtoMessage() {}
 
 func (x *RetentionTick) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_logpb_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +987,7 @@ func (x *RetentionTick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionTick.ProtoReflect.Descriptor instead.
 func (*RetentionTick) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{8}
+	return file_logpb_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RetentionTick) GetElapsed() int64 {
@@ -1014,7 +1015,7 @@ func (x *RetentionTick) GetRetention() int64 {
 // they name may still ask for them.
 type KeptOutcomes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Added         []*Finish              `protobuf:"bytes,1,rep,name=added,proto3" json:"added,omitempty"`
+	Added         []*api.Finish          `protobuf:"bytes,1,rep,name=added,proto3" json:"added,omitempty"`
 	DeletedIds    [][]byte               `protobuf:"bytes,2,rep,name=deleted_ids,json=deletedIds,proto3" json:"deleted_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1022,7 +1023,7 @@ type KeptOutcomes struct {
 
 func (x *KeptOutcomes) Reset() {
 	*x = KeptOutcomes{}
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_logpb_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1035,7 @@ func (x *KeptOutcomes) String() string {
 func (*KeptOutcomes) ProtoMessage() {}
 
 func (x *KeptOutcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_logpb_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,10 +1048,10 @@ func (x *KeptOutcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptOutcomes.ProtoReflect.Descriptor instead.
 func (*KeptOutcomes) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{9}
+	return file_logpb_log_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *KeptOutcomes) GetAdded() []*Finish {
+func (x *KeptOutcomes) GetAdded() []*api.Finish {
 	if x != nil {
 		return x.Added
 	}
@@ -1075,7 +1076,7 @@ type RetentionMark struct {
 
 func (x *RetentionMark) Reset() {
 	*x = RetentionMark{}
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_logpb_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1088,7 @@ func (x *RetentionMark) String() string {
 func (*RetentionMark) ProtoMessage() {}
 
 func (x *RetentionMark) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_logpb_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1101,7 @@ func (x *RetentionMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionMark.ProtoReflect.Descriptor instead.
 func (*RetentionMark) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{10}
+	return file_logpb_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RetentionMark) GetStartTime() int64 {
@@ -1131,7 +1132,7 @@ type ProvisionalOwner struct {
 
 func (x *ProvisionalOwner) Reset() {
 	*x = ProvisionalOwner{}
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_logpb_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1144,7 @@ func (x *ProvisionalOwner) String() string {
 func (*ProvisionalOwner) ProtoMessage() {}
 
 func (x *ProvisionalOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_logpb_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1157,7 @@ func (x *ProvisionalOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvisionalOwner.ProtoReflect.Descriptor instead.
 func (*ProvisionalOwner) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{11}
+	return file_logpb_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProvisionalOwner) GetId() []byte {
@@ -1191,7 +1192,7 @@ func (x *ProvisionalOwner) GetCommitTimestamp() int64 {
 type UndoRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp int64                  `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Previous  *Value                 `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"`
+	Previous  *api.Value             `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"`
 	// The amount, if the write was a credit.
 	Delta         int64 `protobuf:"zigzag64,3,opt,name=delta,proto3" json:"delta,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1200,7 +1201,7 @@ type UndoRecord struct {
 
 func (x *UndoRecord) Reset() {
 	*x = UndoRecord{}
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_logpb_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1213,7 @@ func (x *UndoRecord) String() string {
 func (*UndoRecord) ProtoMessage() {}
 
 func (x *UndoRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_logpb_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1226,7 @@ func (x *UndoRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoRecord.ProtoReflect.Descriptor instead.
 func (*UndoRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{12}
+	return file_logpb_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UndoRecord) GetTimestamp() int64 {
@@ -1235,7 +1236,7 @@ func (x *UndoRecord) GetTimestamp() int64 {
 	return 0
 }
 
-func (x *UndoRecord) GetPrevious() *Value {
+func (x *UndoRecord) GetPrevious() *api.Value {
 	if x != nil {
 		return x.Previous
 	}
@@ -1251,7 +1252,7 @@ func (x *UndoRecord) GetDelta() int64 {
 
 type SnapshotPin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Pin   *Pin                   `protobuf:"bytes,1,opt,name=pin,proto3" json:"pin,omitempty"`
+	Pin   *api.Pin               `protobuf:"bytes,1,opt,name=pin,proto3" json:"pin,omitempty"`
 	// The partition's clock when the pin was applied.
 	Timestamp int64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// The lowest timestamp of a CutRecord of this snapshot, or 0.
@@ -1270,7 +1271,7 @@ type SnapshotPin struct {
 
 func (x *SnapshotPin) Reset() {
 	*x = SnapshotPin{}
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_logpb_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1283,7 @@ func (x *SnapshotPin) String() string {
 func (*SnapshotPin) ProtoMessage() {}
 
 func (x *SnapshotPin) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_logpb_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,10 +1296,10 @@ func (x *SnapshotPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPin.ProtoReflect.Descriptor instead.
 func (*SnapshotPin) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13}
+	return file_logpb_log_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *SnapshotPin) GetPin() *Pin {
+func (x *SnapshotPin) GetPin() *api.Pin {
 	if x != nil {
 		return x.Pin
 	}
@@ -1359,7 +1360,7 @@ type PinOpening struct {
 
 func (x *PinOpening) Reset() {
 	*x = PinOpening{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_logpb_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1372,7 @@ func (x *PinOpening) String() string {
 func (*PinOpening) ProtoMessage() {}
 
 func (x *PinOpening) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_logpb_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1385,7 @@ func (x *PinOpening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinOpening.ProtoReflect.Descriptor instead.
 func (*PinOpening) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_logpb_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PinOpening) GetSnapshotId() uint64 {
@@ -1405,14 +1406,14 @@ func (x *PinOpening) GetReportedTimestamp() int64 {
 type PinTimers struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// timeout_ms is the remaining time.
-	Pins          []*Pin `protobuf:"bytes,1,rep,name=pins,proto3" json:"pins,omitempty"`
+	Pins          []*api.Pin `protobuf:"bytes,1,rep,name=pins,proto3" json:"pins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PinTimers) Reset() {
 	*x = PinTimers{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_logpb_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1425,7 @@ func (x *PinTimers) String() string {
 func (*PinTimers) ProtoMessage() {}
 
 func (x *PinTimers) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_logpb_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,10 +1438,10 @@ func (x *PinTimers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinTimers.ProtoReflect.Descriptor instead.
 func (*PinTimers) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15}
+	return file_logpb_log_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *PinTimers) GetPins() []*Pin {
+func (x *PinTimers) GetPins() []*api.Pin {
 	if x != nil {
 		return x.Pins
 	}
@@ -1451,7 +1452,7 @@ func (x *PinTimers) GetPins() []*Pin {
 // records. It is written atomically with them.
 type PartitionState struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
-	Partition    *Descriptor            `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Partition    *api.Descriptor        `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
 	AppliedIndex uint64                 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	AppliedTerm  uint64                 `protobuf:"varint,3,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	// A hybrid logical clock: at or above every applied timestamp.
@@ -1475,7 +1476,7 @@ type PartitionState struct {
 	// An operator has accepted that records of IDs with an earlier start time are lost.
 	LostBefore int64 `protobuf:"varint,30,opt,name=lost_before,json=lostBefore,proto3" json:"lost_before,omitempty"`
 	// Absent until a restore reaches the partition. A split copies it to the child.
-	Restore *RestoreState `protobuf:"bytes,20,opt,name=restore,proto3" json:"restore,omitempty"`
+	Restore *api.RestoreState `protobuf:"bytes,20,opt,name=restore,proto3" json:"restore,omitempty"`
 	// The latest ones, in log order. A child of a split starts with its parent's last nonce.
 	HistoryPoints []*HistoryPoint `protobuf:"bytes,70,rep,name=history_points,json=historyPoints,proto3" json:"history_points,omitempty"`
 	// All that were logged while the partition had a learner, in log order.
@@ -1493,7 +1494,7 @@ type PartitionState struct {
 
 func (x *PartitionState) Reset() {
 	*x = PartitionState{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_logpb_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1506,7 @@ func (x *PartitionState) String() string {
 func (*PartitionState) ProtoMessage() {}
 
 func (x *PartitionState) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_logpb_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,10 +1519,10 @@ func (x *PartitionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionState.ProtoReflect.Descriptor instead.
 func (*PartitionState) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16}
+	return file_logpb_log_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *PartitionState) GetPartition() *Descriptor {
+func (x *PartitionState) GetPartition() *api.Descriptor {
 	if x != nil {
 		return x.Partition
 	}
@@ -1626,7 +1627,7 @@ func (x *PartitionState) GetLostBefore() int64 {
 	return 0
 }
 
-func (x *PartitionState) GetRestore() *RestoreState {
+func (x *PartitionState) GetRestore() *api.RestoreState {
 	if x != nil {
 		return x.Restore
 	}
@@ -1679,7 +1680,7 @@ type SplitPoint struct {
 
 func (x *SplitPoint) Reset() {
 	*x = SplitPoint{}
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_logpb_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1692,7 @@ func (x *SplitPoint) String() string {
 func (*SplitPoint) ProtoMessage() {}
 
 func (x *SplitPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_logpb_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1705,7 @@ func (x *SplitPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitPoint.ProtoReflect.Descriptor instead.
 func (*SplitPoint) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{17}
+	return file_logpb_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SplitPoint) GetClock() int64 {
@@ -1735,7 +1736,7 @@ type HistoryPoint struct {
 
 func (x *HistoryPoint) Reset() {
 	*x = HistoryPoint{}
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_logpb_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1748,7 @@ func (x *HistoryPoint) String() string {
 func (*HistoryPoint) ProtoMessage() {}
 
 func (x *HistoryPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_logpb_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1761,7 @@ func (x *HistoryPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPoint.ProtoReflect.Descriptor instead.
 func (*HistoryPoint) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{18}
+	return file_logpb_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HistoryPoint) GetIndex() uint64 {
@@ -1796,7 +1797,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_logpb_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1809,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_logpb_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1822,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{19}
+	return file_logpb_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -1864,7 +1865,7 @@ type LogRecord struct {
 	// The replica may lack entries that it has acknowledged.
 	Marked bool `protobuf:"varint,10,opt,name=marked,proto3" json:"marked,omitempty"`
 	// What the replica knows of each replica. Earlier builds ignore this field and the next.
-	Progress []*ReplicaProgress `protobuf:"bytes,11,rep,name=progress,proto3" json:"progress,omitempty"`
+	Progress []*api.ReplicaProgress `protobuf:"bytes,11,rep,name=progress,proto3" json:"progress,omitempty"`
 	// The count of the replica's last recovery.
 	RecoveryCount *uint64 `protobuf:"varint,12,opt,name=recovery_count,json=recoveryCount,proto3,oneof" json:"recovery_count,omitempty"`
 	// The newest generation known when the replicas were found to have diverged, or 0.
@@ -1875,7 +1876,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_logpb_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +1888,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_logpb_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +1901,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{20}
+	return file_logpb_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LogRecord) GetPartitionId() uint64 {
@@ -1973,7 +1974,7 @@ func (x *LogRecord) GetMarked() bool {
 	return false
 }
 
-func (x *LogRecord) GetProgress() []*ReplicaProgress {
+func (x *LogRecord) GetProgress() []*api.ReplicaProgress {
 	if x != nil {
 		return x.Progress
 	}
@@ -2006,7 +2007,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_logpb_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2019,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_logpb_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2032,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{21}
+	return file_logpb_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LogBatch) GetRecords() []*LogRecord {
@@ -2048,11 +2049,115 @@ func (x *LogBatch) GetDraining() bool {
 	return false
 }
 
-var File_log_proto protoreflect.FileDescriptor
+// Summarizes the entries that a replica has applied. Builds without format version 3 omit it.
+type History struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Generation   uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	AppliedIndex uint64                 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	AppliedTerm  uint64                 `protobuf:"varint,3,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	// Of the last HistoryPoint, or 0.
+	PointIndex uint64 `protobuf:"varint,4,opt,name=point_index,json=pointIndex,proto3" json:"point_index,omitempty"`
+	PointNonce uint64 `protobuf:"fixed64,5,opt,name=point_nonce,json=pointNonce,proto3" json:"point_nonce,omitempty"`
+	// The replicas hold different commits. generation is then LogRecord.diverged_generation.
+	HasDiverged bool `protobuf:"varint,6,opt,name=has_diverged,json=hasDiverged,proto3" json:"has_diverged,omitempty"`
+	// Of the last of PartitionState.permanent_points, or 0.
+	PermanentPointIndex uint64 `protobuf:"varint,7,opt,name=permanent_point_index,json=permanentPointIndex,proto3" json:"permanent_point_index,omitempty"`
+	PermanentPointNonce uint64 `protobuf:"fixed64,8,opt,name=permanent_point_nonce,json=permanentPointNonce,proto3" json:"permanent_point_nonce,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
 
-const file_log_proto_rawDesc = "" +
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_logpb_log_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_log_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_logpb_log_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *History) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *History) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *History) GetAppliedTerm() uint64 {
+	if x != nil {
+		return x.AppliedTerm
+	}
+	return 0
+}
+
+func (x *History) GetPointIndex() uint64 {
+	if x != nil {
+		return x.PointIndex
+	}
+	return 0
+}
+
+func (x *History) GetPointNonce() uint64 {
+	if x != nil {
+		return x.PointNonce
+	}
+	return 0
+}
+
+func (x *History) GetHasDiverged() bool {
+	if x != nil {
+		return x.HasDiverged
+	}
+	return false
+}
+
+func (x *History) GetPermanentPointIndex() uint64 {
+	if x != nil {
+		return x.PermanentPointIndex
+	}
+	return 0
+}
+
+func (x *History) GetPermanentPointNonce() uint64 {
+	if x != nil {
+		return x.PermanentPointNonce
+	}
+	return 0
+}
+
+var File_logpb_log_proto protoreflect.FileDescriptor
+
+const file_logpb_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tcut.proto\x1a\rrestore.proto\"\xb1\b\n" +
+	"\x0flogpb/log.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tcut.proto\x1a\rrestore.proto\"\xb1\b\n" +
 	"\aCommand\x126\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\x06commit\x128\n" +
 	"\aprepare\x18\x02 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\aprepare\x12+\n" +
@@ -2218,97 +2323,111 @@ const file_log_proto_rawDesc = "" +
 	"\bLogBatch\x12.\n" +
 	"\arecords\x18\x01 \x03(\v2\x14.handoffdb.LogRecordR\arecords\x12\x1f\n" +
 	"\bdraining\x18\x02 \x01(\bH\x00R\bdraining\x88\x01\x01B\v\n" +
-	"\t_drainingB$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
+	"\t_draining\"\xbe\x02\n" +
+	"\aHistory\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12#\n" +
+	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
+	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\x12\x1f\n" +
+	"\vpoint_index\x18\x04 \x01(\x04R\n" +
+	"pointIndex\x12\x1f\n" +
+	"\vpoint_nonce\x18\x05 \x01(\x06R\n" +
+	"pointNonce\x12!\n" +
+	"\fhas_diverged\x18\x06 \x01(\bR\vhasDiverged\x122\n" +
+	"\x15permanent_point_index\x18\a \x01(\x04R\x13permanentPointIndex\x122\n" +
+	"\x15permanent_point_nonce\x18\b \x01(\x06R\x13permanentPointNonceB8Z6github.com/handoffdb/handoffdb/internal/protocol/logpbb\x06proto3"
 
 var (
-	file_log_proto_rawDescOnce sync.Once
-	file_log_proto_rawDescData []byte
+	file_logpb_log_proto_rawDescOnce sync.Once
+	file_logpb_log_proto_rawDescData []byte
 )
 
-func file_log_proto_rawDescGZIP() []byte {
-	file_log_proto_rawDescOnce.Do(func() {
-		file_log_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)))
+func file_logpb_log_proto_rawDescGZIP() []byte {
+	file_logpb_log_proto_rawDescOnce.Do(func() {
+		file_logpb_log_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_logpb_log_proto_rawDesc), len(file_logpb_log_proto_rawDesc)))
 	})
-	return file_log_proto_rawDescData
+	return file_logpb_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
-var file_log_proto_goTypes = []any{
-	(*Command)(nil),             // 0: handoffdb.Command
-	(*Lock)(nil),                // 1: handoffdb.Lock
-	(*TransactionRecord)(nil),   // 2: handoffdb.TransactionRecord
-	(*TransactionContext)(nil),  // 3: handoffdb.TransactionContext
-	(*TransactionContexts)(nil), // 4: handoffdb.TransactionContexts
-	(*ReadOnlyCommit)(nil),      // 5: handoffdb.ReadOnlyCommit
-	(*ContextTimers)(nil),       // 6: handoffdb.ContextTimers
-	(*HandoffChunk)(nil),        // 7: handoffdb.HandoffChunk
-	(*RetentionTick)(nil),       // 8: handoffdb.RetentionTick
-	(*KeptOutcomes)(nil),        // 9: handoffdb.KeptOutcomes
-	(*RetentionMark)(nil),       // 10: handoffdb.RetentionMark
-	(*ProvisionalOwner)(nil),    // 11: handoffdb.ProvisionalOwner
-	(*UndoRecord)(nil),          // 12: handoffdb.UndoRecord
-	(*SnapshotPin)(nil),         // 13: handoffdb.SnapshotPin
-	(*PinOpening)(nil),          // 14: handoffdb.PinOpening
-	(*PinTimers)(nil),           // 15: handoffdb.PinTimers
-	(*PartitionState)(nil),      // 16: handoffdb.PartitionState
-	(*SplitPoint)(nil),          // 17: handoffdb.SplitPoint
-	(*HistoryPoint)(nil),        // 18: handoffdb.HistoryPoint
-	(*LogEntry)(nil),            // 19: handoffdb.LogEntry
-	(*LogRecord)(nil),           // 20: handoffdb.LogRecord
-	(*LogBatch)(nil),            // 21: handoffdb.LogBatch
-	(*Finish)(nil),              // 22: handoffdb.Finish
-	(*Split)(nil),               // 23: handoffdb.Split
-	(*Pin)(nil),                 // 24: handoffdb.Pin
-	(*Unpin)(nil),               // 25: handoffdb.Unpin
-	(*RestoreState)(nil),        // 26: handoffdb.RestoreState
-	(*CutRecord)(nil),           // 27: handoffdb.CutRecord
-	(*Mutation)(nil),            // 28: handoffdb.Mutation
-	(*TransactionHeader)(nil),   // 29: handoffdb.TransactionHeader
-	(AbortCause)(0),             // 30: handoffdb.AbortCause
-	(*Value)(nil),               // 31: handoffdb.Value
-	(*Descriptor)(nil),          // 32: handoffdb.Descriptor
-	(*ReplicaProgress)(nil),     // 33: handoffdb.ReplicaProgress
+var file_logpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_logpb_log_proto_goTypes = []any{
+	(*Command)(nil),               // 0: handoffdb.Command
+	(*Lock)(nil),                  // 1: handoffdb.Lock
+	(*TransactionRecord)(nil),     // 2: handoffdb.TransactionRecord
+	(*TransactionContext)(nil),    // 3: handoffdb.TransactionContext
+	(*TransactionContexts)(nil),   // 4: handoffdb.TransactionContexts
+	(*ReadOnlyCommit)(nil),        // 5: handoffdb.ReadOnlyCommit
+	(*ContextTimers)(nil),         // 6: handoffdb.ContextTimers
+	(*HandoffChunk)(nil),          // 7: handoffdb.HandoffChunk
+	(*RetentionTick)(nil),         // 8: handoffdb.RetentionTick
+	(*KeptOutcomes)(nil),          // 9: handoffdb.KeptOutcomes
+	(*RetentionMark)(nil),         // 10: handoffdb.RetentionMark
+	(*ProvisionalOwner)(nil),      // 11: handoffdb.ProvisionalOwner
+	(*UndoRecord)(nil),            // 12: handoffdb.UndoRecord
+	(*SnapshotPin)(nil),           // 13: handoffdb.SnapshotPin
+	(*PinOpening)(nil),            // 14: handoffdb.PinOpening
+	(*PinTimers)(nil),             // 15: handoffdb.PinTimers
+	(*PartitionState)(nil),        // 16: handoffdb.PartitionState
+	(*SplitPoint)(nil),            // 17: handoffdb.SplitPoint
+	(*HistoryPoint)(nil),          // 18: handoffdb.HistoryPoint
+	(*LogEntry)(nil),              // 19: handoffdb.LogEntry
+	(*LogRecord)(nil),             // 20: handoffdb.LogRecord
+	(*LogBatch)(nil),              // 21: handoffdb.LogBatch
+	(*History)(nil),               // 22: handoffdb.History
+	(*api.Finish)(nil),            // 23: handoffdb.Finish
+	(*api.Split)(nil),             // 24: handoffdb.Split
+	(*api.Pin)(nil),               // 25: handoffdb.Pin
+	(*api.Unpin)(nil),             // 26: handoffdb.Unpin
+	(*api.RestoreState)(nil),      // 27: handoffdb.RestoreState
+	(*api.CutRecord)(nil),         // 28: handoffdb.CutRecord
+	(*api.Mutation)(nil),          // 29: handoffdb.Mutation
+	(*api.TransactionHeader)(nil), // 30: handoffdb.TransactionHeader
+	(api.AbortCause)(0),           // 31: handoffdb.AbortCause
+	(*api.Value)(nil),             // 32: handoffdb.Value
+	(*api.Descriptor)(nil),        // 33: handoffdb.Descriptor
+	(*api.ReplicaProgress)(nil),   // 34: handoffdb.ReplicaProgress
 }
-var file_log_proto_depIdxs = []int32{
+var file_logpb_log_proto_depIdxs = []int32{
 	2,  // 0: handoffdb.Command.commit:type_name -> handoffdb.TransactionRecord
 	2,  // 1: handoffdb.Command.prepare:type_name -> handoffdb.TransactionRecord
-	22, // 2: handoffdb.Command.finish:type_name -> handoffdb.Finish
+	23, // 2: handoffdb.Command.finish:type_name -> handoffdb.Finish
 	2,  // 3: handoffdb.Command.spill:type_name -> handoffdb.TransactionRecord
 	7,  // 4: handoffdb.Command.handoff:type_name -> handoffdb.HandoffChunk
-	23, // 5: handoffdb.Command.split:type_name -> handoffdb.Split
-	24, // 6: handoffdb.Command.pin:type_name -> handoffdb.Pin
-	25, // 7: handoffdb.Command.unpin:type_name -> handoffdb.Unpin
+	24, // 5: handoffdb.Command.split:type_name -> handoffdb.Split
+	25, // 6: handoffdb.Command.pin:type_name -> handoffdb.Pin
+	26, // 7: handoffdb.Command.unpin:type_name -> handoffdb.Unpin
 	8,  // 8: handoffdb.Command.retention_tick:type_name -> handoffdb.RetentionTick
-	26, // 9: handoffdb.Command.restore_state:type_name -> handoffdb.RestoreState
+	27, // 9: handoffdb.Command.restore_state:type_name -> handoffdb.RestoreState
 	2,  // 10: handoffdb.Command.restore_rows:type_name -> handoffdb.TransactionRecord
 	9,  // 11: handoffdb.Command.kept_outcomes:type_name -> handoffdb.KeptOutcomes
-	27, // 12: handoffdb.Command.cut:type_name -> handoffdb.CutRecord
+	28, // 12: handoffdb.Command.cut:type_name -> handoffdb.CutRecord
 	15, // 13: handoffdb.Command.pin_timers:type_name -> handoffdb.PinTimers
-	24, // 14: handoffdb.Command.unopened_pin:type_name -> handoffdb.Pin
+	25, // 14: handoffdb.Command.unopened_pin:type_name -> handoffdb.Pin
 	14, // 15: handoffdb.Command.pin_opening:type_name -> handoffdb.PinOpening
-	28, // 16: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
+	29, // 16: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
 	1,  // 17: handoffdb.TransactionRecord.locks:type_name -> handoffdb.Lock
-	29, // 18: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
-	28, // 19: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
+	30, // 18: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
+	29, // 19: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
 	1,  // 20: handoffdb.TransactionContext.locks:type_name -> handoffdb.Lock
-	30, // 21: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
+	31, // 21: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
 	3,  // 22: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
 	6,  // 23: handoffdb.TransactionContexts.timers:type_name -> handoffdb.ContextTimers
 	5,  // 24: handoffdb.TransactionContexts.read_only_commits:type_name -> handoffdb.ReadOnlyCommit
-	22, // 25: handoffdb.KeptOutcomes.added:type_name -> handoffdb.Finish
-	31, // 26: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
-	24, // 27: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
-	24, // 28: handoffdb.PinTimers.pins:type_name -> handoffdb.Pin
-	32, // 29: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
+	23, // 25: handoffdb.KeptOutcomes.added:type_name -> handoffdb.Finish
+	32, // 26: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
+	25, // 27: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
+	25, // 28: handoffdb.PinTimers.pins:type_name -> handoffdb.Pin
+	33, // 29: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
 	11, // 30: handoffdb.PartitionState.owners:type_name -> handoffdb.ProvisionalOwner
 	13, // 31: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
 	10, // 32: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
-	26, // 33: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
+	27, // 33: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
 	18, // 34: handoffdb.PartitionState.history_points:type_name -> handoffdb.HistoryPoint
 	18, // 35: handoffdb.PartitionState.permanent_points:type_name -> handoffdb.HistoryPoint
 	17, // 36: handoffdb.PartitionState.last_split:type_name -> handoffdb.SplitPoint
 	19, // 37: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
-	33, // 38: handoffdb.LogRecord.progress:type_name -> handoffdb.ReplicaProgress
+	34, // 38: handoffdb.LogRecord.progress:type_name -> handoffdb.ReplicaProgress
 	20, // 39: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
 	40, // [40:40] is the sub-list for method output_type
 	40, // [40:40] is the sub-list for method input_type
@@ -2317,16 +2436,12 @@ var file_log_proto_depIdxs = []int32{
 	0,  // [0:40] is the sub-list for field type_name
 }
 
-func init() { file_log_proto_init() }
-func file_log_proto_init() {
-	if File_log_proto != nil {
+func init() { file_logpb_log_proto_init() }
+func file_logpb_log_proto_init() {
+	if File_logpb_log_proto != nil {
 		return
 	}
-	file_client_proto_init()
-	file_cluster_proto_init()
-	file_cut_proto_init()
-	file_restore_proto_init()
-	file_log_proto_msgTypes[0].OneofWrappers = []any{
+	file_logpb_log_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Commit)(nil),
 		(*Command_Prepare)(nil),
 		(*Command_Finish)(nil),
@@ -2349,23 +2464,23 @@ func file_log_proto_init() {
 		(*Command_PinOpening)(nil),
 		(*Command_HistoryNonce)(nil),
 	}
-	file_log_proto_msgTypes[20].OneofWrappers = []any{}
-	file_log_proto_msgTypes[21].OneofWrappers = []any{}
+	file_logpb_log_proto_msgTypes[20].OneofWrappers = []any{}
+	file_logpb_log_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_log_proto_rawDesc), len(file_logpb_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_log_proto_goTypes,
-		DependencyIndexes: file_log_proto_depIdxs,
-		MessageInfos:      file_log_proto_msgTypes,
+		GoTypes:           file_logpb_log_proto_goTypes,
+		DependencyIndexes: file_logpb_log_proto_depIdxs,
+		MessageInfos:      file_logpb_log_proto_msgTypes,
 	}.Build()
-	File_log_proto = out.File
-	file_log_proto_goTypes = nil
-	file_log_proto_depIdxs = nil
+	File_logpb_log_proto = out.File
+	file_logpb_log_proto_goTypes = nil
+	file_logpb_log_proto_depIdxs = nil
 }

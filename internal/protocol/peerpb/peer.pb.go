@@ -4,11 +4,13 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: peer.proto
+// source: peerpb/peer.proto
 
-package api
+package peerpb
 
 import (
+	api "github.com/handoffdb/handoffdb/api"
+	logpb "github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -58,7 +60,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_peer_proto_msgTypes[0]
+	mi := &file_peerpb_peer_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -70,7 +72,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[0]
+	mi := &file_peerpb_peer_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -83,7 +85,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{0}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *PeerMessage) GetPartitionId() uint64 {
@@ -136,7 +138,7 @@ func (x *PeerMessage) GetRecoveryProbe() *RecoveryProbe {
 	return nil
 }
 
-func (x *PeerMessage) GetRecoveryReply() *RecoveryReply {
+func (x *PeerMessage) GetRecoveryReply() *api.RecoveryReply {
 	if x != nil {
 		if x, ok := x.Body.(*PeerMessage_RecoveryReply); ok {
 			return x.RecoveryReply
@@ -145,7 +147,7 @@ func (x *PeerMessage) GetRecoveryReply() *RecoveryReply {
 	return nil
 }
 
-func (x *PeerMessage) GetPartition() *Descriptor {
+func (x *PeerMessage) GetPartition() *api.Descriptor {
 	if x != nil {
 		if x, ok := x.Body.(*PeerMessage_Partition); ok {
 			return x.Partition
@@ -190,7 +192,7 @@ func (x *PeerMessage) GetCall() *Call {
 	return nil
 }
 
-func (x *PeerMessage) GetResponse() *Response {
+func (x *PeerMessage) GetResponse() *api.Response {
 	if x != nil {
 		if x, ok := x.Body.(*PeerMessage_Response); ok {
 			return x.Response
@@ -271,7 +273,7 @@ func (x *PeerMessage) GetDrainReply() *DrainReply {
 	return nil
 }
 
-func (x *PeerMessage) GetDivergence() *History {
+func (x *PeerMessage) GetDivergence() *logpb.History {
 	if x != nil {
 		if x, ok := x.Body.(*PeerMessage_Divergence); ok {
 			return x.Divergence
@@ -319,12 +321,12 @@ type PeerMessage_RecoveryProbe struct {
 }
 
 type PeerMessage_RecoveryReply struct {
-	RecoveryReply *RecoveryReply `protobuf:"bytes,6,opt,name=recovery_reply,json=recoveryReply,proto3,oneof"`
+	RecoveryReply *api.RecoveryReply `protobuf:"bytes,6,opt,name=recovery_reply,json=recoveryReply,proto3,oneof"`
 }
 
 type PeerMessage_Partition struct {
 	// A committed descriptor, for a replica that it may remove or leave leaderless.
-	Partition *Descriptor `protobuf:"bytes,7,opt,name=partition,proto3,oneof"`
+	Partition *api.Descriptor `protobuf:"bytes,7,opt,name=partition,proto3,oneof"`
 }
 
 type PeerMessage_SnapshotOffer struct {
@@ -347,7 +349,7 @@ type PeerMessage_Call struct {
 
 type PeerMessage_Response struct {
 	// Answers a Call.
-	Response *Response `protobuf:"bytes,12,opt,name=response,proto3,oneof"`
+	Response *api.Response `protobuf:"bytes,12,opt,name=response,proto3,oneof"`
 }
 
 type PeerMessage_DirectoryPull struct {
@@ -386,7 +388,7 @@ type PeerMessage_DrainReply struct {
 
 type PeerMessage_Divergence struct {
 	// From a diverged replica of another partition, whose state has rows of the receiver's range.
-	Divergence *History `protobuf:"bytes,90,opt,name=divergence,proto3,oneof"`
+	Divergence *logpb.History `protobuf:"bytes,90,opt,name=divergence,proto3,oneof"`
 }
 
 type PeerMessage_Padding struct {
@@ -448,7 +450,7 @@ type RecoveryRelay struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DestinationId uint64                 `protobuf:"varint,1,opt,name=destination_id,json=destinationId,proto3" json:"destination_id,omitempty"`
 	// The sender's process, set by the transport of the forwarding node.
-	Source *NodeProcess `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	Source *api.NodeProcess `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*RecoveryRelay_Probe
@@ -460,7 +462,7 @@ type RecoveryRelay struct {
 
 func (x *RecoveryRelay) Reset() {
 	*x = RecoveryRelay{}
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peerpb_peer_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +474,7 @@ func (x *RecoveryRelay) String() string {
 func (*RecoveryRelay) ProtoMessage() {}
 
 func (x *RecoveryRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peerpb_peer_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +487,7 @@ func (x *RecoveryRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRelay.ProtoReflect.Descriptor instead.
 func (*RecoveryRelay) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{1}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *RecoveryRelay) GetDestinationId() uint64 {
@@ -495,7 +497,7 @@ func (x *RecoveryRelay) GetDestinationId() uint64 {
 	return 0
 }
 
-func (x *RecoveryRelay) GetSource() *NodeProcess {
+func (x *RecoveryRelay) GetSource() *api.NodeProcess {
 	if x != nil {
 		return x.Source
 	}
@@ -518,7 +520,7 @@ func (x *RecoveryRelay) GetProbe() *RecoveryProbe {
 	return nil
 }
 
-func (x *RecoveryRelay) GetReply() *RecoveryReply {
+func (x *RecoveryRelay) GetReply() *api.RecoveryReply {
 	if x != nil {
 		if x, ok := x.Body.(*RecoveryRelay_Reply); ok {
 			return x.Reply
@@ -536,7 +538,7 @@ type RecoveryRelay_Probe struct {
 }
 
 type RecoveryRelay_Reply struct {
-	Reply *RecoveryReply `protobuf:"bytes,4,opt,name=reply,proto3,oneof"`
+	Reply *api.RecoveryReply `protobuf:"bytes,4,opt,name=reply,proto3,oneof"`
 }
 
 func (*RecoveryRelay_Probe) isRecoveryRelay_Body() {}
@@ -551,14 +553,14 @@ type RaftMessage struct {
 	// applied index.
 	ProgressIndex uint64 `protobuf:"varint,2,opt,name=progress_index,json=progressIndex,proto3" json:"progress_index,omitempty"`
 	// The entries of an append. Outside message, they are copied once less.
-	Entries []*LogEntry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries []*logpb.LogEntry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
 	// From a follower: it may lack entries that it has acknowledged.
 	Marked bool `protobuf:"varint,10,opt,name=marked,proto3" json:"marked,omitempty"`
 	// From a leader: the voters that have not caught up since their promotion.
 	LaggingVoters []uint64 `protobuf:"varint,11,rep,packed,name=lagging_voters,json=laggingVoters,proto3" json:"lagging_voters,omitempty"`
 	// From a leader: what it knows of each replica.
-	Progress []*ReplicaProgress `protobuf:"bytes,14,rep,name=progress,proto3" json:"progress,omitempty"`
-	History  *History           `protobuf:"bytes,70,opt,name=history,proto3" json:"history,omitempty"`
+	Progress []*api.ReplicaProgress `protobuf:"bytes,14,rep,name=progress,proto3" json:"progress,omitempty"`
+	History  *logpb.History         `protobuf:"bytes,70,opt,name=history,proto3" json:"history,omitempty"`
 	// In the response to a heartbeat. Builds without format version 3 omit it,
 	// and from that version on all omit an empty one.
 	Liveness      *LivenessReport `protobuf:"bytes,20,opt,name=liveness,proto3" json:"liveness,omitempty"`
@@ -568,7 +570,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peerpb_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +582,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peerpb_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +595,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RaftMessage) GetMessage() []byte {
@@ -610,7 +612,7 @@ func (x *RaftMessage) GetProgressIndex() uint64 {
 	return 0
 }
 
-func (x *RaftMessage) GetEntries() []*LogEntry {
+func (x *RaftMessage) GetEntries() []*logpb.LogEntry {
 	if x != nil {
 		return x.Entries
 	}
@@ -631,14 +633,14 @@ func (x *RaftMessage) GetLaggingVoters() []uint64 {
 	return nil
 }
 
-func (x *RaftMessage) GetProgress() []*ReplicaProgress {
+func (x *RaftMessage) GetProgress() []*api.ReplicaProgress {
 	if x != nil {
 		return x.Progress
 	}
 	return nil
 }
 
-func (x *RaftMessage) GetHistory() *History {
+func (x *RaftMessage) GetHistory() *logpb.History {
 	if x != nil {
 		return x.History
 	}
@@ -665,7 +667,7 @@ type LivenessReport struct {
 
 func (x *LivenessReport) Reset() {
 	*x = LivenessReport{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peerpb_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +679,7 @@ func (x *LivenessReport) String() string {
 func (*LivenessReport) ProtoMessage() {}
 
 func (x *LivenessReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peerpb_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +692,7 @@ func (x *LivenessReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LivenessReport.ProtoReflect.Descriptor instead.
 func (*LivenessReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LivenessReport) GetUnhealthyIds() []uint64 {
@@ -721,8 +723,8 @@ type Ping struct {
 	// full disk_state, which receivers of format version 1 do not read.
 	Stalled bool `protobuf:"varint,5,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// Set only if the sender makes progress.
-	DiskState DiskState `protobuf:"varint,15,opt,name=disk_state,json=diskState,proto3,enum=handoffdb.DiskState" json:"disk_state,omitempty"`
-	Draining  bool      `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
+	DiskState api.DiskState `protobuf:"varint,15,opt,name=disk_state,json=diskState,proto3,enum=handoffdb.DiskState" json:"disk_state,omitempty"`
+	Draining  bool          `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
 	// The sender monitors the receiver, which must send pings in return.
 	Monitoring bool `protobuf:"varint,8,opt,name=monitoring,proto3" json:"monitoring,omitempty"`
 	// The sender's count of directory changes, and a hash of the content.
@@ -748,7 +750,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peerpb_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +762,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peerpb_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +775,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Ping) GetIncarnation() uint64 {
@@ -811,11 +813,11 @@ func (x *Ping) GetStalled() bool {
 	return false
 }
 
-func (x *Ping) GetDiskState() DiskState {
+func (x *Ping) GetDiskState() api.DiskState {
 	if x != nil {
 		return x.DiskState
 	}
-	return DiskState_DISK_STATE_NORMAL
+	return api.DiskState(0)
 }
 
 func (x *Ping) GetDraining() bool {
@@ -898,7 +900,7 @@ type DirectoryPull struct {
 
 func (x *DirectoryPull) Reset() {
 	*x = DirectoryPull{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peerpb_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +912,7 @@ func (x *DirectoryPull) String() string {
 func (*DirectoryPull) ProtoMessage() {}
 
 func (x *DirectoryPull) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peerpb_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +925,7 @@ func (x *DirectoryPull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryPull.ProtoReflect.Descriptor instead.
 func (*DirectoryPull) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DirectoryPull) GetVersion() uint64 {
@@ -939,16 +941,16 @@ type DirectoryUpdate struct {
 	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	FirstVersion  uint64                 `protobuf:"varint,2,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
 	LastVersion   uint64                 `protobuf:"varint,3,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
-	Partitions    []*Descriptor          `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
-	Nodes         []*NodeInfo            `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Upgrade       *ClusterUpgrade        `protobuf:"bytes,48,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
+	Partitions    []*api.Descriptor      `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	Nodes         []*api.NodeInfo        `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Upgrade       *api.ClusterUpgrade    `protobuf:"bytes,48,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DirectoryUpdate) Reset() {
 	*x = DirectoryUpdate{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peerpb_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +962,7 @@ func (x *DirectoryUpdate) String() string {
 func (*DirectoryUpdate) ProtoMessage() {}
 
 func (x *DirectoryUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peerpb_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +975,7 @@ func (x *DirectoryUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryUpdate.ProtoReflect.Descriptor instead.
 func (*DirectoryUpdate) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DirectoryUpdate) GetIncarnation() uint64 {
@@ -997,21 +999,21 @@ func (x *DirectoryUpdate) GetLastVersion() uint64 {
 	return 0
 }
 
-func (x *DirectoryUpdate) GetPartitions() []*Descriptor {
+func (x *DirectoryUpdate) GetPartitions() []*api.Descriptor {
 	if x != nil {
 		return x.Partitions
 	}
 	return nil
 }
 
-func (x *DirectoryUpdate) GetNodes() []*NodeInfo {
+func (x *DirectoryUpdate) GetNodes() []*api.NodeInfo {
 	if x != nil {
 		return x.Nodes
 	}
 	return nil
 }
 
-func (x *DirectoryUpdate) GetUpgrade() *ClusterUpgrade {
+func (x *DirectoryUpdate) GetUpgrade() *api.ClusterUpgrade {
 	if x != nil {
 		return x.Upgrade
 	}
@@ -1041,7 +1043,7 @@ type PurgeSummary struct {
 
 func (x *PurgeSummary) Reset() {
 	*x = PurgeSummary{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peerpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1055,7 @@ func (x *PurgeSummary) String() string {
 func (*PurgeSummary) ProtoMessage() {}
 
 func (x *PurgeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peerpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1068,7 @@ func (x *PurgeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeSummary.ProtoReflect.Descriptor instead.
 func (*PurgeSummary) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PurgeSummary) GetMaxWatermark() int64 {
@@ -1123,7 +1125,7 @@ type TakeOver struct {
 
 func (x *TakeOver) Reset() {
 	*x = TakeOver{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peerpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1137,7 @@ func (x *TakeOver) String() string {
 func (*TakeOver) ProtoMessage() {}
 
 func (x *TakeOver) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peerpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1150,7 @@ func (x *TakeOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOver.ProtoReflect.Descriptor instead.
 func (*TakeOver) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TakeOver) GetTerm() uint64 {
@@ -1169,7 +1171,7 @@ func (x *TakeOver) GetSealIndex() uint64 {
 type RecoveryProbe struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Nonce        uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Last         *LogPosition           `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	Last         *api.LogPosition       `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
 	AppliedIndex uint64                 `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// The sender may lack entries that it has acknowledged.
 	Marked bool `protobuf:"varint,4,opt,name=marked,proto3" json:"marked,omitempty"`
@@ -1178,19 +1180,19 @@ type RecoveryProbe struct {
 	// The count of this recovery, which the receiver must sync. It is 0 until all voters have answered.
 	RecoveryCount uint64 `protobuf:"varint,6,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
 	// What the sender knows of the receiver.
-	ExpectedProgress *ReplicaProgress `protobuf:"bytes,7,opt,name=expected_progress,json=expectedProgress,proto3" json:"expected_progress,omitempty"`
+	ExpectedProgress *api.ReplicaProgress `protobuf:"bytes,7,opt,name=expected_progress,json=expectedProgress,proto3" json:"expected_progress,omitempty"`
 	// LogRecord.recovery_count of the sender.
 	LoggedRecoveryCount *uint64 `protobuf:"varint,8,opt,name=logged_recovery_count,json=loggedRecoveryCount,proto3,oneof" json:"logged_recovery_count,omitempty"`
 	// The node that forwards this probe and its reply, or 0.
-	RelayNodeId   uint64   `protobuf:"varint,80,opt,name=relay_node_id,json=relayNodeId,proto3" json:"relay_node_id,omitempty"`
-	History       *History `protobuf:"bytes,70,opt,name=history,proto3" json:"history,omitempty"`
+	RelayNodeId   uint64         `protobuf:"varint,80,opt,name=relay_node_id,json=relayNodeId,proto3" json:"relay_node_id,omitempty"`
+	History       *logpb.History `protobuf:"bytes,70,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryProbe) Reset() {
 	*x = RecoveryProbe{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peerpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1204,7 @@ func (x *RecoveryProbe) String() string {
 func (*RecoveryProbe) ProtoMessage() {}
 
 func (x *RecoveryProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peerpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1217,7 @@ func (x *RecoveryProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryProbe.ProtoReflect.Descriptor instead.
 func (*RecoveryProbe) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecoveryProbe) GetNonce() uint64 {
@@ -1225,7 +1227,7 @@ func (x *RecoveryProbe) GetNonce() uint64 {
 	return 0
 }
 
-func (x *RecoveryProbe) GetLast() *LogPosition {
+func (x *RecoveryProbe) GetLast() *api.LogPosition {
 	if x != nil {
 		return x.Last
 	}
@@ -1260,7 +1262,7 @@ func (x *RecoveryProbe) GetRecoveryCount() uint64 {
 	return 0
 }
 
-func (x *RecoveryProbe) GetExpectedProgress() *ReplicaProgress {
+func (x *RecoveryProbe) GetExpectedProgress() *api.ReplicaProgress {
 	if x != nil {
 		return x.ExpectedProgress
 	}
@@ -1281,7 +1283,7 @@ func (x *RecoveryProbe) GetRelayNodeId() uint64 {
 	return 0
 }
 
-func (x *RecoveryProbe) GetHistory() *History {
+func (x *RecoveryProbe) GetHistory() *logpb.History {
 	if x != nil {
 		return x.History
 	}
@@ -1292,15 +1294,15 @@ type SnapshotOffer struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	TransferId uint64                 `protobuf:"fixed64,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
 	// An encoded Raft snapshot message.
-	Message       []byte      `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	Partition     *Descriptor `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
+	Message       []byte          `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Partition     *api.Descriptor `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peerpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1314,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peerpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1327,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotOffer) GetTransferId() uint64 {
@@ -1342,7 +1344,7 @@ func (x *SnapshotOffer) GetMessage() []byte {
 	return nil
 }
 
-func (x *SnapshotOffer) GetPartition() *Descriptor {
+func (x *SnapshotOffer) GetPartition() *api.Descriptor {
 	if x != nil {
 		return x.Partition
 	}
@@ -1366,7 +1368,7 @@ type SnapshotPull struct {
 
 func (x *SnapshotPull) Reset() {
 	*x = SnapshotPull{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1380,7 @@ func (x *SnapshotPull) String() string {
 func (*SnapshotPull) ProtoMessage() {}
 
 func (x *SnapshotPull) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1393,7 @@ func (x *SnapshotPull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPull.ProtoReflect.Descriptor instead.
 func (*SnapshotPull) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotPull) GetTransferId() uint64 {
@@ -1428,15 +1430,15 @@ type SnapshotChunk struct {
 	// 0 if the sender no longer has the transfer.
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Engine keys and values, in order.
-	Rows          []*Row `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
-	Last          bool   `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
+	Rows          []*api.Row `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
+	Last          bool       `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1450,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1463,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotChunk) GetTransferId() uint64 {
@@ -1478,7 +1480,7 @@ func (x *SnapshotChunk) GetSequence() uint64 {
 	return 0
 }
 
-func (x *SnapshotChunk) GetRows() []*Row {
+func (x *SnapshotChunk) GetRows() []*api.Row {
 	if x != nil {
 		return x.Rows
 	}
@@ -1495,7 +1497,7 @@ func (x *SnapshotChunk) GetLast() bool {
 // A request from one partition to another. Only a leader answers it.
 type Call struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
-	Request           *Request               `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Request           *api.Request           `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	CallerPartitionId uint64                 `protobuf:"varint,2,opt,name=caller_partition_id,json=callerPartitionId,proto3" json:"caller_partition_id,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -1503,7 +1505,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1517,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,10 +1530,10 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *Call) GetRequest() *Request {
+func (x *Call) GetRequest() *api.Request {
 	if x != nil {
 		return x.Request
 	}
@@ -1551,7 +1553,7 @@ type ResumptionQuery struct {
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	RunId uint64                 `protobuf:"fixed64,2,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	// One of the request's descriptors.
-	Partition *Descriptor `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
+	Partition *api.Descriptor `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
 	// The partition to which the reply is addressed.
 	CallerPartitionId uint64 `protobuf:"varint,4,opt,name=caller_partition_id,json=callerPartitionId,proto3" json:"caller_partition_id,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -1560,7 +1562,7 @@ type ResumptionQuery struct {
 
 func (x *ResumptionQuery) Reset() {
 	*x = ResumptionQuery{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1574,7 @@ func (x *ResumptionQuery) String() string {
 func (*ResumptionQuery) ProtoMessage() {}
 
 func (x *ResumptionQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1587,7 @@ func (x *ResumptionQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumptionQuery.ProtoReflect.Descriptor instead.
 func (*ResumptionQuery) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ResumptionQuery) GetNonce() uint64 {
@@ -1602,7 +1604,7 @@ func (x *ResumptionQuery) GetRunId() uint64 {
 	return 0
 }
 
-func (x *ResumptionQuery) GetPartition() *Descriptor {
+func (x *ResumptionQuery) GetPartition() *api.Descriptor {
 	if x != nil {
 		return x.Partition
 	}
@@ -1624,14 +1626,14 @@ type ResumptionReply struct {
 	// Why the partition must not be resumed, or empty.
 	Refusal string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// Absent if the sender has no replica.
-	Log           *RecoveryReply `protobuf:"bytes,4,opt,name=log,proto3" json:"log,omitempty"`
+	Log           *api.RecoveryReply `protobuf:"bytes,4,opt,name=log,proto3" json:"log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResumptionReply) Reset() {
 	*x = ResumptionReply{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1645,7 @@ func (x *ResumptionReply) String() string {
 func (*ResumptionReply) ProtoMessage() {}
 
 func (x *ResumptionReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1658,7 @@ func (x *ResumptionReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumptionReply.ProtoReflect.Descriptor instead.
 func (*ResumptionReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ResumptionReply) GetNonce() uint64 {
@@ -1680,7 +1682,7 @@ func (x *ResumptionReply) GetRefusal() string {
 	return ""
 }
 
-func (x *ResumptionReply) GetLog() *RecoveryReply {
+func (x *ResumptionReply) GetLog() *api.RecoveryReply {
 	if x != nil {
 		return x.Log
 	}
@@ -1697,7 +1699,7 @@ type DrainQuery struct {
 
 func (x *DrainQuery) Reset() {
 	*x = DrainQuery{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1711,7 @@ func (x *DrainQuery) String() string {
 func (*DrainQuery) ProtoMessage() {}
 
 func (x *DrainQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1724,7 @@ func (x *DrainQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainQuery.ProtoReflect.Descriptor instead.
 func (*DrainQuery) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DrainQuery) GetNonce() uint64 {
@@ -1746,7 +1748,7 @@ type DrainReply struct {
 
 func (x *DrainReply) Reset() {
 	*x = DrainReply{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1760,7 @@ func (x *DrainReply) String() string {
 func (*DrainReply) ProtoMessage() {}
 
 func (x *DrainReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1773,7 @@ func (x *DrainReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainReply.ProtoReflect.Descriptor instead.
 func (*DrainReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DrainReply) GetNonce() uint64 {
@@ -1795,116 +1797,11 @@ func (x *DrainReply) GetPartitionIds() []uint64 {
 	return nil
 }
 
-// Summarizes the entries that a replica has applied. Builds without format version 3 omit it.
-type History struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Generation   uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	AppliedIndex uint64                 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	AppliedTerm  uint64                 `protobuf:"varint,3,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
-	// Of the last HistoryPoint, or 0.
-	PointIndex uint64 `protobuf:"varint,4,opt,name=point_index,json=pointIndex,proto3" json:"point_index,omitempty"`
-	PointNonce uint64 `protobuf:"fixed64,5,opt,name=point_nonce,json=pointNonce,proto3" json:"point_nonce,omitempty"`
-	// The replicas hold different commits. generation is then LogRecord.diverged_generation.
-	HasDiverged bool `protobuf:"varint,6,opt,name=has_diverged,json=hasDiverged,proto3" json:"has_diverged,omitempty"`
-	// Of the last of PartitionState.permanent_points, or 0.
-	PermanentPointIndex uint64 `protobuf:"varint,7,opt,name=permanent_point_index,json=permanentPointIndex,proto3" json:"permanent_point_index,omitempty"`
-	PermanentPointNonce uint64 `protobuf:"fixed64,8,opt,name=permanent_point_nonce,json=permanentPointNonce,proto3" json:"permanent_point_nonce,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
-}
+var File_peerpb_peer_proto protoreflect.FileDescriptor
 
-func (x *History) Reset() {
-	*x = History{}
-	mi := &file_peer_proto_msgTypes[18]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *History) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*History) ProtoMessage() {}
-
-func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use History.ProtoReflect.Descriptor instead.
-func (*History) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
-}
-
-func (x *History) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
-func (x *History) GetAppliedIndex() uint64 {
-	if x != nil {
-		return x.AppliedIndex
-	}
-	return 0
-}
-
-func (x *History) GetAppliedTerm() uint64 {
-	if x != nil {
-		return x.AppliedTerm
-	}
-	return 0
-}
-
-func (x *History) GetPointIndex() uint64 {
-	if x != nil {
-		return x.PointIndex
-	}
-	return 0
-}
-
-func (x *History) GetPointNonce() uint64 {
-	if x != nil {
-		return x.PointNonce
-	}
-	return 0
-}
-
-func (x *History) GetHasDiverged() bool {
-	if x != nil {
-		return x.HasDiverged
-	}
-	return false
-}
-
-func (x *History) GetPermanentPointIndex() uint64 {
-	if x != nil {
-		return x.PermanentPointIndex
-	}
-	return 0
-}
-
-func (x *History) GetPermanentPointNonce() uint64 {
-	if x != nil {
-		return x.PermanentPointNonce
-	}
-	return 0
-}
-
-var File_peer_proto protoreflect.FileDescriptor
-
-const file_peer_proto_rawDesc = "" +
+const file_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\n" +
-	"peer.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tlog.proto\"\xa5\n" +
+	"\x11peerpb/peer.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\x0flogpb/log.proto\"\xa5\n" +
 	"\n" +
 	"\vPeerMessage\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12,\n" +
@@ -2053,78 +1950,65 @@ const file_peer_proto_rawDesc = "" +
 	"DrainReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12#\n" +
-	"\rpartition_ids\x18\x03 \x03(\x04R\fpartitionIds\"\xbe\x02\n" +
-	"\aHistory\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\x12#\n" +
-	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
-	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\x12\x1f\n" +
-	"\vpoint_index\x18\x04 \x01(\x04R\n" +
-	"pointIndex\x12\x1f\n" +
-	"\vpoint_nonce\x18\x05 \x01(\x06R\n" +
-	"pointNonce\x12!\n" +
-	"\fhas_diverged\x18\x06 \x01(\bR\vhasDiverged\x122\n" +
-	"\x15permanent_point_index\x18\a \x01(\x04R\x13permanentPointIndex\x122\n" +
-	"\x15permanent_point_nonce\x18\b \x01(\x06R\x13permanentPointNonceB$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
+	"\rpartition_ids\x18\x03 \x03(\x04R\fpartitionIdsB9Z7github.com/handoffdb/handoffdb/internal/protocol/peerpbb\x06proto3"
 
 var (
-	file_peer_proto_rawDescOnce sync.Once
-	file_peer_proto_rawDescData []byte
+	file_peerpb_peer_proto_rawDescOnce sync.Once
+	file_peerpb_peer_proto_rawDescData []byte
 )
 
-func file_peer_proto_rawDescGZIP() []byte {
-	file_peer_proto_rawDescOnce.Do(func() {
-		file_peer_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)))
+func file_peerpb_peer_proto_rawDescGZIP() []byte {
+	file_peerpb_peer_proto_rawDescOnce.Do(func() {
+		file_peerpb_peer_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_peerpb_peer_proto_rawDesc), len(file_peerpb_peer_proto_rawDesc)))
 	})
-	return file_peer_proto_rawDescData
+	return file_peerpb_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
-var file_peer_proto_goTypes = []any{
-	(*PeerMessage)(nil),     // 0: handoffdb.PeerMessage
-	(*RecoveryRelay)(nil),   // 1: handoffdb.RecoveryRelay
-	(*RaftMessage)(nil),     // 2: handoffdb.RaftMessage
-	(*LivenessReport)(nil),  // 3: handoffdb.LivenessReport
-	(*Ping)(nil),            // 4: handoffdb.Ping
-	(*DirectoryPull)(nil),   // 5: handoffdb.DirectoryPull
-	(*DirectoryUpdate)(nil), // 6: handoffdb.DirectoryUpdate
-	(*PurgeSummary)(nil),    // 7: handoffdb.PurgeSummary
-	(*TakeOver)(nil),        // 8: handoffdb.TakeOver
-	(*RecoveryProbe)(nil),   // 9: handoffdb.RecoveryProbe
-	(*SnapshotOffer)(nil),   // 10: handoffdb.SnapshotOffer
-	(*SnapshotPull)(nil),    // 11: handoffdb.SnapshotPull
-	(*SnapshotChunk)(nil),   // 12: handoffdb.SnapshotChunk
-	(*Call)(nil),            // 13: handoffdb.Call
-	(*ResumptionQuery)(nil), // 14: handoffdb.ResumptionQuery
-	(*ResumptionReply)(nil), // 15: handoffdb.ResumptionReply
-	(*DrainQuery)(nil),      // 16: handoffdb.DrainQuery
-	(*DrainReply)(nil),      // 17: handoffdb.DrainReply
-	(*History)(nil),         // 18: handoffdb.History
-	(*RecoveryReply)(nil),   // 19: handoffdb.RecoveryReply
-	(*Descriptor)(nil),      // 20: handoffdb.Descriptor
-	(*Response)(nil),        // 21: handoffdb.Response
-	(*NodeProcess)(nil),     // 22: handoffdb.NodeProcess
-	(*LogEntry)(nil),        // 23: handoffdb.LogEntry
-	(*ReplicaProgress)(nil), // 24: handoffdb.ReplicaProgress
-	(DiskState)(0),          // 25: handoffdb.DiskState
-	(*NodeInfo)(nil),        // 26: handoffdb.NodeInfo
-	(*ClusterUpgrade)(nil),  // 27: handoffdb.ClusterUpgrade
-	(*LogPosition)(nil),     // 28: handoffdb.LogPosition
-	(*Row)(nil),             // 29: handoffdb.Row
-	(*Request)(nil),         // 30: handoffdb.Request
+var file_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_peerpb_peer_proto_goTypes = []any{
+	(*PeerMessage)(nil),         // 0: handoffdb.PeerMessage
+	(*RecoveryRelay)(nil),       // 1: handoffdb.RecoveryRelay
+	(*RaftMessage)(nil),         // 2: handoffdb.RaftMessage
+	(*LivenessReport)(nil),      // 3: handoffdb.LivenessReport
+	(*Ping)(nil),                // 4: handoffdb.Ping
+	(*DirectoryPull)(nil),       // 5: handoffdb.DirectoryPull
+	(*DirectoryUpdate)(nil),     // 6: handoffdb.DirectoryUpdate
+	(*PurgeSummary)(nil),        // 7: handoffdb.PurgeSummary
+	(*TakeOver)(nil),            // 8: handoffdb.TakeOver
+	(*RecoveryProbe)(nil),       // 9: handoffdb.RecoveryProbe
+	(*SnapshotOffer)(nil),       // 10: handoffdb.SnapshotOffer
+	(*SnapshotPull)(nil),        // 11: handoffdb.SnapshotPull
+	(*SnapshotChunk)(nil),       // 12: handoffdb.SnapshotChunk
+	(*Call)(nil),                // 13: handoffdb.Call
+	(*ResumptionQuery)(nil),     // 14: handoffdb.ResumptionQuery
+	(*ResumptionReply)(nil),     // 15: handoffdb.ResumptionReply
+	(*DrainQuery)(nil),          // 16: handoffdb.DrainQuery
+	(*DrainReply)(nil),          // 17: handoffdb.DrainReply
+	(*api.RecoveryReply)(nil),   // 18: handoffdb.RecoveryReply
+	(*api.Descriptor)(nil),      // 19: handoffdb.Descriptor
+	(*api.Response)(nil),        // 20: handoffdb.Response
+	(*logpb.History)(nil),       // 21: handoffdb.History
+	(*api.NodeProcess)(nil),     // 22: handoffdb.NodeProcess
+	(*logpb.LogEntry)(nil),      // 23: handoffdb.LogEntry
+	(*api.ReplicaProgress)(nil), // 24: handoffdb.ReplicaProgress
+	(api.DiskState)(0),          // 25: handoffdb.DiskState
+	(*api.NodeInfo)(nil),        // 26: handoffdb.NodeInfo
+	(*api.ClusterUpgrade)(nil),  // 27: handoffdb.ClusterUpgrade
+	(*api.LogPosition)(nil),     // 28: handoffdb.LogPosition
+	(*api.Row)(nil),             // 29: handoffdb.Row
+	(*api.Request)(nil),         // 30: handoffdb.Request
 }
-var file_peer_proto_depIdxs = []int32{
+var file_peerpb_peer_proto_depIdxs = []int32{
 	2,  // 0: handoffdb.PeerMessage.raft:type_name -> handoffdb.RaftMessage
 	4,  // 1: handoffdb.PeerMessage.ping:type_name -> handoffdb.Ping
 	8,  // 2: handoffdb.PeerMessage.take_over:type_name -> handoffdb.TakeOver
 	9,  // 3: handoffdb.PeerMessage.recovery_probe:type_name -> handoffdb.RecoveryProbe
-	19, // 4: handoffdb.PeerMessage.recovery_reply:type_name -> handoffdb.RecoveryReply
-	20, // 5: handoffdb.PeerMessage.partition:type_name -> handoffdb.Descriptor
+	18, // 4: handoffdb.PeerMessage.recovery_reply:type_name -> handoffdb.RecoveryReply
+	19, // 5: handoffdb.PeerMessage.partition:type_name -> handoffdb.Descriptor
 	10, // 6: handoffdb.PeerMessage.snapshot_offer:type_name -> handoffdb.SnapshotOffer
 	11, // 7: handoffdb.PeerMessage.snapshot_pull:type_name -> handoffdb.SnapshotPull
 	13, // 8: handoffdb.PeerMessage.call:type_name -> handoffdb.Call
-	21, // 9: handoffdb.PeerMessage.response:type_name -> handoffdb.Response
+	20, // 9: handoffdb.PeerMessage.response:type_name -> handoffdb.Response
 	5,  // 10: handoffdb.PeerMessage.directory_pull:type_name -> handoffdb.DirectoryPull
 	6,  // 11: handoffdb.PeerMessage.directory_update:type_name -> handoffdb.DirectoryUpdate
 	7,  // 12: handoffdb.PeerMessage.purge_report:type_name -> handoffdb.PurgeSummary
@@ -2133,27 +2017,27 @@ var file_peer_proto_depIdxs = []int32{
 	15, // 15: handoffdb.PeerMessage.resumption_reply:type_name -> handoffdb.ResumptionReply
 	16, // 16: handoffdb.PeerMessage.drain_query:type_name -> handoffdb.DrainQuery
 	17, // 17: handoffdb.PeerMessage.drain_reply:type_name -> handoffdb.DrainReply
-	18, // 18: handoffdb.PeerMessage.divergence:type_name -> handoffdb.History
+	21, // 18: handoffdb.PeerMessage.divergence:type_name -> handoffdb.History
 	1,  // 19: handoffdb.PeerMessage.recovery_relay:type_name -> handoffdb.RecoveryRelay
 	22, // 20: handoffdb.RecoveryRelay.source:type_name -> handoffdb.NodeProcess
 	9,  // 21: handoffdb.RecoveryRelay.probe:type_name -> handoffdb.RecoveryProbe
-	19, // 22: handoffdb.RecoveryRelay.reply:type_name -> handoffdb.RecoveryReply
+	18, // 22: handoffdb.RecoveryRelay.reply:type_name -> handoffdb.RecoveryReply
 	23, // 23: handoffdb.RaftMessage.entries:type_name -> handoffdb.LogEntry
 	24, // 24: handoffdb.RaftMessage.progress:type_name -> handoffdb.ReplicaProgress
-	18, // 25: handoffdb.RaftMessage.history:type_name -> handoffdb.History
+	21, // 25: handoffdb.RaftMessage.history:type_name -> handoffdb.History
 	3,  // 26: handoffdb.RaftMessage.liveness:type_name -> handoffdb.LivenessReport
 	25, // 27: handoffdb.Ping.disk_state:type_name -> handoffdb.DiskState
-	20, // 28: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
+	19, // 28: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
 	26, // 29: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
 	27, // 30: handoffdb.DirectoryUpdate.upgrade:type_name -> handoffdb.ClusterUpgrade
 	28, // 31: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
 	24, // 32: handoffdb.RecoveryProbe.expected_progress:type_name -> handoffdb.ReplicaProgress
-	18, // 33: handoffdb.RecoveryProbe.history:type_name -> handoffdb.History
-	20, // 34: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
+	21, // 33: handoffdb.RecoveryProbe.history:type_name -> handoffdb.History
+	19, // 34: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
 	29, // 35: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
 	30, // 36: handoffdb.Call.request:type_name -> handoffdb.Request
-	20, // 37: handoffdb.ResumptionQuery.partition:type_name -> handoffdb.Descriptor
-	19, // 38: handoffdb.ResumptionReply.log:type_name -> handoffdb.RecoveryReply
+	19, // 37: handoffdb.ResumptionQuery.partition:type_name -> handoffdb.Descriptor
+	18, // 38: handoffdb.ResumptionReply.log:type_name -> handoffdb.RecoveryReply
 	39, // [39:39] is the sub-list for method output_type
 	39, // [39:39] is the sub-list for method input_type
 	39, // [39:39] is the sub-list for extension type_name
@@ -2161,15 +2045,12 @@ var file_peer_proto_depIdxs = []int32{
 	0,  // [0:39] is the sub-list for field type_name
 }
 
-func init() { file_peer_proto_init() }
-func file_peer_proto_init() {
-	if File_peer_proto != nil {
+func init() { file_peerpb_peer_proto_init() }
+func file_peerpb_peer_proto_init() {
+	if File_peerpb_peer_proto != nil {
 		return
 	}
-	file_client_proto_init()
-	file_cluster_proto_init()
-	file_log_proto_init()
-	file_peer_proto_msgTypes[0].OneofWrappers = []any{
+	file_peerpb_peer_proto_msgTypes[0].OneofWrappers = []any{
 		(*PeerMessage_Raft)(nil),
 		(*PeerMessage_Ping)(nil),
 		(*PeerMessage_TakeOver)(nil),
@@ -2193,26 +2074,26 @@ func file_peer_proto_init() {
 		(*PeerMessage_Padding)(nil),
 		(*PeerMessage_RecoveryRelay)(nil),
 	}
-	file_peer_proto_msgTypes[1].OneofWrappers = []any{
+	file_peerpb_peer_proto_msgTypes[1].OneofWrappers = []any{
 		(*RecoveryRelay_Probe)(nil),
 		(*RecoveryRelay_Reply)(nil),
 	}
-	file_peer_proto_msgTypes[9].OneofWrappers = []any{}
+	file_peerpb_peer_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peerpb_peer_proto_rawDesc), len(file_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_peer_proto_goTypes,
-		DependencyIndexes: file_peer_proto_depIdxs,
-		MessageInfos:      file_peer_proto_msgTypes,
+		GoTypes:           file_peerpb_peer_proto_goTypes,
+		DependencyIndexes: file_peerpb_peer_proto_depIdxs,
+		MessageInfos:      file_peerpb_peer_proto_msgTypes,
 	}.Build()
-	File_peer_proto = out.File
-	file_peer_proto_goTypes = nil
-	file_peer_proto_depIdxs = nil
+	File_peerpb_peer_proto = out.File
+	file_peerpb_peer_proto_goTypes = nil
+	file_peerpb_peer_proto_depIdxs = nil
 }

@@ -1,9 +1,11 @@
-package api
+package logpb
 
 import (
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	api "github.com/handoffdb/handoffdb/api"
 )
 
 const (
@@ -19,7 +21,7 @@ type CommitDecoder struct {
 	command   Command
 	body      Command_Commit
 	record    TransactionRecord
-	mutations []*Mutation
+	mutations []*api.Mutation
 }
 
 // Decode is MustUnmarshalShared for a Command. If that is a commit, its messages are valid
@@ -27,20 +29,20 @@ type CommitDecoder struct {
 func (d *CommitDecoder) Decode(encoded []byte) *Command {
 	number, fields, remainder := splitField(encoded)
 	if number != commitField || len(remainder) > 0 || len(encoded) > maxReusedEntryBytes {
-		return MustUnmarshalShared(encoded, &Command{})
+		return api.MustUnmarshalShared(encoded, &Command{})
 	}
 	d.record = TransactionRecord{}
 	writeCount := 0
 	for len(fields) > 0 {
 		number, content, remainder := splitField(fields)
 		if number != writesField {
-			MustUnmarshalShared(fields[:len(fields)-len(remainder)], &d.record)
+			api.MustUnmarshalShared(fields[:len(fields)-len(remainder)], &d.record)
 		} else {
 			if writeCount == len(d.mutations) {
-				d.mutations = append(d.mutations, &Mutation{})
+				d.mutations = append(d.mutations, &api.Mutation{})
 			}
-			*d.mutations[writeCount] = Mutation{}
-			MustUnmarshalShared(content, d.mutations[writeCount])
+			*d.mutations[writeCount] = api.Mutation{}
+			api.MustUnmarshalShared(content, d.mutations[writeCount])
 			writeCount++
 		}
 		fields = remainder

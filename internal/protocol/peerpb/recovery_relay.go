@@ -1,7 +1,9 @@
-package api
+package peerpb
+
+import api "github.com/handoffdb/handoffdb/api"
 
 // GetOwnRecoveryReply returns the reply in m, relayed or not, unless m's sender only forwards it.
-func (m *PeerMessage) GetOwnRecoveryReply() *RecoveryReply {
+func (m *PeerMessage) GetOwnRecoveryReply() *api.RecoveryReply {
 	if relay := m.GetRecoveryRelay(); relay != nil && relay.Source == nil {
 		return relay.GetReply()
 	}

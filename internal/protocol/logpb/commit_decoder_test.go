@@ -1,43 +1,45 @@
-package api
+package logpb
 
 import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
+
+	api "github.com/handoffdb/handoffdb/api"
 )
 
-func newCommitCommand(writes ...*Mutation) *Command {
+func newCommitCommand(writes ...*api.Mutation) *Command {
 	return &Command{Body: &Command_Commit{Commit: &TransactionRecord{Id: []byte("id"), Timestamp: int64(len(writes)), Writes: writes}}}
 }
 
 func TestCommitDecoderKeepsNothingOfEarlierCommands(t *testing.T) {
-	put := &Mutation{Key: []byte("a"), Value: []byte("1")}
-	add := &Mutation{Kind: MutationKind_MUTATION_KIND_ADD, Key: []byte("b"), Delta: -2, Floor: new(int64(0))}
+	put := &api.Mutation{Key: []byte("a"), Value: []byte("1")}
+	add := &api.Mutation{Kind: api.MutationKind_MUTATION_KIND_ADD, Key: []byte("b"), Delta: -2, Floor: new(int64(0))}
 	var decoder CommitDecoder
 	for _, expected := range []*Command{
 		newCommitCommand(add, put, add),
 		newCommitCommand(put),
 		newCommitCommand(),
-		newCommitCommand(put, &Mutation{Key: []byte("c"), Value: make([]byte, maxReusedEntryBytes)}),
-		{Body: &Command_Commit{Commit: &TransactionRecord{Writes: []*Mutation{{}}, Participants: []uint64{1, 2}}}},
-		{Body: &Command_Prepare{Prepare: &TransactionRecord{Writes: []*Mutation{add}}}},
+		newCommitCommand(put, &api.Mutation{Key: []byte("c"), Value: make([]byte, maxReusedEntryBytes)}),
+		{Body: &Command_Commit{Commit: &TransactionRecord{Writes: []*api.Mutation{{}}, Participants: []uint64{1, 2}}}},
+		{Body: &Command_Prepare{Prepare: &TransactionRecord{Writes: []*api.Mutation{add}}}},
 		{Body: &Command_AdvanceClock{AdvanceClock: 5}},
 		{},
 		newCommitCommand(put, add),
 	} {
-		decoded := decoder.Decode(MustMarshal(expected))
+		decoded := decoder.Decode(api.MustMarshal(expected))
 		require.True(t, proto.Equal(expected, decoded), "decoded %v, expected %v", decoded, expected)
 	}
 }
 
 func TestCommitDecoderDoesNotAllocate(t *testing.T) {
 	var decoder CommitDecoder
-	encoded := MustMarshal(newCommitCommand(&Mutation{Key: []byte("a"), Value: []byte("1")}, &Mutation{Key: []byte("b")}))
+	encoded := api.MustMarshal(newCommitCommand(&api.Mutation{Key: []byte("a"), Value: []byte("1")}, &api.Mutation{Key: []byte("b")}))
 	require.Zero(t, testing.AllocsPerRun(10, func() { decoder.Decode(encoded) }))
 }
 
 func TestCommitDecoderPanicsOnTruncatedCommand(t *testing.T) {
-	encoded := MustMarshal(newCommitCommand(&Mutation{Key: []byte("a")}))
+	encoded := api.MustMarshal(newCommitCommand(&api.Mutation{Key: []byte("a")}))
 	require.Panics(t, func() { new(CommitDecoder).Decode(encoded[:len(encoded)-1]) })
 }
