@@ -15,7 +15,7 @@ func (n *Node) startPurgeAggregator() {
 	n.replicas.CollectPurgeProgress(func(replicas []purge.Progress) {
 		n.loop.Post(func() {
 			for _, replica := range replicas {
-				n.raiseWatermark(replica.Watermark)
+				n.raiseWatermark(replica.ExpiryTimestamp)
 			}
 		})
 	})
@@ -46,7 +46,7 @@ func (n *Node) handlePurgeReply(fromNodeID uint64, reply *peerpb.PurgeSummary) {
 func (n *Node) publishPurgeSummary() {
 	summary := n.purgeAggregator.GetSummary()
 	if n.replicas.SetPurgeSummary(summary); summary != nil {
-		n.raiseWatermark(summary.MaxWatermark)
+		n.raiseWatermark(summary.MaxExpiryTimestamp)
 	}
 }
 

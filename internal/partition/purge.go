@@ -13,7 +13,7 @@ func (s *Set) CollectPurgeProgress(done func([]purge.Progress)) {
 		for _, r := range h.replicas.Members() {
 			if r.state != nil {
 				results[index] = append(results[index], purge.Progress{
-					PartitionID: r.id, Watermark: r.state.GetPurgeLimit(), Clock: r.state.State.Clock, ResolvedBefore: r.state.GetClosedTimestamp() + 1,
+					PartitionID: r.id, ExpiryTimestamp: r.state.GetPurgeLimit(), Clock: r.state.State.Clock, ResolvedBefore: r.state.GetClosedTimestamp() + 1,
 				})
 			}
 		}

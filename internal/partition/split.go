@@ -57,7 +57,7 @@ func (l *leader) advanceSplit() {
 	if l.isFrozen() {
 		return
 	}
-	if generation := pending.restoreGeneration; generation != 0 && !l.manager.IsFencedBy(generation) {
+	if generation := pending.restoreGeneration; generation != 0 && !l.manager.IsRestoreLockedBy(generation) {
 		refuseCall(pending.call, "run %d of the restore does not own the fence of partition %d", generation, l.id)
 		l.endSplit()
 		return

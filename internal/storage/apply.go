@@ -62,7 +62,7 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 	case *logpb.Command_RestoreRows:
 		p.commitWrites(body.RestoreRows, p.assignTimestamp(body.RestoreRows))
 	case *logpb.Command_PromoteBytes:
-		p.promoteBatch(int(body.PromoteBytes))
+		p.resolveIntentBatch(int(body.PromoteBytes))
 	case *logpb.Command_Handoff:
 		p.applyHandoffChunk(body.Handoff)
 	case *logpb.Command_Split:
@@ -115,9 +115,9 @@ func (p *Partition) assignTimestamp(record *logpb.TransactionRecord) int64 {
 }
 
 func (p *Partition) commitWrites(record *logpb.TransactionRecord, timestamp int64) {
-	p.commitProvisional(record.Id, timestamp)
+	p.commitIntents(record.Id, timestamp)
 	for index := p.entryPosition; index < len(record.Writes); index++ {
-		p.promoteKey(record.Writes[index].Key)
+		p.resolveIntentAtKey(record.Writes[index].Key)
 		p.writeRow(record.Writes[index], timestamp)
 		if p.isBatchFull() {
 			p.savePartialEntry(index + 1)
@@ -132,7 +132,7 @@ func (p *Partition) applyFinish(finish *api.Finish) {
 		p.State.Clock = max(p.State.Clock, outcome.Timestamp)
 		p.commitWrites(prepared.Record, outcome.Timestamp)
 	} else {
-		p.discardProvisional(id[:])
+		p.discardIntents(id[:])
 	}
 	if prepared != nil {
 		p.removePrepared(prepared)

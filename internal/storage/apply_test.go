@@ -12,8 +12,8 @@ import (
 
 func TestHandoffIsValidOnlyIfSealedAndForOneTerm(t *testing.T) {
 	_, store, p := newTestPartition(1 << 20)
-	logChunk := func(contexts string, isFirst, isSeal bool) {
-		chunk := &logpb.HandoffChunk{FormatVersion: HandoffFormatVersion, Contexts: []byte(contexts), First: isFirst, Seal: isSeal}
+	logChunk := func(transactions string, isFirst, isSeal bool) {
+		chunk := &logpb.HandoffChunk{FormatVersion: HandoffFormatVersion, Contexts: []byte(transactions), First: isFirst, Seal: isSeal}
 		applyCommand(p, &logpb.Command{Body: &logpb.Command_Handoff{Handoff: chunk}})
 	}
 	checkAfterRestart := func(expected ...string) {

@@ -32,7 +32,7 @@ const (
 	kindOutcomeBlock = 'n' // see outcome_block.go
 	kindOutcome      = 'o' // transaction ID: api.Outcome, written at format version 1
 	kindPrepared     = 'p' // transaction ID: logpb.TransactionRecord
-	kindProvisional  = 'w' // transaction ID, key: api.MutationKind, value
+	kindIntent       = 'w' // transaction ID, key: api.MutationKind, value
 )
 
 const (

@@ -76,8 +76,8 @@ func (m *model) drawID() []byte {
 func (m *model) drawWrites(txn *modelTransaction, lastKind int) (writes []*api.Mutation) {
 	for _, key := range modelKeys {
 		write := &api.Mutation{Key: []byte(key), Kind: api.MutationKind(min(m.drawInt(0, 3), lastKind))}
-		isCredit := write.Kind == api.MutationKind_MUTATION_KIND_ADD
-		if isCredit {
+		isIncrement := write.Kind == api.MutationKind_MUTATION_KIND_ADD
+		if isIncrement {
 			write.Delta = int64(m.drawInt(1, 9))
 		} else {
 			write.Value = strconv.AppendInt(nil, 100*int64(len(m.log)), 10)
@@ -85,9 +85,9 @@ func (m *model) drawWrites(txn *modelTransaction, lastKind int) (writes []*api.M
 		isLocked := slices.ContainsFunc(m.open, func(other *modelTransaction) bool {
 			held := other.writes[key]
 			if held == nil || other == txn {
-				return held != nil && isCredit
+				return held != nil && isIncrement
 			}
-			return !isCredit || held.Kind != write.Kind
+			return !isIncrement || held.Kind != write.Kind
 		})
 		if !isLocked && m.partition.State.Partition.ContainsKey(write.Key) && m.drawInt(0, 1) == 0 {
 			writes, txn.writes[key] = append(writes, write), write
@@ -240,14 +240,14 @@ func (m *model) checkReclamation() {
 	}
 	m.unpin(1)
 	m.unpin(2)
-	for m.partition.HasUnpromotedWrites() || len(m.partition.State.UndoCursor) > 0 {
+	for m.partition.HasUnresolvedIntents() || len(m.partition.State.UndoCursor) > 0 {
 		m.runCleanup()
 	}
 	m.checkViews()
 	descriptor := m.partition.State.Partition
 	for _, span := range []engine.Span{
 		m.partition.makeUndoSpan(descriptor.Start, descriptor.End),
-		makePrefixSpan(m.partition.makeKey(kindProvisional, nil)), makePrefixSpan(m.partition.makeKey(kindPrepared, nil)),
+		makePrefixSpan(m.partition.makeKey(kindIntent, nil)), makePrefixSpan(m.partition.makeKey(kindPrepared, nil)),
 	} {
 		iterator := m.store.newIterator(span)
 		if iterator.Next() {
@@ -319,12 +319,12 @@ func newPinnedPartition() (*countingEngine, *Partition) {
 }
 
 func TestSnapshotReadOfHotKeySkipsUnrelatedVersions(t *testing.T) {
-	const creditCount, maxStepCount = 2000, 50
+	const incrementCount, maxStepCount = 2000, 50
 	counter, p := newPinnedPartition()
-	for range creditCount {
+	for range incrementCount {
 		commitWrite(p, &api.Mutation{Kind: api.MutationKind_MUTATION_KIND_ADD, Key: []byte("hot"), Delta: 1})
 	}
-	for _, timestamp := range []int64{1, creditCount / 2, creditCount} {
+	for _, timestamp := range []int64{1, incrementCount / 2, incrementCount} {
 		counter.stepCount = 0
 		if actual := p.Get(View{Timestamp: timestamp}, []byte("hot")).Value; string(actual) != fmt.Sprint(timestamp) || counter.stepCount > maxStepCount {
 			t.Errorf("Get returns %q after %d steps, expected %d after at most %d", actual, counter.stepCount, timestamp, maxStepCount)

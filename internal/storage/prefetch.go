@@ -36,8 +36,8 @@ func (p *Prober) ProbeWrite(key []byte, readsRow bool) { p.probeLayers(key, read
 
 func (p *Prober) probeLayers(key []byte, readsRow, readsUncommitted bool) {
 	for _, owner := range p.partition.State.Owners {
-		if p.remainingBytes > 0 && (readsUncommitted || owner.CommitTimestamp != 0) && mayHaveProvisionalKey(owner, key) {
-			p.probeEngineKey(p.partition.makeProvisionalKey(owner.Id, key))
+		if p.remainingBytes > 0 && (readsUncommitted || owner.CommitTimestamp != 0) && mayHaveIntentAtKey(owner, key) {
+			p.probeEngineKey(p.partition.makeIntentKey(owner.Id, key))
 		}
 	}
 	if readsRow && p.remainingBytes > 0 {

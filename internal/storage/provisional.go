@@ -15,12 +15,12 @@ import (
 // Invariant: a key's committed provisional writes are promoted, in commit order,
 // before any later write to the key. Otherwise they would hide that write.
 
-// promoteRowOverhead is charged per row, so that a batch of tiny rows is as quick
+// resolvedRowOverhead is charged per row, so that a batch of tiny rows is as quick
 // as a batch of large ones.
-const promoteRowOverhead = 128
+const resolvedRowOverhead = 128
 
-func getPromotionBytes(write *api.Mutation) int {
-	return len(write.Key) + len(write.Value) + promoteRowOverhead
+func getIntentResolutionBytes(write *api.Mutation) int {
+	return len(write.Key) + len(write.Value) + resolvedRowOverhead
 }
 
 // GetOwner returns the provisional owner record of id, or nil.
@@ -33,27 +33,27 @@ func (p *Partition) GetOwner(id []byte) *logpb.ProvisionalOwner {
 	return nil
 }
 
-// HasUnpromotedWrites reports whether committed provisional writes exist.
-func (p *Partition) HasUnpromotedWrites() bool { return p.getOldestCommittedOwner() != nil }
+// HasUnresolvedIntents reports whether committed provisional writes exist.
+func (p *Partition) HasUnresolvedIntents() bool { return p.getOldestCommittedOwner() != nil }
 
-// CountUnpromotedOwners returns the number of committed transactions with provisional writes.
-func (p *Partition) CountUnpromotedOwners() int { return len(p.listLayers(View{})) }
+// CountUnresolvedOwners returns the number of committed transactions with provisional writes.
+func (p *Partition) CountUnresolvedOwners() int { return len(p.listLayers(View{})) }
 
-// HasUnpromotedKey reports whether key has a committed provisional write.
-func (p *Partition) HasUnpromotedKey(key []byte) bool {
+// HasUnresolvedKey reports whether key has a committed provisional write.
+func (p *Partition) HasUnresolvedKey(key []byte) bool {
 	return slices.ContainsFunc(p.State.Owners, func(owner *logpb.ProvisionalOwner) bool {
-		return owner.CommitTimestamp != 0 && p.HasProvisionalKey(owner, key)
+		return owner.CommitTimestamp != 0 && p.HasIntentAtKey(owner, key)
 	})
 }
 
-// HasProvisionalKey reports whether owner has a write on key.
-func (p *Partition) HasProvisionalKey(owner *logpb.ProvisionalOwner, key []byte) bool {
-	return p.getProvisional(owner, key) != nil
+// HasIntentAtKey reports whether owner has a write on key.
+func (p *Partition) HasIntentAtKey(owner *logpb.ProvisionalOwner, key []byte) bool {
+	return p.getIntent(owner, key) != nil
 }
 
-// HasProvisionalRange reports whether owner has a write in [start, end).
-func (p *Partition) HasProvisionalRange(owner *logpb.ProvisionalOwner, start, end []byte) bool {
-	span, ok := p.makeProvisionalSpan(owner, start, end)
+// HasIntentInRange reports whether owner has a write in [start, end).
+func (p *Partition) HasIntentInRange(owner *logpb.ProvisionalOwner, start, end []byte) bool {
+	span, ok := p.makeIntentSpan(owner, start, end)
 	if !ok {
 		return false
 	}
@@ -71,39 +71,39 @@ func (p *Partition) getOldestCommittedOwner() *logpb.ProvisionalOwner {
 	return nil
 }
 
-func (p *Partition) makeProvisionalKey(id, key []byte) []byte {
-	return makePartitionKey(p.id, kindProvisional, id, key)
+func (p *Partition) makeIntentKey(id, key []byte) []byte {
+	return makePartitionKey(p.id, kindIntent, id, key)
 }
 
-// makeProvisionalSpan returns the engine keys of owner's writes in [start, end),
+// makeIntentSpan returns the engine keys of owner's writes in [start, end),
 // or false if there can be none.
-func (p *Partition) makeProvisionalSpan(owner *logpb.ProvisionalOwner, start, end []byte) (engine.Span, bool) {
+func (p *Partition) makeIntentSpan(owner *logpb.ProvisionalOwner, start, end []byte) (engine.Span, bool) {
 	bounds := api.Descriptor{Start: owner.FirstKey, End: api.GetKeySuccessor(owner.LastKey)}
 	start, end = bounds.ClampRange(start, end)
-	span := engine.Span{Start: p.makeProvisionalKey(owner.Id, start), End: p.makeProvisionalKey(owner.Id, end)}
+	span := engine.Span{Start: p.makeIntentKey(owner.Id, start), End: p.makeIntentKey(owner.Id, end)}
 	return span, bytes.Compare(start, end) < 0
 }
 
-func mayHaveProvisionalKey(owner *logpb.ProvisionalOwner, key []byte) bool {
+func mayHaveIntentAtKey(owner *logpb.ProvisionalOwner, key []byte) bool {
 	return bytes.Compare(owner.FirstKey, key) <= 0 && bytes.Compare(key, owner.LastKey) <= 0
 }
 
-func (p *Partition) getProvisional(owner *logpb.ProvisionalOwner, key []byte) *api.Mutation {
-	if !mayHaveProvisionalKey(owner, key) {
+func (p *Partition) getIntent(owner *logpb.ProvisionalOwner, key []byte) *api.Mutation {
+	if !mayHaveIntentAtKey(owner, key) {
 		return nil
 	}
-	encoded, found := p.store.get(p.makeProvisionalKey(owner.Id, key))
+	encoded, found := p.store.get(p.makeIntentKey(owner.Id, key))
 	if !found {
 		return nil
 	}
-	return decodeProvisional(key, encoded)
+	return decodeIntent(key, encoded)
 }
 
-func decodeProvisional(key, encoded []byte) *api.Mutation {
+func decodeIntent(key, encoded []byte) *api.Mutation {
 	return &api.Mutation{Kind: api.MutationKind(encoded[0]), Key: key, Value: encoded[1:]}
 }
 
-const provisionalPrefixLength = 10 + api.TransactionIDBytes
+const intentPrefixLength = 10 + api.TransactionIDBytes
 
 // applySpill copies what the owner keeps, which would otherwise retain the whole entry.
 func (p *Partition) applySpill(record *logpb.TransactionRecord) {
@@ -119,7 +119,7 @@ func (p *Partition) applySpill(record *logpb.TransactionRecord) {
 		} else if bytes.Compare(write.Key, owner.LastKey) > 0 {
 			owner.LastKey = write.Key
 		}
-		p.store.set(p.makeProvisionalKey(record.Id, write.Key), slices.Concat([]byte{byte(write.Kind)}, write.Value))
+		p.store.set(p.makeIntentKey(record.Id, write.Key), slices.Concat([]byte{byte(write.Kind)}, write.Value))
 	}
 	owner.FirstKey, owner.LastKey = bytes.Clone(owner.FirstKey), bytes.Clone(owner.LastKey)
 }
@@ -129,7 +129,7 @@ func (p *Partition) removeOwner(owner *logpb.ProvisionalOwner) {
 	p.State.Owners = slices.Delete(p.State.Owners, index, index+1)
 }
 
-func (p *Partition) commitProvisional(id []byte, timestamp int64) {
+func (p *Partition) commitIntents(id []byte, timestamp int64) {
 	if owner := p.GetOwner(id); owner != nil {
 		owner.CommitTimestamp = timestamp
 		p.journal.recordUnknownKeys()
@@ -138,50 +138,50 @@ func (p *Partition) commitProvisional(id []byte, timestamp int64) {
 	}
 }
 
-func (p *Partition) discardProvisional(id []byte) {
+func (p *Partition) discardIntents(id []byte) {
 	if owner := p.GetOwner(id); owner != nil {
 		p.removeOwner(owner)
-		p.store.deleteSpan(makePrefixSpan(p.makeProvisionalKey(id, nil)))
+		p.store.deleteSpan(makePrefixSpan(p.makeIntentKey(id, nil)))
 	}
 }
 
-func (p *Partition) promoteKey(key []byte) {
+func (p *Partition) resolveIntentAtKey(key []byte) {
 	for _, owner := range p.State.Owners {
 		if owner.CommitTimestamp == 0 {
 			continue
 		}
-		if write := p.getProvisional(owner, key); write != nil {
+		if write := p.getIntent(owner, key); write != nil {
 			p.writeRow(write, owner.CommitTimestamp)
-			p.store.delete(p.makeProvisionalKey(owner.Id, key))
+			p.store.delete(p.makeIntentKey(owner.Id, key))
 		}
 	}
 }
 
-// promoteBatch moves the first writes of the oldest committed owner. Advancing
+// resolveIntentBatch moves the first writes of the oldest committed owner. Advancing
 // FirstKey hides the copies. Each batch deletes all of them so far, so that the disk never holds
 // the transaction twice, and the engine keeps one range deletion instead of one per batch.
-func (p *Partition) promoteBatch(maxBytes int) {
+func (p *Partition) resolveIntentBatch(maxBytes int) {
 	owner := p.getOldestCommittedOwner()
 	if owner == nil {
 		return
 	}
-	span, _ := p.makeProvisionalSpan(owner, nil, nil)
+	span, _ := p.makeIntentSpan(owner, nil, nil)
 	iterator := p.store.newIterator(span)
 	defer iterator.Close()
 	for movedBytes := p.entryPosition; iterator.Next(); {
-		key := bytes.Clone(iterator.Key()[provisionalPrefixLength:])
+		key := bytes.Clone(iterator.Key()[intentPrefixLength:])
 		if movedBytes >= maxBytes {
 			owner.FirstKey = key
-			p.store.deleteSpan(engine.Span{Start: p.makeProvisionalKey(owner.Id, nil), End: p.makeProvisionalKey(owner.Id, key)})
+			p.store.deleteSpan(engine.Span{Start: p.makeIntentKey(owner.Id, nil), End: p.makeIntentKey(owner.Id, key)})
 			return
 		}
 		if movedBytes > 0 && p.isBatchFull() {
 			owner.FirstKey = key
 			p.savePartialEntry(movedBytes)
 		}
-		write := decodeProvisional(key, bytes.Clone(iterator.Value()))
+		write := decodeIntent(key, bytes.Clone(iterator.Value()))
 		p.writeRow(write, owner.CommitTimestamp)
-		movedBytes += getPromotionBytes(write)
+		movedBytes += getIntentResolutionBytes(write)
 	}
-	p.discardProvisional(owner.Id)
+	p.discardIntents(owner.Id)
 }

@@ -90,8 +90,8 @@ func (p *Partition) endTransactionsOutside(partition *api.Descriptor) {
 			p.applyFinish(&api.Finish{TransactionId: record.Id, Outcome: api.NewLostOutcome(record.Participants)})
 		}
 	}
-	for p.HasUnpromotedWrites() {
-		p.promoteBatch(p.store.bufferLimit + 1)
+	for p.HasUnresolvedIntents() {
+		p.resolveIntentBatch(p.store.bufferLimit + 1)
 		p.markModified()
 		p.store.Flush()
 	}

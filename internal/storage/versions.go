@@ -17,9 +17,9 @@ func (p *Partition) writeRow(write *api.Mutation, timestamp int64) {
 	rowKey := makeRowKey(p.table, write.Key)
 	// write.Key would retain the whole entry.
 	p.journal.recordKey(rowKey[len(rowKey)-len(write.Key):])
-	isCredit := write.Kind == api.MutationKind_MUTATION_KIND_ADD
+	isIncrement := write.Kind == api.MutationKind_MUTATION_KIND_ADD
 	var previous *api.Value
-	if isCredit || len(p.State.Pins) > 0 {
+	if isIncrement || len(p.State.Pins) > 0 {
 		value, found := p.getRow(rowKey)
 		previous = &api.Value{Found: found, Value: value}
 	}
@@ -29,8 +29,8 @@ func (p *Partition) writeRow(write *api.Mutation, timestamp int64) {
 		p.store.set(undoKey, api.MustMarshal(&logpb.UndoRecord{Timestamp: timestamp, Previous: previous, Delta: write.Delta}))
 	}
 	value, found := write.Value, write.Kind != api.MutationKind_MUTATION_KIND_DELETE
-	if isCredit {
-		value = addCredit(previous.Value, write.Delta)
+	if isIncrement {
+		value = addIncrement(previous.Value, write.Delta)
 	}
 	if p.retained.recordWrite(write.Key, value, found); found {
 		p.store.set(rowKey, value)
@@ -39,9 +39,9 @@ func (p *Partition) writeRow(write *api.Mutation, timestamp int64) {
 	}
 }
 
-// addCredit relies on the leader's check that value is absent or an integer with
+// addIncrement relies on the leader's check that value is absent or an integer with
 // room for delta.
-func addCredit(value []byte, delta int64) []byte {
+func addIncrement(value []byte, delta int64) []byte {
 	number, suffix, _ := api.ParseInteger(value)
 	return api.FormatInteger(number+delta, suffix)
 }
@@ -180,7 +180,7 @@ func (c *undoCursor) readValue(prefix []byte, timestamp int64) (value *api.Value
 			value = record.Previous
 		} else if value != nil && record.Timestamp <= timestamp {
 			// Only credits are applied out of timestamp order.
-			value = &api.Value{Found: true, Value: addCredit(value.Value, record.Delta)}
+			value = &api.Value{Found: true, Value: addIncrement(value.Value, record.Delta)}
 		}
 	}
 	return value

@@ -52,7 +52,7 @@ func (p *Partition) Get(view View, key []byte) *api.Value {
 		}
 	}
 	for _, owner := range p.listLayers(view) {
-		if write := p.getProvisional(owner, key); write != nil {
+		if write := p.getIntent(owner, key); write != nil {
 			return GetWrittenValue(write)
 		}
 	}
@@ -136,9 +136,9 @@ func (p *Partition) openSources(view View, page *api.RangeRead, buffered []*api.
 		sources = append(sources, p.newUndoSource(page.Start, page.End, view.Timestamp))
 	}
 	for _, owner := range p.listLayers(view) {
-		if span, ok := p.makeProvisionalSpan(owner, page.Start, page.End); ok {
-			sources = append(sources, p.newEngineSource(span, provisionalPrefixLength, func(s *source, value []byte) {
-				s.setWrite(decodeProvisional(s.key, value))
+		if span, ok := p.makeIntentSpan(owner, page.Start, page.End); ok {
+			sources = append(sources, p.newEngineSource(span, intentPrefixLength, func(s *source, value []byte) {
+				s.setWrite(decodeIntent(s.key, value))
 			}))
 		}
 	}

@@ -84,7 +84,7 @@ func (p *Partition) ReplacesMoreThan(maxBytes int, id []byte, writes []*api.Muta
 			p.store.get(makeRowKey(p.table, write.Key))
 		}
 		for index := 0; index < len(layers) && meter.GetBytes() <= maxBytes; index++ {
-			p.getProvisional(layers[index], write.Key)
+			p.getIntent(layers[index], write.Key)
 		}
 		if meter.GetBytes() > maxBytes {
 			return true
@@ -93,24 +93,24 @@ func (p *Partition) ReplacesMoreThan(maxBytes int, id []byte, writes []*api.Muta
 	return false
 }
 
-// PlanPromotion returns the size of a promotion that moves about maxBytes and, under a
+// PlanIntentResolution returns the size of a promotion that moves about maxBytes and, under a
 // pin, also copies about maxBytes to undo records at most. mayBeWritten selects the keys
 // that an earlier, unapplied entry may promote. They do not count toward the result,
 // which would otherwise extend to rows that were not measured.
-func (p *Partition) PlanPromotion(maxBytes int, mayBeWritten func(key []byte) bool) (promoteBytes int) {
-	span, _ := p.makeProvisionalSpan(p.getOldestCommittedOwner(), nil, nil)
+func (p *Partition) PlanIntentResolution(maxBytes int, mayBeWritten func(key []byte) bool) (resolveBytes int) {
+	span, _ := p.makeIntentSpan(p.getOldestCommittedOwner(), nil, nil)
 	iterator := p.store.newIterator(span)
 	defer iterator.Close()
 	meter := p.StartMeter()
 	for movedBytes, replacedBytes := 0, 0; max(movedBytes, replacedBytes) < maxBytes && meter.GetBytes() < maxVisitedBytes && iterator.Next(); {
-		write := decodeProvisional(iterator.Key()[provisionalPrefixLength:], iterator.Value())
+		write := decodeIntent(iterator.Key()[intentPrefixLength:], iterator.Value())
 		row, _ := p.store.get(makeRowKey(p.table, write.Key))
-		movedBytes, replacedBytes = movedBytes+getPromotionBytes(write), replacedBytes+len(row)
+		movedBytes, replacedBytes = movedBytes+getIntentResolutionBytes(write), replacedBytes+len(row)
 		if !mayBeWritten(write.Key) {
-			promoteBytes += getPromotionBytes(write)
+			resolveBytes += getIntentResolutionBytes(write)
 		}
 	}
-	return max(promoteBytes, 1)
+	return max(resolveBytes, 1)
 }
 
 // PlanUndoTrim returns how many undo records, up to maxCount, a trim may visit under a

@@ -92,7 +92,7 @@ func hashContent(p *Partition) [sha256.Size]byte {
 
 func TestUnmeasuredEntryIsAppliedInBoundedBatchesAndSurvivesCrashes(t *testing.T) {
 	const rowCount, maxBatchBytes = 72, 68 << 20
-	const deletion, credit = api.MutationKind_MUTATION_KIND_DELETE, api.MutationKind_MUTATION_KIND_ADD
+	const deletion, increment = api.MutationKind_MUTATION_KIND_DELETE, api.MutationKind_MUTATION_KIND_ADD
 	newCommit := func(_ *Partition, record *logpb.TransactionRecord) *logpb.Command {
 		return &logpb.Command{Body: &logpb.Command_Commit{Commit: record}}
 	}
@@ -102,10 +102,10 @@ func TestUnmeasuredEntryIsAppliedInBoundedBatchesAndSurvivesCrashes(t *testing.T
 		newCommand func(*Partition, *logpb.TransactionRecord) *logpb.Command
 	}{
 		{"deletes", deletion, newCommit},
-		{"credits", credit, newCommit},
+		{"credits", increment, newCommit},
 		{"promotion", deletion, func(p *Partition, record *logpb.TransactionRecord) *logpb.Command {
 			commitSpilled(p, record)
-			return &logpb.Command{Body: &logpb.Command_PromoteBytes{PromoteBytes: (rowCount - 2) * (4 + promoteRowOverhead)}}
+			return &logpb.Command{Body: &logpb.Command_PromoteBytes{PromoteBytes: (rowCount - 2) * (4 + resolvedRowOverhead)}}
 		}},
 	}
 	for _, testCase := range testCases {

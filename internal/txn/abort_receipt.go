@@ -40,14 +40,14 @@ func (m *Manager) addAbortReceipt(call Call, id api.TransactionID, outcome *api.
 }
 
 // hasAbortReceipt reports whether reported has the receipt of another participant of c.
-func (m *Manager) hasAbortReceipt(c *context, reported *api.Outcome) bool {
+func (m *Manager) hasAbortReceipt(c *transaction, reported *api.Outcome) bool {
 	return reported.AbortReceipt != 0 && slices.ContainsFunc(c.participants, func(partitionID uint64) bool {
 		return partitionID != m.id && computeAbortReceipt(c.ID, partitionID) == reported.AbortReceipt
 	})
 }
 
 // abortOnReceipt logs reported once the prepare record of c is applied.
-func (m *Manager) abortOnReceipt(c *context, reported *api.Outcome) {
+func (m *Manager) abortOnReceipt(c *transaction, reported *api.Outcome) {
 	switch {
 	case m.isFrozen:
 	case c.state == stateCommitting:

@@ -8,7 +8,7 @@ import (
 // loadAddedRows reports whether the rows of adds can be evaluated and applied within a step.
 // Otherwise the call of c is executed again once they are in memory. It needs no locks, and
 // a resent commit continues the same load.
-func (m *Manager) loadAddedRows(c *context, adds writeSet) bool {
+func (m *Manager) loadAddedRows(c *transaction, adds writeSet) bool {
 	if c.addedRows != nil {
 		return c.addedRows.IsComplete()
 	}
@@ -42,7 +42,7 @@ func (m *Manager) loadAddedRows(c *context, adds writeSet) bool {
 // countRetainedRows counts each retained row once, however many contexts add to it.
 func (m *Manager) countRetainedRows() {
 	byteCount := 0
-	if !m.isFrozen && m.contexts.Len() > 0 {
+	if !m.isFrozen && m.transactions.Len() > 0 {
 		byteCount = m.partition.GetRetainedBytes()
 	}
 	m.contextBytes += byteCount - m.retainedBytes
@@ -53,7 +53,7 @@ func (m *Manager) countRetainedRows() {
 func (r *Resources) addBackgroundJob(run, done func()) { r.addBackgroundRead(newJobRead(run, done)) }
 
 // addJobByAge is addBackgroundJob for the large commit of c. As in scheduleStep, the oldest goes first.
-func (r *Resources) addJobByAge(c *context, run, done func()) {
+func (r *Resources) addJobByAge(c *transaction, run, done func()) {
 	r.pendingLoads.addWork(c, newJobRead(run, done))
 	r.addBackgroundRead(func() (func() int, func()) { return r.pendingLoads.takeOldest()() })
 }
@@ -67,7 +67,7 @@ func newJobRead(run, done func()) backgroundRead {
 	}
 }
 
-func (c *context) releaseAddedRows() {
+func (c *transaction) releaseAddedRows() {
 	c.addedRows.Release()
 	c.addedRows = nil
 }

@@ -9,11 +9,11 @@ import (
 type ageQueue[T any] []agedWork[T]
 
 type agedWork[T any] struct {
-	context *context
+	context *transaction
 	work    T
 }
 
-func (q *ageQueue[T]) addWork(c *context, work T) {
+func (q *ageQueue[T]) addWork(c *transaction, work T) {
 	index := sort.Search(len(*q), func(index int) bool { return c.IsOlderThan(&(*q)[index].context.Owner) })
 	*q = slices.Insert(*q, index, agedWork[T]{c, work})
 }

@@ -110,7 +110,7 @@ type pendingPage struct {
 
 // preparePage reports whether c has read the page of its statement. Otherwise the statement
 // is executed again once it has. A resent statement continues the same read.
-func (m *Manager) preparePage(c *context, bounds *api.RangeRead) bool {
+func (m *Manager) preparePage(c *transaction, bounds *api.RangeRead) bool {
 	if c.scan != nil && c.scan.sequence == c.sequence && proto.Equal(c.scan.bounds, bounds) {
 		return c.scan.page != nil
 	}

@@ -30,7 +30,7 @@ func newChunkWriter(manager *Manager, buffer []byte) *chunkWriter {
 func (w *chunkWriter) getBytes() int { return len(w.buffer) + w.overheadBytes }
 
 // writeContext exports what is uncopied of c. It reports false if the chunk has no room.
-func (w *chunkWriter) writeContext(c *context) (isCopied bool) {
+func (w *chunkWriter) writeContext(c *transaction) (isCopied bool) {
 	m, timers := w.manager, w.singleTimers.Timers[0]
 	switch {
 	case c.hasRecord():
@@ -50,7 +50,7 @@ func (w *chunkWriter) writeContext(c *context) (isCopied bool) {
 		w.buffer = protowire.AppendTag(w.buffer, contextsField, protowire.BytesType)
 		w.buffer = protowire.AppendVarint(w.buffer, uint64(w.exported.SizeVT()+len(c.writes.packed)))
 		w.buffer = append(api.MustAppend(w.buffer, w.exported), c.writes.packed...)
-		w.overheadBytes += contextOverheadBytes + keyOverheadBytes*c.GetLockCount()
+		w.overheadBytes += transactionOverheadBytes + keyOverheadBytes*c.GetLockCount()
 	}
 	c.copyState = copyCurrent
 	return true
@@ -58,10 +58,10 @@ func (w *chunkWriter) writeContext(c *context) (isCopied bool) {
 
 // writeUnchanged continues the pass over the contexts that exportPacing does not hold.
 func (w *chunkWriter) writeUnchanged() (isComplete bool) {
-	export, contexts := &w.manager.export, w.manager.contexts.Members()
-	for range contexts {
-		export.nextIndex %= len(contexts)
-		if c := contexts[export.nextIndex]; c.changedBytes == 0 && !w.writeContext(c) {
+	export, transactions := &w.manager.export, w.manager.transactions.Members()
+	for range transactions {
+		export.nextIndex %= len(transactions)
+		if c := transactions[export.nextIndex]; c.changedBytes == 0 && !w.writeContext(c) {
 			return false
 		}
 		export.nextIndex++
@@ -78,5 +78,5 @@ func (w *chunkWriter) writeChanged() {
 		}
 		pacing.setChangedBytes(c, 0)
 	}
-	pacing.changed = slices.DeleteFunc(pacing.changed, func(c *context) bool { return c.changedBytes == 0 })
+	pacing.changed = slices.DeleteFunc(pacing.changed, func(c *transaction) bool { return c.changedBytes == 0 })
 }

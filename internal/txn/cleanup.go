@@ -21,9 +21,9 @@ const (
 // All progress is replicated state, so any leader continues it.
 type cleanupState struct {
 	isProposing bool
-	// isPromotion is set if the latest entry is a promotion. A trim may then precede the next one.
-	isPromotion bool
-	spills      spillPacer
+	// isIntentResolution is set if the latest entry is a promotion. A trim may then precede the next one.
+	isIntentResolution bool
+	spills             spillPacer
 	// pinCheckTime is when the timer of schedulePinCheck is due.
 	pinCheckTime time.Duration
 }
@@ -44,10 +44,10 @@ func (m *Manager) startCleanup() {
 		m.planCleanup(0, func() *logpb.Command {
 			return &logpb.Command{Body: &logpb.Command_PinTimers{PinTimers: &logpb.PinTimers{Pins: m.listDuePinTimers()}}}
 		})
-	case m.partition.HasUnpromotedWrites() && (!m.cleanup.isPromotion || len(state.UndoCursor) == 0):
+	case m.partition.HasUnresolvedIntents() && (!m.cleanup.isIntentResolution || len(state.UndoCursor) == 0):
 		m.Metrics.Increment(metrics.Promotions)
-		m.planCleanup(m.Settings.BulkBytes, m.planPromotion)
-		m.cleanup.isPromotion = true
+		m.planCleanup(m.Settings.BulkBytes, m.planIntentResolution)
+		m.cleanup.isIntentResolution = true
 	case len(state.UndoCursor) > 0:
 		m.Metrics.Increment(metrics.UndoTrims)
 		m.planCleanup(m.Settings.CleanupCount*cleanupRecordBytes, m.planUndoTrim)
@@ -88,11 +88,11 @@ func (m *Manager) proposeCleanup(byteCount int, command *logpb.Command) {
 
 // planCleanup calls plan directly before the proposal, so that it knows all earlier entries.
 func (m *Manager) planCleanup(byteCount int, plan func() *logpb.Command) {
-	m.cleanup.isProposing, m.cleanup.isPromotion = true, false
+	m.cleanup.isProposing, m.cleanup.isIntentResolution = true, false
 	m.scheduleBulk(byteCount, func() {
 		m.propose(plan(), func(storage.Effects) {
 			m.sweepCuts()
-			if m.cleanup.isProposing = false; m.cleanup.isPromotion {
+			if m.cleanup.isProposing = false; m.cleanup.isIntentResolution {
 				// At half the rate of the promotions, a backlog shrinks.
 				m.releaseSpills((m.Settings.BulkBytes + 1) / 2)
 			}

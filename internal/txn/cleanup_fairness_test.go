@@ -13,13 +13,13 @@ func TestUndoTrimDoesNotWaitForAllPromotions(t *testing.T) {
 	f.send(newPin(1))
 	f.requireState(f.begin().commit(newPut("a", "1")), committed)
 	for index := range ownerCount {
-		f.addUnpromotedOwner(newPut(formatRowKey(index), "1"))
+		f.addUnresolvedOwner(newPut(formatRowKey(index), "1"))
 	}
 	f.applyCommand(&logpb.Command{Body: &logpb.Command_Unpin{Unpin: &api.Unpin{SnapshotId: 1}}})
 	for f.manager.Tick(); len(f.partition.State.UndoCursor) > 0; f.pending = f.pending[1:] {
 		f.pending[0]()
 	}
-	if !f.partition.HasUnpromotedWrites() {
+	if !f.partition.HasUnresolvedIntents() {
 		t.Errorf("the trim ended after all %d promotions, expected it to alternate with them", ownerCount)
 	}
 }

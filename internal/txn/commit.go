@@ -32,7 +32,7 @@ func (m *Manager) countAbort(cause api.AbortCause) {
 	}
 }
 
-func (m *Manager) executeCommit(c *context, commit *api.Commit) {
+func (m *Manager) executeCommit(c *transaction, commit *api.Commit) {
 	if commit.ReadOnly {
 		m.commitReadOnly(c)
 		return
@@ -54,7 +54,7 @@ func (m *Manager) executeCommit(c *context, commit *api.Commit) {
 	}
 	c.state, c.participants = stateCommitting, commit.Participants
 	c.addObserver(m.takeCall(c))
-	record := &logpb.TransactionRecord{Id: c.ID[:], Timestamp: max(m.Runtime.GetWallTime(), m.holds.minCommitTimestamp), Writes: writes, CommitDigest: m.getLoggedDigest(commit)}
+	record := &logpb.TransactionRecord{Id: c.ID[:], Timestamp: max(m.Runtime.GetWallTime(), m.barriers.minCommitTimestamp), Writes: writes, CommitDigest: m.getLoggedDigest(commit)}
 	if len(commit.Participants) == 1 {
 		m.proposeCommit(c, record)
 	} else {
@@ -68,7 +68,7 @@ func (m *Manager) executeCommit(c *context, commit *api.Commit) {
 
 // decideCommit reports whether c has the locks, writes and reservations of commit, and may propose
 // its record now. Otherwise it has aborted c, or the call of c is executed again.
-func (m *Manager) decideCommit(c *context, commit *api.Commit) bool {
+func (m *Manager) decideCommit(c *transaction, commit *api.Commit) bool {
 	if countOperations(commit) > m.getStepOperationCount() {
 		return m.decideLargeCommit(c, commit)
 	}
@@ -76,8 +76,8 @@ func (m *Manager) decideCommit(c *context, commit *api.Commit) bool {
 	if !m.loadAddedRows(c, adds) {
 		return false
 	}
-	hasLocks := c.uncheckedConditions != nil || m.checkParticipants(c, commit.Participants) && m.checkPromotionBacklog(c, commit) && m.lockCommit(c, commit, adds)
-	if !hasLocks || !m.checkHolds(c) || !m.checkConditions(c, commit) {
+	hasLocks := c.uncheckedConditions != nil || m.checkParticipants(c, commit.Participants) && m.checkIntentBacklog(c, commit) && m.lockCommit(c, commit, adds)
+	if !hasLocks || !m.checkCommitBarriers(c) || !m.checkConditions(c, commit) {
 		return false
 	}
 	areDecided, areAdmitted := m.checkAdds(c, adds)
@@ -92,16 +92,16 @@ func (m *Manager) decideCommit(c *context, commit *api.Commit) bool {
 	return true
 }
 
-func (m *Manager) proposeCommit(c *context, record *logpb.TransactionRecord) {
+func (m *Manager) proposeCommit(c *transaction, record *logpb.TransactionRecord) {
 	m.propose(&logpb.Command{Body: &logpb.Command_Commit{Commit: record}}, func(effects storage.Effects) {
 		m.Metrics.Increment(metrics.Commits)
-		m.removeFinishedContext(c, &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED, Timestamp: effects.Timestamp, CommitDigest: record.CommitDigest})
+		m.removeFinishedTransaction(c, &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED, Timestamp: effects.Timestamp, CommitDigest: record.CommitDigest})
 	})
 }
 
 // proposePrepare logs the read locks too. Without them, a later leader could
 // admit a conflicting write while another participant is still unprepared.
-func (m *Manager) proposePrepare(c *context, record *logpb.TransactionRecord) {
+func (m *Manager) proposePrepare(c *transaction, record *logpb.TransactionRecord) {
 	record.Locks, record.Participants, record.Priority = exportLocks(c), c.participants, c.Priority
 	m.propose(&logpb.Command{Body: &logpb.Command_Prepare{Prepare: record}}, func(storage.Effects) {
 		m.Metrics.Increment(metrics.Prepares)
@@ -121,7 +121,7 @@ func (m *Manager) proposePrepare(c *context, record *logpb.TransactionRecord) {
 }
 
 // addObserver makes call wait for the next record of c.
-func (c *context) addObserver(call Call) {
+func (c *transaction) addObserver(call Call) {
 	if len(c.observers) == maxObserverCount {
 		c.observers[0].Respond(nil)
 		c.observers = slices.Delete(c.observers, 0, 1)
@@ -131,7 +131,7 @@ func (c *context) addObserver(call Call) {
 
 // reportRecord answers call, now or after a proposal is applied, if the log
 // determines the answer. c is the context of id, or nil.
-func (m *Manager) reportRecord(call Call, id api.TransactionID, c *context) (isAnswered bool) {
+func (m *Manager) reportRecord(call Call, id api.TransactionID, c *transaction) (isAnswered bool) {
 	switch status := call.GetRequest().GetStatus(); {
 	case c == nil:
 		outcome := m.getRecordedOutcome(id)
@@ -153,7 +153,7 @@ func (m *Manager) reportRecord(call Call, id api.TransactionID, c *context) (isA
 	return true
 }
 
-func (m *Manager) getPreparedOutcome(c *context) *api.Outcome {
+func (m *Manager) getPreparedOutcome(c *transaction) *api.Outcome {
 	record := m.partition.GetPrepared(c.ID).Record
 	return &api.Outcome{
 		State:     api.TransactionState_TRANSACTION_STATE_PREPARED,
@@ -162,7 +162,7 @@ func (m *Manager) getPreparedOutcome(c *context) *api.Outcome {
 }
 
 // abort ends an open transaction and releases its locks.
-func (m *Manager) abort(c *context, cause api.AbortCause) {
+func (m *Manager) abort(c *transaction, cause api.AbortCause) {
 	if c.spilledBytes > 0 {
 		m.logOutcome(c, c.newAbortedOutcome(cause))
 		return
@@ -181,7 +181,7 @@ func (m *Manager) abort(c *context, cause api.AbortCause) {
 
 // reportAbort answers the request of an aborted context. The answer to a commit
 // must be durable first, since a copy of that commit could reach a later leader.
-func (m *Manager) reportAbort(c *context) {
+func (m *Manager) reportAbort(c *transaction) {
 	outcome := c.newAbortedOutcome(c.abortCause)
 	if commit := c.call.GetRequest().GetCommit(); commit != nil && !commit.ReadOnly {
 		m.logOutcome(c, outcome)
@@ -192,7 +192,7 @@ func (m *Manager) reportAbort(c *context) {
 }
 
 // logOutcome logs the outcome of c.
-func (m *Manager) logOutcome(c *context, outcome *api.Outcome) {
+func (m *Manager) logOutcome(c *transaction, outcome *api.Outcome) {
 	isAwaited := c.HasDependents() || len(c.observers)+len(c.snapshotWaiters)+c.spilledBytes > 0
 	if c.isCommitted = outcome.IsCommitted(); !c.isCommitted {
 		if c.state != stateAborted {
@@ -208,17 +208,17 @@ func (m *Manager) logOutcome(c *context, outcome *api.Outcome) {
 		c.addObserver(call)
 	}
 	command := &logpb.Command{Body: &logpb.Command_Finish{Finish: &api.Finish{TransactionId: c.ID[:], Outcome: outcome}}}
-	m.propose(command, func(storage.Effects) { m.removeFinishedContext(c, outcome) })
+	m.propose(command, func(storage.Effects) { m.removeFinishedTransaction(c, outcome) })
 	if isAwaited {
 		m.expediteOutcome(c)
 	}
 }
 
-// removeFinishedContext removes c after its outcome is applied.
-func (m *Manager) removeFinishedContext(c *context, outcome *api.Outcome) {
-	m.released = slices.DeleteFunc(m.released, func(released *context) bool { return released == c })
+// removeFinishedTransaction removes c after its outcome is applied.
+func (m *Manager) removeFinishedTransaction(c *transaction, outcome *api.Outcome) {
+	m.released = slices.DeleteFunc(m.released, func(released *transaction) bool { return released == c })
 	m.recordEnd(c, outcome.State)
-	m.removeContext(c)
+	m.removeTransaction(c)
 	for _, call := range c.observers {
 		call.Respond(&api.Response{Outcome: m.addAbortReceipt(call, c.ID, outcome)})
 	}
@@ -233,7 +233,7 @@ func (m *Manager) handleFinish(call Call, finish *api.Finish) {
 	id, outcome := api.TransactionID(finish.TransactionId), finish.Outcome
 	if !outcome.IsCommitted() {
 		m.releaseTransaction(id, outcome)
-	} else if c := m.contextsByID[id]; c != nil && c.state == statePrepared {
+	} else if c := m.transactionsByID[id]; c != nil && c.state == statePrepared {
 		if err := m.checkCommittedOutcome(c, outcome); err != nil {
 			call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "%v", err))
 			return
@@ -245,7 +245,7 @@ func (m *Manager) handleFinish(call Call, finish *api.Finish) {
 
 // checkCommittedOutcome refuses a commit that cannot be that of prepared transaction c.
 // Resolution then finds the true one.
-func (m *Manager) checkCommittedOutcome(c *context, outcome *api.Outcome) error {
+func (m *Manager) checkCommittedOutcome(c *transaction, outcome *api.Outcome) error {
 	if low, high := m.partition.GetPrepared(c.ID).Record.Timestamp, m.getMaxTimestamp(); outcome.Timestamp < low || outcome.Timestamp > high {
 		return fmt.Errorf("commit timestamp is %d, expected %d to %d", outcome.Timestamp, low, high)
 	}

@@ -23,7 +23,7 @@ func (m *Manager) getLoggedDigest(commit *api.Commit) uint64 {
 
 // getVote returns the answer of prepared transaction c to call. A detached client decides only
 // on votes that list its participants, so omitting them also stops one that knows no digests.
-func (m *Manager) getVote(c *context, call Call) *api.Outcome {
+func (m *Manager) getVote(c *transaction, call Call) *api.Outcome {
 	vote := m.getPreparedOutcome(c)
 	if commit := call.GetRequest().GetCommit(); commit != nil && vote.CommitDigest != 0 && vote.CommitDigest != commit.Digest {
 		vote.Participants = nil
@@ -32,7 +32,7 @@ func (m *Manager) getVote(c *context, call Call) *api.Outcome {
 }
 
 // addCommitDigest returns the committed outcome of c with the digest of its prepare record.
-func (m *Manager) addCommitDigest(c *context, outcome *api.Outcome) *api.Outcome {
+func (m *Manager) addCommitDigest(c *transaction, outcome *api.Outcome) *api.Outcome {
 	if digest := m.partition.GetPrepared(c.ID).Record.CommitDigest; digest != 0 {
 		outcome = proto.CloneOf(outcome)
 		outcome.CommitDigest = digest

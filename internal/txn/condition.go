@@ -12,7 +12,7 @@ import (
 // checkConditions reports whether all conditions of commit hold. Otherwise it has aborted
 // c, or has read a step's bytes and continues in the next turn. c holds the locks of the
 // conditions, so their values do not change in between.
-func (m *Manager) checkConditions(c *context, commit *api.Commit) bool {
+func (m *Manager) checkConditions(c *transaction, commit *api.Commit) bool {
 	conditions, isSorted := c.uncheckedConditions, c.uncheckedConditions != nil
 	if !isSorted {
 		conditions = commit.Conditions
@@ -40,7 +40,7 @@ func (m *Manager) checkConditions(c *context, commit *api.Commit) bool {
 }
 
 // prefetchConditions schedules the next step of the conditions of c, after a job has loaded its cold rows.
-func (m *Manager) prefetchConditions(c *context) {
+func (m *Manager) prefetchConditions(c *transaction) {
 	var prober storage.Prober
 	prober.Start(m.partition, m.Settings.StepBytes)
 	for index := 0; index < len(c.uncheckedConditions) && !prober.IsExhausted(); index++ {

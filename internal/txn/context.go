@@ -30,15 +30,15 @@ const (
 
 // The estimated memory of a context and of one lock or write, without keys and values.
 const (
-	contextOverheadBytes = 512
-	keyOverheadBytes     = 64
+	transactionOverheadBytes = 512
+	keyOverheadBytes         = 64
 )
 
 // context is a transaction's state on this leader. A read outside a transaction
 // uses one to wait for locks, without being registered.
-type context struct {
+type transaction struct {
 	indexset.Link
-	lock.Owner[*context]
+	lock.Owner[*transaction]
 
 	// timeline changes together with state, so they share a cache line.
 	timeline timeline
@@ -99,8 +99,8 @@ type context struct {
 	queue *keyQueue
 	// deadlineTimerTime is when the latest timer of watchLockDeadline fires.
 	deadlineTimerTime time.Duration
-	// homeQueryTime is the earliest time of the next queryHomes for this holder.
-	homeQueryTime time.Duration
+	// coordinatorQueryTime is the earliest time of the next queryCoordinators for this holder.
+	coordinatorQueryTime time.Duration
 
 	// participantDeadline ends the wait of a commit for an unknown participant.
 	// It is 0 before the first such wait.
@@ -117,8 +117,8 @@ type context struct {
 	undecidedTime time.Duration
 	// snapshotWaiters continue the snapshot reads and pins that await the outcome.
 	snapshotWaiters []func()
-	// hasSettled is set once this leader has started a settling round.
-	hasSettled bool
+	// hasForcedOutcome is set once this leader has started a settling round.
+	hasForcedOutcome bool
 	// mustAbortPendingCommit makes all further settling rounds report a conflict. It is set by a wound,
 	// whose own round may be skipped, and once a client's settling query waits for a pending commit.
 	mustAbortPendingCommit bool
@@ -132,7 +132,7 @@ type context struct {
 	peerVote *api.Outcome
 }
 
-func (c *context) getStateName() string {
+func (c *transaction) getStateName() string {
 	switch {
 	case c.state == statePrepared:
 		return "prepared"
@@ -145,39 +145,39 @@ func (c *context) getStateName() string {
 }
 
 // hasRecord reports whether the context's commit or outcome is in the log or proposed to it.
-func (c *context) hasRecord() bool { return c.state >= stateCommitting }
+func (c *transaction) hasRecord() bool { return c.state >= stateCommitting }
 
 // newAbortedOutcome returns the outcome of c for cause.
-func (c *context) newAbortedOutcome(cause api.AbortCause) *api.Outcome {
+func (c *transaction) newAbortedOutcome(cause api.AbortCause) *api.Outcome {
 	if cause == api.AbortCause_ABORT_CAUSE_OVERLOADED {
 		return api.NewLimitOutcome(c.abortLimit)
 	}
 	return api.NewAbortedOutcome(cause)
 }
 
-func newContext(id api.TransactionID, priority int64) *context {
-	c := &context{}
+func newTransaction(id api.TransactionID, priority int64) *transaction {
+	c := &transaction{}
 	c.Value, c.ID, c.Priority = c, id, priority
 	return c
 }
 
-func (m *Manager) addContext(id api.TransactionID, priority int64) *context {
-	c := newContext(id, priority)
-	m.registerContext(c)
+func (m *Manager) addTransaction(id api.TransactionID, priority int64) *transaction {
+	c := newTransaction(id, priority)
+	m.registerTransaction(c)
 	return c
 }
 
-func (m *Manager) registerContext(c *context) {
+func (m *Manager) registerTransaction(c *transaction) {
 	c.timeline.phaseStartTime = m.Loop.Now()
-	m.contextsByID[c.ID] = c
-	m.contexts.Add(c)
+	m.transactionsByID[c.ID] = c
+	m.transactions.Add(c)
 	m.busyManagers.Add(m)
 	m.recordChange(c)
 }
 
-// openContext registers a context with the deadlines of header.
-func (m *Manager) openContext(header *api.TransactionHeader, epoch uint64) *context {
-	c := m.addContext(api.TransactionID(header.Id), header.Priority)
+// openTransaction registers a context with the deadlines of header.
+func (m *Manager) openTransaction(header *api.TransactionHeader, epoch uint64) *transaction {
+	c := m.addTransaction(api.TransactionID(header.Id), header.Priority)
 	now := m.Loop.Now()
 	c.epoch, c.creationTime, c.activityTime = epoch, now, now
 	c.deadline, c.expiresWhenIdle = now+time.Duration(header.TimeoutMs)*time.Millisecond, header.ExpiresWhenIdle
@@ -186,13 +186,13 @@ func (m *Manager) openContext(header *api.TransactionHeader, epoch uint64) *cont
 
 // recordChange must follow every change to what a handoff would hold for c. It
 // also updates the memory accounting.
-func (m *Manager) recordChange(c *context) {
+func (m *Manager) recordChange(c *transaction) {
 	if c.copyState != copyAbsent {
 		c.copyState = copyStale
 	}
 	byteCount := 0
 	if c.IsLinked() {
-		byteCount = contextOverheadBytes + c.writes.byteCount + c.getTotalLockBytes()
+		byteCount = transactionOverheadBytes + c.writes.byteCount + c.getTotalLockBytes()
 		if c.largeCommit != nil {
 			byteCount += c.largeCommit.writes.byteCount
 		}
@@ -208,11 +208,11 @@ func (m *Manager) addOwnBytes(delta int) {
 	m.contextBytes += delta
 }
 
-// removeContext releases everything that c holds.
-func (m *Manager) removeContext(c *context) {
+// removeTransaction releases everything that c holds.
+func (m *Manager) removeTransaction(c *transaction) {
 	m.releaseLocks(c)
-	delete(m.contextsByID, c.ID)
-	if m.contexts.Remove(c); m.contexts.Len() == 0 {
+	delete(m.transactionsByID, c.ID)
+	if m.transactions.Remove(c); m.transactions.Len() == 0 {
 		m.busyManagers.Remove(m)
 	}
 	m.export.revokeCopy(c)
@@ -221,9 +221,9 @@ func (m *Manager) removeContext(c *context) {
 	m.respond(c, nil)
 }
 
-// discardContext removes a context that ends without a log entry.
-func (m *Manager) discardContext(c *context) {
-	m.removeContext(c)
+// discardTransaction removes a context that ends without a log entry.
+func (m *Manager) discardTransaction(c *transaction) {
+	m.removeTransaction(c)
 	m.markEnded(c.ID)
 }
 
@@ -241,7 +241,7 @@ func (m *Manager) hasEnded(id api.TransactionID) bool {
 }
 
 // takeCall removes and returns the executing request of c, if any.
-func (m *Manager) takeCall(c *context) Call {
+func (m *Manager) takeCall(c *transaction) Call {
 	call := c.call
 	c.call, c.scan, c.queue = nil, nil, nil
 	m.discardCommitProgress(c)
@@ -254,7 +254,7 @@ func (m *Manager) takeCall(c *context) Call {
 	return call
 }
 
-func (m *Manager) respond(c *context, response *api.Response) {
+func (m *Manager) respond(c *transaction, response *api.Response) {
 	if call := m.takeCall(c); call != nil {
 		call.Respond(response)
 	}
@@ -263,7 +263,7 @@ func (m *Manager) respond(c *context, response *api.Response) {
 // runWoken retries the requests whose locks may have become free. Adds without a bound come
 // last: once pending, they could leave the next bounded one undecided, and stop the queue there.
 func (m *Manager) runWoken() {
-	var deferred []*context
+	var deferred []*transaction
 	for !m.isFrozen {
 		switch owner := m.locks.PopWoken(); {
 		case owner != nil && owner.Value.awaitsUnboundedAdd():
@@ -280,16 +280,16 @@ func (m *Manager) runWoken() {
 }
 
 // repeatCall executes the call of c again after delay, unless it has ended by then.
-func (m *Manager) repeatCall(c *context, delay time.Duration) {
+func (m *Manager) repeatCall(c *transaction, delay time.Duration) {
 	m.Loop.After(delay, m.newRepetition(c))
 }
 
 // scheduleNextStep continues the call of c, which has read a step's bytes, as bulk work.
-func (m *Manager) scheduleNextStep(c *context) {
+func (m *Manager) scheduleNextStep(c *transaction) {
 	m.Loop.Schedule(eventloop.ClassBulk, m.newRepetition(c))
 }
 
-func (m *Manager) newRepetition(c *context) func() {
+func (m *Manager) newRepetition(c *transaction) func() {
 	call := c.call
 	return m.skipIfFrozen(func() {
 		if c.call == call {
@@ -300,7 +300,7 @@ func (m *Manager) newRepetition(c *context) func() {
 
 // executeCall runs c.call from its beginning, or continues a largeCommit. All steps before the first proposal
 // are idempotent, so a request that had to wait is simply run again.
-func (m *Manager) executeCall(c *context) {
+func (m *Manager) executeCall(c *transaction) {
 	defer m.recordChange(c)
 	if c.call == nil || c.isSpilling {
 		return

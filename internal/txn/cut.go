@@ -27,14 +27,14 @@ import (
 // that begins after it is above.
 
 const (
-	// minHoldTimeout bounds the delay of commits if a node fails during a cut. It grows by
-	// holdTimeoutPerGroup and holdAllowance, and doubles up to maxTimeoutShift times after attempts that it ended.
-	minHoldTimeout      = 100 * time.Millisecond
-	holdTimeoutPerGroup = 20 * time.Microsecond
-	maxTimeoutShift     = 4
-	// holdAllowance is this many probes, or reads of the writers' clocks. A hold takes up to half of
+	// minBarrierTimeout bounds the delay of commits if a node fails during a cut. It grows by
+	// barrierTimeoutPerGroup and barrierAllowance, and doubles up to maxTimeoutShift times after attempts that it ended.
+	minBarrierTimeout      = 100 * time.Millisecond
+	barrierTimeoutPerGroup = 20 * time.Microsecond
+	maxTimeoutShift        = 4
+	// barrierAllowance is this many probes, or reads of the writers' clocks. A hold takes up to half of
 	// that, and may first wait for another coordinator's.
-	probesPerHold, searchesPerHold = 16, 8
+	probesPerBarrier, searchesPerBarrier = 16, 8
 	// allowanceSampleCount probes tell a node's distance from a pause.
 	allowanceSampleCount = 3
 	// minSilenceTimeout is how long a confirmation awaits a silent group. It doubles up to
@@ -42,8 +42,8 @@ const (
 	minSilenceTimeout = time.Second
 	// firstSurveyCount is the number of requests with which a survey begins.
 	firstSurveyCount = 16
-	// maxRelayedHoldTimeout bounds the delay that a slow client can cause; see cut_relay.go.
-	maxRelayedHoldTimeout = 400 * time.Millisecond
+	// maxRelayedBarrierTimeout bounds the delay that a slow client can cause; see cut_relay.go.
+	maxRelayedBarrierTimeout = 400 * time.Millisecond
 )
 
 // cutCoordinator makes the cut of one snapshot.
@@ -69,16 +69,16 @@ type cutCoordinator struct {
 	attemptNumber uint64
 	// retryCount counts the failed attempts.
 	retryCount uint32
-	// holdTimeoutCount counts the attempts that outlasted their holds, and roundTimeoutCount the
+	// barrierTimeoutCount counts the attempts that outlasted their holds, and roundTimeoutCount the
 	// consecutive rounds outside holds and surveys that timed out.
-	holdTimeoutCount, roundTimeoutCount uint32
+	barrierTimeoutCount, roundTimeoutCount uint32
 	// silenceTimeoutCount counts the confirmations that a silent group has ended.
 	silenceTimeoutCount uint32
 	// held lists the groups that the current attempt may hold.
-	held          []*cutTarget
-	holdStartTime time.Duration
-	// holdAllowance adapts the timeouts to the lowest latency of the partition's latest probes.
-	holdAllowance time.Duration
+	blockedGroups    []*cutTarget
+	barrierStartTime time.Duration
+	// barrierAllowance adapts the timeouts to the lowest latency of the partition's latest probes.
+	barrierAllowance time.Duration
 	// roundID changes when a round ends.
 	roundID int
 	relay   cutRelay
@@ -167,20 +167,20 @@ func (k *cutCoordinator) probeGroups(groups []*cutTarget) {
 	startTime := k.Loop.Now()
 	k.runRound(api.CutStep_CUT_STEP_PROBE, 0, groups, func(result roundResult) {
 		// A hold lasts as long as a round, so another one through the same client would time out too.
-		if result == roundAccepted && k.holdTimeoutCount > 0 && hasRelayedTarget(groups) && k.Loop.Now()-startTime >= maxRelayedHoldTimeout {
+		if result == roundAccepted && k.barrierTimeoutCount > 0 && hasRelayedTarget(groups) && k.Loop.Now()-startTime >= maxRelayedBarrierTimeout {
 			k.retry()
 			return
 		}
 		if result == roundAccepted {
 			searchTime := k.Loop.Now()
 			k.newWriterSearch().readClocks(groups, func() {
-				sample := max(probesPerHold*(searchTime-startTime), searchesPerHold*(k.Loop.Now()-searchTime))
-				k.holdAllowance = k.holdBatcher.recordAllowance(sample, startTime, k.Loop.Now())
-				if k.holdAllowance > minHoldTimeout && len(k.holdBatcher.allowances) < allowanceSampleCount && !hasRelayedTarget(groups) {
+				sample := max(probesPerBarrier*(searchTime-startTime), searchesPerBarrier*(k.Loop.Now()-searchTime))
+				k.barrierAllowance = k.barrierBatcher.recordAllowance(sample, startTime, k.Loop.Now())
+				if k.barrierAllowance > minBarrierTimeout && len(k.barrierBatcher.allowances) < allowanceSampleCount && !hasRelayedTarget(groups) {
 					k.probeGroups(groups)
 					return
 				}
-				k.holdBatcher.addHold(k.Resources, func() bool { return k.holdGroups(groups) })
+				k.barrierBatcher.addBarrier(k.Resources, func() bool { return k.blockGroups(groups) })
 			})
 			return
 		}
@@ -197,11 +197,11 @@ func (k *cutCoordinator) probeGroups(groups []*cutTarget) {
 	})
 }
 
-func (k *cutCoordinator) holdGroups(groups []*cutTarget) (isStarted bool) {
+func (k *cutCoordinator) blockGroups(groups []*cutTarget) (isStarted bool) {
 	if k.isFrozen {
 		return false
 	}
-	k.held, k.holdStartTime = groups, k.Loop.Now()
+	k.blockedGroups, k.barrierStartTime = groups, k.Loop.Now()
 	k.requireRound(api.CutStep_CUT_STEP_HOLD, 0, groups, func() {
 		k.newWriterSearch().fixTimestamp(groups, func(timestamp int64) {
 			k.requireRound(api.CutStep_CUT_STEP_RELEASE, timestamp, groups, func() {
@@ -215,16 +215,16 @@ func (k *cutCoordinator) holdGroups(groups []*cutTarget) (isStarted bool) {
 }
 
 func (k *cutCoordinator) clearHeld() {
-	if k.held != nil {
-		k.held = nil
-		k.holdBatcher.endHold(k.Resources)
+	if k.blockedGroups != nil {
+		k.blockedGroups = nil
+		k.barrierBatcher.endBarrier(k.Resources)
 	}
 }
 
-func (k *cutCoordinator) getHoldTimeout() time.Duration {
-	timeout := (minHoldTimeout + k.holdAllowance + time.Duration(len(k.held))*holdTimeoutPerGroup) << min(k.holdTimeoutCount, maxTimeoutShift)
-	if hasRelayedTarget(k.held) {
-		return min(timeout, maxRelayedHoldTimeout)
+func (k *cutCoordinator) getBarrierTimeout() time.Duration {
+	timeout := (minBarrierTimeout + k.barrierAllowance + time.Duration(len(k.blockedGroups))*barrierTimeoutPerGroup) << min(k.barrierTimeoutCount, maxTimeoutShift)
+	if hasRelayedTarget(k.blockedGroups) {
+		return min(timeout, maxRelayedBarrierTimeout)
 	}
 	return timeout
 }
@@ -265,19 +265,19 @@ func (k *cutCoordinator) confirmGroups(groups []*cutTarget, timestamp int64, sta
 // endAttempt ends the current round, and releases the holds.
 func (k *cutCoordinator) endAttempt() {
 	k.roundID++
-	k.sendStep(api.CutStep_CUT_STEP_RELEASE, 0, k.held, func(*cutTarget) {})
+	k.sendStep(api.CutStep_CUT_STEP_RELEASE, 0, k.blockedGroups, func(*cutTarget) {})
 	k.clearHeld()
 }
 
 // retry probes during the pause that follows a batch of holds, so that it can join the next one. It
 // surveys relayed partitions again, since their direct route may have returned.
 func (k *cutCoordinator) retry() {
-	if k.holdTimeoutCount > 0 {
+	if k.barrierTimeoutCount > 0 {
 		maps.DeleteFunc(k.surveyed, func(_ uint64, target *cutTarget) bool { return target.route.isRelayed })
 	}
 	backoff := min(time.Millisecond<<min(k.retryCount, 7), retryInterval)
-	if k.retryCount++; k.held != nil && k.Loop.Now()-k.holdStartTime >= k.getHoldTimeout() {
-		k.holdTimeoutCount++
+	if k.retryCount++; k.blockedGroups != nil && k.Loop.Now()-k.barrierStartTime >= k.getBarrierTimeout() {
+		k.barrierTimeoutCount++
 	}
 	k.endAttempt()
 	k.Loop.After(backoff+time.Duration(k.Runtime.GetRandom()%uint64(backoff)), k.startAttempt)

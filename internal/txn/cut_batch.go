@@ -5,10 +5,10 @@ import (
 	"time"
 )
 
-// holdBatcher starts the holds of one partition's cuts together. Their ranges overlap, so a
+// barrierBatcher starts the holds of one partition's cuts together. Their ranges overlap, so a
 // hold that followed another would find overdue commits, and wait for them.
-type holdBatcher struct {
-	// allowances are the samples of the latest probes for cutCoordinator.holdAllowance.
+type barrierBatcher struct {
+	// allowances are the samples of the latest probes for cutCoordinator.barrierAllowance.
 	allowances []time.Duration
 	// sampleEndTime is when the probe of the last sample ended.
 	sampleEndTime time.Duration
@@ -24,14 +24,14 @@ type holdBatcher struct {
 	isBusy bool
 }
 
-// addHold requires a call of endHold if start returns true.
-func (b *holdBatcher) addHold(r *Resources, start func() (isStarted bool)) {
+// addBarrier requires a call of endBarrier if start returns true.
+func (b *barrierBatcher) addBarrier(r *Resources, start func() (isStarted bool)) {
 	if b.waiters = append(b.waiters, start); !b.isBusy {
 		b.startBatch(r)
 	}
 }
 
-func (b *holdBatcher) startBatch(r *Resources) {
+func (b *barrierBatcher) startBatch(r *Resources) {
 	b.wallTime = r.Runtime.GetWallTime()
 	for _, start := range b.waiters {
 		if start() {
@@ -41,8 +41,8 @@ func (b *holdBatcher) startBatch(r *Resources) {
 	b.waiters, b.startTime, b.isBusy = nil, r.Loop.Now(), b.activeCount > 0
 }
 
-// endHold leaves the commits as much time as the batch took from them.
-func (b *holdBatcher) endHold(r *Resources) {
+// endBarrier leaves the commits as much time as the batch took from them.
+func (b *barrierBatcher) endBarrier(r *Resources) {
 	if b.activeCount--; b.activeCount == 0 {
 		r.Loop.After(r.Loop.Now()-b.startTime, func() { b.startBatch(r) })
 	}
@@ -50,7 +50,7 @@ func (b *holdBatcher) endHold(r *Resources) {
 
 // recordAllowance returns the hold allowance after a probe from startTime to endTime. It keeps no
 // sample that overlaps the previous one, since both may have measured the same pause.
-func (b *holdBatcher) recordAllowance(sample, startTime, endTime time.Duration) time.Duration {
+func (b *barrierBatcher) recordAllowance(sample, startTime, endTime time.Duration) time.Duration {
 	if startTime >= b.sampleEndTime {
 		b.allowances = append(b.allowances[max(len(b.allowances)+1-allowanceSampleCount, 0):], sample)
 		b.sampleEndTime = endTime

@@ -13,14 +13,14 @@ import (
 func (r *Resources) InterruptCuts(nodeID uint64) {
 	for _, cutID := range slices.Sorted(maps.Keys(r.cutGroupsByCutID)) {
 		group := r.cutGroupsByCutID[cutID]
-		if group.attempt == nil || group.attempt.phase > attemptHeld || slices.Contains(group.failedNodeIDs, nodeID) {
+		if group.attempt == nil || group.attempt.phase > attemptBlocking || slices.Contains(group.failedNodeIDs, nodeID) {
 			continue
 		}
 		group.failedNodeIDs = append(group.failedNodeIDs, nodeID)
 		group.attempt.fail()
 		// The coordinator also releases the nodes that do not monitor nodeID.
-		for _, hold := range group.attempt.holds {
-			if k := hold.member.manager.cutsBySnapshotID[hold.member.snapshotID]; k != nil && k.held != nil {
+		for _, barrier := range group.attempt.barriers {
+			if k := barrier.member.manager.cutsBySnapshotID[barrier.member.snapshotID]; k != nil && k.blockedGroups != nil {
 				k.retry()
 			}
 		}

@@ -14,8 +14,8 @@ func TestEachNodeInterruptsOneUnreleasedAttempt(t *testing.T) {
 		phase, expected attemptPhase
 	}{
 		{2, attemptReleased, attemptReleased},
-		{2, attemptHeld, attemptFailed},
-		{2, attemptHeld, attemptHeld},
+		{2, attemptBlocking, attemptFailed},
+		{2, attemptBlocking, attemptBlocking},
 		{3, attemptProbed, attemptFailed},
 	} {
 		group.attempt = &cutAttempt{Resources: group.Resources, phase: step.phase}

@@ -33,8 +33,8 @@ const (
 	attemptProbed attemptPhase = iota
 	// attemptQueued lasts until the holds of all members have begun.
 	attemptQueued
-	// attemptHeld outlasts the holds' timeout, since the release succeeds if no commit has arrived.
-	attemptHeld
+	// attemptBlocking outlasts the holds' timeout, since the release succeeds if no commit has arrived.
+	attemptBlocking
 	attemptReleased
 	attemptFailed
 )
@@ -44,18 +44,18 @@ type cutAttempt struct {
 	*Resources
 	number uint64
 	bounds *api.RangeRead
-	// holdTime is that of api.Cut.
-	holdTime int64
+	// barrierTime is that of api.Cut.
+	barrierTime int64
 	// joinDelay is the result of getJoinDelay.
 	joinDelay time.Duration
 	phase     attemptPhase
-	holds     []*commitHold
+	barriers  []*commitBarrier
 	// timestamp is that of the release, or 0.
 	timestamp int64
 	// These count the holds that have begun, and those whose record is proposed and applied.
 	begunCount, proposedCount, loggedCount int
 	// unconfirmed holds those whose record a confirmation has yet to propose. It is nil before that step.
-	unconfirmed []*commitHold
+	unconfirmed []*commitBarrier
 	// respond answers the waiting hold or confirmation, or is nil.
 	respond func(*api.CutReply)
 }
@@ -92,8 +92,8 @@ func (r *Resources) getOrAddCutGroup(cutID uint64) *cutGroup {
 }
 
 func (g *cutGroup) removeMember(member *cutMember) {
-	if member.hold != nil && !member.hold.isLogged {
-		member.hold.attempt.fail()
+	if member.barrier != nil && !member.barrier.isLogged {
+		member.barrier.attempt.fail()
 	}
 	if g.membersByID[member.manager.id] != member {
 		return
@@ -110,9 +110,9 @@ func (g *cutGroup) handleStep(request *api.Cut, respond func(*api.CutReply)) {
 	case attempt == nil || attempt.number != request.AttemptNumber || attempt.phase == attemptFailed:
 		respond(&api.CutReply{})
 	case request.Step == api.CutStep_CUT_STEP_HOLD:
-		attempt.requestHolds(request, respond)
+		attempt.requestBarriers(request, respond)
 	case request.Step == api.CutStep_CUT_STEP_RELEASE:
-		attempt.releaseHolds(request.Timestamp)
+		attempt.releaseBarriers(request.Timestamp)
 		respond(&api.CutReply{Accepted: attempt.phase == attemptReleased})
 	case request.Step == api.CutStep_CUT_STEP_CONFIRM && attempt.phase == attemptReleased:
 		attempt.confirmRelease(respond)
@@ -137,8 +137,8 @@ func (g *cutGroup) probeMembers(probe *api.Cut) *api.CutReply {
 	for _, partitionID := range partitionIDs {
 		member := g.membersByID[partitionID]
 		member.recordStep()
-		member.hold = &commitHold{member: member, attempt: g.attempt}
-		g.attempt.holds = append(g.attempt.holds, member.hold)
+		member.barrier = &commitBarrier{member: member, attempt: g.attempt}
+		g.attempt.barriers = append(g.attempt.barriers, member.barrier)
 	}
 	return g.attempt.describeMembers()
 }
@@ -146,8 +146,8 @@ func (g *cutGroup) probeMembers(probe *api.Cut) *api.CutReply {
 // describeMembers includes the records that are only proposed, so a hold waits for no replication.
 func (a *cutAttempt) describeMembers() *api.CutReply {
 	reply := &api.CutReply{Accepted: true}
-	for _, hold := range a.holds {
-		m := hold.member.manager
+	for _, barrier := range a.barriers {
+		m := barrier.member.manager
 		reply.Clock = max(reply.Clock, m.getProposedClock())
 		// No participant is outside a range of all keys.
 		if len(a.bounds.Start)+len(a.bounds.End) > 0 {
@@ -166,70 +166,70 @@ func (a *cutAttempt) answerStep(reply *api.CutReply) {
 
 // fail resumes the commits in a later callback, since a closing Manager calls it.
 func (a *cutAttempt) fail() {
-	if a.phase == attemptQueued || a.phase == attemptHeld {
-		a.Loop.Post(a.endHolds)
+	if a.phase == attemptQueued || a.phase == attemptBlocking {
+		a.Loop.Post(a.endBarriers)
 	}
 	a.phase = attemptFailed
 	a.answerStep(&api.CutReply{})
 }
 
-func (a *cutAttempt) requestHolds(request *api.Cut, respond func(*api.CutReply)) {
+func (a *cutAttempt) requestBarriers(request *api.Cut, respond func(*api.CutReply)) {
 	if a.phase != attemptProbed {
 		respond(nil)
 		return
 	}
-	if a.respond = respond; slices.ContainsFunc(a.holds, func(hold *commitHold) bool { return !hold.member.isServing() }) {
+	if a.respond = respond; slices.ContainsFunc(a.barriers, func(barrier *commitBarrier) bool { return !barrier.member.isServing() }) {
 		a.fail()
 		return
 	}
 	timeout := min(time.Duration(request.HoldTimeoutMs)*time.Millisecond, maxRoundTimeout)
-	a.phase, a.holdTime, a.joinDelay = attemptQueued, request.HoldTime, getJoinDelay(timeout)
+	a.phase, a.barrierTime, a.joinDelay = attemptQueued, request.HoldTime, getJoinDelay(timeout)
 	a.Loop.After(timeout, func() {
 		if a.phase == attemptQueued {
 			a.fail()
 		}
-		a.endHolds()
+		a.endBarriers()
 	})
-	for _, hold := range a.holds {
-		hold.beginOrQueue()
+	for _, barrier := range a.barriers {
+		barrier.beginOrQueue()
 	}
 }
 
-func (a *cutAttempt) recordBegunHold() {
-	if a.begunCount++; a.begunCount == len(a.holds) && a.phase == attemptQueued {
-		a.phase = attemptHeld
+func (a *cutAttempt) recordBegunBarrier() {
+	if a.begunCount++; a.begunCount == len(a.barriers) && a.phase == attemptQueued {
+		a.phase = attemptBlocking
 		a.answerStep(a.describeMembers())
 	}
 }
 
-func (a *cutAttempt) endHolds() {
-	for _, hold := range a.holds {
-		hold.end()
+func (a *cutAttempt) endBarriers() {
+	for _, barrier := range a.barriers {
+		barrier.end()
 	}
 }
 
-// releaseHolds fails the attempt unless timestamp is a valid cut of all members.
-func (a *cutAttempt) releaseHolds(timestamp int64) {
+// releaseBarriers fails the attempt unless timestamp is a valid cut of all members.
+func (a *cutAttempt) releaseBarriers(timestamp int64) {
 	if a.phase == attemptReleased && timestamp == a.timestamp {
 		return
 	}
-	if a.phase != attemptHeld || timestamp <= 0 || slices.ContainsFunc(a.holds, func(hold *commitHold) bool { return !hold.acceptsTimestamp(timestamp) }) {
+	if a.phase != attemptBlocking || timestamp <= 0 || slices.ContainsFunc(a.barriers, func(barrier *commitBarrier) bool { return !barrier.acceptsTimestamp(timestamp) }) {
 		a.fail()
 		return
 	}
 	a.phase, a.timestamp = attemptReleased, timestamp
-	for _, hold := range a.holds {
-		state := &hold.member.manager.holds
+	for _, barrier := range a.barriers {
+		state := &barrier.member.manager.barriers
 		state.minCommitTimestamp = max(state.minCommitTimestamp, timestamp+1)
 	}
-	a.endHolds()
+	a.endBarriers()
 }
 
 // confirmRelease responds within retryInterval, so that a large group does not count as silent.
 func (a *cutAttempt) confirmRelease(respond func(*api.CutReply)) {
 	a.answerStep(&api.CutReply{Accepted: true, IsPending: true})
 	if a.respond = respond; a.unconfirmed == nil {
-		a.unconfirmed = a.holds
+		a.unconfirmed = a.barriers
 	}
 	a.Loop.After(retryInterval, func() { a.answerStep(&api.CutReply{Accepted: true, IsPending: true}) })
 	a.scheduleConfirmation()
@@ -237,7 +237,7 @@ func (a *cutAttempt) confirmRelease(respond func(*api.CutReply)) {
 
 // scheduleConfirmation gives the records the class of pins, so that they do not overtake new transactions.
 func (a *cutAttempt) scheduleConfirmation() {
-	if a.loggedCount == len(a.holds) {
+	if a.loggedCount == len(a.barriers) {
 		a.answerStep(&api.CutReply{Accepted: true})
 	} else {
 		a.Loop.Schedule(eventloop.ClassNew, a.advanceConfirmation)
@@ -246,15 +246,15 @@ func (a *cutAttempt) scheduleConfirmation() {
 
 func (a *cutAttempt) advanceConfirmation() {
 	for ; a.phase == attemptReleased && len(a.unconfirmed) > 0 && a.proposedCount-a.loggedCount < maxCutProposalCount; a.unconfirmed = a.unconfirmed[1:] {
-		if hold := a.unconfirmed[0]; !hold.isProposed {
-			hold.proposeRecord()
+		if barrier := a.unconfirmed[0]; !barrier.isProposed {
+			barrier.proposeRecord()
 		}
 	}
 }
 
 // proposeRecord logs the released timestamp. The applied entry proves that no other leader has
 // admitted a commit during the hold, and it binds the later ones.
-func (h *commitHold) proposeRecord() {
+func (h *commitBarrier) proposeRecord() {
 	a, m := h.attempt, h.member.manager
 	if !h.member.isServing() {
 		a.fail()
@@ -263,7 +263,7 @@ func (h *commitHold) proposeRecord() {
 	h.isProposed = true
 	a.proposedCount++
 	m.propose(&logpb.Command{Body: &logpb.Command_Cut{Cut: &api.CutRecord{SnapshotId: h.member.snapshotID, Timestamp: a.timestamp}}}, func(storage.Effects) {
-		if h.isLogged = true; h.member.hold == h {
+		if h.isLogged = true; h.member.barrier == h {
 			h.member.isAwaited = false
 		}
 		a.loggedCount++

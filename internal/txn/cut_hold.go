@@ -19,29 +19,29 @@ const maxDistantJoinDelay = 300 * time.Millisecond
 
 // getJoinDelay extends maxJoinDelay to about four round trips. A queued hold delays the commits
 // of its other groups meanwhile, so queues among distant nodes form chains that outlast the timeout.
-func getJoinDelay(holdTimeout time.Duration) time.Duration {
-	return max(maxJoinDelay, min((holdTimeout-minHoldTimeout)*4/probesPerHold, maxDistantJoinDelay))
+func getJoinDelay(barrierTimeout time.Duration) time.Duration {
+	return max(maxJoinDelay, min((barrierTimeout-minBarrierTimeout)*4/probesPerBarrier, maxDistantJoinDelay))
 }
 
-// commitHold is one attempt's hold on one partition.
-type commitHold struct {
+// commitBarrier is one attempt's hold on one partition.
+type commitBarrier struct {
 	member  *cutMember
 	attempt *cutAttempt
-	// admittedCount is that of holdState when the hold began.
+	// admittedCount is that of barrierState when the hold began.
 	admittedCount uint64
 	// isProposed and isLogged describe the record of the attempt's timestamp.
 	isProposed, isLogged bool
 }
 
-type holdState struct {
+type barrierState struct {
 	// active holds delay commits, and queued ones begin after those commits.
-	active, queued []*commitHold
+	active, queued []*commitBarrier
 	// waiters continue the delayed commits, of which the first arrived at waitStartTime.
 	waiters       []func()
 	waitStartTime time.Duration
 	// delayedCalls holds the calls of waiters.
 	delayedCalls map[Call]bool
-	// admittedCount counts the commits that have passed checkHolds.
+	// admittedCount counts the commits that have passed checkCommitBarriers.
 	admittedCount uint64
 	// minCommitTimestamp exceeds all released cuts, which may not be logged yet.
 	minCommitTimestamp int64
@@ -50,7 +50,7 @@ type holdState struct {
 }
 
 func (m *Manager) getProposedClock() int64 {
-	return max(m.holds.proposedClock, m.partition.State.Clock)
+	return max(m.barriers.proposedClock, m.partition.State.Clock)
 }
 
 // advanceProposedClock must follow every command with which storage.Partition.Apply advances the clock.
@@ -61,57 +61,57 @@ func (m *Manager) advanceProposedClock(command *logpb.Command) {
 	} else if outcome := command.GetFinish().GetOutcome(); outcome.IsCommitted() {
 		clock = max(clock, outcome.Timestamp)
 	}
-	m.holds.proposedClock = clock
+	m.barriers.proposedClock = clock
 }
 
-// checkHolds reports whether the commit of c may get a timestamp. Otherwise it repeats
+// checkCommitBarriers reports whether the commit of c may get a timestamp. Otherwise it repeats
 // the call of c once that is so.
-func (m *Manager) checkHolds(c *context) bool {
-	holds := &m.holds
-	if len(holds.active) == 0 {
-		holds.admittedCount++
+func (m *Manager) checkCommitBarriers(c *transaction) bool {
+	barriers := &m.barriers
+	if len(barriers.active) == 0 {
+		barriers.admittedCount++
 		return true
 	}
-	if len(holds.waiters) == 0 {
-		holds.waitStartTime, holds.delayedCalls = m.Loop.Now(), make(map[Call]bool)
+	if len(barriers.waiters) == 0 {
+		barriers.waitStartTime, barriers.delayedCalls = m.Loop.Now(), make(map[Call]bool)
 	}
-	holds.delayedCalls[c.call] = true
-	holds.waiters = append(holds.waiters, m.newRepetition(c))
+	barriers.delayedCalls[c.call] = true
+	barriers.waiters = append(barriers.waiters, m.newRepetition(c))
 	return false
 }
 
 func (m *Manager) hasOverdueWaiters(joinDelay time.Duration) bool {
-	return len(m.holds.waiters) > 0 && m.Loop.Now()-m.holds.waitStartTime >= joinDelay
+	return len(m.barriers.waiters) > 0 && m.Loop.Now()-m.barriers.waitStartTime >= joinDelay
 }
 
 // beginOrQueue lets a hold wait only for earlier ones, so attempts cannot deadlock. Those that
 // join a later one cannot starve the commits, since the latest active hold does not advance.
-func (h *commitHold) beginOrQueue() {
+func (h *commitBarrier) beginOrQueue() {
 	m := h.member.manager
-	if m.hasOverdueWaiters(h.attempt.joinDelay) && !slices.ContainsFunc(m.holds.active, func(active *commitHold) bool { return active.attempt.holdTime >= h.attempt.holdTime }) {
-		m.holds.queued = append(m.holds.queued, h)
+	if m.hasOverdueWaiters(h.attempt.joinDelay) && !slices.ContainsFunc(m.barriers.active, func(active *commitBarrier) bool { return active.attempt.barrierTime >= h.attempt.barrierTime }) {
+		m.barriers.queued = append(m.barriers.queued, h)
 		return
 	}
-	m.holds.active, h.admittedCount = append(m.holds.active, h), m.holds.admittedCount
-	h.attempt.recordBegunHold()
+	m.barriers.active, h.admittedCount = append(m.barriers.active, h), m.barriers.admittedCount
+	h.attempt.recordBegunBarrier()
 }
 
 // acceptsTimestamp requires that nothing was admitted since the hold began, which may have timed out.
-func (h *commitHold) acceptsTimestamp(timestamp int64) bool {
+func (h *commitBarrier) acceptsTimestamp(timestamp int64) bool {
 	m := h.member.manager
-	return h.member.isServing() && h.admittedCount == m.holds.admittedCount && timestamp >= h.member.minTimestamp && timestamp <= m.getMaxTimestamp()
+	return h.member.isServing() && h.admittedCount == m.barriers.admittedCount && timestamp >= h.member.minTimestamp && timestamp <= m.getMaxTimestamp()
 }
 
 // end does nothing unless the hold is active or queued.
-func (h *commitHold) end() {
-	holds := &h.member.manager.holds
-	isSame := func(other *commitHold) bool { return other == h }
-	holds.queued, holds.active = slices.DeleteFunc(holds.queued, isSame), slices.DeleteFunc(holds.active, isSame)
-	if len(holds.active) > 0 {
+func (h *commitBarrier) end() {
+	barriers := &h.member.manager.barriers
+	isSame := func(other *commitBarrier) bool { return other == h }
+	barriers.queued, barriers.active = slices.DeleteFunc(barriers.queued, isSame), slices.DeleteFunc(barriers.active, isSame)
+	if len(barriers.active) > 0 {
 		return
 	}
-	waiters, queued := holds.waiters, holds.queued
-	holds.waiters, holds.delayedCalls, holds.queued = nil, nil, nil
+	waiters, queued := barriers.waiters, barriers.queued
+	barriers.waiters, barriers.delayedCalls, barriers.queued = nil, nil, nil
 	for _, resume := range waiters {
 		resume()
 	}

@@ -8,6 +8,6 @@ import (
 
 // A transaction that is prepared elsewhere is settled once it has waited for abandonedDelay.
 func TestJoinDelayStaysShortAfterHoldTimeoutsHaveDoubled(t *testing.T) {
-	require.Equal(t, maxJoinDelay, getJoinDelay(minHoldTimeout))
+	require.Equal(t, maxJoinDelay, getJoinDelay(minBarrierTimeout))
 	require.Less(t, getJoinDelay(maxRoundTimeout), abandonedDelay/4)
 }

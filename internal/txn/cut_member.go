@@ -21,7 +21,7 @@ type cutMember struct {
 	group      *cutGroup
 	snapshotID uint64
 	// hold is that of the latest probe, or nil.
-	hold *commitHold
+	barrier *commitBarrier
 	// minTimestamp is the highest response to a pin of the snapshot.
 	minTimestamp int64
 	// firstStepTime and lastStepTime span the latest series of steps that no logged cut has followed.
@@ -145,11 +145,11 @@ func (m *Manager) DelaysSwitch(startTime time.Duration) (isDelayed bool) {
 // no successor of this Manager can.
 func (m *Manager) proposeReleasedCuts() (hasUnloggedRecord bool) {
 	for _, member := range m.cutMembers {
-		if hold := member.hold; hold != nil && hold.attempt.phase == attemptReleased {
-			if !hold.isProposed {
-				hold.proposeRecord()
+		if barrier := member.barrier; barrier != nil && barrier.attempt.phase == attemptReleased {
+			if !barrier.isProposed {
+				barrier.proposeRecord()
 			}
-			hasUnloggedRecord = hasUnloggedRecord || !hold.isLogged
+			hasUnloggedRecord = hasUnloggedRecord || !barrier.isLogged
 		}
 	}
 	return hasUnloggedRecord
@@ -186,13 +186,13 @@ func (m *Manager) describeWriters(ids [][]byte) *api.CutReply {
 
 // listCutWriters returns the prepared writers of bounds, and all transactions whose prepare record is proposed.
 func (m *Manager) listCutWriters(bounds *api.RangeRead) (writers []*api.CutWriter) {
-	contexts := m.listPreparedWriters(snapshotScope{timestamp: m.partition.State.Clock, bounds: bounds})
-	for _, c := range m.contexts.Members() {
+	transactions := m.listPreparedWriters(snapshotScope{timestamp: m.partition.State.Clock, bounds: bounds})
+	for _, c := range m.transactions.Members() {
 		if c.state == stateCommitting && len(c.participants) > 1 {
-			contexts = append(contexts, c)
+			transactions = append(transactions, c)
 		}
 	}
-	for _, c := range contexts {
+	for _, c := range transactions {
 		writers = append(writers, &api.CutWriter{TransactionId: slices.Clone(c.ID[:]), Participants: c.participants, PartitionId: m.id})
 	}
 	return writers
@@ -204,8 +204,8 @@ func (m *Manager) respondToPin(call Call) {
 	snapshotID := call.GetRequest().GetPin().SnapshotId
 	timestamp := cmp.Or(m.partition.GetPin(snapshotID).GetCutTimestamp(), m.partition.State.Clock)
 	if member := m.findCutMember(snapshotID); member != nil {
-		if member.hold != nil && member.hold.attempt.timestamp != 0 {
-			timestamp = min(timestamp, member.hold.attempt.timestamp)
+		if member.barrier != nil && member.barrier.attempt.timestamp != 0 {
+			timestamp = min(timestamp, member.barrier.attempt.timestamp)
 		}
 		member.minTimestamp = max(member.minTimestamp, timestamp)
 	}

@@ -65,13 +65,13 @@ func (k *cutCoordinator) runRound(step api.CutStep, timestamp int64, targets []*
 	k.roundID++
 	roundID, pendingCount, result := k.roundID, len(targets), roundAccepted
 	isAnswered := make(map[*cutTarget]bool, len(targets))
-	timeout := (2*minHoldTimeout + k.holdAllowance + time.Duration(len(targets))*roundTimePerTarget) << min(max(k.holdTimeoutCount, k.roundTimeoutCount), maxTimeoutShift)
+	timeout := (2*minBarrierTimeout + k.barrierAllowance + time.Duration(len(targets))*roundTimePerTarget) << min(max(k.barrierTimeoutCount, k.roundTimeoutCount), maxTimeoutShift)
 	k.Loop.After(min(timeout, maxRoundTimeout), func() {
 		if k.roundID != roundID {
 			return
 		}
 		// A survey's replies also count if they are late.
-		if step != api.CutStep_CUT_STEP_SURVEY && k.held == nil {
+		if step != api.CutStep_CUT_STEP_SURVEY && k.blockedGroups == nil {
 			k.roundTimeoutCount++
 		}
 		k.roundID++
@@ -88,7 +88,7 @@ func (k *cutCoordinator) runRound(step api.CutStep, timestamp int64, targets []*
 		if pendingCount--; !reply.Accepted {
 			result = roundRefused
 		}
-		if pendingCount == 0 || !reply.Accepted && k.held != nil {
+		if pendingCount == 0 || !reply.Accepted && k.blockedGroups != nil {
 			k.roundID, k.silentPartitionID = k.roundID+1, 0
 			ended(result)
 		}
@@ -97,14 +97,14 @@ func (k *cutCoordinator) runRound(step api.CutStep, timestamp int64, targets []*
 
 // sendStep stores each target's first reply, and then calls answered, in a later callback.
 func (k *cutCoordinator) sendStep(step api.CutStep, timestamp int64, targets []*cutTarget, answered func(*cutTarget)) {
-	attemptNumber, holdTime, holdTimeoutMs := k.attemptNumber, k.holdBatcher.wallTime, api.ConvertToMilliseconds(k.getHoldTimeout())
+	attemptNumber, barrierTime, barrierTimeoutMs := k.attemptNumber, k.barrierBatcher.wallTime, api.ConvertToMilliseconds(k.getBarrierTimeout())
 	k.relay.requests = nil
 	for chunk := range slices.Chunk(targets, cutSendCount) {
 		k.Loop.Post(func() {
 			for _, target := range chunk {
 				request := &api.Cut{
 					Step: step, SnapshotId: k.snapshotID, CutId: k.cutID, GroupId: target.groupID, AttemptNumber: attemptNumber, Timestamp: timestamp,
-					RangeGeneration: target.rangeGeneration, HoldTime: holdTime, HoldTimeoutMs: holdTimeoutMs, TransactionIds: target.transactionIDs,
+					RangeGeneration: target.rangeGeneration, HoldTime: barrierTime, HoldTimeoutMs: barrierTimeoutMs, TransactionIds: target.transactionIDs,
 					IncludesLoop: target.includesLoop,
 				}
 				if step == api.CutStep_CUT_STEP_PROBE {

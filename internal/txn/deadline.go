@@ -42,7 +42,7 @@ func getLockDeadline(call Call) time.Duration {
 
 // watchLockDeadline aborts waiting transaction c at its lock deadline. A later grant would
 // leave no time for the commit, whose caller would then not learn the outcome.
-func (m *Manager) watchLockDeadline(c *context) {
+func (m *Manager) watchLockDeadline(c *transaction) {
 	now, deadline := m.Loop.Now(), getLockDeadline(c.call)
 	if now >= deadline {
 		m.refuseWaiter(c, &api.BusyKey{Key: c.GetAwaitedLock().Key, TimedOut: true})

@@ -12,7 +12,7 @@ import (
 const minListedIdleTime = time.Second
 
 // listBlockers returns up to maxBlockerCount holders that c waits for.
-func (m *Manager) listBlockers(c *context) (blockers []*context) {
+func (m *Manager) listBlockers(c *transaction) (blockers []*transaction) {
 	for holder := range m.locks.ListBlockers(&c.Owner) {
 		if blockers = append(blockers, holder.Value); len(blockers) == maxBlockerCount {
 			break
@@ -21,7 +21,7 @@ func (m *Manager) listBlockers(c *context) (blockers []*context) {
 	return slices.Compact(blockers)
 }
 
-func (m *Manager) describeTransaction(c *context) *api.TransactionInfo {
+func (m *Manager) describeTransaction(c *transaction) *api.TransactionInfo {
 	t, now := &c.timeline, m.Loop.Now()
 	info := &api.TransactionInfo{
 		Id: m.listID(c), PartitionId: m.id, State: c.getStateName(), Client: t.describeClient(),
@@ -43,7 +43,7 @@ func (m *Manager) describeTransaction(c *context) *api.TransactionInfo {
 }
 
 // listID returns the ID of c for a listing, and makes a read-only commit record its outcome.
-func (m *Manager) listID(c *context) []byte {
+func (m *Manager) listID(c *transaction) []byte {
 	if !c.isIDListed && !m.isFrozen && c.writes.byteCount+c.spilledBytes == 0 {
 		c.isIDListed = true
 		m.recordChange(c)
@@ -53,16 +53,16 @@ func (m *Manager) listID(c *context) []byte {
 
 func (t *timeline) hasBlocked() bool { return t.details != nil && t.details.blockedCount > 0 }
 
-// rankedContexts keeps the contexts that entered their phase first, in that order.
-type rankedContexts []managedContext
+// rankedTransactions keeps the contexts that entered their phase first, in that order.
+type rankedTransactions []managedTransaction
 
-type managedContext struct {
-	*context
+type managedTransaction struct {
+	*transaction
 	manager *Manager
 }
 
-func (r *rankedContexts) addContext(added managedContext, limit int) {
-	index, _ := slices.BinarySearchFunc(*r, added, func(a, b managedContext) int {
+func (r *rankedTransactions) addTransaction(added managedTransaction, limit int) {
+	index, _ := slices.BinarySearchFunc(*r, added, func(a, b managedTransaction) int {
 		return cmp.Or(cmp.Compare(a.timeline.phaseStartTime, b.timeline.phaseStartTime), -1)
 	})
 	if index < limit {
@@ -75,18 +75,18 @@ func (r *rankedContexts) addContext(added managedContext, limit int) {
 func (r *Resources) CollectDiagnostics(managers []*Manager, limit int) *api.Diagnostics {
 	now := r.Loop.Now()
 	// Many idle transactions must not displace the few that others have waited for.
-	var waiters, blockingHolders, otherHolders rankedContexts
+	var waiters, blockingHolders, otherHolders rankedTransactions
 	for _, m := range managers {
 		m.flushContention()
-		for _, c := range m.contexts.Members() {
+		for _, c := range m.transactions.Members() {
 			switch t := &c.timeline; {
 			case t.phase == phaseLockWait:
-				waiters.addContext(managedContext{c, m}, limit)
+				waiters.addTransaction(managedTransaction{c, m}, limit)
 			case t.phase != phaseIdle || now-t.phaseStartTime < minListedIdleTime || c.GetLockCount()+c.spilledBytes == 0:
 			case t.hasBlocked():
-				blockingHolders.addContext(managedContext{c, m}, limit)
+				blockingHolders.addTransaction(managedTransaction{c, m}, limit)
 			default:
-				otherHolders.addContext(managedContext{c, m}, limit)
+				otherHolders.addTransaction(managedTransaction{c, m}, limit)
 			}
 		}
 	}
@@ -96,15 +96,15 @@ func (r *Resources) CollectDiagnostics(managers []*Manager, limit int) *api.Diag
 	holders := slices.Concat(blockingHolders, otherHolders)
 	holders = holders[:min(limit, len(holders))]
 	for _, waiter := range waiters {
-		diagnostics.Waiters = append(diagnostics.Waiters, waiter.manager.describeTransaction(waiter.context))
-		if blockers := waiter.manager.listBlockers(waiter.context); len(blockers) > 0 {
-			if holder := (managedContext{blockers[0], waiter.manager}); !slices.Contains(holders, holder) {
+		diagnostics.Waiters = append(diagnostics.Waiters, waiter.manager.describeTransaction(waiter.transaction))
+		if blockers := waiter.manager.listBlockers(waiter.transaction); len(blockers) > 0 {
+			if holder := (managedTransaction{blockers[0], waiter.manager}); !slices.Contains(holders, holder) {
 				holders = append(holders, holder)
 			}
 		}
 	}
 	for _, holder := range holders {
-		diagnostics.Holders = append(diagnostics.Holders, holder.manager.describeTransaction(holder.context))
+		diagnostics.Holders = append(diagnostics.Holders, holder.manager.describeTransaction(holder.transaction))
 	}
 	return diagnostics
 }

@@ -34,7 +34,7 @@ type DiskShortage struct {
 // refuseIfDiskFull answers the request of c, and reports true, if logging its buffered
 // writes and mutations needs space that the partition lacks. It also reports true if it
 // has delayed them.
-func (m *Manager) refuseIfDiskFull(c *context, mutations []*api.Mutation) (isRefused bool) {
+func (m *Manager) refuseIfDiskFull(c *transaction, mutations []*api.Mutation) (isRefused bool) {
 	refusal := m.checkDiskSpace(c.writes.list(), mutations)
 	if refusal == nil && c.call != nil && c.writes.byteCount+len(mutations) > 0 && m.hasDeleteBacklog() && hasOnlyDeletes(c.writes.list(), mutations) {
 		m.delayDeletes(c)
@@ -50,11 +50,11 @@ func (m *Manager) refuseIfDiskFull(c *context, mutations []*api.Mutation) (isRef
 // a full disk. The log keeps all unflushed deletes, and spilled ones free nothing before their promotion.
 func (m *Manager) hasDeleteBacklog() bool {
 	shortage := m.getDiskShortage()
-	return shortage.IsBacklogged || shortage.State != api.DiskState_DISK_STATE_NORMAL && m.partition.CountUnpromotedOwners() >= minFullDiskBacklogOwnerCount
+	return shortage.IsBacklogged || shortage.State != api.DiskState_DISK_STATE_NORMAL && m.partition.CountUnresolvedOwners() >= minFullDiskBacklogOwnerCount
 }
 
 // delayDeletes repeats the call of c, or refuses it at its lock deadline.
-func (m *Manager) delayDeletes(c *context) {
+func (m *Manager) delayDeletes(c *transaction) {
 	const reason = "the disk is full, and a node is still compacting earlier deletes"
 	switch remainingTime := getLockDeadline(c.call) - m.Loop.Now(); {
 	case remainingTime > 0:
@@ -72,7 +72,7 @@ func (m *Manager) delayDeletes(c *context) {
 //
 // Invariant: spills leave half of the reserve to the flushes and compactions that end their
 // transactions. A spilled delete takes space, and frees none before its promotion.
-func (m *Manager) checkSpillSpace(c *context, byteCount int) bool {
+func (m *Manager) checkSpillSpace(c *transaction, byteCount int) bool {
 	refusal := m.checkDiskSpace(c.writes.list(), nil)
 	if shortage := m.getDiskShortage(); refusal == nil && shortage.State == api.DiskState_DISK_STATE_EXHAUSTED && m.sumSpilledBytes()+byteCount > maxExhaustedSpillBytes {
 		refusal = m.newDiskFullResponse(shortage, "accepts deletes only in smaller transactions until space is freed")
@@ -92,7 +92,7 @@ func (m *Manager) checkSpillSpace(c *context, byteCount int) bool {
 
 // hasLargeWriteSet reports whether the commit or prepare record of c counts as a spill. Its deletes
 // take as much space, and many such records can be proposed before the engine reports a backlog.
-func (r *Resources) hasLargeWriteSet(c *context) bool {
+func (r *Resources) hasLargeWriteSet(c *transaction) bool {
 	return c.writes.byteCount > r.Settings.SpillBytes
 }
 
@@ -100,7 +100,7 @@ func (r *Resources) hasLargeWriteSet(c *context) bool {
 // spilled, or proposed in large records.
 func (r *Resources) sumSpilledBytes() (byteCount int) {
 	for _, m := range r.busyManagers.Members() {
-		for _, c := range m.contextsByID {
+		for _, c := range m.transactionsByID {
 			if c.participants != nil && r.hasLargeWriteSet(c) {
 				// spilledBytes includes the writes if the commit has spilled them.
 				byteCount += max(c.spilledBytes, c.writes.byteCount)

@@ -23,7 +23,7 @@ func newDeletes(prefix string, byteCount int) (deletes []*api.Mutation) {
 }
 
 // submitDeletes submits a statement with the result of newDeletes.
-func (t *transaction) submitDeletes(prefix string, byteCount int) *testCall {
+func (t *testTransaction) submitDeletes(prefix string, byteCount int) *testCall {
 	t.header.Sequence++
 	statement := &api.Statement{Header: t.header, Mutations: newDeletes(prefix, byteCount)}
 	return t.submit(&api.Request{Body: &api.Request_Statement{Statement: statement}})
@@ -34,7 +34,7 @@ func TestExhaustedDiskBoundsSpillsOfConcurrentTransactions(t *testing.T) {
 	f.manager.replica = exhaustedReplica{f}
 	// The second round needs the bytes that the first one's commits and aborts release.
 	for range 2 {
-		calls := map[*transaction]*testCall{}
+		calls := map[*testTransaction]*testCall{}
 		for index := range 8 {
 			txn := f.begin()
 			calls[txn] = f.requireWaiting(txn.submitDeletes(fmt.Sprint(index, "/"), maxExhaustedSpillBytes*2/5))
@@ -140,7 +140,7 @@ func (r *pausedBulkReplica) ScheduleBulk(_ int, ready func()) { r.jobs = append(
 
 func TestDeletesWaitForPromotionsOnFullDisk(t *testing.T) {
 	f := newFixture(t)
-	var spilled []*transaction
+	var spilled []*testTransaction
 	for index := range minFullDiskBacklogOwnerCount {
 		txn := f.begin()
 		txn.execute(&api.Statement{Mutations: newDeletes(fmt.Sprint(index, "/"), deletedKeyBytes)})

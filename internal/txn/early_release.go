@@ -16,7 +16,7 @@ const maxEarlyReleaseCount = 16
 // of prepared transaction c is certain, a replication round before it is applied.
 // That commit is durable already, and the writer's own entry follows it in the
 // log. Shared and range requests still wait for the apply.
-func (m *Manager) releaseEarly(c *context) {
+func (m *Manager) releaseEarly(c *transaction) {
 	writes := c.writes.list()
 	if !c.HasDependents() || c.spilledBytes > 0 || max(len(writes), len(m.released)) >= maxEarlyReleaseCount || slices.ContainsFunc(writes, isAdd) {
 		return
@@ -41,7 +41,7 @@ func (m *Manager) findReleasedWrite(key []byte) *api.Mutation {
 
 // expediteOutcome is called when a request begins to wait for c, since the replica defers
 // an outcome that nothing waits for.
-func (m *Manager) expediteOutcome(c *context) {
+func (m *Manager) expediteOutcome(c *transaction) {
 	if c.isCommitted {
 		m.replica.ExpediteProposals()
 	}
@@ -49,7 +49,7 @@ func (m *Manager) expediteOutcome(c *context) {
 
 // expediteBlockers ends the wait of c for holders that have committed, as if it had begun
 // before their outcomes were proposed.
-func (m *Manager) expediteBlockers(c *context) {
+func (m *Manager) expediteBlockers(c *transaction) {
 	for _, blocker := range m.listWoundCandidates(c) {
 		m.expediteOutcome(blocker)
 		if blocker.isCommitted && !slices.Contains(m.released, blocker) {

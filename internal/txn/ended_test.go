@@ -18,7 +18,7 @@ func TestEndedTransactionsAreForgottenDuringLastingBacklog(t *testing.T) {
 		scheduleCallback()
 		f.resources.Loop.RunTurn()
 		f.manager.markEnded(api.TransactionID(f.begin().header.Id))
-		f.manager.sweepContexts()
+		f.manager.sweepTransactions()
 	}
 	if actual := len(f.manager.ended[0]) + len(f.manager.ended[1]); actual > maxEndedCount {
 		t.Errorf("the manager remembers %d ended transactions, expected at most %d", actual, maxEndedCount)

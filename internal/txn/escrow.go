@@ -32,7 +32,7 @@ type escrowState struct {
 }
 
 type escrowWaiter struct {
-	context *context
+	context *transaction
 	add     *api.Mutation
 }
 
@@ -43,15 +43,15 @@ func isAdd(mutation *api.Mutation) bool {
 func hasCeiling(mutation *api.Mutation) bool { return mutation.Ceiling != nil }
 
 // awaitsUnboundedAdd reports whether queued context c waits to add to a key without a floor or ceiling.
-func (c *context) awaitsUnboundedAdd() bool {
+func (c *transaction) awaitsUnboundedAdd() bool {
 	awaited := c.GetAwaitedLock()
-	return awaited.Mode == lock.Credit && !slices.ContainsFunc(c.call.GetRequest().GetCommit().GetMutations(), func(add *api.Mutation) bool {
+	return awaited.Mode == lock.Increment && !slices.ContainsFunc(c.call.GetRequest().GetCommit().GetMutations(), func(add *api.Mutation) bool {
 		return (add.Floor != nil || hasCeiling(add)) && bytes.Equal(add.Key, awaited.Key)
 	})
 }
 
 // refuseEarlyCeiling answers a commit with a ceiling while the next leader might not know one.
-func (m *Manager) refuseEarlyCeiling(c *context, commit *api.Commit) (isRefused bool) {
+func (m *Manager) refuseEarlyCeiling(c *transaction, commit *api.Commit) (isRefused bool) {
 	if !slices.ContainsFunc(commit.Mutations, hasCeiling) || m.replica.GetFormatVersion() >= ceilingFormatVersion {
 		return false
 	}
@@ -109,16 +109,16 @@ func (m *Manager) isReservable(add *api.Mutation) bool {
 	return canSucceed && (add.Delta <= maxFormat1Delta && !hasCeiling(add) || m.replica.GetFormatVersion() >= ceilingFormatVersion)
 }
 
-// hasProvisionalWrite reports whether an Add of c to key would follow a write that is not
+// hasIntent reports whether an Add of c to key would follow a write that is not
 // in the rows. Applying it would promote all such writes at once, however many there are.
-func (m *Manager) hasProvisionalWrite(c *context, key []byte) bool {
-	return m.partition.HasUnpromotedKey(key) || c.spilledBytes > 0 && m.partition.HasProvisionalKey(m.partition.GetOwner(c.ID[:]), key)
+func (m *Manager) hasIntent(c *transaction, key []byte) bool {
+	return m.partition.HasUnresolvedKey(key) || c.spilledBytes > 0 && m.partition.HasIntentAtKey(m.partition.GetOwner(c.ID[:]), key)
 }
 
 // checkAdds reports whether each of adds has the same result however the pending Adds end.
 // That is then its result on the applied value. Otherwise c, which holds the keys' locks, waits.
 // areAdmitted is set if all succeed beside pending Adds, and so need no evaluation.
-func (m *Manager) checkAdds(c *context, adds writeSet) (areDecided, areAdmitted bool) {
+func (m *Manager) checkAdds(c *transaction, adds writeSet) (areDecided, areAdmitted bool) {
 	readBytes, admittedCount := 0, 0
 	for _, add := range adds.writes {
 		// Beyond MaxAddedBytes, evaluateCommit fails before it reaches the remaining keys.
@@ -147,7 +147,7 @@ func (m *Manager) checkAdd(add *api.Mutation, value *api.Value) escrow.Verdict {
 // waitForPendingAdds queues c for the exclusive lock, which the pending Adds deny it. Younger
 // Adds then cannot starve it, and wounds break its deadlocks. It gives up its credit lock,
 // or two such waiters would block each other. Once woken, it asks for that lock again.
-func (m *Manager) waitForPendingAdds(c *context, add *api.Mutation) {
+func (m *Manager) waitForPendingAdds(c *transaction, add *api.Mutation) {
 	c.uncheckedConditions = nil
 	m.locks.ReleaseKey(&c.Owner, add.Key)
 	m.locks.Acquire(&c.Owner, lock.Lock{Key: add.Key, Mode: lock.Exclusive})
@@ -166,7 +166,7 @@ func (m *Manager) wakeDecidedWaiters(key string) {
 	if len(waiters) == 0 {
 		return
 	}
-	value := m.readKey(&context{}, waiters[0].add.Key)
+	value := m.readKey(&transaction{}, waiters[0].add.Key)
 	m.escrow.waiters[key] = slices.DeleteFunc(waiters, func(waiter escrowWaiter) bool {
 		isDecided := m.checkAdd(waiter.add, value) != escrow.Undecided
 		if isDecided {
@@ -182,9 +182,9 @@ func (m *Manager) wakeDecidedWaiters(key string) {
 // reserveAdds makes the adds pending for which c has only the credit lock. If no other Add
 // can commit earlier, the result that evaluateCommit has put into c.writes is final, and the
 // replicas need not read the row. Otherwise the Add itself is logged.
-func (m *Manager) reserveAdds(c *context, adds writeSet, isPrepare bool) {
+func (m *Manager) reserveAdds(c *transaction, adds writeSet, isPrepare bool) {
 	for _, add := range adds.writes {
-		if m.locks.GetMode(&c.Owner, add.Key) != lock.Credit || !isAdd(add) {
+		if m.locks.GetMode(&c.Owner, add.Key) != lock.Increment || !isAdd(add) {
 			continue
 		}
 		if isPrepare || m.escrow.HasReservations(add.Key) {
@@ -194,7 +194,7 @@ func (m *Manager) reserveAdds(c *context, adds writeSet, isPrepare bool) {
 	}
 }
 
-func (m *Manager) reserveAdd(c *context, add *api.Mutation) {
+func (m *Manager) reserveAdd(c *transaction, add *api.Mutation) {
 	reservation := &escrow.Reservation{}
 	addition, _ := escrow.NewAddition(add)
 	m.escrow.Reserve(reservation, add.Key, addition)
@@ -202,7 +202,7 @@ func (m *Manager) reserveAdd(c *context, add *api.Mutation) {
 }
 
 // restoreReservations reserves the Adds among the writes of a prepare record.
-func (m *Manager) restoreReservations(c *context, writes []*api.Mutation) {
+func (m *Manager) restoreReservations(c *transaction, writes []*api.Mutation) {
 	for _, write := range writes {
 		if isAdd(write) {
 			m.reserveAdd(c, write)
@@ -211,13 +211,13 @@ func (m *Manager) restoreReservations(c *context, writes []*api.Mutation) {
 }
 
 // releaseLocks drops the locks and reservations of c, which has aborted or been applied.
-func (m *Manager) releaseLocks(c *context) {
+func (m *Manager) releaseLocks(c *transaction) {
 	m.locks.ReleaseAll(&c.Owner)
 	m.releaseReservations(c)
 	c.releaseAddedRows()
 }
 
-func (m *Manager) releaseReservations(c *context) {
+func (m *Manager) releaseReservations(c *transaction) {
 	for _, reservation := range c.reservations {
 		m.escrow.Release(reservation)
 		m.wakeDecidedWaiters(reservation.GetKey())

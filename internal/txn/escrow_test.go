@@ -18,11 +18,11 @@ func newDebit(amount int64) *api.Mutation {
 	return debit
 }
 
-// newCappedCredit adds amount to key "a", with a ceiling of 100.
-func newCappedCredit(amount int64) *api.Mutation {
-	credit := newAdd("a", amount)
-	credit.Ceiling = new(int64(100))
-	return credit
+// newCappedIncrement adds amount to key "a", with a ceiling of 100.
+func newCappedIncrement(amount int64) *api.Mutation {
+	increment := newAdd("a", amount)
+	increment.Ceiling = new(int64(100))
+	return increment
 }
 
 // newAccountFixture returns a fixture in which key "a" has balance.
@@ -62,10 +62,10 @@ func TestAddIsDecidedByAllEndsOfPendingAdds(t *testing.T) {
 		{"only one debit fits", 10, adds{newDebit(6)}, adds{newDebit(5)}, waiting, aborted, committed},
 		{"debit needs a pending credit", 10, adds{newAdd("a", 6)}, adds{newDebit(16)}, waiting, committed, aborted},
 		{"unbounded debit threatens a floor", 10, adds{newDebit(6)}, adds{newAdd("a", -5)}, waiting, committed, committed},
-		{"both credits fit", 90, adds{newCappedCredit(6)}, adds{newCappedCredit(4)}, committed, committed, committed},
-		{"credit exceeds the ceiling", 90, adds{newAdd("a", -5)}, adds{newCappedCredit(16)}, aborted, aborted, aborted},
-		{"only one credit fits", 90, adds{newCappedCredit(6)}, adds{newCappedCredit(5)}, waiting, aborted, committed},
-		{"unbounded credit threatens a ceiling", 90, adds{newCappedCredit(6)}, adds{newAdd("a", 5)}, waiting, committed, committed},
+		{"both credits fit", 90, adds{newCappedIncrement(6)}, adds{newCappedIncrement(4)}, committed, committed, committed},
+		{"credit exceeds the ceiling", 90, adds{newAdd("a", -5)}, adds{newCappedIncrement(16)}, aborted, aborted, aborted},
+		{"only one credit fits", 90, adds{newCappedIncrement(6)}, adds{newCappedIncrement(5)}, waiting, aborted, committed},
+		{"unbounded credit threatens a ceiling", 90, adds{newCappedIncrement(6)}, adds{newAdd("a", 5)}, waiting, committed, committed},
 		{"credits overflow together", 1, adds{newAdd("a", math.MaxInt64-1)}, adds{newAdd("a", 1)}, waiting, aborted, committed},
 		{"debits overflow together", 0, adds{newAdd("a", math.MinInt64)}, adds{newAdd("a", -1)}, waiting, aborted, committed},
 		{"two debits of one transaction fit", 10, adds{newDebit(3), newDebit(3)}, adds{newDebit(2), newDebit(2)}, committed, committed, committed},
@@ -140,15 +140,15 @@ func TestSmallDebitsDoNotStarveUndecidedOne(t *testing.T) {
 func TestQueuedCreditsDoNotLeaveQueuedDebitsUndecided(t *testing.T) {
 	f := newAccountFixture(t, 0)
 	finish := f.prepareAdds(newAdd("a", 1))
-	var debits, credits []*testCall
+	var debits, increments []*testCall
 	for range 10 {
 		debits = append(debits, f.requireWaiting(f.begin().sendCommit([]uint64{1, 2}, []*api.Mutation{newDebit(1)})))
-		credits = append(credits, f.requireWaiting(f.begin().sendCommit([]uint64{1, 2}, []*api.Mutation{newAdd("a", 1)})))
+		increments = append(increments, f.requireWaiting(f.begin().sendCommit([]uint64{1, 2}, []*api.Mutation{newAdd("a", 1)})))
 	}
 	finish(aborted)
 	for index := range debits {
 		f.requireAbort(debits[index], conditionFailed)
-		f.requireState(credits[index], prepared)
+		f.requireState(increments[index], prepared)
 	}
 }
 
@@ -211,11 +211,11 @@ func TestDebitSeesEarlyReleasedWrite(t *testing.T) {
 func TestNoSnapshotSeesDebitWithoutItsCredit(t *testing.T) {
 	f := newAccountFixture(t, 5)
 	pinTimestamp := f.send(newPin(1)).response.Timestamp
-	credit := f.begin()
-	creditTimestamp := credit.prepare(newAdd("a", 10)) + 10
+	increment := f.begin()
+	incrementTimestamp := increment.prepare(newAdd("a", 10)) + 10
 	f.requireState(f.begin().commit(newDebit(5)), committed)
 	call := f.requireWaiting(f.begin().commit(newDebit(10)))
-	credit.finishCommitted(creditTimestamp)
+	increment.finishCommitted(incrementTimestamp)
 	var values []string
 	for timestamp := pinTimestamp; timestamp <= f.requireState(call, committed).Timestamp; timestamp++ {
 		if value := string(f.send(newRead("a", 1, timestamp)).response.Result.Values[0].Value); len(values) == 0 || values[len(values)-1] != value {
@@ -230,7 +230,7 @@ func TestNoSnapshotSeesDebitWithoutItsCredit(t *testing.T) {
 func TestFormat1LogsOnlyAddsThatItsLeadersCanInherit(t *testing.T) {
 	f := newAccountFixture(t, 10)
 	f.formatVersion = 1
-	f.requireError(f.begin().commit(newCappedCredit(1)), api.ErrorCode_ERROR_CODE_REFUSED)
+	f.requireError(f.begin().commit(newCappedIncrement(1)), api.ErrorCode_ERROR_CODE_REFUSED)
 	f.prepareAdds(newAdd("b", maxFormat1Delta+1), newAdd("c", 5), newAdd("c", -5))
 	f.prepareAdds(newDebit(4), newAdd("d", maxFormat1Delta))
 	for prepared := range f.partition.ListPrepared() {

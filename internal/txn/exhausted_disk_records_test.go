@@ -30,7 +30,7 @@ func TestKnownIssueRefusedDetachedPaymentsLogWithoutBound(t *testing.T) {
 		requireUnboundedRecords(t, func(f *fixture) {
 			txn := f.begin()
 			txn.commit(newPut("b", "1"))
-			txn.settle()
+			txn.forceOutcome()
 		})
 	})
 }

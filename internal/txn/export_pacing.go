@@ -34,10 +34,10 @@ type exportPacing struct {
 	isEnabled bool
 	startTime time.Duration
 	// changed is in the order of the first change. It may hold contexts without changedBytes.
-	changed      []*context
+	changed      []*transaction
 	bytesByClass [changeClassCount]int
-	// creditBytes is the exported size of the unchanged contexts minus that of the changed ones.
-	creditBytes int
+	// incrementBytes is the exported size of the unchanged contexts minus that of the changed ones.
+	incrementBytes int
 }
 
 func (p *exportPacing) classifyChange(byteCount int, creationTime time.Duration) changeClass {
@@ -51,7 +51,7 @@ func (p *exportPacing) classifyChange(byteCount int, creationTime time.Duration)
 }
 
 // setChangedBytes records that byteCount bytes of c await their export.
-func (p *exportPacing) setChangedBytes(c *context, byteCount int) {
+func (p *exportPacing) setChangedBytes(c *transaction, byteCount int) {
 	if !p.isEnabled {
 		return
 	}
@@ -87,8 +87,8 @@ func (m *Manager) CanStartStatement(statement *api.Statement) bool {
 	if !pacing.isEnabled || len(id) != api.TransactionIDBytes {
 		return true
 	}
-	byteCount, creationTime := contextOverheadBytes, m.Loop.Now()
-	if c := m.contextsByID[api.TransactionID(id)]; c != nil && c.hasRecord() {
+	byteCount, creationTime := transactionOverheadBytes, m.Loop.Now()
+	if c := m.transactionsByID[api.TransactionID(id)]; c != nil && c.hasRecord() {
 		return true
 	} else if c != nil {
 		byteCount, creationTime = c.accountedBytes, c.creationTime

@@ -278,17 +278,17 @@ func newAdd(key string, delta int64) *api.Mutation {
 }
 
 // transaction builds the requests of a client. A later one is younger.
-type transaction struct {
+type testTransaction struct {
 	*fixture
 	header *api.TransactionHeader
 }
 
-func (f *fixture) begin() *transaction {
+func (f *fixture) begin() *testTransaction {
 	id := api.NewTransactionID(f.GetWallTime(), f.GetRandom(), 1)
-	return &transaction{f, &api.TransactionHeader{Id: id[:], Priority: id.StartTime(), TimeoutMs: 5000}}
+	return &testTransaction{f, &api.TransactionHeader{Id: id[:], Priority: id.StartTime(), TimeoutMs: 5000}}
 }
 
-func (t *transaction) execute(statement *api.Statement) *testCall {
+func (t *testTransaction) execute(statement *api.Statement) *testCall {
 	t.header.Sequence++
 	statement.Header = t.header
 	call := t.send(&api.Request{Body: &api.Request_Statement{Statement: statement}})
@@ -298,44 +298,44 @@ func (t *transaction) execute(statement *api.Statement) *testCall {
 	return call
 }
 
-func (t *transaction) readKey(key string) *testCall {
+func (t *testTransaction) readKey(key string) *testCall {
 	return t.execute(&api.Statement{Keys: []*api.KeyRead{{Key: []byte(key)}}})
 }
 
-func (t *transaction) putRow(key, value string) *testCall {
+func (t *testTransaction) putRow(key, value string) *testCall {
 	return t.execute(&api.Statement{Mutations: []*api.Mutation{newPut(key, value)}})
 }
 
-func (t *transaction) submitCommit(participants []uint64, mutations ...*api.Mutation) *testCall {
+func (t *testTransaction) submitCommit(participants []uint64, mutations ...*api.Mutation) *testCall {
 	t.header.Sequence++
 	return t.submit(&api.Request{Body: &api.Request_Commit{Commit: &api.Commit{Header: t.header, Participants: participants, Mutations: mutations}}})
 }
 
-func (t *transaction) sendCommit(participants []uint64, mutations []*api.Mutation) *testCall {
+func (t *testTransaction) sendCommit(participants []uint64, mutations []*api.Mutation) *testCall {
 	call := t.submitCommit(participants, mutations...)
 	t.runPending()
 	return call
 }
 
-func (t *transaction) commit(mutations ...*api.Mutation) *testCall {
+func (t *testTransaction) commit(mutations ...*api.Mutation) *testCall {
 	return t.sendCommit([]uint64{1}, mutations)
 }
 
 // prepare commits with partition 2, and returns the prepare timestamp.
-func (t *transaction) prepare(mutations ...*api.Mutation) int64 {
+func (t *testTransaction) prepare(mutations ...*api.Mutation) int64 {
 	t.Helper()
 	return t.requireState(t.sendCommit([]uint64{1, 2}, mutations), prepared).Timestamp
 }
 
-func (t *transaction) sendFinish(outcome *api.Outcome) *testCall {
+func (t *testTransaction) sendFinish(outcome *api.Outcome) *testCall {
 	return t.send(&api.Request{Body: &api.Request_Finish{Finish: &api.Finish{TransactionId: t.header.Id, Outcome: outcome}}})
 }
 
-func (t *transaction) finishCommitted(timestamp int64) *testCall {
+func (t *testTransaction) finishCommitted(timestamp int64) *testCall {
 	return t.sendFinish(&api.Outcome{State: committed, Timestamp: timestamp, Participants: []uint64{1, 2}})
 }
 
-func (t *transaction) settle() *testCall {
+func (t *testTransaction) forceOutcome() *testCall {
 	return t.send(&api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: t.header.Id, Settle: true}}})
 }
 

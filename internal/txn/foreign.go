@@ -93,17 +93,17 @@ func (m *Manager) refuseIfForeign(call Call, id api.TransactionID) (isRefused bo
 	if !m.mayLackForeignRecord(call.GetRequest().GetStatus()) {
 		return false
 	}
-	c := m.addContext(id, 0)
+	c := m.addTransaction(id, 0)
 	c.addObserver(call)
 	m.logOutcome(c, &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_EXPIRED})
 	return true
 }
 
-// discardForeignContexts leaves the answers for aborted contexts to getRecordedOutcome.
-func (m *Manager) discardForeignContexts() {
-	for _, c := range slices.Clone(m.contexts.Members()) {
+// discardForeignTransactions leaves the answers for aborted contexts to getRecordedOutcome.
+func (m *Manager) discardForeignTransactions() {
+	for _, c := range slices.Clone(m.transactions.Members()) {
 		if c.state == stateAborted && m.precedesRestore(c.ID) {
-			m.discardContext(c)
+			m.discardTransaction(c)
 		}
 	}
 }

@@ -40,7 +40,7 @@ type handoffExport struct {
 }
 
 // revokeCopy removes the copy of c, which has ended or has a record in the log.
-func (e *handoffExport) revokeCopy(c *context) {
+func (e *handoffExport) revokeCopy(c *transaction) {
 	if c.copyState != copyAbsent {
 		c.copyState = copyAbsent
 		e.endedIDs = append(e.endedIDs, c.ID[:])
@@ -48,7 +48,7 @@ func (e *handoffExport) revokeCopy(c *context) {
 }
 
 // getUncopiedBytes estimates what a switch has yet to export of c.
-func (c *context) getUncopiedBytes() int {
+func (c *transaction) getUncopiedBytes() int {
 	switch {
 	case c.hasRecord() || c.copyState == copyCurrent:
 		return 0
@@ -60,7 +60,7 @@ func (c *context) getUncopiedBytes() int {
 
 // GetUncopiedBytes estimates the size of the chunks that Freeze would return.
 func (m *Manager) GetUncopiedBytes() (byteCount int) {
-	for _, c := range m.contexts.Members() {
+	for _, c := range m.transactions.Members() {
 		byteCount += c.getUncopiedBytes()
 	}
 	return byteCount
@@ -69,7 +69,7 @@ func (m *Manager) GetUncopiedBytes() (byteCount int) {
 // HasRecentContext reports whether a transaction that began here within maxAge
 // is still open.
 func (m *Manager) HasRecentContext(maxAge time.Duration) bool {
-	return slices.ContainsFunc(m.contexts.Members(), func(c *context) bool {
+	return slices.ContainsFunc(m.transactions.Members(), func(c *transaction) bool {
 		return c.state == stateOpen && m.Loop.Now()-c.creationTime < maxAge
 	})
 }
@@ -82,7 +82,7 @@ func (m *Manager) IsTooLargeToSplit() bool {
 
 // CanSplit also requires that no prepare record or spill is applied or proposed.
 func (m *Manager) CanSplit() bool {
-	return !m.IsTooLargeToSplit() && m.partition.GetPreparedCount() == 0 && !slices.ContainsFunc(m.contexts.Members(), func(c *context) bool {
+	return !m.IsTooLargeToSplit() && m.partition.GetPreparedCount() == 0 && !slices.ContainsFunc(m.transactions.Members(), func(c *transaction) bool {
 		return c.spilledBytes > 0 || c.hasRecord() && len(c.participants) > 1
 	})
 }
@@ -92,12 +92,12 @@ func (m *Manager) CanSplit() bool {
 // Manager keeps serving; a context that changes is exported again.
 func (m *Manager) ExportChunk(buffer []byte) (chunk *logpb.HandoffChunk, isComplete bool) {
 	export, writer := &m.export, newChunkWriter(m, buffer)
-	if m.HasManyChanges() && export.pacing.creditBytes >= 0 {
+	if m.HasManyChanges() && export.pacing.incrementBytes >= 0 {
 		writer.writeChanged()
 	}
 	changedBytes := writer.getBytes()
 	isComplete = writer.writeUnchanged()
-	export.pacing.creditBytes += writer.getBytes() - 2*changedBytes
+	export.pacing.incrementBytes += writer.getBytes() - 2*changedBytes
 	writer.writeChanged()
 	buffer = api.MustAppend(writer.buffer, &logpb.TransactionContexts{EndedIds: export.endedIDs})
 	export.endedIDs = nil
@@ -115,7 +115,7 @@ func (m *Manager) CancelExport() *logpb.HandoffChunk {
 	if m.export = (handoffExport{}); chunkCount == 0 {
 		return nil
 	}
-	for _, c := range m.contexts.Members() {
+	for _, c := range m.transactions.Members() {
 		c.copyState = copyAbsent
 	}
 	return &logpb.HandoffChunk{FormatVersion: storage.HandoffFormatVersion, First: true}
@@ -140,7 +140,7 @@ func (m *Manager) Freeze() (chunks []*logpb.HandoffChunk) {
 }
 
 // exportContext omits the packed writes.
-func exportContext(c *context, timers *logpb.ContextTimers, exported *logpb.TransactionContext) {
+func exportContext(c *transaction, timers *logpb.ContextTimers, exported *logpb.TransactionContext) {
 	*exported.Header = api.TransactionHeader{
 		Id: c.ID[:], Priority: c.Priority, Epoch: c.epoch, Sequence: c.sequence,
 		TimeoutMs: timers.TimeoutMs, ExpiresWhenIdle: c.expiresWhenIdle,
@@ -152,7 +152,7 @@ func exportContext(c *context, timers *logpb.ContextTimers, exported *logpb.Tran
 }
 
 // exportLocks returns the locks of c that its writes do not imply.
-func exportLocks(c *context) (locks []*logpb.Lock) {
+func exportLocks(c *transaction) (locks []*logpb.Lock) {
 	for held := range c.ListLocks() {
 		if !c.writes.implies(held) {
 			locks = append(locks, &logpb.Lock{Key: held.Key, End: held.End, IsRange: held.IsRange, Mode: uint32(held.Mode)})
@@ -163,7 +163,7 @@ func exportLocks(c *context) (locks []*logpb.Lock) {
 
 // restoreLocks gives c the writes and locks that are inside the partition, which
 // after a split is only a part of them.
-func (m *Manager) restoreLocks(c *context, writes []*api.Mutation, locks []*logpb.Lock) {
+func (m *Manager) restoreLocks(c *transaction, writes []*api.Mutation, locks []*logpb.Lock) {
 	partition := m.partition.State.Partition
 	for _, write := range writes {
 		if partition.ContainsKey(write.Key) {
@@ -186,7 +186,7 @@ func (m *Manager) restoreLocks(c *context, writes []*api.Mutation, locks []*logp
 func (m *Manager) restorePrepared() {
 	for prepared := range m.partition.ListPrepared() {
 		record := prepared.Record
-		c := m.addContext(api.TransactionID(record.Id), record.Priority)
+		c := m.addTransaction(api.TransactionID(record.Id), record.Priority)
 		c.state, c.IsCommitting, c.participants = statePrepared, true, record.Participants
 		m.restoreLocks(c, record.Writes, record.Locks)
 		m.restoreReservations(c, record.Writes)
@@ -198,12 +198,12 @@ func (m *Manager) restorePrepared() {
 func (m *Manager) ImportChunk(chunk []byte) {
 	m.importedCount++
 	batch := &logpb.TransactionContexts{}
-	contexts := decodeExcept(chunk, contextsField, batch)
+	transactions := decodeExcept(chunk, contextsField, batch)
 	for _, id := range batch.EndedIds {
 		m.removeCopy(id)
 	}
 	exported := &logpb.TransactionContext{Header: &api.TransactionHeader{}}
-	for field := range listFields(contexts) {
+	for field := range listFields(transactions) {
 		if field.number == contextsField {
 			*exported.Header = api.TransactionHeader{}
 			*exported = logpb.TransactionContext{Header: exported.Header}
@@ -214,7 +214,7 @@ func (m *Manager) ImportChunk(chunk []byte) {
 		m.addReadOnlyCommit(commit.Epoch, time.Duration(commit.TimeoutMs)*time.Millisecond)
 	}
 	for _, timers := range batch.Timers {
-		m.importTimers(m.contextsByID[api.TransactionID(timers.Id)], timers.TimeoutMs, timers.IdleMs)
+		m.importTimers(m.transactionsByID[api.TransactionID(timers.Id)], timers.TimeoutMs, timers.IdleMs)
 	}
 }
 
@@ -222,7 +222,7 @@ func (m *Manager) ImportChunk(chunk []byte) {
 // ImportChunk, and reports whether all of handoff is imported.
 func (m *Manager) ImportStep(handoff [][]byte) (isComplete bool) {
 	if m.HasPredecessor() {
-		m.reclaimContexts(len(handoff))
+		m.reclaimTransactions(len(handoff))
 	}
 	for byteCount := 0; m.importedCount < len(handoff) && byteCount < m.Settings.BulkBytes; {
 		byteCount += len(handoff[m.importedCount])
@@ -246,15 +246,15 @@ func decodeExcept(encoded []byte, skipped protowire.Number, message interface{ U
 }
 
 func (m *Manager) removeCopy(id []byte) {
-	if c := m.contextsByID[api.TransactionID(id)]; c != nil {
-		m.removeContext(c)
+	if c := m.transactionsByID[api.TransactionID(id)]; c != nil {
+		m.removeTransaction(c)
 	}
 }
 
 // importContext takes the encoded writes apart from exported, which it does not retain.
 func (m *Manager) importContext(exported *logpb.TransactionContext, writes []byte) {
 	m.removeCopy(exported.Header.Id)
-	c := m.openContext(exported.Header, exported.Header.Epoch)
+	c := m.openTransaction(exported.Header, exported.Header.Epoch)
 	c.sequence, c.isInherited = exported.Header.Sequence, true
 	c.isIDListed = exported.IdListed
 	if c.abortCause = exported.AbortCause; c.abortCause != api.AbortCause_ABORT_CAUSE_UNSPECIFIED {
@@ -270,7 +270,7 @@ func (m *Manager) importContext(exported *logpb.TransactionContext, writes []byt
 // ClaimInheritedContext reports, at most once per context, whether that of id came from a handoff.
 // Only then can a split have given a part of it to a child.
 func (m *Manager) ClaimInheritedContext(id api.TransactionID) (isInherited bool) {
-	if c := m.contextsByID[id]; c != nil {
+	if c := m.transactionsByID[id]; c != nil {
 		isInherited, c.isInherited = c.isInherited, false
 	}
 	return isInherited
@@ -278,7 +278,7 @@ func (m *Manager) ClaimInheritedContext(id api.TransactionID) (isInherited bool)
 
 // restorePackedWrites gives c the writes as they are, with their locks. It reports false, without
 // a change, if they are too large for that or a split has moved one.
-func (m *Manager) restorePackedWrites(c *context, writes packedWrites) (isRestored bool) {
+func (m *Manager) restorePackedWrites(c *transaction, writes packedWrites) (isRestored bool) {
 	byteCount := 0
 	for field := range listFields(writes) {
 		if byteCount += getEncodedWriteBytes(field.content); byteCount > maxPackedBytes || !m.partition.State.Partition.ContainsKey(findField(field.content, keyField)) {
@@ -292,25 +292,25 @@ func (m *Manager) restorePackedWrites(c *context, writes packedWrites) (isRestor
 	return true
 }
 
-func (m *Manager) importTimers(c *context, timeoutMs, idleMs uint32) {
+func (m *Manager) importTimers(c *transaction, timeoutMs, idleMs uint32) {
 	c.deadline = m.Loop.Now() + time.Duration(timeoutMs)*time.Millisecond
 	// Start makes this absolute. A renewal reaches a copy late, so it must not age.
 	c.activityTime = -time.Duration(idleMs) * time.Millisecond
 }
 
-// restoreProvisional attaches provisional writes to their contexts, and aborts
+// restoreIntents attaches provisional writes to their contexts, and aborts
 // the transactions whose contexts were lost.
-func (m *Manager) restoreProvisional() {
+func (m *Manager) restoreIntents() {
 	for _, owner := range m.partition.State.Owners {
 		if owner.CommitTimestamp != 0 {
 			continue
 		}
 		id := api.TransactionID(owner.Id)
-		if c := m.contextsByID[id]; c != nil {
+		if c := m.transactionsByID[id]; c != nil {
 			c.spilledBytes = m.Settings.SpillBytes
-			m.registerProvisionalLocks(c)
+			m.registerIntentLocks(c)
 		} else {
-			m.logOutcome(m.addContext(id, 0), api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_CONTEXT_LOST))
+			m.logOutcome(m.addTransaction(id, 0), api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_CONTEXT_LOST))
 		}
 	}
 }

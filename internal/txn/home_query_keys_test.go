@@ -18,7 +18,7 @@ func TestHolderOfNextKeyIsQueriedAtOnce(t *testing.T) {
 	}
 	f.advanceTime(retryInterval)
 	waiter := f.requireWaiting(f.begin().commit(puts...))
-	f.advanceTime(2 * homeQueryInterval)
+	f.advanceTime(2 * coordinatorQueryInterval)
 	for range puts {
 		f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{State: aborted}})
 	}

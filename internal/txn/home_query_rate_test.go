@@ -11,26 +11,26 @@ import (
 
 func TestOnlyLiveHoldersCountTowardHomeQueryLimit(t *testing.T) {
 	f := newFixture(t)
-	var holders []*context
-	for index := range 10 * maxHomeQueryCount {
+	var holders []*transaction
+	for index := range 10 * maxCoordinatorQueryCount {
 		holder, id := f.begin(), api.NewTransactionID(f.GetWallTime(), f.GetRandom(), 2)
 		holder.header.Id, holder.header.ExpiresWhenIdle = id[:], false
 		holder.putRow(fmt.Sprint("a", index), "1")
-		holders = append(holders, f.manager.contextsByID[id])
+		holders = append(holders, f.manager.transactionsByID[id])
 	}
-	f.advanceTime(homeQueryInterval)
+	f.advanceTime(coordinatorQueryInterval)
 
-	f.manager.queryHomes(&context{}, holders)
-	require.Len(t, f.peerCalls, maxHomeQueryCount)
+	f.manager.queryCoordinators(&transaction{}, holders)
+	require.Len(t, f.peerCalls, maxCoordinatorQueryCount)
 	f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{}})
 	require.Empty(t, f.peerCalls, "queries after answers for live holders")
 
-	f.manager.queryHomes(&context{}, holders)
+	f.manager.queryCoordinators(&transaction{}, holders)
 	for len(f.peerCalls) > 0 {
-		require.Len(t, f.peerCalls, maxHomeQueryCount)
+		require.Len(t, f.peerCalls, maxCoordinatorQueryCount)
 		f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{State: aborted}})
 	}
 	for index, holder := range holders {
-		require.Equal(t, index < maxHomeQueryCount, holder.state == stateOpen, "holder %d is open", index)
+		require.Equal(t, index < maxCoordinatorQueryCount, holder.state == stateOpen, "holder %d is open", index)
 	}
 }

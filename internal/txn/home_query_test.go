@@ -15,7 +15,7 @@ func TestIdleHolderEndsOnceItsHomeHasEnded(t *testing.T) {
 			holder.putRow("a", "1")
 			f.advanceTime(retryInterval)
 			waiter := f.requireWaiting(f.begin().commit(newPut("a", "2")))
-			f.advanceTime(2 * homeQueryInterval)
+			f.advanceTime(2 * coordinatorQueryInterval)
 			if f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{State: state}}); !waiter.response.GetOutcome().IsCommitted() {
 				t.Errorf("home state %s, expiresWhenIdle %t: response is {%v}, expected a commit", state, expiresWhenIdle, waiter.response)
 			}

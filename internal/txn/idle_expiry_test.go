@@ -8,7 +8,7 @@ import (
 )
 
 // beginIdleTransaction returns a transaction with a write and a timeout of a minute, whose client then pauses.
-func (f *fixture) beginIdleTransaction() *transaction {
+func (f *fixture) beginIdleTransaction() *testTransaction {
 	idle := f.begin()
 	idle.header.TimeoutMs, idle.header.ExpiresWhenIdle = api.ConvertToMilliseconds(time.Minute), true
 	idle.putRow("a", "1")
@@ -56,8 +56,8 @@ func TestAbortedContextsOfCrashedClientsAreBounded(t *testing.T) {
 	}
 	f.advanceTime(time.Second)
 	latest := f.beginIdleTransaction()
-	if f.advanceTime(2 * api.IdleTimeout); f.manager.contexts.Len() != maxAbandonedAbortCount {
-		t.Errorf("%d contexts remain, expected %d", f.manager.contexts.Len(), maxAbandonedAbortCount)
+	if f.advanceTime(2 * api.IdleTimeout); f.manager.transactions.Len() != maxAbandonedAbortCount {
+		t.Errorf("%d contexts remain, expected %d", f.manager.transactions.Len(), maxAbandonedAbortCount)
 	}
 	f.requireAbort(latest.commit(), api.AbortCause_ABORT_CAUSE_TIMEOUT)
 }

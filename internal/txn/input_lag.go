@@ -20,7 +20,7 @@ const (
 
 // hasInputLag reports whether the node is behind with the connection of c. If c is nil, or has had
 // no request on this leader, any connection may be its client's.
-func (m *Manager) hasInputLag(c *context, queueDelay time.Duration) bool {
+func (m *Manager) hasInputLag(c *transaction, queueDelay time.Duration) bool {
 	if c != nil && c.inputLag != nil {
 		return c.inputLag.GetDuration(queueDelay) >= minInputLag
 	}
@@ -29,7 +29,7 @@ func (m *Manager) hasInputLag(c *context, queueDelay time.Duration) bool {
 }
 
 // getIdleDuration returns for how long the client of c is known to have sent nothing for it.
-func (m *Manager) getIdleDuration(c *context) time.Duration {
+func (m *Manager) getIdleDuration(c *transaction) time.Duration {
 	duration := m.Loop.Now() - c.activityTime
 	if duration <= maxLaggingIdleDuration {
 		return duration
@@ -41,15 +41,15 @@ func (m *Manager) getIdleDuration(c *context) time.Duration {
 	return max(duration-queueDelay, maxLaggingIdleDuration)
 }
 
-func (m *Manager) isExpired(c *context) bool {
+func (m *Manager) isExpired(c *transaction) bool {
 	return m.Loop.Now() >= c.deadline || c.expiresWhenIdle && m.isIdle(c)
 }
 
-func (m *Manager) isIdle(c *context) bool { return m.getIdleDuration(c) >= api.IdleTimeout }
+func (m *Manager) isIdle(c *transaction) bool { return m.getIdleDuration(c) >= api.IdleTimeout }
 
 // isAbandoned reports whether c, which has been prepared for age, is settled without cause. A client
 // that lags here may have yet to send the other commits. Outages are only found by settling, so
 // that waits for at most api.IdleTimeout.
-func (m *Manager) isAbandoned(c *context, age time.Duration) bool {
+func (m *Manager) isAbandoned(c *transaction, age time.Duration) bool {
 	return age >= api.IdleTimeout || age >= abandonedDelay && !m.hasInputLag(c, 0)
 }

@@ -23,7 +23,7 @@ func (c laggingCall) GetInputLag() *inputlag.Meter { return c.inputLag }
 
 // newPausedFixture returns a node that has stopped reading some connection, and a transaction with
 // idle expiry whose connection is unknown, as after a handoff.
-func newPausedFixture(t *testing.T) (*fixture, *transaction) {
+func newPausedFixture(t *testing.T) (*fixture, *testTransaction) {
 	f := newFixture(t)
 	f.resources.Settings.Retention = time.Hour
 	f.resources.InputLag = inputlag.NewMeter(f.resources.Loop.ReadClock)
@@ -35,7 +35,7 @@ func newPausedFixture(t *testing.T) (*fixture, *transaction) {
 }
 
 // renewOnNewConnection returns the Meter of that connection.
-func (f *fixture) renewOnNewConnection(txn *transaction) *inputlag.Meter {
+func (f *fixture) renewOnNewConnection(txn *testTransaction) *inputlag.Meter {
 	call := laggingCall{&testCall{}, inputlag.NewMeter(f.resources.Loop.ReadClock)}
 	f.manager.handleKeepAlive(call, &api.KeepAlive{TransactionIds: [][]byte{txn.header.Id}})
 	return call.inputLag
@@ -82,7 +82,7 @@ func TestUnreadCommitIsSettledOnlyForConflictOrClient(t *testing.T) {
 	}{{true, false, prepared}, {true, true, aborted}, {false, false, aborted}} {
 		f, started := newPausedFixture(t)
 		f.advanceTime(abandonedDelay)
-		for _, txn := range []*transaction{started, f.begin()} {
+		for _, txn := range []*testTransaction{started, f.begin()} {
 			status := &api.Status{TransactionId: txn.header.Id, Settle: true, Prepared: testCase.isPrepared, Conflict: testCase.isConflict}
 			f.send(&api.Request{Body: &api.Request_Status{Status: status}})
 			f.requireState(txn.sendCommit([]uint64{1, 2}, nil), testCase.expected)
@@ -93,11 +93,11 @@ func TestUnreadCommitIsSettledOnlyForConflictOrClient(t *testing.T) {
 func TestCommitOfLaggingClientIsSettledAfterIdleTimeout(t *testing.T) {
 	f, txn := newPausedFixture(t)
 	txn.prepare()
-	hasSettlingQuery := func() bool {
+	hasForcingQuery := func() bool {
 		return slices.ContainsFunc(f.peerCalls, func(call peerCall) bool { return call.request.GetStatus().GetSettle() })
 	}
 	f.advanceTime(api.IdleTimeout - sweepInterval)
-	require.False(t, hasSettlingQuery(), "a settling query before the idle timeout")
+	require.False(t, hasForcingQuery(), "a settling query before the idle timeout")
 	f.advanceTime(3 * sweepInterval)
-	require.True(t, hasSettlingQuery(), "a settling query after the idle timeout")
+	require.True(t, hasForcingQuery(), "a settling query after the idle timeout")
 }

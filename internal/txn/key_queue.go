@@ -114,7 +114,7 @@ func (q *keyQueue) admitRerun(delay, timeout time.Duration) bool {
 
 // updateQueues follows each execution of the call of c, which had waited in previous if that
 // is not nil. It may abort c and other waiters.
-func (m *Manager) updateQueues(c *context, previous *keyQueue) {
+func (m *Manager) updateQueues(c *transaction, previous *keyQueue) {
 	m.recordExecution(c)
 	if c.queue = nil; c.IsWaiting() && c.IsLinked() {
 		lockCount := c.GetLockCount()
@@ -160,7 +160,7 @@ func (m *Manager) joinQueue(key []byte) *keyQueue {
 }
 
 // recordGrant starts a turn of queue if its waiter c now holds the key.
-func (m *Manager) recordGrant(c *context, queue *keyQueue) {
+func (m *Manager) recordGrant(c *transaction, queue *keyQueue) {
 	mode, now := m.locks.GetMode(&c.Owner, queue.key), m.Loop.Now()
 	if mode == 0 || mode != lock.Exclusive && mode == queue.turnMode && queue.turnStartTime != 0 {
 		return
@@ -193,7 +193,7 @@ func getGracePeriod(rerunTimeout time.Duration) time.Duration {
 }
 
 // limitWait aborts c if it is expected to wait too long in c.queue.
-func (m *Manager) limitWait(c *context) {
+func (m *Manager) limitWait(c *transaction) {
 	queue, now, turnCount := c.queue, m.Loop.Now(), c.CountTurnsAhead()
 	if turnCount < minTurnCount {
 		return
@@ -251,7 +251,7 @@ func getHeader(request *api.Request) *api.TransactionHeader {
 }
 
 // refuseWaiter aborts waiting transaction c, and tells its client the reason.
-func (m *Manager) refuseWaiter(c *context, reason *api.BusyKey) {
+func (m *Manager) refuseWaiter(c *transaction, reason *api.BusyKey) {
 	m.Metrics.Increment(metrics.BusyKeyRefusals)
 	if c.queue != nil {
 		c.queue.contention.recordEvent(m.Loop.Now()).refusalCount++

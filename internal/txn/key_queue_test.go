@@ -11,7 +11,7 @@ import (
 const testTurnTime = 10 * time.Millisecond
 
 // submitWithTimeout sends a commit that writes key. A timeout of 0 stands for a client of format version 1.
-func (t *transaction) submitWithTimeout(key string, timeout time.Duration) *testCall {
+func (t *testTransaction) submitWithTimeout(key string, timeout time.Duration) *testCall {
 	t.header.Sequence++
 	commit := &api.Commit{Header: t.header, Participants: []uint64{1}, Mutations: []*api.Mutation{newPut(key, "1")}}
 	return t.submit(&api.Request{TimeoutMs: uint32(timeout.Milliseconds()), Body: &api.Request_Commit{Commit: commit}})
@@ -19,7 +19,7 @@ func (t *transaction) submitWithTimeout(key string, timeout time.Duration) *test
 
 // measureTurns lets transactions hold key for testTurnTime each, and leaves one as its holder.
 func (f *fixture) measureTurns(key string) {
-	var transactions []*transaction
+	var transactions []*testTransaction
 	for range minTurnSampleCount + 2 {
 		transactions = append(transactions, f.begin())
 		transactions[len(transactions)-1].putRow(key, "1")
@@ -185,7 +185,7 @@ func TestReadersQueueAfterUpgradeDeadlockUntilOneDoesNotWrite(t *testing.T) {
 	f.requireWaiting(younger.putRow("a", "2"))
 	f.advanceTime(woundDelay)
 
-	readers, reads := []*transaction{f.begin(), f.begin(), f.begin(), f.begin()}, []*testCall{}
+	readers, reads := []*testTransaction{f.begin(), f.begin(), f.begin(), f.begin()}, []*testCall{}
 	for _, reader := range readers {
 		reads = append(reads, f.requireWaiting(reader.readKey("a")))
 	}

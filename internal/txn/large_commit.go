@@ -47,7 +47,7 @@ func (m *Manager) getStepOperationCount() int { return max(m.Settings.StepBytes/
 func countOperations(commit *api.Commit) int { return len(commit.Mutations) + len(commit.Conditions) }
 
 // decideLargeCommit is decideCommit for a commit with more than getStepOperationCount operations.
-func (m *Manager) decideLargeCommit(c *context, commit *api.Commit) bool {
+func (m *Manager) decideLargeCommit(c *transaction, commit *api.Commit) bool {
 	if c.largeCommit == nil {
 		c.largeCommit = &largeCommit{}
 	}
@@ -55,7 +55,7 @@ func (m *Manager) decideLargeCommit(c *context, commit *api.Commit) bool {
 	progress.budget = m.getStepOperationCount()
 	isEvaluated := m.combineInSteps(c, commit) && m.loadAddedRows(c, progress.adds) && m.lockInSteps(c, commit) &&
 		m.checkConditionsOnce(c, commit) && m.evaluateInSteps(c, commit)
-	if !isEvaluated || !m.checkHolds(c) {
+	if !isEvaluated || !m.checkCommitBarriers(c) {
 		return false
 	}
 	// As in reserveAdds, a result is final only if no other Add can have changed the row, or can still.
@@ -70,7 +70,7 @@ func (m *Manager) decideLargeCommit(c *context, commit *api.Commit) bool {
 
 // runStep calls visit with *index until that reaches count, and reports whether it has. If visit
 // reports false, it has arranged how the call of c continues. Otherwise that is in the next turn.
-func (m *Manager) runStep(c *context, index *int, count int, visit func(index int) bool) bool {
+func (m *Manager) runStep(c *transaction, index *int, count int, visit func(index int) bool) bool {
 	for progress := c.largeCommit; *index < count; *index++ {
 		if progress.budget--; progress.budget < 0 {
 			m.scheduleStep(c)
@@ -86,12 +86,12 @@ func (m *Manager) runStep(c *context, index *int, count int, visit func(index in
 
 // scheduleStep gives a turn to the oldest large commit of the loop. In turn with the others, each
 // would hold its locks and memory for as long as all of them take together.
-func (m *Manager) scheduleStep(c *context) {
+func (m *Manager) scheduleStep(c *transaction) {
 	m.pendingSteps.addWork(c, m.newRepetition(c))
 	m.Loop.Schedule(eventloop.ClassStarted, func() { m.pendingSteps.takeOldest()() })
 }
 
-func (m *Manager) combineInSteps(c *context, commit *api.Commit) bool {
+func (m *Manager) combineInSteps(c *transaction, commit *api.Commit) bool {
 	progress := c.largeCommit
 	return m.runStep(c, &progress.combinedCount, len(commit.Mutations), func(index int) bool {
 		if m.combineAdd(&progress.adds, commit.Mutations[index]); index == len(commit.Mutations)-1 {
@@ -101,17 +101,17 @@ func (m *Manager) combineInSteps(c *context, commit *api.Commit) bool {
 	})
 }
 
-func (m *Manager) lockInSteps(c *context, commit *api.Commit) bool {
+func (m *Manager) lockInSteps(c *transaction, commit *api.Commit) bool {
 	progress, count := c.largeCommit, countOperations(commit)
 	if progress.lockedCount == count {
 		// This regains the lock that waitForPendingAdds has given up.
 		return progress.evaluatedCount == len(commit.Mutations) || m.lockOperation(c, commit, progress.adds, progress.evaluatedCount)
 	}
-	return m.checkParticipants(c, commit.Participants) && m.checkPromotionBacklog(c, commit) &&
+	return m.checkParticipants(c, commit.Participants) && m.checkIntentBacklog(c, commit) &&
 		m.runStep(c, &progress.lockedCount, count, func(index int) bool { return m.lockOperation(c, commit, progress.adds, index) })
 }
 
-func (m *Manager) checkConditionsOnce(c *context, commit *api.Commit) bool {
+func (m *Manager) checkConditionsOnce(c *transaction, commit *api.Commit) bool {
 	progress := c.largeCommit
 	if !progress.areConditionsChecked && m.checkConditions(c, commit) {
 		progress.areConditionsChecked = true
@@ -122,7 +122,7 @@ func (m *Manager) checkConditionsOnce(c *context, commit *api.Commit) bool {
 	return progress.areConditionsChecked
 }
 
-func (m *Manager) evaluateInSteps(c *context, commit *api.Commit) bool {
+func (m *Manager) evaluateInSteps(c *transaction, commit *api.Commit) bool {
 	progress := c.largeCommit
 	return m.runStep(c, &progress.evaluatedCount, len(commit.Mutations), func(index int) bool {
 		mutation := commit.Mutations[index]
@@ -140,10 +140,10 @@ func (m *Manager) evaluateInSteps(c *context, commit *api.Commit) bool {
 // reserveIfAdmitted precedes the evaluation of each mutation of key. Before the first, it reserves the
 // combined Add if c has only the credit lock. It reports false if c has to wait for pending Adds.
 // An Add that is refused also fails on the applied value, so its evaluation ends the commit.
-func (m *Manager) reserveIfAdmitted(c *context, key []byte) (isDecided bool) {
+func (m *Manager) reserveIfAdmitted(c *transaction, key []byte) (isDecided bool) {
 	progress := c.largeCommit
 	add := progress.adds.get(key)
-	if !isAdd(add) || progress.writes.get(key) != nil || m.locks.GetMode(&c.Owner, key) != lock.Credit {
+	if !isAdd(add) || progress.writes.get(key) != nil || m.locks.GetMode(&c.Owner, key) != lock.Increment {
 		return true
 	}
 	switch m.checkAdd(add, m.readKey(c, key)) {
@@ -159,7 +159,7 @@ func (m *Manager) reserveIfAdmitted(c *context, key []byte) (isDecided bool) {
 
 // discardEvaluation makes a large commit start again at its first lock. It must follow each
 // release of its locks, and precede the end of its call.
-func (m *Manager) discardEvaluation(c *context) {
+func (m *Manager) discardEvaluation(c *transaction) {
 	if c.largeCommit != nil {
 		c.largeCommit.commitEvaluation, c.uncheckedConditions = commitEvaluation{}, nil
 		m.releaseReservations(c)
@@ -167,7 +167,7 @@ func (m *Manager) discardEvaluation(c *context) {
 }
 
 // discardCommitProgress forgets the steps of the call of c.
-func (m *Manager) discardCommitProgress(c *context) {
+func (m *Manager) discardCommitProgress(c *transaction) {
 	m.discardEvaluation(c)
 	c.largeCommit, c.uncheckedConditions = nil, nil
 }

@@ -13,21 +13,21 @@ func TestRowLoadOfOldestLargeCommitIsNotDelayedByYoungerOnes(t *testing.T) {
 	countCallbacks := func(commitCount int) (callbackCount int) {
 		f := newFixture(t)
 		f.resources.Settings.StepBytes = 64 * operationBytes
-		var contexts []*context
+		var transactions []*transaction
 		for commitIndex := range commitCount {
-			var credits []*api.Mutation
+			var increments []*api.Mutation
 			for index := range 8192 {
-				credits = append(credits, newAdd(fmt.Sprint(commitIndex, "/", index), 1))
+				increments = append(increments, newAdd(fmt.Sprint(commitIndex, "/", index), 1))
 			}
 			txn := f.begin()
-			txn.submitCommit([]uint64{1}, credits...)
-			contexts = append(contexts, txn.getContext())
+			txn.submitCommit([]uint64{1}, increments...)
+			transactions = append(transactions, txn.getTransaction())
 		}
 		// The jobs stay in f.pending until every commit has started its load.
-		for contexts[commitCount-1].addedRows == nil {
+		for transactions[commitCount-1].addedRows == nil {
 			f.resources.Loop.RunTurn()
 		}
-		for ; !contexts[0].addedRows.IsComplete(); f.resources.Loop.RunTurn() {
+		for ; !transactions[0].addedRows.IsComplete(); f.resources.Loop.RunTurn() {
 			for ; len(f.pending) > 0; f.pending = f.pending[1:] {
 				f.pending[0]()
 				callbackCount++

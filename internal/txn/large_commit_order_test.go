@@ -13,21 +13,21 @@ import (
 // Steps in turn would make every commit outlast abandonedDelay, and be settled in every attempt.
 func TestOldestLargeCommitGetsAllStepsOfItsLoop(t *testing.T) {
 	f := newStepFixture(t)
-	var transactions []*transaction
+	var transactions []*testTransaction
 	for index := range 3 {
-		credits := newCredits()
-		for _, credit := range credits {
-			credit.Key = fmt.Append(credit.Key, "/", index)
+		increments := newIncrements()
+		for _, increment := range increments {
+			increment.Key = fmt.Append(increment.Key, "/", index)
 		}
 		transactions = append(transactions, f.begin())
-		transactions[index].submitCommit([]uint64{1}, credits...)
+		transactions[index].submitCommit([]uint64{1}, increments...)
 	}
-	oldest := transactions[0].getContext()
+	oldest := transactions[0].getTransaction()
 	f.runTurnsUntil(func() bool { return oldest.state != stateOpen })
-	require.Equal(t, stateOpen, transactions[2].getContext().state)
-	require.Zero(t, transactions[2].getContext().largeCommit.evaluatedCount)
+	require.Equal(t, stateOpen, transactions[2].getTransaction().state)
+	require.Zero(t, transactions[2].getTransaction().largeCommit.evaluatedCount)
 	f.runTurnsUntil(func() bool {
-		return f.manager.contextsByID[api.TransactionID(transactions[2].header.Id)].state != stateOpen
+		return f.manager.transactionsByID[api.TransactionID(transactions[2].header.Id)].state != stateOpen
 	})
 }
 
@@ -35,9 +35,9 @@ func TestResentLargeCommitWithOtherTimeoutKeepsItsProgress(t *testing.T) {
 	f := newStepFixture(t)
 	txn := f.begin()
 	request := proto.CloneOf(txn.startPayroll(1).GetRequest())
-	expected := txn.getContext().largeCommit
+	expected := txn.getTransaction().largeCommit
 	request.GetCommit().Header.RerunTimeoutMs++
 	resent := f.submit(request)
-	f.runTurnsUntil(func() bool { return txn.getContext().call == Call(resent) })
-	require.Same(t, expected, txn.getContext().largeCommit)
+	f.runTurnsUntil(func() bool { return txn.getTransaction().call == Call(resent) })
+	require.Same(t, expected, txn.getTransaction().largeCommit)
 }

@@ -11,7 +11,7 @@ import (
 
 const (
 	testStepOperationCount = 4
-	creditCount            = 5 * testStepOperationCount
+	incrementCount         = 5 * testStepOperationCount
 )
 
 // newStepFixture returns a fixture with small steps, in which key "a" has a balance of 10.
@@ -21,12 +21,12 @@ func newStepFixture(t testing.TB) *fixture {
 	return f
 }
 
-// newCredits adds 1 to each of creditCount keys other than "a".
-func newCredits() (credits []*api.Mutation) {
-	for index := range creditCount {
-		credits = append(credits, newAdd(fmt.Sprint("credit", index), 1))
+// newIncrements adds 1 to each of incrementCount keys other than "a".
+func newIncrements() (increments []*api.Mutation) {
+	for index := range incrementCount {
+		increments = append(increments, newAdd(fmt.Sprint("credit", index), 1))
 	}
-	return credits
+	return increments
 }
 
 func (f *fixture) runTurnsUntil(isDone func() bool) {
@@ -51,16 +51,16 @@ func (f *fixture) waitForResponse(call *testCall) *testCall {
 }
 
 // startPayroll runs a large commit until it has evaluated its first operation, a debit of 6.
-func (t *transaction) startPayroll(participants ...uint64) *testCall {
+func (t *testTransaction) startPayroll(participants ...uint64) *testCall {
 	t.Helper()
-	call := t.submitCommit(participants, append([]*api.Mutation{newDebit(6)}, newCredits()...)...)
+	call := t.submitCommit(participants, append([]*api.Mutation{newDebit(6)}, newIncrements()...)...)
 	t.runTurnsUntil(func() bool { return t.manager.escrow.HasReservations([]byte("a")) })
-	require.Equal(t, stateOpen, t.getContext().state)
+	require.Equal(t, stateOpen, t.getTransaction().state)
 	return call
 }
 
-func (t *transaction) getContext() *context {
-	return t.manager.contextsByID[api.TransactionID(t.header.Id)]
+func (t *testTransaction) getTransaction() *transaction {
+	return t.manager.transactionsByID[api.TransactionID(t.header.Id)]
 }
 
 // commitSmall commits add without running a step of a large commit.
@@ -74,8 +74,8 @@ func (f *fixture) commitSmall(add *api.Mutation) *testCall {
 func TestLargeCommitLocksAndReservesOneStepPerTurn(t *testing.T) {
 	f := newStepFixture(t)
 	txn := f.begin()
-	call := txn.submitCommit([]uint64{1}, newCredits()...)
-	c, previousCount := txn.getContext(), 0
+	call := txn.submitCommit([]uint64{1}, newIncrements()...)
+	c, previousCount := txn.getTransaction(), 0
 	f.runTurnsUntil(func() bool {
 		count := c.GetLockCount() + len(c.reservations)
 		require.LessOrEqual(t, count-previousCount, testStepOperationCount, "new locks and reservations")
@@ -83,8 +83,8 @@ func TestLargeCommitLocksAndReservesOneStepPerTurn(t *testing.T) {
 		return call.response != nil
 	})
 	f.requireState(call, committed)
-	for _, credit := range newCredits() {
-		f.requireValue(string(credit.Key), "1")
+	for _, increment := range newIncrements() {
+		f.requireValue(string(increment.Key), "1")
 	}
 }
 
@@ -120,7 +120,7 @@ func TestAbortBetweenStepsOfLargeCommitReleasesReservations(t *testing.T) {
 	txn := f.begin()
 	txn.startPayroll(1)
 	debit := f.requireWaiting(f.commitSmall(newDebit(5)))
-	f.requireState(txn.settle(), aborted)
+	f.requireState(txn.forceOutcome(), aborted)
 	f.requireState(f.waitForResponse(debit), committed)
 	f.requireValue("a", "5")
 	f.requireValue("credit0", "")
@@ -152,8 +152,8 @@ func TestLargeCommitWaitsForPendingAdd(t *testing.T) {
 		finish := f.prepareAdds(newDebit(5))
 		f.resources.Settings.StepBytes = testStepOperationCount * operationBytes
 		txn := f.begin()
-		payroll := txn.submitCommit([]uint64{1}, append(newCredits(), newDebit(6))...)
-		f.runTurnsUntil(txn.getContext().IsWaiting)
+		payroll := txn.submitCommit([]uint64{1}, append(newIncrements(), newDebit(6))...)
+		f.runTurnsUntil(txn.getTransaction().IsWaiting)
 		finish(pendingOutcome)
 		f.requireState(f.waitForResponse(payroll), expected)
 	}
@@ -163,13 +163,13 @@ func TestLargeCommitBehindOlderHolderGivesUpAndRegainsItsLocks(t *testing.T) {
 	f := newStepFixture(t)
 	holder, txn := f.begin(), f.begin()
 	holder.putRow("a", "20")
-	payroll := txn.submitCommit([]uint64{1}, append(newCredits(), newDebit(6))...)
-	c := txn.getContext()
+	payroll := txn.submitCommit([]uint64{1}, append(newIncrements(), newDebit(6))...)
+	c := txn.getTransaction()
 	f.runTurnsUntil(c.IsWaiting)
 	require.Zero(t, c.GetLockCount())
 	f.requireState(holder.commit(), committed)
 	f.runTurnsUntil(c.hasRecord)
-	require.Equal(t, creditCount+1, c.GetLockCount())
+	require.Equal(t, incrementCount+1, c.GetLockCount())
 	f.requireState(f.waitForResponse(payroll), committed)
 	f.requireValue("a", "14")
 }

@@ -39,7 +39,7 @@ func (r *Resources) IsMemoryFull() bool { return r.getMemoryBytes() >= r.Setting
 // getTransactionBytes returns the memory of the contexts of id on all partitions of the loop.
 func (r *Resources) getTransactionBytes(id api.TransactionID) (byteCount int) {
 	for _, m := range r.busyManagers.Members() {
-		if c := m.contextsByID[id]; c != nil {
+		if c := m.transactionsByID[id]; c != nil {
 			byteCount += c.accountedBytes
 		}
 	}
@@ -51,7 +51,7 @@ func (r *Resources) describeMemoryLimit() string {
 }
 
 // abortAtLimit aborts open transaction c, and tells its client the description of the limit.
-func (m *Manager) abortAtLimit(c *context, description string) {
+func (m *Manager) abortAtLimit(c *transaction, description string) {
 	c.abortLimit = description
 	m.abort(c, api.AbortCause_ABORT_CAUSE_OVERLOADED)
 }
@@ -59,7 +59,7 @@ func (m *Manager) abortAtLimit(c *context, description string) {
 // checkMemoryLimits reports whether open transaction c may execute its request, and
 // otherwise aborts it. Admitted transactions may grow by a quarter of the loop's memory,
 // so that they can end.
-func (m *Manager) checkMemoryLimits(c *context) bool {
+func (m *Manager) checkMemoryLimits(c *transaction) bool {
 	switch {
 	case c.getTotalLockBytes() > maxLockBytes:
 		m.abortAtLimit(c, fmt.Sprintf("its locks on partition %d exceed the limit of %d MiB", m.id, maxLockBytes>>20))
@@ -71,16 +71,16 @@ func (m *Manager) checkMemoryLimits(c *context) bool {
 	return false
 }
 
-func (c *context) getTotalLockBytes() int {
-	return c.GetLockBytes(lock.Shared) + c.GetLockBytes(lock.Credit) + c.GetLockBytes(lock.Exclusive)
+func (c *transaction) getTotalLockBytes() int {
+	return c.GetLockBytes(lock.Shared) + c.GetLockBytes(lock.Increment) + c.GetLockBytes(lock.Exclusive)
 }
 
-func (m *Manager) canSpill(c *context) bool {
+func (m *Manager) canSpill(c *transaction) bool {
 	return c.spilledBytes > 0 || len(m.partition.State.Owners) < maxOwnerCount
 }
 
 // checkOwnerLimit reports whether c can spill, and otherwise aborts it.
-func (m *Manager) checkOwnerLimit(c *context) bool {
+func (m *Manager) checkOwnerLimit(c *transaction) bool {
 	if m.canSpill(c) {
 		return true
 	}
@@ -91,7 +91,7 @@ func (m *Manager) checkOwnerLimit(c *context) bool {
 // acquireLock reports whether c holds requested. Otherwise its call is executed again,
 // once the lock may be free or in the next turn: every large transaction of the partition
 // can cost a read, and the locks that c already holds cost none.
-func (m *Manager) acquireLock(c *context, requested lock.Lock) bool {
+func (m *Manager) acquireLock(c *transaction, requested lock.Lock) bool {
 	if c.lockReadBytes >= m.Settings.StepBytes {
 		c.lockReadBytes = 0
 		m.scheduleNextStep(c)
@@ -111,7 +111,7 @@ func (m *Manager) mayHavePin() bool { return len(m.partition.State.Pins)+m.pendi
 // puts and deletes as a spill first, which promotions then move in steps. Both entries
 // are proposed in one callback, so no handoff separates them. It reports false if it
 // has aborted c.
-func (m *Manager) planCommitWrites(c *context, isPrepare bool) (writes []*api.Mutation, ok bool) {
+func (m *Manager) planCommitWrites(c *transaction, isPrepare bool) (writes []*api.Mutation, ok bool) {
 	if m.hasLargeWriteSet(c) && !m.checkSpillSpace(c, c.writes.byteCount) {
 		return nil, false
 	}
@@ -121,8 +121,8 @@ func (m *Manager) planCommitWrites(c *context, isPrepare bool) (writes []*api.Mu
 	if c.writes.byteCount+c.getTotalLockBytes() <= api.MaxEntryBytes/2 && !m.partition.ReplacesMoreThan(m.Settings.StepBytes, c.ID[:], writes, hasPin) {
 		return writes, true
 	}
-	isCredit := func(write *api.Mutation) bool { return getWriteMode(write) == lock.Credit }
-	spilled := slices.DeleteFunc(slices.Clone(writes), isCredit)
+	isIncrement := func(write *api.Mutation) bool { return getWriteMode(write) == lock.Increment }
+	spilled := slices.DeleteFunc(slices.Clone(writes), isIncrement)
 	if len(spilled) == 0 {
 		return writes, true
 	}
@@ -130,22 +130,22 @@ func (m *Manager) planCommitWrites(c *context, isPrepare bool) (writes []*api.Mu
 		return nil, false
 	}
 	m.proposeSpill(c, spilled, c.writes.byteCount, func() {})
-	return slices.DeleteFunc(slices.Clone(writes), func(write *api.Mutation) bool { return !isCredit(write) }), true
+	return slices.DeleteFunc(slices.Clone(writes), func(write *api.Mutation) bool { return !isIncrement(write) }), true
 }
 
-func (m *Manager) proposeSpill(c *context, writes []*api.Mutation, byteCount int, applied func()) {
+func (m *Manager) proposeSpill(c *transaction, writes []*api.Mutation, byteCount int, applied func()) {
 	c.spilledBytes += byteCount
 	m.Metrics.Increment(metrics.Spills)
 	record := &logpb.TransactionRecord{Id: c.ID[:], Writes: writes}
 	m.propose(&logpb.Command{Body: &logpb.Command_Spill{Spill: record}}, func(storage.Effects) { applied() })
 }
 
-// planPromotion returns the next promotion. Under a pin, it also copies the rows that it replaces.
-func (m *Manager) planPromotion() *logpb.Command {
+// planIntentResolution returns the next promotion. Under a pin, it also copies the rows that it replaces.
+func (m *Manager) planIntentResolution() *logpb.Command {
 	byteCount := m.Settings.BulkBytes
 	if m.mayHavePin() {
-		byteCount = m.partition.PlanPromotion(byteCount, func(key []byte) bool {
-			return m.locks.HasWriter(key, func(holder *lock.Owner[*context]) bool { return holder.Value.hasRecord() })
+		byteCount = m.partition.PlanIntentResolution(byteCount, func(key []byte) bool {
+			return m.locks.HasWriter(key, func(holder *lock.Owner[*transaction]) bool { return holder.Value.hasRecord() })
 		})
 	}
 	return &logpb.Command{Body: &logpb.Command_PromoteBytes{PromoteBytes: uint32(byteCount)}}

@@ -149,10 +149,10 @@ func TestCommitThatOverwritesItsOwnSpilledRowsIsAppliedInSteps(t *testing.T) {
 func TestCreditsCountTowardAddedBytes(t *testing.T) {
 	const limitCount = 16
 	f := newLargeRowFixture(t, 2*limitCount)
-	credits := listRowMutations(api.MutationKind_MUTATION_KIND_ADD, 2*limitCount)
-	f.requireState(f.begin().commit(credits[:limitCount]...), committed)
-	f.requireAbort(f.begin().commit(credits[:limitCount+1]...), api.AbortCause_ABORT_CAUSE_INVALID_ADD)
-	f.requireAbort(f.begin().commit(credits...), api.AbortCause_ABORT_CAUSE_INVALID_ADD)
+	increments := listRowMutations(api.MutationKind_MUTATION_KIND_ADD, 2*limitCount)
+	f.requireState(f.begin().commit(increments[:limitCount]...), committed)
+	f.requireAbort(f.begin().commit(increments[:limitCount+1]...), api.AbortCause_ABORT_CAUSE_INVALID_ADD)
+	f.requireAbort(f.begin().commit(increments...), api.AbortCause_ABORT_CAUSE_INVALID_ADD)
 }
 
 func TestConditionsAreCheckedInStepsAndReadEachKeyOnce(t *testing.T) {
@@ -234,7 +234,7 @@ func TestAdmittedTransactionsCannotOutgrowMemoryLimit(t *testing.T) {
 	const transactionCount, bufferBytes = 32, 4 << 20
 	f := newLargeRowFixture(t, 0)
 	f.resources.Settings.BufferBytes = bufferBytes
-	var transactions []*transaction
+	var transactions []*testTransaction
 	for range transactionCount {
 		transactions = append(transactions, f.begin())
 		transactions[len(transactions)-1].readKey("a")

@@ -43,7 +43,7 @@ func (m *Manager) NeedsResumedRoute(request *api.Request) bool {
 // mayHaveLostRecord reports whether the transaction of status may have begun before the loss, although
 // its start time follows that. It has no record, and c is its context or nil. At the home,
 // refuseIfCommitMayBeLost has checked the requests of c.
-func (m *Manager) mayHaveLostRecord(status *api.Status, c *context) bool {
+func (m *Manager) mayHaveLostRecord(status *api.Status, c *transaction) bool {
 	if status.Prepared {
 		return status.PrepareTimestamp > 0 && status.PrepareTimestamp < m.partition.State.LostBefore
 	}
@@ -51,10 +51,10 @@ func (m *Manager) mayHaveLostRecord(status *api.Status, c *context) bool {
 }
 
 // refuseIfRecordMayBeLost handles a settling query if mayHaveLostRecord holds. Its refusal claims no abort.
-func (m *Manager) refuseIfRecordMayBeLost(call Call, id api.TransactionID, c *context) (isRefused bool) {
+func (m *Manager) refuseIfRecordMayBeLost(call Call, id api.TransactionID, c *transaction) (isRefused bool) {
 	if isRefused = m.mayHaveLostRecord(call.GetRequest().GetStatus(), c); isRefused {
 		if c == nil {
-			c = m.addContext(id, 0)
+			c = m.addTransaction(id, 0)
 		}
 		c.addObserver(call)
 		m.logOutcome(c, api.NewLostOutcome(nil))
@@ -65,7 +65,7 @@ func (m *Manager) refuseIfRecordMayBeLost(call Call, id api.TransactionID, c *co
 // refuseIfCommitMayBeLost ends c, whose start time follows the loss, if an earlier copy of its
 // commit may precede the loss. A detached commit has no age, so its home judges it by the tag. Its
 // other participants get it only with an epoch, or after the home has reported it as undecided.
-func (m *Manager) refuseIfCommitMayBeLost(c *context) (isRefused bool) {
+func (m *Manager) refuseIfCommitMayBeLost(c *transaction) (isRefused bool) {
 	ageMs, lostBefore := c.call.GetRequest().FirstCopyAgeMs, m.partition.State.LostBefore
 	if ageMs == 0 || lostBefore == 0 {
 		return false
@@ -94,7 +94,7 @@ func (m *Manager) getFirstCopyAge(call Call) time.Duration {
 // refuseIfVoteMayBeLost aborts c if its client may hold another participant's vote from before
 // that one's loss. With this partition's vote, the client would commit the remaining part. The
 // abort is definite, since this partition has lost no record of c.
-func (m *Manager) refuseIfVoteMayBeLost(c *context, participants []uint64) (isRefused bool) {
+func (m *Manager) refuseIfVoteMayBeLost(c *transaction, participants []uint64) (isRefused bool) {
 	isRefused = slices.ContainsFunc(participants, func(partitionID uint64) bool {
 		if partitionID == m.id {
 			return false
@@ -115,7 +115,7 @@ func (m *Manager) refuseIfVoteMayBeLost(c *context, participants []uint64) (isRe
 
 // countLostRecord handles the answer of a partition that may have lost its record. The
 // home still awaits the other participants, one of which may know the outcome.
-func (m *Manager) countLostRecord(c *context, round *resolution) {
+func (m *Manager) countLostRecord(c *transaction, round *resolution) {
 	if c.ID.HomePartitionID() != m.id {
 		m.logOutcome(c, api.NewLostOutcome(c.participants))
 		return
@@ -129,7 +129,7 @@ func (m *Manager) countLostRecord(c *context, round *resolution) {
 func (m *Manager) handleResolveAbsent(call Call, request *api.ResolveAbsent) {
 	m.absentIDs = request.GetPartitionIds()
 	var unknownIDs []uint64
-	for _, c := range m.contexts.Members() {
+	for _, c := range m.transactions.Members() {
 		if c.state != statePrepared {
 			continue
 		}

@@ -169,13 +169,13 @@ type Manager struct {
 	replica   Replica
 	partition *storage.Partition
 	id        uint64
-	locks     *lock.Table[*context]
+	locks     *lock.Table[*transaction]
 	escrow    escrowState
 
-	contextsByID map[api.TransactionID]*context
-	contexts     indexset.Set[*context]
+	transactionsByID map[api.TransactionID]*transaction
+	transactions     indexset.Set[*transaction]
 	// released holds the committed transactions that gave up their locks early.
-	released []*context
+	released []*transaction
 	// queuesByKey holds the keys for which transactions have recently waited.
 	queuesByKey map[string]*keyQueue
 	wounds      woundHistory
@@ -201,8 +201,8 @@ type Manager struct {
 	pendingPinCount  int
 	cutsBySnapshotID map[uint64]*cutCoordinator
 	cutMembers       []*cutMember
-	holds            holdState
-	holdBatcher      holdBatcher
+	barriers         barrierState
+	barrierBatcher   barrierBatcher
 	clockSurvey      clockSurvey
 
 	// proposedRestore is the latest that this Manager has proposed, or nil.
@@ -228,7 +228,7 @@ type Manager struct {
 func NewManager(resources *Resources, partition *storage.Partition) *Manager {
 	return &Manager{
 		Resources: resources, partition: partition, id: partition.State.Partition.Id,
-		locks: lock.NewTable[*context](), contextsByID: make(map[api.TransactionID]*context),
+		locks: lock.NewTable[*transaction](), transactionsByID: make(map[api.TransactionID]*transaction),
 		cutsBySnapshotID: make(map[uint64]*cutCoordinator),
 		lastEpoch:        resources.Runtime.GetRandom() >> 1,
 		// The first Tick sweeps, or frequent switches would postpone every expiry.
@@ -248,13 +248,13 @@ func (m *Manager) Start(replica Replica, handoff [][]byte) {
 	for _, chunk := range handoff[m.importedCount:] {
 		m.ImportChunk(chunk)
 	}
-	for _, c := range m.contexts.Members() {
+	for _, c := range m.transactions.Members() {
 		c.activityTime += m.Loop.Now()
 		c.creationTime = c.activityTime
 	}
-	m.Metrics.Add(metrics.ContextsHandedOff, int64(m.contexts.Len()))
+	m.Metrics.Add(metrics.ContextsHandedOff, int64(m.transactions.Len()))
 	m.restorePrepared()
-	m.restoreProvisional()
+	m.restoreIntents()
 }
 
 // Close ends the Manager. Its unanswered calls return to the replica.
@@ -263,7 +263,7 @@ func (m *Manager) Close() {
 	m.contextBytes -= m.ownBytes
 	m.countRetainedRows()
 	m.busyManagers.Remove(m)
-	for _, c := range m.contexts.Members() {
+	for _, c := range m.transactions.Members() {
 		c.releaseAddedRows()
 	}
 	if m.startedManagersByID[m.id] == m {
@@ -320,7 +320,7 @@ func (m *Manager) Tick() (isBusy bool) {
 	}
 	if now := m.Loop.Now(); now-m.sweepTime >= sweepInterval {
 		m.sweepTime = now
-		m.sweepContexts()
+		m.sweepTransactions()
 		m.tickPurge()
 		m.sweepQueues()
 		m.sweepCuts()
@@ -328,12 +328,12 @@ func (m *Manager) Tick() (isBusy bool) {
 	}
 	m.startCleanup()
 	m.schedulePinCheck()
-	return m.contexts.Len()+len(m.ended[0])+len(m.ended[1])+len(m.readOnlyCommits)+len(m.queuesByKey)+len(m.cutsBySnapshotID) > 0
+	return m.transactions.Len()+len(m.ended[0])+len(m.ended[1])+len(m.readOnlyCommits)+len(m.queuesByKey)+len(m.cutsBySnapshotID) > 0
 }
 
 // GetOpenCount returns the number of transactions with a context that is not aborted.
 func (m *Manager) GetOpenCount() (openCount int) {
-	for _, c := range m.contexts.Members() {
+	for _, c := range m.transactions.Members() {
 		if c.state != stateAborted {
 			openCount++
 		}
@@ -341,7 +341,7 @@ func (m *Manager) GetOpenCount() (openCount int) {
 	return openCount
 }
 
-func (m *Manager) sweepContexts() {
+func (m *Manager) sweepTransactions() {
 	// A rollback overtakes a first statement for as long as that is queued, so the older
 	// generation stays until all requests that arrived during it have run.
 	now := m.Loop.Now()
@@ -349,8 +349,8 @@ func (m *Manager) sweepContexts() {
 	if queueDelay < now-m.endedRotationTime {
 		m.ended[0], m.ended[1], m.endedRotationTime = nil, m.ended[0], now
 	}
-	var expired, abandoned, unresolved []*context
-	for _, c := range m.contexts.Members() {
+	var expired, abandoned, unresolved []*transaction
+	for _, c := range m.transactions.Members() {
 		switch c.state {
 		case stateOpen, stateAborted:
 			if m.isExpired(c) {
@@ -366,7 +366,7 @@ func (m *Manager) sweepContexts() {
 	m.sweepPrepared(unresolved)
 	for _, c := range expired {
 		if c.state == stateAborted {
-			m.discardContext(c)
+			m.discardTransaction(c)
 		} else {
 			m.abort(c, api.AbortCause_ABORT_CAUSE_TIMEOUT)
 		}
@@ -376,14 +376,14 @@ func (m *Manager) sweepContexts() {
 
 // selectExcessAborts returns those of abandoned, the aborted contexts of silent clients, that
 // the partition has no room for. It keeps the latest.
-func (m *Manager) selectExcessAborts(abandoned []*context) []*context {
+func (m *Manager) selectExcessAborts(abandoned []*transaction) []*transaction {
 	switch {
 	case m.getMemoryBytes() > m.Settings.BufferBytes/2:
 		return abandoned
 	case len(abandoned) <= maxAbandonedAbortCount:
 		return nil
 	}
-	slices.SortStableFunc(abandoned, func(a, b *context) int { return cmp.Compare(b.activityTime, a.activityTime) })
+	slices.SortStableFunc(abandoned, func(a, b *transaction) int { return cmp.Compare(b.activityTime, a.activityTime) })
 	return abandoned[maxAbandonedAbortCount:]
 }
 
@@ -392,7 +392,7 @@ func (m *Manager) handleKeepAlive(call Call, keepAlive *api.KeepAlive) {
 		if len(id) != api.TransactionIDBytes {
 			continue
 		}
-		if c := m.contextsByID[api.TransactionID(id)]; c != nil {
+		if c := m.transactionsByID[api.TransactionID(id)]; c != nil {
 			c.activityTime, c.timeline.client = m.Loop.Now(), cmp.Or(c.timeline.client, call.GetClient())
 			c.inputLag = cmp.Or(call.GetInputLag(), c.inputLag)
 			if c.state == stateAborted {
@@ -408,14 +408,14 @@ func (m *Manager) handleKeepAlive(call Call, keepAlive *api.KeepAlive) {
 }
 
 func (m *Manager) handleListTransactions(call Call, list *api.ListTransactions) {
-	contexts := slices.DeleteFunc(slices.Clone(m.contexts.Members()), func(c *context) bool { return c.state == stateAborted })
-	slices.SortFunc(contexts, func(a, b *context) int { return slices.Compare(a.ID[:], b.ID[:]) })
+	transactions := slices.DeleteFunc(slices.Clone(m.transactions.Members()), func(c *transaction) bool { return c.state == stateAborted })
+	slices.SortFunc(transactions, func(a, b *transaction) int { return slices.Compare(a.ID[:], b.ID[:]) })
 	limit := api.MaxPageRows
 	if list.Limit > 0 {
 		limit = min(limit, int(list.Limit))
 	}
 	response := &api.Response{}
-	for _, c := range contexts[:min(limit, len(contexts))] {
+	for _, c := range transactions[:min(limit, len(transactions))] {
 		response.Transactions = append(response.Transactions, m.describeTransaction(c))
 	}
 	call.Respond(response)

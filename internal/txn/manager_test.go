@@ -26,7 +26,7 @@ func TestResentCommitAppliesOnce(t *testing.T) {
 func TestSettledTransactionCannotCommit(t *testing.T) {
 	f := newFixture(t)
 	txn := f.begin()
-	f.requireAbort(txn.settle(), api.AbortCause_ABORT_CAUSE_SETTLED)
+	f.requireAbort(txn.forceOutcome(), api.AbortCause_ABORT_CAUSE_SETTLED)
 	f.startTerm()
 	f.requireAbort(txn.commit(newPut("a", "1")), api.AbortCause_ABORT_CAUSE_SETTLED)
 }
@@ -119,7 +119,7 @@ func TestHomeResolvesPreparedTransaction(t *testing.T) {
 		f := newFixture(t)
 		txn := f.begin()
 		timestamp := txn.prepare(newPut("a", "1"))
-		status := f.requireWaiting(txn.settle())
+		status := f.requireWaiting(txn.forceOutcome())
 		f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{State: peerState, Timestamp: timestamp + 7, Participants: []uint64{1, 2}}})
 		if outcome := f.requireState(status, expected); expected == committed && outcome.Timestamp != timestamp+7 {
 			t.Errorf("commit timestamp is %d, expected %d", outcome.Timestamp, timestamp+7)
@@ -153,9 +153,9 @@ func TestOutcomeIsKeptUntilParticipantsHaveFinished(t *testing.T) {
 	txn := f.begin()
 	txn.finishCommitted(txn.prepare(newPut("a", "1")))
 	f.advanceTime(2 * f.resources.Settings.Retention)
-	f.requireState(txn.settle(), committed)
+	f.requireState(txn.forceOutcome(), committed)
 	f.answerPeerCalls(&api.Response{})
-	f.requireState(txn.settle(), expired)
+	f.requireState(txn.forceOutcome(), expired)
 	f.requireState(txn.commit(newPut("a", "2")), expired)
 }
 

@@ -10,7 +10,7 @@ import (
 
 // refuseLateCancellation ends a commit that makes a leaving member active, as the command of
 // format version 2 would. The node may already have left.
-func (m *Manager) refuseLateCancellation(c *context, commit *api.Commit) (isRefused bool) {
+func (m *Manager) refuseLateCancellation(c *transaction, commit *api.Commit) (isRefused bool) {
 	if m.id != api.MetadataPartitionID || len(commit.Conditions) != 1 || len(commit.Mutations) != 1 || string(commit.Mutations[0].Key) != api.MembershipKey {
 		return false
 	}

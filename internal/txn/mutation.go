@@ -7,7 +7,7 @@ import (
 
 // lockCommit acquires the locks of commit's conditions and mutations. adds is the result
 // of combineAdds.
-func (m *Manager) lockCommit(c *context, commit *api.Commit, adds writeSet) bool {
+func (m *Manager) lockCommit(c *transaction, commit *api.Commit, adds writeSet) bool {
 	for index := range countOperations(commit) {
 		if !m.lockOperation(c, commit, adds, index) {
 			return false
@@ -17,13 +17,13 @@ func (m *Manager) lockCommit(c *context, commit *api.Commit, adds writeSet) bool
 }
 
 // lockOperation is lockCommit for one operation. index counts the mutations, and then the conditions.
-func (m *Manager) lockOperation(c *context, commit *api.Commit, adds writeSet, index int) bool {
+func (m *Manager) lockOperation(c *transaction, commit *api.Commit, adds writeSet, index int) bool {
 	if index >= len(commit.Mutations) {
 		return m.acquireLock(c, lock.Lock{Key: commit.Conditions[index-len(commit.Mutations)].Key, Mode: lock.Shared})
 	}
 	mutation, mode := commit.Mutations[index], lock.Exclusive
-	if isAdd(mutation) && isAdd(adds.get(mutation.Key)) && !m.hasProvisionalWrite(c, mutation.Key) {
-		mode = lock.Credit
+	if isAdd(mutation) && isAdd(adds.get(mutation.Key)) && !m.hasIntent(c, mutation.Key) {
+		mode = lock.Increment
 	}
 	return m.acquireLock(c, lock.Lock{Key: mutation.Key, Mode: mode})
 }
@@ -37,7 +37,7 @@ func parseBalance(value *api.Value) (balance int64, suffix []byte, ok bool) {
 
 // evaluateCommit adds the results of commit's mutations to the writes of c, which holds their locks.
 // It returns nil, or the reason to abort.
-func (m *Manager) evaluateCommit(c *context, commit *api.Commit, skipsAdds bool) *api.Outcome {
+func (m *Manager) evaluateCommit(c *transaction, commit *api.Commit, skipsAdds bool) *api.Outcome {
 	addedBytes := 0
 	for _, mutation := range commit.Mutations {
 		if skipsAdds && isAdd(mutation) {
@@ -52,7 +52,7 @@ func (m *Manager) evaluateCommit(c *context, commit *api.Commit, skipsAdds bool)
 
 // evaluateMutation is evaluateCommit for one mutation, with writes in place of those of c. addedBytes
 // sums the values that the mutations have read.
-func (m *Manager) evaluateMutation(c *context, writes *writeSet, mutation *api.Mutation, addedBytes *int) *api.Outcome {
+func (m *Manager) evaluateMutation(c *transaction, writes *writeSet, mutation *api.Mutation, addedBytes *int) *api.Outcome {
 	if condition := mutation.GetCondition(); condition != nil {
 		// Validation does not ensure that a write precedes the condition.
 		value := m.readKeyWithWrites(c, writes, condition.Key)

@@ -65,30 +65,30 @@ func (m *Manager) listUnavailablePartitions(partitionIDs []uint64) (unavailableI
 // have learned of more than its own record lists. Beyond maxProbedParticipantCount, the home
 // probes only those whose votes it awaits. Another participant then probes only the home, and
 // one participant that the home reports as silent.
-func (m *Manager) listDependencies(c *context) []uint64 {
-	homeID := c.ID.HomePartitionID()
+func (m *Manager) listDependencies(c *transaction) []uint64 {
+	coordinatorID := c.ID.HomePartitionID()
 	switch {
-	case homeID == m.id && len(c.participants) > maxProbedParticipantCount:
+	case coordinatorID == m.id && len(c.participants) > maxProbedParticipantCount:
 		return c.resolution.awaitedIDs
-	case homeID == m.id:
+	case coordinatorID == m.id:
 		return c.resolution.participants
 	case len(c.participants) <= maxProbedParticipantCount:
 		return c.participants
 	}
-	if reportedIDs := m.outages.reportedIDs[homeID]; len(reportedIDs) > 0 {
+	if reportedIDs := m.outages.reportedIDs[coordinatorID]; len(reportedIDs) > 0 {
 		for _, partitionID := range c.participants {
 			if _, isReported := slices.BinarySearch(reportedIDs, partitionID); isReported && partitionID != m.id {
-				return []uint64{homeID, partitionID}
+				return []uint64{coordinatorID, partitionID}
 			}
 		}
 	}
-	return []uint64{homeID}
+	return []uint64{coordinatorID}
 }
 
 // findUnavailableParticipant returns a partition that blocks c, if c is prepared and a
 // settling round has asked the others.
-func (m *Manager) findUnavailableParticipant(c *context) (partitionID uint64, isBlocked bool) {
-	if !m.hasSilentPartition() || c.state != statePrepared || !c.hasSettled {
+func (m *Manager) findUnavailableParticipant(c *transaction) (partitionID uint64, isBlocked bool) {
+	if !m.hasSilentPartition() || c.state != statePrepared || !c.hasForcedOutcome {
 		return 0, false
 	}
 	dependencies := m.listDependencies(c)
@@ -101,9 +101,9 @@ func (m *Manager) findUnavailableParticipant(c *context) (partitionID uint64, is
 // sweepPrepared probes the partitions that have left a round unanswered, and starts the
 // rounds that are due. Of the blocked transactions only one gets a round, in turn, since
 // a lost message may have hidden an abort by a third participant.
-func (m *Manager) sweepPrepared(prepared []*context) {
+func (m *Manager) sweepPrepared(prepared []*transaction) {
 	now, awaitedIDs := m.Loop.Now(), map[uint64]bool{}
-	var next *context
+	var next *transaction
 	for _, c := range prepared {
 		if c.resolution != nil {
 			for _, partitionID := range m.listDependencies(c) {
@@ -130,10 +130,10 @@ func (m *Manager) sweepPrepared(prepared []*context) {
 
 // resolveInSweep is resolvePrepared within the loop's budget. The budget covers the rounds that
 // the home's announcement usually makes needless, and for which no request waits.
-func (m *Manager) resolveInSweep(c *context, shouldSettle bool) {
+func (m *Manager) resolveInSweep(c *transaction, forcesOutcome bool) {
 	isNeeded := c.ID.HomePartitionID() == m.id || c.hasAbortReport || c.HasDependents() || len(c.snapshotWaiters) > 0
 	if isNeeded || len(c.participants) <= maxProbedParticipantCount {
-		m.resolvePrepared(c, shouldSettle)
+		m.resolvePrepared(c, forcesOutcome)
 		return
 	}
 	if m.sweepRounds == nil {
@@ -143,7 +143,7 @@ func (m *Manager) resolveInSweep(c *context, shouldSettle bool) {
 	if m.sweepRounds.TokensAt(now) < 1 {
 		return
 	}
-	if m.resolvePrepared(c, shouldSettle); c.resolution != last {
+	if m.resolvePrepared(c, forcesOutcome); c.resolution != last {
 		m.sweepRounds.AllowN(now, 1)
 		c.resolution.isBudgeted = true
 	}
@@ -154,7 +154,7 @@ func (m *Manager) resolveInSweep(c *context, shouldSettle bool) {
 // without a prepare record never does, since it does not know the participants.
 func (r *Resources) resolveOnLoop(id api.TransactionID) {
 	for _, m := range r.busyManagers.Members() {
-		if c := m.contextsByID[id]; c != nil && c.state == statePrepared && !m.isFrozen {
+		if c := m.transactionsByID[id]; c != nil && c.state == statePrepared && !m.isFrozen {
 			m.resolvePrepared(c, true)
 		}
 	}
@@ -162,7 +162,7 @@ func (r *Resources) resolveOnLoop(id api.TransactionID) {
 
 // getFirstRoundDelay returns how long c is prepared before a sweep resolves it. The home announces
 // what it resolves, so the many other participants of a wide transaction ask only to settle it.
-func (m *Manager) getFirstRoundDelay(c *context) time.Duration {
+func (m *Manager) getFirstRoundDelay(c *transaction) time.Duration {
 	if len(c.participants) >= wideParticipantCount && c.ID.HomePartitionID() != m.id {
 		return abandonedDelay
 	}
@@ -210,7 +210,7 @@ func (m *Manager) sendProbe(partitionID uint64) {
 
 // refuseIfBlocked answers a read or pin that would wait for holder, if an unavailable
 // partition blocks that. The client repeats the request, and can name the cause.
-func (m *Manager) refuseIfBlocked(call Call, holder *context) (isRefused bool) {
+func (m *Manager) refuseIfBlocked(call Call, holder *transaction) (isRefused bool) {
 	partitionID, isBlocked := m.findUnavailableParticipant(holder)
 	if isBlocked {
 		call.Respond(newOutageResponse("partition %d is unavailable, so transaction %s stays prepared on partition %d", partitionID, holder.ID, m.id))
@@ -226,7 +226,7 @@ func newOutageResponse(format string, arguments ...any) *api.Response {
 }
 
 // refuseIfReadBlocked is refuseIfBlocked for the waiting read of c.
-func (m *Manager) refuseIfReadBlocked(c *context) (isRefused bool) {
+func (m *Manager) refuseIfReadBlocked(c *transaction) (isRefused bool) {
 	if !m.hasSilentPartition() {
 		return false
 	}

@@ -18,7 +18,7 @@ func TestRollbackEndsStatementThatItOvertakes(t *testing.T) {
 	f.submit(&api.Request{Body: &api.Request_Finish{Finish: &api.Finish{TransactionId: txn.header.Id, Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_ROLLBACK)}}})
 	for range 3 {
 		f.now += sweepInterval
-		f.manager.sweepContexts()
+		f.manager.sweepTransactions()
 	}
 	f.resources.Loop.RunTurn()
 	f.requireAbort(queued, api.AbortCause_ABORT_CAUSE_ROLLBACK)

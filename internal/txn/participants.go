@@ -20,7 +20,7 @@ const (
 // A prepared transaction ends only with an answer from each participant, and a
 // missing route does not prove that a participant is unprepared. The check therefore
 // precedes the prepare record, while this partition can still abort by itself.
-func (m *Manager) checkParticipants(c *context, participants []uint64) bool {
+func (m *Manager) checkParticipants(c *transaction, participants []uint64) bool {
 	unknownIDs, pollInterval := m.listUnknownPartitions(participants), participantPollInterval
 	if len(unknownIDs) == 0 {
 		unknownIDs, pollInterval = m.listUnavailablePartitions(participants), retryInterval

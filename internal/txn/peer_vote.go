@@ -10,7 +10,7 @@ import (
 // arrives in one hop instead of two through the client. That connects arbitrary nodes,
 // so it is only for a transaction on two partitions that others wait for. If no record
 // arrives, the client's Finish ends c as usual.
-func (m *Manager) requestPeerVote(c *context) {
+func (m *Manager) requestPeerVote(c *transaction) {
 	if len(c.participants) != 2 {
 		return
 	}
@@ -29,7 +29,7 @@ func (m *Manager) requestPeerVote(c *context) {
 }
 
 // commitIfBothPrepared logs the outcome that the client's Finish would carry.
-func (m *Manager) commitIfBothPrepared(c *context) {
+func (m *Manager) commitIfBothPrepared(c *transaction) {
 	if c.peerVote == nil || c.state != statePrepared {
 		return
 	}

@@ -10,7 +10,7 @@ import (
 const peerTimestamp = 2 * startTime
 
 // submitContendedCommit proposes a prepare record of key "a" while waiter is queued for it.
-func (f *fixture) submitContendedCommit() (holder *transaction, waiter *testCall) {
+func (f *fixture) submitContendedCommit() (holder *testTransaction, waiter *testCall) {
 	holder = f.begin()
 	holder.putRow("a", "1")
 	waiter = f.begin().execute(&api.Statement{Keys: []*api.KeyRead{{Key: []byte("a"), ForUpdate: true}}})
@@ -40,7 +40,7 @@ func TestPeerVoteCommitsWithoutFinish(t *testing.T) {
 				f.answerPeerCalls(newVote(prepared, 2, 1))
 			}
 			f.requireResult(waiter, "1")
-			if actual := f.requireState(holder.settle(), committed).Timestamp; actual != peerTimestamp {
+			if actual := f.requireState(holder.forceOutcome(), committed).Timestamp; actual != peerTimestamp {
 				t.Errorf("commit timestamp is %d, expected %d", actual, peerTimestamp)
 			}
 		})

@@ -15,7 +15,7 @@ func isAbandonmentQuery(status *api.Status) bool { return status.Prepared && !st
 
 // mayHavePendingCommit reports whether the commit of a transaction without a record is executing
 // here, or may be waiting for this node. c is its context, or nil.
-func (m *Manager) mayHavePendingCommit(c *context) bool {
+func (m *Manager) mayHavePendingCommit(c *transaction) bool {
 	queueDelay := m.Loop.GetClassDelay(eventloop.ClassStarted)
 	switch {
 	case c == nil:
@@ -30,7 +30,7 @@ func (m *Manager) mayHavePendingCommit(c *context) bool {
 }
 
 // hasAwaitedCommit reports whether the call of c is a commit whose caller is waiting, or may still resend it.
-func (m *Manager) hasAwaitedCommit(c *context) bool {
+func (m *Manager) hasAwaitedCommit(c *transaction) bool {
 	if c.call == nil || c.call.GetRequest().GetCommit() == nil {
 		return false
 	}
@@ -40,7 +40,7 @@ func (m *Manager) hasAwaitedCommit(c *context) bool {
 
 // mayAwaitResentCommit reports whether a handoff may just have interrupted the commit of c. Its idle
 // duration continues across handoffs, so frequent ones cannot retain the locks of a crashed client.
-func (m *Manager) mayAwaitResentCommit(c *context) bool {
+func (m *Manager) mayAwaitResentCommit(c *transaction) bool {
 	return c.isInherited && m.Loop.Now()-m.startTime < abandonedDelay && !m.isIdle(c)
 }
 

@@ -9,15 +9,15 @@ import (
 )
 
 // submitAbandonmentQuery sends the query of a participant that has been prepared for abandonedDelay.
-func (t *transaction) submitAbandonmentQuery() *testCall {
+func (t *testTransaction) submitAbandonmentQuery() *testCall {
 	return t.submit(&api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: t.header.Id, Settle: true, Prepared: true}}})
 }
 
 func TestExecutingCommitIsSettledOnlyForConflictOrClient(t *testing.T) {
-	phases := map[string]func(*context) bool{
-		"combining":  func(c *context) bool { return c.largeCommit != nil },
-		"loading":    func(c *context) bool { return c.addedRows != nil && !c.addedRows.IsComplete() },
-		"evaluating": func(c *context) bool { return c.largeCommit.evaluatedCount > 0 },
+	phases := map[string]func(*transaction) bool{
+		"combining":  func(c *transaction) bool { return c.largeCommit != nil },
+		"loading":    func(c *transaction) bool { return c.addedRows != nil && !c.addedRows.IsComplete() },
+		"evaluating": func(c *transaction) bool { return c.largeCommit.evaluatedCount > 0 },
 	}
 	for name, isInPhase := range phases {
 		t.Run(name, func(t *testing.T) {
@@ -27,8 +27,8 @@ func TestExecutingCommitIsSettledOnlyForConflictOrClient(t *testing.T) {
 			}{{true, false, prepared}, {true, true, aborted}, {false, false, aborted}} {
 				f := newStepFixture(t)
 				txn := f.begin()
-				commit := txn.submitCommit([]uint64{1, 2}, newCredits()...)
-				f.runTurnsUntil(func() bool { return isInPhase(txn.getContext()) })
+				commit := txn.submitCommit([]uint64{1, 2}, newIncrements()...)
+				f.runTurnsUntil(func() bool { return isInPhase(txn.getTransaction()) })
 				f.now += abandonedDelay / 10
 				status := &api.Status{TransactionId: txn.header.Id, Settle: true, Prepared: testCase.isPrepared, Conflict: testCase.isConflict}
 				f.submit(&api.Request{Body: &api.Request_Status{Status: status}})
@@ -58,13 +58,13 @@ func TestLargeCommitIsSettledOnlyAfterLongLockWait(t *testing.T) {
 		firstHolder.putRow("credit1", "")
 		secondHolder.putRow("credit9", "")
 		txn := f.begin()
-		commit := txn.submitCommit([]uint64{1, 2}, newCredits()...)
-		for _, holder := range []*transaction{firstHolder, secondHolder} {
-			f.runTurnsUntil(func() bool { return commit.isAnswered || txn.getContext().IsWaiting() })
+		commit := txn.submitCommit([]uint64{1, 2}, newIncrements()...)
+		for _, holder := range []*testTransaction{firstHolder, secondHolder} {
+			f.runTurnsUntil(func() bool { return commit.isAnswered || txn.getTransaction().IsWaiting() })
 			f.now += delay
 			f.resources.Loop.RunTurn()
 			f.waitForResponse(txn.submitAbandonmentQuery())
-			holder.settle()
+			holder.forceOutcome()
 		}
 		f.requireState(f.waitForResponse(commit), expected)
 	}
@@ -124,7 +124,7 @@ func TestClientQueryAtPreparedHomeAbortsPendingCommit(t *testing.T) {
 	f := newFixture(t)
 	txn := f.begin()
 	txn.prepare(newPut("a", "1"))
-	query := txn.settle()
+	query := txn.forceOutcome()
 	f.answerAsPendingParticipant()
 	f.requireState(query, aborted)
 }

@@ -24,21 +24,21 @@ const (
 // spillPacer holds the spill entries that wait for promotions, in order.
 type spillPacer struct {
 	waiting []pacedSpill
-	// creditBytes is what promotions have granted to waiting.
-	creditBytes int
-	// waitEndTime is later than now while a commit waits in checkPromotionBacklog.
+	// incrementBytes is what promotions have granted to waiting.
+	incrementBytes int
+	// waitEndTime is later than now while a commit waits in checkIntentBacklog.
 	waitEndTime time.Duration
 }
 
 type pacedSpill struct {
-	context   *context
+	context   *transaction
 	costBytes int
 	schedule  func()
 }
 
 // paceSpill calls schedule once the promotions have room for an entry of c with byteCount
 // bytes. One promotion moves at least a row, and at most a transaction.
-func (m *Manager) paceSpill(c *context, byteCount int, isFirst bool, schedule func()) {
+func (m *Manager) paceSpill(c *transaction, byteCount int, isFirst bool, schedule func()) {
 	costBytes := min(byteCount, m.Settings.BulkBytes)
 	if isFirst {
 		costBytes = m.Settings.BulkBytes
@@ -47,31 +47,31 @@ func (m *Manager) paceSpill(c *context, byteCount int, isFirst bool, schedule fu
 	m.releaseSpills(0)
 }
 
-// releaseSpills adds creditBytes, and schedules the spills that the credit covers, or all
+// releaseSpills adds incrementBytes, and schedules the spills that the credit covers, or all
 // without a backlog.
-func (m *Manager) releaseSpills(creditBytes int) {
+func (m *Manager) releaseSpills(incrementBytes int) {
 	pacer := &m.cleanup.spills
 	if len(pacer.waiting) == 0 {
 		return
 	}
-	ownerCount := m.partition.CountUnpromotedOwners()
+	ownerCount := m.partition.CountUnresolvedOwners()
 	hasBacklog := ownerCount >= minBacklogOwnerCount || ownerCount > 0 && m.Loop.Now() < pacer.waitEndTime
-	for pacer.creditBytes += creditBytes; len(pacer.waiting) > 0; {
+	for pacer.incrementBytes += incrementBytes; len(pacer.waiting) > 0; {
 		if spill := pacer.waiting[0]; spill.context.state == stateOpen {
-			if hasBacklog && pacer.creditBytes < spill.costBytes {
+			if hasBacklog && pacer.incrementBytes < spill.costBytes {
 				return
 			}
-			pacer.creditBytes -= spill.costBytes
+			pacer.incrementBytes -= spill.costBytes
 			spill.schedule()
 		}
 		pacer.waiting[0], pacer.waiting = pacedSpill{}, pacer.waiting[1:]
 	}
-	pacer.creditBytes = 0
+	pacer.incrementBytes = 0
 }
 
 // countAddLookups bounds the reads of unpromoted writes for the additions of commit.
 func (m *Manager) countAddLookups(commit *api.Commit) int {
-	if !m.partition.HasUnpromotedWrites() {
+	if !m.partition.HasUnresolvedIntents() {
 		return 0
 	}
 	var firstKey, lastKey []byte
@@ -99,16 +99,16 @@ func (m *Manager) countAddLookups(commit *api.Commit) int {
 	return addCount * rangeTestCount / rangeTestsPerLookup
 }
 
-// checkPromotionBacklog reports whether the additions of commit stay within maxAddLookupCount.
+// checkIntentBacklog reports whether the additions of commit stay within maxAddLookupCount.
 // Otherwise it repeats the call of c until promotions have caught up, or aborts c at its lock deadline.
-func (m *Manager) checkPromotionBacklog(c *context, commit *api.Commit) bool {
+func (m *Manager) checkIntentBacklog(c *transaction, commit *api.Commit) bool {
 	if m.countAddLookups(commit) <= maxAddLookupCount {
 		return true
 	}
 	now, deadline := m.Loop.Now(), getLockDeadline(c.call)
 	if now >= deadline {
 		m.abortAtLimit(c, fmt.Sprintf("partition %d is still moving the rows of %d large transactions, for which the Adds exceed the limit of %d reads",
-			m.id, m.partition.CountUnpromotedOwners(), maxAddLookupCount))
+			m.id, m.partition.CountUnresolvedOwners(), maxAddLookupCount))
 		return false
 	}
 	m.cleanup.spills.waitEndTime = now + 2*retryInterval

@@ -9,7 +9,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
-func (f *fixture) addUnpromotedOwner(writes ...*api.Mutation) {
+func (f *fixture) addUnresolvedOwner(writes ...*api.Mutation) {
 	id := api.NewTransactionID(f.GetWallTime(), f.GetRandom(), 1)
 	f.applyCommand(&logpb.Command{Body: &logpb.Command_Spill{Spill: &logpb.TransactionRecord{Id: id[:], Writes: writes}}})
 	f.applyCommand(&logpb.Command{Body: &logpb.Command_Commit{Commit: &logpb.TransactionRecord{Id: id[:]}}})
@@ -19,7 +19,7 @@ func TestAddsIgnorePromotionBacklogOfOtherKeys(t *testing.T) {
 	const ownerCount, addCount = 1000, 2000
 	f := newFixture(t)
 	for index := range ownerCount {
-		f.addUnpromotedOwner(newPut(fmt.Sprint("a", index), "1"))
+		f.addUnresolvedOwner(newPut(fmt.Sprint("a", index), "1"))
 	}
 	f.requireState(f.begin().commit(listRowMutations(api.MutationKind_MUTATION_KIND_ADD, addCount)...), committed)
 }
@@ -28,7 +28,7 @@ func TestWaitForPromotionBacklogEndsAtLockDeadline(t *testing.T) {
 	const ownerCount, addCount = 64, 4096
 	f := newFixture(t)
 	for index := range ownerCount {
-		f.addUnpromotedOwner(listInterleavedWrites(index)...)
+		f.addUnresolvedOwner(listInterleavedWrites(index)...)
 	}
 	// No promotion completes.
 	f.manager.cleanup.isProposing = true
@@ -39,9 +39,9 @@ func TestWaitForPromotionBacklogEndsAtLockDeadline(t *testing.T) {
 }
 
 func TestPromotionsKeepUpWithConcurrentLargeTransactions(t *testing.T) {
-	const workerCount, callbackCount, maxUnpromotedCount = 16, 20_000, 64
+	const workerCount, callbackCount, maxUnresolvedCount = 16, 20_000, 64
 	f := newFixture(t)
-	transactions, calls, commitCount := make([]*transaction, workerCount), make([]*testCall, workerCount), 0
+	transactions, calls, commitCount := make([]*testTransaction, workerCount), make([]*testCall, workerCount), 0
 	for range callbackCount {
 		for index, call := range calls {
 			if call != nil && call.response.GetResult() != nil {
@@ -56,8 +56,8 @@ func TestPromotionsKeepUpWithConcurrentLargeTransactions(t *testing.T) {
 		}
 		callback := f.pending[0]
 		f.pending = f.pending[1:]
-		if callback(); f.partition.CountUnpromotedOwners() > maxUnpromotedCount {
-			t.Fatalf("%d transactions are unpromoted, expected at most %d", f.partition.CountUnpromotedOwners(), maxUnpromotedCount)
+		if callback(); f.partition.CountUnresolvedOwners() > maxUnresolvedCount {
+			t.Fatalf("%d transactions are unpromoted, expected at most %d", f.partition.CountUnresolvedOwners(), maxUnresolvedCount)
 		}
 	}
 	if commitCount < callbackCount/10 {

@@ -32,7 +32,7 @@ type purgeState struct {
 
 func (m *Manager) tickPurge() {
 	if summary := m.PurgeSummary; summary != nil {
-		m.followClusterClock(max(summary.MaxClock, summary.MaxWatermark))
+		m.followClusterClock(max(summary.MaxClock, summary.MaxExpiryTimestamp))
 		m.startPurge(summary)
 	} else if m.replica.GetFormatVersion() < storage.KeptOutcomeFormatVersion {
 		m.startQueryingPurge()
@@ -45,7 +45,7 @@ func (m *Manager) planAdvance(current, target, limit int64) int64 {
 	if limit = min(limit, target); limit <= current {
 		return current
 	}
-	for _, c := range m.contexts.Members() {
+	for _, c := range m.transactions.Members() {
 		if c.hasRecord() {
 			limit = min(limit, c.ID.StartTime())
 		}

@@ -24,14 +24,14 @@ func TestPurgeKeepsOnlyCommitsThatNameSilentPartition(t *testing.T) {
 			local.commit(newPut("b", "1"))
 			f.advanceTime(2 * f.resources.Settings.Retention)
 			f.publishSummary(1)
-			f.requireState(local.settle(), expired)
+			f.requireState(local.forceOutcome(), expired)
 			if changesLeader {
 				f.switchLeader()
 			}
 			f.publishSummary(1)
-			f.requireState(shared.settle(), committed)
+			f.requireState(shared.forceOutcome(), committed)
 			f.publishSummary(2)
-			f.requireState(shared.settle(), expired)
+			f.requireState(shared.forceOutcome(), expired)
 			if len(f.peerCalls) > 0 {
 				t.Errorf("the purge sent %v, expected no request", f.peerCalls[0].request)
 			}
@@ -48,19 +48,19 @@ func TestPurgeKeepsCommitUntilItsTimestampIsResolved(t *testing.T) {
 	txn.finishCommitted(timestamp)
 	f.advanceTime(2 * f.resources.Settings.Retention)
 	for _, resolvedBefore := range []int64{f.GetWallTime(), timestamp, timestamp + 1} {
-		f.requireState(txn.settle(), committed)
+		f.requireState(txn.forceOutcome(), committed)
 		f.resources.PurgeSummary = purge.DecodeSummary(&peerpb.PurgeSummary{ResolvedBefore: resolvedBefore, RunLengths: []uint64{1, 2}})
 		f.advanceTime(2 * sweepInterval)
 	}
-	f.requireState(txn.settle(), expired)
+	f.requireState(txn.forceOutcome(), expired)
 }
 
 func TestWatermarkInFutureRefusesNothingElsewhere(t *testing.T) {
 	f := newFixture(t)
-	watermark := f.GetWallTime() + int64(time.Hour)
-	f.resources.PurgeSummary = purge.DecodeSummary(&peerpb.PurgeSummary{MaxWatermark: watermark})
+	expiryTimestamp := f.GetWallTime() + int64(time.Hour)
+	f.resources.PurgeSummary = purge.DecodeSummary(&peerpb.PurgeSummary{MaxWatermark: expiryTimestamp})
 	f.advanceTime(2 * sweepInterval)
-	if timestamp := f.begin().prepare(newPut("a", "1")); timestamp <= watermark {
-		t.Errorf("the prepare record has timestamp %d, expected one after %d", timestamp, watermark)
+	if timestamp := f.begin().prepare(newPut("a", "1")); timestamp <= expiryTimestamp {
+		t.Errorf("the prepare record has timestamp %d, expected one after %d", timestamp, expiryTimestamp)
 	}
 }

@@ -28,7 +28,7 @@ type queryQueue struct {
 
 // newQueryQueue returns the queue for the next round of c. During an outage that round queries all
 // participants, since any one may be the only reachable one that knows of an abort.
-func (m *Manager) newQueryQueue(c *context) queryQueue {
+func (m *Manager) newQueryQueue(c *transaction) queryQueue {
 	queue := queryQueue{queryTime: m.Loop.Now()}
 	if len(c.participants) <= maxProbedParticipantCount || c.ID.HomePartitionID() != m.id {
 		return queue

@@ -9,7 +9,7 @@ import (
 )
 
 // prepareWide prepares the transaction on partitionCount partitions, and returns their common vote.
-func (t *transaction) prepareWide(partitionCount uint64) *api.Response {
+func (t *testTransaction) prepareWide(partitionCount uint64) *api.Response {
 	t.lastPartitionID = partitionCount
 	var participants []uint64
 	for index := range partitionCount {
@@ -45,11 +45,11 @@ func TestWideRoundLimitsUnansweredQueries(t *testing.T) {
 	f := newFixture(t)
 	txn := f.begin()
 	vote := txn.prepareWide(api.MaxParticipants)
-	settlement := txn.settle()
+	forcedOutcome := txn.forceOutcome()
 	queryCount, maxBatchCount := f.answerStatusQueries(vote)
 	require.Equal(t, api.MaxParticipants-1, queryCount)
 	require.LessOrEqual(t, maxBatchCount, 64)
-	require.Len(t, f.requireState(settlement, committed).Participants, api.MaxParticipants)
+	require.Len(t, f.requireState(forcedOutcome, committed).Participants, api.MaxParticipants)
 }
 
 func TestRepeatedWideRoundQueriesVotersLast(t *testing.T) {
@@ -57,7 +57,7 @@ func TestRepeatedWideRoundQueriesVotersLast(t *testing.T) {
 	f := newFixture(t)
 	txn := f.begin()
 	vote := txn.prepareWide(partitionCount)
-	settlement := txn.settle()
+	forcedOutcome := txn.forceOutcome()
 	f.peerCalls[0].answered(&api.Response{Outcome: &api.Outcome{}})
 	f.peerCalls = f.peerCalls[1:]
 	f.answerStatusQueries(vote)
@@ -68,10 +68,10 @@ func TestRepeatedWideRoundQueriesVotersLast(t *testing.T) {
 	require.Len(t, queries, 1)
 	queries[0].answered(vote)
 	f.runPending()
-	f.requireWaiting(settlement)
+	f.requireWaiting(forcedOutcome)
 	queryCount, _ := f.answerStatusQueries(vote)
 	require.Equal(t, partitionCount-2, queryCount)
-	f.requireState(settlement, committed)
+	f.requireState(forcedOutcome, committed)
 }
 
 func TestWideRoundQueriesAllParticipantsDuringOutage(t *testing.T) {
@@ -79,7 +79,7 @@ func TestWideRoundQueriesAllParticipantsDuringOutage(t *testing.T) {
 	f := newFixture(t)
 	txn := f.begin()
 	txn.prepareWide(partitionCount)
-	settlement := txn.settle()
+	forcedOutcome := txn.forceOutcome()
 	f.advanceTime(outageDelay + sweepInterval)
 	f.peerCalls = nil
 	f.advanceTime(sweepInterval)
@@ -87,14 +87,14 @@ func TestWideRoundQueriesAllParticipantsDuringOutage(t *testing.T) {
 	require.Len(t, queries, partitionCount-1)
 	queries[len(queries)-1].answered(&api.Response{Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED)})
 	f.runPending()
-	f.requireState(settlement, aborted)
+	f.requireState(forcedOutcome, aborted)
 }
 
 func TestSweepsLimitRoundsOfWideParticipants(t *testing.T) {
 	const transactionCount = 300
 	f := newFixture(t)
 	for range transactionCount {
-		f.beginWithRemoteHome().prepareWide(8)
+		f.beginWithRemoteCoordinator().prepareWide(8)
 	}
 	outcome, totalCount := &api.Response{Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED)}, 0
 	for range 8 {

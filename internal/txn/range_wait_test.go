@@ -13,7 +13,7 @@ func TestWaitingScansDoNotRevisitAllLocks(t *testing.T) {
 	for _, holderCount := range []int{1, 200} {
 		t.Run(fmt.Sprint(holderCount, " holders"), func(t *testing.T) {
 			f := newLargeRowFixture(t, 0)
-			var holders []*transaction
+			var holders []*testTransaction
 			for holderIndex := range holderCount {
 				statement := &api.Statement{}
 				for index := holderIndex; index < lockCount; index += holderCount {

@@ -20,7 +20,7 @@ const (
 
 func (m *Manager) handleRead(call Call, read *api.Read) {
 	switch {
-	case m.rejectIfSplit(call) || m.rejectIfFenced(call):
+	case m.rejectIfSplit(call) || m.rejectIfRestoreLocked(call):
 	case read.SnapshotId != 0:
 		m.readSnapshot(call, read, false)
 	case isEmptyRead(read):
@@ -39,7 +39,7 @@ func isEmptyRead(read *api.Read) bool { return len(read.Keys) == 0 && read.Range
 // startRead executes a linearizable read. isConfirmed is set if a quorum has confirmed
 // this leader since call arrived. Without scan, it reads any range on the loop.
 func (m *Manager) startRead(call Call, isConfirmed bool, scan *pendingPage) {
-	c := newContext(api.TransactionID{}, m.Runtime.GetWallTime())
+	c := newTransaction(api.TransactionID{}, m.Runtime.GetWallTime())
 	c.call, c.isReadConfirmed, c.scan = call, isConfirmed, scan
 	m.waitingReadCount++
 	if m.executeCall(c); c.call != nil && m.refuseIfReadBlocked(c) {
@@ -54,7 +54,7 @@ func (m *Manager) startRead(call Call, isConfirmed bool, scan *pendingPage) {
 }
 
 func (m *Manager) startConfirmedRead(call Call, scan *pendingPage) {
-	if !m.rejectIfFenced(call) {
+	if !m.rejectIfRestoreLocked(call) {
 		m.startRead(call, true, scan)
 	}
 }
@@ -69,7 +69,7 @@ func (m *Manager) shedWaitingRead(call Call) {
 
 // executeRead serves a read outside a transaction. It takes no locks: it reads at
 // an instant when no prepared transaction holds its keys.
-func (m *Manager) executeRead(c *context, read *api.Read) {
+func (m *Manager) executeRead(c *transaction, read *api.Read) {
 	for _, key := range read.Keys {
 		if !m.locks.CheckRead(&c.Owner, lock.Lock{Key: key, Mode: lock.Shared}) {
 			return
@@ -85,7 +85,7 @@ func (m *Manager) executeRead(c *context, read *api.Read) {
 }
 
 // readCurrentView returns the applied rows for the read of c.
-func (m *Manager) readCurrentView(c *context, read *api.Read) *api.ReadResult {
+func (m *Manager) readCurrentView(c *transaction, read *api.Read) *api.ReadResult {
 	if c.scan == nil {
 		return m.readView(m.partition, storage.View{}, read)
 	}
@@ -108,7 +108,7 @@ func listReadLocks(read *api.Read, result *api.ReadResult) (locks []lock.Lock) {
 }
 
 // respondToRead ends the read of c, and sends result once the leadership is confirmed.
-func (m *Manager) respondToRead(c *context, result *api.ReadResult) {
+func (m *Manager) respondToRead(c *transaction, result *api.ReadResult) {
 	m.waitingReadCount--
 	call := m.takeCall(c)
 	respond := func() {
@@ -191,7 +191,7 @@ func (m *Manager) respondToSnapshotRead(call Call, result *api.ReadResult) {
 // handlePin waits for the prepared writers of the snapshot's range, because one of them may
 // be acknowledged already, with a timestamp from a participant whose clock is ahead.
 func (m *Manager) handlePin(call Call, pin *api.Pin) {
-	if m.rejectIfSplit(call) || m.rejectIfFenced(call) {
+	if m.rejectIfSplit(call) || m.rejectIfRestoreLocked(call) {
 		return
 	}
 	isNew := m.partition.GetPin(pin.SnapshotId) == nil

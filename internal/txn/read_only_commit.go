@@ -25,7 +25,7 @@ type readOnlyCommit struct {
 
 // commitReadOnly keeps the context until the confirmation, so that a switch in
 // between hands it off.
-func (m *Manager) commitReadOnly(c *context) {
+func (m *Manager) commitReadOnly(c *transaction) {
 	if c.writes.byteCount+c.spilledBytes > 0 {
 		m.respond(c, api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "read-only commit of transaction %s, which has writes", c.ID))
 		return
@@ -39,7 +39,7 @@ func (m *Manager) commitReadOnly(c *context) {
 			m.Metrics.Increment(metrics.ReadOnlyCommits)
 			m.recordEnd(c, api.TransactionState_TRANSACTION_STATE_COMMITTED)
 			m.respond(c, &api.Response{Outcome: &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED}})
-			m.discardContext(c)
+			m.discardTransaction(c)
 			m.addReadOnlyCommit(c.epoch, readOnlyCommitLifetime)
 		}
 	})
@@ -55,7 +55,7 @@ func (m *Manager) commitReadOnly(c *context) {
 // recordIfListed gives the read-only commit of c a record if a listing has shown its ID, since a
 // status query would take a missing one for an abort. The client must know of that record, or
 // it would report an unanswered commit as aborted.
-func (m *Manager) recordIfListed(c *context) (isListed bool) {
+func (m *Manager) recordIfListed(c *transaction) (isListed bool) {
 	switch {
 	case !c.isIDListed || c.ID.HomePartitionID() != m.id:
 		return false

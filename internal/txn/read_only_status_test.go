@@ -6,7 +6,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 )
 
-func (t *transaction) commitReadOnly() {
+func (t *testTransaction) commitReadOnly() {
 	t.Helper()
 	t.header.Sequence++
 	t.requireState(t.send(&api.Request{Body: &api.Request_Commit{Commit: &api.Commit{Header: t.header, ReadOnly: true}}}), committed)
@@ -26,7 +26,7 @@ func TestListedReadOnlyTransactionRecordsItsCommit(t *testing.T) {
 			f.switchLeader()
 		}
 		reader.commitReadOnly()
-		f.requireState(reader.settle(), committed)
+		f.requireState(reader.forceOutcome(), committed)
 	}
 }
 

@@ -14,11 +14,11 @@ type readPromotion struct {
 	isActive bool
 	// lastUpgrader is the latest reader that has queued for a write, and lastHolder the
 	// latest waiter that was granted an exclusive lock. Either may be nil.
-	lastUpgrader, lastHolder *context
+	lastUpgrader, lastHolder *transaction
 }
 
 // recordUpgrade follows the entry of c, which has read the key, into c.queue.
-func (p *readPromotion) recordUpgrade(c *context) {
+func (p *readPromotion) recordUpgrade(c *transaction) {
 	if previous := p.lastUpgrader; previous != nil && previous != c && previous.queue == c.queue {
 		p.isActive = true
 	}
@@ -26,7 +26,7 @@ func (p *readPromotion) recordUpgrade(c *context) {
 }
 
 // recordExclusiveGrant follows the grant of the key of queue to waiter c.
-func (m *Manager) recordExclusiveGrant(c *context, queue *keyQueue) {
+func (m *Manager) recordExclusiveGrant(c *transaction, queue *keyQueue) {
 	promotion := &queue.promotion
 	previous := promotion.lastHolder
 	promotion.lastHolder = c
@@ -41,7 +41,7 @@ func (m *Manager) recordExclusiveGrant(c *context, queue *keyQueue) {
 }
 
 // getReadMode returns the mode in which c locks the key of read.
-func (m *Manager) getReadMode(c *context, read *api.KeyRead) lock.Mode {
+func (m *Manager) getReadMode(c *transaction, read *api.KeyRead) lock.Mode {
 	if read.ForUpdate {
 		return lock.Exclusive
 	}

@@ -25,10 +25,10 @@ func (m *Manager) NewSuccessor() *Manager {
 func (m *Manager) HasPredecessor() bool { return m.export.predecessor != nil }
 
 // isCopied reports whether the exported chunks hold exactly the state of c.
-func (c *context) isCopied() bool { return !c.hasRecord() && c.copyState == copyCurrent }
+func (c *transaction) isCopied() bool { return !c.hasRecord() && c.copyState == copyCurrent }
 
 func (m *Manager) countCopiedContexts() (count int) {
-	for _, c := range m.contexts.Members() {
+	for _, c := range m.transactions.Members() {
 		if c.isCopied() {
 			count++
 		}
@@ -36,30 +36,30 @@ func (m *Manager) countCopiedContexts() (count int) {
 	return count
 }
 
-// reclaimContexts has the effect of importing all chunkCount chunks of the predecessor's handoff.
+// reclaimTransactions has the effect of importing all chunkCount chunks of the predecessor's handoff.
 // It does nothing if one of their contexts has changed since the seal.
-func (m *Manager) reclaimContexts(chunkCount int) {
+func (m *Manager) reclaimTransactions(chunkCount int) {
 	previous := m.export.predecessor
 	*m = *NewManager(m.Resources, previous.partition)
 	if previous.export.chunkCount != chunkCount || previous.countCopiedContexts() != previous.copiedCount {
 		return
 	}
-	owners := make([]*lock.Owner[*context], previous.contexts.Len())
-	for index, c := range previous.contexts.Members() {
+	owners := make([]*lock.Owner[*transaction], previous.transactions.Len())
+	for index, c := range previous.transactions.Members() {
 		owners[index] = &c.Owner
 	}
 	m.locks, m.readOnlyCommits, m.importedCount = previous.locks.TakeLocks(owners), previous.readOnlyCommits, chunkCount
-	for _, c := range previous.contexts.Members() {
+	for _, c := range previous.transactions.Members() {
 		if !c.isCopied() {
 			// Start restores a prepared transaction from its record.
 			m.locks.ReleaseAll(&c.Owner)
 			continue
 		}
 		// These are the fields that importContext sets.
-		*c = context{
+		*c = transaction{
 			Owner: c.Owner, writes: c.writes, state: c.state, abortCause: c.abortCause, isIDListed: c.isIDListed, isInherited: true,
 			epoch: c.epoch, sequence: c.sequence, deadline: c.deadline, expiresWhenIdle: c.expiresWhenIdle, activityTime: c.activityTime - previous.sealTime,
 		}
-		m.registerContext(c)
+		m.registerTransaction(c)
 	}
 }

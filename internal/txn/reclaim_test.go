@@ -32,7 +32,7 @@ func (f *fixture) declineSwitch(afterSeal func()) (importStepCount int) {
 
 func TestDeclinedSwitchKeepsLocksWithoutImport(t *testing.T) {
 	f := newFixture(t)
-	var holders []*transaction
+	var holders []*testTransaction
 	for index := range 20 {
 		holder := f.begin()
 		holder.putRow(fmt.Sprint("key", index), "held")
@@ -59,7 +59,7 @@ func TestDeclinedSwitchImportsContextThatChangedAfterSeal(t *testing.T) {
 	f := newFixture(t)
 	holder := f.begin()
 	holder.putRow("key", "held")
-	f.declineSwitch(func() { f.manager.removeContext(f.manager.contextsByID[api.TransactionID(holder.header.Id)]) })
+	f.declineSwitch(func() { f.manager.removeTransaction(f.manager.transactionsByID[api.TransactionID(holder.header.Id)]) })
 	f.requireState(holder.commit(), committed)
 	f.requireValue("key", "held")
 }

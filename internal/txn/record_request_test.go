@@ -21,6 +21,6 @@ func TestListedReaderIsAskedForALoggedCommit(t *testing.T) {
 			t.Fatalf("response is {%v}, expected record_required", commit.response)
 		}
 		f.requireState(reader.commit(), committed)
-		f.requireState(reader.settle(), committed)
+		f.requireState(reader.forceOutcome(), committed)
 	}
 }

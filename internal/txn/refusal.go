@@ -16,11 +16,11 @@ func (m *Manager) Refuse(call Call) {
 	}
 	// A client without permits would repeat this commit, while the other participants hold its locks.
 	id := api.TransactionID(request.GetCommit().Header.Id)
-	c := m.contextsByID[id]
+	c := m.transactionsByID[id]
 	if c != nil {
 		m.Handle(call)
-	} else if !m.rejectIfSplit(call) && !m.rejectIfFenced(call) {
-		c = m.addContext(id, 0)
+	} else if !m.rejectIfSplit(call) && !m.rejectIfRestoreLocked(call) {
+		c = m.addTransaction(id, 0)
 		c.addObserver(call)
 		m.logOutcome(c, api.NewLimitOutcome(overloadReason))
 	}

@@ -10,16 +10,16 @@ import (
 )
 
 const (
-	// homeQueryInterval is how long a holder is idle before its home is queried, and
+	// coordinatorQueryInterval is how long a holder is idle before its home is queried, and
 	// the time between such queries. A transaction that makes progress causes none.
-	homeQueryInterval = time.Second
-	// maxHomeQueryCount bounds the queries for live holders of one waiter per retryInterval.
-	maxHomeQueryCount = 16
+	coordinatorQueryInterval = time.Second
+	// maxCoordinatorQueryCount bounds the queries for live holders of one waiter per retryInterval.
+	maxCoordinatorQueryCount = 16
 )
 
 // releaseTransaction ends the context, if any, of a transaction that is reported as aborted.
 func (m *Manager) releaseTransaction(id api.TransactionID, reported *api.Outcome) {
-	switch c := m.contextsByID[id]; {
+	switch c := m.transactionsByID[id]; {
 	case c == nil:
 		m.markEnded(id)
 	case c.state == statePrepared, c.state == stateCommitting:
@@ -29,7 +29,7 @@ func (m *Manager) releaseTransaction(id api.TransactionID, reported *api.Outcome
 			m.abort(c, api.AbortCause_ABORT_CAUSE_ROLLBACK)
 		}
 		if c.state == stateAborted {
-			m.discardContext(c)
+			m.discardTransaction(c)
 		}
 	}
 }
@@ -52,7 +52,7 @@ func (m *Manager) handleRelease(call Call, release *api.Release) {
 		if index >= len(release.TransactionIds) {
 			m.refuseLateStatements(id, outcome)
 		}
-		hasProposal = hasProposal || m.contextsByID[id] != nil
+		hasProposal = hasProposal || m.transactionsByID[id] != nil
 	}
 	acknowledge := func() { call.Respond(&api.Response{}) }
 	if hasProposal {
@@ -66,46 +66,46 @@ func (m *Manager) handleRelease(call Call, release *api.Release) {
 // refuseLateStatements logs outcome for a transaction without a context or record.
 // Unlike Manager.ended, that lasts for the retention and reaches later leaders.
 func (m *Manager) refuseLateStatements(id api.TransactionID, outcome *api.Outcome) {
-	if m.contextsByID[id] != nil {
+	if m.transactionsByID[id] != nil {
 		return
 	}
 	if id.StartTime() >= m.partition.State.Watermark && m.partition.GetOutcome(id) == nil {
-		c := m.addContext(id, 0)
+		c := m.addTransaction(id, 0)
 		// The abort of an actual context is already counted.
 		c.state = stateAborted
 		m.logOutcome(c, outcome)
 	}
 }
 
-// queryHomes aborts those of holders whose home partition has ended them. A status query or a
+// queryCoordinators aborts those of holders whose home partition has ended them. A status query or a
 // gateway's rollback aborts without knowing all participants. An open context is no part
 // of a commit either, so that of a committed transaction is from a late statement.
-func (m *Manager) queryHomes(waiter *context, holders []*context) {
-	for range min(len(holders), maxHomeQueryCount) {
-		m.queryNextHome(waiter, &holders)
+func (m *Manager) queryCoordinators(waiter *transaction, holders []*transaction) {
+	for range min(len(holders), maxCoordinatorQueryCount) {
+		m.queryNextCoordinator(waiter, &holders)
 	}
 }
 
-// queryNextHome removes holders up to the first whose query is due. An answer that
+// queryNextCoordinator removes holders up to the first whose query is due. An answer that
 // ends that one starts the next query, which may be for the next key of waiter.
-func (m *Manager) queryNextHome(waiter *context, holders *[]*context) {
+func (m *Manager) queryNextCoordinator(waiter *transaction, holders *[]*transaction) {
 	for now := m.Loop.Now(); len(*holders) > 0; {
 		c := (*holders)[0]
 		*holders = (*holders)[1:]
-		isIdle := c.state == stateOpen && now-c.activityTime >= homeQueryInterval
-		if !isIdle || now < c.homeQueryTime || c.ID.HomePartitionID() == m.id {
+		isIdle := c.state == stateOpen && now-c.activityTime >= coordinatorQueryInterval
+		if !isIdle || now < c.coordinatorQueryTime || c.ID.HomePartitionID() == m.id {
 			continue
 		}
-		c.homeQueryTime = now + homeQueryInterval
+		c.coordinatorQueryTime = now + coordinatorQueryInterval
 		request := &api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: c.ID[:]}}}
 		m.replica.CallPartition(c.ID.HomePartitionID(), request, func(response *api.Response) {
 			hasEnded := response.Outcome.IsFinal() || response.Outcome.GetState() == api.TransactionState_TRANSACTION_STATE_EXPIRED
 			if !m.isFrozen && c.state == stateOpen && hasEnded {
 				m.abort(c, api.AbortCause_ABORT_CAUSE_SETTLED)
-				m.queryNextHome(waiter, holders)
+				m.queryNextCoordinator(waiter, holders)
 				m.runWoken()
 				if len(*holders) == 0 && !m.isFrozen && waiter.IsWaiting() && !waiter.GetAwaitedLock().IsRange {
-					m.queryHomes(waiter, m.listWoundCandidates(waiter))
+					m.queryCoordinators(waiter, m.listWoundCandidates(waiter))
 				}
 			}
 		})

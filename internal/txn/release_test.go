@@ -8,9 +8,9 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 )
 
-func (t *transaction) submitRelease(needsFence bool) *testCall {
+func (t *testTransaction) submitRelease(needsAbortRecord bool) *testCall {
 	release := &api.Release{TransactionIds: [][]byte{t.header.Id}}
-	if needsFence {
+	if needsAbortRecord {
 		release = &api.Release{FencedIds: release.TransactionIds}
 	}
 	return t.submit(&api.Request{Body: &api.Request_Release{Release: release}})
@@ -27,8 +27,8 @@ func (f *fixture) requireLoggedCount(call *testCall, expected uint64) {
 	}
 }
 
-// beginWithRemoteHome returns a transaction whose home is partition 2.
-func (f *fixture) beginWithRemoteHome() *transaction {
+// beginWithRemoteCoordinator returns a transaction whose home is partition 2.
+func (f *fixture) beginWithRemoteCoordinator() *testTransaction {
 	txn, id := f.begin(), api.NewTransactionID(f.GetWallTime(), f.GetRandom(), 2)
 	txn.header.Id = id[:]
 	return txn
@@ -45,7 +45,7 @@ func TestReleaseOfOpenTransactionLogsNothing(t *testing.T) {
 }
 
 // confirmAbort answers the settling queries for t with a logged refusal.
-func (t *transaction) confirmAbort() {
+func (t *testTransaction) confirmAbort() {
 	for _, call := range t.peerCalls {
 		if status := call.request.GetStatus(); status.GetSettle() && bytes.Equal(status.TransactionId, t.header.Id) {
 			call.answered(&api.Response{Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED)})
@@ -70,7 +70,7 @@ func TestReleaseLeavesCommittedTransaction(t *testing.T) {
 	txn := f.begin()
 	f.requireState(txn.commit(newPut("a", "1")), committed)
 	f.requireLoggedCount(txn.submitRelease(true), 0)
-	f.requireState(txn.settle(), committed)
+	f.requireState(txn.forceOutcome(), committed)
 }
 
 func TestFencedReleaseRefusesStatementOnLaterLeader(t *testing.T) {
@@ -85,7 +85,7 @@ func TestFencedReleaseRefusesStatementOnLaterLeader(t *testing.T) {
 
 func TestWaiterQueriesHomeOfIdleHolder(t *testing.T) {
 	f := newFixture(t)
-	f.beginWithRemoteHome().putRow("a", "1")
+	f.beginWithRemoteCoordinator().putRow("a", "1")
 	f.advanceTime(retryInterval)
 	waiting := f.begin().readKey("a")
 	requireQueryCount := func(duration time.Duration, expected int) {
@@ -94,15 +94,15 @@ func TestWaiterQueriesHomeOfIdleHolder(t *testing.T) {
 			t.Fatalf("%d queries were sent at %v, expected %d", len(f.peerCalls), f.now, expected)
 		}
 	}
-	requireQueryCount(homeQueryInterval/2, 0)
-	requireQueryCount(homeQueryInterval, 1)
+	requireQueryCount(coordinatorQueryInterval/2, 0)
+	requireQueryCount(coordinatorQueryInterval, 1)
 	if f.peerCalls[0].request.GetStatus().Settle {
 		t.Fatal("the query settles the transaction, expected an inspection")
 	}
 	f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{}})
 	f.requireWaiting(waiting)
 
-	requireQueryCount(homeQueryInterval+retryInterval, 1)
+	requireQueryCount(coordinatorQueryInterval+retryInterval, 1)
 	f.answerPeerCalls(&api.Response{Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED)})
 	f.requireResult(waiting, "")
 }

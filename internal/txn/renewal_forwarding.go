@@ -21,7 +21,7 @@ func (m *Manager) ForwardRenewal(keepAlive *api.KeepAlive) {
 		if len(id) != api.TransactionIDBytes {
 			continue
 		}
-		if c := m.contextsByID[api.TransactionID(id)]; c != nil && c.isInherited {
+		if c := m.transactionsByID[api.TransactionID(id)]; c != nil && c.isInherited {
 			inheritedIDs = append(inheritedIDs, id)
 		}
 	}

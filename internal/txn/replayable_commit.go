@@ -45,9 +45,9 @@ func (m *Manager) sendRefusal(call Call, refusal *api.Response) {
 		call.Respond(nil)
 	default:
 		id := api.TransactionID(request.GetCommit().Header.Id)
-		c := m.contextsByID[id]
+		c := m.transactionsByID[id]
 		if c == nil {
-			c = m.addContext(id, 0)
+			c = m.addTransaction(id, 0)
 		}
 		// The refusal is already counted.
 		c.state = stateAborted

@@ -12,7 +12,7 @@ import (
 // receipt therefore only starts a settling round, whoever has sent or forwarded it.
 
 // recordAbortReport handles a reported abort of c, whose record is proposed or applied.
-func (m *Manager) recordAbortReport(c *context, reported *api.Outcome) {
+func (m *Manager) recordAbortReport(c *transaction, reported *api.Outcome) {
 	if m.hasAbortReceipt(c, reported) {
 		m.abortOnReceipt(c, reported)
 	} else if !c.hasAbortReport {
@@ -25,7 +25,7 @@ func (m *Manager) recordAbortReport(c *context, reported *api.Outcome) {
 
 // verifyAbortReport starts the first round after a report, once c is prepared. Unlike
 // resolvePrepared, it does so during an outage too, since one abort record decides.
-func (m *Manager) verifyAbortReport(c *context) {
+func (m *Manager) verifyAbortReport(c *transaction) {
 	if c.hasAbortReport && c.state == statePrepared {
 		m.startRound(c, true, false)
 	}
@@ -34,7 +34,7 @@ func (m *Manager) verifyAbortReport(c *context) {
 // queryAbortRecord lets a participant other than the home verify a reported abort while the
 // home is unavailable. Each round asks the next of the remaining participants, since asking
 // all would make the calls quadratic in their number.
-func (m *Manager) queryAbortRecord(c *context, round *resolution) {
+func (m *Manager) queryAbortRecord(c *transaction, round *resolution) {
 	if !c.hasAbortReport || len(c.participants) <= 2 {
 		return
 	}

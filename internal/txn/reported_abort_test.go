@@ -7,18 +7,18 @@ import (
 )
 
 // abortReports are the requests with which a client reports an abort. They apply no entry.
-var abortReports = map[string]func(*transaction){
-	"finish": func(t *transaction) {
+var abortReports = map[string]func(*testTransaction){
+	"finish": func(t *testTransaction) {
 		finish := &api.Finish{TransactionId: t.header.Id, Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_ROLLBACK)}
 		t.submit(&api.Request{Body: &api.Request_Finish{Finish: finish}})
 	},
-	"release":        func(t *transaction) { t.submitRelease(false) },
-	"fenced release": func(t *transaction) { t.submitRelease(true) },
+	"release":        func(t *testTransaction) { t.submitRelease(false) },
+	"fenced release": func(t *testTransaction) { t.submitRelease(true) },
 }
 
 func TestFalseAbortReportLeavesPreparedWrites(t *testing.T) {
 	for name, reportAbort := range abortReports {
-		for role, begin := range map[string]func(*fixture) *transaction{"home": (*fixture).begin, "participant": (*fixture).beginWithRemoteHome} {
+		for role, begin := range map[string]func(*fixture) *testTransaction{"home": (*fixture).begin, "participant": (*fixture).beginWithRemoteCoordinator} {
 			for phase, isApplied := range map[string]bool{"proposed": false, "applied": true} {
 				t.Run(name+"/"+role+"/"+phase, func(t *testing.T) {
 					f := newFixture(t)
@@ -46,7 +46,7 @@ func TestThirdParticipantConfirmsAbortWithoutHome(t *testing.T) {
 	for _, state := range []api.TransactionState{aborted, prepared, expired, api.TransactionState_TRANSACTION_STATE_UNDECIDED} {
 		t.Run(state.String(), func(t *testing.T) {
 			f := newFixture(t)
-			txn := f.beginWithRemoteHome()
+			txn := f.beginWithRemoteCoordinator()
 			f.requireState(txn.sendCommit([]uint64{2, 1, 3}, []*api.Mutation{newPut("a", "1")}), prepared)
 			abortReports["finish"](txn)
 			for _, call := range f.peerCalls {

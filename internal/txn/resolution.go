@@ -12,8 +12,8 @@ import (
 // resolution is one round of asking for the outcome of a prepared transaction.
 type resolution struct {
 	startTime time.Duration
-	// isSettling and isConflict are the fields of the round's status queries.
-	isSettling, isConflict bool
+	// isForcing and isConflict are the fields of the round's status queries.
+	isForcing, isConflict bool
 	// isBudgeted is set if the round counts against maxSweepRoundRate.
 	isBudgeted bool
 	// prepareTimestamp is that of this partition's record.
@@ -40,7 +40,7 @@ func (m *Manager) handleStatus(call Call, status *api.Status) { m.answerStatus(c
 
 func (m *Manager) answerStatus(call Call, status *api.Status, mayDefer bool) {
 	id := api.TransactionID(status.TransactionId)
-	c := m.contextsByID[id]
+	c := m.transactionsByID[id]
 	if status.OwnRecord && c != nil && c.state == stateCommitting {
 		m.replica.ExpediteProposals()
 	}
@@ -53,15 +53,15 @@ func (m *Manager) answerStatus(call Call, status *api.Status, mayDefer bool) {
 	case m.refuseIfRecordMayBeLost(call, id, c):
 	case mayDefer && m.deferBehindQueuedCommits(call, status):
 	default:
-		m.fenceTransaction(call, id, c)
+		m.writeAbortRecord(call, id, c)
 	}
 }
 
-// fenceTransaction durably refuses a transaction that has no record, and then answers call.
+// writeAbortRecord durably refuses a transaction that has no record, and then answers call.
 // A commit that is still in the network finds the refusal.
-func (m *Manager) fenceTransaction(call Call, id api.TransactionID, c *context) {
+func (m *Manager) writeAbortRecord(call Call, id api.TransactionID, c *transaction) {
 	if c == nil {
-		c = m.addContext(id, 0)
+		c = m.addTransaction(id, 0)
 	}
 	cause := api.AbortCause_ABORT_CAUSE_SETTLED
 	if c.state == stateAborted {
@@ -75,11 +75,11 @@ func (m *Manager) fenceTransaction(call Call, id api.TransactionID, c *context) 
 
 // resolveForObservers resolves c until its status queries are answered, or an outage
 // leaves that to the sweep.
-func (m *Manager) resolveForObservers(c *context) {
+func (m *Manager) resolveForObservers(c *transaction) {
 	if _, isBlocked := m.findUnavailableParticipant(c); isBlocked || m.isFrozen || c.state != statePrepared || len(c.observers) == 0 {
 		return
 	}
-	m.startResolution(c, slices.ContainsFunc(c.observers, isSettlingQuery), slices.ContainsFunc(c.observers, isConflictQuery))
+	m.startResolution(c, slices.ContainsFunc(c.observers, isForcingQuery), slices.ContainsFunc(c.observers, isConflictQuery))
 	if round := c.resolution; !round.hasTimer {
 		round.hasTimer = true
 		m.Loop.After(retryInterval, func() {
@@ -89,51 +89,51 @@ func (m *Manager) resolveForObservers(c *context) {
 	}
 }
 
-func isSettlingQuery(call Call) bool { return call.GetRequest().GetStatus().GetSettle() }
+func isForcingQuery(call Call) bool { return call.GetRequest().GetStatus().GetSettle() }
 
-func isSettlingClientQuery(call Call) bool {
-	return isSettlingQuery(call) && !call.GetRequest().GetStatus().GetPrepared()
+func isForcingClientQuery(call Call) bool {
+	return isForcingQuery(call) && !call.GetRequest().GetStatus().GetPrepared()
 }
 
 func isConflictQuery(call Call) bool { return call.GetRequest().GetStatus().GetConflict() }
 
 // resolvePrepared is startResolution for any reason but a wound.
-func (m *Manager) resolvePrepared(c *context, shouldSettle bool) {
-	m.startResolution(c, shouldSettle, false)
+func (m *Manager) resolvePrepared(c *transaction, forcesOutcome bool) {
+	m.startResolution(c, forcesOutcome, false)
 }
 
 // startResolution asks for the outcome of prepared transaction c. The home asks all
-// participants, and any other participant asks the home. With shouldSettle, a
+// participants, and any other participant asks the home. With forcesOutcome, a
 // participant that is not prepared refuses the transaction.
-func (m *Manager) startResolution(c *context, shouldSettle, isConflict bool) {
+func (m *Manager) startResolution(c *transaction, forcesOutcome, isConflict bool) {
 	c.mustAbortPendingCommit = c.mustAbortPendingCommit || isConflict
-	if last := c.resolution; last != nil && (last.isSettling || !shouldSettle) && !m.allowNextRound(c) {
+	if last := c.resolution; last != nil && (last.isForcing || !forcesOutcome) && !m.allowNextRound(c) {
 		return
 	}
 	if _, isBlocked := m.findUnavailableParticipant(c); !isBlocked {
-		m.startRound(c, shouldSettle, isConflict)
+		m.startRound(c, forcesOutcome, isConflict)
 	}
 }
 
 // allowNextRound reports whether the last round of c may be repeated now. A round costs messages
 // in proportion to the participants, and so does the interval after its last query.
-func (m *Manager) allowNextRound(c *context) bool {
+func (m *Manager) allowNextRound(c *transaction) bool {
 	now, last := m.Loop.Now(), c.resolution
 	interval := retryInterval * time.Duration(1+len(c.participants)/wideParticipantCount)
 	return now-last.queryTime >= interval && (last.unansweredCount == 0 || m.roundPacer.AllowRetry(now, last.queryTime))
 }
 
-func (m *Manager) startRound(c *context, shouldSettle, isConflict bool) {
+func (m *Manager) startRound(c *transaction, forcesOutcome, isConflict bool) {
 	m.Metrics.Increment(metrics.Resolutions)
-	isConflict = isConflict || shouldSettle && c.mustAbortPendingCommit
+	isConflict = isConflict || forcesOutcome && c.mustAbortPendingCommit
 	round := &resolution{
-		startTime: m.Loop.Now(), isSettling: shouldSettle, isConflict: isConflict, prepareTimestamp: m.partition.GetPrepared(c.ID).Record.Timestamp,
+		startTime: m.Loop.Now(), isForcing: forcesOutcome, isConflict: isConflict, prepareTimestamp: m.partition.GetPrepared(c.ID).Record.Timestamp,
 		participants: []uint64{m.id}, isListed: map[uint64]bool{m.id: true}, observers: slices.Clone(c.observers),
 		queryQueue: m.newQueryQueue(c),
 	}
-	c.resolution, c.hasSettled = round, c.hasSettled || shouldSettle
-	if home := c.ID.HomePartitionID(); home != m.id {
-		m.queryStatus(c, round, home)
+	c.resolution, c.hasForcedOutcome = round, c.hasForcedOutcome || forcesOutcome
+	if coordinator := c.ID.HomePartitionID(); coordinator != m.id {
+		m.queryStatus(c, round, coordinator)
 		m.queryAbortRecord(c, round)
 	} else {
 		m.countPrepared(c, round, m.getPreparedOutcome(c))
@@ -142,7 +142,7 @@ func (m *Manager) startRound(c *context, shouldSettle, isConflict bool) {
 }
 
 // sendQueuedQueries sends those queries of the home's round that its queue has room for.
-func (m *Manager) sendQueuedQueries(c *context, round *resolution) {
+func (m *Manager) sendQueuedQueries(c *transaction, round *resolution) {
 	for c.state == statePrepared {
 		partitionID, isDue := round.takeNextParticipant()
 		if !isDue {
@@ -152,14 +152,14 @@ func (m *Manager) sendQueuedQueries(c *context, round *resolution) {
 	}
 }
 
-func (m *Manager) queryStatus(c *context, round *resolution, partitionID uint64) {
+func (m *Manager) queryStatus(c *transaction, round *resolution, partitionID uint64) {
 	// The loss may include the split that created the partition.
 	if (m.precedesLoss(c.ID) || slices.Contains(m.absentIDs, partitionID)) && !m.replica.IsKnownPartition(partitionID) {
 		m.countLostRecord(c, round)
 		return
 	}
 	request := &api.Request{Body: &api.Request_Status{Status: &api.Status{
-		TransactionId: c.ID[:], Settle: round.isSettling, Conflict: round.isConflict, Prepared: true, PrepareTimestamp: round.prepareTimestamp,
+		TransactionId: c.ID[:], Settle: round.isForcing, Conflict: round.isConflict, Prepared: true, PrepareTimestamp: round.prepareTimestamp,
 	}}}
 	round.unansweredCount++
 	round.recordQuery(partitionID, m.Loop.Now())
@@ -176,29 +176,29 @@ func (m *Manager) queryStatus(c *context, round *resolution, partitionID uint64)
 	})
 }
 
-func (m *Manager) receiveStatus(c *context, round *resolution, outcome *api.Outcome) {
-	isHome := c.ID.HomePartitionID() == m.id
+func (m *Manager) receiveStatus(c *transaction, round *resolution, outcome *api.Outcome) {
+	isCoordinator := c.ID.HomePartitionID() == m.id
 	switch state := outcome.GetState(); {
 	case outcome.IsLost(), state == api.TransactionState_TRANSACTION_STATE_EXPIRED && m.precedesLoss(c.ID):
 		m.countLostRecord(c, round)
 	case state == api.TransactionState_TRANSACTION_STATE_EXPIRED:
 		// A commit's outcome is purged only after all participants have finished.
 		m.logResolvedOutcome(c, round, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_TIMEOUT))
-	case outcome.IsCommitted() && !isHome && !slices.Contains(outcome.Participants, m.id):
+	case outcome.IsCommitted() && !isCoordinator && !slices.Contains(outcome.Participants, m.id):
 		// The list is the closure of the prepare records from the home on, and those hold every
 		// write. This record is from another copy of the commit, which was routed differently.
 		m.logResolvedOutcome(c, round, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED))
 	case outcome.IsFinal():
 		m.logResolvedOutcome(c, round, outcome)
-	case state == api.TransactionState_TRANSACTION_STATE_PREPARED && isHome:
+	case state == api.TransactionState_TRANSACTION_STATE_PREPARED && isCoordinator:
 		m.countPrepared(c, round, outcome)
 	default:
 		if state == api.TransactionState_TRANSACTION_STATE_UNDECIDED {
 			c.undecidedTime = max(c.undecidedTime, round.startTime)
-			c.mustAbortPendingCommit = c.mustAbortPendingCommit || round.isSettling && slices.ContainsFunc(c.observers, isSettlingClientQuery)
+			c.mustAbortPendingCommit = c.mustAbortPendingCommit || round.isForcing && slices.ContainsFunc(c.observers, isForcingClientQuery)
 		}
 		c.observers = slices.DeleteFunc(c.observers, func(call Call) bool {
-			if isSettlingQuery(call) || !slices.Contains(round.observers, call) {
+			if isForcingQuery(call) || !slices.Contains(round.observers, call) {
 				return false
 			}
 			call.Respond(&api.Response{Outcome: &api.Outcome{MayLackRecord: outcome.GetMayLackRecord()}})
@@ -209,7 +209,7 @@ func (m *Manager) receiveStatus(c *context, round *resolution, outcome *api.Outc
 
 // countPrepared records at the home that one participant is prepared, and
 // commits once all are.
-func (m *Manager) countPrepared(c *context, round *resolution, outcome *api.Outcome) {
+func (m *Manager) countPrepared(c *transaction, round *resolution, outcome *api.Outcome) {
 	if api.AreDigestsInConflict(round.commitDigest, outcome.CommitDigest) {
 		m.logResolvedOutcome(c, round, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED))
 		return
@@ -236,7 +236,7 @@ func (m *Manager) countPrepared(c *context, round *resolution, outcome *api.Outc
 }
 
 // logResolvedOutcome logs a resolved outcome. The home also tells the other participants.
-func (m *Manager) logResolvedOutcome(c *context, round *resolution, outcome *api.Outcome) {
+func (m *Manager) logResolvedOutcome(c *transaction, round *resolution, outcome *api.Outcome) {
 	if outcome.IsCommitted() {
 		m.Metrics.Increment(metrics.ResolvedCommits)
 	} else {

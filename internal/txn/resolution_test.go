@@ -18,7 +18,7 @@ func TestUnlistedParticipantDiscardsItsWrites(t *testing.T) {
 		for source, sendsFinish := range map[string]bool{"finish": true, "status": false} {
 			t.Run(name+"/"+source, func(t *testing.T) {
 				f := newFixture(t)
-				txn := f.beginWithRemoteHome()
+				txn := f.beginWithRemoteCoordinator()
 				outcome := &api.Outcome{State: committed, Timestamp: txn.prepare(newAdd("a", 30)), Participants: testCase.participants}
 				if sendsFinish {
 					txn.sendFinish(outcome)
@@ -34,7 +34,7 @@ func TestUnlistedParticipantDiscardsItsWrites(t *testing.T) {
 
 func TestIncompleteFinishDiscardsNoWrites(t *testing.T) {
 	f := newFixture(t)
-	txn := f.beginWithRemoteHome()
+	txn := f.beginWithRemoteCoordinator()
 	timestamp := txn.prepare(newAdd("a", 30))
 	f.requireError(txn.sendFinish(&api.Outcome{State: committed, Timestamp: timestamp, Participants: []uint64{2, 3}}), api.ErrorCode_ERROR_CODE_INVALID)
 	txn.finishCommitted(timestamp)
@@ -45,7 +45,7 @@ func TestHomeListsChildrenOfItsParticipants(t *testing.T) {
 	f := newFixture(t)
 	txn := f.begin()
 	timestamp := txn.prepare(newAdd("a", 30))
-	query := txn.settle()
+	query := txn.forceOutcome()
 	// Only the records of partition 2 and of its child 3 name that child.
 	vote := &api.Response{Outcome: &api.Outcome{State: prepared, Timestamp: timestamp, Participants: []uint64{1, 2, 3}}}
 	f.answerPeerCalls(vote)

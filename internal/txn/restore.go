@@ -18,29 +18,29 @@ func (m *Manager) getRestoreState() *api.RestoreState {
 	return cmp.Or(m.proposedRestore, m.partition.State.Restore)
 }
 
-// isFenced holds from the proposal of a restore's fence until its lift is applied.
-func (m *Manager) isFenced() bool {
+// isRestoreLocked holds from the proposal of a restore's fence until its lift is applied.
+func (m *Manager) isRestoreLocked() bool {
 	return m.proposedRestore.GetIsFenced() || m.partition.State.Restore.GetIsFenced()
 }
 
-func newFenceResponse() *api.Response {
+func newRestoreLockResponse() *api.Response {
 	return api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED,
 		`the cluster refuses applications until its restore is complete; see "handoffdb backup status"`)
 }
 
-// rejectIfFenced answers an application's call during a restore. It confirms
+// rejectIfRestoreLocked answers an application's call during a restore. It confirms
 // leadership first, because a deposed leader may have missed the lift.
-func (m *Manager) rejectIfFenced(call Call) (isRejected bool) {
-	if !m.isFenced() {
+func (m *Manager) rejectIfRestoreLocked(call Call) (isRejected bool) {
+	if !m.isRestoreLocked() {
 		return false
 	}
 	// The client's status query follows, and needs a context to report a definite abort.
 	if header := call.GetRequest().GetCommit().GetHeader(); header != nil && !m.IsMemoryFull() {
-		if id := api.TransactionID(header.Id); m.contextsByID[id] == nil && m.mayBeForeign(id) {
-			m.abort(m.addContext(id, 0), api.AbortCause_ABORT_CAUSE_SETTLED)
+		if id := api.TransactionID(header.Id); m.transactionsByID[id] == nil && m.mayBeForeign(id) {
+			m.abort(m.addTransaction(id, 0), api.AbortCause_ABORT_CAUSE_SETTLED)
 		}
 	}
-	m.replica.ConfirmLeadership(func() { call.Respond(newFenceResponse()) })
+	m.replica.ConfirmLeadership(func() { call.Respond(newRestoreLockResponse()) })
 	return true
 }
 
@@ -50,7 +50,7 @@ func (m *Manager) handleRestore(call Call, restore *api.Restore) {
 	}
 	current := m.getRestoreState()
 	isCurrent := restore.Generation == current.GetGeneration()
-	isLater, ownsFence := restore.Generation > current.GetGeneration(), m.IsFencedBy(restore.Generation)
+	isLater, ownsRestoreLock := restore.Generation > current.GetGeneration(), m.IsRestoreLockedBy(restore.Generation)
 	switch {
 	case restore.GetFence().GetBoundary().GetStartTime() > 0 && isLater && !current.GetIsFenced():
 		// That run relies on an earlier fence to have kept all applications out.
@@ -58,7 +58,7 @@ func (m *Manager) handleRestore(call Call, restore *api.Restore) {
 			call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED,
 				"run %d cannot continue the restore: partition %d has no fence, and may hold rows of applications", restore.Generation, m.id))
 		})
-	case restore.GetFence() != nil && (isLater || ownsFence):
+	case restore.GetFence() != nil && (isLater || ownsRestoreLock):
 		m.proposeRestoreState(call, restore.Generation, true, restore.GetFence().Boundary)
 		m.abortOpenTransactions()
 	case (isLater || isCurrent) && m.hasUncheckedLoss(restore.GetLift()):
@@ -68,14 +68,14 @@ func (m *Manager) handleRestore(call Call, restore *api.Restore) {
 		})
 	case restore.GetLift() != nil && (isLater || isCurrent):
 		m.proposeRestoreState(call, restore.Generation, false, restore.GetLift().Boundary)
-	case restore.GetWrites() != nil && ownsFence:
+	case restore.GetWrites() != nil && ownsRestoreLock:
 		m.proposeRestoreWrites(call, restore.GetWrites())
-	case restore.GetRead() != nil && ownsFence:
-		if !m.shedIfUnsettled(call) {
+	case restore.GetRead() != nil && ownsRestoreLock:
+		if !m.shedIfUnresolved(call) {
 			m.readForRestore(call, restore.GetRead())
 		}
 	case restore.GetRead() != nil && restore.Generation == 0:
-		if !m.rejectIfFenced(call) {
+		if !m.rejectIfRestoreLocked(call) {
 			m.readForRestore(call, restore.GetRead())
 		}
 	default:
@@ -102,21 +102,21 @@ func (m *Manager) hasUncheckedLoss(lift *api.RestoreFence) bool {
 
 // proposeRestoreState never lowers the boundary, on which earlier answers rely. One without
 // a start time ends with the fence, since that restore has written nothing.
-func (m *Manager) proposeRestoreState(call Call, generation uint64, isFenced bool, boundary *api.RestoreBoundary) {
-	state := &api.RestoreState{Generation: generation, IsFenced: isFenced, LostBeforeAtFence: m.getRestoreState().GetLostBeforeAtFence()}
-	if isFenced {
+func (m *Manager) proposeRestoreState(call Call, generation uint64, isRestoreLocked bool, boundary *api.RestoreBoundary) {
+	state := &api.RestoreState{Generation: generation, IsFenced: isRestoreLocked, LostBeforeAtFence: m.getRestoreState().GetLostBeforeAtFence()}
+	if isRestoreLocked {
 		state.LostBeforeAtFence = m.partition.State.LostBefore
 	}
 	sourceTags := slices.Concat(m.getRestoreState().GetBoundary().GetSourceTags(), boundary.GetSourceTags())
 	replacedTimestamp := m.getRestoreState().GetBoundary().GetReplacedTimestamp()
-	if isFenced && boundary.GetStartTime() > 0 {
+	if isRestoreLocked && boundary.GetStartTime() > 0 {
 		// The restore has found the cluster empty, and all earlier transactions have ended.
 		replacedTimestamp = m.partition.State.Clock
 	}
 	if current := m.getRestoreState().GetBoundary(); current.GetStartTime() > boundary.GetStartTime() {
 		boundary = current
 	}
-	if boundary.GetStartTime() > 0 || isFenced {
+	if boundary.GetStartTime() > 0 || isRestoreLocked {
 		state.Boundary = &api.RestoreBoundary{TransactionTag: boundary.GetTransactionTag(), StartTime: boundary.GetStartTime()}
 	}
 	if boundary.GetStartTime() > 0 && m.replica.GetFormatVersion() >= sourceTagFormatVersion {
@@ -125,22 +125,22 @@ func (m *Manager) proposeRestoreState(call Call, generation uint64, isFenced boo
 	}
 	m.proposedRestore = state
 	m.propose(&logpb.Command{Body: &logpb.Command_RestoreState{RestoreState: state}}, func(storage.Effects) {
-		m.skipIfFrozen(m.discardForeignContexts)()
+		m.skipIfFrozen(m.discardForeignTransactions)()
 		call.Respond(&api.Response{Timestamp: m.partition.State.LostBefore})
 	})
 }
 
 func (m *Manager) abortOpenTransactions() {
-	for _, c := range slices.Clone(m.contexts.Members()) {
+	for _, c := range slices.Clone(m.transactions.Members()) {
 		if c.state == stateOpen {
-			m.respond(c, newFenceResponse())
+			m.respond(c, newRestoreLockResponse())
 			m.abort(c, api.AbortCause_ABORT_CAUSE_SETTLED)
 		}
 	}
 }
 
-// shedIfUnsettled makes the restore wait for the transactions that precede its fence.
-func (m *Manager) shedIfUnsettled(call Call) (isShed bool) {
+// shedIfUnresolved makes the restore wait for the transactions that precede its fence.
+func (m *Manager) shedIfUnresolved(call Call) (isShed bool) {
 	if m.partition.State.Restore.GetIsFenced() && m.partition.GetPreparedCount()+len(m.partition.State.Owners) == 0 {
 		return false
 	}
@@ -156,7 +156,7 @@ func (m *Manager) readForRestore(call Call, read *api.RestoreRead) {
 // proposeRestoreWrites takes no locks and records no outcome: the fence excludes all
 // transactions, and a repeated request writes the same rows.
 func (m *Manager) proposeRestoreWrites(call Call, batch *api.RestoreWrites) {
-	if m.shedIfUnsettled(call) {
+	if m.shedIfUnresolved(call) {
 		return
 	}
 	record := &logpb.TransactionRecord{Timestamp: m.Runtime.GetWallTime()}
@@ -174,8 +174,8 @@ func (m *Manager) proposeRestoreWrites(call Call, batch *api.RestoreWrites) {
 	m.propose(&logpb.Command{Body: &logpb.Command_RestoreRows{RestoreRows: record}}, func(storage.Effects) { call.Respond(&api.Response{}) })
 }
 
-// IsFencedBy reports whether the run with generation owns the fence after all proposals so far.
-func (m *Manager) IsFencedBy(generation uint64) bool {
+// IsRestoreLockedBy reports whether the run with generation owns the fence after all proposals so far.
+func (m *Manager) IsRestoreLockedBy(generation uint64) bool {
 	current := m.getRestoreState()
 	return current.GetIsFenced() && current.GetGeneration() == generation
 }

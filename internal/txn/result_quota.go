@@ -12,7 +12,7 @@ func (m *Manager) reserveResult(call Call, result *api.ReadResult, retry func(*M
 func isLargeResult(result *api.ReadResult) bool { return result.SizeVT() >= api.LargeMessageBytes }
 
 func (m *Manager) retrySnapshotRead(call Call) {
-	if !m.rejectIfFenced(call) {
+	if !m.rejectIfRestoreLocked(call) {
 		m.readSnapshot(call, call.GetRequest().GetRead(), true)
 	}
 }
@@ -21,7 +21,7 @@ func (m *Manager) retryConfirmedRead(call Call) { m.startConfirmedRead(call, nil
 
 // retryStatement does nothing if a later request has replaced call.
 func (m *Manager) retryStatement(call Call) {
-	if c := m.contextsByID[api.TransactionID(call.GetRequest().GetStatement().Header.Id)]; c != nil && c.call == call {
+	if c := m.transactionsByID[api.TransactionID(call.GetRequest().GetStatement().Header.Id)]; c != nil && c.call == call {
 		m.executeCall(c)
 	}
 }

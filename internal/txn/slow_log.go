@@ -23,7 +23,7 @@ type slowEntry struct {
 	timeline       timeline
 }
 
-func (m *Manager) logSlowTransaction(c *context, state api.TransactionState, total time.Duration) {
+func (m *Manager) logSlowTransaction(c *transaction, state api.TransactionState, total time.Duration) {
 	m.Metrics.Increment(metrics.SlowTransactions)
 	log, id := &m.slowLog, c.ID
 	if state == api.TransactionState_TRANSACTION_STATE_COMMITTED && !c.hasRecord() {

@@ -39,19 +39,19 @@ func (m *Manager) isWriterIn(scope snapshotScope, record *logpb.TransactionRecor
 		return true
 	}
 	owner := m.partition.GetOwner(record.Id)
-	return owner != nil && (scope.bounds != nil && m.partition.HasProvisionalRange(owner, scope.bounds.Start, scope.bounds.End) ||
-		slices.ContainsFunc(scope.keys, func(key []byte) bool { return m.partition.HasProvisionalKey(owner, key) }))
+	return owner != nil && (scope.bounds != nil && m.partition.HasIntentInRange(owner, scope.bounds.Start, scope.bounds.End) ||
+		slices.ContainsFunc(scope.keys, func(key []byte) bool { return m.partition.HasIntentAtKey(owner, key) }))
 }
 
 // listPreparedWriters returns the transactions that may yet commit a write that scope
 // includes, in the order of their prepare records.
-func (m *Manager) listPreparedWriters(scope snapshotScope) (writers []*context) {
+func (m *Manager) listPreparedWriters(scope snapshotScope) (writers []*transaction) {
 	for prepared := range m.partition.ListPrepared() {
 		if prepared.Record.Timestamp > scope.timestamp {
 			break
 		}
 		if m.isWriterIn(scope, prepared.Record) {
-			writers = append(writers, m.contextsByID[api.TransactionID(prepared.Record.Id)])
+			writers = append(writers, m.transactionsByID[api.TransactionID(prepared.Record.Id)])
 		}
 	}
 	return writers
@@ -83,7 +83,7 @@ func (m *Manager) waitForWriters(call Call, scope snapshotScope, resume func()) 
 
 // resumeSnapshotWaiters follows the apply of the outcome of c, or the detection of an outage
 // that blocks c, for which the waiters are refused.
-func (c *context) resumeSnapshotWaiters() {
+func (c *transaction) resumeSnapshotWaiters() {
 	waiters := c.snapshotWaiters
 	c.snapshotWaiters = nil
 	for _, resume := range waiters {
@@ -91,6 +91,6 @@ func (c *context) resumeSnapshotWaiters() {
 	}
 }
 
-func (m *Manager) refuseIfAnyBlocked(call Call, holders []*context) (isRefused bool) {
-	return slices.ContainsFunc(holders, func(holder *context) bool { return m.refuseIfBlocked(call, holder) })
+func (m *Manager) refuseIfAnyBlocked(call Call, holders []*transaction) (isRefused bool) {
+	return slices.ContainsFunc(holders, func(holder *transaction) bool { return m.refuseIfBlocked(call, holder) })
 }

@@ -9,7 +9,7 @@ import (
 // handles an entry whole, so a payment behind a large one would wait for it at every stage.
 const spillEntryDivisor = 4
 
-func (m *Manager) shouldSpill(c *context) bool {
+func (m *Manager) shouldSpill(c *transaction) bool {
 	const pressureDivisor = 16
 	threshold := m.Settings.SpillBytes
 	if m.getMemoryBytes() > m.Settings.BufferBytes/2 && m.canSpill(c) {
@@ -24,7 +24,7 @@ func (m *Manager) shouldSpill(c *context) bool {
 //
 // The writes stay buffered until the last entry is proposed, so a handoff between two
 // entries has them all, and its successor spills them again.
-func (m *Manager) spillWrites(c *context) {
+func (m *Manager) spillWrites(c *transaction) {
 	if !m.checkSpillSpace(c, c.writes.byteCount) {
 		return
 	}
@@ -41,7 +41,7 @@ func (m *Manager) spillWrites(c *context) {
 	}
 }
 
-func (m *Manager) scheduleSpill(c *context, writes []*api.Mutation, byteCount int, isLast bool) {
+func (m *Manager) scheduleSpill(c *transaction, writes []*api.Mutation, byteCount int, isLast bool) {
 	m.scheduleBulk(byteCount, func() {
 		// The entries of other transactions may have taken the space while this one waited.
 		if c.state != stateOpen || !m.checkOwnerLimit(c) || !m.checkSpillSpace(c, byteCount) {
@@ -57,22 +57,22 @@ func (m *Manager) scheduleSpill(c *context, writes []*api.Mutation, byteCount in
 	})
 }
 
-func (m *Manager) finishSpill(c *context, spilled *writeSet) {
+func (m *Manager) finishSpill(c *transaction, spilled *writeSet) {
 	if c.state != stateOpen || m.isFrozen {
 		return
 	}
-	m.registerProvisionalLocks(c)
+	m.registerIntentLocks(c)
 	m.locks.ReleaseRedundant(&c.Owner, spilled.implies)
 	c.isSpilling = false
 	m.executeCall(c)
 }
 
-func (m *Manager) registerProvisionalLocks(c *context) {
+func (m *Manager) registerIntentLocks(c *transaction) {
 	owner := m.partition.GetOwner(c.ID[:])
 	m.locks.SetExternal(&c.Owner, func(requested lock.Lock) bool {
 		if requested.IsRange {
-			return m.partition.HasProvisionalRange(owner, requested.Key, requested.End)
+			return m.partition.HasIntentInRange(owner, requested.Key, requested.End)
 		}
-		return m.partition.HasProvisionalKey(owner, requested.Key)
+		return m.partition.HasIntentAtKey(owner, requested.Key)
 	})
 }

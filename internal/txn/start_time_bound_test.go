@@ -14,7 +14,7 @@ func TestStartTimeBoundCoversOnlyCommitsFromTheFuture(t *testing.T) {
 	mistypedID := api.NewTransactionID(2*f.GetWallTime(), 1, 1)
 	skewed.header.Id, mistyped.header.Id = skewedID[:], mistypedID[:]
 	f.requireState(skewed.commit(newPut("a", "1")), committed)
-	f.requireState(mistyped.settle(), aborted)
+	f.requireState(mistyped.forceOutcome(), aborted)
 	for range 2 {
 		if actual, expected := f.send(&api.Request{Body: &api.Request_Read{Read: &api.Read{}}}).response.Timestamp, skewedID.StartTime()+1; actual != expected {
 			t.Errorf("the bound is %d, expected %d", actual, expected)

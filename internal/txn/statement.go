@@ -22,7 +22,7 @@ func (m *Manager) answerFromRecord(call Call) (isAnswered bool) {
 		return false
 	}
 	id := api.TransactionID(header.Id)
-	c := m.contextsByID[id]
+	c := m.transactionsByID[id]
 	if m.reportRecord(call, id, c) {
 		if call.GetRequest().GetCommit() != nil {
 			m.Metrics.Increment(metrics.DuplicateCommits)
@@ -36,8 +36,8 @@ func (m *Manager) answerFromRecord(call Call) (isAnswered bool) {
 // transaction has no record, and runs the request in it.
 func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) {
 	id := api.TransactionID(header.Id)
-	c := m.contextsByID[id]
-	if m.rejectIfSplit(call) || m.rejectIfFenced(call) {
+	c := m.transactionsByID[id]
+	if m.rejectIfSplit(call) || m.rejectIfRestoreLocked(call) {
 		return
 	}
 	// No token describes both statements, so none may commit.
@@ -56,7 +56,7 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 			c.addObserver(call)
 			return
 		}
-		m.removeContext(c)
+		m.removeTransaction(c)
 		c = nil
 	}
 	switch {
@@ -101,7 +101,7 @@ func isSameCommit(first, second *api.Commit) bool {
 // hasStatementUnknownTo reports whether c has received a detached statement that the token behind
 // header omits. If the token lacks the epoch, only writes prove that, since a context without writes
 // may be the copy that a split has left in a child.
-func (c *context) hasStatementUnknownTo(header *api.TransactionHeader) bool {
+func (c *transaction) hasStatementUnknownTo(header *api.TransactionHeader) bool {
 	receivedNumber := c.sequence >> api.StatementNumberShift
 	if header.AnsweredStatementNumber != 0 {
 		return header.Sequence > c.sequence && receivedNumber > uint64(header.AnsweredStatementNumber)
@@ -123,13 +123,13 @@ func (m *Manager) reportLostContext(call Call, header *api.TransactionHeader) {
 // admitTransaction creates the context for a transaction's first request here, or answers
 // call and returns nil. A transaction that is already on this loop is not refused, since it
 // could wait for its own memory; checkMemoryLimits bounds it.
-func (m *Manager) admitTransaction(call Call, header *api.TransactionHeader) *context {
+func (m *Manager) admitTransaction(call Call, header *api.TransactionHeader) *transaction {
 	if m.IsMemoryFull() && m.getTransactionBytes(api.TransactionID(header.Id)) == 0 {
 		m.shedRequest(call, m.describeMemoryLimit())
 		return nil
 	}
 	m.lastEpoch++
-	c := m.openContext(header, m.lastEpoch)
+	c := m.openTransaction(header, m.lastEpoch)
 	if header.Rebuild {
 		m.Metrics.Increment(metrics.ContextsRebuilt)
 	} else if m.hasEnded(c.ID) {
@@ -142,7 +142,7 @@ func (m *Manager) admitTransaction(call Call, header *api.TransactionHeader) *co
 
 // executeStatement needs no recorded result for a repeated statement: its locks
 // are still held, so reading again returns the same rows.
-func (m *Manager) executeStatement(c *context, statement *api.Statement) {
+func (m *Manager) executeStatement(c *transaction, statement *api.Statement) {
 	if !m.ensureStatementMarker(c, statement.Header) {
 		return
 	}
@@ -204,12 +204,12 @@ func readValues[T any](partition *storage.Partition, stepBytes int, keys []T, re
 }
 
 // readKey returns the value of key as transaction c sees it.
-func (m *Manager) readKey(c *context, key []byte) *api.Value {
+func (m *Manager) readKey(c *transaction, key []byte) *api.Value {
 	return m.readKeyWithWrites(c, &c.writes, key)
 }
 
 // readKeyWithWrites is readKey with writes in place of those of c.
-func (m *Manager) readKeyWithWrites(c *context, writes *writeSet, key []byte) *api.Value {
+func (m *Manager) readKeyWithWrites(c *transaction, writes *writeSet, key []byte) *api.Value {
 	if write := cmp.Or(writes.get(key), m.findReleasedWrite(key)); write != nil {
 		return storage.GetWrittenValue(write)
 	}
@@ -218,7 +218,7 @@ func (m *Manager) readKeyWithWrites(c *context, writes *writeSet, key []byte) *a
 
 // acquireReadLock escalates first if c has too many locks of the mode, which bounds
 // its prepare record and its part of a handoff.
-func (m *Manager) acquireReadLock(c *context, requested lock.Lock) bool {
+func (m *Manager) acquireReadLock(c *transaction, requested lock.Lock) bool {
 	if c.GetLockBytes(requested.Mode) >= m.Settings.EscalationBytes {
 		if !m.locks.Escalate(&c.Owner, requested.Mode) {
 			return false

@@ -28,7 +28,7 @@ func (m *Manager) hasStatementMarker(id api.TransactionID) bool {
 
 // ensureStatementMarker reports whether the statement of c may run. If not, it is executed
 // again once the marker is applied.
-func (m *Manager) ensureStatementMarker(c *context, header *api.TransactionHeader) (isReady bool) {
+func (m *Manager) ensureStatementMarker(c *transaction, header *api.TransactionHeader) (isReady bool) {
 	isFirstDetached := header.Epoch == 0 && header.Sequence>>api.StatementNumberShift != 0
 	if !isFirstDetached || c.ID.HomePartitionID() != m.id {
 		return true

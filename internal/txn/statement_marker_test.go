@@ -6,7 +6,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 )
 
-func (t *transaction) newFirstDetachedStatement() *api.Request {
+func (t *testTransaction) newFirstDetachedStatement() *api.Request {
 	t.header.Sequence = 1 << api.StatementNumberShift
 	return &api.Request{Body: &api.Request_Statement{Statement: &api.Statement{Header: t.header, Keys: []*api.KeyRead{{Key: []byte("a")}}}}}
 }

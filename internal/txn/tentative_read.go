@@ -15,18 +15,18 @@ type tentativeRead struct {
 	byteCount int
 	readTime  time.Duration
 	// holders have yet to be found undecided.
-	holders []*context
+	holders []*transaction
 }
 
 // startTentativeRead returns nil if a holder has its outcome, or the loop lacks memory.
 // An earlier format version has homes that may report a committed transaction as undecided.
-func (m *Manager) startTentativeRead(c *context) *tentativeRead {
+func (m *Manager) startTentativeRead(c *transaction) *tentativeRead {
 	if m.replica.GetFormatVersion() < api.LatestFormatVersion || m.IsMemoryFull() || !c.IsWaiting() {
 		return nil
 	}
 	read := c.call.GetRequest().GetRead()
 	tentative := &tentativeRead{result: m.readCurrentView(c, read), readTime: m.Loop.Now()}
-	isListed := map[*context]bool{}
+	isListed := map[*transaction]bool{}
 	for _, requested := range listReadLocks(read, tentative.result) {
 		for holder := range m.locks.ListReadBlockers(&c.Owner, requested) {
 			if holder.Value.state != statePrepared || m.precedesLoss(holder.ID) {
@@ -44,12 +44,12 @@ func (m *Manager) startTentativeRead(c *context) *tentativeRead {
 
 // verifyTentativeRead answers the read of c once tentative is proven. It returns tentative
 // while that can still happen, and otherwise nil.
-func (m *Manager) verifyTentativeRead(c *context, tentative *tentativeRead) *tentativeRead {
-	tentative.holders = slices.DeleteFunc(tentative.holders, func(holder *context) bool { return holder.undecidedTime > tentative.readTime })
+func (m *Manager) verifyTentativeRead(c *transaction, tentative *tentativeRead) *tentativeRead {
+	tentative.holders = slices.DeleteFunc(tentative.holders, func(holder *transaction) bool { return holder.undecidedTime > tentative.readTime })
 	if len(tentative.holders) == 0 {
 		m.respondToRead(c, tentative.result)
 	}
-	if len(tentative.holders) == 0 || slices.ContainsFunc(tentative.holders, func(holder *context) bool { return holder.state != statePrepared }) {
+	if len(tentative.holders) == 0 || slices.ContainsFunc(tentative.holders, func(holder *transaction) bool { return holder.state != statePrepared }) {
 		m.discardTentativeRead(tentative)
 		return nil
 	}

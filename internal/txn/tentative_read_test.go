@@ -10,7 +10,7 @@ import (
 var undecidedResponse = &api.Response{Outcome: &api.Outcome{}}
 
 // startStarvedRead sends request, which then stops yielding because holder succeeds a slow transaction.
-func (f *fixture) startStarvedRead(request *api.Request) (read *testCall, holder *transaction, timestamp int64) {
+func (f *fixture) startStarvedRead(request *api.Request) (read *testCall, holder *testTransaction, timestamp int64) {
 	first := f.begin()
 	firstTimestamp := first.prepare(newAdd("a", 1))
 	read = f.send(request)

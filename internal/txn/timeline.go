@@ -67,7 +67,7 @@ func (t *timeline) describeClient() string {
 	return t.details.caller + " through " + t.client
 }
 
-func (m *Manager) enterPhase(c *context, next phase) {
+func (m *Manager) enterPhase(c *transaction, next phase) {
 	t, now := &c.timeline, m.Loop.Now()
 	duration := now - t.phaseStartTime
 	if t.isStarted {
@@ -85,7 +85,7 @@ func (m *Manager) enterPhase(c *context, next phase) {
 }
 
 // recordRequest must precede the assignment of call to c.
-func (m *Manager) recordRequest(c *context, call Call, header *api.TransactionHeader) {
+func (m *Manager) recordRequest(c *transaction, call Call, header *api.TransactionHeader) {
 	t := &c.timeline
 	if t.client = call.GetClient(); header.Caller != "" && len(header.Caller) <= api.MaxClientNameBytes {
 		t.ensureDetails().caller = header.Caller
@@ -105,7 +105,7 @@ func (m *Manager) recordRequest(c *context, call Call, header *api.TransactionHe
 }
 
 // recordExecution follows each execution of the call of c.
-func (m *Manager) recordExecution(c *context) {
+func (m *Manager) recordExecution(c *transaction) {
 	t := &c.timeline
 	if !c.IsWaiting() {
 		if t.phase == phaseLockWait {
@@ -129,7 +129,7 @@ func (m *Manager) recordExecution(c *context) {
 }
 
 // recordCallEnd follows the removal of the call of c, for its response or for its record.
-func (m *Manager) recordCallEnd(c *context) {
+func (m *Manager) recordCallEnd(c *transaction) {
 	if c.hasRecord() {
 		m.enterPhase(c, phaseReplication)
 	} else {
@@ -138,7 +138,7 @@ func (m *Manager) recordCallEnd(c *context) {
 }
 
 // recordEnd logs c if it was slow. Its client waits for nothing here after the first such call.
-func (m *Manager) recordEnd(c *context, state api.TransactionState) {
+func (m *Manager) recordEnd(c *transaction, state api.TransactionState) {
 	t := &c.timeline
 	if m.enterPhase(c, phaseIdle); !t.isStarted {
 		return

@@ -17,7 +17,7 @@ type readWait struct {
 	// age of a slow holder that others have succeeded, so the read completes even if all are slow.
 	maxHolderAge time.Duration
 	// slowHolder is not nil while the read yields.
-	slowHolder *context
+	slowHolder *transaction
 	// prepareTime is that of slowHolder.
 	prepareTime time.Duration
 	// tentative may be nil.
@@ -25,7 +25,7 @@ type readWait struct {
 }
 
 // reviewRead repeats itself for as long as the read of c waits.
-func (m *Manager) reviewRead(c *context, wait readWait) {
+func (m *Manager) reviewRead(c *transaction, wait readWait) {
 	if c.call != nil && wait.tentative != nil {
 		wait.tentative = m.verifyTentativeRead(c, wait.tentative)
 	}
@@ -63,12 +63,12 @@ func (m *Manager) reviewRead(c *context, wait readWait) {
 	}
 }
 
-func (m *Manager) scheduleReview(c *context, wait readWait, delay time.Duration) {
+func (m *Manager) scheduleReview(c *transaction, wait readWait, delay time.Duration) {
 	m.Loop.After(delay, m.skipIfFrozen(func() { m.reviewRead(c, wait) }))
 }
 
 // findSlowHolder returns a blocker of c that has been prepared for at least maxAge, or nil.
-func (m *Manager) findSlowHolder(c *context, maxAge time.Duration) *context {
+func (m *Manager) findSlowHolder(c *transaction, maxAge time.Duration) *transaction {
 	for holder := range m.locks.ListBlockers(&c.Owner) {
 		if holder.Value.state == statePrepared && m.Loop.Now()-m.partition.GetPrepared(holder.ID).Time >= maxAge {
 			return holder.Value

@@ -30,7 +30,7 @@ func (h *woundHistory) recordDelayedWound(now time.Duration) {
 
 func (h *woundHistory) isEager(now time.Duration) bool { return now < h.eagerDeadline }
 
-func (m *Manager) scheduleWound(c *context, delay time.Duration) {
+func (m *Manager) scheduleWound(c *transaction, delay time.Duration) {
 	c.hasWoundTimer = true
 	m.Loop.After(delay, m.skipIfFrozen(func() {
 		c.hasWoundTimer = false
@@ -50,7 +50,7 @@ func (m *Manager) scheduleWound(c *context, delay time.Duration) {
 
 // pauseWounds schedules the next wound after pause, and at least retryInterval. The pause
 // ends with the wait of c for its range, since its next wait may be part of a deadlock.
-func (m *Manager) pauseWounds(c *context, pause time.Duration) {
+func (m *Manager) pauseWounds(c *transaction, pause time.Duration) {
 	if pause <= retryInterval {
 		m.scheduleWound(c, retryInterval)
 		return
@@ -69,7 +69,7 @@ func (m *Manager) pauseWounds(c *context, pause time.Duration) {
 // woundBlockers ends a wait of c that has lasted for woundDelay, if it can. An older
 // prepared holder is resolved, which frees its locks at once if only its Finish was lost.
 // A read outside a transaction wounds nothing.
-func (m *Manager) woundBlockers(c *context) {
+func (m *Manager) woundBlockers(c *transaction) {
 	hasWounded, blockers := false, m.listWoundCandidates(c)
 	for _, blocker := range blockers {
 		switch {
@@ -84,12 +84,12 @@ func (m *Manager) woundBlockers(c *context) {
 	if hasWounded {
 		m.wounds.recordDelayedWound(m.Loop.Now())
 	}
-	m.queryHomes(c, blockers)
+	m.queryCoordinators(c, blockers)
 }
 
 // woundEagerly wounds the younger holders that c waits for, if deadlocks are frequent.
 // A read outside a transaction, which is not linked, cannot be part of one.
-func (m *Manager) woundEagerly(c *context) {
+func (m *Manager) woundEagerly(c *transaction) {
 	if !m.wounds.isEager(m.Loop.Now()) || !c.IsWaiting() || !c.IsLinked() {
 		return
 	}
@@ -102,7 +102,7 @@ func (m *Manager) woundEagerly(c *context) {
 
 // woundAfterPrepare repeats the eager wounds that c was immune to while its prepare
 // record was unapplied.
-func (m *Manager) woundAfterPrepare(c *context) {
+func (m *Manager) woundAfterPrepare(c *transaction) {
 	if m.wounds.isEager(m.Loop.Now()) {
 		for _, dependent := range c.ListDependents() {
 			m.woundEagerly(dependent)
@@ -113,7 +113,7 @@ func (m *Manager) woundAfterPrepare(c *context) {
 // listWoundCandidates returns the holders that c waits for, if c is the head of its
 // queue. Wounds by the heads break every deadlock, and their work does not grow with
 // the product of waiters and holders.
-func (m *Manager) listWoundCandidates(c *context) (blockers []*context) {
+func (m *Manager) listWoundCandidates(c *transaction) (blockers []*transaction) {
 	if m.locks.IsBehindWaiter(&c.Owner) {
 		return nil
 	}
@@ -125,10 +125,10 @@ func (m *Manager) listWoundCandidates(c *context) (blockers []*context) {
 
 // woundHolder aborts an open holder, or settles a prepared one. It reports false for
 // a holder whose next record is already proposed, or waits only for a cut.
-func (m *Manager) woundHolder(holder *context) bool {
+func (m *Manager) woundHolder(holder *transaction) bool {
 	switch holder.state {
 	case stateOpen:
-		if m.holds.delayedCalls[holder.call] {
+		if m.barriers.delayedCalls[holder.call] {
 			return false
 		}
 		m.abort(holder, api.AbortCause_ABORT_CAUSE_CONFLICT)

@@ -78,15 +78,15 @@ func TestEagerWoundSettlesHolderOncePrepared(t *testing.T) {
 
 func TestWoundFromAnotherPartitionIsConflict(t *testing.T) {
 	f := newFixture(t)
-	newWound := func(txn *transaction) *api.Request {
+	newWound := func(txn *testTransaction) *api.Request {
 		return &api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: txn.header.Id, Settle: true, Conflict: true}}}
 	}
-	unprepared, preparedAtHome := f.begin(), f.begin()
+	unprepared, preparedAtCoordinator := f.begin(), f.begin()
 	f.send(newWound(unprepared))
 	f.requireAbort(unprepared.commit(newPut("a", "1")), api.AbortCause_ABORT_CAUSE_CONFLICT)
 
-	preparedAtHome.prepare(newPut("a", "1"))
-	f.send(newWound(preparedAtHome))
+	preparedAtCoordinator.prepare(newPut("a", "1"))
+	f.send(newWound(preparedAtCoordinator))
 	if len(f.peerCalls) != 1 || !f.peerCalls[0].request.GetStatus().GetConflict() {
 		t.Errorf("calls to other partitions are %v, expected one status query with conflict", f.peerCalls)
 	}

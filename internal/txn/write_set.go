@@ -27,7 +27,7 @@ func getWriteBytes(write *api.Mutation) int {
 // getWriteMode returns the lock that a logged write implies.
 func getWriteMode(write *api.Mutation) lock.Mode {
 	if write.Kind == api.MutationKind_MUTATION_KIND_ADD {
-		return lock.Credit
+		return lock.Increment
 	}
 	return lock.Exclusive
 }

@@ -25,8 +25,8 @@ func (o *Owner[T]) CountTurnsAhead() int {
 		return 0
 	}
 	queue := o.waiter.entry.queue
-	shared, credit, exclusive := queue.countOlder(Shared, o), queue.countOlder(Credit, o), queue.countOlder(Exclusive, o)
-	return exclusive + min(shared, exclusive+credit) + min(credit, exclusive+shared)
+	shared, increment, exclusive := queue.countOlder(Shared, o), queue.countOlder(Increment, o), queue.countOlder(Exclusive, o)
+	return exclusive + min(shared, exclusive+increment) + min(increment, exclusive+shared)
 }
 
 // ListWaiters returns the Value of each owner that is queued for key, oldest first.

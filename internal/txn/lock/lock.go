@@ -21,9 +21,9 @@ const (
 	// Shared permits reading.
 	Shared Mode = 1
 	// Credit permits commutative additions, concurrently with other credits.
-	Credit Mode = 2
+	Increment Mode = 2
 	// Exclusive permits everything.
-	Exclusive = Shared | Credit
+	Exclusive = Shared | Increment
 
 	// modeCount is the length of an array that is indexed by mode.
 	modeCount = Exclusive + 1

@@ -61,7 +61,7 @@ func (q *keyQueue[T]) remove(mode Mode, owner *Owner[T]) (isEmpty bool) {
 	} else {
 		q[mode] = slices.Delete(q[mode], index, index+1)
 	}
-	return len(q[Shared])+len(q[Credit])+len(q[Exclusive]) == 0
+	return len(q[Shared])+len(q[Increment])+len(q[Exclusive]) == 0
 }
 
 // findPredecessor returns the youngest conflicting waiter that is older than

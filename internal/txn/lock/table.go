@@ -81,7 +81,7 @@ func (t *Table[T]) GetMode(owner *Owner[T], key []byte) Mode {
 func (t *Table[T]) GetWaiterCount(key []byte) int {
 	if t.waiterCount > 0 {
 		if e := t.findEntry(Lock{Key: key}); e != nil && e.queue != nil {
-			return len(e.queue[Shared]) + len(e.queue[Credit]) + len(e.queue[Exclusive])
+			return len(e.queue[Shared]) + len(e.queue[Increment]) + len(e.queue[Exclusive])
 		}
 	}
 	return 0

@@ -45,7 +45,7 @@ func (m *model) drawLock() Lock {
 	bounds := []string{"a", "b", "c", "d", ""}
 	index := rapid.IntRange(0, 3).Draw(m.T, "key")
 	lock := Lock{Key: []byte(bounds[index]), Mode: Mode(rapid.IntRange(1, 3).Draw(m.T, "mode"))}
-	if lock.Mode != Credit && rapid.Bool().Draw(m.T, "isRange") {
+	if lock.Mode != Increment && rapid.Bool().Draw(m.T, "isRange") {
 		lock.IsRange, lock.End = true, []byte(rapid.SampledFrom(bounds[index+1:]).Draw(m.T, "end"))
 	}
 	return lock
@@ -253,7 +253,7 @@ func TestOwnerOfManyRangesKeepsItsRights(t *testing.T) {
 }
 
 func BenchmarkQueueOf10000Waiters(b *testing.B) {
-	for name, mode := range map[string]Mode{"credit": Credit, "exclusive": Exclusive} {
+	for name, mode := range map[string]Mode{"credit": Increment, "exclusive": Exclusive} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				serveQueue(10_000, mode)

@@ -29,8 +29,8 @@ func GetStepInterval(retention time.Duration) time.Duration {
 
 // Progress is taken from the applied state of a replica, which need not be the leader.
 type Progress struct {
-	PartitionID                      uint64
-	Watermark, Clock, ResolvedBefore int64
+	PartitionID                            uint64
+	ExpiryTimestamp, Clock, ResolvedBefore int64
 }
 
 // Aggregator is one node of the tree. It performs no I/O and is not safe for concurrent use.
@@ -137,13 +137,13 @@ func (a *Aggregator) summarizeReplicas(replicas []Progress) *Summary {
 	a.replicas = make(map[uint64]replicaRecord, len(replicas))
 	for _, replica := range replicas {
 		record, isKnown := previous[replica.PartitionID]
-		if isKnown && replica.ResolvedBefore > record.resolvedBefore || a.summary != nil && replica.ResolvedBefore >= a.summary.MaxWatermark {
+		if isKnown && replica.ResolvedBefore > record.resolvedBefore || a.summary != nil && replica.ResolvedBefore >= a.summary.MaxExpiryTimestamp {
 			record.staleStep = a.step + maxStaleStepCount
 		}
 		if a.step < record.staleStep {
 			s.ResolvedBefore = min(s.ResolvedBefore, replica.ResolvedBefore)
 		}
-		s.MaxWatermark, s.MaxClock = max(s.MaxWatermark, replica.Watermark), max(s.MaxClock, replica.Clock)
+		s.MaxExpiryTimestamp, s.MaxClock = max(s.MaxExpiryTimestamp, replica.ExpiryTimestamp), max(s.MaxClock, replica.Clock)
 		a.replicas[replica.PartitionID] = replicaRecord{replica.ResolvedBefore, record.staleStep}
 	}
 	var sets []idSet

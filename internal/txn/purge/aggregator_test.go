@@ -18,7 +18,7 @@ type testCluster struct {
 	// A node in isDown neither runs nor receives. A partition in isStuck stays at its ResolvedBefore.
 	isDown, isStuck map[uint64]bool
 	resolvedBefore  map[uint64]int64
-	watermark       int64
+	expiryTimestamp int64
 	// sentBytes holds what each node has sent.
 	sentBytes map[uint64]int
 }
@@ -43,16 +43,16 @@ func newTestCluster(nodeCount uint64) *testCluster {
 // runSteps advances the watermark by 1 in each step, and checks every summary.
 func (c *testCluster) runSteps(t *testing.T, count int) {
 	for range count {
-		c.watermark++
+		c.expiryTimestamp++
 		for _, node := range c.nodes {
 			if c.isDown[node.Id] {
 				continue
 			}
 			a := c.aggregators[node.Id]
 			if a.summary != nil && !c.isStuck[node.Id] {
-				c.resolvedBefore[node.Id] = max(c.resolvedBefore[node.Id], a.summary.MaxWatermark)
+				c.resolvedBefore[node.Id] = max(c.resolvedBefore[node.Id], a.summary.MaxExpiryTimestamp)
 			}
-			a.RunStep(c.nodes, []Progress{{PartitionID: node.Id, Watermark: c.watermark, ResolvedBefore: c.resolvedBefore[node.Id]}})
+			a.RunStep(c.nodes, []Progress{{PartitionID: node.Id, ExpiryTimestamp: c.expiryTimestamp, ResolvedBefore: c.resolvedBefore[node.Id]}})
 			for _, other := range c.nodes {
 				if a.summary != nil && !a.summary.MayAsk(other.Id, c.resolvedBefore[other.Id]) {
 					t.Fatalf("node %d has summary %+v, but partition %d is at %d", node.Id, a.summary, other.Id, c.resolvedBefore[other.Id])
@@ -67,7 +67,7 @@ func (c *testCluster) requireProgress(t *testing.T) {
 	c.runSteps(t, stepCount)
 	for id, a := range c.aggregators {
 		if !c.isDown[id] {
-			require.GreaterOrEqual(t, a.summary.ResolvedBefore, c.watermark-maxLag, "node %d", id)
+			require.GreaterOrEqual(t, a.summary.ResolvedBefore, c.expiryTimestamp-maxLag, "node %d", id)
 			for _, node := range c.nodes {
 				require.Equal(t, c.isDown[node.Id] || c.isStuck[node.Id], a.summary.IsSilent(node.Id), "partition %d on node %d", node.Id, id)
 			}

@@ -13,8 +13,8 @@ import (
 
 // Summary is a decoded peerpb.PurgeSummary. It is immutable once shared.
 type Summary struct {
-	// MaxWatermark is the start time before which some partition has expired outcomes.
-	MaxWatermark int64
+	// MaxExpiryTimestamp is the start time before which some partition has expired outcomes.
+	MaxExpiryTimestamp int64
 	// MaxClock is the highest clock of any partition.
 	MaxClock int64
 	// ResolvedBefore is a timestamp that all of partitionIDs have reached. Any other partition is silent.
@@ -30,7 +30,7 @@ func DecodeSummary(message *peerpb.PurgeSummary) *Summary {
 // encodeChanges lists the partitions that differ from base, which may be empty.
 func (s *Summary) encodeChanges(base idSet) *peerpb.PurgeSummary {
 	return &peerpb.PurgeSummary{
-		MaxWatermark: s.MaxWatermark, MaxClock: s.MaxClock, ResolvedBefore: s.ResolvedBefore,
+		MaxWatermark: s.MaxExpiryTimestamp, MaxClock: s.MaxClock, ResolvedBefore: s.ResolvedBefore,
 		RunLengths: toggleIDs(base, s.partitionIDs).encode(), BaseDigest: base.getDigest(),
 	}
 }
@@ -48,7 +48,7 @@ func (s *Summary) MayAsk(partitionID uint64, timestamp int64) bool {
 func mergeSummaries(summaries []*Summary) *Summary {
 	merged, sets := &Summary{}, []idSet(nil)
 	for _, s := range summaries {
-		merged.MaxWatermark, merged.MaxClock = max(merged.MaxWatermark, s.MaxWatermark), max(merged.MaxClock, s.MaxClock)
+		merged.MaxExpiryTimestamp, merged.MaxClock = max(merged.MaxExpiryTimestamp, s.MaxExpiryTimestamp), max(merged.MaxClock, s.MaxClock)
 		if len(s.partitionIDs) == 0 {
 			continue
 		}
