@@ -1381,8 +1381,11 @@ type ReplicaStatus struct {
 	AwaitsSplit bool `protobuf:"varint,50,opt,name=awaits_split,json=awaitsSplit,proto3" json:"awaits_split,omitempty"`
 	// Set with log: the ResumedHistory.nonces of the replica's state.
 	HistoryNonces []uint64 `protobuf:"fixed64,51,rep,packed,name=history_nonces,json=historyNonces,proto3" json:"history_nonces,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set, with log, if the state precedes a split, so that it has old rows of other partitions.
+	// Those rows include every commit up to this timestamp.
+	SplitOffRowsTimestamp *int64 `protobuf:"varint,250,opt,name=split_off_rows_timestamp,json=splitOffRowsTimestamp,proto3,oneof" json:"split_off_rows_timestamp,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -1553,6 +1556,13 @@ func (x *ReplicaStatus) GetHistoryNonces() []uint64 {
 		return x.HistoryNonces
 	}
 	return nil
+}
+
+func (x *ReplicaStatus) GetSplitOffRowsTimestamp() int64 {
+	if x != nil && x.SplitOffRowsTimestamp != nil {
+		return *x.SplitOffRowsTimestamp
+	}
+	return 0
 }
 
 type FollowerLag struct {
@@ -2154,13 +2164,16 @@ type ResumePartition struct {
 	// Must hold the RecoveryLock of this node, and of all replicas that are not lost.
 	RunId       uint64   `protobuf:"fixed64,5,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	LostNodeIds []uint64 `protobuf:"varint,6,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
-	// If not 0, partition is new, and takes over the rows of this replica, which it replaces.
+	// If not 0, partition takes over the rows of this replica, which is deleted. Either partition is
+	// new and lists it in replaced_ids, or the replica has reported a split_off_rows_timestamp.
 	SourcePartitionId uint64 `protobuf:"varint,70,opt,name=source_partition_id,json=sourcePartitionId,proto3" json:"source_partition_id,omitempty"`
 	// With lost_before: exceeds the clocks of all surviving partitions, and so the timestamp of each
 	// snapshot that spans one of them. The resumed clock starts here, so no new pin can serve such a snapshot.
 	MinClock int64 `protobuf:"varint,90,opt,name=min_clock,json=minClock,proto3" json:"min_clock,omitempty"`
 	// The ReplicaStatus.history_nonces of all surveyed replicas, removed ones too. They precede the resumption.
 	HistoryNonces []uint64 `protobuf:"fixed64,91,rep,packed,name=history_nonces,json=historyNonces,proto3" json:"history_nonces,omitempty"`
+	// The plan has reported no loss. The request is refused if the replicas now show one.
+	ExpectsNoLoss bool `protobuf:"varint,250,opt,name=expects_no_loss,json=expectsNoLoss,proto3" json:"expects_no_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2258,6 +2271,13 @@ func (x *ResumePartition) GetHistoryNonces() []uint64 {
 	return nil
 }
 
+func (x *ResumePartition) GetExpectsNoLoss() bool {
+	if x != nil {
+		return x.ExpectsNoLoss
+	}
+	return false
+}
+
 // Sets ClusterRecord.has_accepted_loss durably, unless the cluster has an identity.
 type AcceptLoss struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2297,8 +2317,10 @@ func (*AcceptLoss) Descriptor() ([]byte, []int) {
 
 // Ends the wait of the node's recovering replicas for voters that will never return.
 type AbandonVoters struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeIds       []uint64               `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	NodeIds []uint64               `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	// If not 0, must hold the node's RecoveryLock. A restart, which may be from another disk, releases that.
+	RunId         uint64 `protobuf:"fixed64,250,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2338,6 +2360,13 @@ func (x *AbandonVoters) GetNodeIds() []uint64 {
 		return x.NodeIds
 	}
 	return nil
+}
+
+func (x *AbandonVoters) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
 }
 
 // Asks the node's replica for one page of its transactions that involve a partition
@@ -2667,7 +2696,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vNodeProcess\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\xcc\x06\n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\xa8\a\n" +
 	"\rReplicaStatus\x12&\n" +
 	"\x05route\x18\x01 \x01(\v2\x10.handoffdb.RouteR\x05route\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.handoffdb.ReplicaStateR\x05state\x12#\n" +
@@ -2690,9 +2719,11 @@ const file_cluster_proto_rawDesc = "" +
 	"\rwrite_refusal\x18( \x01(\tR\fwriteRefusal\x12%\n" +
 	"\x0ecommit_blocker\x18) \x01(\tR\rcommitBlocker\x12!\n" +
 	"\fawaits_split\x182 \x01(\bR\vawaitsSplit\x12%\n" +
-	"\x0ehistory_nonces\x183 \x03(\x06R\rhistoryNoncesB\x12\n" +
+	"\x0ehistory_nonces\x183 \x03(\x06R\rhistoryNonces\x12=\n" +
+	"\x18split_off_rows_timestamp\x18\xfa\x01 \x01(\x03H\x02R\x15splitOffRowsTimestamp\x88\x01\x01B\x12\n" +
 	"\x10_transfer_age_msB\x15\n" +
-	"\x13_commits_per_second\"i\n" +
+	"\x13_commits_per_secondB\x1b\n" +
+	"\x19_split_off_rows_timestamp\"i\n" +
 	"\vFollowerLag\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1f\n" +
 	"\ventry_count\x18\x02 \x01(\x04R\n" +
@@ -2752,7 +2783,7 @@ const file_cluster_proto_rawDesc = "" +
 	"isResuming\"?\n" +
 	"\fLockRecovery\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x06R\aversion\"\xf5\x02\n" +
+	"\aversion\x18\x02 \x01(\x06R\aversion\"\x9e\x03\n" +
 	"\x0fResumePartition\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12*\n" +
 	"\x04last\x18\x02 \x01(\v2\x16.handoffdb.LogPositionR\x04last\x12\x1f\n" +
@@ -2763,11 +2794,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\rlost_node_ids\x18\x06 \x03(\x04R\vlostNodeIds\x12.\n" +
 	"\x13source_partition_id\x18F \x01(\x04R\x11sourcePartitionId\x12\x1b\n" +
 	"\tmin_clock\x18Z \x01(\x03R\bminClock\x12%\n" +
-	"\x0ehistory_nonces\x18[ \x03(\x06R\rhistoryNonces\"\f\n" +
+	"\x0ehistory_nonces\x18[ \x03(\x06R\rhistoryNonces\x12'\n" +
+	"\x0fexpects_no_loss\x18\xfa\x01 \x01(\bR\rexpectsNoLoss\"\f\n" +
 	"\n" +
-	"AcceptLoss\"*\n" +
+	"AcceptLoss\"B\n" +
 	"\rAbandonVoters\x12\x19\n" +
-	"\bnode_ids\x18\x01 \x03(\x04R\anodeIds\"\x8a\x02\n" +
+	"\bnode_ids\x18\x01 \x03(\x04R\anodeIds\x12\x16\n" +
+	"\x06run_id\x18\xfa\x01 \x01(\x06R\x05runId\"\x8a\x02\n" +
 	"\x0eListIncomplete\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12=\n" +
 	"\x06clocks\x18\x02 \x03(\v2%.handoffdb.ListIncomplete.ClocksEntryR\x06clocks\x12\x16\n" +

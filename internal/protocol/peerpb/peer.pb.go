@@ -53,6 +53,8 @@ type PeerMessage struct {
 	//	*PeerMessage_Divergence
 	//	*PeerMessage_Padding
 	//	*PeerMessage_RecoveryRelay
+	//	*PeerMessage_RangeQuery
+	//	*PeerMessage_RangeReply
 	Body          isPeerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -300,6 +302,24 @@ func (x *PeerMessage) GetRecoveryRelay() *RecoveryRelay {
 	return nil
 }
 
+func (x *PeerMessage) GetRangeQuery() *RangeQuery {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_RangeQuery); ok {
+			return x.RangeQuery
+		}
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetRangeReply() *RangeReply {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_RangeReply); ok {
+			return x.RangeReply
+		}
+	}
+	return nil
+}
+
 type isPeerMessage_Body interface {
 	isPeerMessage_Body()
 }
@@ -400,6 +420,14 @@ type PeerMessage_RecoveryRelay struct {
 	RecoveryRelay *RecoveryRelay `protobuf:"bytes,80,opt,name=recovery_relay,json=recoveryRelay,proto3,oneof"`
 }
 
+type PeerMessage_RangeQuery struct {
+	RangeQuery *RangeQuery `protobuf:"bytes,250,opt,name=range_query,json=rangeQuery,proto3,oneof"`
+}
+
+type PeerMessage_RangeReply struct {
+	RangeReply *RangeReply `protobuf:"bytes,251,opt,name=range_reply,json=rangeReply,proto3,oneof"`
+}
+
 func (*PeerMessage_Raft) isPeerMessage_Body() {}
 
 func (*PeerMessage_Ping) isPeerMessage_Body() {}
@@ -443,6 +471,10 @@ func (*PeerMessage_Divergence) isPeerMessage_Body() {}
 func (*PeerMessage_Padding) isPeerMessage_Body() {}
 
 func (*PeerMessage_RecoveryRelay) isPeerMessage_Body() {}
+
+func (*PeerMessage_RangeQuery) isPeerMessage_Body() {}
+
+func (*PeerMessage_RangeReply) isPeerMessage_Body() {}
 
 // A message of a recovery that a third node forwards around a cut link. Builds
 // without format version 3 ignore it.
@@ -1689,6 +1721,114 @@ func (x *ResumptionReply) GetLog() *api.RecoveryReply {
 	return nil
 }
 
+// Precedes the deletion of the sender's old rows of the receiver's range. Only a member with state replies.
+type RangeQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The partition to which the reply is addressed.
+	CallerPartitionId uint64 `protobuf:"varint,2,opt,name=caller_partition_id,json=callerPartitionId,proto3" json:"caller_partition_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *RangeQuery) Reset() {
+	*x = RangeQuery{}
+	mi := &file_peerpb_peer_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeQuery) ProtoMessage() {}
+
+func (x *RangeQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_peerpb_peer_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeQuery.ProtoReflect.Descriptor instead.
+func (*RangeQuery) Descriptor() ([]byte, []int) {
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RangeQuery) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *RangeQuery) GetCallerPartitionId() uint64 {
+	if x != nil {
+		return x.CallerPartitionId
+	}
+	return 0
+}
+
+type RangeReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Echoes the query.
+	Nonce uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The newest descriptor that the sender knows. It has rows of this range.
+	Partition     *api.Descriptor `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeReply) Reset() {
+	*x = RangeReply{}
+	mi := &file_peerpb_peer_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeReply) ProtoMessage() {}
+
+func (x *RangeReply) ProtoReflect() protoreflect.Message {
+	mi := &file_peerpb_peer_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeReply.ProtoReflect.Descriptor instead.
+func (*RangeReply) Descriptor() ([]byte, []int) {
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RangeReply) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *RangeReply) GetPartition() *api.Descriptor {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
 // Precedes a drain of the sender. Builds without format version 3 ignore it.
 type DrainQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1699,7 +1839,7 @@ type DrainQuery struct {
 
 func (x *DrainQuery) Reset() {
 	*x = DrainQuery{}
-	mi := &file_peerpb_peer_proto_msgTypes[16]
+	mi := &file_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1851,7 @@ func (x *DrainQuery) String() string {
 func (*DrainQuery) ProtoMessage() {}
 
 func (x *DrainQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[16]
+	mi := &file_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1864,7 @@ func (x *DrainQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainQuery.ProtoReflect.Descriptor instead.
 func (*DrainQuery) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DrainQuery) GetNonce() uint64 {
@@ -1748,7 +1888,7 @@ type DrainReply struct {
 
 func (x *DrainReply) Reset() {
 	*x = DrainReply{}
-	mi := &file_peerpb_peer_proto_msgTypes[17]
+	mi := &file_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1900,7 @@ func (x *DrainReply) String() string {
 func (*DrainReply) ProtoMessage() {}
 
 func (x *DrainReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[17]
+	mi := &file_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1913,7 @@ func (x *DrainReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainReply.ProtoReflect.Descriptor instead.
 func (*DrainReply) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DrainReply) GetNonce() uint64 {
@@ -1801,8 +1941,7 @@ var File_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x11peerpb/peer.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\x0flogpb/log.proto\"\xa5\n" +
-	"\n" +
+	"\x11peerpb/peer.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\x0flogpb/log.proto\"\x9b\v\n" +
 	"\vPeerMessage\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12,\n" +
 	"\x04raft\x18\x02 \x01(\v2\x16.handoffdb.RaftMessageH\x00R\x04raft\x12%\n" +
@@ -1832,7 +1971,11 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"divergence\x18Z \x01(\v2\x12.handoffdb.HistoryH\x00R\n" +
 	"divergence\x12\x1a\n" +
 	"\apadding\x18F \x01(\fH\x00R\apadding\x12A\n" +
-	"\x0erecovery_relay\x18P \x01(\v2\x18.handoffdb.RecoveryRelayH\x00R\rrecoveryRelayB\x06\n" +
+	"\x0erecovery_relay\x18P \x01(\v2\x18.handoffdb.RecoveryRelayH\x00R\rrecoveryRelay\x129\n" +
+	"\vrange_query\x18\xfa\x01 \x01(\v2\x15.handoffdb.RangeQueryH\x00R\n" +
+	"rangeQuery\x129\n" +
+	"\vrange_reply\x18\xfb\x01 \x01(\v2\x15.handoffdb.RangeReplyH\x00R\n" +
+	"rangeReplyB\x06\n" +
 	"\x04body\"\xd2\x01\n" +
 	"\rRecoveryRelay\x12%\n" +
 	"\x0edestination_id\x18\x01 \x01(\x04R\rdestinationId\x12.\n" +
@@ -1942,7 +2085,15 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12\x18\n" +
 	"\arefusal\x18\x03 \x01(\tR\arefusal\x12*\n" +
-	"\x03log\x18\x04 \x01(\v2\x18.handoffdb.RecoveryReplyR\x03log\"\"\n" +
+	"\x03log\x18\x04 \x01(\v2\x18.handoffdb.RecoveryReplyR\x03log\"R\n" +
+	"\n" +
+	"RangeQuery\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12.\n" +
+	"\x13caller_partition_id\x18\x02 \x01(\x04R\x11callerPartitionId\"W\n" +
+	"\n" +
+	"RangeReply\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x123\n" +
+	"\tpartition\x18\x02 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\"\"\n" +
 	"\n" +
 	"DrainQuery\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"c\n" +
@@ -1964,7 +2115,7 @@ func file_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_peerpb_peer_proto_rawDescData
 }
 
-var file_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_peerpb_peer_proto_goTypes = []any{
 	(*PeerMessage)(nil),         // 0: handoffdb.PeerMessage
 	(*RecoveryRelay)(nil),       // 1: handoffdb.RecoveryRelay
@@ -1982,67 +2133,72 @@ var file_peerpb_peer_proto_goTypes = []any{
 	(*Call)(nil),                // 13: handoffdb.Call
 	(*ResumptionQuery)(nil),     // 14: handoffdb.ResumptionQuery
 	(*ResumptionReply)(nil),     // 15: handoffdb.ResumptionReply
-	(*DrainQuery)(nil),          // 16: handoffdb.DrainQuery
-	(*DrainReply)(nil),          // 17: handoffdb.DrainReply
-	(*api.RecoveryReply)(nil),   // 18: handoffdb.RecoveryReply
-	(*api.Descriptor)(nil),      // 19: handoffdb.Descriptor
-	(*api.Response)(nil),        // 20: handoffdb.Response
-	(*logpb.History)(nil),       // 21: handoffdb.History
-	(*api.NodeProcess)(nil),     // 22: handoffdb.NodeProcess
-	(*logpb.LogEntry)(nil),      // 23: handoffdb.LogEntry
-	(*api.ReplicaProgress)(nil), // 24: handoffdb.ReplicaProgress
-	(api.DiskState)(0),          // 25: handoffdb.DiskState
-	(*api.NodeInfo)(nil),        // 26: handoffdb.NodeInfo
-	(*api.ClusterUpgrade)(nil),  // 27: handoffdb.ClusterUpgrade
-	(*api.LogPosition)(nil),     // 28: handoffdb.LogPosition
-	(*api.Row)(nil),             // 29: handoffdb.Row
-	(*api.Request)(nil),         // 30: handoffdb.Request
+	(*RangeQuery)(nil),          // 16: handoffdb.RangeQuery
+	(*RangeReply)(nil),          // 17: handoffdb.RangeReply
+	(*DrainQuery)(nil),          // 18: handoffdb.DrainQuery
+	(*DrainReply)(nil),          // 19: handoffdb.DrainReply
+	(*api.RecoveryReply)(nil),   // 20: handoffdb.RecoveryReply
+	(*api.Descriptor)(nil),      // 21: handoffdb.Descriptor
+	(*api.Response)(nil),        // 22: handoffdb.Response
+	(*logpb.History)(nil),       // 23: handoffdb.History
+	(*api.NodeProcess)(nil),     // 24: handoffdb.NodeProcess
+	(*logpb.LogEntry)(nil),      // 25: handoffdb.LogEntry
+	(*api.ReplicaProgress)(nil), // 26: handoffdb.ReplicaProgress
+	(api.DiskState)(0),          // 27: handoffdb.DiskState
+	(*api.NodeInfo)(nil),        // 28: handoffdb.NodeInfo
+	(*api.ClusterUpgrade)(nil),  // 29: handoffdb.ClusterUpgrade
+	(*api.LogPosition)(nil),     // 30: handoffdb.LogPosition
+	(*api.Row)(nil),             // 31: handoffdb.Row
+	(*api.Request)(nil),         // 32: handoffdb.Request
 }
 var file_peerpb_peer_proto_depIdxs = []int32{
 	2,  // 0: handoffdb.PeerMessage.raft:type_name -> handoffdb.RaftMessage
 	4,  // 1: handoffdb.PeerMessage.ping:type_name -> handoffdb.Ping
 	8,  // 2: handoffdb.PeerMessage.take_over:type_name -> handoffdb.TakeOver
 	9,  // 3: handoffdb.PeerMessage.recovery_probe:type_name -> handoffdb.RecoveryProbe
-	18, // 4: handoffdb.PeerMessage.recovery_reply:type_name -> handoffdb.RecoveryReply
-	19, // 5: handoffdb.PeerMessage.partition:type_name -> handoffdb.Descriptor
+	20, // 4: handoffdb.PeerMessage.recovery_reply:type_name -> handoffdb.RecoveryReply
+	21, // 5: handoffdb.PeerMessage.partition:type_name -> handoffdb.Descriptor
 	10, // 6: handoffdb.PeerMessage.snapshot_offer:type_name -> handoffdb.SnapshotOffer
 	11, // 7: handoffdb.PeerMessage.snapshot_pull:type_name -> handoffdb.SnapshotPull
 	13, // 8: handoffdb.PeerMessage.call:type_name -> handoffdb.Call
-	20, // 9: handoffdb.PeerMessage.response:type_name -> handoffdb.Response
+	22, // 9: handoffdb.PeerMessage.response:type_name -> handoffdb.Response
 	5,  // 10: handoffdb.PeerMessage.directory_pull:type_name -> handoffdb.DirectoryPull
 	6,  // 11: handoffdb.PeerMessage.directory_update:type_name -> handoffdb.DirectoryUpdate
 	7,  // 12: handoffdb.PeerMessage.purge_report:type_name -> handoffdb.PurgeSummary
 	7,  // 13: handoffdb.PeerMessage.purge_reply:type_name -> handoffdb.PurgeSummary
 	14, // 14: handoffdb.PeerMessage.resumption_query:type_name -> handoffdb.ResumptionQuery
 	15, // 15: handoffdb.PeerMessage.resumption_reply:type_name -> handoffdb.ResumptionReply
-	16, // 16: handoffdb.PeerMessage.drain_query:type_name -> handoffdb.DrainQuery
-	17, // 17: handoffdb.PeerMessage.drain_reply:type_name -> handoffdb.DrainReply
-	21, // 18: handoffdb.PeerMessage.divergence:type_name -> handoffdb.History
+	18, // 16: handoffdb.PeerMessage.drain_query:type_name -> handoffdb.DrainQuery
+	19, // 17: handoffdb.PeerMessage.drain_reply:type_name -> handoffdb.DrainReply
+	23, // 18: handoffdb.PeerMessage.divergence:type_name -> handoffdb.History
 	1,  // 19: handoffdb.PeerMessage.recovery_relay:type_name -> handoffdb.RecoveryRelay
-	22, // 20: handoffdb.RecoveryRelay.source:type_name -> handoffdb.NodeProcess
-	9,  // 21: handoffdb.RecoveryRelay.probe:type_name -> handoffdb.RecoveryProbe
-	18, // 22: handoffdb.RecoveryRelay.reply:type_name -> handoffdb.RecoveryReply
-	23, // 23: handoffdb.RaftMessage.entries:type_name -> handoffdb.LogEntry
-	24, // 24: handoffdb.RaftMessage.progress:type_name -> handoffdb.ReplicaProgress
-	21, // 25: handoffdb.RaftMessage.history:type_name -> handoffdb.History
-	3,  // 26: handoffdb.RaftMessage.liveness:type_name -> handoffdb.LivenessReport
-	25, // 27: handoffdb.Ping.disk_state:type_name -> handoffdb.DiskState
-	19, // 28: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
-	26, // 29: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
-	27, // 30: handoffdb.DirectoryUpdate.upgrade:type_name -> handoffdb.ClusterUpgrade
-	28, // 31: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
-	24, // 32: handoffdb.RecoveryProbe.expected_progress:type_name -> handoffdb.ReplicaProgress
-	21, // 33: handoffdb.RecoveryProbe.history:type_name -> handoffdb.History
-	19, // 34: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
-	29, // 35: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
-	30, // 36: handoffdb.Call.request:type_name -> handoffdb.Request
-	19, // 37: handoffdb.ResumptionQuery.partition:type_name -> handoffdb.Descriptor
-	18, // 38: handoffdb.ResumptionReply.log:type_name -> handoffdb.RecoveryReply
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	16, // 20: handoffdb.PeerMessage.range_query:type_name -> handoffdb.RangeQuery
+	17, // 21: handoffdb.PeerMessage.range_reply:type_name -> handoffdb.RangeReply
+	24, // 22: handoffdb.RecoveryRelay.source:type_name -> handoffdb.NodeProcess
+	9,  // 23: handoffdb.RecoveryRelay.probe:type_name -> handoffdb.RecoveryProbe
+	20, // 24: handoffdb.RecoveryRelay.reply:type_name -> handoffdb.RecoveryReply
+	25, // 25: handoffdb.RaftMessage.entries:type_name -> handoffdb.LogEntry
+	26, // 26: handoffdb.RaftMessage.progress:type_name -> handoffdb.ReplicaProgress
+	23, // 27: handoffdb.RaftMessage.history:type_name -> handoffdb.History
+	3,  // 28: handoffdb.RaftMessage.liveness:type_name -> handoffdb.LivenessReport
+	27, // 29: handoffdb.Ping.disk_state:type_name -> handoffdb.DiskState
+	21, // 30: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
+	28, // 31: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
+	29, // 32: handoffdb.DirectoryUpdate.upgrade:type_name -> handoffdb.ClusterUpgrade
+	30, // 33: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
+	26, // 34: handoffdb.RecoveryProbe.expected_progress:type_name -> handoffdb.ReplicaProgress
+	23, // 35: handoffdb.RecoveryProbe.history:type_name -> handoffdb.History
+	21, // 36: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
+	31, // 37: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
+	32, // 38: handoffdb.Call.request:type_name -> handoffdb.Request
+	21, // 39: handoffdb.ResumptionQuery.partition:type_name -> handoffdb.Descriptor
+	20, // 40: handoffdb.ResumptionReply.log:type_name -> handoffdb.RecoveryReply
+	21, // 41: handoffdb.RangeReply.partition:type_name -> handoffdb.Descriptor
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_peerpb_peer_proto_init() }
@@ -2073,6 +2229,8 @@ func file_peerpb_peer_proto_init() {
 		(*PeerMessage_Divergence)(nil),
 		(*PeerMessage_Padding)(nil),
 		(*PeerMessage_RecoveryRelay)(nil),
+		(*PeerMessage_RangeQuery)(nil),
+		(*PeerMessage_RangeReply)(nil),
 	}
 	file_peerpb_peer_proto_msgTypes[1].OneofWrappers = []any{
 		(*RecoveryRelay_Probe)(nil),
@@ -2085,7 +2243,7 @@ func file_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peerpb_peer_proto_rawDesc), len(file_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
