@@ -9,6 +9,7 @@ package node
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -236,8 +237,8 @@ func (n *Node) publishView() {
 }
 
 func (n *Node) logViewChange(view liveness.View) {
-	for id, peer := range view {
-		if previous := n.view[id]; peer.IsHealthy() != previous.IsHealthy() {
+	for _, id := range slices.Sorted(maps.Keys(view)) {
+		if peer := view[id]; peer.IsHealthy() != n.view[id].IsHealthy() {
 			n.Logger.Info("node health changed", "peer_id", id, "reachable", peer.IsReachable, "stalled", peer.IsStalled)
 		}
 	}
