@@ -19,7 +19,7 @@ func (c *call) addIDHints(response *api.Response) {
 		response.Route = r.getRoute()
 	}
 	if response.Outcome.GetState() == api.TransactionState_TRANSACTION_STATE_EXPIRED {
-		watermark := r.state.State.Watermark
+		watermark := r.state.State.ExpiryTimestamp
 		response.ExpiryBound = &api.ExpiryBound{Watermark: watermark, StartTime: max(watermark, r.state.GetPurgeLimit()+int64(c.host.Settings.Retention))}
 	}
 }

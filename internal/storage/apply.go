@@ -61,8 +61,8 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 		p.State.Restore = body.RestoreState
 	case *logpb.Command_RestoreRows:
 		p.commitWrites(body.RestoreRows, p.assignTimestamp(body.RestoreRows))
-	case *logpb.Command_PromoteBytes:
-		p.resolveIntentBatch(int(body.PromoteBytes))
+	case *logpb.Command_ResolveIntentBytes:
+		p.resolveIntentBatch(int(body.ResolveIntentBytes))
 	case *logpb.Command_Handoff:
 		p.applyHandoffChunk(body.Handoff)
 	case *logpb.Command_Split:
@@ -158,7 +158,7 @@ func (p *Partition) applySplit(split *api.Split, now time.Duration) *api.Descrip
 	p.State.LastSplit = &logpb.SplitPoint{Clock: p.State.Clock, RangeGeneration: parent.RangeGeneration}
 	state.LastSplit = p.State.LastSplit
 	state.Clock, state.UndoSequence = p.State.Clock, p.State.UndoSequence
-	state.Watermark, state.PurgedBefore = p.State.Watermark, p.GetPurgeLimit()
+	state.ExpiryTimestamp, state.PurgedBefore = p.State.ExpiryTimestamp, p.GetPurgeLimit()
 	state.Restore, state.LostBefore = p.State.Restore, p.State.LostBefore
 	state.Pins, state.InheritedFrom = append(state.Pins, p.State.Pins...), inheritedFrom
 	childPartition := p.store.newPartition(state, now)

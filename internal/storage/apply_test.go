@@ -56,7 +56,7 @@ func TestWatermarkNeedsBothClocksToAdvance(t *testing.T) {
 		} {
 			applyCommand(p, &logpb.Command{Body: &logpb.Command_RetentionTick{RetentionTick: tick}})
 		}
-		applyCommand(p, &logpb.Command{Body: &logpb.Command_PurgeOutcomes{PurgeOutcomes: p.State.Watermark}})
+		applyCommand(p, &logpb.Command{Body: &logpb.Command_PurgeOutcomes{PurgeOutcomes: p.State.ExpiryTimestamp}})
 		if actual := p.GetOutcome(id) == nil; actual != testCase.expected {
 			t.Errorf("%s: the outcome is purged: %t, expected %t", testCase.name, actual, testCase.expected)
 		}

@@ -229,7 +229,7 @@ func (m *model) unpin(snapshotID uint64) {
 }
 
 func (m *model) runCleanup() {
-	m.apply(&logpb.Command{Body: &logpb.Command_PromoteBytes{PromoteBytes: uint32(m.drawInt(1, 400))}})
+	m.apply(&logpb.Command{Body: &logpb.Command_ResolveIntentBytes{ResolveIntentBytes: uint32(m.drawInt(1, 400))}})
 	m.apply(&logpb.Command{Body: &logpb.Command_TrimUndoCount{TrimUndoCount: uint32(m.drawInt(1, 5))}})
 }
 

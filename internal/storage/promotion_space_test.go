@@ -19,7 +19,7 @@ func TestPromotionDoesNotStoreATransactionTwice(t *testing.T) {
 	commitSpilled(p, record)
 	require.True(t, p.HasUnresolvedIntents())
 	for p.HasUnresolvedIntents() {
-		applyCommand(p, &logpb.Command{Body: &logpb.Command_PromoteBytes{PromoteBytes: 2 * valueBytes}})
+		applyCommand(p, &logpb.Command{Body: &logpb.Command_ResolveIntentBytes{ResolveIntentBytes: 2 * valueBytes}})
 		store.Flush()
 		storedBytes := 0
 		for _, span := range ListSpans(p.State.Partition) {

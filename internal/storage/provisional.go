@@ -24,7 +24,7 @@ func getIntentResolutionBytes(write *api.Mutation) int {
 }
 
 // GetOwner returns the provisional owner record of id, or nil.
-func (p *Partition) GetOwner(id []byte) *logpb.ProvisionalOwner {
+func (p *Partition) GetOwner(id []byte) *logpb.IntentOwner {
 	for _, owner := range p.State.Owners {
 		if bytes.Equal(owner.Id, id) {
 			return owner
@@ -41,18 +41,18 @@ func (p *Partition) CountUnresolvedOwners() int { return len(p.listLayers(View{}
 
 // HasUnresolvedKey reports whether key has a committed provisional write.
 func (p *Partition) HasUnresolvedKey(key []byte) bool {
-	return slices.ContainsFunc(p.State.Owners, func(owner *logpb.ProvisionalOwner) bool {
+	return slices.ContainsFunc(p.State.Owners, func(owner *logpb.IntentOwner) bool {
 		return owner.CommitTimestamp != 0 && p.HasIntentAtKey(owner, key)
 	})
 }
 
 // HasIntentAtKey reports whether owner has a write on key.
-func (p *Partition) HasIntentAtKey(owner *logpb.ProvisionalOwner, key []byte) bool {
+func (p *Partition) HasIntentAtKey(owner *logpb.IntentOwner, key []byte) bool {
 	return p.getIntent(owner, key) != nil
 }
 
 // HasIntentInRange reports whether owner has a write in [start, end).
-func (p *Partition) HasIntentInRange(owner *logpb.ProvisionalOwner, start, end []byte) bool {
+func (p *Partition) HasIntentInRange(owner *logpb.IntentOwner, start, end []byte) bool {
 	span, ok := p.makeIntentSpan(owner, start, end)
 	if !ok {
 		return false
@@ -62,7 +62,7 @@ func (p *Partition) HasIntentInRange(owner *logpb.ProvisionalOwner, start, end [
 	return iterator.Next()
 }
 
-func (p *Partition) getOldestCommittedOwner() *logpb.ProvisionalOwner {
+func (p *Partition) getOldestCommittedOwner() *logpb.IntentOwner {
 	for _, owner := range p.State.Owners {
 		if owner.CommitTimestamp != 0 {
 			return owner
@@ -77,18 +77,18 @@ func (p *Partition) makeIntentKey(id, key []byte) []byte {
 
 // makeIntentSpan returns the engine keys of owner's writes in [start, end),
 // or false if there can be none.
-func (p *Partition) makeIntentSpan(owner *logpb.ProvisionalOwner, start, end []byte) (engine.Span, bool) {
+func (p *Partition) makeIntentSpan(owner *logpb.IntentOwner, start, end []byte) (engine.Span, bool) {
 	bounds := api.Descriptor{Start: owner.FirstKey, End: api.GetKeySuccessor(owner.LastKey)}
 	start, end = bounds.ClampRange(start, end)
 	span := engine.Span{Start: p.makeIntentKey(owner.Id, start), End: p.makeIntentKey(owner.Id, end)}
 	return span, bytes.Compare(start, end) < 0
 }
 
-func mayHaveIntentAtKey(owner *logpb.ProvisionalOwner, key []byte) bool {
+func mayHaveIntentAtKey(owner *logpb.IntentOwner, key []byte) bool {
 	return bytes.Compare(owner.FirstKey, key) <= 0 && bytes.Compare(key, owner.LastKey) <= 0
 }
 
-func (p *Partition) getIntent(owner *logpb.ProvisionalOwner, key []byte) *api.Mutation {
+func (p *Partition) getIntent(owner *logpb.IntentOwner, key []byte) *api.Mutation {
 	if !mayHaveIntentAtKey(owner, key) {
 		return nil
 	}
@@ -110,7 +110,7 @@ func (p *Partition) applySpill(record *logpb.TransactionRecord) {
 	owner := p.GetOwner(record.Id)
 	if owner == nil {
 		firstKey := record.Writes[0].Key
-		owner = &logpb.ProvisionalOwner{Id: bytes.Clone(record.Id), FirstKey: firstKey, LastKey: firstKey}
+		owner = &logpb.IntentOwner{Id: bytes.Clone(record.Id), FirstKey: firstKey, LastKey: firstKey}
 		p.State.Owners = append(p.State.Owners, owner)
 	}
 	for _, write := range record.Writes {
@@ -124,7 +124,7 @@ func (p *Partition) applySpill(record *logpb.TransactionRecord) {
 	owner.FirstKey, owner.LastKey = bytes.Clone(owner.FirstKey), bytes.Clone(owner.LastKey)
 }
 
-func (p *Partition) removeOwner(owner *logpb.ProvisionalOwner) {
+func (p *Partition) removeOwner(owner *logpb.IntentOwner) {
 	index := slices.Index(p.State.Owners, owner)
 	p.State.Owners = slices.Delete(p.State.Owners, index, index+1)
 }

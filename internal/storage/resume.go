@@ -45,11 +45,11 @@ func (s *Store) Resume(survivor *Partition, partitions []*api.Descriptor, lostBe
 		if partition.Id != survivor.id {
 			p = s.newPartition(newState(partition), now)
 			p.State.UndoSequence, p.State.Restore = survivor.State.UndoSequence, survivor.State.Restore
-			p.State.Watermark, p.State.Pins = survivor.State.Watermark, slices.Clone(survivor.State.Pins)
+			p.State.ExpiryTimestamp, p.State.Pins = survivor.State.ExpiryTimestamp, slices.Clone(survivor.State.Pins)
 		}
 		state := p.State
 		state.Partition, state.AppliedTerm, state.AppliedIndex = partition, partition.Generation, partition.Generation*entriesPerGeneration
-		state.LostBefore, state.Watermark, state.Clock = survivor.State.LostBefore, max(state.Watermark, lostBefore), max(clock, minClock)
+		state.LostBefore, state.ExpiryTimestamp, state.Clock = survivor.State.LostBefore, max(state.ExpiryTimestamp, lostBefore), max(clock, minClock)
 		partition.ResumptionClock, partition.LostBefore = max(partition.ResumptionClock, clock), state.LostBefore
 		partition.ResumedHistory = survivor.State.DescribeResumedHistory(partition.ResumedHistory.GetNonces())
 		if lostBefore != 0 {

@@ -21,7 +21,7 @@ func (p *Partition) applyRetentionTick(tick *logpb.RetentionTick, now time.Durat
 		if mark.Age < tick.Retention {
 			return false
 		}
-		state.Watermark = max(state.Watermark, mark.StartTime)
+		state.ExpiryTimestamp = max(state.ExpiryTimestamp, mark.StartTime)
 		return true
 	})
 	state.Marks = append(state.Marks, &logpb.RetentionMark{StartTime: min(tick.WallTime-1, state.LatestStartTime) + 1})
@@ -30,8 +30,8 @@ func (p *Partition) applyRetentionTick(tick *logpb.RetentionTick, now time.Durat
 // GetPurgeLimit returns the start time before which outcomes have expired. A loss advances
 // the watermark too, but the surviving outcomes are kept until the retention has passed it.
 func (p *Partition) GetPurgeLimit() int64 {
-	if p.State.Watermark <= p.State.LostBefore {
+	if p.State.ExpiryTimestamp <= p.State.LostBefore {
 		return p.State.PurgedBefore
 	}
-	return p.State.Watermark
+	return p.State.ExpiryTimestamp
 }

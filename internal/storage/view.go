@@ -25,12 +25,12 @@ type View struct {
 	Timestamp int64
 }
 
-func (v View) includes(owner *logpb.ProvisionalOwner) bool {
+func (v View) includes(owner *logpb.IntentOwner) bool {
 	return owner.CommitTimestamp != 0 && (v.Timestamp == 0 || owner.CommitTimestamp <= v.Timestamp)
 }
 
 // listLayers returns the provisional owners in view, highest precedence first.
-func (p *Partition) listLayers(view View) (layers []*logpb.ProvisionalOwner) {
+func (p *Partition) listLayers(view View) (layers []*logpb.IntentOwner) {
 	if own := p.GetOwner(view.TransactionID); own != nil {
 		layers = append(layers, own)
 	}

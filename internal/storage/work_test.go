@@ -105,7 +105,7 @@ func TestUnmeasuredEntryIsAppliedInBoundedBatchesAndSurvivesCrashes(t *testing.T
 		{"credits", increment, newCommit},
 		{"promotion", deletion, func(p *Partition, record *logpb.TransactionRecord) *logpb.Command {
 			commitSpilled(p, record)
-			return &logpb.Command{Body: &logpb.Command_PromoteBytes{PromoteBytes: (rowCount - 2) * (4 + resolvedRowOverhead)}}
+			return &logpb.Command{Body: &logpb.Command_ResolveIntentBytes{ResolveIntentBytes: (rowCount - 2) * (4 + resolvedRowOverhead)}}
 		}},
 	}
 	for _, testCase := range testCases {
@@ -147,6 +147,6 @@ func TestScanPageOverDeletedLargeRowsReadsFewBytes(t *testing.T) {
 		}
 	}
 	requireEmpty(View{})
-	applyCommand(p, &logpb.Command{Body: &logpb.Command_PromoteBytes{PromoteBytes: 1 << 20}})
+	applyCommand(p, &logpb.Command{Body: &logpb.Command_ResolveIntentBytes{ResolveIntentBytes: 1 << 20}})
 	requireEmpty(View{Timestamp: p.State.Clock})
 }

@@ -37,7 +37,7 @@ func (m *Manager) startCleanup() {
 	switch {
 	case expiredPin != nil:
 		m.proposeCleanup(0, &logpb.Command{Body: &logpb.Command_Unpin{Unpin: &api.Unpin{SnapshotId: expiredPin.Pin.SnapshotId}}})
-	case sinceTick >= m.Settings.Retention/RetentionTickCount && state.Watermark <= state.LatestStartTime && state.LatestStartTime > 0:
+	case sinceTick >= m.Settings.Retention/RetentionTickCount && state.ExpiryTimestamp <= state.LatestStartTime && state.LatestStartTime > 0:
 		tick := &logpb.RetentionTick{Elapsed: int64(sinceTick), WallTime: m.Runtime.GetWallTime(), Retention: int64(m.Settings.Retention)}
 		m.proposeCleanup(0, &logpb.Command{Body: &logpb.Command_RetentionTick{RetentionTick: tick}})
 	case m.listDuePinTimers() != nil:

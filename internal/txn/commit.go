@@ -37,7 +37,7 @@ func (m *Manager) executeCommit(c *transaction, commit *api.Commit) {
 		m.commitReadOnly(c)
 		return
 	}
-	if c.ID.StartTime() < m.partition.State.Watermark {
+	if c.ID.StartTime() < m.partition.State.ExpiryTimestamp {
 		m.abort(c, api.AbortCause_ABORT_CAUSE_TIMEOUT)
 		return
 	}

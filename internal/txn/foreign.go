@@ -65,7 +65,7 @@ func (m *Manager) getRecordedOutcome(id api.TransactionID) *api.Outcome {
 	}
 	// Without a record, precedesRestore is final only at the home.
 	cannotCommit := outcome != nil && !outcome.IsCommitted() || outcome == nil && id.HomePartitionID() == m.id
-	if outcome == nil && id.StartTime() < m.partition.State.Watermark || cannotCommit && m.precedesRestore(id) || m.isReplacedByRestore(outcome) {
+	if outcome == nil && id.StartTime() < m.partition.State.ExpiryTimestamp || cannotCommit && m.precedesRestore(id) || m.isReplacedByRestore(outcome) {
 		return &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_EXPIRED}
 	}
 	return outcome

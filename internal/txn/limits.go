@@ -148,7 +148,7 @@ func (m *Manager) planIntentResolution() *logpb.Command {
 			return m.locks.HasWriter(key, func(holder *lock.Owner[*transaction]) bool { return holder.Value.hasRecord() })
 		})
 	}
-	return &logpb.Command{Body: &logpb.Command_PromoteBytes{PromoteBytes: uint32(byteCount)}}
+	return &logpb.Command{Body: &logpb.Command_ResolveIntentBytes{ResolveIntentBytes: uint32(byteCount)}}
 }
 
 // planUndoTrim returns the next trim. Under a pin, it reads the records that it visits.

@@ -10,7 +10,7 @@ import (
 
 // publishSummary lists partitions 1 to lastID as resolved up to the present.
 func (f *fixture) publishSummary(lastID uint64) {
-	f.resources.PurgeSummary = purge.DecodeSummary(&peerpb.PurgeSummary{MaxWatermark: f.GetWallTime(), ResolvedBefore: f.GetWallTime(), RunLengths: []uint64{1, lastID}})
+	f.resources.PurgeSummary = purge.DecodeSummary(&peerpb.PurgeSummary{MaxExpiryTimestamp: f.GetWallTime(), ResolvedBefore: f.GetWallTime(), RunLengths: []uint64{1, lastID}})
 	f.advanceTime(2 * sweepInterval)
 }
 
@@ -58,7 +58,7 @@ func TestPurgeKeepsCommitUntilItsTimestampIsResolved(t *testing.T) {
 func TestWatermarkInFutureRefusesNothingElsewhere(t *testing.T) {
 	f := newFixture(t)
 	expiryTimestamp := f.GetWallTime() + int64(time.Hour)
-	f.resources.PurgeSummary = purge.DecodeSummary(&peerpb.PurgeSummary{MaxWatermark: expiryTimestamp})
+	f.resources.PurgeSummary = purge.DecodeSummary(&peerpb.PurgeSummary{MaxExpiryTimestamp: expiryTimestamp})
 	f.advanceTime(2 * sweepInterval)
 	if timestamp := f.begin().prepare(newPut("a", "1")); timestamp <= expiryTimestamp {
 		t.Errorf("the prepare record has timestamp %d, expected one after %d", timestamp, expiryTimestamp)

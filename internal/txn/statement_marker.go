@@ -37,7 +37,7 @@ func (m *Manager) ensureStatementMarker(c *transaction, header *api.TransactionH
 		return !m.isMarkerPending[c.ID]
 	}
 	// Its marker would not be stored, and it cannot commit.
-	if c.ID.StartTime() < m.partition.State.Watermark {
+	if c.ID.StartTime() < m.partition.State.ExpiryTimestamp {
 		m.abort(c, api.AbortCause_ABORT_CAUSE_TIMEOUT)
 		return false
 	}

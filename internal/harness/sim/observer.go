@@ -228,7 +228,7 @@ func classifyEntry(entry *logpb.LogEntry) step {
 		return stepFinishEntry
 	case *logpb.Command_Spill:
 		return stepSpillEntry
-	case *logpb.Command_PromoteBytes:
+	case *logpb.Command_ResolveIntentBytes:
 		return stepPromoteEntry
 	case *logpb.Command_Split:
 		return stepSplitEntry

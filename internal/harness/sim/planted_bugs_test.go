@@ -83,8 +83,8 @@ var plantedMarkBugs = []plantedBug{
 		"	if true {\n		return true",
 	}}},
 	{"an abort for a lost record", "storage/resume.go", []replacement{{
-		"survivor.State.LostBefore, max(state.Watermark, lostBefore),",
-		"0, state.Watermark,",
+		"survivor.State.LostBefore, max(state.ExpiryTimestamp, lostBefore),",
+		"0, state.ExpiryTimestamp,",
 	}}},
 }
 

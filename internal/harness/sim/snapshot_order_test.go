@@ -15,7 +15,7 @@ import (
 
 var plantedCutBugs = []plantedBug{
 	{"a snapshot without a cut", "txn/cut_pin.go", []replacement{{"if bounds == nil ||", "if true ||"}}},
-	{"a cut that holds no commit", "txn/cut_hold.go", []replacement{{"if len(holds.active) == 0 {\n\t\tholds.admittedCount++", "if true {"}}},
+	{"a cut that holds no commit", "txn/cut_hold.go", []replacement{{"if len(barriers.active) == 0 {\n\t\tbarriers.admittedCount++", "if true {"}}},
 }
 
 // commitChain holds the keys of commits that each began after the previous one was acknowledged.

@@ -34,7 +34,7 @@ type Command struct {
 	//	*Command_Prepare
 	//	*Command_Finish
 	//	*Command_Spill
-	//	*Command_PromoteBytes
+	//	*Command_ResolveIntentBytes
 	//	*Command_Handoff
 	//	*Command_Split
 	//	*Command_Pin
@@ -129,10 +129,10 @@ func (x *Command) GetSpill() *TransactionRecord {
 	return nil
 }
 
-func (x *Command) GetPromoteBytes() uint32 {
+func (x *Command) GetResolveIntentBytes() uint32 {
 	if x != nil {
-		if x, ok := x.Body.(*Command_PromoteBytes); ok {
-			return x.PromoteBytes
+		if x, ok := x.Body.(*Command_ResolveIntentBytes); ok {
+			return x.ResolveIntentBytes
 		}
 	}
 	return 0
@@ -301,13 +301,13 @@ type Command_Finish struct {
 }
 
 type Command_Spill struct {
-	// Appends provisional writes.
+	// Appends intents.
 	Spill *TransactionRecord `protobuf:"bytes,4,opt,name=spill,proto3,oneof"`
 }
 
-type Command_PromoteBytes struct {
-	// Moves about this many bytes of committed provisional writes to rows.
-	PromoteBytes uint32 `protobuf:"varint,5,opt,name=promote_bytes,json=promoteBytes,proto3,oneof"`
+type Command_ResolveIntentBytes struct {
+	// Moves about this many bytes of committed intents to rows.
+	ResolveIntentBytes uint32 `protobuf:"varint,5,opt,name=resolve_intent_bytes,json=resolveIntentBytes,proto3,oneof"`
 }
 
 type Command_Handoff struct {
@@ -392,7 +392,7 @@ func (*Command_Finish) isCommand_Body() {}
 
 func (*Command_Spill) isCommand_Body() {}
 
-func (*Command_PromoteBytes) isCommand_Body() {}
+func (*Command_ResolveIntentBytes) isCommand_Body() {}
 
 func (*Command_Handoff) isCommand_Body() {}
 
@@ -1118,8 +1118,8 @@ func (x *RetentionMark) GetAge() int64 {
 	return 0
 }
 
-// A transaction with provisional writes, all inside [first_key, last_key].
-type ProvisionalOwner struct {
+// A transaction with intents, all inside [first_key, last_key].
+type IntentOwner struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	FirstKey []byte                 `protobuf:"bytes,2,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
@@ -1130,20 +1130,20 @@ type ProvisionalOwner struct {
 	sizeCache       protoimpl.SizeCache
 }
 
-func (x *ProvisionalOwner) Reset() {
-	*x = ProvisionalOwner{}
+func (x *IntentOwner) Reset() {
+	*x = IntentOwner{}
 	mi := &file_logpb_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ProvisionalOwner) String() string {
+func (x *IntentOwner) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ProvisionalOwner) ProtoMessage() {}
+func (*IntentOwner) ProtoMessage() {}
 
-func (x *ProvisionalOwner) ProtoReflect() protoreflect.Message {
+func (x *IntentOwner) ProtoReflect() protoreflect.Message {
 	mi := &file_logpb_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1155,33 +1155,33 @@ func (x *ProvisionalOwner) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ProvisionalOwner.ProtoReflect.Descriptor instead.
-func (*ProvisionalOwner) Descriptor() ([]byte, []int) {
+// Deprecated: Use IntentOwner.ProtoReflect.Descriptor instead.
+func (*IntentOwner) Descriptor() ([]byte, []int) {
 	return file_logpb_log_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *ProvisionalOwner) GetId() []byte {
+func (x *IntentOwner) GetId() []byte {
 	if x != nil {
 		return x.Id
 	}
 	return nil
 }
 
-func (x *ProvisionalOwner) GetFirstKey() []byte {
+func (x *IntentOwner) GetFirstKey() []byte {
 	if x != nil {
 		return x.FirstKey
 	}
 	return nil
 }
 
-func (x *ProvisionalOwner) GetLastKey() []byte {
+func (x *IntentOwner) GetLastKey() []byte {
 	if x != nil {
 		return x.LastKey
 	}
 	return nil
 }
 
-func (x *ProvisionalOwner) GetCommitTimestamp() int64 {
+func (x *IntentOwner) GetCommitTimestamp() int64 {
 	if x != nil {
 		return x.CommitTimestamp
 	}
@@ -1193,7 +1193,7 @@ type UndoRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp int64                  `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Previous  *api.Value             `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"`
-	// The amount, if the write was a credit.
+	// The amount, if the write was an increment.
 	Delta         int64 `protobuf:"zigzag64,3,opt,name=delta,proto3" json:"delta,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1460,14 +1460,14 @@ type PartitionState struct {
 	HandoffChunkCount uint32 `protobuf:"varint,5,opt,name=handoff_chunk_count,json=handoffChunkCount,proto3" json:"handoff_chunk_count,omitempty"`
 	HandoffSealed     bool   `protobuf:"varint,6,opt,name=handoff_sealed,json=handoffSealed,proto3" json:"handoff_sealed,omitempty"`
 	// Committed owners are in commit order.
-	Owners []*ProvisionalOwner `protobuf:"bytes,7,rep,name=owners,proto3" json:"owners,omitempty"`
-	Pins   []*SnapshotPin      `protobuf:"bytes,8,rep,name=pins,proto3" json:"pins,omitempty"`
+	Owners []*IntentOwner `protobuf:"bytes,7,rep,name=owners,proto3" json:"owners,omitempty"`
+	Pins   []*SnapshotPin `protobuf:"bytes,8,rep,name=pins,proto3" json:"pins,omitempty"`
 	// Orders the undo records of a key.
 	UndoSequence uint64 `protobuf:"varint,9,opt,name=undo_sequence,json=undoSequence,proto3" json:"undo_sequence,omitempty"`
 	// The engine key at which trimming continues. Empty if nothing is to trim.
 	UndoCursor []byte `protobuf:"bytes,10,opt,name=undo_cursor,json=undoCursor,proto3" json:"undo_cursor,omitempty"`
 	// IDs with an earlier start time can no longer prepare or commit.
-	Watermark int64 `protobuf:"varint,12,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	ExpiryTimestamp int64 `protobuf:"varint,12,opt,name=expiry_timestamp,json=expiryTimestamp,proto3" json:"expiry_timestamp,omitempty"`
 	// Outcomes with an earlier start time are deleted, apart from KeptOutcomes.
 	PurgedBefore int64 `protobuf:"varint,13,opt,name=purged_before,json=purgedBefore,proto3" json:"purged_before,omitempty"`
 	// The latest start time of any recorded transaction.
@@ -1564,7 +1564,7 @@ func (x *PartitionState) GetHandoffSealed() bool {
 	return false
 }
 
-func (x *PartitionState) GetOwners() []*ProvisionalOwner {
+func (x *PartitionState) GetOwners() []*IntentOwner {
 	if x != nil {
 		return x.Owners
 	}
@@ -1592,9 +1592,9 @@ func (x *PartitionState) GetUndoCursor() []byte {
 	return nil
 }
 
-func (x *PartitionState) GetWatermark() int64 {
+func (x *PartitionState) GetExpiryTimestamp() int64 {
 	if x != nil {
-		return x.Watermark
+		return x.ExpiryTimestamp
 	}
 	return 0
 }
@@ -2157,13 +2157,13 @@ var File_logpb_log_proto protoreflect.FileDescriptor
 
 const file_logpb_log_proto_rawDesc = "" +
 	"\n" +
-	"\x0flogpb/log.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tcut.proto\x1a\rrestore.proto\"\xb1\b\n" +
+	"\x0flogpb/log.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tcut.proto\x1a\rrestore.proto\"\xbe\b\n" +
 	"\aCommand\x126\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\x06commit\x128\n" +
 	"\aprepare\x18\x02 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\aprepare\x12+\n" +
 	"\x06finish\x18\x03 \x01(\v2\x11.handoffdb.FinishH\x00R\x06finish\x124\n" +
-	"\x05spill\x18\x04 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\x05spill\x12%\n" +
-	"\rpromote_bytes\x18\x05 \x01(\rH\x00R\fpromoteBytes\x123\n" +
+	"\x05spill\x18\x04 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\x05spill\x122\n" +
+	"\x14resolve_intent_bytes\x18\x05 \x01(\rH\x00R\x12resolveIntentBytes\x123\n" +
 	"\ahandoff\x18\x06 \x01(\v2\x17.handoffdb.HandoffChunkH\x00R\ahandoff\x12(\n" +
 	"\x05split\x18\a \x01(\v2\x10.handoffdb.SplitH\x00R\x05split\x12\"\n" +
 	"\x03pin\x18\b \x01(\v2\x0e.handoffdb.PinH\x00R\x03pin\x12(\n" +
@@ -2237,8 +2237,8 @@ const file_logpb_log_proto_rawDesc = "" +
 	"\rRetentionMark\x12\x1d\n" +
 	"\n" +
 	"start_time\x18\x01 \x01(\x03R\tstartTime\x12\x10\n" +
-	"\x03age\x18\x02 \x01(\x03R\x03age\"\x85\x01\n" +
-	"\x10ProvisionalOwner\x12\x0e\n" +
+	"\x03age\x18\x02 \x01(\x03R\x03age\"\x80\x01\n" +
+	"\vIntentOwner\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
 	"\tfirst_key\x18\x02 \x01(\fR\bfirstKey\x12\x19\n" +
 	"\blast_key\x18\x03 \x01(\fR\alastKey\x12)\n" +
@@ -2264,21 +2264,21 @@ const file_logpb_log_proto_rawDesc = "" +
 	"snapshotId\x12-\n" +
 	"\x12reported_timestamp\x18\x02 \x01(\x03R\x11reportedTimestamp\"/\n" +
 	"\tPinTimers\x12\"\n" +
-	"\x04pins\x18\x01 \x03(\v2\x0e.handoffdb.PinR\x04pins\"\xa7\a\n" +
+	"\x04pins\x18\x01 \x03(\v2\x0e.handoffdb.PinR\x04pins\"\xaf\a\n" +
 	"\x0ePartitionState\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\x12\x14\n" +
 	"\x05clock\x18\x04 \x01(\x03R\x05clock\x12.\n" +
 	"\x13handoff_chunk_count\x18\x05 \x01(\rR\x11handoffChunkCount\x12%\n" +
-	"\x0ehandoff_sealed\x18\x06 \x01(\bR\rhandoffSealed\x123\n" +
-	"\x06owners\x18\a \x03(\v2\x1b.handoffdb.ProvisionalOwnerR\x06owners\x12*\n" +
+	"\x0ehandoff_sealed\x18\x06 \x01(\bR\rhandoffSealed\x12.\n" +
+	"\x06owners\x18\a \x03(\v2\x16.handoffdb.IntentOwnerR\x06owners\x12*\n" +
 	"\x04pins\x18\b \x03(\v2\x16.handoffdb.SnapshotPinR\x04pins\x12#\n" +
 	"\rundo_sequence\x18\t \x01(\x04R\fundoSequence\x12\x1f\n" +
 	"\vundo_cursor\x18\n" +
 	" \x01(\fR\n" +
-	"undoCursor\x12\x1c\n" +
-	"\twatermark\x18\f \x01(\x03R\twatermark\x12#\n" +
+	"undoCursor\x12)\n" +
+	"\x10expiry_timestamp\x18\f \x01(\x03R\x0fexpiryTimestamp\x12#\n" +
 	"\rpurged_before\x18\r \x01(\x03R\fpurgedBefore\x12*\n" +
 	"\x11latest_start_time\x18\x0e \x01(\x03R\x0flatestStartTime\x12.\n" +
 	"\x05marks\x18\x0f \x03(\v2\x18.handoffdb.RetentionMarkR\x05marks\x12\x1f\n" +
@@ -2363,7 +2363,7 @@ var file_logpb_log_proto_goTypes = []any{
 	(*RetentionTick)(nil),         // 8: handoffdb.RetentionTick
 	(*KeptOutcomes)(nil),          // 9: handoffdb.KeptOutcomes
 	(*RetentionMark)(nil),         // 10: handoffdb.RetentionMark
-	(*ProvisionalOwner)(nil),      // 11: handoffdb.ProvisionalOwner
+	(*IntentOwner)(nil),           // 11: handoffdb.IntentOwner
 	(*UndoRecord)(nil),            // 12: handoffdb.UndoRecord
 	(*SnapshotPin)(nil),           // 13: handoffdb.SnapshotPin
 	(*PinOpening)(nil),            // 14: handoffdb.PinOpening
@@ -2419,7 +2419,7 @@ var file_logpb_log_proto_depIdxs = []int32{
 	25, // 27: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
 	25, // 28: handoffdb.PinTimers.pins:type_name -> handoffdb.Pin
 	33, // 29: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
-	11, // 30: handoffdb.PartitionState.owners:type_name -> handoffdb.ProvisionalOwner
+	11, // 30: handoffdb.PartitionState.owners:type_name -> handoffdb.IntentOwner
 	13, // 31: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
 	10, // 32: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
 	27, // 33: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
@@ -2446,7 +2446,7 @@ func file_logpb_log_proto_init() {
 		(*Command_Prepare)(nil),
 		(*Command_Finish)(nil),
 		(*Command_Spill)(nil),
-		(*Command_PromoteBytes)(nil),
+		(*Command_ResolveIntentBytes)(nil),
 		(*Command_Handoff)(nil),
 		(*Command_Split)(nil),
 		(*Command_Pin)(nil),

@@ -154,14 +154,14 @@ func (m *Command_Spill) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Command_PromoteBytes) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Command_ResolveIntentBytes) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Command_PromoteBytes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Command_ResolveIntentBytes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PromoteBytes))
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResolveIntentBytes))
 	i--
 	dAtA[i] = 0x28
 	return len(dAtA) - i, nil
@@ -1157,7 +1157,7 @@ func (m *RetentionMark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ProvisionalOwner) MarshalVT() (dAtA []byte, err error) {
+func (m *IntentOwner) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1170,12 +1170,12 @@ func (m *ProvisionalOwner) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ProvisionalOwner) MarshalToVT(dAtA []byte) (int, error) {
+func (m *IntentOwner) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ProvisionalOwner) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *IntentOwner) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1577,8 +1577,8 @@ func (m *PartitionState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x68
 	}
-	if m.Watermark != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Watermark))
+	if m.ExpiryTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryTimestamp))
 		i--
 		dAtA[i] = 0x60
 	}
@@ -2136,13 +2136,13 @@ func (m *Command_Spill) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Command_PromoteBytes) SizeVT() (n int) {
+func (m *Command_ResolveIntentBytes) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	n += 1 + protohelpers.SizeOfVarint(uint64(m.PromoteBytes))
+	n += 1 + protohelpers.SizeOfVarint(uint64(m.ResolveIntentBytes))
 	return n
 }
 func (m *Command_Handoff) SizeVT() (n int) {
@@ -2603,7 +2603,7 @@ func (m *RetentionMark) SizeVT() (n int) {
 	return n
 }
 
-func (m *ProvisionalOwner) SizeVT() (n int) {
+func (m *IntentOwner) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2760,8 +2760,8 @@ func (m *PartitionState) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Watermark != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Watermark))
+	if m.ExpiryTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiryTimestamp))
 	}
 	if m.PurgedBefore != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PurgedBefore))
@@ -3166,7 +3166,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PromoteBytes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolveIntentBytes", wireType)
 			}
 			var v uint32
 			for shift := uint(0); ; shift += 7 {
@@ -3183,7 +3183,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Body = &Command_PromoteBytes{PromoteBytes: v}
+			m.Body = &Command_ResolveIntentBytes{ResolveIntentBytes: v}
 		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Handoff", wireType)
@@ -5282,7 +5282,7 @@ func (m *RetentionMark) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ProvisionalOwner) UnmarshalVT(dAtA []byte) error {
+func (m *IntentOwner) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5305,10 +5305,10 @@ func (m *ProvisionalOwner) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ProvisionalOwner: wiretype end group for non-group")
+			return fmt.Errorf("proto: IntentOwner: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ProvisionalOwner: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: IntentOwner: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -6195,7 +6195,7 @@ func (m *PartitionState) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Owners = append(m.Owners, &ProvisionalOwner{})
+			m.Owners = append(m.Owners, &IntentOwner{})
 			if err := m.Owners[len(m.Owners)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -6289,9 +6289,9 @@ func (m *PartitionState) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Watermark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryTimestamp", wireType)
 			}
-			m.Watermark = 0
+			m.ExpiryTimestamp = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6301,7 +6301,7 @@ func (m *PartitionState) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Watermark |= int64(b&0x7F) << shift
+				m.ExpiryTimestamp |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7727,7 +7727,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PromoteBytes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolveIntentBytes", wireType)
 			}
 			var v uint32
 			for shift := uint(0); ; shift += 7 {
@@ -7744,7 +7744,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Body = &Command_PromoteBytes{PromoteBytes: v}
+			m.Body = &Command_ResolveIntentBytes{ResolveIntentBytes: v}
 		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Handoff", wireType)
@@ -9826,7 +9826,7 @@ func (m *RetentionMark) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ProvisionalOwner) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *IntentOwner) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -9849,10 +9849,10 @@ func (m *ProvisionalOwner) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ProvisionalOwner: wiretype end group for non-group")
+			return fmt.Errorf("proto: IntentOwner: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ProvisionalOwner: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: IntentOwner: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -10730,7 +10730,7 @@ func (m *PartitionState) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Owners = append(m.Owners, &ProvisionalOwner{})
+			m.Owners = append(m.Owners, &IntentOwner{})
 			if err := m.Owners[len(m.Owners)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -10821,9 +10821,9 @@ func (m *PartitionState) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Watermark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryTimestamp", wireType)
 			}
-			m.Watermark = 0
+			m.ExpiryTimestamp = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -10833,7 +10833,7 @@ func (m *PartitionState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Watermark |= int64(b&0x7F) << shift
+				m.ExpiryTimestamp |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

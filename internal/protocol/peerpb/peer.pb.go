@@ -1057,7 +1057,7 @@ func (x *DirectoryUpdate) GetUpgrade() *api.ClusterUpgrade {
 type PurgeSummary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The highest PartitionState.watermark.
-	MaxWatermark int64 `protobuf:"varint,1,opt,name=max_watermark,json=maxWatermark,proto3" json:"max_watermark,omitempty"`
+	MaxExpiryTimestamp int64 `protobuf:"varint,1,opt,name=max_expiry_timestamp,json=maxExpiryTimestamp,proto3" json:"max_expiry_timestamp,omitempty"`
 	// No transaction with an earlier timestamp is prepared on a listed partition, or ever will be.
 	ResolvedBefore int64 `protobuf:"varint,2,opt,name=resolved_before,json=resolvedBefore,proto3" json:"resolved_before,omitempty"`
 	// The highest PartitionState.clock, to which all partitions advance theirs.
@@ -1103,9 +1103,9 @@ func (*PurgeSummary) Descriptor() ([]byte, []int) {
 	return file_peerpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *PurgeSummary) GetMaxWatermark() int64 {
+func (x *PurgeSummary) GetMaxExpiryTimestamp() int64 {
 	if x != nil {
-		return x.MaxWatermark
+		return x.MaxExpiryTimestamp
 	}
 	return 0
 }
@@ -2029,9 +2029,9 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"partitions\x18\x04 \x03(\v2\x15.handoffdb.DescriptorR\n" +
 	"partitions\x12)\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x13.handoffdb.NodeInfoR\x05nodes\x123\n" +
-	"\aupgrade\x180 \x01(\v2\x19.handoffdb.ClusterUpgradeR\aupgrade\"\xda\x01\n" +
-	"\fPurgeSummary\x12#\n" +
-	"\rmax_watermark\x18\x01 \x01(\x03R\fmaxWatermark\x12'\n" +
+	"\aupgrade\x180 \x01(\v2\x19.handoffdb.ClusterUpgradeR\aupgrade\"\xe7\x01\n" +
+	"\fPurgeSummary\x120\n" +
+	"\x14max_expiry_timestamp\x18\x01 \x01(\x03R\x12maxExpiryTimestamp\x12'\n" +
 	"\x0fresolved_before\x18\x02 \x01(\x03R\x0eresolvedBefore\x12\x1b\n" +
 	"\tmax_clock\x18\x06 \x01(\x03R\bmaxClock\x12\x1f\n" +
 	"\vrun_lengths\x18\x03 \x03(\x04R\n" +

@@ -1288,8 +1288,8 @@ func (m *PurgeSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.MaxWatermark != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxWatermark))
+	if m.MaxExpiryTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxExpiryTimestamp))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -2588,8 +2588,8 @@ func (m *PurgeSummary) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.MaxWatermark != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxWatermark))
+	if m.MaxExpiryTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxExpiryTimestamp))
 	}
 	if m.ResolvedBefore != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResolvedBefore))
@@ -5284,9 +5284,9 @@ func (m *PurgeSummary) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxWatermark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxExpiryTimestamp", wireType)
 			}
-			m.MaxWatermark = 0
+			m.MaxExpiryTimestamp = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5296,7 +5296,7 @@ func (m *PurgeSummary) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MaxWatermark |= int64(b&0x7F) << shift
+				m.MaxExpiryTimestamp |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9458,9 +9458,9 @@ func (m *PurgeSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxWatermark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxExpiryTimestamp", wireType)
 			}
-			m.MaxWatermark = 0
+			m.MaxExpiryTimestamp = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9470,7 +9470,7 @@ func (m *PurgeSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MaxWatermark |= int64(b&0x7F) << shift
+				m.MaxExpiryTimestamp |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -24,13 +24,13 @@ type Summary struct {
 
 // DecodeSummary decodes a message without a base.
 func DecodeSummary(message *peerpb.PurgeSummary) *Summary {
-	return &Summary{message.MaxWatermark, message.MaxClock, message.ResolvedBefore, decodeIDSet(message.RunLengths)}
+	return &Summary{message.MaxExpiryTimestamp, message.MaxClock, message.ResolvedBefore, decodeIDSet(message.RunLengths)}
 }
 
 // encodeChanges lists the partitions that differ from base, which may be empty.
 func (s *Summary) encodeChanges(base idSet) *peerpb.PurgeSummary {
 	return &peerpb.PurgeSummary{
-		MaxWatermark: s.MaxExpiryTimestamp, MaxClock: s.MaxClock, ResolvedBefore: s.ResolvedBefore,
+		MaxExpiryTimestamp: s.MaxExpiryTimestamp, MaxClock: s.MaxClock, ResolvedBefore: s.ResolvedBefore,
 		RunLengths: toggleIDs(base, s.partitionIDs).encode(), BaseDigest: base.getDigest(),
 	}
 }
