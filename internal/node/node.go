@@ -59,7 +59,7 @@ type Node struct {
 	loop      *eventloop.Loop
 	metrics   *metrics.Counters
 	directory *directory.Directory
-	replicas  *partition.Set
+	replicas  *partition.ReplicaStore
 	config    Config
 	record    atomic.Pointer[api.ClusterRecord]
 	// exclusion is the reason for which the node no longer takes part in the cluster.
@@ -108,7 +108,7 @@ func New(config Config, environment nodeenv.Environment) (*Node, error) {
 		return nil, err
 	}
 	environment.Network = gatedNetwork{n.Network, n}
-	n.replicas, err = partition.NewSet(partition.Config{
+	n.replicas, err = partition.NewReplicaStore(partition.Config{
 		Environment: environment, NodeID: n.id, LoopCount: config.LoopCount, Settings: config.Settings,
 		Directory: n.directory, Metrics: n.metrics, JoinAddresses: config.JoinAddresses, FoundingTag: n.GetClusterRecord().GetFoundingTag(),
 	})

@@ -29,7 +29,7 @@ const (
 
 // ShutdownDrain decides when a node may stop. It is not safe for concurrent use.
 type ShutdownDrain struct {
-	replicas *partition.Set
+	replicas *partition.ReplicaStore
 	// collected is nil while the loops collect the next status.
 	collected atomic.Pointer[partition.DrainStatus]
 

@@ -16,7 +16,7 @@ const (
 	bulkRetryDelay = 5 * time.Millisecond
 )
 
-// bulkScheduler is the flow control of a host's bulk entries. The loop gives them their CPU
+// bulkScheduler is the flow control of a worker's bulk entries. The loop gives them their CPU
 // time, but sees neither the disk, the network nor the followers. Once they are in the log,
 // no payment can overtake them.
 type bulkScheduler struct {
@@ -44,28 +44,28 @@ func (s *bulkStream) isFinished() bool {
 
 // ScheduleBulk implements txn.Replica.
 func (l *leader) ScheduleBulk(byteCount int, ready func()) {
-	s := &l.host.bulk
+	s := &l.worker.bulk
 	index := slices.IndexFunc(s.streams, func(stream *bulkStream) bool { return stream.leader == l && stream.session == l.session })
 	if index < 0 {
 		index, s.streams = len(s.streams), append(s.streams, &bulkStream{leader: l, session: l.session})
 	}
 	s.streams[index].jobs = append(s.streams[index].jobs, bulkJob{byteCount, ready})
-	l.host.scheduleBulkJob()
+	l.worker.scheduleBulkJob()
 }
 
-func (h *host) scheduleBulkJob() {
-	if !h.bulk.isScheduled {
-		h.bulk.isScheduled = true
-		h.postBulk(h.runBulkJob)
+func (w *worker) scheduleBulkJob() {
+	if !w.bulk.isScheduled {
+		w.bulk.isScheduled = true
+		w.postBulk(w.runBulkJob)
 	}
 }
 
-func (h *host) runBulkJob() {
-	s := &h.bulk
+func (w *worker) runBulkJob() {
+	s := &w.bulk
 	s.isScheduled, s.streams = false, slices.DeleteFunc(s.streams, (*bulkStream).isFinished)
-	index := h.selectBulkStream()
+	index := w.selectBulkStream()
 	if index < 0 {
-		h.startBulkTimer()
+		w.startBulkTimer()
 		return
 	}
 	stream := s.streams[index]
@@ -75,35 +75,35 @@ func (h *host) runBulkJob() {
 	proposalCount := len(l.proposals)
 	if job.propose(); len(l.proposals) > proposalCount {
 		stream.holdWindow(job.byteCount, &l.proposals[len(l.proposals)-1])
-		l.visitBulkLimiters(func(limiter *bulkLimiter) { limiter.recordProposal(job.byteCount, h.Loop.Now()) })
+		l.visitBulkLimiters(func(limiter *bulkLimiter) { limiter.recordProposal(job.byteCount, w.loop.Now()) })
 	}
-	h.scheduleBulkJob()
+	w.scheduleBulkJob()
 }
 
 // selectBulkStream returns the index of the first stream that may propose, or -1. A loop's
 // window is twice that of a partition, so one slow partition does not stop the others.
 // Those without a quorum do not count at all.
-func (h *host) selectBulkStream() (index int) {
-	windowBytes, totalBytes := bulkWindowFactor*h.Settings.SpillBytes, 0
-	for _, stream := range h.bulk.streams {
-		if stream.unappliedBytes > 0 && stream.leader.canReachQuorum() {
+func (w *worker) selectBulkStream() (index int) {
+	windowBytes, totalBytes := bulkWindowFactor*w.resources.Settings.SpillBytes, 0
+	for _, stream := range w.bulk.streams {
+		if stream.unappliedBytes > 0 && stream.leader.replica.canReachQuorum() {
 			totalBytes += stream.unappliedBytes
 		}
 	}
-	if totalBytes >= 2*windowBytes || h.set.Engine.IsBacklogged() {
+	if totalBytes >= 2*windowBytes || w.replicaStore.Engine.IsBacklogged() {
 		return -1
 	}
-	return slices.IndexFunc(h.bulk.streams, func(stream *bulkStream) bool {
+	return slices.IndexFunc(w.bulk.streams, func(stream *bulkStream) bool {
 		return len(stream.jobs) > 0 && stream.unappliedBytes < windowBytes && !stream.leader.isBulkLimited()
 	})
 }
 
-func (h *host) startBulkTimer() {
-	if s := &h.bulk; !s.hasTimer && len(s.streams) > 0 {
+func (w *worker) startBulkTimer() {
+	if s := &w.bulk; !s.hasTimer && len(s.streams) > 0 {
 		s.hasTimer = true
-		h.Loop.After(bulkRetryDelay, func() {
+		w.loop.After(bulkRetryDelay, func() {
 			s.hasTimer = false
-			h.scheduleBulkJob()
+			w.scheduleBulkJob()
 		})
 	}
 }
@@ -116,16 +116,16 @@ func (s *bulkStream) holdWindow(byteCount int, last *proposal) {
 	s.leader.ExpediteProposals()
 	last.applied = func(effects storage.Effects) {
 		s.unappliedBytes -= byteCount
-		s.leader.host.scheduleBulkJob()
+		s.leader.worker.scheduleBulkJob()
 		if applied != nil {
 			applied(effects)
 		}
 	}
 }
 
-func (h *host) postBulk(callback func()) { h.Loop.Schedule(eventloop.ClassBulk, callback) }
+func (w *worker) postBulk(callback func()) { w.loop.Schedule(eventloop.ClassBulk, callback) }
 
 // chargeBulkSince counts the time since startTime against the loop's share of bulk work.
-func (h *host) chargeBulkSince(startTime time.Duration) {
-	h.Loop.ChargeBulk(h.Loop.ReadClock() - startTime)
+func (w *worker) chargeBulkSince(startTime time.Duration) {
+	w.loop.ChargeBulk(w.loop.ReadClock() - startTime)
 }

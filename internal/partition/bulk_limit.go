@@ -38,14 +38,14 @@ func (b *bulkLimiter) recordCatchUp(byteCount int) {
 // visitBulkLimiters calls visit for each healthy follower that is far behind, and makes progress.
 func (l *leader) visitBulkLimiters(visit func(*bulkLimiter)) {
 	l.visitFollowers(func(f *follower) {
-		isReceivingLog := f.matchIndex >= l.getRetainedBase() && l.isFarBehind(f.nodeID) && f.quietTickCount <= int(lagGracePeriod/tickInterval)
-		if peer := l.host.view[f.nodeID]; (isReceivingLog || l.isReceivingSnapshot(f.nodeID)) && peer.IsHealthy() && !peer.IsDiskExhausted() {
+		isReceivingLog := f.matchIndex >= l.replica.getRetainedBase() && l.isFarBehind(f.nodeID) && f.quietTickCount <= int(lagGracePeriod/tickInterval)
+		if peer := l.worker.view[f.nodeID]; (isReceivingLog || l.replica.isReceivingSnapshot(f.nodeID)) && peer.IsHealthy() && !peer.IsDiskExhausted() {
 			visit(&f.window.bulkLimiter)
 		}
 	})
 }
 
 func (l *leader) isBulkLimited() (isLimited bool) {
-	l.visitBulkLimiters(func(limiter *bulkLimiter) { isLimited = isLimited || limiter.isFull(l.host.Loop.Now()) })
+	l.visitBulkLimiters(func(limiter *bulkLimiter) { isLimited = isLimited || limiter.isFull(l.worker.loop.Now()) })
 	return isLimited
 }

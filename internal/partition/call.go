@@ -24,11 +24,11 @@ const (
 // call is a request from a client, or from a partition if client is nil.
 type call struct {
 	indexset.Link
-	host    *host
+	worker  *worker
 	request *api.Request
 	// replica is set while the call is in its set of unanswered calls.
 	replica *replica
-	// byteCount is the size of request, which the host counts meanwhile.
+	// byteCount is the size of request, which the worker counts meanwhile.
 	byteCount int
 	// arrivalTime is when the request was queued for the loop.
 	arrivalTime time.Duration
@@ -54,27 +54,27 @@ func (c *call) Respond(response *api.Response) {
 	}
 	c.isAnswered = true
 	defer c.quota.release()
-	c.host.permits.removeParkedCall(c)
+	c.worker.permits.removeParkedCall(c)
 	if c.replica != nil {
 		c.replica.calls.Remove(c)
-		c.host.AddRequestBytes(-c.byteCount)
+		c.worker.resources.AddRequestBytes(-c.byteCount)
 	}
 	if response == nil || c.request.Id == 0 {
 		return
 	}
 	response.Id = c.request.Id
 	if response.Outcome != nil && c.request.GetCommit() != nil {
-		c.host.Metrics.ObserveCommitLatency(c.host.Loop.Now() - c.arrivalTime)
+		c.worker.metrics.ObserveCommitLatency(c.worker.loop.Now() - c.arrivalTime)
 	}
 	if c.request.HasPermit() || c.request.GetAcquirePermits() != nil {
-		c.host.permits.describeWindow(response)
+		c.worker.permits.describeWindow(response)
 	}
 	if c.client != nil {
 		c.addIDHints(response)
-		c.host.send(c.client, response)
+		c.worker.send(c.client, response)
 	} else if response.Error == nil {
 		message := &peerpb.PeerMessage{PartitionId: c.callerPartitionID, Body: &peerpb.PeerMessage_Response{Response: response}}
-		c.host.sendToPeer(c.callerNodeID, env.ClassData, message)
+		c.worker.sendToPeer(c.callerNodeID, env.ClassData, message)
 	}
 }
 
@@ -84,28 +84,28 @@ func isCountedInWindow(class eventloop.Class) bool {
 }
 
 // dequeueCall handles a client's call that was scheduled in class.
-func (h *host) dequeueCall(received *call, class eventloop.Class) {
+func (w *worker) dequeueCall(received *call, class eventloop.Class) {
 	if isCountedInWindow(class) {
-		h.permits.recordDequeue(received.request)
+		w.permits.recordDequeue(received.request)
 	}
 	if received.request.HasPermit() {
-		h.permits.recordPermitUse(received)
+		w.permits.recordPermitUse(received)
 	}
-	if r := h.replicasByID[received.request.PartitionId]; r != nil {
+	if r := w.replicasByID[received.request.PartitionId]; r != nil {
 		r.handleCall(received)
 		return
 	}
-	h.redirect(received, h.set.Directory.GetRoute(received.request.PartitionId))
+	w.redirect(received, w.directory.GetRoute(received.request.PartitionId))
 }
 
 // redirect answers a call that this node does not lead.
-func (h *host) redirect(c *call, route *api.Route) {
-	h.Metrics.Increment(metrics.Redirects)
-	if leaderID := route.GetLeaderId(); leaderID != 0 && leaderID != h.set.NodeID {
-		h.forwardCall(c, route)
-	} else if isOneWay(c.request) && c.client != nil && !route.GetPartition().HasReplica(h.set.NodeID) {
+func (w *worker) redirect(c *call, route *api.Route) {
+	w.metrics.Increment(metrics.Redirects)
+	if leaderID := route.GetLeaderId(); leaderID != 0 && leaderID != w.nodeID {
+		w.forwardCall(c, route)
+	} else if isOneWay(c.request) && c.client != nil && !route.GetPartition().HasReplica(w.nodeID) {
 		// The replica has moved, and only the others know the leader.
-		h.sendToVoters(c.request.PartitionId, &peerpb.Call{Request: &api.Request{Body: c.request.Body}})
+		w.sendToVoters(c.request.PartitionId, &peerpb.Call{Request: &api.Request{Body: c.request.Body}})
 	}
 	failure := &api.Error{Code: api.ErrorCode_ERROR_CODE_NOT_LEADER, Route: route}
 	if c.replica != nil {
@@ -117,7 +117,7 @@ func (h *host) redirect(c *call, route *api.Route) {
 	response := &api.Response{Error: failure}
 	// A client probes a follower when the leader is silent, as its previous address may be.
 	if c.request.GetLocate() != nil {
-		if leader := h.set.Directory.GetNode(route.GetLeaderId()); leader != nil {
+		if leader := w.directory.GetNode(route.GetLeaderId()); leader != nil {
 			response.Routes = &api.Routes{Nodes: []*api.NodeInfo{leader}}
 		}
 	}
@@ -131,12 +131,12 @@ func isOneWay(request *api.Request) bool {
 
 // sendToVoters skips those that have stopped answering pings. A paused node would
 // otherwise find all repetitions of each call, and forward them to the leaders.
-func (h *host) sendToVoters(partitionID uint64, call *peerpb.Call) {
-	for _, nodeID := range h.set.Directory.GetRoute(partitionID).GetPartition().GetVoters() {
-		if peer := h.view[nodeID]; peer.Incarnation != 0 && !peer.IsReachable {
+func (w *worker) sendToVoters(partitionID uint64, call *peerpb.Call) {
+	for _, nodeID := range w.directory.GetRoute(partitionID).GetPartition().GetVoters() {
+		if peer := w.view[nodeID]; peer.Incarnation != 0 && !peer.IsReachable {
 			continue
 		}
-		h.sendToPeer(nodeID, env.ClassData, &peerpb.PeerMessage{PartitionId: partitionID, Body: &peerpb.PeerMessage_Call{Call: call}})
+		w.sendToPeer(nodeID, env.ClassData, &peerpb.PeerMessage{PartitionId: partitionID, Body: &peerpb.PeerMessage_Call{Call: call}})
 	}
 }
 
@@ -144,7 +144,7 @@ func (h *host) sendToVoters(partitionID uint64, call *peerpb.Call) {
 // is a partition's call, since the link between the two leaders may be cut; its answer is
 // relayed back. Such a copy names the addressed partition as its caller, and is not
 // relayed again.
-func (h *host) forwardCall(c *call, route *api.Route) {
+func (w *worker) forwardCall(c *call, route *api.Route) {
 	partitionID := route.Partition.Id
 	isRelayed := c.client == nil && c.request.Id != 0 && c.callerPartitionID != partitionID && route.LeaderId != c.callerNodeID
 	if !isRelayed && !isOneWay(c.request) {
@@ -152,13 +152,13 @@ func (h *host) forwardCall(c *call, route *api.Route) {
 	}
 	forwarded := &peerpb.Call{Request: &api.Request{Body: c.request.Body}}
 	if isRelayed {
-		h.lastCallID++
-		id := h.lastCallID
+		w.lastCallID++
+		id := w.lastCallID
 		forwarded.Request.Id, forwarded.CallerPartitionId = id, partitionID
-		h.relays[id] = &call{host: h, request: c.request, callerNodeID: c.callerNodeID, callerPartitionID: c.callerPartitionID}
-		h.Loop.After(callTimeout, func() { delete(h.relays, id) })
+		w.relays[id] = &call{worker: w, request: c.request, callerNodeID: c.callerNodeID, callerPartitionID: c.callerPartitionID}
+		w.loop.After(callTimeout, func() { delete(w.relays, id) })
 	}
-	h.sendToPeer(route.LeaderId, env.ClassData, &peerpb.PeerMessage{PartitionId: partitionID, Body: &peerpb.PeerMessage_Call{Call: forwarded}})
+	w.sendToPeer(route.LeaderId, env.ClassData, &peerpb.PeerMessage{PartitionId: partitionID, Body: &peerpb.PeerMessage_Call{Call: forwarded}})
 }
 
 // estimateRequestMemory includes the decoded operations of a request that has many, since they
@@ -173,11 +173,11 @@ func estimateRequestMemory(request *api.Request) (byteCount int) {
 }
 
 func (r *replica) handleCall(c *call) {
-	if r.host.HandleCutGroupCall(c) {
+	if r.worker.resources.HandleCutGroupCall(c) {
 		return
 	}
 	c.replica, c.byteCount = r, estimateRequestMemory(c.request)
-	r.host.AddRequestBytes(c.byteCount)
+	r.worker.resources.AddRequestBytes(c.byteCount)
 	r.calls.Add(c)
 	r.dispatchCall(c)
 }
@@ -188,18 +188,18 @@ func (r *replica) dispatchCall(c *call) {
 	switch {
 	case r.leader != nil && canElect && r.leader.canExecute(c.request):
 		c.parkTime = 0
-		r.host.permits.removeParkedCall(c)
+		r.worker.permits.removeParkedCall(c)
 		r.leader.execute(c)
 	case !canElect || r.leader == nil && r.hasHealthyLeader():
-		r.host.redirect(c, r.getRoute())
-	case c.parkTime == 0 && (r.calls.Len() > maxParkedCount || r.host.IsMemoryFull()):
-		r.host.redirect(c, r.getRoute())
+		r.worker.redirect(c, r.getRoute())
+	case c.parkTime == 0 && (r.calls.Len() > maxParkedCount || r.worker.resources.IsMemoryFull()):
+		r.worker.redirect(c, r.getRoute())
 	case c.parkTime == 0:
-		c.parkTime = r.host.Loop.Now() + 1
+		c.parkTime = r.worker.loop.Now() + 1
 		if l := r.leader; l != nil && (l.switcher.isInPhase(phaseDraining) || l.switcher.isInPhase(phaseSealed)) {
-			r.host.permits.addParkedCall(c)
+			r.worker.permits.addParkedCall(c)
 		}
-		r.host.activateReplica(r)
+		r.worker.activateReplica(r)
 	}
 }
 
@@ -220,19 +220,19 @@ func (r *replica) listParked() []*call {
 func (r *replica) parkAll() {
 	for _, c := range r.calls.Members() {
 		if c.parkTime == 0 {
-			c.parkTime = r.host.Loop.Now() + 1
+			c.parkTime = r.worker.loop.Now() + 1
 		}
 	}
-	r.host.activateReplica(r)
+	r.worker.activateReplica(r)
 }
 
 // expireParked redirects the calls that waited too long, and reports whether any remain.
 func (r *replica) expireParked() (hasParked bool) {
 	for _, c := range r.listParked() {
-		if r.host.Loop.Now()-c.parkTime < parkTimeout {
+		if r.worker.loop.Now()-c.parkTime < parkTimeout {
 			return true
 		}
-		r.host.redirect(c, r.getRoute())
+		r.worker.redirect(c, r.getRoute())
 	}
 	return false
 }

@@ -28,9 +28,9 @@ func TestRestartKeepsTheProgressTowardACheckpoint(t *testing.T) {
 	config.Log = log
 	for checkpointBytes, isDue := range map[uint64]bool{syncCount * paddedSyncBytes: true, 2 * syncCount * paddedSyncBytes: false} {
 		config.Settings.CheckpointBytes = checkpointBytes
-		set, err := NewSet(config)
+		replicaStore, err := NewReplicaStore(config)
 		require.NoError(t, err)
-		set.checkpointIfDue()
-		require.Equal(t, isDue, set.isCheckpointing.Load(), "CheckpointBytes is %d", checkpointBytes)
+		replicaStore.checkpointIfDue()
+		require.Equal(t, isDue, replicaStore.isCheckpointing.Load(), "CheckpointBytes is %d", checkpointBytes)
 	}
 }

@@ -37,7 +37,7 @@ func newClaimTable() *claimTable {
 
 // ListDescriptors returns the descriptors of the replicas in ID order, and a
 // number that changes whenever they do.
-func (s *Set) ListDescriptors() (partitions []*api.Descriptor, version uint64) {
+func (s *ReplicaStore) ListDescriptors() (partitions []*api.Descriptor, version uint64) {
 	t := s.claims
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -48,7 +48,7 @@ func (s *Set) ListDescriptors() (partitions []*api.Descriptor, version uint64) {
 }
 
 // GetDescriptorVersion returns the version of ListDescriptors.
-func (s *Set) GetDescriptorVersion() uint64 {
+func (s *ReplicaStore) GetDescriptorVersion() uint64 {
 	s.claims.mutex.Lock()
 	defer s.claims.mutex.Unlock()
 	return s.claims.version
@@ -56,7 +56,7 @@ func (s *Set) GetDescriptorVersion() uint64 {
 
 // updateClaims atomically stores descriptors whose ranges are claimed already,
 // and publishes them in the directory.
-func (s *Set) updateClaims(partitions ...*api.Descriptor) {
+func (s *ReplicaStore) updateClaims(partitions ...*api.Descriptor) {
 	s.claims.mutex.Lock()
 	defer s.claims.mutex.Unlock()
 	for _, partition := range partitions {

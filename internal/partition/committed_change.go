@@ -44,5 +44,5 @@ func (r *replica) commitKnownChange() {
 // isBlockedByCommittedChange reports whether a new leader must step down for commitKnownChange,
 // because the voters that have elected it do not commit its first entry.
 func (l *leader) isBlockedByCommittedChange() bool {
-	return l.manager == nil && l.host.Loop.Now() >= l.consumptionTime+maxTermDelay && l.findCommittedChange() != 0
+	return l.manager == nil && l.worker.loop.Now() >= l.consumptionTime+maxTermDelay && l.replica.findCommittedChange() != 0
 }

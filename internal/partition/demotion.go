@@ -30,18 +30,18 @@ func (r *replica) hasMatchingReplica(predicate func(nodeID uint64) bool) bool {
 	return slices.ContainsFunc(r.descriptor.Voters, predicate) || slices.ContainsFunc(r.descriptor.Learners, predicate)
 }
 
-func (h *host) isHealthy(nodeID uint64) bool { return h.view[nodeID].IsHealthy() }
-func (h *host) isDead(nodeID uint64) bool    { return h.view[nodeID].IsDead }
+func (w *worker) isHealthy(nodeID uint64) bool { return w.view[nodeID].IsHealthy() }
+func (w *worker) isDead(nodeID uint64) bool    { return w.view[nodeID].IsDead }
 
 func (r *replica) describeLiveness() *peerpb.LivenessReport {
-	h := r.host
+	w := r.worker
 	switch {
-	case r.hasMatchingReplica(func(id uint64) bool { return !h.isHealthy(id) }):
+	case r.hasMatchingReplica(func(id uint64) bool { return !w.isHealthy(id) }):
 		return &peerpb.LivenessReport{
-			UnhealthyIds: slices.DeleteFunc(r.descriptor.ListReplicas(), h.isHealthy),
-			DeadIds:      slices.DeleteFunc(r.descriptor.ListReplicas(), func(id uint64) bool { return !h.isDead(id) }),
+			UnhealthyIds: slices.DeleteFunc(r.descriptor.ListReplicas(), w.isHealthy),
+			DeadIds:      slices.DeleteFunc(r.descriptor.ListReplicas(), func(id uint64) bool { return !w.isDead(id) }),
 		}
-	case h.set.Directory.GetFormatVersion() < livenessReportFormatVersion:
+	case w.directory.GetFormatVersion() < livenessReportFormatVersion:
 		return emptyReport
 	}
 	return nil
@@ -49,7 +49,7 @@ func (r *replica) describeLiveness() *peerpb.LivenessReport {
 
 // reportLivenessChange tells the leader, which may be idle, that a replica has died or returned.
 func (r *replica) reportLivenessChange(previous liveness.View) {
-	isChanged := func(id uint64) bool { return r.host.isDead(id) != previous[id].IsDead }
+	isChanged := func(id uint64) bool { return r.worker.isDead(id) != previous[id].IsDead }
 	if r.leader == nil && r.isVoter() && r.hasMatchingReplica(isChanged) && r.hasHealthyLeader() {
 		r.sendHeartbeatResponse(r.leaderID)
 	}
@@ -57,26 +57,26 @@ func (r *replica) reportLivenessChange(previous liveness.View) {
 
 // sendHeartbeatResponse answers no particular heartbeat, and so confirms no leadership.
 func (r *replica) sendHeartbeatResponse(leaderID uint64) {
-	r.sendRaftMessage(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(r.host.set.NodeID), To: new(leaderID), Term: new(r.log.term)})
+	r.sendRaftMessage(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(r.worker.nodeID), To: new(leaderID), Term: new(r.log.term)})
 }
 
 // isDemotable reports whether the leader's own view calls for the demotion of voterID.
 func (l *leader) isDemotable(voterID uint64) bool {
-	h, voterIDs := l.host, l.descriptor.Voters
-	if len(voterIDs) <= 2 || !h.isDead(voterID) && !l.mustSpareDisk(voterID) {
+	w, voterIDs := l.worker, l.replica.descriptor.Voters
+	if len(voterIDs) <= 2 || !w.isDead(voterID) && !l.mustSpareDisk(voterID) {
 		return false
 	}
 	// A demotion commits only on both remaining voters, even if this one returns meanwhile.
-	awaitsOther := slices.ContainsFunc(l.lagging.nodeIDs, func(id uint64) bool { return id != voterID })
-	return !awaitsOther && l.descriptor.HasMajorityAfterRemoval(voterID, h.isHealthy)
+	awaitsOther := slices.ContainsFunc(l.replica.lagging.nodeIDs, func(id uint64) bool { return id != voterID })
+	return !awaitsOther && l.replica.descriptor.HasMajorityAfterRemoval(voterID, w.isHealthy)
 }
 
 // requestLivenessReports polls the voters whose reports the leader awaits, and reports whether there are any.
 func (l *leader) requestLivenessReports() (isBusy bool) {
-	hasDemotableVoter, shouldSend := slices.ContainsFunc(l.descriptor.Voters, l.isDemotable), false
+	hasDemotableVoter, shouldSend := slices.ContainsFunc(l.replica.descriptor.Voters, l.isDemotable), false
 	l.visitFollowers(func(f *follower) {
-		if l.descriptor.HasVoter(f.nodeID) && l.host.isHealthy(f.nodeID) && (hasDemotableVoter || f.linkCutTime != 0) {
-			shouldSend = !f.needsHeartbeat && f.allowPoll(&l.host.pollPacer, l.host.Loop.Now()) || shouldSend
+		if l.replica.descriptor.HasVoter(f.nodeID) && l.worker.isHealthy(f.nodeID) && (hasDemotableVoter || f.linkCutTime != 0) {
+			shouldSend = !f.needsHeartbeat && f.allowPoll(&l.worker.pollPacer, l.worker.loop.Now()) || shouldSend
 			f.needsHeartbeat, isBusy = true, true
 		}
 	})
@@ -93,7 +93,7 @@ func (l *leader) handleLivenessReport(sender *follower, report *peerpb.LivenessR
 		report = emptyReport
 	}
 	l.switchIfLinkIsCut(sender, report)
-	for _, id := range l.descriptor.Voters {
+	for _, id := range l.replica.descriptor.Voters {
 		if id == sender.nodeID || !l.isDemotable(id) || !l.canChangeMembership() {
 			continue
 		}
@@ -105,26 +105,26 @@ func (l *leader) handleLivenessReport(sender *follower, report *peerpb.LivenessR
 
 // demoteVoter only ends a joint quorum, after which a later report demotes voterID.
 func (l *leader) demoteVoter(voterID uint64) {
-	if l.descriptor.IsJoint() {
+	if l.replica.descriptor.IsJoint() {
 		l.dropLeavingReplica()
 		return
 	}
-	l.host.Metrics.Increment(metrics.VotersDemoted)
-	l.proposeMembership(pb.ConfChangeAddLearnerNode, voterID, l.descriptor.Leaving, nil)
+	l.worker.metrics.Increment(metrics.VotersDemoted)
+	l.proposeMembership(pb.ConfChangeAddLearnerNode, voterID, l.replica.descriptor.Leaving, nil)
 }
 
 // switchIfLinkIsCut makes sender the leader if it reaches all replicas, and this node does not.
 // The unreachable one would otherwise get no entries, and as a learner no promotion.
 func (l *leader) switchIfLinkIsCut(sender *follower, report *peerpb.LivenessReport) {
-	switch now := l.host.Loop.Now(); {
-	case report == nil || len(report.UnhealthyIds) > 0 || !l.hasMatchingReplica(l.host.isDead):
+	switch now := l.worker.loop.Now(); {
+	case report == nil || len(report.UnhealthyIds) > 0 || !l.replica.hasMatchingReplica(l.worker.isDead):
 		sender.linkCutTime = 0
 	case sender.linkCutTime == 0:
 		sender.linkCutTime = now
-		l.host.activateReplica(l.replica)
+		l.worker.activateReplica(l.replica)
 	case now-sender.linkCutTime >= linkCutTimeout && l.isServing():
-		for _, id := range l.descriptor.Voters {
-			if l.host.isDead(id) && !l.hasCaughtUp(id) {
+		for _, id := range l.replica.descriptor.Voters {
+			if l.worker.isDead(id) && !l.hasCaughtUp(id) {
 				l.addLaggingVoter(id)
 			}
 		}

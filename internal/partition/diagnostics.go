@@ -15,17 +15,17 @@ func (c *call) GetClient() string {
 }
 
 // CollectDiagnostics calls done, on some loop, with up to limit elements per loop in each list.
-func (s *Set) CollectDiagnostics(limit int, done func(*api.Diagnostics)) {
-	results := make([]*api.Diagnostics, len(s.hosts))
-	s.runOnHosts(func(index int, h *host, finished func()) {
+func (s *ReplicaStore) CollectDiagnostics(limit int, done func(*api.Diagnostics)) {
+	results := make([]*api.Diagnostics, len(s.workers))
+	s.runOnWorkers(func(index int, w *worker, finished func()) {
 		var managers []*txn.Manager
-		for _, r := range h.replicas.Members() {
+		for _, r := range w.replicas.Members() {
 			if r.leader != nil && r.leader.isServing() && r.id != api.MetadataPartitionID {
 				managers = append(managers, r.leader.manager)
 			}
 		}
-		results[index] = h.CollectDiagnostics(managers, limit)
-		results[index].Saturation = h.permits.getSaturation()
+		results[index] = w.resources.CollectDiagnostics(managers, limit)
+		results[index].Saturation = w.permits.getSaturation()
 		finished()
 	}, func() { done(api.MergeDiagnostics(results, limit)) })
 }

@@ -18,11 +18,11 @@ const frozenReportFormatVersion = 3
 // GetDiskShortage implements txn.Replica. A write needs space on the leader and on a
 // majority, since a full voter that the quorum depends on could not stop replicating.
 func (l *leader) GetDiskShortage() (shortage txn.DiskShortage) {
-	h := l.host
-	ownState := h.Runtime.GetDiskState()
-	hasSpace := l.descriptor.HasQuorum(func(id uint64) bool {
-		peer := h.view[id]
-		if id == h.set.NodeID {
+	w := l.worker
+	ownState := w.runtime.GetDiskState()
+	hasSpace := l.replica.descriptor.HasQuorum(func(id uint64) bool {
+		peer := w.view[id]
+		if id == w.nodeID {
 			peer.DiskState = ownState
 		}
 		switch {
@@ -38,21 +38,21 @@ func (l *leader) GetDiskShortage() (shortage txn.DiskShortage) {
 	if shortage.IsTemporary && ownState == api.DiskState_DISK_STATE_NORMAL {
 		shortage = txn.DiskShortage{}
 	}
-	shortage.IsBacklogged = shortage.State != api.DiskState_DISK_STATE_NORMAL && h.set.isBacklogged() || l.awaitsBackloggedVoter()
+	shortage.IsBacklogged = shortage.State != api.DiskState_DISK_STATE_NORMAL && w.replicaStore.isBacklogged() || l.awaitsBackloggedVoter()
 	return shortage
 }
 
 // isReplicating reports whether the voter nodeID can acknowledge new entries.
 func (l *leader) isReplicating(nodeID uint64) bool {
-	needsSnapshot := nodeID != l.host.set.NodeID && l.getFollower(nodeID).nextIndex <= l.getRetainedBase()
-	return l.host.view[nodeID].IsReachable && !l.isLagging(nodeID) && !needsSnapshot
+	needsSnapshot := nodeID != l.worker.nodeID && l.getFollower(nodeID).nextIndex <= l.replica.getRetainedBase()
+	return l.worker.view[nodeID].IsReachable && !l.replica.isLagging(nodeID) && !needsSnapshot
 }
 
 // delaysDiskDemotion reports whether an exhausted voter stays a voter until nodeID has caught up.
 // Writes would take its last space meanwhile. A match index of 0 is not known yet.
 func (l *leader) delaysDiskDemotion(nodeID uint64) bool {
-	isExhausted := func(id uint64) bool { return l.host.view[id].IsDiskExhausted() }
-	return nodeID != l.host.set.NodeID && slices.ContainsFunc(l.descriptor.Voters, isExhausted) &&
+	isExhausted := func(id uint64) bool { return l.worker.view[id].IsDiskExhausted() }
+	return nodeID != l.worker.nodeID && slices.ContainsFunc(l.replica.descriptor.Voters, isExhausted) &&
 		l.getFollower(nodeID).matchIndex > 0 && l.isFarBehind(nodeID)
 }
 
@@ -60,8 +60,8 @@ func (l *leader) delaysDiskDemotion(nodeID uint64) bool {
 // voter is backlogged on a full disk, so that the leader delays deletes, which the log would have to keep.
 // It is 0 only for a replica without state.
 func (r *replica) updateReportedIndex() uint64 {
-	isFrozen := r.reportedIndex != 0 && r.host.isDiskFull() && r.host.set.isBacklogged() && r.isVoter() &&
-		r.host.set.Directory.GetFormatVersion() >= frozenReportFormatVersion
+	isFrozen := r.reportedIndex != 0 && r.worker.isDiskFull() && r.worker.replicaStore.isBacklogged() && r.isVoter() &&
+		r.worker.directory.GetFormatVersion() >= frozenReportFormatVersion
 	if index := r.getAppliedIndex(); !isFrozen || index < r.reportedIndex {
 		r.reportedIndex = index
 	}
@@ -70,27 +70,27 @@ func (r *replica) updateReportedIndex() uint64 {
 
 // isBackloggedVoter reports whether nodeID is a follower with a full disk whose reported index is behind.
 func (l *leader) isBackloggedVoter(nodeID uint64) bool {
-	peer := l.host.view[nodeID]
-	return peer.IsDiskFull() && peer.IsReachable && nodeID != l.host.set.NodeID && l.descriptor.HasVoter(nodeID) && l.getFollower(nodeID).isApplyOverdue()
+	peer := l.worker.view[nodeID]
+	return peer.IsDiskFull() && peer.IsReachable && nodeID != l.worker.nodeID && l.replica.descriptor.HasVoter(nodeID) && l.getFollower(nodeID).isApplyOverdue()
 }
 
 func (l *leader) awaitsBackloggedVoter() bool {
-	if !slices.ContainsFunc(l.descriptor.Voters, l.isBackloggedVoter) {
+	if !slices.ContainsFunc(l.replica.descriptor.Voters, l.isBackloggedVoter) {
 		return false
 	}
 	isWithinTimeout := func(id uint64) bool {
-		return l.isBackloggedVoter(id) && l.host.Loop.Now()-l.getFollower(id).overdueTime < minorityBacklogTimeout
+		return l.isBackloggedVoter(id) && l.worker.loop.Now()-l.getFollower(id).overdueTime < minorityBacklogTimeout
 	}
-	return slices.ContainsFunc(l.descriptor.Voters, isWithinTimeout) ||
-		!l.descriptor.HasQuorum(func(id uint64) bool { return l.isReplicating(id) && !l.isBackloggedVoter(id) })
+	return slices.ContainsFunc(l.replica.descriptor.Voters, isWithinTimeout) ||
+		!l.replica.descriptor.HasQuorum(func(id uint64) bool { return l.isReplicating(id) && !l.isBackloggedVoter(id) })
 }
 
-func (s *Set) isBacklogged() bool { return s.Engine.IsBacklogged() || s.isCheckpointBehind() }
+func (s *ReplicaStore) isBacklogged() bool { return s.Engine.IsBacklogged() || s.isCheckpointBehind() }
 
 // isCheckpointBehind reports whether the next checkpoint is due before the current one has
 // truncated the log. The engine reports a backlog only after two memtables, which can exceed
 // the reserve of a small disk.
-func (s *Set) isCheckpointBehind() bool {
+func (s *ReplicaStore) isCheckpointBehind() bool {
 	nextDuePosition := s.checkpointPosition.Load() + 2*s.Settings.CheckpointBytes
 	return s.isCheckpointing.Load() && s.Log.GetPosition() >= nextDuePosition
 }
@@ -100,16 +100,18 @@ func (s *Set) isCheckpointBehind() bool {
 // receives the deletes. It also stays while another voter is far behind: nothing commits
 // after the demotion until that one has caught up, which can take a snapshot that does not fit.
 func (l *leader) mustSpareDisk(voterID uint64) bool {
-	blocksDemotion := func(id uint64) bool { return id != voterID && id != l.host.set.NodeID && l.isFarBehind(id) }
-	return l.host.view[voterID].IsDiskExhausted() && l.GetDiskShortage().State == api.DiskState_DISK_STATE_NORMAL &&
-		!slices.ContainsFunc(l.descriptor.Voters, blocksDemotion)
+	blocksDemotion := func(id uint64) bool { return id != voterID && id != l.worker.nodeID && l.isFarBehind(id) }
+	return l.worker.view[voterID].IsDiskExhausted() && l.GetDiskShortage().State == api.DiskState_DISK_STATE_NORMAL &&
+		!slices.ContainsFunc(l.replica.descriptor.Voters, blocksDemotion)
 }
 
-func (h *host) isDiskFull() bool { return h.Runtime.GetDiskState() != api.DiskState_DISK_STATE_NORMAL }
+func (w *worker) isDiskFull() bool {
+	return w.runtime.GetDiskState() != api.DiskState_DISK_STATE_NORMAL
+}
 
 // isRivalCandidate reports whether this node ranks its campaigns against those of a voter.
 // Full or degraded nodes rank themselves among each other, or they would all campaign at once.
-func (h *host) isRivalCandidate(voterID uint64) bool {
-	peer, self := h.view[voterID], h.view[h.set.NodeID]
+func (w *worker) isRivalCandidate(voterID uint64) bool {
+	peer, self := w.view[voterID], w.view[w.nodeID]
 	return peer.IsPreferredLeader() || peer.AcceptsLeaders() && self.IsDegraded || peer.IsHealthy() && !peer.IsDraining && self.IsDiskFull()
 }

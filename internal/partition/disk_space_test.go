@@ -19,15 +19,15 @@ func TestFullDiskIsBackloggedWhileCheckpointIsBehind(t *testing.T) {
 	// A testNode's log advances by 1 for each record.
 	const checkpointRecordCount = 10
 	node := newNodeWithVoters(1)
-	set := node.start(t)
-	set.Settings.CheckpointBytes = checkpointRecordCount
-	r := set.hosts[0].replicasByID[1]
+	replicaStore := node.start(t)
+	replicaStore.Settings.CheckpointBytes = checkpointRecordCount
+	r := replicaStore.workers[0].replicasByID[1]
 	node.loop.Post(func() {
 		_ = r.raft.Campaign()
 		r.markDirty()
 	})
 	node.runUntilIdle()
-	r.host.Runtime, r.host.view = fullDiskRuntime{node}, liveness.View{1: {IsReachable: true}}
+	r.worker.runtime, r.worker.view = fullDiskRuntime{node}, liveness.View{1: {IsReachable: true}}
 
 	for node.GetPosition() < 2*checkpointRecordCount {
 		require.False(t, r.leader.GetDiskShortage().IsBacklogged, "position %d", node.GetPosition())

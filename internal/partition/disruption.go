@@ -38,12 +38,12 @@ type plannedElection struct {
 
 // expectLeader protects the election of candidateID for voteDelay, or until a leader is known.
 func (r *replica) expectLeader(candidateID uint64) {
-	r.election.planned = plannedElection{candidateID, r.host.Loop.Now() + voteDelay}
+	r.election.planned = plannedElection{candidateID, r.worker.loop.Now() + voteDelay}
 }
 
 // getProtectedLeader returns the healthy node that leads or is expected to, or 0.
 func (r *replica) getProtectedLeader() (nodeID uint64) {
-	if planned := r.election.planned; r.host.Loop.Now() < planned.deadline && r.host.view[planned.candidateID].IsHealthy() {
+	if planned := r.election.planned; r.worker.loop.Now() < planned.deadline && r.worker.view[planned.candidateID].IsHealthy() {
 		return planned.candidateID
 	}
 	return r.getRoute().LeaderId
@@ -66,10 +66,10 @@ func (l *leader) interceptNewerTerm(message *pb.Message) (isDropped bool) {
 	case pb.MsgPreVote:
 		senderTerm--
 	}
-	if senderTerm <= l.log.term || isTransferVote(message) {
+	if senderTerm <= l.replica.log.term || isTransferVote(message) {
 		return false
 	}
-	if l.processReady(); l.session == 0 || l.getRoute().LeaderId == 0 {
+	if l.replica.processReady(); l.session == 0 || l.replica.getRoute().LeaderId == 0 {
 		return false
 	}
 	l.excludeFollower(message.GetFrom())

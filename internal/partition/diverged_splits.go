@@ -20,17 +20,17 @@ func (r *replica) stopSplitOffPartitions() {
 		return
 	}
 	body := &peerpb.PeerMessage_Divergence{Divergence: r.describeHistory()}
-	for _, route := range r.host.set.Directory.ListRoutes(r.descriptor.Start, r.descriptor.End, math.MaxInt) {
+	for _, route := range r.worker.directory.ListRoutes(r.descriptor.Start, r.descriptor.End, math.MaxInt) {
 		if other := route.Partition; other.Id != r.id && r.descriptor.ContainsKey(other.Start) {
 			for _, nodeID := range other.ListReplicas() {
-				r.host.sendToPeer(nodeID, env.ClassData, &peerpb.PeerMessage{PartitionId: other.Id, Body: body})
+				r.worker.sendToPeer(nodeID, env.ClassData, &peerpb.PeerMessage{PartitionId: other.Id, Body: body})
 			}
 		}
 	}
 }
 
 // notifyOverlappingReplicas shows partition to the local replicas that it may replace, or that have its start.
-func (s *Set) notifyOverlappingReplicas(partition *api.Descriptor) {
+func (s *ReplicaStore) notifyOverlappingReplicas(partition *api.Descriptor) {
 	ids := slices.Clone(partition.ReplacedIds)
 	if claim := s.claims.findAncestor(partition); claim != nil && bytes.Equal(claim.Start, partition.Start) {
 		ids = append(ids, claim.Id)

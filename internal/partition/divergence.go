@@ -85,7 +85,7 @@ func (r *replica) checkRaftHistory(peerID uint64, message *pb.Message, history *
 	if kind := message.GetType(); (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && message.GetTerm() >= r.log.term {
 		sender := termLeader{message.GetTerm(), peerID}
 		isCompared := r.descriptor.HasVoter(peerID) || sender == r.mark.comparedLeader
-		if history == nil && !isCompared && r.host.set.Directory.GetFormatVersion() >= historyPointFormatVersion {
+		if history == nil && !isCompared && r.worker.directory.GetFormatVersion() >= historyPointFormatVersion {
 			r.sendRecoveryProbe(peerID)
 			return false
 		}
@@ -99,14 +99,14 @@ func (r *replica) checkRaftHistory(peerID uint64, message *pb.Message, history *
 // A leader that seems healthy replaces no probe, since it may have been lost while this process was paused.
 func (r *replica) needsComparison(successor *api.Descriptor) bool {
 	return r.state != nil && successor.Generation > r.descriptor.Generation && !r.isSupersededBy(successor) &&
-		r.host.set.Directory.GetFormatVersion() >= historyPointFormatVersion
+		r.worker.directory.GetFormatVersion() >= historyPointFormatVersion
 }
 
 // hasJustBegunComparison reports whether the wait of needsComparison is in its first ticks. An
 // ordinary move causes such a wait, which must not make its source unready.
 func (r *replica) hasJustBegunComparison() bool {
 	const graceTickCount = 3
-	return r.raft == nil && r.recovery.tickCount < graceTickCount && !r.getNewestDescriptor().HasReplica(r.host.set.NodeID)
+	return r.raft == nil && r.recovery.tickCount < graceTickCount && !r.getNewestDescriptor().HasReplica(r.worker.nodeID)
 }
 
 // deleteIfCompared ends the wait of needsComparison. A member with state replies only if it finds no conflict.
@@ -116,14 +116,14 @@ func (r *replica) deleteIfCompared(peerID uint64, reply *api.RecoveryReply) {
 	if reply.Partition.GetGeneration() > newest.Generation {
 		return
 	}
-	if !newest.HasReplica(r.host.set.NodeID) && newest.HasReplica(peerID) && reply.Last.GetIndex() >= max(r.getAppliedIndex(), 1) && !r.hasDiverged() {
+	if !newest.HasReplica(r.worker.nodeID) && newest.HasReplica(peerID) && reply.Last.GetIndex() >= max(r.getAppliedIndex(), 1) && !r.hasDiverged() {
 		r.deleteReplica(newest)
 	}
 }
 
 // stopForDivergence replaces the replica by one whose recovery is blocked. generation is that of the other log.
 func (r *replica) stopForDivergence(generation uint64) (stopped *replica) {
-	r.host.set.Logger.Error("replicas hold different commits, since voters have served from old disks; the partition stops until \"handoffdb partition recover\"",
+	r.worker.replicaStore.Logger.Error("replicas hold different commits, since voters have served from old disks; the partition stops until \"handoffdb partition recover\"",
 		"partition_id", r.id, "applied_index", r.getAppliedIndex())
 	stopped = r.reopenReplica()
 	stopped.log.divergedGeneration = max(generation, r.getNewestDescriptor().Generation)
@@ -134,24 +134,24 @@ func (r *replica) stopForDivergence(generation uint64) (stopped *replica) {
 
 // proposeHistoryPoint must precede the other proposals of a term.
 func (l *leader) proposeHistoryPoint() {
-	if l.recovery.needsHistoryPoint = l.recovery.needsHistoryPoint && l.GetFormatVersion() >= historyPointFormatVersion; l.recovery.needsHistoryPoint {
-		command := &logpb.Command{Body: &logpb.Command_HistoryNonce{HistoryNonce: l.recovery.nonce}}
-		l.Propose(command, func(storage.Effects) { l.recovery.needsHistoryPoint = false })
+	if l.replica.recovery.needsHistoryPoint = l.replica.recovery.needsHistoryPoint && l.GetFormatVersion() >= historyPointFormatVersion; l.replica.recovery.needsHistoryPoint {
+		command := &logpb.Command{Body: &logpb.Command_HistoryNonce{HistoryNonce: l.replica.recovery.nonce}}
+		l.Propose(command, func(storage.Effects) { l.replica.recovery.needsHistoryPoint = false })
 	}
 }
 
 // checkNewestDescriptor stops a leader whose log lacks a committed descriptor, which any node may
 // have passed on. The confirmation excludes that a later leader has committed it.
 func (l *leader) checkNewestDescriptor() {
-	generation := l.getNewestDescriptor().Generation
-	if generation == l.descriptor.Generation || !l.canChangeMembership() {
+	generation := l.replica.getNewestDescriptor().Generation
+	if generation == l.replica.descriptor.Generation || !l.canChangeMembership() {
 		return
 	}
 	l.ConfirmLeadership(func() {
 		// The confirmation runs within processReady.
-		l.host.Loop.Post(func() {
-			if !l.isPaused() && generation/api.GenerationsPerResumption == l.descriptor.GetResumptionCount() {
-				l.stopForDivergence(generation)
+		l.worker.loop.Post(func() {
+			if !l.replica.isPaused() && generation/api.GenerationsPerResumption == l.replica.descriptor.GetResumptionCount() {
+				l.replica.stopForDivergence(generation)
 			}
 		})
 	})

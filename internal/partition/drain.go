@@ -14,16 +14,16 @@ const maxDrainCopyCount = 3
 
 // DrainStatus is the work that a node has to finish before it stops.
 type DrainStatus struct {
-	// LeaderCount is Set.GetLeaderCount plus the replicas that may be about to win an election.
+	// LeaderCount is ReplicaStore.GetLeaderCount plus the replicas that may be about to win an election.
 	LeaderCount int
-	// ChunkCount is the number of handoff chunks proposed since Set.StartShutdown.
+	// ChunkCount is the number of handoff chunks proposed since ReplicaStore.StartShutdown.
 	ChunkCount int
 	// BacklogEntryCount is the number of entries, up to the ends of finished handoffs, that
 	// other healthy replicas lack. Without this node, commits would wait for those entries.
 	BacklogEntryCount uint64
 }
 
-// drainTracker records the handoffs of one host for its DrainStatus.
+// drainTracker records the handoffs of one worker for its DrainStatus.
 type drainTracker struct {
 	handoffsByPartitionID map[uint64]trackedHandoff
 	chunkCount            int
@@ -34,18 +34,18 @@ type trackedHandoff struct {
 	// the earlier ones that a replica lacked when it began.
 	lastIndex uint64
 	byteCount int
-	// copyCount is the number of handoffs that this node has begun since Set.StartShutdown.
+	// copyCount is the number of handoffs that this node has begun since ReplicaStore.StartShutdown.
 	copyCount int
 }
 
 // StartShutdown makes the replicas decline the leaderships that are handed to them.
-func (s *Set) StartShutdown() { s.isStopping.Store(true) }
+func (s *ReplicaStore) StartShutdown() { s.isStopping.Store(true) }
 
 // CollectDrainStatus calls done, on some loop, with the sum over all replicas.
-func (s *Set) CollectDrainStatus(done func(DrainStatus)) {
-	results := make([]DrainStatus, len(s.hosts))
-	s.runOnHosts(func(index int, h *host, finished func()) {
-		results[index] = h.getDrainStatus()
+func (s *ReplicaStore) CollectDrainStatus(done func(DrainStatus)) {
+	results := make([]DrainStatus, len(s.workers))
+	s.runOnWorkers(func(index int, w *worker, finished func()) {
+		results[index] = w.getDrainStatus()
 		finished()
 	}, func() {
 		var total DrainStatus
@@ -59,11 +59,11 @@ func (s *Set) CollectDrainStatus(done func(DrainStatus)) {
 }
 
 // getDrainStatus omits a backlog of at most one chunk, which delays no commit noticeably.
-func (h *host) getDrainStatus() DrainStatus {
-	status, backlogBytes := DrainStatus{ChunkCount: h.drain.chunkCount}, 0
-	isUnhealthy := func(nodeID uint64) bool { return !h.view[nodeID].IsHealthy() }
-	for _, r := range h.replicas.Members() {
-		handoff := h.drain.handoffsByPartitionID[r.id]
+func (w *worker) getDrainStatus() DrainStatus {
+	status, backlogBytes := DrainStatus{ChunkCount: w.drain.chunkCount}, 0
+	isUnhealthy := func(nodeID uint64) bool { return !w.view[nodeID].IsHealthy() }
+	for _, r := range w.replicas.Members() {
+		handoff := w.drain.handoffsByPartitionID[r.id]
 		lastIndex := min(handoff.lastIndex, r.log.getLastIndex())
 		switch {
 		case r.isCounted || r.role == raft.StateCandidate && r.canReachQuorum():
@@ -73,7 +73,7 @@ func (h *host) getDrainStatus() DrainStatus {
 			backlogBytes += handoff.byteCount
 		}
 	}
-	if backlogBytes <= h.Settings.BulkBytes {
+	if backlogBytes <= w.resources.Settings.BulkBytes {
 		status.BacklogEntryCount = 0
 	}
 	return status
@@ -81,23 +81,23 @@ func (h *host) getDrainStatus() DrainStatus {
 
 // trackChunk records that chunk is in the log at index. isOwn is set for a proposal of this node.
 func (r *replica) trackChunk(chunk *logpb.HandoffChunk, index uint64, isOwn bool) {
-	h := r.host
-	handoff := h.drain.handoffsByPartitionID[r.id]
+	w := r.worker
+	handoff := w.drain.handoffsByPartitionID[r.id]
 	// Switches between other nodes must not prolong a drain.
-	if len(chunk.Contexts) == 0 || !isOwn && (index <= handoff.lastIndex || h.view[h.set.NodeID].IsDraining) {
+	if len(chunk.Contexts) == 0 || !isOwn && (index <= handoff.lastIndex || w.view[w.nodeID].IsDraining) {
 		return
 	}
 	if chunk.First && r.replicatedIndex >= handoff.lastIndex {
 		handoff.byteCount = 0
 	}
 	handoff.lastIndex, handoff.byteCount = index, handoff.byteCount+len(chunk.Contexts)
-	if isOwn && h.set.isStopping.Load() {
+	if isOwn && w.replicaStore.isStopping.Load() {
 		if chunk.First {
 			handoff.copyCount++
 		}
 		if handoff.copyCount <= maxDrainCopyCount {
-			h.drain.chunkCount++
+			w.drain.chunkCount++
 		}
 	}
-	h.drain.handoffsByPartitionID[r.id] = handoff
+	w.drain.handoffsByPartitionID[r.id] = handoff
 }

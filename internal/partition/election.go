@@ -50,9 +50,9 @@ type election struct {
 }
 
 func (r *replica) shouldCampaign() bool {
-	view := r.host.view
+	view := r.worker.view
 	return !r.isPaused() && r.leader == nil && r.isVoter() && !r.hasHealthyLeader() &&
-		!view[r.host.set.NodeID].IsStalled && view.CanReachMajority(r.descriptor) && !r.isSupersededBy(r.getNewestDescriptor())
+		!view[r.worker.nodeID].IsStalled && view.CanReachMajority(r.descriptor) && !r.isSupersededBy(r.getNewestDescriptor())
 }
 
 func (r *replica) restartElectionTimer(isNewTerm bool) {
@@ -68,7 +68,7 @@ func (r *replica) restartElectionTimer(isNewTerm bool) {
 // scheduleElection plans a campaign if the partition has no healthy leader.
 func (r *replica) scheduleElection() {
 	if r.leader == nil && !r.hasHealthyLeader() && r.findCommittedChange() != 0 {
-		r.host.Loop.Post(r.commitKnownChange)
+		r.worker.loop.Post(r.commitKnownChange)
 	}
 	if !r.shouldCampaign() {
 		r.election.deadline = 0
@@ -78,34 +78,34 @@ func (r *replica) scheduleElection() {
 		return
 	}
 	delay := r.getElectionDelay()
-	deadline := r.host.Loop.Now() + delay + 1
+	deadline := r.worker.loop.Now() + delay + 1
 	if r.election.deadline != 0 && (r.election.deadline <= deadline || r.election.failureCount > 0) {
 		return
 	}
 	r.election.deadline = deadline
-	r.host.Loop.After(delay+1, func() { r.handleElectionTimer(deadline) })
+	r.worker.loop.After(delay+1, func() { r.handleElectionTimer(deadline) })
 }
 
 // handleElectionTimer postpones a repeated campaign while the loop has many. Each discards the
 // votes of the previous one, which may only be queued.
 func (r *replica) handleElectionTimer(deadline time.Duration) {
-	switch h := r.host; {
+	switch w := r.worker; {
 	case r.election.deadline != deadline:
-	case r.election.failureCount > 0 && !h.campaignPacer.AllowRetry(h.Loop.Now(), deadline):
-		h.Loop.After(tickInterval, func() { r.handleElectionTimer(deadline) })
+	case r.election.failureCount > 0 && !w.campaignPacer.AllowRetry(w.loop.Now(), deadline):
+		w.loop.After(tickInterval, func() { r.handleElectionTimer(deadline) })
 	default:
 		r.campaign()
 	}
 }
 
 func (r *replica) getElectionDelay() time.Duration {
-	h := r.host
-	self, voters := h.set.NodeID, r.descriptor.Voters
+	w := r.worker
+	self, voters := w.nodeID, r.descriptor.Voters
 	rank := 0
 	// The order rotates with the partition, so a failed node's leaders spread out.
 	candidates, step := voters, firstRankDelay
 	if r.log.term > 1 {
-		candidates, step = slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return id != self && (!h.isRivalCandidate(id) || r.isLagging(id)) }), rankDelay
+		candidates, step = slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return id != self && (!w.isRivalCandidate(id) || r.isLagging(id)) }), rankDelay
 	}
 	for candidates[(r.id+uint64(rank))%uint64(len(candidates))] != self {
 		rank++
@@ -114,27 +114,27 @@ func (r *replica) getElectionDelay() time.Duration {
 	if r.election.isPreferred && r.log.term == 1 {
 		delay = 0
 	}
-	isElecting := r.leaderID == 0 && r.log.vote != 0 && h.view[r.log.vote].IsHealthy() && (r.log.vote != self || r.role == raft.StateCandidate)
+	isElecting := r.leaderID == 0 && r.log.vote != 0 && w.view[r.log.vote].IsHealthy() && (r.log.vote != self || r.role == raft.StateCandidate)
 	// A follower that has only heard of a new term leaves it to that term's candidate.
 	isElecting = isElecting || r.leaderID == 0 && r.log.vote == 0 && r.log.term > 1 && r.role == raft.StateFollower
 	shift := min(r.election.failureCount, maxBackoffShift)
 	switch {
 	case isElecting:
 		delay += voteDelay << (shift * 2 / 3)
-		if h.view.NeedsDegradedNode(r.descriptor) {
+		if w.view.NeedsDegradedNode(r.descriptor) {
 			delay += slowVoteDelay
 		}
-	case h.view[r.leaderID].IsReachable:
+	case w.view[r.leaderID].IsReachable:
 		delay += stalledLeaderDelay
 	}
 	if shift > 0 {
 		backoff := rankDelay << (shift - 1)
-		delay += backoff + time.Duration(h.Runtime.GetRandom()%uint64(backoff))
+		delay += backoff + time.Duration(w.runtime.GetRandom()%uint64(backoff))
 	}
-	acceptsLeaders := func(id uint64) bool { return h.view[id].AcceptsLeaders() }
-	isPreferred := func(id uint64) bool { return h.view[id].IsPreferredLeader() }
-	if h.view[self].IsDraining && len(candidates) > 1 || h.view[self].IsDiskFull() && slices.ContainsFunc(voters, acceptsLeaders) ||
-		h.view[self].IsDegraded && slices.ContainsFunc(voters, isPreferred) {
+	acceptsLeaders := func(id uint64) bool { return w.view[id].AcceptsLeaders() }
+	isPreferred := func(id uint64) bool { return w.view[id].IsPreferredLeader() }
+	if w.view[self].IsDraining && len(candidates) > 1 || w.view[self].IsDiskFull() && slices.ContainsFunc(voters, acceptsLeaders) ||
+		w.view[self].IsDegraded && slices.ContainsFunc(voters, isPreferred) {
 		delay += drainingDelay
 	}
 	return delay
@@ -150,13 +150,13 @@ func (r *replica) campaign() {
 		// The voter with the newer log may have lost its whole replica since. A probe
 		// makes it create an empty one, whose own probe lowers the floor.
 		for _, id := range r.descriptor.Voters {
-			if id != r.host.set.NodeID {
+			if id != r.worker.nodeID {
 				r.sendRecoveryProbe(id)
 			}
 		}
 	} else {
-		r.election.campaignTime, r.election.failoverTerm = r.host.Loop.Now(), r.log.term+1
-		r.host.Metrics.Increment(metrics.Campaigns)
+		r.election.campaignTime, r.election.failoverTerm = r.worker.loop.Now(), r.log.term+1
+		r.worker.metrics.Increment(metrics.Campaigns)
 		_ = r.raft.Campaign()
 		r.markDirty()
 	}
@@ -165,7 +165,7 @@ func (r *replica) campaign() {
 
 // checkCandidate reports whether Raft may see a request for a vote or pre-vote.
 func (r *replica) checkCandidate(request *pb.Message) bool {
-	h, candidateID := r.host, request.GetFrom()
+	w, candidateID := r.worker, request.GetFrom()
 	if newest := r.getRoute().Partition; !newest.HasReplica(candidateID) {
 		r.send(candidateID, env.ClassData, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_Partition{Partition: newest}})
 	}
@@ -181,14 +181,14 @@ func (r *replica) checkCandidate(request *pb.Message) bool {
 	}
 	position := &api.LogPosition{Term: request.GetLogTerm(), Index: request.GetIndex()}
 	if r.isBelowFloor(position) {
-		h.Metrics.Increment(metrics.VotesWithheld)
+		w.metrics.Increment(metrics.VotesWithheld)
 		return false
 	}
 	if request.GetTerm() > r.log.term && (isTransferVote(request) || candidateID == r.leaderID) {
 		r.expectLeader(candidateID)
 	}
 	// The candidate cannot win this replica's vote, so waiting for it is pointless.
-	if r.election.failureCount == 0 && position.IsOlderThan(r.log.getLastPosition()) && !h.view[h.set.NodeID].IsDraining || r.shouldEndSplitVote(request, position) {
+	if r.election.failureCount == 0 && position.IsOlderThan(r.log.getLastPosition()) && !w.view[w.nodeID].IsDraining || r.shouldEndSplitVote(request, position) {
 		r.campaign()
 	}
 	return true
@@ -211,27 +211,27 @@ func (r *replica) answerDeferredPreVote() {
 func (r *replica) shouldEndSplitVote(request *pb.Message, rivalPosition *api.LogPosition) bool {
 	status, rivalID := r.raft.BasicStatus(), request.GetFrom()
 	if request.GetType() != pb.MsgVote || status.RaftState != raft.StateCandidate || request.GetTerm() != status.GetTerm() ||
-		r.host.view.CanReachMajorityWithout(r.descriptor, rivalID) {
+		r.worker.view.CanReachMajorityWithout(r.descriptor, rivalID) {
 		return false
 	}
 	position := r.log.getLastPosition()
-	winsTie := (r.host.set.NodeID < rivalID) == (r.id%2 == 0)
+	winsTie := (r.worker.nodeID < rivalID) == (r.id%2 == 0)
 	return rivalPosition.IsOlderThan(position) || winsTie && !position.IsOlderThan(rivalPosition)
 }
 
 // shouldIgnoreLeader reports whether to drop a leader's append or heartbeat.
 func (r *replica) shouldIgnoreLeader(message *pb.Message) bool {
-	h := r.host
+	w := r.worker
 	// Appends from a leader with a stalled disk would end every pre-vote early.
-	if r.role == raft.StatePreCandidate && message.GetTerm() == r.log.term && !h.view[message.GetFrom()].IsHealthy() {
-		return h.Loop.Now()-r.election.campaignTime < rankDelay
+	if r.role == raft.StatePreCandidate && message.GetTerm() == r.log.term && !w.view[message.GetFrom()].IsHealthy() {
+		return w.loop.Now()-r.election.campaignTime < rankDelay
 	}
 	// A rejection would make the leader offer a snapshot, which the split will make needless.
 	if message.GetType() == pb.MsgApp && r.findBlockingAncestor() != nil {
 		return true
 	}
 	// A learner counts in no quorum, so it can save its remaining disk space.
-	return len(message.Entries) > 0 && !r.isVoter() && !r.isLagging(h.set.NodeID) && h.Runtime.GetDiskState() == api.DiskState_DISK_STATE_EXHAUSTED
+	return len(message.Entries) > 0 && !r.isVoter() && !r.isLagging(w.nodeID) && w.runtime.GetDiskState() == api.DiskState_DISK_STATE_EXHAUSTED
 }
 
 // campaignIfAsked starts the election of a planned switch once the whole handoff
@@ -243,9 +243,9 @@ func (r *replica) campaignIfAsked() {
 		return
 	}
 	r.takeOver = nil
-	if request.Term == r.log.term && r.role != raft.StateCandidate && !r.isBelowFloor(r.log.getLastPosition()) && !r.host.set.isStopping.Load() {
+	if request.Term == r.log.term && r.role != raft.StateCandidate && !r.isBelowFloor(r.log.getLastPosition()) && !r.worker.replicaStore.isStopping.Load() {
 		r.election.failoverTerm = 0
-		r.expectLeader(r.host.set.NodeID)
+		r.expectLeader(r.worker.nodeID)
 		r.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(r.leaderID), Term: new(request.Term)})
 	}
 }

@@ -20,12 +20,12 @@ func startFollower(t *testing.T) (*replica, func(kind pb.MessageType, fromNodeID
 	descriptor := &api.Descriptor{Id: 3, Generation: 1, RangeGeneration: 1, Voters: []uint64{1, 2, 3}}
 	node := &testNode{engine: engine.NewMemory()}
 	storage.Initialize(node.engine, 1, &peerpb.DirectoryUpdate{Partitions: []*api.Descriptor{descriptor}})
-	set := node.start(t)
-	set.SetView(liveness.View{1: {IsReachable: true}, 2: {IsReachable: true}, 3: {IsReachable: true}})
-	return set.hosts[0].replicasByID[descriptor.Id], func(kind pb.MessageType, fromNodeID, term uint64, entries ...*logpb.LogEntry) {
+	replicaStore := node.start(t)
+	replicaStore.SetView(liveness.View{1: {IsReachable: true}, 2: {IsReachable: true}, 3: {IsReachable: true}})
+	return replicaStore.workers[0].replicasByID[descriptor.Id], func(kind pb.MessageType, fromNodeID, term uint64, entries ...*logpb.LogEntry) {
 		message := &pb.Message{Type: kind.Enum(), From: &fromNodeID, To: new(uint64(1)), Term: &term, Index: new(uint64(1)), LogTerm: new(uint64(1))}
 		body := &peerpb.PeerMessage_Raft{Raft: &peerpb.RaftMessage{Message: api.MustMarshal(message), Entries: entries}}
-		set.HandlePeerMessage(fromNodeID, &peerpb.PeerMessage{PartitionId: descriptor.Id, Body: body})
+		replicaStore.HandlePeerMessage(fromNodeID, &peerpb.PeerMessage{PartitionId: descriptor.Id, Body: body})
 		node.runUntilIdle()
 	}
 }
@@ -49,7 +49,7 @@ func TestVoteOfDepartingVoterElectsNobody(t *testing.T) {
 func TestNewsOfHigherTermDelaysCampaign(t *testing.T) {
 	r, deliver := startFollower(t)
 	deliver(pb.MsgAppResp, 2, 5)
-	if delay := r.election.deadline - r.host.Loop.Now(); delay < voteDelay {
+	if delay := r.election.deadline - r.worker.loop.Now(); delay < voteDelay {
 		t.Errorf("the campaign starts after %v, expected at least %v", delay, voteDelay)
 	}
 }

@@ -21,52 +21,52 @@ import (
 
 // handleMessageWithoutReplica answers probes, and creates an empty replica when
 // another replica addresses one that the directory expects here.
-func (h *host) handleMessageWithoutReplica(fromNodeID uint64, message *peerpb.PeerMessage) {
-	partition := h.set.Directory.GetRoute(message.PartitionId).GetPartition()
+func (w *worker) handleMessageWithoutReplica(fromNodeID uint64, message *peerpb.PeerMessage) {
+	partition := w.directory.GetRoute(message.PartitionId).GetPartition()
 	switch body := message.Body.(type) {
 	case *peerpb.PeerMessage_RecoveryProbe:
-		probe, log := body.RecoveryProbe, cmp.Or(h.emptyLogs[message.PartitionId], &raftLog{})
+		probe, log := body.RecoveryProbe, cmp.Or(w.emptyLogs[message.PartitionId], &raftLog{})
 		reply := &api.RecoveryReply{
 			Nonce: probe.Nonce, RecoveryCount: &probe.RecoveryCount, Partition: partition, Term: log.term, Progress: log.progress,
 			CheckedRecoveryCount: probe.ExpectedProgress.GetRecoveryCount(), IsRecovering: true,
-			HeldIndex: log.progress.findEntry(fromNodeID).GetHeldIndex(), Marked: new(h.needsMark(partition) || log.isOlderThan(probe.ExpectedProgress)),
+			HeldIndex: log.progress.findEntry(fromNodeID).GetHeldIndex(), Marked: new(w.needsMark(partition) || log.isOlderThan(probe.ExpectedProgress)),
 		}
-		h.sendRecoveryReply(message.PartitionId, fromNodeID, probe.RelayNodeId, reply)
+		w.sendRecoveryReply(message.PartitionId, fromNodeID, probe.RelayNodeId, reply)
 	case *peerpb.PeerMessage_Partition:
 		// No other message would create a voter if all voters have lost their disks.
-		if fromNodeID != h.set.NodeID || !h.set.isExpectedToVote(partition) {
+		if fromNodeID != w.nodeID || !w.replicaStore.isExpectedToVote(partition) {
 			return
 		}
 	case *peerpb.PeerMessage_Raft, *peerpb.PeerMessage_SnapshotOffer:
 	default:
 		return
 	}
-	if partition.HasReplica(h.set.NodeID) && h.ensureDurableRemoval(partition.Id) && h.set.claims.addEmptyReplica(partition) {
-		h.addReplica(partition, nil, &raftLog{isMarked: h.needsMark(partition)}).startRecovery()
+	if partition.HasReplica(w.nodeID) && w.ensureDurableRemoval(partition.Id) && w.replicaStore.claims.addEmptyReplica(partition) {
+		w.addReplica(partition, nil, &raftLog{isMarked: w.needsMark(partition)}).startRecovery()
 	}
 }
 
 // needsMark reports whether the node may have lost entries of partition, of which it has no replica.
-func (h *host) needsMark(partition *api.Descriptor) bool {
-	return h.hasMarkedEmptyLog(partition.GetId()) || !h.set.isIntact(partition)
+func (w *worker) needsMark(partition *api.Descriptor) bool {
+	return w.hasMarkedEmptyLog(partition.GetId()) || !w.replicaStore.isIntact(partition)
 }
 
 // hasMarkedEmptyLog reports whether the empty replica of partitionID, in this or an earlier run, is marked.
-func (h *host) hasMarkedEmptyLog(partitionID uint64) bool {
-	log := h.emptyLogs[partitionID]
-	if empty := h.replicasByID[partitionID]; empty != nil {
+func (w *worker) hasMarkedEmptyLog(partitionID uint64) bool {
+	log := w.emptyLogs[partitionID]
+	if empty := w.replicasByID[partitionID]; empty != nil {
 		log = empty.log
 	}
 	return log != nil && log.isMarked
 }
 
-func (s *Set) isExpectedToVote(partition *api.Descriptor) bool {
+func (s *ReplicaStore) isExpectedToVote(partition *api.Descriptor) bool {
 	return partition.HasVoter(s.NodeID) || partition.HasDemoted(s.NodeID)
 }
 
 // ObserveDescriptor shows a committed descriptor to the local replica, which may
 // have been removed, have lost its leader or be missing.
-func (s *Set) ObserveDescriptor(partition *api.Descriptor) {
+func (s *ReplicaStore) ObserveDescriptor(partition *api.Descriptor) {
 	s.notifyOverlappingReplicas(partition)
 	if s.claims.hasReplica(partition.Id) || s.isExpectedToVote(partition) {
 		s.HandlePeerMessage(s.NodeID, &peerpb.PeerMessage{PartitionId: partition.Id, Body: &peerpb.PeerMessage_Partition{Partition: partition}})
@@ -74,7 +74,7 @@ func (s *Set) ObserveDescriptor(partition *api.Descriptor) {
 }
 
 // observeDirectory creates the missing voters after a start.
-func (s *Set) observeDirectory() {
+func (s *ReplicaStore) observeDirectory() {
 	for _, partition := range s.Directory.ListChanges(0, math.MaxInt).Partitions {
 		if !s.claims.hasReplica(partition.Id) {
 			s.ObserveDescriptor(partition)
@@ -84,10 +84,10 @@ func (s *Set) observeDirectory() {
 
 // keepEmptyLogs takes the replayed logs that have no state, except those of removed replicas.
 // The directory need not know their partitions yet.
-func (s *Set) keepEmptyLogs(logs map[uint64]*raftLog) {
+func (s *ReplicaStore) keepEmptyLogs(logs map[uint64]*raftLog) {
 	for _, id := range slices.Sorted(maps.Keys(logs)) {
-		h, log := s.getHost(id), logs[id]
-		if h.replicasByID[id] != nil {
+		w, log := s.getWorker(id), logs[id]
+		if w.replicasByID[id] != nil {
 			continue
 		}
 		hasLostState := log.commit > 0 && !storage.HasTombstone(s.Engine, id)
@@ -95,7 +95,7 @@ func (s *Set) keepEmptyLogs(logs map[uint64]*raftLog) {
 			s.logLostEntries(id, 0, log.commit)
 		}
 		if log.wasEmpty || hasLostState {
-			h.emptyLogs[id] = &raftLog{
+			w.emptyLogs[id] = &raftLog{
 				term: log.term, vote: log.vote, isMarked: log.isMarked || hasLostState,
 				progress: log.progress, recoveryCount: log.recoveryCount,
 			}
@@ -104,21 +104,21 @@ func (s *Set) keepEmptyLogs(logs map[uint64]*raftLog) {
 }
 
 // rewriteEmptyLogs is part of a checkpoint.
-func (h *host) rewriteEmptyLogs() {
-	for _, id := range slices.Sorted(maps.Keys(h.emptyLogs)) {
-		h.writeRecord(h.emptyLogs[id].makeRecord(id, nil))
+func (w *worker) rewriteEmptyLogs() {
+	for _, id := range slices.Sorted(maps.Keys(w.emptyLogs)) {
+		w.writeRecord(w.emptyLogs[id].makeRecord(id, nil))
 	}
 }
 
 // inheritVote gives a new replica the term, the vote and the progress of the empty one before it.
 func (r *replica) inheritVote() {
-	if previous := r.host.emptyLogs[r.id]; previous != nil && previous.term >= r.log.term {
+	if previous := r.worker.emptyLogs[r.id]; previous != nil && previous.term >= r.log.term {
 		r.log.term, r.log.vote = previous.term, previous.vote
 	}
-	if previous := r.host.emptyLogs[r.id]; previous != nil {
+	if previous := r.worker.emptyLogs[r.id]; previous != nil {
 		r.log.progress, r.log.recoveryCount = previous.progress, previous.recoveryCount
 	}
-	delete(r.host.emptyLogs, r.id)
+	delete(r.worker.emptyLogs, r.id)
 }
 
 // findBlockingAncestor returns the descriptor of the replica that holds this one's range, or nil.
@@ -126,7 +126,7 @@ func (r *replica) findBlockingAncestor() *api.Descriptor {
 	if r.state != nil {
 		return nil
 	}
-	return r.host.set.claims.findAncestor(r.descriptor)
+	return r.worker.replicaStore.claims.findAncestor(r.descriptor)
 }
 
 // describeBlockingAncestor returns why an empty replica cannot get its state, or "".

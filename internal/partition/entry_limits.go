@@ -20,9 +20,9 @@ const maxFollowerApplyCount = 32
 // deferOutput reports whether a follower has read a step's bytes in this turn. It then
 // continues in the next one. A replica also waits for the rows of its latest entries.
 func (r *replica) deferOutput(meter storage.Meter) bool {
-	if r.leader == nil && !r.isOutputDeferred && meter.GetBytes() >= r.host.Settings.StepBytes {
+	if r.leader == nil && !r.isOutputDeferred && meter.GetBytes() >= r.worker.resources.Settings.StepBytes {
 		r.isOutputDeferred = true
-		r.host.Loop.Post(func() {
+		r.worker.loop.Post(func() {
 			r.isOutputDeferred = false
 			r.markDirty()
 		})
@@ -37,7 +37,7 @@ func (r *replica) deferOutput(meter storage.Meter) bool {
 // without logging it, which its transactions see as a failover.
 func (l *leader) submitBatch() {
 	count := 0
-	for byteCount := l.log.getBytesAfter(l.getAppliedIndex()); count < len(l.unsubmitted) && byteCount < maxUnappliedBytes; count++ {
+	for byteCount := l.replica.log.getBytesAfter(l.replica.getAppliedIndex()); count < len(l.unsubmitted) && byteCount < maxUnappliedBytes; count++ {
 		if len(l.unsubmitted[count].Data) > api.MaxEntryBytes {
 			l.unsubmitted = nil
 			l.forceElection()
@@ -48,12 +48,12 @@ func (l *leader) submitBatch() {
 	if count == 0 {
 		return
 	}
-	_ = l.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(l.host.set.NodeID), Entries: l.unsubmitted[:count:count]})
-	if l.submitTime = l.host.Loop.Now(); count < len(l.unsubmitted) {
+	_ = l.replica.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(l.worker.nodeID), Entries: l.unsubmitted[:count:count]})
+	if l.submitTime = l.worker.loop.Now(); count < len(l.unsubmitted) {
 		l.unsubmitted, l.encoded = slices.Clone(l.unsubmitted[count:]), nil
 		return
 	}
-	l.host.releaseBuffer(l.encoded)
+	l.worker.releaseBuffer(l.encoded)
 	l.unsubmitted, l.encoded = nil, nil
 }
 

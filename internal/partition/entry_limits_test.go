@@ -29,7 +29,7 @@ func newChunkCommand(byteCount int) *logpb.Command {
 // are applied, and the size of the largest record in the node's log.
 func proposeAsSoleVoter(t *testing.T, byteCounts ...int) (appliedCount, maxRecordBytes int) {
 	node := newNodeWithVoters(1)
-	r := node.start(t).hosts[0].replicasByID[1]
+	r := node.start(t).workers[0].replicasByID[1]
 	node.loop.Post(func() {
 		_ = r.raft.Campaign()
 		r.markDirty()
@@ -96,7 +96,7 @@ func TestRestartErasesEntryThatCouldNotBeReplicated(t *testing.T) {
 func TestFollowerAppliesBacklogOfCostlyEntriesInSeveralTurns(t *testing.T) {
 	const creditCount, maxTurnEntryCount = 200, 64
 	node := newNodeWithVoters(1, 2, 3)
-	set := node.start(t)
+	replicaStore := node.start(t)
 	var entries []*logpb.LogEntry
 	write := &api.Mutation{Key: []byte("a"), Value: append([]byte("0"), bytes.Repeat([]byte(" "), api.MaxValueBytes/2)...)}
 	for index := range uint64(1 + creditCount) {
@@ -110,8 +110,8 @@ func TestFollowerAppliesBacklogOfCostlyEntriesInSeveralTurns(t *testing.T) {
 		Type: pb.MsgApp.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(uint64(2)), Index: new(uint64(1)), LogTerm: new(uint64(1)), Commit: &lastIndex,
 	}
 	envelope := &peerpb.RaftMessage{Message: api.MustMarshal(appendRequest), Entries: entries}
-	set.HandlePeerMessage(2, &peerpb.PeerMessage{PartitionId: 1, Body: &peerpb.PeerMessage_Raft{Raft: envelope}})
-	r := set.hosts[0].replicasByID[1]
+	replicaStore.HandlePeerMessage(2, &peerpb.PeerMessage{PartitionId: 1, Body: &peerpb.PeerMessage_Raft{Raft: envelope}})
+	r := replicaStore.workers[0].replicasByID[1]
 	for node.loop.GetBacklog() > 0 {
 		previousIndex := r.getAppliedIndex()
 		if node.loop.RunTurn(); r.getAppliedIndex()-previousIndex > maxTurnEntryCount {

@@ -11,12 +11,12 @@ import (
 const lagGracePeriod = time.Second
 
 func (l *leader) listFollowerLags() (lags []*api.FollowerLag) {
-	if l.host.Loop.Now()-l.takeoverTime < lagGracePeriod {
+	if l.worker.loop.Now()-l.takeoverTime < lagGracePeriod {
 		return nil
 	}
-	appliedIndex := l.getAppliedIndex()
+	appliedIndex := l.replica.getAppliedIndex()
 	l.visitFollowers(func(f *follower) {
-		isUnreachable := !l.host.view[f.nodeID].IsReachable
+		isUnreachable := !l.worker.view[f.nodeID].IsReachable
 		isBehind := f.matchIndex < appliedIndex && (l.isFarBehind(f.nodeID) || f.quietTickCount > int(lagGracePeriod/tickInterval))
 		if isUnreachable || isBehind {
 			lags = append(lags, &api.FollowerLag{NodeId: f.nodeID, EntryCount: appliedIndex - min(f.matchIndex, appliedIndex), Unreachable: isUnreachable})

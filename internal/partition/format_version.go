@@ -1,4 +1,4 @@
 package partition
 
 // GetFormatVersion implements txn.Replica.
-func (l *leader) GetFormatVersion() uint32 { return l.host.set.Directory.GetFormatVersion() }
+func (l *leader) GetFormatVersion() uint32 { return l.worker.directory.GetFormatVersion() }

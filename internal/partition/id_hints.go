@@ -3,9 +3,9 @@ package partition
 import "github.com/handoffdb/handoffdb/api"
 
 // SetClusterTag passes tag to the leaders.
-func (s *Set) SetClusterTag(tag api.TransactionTag) {
-	for _, h := range s.hosts {
-		h.Loop.Post(func() { h.ClusterTag = tag })
+func (s *ReplicaStore) SetClusterTag(tag api.TransactionTag) {
+	for _, w := range s.workers {
+		w.loop.Post(func() { w.resources.ClusterTag = tag })
 	}
 }
 
@@ -20,6 +20,6 @@ func (c *call) addIDHints(response *api.Response) {
 	}
 	if response.Outcome.GetState() == api.TransactionState_TRANSACTION_STATE_EXPIRED {
 		watermark := r.state.State.ExpiryTimestamp
-		response.ExpiryBound = &api.ExpiryBound{Watermark: watermark, StartTime: max(watermark, r.state.GetPurgeLimit()+int64(c.host.Settings.Retention))}
+		response.ExpiryBound = &api.ExpiryBound{Watermark: watermark, StartTime: max(watermark, r.state.GetPurgeLimit()+int64(c.worker.resources.Settings.Retention))}
 	}
 }

@@ -31,7 +31,7 @@ func (i *intactRanges) setReplica(partitionID uint64, isUnmarked bool) {
 }
 
 // isIntact reports whether a replica of partition without state needs no mark.
-func (s *Set) isIntact(partition *api.Descriptor) bool {
+func (s *ReplicaStore) isIntact(partition *api.Descriptor) bool {
 	if partition == nil || partition.Id == api.MetadataPartitionID {
 		return false
 	}
@@ -48,8 +48,8 @@ func (r *replica) saveIntactRange(successor *api.Descriptor) (isSaved bool) {
 	if r.state == nil || r.log.isMarked || successor.RangeGeneration <= r.descriptor.RangeGeneration {
 		return false
 	}
-	storage.SaveIntactRange(r.host.set.Engine, r.descriptor)
-	i := &r.host.set.intactRanges
+	storage.SaveIntactRange(r.worker.replicaStore.Engine, r.descriptor)
+	i := &r.worker.replicaStore.intactRanges
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	i.ancestors = append(i.ancestors, r.descriptor)

@@ -19,7 +19,7 @@ const jointQuorumFormatVersion = 3
 
 // needsJointQuorum reports whether learnerID would become the fourth voter, in the zone of the leaving one.
 func (l *leader) needsJointQuorum(learnerID uint64) bool {
-	partition, directory := l.descriptor, l.host.set.Directory
+	partition, directory := l.replica.descriptor, l.worker.directory
 	zone := directory.GetNode(learnerID).GetZone()
 	return len(partition.Voters) == api.ReplicaCount && partition.HasVoter(partition.Leaving) &&
 		zone != "" && zone == directory.GetNode(partition.Leaving).GetZone() && l.GetFormatVersion() >= jointQuorumFormatVersion

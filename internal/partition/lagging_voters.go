@@ -32,7 +32,7 @@ func (r *replica) isLagging(nodeID uint64) bool { return slices.Contains(r.laggi
 
 // isCatchingUp reports whether this replica is a lagging voter, or a learner that is to stay.
 func (r *replica) isCatchingUp() bool {
-	self, partition := r.host.set.NodeID, r.getNewestDescriptor()
+	self, partition := r.worker.nodeID, r.getNewestDescriptor()
 	return r.leader == nil && (r.isLagging(self) || !partition.HasVoter(self) && partition.Leaving != self)
 }
 
@@ -42,15 +42,15 @@ func (r *replica) setLaggingVoters(nodeIDs []uint64) {
 	}
 	r.lagging.nodeIDs = nodeIDs
 	if len(nodeIDs) == 0 {
-		r.host.set.laggingVoters.Delete(r.id)
+		r.worker.replicaStore.laggingVoters.Delete(r.id)
 	} else {
-		r.host.set.laggingVoters.Store(r.id, nodeIDs)
-		r.host.activateReplica(r)
+		r.worker.replicaStore.laggingVoters.Store(r.id, nodeIDs)
+		r.worker.activateReplica(r)
 	}
 }
 
 // IsLagging reports whether nodeID votes in a partition with which it has not caught up.
-func (s *Set) IsLagging(partitionID, nodeID uint64) bool {
+func (s *ReplicaStore) IsLagging(partitionID, nodeID uint64) bool {
 	nodeIDs, found := s.laggingVoters.Load(partitionID)
 	return found && slices.Contains(nodeIDs.([]uint64), nodeID)
 }
@@ -66,26 +66,26 @@ func (r *replica) tickLaggingVoters() (isBusy bool) {
 // updateLaggingVoters drops the nodes that have caught up or no longer vote, and renews
 // the followers' leases. No change of members may be in progress.
 func (l *leader) updateLaggingVoters() {
-	if len(l.lagging.nodeIDs) == 0 {
+	if len(l.replica.lagging.nodeIDs) == 0 {
 		return
 	}
-	nodeIDs := slices.DeleteFunc(slices.Clone(l.lagging.nodeIDs), func(id uint64) bool {
-		return id == l.host.set.NodeID || !l.descriptor.HasVoter(id) || l.hasCaughtUp(id)
+	nodeIDs := slices.DeleteFunc(slices.Clone(l.replica.lagging.nodeIDs), func(id uint64) bool {
+		return id == l.worker.nodeID || !l.replica.descriptor.HasVoter(id) || l.hasCaughtUp(id)
 	})
-	now, ageTickCount := l.host.Loop.Now(), l.lagging.ageTickCount
-	if len(nodeIDs) < len(l.lagging.nodeIDs) || ageTickCount >= laggingLeaseTicks/2 || l.host.pollPacer.AllowRetry(now, now-time.Duration(ageTickCount)*tickInterval) {
+	now, ageTickCount := l.worker.loop.Now(), l.replica.lagging.ageTickCount
+	if len(nodeIDs) < len(l.replica.lagging.nodeIDs) || ageTickCount >= laggingLeaseTicks/2 || l.worker.pollPacer.AllowRetry(now, now-time.Duration(ageTickCount)*tickInterval) {
 		l.announceLaggingVoters(nodeIDs)
 	}
 }
 
 func (l *leader) addLaggingVoter(nodeID uint64) {
-	if !l.isLagging(nodeID) {
-		l.announceLaggingVoters(append(slices.Clone(l.lagging.nodeIDs), nodeID))
+	if !l.replica.isLagging(nodeID) {
+		l.announceLaggingVoters(append(slices.Clone(l.replica.lagging.nodeIDs), nodeID))
 	}
 }
 
 func (l *leader) announceLaggingVoters(nodeIDs []uint64) {
-	l.setLaggingVoters(nodeIDs)
+	l.replica.setLaggingVoters(nodeIDs)
 	l.visitFollowers(func(f *follower) { f.needsHeartbeat = true })
 	l.sendHeartbeats()
 }
@@ -93,13 +93,13 @@ func (l *leader) announceLaggingVoters(nodeIDs []uint64) {
 // hasCaughtUp reports whether a follower keeps up with the log.
 func (l *leader) hasCaughtUp(nodeID uint64) bool {
 	f := l.getFollower(nodeID)
-	return !l.isFarBehind(nodeID) && f.quietTickCount <= 1 || f.matchIndex == l.log.getLastIndex()
+	return !l.isFarBehind(nodeID) && f.quietTickCount <= 1 || f.matchIndex == l.replica.log.getLastIndex()
 }
 
 // canPromoteEarly reports whether a learner may vote before it has caught up. The two
 // voters remain a majority. A second or a fourth voter would make the quorum larger.
 func (l *leader) canPromoteEarly(learnerID uint64) bool {
 	f := l.getFollower(learnerID)
-	return len(l.descriptor.Voters) == 2 && f.responseCount > 0 && (f.appliedIndex > 0 || l.descriptor.HasDemoted(learnerID)) &&
-		l.host.set.Directory.GetFormatVersion() >= earlyPromotionFormatVersion
+	return len(l.replica.descriptor.Voters) == 2 && f.responseCount > 0 && (f.appliedIndex > 0 || l.replica.descriptor.HasDemoted(learnerID)) &&
+		l.worker.directory.GetFormatVersion() >= earlyPromotionFormatVersion
 }

@@ -26,7 +26,8 @@ const (
 
 // leader is a replica's state during one term of leadership.
 type leader struct {
-	*replica
+	replica *replica
+	worker  *worker
 	// manager is nil until the term's first entry is applied, and while importing builds
 	// the contexts of a handoff.
 	manager, importing *txn.Manager
@@ -43,7 +44,7 @@ type leader struct {
 
 	// unsubmitted holds the latest proposals, which reach Raft as one batch.
 	unsubmitted []*pb.Entry
-	// encoded holds their commands. Raft copies them, so it returns to host.spareBuffers.
+	// encoded holds their commands. Raft copies them, so it returns to worker.spareBuffers.
 	encoded []byte
 	// submitTime is when Raft received the previous batch.
 	submitTime    time.Duration
@@ -90,31 +91,31 @@ type confirmation struct {
 }
 
 func newLeader(r *replica) *leader {
-	r.host.activateReplica(r)
+	r.worker.activateReplica(r)
 	r.takeOver = nil
-	l := &leader{replica: r, session: 1, consumptionTime: r.host.Loop.Now(), callbacks: make(map[uint64]func(*api.Response, uint64)), announcesCommit: true}
+	l := &leader{replica: r, worker: r.worker, session: 1, consumptionTime: r.worker.loop.Now(), callbacks: make(map[uint64]func(*api.Response, uint64)), announcesCommit: true}
 	l.replication.source = l
-	l.switcher = switcher{switchScheduler: &r.host.switches, source: l}
+	l.switcher = switcher{switchScheduler: &r.worker.switches, source: l}
 	// The followers must exist before the log has the term's first entry.
 	l.visitFollowers(func(*follower) {})
-	l.excludedID = l.findDepartingVoter(r.listPendingDescriptors()...)
+	l.excludedID = l.replica.findDepartingVoter(r.listPendingDescriptors()...)
 	return l
 }
 
 // takeOver starts serving, after the term's first entry has consumed any handoff.
 func (l *leader) takeOver(handoff [][]byte) {
-	l.takeoverTime, l.isFailover = l.host.Loop.Now(), handoff == nil && l.election.failoverTerm == l.log.term
+	l.takeoverTime, l.isFailover = l.worker.loop.Now(), handoff == nil && l.replica.election.failoverTerm == l.replica.log.term
 	if l.recordTakeover(handoff != nil); handoff == nil {
-		l.closeStandby()
+		l.replica.closeStandby()
 	}
-	l.host.permits.backlog.recordPause(l.takeoverTime, l.takeoverKind == api.TakeoverKind_TAKEOVER_KIND_UNPLANNED)
+	l.worker.permits.backlog.recordPause(l.takeoverTime, l.takeoverKind == api.TakeoverKind_TAKEOVER_KIND_UNPLANNED)
 	l.proposeHistoryPoint()
 	l.startManager(handoff)
 }
 
 func (l *leader) startManager(handoff [][]byte) {
-	if l.importing, l.standby = l.standby, nil; l.importing == nil {
-		l.importing = txn.NewManager(&l.host.Resources, l.state)
+	if l.importing, l.replica.standby = l.replica.standby, nil; l.importing == nil {
+		l.importing = txn.NewManager(&l.worker.resources, l.replica.state)
 	}
 	l.continueImport(l.importing, handoff)
 }
@@ -125,14 +126,14 @@ func (l *leader) continueImport(manager *txn.Manager, handoff [][]byte) {
 		return
 	}
 	if !manager.ImportStep(handoff) {
-		l.host.postBulk(func() { l.continueImport(manager, handoff) })
+		l.worker.postBulk(func() { l.continueImport(manager, handoff) })
 		return
 	}
 	l.manager, l.importing = manager, nil
 	l.manager.Start(l, handoff)
 	// The replica may have become idle while its own log was the last to sync.
-	l.host.activateReplica(l.replica)
-	l.dispatchParked()
+	l.worker.activateReplica(l.replica)
+	l.replica.dispatchParked()
 	l.switcher.switchIfDraining()
 }
 
@@ -144,7 +145,7 @@ func (l *leader) closeManager() {
 	l.manager, l.importing, l.confirmations = nil, nil, nil
 	l.session++
 	clear(l.callbacks)
-	l.parkAll()
+	l.replica.parkAll()
 }
 
 func (r *replica) closeLeader() {
@@ -157,7 +158,7 @@ func (r *replica) closeLeader() {
 	l.closeSplitStandby()
 	l.session = 0
 	l.replication.close()
-	r.host.permits.proposalCount -= len(l.proposals)
+	r.worker.permits.proposalCount -= len(l.proposals)
 	l.switcher.endSwitch()
 }
 
@@ -185,11 +186,11 @@ func (l *leader) canExecute(request *api.Request) bool {
 }
 
 func (l *leader) execute(c *call) {
-	if err := c.request.Validate(l.descriptor); err != nil {
+	if err := c.request.Validate(l.replica.descriptor); err != nil {
 		response := api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "%v", err)
-		if l.descriptor.GetResumptionCount() > 0 {
+		if l.replica.descriptor.GetResumptionCount() > 0 {
 			// The client may have the range of a discarded split, with the same range generation.
-			response.Error.Route = l.getRoute()
+			response.Error.Route = l.replica.getRoute()
 		}
 		c.Respond(response)
 		return
@@ -209,26 +210,26 @@ func (l *leader) execute(c *call) {
 		l.forwardRollbackToChildren(c.request)
 		l.manager.ForwardRenewal(c.request.GetKeepAlive())
 		if c.request.HasPermit() {
-			l.host.permits.clients.recordCall(c, l.host.Loop.Now())
+			l.worker.permits.clients.recordCall(c, l.worker.loop.Now())
 		}
-		if c.client != nil && l.host.permits.isOverloaded(c.request) {
+		if c.client != nil && l.worker.permits.isOverloaded(c.request) {
 			l.manager.Refuse(c)
 		} else {
 			l.manager.Handle(c)
 		}
 	}
-	l.host.activateReplica(l.replica)
+	l.worker.activateReplica(l.replica)
 }
 
 func (l *leader) handleLocate(c *call) {
-	response := &api.Response{Route: l.getRoute()}
+	response := &api.Response{Route: l.replica.getRoute()}
 	if c.client == nil {
 		response.SilentPartitionIds = l.manager.ListSilentPartitions()
 	}
 	c.Respond(response)
 }
 
-func (l *leader) respondWithRoute(c *call) { c.Respond(&api.Response{Route: l.getRoute()}) }
+func (l *leader) respondWithRoute(c *call) { c.Respond(&api.Response{Route: l.replica.getRoute()}) }
 
 func refuseCall(c *call, format string, arguments ...any) {
 	c.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, format, arguments...))
@@ -241,7 +242,7 @@ func (l *leader) Propose(command *logpb.Command, applied func(storage.Effects)) 
 
 func (l *leader) encodeCommand(command *logpb.Command) *pb.Entry {
 	if l.encoded == nil {
-		l.encoded = l.host.acquireBuffer()
+		l.encoded = l.worker.acquireBuffer()
 	}
 	start := len(l.encoded)
 	l.encoded = api.MustAppend(l.encoded, command)
@@ -250,18 +251,18 @@ func (l *leader) encodeCommand(command *logpb.Command) *pb.Entry {
 
 func (l *leader) proposeEntry(entry *pb.Entry, pending proposal) {
 	l.unsubmitted = append(l.unsubmitted, entry)
-	pending.time = l.host.Loop.Now()
+	pending.time = l.worker.loop.Now()
 	l.proposals = append(l.proposals, pending)
-	l.host.permits.proposalCount++
-	l.host.deferral.recordProposal(l, pending.command)
-	l.markDirty()
-	l.host.activateReplica(l.replica)
+	l.worker.permits.proposalCount++
+	l.worker.deferral.recordProposal(l, pending.command)
+	l.replica.markDirty()
+	l.worker.activateReplica(l.replica)
 }
 
 func (l *leader) popProposal() proposal {
 	first := l.proposals[0]
 	l.proposals[0], l.proposals = proposal{}, l.proposals[1:]
-	l.host.permits.recordApply(first.time)
+	l.worker.permits.recordApply(first.time)
 	return first
 }
 
@@ -275,16 +276,16 @@ func (l *leader) deferBatch() bool {
 	if l.hasOnlyDeferredOutcomes {
 		return true
 	}
-	delay := l.submitTime + maxBatchDelay - l.host.Loop.Now()
-	isBusy := len(l.proposals) > len(l.unsubmitted) && l.host.permits.proposalCount >= l.host.set.Settings.BusyProposalCount
+	delay := l.submitTime + maxBatchDelay - l.worker.loop.Now()
+	isBusy := len(l.proposals) > len(l.unsubmitted) && l.worker.permits.proposalCount >= l.worker.replicaStore.Settings.BusyProposalCount
 	if !isBusy || delay <= 0 {
 		return false
 	}
 	if !l.hasBatchTimer {
 		l.hasBatchTimer = true
-		l.host.Loop.After(delay, func() {
+		l.worker.loop.After(delay, func() {
 			l.hasBatchTimer = false
-			l.markDirty()
+			l.replica.markDirty()
 		})
 	}
 	return true
@@ -292,8 +293,8 @@ func (l *leader) deferBatch() bool {
 
 // ExpediteProposals implements txn.Replica, by ending the current batch delay.
 func (l *leader) ExpediteProposals() {
-	l.submitTime, l.hasOnlyDeferredOutcomes = l.host.Loop.Now()-maxBatchDelay, false
-	l.markDirty()
+	l.submitTime, l.hasOnlyDeferredOutcomes = l.worker.loop.Now()-maxBatchDelay, false
+	l.replica.markDirty()
 }
 
 // submitProposals passes the latest proposals and confirmation round to Raft. If
@@ -302,13 +303,13 @@ func (l *leader) submitProposals() {
 	if len(l.unsubmitted) > 0 && !l.deferBatch() {
 		l.hasOnlyDeferredOutcomes = false
 		l.submitBatch()
-		l.host.deferral.recordBatch()
+		l.worker.deferral.recordBatch()
 	}
 	if l.needsRound {
 		l.needsRound = false
 		l.lastRound++
 		l.requestHeartbeats()
-		l.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, l.lastRound))
+		l.replica.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, l.lastRound))
 	}
 }
 
@@ -316,7 +317,7 @@ func (l *leader) submitProposals() {
 func (l *leader) ConfirmLeadership(confirmed func()) {
 	l.confirmations = append(l.confirmations, confirmation{l.lastRound + 1, confirmed})
 	l.needsRound = true
-	l.markDirty()
+	l.replica.markDirty()
 }
 
 func (l *leader) handleConfirmation(encodedRound []byte) {
@@ -331,7 +332,7 @@ func (l *leader) handleConfirmation(encodedRound []byte) {
 // instead of tracking the other partition's leader.
 func (l *leader) CallPartition(partitionID uint64, request *api.Request, answered func(*api.Response)) {
 	if answered == nil {
-		l.host.sendToVoters(partitionID, &peerpb.Call{Request: request, CallerPartitionId: l.id})
+		l.worker.sendToVoters(partitionID, &peerpb.Call{Request: request, CallerPartitionId: l.replica.id})
 		return
 	}
 	l.CallPartitionVia(partitionID, 0, request, func(response *api.Response, _ uint64) { answered(response) })
@@ -339,31 +340,31 @@ func (l *leader) CallPartition(partitionID uint64, request *api.Request, answere
 
 // CallPartitionVia implements txn.Replica.
 func (l *leader) CallPartitionVia(partitionID, nodeID uint64, request *api.Request, answered func(*api.Response, uint64)) {
-	h := l.host
-	h.lastCallID++
-	id := h.lastCallID
+	w := l.worker
+	w.lastCallID++
+	id := w.lastCallID
 	request.Id, l.callbacks[id] = id, answered
-	h.Loop.After(callTimeout, func() { delete(l.callbacks, id) })
-	if call := (&peerpb.Call{Request: request, CallerPartitionId: l.id}); nodeID == 0 {
-		h.sendToVoters(partitionID, call)
+	w.loop.After(callTimeout, func() { delete(l.callbacks, id) })
+	if call := (&peerpb.Call{Request: request, CallerPartitionId: l.replica.id}); nodeID == 0 {
+		w.sendToVoters(partitionID, call)
 	} else {
-		h.sendToPeer(nodeID, env.ClassData, &peerpb.PeerMessage{PartitionId: partitionID, Body: &peerpb.PeerMessage_Call{Call: call}})
+		w.sendToPeer(nodeID, env.ClassData, &peerpb.PeerMessage{PartitionId: partitionID, Body: &peerpb.PeerMessage_Call{Call: call}})
 	}
 }
 
 // ListRoutes implements txn.Replica.
 func (l *leader) ListRoutes(start, end []byte) []*api.Route {
-	return l.host.set.Directory.ListRoutes(start, end, math.MaxInt)
+	return l.worker.directory.ListRoutes(start, end, math.MaxInt)
 }
 
 // IsKnownPartition implements txn.Replica.
 func (l *leader) IsKnownPartition(partitionID uint64) bool {
-	return l.host.set.Directory.GetRoute(partitionID) != nil
+	return l.worker.directory.GetRoute(partitionID) != nil
 }
 
 // GetLossTime implements txn.Replica.
 func (l *leader) GetLossTime(partitionID uint64) int64 {
-	return l.host.set.Directory.GetRoute(partitionID).GetPartition().GetLostBefore()
+	return l.worker.directory.GetRoute(partitionID).GetPartition().GetLostBefore()
 }
 
 func (l *leader) handleResponse(response *api.Response, fromNodeID uint64) {
@@ -390,7 +391,7 @@ func (l *leader) tick() (isBusy bool) {
 	isBusy = l.tickReplication()
 	if l.switcher.isActive() || l.split != nil {
 		l.switcher.tickSwitch()
-		l.markDirty()
+		l.replica.markDirty()
 		isBusy = true
 	}
 	if l.isServing() {

@@ -19,9 +19,9 @@ func (l *leader) getFollower(nodeID uint64) *follower { return l.replication.get
 
 // visitFollowers calls visit for each other member of the partition.
 func (l *leader) visitFollowers(visit func(*follower)) {
-	for _, nodeIDs := range [2][]uint64{l.descriptor.Voters, l.descriptor.Learners} {
+	for _, nodeIDs := range [2][]uint64{l.replica.descriptor.Voters, l.replica.descriptor.Learners} {
 		for _, nodeID := range nodeIDs {
-			if nodeID != l.host.set.NodeID {
+			if nodeID != l.worker.nodeID {
 				visit(l.getFollower(nodeID))
 			}
 		}
@@ -29,12 +29,12 @@ func (l *leader) visitFollowers(visit func(*follower)) {
 }
 
 func (l *leader) dropFollower(nodeID uint64) {
-	l.closeOutgoingSnapshot(l.findOutgoingSnapshot(nodeID))
+	l.replica.closeOutgoingSnapshot(l.replica.findOutgoingSnapshot(nodeID))
 	l.replication.removeFollower(nodeID)
 }
 
 func (l *leader) getProgress(nodeID uint64) (progress tracker.Progress) {
-	l.raft.WithProgress(func(id uint64, _ raft.ProgressType, found tracker.Progress) {
+	l.replica.raft.WithProgress(func(id uint64, _ raft.ProgressType, found tracker.Progress) {
 		if id == nodeID {
 			progress = found
 		}
@@ -43,24 +43,24 @@ func (l *leader) getProgress(nodeID uint64) (progress tracker.Progress) {
 }
 
 func (l *leader) getLogBounds() logBounds {
-	return logBounds{commitIndex: l.log.commit, lastIndex: l.log.getLastIndex(), replicatedIndex: l.replicatedIndex, now: l.host.Loop.Now()}
+	return logBounds{commitIndex: l.replica.log.commit, lastIndex: l.replica.log.getLastIndex(), replicatedIndex: l.replica.replicatedIndex, now: l.worker.loop.Now()}
 }
 
 func (l *leader) getSendWindow(nodeID uint64) *sendWindow {
-	h := l.host
-	if h.sendWindows[nodeID] == nil {
-		h.sendWindows[nodeID] = newSendWindow(h.Settings.BulkBytes/2, h.set.Settings.PeerWindowBytes/h.set.LoopCount)
+	w := l.worker
+	if w.sendWindows[nodeID] == nil {
+		w.sendWindows[nodeID] = newSendWindow(w.resources.Settings.BulkBytes/2, w.replicaStore.Settings.PeerWindowBytes/w.replicaStore.LoopCount)
 	}
-	return h.sendWindows[nodeID]
+	return w.sendWindows[nodeID]
 }
 
 func (l *leader) getSendPolicy(nodeID uint64) sendPolicy {
 	switch {
-	case !l.host.view[nodeID].IsReachable:
+	case !l.worker.view[nodeID].IsReachable:
 		return policyUnreachable
 	case l.switcher.isWithheldFrom(nodeID):
 		return policyWithheld
-	case (l.isChangingMembership || l.manager == nil) && !l.descriptor.HasVoter(nodeID):
+	case (l.isChangingMembership || l.manager == nil) && !l.replica.descriptor.HasVoter(nodeID):
 		// Invariant: a learner receives its promotion only once that is committed.
 		// Otherwise it could hold committed entries without knowing that it may campaign.
 		return policyWithheld
@@ -70,9 +70,9 @@ func (l *leader) getSendPolicy(nodeID uint64) sendPolicy {
 
 func (l *leader) isAwaited(nodeID uint64) bool {
 	isCurrent := func(id uint64) bool {
-		return l.host.view[id].IsHealthy() && id != l.excludedID && (id == l.host.set.NodeID || l.getFollower(id).isLive(l.log.commit))
+		return l.worker.view[id].IsHealthy() && id != l.excludedID && (id == l.worker.nodeID || l.getFollower(id).isLive(l.replica.log.commit))
 	}
-	return l.switcher.isTarget(nodeID) || l.descriptor.HasVoter(nodeID) && !l.descriptor.HasQuorum(isCurrent)
+	return l.switcher.isTarget(nodeID) || l.replica.descriptor.HasVoter(nodeID) && !l.replica.descriptor.HasQuorum(isCurrent)
 }
 
 func (l *leader) sendAppend(nodeID, previousIndex uint64, entries []*pb.Entry) {
@@ -82,20 +82,20 @@ func (l *leader) sendAppend(nodeID, previousIndex uint64, entries []*pb.Entry) {
 		from, to, term                   uint64
 		index, previousTerm, commitIndex uint64
 	}{
-		kind: pb.MsgApp, from: l.host.set.NodeID, to: nodeID, term: l.log.term,
-		index: previousIndex, previousTerm: l.getRetainedTerm(previousIndex), commitIndex: l.log.commit,
+		kind: pb.MsgApp, from: l.worker.nodeID, to: nodeID, term: l.replica.log.term,
+		index: previousIndex, previousTerm: l.replica.getRetainedTerm(previousIndex), commitIndex: l.replica.log.commit,
 	}
 	message := &fields.message
 	message.Type, message.From, message.To, message.Term = &fields.kind, &fields.from, &fields.to, &fields.term
 	message.Index, message.LogTerm, message.Commit, message.Entries = &fields.index, &fields.previousTerm, &fields.commitIndex, entries
-	l.sendRaftMessage(message)
+	l.replica.sendRaftMessage(message)
 }
 
 // observeResponse reports whether Raft needs response too.
 func (l *leader) observeResponse(nodeID uint64, response *pb.Message, envelope *peerpb.RaftMessage) (isForRaft bool) {
 	// The last acknowledgements of a removed replica must not count for a later,
 	// empty one on the same node.
-	if !l.descriptor.HasReplica(nodeID) {
+	if !l.replica.descriptor.HasReplica(nodeID) {
 		return false
 	}
 	f := l.getFollower(nodeID)
@@ -106,17 +106,17 @@ func (l *leader) observeResponse(nodeID uint64, response *pb.Message, envelope *
 	}
 	previousMatchIndex := f.matchIndex
 	f.isMarked = envelope.Marked
-	f.handleResponse(response, envelope.ProgressIndex, l.host.Loop.Now())
+	f.handleResponse(response, envelope.ProgressIndex, l.worker.loop.Now())
 	if l.isBackloggedVoter(nodeID) {
 		// It applies more than it reports. Without credit it could fall behind the retained log,
 		// and a full disk accepts no snapshot.
 		f.releaseAcknowledged(f.matchIndex)
 	}
-	l.markDirty()
-	if transfer := l.findOutgoingSnapshot(nodeID); transfer != nil && f.matchIndex > previousMatchIndex && f.matchIndex >= transfer.index {
-		l.endOutgoingSnapshot(transfer)
+	l.replica.markDirty()
+	if transfer := l.replica.findOutgoingSnapshot(nodeID); transfer != nil && f.matchIndex > previousMatchIndex && f.matchIndex >= transfer.index {
+		l.replica.endOutgoingSnapshot(transfer)
 	}
-	if isVoter := l.descriptor.HasVoter(nodeID); isVoter && f.appliedIndex == 0 {
+	if isVoter := l.replica.descriptor.HasVoter(nodeID); isVoter && f.appliedIndex == 0 {
 		l.addLaggingVoter(nodeID)
 	} else if !isVoter && l.canChangeMembership() {
 		// The term may end, or another voter fail, before the next tick.
@@ -136,9 +136,9 @@ func (l *leader) sendAppends() {
 func (l *leader) endReplicationTurn() {
 	l.recordHeldIndexes()
 	l.sendAppends()
-	replicatedIndex := l.log.getLastIndex()
+	replicatedIndex := l.replica.log.getLastIndex()
 	l.visitFollowers(func(f *follower) { replicatedIndex = min(replicatedIndex, f.matchIndex) })
-	l.replicatedIndex = replicatedIndex
+	l.replica.replicatedIndex = replicatedIndex
 	if l.manager != nil && l.split == nil && !l.switcher.isActive() && !l.isChangingMembership {
 		l.announcesCommit = false
 	}
@@ -146,19 +146,19 @@ func (l *leader) endReplicationTurn() {
 
 // requestHeartbeats addresses the voters, for a confirmation round.
 func (l *leader) requestHeartbeats() {
-	l.visitFollowers(func(f *follower) { f.needsHeartbeat = f.needsHeartbeat || l.descriptor.HasVoter(f.nodeID) })
+	l.visitFollowers(func(f *follower) { f.needsHeartbeat = f.needsHeartbeat || l.replica.descriptor.HasVoter(f.nodeID) })
 }
 
 func (l *leader) shouldSendHeartbeat(nodeID uint64) bool {
-	return l.descriptor.HasReplica(nodeID) && l.host.view[nodeID].IsReachable && l.getFollower(nodeID).needsHeartbeat
+	return l.replica.descriptor.HasReplica(nodeID) && l.worker.view[nodeID].IsReachable && l.getFollower(nodeID).needsHeartbeat
 }
 
 func (l *leader) sendHeartbeats() {
-	if l.raft.BasicStatus().RaftState == raft.StateLeader {
-		l.raft.Tick()
+	if l.replica.raft.BasicStatus().RaftState == raft.StateLeader {
+		l.replica.raft.Tick()
 	}
-	l.markDirty()
-	l.host.activateReplica(l.replica)
+	l.replica.markDirty()
+	l.worker.activateReplica(l.replica)
 }
 
 func (l *leader) tickReplication() (isBusy bool) {
@@ -169,7 +169,7 @@ func (l *leader) tickReplication() (isBusy bool) {
 	l.visitFollowers(func(f *follower) {
 		f.needsHeartbeat = f.needsHeartbeat || l.isBackloggedVoter(f.nodeID)
 		isBusy = f.tick(log) || isBusy
-		shouldSend = f.needsHeartbeat && f.allowPoll(&l.host.pollPacer, log.now) || shouldSend
+		shouldSend = f.needsHeartbeat && f.allowPoll(&l.worker.pollPacer, log.now) || shouldSend
 	})
 	if shouldSend {
 		l.sendHeartbeats()
@@ -180,23 +180,33 @@ func (l *leader) tickReplication() (isBusy bool) {
 // handleViewChange contacts returning followers, which is also how a deposed
 // leader learns of its successor. Without a quorum it stops answering.
 func (l *leader) handleViewChange(previous liveness.View) {
-	view := l.host.view
+	view := l.worker.view
 	l.visitFollowers(func(f *follower) {
 		if view[f.nodeID].IsReachable && view[f.nodeID] != previous[f.nodeID] {
 			// Its last report may be from before a wipe, so it counts as marked until it answers.
 			f.needsHeartbeat, f.isProbeDue, f.isMarked = true, true, true
-			f.recordPoll(l.host.Loop.Now())
+			f.recordPoll(l.worker.loop.Now())
 		}
 	})
 	l.sendHeartbeats()
-	if !view.CanReachMajority(l.descriptor) {
+	if !view.CanReachMajority(l.replica.descriptor) {
 		l.redirectCalls()
 	}
 	l.switcher.switchIfDraining()
 }
 
 func (l *leader) redirectCalls() {
-	for _, c := range slices.Clone(l.calls.Members()) {
-		l.host.redirect(c, l.getRoute())
+	for _, c := range slices.Clone(l.replica.calls.Members()) {
+		l.worker.redirect(c, l.replica.getRoute())
 	}
+}
+
+func (l *leader) getRetainedBase() uint64 { return l.replica.getRetainedBase() }
+
+func (l *leader) getRetainedTerm(index uint64) uint64 { return l.replica.getRetainedTerm(index) }
+
+func (l *leader) markDirty() { l.replica.markDirty() }
+
+func (l *leader) readEntries(firstIndex uint64, maxBytes int) []*pb.Entry {
+	return l.replica.readEntries(firstIndex, maxBytes)
 }

@@ -14,37 +14,37 @@ const initialTerm = 1
 // recordTakeover must be called while the term's first entry is the last applied one.
 func (l *leader) recordTakeover(hasHandoff bool) {
 	switch {
-	case l.log.getTerm(l.getAppliedIndex()-1) == initialTerm:
+	case l.replica.log.getTerm(l.replica.getAppliedIndex()-1) == initialTerm:
 		l.takeoverKind = api.TakeoverKind_TAKEOVER_KIND_FIRST
 	case hasHandoff:
 		l.takeoverKind = api.TakeoverKind_TAKEOVER_KIND_PLANNED
-		l.host.Metrics.Increment(metrics.TakeoversPlanned)
+		l.worker.metrics.Increment(metrics.TakeoversPlanned)
 	default:
 		l.takeoverKind = api.TakeoverKind_TAKEOVER_KIND_UNPLANNED
-		l.host.Metrics.Increment(metrics.TakeoversUnplanned)
+		l.worker.metrics.Increment(metrics.TakeoversUnplanned)
 	}
 }
 
 // describeCommitBlocker returns why no entry can commit, or "". A stalled or recovering voter still
 // answers pings, but acknowledges nothing.
 func (l *leader) describeCommitBlocker() string {
-	voters := l.descriptor.Voters
+	voters := l.replica.descriptor.Voters
 	absentIDs := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool {
-		return l.host.view[id].IsHealthy() && id != l.excludedID && (id == l.host.set.NodeID || !l.getFollower(id).isRecovering)
+		return l.worker.view[id].IsHealthy() && id != l.excludedID && (id == l.worker.nodeID || !l.getFollower(id).isRecovering)
 	})
-	if l.descriptor.HasQuorum(func(id uint64) bool { return !slices.Contains(absentIDs, id) }) {
+	if l.replica.descriptor.HasQuorum(func(id uint64) bool { return !slices.Contains(absentIDs, id) }) {
 		return ""
 	}
 	slices.Sort(absentIDs)
-	return fmt.Sprintf("node %d cannot commit: of voters %v, %v are unreachable, stalled, recovering or leaving", l.host.set.NodeID, voters, absentIDs)
+	return fmt.Sprintf("node %d cannot commit: of voters %v, %v are unreachable, stalled, recovering or leaving", l.worker.nodeID, voters, absentIDs)
 }
 
 // describeWriteRefusal returns why a serving leader refuses writes until an operator acts, or "".
 func (l *leader) describeWriteRefusal() string {
-	if l.state.State.Restore.GetIsFenced() {
+	if l.replica.state.State.Restore.GetIsFenced() {
 		return `refuses reads and writes until its restore is complete; see "handoffdb backup status"`
 	}
-	if shortage := l.GetDiskShortage(); shortage.State != api.DiskState_DISK_STATE_NORMAL && !shortage.IsTemporary && l.id != api.MetadataPartitionID {
+	if shortage := l.GetDiskShortage(); shortage.State != api.DiskState_DISK_STATE_NORMAL && !shortage.IsTemporary && l.replica.id != api.MetadataPartitionID {
 		return fmt.Sprintf("accepts only reads and deletes: node %d has too little disk space", shortage.NodeID)
 	}
 	return ""

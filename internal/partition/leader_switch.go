@@ -12,19 +12,19 @@ import (
 	"github.com/handoffdb/handoffdb/internal/txn"
 )
 
-func (l *leader) getView() liveness.View         { return l.host.view }
-func (l *leader) getDescriptor() *api.Descriptor { return l.descriptor }
-func (l *leader) getLog() *raftLog               { return l.log }
+func (l *leader) getView() liveness.View         { return l.worker.view }
+func (l *leader) getDescriptor() *api.Descriptor { return l.replica.descriptor }
+func (l *leader) getLog() *raftLog               { return l.replica.log }
 func (l *leader) getManager() *txn.Manager       { return l.manager }
 func (l *leader) hasMembershipChange() bool      { return l.isChangingMembership }
 
 func (l *leader) getLastProposedIndex() uint64 {
-	return l.log.getLastIndex() + uint64(len(l.unsubmitted))
+	return l.replica.log.getLastIndex() + uint64(len(l.unsubmitted))
 }
 
 func (l *leader) countLeaders() map[uint64]int {
 	counts := make(map[uint64]int)
-	for _, r := range l.host.replicas.Members() {
+	for _, r := range l.worker.replicas.Members() {
 		if r.leader != nil && r.leader.switcher.isActive() {
 			counts[r.leader.switcher.attempt.targetID]++
 		} else {
@@ -36,7 +36,7 @@ func (l *leader) countLeaders() map[uint64]int {
 
 func (l *leader) isFarBehind(nodeID uint64) bool {
 	match := l.getFollower(nodeID).matchIndex
-	return match < max(l.log.baseIndex, 1) || l.log.getBytesAfter(match) > maxFollowerLagBytes
+	return match < max(l.replica.log.baseIndex, 1) || l.replica.log.getBytesAfter(match) > maxFollowerLagBytes
 }
 
 // chunkBuffer holds the command of a loop's latest handoff chunk. One of the spare buffers would
@@ -48,7 +48,7 @@ type chunkBuffer struct {
 }
 
 func (l *leader) proposeHandoff(chunk *logpb.HandoffChunk) {
-	buffer := &l.host.switches.commandBuffer
+	buffer := &l.worker.switches.commandBuffer
 	if buffer.proposer != nil && len(buffer.proposer.unsubmitted) > 0 {
 		buffer.encoded = nil
 	}
@@ -57,7 +57,7 @@ func (l *leader) proposeHandoff(chunk *logpb.HandoffChunk) {
 		*buffer = chunkBuffer{encoded, l}
 	}
 	l.proposeEntry(&pb.Entry{Data: encoded}, proposal{})
-	l.trackChunk(chunk, l.getLastProposedIndex(), true)
+	l.replica.trackChunk(chunk, l.getLastProposedIndex(), true)
 	if chunk.Seal && l.switcher.hasPurpose(purposeTransfer) {
 		l.keepSealedContexts()
 	}
@@ -68,25 +68,29 @@ func (l *leader) setCommitAnnouncements(isEnabled bool) {
 }
 
 func (l *leader) sendTakeOver(targetID uint64) {
-	request := &peerpb.TakeOver{Term: l.log.term, SealIndex: l.log.getLastIndex()}
-	l.send(targetID, env.ClassData, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_TakeOver{TakeOver: request}})
+	request := &peerpb.TakeOver{Term: l.replica.log.term, SealIndex: l.replica.log.getLastIndex()}
+	l.replica.send(targetID, env.ClassData, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_TakeOver{TakeOver: request}})
 }
 
 func (l *leader) handleTransferLeader(c *call, targetID uint64) {
-	if targetID == l.host.set.NodeID {
+	if targetID == l.worker.nodeID {
 		l.respondWithRoute(c)
 	} else {
 		l.switcher.requestSwitch(c, targetID)
 	}
 }
 
-func (l *leader) forceElection() { l.campaignFromTerm(l.log.term + 1) }
+func (l *leader) forceElection() { l.campaignFromTerm(l.replica.log.term + 1) }
 
 // campaignFromTerm steps down and campaigns. Raft has no call for stepping down, so
 // the leader is shown a message from term, which must exceed its own.
 func (l *leader) campaignFromTerm(term uint64) {
-	l.expectLeader(l.host.set.NodeID)
-	l.step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: new(l.host.set.NodeID), Term: new(term)})
-	l.host.Metrics.Increment(metrics.Campaigns)
-	_ = l.raft.Campaign()
+	l.replica.expectLeader(l.worker.nodeID)
+	l.replica.step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: new(l.worker.nodeID), Term: new(term)})
+	l.worker.metrics.Increment(metrics.Campaigns)
+	_ = l.replica.raft.Campaign()
 }
+
+func (l *leader) dispatchParked() { l.replica.dispatchParked() }
+
+func (l *leader) isLagging(nodeID uint64) bool { return l.replica.isLagging(nodeID) }

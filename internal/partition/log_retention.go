@@ -13,7 +13,7 @@ import (
 // an absent one returns. They move to the disk when they exceed their memory budget,
 // and before a checkpoint drops them from the node's log.
 
-// logSaver writes the entries of a host's replicas to the disk, one file at a time.
+// logSaver writes the entries of a worker's replicas to the disk, one file at a time.
 type logSaver struct {
 	isBusy bool
 	// callbacks wait for a file that is yet to be started.
@@ -22,9 +22,9 @@ type logSaver struct {
 }
 
 func (r *replica) initializeRetainedLog() {
-	h := r.host
-	r.retained = retainedLog{store: h.set.logStore, log: r.log}
-	r.reader = pageReader{retained: &r.retained, loop: h.Loop, runtime: h.Runtime, handleRead: r.markDirty}
+	w := r.worker
+	r.retained = retainedLog{store: w.replicaStore.logStore, log: r.log}
+	r.reader = pageReader{retained: &r.retained, loop: w.loop, runtime: w.runtime, handleRead: r.markDirty}
 }
 
 func (r *replica) getRetainedBase() uint64 { return r.retained.getBaseIndex() }
@@ -40,22 +40,22 @@ func (r *replica) readEntries(firstIndex uint64, maxBytes int) []*pb.Entry {
 }
 
 // getLogBudget returns how many bytes of entries one replica may keep in memory.
-func (h *host) getLogBudget() int {
-	settings := &h.set.Settings
-	if h.logBytes > settings.NodeLogBytes {
-		return min(settings.ReplicaLogBytes, settings.NodeLogBytes/max(1, h.replicas.Len()))
+func (w *worker) getLogBudget() int {
+	settings := &w.replicaStore.Settings
+	if w.logBytes > settings.NodeLogBytes {
+		return min(settings.ReplicaLogBytes, settings.NodeLogBytes/max(1, w.replicas.Len()))
 	}
 	return settings.ReplicaLogBytes
 }
 
-func (r *replica) compactLog() { r.compactLogWithin(r.host.getLogBudget()) }
+func (r *replica) compactLog() { r.compactLogWithin(r.worker.getLogBudget()) }
 
 // compactLogWithin drops applied entries from memory once all replicas have them, or
 // once they exceed budget and are saved.
 func (r *replica) compactLogWithin(budget int) {
 	// Compacting copies the remaining entries, so it waits for a worthwhile prefix.
 	const minPrefixBytes = 16 << 10
-	h, log, appliedIndex := r.host, r.log, r.getAppliedIndex()
+	w, log, appliedIndex := r.worker, r.log, r.getAppliedIndex()
 	index, byteCount := min(r.replicatedIndex, appliedIndex), log.getBytesAfter(0)
 	r.retained.releaseThrough(index)
 	if r.reader.unloadThrough(index); r.leader == nil {
@@ -67,46 +67,46 @@ func (r *replica) compactLogWithin(budget int) {
 		log.compact(index)
 	}
 	byteCount = log.getBytesAfter(0)
-	h.logBytes += byteCount - r.logBytes
+	w.logBytes += byteCount - r.logBytes
 	r.logBytes = byteCount
-	if byteCount-log.getBytesAfter(appliedIndex) > budget && !h.saver.isBusy {
-		h.saveLogs(func() {})
+	if byteCount-log.getBytesAfter(appliedIndex) > budget && !w.saver.isBusy {
+		w.saveLogs(func() {})
 	}
 }
 
 // saveLogs calls done once the entries that are now applied need not stay in the node's log.
-func (h *host) saveLogs(done func()) {
-	h.saver.callbacks = append(h.saver.callbacks, done)
-	if !h.saver.isBusy {
-		h.saver.isBusy = true
-		h.Loop.Post(h.startSave)
+func (w *worker) saveLogs(done func()) {
+	w.saver.callbacks = append(w.saver.callbacks, done)
+	if !w.saver.isBusy {
+		w.saver.isBusy = true
+		w.loop.Post(w.startSave)
 	}
 }
 
-func (h *host) startSave() {
-	callbacks := h.saver.callbacks
-	h.saver.callbacks = nil
+func (w *worker) startSave() {
+	callbacks := w.saver.callbacks
+	w.saver.callbacks = nil
 	var contents []logstore.Content
 	var entries [][]*pb.Entry
 	pageCounts := map[*replica]int{}
-	replicas := slices.Clone(h.replicas.Members())
+	replicas := slices.Clone(w.replicas.Members())
 	for _, r := range replicas {
-		for _, unsaved := range r.retained.listUnsaved(r.id, r.replicatedIndex, r.getAppliedIndex(), h.Settings.BulkBytes) {
+		for _, unsaved := range r.retained.listUnsaved(r.id, r.replicatedIndex, r.getAppliedIndex(), w.resources.Settings.BulkBytes) {
 			contents = append(contents, logstore.Content{Range: unsaved})
 			entries = append(entries, r.log.listAfter(unsaved.BaseIndex)[:unsaved.LastIndex-unsaved.BaseIndex])
 			pageCounts[r]++
 		}
 	}
 	if len(contents) == 0 {
-		h.finishSave(callbacks)
+		w.finishSave(callbacks)
 		return
 	}
-	h.Runtime.Go(func() {
+	w.runtime.Go(func() {
 		for index := range contents {
 			contents[index].Entries = encodeEntries(entries[index])
 		}
-		pages := h.set.logStore.Write(contents)
-		h.Loop.Post(func() {
+		pages := w.replicaStore.logStore.Write(contents)
+		w.loop.Post(func() {
 			end := 0
 			for _, r := range replicas {
 				start := end
@@ -121,19 +121,19 @@ func (h *host) startSave() {
 					r.retained.clear()
 				}
 			}
-			h.watchDiskBudget()
-			h.finishSave(callbacks)
+			w.watchDiskBudget()
+			w.finishSave(callbacks)
 		})
 	})
 }
 
-func (h *host) finishSave(callbacks []func()) {
-	budget := h.getLogBudget()
-	for _, r := range h.replicas.Members() {
+func (w *worker) finishSave(callbacks []func()) {
+	budget := w.getLogBudget()
+	for _, r := range w.replicas.Members() {
 		r.compactLogWithin(budget)
 	}
-	if h.saver.isBusy = len(h.saver.callbacks) > 0; h.saver.isBusy {
-		h.Loop.Post(h.startSave)
+	if w.saver.isBusy = len(w.saver.callbacks) > 0; w.saver.isBusy {
+		w.loop.Post(w.startSave)
 	}
 	for _, done := range callbacks {
 		done()
@@ -141,24 +141,24 @@ func (h *host) finishSave(callbacks []func()) {
 }
 
 // watchDiskBudget enforces the budget for as long as the node has retained entries.
-func (h *host) watchDiskBudget() {
-	if !h.saver.hasBudgetTimer && h.set.logStore.EnforceBudget() {
-		h.saver.hasBudgetTimer = true
-		h.Loop.After(tickInterval, func() {
-			h.saver.hasBudgetTimer = false
-			h.watchDiskBudget()
+func (w *worker) watchDiskBudget() {
+	if !w.saver.hasBudgetTimer && w.replicaStore.logStore.EnforceBudget() {
+		w.saver.hasBudgetTimer = true
+		w.loop.After(tickInterval, func() {
+			w.saver.hasBudgetTimer = false
+			w.watchDiskBudget()
 		})
 	}
 }
 
 // releaseOrphanedPages releases the pages, by partition ID, that no replica took at startup.
-func (s *Set) releaseOrphanedPages(pages map[uint64][]logstore.Page) {
+func (s *ReplicaStore) releaseOrphanedPages(pages map[uint64][]logstore.Page) {
 	for _, id := range slices.Sorted(maps.Keys(pages)) {
-		if s.getHost(id).replicasByID[id] == nil {
+		if s.getWorker(id).replicasByID[id] == nil {
 			for _, page := range pages[id] {
 				s.logStore.Release(page)
 			}
 		}
 	}
-	s.hosts[0].Loop.Post(s.hosts[0].watchDiskBudget)
+	s.workers[0].loop.Post(s.workers[0].watchDiskBudget)
 }

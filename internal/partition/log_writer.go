@@ -10,7 +10,7 @@ import (
 // record limit.
 const maxBatchBytes = 4 << 20
 
-// logWriter batches a host's records for the node's log.
+// logWriter batches a worker's records for the node's log.
 type logWriter struct {
 	batch      logpb.LogBatch
 	batchBytes int
@@ -23,58 +23,58 @@ type logWriter struct {
 }
 
 // writeRecord queues record, and returns the syncedCount at which it is durable.
-func (h *host) writeRecord(record *logpb.LogRecord) uint64 {
-	w := &h.writer
-	if w.batchBytes > maxBatchBytes {
-		h.submitRecords()
+func (w *worker) writeRecord(record *logpb.LogRecord) uint64 {
+	writer := &w.writer
+	if writer.batchBytes > maxBatchBytes {
+		w.submitRecords()
 	}
-	w.batch.Records = append(w.batch.Records, record)
+	writer.batch.Records = append(writer.batch.Records, record)
 	for _, entry := range record.Entries {
-		w.batchBytes += len(entry.Data)
+		writer.batchBytes += len(entry.Data)
 	}
-	return w.syncedCount + uint64(len(w.submitted)) + 1
+	return writer.syncedCount + uint64(len(writer.submitted)) + 1
 }
 
 // callAfterSync runs callback once all queued records are durable.
-func (h *host) callAfterSync(callback func()) {
-	w := &h.writer
-	switch last := len(w.submitted) - 1; {
-	case len(w.batch.Records) > 0:
-		w.callbacks = append(w.callbacks, callback)
+func (w *worker) callAfterSync(callback func()) {
+	writer := &w.writer
+	switch last := len(writer.submitted) - 1; {
+	case len(writer.batch.Records) > 0:
+		writer.callbacks = append(writer.callbacks, callback)
 	case last >= 0:
-		w.submitted[last] = append(w.submitted[last], callback)
+		writer.submitted[last] = append(writer.submitted[last], callback)
 	default:
 		callback()
 	}
 }
 
 // submitRecords appends the queued records to the node's log.
-func (h *host) submitRecords() {
-	w := &h.writer
-	if len(w.batch.Records) == 0 {
+func (w *worker) submitRecords() {
+	writer := &w.writer
+	if len(writer.batch.Records) == 0 {
 		return
 	}
-	w.buffer = api.MustAppend(w.buffer[:0], &w.batch)
-	w.submitted = append(w.submitted, w.callbacks)
-	clear(w.batch.Records)
-	w.batch.Records, w.batchBytes, w.callbacks = w.batch.Records[:0], 0, nil
-	h.Metrics.Increment(metrics.LogWrites)
-	h.progress.recordSubmission(h.Loop.ReadClock())
-	h.set.Log.Append(w.buffer, func() {
-		h.Metrics.ObserveSyncLatency(h.progress.recordSync(h.Loop.ReadClock()))
-		h.Loop.Post(h.handleSync)
+	writer.buffer = api.MustAppend(writer.buffer[:0], &writer.batch)
+	writer.submitted = append(writer.submitted, writer.callbacks)
+	clear(writer.batch.Records)
+	writer.batch.Records, writer.batchBytes, writer.callbacks = writer.batch.Records[:0], 0, nil
+	w.metrics.Increment(metrics.LogWrites)
+	w.progress.recordSubmission(w.loop.ReadClock())
+	w.replicaStore.Log.Append(writer.buffer, func() {
+		w.metrics.ObserveSyncLatency(w.progress.recordSync(w.loop.ReadClock()))
+		w.loop.Post(w.handleSync)
 	})
-	if cap(w.buffer) > maxBatchBytes {
-		w.buffer = nil
+	if cap(writer.buffer) > maxBatchBytes {
+		writer.buffer = nil
 	}
-	h.set.checkpointIfDue()
+	w.replicaStore.checkpointIfDue()
 }
 
-func (h *host) handleSync() {
-	w := &h.writer
-	callbacks := w.submitted[0]
-	w.submitted[0], w.submitted = nil, w.submitted[1:]
-	w.syncedCount++
+func (w *worker) handleSync() {
+	writer := &w.writer
+	callbacks := writer.submitted[0]
+	writer.submitted[0], writer.submitted = nil, writer.submitted[1:]
+	writer.syncedCount++
 	for _, callback := range callbacks {
 		callback()
 	}

@@ -43,7 +43,7 @@ func (r *replica) isMarked() bool { return r.log.isMarked || r.mark.isClearing }
 
 func (r *replica) writeMark(isMarked bool) {
 	r.log.isMarked = isMarked
-	r.host.set.intactRanges.setReplica(r.id, !isMarked)
+	r.worker.replicaStore.intactRanges.setReplica(r.id, !isMarked)
 	r.writeRecord(r.log.makeRecord(r.id, nil))
 }
 
@@ -61,11 +61,11 @@ func (r *replica) clearMarkIfCurrent() {
 	r.callAfterSync(func() { r.mark.isClearing = false })
 }
 
-// retainMarkForChild keeps the mark until the child's host calls the result.
+// retainMarkForChild keeps the mark until the child's worker calls the result.
 func (r *replica) retainMarkForChild() (release func()) {
 	r.mark.childCount++
 	return func() {
-		r.host.Loop.Post(func() {
+		r.worker.loop.Post(func() {
 			r.mark.childCount--
 			r.markDirty()
 		})
@@ -74,10 +74,10 @@ func (r *replica) retainMarkForChild() (release func()) {
 
 // markUnloggedChildren passes marks on to the replicas that the engine has and the log
 // does not. A crash leaves a child in that state, and its parent precedes it.
-func (s *Set) markUnloggedChildren(isLogged map[uint64]bool) {
+func (s *ReplicaStore) markUnloggedChildren(isLogged map[uint64]bool) {
 	var previous *replica
 	s.claims.byStart.Ascend(func(partition *api.Descriptor) bool {
-		r := s.getHost(partition.Id).replicasByID[partition.Id]
+		r := s.getWorker(partition.Id).replicasByID[partition.Id]
 		if !isLogged[r.id] && previous != nil && previous.log.isMarked && slices.Equal(previous.descriptor.End, partition.Start) {
 			r.writeMark(true)
 		}
@@ -87,7 +87,7 @@ func (s *Set) markUnloggedChildren(isLogged map[uint64]bool) {
 }
 
 func (r *replica) recordLostVoters(voterIDs []uint64) {
-	r.mark.reportedVoters, r.mark.reportDeadline = voterIDs, r.host.Loop.Now()+blockadeTimeout
+	r.mark.reportedVoters, r.mark.reportDeadline = voterIDs, r.worker.loop.Now()+blockadeTimeout
 	if r.leader != nil {
 		r.leader.redirectCalls()
 	}
@@ -105,7 +105,7 @@ func (r *replica) listLostVoters() []uint64 {
 	switch {
 	case r.raft == nil:
 		return r.recovery.lostVoters
-	case r.mark.reportedVoters != nil && r.host.Loop.Now() < r.mark.reportDeadline:
+	case r.mark.reportedVoters != nil && r.worker.loop.Now() < r.mark.reportDeadline:
 		return r.mark.reportedVoters
 	}
 	return nil

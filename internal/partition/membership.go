@@ -25,7 +25,7 @@ func (l *leader) reconcileMembership() (isBusy bool) {
 	if !l.canChangeMembership() {
 		return true
 	}
-	h, partition := l.host, l.descriptor
+	w, partition := l.worker, l.replica.descriptor
 	isLeaving := func(id uint64) bool { return id == partition.Leaving }
 	l.updateLaggingVoters()
 	for _, id := range partition.Learners {
@@ -43,7 +43,7 @@ func (l *leader) reconcileMembership() (isBusy bool) {
 	// A move is complete when the replicas that stay are all healthy voters that have caught up.
 	staying := slices.DeleteFunc(partition.ListReplicas(), isLeaving)
 	isAwaited := func(id uint64) bool {
-		return !partition.HasVoter(id) || l.isLagging(id) || !h.view[id].IsHealthy() || id != h.set.NodeID && (!l.hasCaughtUp(id) || l.getFollower(id).isMarked)
+		return !partition.HasVoter(id) || l.replica.isLagging(id) || !w.view[id].IsHealthy() || id != w.nodeID && (!l.hasCaughtUp(id) || l.getFollower(id).isMarked)
 	}
 	if partition.Leaving == 0 || slices.ContainsFunc(staying, isAwaited) {
 		return isBusy
@@ -54,16 +54,16 @@ func (l *leader) reconcileMembership() (isBusy bool) {
 
 // isUnusableLearner reports whether learnerID is dead, or cannot become a voter before its disk has space.
 func (l *leader) isUnusableLearner(learnerID uint64) bool {
-	peer := l.host.view[learnerID]
+	peer := l.worker.view[learnerID]
 	return peer.IsDead || peer.IsDiskExhausted() || peer.IsDiskFull() && (!l.isPromotable(learnerID) || l.getFollower(learnerID).isMarked)
 }
 
 // dropLeavingReplica takes the next step toward the removal of the source of a move.
 func (l *leader) dropLeavingReplica() {
-	switch sourceID := l.descriptor.Leaving; {
-	case sourceID == l.host.set.NodeID:
+	switch sourceID := l.replica.descriptor.Leaving; {
+	case sourceID == l.worker.nodeID:
 		l.switcher.switchToOtherVoter()
-	case l.descriptor.IsJoint():
+	case l.replica.descriptor.IsJoint():
 		l.proposeMembership(pb.ConfChangeAddLearnerNode, sourceID, sourceID, nil)
 	default:
 		l.proposeMembership(pb.ConfChangeRemoveNode, sourceID, 0, nil)
@@ -73,7 +73,7 @@ func (l *leader) dropLeavingReplica() {
 // isPromotable accepts the demoted source of a move only as the third voter, without which the
 // partition would tolerate no failure.
 func (l *leader) isPromotable(learnerID uint64) bool {
-	partition, peer := l.descriptor, l.host.view[learnerID]
+	partition, peer := l.replica.descriptor, l.worker.view[learnerID]
 	isNeeded := learnerID != partition.Leaving || len(partition.Voters) == 2 && partition.HasDemoted(learnerID)
 	return isNeeded && peer.IsHealthy() && !peer.IsDiskExhausted()
 }
@@ -86,12 +86,12 @@ func (l *leader) promoteIfReady(learnerID uint64) (isProposed bool) {
 		return false
 	}
 	// A former voter has applied the entry that added it.
-	if f.appliedIndex < l.mark.additionIndex && !l.descriptor.HasDemoted(learnerID) {
+	if f.appliedIndex < l.replica.mark.additionIndex && !l.replica.descriptor.HasDemoted(learnerID) {
 		f.needsHeartbeat = true
 		return false
 	}
-	l.host.Metrics.Increment(metrics.LearnersPromoted)
-	l.proposeMembership(pb.ConfChangeAddNode, learnerID, l.descriptor.Leaving, nil)
+	l.worker.metrics.Increment(metrics.LearnersPromoted)
+	l.proposeMembership(pb.ConfChangeAddNode, learnerID, l.replica.descriptor.Leaving, nil)
 	if !hasCaughtUp {
 		l.addLaggingVoter(learnerID)
 	}
@@ -100,9 +100,9 @@ func (l *leader) promoteIfReady(learnerID uint64) (isProposed bool) {
 
 // proposeMembership logs a change of one member, and answers c, if any, after it.
 func (l *leader) proposeMembership(kind pb.ConfChangeType, nodeID, leaving uint64, c *call) {
-	next := proto.CloneOf(l.descriptor)
+	next := proto.CloneOf(l.replica.descriptor)
 	next.Generation++
-	next.Leaving, next.ChangeGeneration, next.ChangeTerm = leaving, next.Generation, l.log.term
+	next.Leaving, next.ChangeGeneration, next.ChangeTerm = leaving, next.Generation, l.replica.log.term
 	if kind != pb.ConfChangeUpdateNode {
 		isChanged := func(id uint64) bool { return id == nodeID }
 		next.Voters, next.Learners = slices.DeleteFunc(next.Voters, isChanged), slices.DeleteFunc(next.Learners, isChanged)
@@ -115,19 +115,19 @@ func (l *leader) proposeMembership(kind pb.ConfChangeType, nodeID, leaving uint6
 	case pb.ConfChangeAddLearnerNode:
 		next.Learners = append(next.Learners, nodeID)
 		slices.Sort(next.Learners)
-		if l.descriptor.HasVoter(nodeID) && l.host.set.Directory.GetFormatVersion() >= earlyPromotionFormatVersion {
+		if l.replica.descriptor.HasVoter(nodeID) && l.worker.directory.GetFormatVersion() >= earlyPromotionFormatVersion {
 			next.Demoted = append(next.Demoted, nodeID)
 		}
 	}
 	change := &pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{{Type: kind.Enum(), NodeId: new(nodeID)}}}
-	if l.descriptor.IsJoint() {
+	if l.replica.descriptor.IsJoint() {
 		leaveJointQuorum(next, change)
 	} else if kind == pb.ConfChangeAddNode && l.needsJointQuorum(nodeID) {
 		enterJointQuorum(next, change, nodeID)
 	}
 	change.Context = api.MustMarshal(next)
 	l.isChangingMembership, l.announcesCommit = true, true
-	l.excludedID = l.findDepartingVoter(next)
+	l.excludedID = l.replica.findDepartingVoter(next)
 	l.proposeEntry(&pb.Entry{Type: pb.EntryConfChangeV2.Enum(), Data: api.MustMarshal(change)}, proposal{applied: func(storage.Effects) {
 		l.isChangingMembership = false
 		if c != nil {
@@ -176,7 +176,7 @@ func (r *replica) setDescriptor(partition *api.Descriptor, children ...*api.Desc
 		r.mark.additionIndex = r.getAppliedIndex()
 	}
 	r.descriptor = partition
-	r.host.set.updateClaims(append(children, partition)...)
+	r.worker.replicaStore.updateClaims(append(children, partition)...)
 	r.pruneProgress()
 	r.removeIfExcluded(partition)
 	r.scheduleElection()
@@ -184,31 +184,31 @@ func (r *replica) setDescriptor(partition *api.Descriptor, children ...*api.Desc
 
 // handleMoveReplica adds a replica if the move has no source.
 func (l *leader) handleMoveReplica(c *call, move *api.MoveReplica) {
-	partition, from, to := l.descriptor, move.FromNodeId, move.ToNodeId
+	partition, from, to := l.replica.descriptor, move.FromNodeId, move.ToNodeId
 	switch {
 	case from == to:
 		refuseCall(c, "the source and destination of the move are both node %d", from)
 	case partition.HasReplica(to) && (partition.Leaving == from || !partition.HasReplica(from)):
 		l.respondWithRoute(c)
 	case from == 0 && len(partition.ListReplicas()) >= api.ReplicaCount:
-		refuseCall(c, "partition %d already has %d replicas", l.id, len(partition.ListReplicas()))
+		refuseCall(c, "partition %d already has %d replicas", l.replica.id, len(partition.ListReplicas()))
 	case from != 0 && !partition.HasReplica(from):
-		refuseCall(c, "node %d has no replica of partition %d", from, l.id)
+		refuseCall(c, "node %d has no replica of partition %d", from, l.replica.id)
 	case partition.HasVoter(from) && len(slices.DeleteFunc(partition.ListReplicas(), func(id uint64) bool { return id == partition.Leaving })) < api.ReplicaCount:
-		refuseCall(c, "partition %d moves a voter only once it has %d replicas; add nodes first", l.id, api.ReplicaCount)
+		refuseCall(c, "partition %d moves a voter only once it has %d replicas; add nodes first", l.replica.id, api.ReplicaCount)
 	case !l.canChangeMembership() || partition.IsJoint():
-		refuseCall(c, "partition %d is changing its leader, range or replicas", l.id)
+		refuseCall(c, "partition %d is changing its leader, range or replicas", l.replica.id)
 	case partition.Leaving == to:
 		// This reverses a move, or lets another replica leave in its place.
 		l.proposeMembership(pb.ConfChangeUpdateNode, from, from, c)
 	case partition.Leaving != 0:
-		refuseCall(c, "partition %d is already moving its replica from node %d", l.id, partition.Leaving)
+		refuseCall(c, "partition %d is already moving its replica from node %d", l.replica.id, partition.Leaving)
 	case partition.HasReplica(to):
-		refuseCall(c, "node %d already has a replica of partition %d", to, l.id)
-	case l.host.set.Directory.GetNode(to) == nil:
+		refuseCall(c, "node %d already has a replica of partition %d", to, l.replica.id)
+	case l.worker.directory.GetNode(to) == nil:
 		refuseCall(c, "node %d is not a member of the cluster", to)
-	case !l.canAddReplica(to):
-		refuseCall(c, "node %d is the only voter of partition %d: restart it with a --join that lists %s", l.host.set.NodeID, l.id, l.host.set.Directory.GetNode(to).GetAddress())
+	case !l.replica.canAddReplica(to):
+		refuseCall(c, "node %d is the only voter of partition %d: restart it with a --join that lists %s", l.worker.nodeID, l.replica.id, l.worker.directory.GetNode(to).GetAddress())
 	default:
 		l.proposeMembership(pb.ConfChangeAddLearnerNode, to, from, c)
 	}

@@ -19,8 +19,8 @@ func (l *leader) excludeFollower(nodeID uint64) {
 
 // canCommitInTerm reports whether a majority is reachable and needs no new term.
 func (l *leader) canCommitInTerm() bool {
-	return l.descriptor.HasQuorum(func(id uint64) bool {
-		return l.host.view[id].IsReachable && id != l.excludedID && !slices.Contains(l.termWaiterIDs, id)
+	return l.replica.descriptor.HasQuorum(func(id uint64) bool {
+		return l.worker.view[id].IsReachable && id != l.excludedID && !slices.Contains(l.termWaiterIDs, id)
 	})
 }
 
@@ -28,7 +28,7 @@ func (l *leader) canCommitInTerm() bool {
 // this leader will soon serve. The log then has the entry that consumes their handoff.
 func (l *leader) isConsumingHandoff() bool {
 	isUnapplied := l.manager == nil || l.split != nil && l.split.isProposed
-	return l.importing != nil || isUnapplied && l.host.Loop.Now() < l.consumptionTime+maxTermDelay && l.canCommitInTerm()
+	return l.importing != nil || isUnapplied && l.worker.loop.Now() < l.consumptionTime+maxTermDelay && l.canCommitInTerm()
 }
 
 // startTermAfter hands the transactions off to this node's own leadership after term, which
@@ -41,13 +41,13 @@ func (l *leader) startTermAfter(term uint64) {
 	case canCommit && s.hasPurpose(purposeTransfer) && s.hasStartedHandoff() && !slices.ContainsFunc(l.termWaiterIDs, s.isTarget):
 		// The switch ends with a new term too.
 	case l.manager == nil || s.isInPhase(phaseSealed):
-		if l.processReady(); l.session != 0 {
+		if l.replica.processReady(); l.session != 0 {
 			l.campaignFromTerm(term)
 		}
 	default:
 		s.switchToOwnTerm(term, canCommit)
 	}
-	l.processReady()
+	l.replica.processReady()
 }
 
 // switchToOwnTerm starts or continues a handoff to this node's own leadership after term. Without

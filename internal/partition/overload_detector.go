@@ -55,10 +55,10 @@ func (d *overloadDetector) recordTurn(now time.Duration, isSaturated, isStalled 
 
 // GetBacklog implements txn.Replica.
 func (l *leader) GetBacklog() txn.Backlog {
-	switch d := &l.host.permits.overload; {
+	switch d := &l.worker.permits.overload; {
 	case d.isLasting:
 		return txn.BacklogLasting
-	case l.host.Loop.Now() < d.backlogEndTime:
+	case l.worker.loop.Now() < d.backlogEndTime:
 		return txn.BacklogFinite
 	}
 	return txn.BacklogNone

@@ -13,9 +13,9 @@ import (
 
 func TestPeerQueueIsBoundedAndKeepsLocalMessages(t *testing.T) {
 	const nodeID, peerID = 1, 2
-	h := &host{replicasByID: map[uint64]*replica{1: {}}}
-	h.Loop = eventloop.New(func() time.Duration { return 0 }, func() {})
-	s := &Set{Config: Config{NodeID: nodeID, Metrics: &metrics.Counters{}}, hosts: []*host{h}}
+	w := &worker{replicasByID: map[uint64]*replica{1: {}}}
+	w.loop = eventloop.New(func() time.Duration { return 0 }, func() {})
+	s := &ReplicaStore{Config: Config{NodeID: nodeID, Metrics: &metrics.Counters{}}, workers: []*worker{w}}
 	message := &peerpb.PeerMessage{PartitionId: 1}
 	for range 2 * maxPeerMessageCount {
 		s.HandlePeerMessage(peerID, message)
@@ -25,7 +25,7 @@ func TestPeerQueueIsBoundedAndKeepsLocalMessages(t *testing.T) {
 	require.EqualValues(t, maxPeerMessageCount, s.Metrics.Get(metrics.PeerMessagesDropped))
 
 	for s.GetBacklog() > 0 {
-		h.Loop.RunTurn()
+		w.loop.RunTurn()
 	}
 	s.HandlePeerMessage(peerID, message)
 	require.Equal(t, 1, s.GetBacklog())

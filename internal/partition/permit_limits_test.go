@@ -26,13 +26,13 @@ func (c *grantCounter) Flush() {}
 func TestUnusedPermitRequestsOfOneConnectionDoNotStarveAnother(t *testing.T) {
 	for _, requestID := range []uint64{0, 1} {
 		var now time.Duration
-		h := &host{senderIndex: map[env.Sender]struct{}{}}
-		w := &h.permits
+		owner := &worker{senderIndex: map[env.Sender]struct{}{}}
+		w := &owner.permits
 		w.loop, w.metrics, w.minSize = eventloop.New(func() time.Duration { return now }, func() {}), &metrics.Counters{}, testPermitCount
 		w.loop.SetEndTurn(w.grantPermits)
 		acquirePermits := func(client env.Sender, id uint64, count uint32) {
 			body := &api.Request_AcquirePermits{AcquirePermits: &api.AcquirePermits{Count: count}}
-			w.handleAcquire(&call{host: h, client: client, request: &api.Request{Id: id, Body: body}})
+			w.handleAcquire(&call{worker: owner, client: client, request: &api.Request{Id: id, Body: body}})
 		}
 		flooding, other := &grantCounter{}, &grantCounter{}
 		for ; now < time.Second+200*time.Millisecond; now += time.Millisecond {

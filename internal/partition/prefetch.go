@@ -19,51 +19,51 @@ const entryLoadJobCount = 8
 // prefetchRequest reports whether received has to wait for the disk. A job then loads what it
 // reads, since a read on the loop delays all its partitions, and queues it again. Later
 // requests may overtake it, as they do when a client reconnects. See journal/cold-reads.md.
-func (h *host) prefetchRequest(received *call, class eventloop.Class) (isDeferred bool) {
-	r := h.replicasByID[received.request.PartitionId]
+func (w *worker) prefetchRequest(received *call, class eventloop.Class) (isDeferred bool) {
+	r := w.replicasByID[received.request.PartitionId]
 	// A refusal must stay cheaper than a read.
-	if r == nil || r.state == nil || r.isPaused() || h.permits.isOverloaded(received.request) {
+	if r == nil || r.state == nil || r.isPaused() || w.permits.isOverloaded(received.request) {
 		return false
 	}
-	h.prober.Start(r.state, h.Settings.StepBytes)
-	h.probeRequest(received.request)
-	job := h.prober.Finish()
+	w.prober.Start(r.state, w.resources.Settings.StepBytes)
+	w.probeRequest(received.request)
+	job := w.prober.Finish()
 	if job == nil {
 		return false
 	}
-	h.prefetches.addJob(uint64(class), job, func() {
-		h.Loop.Schedule(class, func() { h.dequeueCall(received, class) })
+	w.prefetches.addJob(uint64(class), job, func() {
+		w.loop.Schedule(class, func() { w.dequeueCall(received, class) })
 	})
 	return true
 }
 
 // probeRequest omits scans and snapshot reads, which run outside the loop anyway.
-func (h *host) probeRequest(request *api.Request) {
+func (w *worker) probeRequest(request *api.Request) {
 	probeMutations := func(mutations []*api.Mutation) {
 		for _, mutation := range mutations {
-			h.prober.ProbeKey(mutation.GetKey(), mutation.GetKind() == api.MutationKind_MUTATION_KIND_ADD)
+			w.prober.ProbeKey(mutation.GetKey(), mutation.GetKind() == api.MutationKind_MUTATION_KIND_ADD)
 		}
 	}
 	switch body := request.Body.(type) {
 	case *api.Request_Statement:
 		for _, read := range body.Statement.GetKeys() {
-			h.prober.ProbeKey(read.GetKey(), true)
+			w.prober.ProbeKey(read.GetKey(), true)
 		}
 		probeMutations(body.Statement.GetMutations())
 	case *api.Request_Commit:
 		for _, condition := range body.Commit.GetConditions() {
-			h.prober.ProbeKey(condition.GetKey(), true)
+			w.prober.ProbeKey(condition.GetKey(), true)
 		}
 		probeMutations(body.Commit.GetMutations())
 	case *api.Request_Read:
 		if body.Read.GetSnapshotId() == 0 {
 			for _, key := range body.Read.GetKeys() {
-				h.prober.ProbeKey(key, true)
+				w.prober.ProbeKey(key, true)
 			}
 		}
 	case *api.Request_Status:
 		if id := body.Status.GetTransactionId(); len(id) == api.TransactionIDBytes {
-			h.prober.ProbeOutcome(api.TransactionID(id))
+			w.prober.ProbeOutcome(api.TransactionID(id))
 		}
 	}
 }
@@ -76,20 +76,20 @@ func (r *replica) prefetchEntries(entries []*pb.Entry) {
 	if len(entries) == 0 || r.state == nil || r.isPaused() {
 		return
 	}
-	h, hasPin := r.host, len(r.state.State.Pins) > 0
+	w, hasPin := r.worker, len(r.state.State.Pins) > 0
 	if r.leader != nil && !hasPin {
 		return
 	}
-	h.prober.Start(r.state, h.Settings.StepBytes)
+	w.prober.Start(r.state, w.resources.Settings.StepBytes)
 	for _, entry := range entries {
-		visitLoggedWrites(entry, hasPin, h.prober.ProbeWrite)
+		visitLoggedWrites(entry, hasPin, w.prober.ProbeWrite)
 	}
-	if h.prober.IsExhausted() {
+	if w.prober.IsExhausted() {
 		r.loadLargeEntries(entries, hasPin)
 	}
-	if job := h.prober.Finish(); job != nil {
+	if job := w.prober.Finish(); job != nil {
 		r.prefetchCount++
-		h.addEntryPrefetch(job, r.finishPrefetch)
+		w.addEntryPrefetch(job, r.finishPrefetch)
 	}
 }
 
@@ -110,19 +110,19 @@ func (r *replica) loadLargeEntries(entries []*pb.Entry, hasPin bool) {
 				keys = append(keys, key)
 			}
 		})
-		if storage.FitsInStep(len(keys)-previousCount, r.host.Settings.StepBytes) {
+		if storage.FitsInStep(len(keys)-previousCount, r.worker.resources.Settings.StepBytes) {
 			keys = keys[:previousCount]
 		}
 	}
 	if len(keys) > 0 {
 		r.prefetchCount++
 		loader := r.state.NewEntryLoader(keys, entries[0].GetIndex(), entries[len(entries)-1].GetIndex())
-		loader.LoadInBackground(entryLoadJobCount, r.host.addEntryPrefetch, r.finishPrefetch)
+		loader.LoadInBackground(entryLoadJobCount, r.worker.addEntryPrefetch, r.finishPrefetch)
 	}
 }
 
-func (h *host) addEntryPrefetch(run, done func()) {
-	h.prefetches.addJob(uint64(eventloop.ClassUrgent), run, done)
+func (w *worker) addEntryPrefetch(run, done func()) {
+	w.prefetches.addJob(uint64(eventloop.ClassUrgent), run, done)
 }
 
 func (r *replica) finishPrefetch() {

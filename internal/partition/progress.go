@@ -8,8 +8,8 @@ import (
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 )
 
-// progressMonitor lets another loop see how long a host's log writes take, and whether
-// they or the host are stuck. It is safe for concurrent use.
+// progressMonitor lets another loop see how long a worker's log writes take, and whether
+// they or the worker are stuck. It is safe for concurrent use.
 type progressMonitor struct {
 	turnCount atomic.Uint64
 
@@ -65,10 +65,10 @@ func (m *progressMonitor) takeSample(hasBacklog bool, now time.Duration) (latenc
 }
 
 // SampleProgress must be called once per liveness.PingInterval.
-func (s *Set) SampleProgress() (progress liveness.Progress) {
+func (s *ReplicaStore) SampleProgress() (progress liveness.Progress) {
 	var maxAge time.Duration
-	for _, h := range s.hosts {
-		latency, age, stallCount := h.progress.takeSample(h.Loop.GetBacklog() > 0, h.Loop.ReadClock())
+	for _, w := range s.workers {
+		latency, age, stallCount := w.progress.takeSample(w.loop.GetBacklog() > 0, w.loop.ReadClock())
 		progress.LogLatency, maxAge = getLowerLatency(progress.LogLatency, latency), max(maxAge, age)
 		progress.StallDuration = max(progress.StallDuration, time.Duration(stallCount)*liveness.PingInterval)
 	}

@@ -7,10 +7,10 @@ import (
 )
 
 // CollectPurgeProgress calls done, on some loop, with the progress of all replicas that have data.
-func (s *Set) CollectPurgeProgress(done func([]purge.Progress)) {
-	results := make([][]purge.Progress, len(s.hosts))
-	s.runOnHosts(func(index int, h *host, finished func()) {
-		for _, r := range h.replicas.Members() {
+func (s *ReplicaStore) CollectPurgeProgress(done func([]purge.Progress)) {
+	results := make([][]purge.Progress, len(s.workers))
+	s.runOnWorkers(func(index int, w *worker, finished func()) {
+		for _, r := range w.replicas.Members() {
 			if r.state != nil {
 				results[index] = append(results[index], purge.Progress{
 					PartitionID: r.id, ExpiryTimestamp: r.state.GetPurgeLimit(), Clock: r.state.State.Clock, ResolvedBefore: r.state.GetClosedTimestamp() + 1,
@@ -22,8 +22,8 @@ func (s *Set) CollectPurgeProgress(done func([]purge.Progress)) {
 }
 
 // SetPurgeSummary passes summary, which may be nil, to the leaders.
-func (s *Set) SetPurgeSummary(summary *purge.Summary) {
-	for _, h := range s.hosts {
-		h.Loop.Post(func() { h.PurgeSummary = summary })
+func (s *ReplicaStore) SetPurgeSummary(summary *purge.Summary) {
+	for _, w := range s.workers {
+		w.loop.Post(func() { w.resources.PurgeSummary = summary })
 	}
 }

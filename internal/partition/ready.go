@@ -86,7 +86,7 @@ func (r *replica) processReady() { r.processOutput(false) }
 // processOutput is processReady, but with mayDefer a follower that catches up can leave
 // some output for the next turn.
 func (r *replica) processOutput(mayDefer bool) {
-	for meter := r.host.store.StartMeter(); !r.isPaused(); {
+	for meter := r.worker.store.StartMeter(); !r.isPaused(); {
 		if r.leader != nil {
 			r.leader.submitProposals()
 		}
@@ -163,7 +163,7 @@ func (r *replica) handleRoleChange(isNewTerm bool) {
 	if r.leaderID != 0 && r.leader == nil {
 		r.recovery.needsHistoryPoint = false
 	}
-	r.host.set.Directory.SetLeader(r.id, r.leaderID, r.log.term)
+	r.worker.directory.SetLeader(r.id, r.leaderID, r.log.term)
 	r.updateCounted()
 	r.restartElectionTimer(isNewTerm)
 	r.dispatchParked()
@@ -189,7 +189,7 @@ func (r *replica) deliverResponses(responses []*pb.Message) {
 	for _, response := range responses {
 		switch {
 		case r.isRemoved:
-		case response.GetTo() == r.host.set.NodeID:
+		case response.GetTo() == r.worker.nodeID:
 			r.step(response)
 		default:
 			r.sendRaftMessage(response)
@@ -233,7 +233,7 @@ func decodeEntry(entry *pb.Entry) (decoded storage.Entry, change *pb.ConfChangeV
 }
 
 func (r *replica) applyEntries(message *pb.Message) {
-	r.host.Metrics.Add(metrics.LogEntries, int64(len(message.Entries)))
+	r.worker.metrics.Add(metrics.LogEntries, int64(len(message.Entries)))
 	for _, entry := range message.Entries {
 		if r.isRemoved {
 			return
@@ -254,15 +254,15 @@ func (r *replica) applyEntry(entry *pb.Entry) {
 	decoded := storage.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Command: own.command}
 	var change *pb.ConfChangeV2
 	if own.command == nil && entry.GetType() == pb.EntryNormal {
-		decoded.Command = r.host.commitDecoder.Decode(entry.Data)
+		decoded.Command = r.worker.commitDecoder.Decode(entry.Data)
 	} else if own.command == nil {
 		decoded, change = decodeEntry(entry)
 	}
 	if isBulkCommand(decoded.Command) {
-		defer r.host.chargeBulkSince(r.host.Loop.ReadClock())
+		defer r.worker.chargeBulkSince(r.worker.loop.ReadClock())
 	}
 	handoff := r.state.GetSealedHandoff()
-	effects := r.state.Apply(decoded, r.host.Loop.Now())
+	effects := r.state.Apply(decoded, r.worker.loop.Now())
 	if effects.Timestamp != 0 {
 		r.commitCount++
 	}

@@ -18,7 +18,7 @@ func (r *replica) getLeaderAppliedIndex() uint64 {
 
 // updateReceiveLag sets the next target once the log has reached the previous one.
 func (r *replica) updateReceiveLag() {
-	lag, lastIndex, now := &r.receiveLag, r.log.getLastIndex(), r.host.Loop.Now()
+	lag, lastIndex, now := &r.receiveLag, r.log.getLastIndex(), r.worker.loop.Now()
 	if leaderIndex := r.getLeaderAppliedIndex(); lastIndex >= leaderIndex {
 		*lag = receiveLag{}
 	} else if lastIndex >= lag.targetIndex {
@@ -30,5 +30,5 @@ func (r *replica) updateReceiveLag() {
 func (r *replica) isReceivingLate() bool {
 	lag := r.receiveLag
 	return lag.targetIndex != 0 && r.hasHealthyLeader() && r.log.getLastIndex() < r.getLeaderAppliedIndex() &&
-		(lag.wasLate || r.host.Loop.Now()-lag.targetTime > lagGracePeriod)
+		(lag.wasLate || r.worker.loop.Now()-lag.targetTime > lagGracePeriod)
 }

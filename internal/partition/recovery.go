@@ -62,7 +62,7 @@ func (r *replica) startRecovery() {
 	r.recovery.replies = make(map[uint64]*api.RecoveryReply)
 	r.recovery.newest, r.mark.additionIndex = r.descriptor, r.getAppliedIndex()
 	r.sendRecoveryProbes()
-	r.host.activateReplica(r)
+	r.worker.activateReplica(r)
 }
 
 func (r *replica) listPendingDescriptors() (pending []*api.Descriptor) {
@@ -86,7 +86,7 @@ func (r *replica) describeLog() *api.RecoveryReply {
 
 // listKnownLogs returns the replies, and the replica's own log.
 func (r *replica) listKnownLogs() map[uint64]*api.RecoveryReply {
-	logs := map[uint64]*api.RecoveryReply{r.host.set.NodeID: r.describeLog()}
+	logs := map[uint64]*api.RecoveryReply{r.worker.nodeID: r.describeLog()}
 	maps.Copy(logs, r.recovery.replies)
 	return logs
 }
@@ -98,7 +98,7 @@ func (r *replica) listQueriedNodes(extraIDs ...uint64) []uint64 {
 	nodeIDs := slices.Concat(api.ListPossibleVoters(r.recovery.newest, r.listKnownLogs()), witnessIDs, extraIDs)
 	slices.Sort(nodeIDs)
 	return slices.DeleteFunc(slices.Compact(nodeIDs), func(id uint64) bool {
-		return id == r.host.set.NodeID || slices.Contains(r.recovery.abandonedIDs, id)
+		return id == r.worker.nodeID || slices.Contains(r.recovery.abandonedIDs, id)
 	})
 }
 
@@ -135,7 +135,7 @@ func (r *replica) describeRecovery() string {
 // also requires the partition's other dead replicas.
 func (r *replica) describeRemedy(nodeIDs []uint64) string {
 	listDead := func(ids []uint64) []uint64 {
-		isAlive := func(id uint64) bool { return !r.host.view[id].IsDead || r.host.view[id].IsReachable }
+		isAlive := func(id uint64) bool { return !r.worker.view[id].IsDead || r.worker.view[id].IsReachable }
 		return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(ids))), isAlive)
 	}
 	awaitedIDs := listDead(nodeIDs)
@@ -155,7 +155,7 @@ func (r *replica) describeRemedy(nodeIDs []uint64) string {
 
 // describeMissingQuorum returns which dead voters the partition needs, or "".
 func (r *replica) describeMissingQuorum() string {
-	view := r.host.view
+	view := r.worker.view
 	// A pending demotion commits only on both of the remaining voters.
 	partitions := append(r.listPendingDescriptors(), r.getNewestDescriptor())
 	// A campaign needs a majority of the applied descriptor, although a later one has committed.
@@ -204,14 +204,14 @@ func (r *replica) sendRecoveryProbes() {
 
 // advanceRecovery ends the recovery if it can, and returns the nodes that have yet to answer.
 func (r *replica) advanceRecovery() (unanswered []uint64) {
-	if known := r.host.set.Directory.GetRoute(r.id).GetPartition(); known.GetGeneration() > r.recovery.newest.Generation {
+	if known := r.worker.directory.GetRoute(r.id).GetPartition(); known.GetGeneration() > r.recovery.newest.Generation {
 		r.recovery.newest = known
 	}
 	if r.hasDiverged() {
 		r.recovery.lostVoters = r.recovery.newest.Voters
 		return nil
 	}
-	if !r.recovery.newest.HasReplica(r.host.set.NodeID) {
+	if !r.recovery.newest.HasReplica(r.worker.nodeID) {
 		r.recovery.lostVoters = nil
 		return r.listQueriedNodes()
 	}
@@ -253,7 +253,7 @@ func (r *replica) dropRefutedReplies() (hasDropped bool) {
 }
 
 func (r *replica) sendRecoveryProbe(nodeID uint64) {
-	r.recovery.probeTime = r.host.Loop.Now()
+	r.recovery.probeTime = r.worker.loop.Now()
 	probe := &peerpb.RecoveryProbe{
 		Nonce: r.recovery.nonce, Last: r.log.getLastPosition(), AppliedIndex: r.getAppliedIndex(),
 		Marked: r.isMarked(), MarkedVoters: r.recovery.lostVoters,
@@ -279,7 +279,7 @@ func (r *replica) tickRecovery() (isBusy bool) {
 	const quickTickCount, slowTickInterval = 10, 5
 	r.recovery.tickCount++
 	isDue := r.recovery.tickCount < quickTickCount || r.recovery.tickCount%slowTickInterval == 0
-	if isDue && r.host.recoveryPacer.AllowRetry(r.host.Loop.Now(), r.recovery.probeTime) {
+	if isDue && r.worker.recoveryPacer.AllowRetry(r.worker.loop.Now(), r.recovery.probeTime) {
 		r.sendRecoveryProbes()
 	}
 	return r.raft == nil
@@ -312,7 +312,7 @@ func (r *replica) handleRecoveryProbe(fromNodeID uint64, probe *peerpb.RecoveryP
 	reply.Nonce, reply.Partition, reply.HeldIndex = probe.Nonce, r.getNewestDescriptor(), r.log.progress.findEntry(fromNodeID).GetHeldIndex()
 	reply.Progress, reply.RecoveryCount = r.log.progress, &probe.RecoveryCount
 	reply.CheckedRecoveryCount = max(probe.ExpectedProgress.GetRecoveryCount(), r.log.recoveryCount)
-	r.callAfterSync(func() { r.host.sendRecoveryReply(r.id, fromNodeID, probe.RelayNodeId, reply) })
+	r.callAfterSync(func() { r.worker.sendRecoveryReply(r.id, fromNodeID, probe.RelayNodeId, reply) })
 }
 
 // lowerFloor follows a voter that has restarted since it answered. It may no longer have
@@ -356,7 +356,7 @@ func (r *replica) handleRecoveryReply(fromNodeID uint64, reply *api.RecoveryRepl
 	isNewer := reply.Partition.GetGeneration() > r.recovery.newest.Generation
 	if isNewer {
 		r.recovery.newest = reply.Partition
-		r.host.set.Directory.AddPartition(reply.Partition)
+		r.worker.directory.AddPartition(reply.Partition)
 		if r.removeIfExcluded(reply.Partition); r.isRemoved {
 			return
 		}
@@ -381,10 +381,10 @@ func (r *replica) finishRecovery() {
 	maps.DeleteFunc(r.recovery.replies, func(id uint64, _ *api.RecoveryReply) bool { return !r.recovery.newest.HasVoter(id) })
 	// A vote for itself blocks any other vote in that term.
 	if highestTerm > r.log.term || highestTerm == r.log.term && r.log.vote == 0 {
-		r.log.term, r.log.vote = highestTerm, r.host.set.NodeID
+		r.log.term, r.log.vote = highestTerm, r.worker.nodeID
 		r.writeRecord(r.log.makeRecord(r.id, nil))
 	}
-	r.host.Metrics.Increment(metrics.Recoveries)
+	r.worker.metrics.Increment(metrics.Recoveries)
 	r.startRaft()
 	r.announceRecovery()
 }
@@ -393,8 +393,8 @@ func (r *replica) finishRecovery() {
 // that its promotion does not wait for the leader's next tick. Only a leader reads it.
 func (r *replica) announceRecovery() {
 	for _, id := range r.recovery.newest.Voters {
-		if r.recovery.replies[id].GetTerm() == r.log.term && !r.recovery.newest.HasVoter(r.host.set.NodeID) {
-			r.sendRaftMessage(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(r.host.set.NodeID), To: new(id), Term: new(r.log.term)})
+		if r.recovery.replies[id].GetTerm() == r.log.term && !r.recovery.newest.HasVoter(r.worker.nodeID) {
+			r.sendRaftMessage(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(r.worker.nodeID), To: new(id), Term: new(r.log.term)})
 		}
 	}
 }
@@ -416,15 +416,15 @@ func (r *replica) isBelowFloor(position *api.LogPosition) bool {
 func (l *leader) checkRestartedFollower(nodeID uint64, probe *peerpb.RecoveryProbe) (isConsistent bool) {
 	f := l.getFollower(nodeID)
 	f.appliedIndex, f.needsHeartbeat, f.isRecovering = probe.AppliedIndex, true, true
-	l.host.activateReplica(l.replica)
+	l.worker.activateReplica(l.replica)
 	// Raft does not see the acknowledgements of a voter whose demotion is pending.
 	match := max(l.getProgress(nodeID).Match, f.matchIndex)
-	l.raiseProgress(nodeID, min(match, l.log.commit), 0)
-	if match <= probe.AppliedIndex || probe.Last.GetTerm() == l.log.term && probe.Last.GetIndex() >= match {
+	l.replica.raiseProgress(nodeID, min(match, l.replica.log.commit), 0)
+	if match <= probe.AppliedIndex || probe.Last.GetTerm() == l.replica.log.term && probe.Last.GetIndex() >= match {
 		return true
 	}
-	l.host.Metrics.Increment(metrics.DiskRollbacksDetected)
+	l.worker.metrics.Increment(metrics.DiskRollbacksDetected)
 	l.excludeFollower(nodeID)
-	l.startTermAfter(l.log.term + 1)
+	l.startTermAfter(l.replica.log.term + 1)
 	return false
 }

@@ -31,12 +31,12 @@ func (r *replica) awaitEvidence() (learnerIDs []uint64, isWaiting bool) {
 		return nil, false
 	}
 	if r.recovery.evidenceStartTime == 0 {
-		r.recovery.evidenceStartTime = r.host.Loop.Now()
+		r.recovery.evidenceStartTime = r.worker.loop.Now()
 	}
 	learnerIDs = slices.DeleteFunc(slices.Clone(newest.Learners), func(id uint64) bool { return logs[id] != nil })
 	timeout := gossipTimeout
-	if slices.ContainsFunc(learnerIDs, func(id uint64) bool { return r.host.view[id].IsHealthy() }) {
+	if slices.ContainsFunc(learnerIDs, func(id uint64) bool { return r.worker.view[id].IsHealthy() }) {
 		timeout = learnerTimeout
 	}
-	return learnerIDs, r.host.Loop.Now()-r.recovery.evidenceStartTime < timeout
+	return learnerIDs, r.worker.loop.Now()-r.recovery.evidenceStartTime < timeout
 }

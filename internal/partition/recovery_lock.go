@@ -24,7 +24,7 @@ type recoveryLock struct {
 }
 
 // GetRecoveryLock must precede the CollectStatus whose result it accompanies.
-func (s *Set) GetRecoveryLock() *api.RecoveryLock {
+func (s *ReplicaStore) GetRecoveryLock() *api.RecoveryLock {
 	l := &s.recoveryLock
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

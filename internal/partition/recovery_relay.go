@@ -23,36 +23,36 @@ const (
 
 // relayRecoveryProbe sends a copy of probe through one reachable replica if nodeID is unreachable.
 func (r *replica) relayRecoveryProbe(nodeID uint64, probe *peerpb.RecoveryProbe) {
-	h := r.host
-	if r.raft != nil || r.recovery.tickCount < relayTickCount || h.view[nodeID].IsReachable || h.set.Directory.GetFormatVersion() < relayFormatVersion {
+	w := r.worker
+	if r.raft != nil || r.recovery.tickCount < relayTickCount || w.view[nodeID].IsReachable || w.directory.GetFormatVersion() < relayFormatVersion {
 		return
 	}
-	relayIDs := slices.DeleteFunc(r.recovery.newest.ListReplicas(), func(id uint64) bool { return id == h.set.NodeID || !h.view[id].IsHealthy() })
+	relayIDs := slices.DeleteFunc(r.recovery.newest.ListReplicas(), func(id uint64) bool { return id == w.nodeID || !w.view[id].IsHealthy() })
 	if len(relayIDs) == 0 {
 		return
 	}
 	relayed := proto.CloneOf(probe)
-	relayed.RelayNodeId = relayIDs[h.Runtime.GetRandom()%uint64(len(relayIDs))]
-	h.sendRecoveryRelay(r.id, relayed.RelayNodeId, &peerpb.RecoveryRelay{DestinationId: nodeID, Body: &peerpb.RecoveryRelay_Probe{Probe: relayed}})
+	relayed.RelayNodeId = relayIDs[w.runtime.GetRandom()%uint64(len(relayIDs))]
+	w.sendRecoveryRelay(r.id, relayed.RelayNodeId, &peerpb.RecoveryRelay{DestinationId: nodeID, Body: &peerpb.RecoveryRelay_Probe{Probe: relayed}})
 }
 
 // sendRecoveryReply sends reply to nodeID, through relayNodeID unless that is 0.
-func (h *host) sendRecoveryReply(partitionID, nodeID, relayNodeID uint64, reply *api.RecoveryReply) {
+func (w *worker) sendRecoveryReply(partitionID, nodeID, relayNodeID uint64, reply *api.RecoveryReply) {
 	if relayNodeID == 0 {
-		h.sendToPeer(nodeID, env.ClassData, &peerpb.PeerMessage{PartitionId: partitionID, Body: &peerpb.PeerMessage_RecoveryReply{RecoveryReply: reply}})
+		w.sendToPeer(nodeID, env.ClassData, &peerpb.PeerMessage{PartitionId: partitionID, Body: &peerpb.PeerMessage_RecoveryReply{RecoveryReply: reply}})
 	} else {
-		h.sendRecoveryRelay(partitionID, relayNodeID, &peerpb.RecoveryRelay{DestinationId: nodeID, Body: &peerpb.RecoveryRelay_Reply{Reply: reply}})
+		w.sendRecoveryRelay(partitionID, relayNodeID, &peerpb.RecoveryRelay{DestinationId: nodeID, Body: &peerpb.RecoveryRelay_Reply{Reply: reply}})
 	}
 }
 
-func (h *host) sendRecoveryRelay(partitionID, relayNodeID uint64, relay *peerpb.RecoveryRelay) {
-	h.sendToPeer(relayNodeID, env.ClassData, &peerpb.PeerMessage{PartitionId: partitionID, Body: &peerpb.PeerMessage_RecoveryRelay{RecoveryRelay: relay}})
+func (w *worker) sendRecoveryRelay(partitionID, relayNodeID uint64, relay *peerpb.RecoveryRelay) {
+	w.sendToPeer(relayNodeID, env.ClassData, &peerpb.PeerMessage{PartitionId: partitionID, Body: &peerpb.PeerMessage_RecoveryRelay{RecoveryRelay: relay}})
 }
 
 // forwardRecoveryRelay needs no replica. It drops a message to a node that is known to be down.
-func (h *host) forwardRecoveryRelay(message *peerpb.PeerMessage) {
+func (w *worker) forwardRecoveryRelay(message *peerpb.PeerMessage) {
 	destinationID := message.GetRecoveryRelay().DestinationId
-	if destinationID != h.set.NodeID && h.view[destinationID].IsReachable {
-		h.sendToPeer(destinationID, env.ClassData, message)
+	if destinationID != w.nodeID && w.view[destinationID].IsReachable {
+		w.sendToPeer(destinationID, env.ClassData, message)
 	}
 }

@@ -8,7 +8,7 @@ import "maps"
 // Invariant: no replica is created, and so none logs, under a partition ID until the engine
 // durably holds the removal of the previous one.
 
-// pendingRemovals lists a host's removals that may not be durable.
+// pendingRemovals lists a worker's removals that may not be durable.
 type pendingRemovals struct {
 	// sequences holds, by partition ID, the value of lastSequence after its removal.
 	sequences    map[uint64]uint64
@@ -26,8 +26,8 @@ func (p *pendingRemovals) addRemoval(partitionID uint64) {
 
 // ensureDurableRemoval reports whether a replica of partitionID may be created. If not, it
 // starts to flush the engine. Few replicas move back, so a removal itself causes no flush.
-func (h *host) ensureDurableRemoval(partitionID uint64) (isDurable bool) {
-	removals := &h.removals
+func (w *worker) ensureDurableRemoval(partitionID uint64) (isDurable bool) {
+	removals := &w.removals
 	if removals.sequences[partitionID] == 0 {
 		return true
 	}
@@ -36,12 +36,12 @@ func (h *host) ensureDurableRemoval(partitionID uint64) (isDurable bool) {
 	}
 	flushedSequence := removals.lastSequence
 	removals.isFlushing = true
-	h.Runtime.Go(func() {
-		h.set.Engine.Flush()
-		h.Loop.Post(func() {
+	w.runtime.Go(func() {
+		w.replicaStore.Engine.Flush()
+		w.loop.Post(func() {
 			removals.isFlushing = false
 			maps.DeleteFunc(removals.sequences, func(_, sequence uint64) bool { return sequence <= flushedSequence })
-			h.set.observeDirectory()
+			w.replicaStore.observeDirectory()
 		})
 	})
 	return false

@@ -24,8 +24,8 @@ import (
 // replica is one partition's state on this node. Its Raft ID is the node ID.
 type replica struct {
 	indexset.Link
-	host *host
-	id   uint64
+	worker *worker
+	id     uint64
 	// descriptor is that of state or, without state, the newest one known.
 	descriptor *api.Descriptor
 	// state is nil until the first snapshot is installed.
@@ -63,13 +63,13 @@ type replica struct {
 
 	// calls holds the unanswered requests, whether parked or executing.
 	calls indexset.Set[*call]
-	// syncCount is the host's syncedCount at which the last record is durable.
+	// syncCount is the worker's syncedCount at which the last record is durable.
 	syncCount uint64
 	// replicatedIndex is an index that all replicas have.
 	replicatedIndex uint64
 	// reportedIndex is the applied index in the replica's last Raft message.
 	reportedIndex uint64
-	// logBytes is the replica's share of host.logBytes.
+	// logBytes is the replica's share of worker.logBytes.
 	logBytes    int
 	commitCount uint64
 	commitRate  metrics.RateMeter
@@ -81,40 +81,40 @@ type replica struct {
 	prefetchCount int
 }
 
-func (h *host) addReplica(descriptor *api.Descriptor, state *storage.Partition, log *raftLog) *replica {
-	r := &replica{host: h, id: descriptor.Id, descriptor: descriptor, state: state, log: log}
+func (w *worker) addReplica(descriptor *api.Descriptor, state *storage.Partition, log *raftLog) *replica {
+	r := &replica{worker: w, id: descriptor.Id, descriptor: descriptor, state: state, log: log}
 	r.inheritVote()
 	r.initializeRecoveryCount()
 	r.initializeRetainedLog()
-	r.recovery.nonce = h.Runtime.GetRandom()
-	h.set.intactRanges.setReplica(r.id, !log.isMarked)
-	h.replicasByID[r.id] = r
-	h.replicas.Add(r)
+	r.recovery.nonce = w.runtime.GetRandom()
+	w.replicaStore.intactRanges.setReplica(r.id, !log.isMarked)
+	w.replicasByID[r.id] = r
+	w.replicas.Add(r)
 	return r
 }
 
 // addStoredReplica adds a replica whose state is in the engine, and that has no log yet.
 // It replaces an empty one.
-func (h *host) addStoredReplica(descriptor *api.Descriptor, isMarked bool) *replica {
-	if empty := h.replicasByID[descriptor.Id]; empty != nil {
+func (w *worker) addStoredReplica(descriptor *api.Descriptor, isMarked bool) *replica {
+	if empty := w.replicasByID[descriptor.Id]; empty != nil {
 		empty.close()
-		h.emptyLogs[descriptor.Id] = empty.log
+		w.emptyLogs[descriptor.Id] = empty.log
 	}
-	state, log := h.store.Load(descriptor.Id, h.Loop.Now()), &raftLog{isMarked: isMarked}
+	state, log := w.store.Load(descriptor.Id, w.loop.Now()), &raftLog{isMarked: isMarked}
 	log.alignWith(state.State)
-	return h.addReplica(descriptor, state, log)
+	return w.addReplica(descriptor, state, log)
 }
 
 // loadReplica restores a replica at startup, and returns the IDs of the children
 // that replaying its committed entries created.
-func (h *host) loadReplica(partitionID uint64, log *raftLog, pages []logstore.Page) (childIDs []uint64) {
-	state := h.store.Load(partitionID, h.Loop.Now())
-	r := h.addReplica(state.State.Partition, state, log)
+func (w *worker) loadReplica(partitionID uint64, log *raftLog, pages []logstore.Page) (childIDs []uint64) {
+	state := w.store.Load(partitionID, w.loop.Now())
+	r := w.addReplica(state.State.Partition, state, log)
 	r.replicatedIndex = log.replayedReplicatedIndex
 	r.alignReplayedLog()
 	for _, entry := range log.listAfter(r.getAppliedIndex())[:log.commit-r.getAppliedIndex()] {
 		decoded, _ := decodeEntry(entry)
-		if child := state.Apply(decoded, h.Loop.Now()).Child; child != nil {
+		if child := state.Apply(decoded, w.loop.Now()).Child; child != nil {
 			childIDs = append(childIDs, child.Id)
 		}
 	}
@@ -122,8 +122,8 @@ func (h *host) loadReplica(partitionID uint64, log *raftLog, pages []logstore.Pa
 	r.eraseUnsendableEntries()
 	r.retained.addPages(pages)
 	r.compactLog()
-	h.set.updateClaims(r.descriptor)
-	h.Loop.Post(r.startRecovery)
+	w.replicaStore.updateClaims(r.descriptor)
+	w.loop.Post(r.startRecovery)
 	return childIDs
 }
 
@@ -133,7 +133,7 @@ func (r *replica) alignReplayedLog() {
 	loggedCommit := r.log.commit
 	isDropped := r.log.alignWith(r.state.State)
 	if loggedCommit > r.log.getLastIndex() {
-		r.host.set.logLostEntries(r.id, r.log.getLastIndex(), loggedCommit)
+		r.worker.replicaStore.logLostEntries(r.id, r.log.getLastIndex(), loggedCommit)
 		r.writeMark(true)
 	}
 	if isDropped {
@@ -141,7 +141,7 @@ func (r *replica) alignReplayedLog() {
 	}
 }
 
-func (s *Set) logLostEntries(partitionID, lastIndex, commitIndex uint64) {
+func (s *ReplicaStore) logLostEntries(partitionID, lastIndex, commitIndex uint64) {
 	s.Logger.Warn("replica has lost committed entries, and counts as an empty disk until it has caught up",
 		"partition_id", partitionID, "last_index", lastIndex, "commit_index", commitIndex)
 }
@@ -150,7 +150,7 @@ func (s *Set) logLostEntries(partitionID, lastIndex, commitIndex uint64) {
 func (r *replica) startRaft() {
 	const maxApplyBytes = 4 << 20
 	node, err := raft.NewRawNode(&raft.Config{
-		ID: r.host.set.NodeID, Storage: raftStorage{r}, Applied: r.getAppliedIndex(), Logger: raftLogger{r.id},
+		ID: r.worker.nodeID, Storage: raftStorage{r}, Applied: r.getAppliedIndex(), Logger: raftLogger{r.id},
 		// Only leaders tick, to send heartbeats. Elections follow the liveness view.
 		ElectionTick: math.MaxInt32 / 2, HeartbeatTick: 1, PreVote: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
@@ -172,17 +172,17 @@ func (r *replica) getAppliedIndex() uint64 {
 	return r.state.State.AppliedIndex
 }
 
-func (r *replica) isVoter() bool { return r.state != nil && r.descriptor.HasVoter(r.host.set.NodeID) }
+func (r *replica) isVoter() bool { return r.state != nil && r.descriptor.HasVoter(r.worker.nodeID) }
 
 // hasHealthyLeader excludes a leader that is no longer a voter. It has stepped
 // down without a new term, so nothing else tells its followers.
 func (r *replica) hasHealthyLeader() bool {
-	return r.leaderID != 0 && r.host.view[r.leaderID].IsHealthy() && r.getNewestDescriptor().HasVoter(r.leaderID)
+	return r.leaderID != 0 && r.worker.view[r.leaderID].IsHealthy() && r.getNewestDescriptor().HasVoter(r.leaderID)
 }
 
 // getNewestDescriptor returns the newest committed descriptor that the node knows.
 func (r *replica) getNewestDescriptor() *api.Descriptor {
-	if known := r.host.set.Directory.GetRoute(r.id).GetPartition(); known.GetGeneration() > r.descriptor.Generation {
+	if known := r.worker.directory.GetRoute(r.id).GetPartition(); known.GetGeneration() > r.descriptor.Generation {
 		return known
 	}
 	return r.descriptor
@@ -191,7 +191,7 @@ func (r *replica) getNewestDescriptor() *api.Descriptor {
 // getRoute names a leader only if this node believes that it can serve.
 func (r *replica) getRoute() *api.Route {
 	route := &api.Route{Partition: r.getNewestDescriptor(), Term: r.log.term}
-	isSelf := r.leaderID == r.host.set.NodeID
+	isSelf := r.leaderID == r.worker.nodeID
 	if r.hasHealthyLeader() && (!isSelf || r.canReachQuorum()) {
 		route.LeaderId = r.leaderID
 	}
@@ -200,13 +200,13 @@ func (r *replica) getRoute() *api.Route {
 
 // canReachQuorum reports whether a majority of the voters is reachable and may take part.
 func (r *replica) canReachQuorum() bool {
-	return r.host.view.CanReachMajority(r.descriptor) && r.listLostVoters() == nil
+	return r.worker.view.CanReachMajority(r.descriptor) && r.listLostVoters() == nil
 }
 
 func (r *replica) getStatus() *api.ReplicaStatus {
 	status := &api.ReplicaStatus{Route: r.getRoute(), AppliedIndex: r.getAppliedIndex(), CommitCount: r.commitCount}
-	status.CommitsPerSecond = new(r.commitRate.GetRate(float64(r.commitCount), r.host.Loop.Now()))
-	isUnreachable := func(nodeID uint64) bool { return !r.host.view[nodeID].IsReachable }
+	status.CommitsPerSecond = new(r.commitRate.GetRate(float64(r.commitCount), r.worker.loop.Now()))
+	isUnreachable := func(nodeID uint64) bool { return !r.worker.view[nodeID].IsReachable }
 	status.MarkedVoters, status.LaggingVoters, status.AwaitsSplit = r.listLostVoters(), r.lagging.nodeIDs, r.findBlockingAncestor() != nil
 	if status.Route.LeaderId == 0 || status.MarkedVoters != nil || !r.isVoter() || slices.ContainsFunc(status.Route.Partition.ListReplicas(), isUnreachable) {
 		status.Log, status.Detail = r.describeLog(), r.describeMissingQuorum()
@@ -228,7 +228,7 @@ func (r *replica) getStatus() *api.ReplicaStatus {
 		status.State, status.OpenTransactions = api.ReplicaState_REPLICA_STATE_LEADER, uint64(r.leader.manager.GetOpenCount())
 		status.Detail = cmp.Or(status.Detail, r.describeBlockedGrowth())
 		status.FollowerLags = r.leader.listFollowerLags()
-		status.Takeover = &api.Takeover{AgeUs: (r.host.Loop.Now() - r.leader.takeoverTime).Microseconds(), IsFailover: r.leader.isFailover, Kind: r.leader.takeoverKind}
+		status.Takeover = &api.Takeover{AgeUs: (r.worker.loop.Now() - r.leader.takeoverTime).Microseconds(), IsFailover: r.leader.isFailover, Kind: r.leader.takeoverKind}
 		status.CommitBlocker, status.WriteRefusal = r.leader.describeCommitBlocker(), r.leader.describeWriteRefusal()
 	case r.leader != nil && r.leader.switcher.isActive():
 		status.State = api.ReplicaState_REPLICA_STATE_SWITCHING
@@ -242,18 +242,18 @@ func (r *replica) getStatus() *api.ReplicaStatus {
 func (r *replica) markDirty() {
 	if !r.isDirty {
 		r.isDirty = true
-		r.host.dirty = append(r.host.dirty, r)
+		r.worker.dirty = append(r.worker.dirty, r)
 	}
 }
 
 func (r *replica) send(nodeID uint64, class env.Class, message *peerpb.PeerMessage) {
 	message.PartitionId = r.id
-	r.host.sendToPeer(nodeID, class, message)
+	r.worker.sendToPeer(nodeID, class, message)
 }
 
 func (r *replica) writeRecord(record *logpb.LogRecord) {
 	record.ReplicatedIndex, r.mark.saveTickCount = r.replicatedIndex, 0
-	r.syncCount = r.host.writeRecord(record)
+	r.syncCount = r.worker.writeRecord(record)
 }
 
 // writeReset makes replay ignore all entries that were logged so far.
@@ -265,16 +265,16 @@ func (r *replica) writeReset() {
 
 // callAfterSync runs callback once the replica's records are durable.
 func (r *replica) callAfterSync(callback func()) {
-	if r.syncCount <= r.host.writer.syncedCount {
+	if r.syncCount <= r.worker.writer.syncedCount {
 		callback()
 	} else {
-		r.host.callAfterSync(callback)
+		r.worker.callAfterSync(callback)
 	}
 }
 
 // tick runs retries and timeouts, and reports whether more are pending.
 func (r *replica) tick() (isBusy bool) {
-	r.commitRate.Observe(float64(r.commitCount), r.host.Loop.Now())
+	r.commitRate.Observe(float64(r.commitCount), r.worker.loop.Now())
 	isBusy = r.expireParked()
 	isBusy = r.tickLaggingVoters() || isBusy
 	isBusy = r.tickProgress() || isBusy
@@ -296,9 +296,9 @@ func (r *replica) tick() (isBusy bool) {
 }
 
 func (r *replica) handleViewChange(previous liveness.View) {
-	view := r.host.view
+	view := r.worker.view
 	if slices.ContainsFunc(r.descriptor.Voters, func(nodeID uint64) bool { return view[nodeID].IsHealthy() != previous[nodeID].IsHealthy() }) {
-		r.host.permits.recordStall(r.host.Loop.Now())
+		r.worker.permits.recordStall(r.worker.loop.Now())
 	}
 	switch {
 	case r.raft == nil:
@@ -322,12 +322,12 @@ func (r *replica) handleViewChange(previous liveness.View) {
 // updateCounted keeps a former leader in the count until its successor is known,
 // so that a drain ends only when redirects can name the new leaders.
 func (r *replica) updateCounted() {
-	awaitsSuccessor := r.isCounted && r.leaderID == 0 && !r.isRemoved && r.host.view.CanReachMajority(r.descriptor)
+	awaitsSuccessor := r.isCounted && r.leaderID == 0 && !r.isRemoved && r.worker.view.CanReachMajority(r.descriptor)
 	if isCounted := r.leader != nil || awaitsSuccessor; isCounted != r.isCounted {
 		if r.isCounted = isCounted; isCounted {
-			r.host.set.leaderCount.Add(1)
+			r.worker.replicaStore.leaderCount.Add(1)
 		} else {
-			r.host.set.leaderCount.Add(-1)
+			r.worker.replicaStore.leaderCount.Add(-1)
 		}
 	}
 }
@@ -335,7 +335,7 @@ func (r *replica) updateCounted() {
 // removeIfExcluded deletes the replica if a newer committed descriptor omits it. A diverged one
 // is kept as evidence. r may also be replaced.
 func (r *replica) removeIfExcluded(successor *api.Descriptor) {
-	h := r.host
+	w := r.worker
 	// finishSnapshot checks the directory again.
 	if r.isRemoved || r.isInstalling() {
 		return
@@ -344,10 +344,10 @@ func (r *replica) removeIfExcluded(successor *api.Descriptor) {
 		r.checkConflictingSplit(successor)
 		return
 	}
-	if r.checkResumption(successor); r.isRemoved || r.hasDiverged() || successor.Generation < r.descriptor.Generation || successor.HasReplica(h.set.NodeID) {
+	if r.checkResumption(successor); r.isRemoved || r.hasDiverged() || successor.Generation < r.descriptor.Generation || successor.HasReplica(w.nodeID) {
 		return
 	}
-	h.set.Directory.AddPartition(successor)
+	w.directory.AddPartition(successor)
 	if !r.needsComparison(successor) {
 		r.deleteReplica(successor)
 	} else if r.raft != nil {
@@ -357,24 +357,24 @@ func (r *replica) removeIfExcluded(successor *api.Descriptor) {
 
 // deleteReplica deletes the state, and leaves successor as the tombstone.
 func (r *replica) deleteReplica(successor *api.Descriptor) {
-	h := r.host
+	w := r.worker
 	r.saveIntactRange(successor)
 	r.close()
-	h.store.Remove(r.state, successor)
+	w.store.Remove(r.state, successor)
 	if r.state != nil {
-		h.removals.addRemoval(r.id)
-		h.set.claims.releaseClaim(r.id)
+		w.removals.addRemoval(r.id)
+		w.replicaStore.claims.releaseClaim(r.id)
 	}
-	h.set.claims.removeReplica(r.id)
-	h.Metrics.Increment(metrics.ReplicasRemoved)
+	w.replicaStore.claims.removeReplica(r.id)
+	w.metrics.Increment(metrics.ReplicasRemoved)
 }
 
 // close ends the replica, and leaves its state and its claim.
 func (r *replica) close() {
-	h := r.host
+	w := r.worker
 	r.isRemoved, r.leaderID = true, 0
-	h.set.intactRanges.setReplica(r.id, false)
-	h.set.Directory.SetLeader(r.id, 0, r.log.term)
+	w.replicaStore.intactRanges.setReplica(r.id, false)
+	w.directory.SetLeader(r.id, 0, r.log.term)
 	r.closeLeader()
 	r.cancelIncomingSnapshot()
 	for len(r.outgoing) > 0 {
@@ -385,22 +385,22 @@ func (r *replica) close() {
 	r.updateCounted()
 	r.dispatchParked()
 	r.retained.clear()
-	h.logBytes -= r.logBytes
-	delete(h.replicasByID, r.id)
-	h.replicas.Remove(r)
+	w.logBytes -= r.logBytes
+	delete(w.replicasByID, r.id)
+	w.replicas.Remove(r)
 }
 
 // reopenReplica replaces the replica by one with the same state and log, which has yet to start its recovery.
 func (r *replica) reopenReplica() *replica {
 	r.close()
-	return r.host.addReplica(r.descriptor, r.state, r.log)
+	return r.worker.addReplica(r.descriptor, r.state, r.log)
 }
 
 func (r *replica) checkDirectory() {
-	if other := r.host.set.Directory.FindByStart(r.descriptor); other != nil && other.Id != r.id {
+	if other := r.worker.directory.FindByStart(r.descriptor); other != nil && other.Id != r.id {
 		r.removeIfExcluded(other)
 	}
-	if route := r.host.set.Directory.GetRoute(r.id); route != nil {
+	if route := r.worker.directory.GetRoute(r.id); route != nil {
 		r.removeIfExcluded(route.Partition)
 	}
 }

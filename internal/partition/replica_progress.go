@@ -51,13 +51,13 @@ func (r *replica) raiseProgress(nodeID, heldIndex, recoveryCount uint64) {
 		entry = &api.ReplicaProgress{NodeId: nodeID}
 		r.log.progress = append(r.log.progress, entry)
 	}
-	isNewRecovery := recoveryCount > entry.RecoveryCount && nodeID != r.host.set.NodeID
+	isNewRecovery := recoveryCount > entry.RecoveryCount && nodeID != r.worker.nodeID
 	if entry.RecoveryCount = max(entry.RecoveryCount, recoveryCount); heldIndex > initialIndex {
 		entry.HeldIndex = max(entry.HeldIndex, heldIndex)
 	}
 	if r.mark.saveTickCount == 0 {
 		r.mark.saveTickCount = progressSaveTicks
-		r.host.activateReplica(r)
+		r.worker.activateReplica(r)
 	}
 	if isNewRecovery && r.raft == nil && r.recovery.syncedCount != 0 {
 		r.sendRecoveryProbe(nodeID)
@@ -67,7 +67,7 @@ func (r *replica) raiseProgress(nodeID, heldIndex, recoveryCount uint64) {
 // mergeProgress adopts a peer's entries for the other nodes.
 func (r *replica) mergeProgress(entries progressTable) {
 	for _, entry := range entries {
-		if entry.NodeId != r.host.set.NodeID {
+		if entry.NodeId != r.worker.nodeID {
 			r.raiseProgress(entry.NodeId, entry.HeldIndex, entry.RecoveryCount)
 		}
 	}
@@ -94,8 +94,8 @@ func (r *replica) tickProgress() (isBusy bool) {
 // recordHeldIndexes uses the leader's applied index, since the followers can commit an
 // entry before the leader has synced it.
 func (l *leader) recordHeldIndexes() {
-	l.raiseProgress(l.host.set.NodeID, l.getAppliedIndex(), 0)
-	l.visitFollowers(func(f *follower) { l.raiseProgress(f.nodeID, min(f.matchIndex, l.log.commit), 0) })
+	l.replica.raiseProgress(l.worker.nodeID, l.replica.getAppliedIndex(), 0)
+	l.visitFollowers(func(f *follower) { l.replica.raiseProgress(f.nodeID, min(f.matchIndex, l.replica.log.commit), 0) })
 }
 
 // initializeRecoveryCount lets the sole voter of a resumption, whose log is new, continue above
@@ -110,7 +110,7 @@ func (r *replica) initializeRecoveryCount() {
 // records of an earlier build get theirs. The recovery does not wait for the flush: a crash
 // during it and then a downgrade leave a count that is too low, which only marks the replica.
 func (r *replica) saveCountForDowngrade() {
-	if s := r.host.set; s.Directory.GetFormatVersion() < recoveryCountFormatVersion {
+	if s := r.worker.replicaStore; s.Directory.GetFormatVersion() < recoveryCountFormatVersion {
 		storage.SaveRecoveryCount(s.Engine, r.id, r.recovery.syncedCount)
 		s.Runtime.Go(s.Engine.Flush)
 	}
@@ -131,7 +131,7 @@ func (r *replica) markIfDiskIsOld(peerID uint64, expected *api.ReplicaProgress) 
 	if r.log.isMarked || !r.log.isOlderThan(expected) {
 		return
 	}
-	r.host.set.Logger.Warn("replica is older than a peer has seen it, and counts as an empty disk until it has caught up",
+	r.worker.replicaStore.Logger.Warn("replica is older than a peer has seen it, and counts as an empty disk until it has caught up",
 		"partition_id", r.id, "peer", peerID, "last_index", r.log.getLastIndex(), "expected_index", expected.HeldIndex,
 		"recovery_count", r.log.recoveryCount, "expected_recovery_count", expected.RecoveryCount)
 	r.writeMark(true)
@@ -139,7 +139,7 @@ func (r *replica) markIfDiskIsOld(peerID uint64, expected *api.ReplicaProgress) 
 
 // getRecordedCount returns this replica's recovery count at the sender of reply.
 func (r *replica) getRecordedCount(reply *api.RecoveryReply) uint64 {
-	return progressTable(reply.Progress).findEntry(r.host.set.NodeID).GetRecoveryCount()
+	return progressTable(reply.Progress).findEntry(r.worker.nodeID).GetRecoveryCount()
 }
 
 // writeRecoveryCount gives the recovery a count above all that the voters know, and
@@ -155,7 +155,7 @@ func (r *replica) writeRecoveryCount() {
 		if !r.isRemoved {
 			r.recovery.syncedCount = count
 			r.saveCountForDowngrade()
-			r.raiseProgress(r.host.set.NodeID, 0, count)
+			r.raiseProgress(r.worker.nodeID, 0, count)
 			r.sendRecoveryProbes()
 		}
 	})

@@ -4,7 +4,7 @@ package partition
 const restoreFormatVersion = 2
 
 func (l *leader) handleRestore(c *call) {
-	if active := l.host.set.Directory.GetFormatVersion(); active < restoreFormatVersion {
+	if active := l.worker.directory.GetFormatVersion(); active < restoreFormatVersion {
 		refuseCall(c, "a restore needs format version %d, but the cluster's active version is %d: finish the upgrade of all nodes first",
 			restoreFormatVersion, max(active, 1))
 		return

@@ -18,7 +18,7 @@ import (
 // then merely fallen behind, whatever its log holds, and gets a snapshot.
 
 // HandleRecoveryRequest executes a request of "partition recover". It calls respond on some loop.
-func (s *Set) HandleRecoveryRequest(request *api.Request, respond func(*api.Response)) {
+func (s *ReplicaStore) HandleRecoveryRequest(request *api.Request, respond func(*api.Response)) {
 	switch body := request.Body.(type) {
 	case *api.Request_LockRecovery:
 		if err := s.recoveryLock.setOwner(body.LockRecovery); err != nil {
@@ -28,23 +28,23 @@ func (s *Set) HandleRecoveryRequest(request *api.Request, respond func(*api.Resp
 			respond(&api.Response{Timestamp: s.Runtime.GetWallTime()})
 		}
 	case *api.Request_ResumePartition:
-		h := s.getHost(body.ResumePartition.GetSourceID())
-		h.Loop.Post(func() { h.handleResumePartition(body.ResumePartition, respond) })
+		w := s.getWorker(body.ResumePartition.GetSourceID())
+		w.loop.Post(func() { w.handleResumePartition(body.ResumePartition, respond) })
 	case *api.Request_AbandonVoters:
-		s.runOnHosts(func(_ int, h *host, finished func()) {
-			h.abandonVoters(body.AbandonVoters.NodeIds)
+		s.runOnWorkers(func(_ int, w *worker, finished func()) {
+			w.abandonVoters(body.AbandonVoters.NodeIds)
 			finished()
 		}, func() { respond(&api.Response{}) })
 	case *api.Request_ListIncomplete:
-		h := s.getHost(body.ListIncomplete.PartitionId)
-		h.Loop.Post(func() { respond(h.listIncomplete(body.ListIncomplete)) })
+		w := s.getWorker(body.ListIncomplete.PartitionId)
+		w.loop.Post(func() { respond(w.listIncomplete(body.ListIncomplete)) })
 	}
 }
 
 // abandonVoters lasts for the current recoveries only, in which the nodes count as marked.
 // Their logs are no longer a floor for an unmarked replica, which has forgotten nothing.
-func (h *host) abandonVoters(nodeIDs []uint64) {
-	for _, r := range slices.Clone(h.replicas.Members()) {
+func (w *worker) abandonVoters(nodeIDs []uint64) {
+	for _, r := range slices.Clone(w.replicas.Members()) {
 		r.recovery.abandonedIDs = nodeIDs
 		if !r.log.isMarked {
 			maps.DeleteFunc(r.recovery.replies, func(id uint64, _ *api.RecoveryReply) bool { return slices.Contains(nodeIDs, id) })
@@ -57,15 +57,15 @@ func (h *host) abandonVoters(nodeIDs []uint64) {
 	}
 }
 
-func (h *host) listIncomplete(request *api.ListIncomplete) *api.Response {
-	r := h.replicasByID[request.PartitionId]
+func (w *worker) listIncomplete(request *api.ListIncomplete) *api.Response {
+	r := w.replicasByID[request.PartitionId]
 	if r == nil || r.state == nil || r.isInstalling() {
-		return api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "node %d has no data of partition %d", h.set.NodeID, request.PartitionId)
+		return api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "node %d has no data of partition %d", w.nodeID, request.PartitionId)
 	}
 	hasLoss := func(partitionID uint64) bool {
 		_, found := request.Clocks[partitionID]
 		// The loss may include the split that created the partition.
-		return found || h.set.Directory.GetRoute(partitionID) == nil
+		return found || w.directory.GetRoute(partitionID) == nil
 	}
 	// A replica learns late, or without a leader never, that an entry is committed.
 	unapplied := func(yield func(*logpb.Command) bool) {
@@ -95,7 +95,7 @@ func (r *replica) listUnconfirmedCommits() (commits []*api.IncompleteTransaction
 
 func (r *replica) isInstalling() bool { return r.incoming != nil && r.incoming.isInstalling }
 
-func (h *host) handleResumePartition(request *api.ResumePartition, respond func(*api.Response)) {
+func (w *worker) handleResumePartition(request *api.ResumePartition, respond func(*api.Response)) {
 	refuse := func(err error) {
 		respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "cannot resume partition %d: %v", request.GetPartition().GetId(), err))
 	}
@@ -103,14 +103,14 @@ func (h *host) handleResumePartition(request *api.ResumePartition, respond func(
 		refuse(errors.New("the request has no run_id: use the handoffdb command of the node's build"))
 		return
 	}
-	lock := &h.set.recoveryLock
+	lock := &w.replicaStore.recoveryLock
 	if err := lock.beginResumption(request.RunId); err != nil {
 		refuse(err)
 		return
 	}
-	h.startResumptionCheck(request, func(err error) {
+	w.startResumptionCheck(request, func(err error) {
 		if err == nil {
-			err = h.resumePartition(request, func() {
+			err = w.resumePartition(request, func() {
 				lock.endResumption()
 				respond(&api.Response{})
 			})
@@ -123,14 +123,14 @@ func (h *host) handleResumePartition(request *api.ResumePartition, respond func(
 }
 
 // resumePartition calls done once the result is durable, unless it returns an error.
-func (h *host) resumePartition(request *api.ResumePartition, done func()) error {
-	r := h.replicasByID[request.GetSourceID()]
+func (w *worker) resumePartition(request *api.ResumePartition, done func()) error {
+	r := w.replicasByID[request.GetSourceID()]
 	if r == nil || r.state == nil {
 		if r != nil {
 			r.cancelIncomingSnapshot()
 		}
-		if !h.set.claims.claimRange(request.Partition) {
-			return fmt.Errorf("node %d has another replica in its range", h.set.NodeID)
+		if !w.replicaStore.claims.claimRange(request.Partition) {
+			return fmt.Errorf("node %d has another replica in its range", w.nodeID)
 		}
 	}
 	var splits []*api.Split
@@ -141,20 +141,20 @@ func (h *host) resumePartition(request *api.ResumePartition, done func()) error 
 		splits, previousCount = r.listUnappliedSplits(), max(previousCount, r.log.divergedGeneration/api.GenerationsPerResumption)
 	}
 	var partitions []*api.Descriptor
-	for _, partition := range append(h.splitDescriptor(request.Partition, splits), request.Children...) {
-		resumed := h.newResumedDescriptor(partition, max(partition.GetResumptionCount(), previousCount)+1)
+	for _, partition := range append(w.splitDescriptor(request.Partition, splits), request.Children...) {
+		resumed := w.newResumedDescriptor(partition, max(partition.GetResumptionCount(), previousCount)+1)
 		resumed.ResumedHistory = &api.ResumedHistory{Nonces: request.HistoryNonces}
 		partitions = append(partitions, resumed)
 	}
 	lostBefore := request.LostBefore
 	if lostBefore != 0 {
-		lostBefore = max(lostBefore, h.Runtime.GetWallTime())
+		lostBefore = max(lostBefore, w.runtime.GetWallTime())
 	}
-	h.writeResumedState(r, partitions, lostBefore, request.MinClock)
-	h.set.Logger.Warn("partition resumed from this replica", "partition_id", request.Partition.Id, "may_have_lost_commits", lostBefore != 0)
-	h.Runtime.Go(func() {
-		h.set.Engine.Flush()
-		h.set.startResumed(partitions, done)
+	w.writeResumedState(r, partitions, lostBefore, request.MinClock)
+	w.replicaStore.Logger.Warn("partition resumed from this replica", "partition_id", request.Partition.Id, "may_have_lost_commits", lostBefore != 0)
+	w.runtime.Go(func() {
+		w.replicaStore.Engine.Flush()
+		w.replicaStore.startResumed(partitions, done)
 	})
 	return nil
 }
@@ -170,11 +170,11 @@ func (r *replica) listUnappliedSplits() (splits []*api.Split) {
 
 // splitDescriptor returns the parts of partition after splits, in key order. Clients may know of
 // a split that only a lost leader has applied. The plan covers the children that the directory has.
-func (h *host) splitDescriptor(partition *api.Descriptor, splits []*api.Split) []*api.Descriptor {
+func (w *worker) splitDescriptor(partition *api.Descriptor, splits []*api.Split) []*api.Descriptor {
 	parent := proto.CloneOf(partition)
 	parts := []*api.Descriptor{parent}
 	for _, split := range splits {
-		if parent.ContainsKey(split.Key) && h.set.Directory.GetRoute(split.ChildId) == nil {
+		if parent.ContainsKey(split.Key) && w.directory.GetRoute(split.ChildId) == nil {
 			parent.RangeGeneration++
 			child := proto.CloneOf(parent)
 			child.Id, child.Start, parent.End = split.ChildId, split.Key, split.Key
@@ -185,9 +185,9 @@ func (h *host) splitDescriptor(partition *api.Descriptor, splits []*api.Split) [
 	return parts
 }
 
-func (h *host) newResumedDescriptor(partition *api.Descriptor, resumptionCount uint64) *api.Descriptor {
-	resumed, voterID := proto.CloneOf(partition), h.set.NodeID
-	resumed.Generation, resumed.ResumptionClock = resumptionCount*api.GenerationsPerResumption, h.Runtime.GetWallTime()
+func (w *worker) newResumedDescriptor(partition *api.Descriptor, resumptionCount uint64) *api.Descriptor {
+	resumed, voterID := proto.CloneOf(partition), w.nodeID
+	resumed.Generation, resumed.ResumptionClock = resumptionCount*api.GenerationsPerResumption, w.runtime.GetWallTime()
 	resumed.Voters, resumed.Demoted, resumed.Incoming = []uint64{voterID}, nil, 0
 	resumed.Learners = slices.DeleteFunc(partition.ListReplicas(), func(id uint64) bool { return id == voterID })
 	slices.Sort(resumed.Learners)
@@ -196,17 +196,17 @@ func (h *host) newResumedDescriptor(partition *api.Descriptor, resumptionCount u
 
 // startResumed starts the replicas of partitions, whose states are durable, and calls
 // done once their records are too.
-func (s *Set) startResumed(partitions []*api.Descriptor, done func()) {
+func (s *ReplicaStore) startResumed(partitions []*api.Descriptor, done func()) {
 	s.updateClaims(partitions...)
 	s.notifyOverlappingReplicas(partitions[0])
-	s.runOnHosts(func(_ int, h *host, finished func()) {
+	s.runOnWorkers(func(_ int, w *worker, finished func()) {
 		for _, partition := range partitions {
-			if s.getHost(partition.Id) == h {
-				r := h.addStoredReplica(partition, false)
+			if s.getWorker(partition.Id) == w {
+				r := w.addStoredReplica(partition, false)
 				r.writeReset()
 				r.startRaft()
 			}
 		}
-		h.callAfterSync(finished)
+		w.callAfterSync(finished)
 	}, done)
 }

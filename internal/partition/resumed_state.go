@@ -13,9 +13,9 @@ import (
 // may never commit, and have skipped splits and membership changes.
 
 // writeResumedState replaces the state of r, which may be nil or have none, by those of partitions.
-func (h *host) writeResumedState(r *replica, partitions []*api.Descriptor, lostBefore, minClock int64) {
+func (w *worker) writeResumedState(r *replica, partitions []*api.Descriptor, lostBefore, minClock int64) {
 	if r == nil || r.state == nil {
-		h.store.Resume(nil, partitions, lostBefore, minClock, h.Loop.Now())
+		w.store.Resume(nil, partitions, lostBefore, minClock, w.loop.Now())
 		return
 	}
 	resumption := &api.ResumePartition{
@@ -23,14 +23,14 @@ func (h *host) writeResumedState(r *replica, partitions []*api.Descriptor, lostB
 		Last: &api.LogPosition{Term: r.log.term, Index: r.log.getLastIndex()},
 	}
 	// The log may lack applied entries after a crash, so they precede the record.
-	h.store.Flush()
-	storage.SavePendingResumption(h.set.Engine, resumption)
-	h.applyResumption(resumption, r.state, r.log)
+	w.store.Flush()
+	storage.SavePendingResumption(w.replicaStore.Engine, resumption)
+	w.applyResumption(resumption, r.state, r.log)
 }
 
 // applyResumption also applies the entries that are not known to be committed, since a follower
 // learns that late. The resumed descriptors replace their membership changes and splits.
-func (h *host) applyResumption(resumption *api.ResumePartition, state *storage.Partition, log *raftLog) {
+func (w *worker) applyResumption(resumption *api.ResumePartition, state *storage.Partition, log *raftLog) {
 	for _, entry := range log.listAfter(state.State.AppliedIndex) {
 		decoded, _ := decodeEntry(entry)
 		if decoded.Partition = nil; decoded.Command.GetSplit() != nil {
@@ -43,20 +43,20 @@ func (h *host) applyResumption(resumption *api.ResumePartition, state *storage.P
 				finish.Outcome.Participants = prepared.Record.Participants
 			}
 		}
-		state.Apply(decoded, h.Loop.Now())
+		state.Apply(decoded, w.loop.Now())
 	}
-	h.store.Resume(state, append([]*api.Descriptor{resumption.Partition}, resumption.Children...), resumption.LostBefore, resumption.MinClock, h.Loop.Now())
+	w.store.Resume(state, append([]*api.Descriptor{resumption.Partition}, resumption.Children...), resumption.LostBefore, resumption.MinClock, w.loop.Now())
 }
 
 // completeResumptions writes the remaining batches of the resumptions that a crash has interrupted.
-func (s *Set) completeResumptions(getLog func(partitionID uint64) *raftLog) {
+func (s *ReplicaStore) completeResumptions(getLog func(partitionID uint64) *raftLog) {
 	for _, resumption := range storage.LoadPendingResumptions(s.Engine) {
 		// An earlier release ignores the record, and may have continued or removed the replica.
 		id := resumption.GetSourceID()
-		if h, log := s.getHost(id), *getLog(id); slices.Contains(storage.ListPartitionIDs(s.Engine), id) {
-			state := h.store.Load(id, h.Loop.Now())
+		if w, log := s.getWorker(id), *getLog(id); slices.Contains(storage.ListPartitionIDs(s.Engine), id) {
+			state := w.store.Load(id, w.loop.Now())
 			if log.alignWith(state.State); log.term <= resumption.Last.Term && log.getLastIndex() <= resumption.Last.Index {
-				h.applyResumption(resumption, state, &log)
+				w.applyResumption(resumption, state, &log)
 			}
 		}
 		storage.DeletePendingResumption(s.Engine, id)

@@ -20,7 +20,7 @@ import (
 const resumptionCheckTimeout = 3 * time.Second
 
 // resumptionCheck is a request that awaits those answers. A node has at most one. Other
-// hosts than that of its partition read only its nonce.
+// workers than that of its partition read only its nonce.
 type resumptionCheck struct {
 	request  *api.ResumePartition
 	nonce    uint64
@@ -37,32 +37,32 @@ type queriedReplica struct {
 }
 
 // startResumptionCheck calls done with nil if the premise of request holds at that moment.
-func (h *host) startResumptionCheck(request *api.ResumePartition, done func(error)) {
-	if err := h.checkSource(request); err != nil {
+func (w *worker) startResumptionCheck(request *api.ResumePartition, done func(error)) {
+	if err := w.checkSource(request); err != nil {
 		done(err)
 		return
 	}
 	check := &resumptionCheck{
-		request: request, nonce: h.Runtime.GetRandom(), deadline: h.Loop.Now() + resumptionCheckTimeout,
+		request: request, nonce: w.runtime.GetRandom(), deadline: w.loop.Now() + resumptionCheckTimeout,
 		logs: map[uint64]*api.RecoveryReply{}, done: done,
 	}
 	for _, partition := range request.ListDescriptors() {
-		for _, nodeID := range h.listAffectedNodes(partition) {
-			if nodeID == h.set.NodeID || !slices.Contains(request.LostNodeIds, nodeID) {
+		for _, nodeID := range w.listAffectedNodes(partition) {
+			if nodeID == w.nodeID || !slices.Contains(request.LostNodeIds, nodeID) {
 				check.pending = append(check.pending, queriedReplica{partition, nodeID})
 			}
 		}
 	}
-	h.set.resumptionCheck.Store(check)
-	h.sendResumptionQueries(check)
+	w.replicaStore.resumptionCheck.Store(check)
+	w.sendResumptionQueries(check)
 }
 
 // listAffectedNodes returns all nodes for a new partition, since any may know the lost one.
-func (h *host) listAffectedNodes(partition *api.Descriptor) []uint64 {
-	known := h.set.Directory.GetRoute(partition.Id).GetPartition()
-	nodeIDs := slices.Concat(known.ListReplicas(), partition.ListReplicas(), []uint64{h.set.NodeID})
+func (w *worker) listAffectedNodes(partition *api.Descriptor) []uint64 {
+	known := w.directory.GetRoute(partition.Id).GetPartition()
+	nodeIDs := slices.Concat(known.ListReplicas(), partition.ListReplicas(), []uint64{w.nodeID})
 	if known == nil {
-		for _, node := range h.set.Directory.ListNodes() {
+		for _, node := range w.directory.ListNodes() {
 			nodeIDs = append(nodeIDs, node.Id)
 		}
 	}
@@ -70,45 +70,45 @@ func (h *host) listAffectedNodes(partition *api.Descriptor) []uint64 {
 	return slices.Compact(nodeIDs)
 }
 
-func (h *host) sendResumptionQueries(check *resumptionCheck) {
-	if h.set.resumptionCheck.Load() != check {
+func (w *worker) sendResumptionQueries(check *resumptionCheck) {
+	if w.replicaStore.resumptionCheck.Load() != check {
 		return
 	}
-	if h.Loop.Now() >= check.deadline {
-		h.endResumptionCheck(fmt.Errorf("node %d has not answered node %d within %v", check.pending[0].nodeID, h.set.NodeID, resumptionCheckTimeout))
+	if w.loop.Now() >= check.deadline {
+		w.endResumptionCheck(fmt.Errorf("node %d has not answered node %d within %v", check.pending[0].nodeID, w.nodeID, resumptionCheckTimeout))
 		return
 	}
 	for _, queried := range check.pending {
 		query := &peerpb.ResumptionQuery{Nonce: check.nonce, RunId: check.request.RunId, Partition: queried.partition, CallerPartitionId: check.request.GetSourceID()}
-		h.sendToPeer(queried.nodeID, env.ClassData, &peerpb.PeerMessage{PartitionId: queried.partition.Id, Body: &peerpb.PeerMessage_ResumptionQuery{ResumptionQuery: query}})
+		w.sendToPeer(queried.nodeID, env.ClassData, &peerpb.PeerMessage{PartitionId: queried.partition.Id, Body: &peerpb.PeerMessage_ResumptionQuery{ResumptionQuery: query}})
 	}
-	h.Loop.After(tickInterval, func() { h.sendResumptionQueries(check) })
+	w.loop.After(tickInterval, func() { w.sendResumptionQueries(check) })
 }
 
-func (h *host) endResumptionCheck(err error) { h.set.resumptionCheck.Swap(nil).done(err) }
+func (w *worker) endResumptionCheck(err error) { w.replicaStore.resumptionCheck.Swap(nil).done(err) }
 
-func (h *host) handleResumptionQuery(fromNodeID uint64, query *peerpb.ResumptionQuery) {
+func (w *worker) handleResumptionQuery(fromNodeID uint64, query *peerpb.ResumptionQuery) {
 	id := query.GetPartition().GetId()
-	reply, r := &peerpb.ResumptionReply{Nonce: query.Nonce, PartitionId: id}, h.replicasByID[id]
+	reply, r := &peerpb.ResumptionReply{Nonce: query.Nonce, PartitionId: id}, w.replicasByID[id]
 	if r != nil {
 		r.processReady()
 	}
 	switch {
-	case !h.set.recoveryLock.isOwner(query.RunId):
+	case !w.replicaStore.recoveryLock.isOwner(query.RunId):
 		reply.Refusal = errLockChanged.Error()
-	case h.set.isSuperseded(query.Partition):
+	case w.replicaStore.isSuperseded(query.Partition):
 		reply.Refusal = fmt.Sprintf("the range of partition %d has a newer descriptor: repeat the command", id)
-	case r == nil && h.set.claims.hasReplica(id), r != nil && (r.isRemoved || r.isInstalling()):
+	case r == nil && w.replicaStore.claims.hasReplica(id), r != nil && (r.isRemoved || r.isInstalling()):
 		reply.Refusal = fmt.Sprintf("its replica of partition %d is changing: repeat the command", id)
 	case r != nil:
 		reply.Log = r.describeLog()
 	}
-	h.sendToPeer(fromNodeID, env.ClassData, &peerpb.PeerMessage{PartitionId: query.CallerPartitionId, Body: &peerpb.PeerMessage_ResumptionReply{ResumptionReply: reply}})
+	w.sendToPeer(fromNodeID, env.ClassData, &peerpb.PeerMessage{PartitionId: query.CallerPartitionId, Body: &peerpb.PeerMessage_ResumptionReply{ResumptionReply: reply}})
 }
 
 // isSuperseded reports whether the directory has a later descriptor of partition, or
 // another partition that starts in its range and that it does not replace.
-func (s *Set) isSuperseded(partition *api.Descriptor) bool {
+func (s *ReplicaStore) isSuperseded(partition *api.Descriptor) bool {
 	if s.Directory.GetRoute(partition.GetId()).GetPartition().GetGeneration() > partition.GetGeneration() {
 		return true
 	}
@@ -119,54 +119,54 @@ func (s *Set) isSuperseded(partition *api.Descriptor) bool {
 		slices.ContainsFunc(s.Directory.ListRoutes(partition.GetStart(), partition.GetEnd(), api.MaxRoutesPerResponse), startsInside)
 }
 
-func (h *host) handleResumptionReply(fromNodeID uint64, reply *peerpb.ResumptionReply) {
-	check := h.set.resumptionCheck.Load()
-	if check == nil || reply.Nonce != check.nonce || h.Loop.Now() >= check.deadline {
+func (w *worker) handleResumptionReply(fromNodeID uint64, reply *peerpb.ResumptionReply) {
+	check := w.replicaStore.resumptionCheck.Load()
+	if check == nil || reply.Nonce != check.nonce || w.loop.Now() >= check.deadline {
 		return
 	}
 	switch {
 	case reply.Refusal != "":
-		h.endResumptionCheck(fmt.Errorf("node %d: %s", fromNodeID, reply.Refusal))
+		w.endResumptionCheck(fmt.Errorf("node %d: %s", fromNodeID, reply.Refusal))
 		return
 	case reply.PartitionId == check.request.Partition.Id && reply.Log != nil:
 		check.logs[fromNodeID] = reply.Log
 	case reply.Log.GetLast().GetIndex() > 0:
-		h.endResumptionCheck(fmt.Errorf("node %d has data of partition %d: repeat the command", fromNodeID, reply.PartitionId))
+		w.endResumptionCheck(fmt.Errorf("node %d has data of partition %d: repeat the command", fromNodeID, reply.PartitionId))
 		return
 	}
 	check.pending = slices.DeleteFunc(check.pending, func(queried queriedReplica) bool {
 		return queried.nodeID == fromNodeID && queried.partition.Id == reply.PartitionId
 	})
 	if len(check.pending) == 0 {
-		h.endResumptionCheck(h.checkPremise(check.request, check.logs))
+		w.endResumptionCheck(w.checkPremise(check.request, check.logs))
 	}
 }
 
 // checkPremise requires that the partition cannot serve by itself, and that this node has
 // the best of its surviving logs.
-func (h *host) checkPremise(request *api.ResumePartition, logs map[uint64]*api.RecoveryReply) error {
-	if err := h.checkSource(request); err != nil {
+func (w *worker) checkPremise(request *api.ResumePartition, logs map[uint64]*api.RecoveryReply) error {
+	if err := w.checkSource(request); err != nil {
 		return err
 	}
 	for _, nodeID := range request.LostNodeIds {
-		if h.view[nodeID].IsReachable {
-			return fmt.Errorf("node %d is not lost: it answers the pings of node %d", nodeID, h.set.NodeID)
+		if w.view[nodeID].IsReachable {
+			return fmt.Errorf("node %d is not lost: it answers the pings of node %d", nodeID, w.nodeID)
 		}
 	}
 	last, hasLeader := &api.LogPosition{}, false
-	if r := h.replicasByID[request.Partition.Id]; r != nil {
+	if r := w.replicasByID[request.Partition.Id]; r != nil {
 		last, hasLeader = r.log.getLastPosition(), r.hasHealthyLeader()
-		logs[h.set.NodeID] = r.describeLog()
+		logs[w.nodeID] = r.describeLog()
 	}
 	for _, nodeID := range slices.Sorted(maps.Keys(logs)) {
 		log := logs[nodeID]
 		// A leader without a quorum may keep appending.
 		isUncommitted := hasLeader && log.Last.GetTerm() == last.Term && log.CommitIndex <= last.Index
 		if last.IsOlderThan(log.Last) && !isUncommitted {
-			return fmt.Errorf("node %d has a newer log than node %d: repeat the command", nodeID, h.set.NodeID)
+			return fmt.Errorf("node %d has a newer log than node %d: repeat the command", nodeID, w.nodeID)
 		}
 	}
-	newest := h.set.Directory.GetRoute(request.Partition.Id).GetPartition()
+	newest := w.directory.GetRoute(request.Partition.Id).GetPartition()
 	if newest != nil && api.FindLostVoters(newest, logs) == nil && !api.LacksCommittedDescriptor(newest, logs) &&
 		!api.HasLostMajority(newest, logs, request.LostNodeIds) && !api.HasBlockedCandidate(newest, logs, request.LostNodeIds) {
 		return errors.New("a majority of its voters is intact: repeat the command")
@@ -175,26 +175,26 @@ func (h *host) checkPremise(request *api.ResumePartition, logs map[uint64]*api.R
 }
 
 // checkSource refuses a request that is malformed or was planned for another state of this node.
-func (h *host) checkSource(request *api.ResumePartition) error {
-	r := h.replicasByID[request.GetSourceID()]
+func (w *worker) checkSource(request *api.ResumePartition) error {
+	r := w.replicasByID[request.GetSourceID()]
 	partition, last := request.Partition, &api.LogPosition{}
 	if request.SourcePartitionId != 0 && (r == nil || r.state == nil || !partition.Replaces(r.descriptor)) {
-		return fmt.Errorf("node %d has no rows of partition %d to replace", h.set.NodeID, request.SourcePartitionId)
+		return fmt.Errorf("node %d has no rows of partition %d to replace", w.nodeID, request.SourcePartitionId)
 	}
 	for _, resumed := range request.ListDescriptors() {
-		known := h.set.Directory.GetRoute(resumed.GetId()).GetPartition()
+		known := w.directory.GetRoute(resumed.GetId()).GetPartition()
 		// Generation 0 creates a partition whose descriptor was lost too.
 		if known == nil && resumed.GetId() != 0 && (resumed.Generation == 0 || resumed == partition && request.SourcePartitionId != 0) {
 			known = resumed
 		}
 		if known == nil || known.Generation != resumed.Generation || !slices.Equal(known.Start, resumed.Start) || !known.ContainsRange(resumed) || !resumed.ContainsKey(resumed.Start) {
-			return fmt.Errorf("node %d has another descriptor of partition %d", h.set.NodeID, resumed.GetId())
+			return fmt.Errorf("node %d has another descriptor of partition %d", w.nodeID, resumed.GetId())
 		}
 	}
 	previous := partition
 	for _, child := range request.Children {
 		if r == nil || r.state == nil || !r.descriptor.ContainsRange(child) || api.IsBeforeEnd(child.Start, previous.End) {
-			return fmt.Errorf("node %d does not have the rows of partition %d", h.set.NodeID, child.Id)
+			return fmt.Errorf("node %d does not have the rows of partition %d", w.nodeID, child.Id)
 		}
 		previous = child
 	}
@@ -206,7 +206,7 @@ func (h *host) checkSource(request *api.ResumePartition) error {
 	}
 	// A leader without a quorum may have appended to its log since.
 	if last.IsOlderThan(request.Last) || !r.descriptor.ContainsRange(partition) || r.isRemoved || r.isInstalling() {
-		return fmt.Errorf("its replica on node %d has changed", h.set.NodeID)
+		return fmt.Errorf("its replica on node %d has changed", w.nodeID)
 	}
 	return nil
 }

@@ -54,8 +54,8 @@ type incomingSnapshot struct {
 }
 
 func (r *replica) handleSnapshotOffer(fromNodeID uint64, offer *peerpb.SnapshotOffer) {
-	h, message := r.host, &pb.Message{}
-	if r.processReady(); r.isPaused() || h.isDiskFull() || proto.Unmarshal(offer.Message, message) != nil || message.GetTerm() < r.log.term {
+	w, message := r.worker, &pb.Message{}
+	if r.processReady(); r.isPaused() || w.isDiskFull() || proto.Unmarshal(offer.Message, message) != nil || message.GetTerm() < r.log.term {
 		return
 	}
 	if !r.checkSenderGeneration(offer.Partition.GetGeneration()) {
@@ -68,26 +68,26 @@ func (r *replica) handleSnapshotOffer(fromNodeID uint64, offer *peerpb.SnapshotO
 	if r.incoming != nil || r.lacksSnapshotSpace() {
 		return
 	}
-	if h.set.incomingCount.Add(1) > maxIncomingCount || r.state == nil && !h.set.claims.claimRange(offer.Partition) {
-		h.set.incomingCount.Add(-1)
+	if w.replicaStore.incomingCount.Add(1) > maxIncomingCount || r.state == nil && !w.replicaStore.claims.claimRange(offer.Partition) {
+		w.replicaStore.incomingCount.Add(-1)
 		return
 	}
 	// The snapshot replaces the replica's whole range, which a split may have narrowed.
 	if r.state == nil {
 		r.descriptor = offer.Partition
 	}
-	h.acceptedOfferCount++
+	w.acceptedOfferCount++
 	r.incoming = &incomingSnapshot{
-		fromNodeID: fromNodeID, fromIncarnation: h.view[fromNodeID].Incarnation, message: message, partition: offer.Partition,
+		fromNodeID: fromNodeID, fromIncarnation: w.view[fromNodeID].Incarnation, message: message, partition: offer.Partition,
 		snapshotReceiver: snapshotReceiver{
-			id: offer.TransferId, ingestion: h.set.Engine.NewIngestion(storage.ListSpans(r.descriptor)), jobs: &h.snapshotWrites, rank: h.acceptedOfferCount,
-			timeout: h.getChunkTimeout(fromNodeID), getTime: h.Loop.Now,
+			id: offer.TransferId, ingestion: w.replicaStore.Engine.NewIngestion(storage.ListSpans(r.descriptor)), jobs: &w.snapshotWrites, rank: w.acceptedOfferCount,
+			timeout: w.getChunkTimeout(fromNodeID), getTime: w.loop.Now,
 			sendPull: func(pull *peerpb.SnapshotPull) { r.sendPull(fromNodeID, pull) }, finish: r.handleStagedSnapshot,
 		},
 	}
 	r.incoming.start()
 	r.sendSnapshotNotices()
-	h.activateReplica(r)
+	w.activateReplica(r)
 }
 
 func (r *replica) sendPull(nodeID uint64, pull *peerpb.SnapshotPull) {
@@ -96,7 +96,7 @@ func (r *replica) sendPull(nodeID uint64, pull *peerpb.SnapshotPull) {
 
 func (r *replica) sendSnapshotNotices() {
 	for _, nodeID := range r.getNewestDescriptor().ListReplicas() {
-		if nodeID != r.host.set.NodeID {
+		if nodeID != r.worker.nodeID {
 			r.sendPull(nodeID, &peerpb.SnapshotPull{TransferId: r.incoming.id})
 		}
 	}
@@ -105,9 +105,9 @@ func (r *replica) sendSnapshotNotices() {
 func (r *replica) tickIncomingSnapshot() {
 	switch transfer := r.incoming; {
 	case transfer.isInstalling:
-	case transfer.isComplete && r.host.Loop.Now()-transfer.progressTime <= transferTimeout:
+	case transfer.isComplete && r.worker.loop.Now()-transfer.progressTime <= transferTimeout:
 		r.submitSnapshot()
-	case transfer.isComplete || !transfer.tick(r.host.view[transfer.fromNodeID].IsProcessConnected(transfer.fromIncarnation)):
+	case transfer.isComplete || !transfer.tick(r.worker.view[transfer.fromNodeID].IsProcessConnected(transfer.fromIncarnation)):
 		r.cancelIncomingSnapshot()
 	}
 	if r.incoming != nil {
@@ -119,7 +119,7 @@ func (r *replica) cancelIncomingSnapshot() {
 	if r.incoming != nil {
 		r.incoming.discard()
 		if r.endIncomingSnapshot(); r.state == nil {
-			r.host.set.claims.releaseClaim(r.id)
+			r.worker.replicaStore.claims.releaseClaim(r.id)
 		}
 	}
 }
@@ -127,7 +127,7 @@ func (r *replica) cancelIncomingSnapshot() {
 func (r *replica) endIncomingSnapshot() {
 	r.sendPull(r.incoming.fromNodeID, &peerpb.SnapshotPull{TransferId: r.incoming.id, Ended: true})
 	r.incoming = nil
-	r.host.set.incomingCount.Add(-1)
+	r.worker.replicaStore.incomingCount.Add(-1)
 }
 
 func (r *replica) handleSnapshotChunk(chunk []byte) {
@@ -145,14 +145,14 @@ func (r *replica) handleSnapshotChunk(chunk []byte) {
 
 func (r *replica) handleStagedSnapshot(err error) {
 	if errors.Is(err, syscall.ENOSPC) {
-		r.host.snapshotBackoffs.recordFailure(r.id, r.host.Loop.Now())
+		r.worker.snapshotBackoffs.recordFailure(r.id, r.worker.loop.Now())
 	}
 	if err != nil {
-		r.host.set.Logger.Warn("snapshot discarded", "partition_id", r.id, "error", err)
+		r.worker.replicaStore.Logger.Warn("snapshot discarded", "partition_id", r.id, "error", err)
 		r.cancelIncomingSnapshot()
 		return
 	}
-	delete(r.host.snapshotBackoffs, r.id)
+	delete(r.worker.snapshotBackoffs, r.id)
 	r.submitSnapshot()
 }
 
@@ -180,31 +180,31 @@ func (r *replica) submitSnapshot() {
 // installSnapshot replaces the replica's data atomically. A crash leaves either
 // the old state, or the new state with a log that loadReplica then drops.
 func (r *replica) installSnapshot(request *pb.Message) {
-	h, transfer := r.host, r.incoming
+	w, transfer := r.worker, r.incoming
 	transfer.isInstalling = true
 	// The snapshot's commit index says nothing about the old entries. A checkpoint
 	// must not log it with them, or replay would apply entries that never committed.
 	r.log.commit = r.getAppliedIndex()
-	h.store.Flush()
+	w.store.Flush()
 	hasSkippedSplit := r.saveIntactRange(transfer.partition)
 	// Without its mark in the log, the new state would count as complete after a crash.
 	r.callAfterSync(func() {
-		h.Runtime.Go(func() {
+		w.runtime.Go(func() {
 			if hasSkippedSplit {
-				h.set.Engine.Flush()
+				w.replicaStore.Engine.Flush()
 			}
 			transfer.ingestion.Commit()
-			h.Loop.Post(func() { r.finishSnapshot(request) })
+			w.loop.Post(func() { r.finishSnapshot(request) })
 		})
 	})
 }
 
 func (r *replica) finishSnapshot(request *pb.Message) {
-	h := r.host
+	w := r.worker
 	r.endIncomingSnapshot()
-	h.Metrics.Increment(metrics.SnapshotsInstalled)
+	w.metrics.Increment(metrics.SnapshotsInstalled)
 	r.closeStandby()
-	r.state = h.store.Load(r.id, h.Loop.Now())
+	r.state = w.store.Load(r.id, w.loop.Now())
 	r.retained.clear()
 	r.log.reset(r.state.State.AppliedIndex, r.state.State.AppliedTerm)
 	r.log.commit = r.getAppliedIndex()

@@ -14,9 +14,9 @@ func (r *replica) recordSnapshotProgress(nodeID uint64) {
 	if r.notices == nil {
 		r.notices = snapshotNotices{}
 	}
-	r.notices[nodeID] = r.host.Loop.Now() + noticeTimeout
+	r.notices[nodeID] = r.worker.loop.Now() + noticeTimeout
 }
 
 func (r *replica) isReceivingSnapshot(nodeID uint64) bool {
-	return r.host.Loop.Now() < r.notices[nodeID]
+	return r.worker.loop.Now() < r.notices[nodeID]
 }

@@ -30,7 +30,7 @@ func (r *replica) findOutgoingSnapshot(nodeID uint64) *outgoingSnapshot {
 
 // canReceiveSnapshot excludes a follower that is receiving one, or would ignore the offer.
 func (l *leader) canReceiveSnapshot(nodeID uint64) bool {
-	return !l.isReceivingSnapshot(nodeID) && !l.host.view[nodeID].IsDiskFull()
+	return !l.replica.isReceivingSnapshot(nodeID) && !l.worker.view[nodeID].IsDiskFull()
 }
 
 // offerSnapshot starts a transfer, unless the follower cannot receive it or it must wait for a slot.
@@ -38,8 +38,8 @@ func (l *leader) offerSnapshot(nodeID uint64) (isOffered bool) {
 	if !l.canReceiveSnapshot(nodeID) {
 		return false
 	}
-	l.closeOutgoingSnapshot(l.findOutgoingSnapshot(nodeID))
-	if !l.host.set.snapshotSlots.acquireSlot(slotRequest{l.id, nodeID}) {
+	l.replica.closeOutgoingSnapshot(l.replica.findOutgoingSnapshot(nodeID))
+	if !l.worker.replicaStore.snapshotSlots.acquireSlot(slotRequest{l.replica.id, nodeID}) {
 		return false
 	}
 	l.startOutgoingSnapshot(nodeID)
@@ -47,14 +47,14 @@ func (l *leader) offerSnapshot(nodeID uint64) (isOffered bool) {
 }
 
 // releaseSnapshotSlot passes a slot of nodeID to the next waiting partition, on its loop.
-func (s *Set) releaseSnapshotSlot(nodeID uint64) {
+func (s *ReplicaStore) releaseSnapshotSlot(nodeID uint64) {
 	next, isGranted := s.snapshotSlots.releaseSlot(nodeID)
 	if !isGranted {
 		return
 	}
-	h := s.getHost(next.partitionID)
-	h.Loop.Post(func() {
-		if r := h.replicasByID[next.partitionID]; r == nil || r.leader == nil || !r.leader.useSnapshotSlot(next.nodeID) {
+	w := s.getWorker(next.partitionID)
+	w.loop.Post(func() {
+		if r := w.replicasByID[next.partitionID]; r == nil || r.leader == nil || !r.leader.useSnapshotSlot(next.nodeID) {
 			s.releaseSnapshotSlot(next.nodeID)
 		}
 	})
@@ -62,11 +62,11 @@ func (s *Set) releaseSnapshotSlot(nodeID uint64) {
 
 // useSnapshotSlot starts a transfer that has waited for its slot, if the follower still needs it.
 func (l *leader) useSnapshotSlot(nodeID uint64) (isUsed bool) {
-	if !l.descriptor.HasReplica(nodeID) || l.getSendPolicy(nodeID) != policyOpen || !l.canReceiveSnapshot(nodeID) || l.findOutgoingSnapshot(nodeID) != nil {
+	if !l.replica.descriptor.HasReplica(nodeID) || l.getSendPolicy(nodeID) != policyOpen || !l.canReceiveSnapshot(nodeID) || l.replica.findOutgoingSnapshot(nodeID) != nil {
 		return false
 	}
 	f := l.getFollower(nodeID)
-	if f.nextIndex > l.getRetainedBase() {
+	if f.nextIndex > l.replica.getRetainedBase() {
 		return false
 	}
 	f.isAwaitingSnapshot = true
@@ -76,26 +76,26 @@ func (l *leader) useSnapshotSlot(nodeID uint64) (isUsed bool) {
 
 // startOutgoingSnapshot requires a slot, which closeOutgoingSnapshot releases.
 func (l *leader) startOutgoingSnapshot(nodeID uint64) {
-	h, r, window := l.host, l.replica, l.getSendWindow(nodeID)
+	w, r, window := l.worker, l.replica, l.getSendWindow(nodeID)
 	sendChunk := func(chunk []byte) {
 		window.bulkLimiter.recordCatchUp(len(chunk))
 		r.sendChunk(nodeID, chunk)
 	}
-	h.store.Flush()
-	message := &pb.Message{Type: pb.MsgSnap.Enum(), From: new(h.set.NodeID), To: new(nodeID), Term: new(l.log.term)}
+	w.store.Flush()
+	message := &pb.Message{Type: pb.MsgSnap.Enum(), From: new(w.nodeID), To: new(nodeID), Term: new(l.replica.log.term)}
 	message.Snapshot, _ = raftStorage{r}.Snapshot()
 	transfer := &outgoingSnapshot{
-		toNodeID: nodeID, toIncarnation: h.view[nodeID].Incarnation, index: l.getAppliedIndex(),
+		toNodeID: nodeID, toIncarnation: w.view[nodeID].Incarnation, index: l.replica.getAppliedIndex(),
 		snapshotSender: snapshotSender{
-			id: h.Runtime.GetRandom(), reader: chunkReader{h.set.Engine.NewSnapshot(), storage.ListSpans(l.descriptor)}, chunkBytes: h.Settings.BulkBytes,
-			jobs: &h.snapshotReads, sendChunk: sendChunk, deadline: h.Loop.Now() + offerTimeout,
+			id: w.runtime.GetRandom(), reader: chunkReader{w.replicaStore.Engine.NewSnapshot(), storage.ListSpans(l.replica.descriptor)}, chunkBytes: w.resources.Settings.BulkBytes,
+			jobs: &w.snapshotReads, sendChunk: sendChunk, deadline: w.loop.Now() + offerTimeout,
 		},
 	}
-	l.outgoing = append(l.outgoing, transfer)
-	offer := &peerpb.SnapshotOffer{TransferId: transfer.id, Message: api.MustMarshal(message), Partition: l.descriptor}
+	l.replica.outgoing = append(l.replica.outgoing, transfer)
+	offer := &peerpb.SnapshotOffer{TransferId: transfer.id, Message: api.MustMarshal(message), Partition: l.replica.descriptor}
 	// Behind the chunks of other transfers, the offer could exceed offerTimeout.
-	l.send(nodeID, env.ClassData, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
-	h.activateReplica(r)
+	l.replica.send(nodeID, env.ClassData, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
+	w.activateReplica(r)
 }
 
 // closeOutgoingSnapshot releases transfer, which may be nil, and tells its receiver.
@@ -105,9 +105,9 @@ func (r *replica) closeOutgoingSnapshot(transfer *outgoingSnapshot) {
 	}
 	transfer.close()
 	r.outgoing = slices.DeleteFunc(r.outgoing, func(other *outgoingSnapshot) bool { return other == transfer })
-	r.host.set.releaseSnapshotSlot(transfer.toNodeID)
+	r.worker.replicaStore.releaseSnapshotSlot(transfer.toNodeID)
 	if transfer.hasSentLast {
-		r.host.Metrics.Increment(metrics.SnapshotsSent)
+		r.worker.metrics.Increment(metrics.SnapshotsSent)
 	}
 	r.sendTransferEnd(transfer.toNodeID, transfer.id)
 }
@@ -124,7 +124,7 @@ func (r *replica) endOutgoingSnapshot(transfer *outgoingSnapshot) {
 
 func (r *replica) tickOutgoingSnapshots() {
 	for _, transfer := range slices.Clone(r.outgoing) {
-		if r.host.Loop.Now() >= transfer.deadline || !r.host.view[transfer.toNodeID].IsProcessConnected(transfer.toIncarnation) {
+		if r.worker.loop.Now() >= transfer.deadline || !r.worker.view[transfer.toNodeID].IsProcessConnected(transfer.toIncarnation) {
 			r.endOutgoingSnapshot(transfer)
 		}
 	}
@@ -150,6 +150,6 @@ func (r *replica) handleSnapshotPull(fromNodeID uint64, pull *peerpb.SnapshotPul
 	case pull.Ended:
 		r.endOutgoingSnapshot(transfer)
 	default:
-		transfer.handlePull(pull, r.host.Loop.Now())
+		transfer.handlePull(pull, r.worker.loop.Now())
 	}
 }

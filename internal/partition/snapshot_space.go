@@ -25,5 +25,5 @@ func (b snapshotBackoffs) recordFailure(partitionID uint64, now time.Duration) {
 
 // lacksSnapshotSpace reports whether the replica waits before it tries another snapshot.
 func (r *replica) lacksSnapshotSpace() bool {
-	return r.host.Loop.Now() < r.host.snapshotBackoffs[r.id].retryTime
+	return r.worker.loop.Now() < r.worker.snapshotBackoffs[r.id].retryTime
 }

@@ -18,15 +18,15 @@ func TestSnapshotThatDoesNotFitIsRepeatedWithBackoff(t *testing.T) {
 	descriptor := &api.Descriptor{Id: 1, RangeGeneration: 1, Voters: []uint64{1, 2, 3}}
 	node := &testNode{engine: engine.NewMemory()}
 	storage.Initialize(node.engine, 1, &peerpb.DirectoryUpdate{Partitions: []*api.Descriptor{descriptor}})
-	set := node.start(t)
-	r := set.hosts[0].replicasByID[1]
+	replicaStore := node.start(t)
+	r := replicaStore.workers[0].replicasByID[1]
 	request := &pb.Message{
 		Type: pb.MsgSnap.Enum(), From: new(uint64(3)), To: new(uint64(1)), Term: new(uint64(3)),
 		Snapshot: &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(uint64(3)), Term: new(uint64(3))}},
 	}
 	offerSnapshot := func() (isAccepted bool) {
 		offer := &peerpb.SnapshotOffer{TransferId: 7, Message: api.MustMarshal(request), Partition: descriptor}
-		set.HandlePeerMessage(3, &peerpb.PeerMessage{PartitionId: 1, Body: &peerpb.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
+		replicaStore.HandlePeerMessage(3, &peerpb.PeerMessage{PartitionId: 1, Body: &peerpb.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
 		node.runUntilIdle()
 		return r.incoming != nil
 	}
@@ -36,10 +36,10 @@ func TestSnapshotThatDoesNotFitIsRepeatedWithBackoff(t *testing.T) {
 		node.runUntilIdle()
 		require.False(t, offerSnapshot())
 		require.Contains(t, r.describeCatchUp(), "does not fit")
-		backoff := r.host.snapshotBackoffs[1]
+		backoff := r.worker.snapshotBackoffs[1]
 		require.Equal(t, expectedSeconds*time.Second, backoff.retryTime-node.loop.Now())
 		// The clock of a testNode is constant.
 		backoff.retryTime = node.loop.Now()
-		r.host.snapshotBackoffs[1] = backoff
+		r.worker.snapshotBackoffs[1] = backoff
 	}
 }

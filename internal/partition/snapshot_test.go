@@ -69,9 +69,9 @@ func (n *testNode) runUntilIdle() {
 	}
 }
 
-func (n *testNode) start(t testing.TB) *Set {
+func (n *testNode) start(t testing.TB) *ReplicaStore {
 	settings := DefaultSettings()
-	set, err := NewSet(Config{
+	replicaStore, err := NewReplicaStore(Config{
 		Environment: nodeenv.Environment{Runtime: n, Network: n, Log: n, Files: n, Engine: n.engine, Logger: slog.New(slog.DiscardHandler)},
 		NodeID:      1, LoopCount: 1, Settings: settings, Directory: directory.New(), Metrics: &metrics.Counters{},
 	})
@@ -80,23 +80,23 @@ func (n *testNode) start(t testing.TB) *Set {
 	}
 	n.runUntilIdle()
 	// No other voter answers.
-	for _, r := range set.hosts[0].replicas.Members() {
+	for _, r := range replicaStore.workers[0].replicas.Members() {
 		if r.raft == nil {
 			n.loop.Post(r.finishRecovery)
 		}
 	}
 	n.runUntilIdle()
-	return set
+	return replicaStore
 }
 
 func TestCrashWhileInstallingSnapshotAppliesNoUncommittedEntry(t *testing.T) {
 	descriptor := &api.Descriptor{Id: 1, RangeGeneration: 1, Voters: []uint64{1, 2, 3}}
 	node := &testNode{engine: engine.NewMemory()}
 	storage.Initialize(node.engine, 1, &peerpb.DirectoryUpdate{Partitions: []*api.Descriptor{descriptor}})
-	set := node.start(t)
+	replicaStore := node.start(t)
 	deliver := func(fromNodeID uint64, message *peerpb.PeerMessage) {
 		message.PartitionId = 1
-		set.HandlePeerMessage(fromNodeID, message)
+		replicaStore.HandlePeerMessage(fromNodeID, message)
 		node.runUntilIdle()
 	}
 
@@ -120,14 +120,14 @@ func TestCrashWhileInstallingSnapshotAppliesNoUncommittedEntry(t *testing.T) {
 	deliver(3, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_SnapshotChunk{SnapshotChunk: api.MustMarshal(&peerpb.SnapshotChunk{TransferId: 7, Sequence: 1, Last: true})}})
 	node.jobs[len(node.jobs)-1]() // stages the chunk
 	node.runUntilIdle()
-	if transfer := set.hosts[0].replicasByID[1].incoming; transfer == nil || !transfer.isInstalling {
+	if transfer := replicaStore.workers[0].replicasByID[1].incoming; transfer == nil || !transfer.isInstalling {
 		t.Fatal("the replica is not installing the snapshot")
 	}
-	set.Settings.CheckpointBytes = 0
-	set.checkpointIfDue()
+	replicaStore.Settings.CheckpointBytes = 0
+	replicaStore.checkpointIfDue()
 	node.runUntilIdle()
 
-	if state := node.start(t).hosts[0].replicasByID[1].state.State; state.AppliedIndex != 1 {
+	if state := node.start(t).workers[0].replicasByID[1].state.State; state.AppliedIndex != 1 {
 		t.Errorf("the restarted replica has applied entry %d of term %d, expected entry 1", state.AppliedIndex, state.AppliedTerm)
 	}
 }

@@ -19,9 +19,9 @@ func (t *chunkTimeout) recordWait(wait time.Duration) {
 	t.duration = min(max(t.duration-t.duration/chunkTimeoutDecayDivisor, chunkTimeoutFactor*wait, minChunkTimeout), maxChunkTimeout)
 }
 
-func (h *host) getChunkTimeout(senderID uint64) *chunkTimeout {
-	if h.chunkTimeouts[senderID] == nil {
-		h.chunkTimeouts[senderID] = &chunkTimeout{minChunkTimeout}
+func (w *worker) getChunkTimeout(senderID uint64) *chunkTimeout {
+	if w.chunkTimeouts[senderID] == nil {
+		w.chunkTimeouts[senderID] = &chunkTimeout{minChunkTimeout}
 	}
-	return h.chunkTimeouts[senderID]
+	return w.chunkTimeouts[senderID]
 }

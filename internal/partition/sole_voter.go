@@ -19,14 +19,14 @@ import (
 // Each either learns of a new voter or, being lost, never answers, so any node may get a replica.
 
 func (r *replica) isSoleVoterOf(partition *api.Descriptor) bool {
-	return slices.Equal(partition.GetVoters(), []uint64{r.host.set.NodeID})
+	return slices.Equal(partition.GetVoters(), []uint64{r.worker.nodeID})
 }
 
 // reliesOnUnconfirmedVoter reports whether one of two voters is marked and the other is recovering.
 // The disk of the latter may be from before a promotion, which only the learners can then know.
 func (r *replica) reliesOnUnconfirmedVoter() bool {
 	voterIDs := r.recovery.newest.Voters
-	index := slices.Index(voterIDs, r.host.set.NodeID)
+	index := slices.Index(voterIDs, r.worker.nodeID)
 	if len(voterIDs) != 2 || index < 0 {
 		return false
 	}
@@ -47,8 +47,8 @@ func (r *replica) listWitnesses() (nodeIDs []uint64, unknownAddresses []string) 
 		return nil, nil
 	}
 	nodeIDs = slices.Clone(r.recovery.newest.Learners)
-	nodes := r.host.set.Directory.ListNodes()
-	for _, address := range r.host.set.JoinAddresses {
+	nodes := r.worker.directory.ListNodes()
+	for _, address := range r.worker.replicaStore.JoinAddresses {
 		if index := slices.IndexFunc(nodes, func(node *api.NodeInfo) bool { return node.Address == address }); index >= 0 {
 			nodeIDs = append(nodeIDs, nodes[index].Id)
 		} else {
@@ -63,7 +63,7 @@ func (r *replica) canAddReplica(nodeID uint64) bool {
 	if !r.isSoleVoterOf(r.descriptor) || r.descriptor.GetResumptionCount() > 0 && len(r.descriptor.Learners) > 0 {
 		return true
 	}
-	return slices.Contains(r.host.set.JoinAddresses, r.host.set.Directory.GetNode(nodeID).GetAddress())
+	return slices.Contains(r.worker.replicaStore.JoinAddresses, r.worker.directory.GetNode(nodeID).GetAddress())
 }
 
 // describeBlockedGrowth tells the operator how to let the partition grow, or returns "".
@@ -72,10 +72,10 @@ func (r *replica) describeBlockedGrowth() string {
 		return ""
 	}
 	isDestination := func(node *api.NodeInfo) bool {
-		return node.Id != r.host.set.NodeID && !r.host.view[node.Id].IsDead && r.canAddReplica(node.Id)
+		return node.Id != r.worker.nodeID && !r.worker.view[node.Id].IsDead && r.canAddReplica(node.Id)
 	}
-	if nodes := r.host.set.Directory.ListNodes(); len(nodes) < api.ReplicaCount || slices.ContainsFunc(nodes, isDestination) {
+	if nodes := r.worker.directory.ListNodes(); len(nodes) < api.ReplicaCount || slices.ContainsFunc(nodes, isDestination) {
 		return ""
 	}
-	return fmt.Sprintf("to add replicas, restart node %d with --join and the addresses of all other nodes", r.host.set.NodeID)
+	return fmt.Sprintf("to add replicas, restart node %d with --join and the addresses of all other nodes", r.worker.nodeID)
 }

@@ -31,22 +31,22 @@ type pendingSplit struct {
 }
 
 func (l *leader) handleSplit(c *call, split *api.Split) {
-	partition := l.descriptor
+	partition := l.replica.descriptor
 	switch {
 	case bytes.Equal(split.Key, partition.End):
 		l.respondWithRoute(c)
-	case !partition.ContainsKey(split.Key) || bytes.Equal(split.Key, partition.Start) || l.id == api.MetadataPartitionID:
-		refuseCall(c, "key %q is not inside partition %d", split.Key, l.id)
-	case split.ChildId == 0 || l.host.set.Directory.GetRoute(split.ChildId) != nil:
+	case !partition.ContainsKey(split.Key) || bytes.Equal(split.Key, partition.Start) || l.replica.id == api.MetadataPartitionID:
+		refuseCall(c, "key %q is not inside partition %d", split.Key, l.replica.id)
+	case split.ChildId == 0 || l.worker.directory.GetRoute(split.ChildId) != nil:
 		refuseCall(c, "partition ID %d is not available", split.ChildId)
 	case l.split != nil && bytes.Equal(l.split.split.Key, split.Key):
 		l.split.call.Respond(nil)
 		l.split.call = c
 	case !l.canChangeMembership() || l.switcher.isActive():
-		refuseCall(c, "partition %d is changing its leader, range or replicas", l.id)
+		refuseCall(c, "partition %d is changing its leader, range or replicas", l.replica.id)
 	default:
-		l.split = &pendingSplit{split: split, call: c, startTime: l.host.Loop.Now(), restoreGeneration: c.request.RestoreGeneration}
-		l.markDirty()
+		l.split = &pendingSplit{split: split, call: c, startTime: l.worker.loop.Now(), restoreGeneration: c.request.RestoreGeneration}
+		l.replica.markDirty()
 	}
 }
 
@@ -58,49 +58,49 @@ func (l *leader) advanceSplit() {
 		return
 	}
 	if generation := pending.restoreGeneration; generation != 0 && !l.manager.IsRestoreLockedBy(generation) {
-		refuseCall(pending.call, "run %d of the restore does not own the fence of partition %d", generation, l.id)
+		refuseCall(pending.call, "run %d of the restore does not own the fence of partition %d", generation, l.replica.id)
 		l.endSplit()
 		return
 	}
-	if !l.switcher.isActive() && !l.manager.IsTooLargeToSplit() && l.manager.GetUncopiedBytes() > l.host.Settings.BulkBytes {
+	if !l.switcher.isActive() && !l.manager.IsTooLargeToSplit() && l.manager.GetUncopiedBytes() > l.worker.resources.Settings.BulkBytes {
 		l.switcher.startSplitCopy()
 		pending.isHoldingPrepares = false
-		l.dispatchParked()
+		l.replica.dispatchParked()
 		return
 	}
 	if l.switcher.isCopyPending() {
-		pending.startTime = l.host.Loop.Now()
+		pending.startTime = l.worker.loop.Now()
 		return
 	}
 	if l.manager.CanSplit() {
 		l.proposeSplit()
 		return
 	}
-	elapsed := l.host.Loop.Now() - pending.startTime
+	elapsed := l.worker.loop.Now() - pending.startTime
 	if elapsed > splitTimeout {
-		refuseCall(pending.call, "partition %d has had prepared or large transactions for %s", l.id, splitTimeout)
+		refuseCall(pending.call, "partition %d has had prepared or large transactions for %s", l.replica.id, splitTimeout)
 		l.endSplit()
 		return
 	}
-	shouldHold := elapsed%splitRetryInterval < holdDuration && len(l.state.State.Owners) == 0
+	shouldHold := elapsed%splitRetryInterval < holdDuration && len(l.replica.state.State.Owners) == 0
 	if shouldHold == pending.isHoldingPrepares {
 		return
 	}
 	if pending.isHoldingPrepares = shouldHold; shouldHold {
-		l.host.Loop.After(holdDuration, l.markDirty)
+		l.worker.loop.After(holdDuration, l.replica.markDirty)
 	} else {
-		l.dispatchParked()
+		l.replica.dispatchParked()
 	}
 }
 
 func (l *leader) proposeSplit() {
 	l.switcher.endSwitch()
-	l.split.isProposed, l.announcesCommit, l.consumptionTime = true, true, l.host.Loop.Now()
+	l.split.isProposed, l.announcesCommit, l.consumptionTime = true, true, l.worker.loop.Now()
 	for _, chunk := range l.manager.Freeze() {
 		l.switcher.proposeChunk(chunk)
 	}
 	var handoff [][]byte
-	l.proposals[len(l.proposals)-1].applied = func(storage.Effects) { handoff = l.state.GetSealedHandoff() }
+	l.proposals[len(l.proposals)-1].applied = func(storage.Effects) { handoff = l.replica.state.GetSealedHandoff() }
 	l.Propose(&logpb.Command{Body: &logpb.Command_Split{Split: l.split.split}}, func(storage.Effects) {
 		l.split = nil
 		l.closeManager()
@@ -110,7 +110,7 @@ func (l *leader) proposeSplit() {
 
 func (l *leader) cancelSplit() {
 	if l.split != nil && !l.split.isProposed {
-		refuseCall(l.split.call, "partition %d is changing its leader, or cannot commit", l.id)
+		refuseCall(l.split.call, "partition %d is changing its leader, or cannot commit", l.replica.id)
 		l.endSplit()
 	}
 }
@@ -121,7 +121,7 @@ func (l *leader) endSplit() {
 	l.split = nil
 	l.switcher.endSwitch()
 	l.switcher.discardHandoff()
-	l.host.Loop.Post(l.dispatchParked)
+	l.worker.loop.Post(l.replica.dispatchParked)
 }
 
 // forwardRollbackToChildren releases the part of a context that a split has moved. The
@@ -130,26 +130,26 @@ func (l *leader) endSplit() {
 // Invariant: a leader forwards at most one rollback per context, however many copies arrive.
 func (l *leader) forwardRollbackToChildren(request *api.Request) {
 	if finish := request.GetFinish(); finish != nil && !finish.Outcome.IsCommitted() && l.manager.ClaimInheritedContext(api.TransactionID(finish.TransactionId)) {
-		for _, childID := range l.recentChildIDs {
+		for _, childID := range l.replica.recentChildIDs {
 			l.CallPartition(childID, &api.Request{Body: request.Body}, nil)
 		}
 	}
 }
 
-// applySplit starts the child's replica on its own host.
+// applySplit starts the child's replica on its own worker.
 func (r *replica) applySplit(child *api.Descriptor, index uint64) {
-	h := r.host
-	h.Metrics.Increment(metrics.Splits)
+	w := r.worker
+	w.metrics.Increment(metrics.Splits)
 	// A snapshot in transit would replace the range from before the split, and so
 	// delete the child's rows.
 	r.cancelIncomingSnapshot()
 	// After a crash, the child's records are usable only if replay reaches the
 	// split, so its commit index must precede them in the log.
 	r.writeRecord(r.log.makeRecord(r.id, nil))
-	h.submitRecords()
+	w.submitRecords()
 	r.setDescriptor(r.state.State.Partition, child)
 	r.recentChildIDs = append(r.recentChildIDs, child.Id)
-	h.Loop.After(api.IdleTimeout, func() { r.recentChildIDs = r.recentChildIDs[1:] })
+	w.loop.After(api.IdleTimeout, func() { r.recentChildIDs = r.recentChildIDs[1:] })
 
 	// An earlier run of this node can have had the child only if the split is old.
 	isNew, wasLeader := index > r.recovery.lastIndex, r.leader != nil
@@ -157,12 +157,12 @@ func (r *replica) applySplit(child *api.Descriptor, index uint64) {
 	if isMarked {
 		releaseMark = r.retainMarkForChild()
 	}
-	childHost, abandonedIDs := h.set.getHost(child.Id), r.recovery.abandonedIDs
+	childWorker, abandonedIDs := w.replicaStore.getWorker(child.Id), r.recovery.abandonedIDs
 	handoff, adoptStandby := r.state.TakeChildHandoff(), r.adoptSplitStandby()
-	childHost.Loop.Post(func() {
-		empty := childHost.replicasByID[child.Id]
+	childWorker.loop.Post(func() {
+		empty := childWorker.replicasByID[child.Id]
 		hasRecovered := empty != nil && empty.raft != nil
-		added := childHost.addStoredReplica(child, isMarked || (hasRecovered || !isNew) && childHost.hasMarkedEmptyLog(child.Id))
+		added := childWorker.addStoredReplica(child, isMarked || (hasRecovered || !isNew) && childWorker.hasMarkedEmptyLog(child.Id))
 		added.state.InheritHandoff(handoff)
 		adoptStandby(added)
 		if hasRecovered {
@@ -199,5 +199,5 @@ func (r *replica) applySplit(child *api.Descriptor, index uint64) {
 func (r *replica) mayBeSuperseded() bool {
 	newest := r.getNewestDescriptor()
 	return newest != r.descriptor &&
-		(newest.GetResumptionCount() > r.descriptor.GetResumptionCount() || storage.HasTombstone(r.host.set.Engine, r.id))
+		(newest.GetResumptionCount() > r.descriptor.GetResumptionCount() || storage.HasTombstone(r.worker.replicaStore.Engine, r.id))
 }

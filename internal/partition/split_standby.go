@@ -10,9 +10,9 @@ import (
 // a time, so that the pause of a split does not grow with them.
 type splitStandby struct {
 	parent *txn.Manager
-	// child is used only on the loop of childHost.
-	child     *txn.Manager
-	childHost *host
+	// child is used only on the loop of childWorker.
+	child       *txn.Manager
+	childWorker *worker
 }
 
 func (l *leader) updateSplitStandby(chunk *logpb.HandoffChunk) {
@@ -23,8 +23,8 @@ func (l *leader) updateSplitStandby(chunk *logpb.HandoffChunk) {
 	}
 	if s := l.splitStandby; s != nil {
 		s.parent.ImportChunk(chunk.Contexts)
-		s.childHost.Loop.Post(func() {
-			defer s.childHost.chargeBulkSince(s.childHost.Loop.ReadClock())
+		s.childWorker.loop.Post(func() {
+			defer s.childWorker.chargeBulkSince(s.childWorker.loop.ReadClock())
 			s.child.ImportChunk(chunk.Contexts)
 		})
 	}
@@ -32,11 +32,11 @@ func (l *leader) updateSplitStandby(chunk *logpb.HandoffChunk) {
 
 func (l *leader) startSplitStandby(split *api.Split) {
 	s := &splitStandby{
-		parent:    txn.NewManagerForRange(&l.host.Resources, &api.Descriptor{Id: l.id, Start: l.descriptor.Start, End: split.Key}),
-		childHost: l.host.set.getHost(split.ChildId),
+		parent:      txn.NewManagerForRange(&l.worker.resources, &api.Descriptor{Id: l.replica.id, Start: l.replica.descriptor.Start, End: split.Key}),
+		childWorker: l.worker.replicaStore.getWorker(split.ChildId),
 	}
-	child := &api.Descriptor{Id: split.ChildId, Start: split.Key, End: l.descriptor.End}
-	s.childHost.Loop.Post(func() { s.child = txn.NewManagerForRange(&s.childHost.Resources, child) })
+	child := &api.Descriptor{Id: split.ChildId, Start: split.Key, End: l.replica.descriptor.End}
+	s.childWorker.loop.Post(func() { s.child = txn.NewManagerForRange(&s.childWorker.resources, child) })
 	l.splitStandby = s
 }
 
@@ -44,7 +44,7 @@ func (l *leader) closeSplitStandby() {
 	if s := l.splitStandby; s != nil {
 		l.splitStandby = nil
 		s.parent.Close()
-		s.childHost.Loop.Post(func() { s.child.Close() })
+		s.childWorker.loop.Post(func() { s.child.Close() })
 	}
 }
 

@@ -19,11 +19,11 @@ func (r *replica) updateStandby(chunk *logpb.HandoffChunk) {
 		return
 	}
 	if chunk.First {
-		if r.closeStandby(); chunk.TargetId == r.host.set.NodeID {
-			r.standby = txn.NewManager(&r.host.Resources, r.state)
+		if r.closeStandby(); chunk.TargetId == r.worker.nodeID {
+			r.standby = txn.NewManager(&r.worker.resources, r.state)
 		}
 	}
-	if chunk.TargetId != r.host.set.NodeID {
+	if chunk.TargetId != r.worker.nodeID {
 		r.updateThirdVoterStandby(chunk.TargetId)
 	} else if r.standby != nil {
 		// Earlier chunks may have named no target, and still await their step.
@@ -38,7 +38,7 @@ func (r *replica) updateThirdVoterStandby(targetID uint64) {
 	switch {
 	case r.standby != nil && r.standby.GetImportedCount() == chunkCount-1:
 	case r.standby == nil && chunkCount == maxImportChunkCount+1 && r.leader == nil && r.isVoter() && targetID != 0 && targetID != r.leaderID:
-		r.standby = txn.NewManager(&r.host.Resources, r.state)
+		r.standby = txn.NewManager(&r.worker.resources, r.state)
 	default:
 		// There is no standby, or its next step is scheduled.
 		return
@@ -49,7 +49,7 @@ func (r *replica) updateThirdVoterStandby(targetID uint64) {
 // scheduleStandbyStep continues until standby has all applied chunks. It discards standby rather
 // than take memory that the loop's own transactions need.
 func (r *replica) scheduleStandbyStep(standby *txn.Manager) {
-	r.host.postBulk(func() {
+	r.worker.postBulk(func() {
 		switch {
 		case r.standby != standby:
 		case !standby.HasMemoryForCopies(0):
@@ -63,8 +63,8 @@ func (r *replica) scheduleStandbyStep(standby *txn.Manager) {
 // keepSealedContexts lets this node serve again without an import if the target of its switch
 // does not take over. The first entry of the next term uses or closes the standby.
 func (l *leader) keepSealedContexts() {
-	l.closeStandby()
-	l.standby = l.manager.NewSuccessor()
+	l.replica.closeStandby()
+	l.replica.standby = l.manager.NewSuccessor()
 }
 
 func (r *replica) closeStandby() {

@@ -25,13 +25,14 @@ func TestStandbyImportsEachChunkOnceIfTargetAlternates(t *testing.T) {
 	const nodeID = 1
 	memory, descriptor := engine.NewMemory(), &api.Descriptor{Id: 1, Voters: []uint64{nodeID}}
 	storage.Initialize(memory, nodeID, &peerpb.DirectoryUpdate{Partitions: []*api.Descriptor{descriptor}})
-	h := &host{set: &Set{}}
-	h.set.NodeID, h.drain.handoffsByPartitionID = nodeID, map[uint64]trackedHandoff{}
-	h.Resources = txn.Resources{
+	w := &worker{replicaStore: &ReplicaStore{}}
+	w.nodeID, w.drain.handoffsByPartitionID = nodeID, map[uint64]trackedHandoff{}
+	w.resources = txn.Resources{
 		Settings: txn.Settings{BulkBytes: 1, BufferBytes: 1 << 20},
 		Loop:     eventloop.New(func() time.Duration { return 0 }, func() {}), Runtime: constantRandomRuntime{},
 	}
-	r := &replica{host: h, id: 1, descriptor: descriptor, state: storage.NewStore(memory, 1<<10).Load(1, 0)}
+	w.loop, w.runtime = w.resources.Loop, w.resources.Runtime
+	r := &replica{worker: w, id: 1, descriptor: descriptor, state: storage.NewStore(memory, 1<<10).Load(1, 0)}
 	targetIDs := []uint64{nodeID, 0, nodeID, nodeID, 0}
 	for index, targetID := range targetIDs {
 		id := api.NewTransactionID(int64(index+1), 0, 1)
@@ -42,8 +43,8 @@ func TestStandbyImportsEachChunkOnceIfTargetAlternates(t *testing.T) {
 		r.state.Apply(storage.Entry{Index: r.getAppliedIndex() + 1, Term: 1, Command: &logpb.Command{Body: &logpb.Command_Handoff{Handoff: chunk}}}, 0)
 		r.updateStandby(chunk)
 	}
-	for h.Loop.GetBacklog() > 0 {
-		h.Loop.RunTurn()
+	for w.loop.GetBacklog() > 0 {
+		w.loop.RunTurn()
 	}
 	require.Equal(t, len(targetIDs), r.standby.GetOpenCount())
 }

@@ -11,21 +11,21 @@ const statusStepCount = 512
 
 // CollectStatus calls done, on some loop, with the status of all replicas. Each loop
 // contributes the replicas that it has at its last step.
-func (s *Set) CollectStatus(done func([]*api.ReplicaStatus)) {
-	results := make([][]*api.ReplicaStatus, len(s.hosts))
-	s.runOnHosts(func(index int, h *host, finished func()) {
-		collection := &statusCollection{host: h, statusByReplica: make(map[*replica]*api.ReplicaStatus, h.replicas.Len())}
+func (s *ReplicaStore) CollectStatus(done func([]*api.ReplicaStatus)) {
+	results := make([][]*api.ReplicaStatus, len(s.workers))
+	s.runOnWorkers(func(index int, w *worker, finished func()) {
+		collection := &statusCollection{worker: w, statusByReplica: make(map[*replica]*api.ReplicaStatus, w.replicas.Len())}
 		collection.done = func(statuses []*api.ReplicaStatus) {
 			results[index] = statuses
 			finished()
 		}
-		collection.runStep(slices.Clone(h.replicas.Members()))
+		collection.runStep(slices.Clone(w.replicas.Members()))
 	}, func() { done(slices.Concat(results...)) })
 }
 
-// statusCollection is the part of one CollectStatus on one host.
+// statusCollection is the part of one CollectStatus on one worker.
 type statusCollection struct {
-	host            *host
+	worker          *worker
 	statusByReplica map[*replica]*api.ReplicaStatus
 	done            func([]*api.ReplicaStatus)
 }
@@ -40,11 +40,11 @@ func (c *statusCollection) runStep(pending []*replica) {
 		}
 	}
 	if count < len(pending) {
-		c.host.Loop.Post(func() { c.runStep(pending[count:]) })
+		c.worker.loop.Post(func() { c.runStep(pending[count:]) })
 		return
 	}
-	statuses := make([]*api.ReplicaStatus, c.host.replicas.Len())
-	for index, r := range c.host.replicas.Members() {
+	statuses := make([]*api.ReplicaStatus, c.worker.replicas.Len())
+	for index, r := range c.worker.replicas.Members() {
 		// A replica that was added or reopened between two steps has no status yet.
 		if statuses[index] = c.statusByReplica[r]; statuses[index] == nil {
 			statuses[index] = r.getStatus()

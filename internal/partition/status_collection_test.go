@@ -22,11 +22,11 @@ func TestCollectStatusRunsInStepsAndListsFinalReplicas(t *testing.T) {
 	}
 	node := &testNode{engine: engine.NewMemory()}
 	storage.Initialize(node.engine, 1, &peerpb.DirectoryUpdate{Partitions: descriptors})
-	set := node.start(t)
-	h := set.hosts[0]
+	replicaStore := node.start(t)
+	w := replicaStore.workers[0]
 
 	var collectedIDs []uint64
-	set.CollectStatus(func(statuses []*api.ReplicaStatus) {
+	replicaStore.CollectStatus(func(statuses []*api.ReplicaStatus) {
 		for _, status := range statuses {
 			collectedIDs = append(collectedIDs, status.Route.Partition.Id)
 		}
@@ -35,7 +35,7 @@ func TestCollectStatusRunsInStepsAndListsFinalReplicas(t *testing.T) {
 	require.Zero(t, len(collectedIDs), "statuses after the first turn")
 
 	// Of each pair, the first step has visited only the first replica.
-	members := h.replicas.Members()
+	members := w.replicas.Members()
 	closed, reopened := []*replica{members[0], members[statusStepCount]}, []*replica{members[1], members[statusStepCount+1]}
 	for index := range closed {
 		closed[index].close()
@@ -43,7 +43,7 @@ func TestCollectStatusRunsInStepsAndListsFinalReplicas(t *testing.T) {
 	}
 	node.runUntilIdle()
 	var expectedIDs []uint64
-	for _, r := range h.replicas.Members() {
+	for _, r := range w.replicas.Members() {
 		expectedIDs = append(expectedIDs, r.id)
 	}
 	require.Len(t, expectedIDs, len(descriptors)-len(closed))

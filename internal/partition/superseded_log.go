@@ -24,7 +24,7 @@ func (r *replica) hasServedAfter(successor *api.Descriptor) bool {
 	}
 	hasLaterCommit := successor.ResumptionClock != 0 && r.state.State.Clock > successor.ResumptionClock
 	// A learner is promoted only with the new state, so this disk is old, and no recovery has marked it.
-	isUndetectedOldDisk := r.raft != nil && successor.HasVoter(r.host.set.NodeID) && r.recovery.newest.GetResumptionCount() < successor.GetResumptionCount()
+	isUndetectedOldDisk := r.raft != nil && successor.HasVoter(r.worker.nodeID) && r.recovery.newest.GetResumptionCount() < successor.GetResumptionCount()
 	// The clocks may be wrong, so a restart that the resumed log has missed counts as a later one. The
 	// point at initialIndex is the parent's, which a child that has resumed without state lacks.
 	hasUnknownRestart := logpb.LacksPointOf(successor.ResumedHistory, r.state.State.DescribeHistory(), initialIndex)
@@ -36,10 +36,10 @@ func (r *replica) checkResumption(successor *api.Descriptor) {
 	switch {
 	case r.isRemoved || r.isInstalling() || !r.isSupersededBy(successor) || r.hasDiverged():
 	case r.hasServedAfter(successor):
-		r.host.set.Directory.AddPartition(successor)
+		r.worker.directory.AddPartition(successor)
 		r.stopForDivergence(successor.Generation)
-	case r.leader != nil && successor.HasReplica(r.host.set.NodeID):
-		r.host.set.Directory.AddPartition(successor)
+	case r.leader != nil && successor.HasReplica(r.worker.nodeID):
+		r.worker.directory.AddPartition(successor)
 		r.reopenReplica().startRecovery()
 	}
 }

@@ -25,14 +25,14 @@ func (r *permitRequester) Send(message proto.Message) {
 	r.pendingCount--
 }
 
-// idleLoop is a host without replicas, on a manual clock.
+// idleLoop is a worker without replicas, on a manual clock.
 type idleLoop struct {
-	*host
+	*worker
 	now time.Duration
 }
 
 func newIdleLoop() *idleLoop {
-	l := &idleLoop{host: &host{senderIndex: map[env.Sender]struct{}{}}}
+	l := &idleLoop{worker: &worker{senderIndex: map[env.Sender]struct{}{}}}
 	w := &l.permits
 	w.loop, w.metrics, w.minSize = eventloop.New(func() time.Duration { return l.now }, func() {}), &metrics.Counters{}, testPermitCount
 	w.loop.SetEndTurn(w.grantPermits)
@@ -42,7 +42,7 @@ func newIdleLoop() *idleLoop {
 func (l *idleLoop) acquirePermits(requester *permitRequester, count uint32) {
 	requester.pendingCount++
 	body := &api.Request_AcquirePermits{AcquirePermits: &api.AcquirePermits{Count: count}}
-	l.permits.handleAcquire(&call{host: l.host, client: requester, request: &api.Request{Id: 1, Body: body}})
+	l.permits.handleAcquire(&call{worker: l.worker, client: requester, request: &api.Request{Id: 1, Body: body}})
 }
 
 // runFor keeps the most requests pending that a loop accepts of each of requesters.

@@ -116,7 +116,7 @@ func (m *machine) loadReplicas(image *diskImage) (map[uint64]uint64, *directory.
 	runtime := &process{cluster: p.cluster, machine: p.machine}
 	copied := &diskImage{engine: image.engine.Clone(), records: image.records, endPosition: image.endPosition, files: maps.Clone(image.files)}
 	routes := directory.New()
-	replicas, err := partition.NewSet(partition.Config{
+	replicas, err := partition.NewReplicaStore(partition.Config{
 		Environment: nodeenv.Environment{
 			Runtime: runtime, Network: p, Log: &simulatedLog{process: p, image: copied}, Files: simulatedFiles{p, copied},
 			Engine: copied.engine, Logger: slog.New(slog.DiscardHandler),

@@ -9,6 +9,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/base/eventloop"
+	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/cluster/directory"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
@@ -34,13 +37,19 @@ const (
 	maxPeerMessageCount = 1 << 17
 )
 
-// host runs the replicas of one event loop. During a turn they only queue their
+// worker runs the replicas of one event loop. During a turn they only queue their
 // output; endTurn then writes it with one log append and one flush per connection.
-type host struct {
-	txn.Resources
-	set   *Set
-	store *storage.Store
-	view  liveness.View
+type worker struct {
+	nodeID    uint64
+	loop      *eventloop.Loop
+	runtime   env.Runtime
+	metrics   *metrics.Counters
+	directory *directory.Directory
+	// resources is shared by the transaction managers of the loop.
+	resources    txn.Resources
+	replicaStore *ReplicaStore
+	store        *storage.Store
+	view         liveness.View
 
 	replicasByID map[uint64]*replica
 	replicas     indexset.Set[*replica]
@@ -85,88 +94,93 @@ type host struct {
 	relays map[uint64]*call
 }
 
-func newHost(set *Set) *host {
-	h := &host{
-		Resources: txn.Resources{Settings: set.Settings.Settings, Loop: set.Runtime.NewLoop(), Runtime: set.Runtime, Metrics: set.Metrics, FoundingTag: set.FoundingTag, InputLag: set.InputLag},
-		set:       set, store: storage.NewStore(set.Engine, set.Settings.WriteBufferBytes),
+func newWorker(replicaStore *ReplicaStore) *worker {
+	loop := replicaStore.Runtime.NewLoop()
+	w := &worker{
+		nodeID: replicaStore.NodeID, loop: loop, runtime: replicaStore.Runtime, metrics: replicaStore.Metrics, directory: replicaStore.Directory,
+		resources: txn.Resources{
+			Settings: replicaStore.Settings.Settings, Loop: loop, Runtime: replicaStore.Runtime, Metrics: replicaStore.Metrics,
+			FoundingTag: replicaStore.FoundingTag, InputLag: replicaStore.InputLag,
+		},
+		replicaStore: replicaStore, store: storage.NewStore(replicaStore.Engine, replicaStore.Settings.WriteBufferBytes),
 		replicasByID: make(map[uint64]*replica), emptyLogs: make(map[uint64]*raftLog), senderIndex: make(map[env.Sender]struct{}),
-		lastCallID: set.Runtime.GetRandom() >> 1, relays: make(map[uint64]*call), sendWindows: make(map[uint64]*sendWindow),
+		lastCallID: replicaStore.Runtime.GetRandom() >> 1, relays: make(map[uint64]*call), sendWindows: make(map[uint64]*sendWindow),
 	}
-	h.switches = switchScheduler{nodeID: set.NodeID, loopCount: set.LoopCount, settings: &set.Settings, loop: h.Loop, metrics: set.Metrics}
-	h.drain.handoffsByPartitionID = make(map[uint64]trackedHandoff)
-	h.snapshotBackoffs, h.chunkTimeouts = snapshotBackoffs{}, make(map[uint64]*chunkTimeout)
-	h.snapshotReads = jobQueue{runInBackground: h.Runtime.Go, post: h.postBulk, maxRunningCount: snapshotReadCount}
-	h.snapshotWrites = jobQueue{runInBackground: h.Runtime.Go, post: h.postBulk, maxRunningCount: snapshotWriteCount}
-	h.prefetches = jobQueue{runInBackground: h.Runtime.Go, post: h.Loop.Post, maxRunningCount: maxPrefetchCount}
-	h.permits.loop, h.permits.metrics, h.permits.minSize, h.permits.loopCount = h.Loop, set.Metrics, set.Settings.MinPermitCount, set.LoopCount
-	h.store.GetFormatVersion, h.GetRoute = set.Directory.GetFormatVersion, set.Directory.GetRoute
-	h.store.SetClock(h.Loop.ReadClock)
-	h.Loop.SetEndTurn(h.endTurn)
-	h.Loop.Post(h.wakeLeaders)
-	return h
+	w.switches = switchScheduler{nodeID: replicaStore.NodeID, loopCount: replicaStore.LoopCount, settings: &replicaStore.Settings, loop: w.loop, metrics: replicaStore.Metrics}
+	w.drain.handoffsByPartitionID = make(map[uint64]trackedHandoff)
+	w.snapshotBackoffs, w.chunkTimeouts = snapshotBackoffs{}, make(map[uint64]*chunkTimeout)
+	w.snapshotReads = jobQueue{runInBackground: w.runtime.Go, post: w.postBulk, maxRunningCount: snapshotReadCount}
+	w.snapshotWrites = jobQueue{runInBackground: w.runtime.Go, post: w.postBulk, maxRunningCount: snapshotWriteCount}
+	w.prefetches = jobQueue{runInBackground: w.runtime.Go, post: w.loop.Post, maxRunningCount: maxPrefetchCount}
+	w.permits.loop, w.permits.metrics, w.permits.minSize, w.permits.loopCount = w.loop, replicaStore.Metrics, replicaStore.Settings.MinPermitCount, replicaStore.LoopCount
+	w.store.GetFormatVersion, w.resources.GetRoute = replicaStore.Directory.GetFormatVersion, replicaStore.Directory.GetRoute
+	w.store.SetClock(w.loop.ReadClock)
+	w.loop.SetEndTurn(w.endTurn)
+	w.loop.Post(w.wakeLeaders)
+	return w
 }
 
-func (h *host) endTurn() {
-	for index := 0; index < len(h.dirty); index++ {
-		r := h.dirty[index]
+func (w *worker) endTurn() {
+	for index := 0; index < len(w.dirty); index++ {
+		r := w.dirty[index]
 		r.isDirty = false
 		r.processOutput(true)
 	}
-	clear(h.dirty)
-	h.dirty = h.dirty[:0]
-	h.submitRecords()
-	h.permits.grantPermits()
-	for _, sender := range h.senders {
+	clear(w.dirty)
+	w.dirty = w.dirty[:0]
+	w.submitRecords()
+	w.permits.grantPermits()
+	for _, sender := range w.senders {
 		sender.Flush()
 	}
-	clear(h.senderIndex)
-	clear(h.senders)
-	h.senders = h.senders[:0]
-	h.progress.turnCount.Add(1)
+	clear(w.senderIndex)
+	clear(w.senders)
+	w.senders = w.senders[:0]
+	w.progress.turnCount.Add(1)
 }
 
 // acquireBuffer returns an empty buffer, which may have no capacity yet.
-func (h *host) acquireBuffer() (buffer []byte) {
-	if last := len(h.spareBuffers) - 1; last >= 0 {
-		buffer, h.spareBuffers[last] = h.spareBuffers[last], nil
-		h.spareBuffers = h.spareBuffers[:last]
+func (w *worker) acquireBuffer() (buffer []byte) {
+	if last := len(w.spareBuffers) - 1; last >= 0 {
+		buffer, w.spareBuffers[last] = w.spareBuffers[last], nil
+		w.spareBuffers = w.spareBuffers[:last]
 	}
 	return buffer[:0]
 }
 
-func (h *host) releaseBuffer(buffer []byte) {
-	if len(h.spareBuffers) < maxSpareBufferCount && cap(buffer) > 0 && cap(buffer) <= maxSpareBufferBytes {
-		h.spareBuffers = append(h.spareBuffers, buffer)
+func (w *worker) releaseBuffer(buffer []byte) {
+	if len(w.spareBuffers) < maxSpareBufferCount && cap(buffer) > 0 && cap(buffer) <= maxSpareBufferBytes {
+		w.spareBuffers = append(w.spareBuffers, buffer)
 	}
 }
 
 // send queues message on sender until the end of the turn.
-func (h *host) send(sender env.Sender, message proto.Message) {
+func (w *worker) send(sender env.Sender, message proto.Message) {
 	sender.Send(message)
-	if _, isQueued := h.senderIndex[sender]; !isQueued {
-		h.senderIndex[sender] = struct{}{}
-		h.senders = append(h.senders, sender)
+	if _, isQueued := w.senderIndex[sender]; !isQueued {
+		w.senderIndex[sender] = struct{}{}
+		w.senders = append(w.senders, sender)
 	}
 }
 
-func (h *host) sendToPeer(nodeID uint64, class env.Class, message *peerpb.PeerMessage) {
-	if nodeID == h.set.NodeID {
-		h.set.HandlePeerMessage(nodeID, proto.CloneOf(message))
+func (w *worker) sendToPeer(nodeID uint64, class env.Class, message *peerpb.PeerMessage) {
+	if nodeID == w.nodeID {
+		w.replicaStore.HandlePeerMessage(nodeID, proto.CloneOf(message))
 	} else {
-		h.send(h.set.Network.GetSender(nodeID, class), message)
+		w.send(w.replicaStore.Network.GetSender(nodeID, class), message)
 	}
 }
 
-func (h *host) handlePeerMessage(fromNodeID uint64, message *peerpb.PeerMessage) {
-	r := h.replicasByID[message.PartitionId]
+func (w *worker) handlePeerMessage(fromNodeID uint64, message *peerpb.PeerMessage) {
+	r := w.replicasByID[message.PartitionId]
 	if r == nil {
-		h.handleMessageWithoutReplica(fromNodeID, message)
+		w.handleMessageWithoutReplica(fromNodeID, message)
 		return
 	}
 	switch body := message.Body.(type) {
 	case *peerpb.PeerMessage_Raft:
-		if window := h.sendWindows[fromNodeID]; window != nil {
-			window.senderDelay = h.Loop.GetQueueDelay()
+		if window := w.sendWindows[fromNodeID]; window != nil {
+			window.senderDelay = w.loop.GetQueueDelay()
 		}
 		r.handleRaftMessage(fromNodeID, body.Raft)
 	case *peerpb.PeerMessage_TakeOver:
@@ -180,7 +194,7 @@ func (h *host) handlePeerMessage(fromNodeID uint64, message *peerpb.PeerMessage)
 		r.checkHistory(fromNodeID, body.Divergence)
 	case *peerpb.PeerMessage_Partition:
 		r.removeIfExcluded(body.Partition)
-		h.activateReplica(r)
+		w.activateReplica(r)
 		r.scheduleElection()
 	case *peerpb.PeerMessage_SnapshotOffer:
 		r.handleSnapshotOffer(fromNodeID, body.SnapshotOffer)
@@ -190,10 +204,10 @@ func (h *host) handlePeerMessage(fromNodeID uint64, message *peerpb.PeerMessage)
 		r.handleSnapshotChunk(body.SnapshotChunk)
 	case *peerpb.PeerMessage_Call:
 		if body.Call.Request != nil {
-			r.handleCall(&call{host: h, request: body.Call.Request, callerNodeID: fromNodeID, callerPartitionID: body.Call.CallerPartitionId})
+			r.handleCall(&call{worker: w, request: body.Call.Request, callerNodeID: fromNodeID, callerPartitionID: body.Call.CallerPartitionId})
 		}
 	case *peerpb.PeerMessage_Response:
-		if relayed := h.relays[body.Response.GetId()]; relayed != nil {
+		if relayed := w.relays[body.Response.GetId()]; relayed != nil {
 			relayed.Respond(body.Response)
 		} else if r.leader != nil {
 			r.leader.handleResponse(body.Response, fromNodeID)
@@ -202,15 +216,15 @@ func (h *host) handlePeerMessage(fromNodeID uint64, message *peerpb.PeerMessage)
 }
 
 // setView wakes the replicas that share a partition with a peer whose state changed.
-func (h *host) setView(view liveness.View) {
-	previous := h.view
-	h.view = view
+func (w *worker) setView(view liveness.View) {
+	previous := w.view
+	w.view = view
 	for _, nodeID := range slices.Sorted(maps.Keys(view)) {
 		if previous[nodeID].IsHealthy() && !view[nodeID].IsHealthy() {
-			h.InterruptCuts(nodeID)
+			w.resources.InterruptCuts(nodeID)
 		}
 	}
-	for _, r := range h.replicas.Members() {
+	for _, r := range w.replicas.Members() {
 		isChanged := func(nodeID uint64) bool { return view[nodeID] != previous[nodeID] }
 		if slices.ContainsFunc(r.descriptor.Voters, isChanged) || slices.ContainsFunc(r.descriptor.Learners, isChanged) {
 			r.handleViewChange(previous)
@@ -219,40 +233,40 @@ func (h *host) setView(view liveness.View) {
 }
 
 // activateReplica ticks r until it reports that it is idle.
-func (h *host) activateReplica(r *replica) {
+func (w *worker) activateReplica(r *replica) {
 	if !r.isActive {
 		r.isActive = true
-		h.active = append(h.active, r)
+		w.active = append(w.active, r)
 	}
-	if !h.hasTickTimer {
-		h.hasTickTimer = true
-		h.Loop.After(tickInterval, h.tick)
+	if !w.hasTickTimer {
+		w.hasTickTimer = true
+		w.loop.After(tickInterval, w.tick)
 	}
 }
 
 // tick takes at most one in tickShareDivisor of the loop's time. A turn handles a bounded number of
 // messages, so ticks that were due in every turn would starve the answers for which they wait.
-func (h *host) tick() {
+func (w *worker) tick() {
 	// maxTickInterval applies if the process was paused during a tick.
 	const tickShareDivisor, maxTickInterval = 5, time.Second
-	h.deferral.tick()
-	active, startTime := h.active, h.Loop.ReadClock()
-	h.active = nil
+	w.deferral.tick()
+	active, startTime := w.active, w.loop.ReadClock()
+	w.active = nil
 	for _, r := range active {
 		if r.isActive = false; !r.isRemoved && r.tick() {
-			h.activateReplica(r)
+			w.activateReplica(r)
 		}
 	}
-	if h.hasTickTimer = len(h.active) > 0; h.hasTickTimer {
-		h.Loop.After(min(max(tickInterval, tickShareDivisor*(h.Loop.ReadClock()-startTime)), maxTickInterval), h.tick)
+	if w.hasTickTimer = len(w.active) > 0; w.hasTickTimer {
+		w.loop.After(min(max(tickInterval, tickShareDivisor*(w.loop.ReadClock()-startTime)), maxTickInterval), w.tick)
 	}
 }
 
-func (h *host) wakeLeaders() {
-	for _, r := range h.replicas.Members() {
+func (w *worker) wakeLeaders() {
+	for _, r := range w.replicas.Members() {
 		if r.leader != nil {
-			h.activateReplica(r)
+			w.activateReplica(r)
 		}
 	}
-	h.Loop.After(min(maxIdleInterval, max(tickInterval, h.Settings.Retention/txn.RetentionTickCount)), h.wakeLeaders)
+	w.loop.After(min(maxIdleInterval, max(tickInterval, w.resources.Settings.Retention/txn.RetentionTickCount)), w.wakeLeaders)
 }

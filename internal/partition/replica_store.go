@@ -1,9 +1,9 @@
 // Package partition runs the replicas of one node: Raft, recovery after a
 // restart, elections, planned switches, membership changes and snapshots.
 //
-// The replicas are divided among hosts, one for each event loop. They are
+// The replicas are divided among workers, one for each event loop. They are
 // deterministic state machines whose clock, randomness, network and disk come
-// from an nodeenv.Environment. The methods of Set are safe for concurrent use.
+// from an nodeenv.Environment. The methods of ReplicaStore are safe for concurrent use.
 package partition
 
 import (
@@ -23,7 +23,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
-// Config describes the node around a Set.
+// Config describes the node around a ReplicaStore.
 type Config struct {
 	nodeenv.Environment
 	NodeID    uint64
@@ -37,10 +37,10 @@ type Config struct {
 	FoundingTag api.TransactionTag
 }
 
-// Set is all replicas of a node.
-type Set struct {
+// ReplicaStore is all replicas of a node.
+type ReplicaStore struct {
 	Config
-	hosts []*host
+	workers []*worker
 
 	leaderCount atomic.Int64
 	isStopping  atomic.Bool
@@ -59,15 +59,15 @@ type Set struct {
 	laggingVoters sync.Map
 }
 
-// NewSet loads the replicas from the engine and the log.
-func NewSet(config Config) (*Set, error) {
-	s := &Set{Config: config, claims: newClaimTable()}
+// NewReplicaStore loads the replicas from the engine and the log.
+func NewReplicaStore(config Config) (*ReplicaStore, error) {
+	s := &ReplicaStore{Config: config, claims: newClaimTable()}
 	s.snapshotSlots.isQueued = make(map[slotRequest]bool)
 	s.recoveryLock.version = uint64(config.Runtime.GetWallTime())
 	s.Settings.BufferBytes /= config.LoopCount
 	s.Settings.NodeLogBytes /= config.LoopCount
 	for range config.LoopCount {
-		s.hosts = append(s.hosts, newHost(s))
+		s.workers = append(s.workers, newWorker(s))
 	}
 	storage.DeleteAllLogPages(s.Engine)
 	logStore, pages, err := logstore.Open(s.Environment, s.Metrics, s.Settings.RetainedLogBytes)
@@ -107,7 +107,7 @@ func NewSet(config Config) (*Set, error) {
 	s.completeResumptions(getLog)
 	// Replaying a split adds its child, whose own records are in the log already.
 	for ids := storage.ListPartitionIDs(s.Engine); len(ids) > 0; ids = ids[1:] {
-		ids = append(ids, s.getHost(ids[0]).loadReplica(ids[0], getLog(ids[0]), pages[ids[0]])...)
+		ids = append(ids, s.getWorker(ids[0]).loadReplica(ids[0], getLog(ids[0]), pages[ids[0]])...)
 	}
 	s.releaseOrphanedPages(pages)
 	s.keepEmptyLogs(logs)
@@ -116,107 +116,109 @@ func NewSet(config Config) (*Set, error) {
 	return s, nil
 }
 
-func (s *Set) getHost(partitionID uint64) *host { return s.hosts[partitionID%uint64(len(s.hosts))] }
+func (s *ReplicaStore) getWorker(partitionID uint64) *worker {
+	return s.workers[partitionID%uint64(len(s.workers))]
+}
 
 // HandleRequest queues a client's request to a partition.
-func (s *Set) HandleRequest(request *api.Request, client env.Sender) {
-	h := s.getHost(request.PartitionId)
-	received := &call{host: h, request: request, client: client}
+func (s *ReplicaStore) HandleRequest(request *api.Request, client env.Sender) {
+	w := s.getWorker(request.PartitionId)
+	received := &call{worker: w, request: request, client: client}
 	if request.GetAcquirePermits() != nil {
-		h.Loop.Post(func() { h.permits.handleAcquire(received) })
+		w.loop.Post(func() { w.permits.handleAcquire(received) })
 		return
 	}
 	class := classifyRequest(request)
 	if isCountedInWindow(class) {
-		h.permits.queuedCount.Add(1)
+		w.permits.queuedCount.Add(1)
 	}
-	h.Loop.Schedule(class, func() {
-		received.arrivalTime = h.Loop.Now() - h.Loop.GetQueueDelay()
-		if !h.prefetchRequest(received, class) {
-			h.dequeueCall(received, class)
+	w.loop.Schedule(class, func() {
+		received.arrivalTime = w.loop.Now() - w.loop.GetQueueDelay()
+		if !w.prefetchRequest(received, class) {
+			w.dequeueCall(received, class)
 		}
 	})
 }
 
 // HandlePeerMessage queues a message to a replica. Beyond maxPeerMessageCount, one from another
 // node is dropped, as the network may do. Not reading it would only move the queue to its sender.
-func (s *Set) HandlePeerMessage(fromNodeID uint64, message *peerpb.PeerMessage) {
-	h := s.getHost(message.PartitionId)
-	if fromNodeID != s.NodeID && h.peerMessageCount.Load() >= maxPeerMessageCount {
+func (s *ReplicaStore) HandlePeerMessage(fromNodeID uint64, message *peerpb.PeerMessage) {
+	w := s.getWorker(message.PartitionId)
+	if fromNodeID != s.NodeID && w.peerMessageCount.Load() >= maxPeerMessageCount {
 		s.Metrics.Increment(metrics.PeerMessagesDropped)
 		return
 	}
-	h.peerMessageCount.Add(1)
-	h.Loop.Schedule(classifyPeerMessage(message), func() {
-		h.peerMessageCount.Add(-1)
+	w.peerMessageCount.Add(1)
+	w.loop.Schedule(classifyPeerMessage(message), func() {
+		w.peerMessageCount.Add(-1)
 		switch body := message.Body.(type) {
 		case *peerpb.PeerMessage_ResumptionQuery:
-			h.handleResumptionQuery(fromNodeID, body.ResumptionQuery)
+			w.handleResumptionQuery(fromNodeID, body.ResumptionQuery)
 		case *peerpb.PeerMessage_ResumptionReply:
-			h.handleResumptionReply(fromNodeID, body.ResumptionReply)
+			w.handleResumptionReply(fromNodeID, body.ResumptionReply)
 		case *peerpb.PeerMessage_RecoveryRelay:
-			h.forwardRecoveryRelay(message)
+			w.forwardRecoveryRelay(message)
 		default:
-			h.handlePeerMessage(fromNodeID, message)
+			w.handlePeerMessage(fromNodeID, message)
 		}
 	})
 }
 
 // SetView distributes a changed view of the peers.
-func (s *Set) SetView(view liveness.View) {
-	for _, h := range s.hosts {
-		h.Loop.Post(func() { h.setView(view) })
+func (s *ReplicaStore) SetView(view liveness.View) {
+	for _, w := range s.workers {
+		w.loop.Post(func() { w.setView(view) })
 	}
 }
 
 // SaveDraining records whether the node is drained, and calls done, on any goroutine,
 // once that is durable. It uses the log, since flushing the engine can take seconds.
-func (s *Set) SaveDraining(isDraining bool, done func()) {
+func (s *ReplicaStore) SaveDraining(isDraining bool, done func()) {
 	storage.SaveDraining(s.Engine, isDraining)
 	s.Log.Append(api.MustMarshal(&logpb.LogBatch{Draining: &isDraining}), done)
 }
 
 // GetLeaderCount returns the number of partitions that this node leads, or has
 // led without knowing of a successor yet.
-func (s *Set) GetLeaderCount() int { return int(s.leaderCount.Load()) }
+func (s *ReplicaStore) GetLeaderCount() int { return int(s.leaderCount.Load()) }
 
-// GetBacklog returns the number of callbacks queued on the hosts.
-func (s *Set) GetBacklog() (backlog int) {
-	for _, h := range s.hosts {
-		backlog += h.Loop.GetBacklog()
+// GetBacklog returns the number of callbacks queued on the workers.
+func (s *ReplicaStore) GetBacklog() (backlog int) {
+	for _, w := range s.workers {
+		backlog += w.loop.GetBacklog()
 	}
 	return backlog
 }
 
-// runOnHosts runs task on every host, and done after each has called finished.
-func (s *Set) runOnHosts(task func(index int, h *host, finished func()), done func()) {
+// runOnWorkers runs task on every worker, and done after each has called finished.
+func (s *ReplicaStore) runOnWorkers(task func(index int, w *worker, finished func()), done func()) {
 	var pendingCount atomic.Int32
-	pendingCount.Store(int32(len(s.hosts)))
+	pendingCount.Store(int32(len(s.workers)))
 	finished := func() {
 		if pendingCount.Add(-1) == 0 {
 			done()
 		}
 	}
-	for index, h := range s.hosts {
-		h.Loop.Post(func() { task(index, h, finished) })
+	for index, w := range s.workers {
+		w.loop.Post(func() { task(index, w, finished) })
 	}
 }
 
 // checkpointIfDue truncates the node's log. Every replica first logs its hard
 // state and unapplied entries again, so an idle one pins no old segment, and saves
 // the applied ones that another replica lacks.
-func (s *Set) checkpointIfDue() {
+func (s *ReplicaStore) checkpointIfDue() {
 	position := s.Log.GetPosition()
 	if position-s.checkpointPosition.Load() < s.Settings.CheckpointBytes || !s.isCheckpointing.CompareAndSwap(false, true) {
 		return
 	}
-	s.runOnHosts(func(_ int, h *host, finished func()) {
-		h.store.Flush()
-		for _, r := range h.replicas.Members() {
+	s.runOnWorkers(func(_ int, w *worker, finished func()) {
+		w.store.Flush()
+		for _, r := range w.replicas.Members() {
 			r.writeRecord(r.log.makeRecord(r.id, r.log.listAfter(r.getAppliedIndex())))
 		}
-		h.rewriteEmptyLogs()
-		h.callAfterSync(func() { h.saveLogs(finished) })
+		w.rewriteEmptyLogs()
+		w.callAfterSync(func() { w.saveLogs(finished) })
 	}, func() {
 		s.Runtime.Go(func() {
 			s.Engine.Flush()

@@ -7,10 +7,10 @@ import (
 )
 
 func TestReleasedBufferIsReused(t *testing.T) {
-	h := &host{}
-	h.releaseBuffer(make([]byte, 10, 100))
-	buffer := h.acquireBuffer()
+	w := &worker{}
+	w.releaseBuffer(make([]byte, 10, 100))
+	buffer := w.acquireBuffer()
 	require.Empty(t, buffer)
 	require.Equal(t, 100, cap(buffer))
-	require.Zero(t, cap(h.acquireBuffer()), "capacity of a second buffer")
+	require.Zero(t, cap(w.acquireBuffer()), "capacity of a second buffer")
 }
