@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 const (
@@ -11,7 +13,7 @@ const (
 	IdentityFormatVersion = 2
 	// LatestFormatVersion is the highest that this build supports. Earlier versions are released,
 	// so data that their builds would misread needs this one to be active.
-	LatestFormatVersion = 3
+	LatestFormatVersion = format.LatestVersion
 )
 
 var clusterIdentityPattern = regexp.MustCompile(`^[0-9a-f]{32}$`)

@@ -12,6 +12,7 @@ import (
 	"github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 func TestBoundsHoldInGatewayAndCommandLine(t *testing.T) {
@@ -75,7 +76,7 @@ func TestCeilingIsRefusedUntilUpgradeIsComplete(t *testing.T) {
 	requireRefusal()
 	c.restartWithBuild(2, testbinary.Current)
 	c.restartWithBuild(3, testbinary.Current)
-	c.waitForFormatVersion(3)
+	c.waitForFormatVersion(format.LatestVersion)
 	c.requireSuccess(addWithCeiling())
 	c.requireRows(rows{"alice": "5", "zoe": "-5", "a-restarted": "1", "z-restart-count": "3"})
 }

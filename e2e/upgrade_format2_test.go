@@ -8,6 +8,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 func TestRunningClusterOfFormatVersion2UpgradesUnderPayments(t *testing.T) {
@@ -47,7 +48,7 @@ func TestRunningClusterOfFormatVersion2UpgradesUnderPayments(t *testing.T) {
 	restartNode(2, c.release)
 	restartNode(3, current)
 	restartNode(2, current)
-	c.waitForFormatVersion(3)
+	c.waitForFormatVersion(format.LatestVersion)
 	payers = append(payers, c.startPayer(c.release, "released-later"))
 
 	c.requireSuccess(c.Terminate(2))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
 	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 // upgradeFounders restarts one founder after another with the working tree's build.
@@ -63,7 +64,7 @@ func TestMemberThatIsDownDuringActivationAdoptsIdentity(t *testing.T) {
 	c.restartNodes(3)
 	c.waitForLogText(3, "adopted the cluster identity")
 	c.attachToCluster()
-	c.waitForFormatVersion(3)
+	c.waitForFormatVersion(format.LatestVersion)
 	c.waitUntilLeading(3)
 	c.requireRows(rows{"alice": "1", "zoe": "2"})
 }
@@ -74,7 +75,7 @@ func TestReleaseCannotRunInClusterWithIdentity(t *testing.T) {
 	c.waitForNodeListText(founderIDs, "Cluster identity")
 	c.waitForLogText(3, "adopted the cluster identity")
 	c.attachToCluster()
-	c.waitForFormatVersion(3)
+	c.waitForFormatVersion(format.LatestVersion)
 	c.waitUntilHealthy()
 	c.commitRows(rows{"alice": "1"})
 

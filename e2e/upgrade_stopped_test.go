@@ -16,6 +16,7 @@ import (
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
 	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 // listPartitionLayout returns the start key and the voters of each partition.
@@ -84,7 +85,7 @@ func TestStoppedClusterAndBackupOfReleaseOpenWhole(t *testing.T) {
 	c.requireSuccess(err)
 	c.Nodes = reopened.Nodes
 	c.requireRows(expected)
-	c.waitForFormatVersion(3)
+	c.waitForFormatVersion(format.LatestVersion)
 	c.waitUntilHealthy()
 	if actualKeys, actualVoters := c.listPartitionLayout(); !slices.Equal(actualKeys, startKeys) || !slices.Equal(actualVoters, voters) {
 		t.Errorf("partitions start at %q with voters %v, expected %q with %v", actualKeys, actualVoters, startKeys, voters)

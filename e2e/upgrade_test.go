@@ -15,6 +15,7 @@ import (
 	"github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
 	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 // replaceCluster ends the cluster and founds another with the same arguments. It returns
@@ -122,7 +123,7 @@ func TestRunningClusterOfReleaseUpgradesUnderPayments(t *testing.T) {
 		c.waitForFormatVersion(1)
 		restartNode(nodeID, current)
 	}
-	c.waitForFormatVersion(3)
+	c.waitForFormatVersion(format.LatestVersion)
 	payers = append(payers, c.startPayer(c.release, "released-later"), c.startPayer(current, "current-later"))
 	c.waitForPayers(payers)
 

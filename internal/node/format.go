@@ -5,14 +5,14 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 // The format versions of log entries and stored data that this build supports.
 // A node may write a format only once it is the cluster's active version.
 const (
 	MinFormatVersion = 1
-	MaxFormatVersion = api.LatestFormatVersion
+	MaxFormatVersion = format.LatestVersion
 )
 
 // requireFormatVersion calls done, on the control loop, once no build without version

@@ -11,6 +11,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
@@ -106,6 +107,10 @@ func (f *fixture) IsKnownPartition(partitionID uint64) bool { return partitionID
 func (f *fixture) GetLossTime(uint64) int64 { return 0 }
 
 func (f *fixture) GetBacklog() Backlog { return BacklogNone }
+
+func (f *fixture) IsActive(feature format.Feature) bool {
+	return format.IsActive(feature, f.formatVersion)
+}
 
 func (f *fixture) GetFormatVersion() uint32 { return f.formatVersion }
 

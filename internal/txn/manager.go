@@ -18,6 +18,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/transport/inputlag"
@@ -119,6 +120,8 @@ type Replica interface {
 	GetDiskShortage() DiskShortage
 	// GetFormatVersion returns the cluster's active format version, or an earlier one.
 	GetFormatVersion() uint32
+	// IsActive reports whether the leader may write or send feature.
+	IsActive(feature format.Feature) bool
 	// GetBacklog reports whether clients have many more calls than the loop admits.
 	GetBacklog() Backlog
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 var undecidedResponse = &api.Response{Outcome: &api.Outcome{}}
@@ -25,7 +26,7 @@ func (f *fixture) startStarvedRead(request *api.Request) (read *testCall, holder
 
 func newLatestFixture(t *testing.T) *fixture {
 	f := newFixture(t)
-	f.formatVersion = api.LatestFormatVersion
+	f.formatVersion = format.LatestVersion
 	return f
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/google/btree"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
@@ -291,6 +292,11 @@ func (d *Directory) GetFormatVersion() uint32 {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	return d.formatVersion
+}
+
+// IsActive reports whether the node may write or send feature.
+func (d *Directory) IsActive(feature format.Feature) bool {
+	return format.IsActive(feature, d.GetFormatVersion())
 }
 
 // GetVersion returns the number of changes so far, and a hash of the content that

@@ -21,6 +21,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/cluster/fence"
 	"github.com/handoffdb/handoffdb/internal/disk/syncmarker"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/util/atomicfile"
 )
 
@@ -28,7 +29,7 @@ const (
 	// A directory has the format version that its cluster's record requires. A build
 	// without that version refuses it.
 	minFormatVersion = 1
-	maxFormatVersion = api.LatestFormatVersion
+	maxFormatVersion = format.LatestVersion
 
 	lockFile       = "LOCK"
 	identityFile   = "identity.json"

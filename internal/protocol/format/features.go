@@ -1,0 +1,6 @@
+package format
+
+// The features, in alphabetical order. docs/formats.md describes each version.
+
+// ClusterIdentity is absent only while a cluster with data of version 1 awaits its activation.
+const ClusterIdentity Feature = 2
