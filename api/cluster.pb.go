@@ -1072,9 +1072,13 @@ type RecoveryReply struct {
 	// marked accounts for the sender's own recoveries up to this count.
 	CheckedRecoveryCount uint64 `protobuf:"varint,18,opt,name=checked_recovery_count,json=checkedRecoveryCount,proto3" json:"checked_recovery_count,omitempty"`
 	// The sender's own recovery has not ended, so no voter has confirmed its disk.
-	IsRecovering  bool `protobuf:"varint,19,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRecovering bool `protobuf:"varint,19,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	// marked is set only because the sender's data directory is a copy.
+	IsUnconfirmedCopy bool `protobuf:"varint,230,opt,name=is_unconfirmed_copy,json=isUnconfirmedCopy,proto3" json:"is_unconfirmed_copy,omitempty"`
+	// The sender has dropped an invalid last write of its log, which it may have acknowledged.
+	HasDroppedTail bool `protobuf:"varint,231,opt,name=has_dropped_tail,json=hasDroppedTail,proto3" json:"has_dropped_tail,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecoveryReply) Reset() {
@@ -1215,6 +1219,20 @@ func (x *RecoveryReply) GetCheckedRecoveryCount() uint64 {
 func (x *RecoveryReply) GetIsRecovering() bool {
 	if x != nil {
 		return x.IsRecovering
+	}
+	return false
+}
+
+func (x *RecoveryReply) GetIsUnconfirmedCopy() bool {
+	if x != nil {
+		return x.IsUnconfirmedCopy
+	}
+	return false
+}
+
+func (x *RecoveryReply) GetHasDroppedTail() bool {
+	if x != nil {
+		return x.HasDroppedTail
 	}
 	return false
 }
@@ -2666,7 +2684,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa2\x05\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xfe\x05\n" +
 	"\rRecoveryReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12*\n" +
@@ -2685,7 +2703,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\bprogress\x18\x10 \x03(\v2\x1a.handoffdb.ReplicaProgressR\bprogress\x12*\n" +
 	"\x0erecovery_count\x18\x11 \x01(\x04H\x01R\rrecoveryCount\x88\x01\x01\x124\n" +
 	"\x16checked_recovery_count\x18\x12 \x01(\x04R\x14checkedRecoveryCount\x12#\n" +
-	"\ris_recovering\x18\x13 \x01(\bR\fisRecoveringB\t\n" +
+	"\ris_recovering\x18\x13 \x01(\bR\fisRecovering\x12/\n" +
+	"\x13is_unconfirmed_copy\x18\xe6\x01 \x01(\bR\x11isUnconfirmedCopy\x12)\n" +
+	"\x10has_dropped_tail\x18\xe7\x01 \x01(\bR\x0ehasDroppedTailB\t\n" +
 	"\a_markedB\x11\n" +
 	"\x0f_recovery_count\"p\n" +
 	"\x0fReplicaProgress\x12\x17\n" +

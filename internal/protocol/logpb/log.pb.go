@@ -1870,8 +1870,12 @@ type LogRecord struct {
 	RecoveryCount *uint64 `protobuf:"varint,12,opt,name=recovery_count,json=recoveryCount,proto3,oneof" json:"recovery_count,omitempty"`
 	// The newest generation known when the replicas were found to have diverged, or 0.
 	DivergedGeneration uint64 `protobuf:"varint,70,opt,name=diverged_generation,json=divergedGeneration,proto3" json:"diverged_generation,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// marked is set only because the data directory is a copy, so an operator's confirmation clears it.
+	IsUnconfirmedCopy bool `protobuf:"varint,230,opt,name=is_unconfirmed_copy,json=isUnconfirmedCopy,proto3" json:"is_unconfirmed_copy,omitempty"`
+	// The node has dropped an invalid last write of its log, and the replica has not caught up since.
+	HasDroppedTail bool `protobuf:"varint,231,opt,name=has_dropped_tail,json=hasDroppedTail,proto3" json:"has_dropped_tail,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LogRecord) Reset() {
@@ -1993,6 +1997,20 @@ func (x *LogRecord) GetDivergedGeneration() uint64 {
 		return x.DivergedGeneration
 	}
 	return 0
+}
+
+func (x *LogRecord) GetIsUnconfirmedCopy() bool {
+	if x != nil {
+		return x.IsUnconfirmedCopy
+	}
+	return false
+}
+
+func (x *LogRecord) GetHasDroppedTail() bool {
+	if x != nil {
+		return x.HasDroppedTail
+	}
+	return false
 }
 
 // The payload of one record of the write-ahead log.
@@ -2302,7 +2320,7 @@ const file_logpb_log_proto_rawDesc = "" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\rconfiguration\x18\x02 \x01(\bR\rconfiguration\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xeb\x03\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xc7\x04\n" +
 	"\tLogRecord\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -2318,7 +2336,9 @@ const file_logpb_log_proto_rawDesc = "" +
 	" \x01(\bR\x06marked\x126\n" +
 	"\bprogress\x18\v \x03(\v2\x1a.handoffdb.ReplicaProgressR\bprogress\x12*\n" +
 	"\x0erecovery_count\x18\f \x01(\x04H\x00R\rrecoveryCount\x88\x01\x01\x12/\n" +
-	"\x13diverged_generation\x18F \x01(\x04R\x12divergedGenerationB\x11\n" +
+	"\x13diverged_generation\x18F \x01(\x04R\x12divergedGeneration\x12/\n" +
+	"\x13is_unconfirmed_copy\x18\xe6\x01 \x01(\bR\x11isUnconfirmedCopy\x12)\n" +
+	"\x10has_dropped_tail\x18\xe7\x01 \x01(\bR\x0ehasDroppedTailB\x11\n" +
 	"\x0f_recovery_count\"h\n" +
 	"\bLogBatch\x12.\n" +
 	"\arecords\x18\x01 \x03(\v2\x14.handoffdb.LogRecordR\arecords\x12\x1f\n" +

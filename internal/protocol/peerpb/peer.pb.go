@@ -1216,10 +1216,12 @@ type RecoveryProbe struct {
 	// LogRecord.recovery_count of the sender.
 	LoggedRecoveryCount *uint64 `protobuf:"varint,8,opt,name=logged_recovery_count,json=loggedRecoveryCount,proto3,oneof" json:"logged_recovery_count,omitempty"`
 	// The node that forwards this probe and its reply, or 0.
-	RelayNodeId   uint64         `protobuf:"varint,80,opt,name=relay_node_id,json=relayNodeId,proto3" json:"relay_node_id,omitempty"`
-	History       *logpb.History `protobuf:"bytes,70,opt,name=history,proto3" json:"history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RelayNodeId uint64         `protobuf:"varint,80,opt,name=relay_node_id,json=relayNodeId,proto3" json:"relay_node_id,omitempty"`
+	History     *logpb.History `protobuf:"bytes,70,opt,name=history,proto3" json:"history,omitempty"`
+	// The cause and the remedy of marked_voters, for operators.
+	LossDescription string `protobuf:"bytes,230,opt,name=loss_description,json=lossDescription,proto3" json:"loss_description,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RecoveryProbe) Reset() {
@@ -1320,6 +1322,13 @@ func (x *RecoveryProbe) GetHistory() *logpb.History {
 		return x.History
 	}
 	return nil
+}
+
+func (x *RecoveryProbe) GetLossDescription() string {
+	if x != nil {
+		return x.LossDescription
+	}
+	return ""
 }
 
 type SnapshotOffer struct {
@@ -2043,7 +2052,7 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\bTakeOver\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
-	"seal_index\x18\x02 \x01(\x04R\tsealIndex\"\xc8\x03\n" +
+	"seal_index\x18\x02 \x01(\x04R\tsealIndex\"\xf4\x03\n" +
 	"\rRecoveryProbe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12*\n" +
 	"\x04last\x18\x02 \x01(\v2\x16.handoffdb.LogPositionR\x04last\x12#\n" +
@@ -2054,7 +2063,8 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x11expected_progress\x18\a \x01(\v2\x1a.handoffdb.ReplicaProgressR\x10expectedProgress\x127\n" +
 	"\x15logged_recovery_count\x18\b \x01(\x04H\x00R\x13loggedRecoveryCount\x88\x01\x01\x12\"\n" +
 	"\rrelay_node_id\x18P \x01(\x04R\vrelayNodeId\x12,\n" +
-	"\ahistory\x18F \x01(\v2\x12.handoffdb.HistoryR\ahistoryB\x18\n" +
+	"\ahistory\x18F \x01(\v2\x12.handoffdb.HistoryR\ahistory\x12*\n" +
+	"\x10loss_description\x18\xe6\x01 \x01(\tR\x0flossDescriptionB\x18\n" +
 	"\x16_logged_recovery_count\"\x7f\n" +
 	"\rSnapshotOffer\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
