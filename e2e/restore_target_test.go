@@ -12,7 +12,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
 )
 
-func TestEmptyClusterDoesNotReportCommitOfAnotherAsAborted(t *testing.T) {
+func TestClusterDoesNotReportCommitOfAnotherAsAborted(t *testing.T) {
 	source, target := startCluster(t), startOtherCluster(t)
 	untaggedID, _ := source.commitUntagged(time.Now(), "alice")
 	for _, id := range []client.TransactionID{source.commitCredit("alice"), untaggedID} {
@@ -20,10 +20,11 @@ func TestEmptyClusterDoesNotReportCommitOfAnotherAsAborted(t *testing.T) {
 	}
 	target.requireStatus(target.beginWithoutRequest("alice"), client.StatusAborted)
 
-	// With a row the cluster can take no restore, so a client of format version 1 gets definite answers.
 	ownID, _ := target.commitUntagged(time.Now(), "alice")
 	target.requireStatus(ownID, client.StatusCommitted)
-	target.requireStatus(api.NewTransactionID(time.Now().UnixNano(), 1, ownID.HomePartitionID()), client.StatusAborted)
+	target.requireStatus(api.NewTransactionID(time.Now().UnixNano(), 1, ownID.HomePartitionID()), client.StatusExpired)
+	target.requireStatus(source.commitCredit("alice"), client.StatusExpired)
+	target.requireStatus(target.beginWithoutRequest("alice"), client.StatusAborted)
 }
 
 func TestRestoreExpiresEarlierCommitsOfItsTarget(t *testing.T) {

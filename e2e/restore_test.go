@@ -339,9 +339,8 @@ func TestRestoredClusterNeverContradictsOutcomesOfTheOriginal(t *testing.T) {
 	directory := source.createBackup()
 
 	target := startOtherCluster(t)
-	// An answer from before the restore must not outlast it.
 	target.commitCredit("carol")
-	target.requireStatus(ids[0], client.StatusAborted)
+	target.requireStatus(ids[0], client.StatusExpired)
 	target.requireSuccess(target.store.Delete(target.ctx, []byte("carol")))
 	target.runCommand("backup", "restore", directory)
 	target.splitAt("b")

@@ -25,6 +25,8 @@ const (
 
 	// startTime is the wall clock when a fixture starts.
 	startTime = int64(1e18)
+
+	clusterTag = api.TransactionTag(1)
 )
 
 // fixture is the leader of partition 1, as a Manager's Replica and Runtime. Its
@@ -93,6 +95,7 @@ func newFixture(t testing.TB) *fixture {
 		Settings: Settings{SpillBytes: 1 << 10, EscalationBytes: 1 << 10, BulkBytes: 1 << 10, StepBytes: 4 << 20, CleanupCount: 4, BufferBytes: 1 << 30, Retention: time.Minute},
 		Loop:     eventloop.New(func() time.Duration { return f.now }, func() {}), Runtime: f, Metrics: &metrics.Counters{},
 	}
+	f.resources.ClusterTag = clusterTag
 	f.partition = f.store.Load(1, f.now)
 	f.startTerm()
 	return f
@@ -289,8 +292,8 @@ type testTransaction struct {
 }
 
 func (f *fixture) begin() *testTransaction {
-	id := api.NewTransactionID(f.GetWallTime(), f.GetRandom(), 1)
-	return &testTransaction{f, &api.TransactionHeader{Id: id[:], Priority: id.StartTime(), TimeoutMs: 5000}}
+	id := clusterTag.Mark(api.NewTransactionID(f.GetWallTime(), f.GetRandom()>>32, 1))
+	return &testTransaction{f, &api.TransactionHeader{Id: id[:], Priority: id.StartTime() + int64(f.randomCount), TimeoutMs: 5000}}
 }
 
 func (t *testTransaction) execute(statement *api.Statement) *testCall {

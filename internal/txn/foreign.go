@@ -5,11 +5,10 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
-// A restored cluster has the rows of the original cluster but not its outcomes, so
-// the absence of a record does not prove that a transaction has no effects.
+// The absence of a record proves an abort only for an ID with this cluster's tag. Another
+// cluster may have committed any other ID, and a restore brings its rows but not its outcomes.
 
 // mayBeForeign reports whether id may belong to a cluster from whose backup this one
 // was restored. So may every ID of a client of format version 1, which adds no tag.
@@ -33,15 +32,10 @@ func (m *Manager) hasTag(id api.TransactionID, clusterTag api.TransactionTag) bo
 	return false
 }
 
-// mayAwaitRestoreOf reports whether a restore may yet bring the effects of id. That needs an
-// empty cluster, so a partition with rows can give a client of format version 1 a definite answer.
-func (m *Manager) mayAwaitRestoreOf(id api.TransactionID) bool {
-	if m.FoundingTag == 0 || m.hasTag(id, m.FoundingTag) || m.id == api.MetadataPartitionID {
-		return false
-	}
-	span := m.partition.State.Partition
-	rows, _ := m.partition.Scan(storage.View{}, &api.RangeRead{Start: span.Start, End: span.End, Limit: 1}, nil)
-	return len(rows) == 0
+// lacksClusterTag reports whether nothing proves that id began in this cluster. The IDs of the
+// metadata partition have no tag, and only their own sender asks for their status.
+func (m *Manager) lacksClusterTag(id api.TransactionID) bool {
+	return m.id != api.MetadataPartitionID && !m.hasTag(id, m.ClusterTag)
 }
 
 // precedesRestore reports whether the effects of id may be in the restored rows.
@@ -84,7 +78,7 @@ func (m *Manager) rejectIfPrecedesRestore(call Call, id api.TransactionID) (isRe
 // another cluster may have its record. It has no context or record here.
 func (m *Manager) mayLackForeignRecord(status *api.Status) bool {
 	id := api.TransactionID(status.TransactionId)
-	return id.HomePartitionID() == m.id && !status.Prepared && (m.mayBeForeign(id) || m.mayAwaitRestoreOf(id))
+	return id.HomePartitionID() == m.id && !status.Prepared && (m.mayBeForeign(id) || m.lacksClusterTag(id))
 }
 
 // refuseIfForeign handles a settling query for a transaction without a context or record.

@@ -11,7 +11,7 @@ func TestStartTimeBoundCoversOnlyCommitsFromTheFuture(t *testing.T) {
 	f := newFixture(t)
 	skewed, mistyped := f.begin(), f.begin()
 	skewedID := api.NewTransactionID(f.GetWallTime()+int64(time.Hour), 1, 1)
-	mistypedID := api.NewTransactionID(2*f.GetWallTime(), 1, 1)
+	mistypedID := clusterTag.Mark(api.NewTransactionID(2*f.GetWallTime(), 1, 1))
 	skewed.header.Id, mistyped.header.Id = skewedID[:], mistypedID[:]
 	f.requireState(skewed.commit(newPut("a", "1")), committed)
 	f.requireState(mistyped.forceOutcome(), aborted)
