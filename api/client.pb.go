@@ -1103,9 +1103,11 @@ type Response struct {
 	// In response to ResolveAbsent: the partitions without a route that prepared transactions await.
 	UnknownPartitionIds []uint64 `protobuf:"varint,171,rep,packed,name=unknown_partition_ids,json=unknownPartitionIds,proto3" json:"unknown_partition_ids,omitempty"`
 	// With routes, or with an expired outcome.
-	ExpiryBound   *ExpiryBound `protobuf:"bytes,140,opt,name=expiry_bound,json=expiryBound,proto3" json:"expiry_bound,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpiryBound *ExpiryBound `protobuf:"bytes,140,opt,name=expiry_bound,json=expiryBound,proto3" json:"expiry_bound,omitempty"`
+	// With a lost outcome: this copy was not executed, because its TransactionHeader.loss_count is stale.
+	HasStaleLossCount bool `protobuf:"varint,200,opt,name=has_stale_loss_count,json=hasStaleLossCount,proto3" json:"has_stale_loss_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -1320,6 +1322,13 @@ func (x *Response) GetExpiryBound() *ExpiryBound {
 	return nil
 }
 
+func (x *Response) GetHasStaleLossCount() bool {
+	if x != nil {
+		return x.HasStaleLossCount
+	}
+	return false
+}
+
 // Lets a client choose IDs that are not expired, after a clock that was ahead has been corrected.
 type ExpiryBound struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1530,8 +1539,10 @@ type Error struct {
 	// With OVERLOADED: the node is not loaded. The request needs the end of a prepared
 	// transaction, and message names the unavailable partition that prevents it.
 	ParticipantUnavailable bool `protobuf:"varint,10,opt,name=participant_unavailable,json=participantUnavailable,proto3" json:"participant_unavailable,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// With NOT_LEADER: no leader has received this copy of the request, so it never takes effect.
+	Unexecuted    bool `protobuf:"varint,200,opt,name=unexecuted,proto3" json:"unexecuted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -1613,6 +1624,13 @@ func (x *Error) GetParticipantUnavailable() bool {
 	return false
 }
 
+func (x *Error) GetUnexecuted() bool {
+	if x != nil {
+		return x.Unexecuted
+	}
+	return false
+}
+
 // Identifies a transaction's context on one partition.
 type TransactionHeader struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1649,8 +1667,12 @@ type TransactionHeader struct {
 	// From a detached transaction: the number of the last statement of its token that this partition
 	// has answered, or 0 if unknown. A context that has received a later one aborts.
 	AnsweredStatementNumber uint32 `protobuf:"varint,17,opt,name=answered_statement_number,json=answeredStatementNumber,proto3" json:"answered_statement_number,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The sender fills in loss_count and Commit.loss_counts. A client or token of format version 3 does not.
+	HasLossCounts bool `protobuf:"varint,200,opt,name=has_loss_counts,json=hasLossCounts,proto3" json:"has_loss_counts,omitempty"`
+	// The Descriptor.GetLossCount of the addressed partition, as known before the transaction's first Commit.
+	LossCount     uint64 `protobuf:"varint,201,opt,name=loss_count,json=lossCount,proto3" json:"loss_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TransactionHeader) Reset() {
@@ -1763,6 +1785,20 @@ func (x *TransactionHeader) GetCaller() string {
 func (x *TransactionHeader) GetAnsweredStatementNumber() uint32 {
 	if x != nil {
 		return x.AnsweredStatementNumber
+	}
+	return 0
+}
+
+func (x *TransactionHeader) GetHasLossCounts() bool {
+	if x != nil {
+		return x.HasLossCounts
+	}
+	return false
+}
+
+func (x *TransactionHeader) GetLossCount() uint64 {
+	if x != nil {
+		return x.LossCount
 	}
 	return 0
 }
@@ -2299,8 +2335,10 @@ type Commit struct {
 	Digest uint64 `protobuf:"fixed64,6,opt,name=digest,proto3" json:"digest,omitempty"`
 	// With read_only: the client handles Response.record_required.
 	AcceptsRecordRequest bool `protobuf:"varint,7,opt,name=accepts_record_request,json=acceptsRecordRequest,proto3" json:"accepts_record_request,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The TransactionHeader.loss_count of each of participants. Empty if all are 0.
+	LossCounts    []uint64 `protobuf:"varint,200,rep,packed,name=loss_counts,json=lossCounts,proto3" json:"loss_counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -2380,6 +2418,13 @@ func (x *Commit) GetAcceptsRecordRequest() bool {
 		return x.AcceptsRecordRequest
 	}
 	return false
+}
+
+func (x *Commit) GetLossCounts() []uint64 {
+	if x != nil {
+		return x.LossCounts
+	}
+	return nil
 }
 
 // Tells a participant an outcome that is already certain: committed after all
@@ -2522,10 +2567,12 @@ type Status struct {
 	Conflict bool `protobuf:"varint,4,opt,name=conflict,proto3" json:"conflict,omitempty"`
 	// The sender has prepared the transaction, which thus belongs to this cluster.
 	Prepared bool `protobuf:"varint,5,opt,name=prepared,proto3" json:"prepared,omitempty"`
-	// With prepared: the timestamp of the sender's record, or 0 from a node of format version 1 or 2.
+	// With prepared: the timestamp of the sender's record. Ignored if loss_count is present.
 	PrepareTimestamp int64 `protobuf:"varint,6,opt,name=prepare_timestamp,json=prepareTimestamp,proto3" json:"prepare_timestamp,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With prepared: the receiver's loss count in the prepare record that lists it. Needs format version 4.
+	LossCount     *uint64 `protobuf:"varint,200,opt,name=loss_count,json=lossCount,proto3,oneof" json:"loss_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -2600,6 +2647,13 @@ func (x *Status) GetPrepareTimestamp() int64 {
 	return 0
 }
 
+func (x *Status) GetLossCount() uint64 {
+	if x != nil && x.LossCount != nil {
+		return *x.LossCount
+	}
+	return 0
+}
+
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State TransactionState       `protobuf:"varint,1,opt,name=state,proto3,enum=handoffdb.TransactionState" json:"state,omitempty"`
@@ -2618,6 +2672,8 @@ type Outcome struct {
 	// If undecided: a loss or a restore may have removed the record of a commit, so a settling
 	// query would find the transaction expired. It can still commit if it is a new one. Never logged.
 	MayLackRecord bool `protobuf:"varint,8,opt,name=may_lack_record,json=mayLackRecord,proto3" json:"may_lack_record,omitempty"`
+	// If prepared, in the answer to Status: TransactionRecord.loss_counts. Never logged.
+	LossCounts    []uint64 `protobuf:"varint,200,rep,packed,name=loss_counts,json=lossCounts,proto3" json:"loss_counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2706,6 +2762,13 @@ func (x *Outcome) GetMayLackRecord() bool {
 		return x.MayLackRecord
 	}
 	return false
+}
+
+func (x *Outcome) GetLossCounts() []uint64 {
+	if x != nil {
+		return x.LossCounts
+	}
+	return nil
 }
 
 // Reads keys or one page outside a transaction, and is answered with result.
@@ -3695,7 +3758,7 @@ const file_client_proto_rawDesc = "" +
 	"acceptLoss\x12>\n" +
 	"\rlock_recovery\x186 \x01(\v2\x17.handoffdb.LockRecoveryH\x00R\flockRecovery\x124\n" +
 	"\tbootstrap\x180 \x01(\v2\x14.handoffdb.BootstrapH\x00R\tbootstrapB\x06\n" +
-	"\x04body\"\xad\t\n" +
+	"\x04body\"\xdf\t\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.handoffdb.ErrorR\x05error\x12-\n" +
@@ -3727,7 +3790,8 @@ const file_client_proto_rawDesc = "" +
 	"\vsource_tags\x18y \x03(\x06R\n" +
 	"sourceTags\x123\n" +
 	"\x15unknown_partition_ids\x18\xab\x01 \x03(\x04R\x13unknownPartitionIds\x12:\n" +
-	"\fexpiry_bound\x18\x8c\x01 \x01(\v2\x16.handoffdb.ExpiryBoundR\vexpiryBound\"J\n" +
+	"\fexpiry_bound\x18\x8c\x01 \x01(\v2\x16.handoffdb.ExpiryBoundR\vexpiryBound\x120\n" +
+	"\x14has_stale_loss_count\x18\xc8\x01 \x01(\bR\x11hasStaleLossCount\"J\n" +
 	"\vExpiryBound\x12\x1c\n" +
 	"\twatermark\x18\x01 \x01(\x03R\twatermark\x12\x1d\n" +
 	"\n" +
@@ -3740,7 +3804,7 @@ const file_client_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12'\n" +
 	"\x0frerun_scheduled\x18\x03 \x01(\bR\x0ererunScheduled\x12\x1b\n" +
-	"\ttimed_out\x18\x04 \x01(\bR\btimedOut\"\x94\x02\n" +
+	"\ttimed_out\x18\x04 \x01(\bR\btimedOut\"\xb5\x02\n" +
 	"\x05Error\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.handoffdb.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +
@@ -3749,7 +3813,10 @@ const file_client_proto_rawDesc = "" +
 	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12#\n" +
 	"\rlimit_reached\x18\t \x01(\bR\flimitReached\x127\n" +
 	"\x17participant_unavailable\x18\n" +
-	" \x01(\bR\x16participantUnavailable\"\x97\x03\n" +
+	" \x01(\bR\x16participantUnavailable\x12\x1f\n" +
+	"\n" +
+	"unexecuted\x18\xc8\x01 \x01(\bR\n" +
+	"unexecuted\"\xe0\x03\n" +
 	"\x11TransactionHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x14\n" +
@@ -3763,7 +3830,10 @@ const file_client_proto_rawDesc = "" +
 	"\x10rerun_timeout_ms\x18\x0e \x01(\rR\x0ererunTimeoutMs\x12'\n" +
 	"\x0fscheduled_rerun\x18\x0f \x01(\bR\x0escheduledRerun\x12\x16\n" +
 	"\x06caller\x18\x10 \x01(\tR\x06caller\x12:\n" +
-	"\x19answered_statement_number\x18\x11 \x01(\rR\x17answeredStatementNumber\"\xc5\x01\n" +
+	"\x19answered_statement_number\x18\x11 \x01(\rR\x17answeredStatementNumber\x12'\n" +
+	"\x0fhas_loss_counts\x18\xc8\x01 \x01(\bR\rhasLossCounts\x12\x1e\n" +
+	"\n" +
+	"loss_count\x18\xc9\x01 \x01(\x04R\tlossCount\"\xc5\x01\n" +
 	"\bMutation\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.handoffdb.MutationKindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -3802,7 +3872,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x1c.handoffdb.TransactionHeaderR\x06header\x121\n" +
 	"\tmutations\x18\x02 \x03(\v2\x13.handoffdb.MutationR\tmutations\x12&\n" +
 	"\x04keys\x18\x03 \x03(\v2\x12.handoffdb.KeyReadR\x04keys\x12*\n" +
-	"\x05range\x18\x04 \x01(\v2\x14.handoffdb.RangeReadR\x05range\"\xb6\x02\n" +
+	"\x05range\x18\x04 \x01(\v2\x14.handoffdb.RangeReadR\x05range\"\xd8\x02\n" +
 	"\x06Commit\x124\n" +
 	"\x06header\x18\x01 \x01(\v2\x1c.handoffdb.TransactionHeaderR\x06header\x12\"\n" +
 	"\fparticipants\x18\x02 \x03(\x04R\fparticipants\x124\n" +
@@ -3812,7 +3882,9 @@ const file_client_proto_rawDesc = "" +
 	"\tmutations\x18\x04 \x03(\v2\x13.handoffdb.MutationR\tmutations\x12\x1b\n" +
 	"\tread_only\x18\x05 \x01(\bR\breadOnly\x12\x16\n" +
 	"\x06digest\x18\x06 \x01(\x06R\x06digest\x124\n" +
-	"\x16accepts_record_request\x18\a \x01(\bR\x14acceptsRecordRequest\"]\n" +
+	"\x16accepts_record_request\x18\a \x01(\bR\x14acceptsRecordRequest\x12 \n" +
+	"\vloss_counts\x18\xc8\x01 \x03(\x04R\n" +
+	"lossCounts\"]\n" +
 	"\x06Finish\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x12.handoffdb.OutcomeR\aoutcome\"x\n" +
@@ -3820,7 +3892,7 @@ const file_client_proto_rawDesc = "" +
 	"\x0ftransaction_ids\x18\x01 \x03(\fR\x0etransactionIds\x12\x1d\n" +
 	"\n" +
 	"fenced_ids\x18\x02 \x03(\fR\tfencedIds\x12%\n" +
-	"\x0eabort_receipts\x18\x03 \x03(\x06R\rabortReceipts\"\xcb\x01\n" +
+	"\x0eabort_receipts\x18\x03 \x03(\x06R\rabortReceipts\"\xff\x01\n" +
 	"\x06Status\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12\x16\n" +
 	"\x06settle\x18\x02 \x01(\bR\x06settle\x12\x1d\n" +
@@ -3828,7 +3900,10 @@ const file_client_proto_rawDesc = "" +
 	"own_record\x18\x03 \x01(\bR\townRecord\x12\x1a\n" +
 	"\bconflict\x18\x04 \x01(\bR\bconflict\x12\x1a\n" +
 	"\bprepared\x18\x05 \x01(\bR\bprepared\x12+\n" +
-	"\x11prepare_timestamp\x18\x06 \x01(\x03R\x10prepareTimestamp\"\xaf\x02\n" +
+	"\x11prepare_timestamp\x18\x06 \x01(\x03R\x10prepareTimestamp\x12#\n" +
+	"\n" +
+	"loss_count\x18\xc8\x01 \x01(\x04H\x00R\tlossCount\x88\x01\x01B\r\n" +
+	"\v_loss_count\"\xd1\x02\n" +
 	"\aOutcome\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.handoffdb.TransactionStateR\x05state\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12\"\n" +
@@ -3837,7 +3912,9 @@ const file_client_proto_rawDesc = "" +
 	"\x03key\x18\x05 \x01(\fR\x03key\x12#\n" +
 	"\rcommit_digest\x18\x06 \x01(\x06R\fcommitDigest\x12#\n" +
 	"\rabort_receipt\x18\a \x01(\x06R\fabortReceipt\x12&\n" +
-	"\x0fmay_lack_record\x18\b \x01(\bR\rmayLackRecord\"\x85\x01\n" +
+	"\x0fmay_lack_record\x18\b \x01(\bR\rmayLackRecord\x12 \n" +
+	"\vloss_counts\x18\xc8\x01 \x03(\x04R\n" +
+	"lossCounts\"\x85\x01\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12*\n" +
 	"\x05range\x18\x02 \x01(\v2\x14.handoffdb.RangeReadR\x05range\x12\x1f\n" +
@@ -4137,6 +4214,7 @@ func file_client_proto_init() {
 		(*Request_Bootstrap)(nil),
 	}
 	file_client_proto_msgTypes[7].OneofWrappers = []any{}
+	file_client_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

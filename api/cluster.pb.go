@@ -2550,8 +2550,10 @@ type IncompleteTransaction struct {
 	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	// If committed: a lower bound of the partition's range generation at the commit, or 0.
 	MinRangeGeneration uint64 `protobuf:"varint,4,opt,name=min_range_generation,json=minRangeGeneration,proto3" json:"min_range_generation,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// If prepared: TransactionRecord.loss_counts.
+	LossCounts    []uint64 `protobuf:"varint,200,rep,packed,name=loss_counts,json=lossCounts,proto3" json:"loss_counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IncompleteTransaction) Reset() {
@@ -2610,6 +2612,13 @@ func (x *IncompleteTransaction) GetMinRangeGeneration() uint64 {
 		return x.MinRangeGeneration
 	}
 	return 0
+}
+
+func (x *IncompleteTransaction) GetLossCounts() []uint64 {
+	if x != nil {
+		return x.LossCounts
+	}
+	return nil
 }
 
 var File_cluster_proto protoreflect.FileDescriptor
@@ -2835,12 +2844,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12#\n" +
 	"\rpurged_before\x18\x03 \x01(\x03R\fpurgedBefore\x12%\n" +
 	"\x0einherited_from\x18\x04 \x01(\x03R\rinheritedFrom\x12\x14\n" +
-	"\x05clock\x18\x05 \x01(\x03R\x05clock\"\x93\x01\n" +
+	"\x05clock\x18\x05 \x01(\x03R\x05clock\"\xb5\x01\n" +
 	"\x15IncompleteTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\"\n" +
 	"\fparticipants\x18\x02 \x03(\x04R\fparticipants\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x120\n" +
-	"\x14min_range_generation\x18\x04 \x01(\x04R\x12minRangeGeneration*b\n" +
+	"\x14min_range_generation\x18\x04 \x01(\x04R\x12minRangeGeneration\x12 \n" +
+	"\vloss_counts\x18\xc8\x01 \x03(\x04R\n" +
+	"lossCounts*b\n" +
 	"\vMemberState\x12\x17\n" +
 	"\x13MEMBER_STATE_ACTIVE\x10\x00\x12 \n" +
 	"\x1cMEMBER_STATE_DECOMMISSIONING\x10\x01\x12\x18\n" +

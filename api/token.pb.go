@@ -38,8 +38,10 @@ type TransactionToken struct {
 	ClusterIdentity string `protobuf:"bytes,6,opt,name=cluster_identity,json=clusterIdentity,proto3" json:"cluster_identity,omitempty"`
 	// The tag of id depends on the resumption count of its home. Earlier builds always use the count 0.
 	HasResumptionTag bool `protobuf:"varint,17,opt,name=has_resumption_tag,json=hasResumptionTag,proto3" json:"has_resumption_tag,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// TransactionHeader.has_loss_counts. A gateway of format version 3 drops it, together with the counts.
+	HasLossCounts bool `protobuf:"varint,200,opt,name=has_loss_counts,json=hasLossCounts,proto3" json:"has_loss_counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TransactionToken) Reset() {
@@ -121,6 +123,13 @@ func (x *TransactionToken) GetHasResumptionTag() bool {
 	return false
 }
 
+func (x *TransactionToken) GetHasLossCounts() bool {
+	if x != nil {
+		return x.HasLossCounts
+	}
+	return false
+}
+
 type TokenParticipant struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	PartitionId     uint64                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
@@ -132,8 +141,10 @@ type TokenParticipant struct {
 	Epoch uint64 `protobuf:"fixed64,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// TransactionHeader.answered_statement_number. A gateway of format version 1 or 2 drops it.
 	AnsweredStatementNumber uint32 `protobuf:"varint,6,opt,name=answered_statement_number,json=answeredStatementNumber,proto3" json:"answered_statement_number,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// TransactionHeader.loss_count.
+	LossCount     uint64 `protobuf:"varint,200,opt,name=loss_count,json=lossCount,proto3" json:"loss_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TokenParticipant) Reset() {
@@ -208,11 +219,18 @@ func (x *TokenParticipant) GetAnsweredStatementNumber() uint32 {
 	return 0
 }
 
+func (x *TokenParticipant) GetLossCount() uint64 {
+	if x != nil {
+		return x.LossCount
+	}
+	return 0
+}
+
 var File_token_proto protoreflect.FileDescriptor
 
 const file_token_proto_rawDesc = "" +
 	"\n" +
-	"\vtoken.proto\x12\thandoffdb\"\x93\x02\n" +
+	"\vtoken.proto\x12\thandoffdb\"\xbc\x02\n" +
 	"\x10TransactionToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x1d\n" +
@@ -221,14 +239,17 @@ const file_token_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12?\n" +
 	"\fparticipants\x18\x05 \x03(\v2\x1b.handoffdb.TokenParticipantR\fparticipants\x12)\n" +
 	"\x10cluster_identity\x18\x06 \x01(\tR\x0fclusterIdentity\x12,\n" +
-	"\x12has_resumption_tag\x18\x11 \x01(\bR\x10hasResumptionTag\"\xda\x01\n" +
+	"\x12has_resumption_tag\x18\x11 \x01(\bR\x10hasResumptionTag\x12'\n" +
+	"\x0fhas_loss_counts\x18\xc8\x01 \x01(\bR\rhasLossCounts\"\xfa\x01\n" +
 	"\x10TokenParticipant\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12)\n" +
 	"\x10range_generation\x18\x02 \x01(\x04R\x0frangeGeneration\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x06R\x05epoch\x12:\n" +
-	"\x19answered_statement_number\x18\x06 \x01(\rR\x17answeredStatementNumberB$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
+	"\x19answered_statement_number\x18\x06 \x01(\rR\x17answeredStatementNumber\x12\x1e\n" +
+	"\n" +
+	"loss_count\x18\xc8\x01 \x01(\x04R\tlossCountB$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
 
 var (
 	file_token_proto_rawDescOnce sync.Once

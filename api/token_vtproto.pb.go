@@ -50,6 +50,18 @@ func (m *TransactionToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasLossCounts {
+		i--
+		if m.HasLossCounts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.HasResumptionTag {
 		i--
 		if m.HasResumptionTag {
@@ -136,6 +148,13 @@ func (m *TokenParticipant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LossCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossCount))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.AnsweredStatementNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnsweredStatementNumber))
 		i--
@@ -206,6 +225,9 @@ func (m *TransactionToken) SizeVT() (n int) {
 	if m.HasResumptionTag {
 		n += 3
 	}
+	if m.HasLossCounts {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -235,6 +257,9 @@ func (m *TokenParticipant) SizeVT() (n int) {
 	}
 	if m.AnsweredStatementNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AnsweredStatementNumber))
+	}
+	if m.LossCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LossCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -446,6 +471,26 @@ func (m *TransactionToken) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasResumptionTag = bool(v != 0)
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLossCounts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLossCounts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -628,6 +673,25 @@ func (m *TokenParticipant) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AnsweredStatementNumber |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossCount", wireType)
+			}
+			m.LossCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LossCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -861,6 +925,26 @@ func (m *TransactionToken) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasResumptionTag = bool(v != 0)
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLossCounts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLossCounts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1037,6 +1121,25 @@ func (m *TokenParticipant) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AnsweredStatementNumber |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossCount", wireType)
+			}
+			m.LossCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LossCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

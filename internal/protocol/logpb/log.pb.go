@@ -508,7 +508,9 @@ type TransactionRecord struct {
 	Participants []uint64 `protobuf:"varint,5,rep,packed,name=participants,proto3" json:"participants,omitempty"`
 	Priority     int64    `protobuf:"varint,6,opt,name=priority,proto3" json:"priority,omitempty"`
 	// Commit.digest. Needs format version 3, and is 0 before.
-	CommitDigest  uint64 `protobuf:"fixed64,7,opt,name=commit_digest,json=commitDigest,proto3" json:"commit_digest,omitempty"`
+	CommitDigest uint64 `protobuf:"fixed64,7,opt,name=commit_digest,json=commitDigest,proto3" json:"commit_digest,omitempty"`
+	// In a prepare record: Commit.loss_counts. Needs format version 4.
+	LossCounts    []uint64 `protobuf:"varint,200,rep,packed,name=loss_counts,json=lossCounts,proto3" json:"loss_counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -590,6 +592,13 @@ func (x *TransactionRecord) GetCommitDigest() uint64 {
 		return x.CommitDigest
 	}
 	return 0
+}
+
+func (x *TransactionRecord) GetLossCounts() []uint64 {
+	if x != nil {
+		return x.LossCounts
+	}
+	return nil
 }
 
 // An open transaction in a handoff.
@@ -2206,7 +2215,7 @@ const file_logpb_log_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x19\n" +
 	"\bis_range\x18\x03 \x01(\bR\aisRange\x12\x10\n" +
-	"\x03end\x18\x04 \x01(\fR\x03end\"\xfa\x01\n" +
+	"\x03end\x18\x04 \x01(\fR\x03end\"\x9c\x02\n" +
 	"\x11TransactionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12+\n" +
@@ -2214,7 +2223,9 @@ const file_logpb_log_proto_rawDesc = "" +
 	"\x05locks\x18\x04 \x03(\v2\x0f.handoffdb.LockR\x05locks\x12\"\n" +
 	"\fparticipants\x18\x05 \x03(\x04R\fparticipants\x12\x1a\n" +
 	"\bpriority\x18\x06 \x01(\x03R\bpriority\x12#\n" +
-	"\rcommit_digest\x18\a \x01(\x06R\fcommitDigest\"\x8c\x02\n" +
+	"\rcommit_digest\x18\a \x01(\x06R\fcommitDigest\x12 \n" +
+	"\vloss_counts\x18\xc8\x01 \x03(\x04R\n" +
+	"lossCounts\"\x8c\x02\n" +
 	"\x12TransactionContext\x124\n" +
 	"\x06header\x18\x01 \x01(\v2\x1c.handoffdb.TransactionHeaderR\x06header\x12+\n" +
 	"\x06writes\x18\x02 \x03(\v2\x13.handoffdb.MutationR\x06writes\x12%\n" +
