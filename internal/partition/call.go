@@ -8,6 +8,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/partition/admission"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/transport/wirescan"
 	"github.com/handoffdb/handoffdb/internal/util/indexset"
@@ -33,9 +34,8 @@ type call struct {
 	// arrivalTime is when the request was queued for the loop.
 	arrivalTime time.Duration
 	// parkTime is when the call began to wait for a serving leader, or 0.
-	parkTime time.Duration
-	// isCountedAsParked is set while permitWindow.parkedCount includes the call.
-	isCountedAsParked bool
+	parkTime   time.Duration
+	parkedSlot admission.ParkedSlot
 
 	client                          env.Sender
 	callerNodeID, callerPartitionID uint64
@@ -54,7 +54,7 @@ func (c *call) Respond(response *api.Response) {
 	}
 	c.isAnswered = true
 	defer c.quota.release()
-	c.worker.permits.removeParkedCall(c)
+	c.worker.permits.ReleaseParkedSlot(&c.parkedSlot)
 	if c.replica != nil {
 		c.replica.calls.Remove(c)
 		c.worker.resources.AddRequestBytes(-c.byteCount)
@@ -67,7 +67,7 @@ func (c *call) Respond(response *api.Response) {
 		c.worker.metrics.ObserveCommitLatency(c.worker.loop.Now() - c.arrivalTime)
 	}
 	if c.request.HasPermit() || c.request.GetAcquirePermits() != nil {
-		c.worker.permits.describeWindow(response)
+		c.worker.permits.DescribeWindow(response)
 	}
 	if c.client != nil {
 		c.addIDHints(response)
@@ -78,7 +78,7 @@ func (c *call) Respond(response *api.Response) {
 	}
 }
 
-// isCountedInWindow reports whether the queued requests of class take room in the permitWindow.
+// isCountedInWindow reports whether the queued requests of class take room in the admission.Window.
 func isCountedInWindow(class eventloop.Class) bool {
 	return class == eventloop.ClassStarted || class == eventloop.ClassNew
 }
@@ -86,10 +86,10 @@ func isCountedInWindow(class eventloop.Class) bool {
 // dequeueCall handles a client's call that was scheduled in class.
 func (w *worker) dequeueCall(received *call, class eventloop.Class) {
 	if isCountedInWindow(class) {
-		w.permits.recordDequeue(received.request)
+		w.permits.RecordDequeue(received.request)
 	}
 	if received.request.HasPermit() {
-		w.permits.recordPermitUse(received)
+		w.permits.RecordPermitUse(received.client)
 	}
 	if r := w.replicasByID[received.request.PartitionId]; r != nil {
 		r.handleCall(received)
@@ -188,7 +188,7 @@ func (r *replica) dispatchCall(c *call) {
 	switch {
 	case r.leader != nil && canElect && r.leader.canExecute(c.request):
 		c.parkTime = 0
-		r.worker.permits.removeParkedCall(c)
+		r.worker.permits.ReleaseParkedSlot(&c.parkedSlot)
 		r.leader.execute(c)
 	case !canElect || r.leader == nil && r.hasHealthyLeader():
 		r.worker.redirect(c, r.getRoute())
@@ -197,7 +197,7 @@ func (r *replica) dispatchCall(c *call) {
 	case c.parkTime == 0:
 		c.parkTime = r.worker.loop.Now() + 1
 		if l := r.leader; l != nil && (l.switcher.isInPhase(phaseDraining) || l.switcher.isInPhase(phaseSealed)) {
-			r.worker.permits.addParkedCall(c)
+			r.worker.permits.HoldParkedSlot(&c.parkedSlot, c.request)
 		}
 		r.worker.activateReplica(r)
 	}

@@ -21,7 +21,7 @@ type outcomeDeferral struct {
 
 // recordProposal follows the proposal of command, which is nil for a configuration change.
 func (d *outcomeDeferral) recordProposal(l *leader, command *logpb.Command) {
-	if l.worker.permits.proposalCount >= l.worker.replicaStore.Settings.BusyProposalCount {
+	if l.worker.permits.GetProposalCount() >= l.worker.replicaStore.Settings.BusyProposalCount {
 		// A busy loop batches anyway, and deferred entries would occupy its window of permits.
 		d.resumeLeaders()
 	} else if !command.GetFinish().GetOutcome().IsCommitted() || d.previousBatchCount < minDeferringBatchCount {

@@ -25,7 +25,7 @@ func (s *ReplicaStore) CollectDiagnostics(limit int, done func(*api.Diagnostics)
 			}
 		}
 		results[index] = w.resources.CollectDiagnostics(managers, limit)
-		results[index].Saturation = w.permits.getSaturation()
+		results[index].Saturation = w.permits.GetSaturation()
 		finished()
 	}, func() { done(api.MergeDiagnostics(results, limit)) })
 }

@@ -108,7 +108,7 @@ func (l *leader) takeOver(handoff [][]byte) {
 	if l.recordTakeover(handoff != nil); handoff == nil {
 		l.replica.closeStandby()
 	}
-	l.worker.permits.backlog.recordPause(l.takeoverTime, l.takeoverKind == api.TakeoverKind_TAKEOVER_KIND_UNPLANNED)
+	l.worker.permits.RecordTakeover(l.takeoverKind == api.TakeoverKind_TAKEOVER_KIND_UNPLANNED)
 	l.proposeHistoryPoint()
 	l.startManager(handoff)
 }
@@ -158,7 +158,7 @@ func (r *replica) closeLeader() {
 	l.closeSplitStandby()
 	l.session = 0
 	l.replication.close()
-	r.worker.permits.proposalCount -= len(l.proposals)
+	r.worker.permits.DiscardProposals(len(l.proposals))
 	l.switcher.endSwitch()
 }
 
@@ -209,10 +209,7 @@ func (l *leader) execute(c *call) {
 	default:
 		l.forwardRollbackToChildren(c.request)
 		l.manager.ForwardRenewal(c.request.GetKeepAlive())
-		if c.request.HasPermit() {
-			l.worker.permits.clients.recordCall(c, l.worker.loop.Now())
-		}
-		if c.client != nil && l.worker.permits.isOverloaded(c.request) {
+		if !l.worker.permits.AdmitRequest(c.request, c.client) {
 			l.manager.Refuse(c)
 		} else {
 			l.manager.Handle(c)
@@ -253,7 +250,7 @@ func (l *leader) proposeEntry(entry *pb.Entry, pending proposal) {
 	l.unsubmitted = append(l.unsubmitted, entry)
 	pending.time = l.worker.loop.Now()
 	l.proposals = append(l.proposals, pending)
-	l.worker.permits.proposalCount++
+	l.worker.permits.RecordProposal()
 	l.worker.deferral.recordProposal(l, pending.command)
 	l.replica.markDirty()
 	l.worker.activateReplica(l.replica)
@@ -262,7 +259,7 @@ func (l *leader) proposeEntry(entry *pb.Entry, pending proposal) {
 func (l *leader) popProposal() proposal {
 	first := l.proposals[0]
 	l.proposals[0], l.proposals = proposal{}, l.proposals[1:]
-	l.worker.permits.recordApply(first.time)
+	l.worker.permits.RecordApply(first.time)
 	return first
 }
 
@@ -277,7 +274,7 @@ func (l *leader) deferBatch() bool {
 		return true
 	}
 	delay := l.submitTime + maxBatchDelay - l.worker.loop.Now()
-	isBusy := len(l.proposals) > len(l.unsubmitted) && l.worker.permits.proposalCount >= l.worker.replicaStore.Settings.BusyProposalCount
+	isBusy := len(l.proposals) > len(l.unsubmitted) && l.worker.permits.GetProposalCount() >= l.worker.replicaStore.Settings.BusyProposalCount
 	if !isBusy || delay <= 0 {
 		return false
 	}
@@ -350,6 +347,17 @@ func (l *leader) CallPartitionVia(partitionID, nodeID uint64, request *api.Reque
 	} else {
 		w.sendToPeer(nodeID, env.ClassData, &peerpb.PeerMessage{PartitionId: partitionID, Body: &peerpb.PeerMessage_Call{Call: call}})
 	}
+}
+
+// GetBacklog implements txn.Replica.
+func (l *leader) GetBacklog() txn.Backlog {
+	switch permits := l.worker.permits; {
+	case permits.HasLastingOverload():
+		return txn.BacklogLasting
+	case permits.HasBacklog():
+		return txn.BacklogFinite
+	}
+	return txn.BacklogNone
 }
 
 // ListRoutes implements txn.Replica.

@@ -22,7 +22,7 @@ const entryLoadJobCount = 8
 func (w *worker) prefetchRequest(received *call, class eventloop.Class) (isDeferred bool) {
 	r := w.replicasByID[received.request.PartitionId]
 	// A refusal must stay cheaper than a read.
-	if r == nil || r.state == nil || r.isPaused() || w.permits.isOverloaded(received.request) {
+	if r == nil || r.state == nil || r.isPaused() || w.permits.IsOverloaded(received.request) {
 		return false
 	}
 	w.prober.Start(r.state, w.resources.Settings.StepBytes)

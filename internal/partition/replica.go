@@ -298,7 +298,7 @@ func (r *replica) tick() (isBusy bool) {
 func (r *replica) handleViewChange(previous liveness.View) {
 	view := r.worker.view
 	if slices.ContainsFunc(r.descriptor.Voters, func(nodeID uint64) bool { return view[nodeID].IsHealthy() != previous[nodeID].IsHealthy() }) {
-		r.worker.permits.recordStall(r.worker.loop.Now())
+		r.worker.permits.RecordStall(r.worker.loop.Now())
 	}
 	switch {
 	case r.raft == nil:

@@ -125,12 +125,12 @@ func (s *ReplicaStore) HandleRequest(request *api.Request, client env.Sender) {
 	w := s.getWorker(request.PartitionId)
 	received := &call{worker: w, request: request, client: client}
 	if request.GetAcquirePermits() != nil {
-		w.loop.Post(func() { w.permits.handleAcquire(received) })
+		w.loop.Post(func() { w.permits.HandleAcquire(received, client) })
 		return
 	}
 	class := classifyRequest(request)
 	if isCountedInWindow(class) {
-		w.permits.queuedCount.Add(1)
+		w.permits.RecordEnqueue()
 	}
 	w.loop.Schedule(class, func() {
 		received.arrivalTime = w.loop.Now() - w.loop.GetQueueDelay()

@@ -13,6 +13,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/cluster/directory"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
+	"github.com/handoffdb/handoffdb/internal/partition/admission"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
@@ -69,7 +70,7 @@ type worker struct {
 	sendWindows   map[uint64]*sendWindow
 	bulk          bulkScheduler
 	deferral      outcomeDeferral
-	permits       permitWindow
+	permits       *admission.Window
 	switches      switchScheduler
 	drain         drainTracker
 	spareBuffers  [][]byte
@@ -112,7 +113,7 @@ func newWorker(replicaStore *ReplicaStore) *worker {
 	w.snapshotReads = jobQueue{runInBackground: w.runtime.Go, post: w.postBulk, maxRunningCount: snapshotReadCount}
 	w.snapshotWrites = jobQueue{runInBackground: w.runtime.Go, post: w.postBulk, maxRunningCount: snapshotWriteCount}
 	w.prefetches = jobQueue{runInBackground: w.runtime.Go, post: w.loop.Post, maxRunningCount: maxPrefetchCount}
-	w.permits.loop, w.permits.metrics, w.permits.minSize, w.permits.loopCount = w.loop, replicaStore.Metrics, replicaStore.Settings.MinPermitCount, replicaStore.LoopCount
+	w.permits = admission.NewWindow(w.loop, replicaStore.Metrics, replicaStore.Settings.MinPermitCount, replicaStore.LoopCount)
 	w.store.GetFormatVersion, w.resources.GetRoute = replicaStore.Directory.GetFormatVersion, replicaStore.Directory.GetRoute
 	w.store.SetClock(w.loop.ReadClock)
 	w.loop.SetEndTurn(w.endTurn)
@@ -129,7 +130,7 @@ func (w *worker) endTurn() {
 	clear(w.dirty)
 	w.dirty = w.dirty[:0]
 	w.submitRecords()
-	w.permits.grantPermits()
+	w.permits.GrantPermits()
 	for _, sender := range w.senders {
 		sender.Flush()
 	}

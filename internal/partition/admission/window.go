@@ -1,9 +1,7 @@
-package partition
+package admission
 
 import (
 	"cmp"
-	"slices"
-	"sort"
 	"sync/atomic"
 	"time"
 
@@ -31,38 +29,15 @@ const (
 	// burstFactor is the number of requests beyond the window, in units of
 	// Settings.MinPermitCount, that clients may send before they learn that it is full.
 	burstFactor = 16
-	// maxPendingAcquireCount bounds one connection's requests in each queue of a loop. It is twice
-	// what the Go client has pending.
-	maxPendingAcquireCount = 16
 )
 
-// acquireSource is one connection's part of the fresh or of the stale queue.
-type acquireSource struct {
-	connection env.Sender
-	isStale    bool
-}
-
-func getAcquireSource(c *call) acquireSource {
-	return acquireSource{c.getConnection(), c.request.GetAcquirePermits().GetStale()}
-}
-
-// sourceState describes the queued requests of one acquireSource. callCount is the count of the latest.
-type sourceState struct{ pendingCount, lastRound, callCount int }
-
-// queuedAcquire is an AcquirePermits in a queue. A connection has at most one in each round, so
-// connections take turns however many requests they send.
-type queuedAcquire struct {
-	*call
-	round int
-}
-
-// permitWindow bounds the work in progress on one event loop. See journal/admission.md.
+// Window bounds the work in progress on one event loop.
 //
 // That work is the queued and parked requests, the unapplied proposals and the unused grants, so a slow
 // processor, log, follower or apply fills the window alike. Idle transactions and lock waiters
 // are none of these. By Little's law, a window of what the loop completes in targetLoopDelay
 // holds the queue delay at that target.
-type permitWindow struct {
+type Window struct {
 	loop      *eventloop.Loop
 	metrics   *metrics.Counters
 	minSize   int
@@ -84,7 +59,7 @@ type permitWindow struct {
 	periodEndTime time.Duration
 
 	// requests and staleRequests hold the unanswered AcquirePermits, by round and then by age.
-	requests, staleRequests []queuedAcquire
+	requests, staleRequests []acquireRequest
 	// sources holds those that have a queued request.
 	sources map[acquireSource]sourceState
 	// grantTime is when requests was last served or empty.
@@ -107,84 +82,118 @@ type permitWindow struct {
 	saturation    metrics.RateMeter
 }
 
-func (w *permitWindow) getTargetDelay() time.Duration {
+// NewWindow returns the window of loop, which is one of a node's loopCount. minSize is its size
+// while the loop is idle.
+func NewWindow(loop *eventloop.Loop, counters *metrics.Counters, minSize, loopCount int) *Window {
+	return &Window{loop: loop, metrics: counters, minSize: minSize, loopCount: loopCount, sources: map[acquireSource]sourceState{}}
+}
+
+func (w *Window) getTargetDelay() time.Duration {
 	return targetLoopDelay + min(w.minLatencies[0], w.minLatencies[1])
 }
 
-func (w *permitWindow) getSize() int {
+func (w *Window) getSize() int {
 	return w.minSize + int(w.completedCount/smoothingFactor)
 }
 
 // getFreeCount returns a negative number if the window is exceeded.
-func (w *permitWindow) getFreeCount() int {
+func (w *Window) getFreeCount() int {
 	return w.getSize() - int(w.queuedCount.Load()) - w.proposalCount - w.parkedCount - int(w.grantCount)
 }
 
-// isOverloaded reports whether the loop refuses request, if that is new work. A client that cannot
+// IsOverloaded reports whether the loop refuses request, if that is new work. A client that cannot
 // ask for permits gets no advantage over those that wait for one.
-func (w *permitWindow) isOverloaded(request *api.Request) bool {
+func (w *Window) IsOverloaded(request *api.Request) bool {
 	freeCount := w.getFreeCount()
 	isFull := freeCount <= -burstFactor*w.minSize || freeCount <= 0 && len(w.requests) > 0 && request.Permit == api.Permit_PERMIT_UNSPECIFIED
 	return isFull && request.IsUngranted()
 }
 
-// recordDequeue must follow each increment of queuedCount, on the loop.
-func (w *permitWindow) recordDequeue(request *api.Request) {
+// AdmitRequest reports whether a leader may execute request. client is nil for the request of
+// another partition, which is never refused.
+func (w *Window) AdmitRequest(request *api.Request, client env.Sender) bool {
+	if request.HasPermit() {
+		w.clients.recordCall(getConnection(client), w.loop.Now())
+	}
+	return client == nil || !w.IsOverloaded(request)
+}
+
+// RecordEnqueue counts a request that is queued for the loop. It is safe for concurrent use.
+func (w *Window) RecordEnqueue() { w.queuedCount.Add(1) }
+
+// RecordDequeue must follow each RecordEnqueue.
+func (w *Window) RecordDequeue(request *api.Request) {
 	w.queuedCount.Add(-1)
 	if request.Permit == api.Permit_PERMIT_GRANTED {
 		w.grantCount = max(w.grantCount-1, 0)
 	}
-	if !w.isOverloaded(request) {
+	if !w.IsOverloaded(request) {
 		if w.completedCount++; request.HasPermit() {
 			w.backlog.permitRate += 1 / (smoothingFactor * w.getTargetDelay().Seconds())
 		}
 	}
 }
 
-// addParkedCall takes a call that the pause of a switch parks. The loop is idle meanwhile, and would
+// ParkedSlot is one request's part of the window while a switch parks it.
+type ParkedSlot struct{ isHeld bool }
+
+// HoldParkedSlot takes a request that the pause of a switch parks. The loop is idle meanwhile, and would
 // otherwise grant a backlog for the successor. Only a granted permit counts, so that below the
 // capacity a pause does not delay the loop's other partitions.
-func (w *permitWindow) addParkedCall(c *call) {
-	if c.request.Permit == api.Permit_PERMIT_GRANTED {
-		c.isCountedAsParked = true
+func (w *Window) HoldParkedSlot(slot *ParkedSlot, request *api.Request) {
+	if request.Permit == api.Permit_PERMIT_GRANTED {
+		slot.isHeld = true
 		w.parkedCount++
 	}
 }
 
-// removeParkedCall takes any call that is executed or answered.
-func (w *permitWindow) removeParkedCall(c *call) {
-	if c.isCountedAsParked {
-		c.isCountedAsParked = false
+// ReleaseParkedSlot takes the slot of any request that is executed or answered.
+func (w *Window) ReleaseParkedSlot(slot *ParkedSlot) {
+	if slot.isHeld {
+		slot.isHeld = false
 		w.parkedCount--
 	}
 }
 
-func (w *permitWindow) recordApply(proposalTime time.Duration) {
+// RecordProposal counts a proposal until its RecordApply or DiscardProposals.
+func (w *Window) RecordProposal() { w.proposalCount++ }
+
+// DiscardProposals takes the count of unapplied proposals of a leader whose term has ended.
+func (w *Window) DiscardProposals(count int) { w.proposalCount -= count }
+
+// GetProposalCount returns the number of unapplied proposals of all the loop's leaders.
+func (w *Window) GetProposalCount() int { return w.proposalCount }
+
+// RecordApply ends a proposal that was made at proposalTime.
+func (w *Window) RecordApply(proposalTime time.Duration) {
 	now := w.loop.Now()
 	if now >= w.periodEndTime {
 		w.periodEndTime, w.minLatencies = now+baseLatencyPeriod, [2]time.Duration{maxBaseLatency, cmp.Or(w.minLatencies[0], maxBaseLatency)}
 	}
 	w.minLatencies[0] = min(w.minLatencies[0], now-proposalTime)
 	if now-proposalTime >= minStallLatency {
-		w.recordStall(proposalTime)
+		w.RecordStall(proposalTime)
 	}
 	w.proposalCount--
 	w.applyTime = now
 	w.completedCount++
 }
 
-// recordStall takes a stall, of this or another node, that began after startTime. The clients of a
+// RecordStall takes a stall, of this or another node, that began after startTime. The clients of a
 // long queue can cause one by their load alone, which does not count.
-func (w *permitWindow) recordStall(startTime time.Duration) {
+func (w *Window) RecordStall(startTime time.Duration) {
 	if !w.hasLongQueue() || startTime <= w.shortQueueTime {
 		w.backlog.recordPause(w.loop.Now(), true)
 	}
 }
 
-func (w *permitWindow) hasLongQueue() bool { return len(w.requests) > w.minSize }
+// RecordTakeover takes the end of a planned switch or, with isUnplanned, of a failover.
+func (w *Window) RecordTakeover(isUnplanned bool) { w.backlog.recordPause(w.loop.Now(), isUnplanned) }
 
-// describeWindow tells a client how many permits it may assume. All clients may use theirs at once.
-func (w *permitWindow) describeWindow(response *api.Response) {
+func (w *Window) hasLongQueue() bool { return len(w.requests) > w.minSize }
+
+// DescribeWindow tells a client how many permits it may assume. All clients may use theirs at once.
+func (w *Window) DescribeWindow(response *api.Response) {
 	response.LoopCount, response.HasLongPermitQueue = uint32(w.loopCount), w.hasLongQueue()
 	response.HasLastingOverload = w.overload.isLasting
 	if freeCount := w.getFreeCount(); len(w.requests) == 0 && freeCount > 0 {
@@ -192,58 +201,9 @@ func (w *permitWindow) describeWindow(response *api.Response) {
 	}
 }
 
-// handleAcquire only describes the window if the count is 0, and ignores a request that gets no response.
-func (w *permitWindow) handleAcquire(c *call) {
-	acquire := c.request.GetAcquirePermits()
-	if c.request.Id == 0 || acquire.GetCount() == 0 {
-		c.Respond(&api.Response{})
-		return
-	}
-	c.arrivalTime = w.loop.Now()
-	w.metrics.Add(metrics.RequestsShed, int64(acquire.GetRefusedCount()))
-	if !w.throttleAcquire(c) {
-		w.queueAcquire(c)
-	}
-}
-
-// queueAcquire grants nothing to a request that exceeds maxPendingAcquireCount.
-func (w *permitWindow) queueAcquire(c *call) {
-	if w.sources[getAcquireSource(c)].pendingCount >= maxPendingAcquireCount {
-		c.Respond(&api.Response{})
-		return
-	}
-	acquire := c.request.GetAcquirePermits()
-	if acquire.GetStale() {
-		w.insertRequest(&w.staleRequests, c)
-		return
-	}
-	if len(w.requests) == 0 {
-		w.grantTime = w.loop.Now()
-	}
-	w.insertRequest(&w.requests, c)
-	w.waitingCount += int(acquire.GetCount())
-}
-
-// insertRequest adds c to the first round after the current one that lacks its connection.
-func (w *permitWindow) insertRequest(requests *[]queuedAcquire, c *call) {
-	if w.sources == nil {
-		w.sources = map[acquireSource]sourceState{}
-	}
-	source, queue := getAcquireSource(c), *requests
-	state := w.sources[source]
-	if len(queue) > 0 {
-		state.lastRound = max(state.lastRound, queue[0].round)
-	}
-	round := state.lastRound + 1
-	callCount := int(c.request.GetAcquirePermits().GetCount())
-	w.sources[source] = sourceState{state.pendingCount + 1, round, callCount}
-	w.backlog.addCalls(source, callCount-state.callCount)
-	*requests = slices.Insert(queue, sort.Search(len(queue), func(index int) bool { return queue[index].round > round }), queuedAcquire{c, round})
-}
-
-// grantPermits runs at the end of each turn. Stale calls without precedence get only the
+// GrantPermits runs at the end of each turn. Stale calls without precedence get only the
 // lowest quarter of the window, so that they delay no others.
-func (w *permitWindow) grantPermits() {
+func (w *Window) GrantPermits() {
 	now := w.loop.Now()
 	w.recordSaturation(now - w.decayTime)
 	elapsed := float64(now-w.decayTime) / float64(w.getTargetDelay())
@@ -287,48 +247,8 @@ func (w *permitWindow) grantPermits() {
 	}
 }
 
-// serveRequests divides freeCount permits among the oldest of requests. One that has waited for
-// timeout is answered without any.
-//
-// The count of a request in a long queue is out of date, so its client gets minGrantCount
-// permits, also for its next calls. The window counts those only when they are used.
-func (w *permitWindow) serveRequests(requests *[]queuedAcquire, freeCount int, timeout time.Duration) {
-	share, answeredCount := max(freeCount/max(len(*requests), 1), minGrantCount), 0
-	for _, c := range *requests {
-		if freeCount <= 0 && w.loop.Now()-c.arrivalTime < timeout {
-			break
-		}
-		acquire := c.request.GetAcquirePermits()
-		if !acquire.GetStale() {
-			w.waitingCount -= int(acquire.GetCount())
-		}
-		switch {
-		case w.throttleAcquire(c.call):
-		case freeCount <= 0:
-			c.Respond(&api.Response{})
-		default:
-			count := min(share, int(acquire.GetCount()))
-			freeCount -= count
-			if w.grantCount += float64(count); w.hasLongQueue() {
-				count = max(count, minGrantCount)
-			}
-			w.usage.recordGrant(c.getConnection(), w.hasLongQueue() && !w.clients.hasConnection(c.getConnection()), w.loop.Now())
-			c.Respond(&api.Response{GrantedPermitCount: uint32(count)})
-		}
-		answeredCount++
-		source := getAcquireSource(c.call)
-		if state := w.sources[source]; state.pendingCount > 1 {
-			w.sources[source] = sourceState{state.pendingCount - 1, state.lastRound, state.callCount}
-		} else {
-			w.backlog.addCalls(source, -state.callCount)
-			delete(w.sources, source)
-		}
-	}
-	*requests = slices.Delete(*requests, 0, answeredCount)
-}
-
 // recordSaturation takes the time since the previous turn.
-func (w *permitWindow) recordSaturation(elapsed time.Duration) {
+func (w *Window) recordSaturation(elapsed time.Duration) {
 	if w.isSaturated {
 		// Grants decay without a turn, so a longer pause does not show a full window.
 		elapsed = min(elapsed, maxGrantInterval)
@@ -339,7 +259,7 @@ func (w *permitWindow) recordSaturation(elapsed time.Duration) {
 	w.saturation.Observe(float64(w.saturatedTime), w.loop.Now())
 }
 
-// getSaturation returns the share of the last seconds without a free permit.
-func (w *permitWindow) getSaturation() float64 {
+// GetSaturation returns the share of the last seconds without a free permit.
+func (w *Window) GetSaturation() float64 {
 	return min(w.saturation.GetRate(float64(w.saturatedTime), w.loop.Now())/float64(time.Second), 1)
 }

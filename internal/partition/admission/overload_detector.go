@@ -1,9 +1,7 @@
-package partition
+package admission
 
 import (
 	"time"
-
-	"github.com/handoffdb/handoffdb/internal/txn"
 )
 
 const (
@@ -53,13 +51,8 @@ func (d *overloadDetector) recordTurn(now time.Duration, isSaturated, isStalled 
 	}
 }
 
-// GetBacklog implements txn.Replica.
-func (l *leader) GetBacklog() txn.Backlog {
-	switch d := &l.worker.permits.overload; {
-	case d.isLasting:
-		return txn.BacklogLasting
-	case l.worker.loop.Now() < d.backlogEndTime:
-		return txn.BacklogFinite
-	}
-	return txn.BacklogNone
-}
+// HasLastingOverload reports whether the loop tells its clients to refuse their stale calls.
+func (w *Window) HasLastingOverload() bool { return w.overload.isLasting }
+
+// HasBacklog reports whether calls have recently waited in the clients for this loop.
+func (w *Window) HasBacklog() bool { return w.loop.Now() < w.overload.backlogEndTime }

@@ -1,4 +1,4 @@
-package partition
+package admission
 
 import "time"
 
@@ -29,7 +29,7 @@ const (
 type permitBacklog struct {
 	// freshCount and staleCount sum the latest counts of the connections with a queued request.
 	freshCount, staleCount int
-	// permitRate is the number of permits that are used per second, smoothed like permitWindow.completedCount.
+	// permitRate is the number of permits that are used per second, smoothed like Window.completedCount.
 	permitRate float64
 	// The backlog had its first stale call at startTime, and its latest at staleTime.
 	startTime, staleTime time.Duration

@@ -1,4 +1,4 @@
-package partition
+package admission
 
 import (
 	"math"
@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 )
@@ -25,24 +24,24 @@ func (r *permitRequester) Send(message proto.Message) {
 	r.pendingCount--
 }
 
-// idleLoop is a worker without replicas, on a manual clock.
+// idleLoop is the window of a loop without work, on a manual clock.
 type idleLoop struct {
-	*worker
-	now time.Duration
+	permits *Window
+	now     time.Duration
 }
 
 func newIdleLoop() *idleLoop {
-	l := &idleLoop{worker: &worker{senderIndex: map[env.Sender]struct{}{}}}
-	w := &l.permits
-	w.loop, w.metrics, w.minSize = eventloop.New(func() time.Duration { return l.now }, func() {}), &metrics.Counters{}, testPermitCount
-	w.loop.SetEndTurn(w.grantPermits)
+	l := &idleLoop{}
+	w := NewWindow(eventloop.New(func() time.Duration { return l.now }, func() {}), &metrics.Counters{}, testPermitCount, 1)
+	w.loop.SetEndTurn(w.GrantPermits)
+	l.permits = w
 	return l
 }
 
 func (l *idleLoop) acquirePermits(requester *permitRequester, count uint32) {
 	requester.pendingCount++
 	body := &api.Request_AcquirePermits{AcquirePermits: &api.AcquirePermits{Count: count}}
-	l.permits.handleAcquire(&call{worker: l.worker, client: requester, request: &api.Request{Id: 1, Body: body}})
+	l.permits.HandleAcquire(testCall{requester, &api.Request{Id: 1, Body: body}}, requester)
 }
 
 // runFor keeps the most requests pending that a loop accepts of each of requesters.
@@ -62,7 +61,7 @@ func TestHundredsOfConnectionsWithUnusedPermitsLeaveWindowFree(t *testing.T) {
 		l, requesters := newIdleLoop(), make([]*permitRequester, 500)
 		for index := range requesters {
 			if requesters[index] = (&permitRequester{}); hasUsedLoop {
-				l.permits.clients.recordCall(&call{client: requesters[index]}, 0)
+				l.permits.clients.recordCall(requesters[index], 0)
 			}
 		}
 		l.runFor(duration, requesters...)
@@ -75,13 +74,13 @@ func TestHundredsOfConnectionsWithUnusedPermitsLeaveWindowFree(t *testing.T) {
 
 func TestUseOfPermitEndsThrottling(t *testing.T) {
 	l, requester := newIdleLoop(), &permitRequester{}
-	l.permits.clients.recordCall(&call{client: requester}, 0)
+	l.permits.clients.recordCall(requester, 0)
 	l.runFor(2*minUnusedDuration, requester)
 	requester.grantedCount = 0
 	l.runFor(2*throttledGrantInterval, requester)
 	require.EqualValues(t, 2, requester.grantedCount)
 
-	l.permits.recordPermitUse(&call{client: requester})
+	l.permits.RecordPermitUse(requester)
 	l.runFor(time.Millisecond)
 	require.Greater(t, requester.grantedCount, uint32(testPermitCount/2))
 }

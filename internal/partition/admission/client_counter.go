@@ -1,4 +1,4 @@
-package partition
+package admission
 
 import (
 	"time"
@@ -15,19 +15,19 @@ type clientCounter struct {
 	periodEndTime time.Duration
 }
 
-func (c *clientCounter) recordCall(received *call, now time.Duration) {
+func (c *clientCounter) recordCall(connection env.Sender, now time.Duration) {
 	if now >= c.periodEndTime {
 		*c = clientCounter{clients: map[env.Sender]struct{}{}, previousCount: len(c.clients), periodEndTime: now + api.IdleTimeout}
 	}
-	c.clients[received.getConnection()] = struct{}{}
+	c.clients[connection] = struct{}{}
 }
 
-// getConnection identifies the connection of a client's call.
-func (c *call) getConnection() env.Sender {
-	if sender, isPerRequest := c.client.(env.RequestSender); isPerRequest {
+// getConnection identifies the connection of the sender of a request.
+func getConnection(client env.Sender) env.Sender {
+	if sender, isPerRequest := client.(env.RequestSender); isPerRequest {
 		return sender.GetConnection()
 	}
-	return c.client
+	return client
 }
 
 // hasConnection covers only the current period.

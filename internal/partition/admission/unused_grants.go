@@ -1,4 +1,4 @@
-package partition
+package admission
 
 import (
 	"maps"
@@ -26,7 +26,7 @@ type unusedGrants struct {
 	// isNewInLongQueue is set if the clientCounter lacked the connection at a grant from a long queue.
 	isNewInLongQueue bool
 	// requests are the unanswered AcquirePermits of a throttled connection, oldest first.
-	requests []*call
+	requests []acquireRequest
 }
 
 func (g unusedGrants) isThrottled() bool {
@@ -60,10 +60,11 @@ func (u *grantUsage) recordGrant(connection env.Sender, isNewInLongQueue bool, n
 	u.unusedByConnection[connection] = grants
 }
 
-// recordPermitUse ends the throttling of the connection that has sent c.
-func (w *permitWindow) recordPermitUse(c *call) {
-	if grants, hasGrants := w.usage.unusedByConnection[c.getConnection()]; hasGrants {
-		delete(w.usage.unusedByConnection, c.getConnection())
+// RecordPermitUse ends the throttling of client, which has sent a request with a permit.
+func (w *Window) RecordPermitUse(client env.Sender) {
+	connection := getConnection(client)
+	if grants, hasGrants := w.usage.unusedByConnection[connection]; hasGrants {
+		delete(w.usage.unusedByConnection, connection)
 		for _, request := range grants.requests {
 			w.queueAcquire(request)
 		}
@@ -71,8 +72,8 @@ func (w *permitWindow) recordPermitUse(c *call) {
 }
 
 // throttleAcquire takes over c if its connection is throttled.
-func (w *permitWindow) throttleAcquire(c *call) (isThrottled bool) {
-	connection := c.getConnection()
+func (w *Window) throttleAcquire(c acquireRequest) (isThrottled bool) {
+	connection := c.source.connection
 	grants := w.usage.unusedByConnection[connection]
 	if !grants.isThrottled() {
 		return false
@@ -90,7 +91,7 @@ func (w *permitWindow) throttleAcquire(c *call) (isThrottled bool) {
 }
 
 // scheduleThrottledGrant gives connection a permit with which it can end its throttling.
-func (w *permitWindow) scheduleThrottledGrant(connection env.Sender) {
+func (w *Window) scheduleThrottledGrant(connection env.Sender) {
 	w.loop.After(throttledGrantInterval, func() {
 		grants := w.usage.unusedByConnection[connection]
 		if len(grants.requests) == 0 {

@@ -1,4 +1,4 @@
-package partition
+package admission
 
 import (
 	"testing"
@@ -18,20 +18,20 @@ const testPermitCount = 64
 func runLogBoundLoad(ratePerSecond int, baseLatency time.Duration) (appliedCount int, maxLatency time.Duration) {
 	const duration = 5 * time.Minute
 	var now time.Duration
-	w := &permitWindow{loop: eventloop.New(func() time.Duration { return now }, func() {}), metrics: &metrics.Counters{}, minSize: testPermitCount}
-	w.loop.SetEndTurn(w.grantPermits)
+	w := &Window{loop: eventloop.New(func() time.Duration { return now }, func() {}), metrics: &metrics.Counters{}, minSize: testPermitCount}
+	w.loop.SetEndTurn(w.GrantPermits)
 	var proposalTimes []time.Duration
 	for ; now < duration; now += time.Millisecond {
 		w.loop.RunTurn()
 		for count := 0; count < ratePerSecond/1000 && len(proposalTimes) > 0 && now-proposalTimes[0] >= baseLatency; count++ {
-			if w.recordApply(proposalTimes[0]); now >= duration-time.Second {
+			if w.RecordApply(proposalTimes[0]); now >= duration-time.Second {
 				appliedCount, maxLatency = appliedCount+1, max(maxLatency, now-proposalTimes[0])
 			}
 			proposalTimes = proposalTimes[1:]
 		}
 		for w.getFreeCount() > 0 {
 			w.queuedCount.Add(1)
-			w.recordDequeue(&api.Request{Permit: api.Permit_PERMIT_GRANTED})
+			w.RecordDequeue(&api.Request{Permit: api.Permit_PERMIT_GRANTED})
 			w.proposalCount++
 			proposalTimes = append(proposalTimes, now)
 		}
@@ -72,13 +72,13 @@ func TestOverloadedLoopRefusesOnlyNewWorkWithoutGrant(t *testing.T) {
 		{"later statement of an older client", newStatement(true), false},
 	}
 	for _, testCase := range testCases {
-		w := &permitWindow{minSize: testPermitCount, proposalCount: burstFactor * testPermitCount}
-		if w.isOverloaded(testCase.request) {
+		w := &Window{minSize: testPermitCount, proposalCount: burstFactor * testPermitCount}
+		if w.IsOverloaded(testCase.request) {
 			t.Errorf("%s: refused within the burst allowance", testCase.name)
 		}
 		w.proposalCount += testPermitCount
-		if actual := w.isOverloaded(testCase.request); actual != testCase.expected {
-			t.Errorf("%s: isOverloaded() = %t, expected %t", testCase.name, actual, testCase.expected)
+		if actual := w.IsOverloaded(testCase.request); actual != testCase.expected {
+			t.Errorf("%s: IsOverloaded() = %t, expected %t", testCase.name, actual, testCase.expected)
 		}
 	}
 }
@@ -89,12 +89,12 @@ func TestClientsShareAssumedPermits(t *testing.T) {
 		index int
 	}
 	for clientCount, expected := range map[int]uint32{1: testPermitCount, 17: testPermitCount, 100: 10, 3000: 1} {
-		w := &permitWindow{minSize: testPermitCount}
+		w := &Window{minSize: testPermitCount}
 		for index := range 2 * clientCount {
-			w.clients.recordCall(&call{client: connection{index: index % clientCount}, request: &api.Request{}}, time.Second)
+			w.clients.recordCall(connection{index: index % clientCount}, time.Second)
 		}
 		var response api.Response
-		if w.describeWindow(&response); response.FreePermitCount != expected {
+		if w.DescribeWindow(&response); response.FreePermitCount != expected {
 			t.Errorf("each of %d clients may assume %d permits, expected %d", clientCount, response.FreePermitCount, expected)
 		}
 	}
