@@ -27,8 +27,8 @@ type acknowledgement struct {
 	isReceivingSnapshot bool
 }
 
-// acknowledgements holds the acknowledgement of each replica, by partition ID.
-type acknowledgements map[uint64]acknowledgement
+// Acknowledgements holds the acknowledgement of each replica, by partition ID.
+type Acknowledgements map[uint64]acknowledgement
 
 // getEndIndex returns the last index of the log after record, if record determines it.
 func getEndIndex(record *logpb.LogRecord) (index uint64, isDetermined bool) {
@@ -45,7 +45,7 @@ func decodeLogRecords(batches []logRecord) (records []*logpb.LogRecord) {
 	return records
 }
 
-func (a acknowledgements) observeSync(batches []logRecord) {
+func (a Acknowledgements) observeSync(batches []logRecord) {
 	for _, record := range decodeLogRecords(batches) {
 		replica := a[record.PartitionId]
 		if index, isDetermined := getEndIndex(record); isDetermined {
@@ -57,7 +57,7 @@ func (a acknowledgements) observeSync(batches []logRecord) {
 	}
 }
 
-func (a acknowledgements) observeRaftMessage(partitionID uint64, message *raftpb.Message) {
+func (a Acknowledgements) observeRaftMessage(partitionID uint64, message *raftpb.Message) {
 	// The leader of a later term may have replaced the entries of a response that was queued.
 	if replica := a[partitionID]; message.GetType() == raftpb.MsgAppResp && !message.GetReject() && message.GetTerm() >= replica.term {
 		replica.index = max(replica.index, message.GetIndex())
@@ -65,7 +65,7 @@ func (a acknowledgements) observeRaftMessage(partitionID uint64, message *raftpb
 	}
 }
 
-func (a acknowledgements) observeSnapshotPull(partitionID uint64) {
+func (a Acknowledgements) observeSnapshotPull(partitionID uint64) {
 	replica := a[partitionID]
 	replica.isReceivingSnapshot = true
 	a[partitionID] = replica
@@ -74,18 +74,18 @@ func (a acknowledgements) observeSnapshotPull(partitionID uint64) {
 // checkAcknowledgements requires a start from crashed, which a crash of the machine's disk has
 // left, to restore all entries that its replicas have acknowledged. The requirement passes
 // to crashed.
-func (m *machine) checkAcknowledgements(crashed *diskImage) {
-	expected := crashed.acknowledged
+func (m *Machine) checkAcknowledgements(crashed *DiskImage) {
+	expected := crashed.Acknowledged
 	// A removed replica has no state in the engine, whether that is durable or not.
-	for _, id := range storage.ListPartitionIDs(m.image.engine) {
-		replica := m.image.acknowledged[id]
+	for _, id := range storage.ListPartitionIDs(m.Image.Engine) {
+		replica := m.Image.Acknowledged[id]
 		if replica.isReceivingSnapshot {
 			replica.index, replica.isReceivingSnapshot = min(replica.index, replica.commitIndex), false
 		}
 		expected[id] = replica
 	}
 	// An unsynced record may replace uncommitted entries with fewer.
-	for _, record := range decodeLogRecords(m.image.records[m.image.countRecordsBefore(m.image.syncedPosition):]) {
+	for _, record := range decodeLogRecords(m.Image.records[m.Image.countRecordsBefore(m.Image.syncedPosition):]) {
 		if replica := expected[record.PartitionId]; len(record.Entries) > 0 {
 			index, _ := getEndIndex(record)
 			replica.index = min(replica.index, index)
@@ -95,36 +95,36 @@ func (m *machine) checkAcknowledgements(crashed *diskImage) {
 	lastIndexes, routes := m.loadReplicas(crashed)
 	for _, id := range slices.Sorted(maps.Keys(expected)) {
 		route := routes.GetRoute(id)
-		isRemoved := route != nil && !route.Partition.HasReplica(m.id)
+		isRemoved := route != nil && !route.Partition.HasReplica(m.ID)
 		if lastIndexes[id] < expected[id].index && !isRemoved {
-			m.reportFailure("after a crash of node %d, its log of partition %d ends at index %d, expected at least the acknowledged index %d",
-				m.id, id, lastIndexes[id], expected[id].index)
+			m.ReportFailure("after a crash of node %d, its log of partition %d ends at index %d, expected at least the acknowledged index %d",
+				m.ID, id, lastIndexes[id], expected[id].index)
 		}
-		m.counters["acknowledged_logs_checked"]++
+		m.Counters["acknowledged_logs_checked"]++
 	}
 }
 
 // loadReplicas starts the replicas from a copy of image, and returns the last index of each
 // log, by partition ID, and their descriptors. It uses a scheduler of its own, so it has no
 // effect on the run.
-func (m *machine) loadReplicas(image *diskImage) (map[uint64]uint64, *directory.Directory) {
+func (m *Machine) loadReplicas(image *DiskImage) (map[uint64]uint64, *directory.Directory) {
 	// The process has exited, so it drops its messages and its log records.
-	p := &process{
-		cluster: &cluster{scheduler: newScheduler(0, nil), machines: m.machines},
-		machine: &machine{id: m.id}, hasExited: true, peerSenders: map[link]*sender{},
+	p := &Process{
+		Cluster: &Cluster{Scheduler: newScheduler(0, nil), Machines: m.Machines},
+		machine: &Machine{ID: m.ID}, HasExited: true, peerSenders: map[Link]*sender{},
 	}
-	runtime := &process{cluster: p.cluster, machine: p.machine}
-	copied := &diskImage{engine: image.engine.Clone(), records: image.records, endPosition: image.endPosition, files: maps.Clone(image.files)}
+	runtime := &Process{Cluster: p.Cluster, machine: p.machine}
+	copied := &DiskImage{Engine: image.Engine.Clone(), records: image.records, endPosition: image.endPosition, Files: maps.Clone(image.Files)}
 	routes := directory.New()
 	replicas, err := partition.NewReplicaStore(partition.Config{
 		Environment: nodeenv.Environment{
 			Runtime: runtime, Network: p, Log: &simulatedLog{process: p, image: copied}, Files: simulatedFiles{p, copied},
-			Engine: copied.engine, Logger: slog.New(slog.DiscardHandler),
+			Engine: copied.Engine, Logger: slog.New(slog.DiscardHandler),
 		},
-		NodeID: m.id, LoopCount: 1, Settings: m.config.Settings, Directory: routes, Metrics: &metrics.Counters{},
+		NodeID: m.ID, LoopCount: 1, Settings: m.Config.Settings, Directory: routes, Metrics: &metrics.Counters{},
 	})
 	if err != nil {
-		m.reportFailure("load the replicas of node %d after its crash: %w", m.id, err)
+		m.ReportFailure("load the replicas of node %d after its crash: %w", m.ID, err)
 		return nil, routes
 	}
 	var lastIndexes map[uint64]uint64

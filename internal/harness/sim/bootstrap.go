@@ -17,125 +17,125 @@ import (
 // clusterName is that of all simulated nodes, so that only their identities tell clusters apart.
 const clusterName = "simulated"
 
-// waitingProcess is a run of a node whose disk is empty. Its searches run on a host of
+// WaitingProcess is a run of a node whose disk is empty. Its searches run on a host of
 // their own, which cuts between nodes do not affect.
-type waitingProcess struct {
+type WaitingProcess struct {
 	*bootstrap.Waiter
-	host *host
+	host *Host
 }
 
 // startWaiting starts the node once its engine is initialized.
-func (m *machine) startWaiting() {
-	m.writeTrace("n%d waits with an empty disk", m.id)
-	h, config := m.addHost(), m.config
+func (m *Machine) startWaiting() {
+	m.writeTrace("n%d waits with an empty disk", m.ID)
+	h, config := m.AddHost(), m.Config
 	// The operator passes --join only if the flags no longer lead to the cluster.
-	if len(m.machines) > len(config.InitialNodes) && !slices.ContainsFunc(m.machines, m.canJoinThrough) {
+	if len(m.Machines) > len(config.InitialNodes) && !slices.ContainsFunc(m.Machines, m.canJoinThrough) {
 		config.JoinAddresses = m.listJoinAddresses()
 	}
-	waiting := &waitingProcess{host: h, Waiter: bootstrap.NewWaiter(h.ctx, bootstrap.Config{
-		Node: config, ClusterName: clusterName, Engine: m.image.engine, Call: h.newBootstrapCall(), Logger: m.newLogger(m.id),
+	waiting := &WaitingProcess{host: h, Waiter: bootstrap.NewWaiter(h.Ctx, bootstrap.Config{
+		Node: config, ClusterName: clusterName, Engine: m.Image.Engine, Call: h.newBootstrapCall(), Logger: m.newLogger(m.ID),
 		GetTLS: func() *tls.Config { return nil },
 	})}
-	m.waiting, m.startError = waiting, nil
+	m.Waiting, m.StartError = waiting, nil
 	h.Go(func() {
 		err := waiting.Run()
-		if m.waiting != waiting {
+		if m.Waiting != waiting {
 			return
 		}
-		if m.waiting, m.startError, m.lastCrash = nil, err, crashKill; err == nil {
-			m.startProcess()
-		} else if !m.mayBeRemoved {
-			m.reportFailure("start node %d: %w", m.id, err)
+		if m.Waiting, m.StartError, m.lastCrash = nil, err, CrashKill; err == nil {
+			m.StartProcess()
+		} else if !m.MayBeRemoved {
+			m.ReportFailure("start node %d: %w", m.ID, err)
 		}
 	})
 }
 
 // canJoinThrough reports whether the flags of m name other, and that is a member with data.
-func (m *machine) canJoinThrough(other *machine) bool {
-	isNamed := slices.Contains(m.config.JoinAddresses, other.config.Node.Address) || len(m.config.JoinAddresses) == 0 && int(other.id) <= len(m.config.InitialNodes)
-	isInitialized, _ := storage.IsInitialized(other.image.engine)
-	return isNamed && isInitialized && !other.mayBeRemoved
+func (m *Machine) canJoinThrough(other *Machine) bool {
+	isNamed := slices.Contains(m.Config.JoinAddresses, other.Config.Node.Address) || len(m.Config.JoinAddresses) == 0 && int(other.ID) <= len(m.Config.InitialNodes)
+	isInitialized, _ := storage.IsInitialized(other.Image.Engine)
+	return isNamed && isInitialized && !other.MayBeRemoved
 }
 
-func (c *cluster) listJoinAddresses() (addresses []string) {
+func (c *Cluster) listJoinAddresses() (addresses []string) {
 	// maxCount exceeds the node count of all but the scale runs.
 	const maxCount = 16
-	for _, m := range c.machines[max(len(c.machines)-maxCount, 0):] {
-		addresses = append(addresses, m.config.Node.Address)
+	for _, m := range c.Machines[max(len(c.Machines)-maxCount, 0):] {
+		addresses = append(addresses, m.Config.Node.Address)
 	}
 	return addresses
 }
 
 // stopWaiting ends the waiting process, if there is one. Its last steps go to an engine
 // that is no longer used.
-func (m *machine) stopWaiting(kind crashKind) {
-	if m.waiting != nil {
-		m.waiting.host.cancel()
-		m.waiting.host.wakeCancelledTasks()
-		m.waiting, m.lastCrash, m.image = nil, kind, m.image.drawCrashImage(m.scheduler)
+func (m *Machine) stopWaiting(kind CrashKind) {
+	if m.Waiting != nil {
+		m.Waiting.host.Cancel()
+		m.Waiting.host.WakeCancelledTasks()
+		m.Waiting, m.lastCrash, m.Image = nil, kind, m.Image.DrawCrashImage(m.Scheduler)
 		m.resetClientConnections()
 	}
 }
 
 // answerWhileWaiting refuses the connection of any other request than api.Bootstrap.
-func (m *machine) answerWhileWaiting(client *clientNetwork, request *api.Request) {
-	waiting := m.waiting
+func (m *Machine) answerWhileWaiting(client *ClientNetwork, request *api.Request) {
+	waiting := m.Waiting
 	if reason := waiting.GetReason(); reason == "" || request.GetBootstrap() == nil {
-		client.refuseRequest(m.id, request, errors.New(cmp.Or(reason, "node is starting")))
+		client.refuseRequest(m.ID, request, errors.New(cmp.Or(reason, "node is starting")))
 		return
 	}
 	response := waiting.HandleRequest(request)
 	response.Id = request.Id
-	m.network.transmitPacket(m.network.newPacket(link{from: m.id, to: client.host.id}, nil, func() { client.receiveResponse(response) }))
-	waiting.host.wakeCancelledTasks()
+	m.Network.transmitPacket(m.Network.newPacket(Link{From: m.ID, To: client.Host.ID}, nil, func() { client.receiveResponse(response) }))
+	waiting.host.WakeCancelledTasks()
 }
 
 // admitPeer performs the checks of both ends of a handshake.
-func (p *process) admitPeer(source *process) bool {
-	local, remote := p.node.GetClusterRecord(), source.node.GetClusterRecord()
+func (p *Process) admitPeer(source *Process) bool {
+	local, remote := p.Node.GetClusterRecord(), source.Node.GetClusterRecord()
 	if local.GetAffiliation() == remote.GetAffiliation() {
 		return true
 	}
-	err := cmp.Or(local.CheckNode(source.machine.id, remote.GetAffiliation()), remote.CheckNode(p.machine.id, local.GetAffiliation()))
+	err := cmp.Or(local.CheckNode(source.machine.ID, remote.GetAffiliation()), remote.CheckNode(p.machine.ID, local.GetAffiliation()))
 	if err != nil {
-		p.counters["refused_peer_messages"]++
+		p.Counters["refused_peer_messages"]++
 	}
 	return err == nil
 }
 
 // admitNode performs the client's check of the handshake with p. A network that is not
 // pinned admits every node.
-func (n *clientNetwork) admitNode(p *process) error {
+func (n *ClientNetwork) admitNode(p *Process) error {
 	if n.pin == nil {
 		return nil
 	}
-	record := p.node.GetClusterRecord()
-	_, err := n.pin.Admit(platform.NodeCluster{Address: p.machine.config.Node.Address, FoundingDigest: record.GetFoundingDigest(), Affiliation: record.GetAffiliation()})
+	record := p.Node.GetClusterRecord()
+	_, err := n.pin.Admit(platform.NodeCluster{Address: p.machine.Config.Node.Address, FoundingDigest: record.GetFoundingDigest(), Affiliation: record.GetAffiliation()})
 	return err
 }
 
 // PinCluster pins the first node that receives a request, unless expected is set.
-func (n *clientNetwork) PinCluster(_ context.Context, _ []string, expected api.ClusterIdentity) (*platform.ClusterPin, error) {
+func (n *ClientNetwork) PinCluster(_ context.Context, _ []string, expected api.ClusterIdentity) (*platform.ClusterPin, error) {
 	n.pin = platform.NewClusterPin(expected)
 	return n.pin, nil
 }
 
 // refuseRequest makes request fail as if its handshake had.
-func (n *clientNetwork) refuseRequest(nodeID uint64, request *api.Request, cause error) {
-	network := n.host.network
-	network.transmitPacket(network.newPacket(link{from: nodeID, to: n.host.id}, nil, func() {
+func (n *ClientNetwork) refuseRequest(nodeID uint64, request *api.Request, cause error) {
+	network := n.Host.Network
+	network.transmitPacket(network.newPacket(Link{From: nodeID, To: n.Host.ID}, nil, func() {
 		n.completeCalls(platform.Delivery{Err: cause}, func(c call) bool { return c.requestID == request.Id })
 	}))
 }
 
 // newBootstrapCall returns a function for the tasks of h.
-func (h *host) newBootstrapCall() bootstrap.Call {
+func (h *Host) newBootstrapCall() bootstrap.Call {
 	network := h.NewNetwork(nil)
 	return func(ctx context.Context, address string, request *api.Bootstrap) (*api.BootstrapState, error) {
 		mailbox := network.NewMailbox()
 		defer mailbox.Close()
 		mailbox.Send(address, 0, &api.Request{Body: &api.Request_Bootstrap{Bootstrap: request}})
-		delivery, ok := mailbox.Receive(ctx, maxRunDuration)
+		delivery, ok := mailbox.Receive(ctx, MaxRunDuration)
 		if !ok {
 			return nil, cmp.Or(ctx.Err(), router.ErrDeadline)
 		}
@@ -146,10 +146,10 @@ func (h *host) newBootstrapCall() bootstrap.Call {
 	}
 }
 
-// initializeCluster runs "cluster init" for the founders that node 1 lists. It must be
+// InitializeCluster runs "cluster init" for the founders that node 1 lists. It must be
 // called by a task of h.
-func (h *host) initializeCluster(ignoresExistingCluster bool) (*bootstrap.Founding, error) {
-	return bootstrap.Initialize(h.ctx, bootstrap.InitOptions{
-		Endpoints: []string{formatAddress(1)}, Call: h.newBootstrapCall(), ResponseTimeout: livenessTimeout, IgnoreExistingCluster: ignoresExistingCluster,
+func (h *Host) InitializeCluster(ignoresExistingCluster bool) (*bootstrap.Founding, error) {
+	return bootstrap.Initialize(h.Ctx, bootstrap.InitOptions{
+		Endpoints: []string{FormatAddress(1)}, Call: h.newBootstrapCall(), ResponseTimeout: LivenessTimeout, IgnoreExistingCluster: ignoresExistingCluster,
 	})
 }

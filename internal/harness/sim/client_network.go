@@ -18,16 +18,16 @@ var (
 	errNetworkClosed   = errors.New("network closed")
 )
 
-// clientNetwork implements platform.Network.
-type clientNetwork struct {
-	host          *host
+// ClientNetwork implements platform.Network.
+type ClientNetwork struct {
+	Host          *Host
 	pin           *platform.ClusterPin
 	lastRequestID uint64
 	// calls holds the unanswered requests of open mailboxes, in ID order.
 	calls    []call
 	isClosed bool
 	// replayFilters outlast a restart, since a real connection refuses the IDs of an earlier one.
-	replayFilters map[*machine]transport.ReplayFilter
+	replayFilters map[*Machine]transport.ReplayFilter
 }
 
 type call struct {
@@ -37,52 +37,52 @@ type call struct {
 	tag       uint64
 }
 
-func (n *clientNetwork) NewMailbox() platform.Mailbox { return &mailbox{network: n} }
+func (n *ClientNetwork) NewMailbox() platform.Mailbox { return &mailbox{network: n} }
 
-func (n *clientNetwork) SendOneWay(address string, request *api.Request) {
+func (n *ClientNetwork) SendOneWay(address string, request *api.Request) {
 	if !n.isClosed {
 		request.Id = 0
-		n.sendRequest(n.host.machinesByAddress[address], request)
+		n.sendRequest(n.Host.machinesByAddress[address], request)
 	}
 }
 
-func (n *clientNetwork) Close() {
+func (n *ClientNetwork) Close() {
 	n.isClosed = true
 	n.completeCalls(platform.Delivery{Err: errNetworkClosed}, func(call) bool { return true })
 }
 
-func (n *clientNetwork) sendRequest(target *machine, request *api.Request) {
-	route, network := link{from: n.host.id, to: target.id}, n.host.network
+func (n *ClientNetwork) sendRequest(target *Machine, request *api.Request) {
+	route, network := Link{From: n.Host.ID, To: target.ID}, n.Host.Network
 	network.transmitPacket(network.encodePacket(route, request, func(message proto.Message) {
 		if received := message.(*api.Request); n.admitRequest(target, received) {
-			target.receiveRequest(n, received)
+			target.ReceiveRequest(n, received)
 		}
 	}))
-	n.host.observeMessage(route, request)
+	n.Host.observeMessage(route, request)
 }
 
 // admitRequest applies the server's transport.ReplayFilter. It also admits the duplicates
 // of a commit that follows other requests, as if the client had resent it under a new ID.
-func (n *clientNetwork) admitRequest(target *machine, request *api.Request) bool {
+func (n *ClientNetwork) admitRequest(target *Machine, request *api.Request) bool {
 	if n.replayFilters == nil {
-		n.replayFilters = map[*machine]transport.ReplayFilter{}
+		n.replayFilters = map[*Machine]transport.ReplayFilter{}
 	}
 	filter := n.replayFilters[target]
 	isAdmitted := filter.AdmitRequest(request) || !request.HasPermit() && request.GetCommit().GetHeader().GetSequence() > 1
 	if n.replayFilters[target] = filter; !isAdmitted && request.GetCommit() != nil {
-		n.host.counters["replayed_commits_dropped"]++
+		n.Host.Counters["replayed_commits_dropped"]++
 	}
 	return isAdmitted
 }
 
-func (n *clientNetwork) receiveResponse(response *api.Response) {
+func (n *ClientNetwork) receiveResponse(response *api.Response) {
 	n.completeCalls(platform.Delivery{Response: response}, func(c call) bool { return c.requestID == response.Id })
 }
 
 // resetConnection makes the requests that have been sent to nodeID fail.
-func (n *clientNetwork) resetConnection(nodeID uint64) {
-	lastRequestID, network := n.lastRequestID, n.host.network
-	network.transmitPacket(network.newPacket(link{from: nodeID, to: n.host.id}, nil, func() {
+func (n *ClientNetwork) resetConnection(nodeID uint64) {
+	lastRequestID, network := n.lastRequestID, n.Host.Network
+	network.transmitPacket(network.newPacket(Link{From: nodeID, To: n.Host.ID}, nil, func() {
 		n.completeCalls(platform.Delivery{Err: errConnectionReset}, func(c call) bool {
 			return c.nodeID == nodeID && c.requestID <= lastRequestID
 		})
@@ -90,24 +90,24 @@ func (n *clientNetwork) resetConnection(nodeID uint64) {
 }
 
 // completeCalls passes delivery to the mailbox of each call that matches.
-func (n *clientNetwork) completeCalls(delivery platform.Delivery, matches func(call) bool) {
+func (n *ClientNetwork) completeCalls(delivery platform.Delivery, matches func(call) bool) {
 	n.calls = slices.DeleteFunc(n.calls, func(c call) bool {
 		if !matches(c) {
 			return false
 		}
-		if n.host.trace != nil {
-			n.host.writeTrace("receive n%d->%s request %d, error %v", c.nodeID, formatEndpoint(n.host.id), c.requestID, delivery.Err)
+		if n.Host.trace != nil {
+			n.Host.writeTrace("receive n%d->%s request %d, error %v", c.nodeID, formatEndpoint(n.Host.ID), c.requestID, delivery.Err)
 		}
 		delivery.Tag = c.tag
 		c.mailbox.deliveries = append(c.mailbox.deliveries, delivery)
-		n.host.endWait(c.mailbox.wait)
+		n.Host.endWait(c.mailbox.wait)
 		return true
 	})
 }
 
 // mailbox implements platform.Mailbox.
 type mailbox struct {
-	network    *clientNetwork
+	network    *ClientNetwork
 	deliveries []platform.Delivery
 	// wait is the latest blocking call of Receive.
 	wait    *wait
@@ -120,17 +120,17 @@ func (m *mailbox) Send(address string, tag uint64, request *api.Request) {
 		m.deliveries = append(m.deliveries, platform.Delivery{Tag: tag, Err: errNetworkClosed})
 		return
 	}
-	target := n.host.machinesByAddress[address]
+	target := n.Host.machinesByAddress[address]
 	n.lastRequestID++
 	request.Id = n.lastRequestID
-	n.calls = append(n.calls, call{request.Id, target.id, m, tag})
+	n.calls = append(n.calls, call{request.Id, target.ID, m, tag})
 	n.sendRequest(target, request)
 }
 
 func (m *mailbox) Receive(ctx context.Context, timeout time.Duration) (platform.Delivery, bool) {
 	if len(m.deliveries) == 0 && !m.isWoken && ctx.Err() == nil {
-		m.wait = &wait{m.network.host.current, ctx}
-		m.network.host.blockTask(m.wait, timeout)
+		m.wait = &wait{m.network.Host.current, ctx}
+		m.network.Host.blockTask(m.wait, timeout)
 	}
 	if len(m.deliveries) == 0 {
 		m.isWoken = false
@@ -143,9 +143,14 @@ func (m *mailbox) Receive(ctx context.Context, timeout time.Duration) (platform.
 
 func (m *mailbox) Wake() {
 	m.isWoken = true
-	m.network.host.endWait(m.wait)
+	m.network.Host.endWait(m.wait)
 }
 
 func (m *mailbox) Close() {
 	m.network.calls = slices.DeleteFunc(m.network.calls, func(c call) bool { return c.mailbox == m })
 }
+
+// GetClientName implements env.NamedSender.
+func (s *sender) GetClientName() string { return FormatClientName(s.link.To) }
+
+func FormatClientName(hostID uint64) string { return "host " + FormatAddress(hostID) }

@@ -9,15 +9,15 @@ import (
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
-// cloneState is the part of a machine that only runs with cluster.hasClones use.
+// cloneState is the part of a machine that only runs with cluster.HasClones use.
 type cloneState struct {
-	// clone is the second machine with this ID, or nil. It is not in cluster.machines,
+	// Clone is the second machine with this ID, or nil. It is not in cluster.machines,
 	// and clients do not reach it.
-	clone *machine
-	// clonePeerIDs holds the nodes for which this ID's address leads to clone.
-	clonePeerIDs map[uint64]bool
-	// cutPeerIDs holds the nodes that receive nothing from this machine.
-	cutPeerIDs map[uint64]bool
+	Clone *Machine
+	// ClonePeerIDs holds the nodes for which this ID's address leads to clone.
+	ClonePeerIDs map[uint64]bool
+	// CutPeerIDs holds the nodes that receive nothing from this machine.
+	CutPeerIDs map[uint64]bool
 	// minEpoch is passed from a superseded process to its successor.
 	minEpoch uint64
 	// isRetired is set on a clone that stays down.
@@ -30,43 +30,43 @@ type admission struct {
 	self    fence.Process
 	history fence.History
 	// admitted holds the peers' processes that have completed a handshake.
-	admitted map[*process]bool
+	admitted map[*Process]bool
 }
 
-func (p *process) startAdmission() {
-	m, image := p.machine, p.machine.image
+func (p *Process) startAdmission() {
+	m, image := p.machine, p.machine.Image
 	table, err := fence.Load(image.processes, func(content []byte) error {
 		image.processes = content
 		return nil
 	})
-	p.requireSuccess("load the fence", err)
-	self, err := table.StartProcess(m.id, max(m.minEpoch, uint64(p.GetWallTime())), p.GetRandom())
-	p.requireSuccess("start a process", err)
-	p.admission = &admission{table, self, fence.History{WasSuperseded: m.minEpoch != 0}, map[*process]bool{}}
+	p.RequireSuccess("load the fence", err)
+	self, err := table.StartProcess(m.ID, max(m.minEpoch, uint64(p.GetWallTime())), p.GetRandom())
+	p.RequireSuccess("start a process", err)
+	p.admission = &admission{table, self, fence.History{WasSuperseded: m.minEpoch != 0}, map[*Process]bool{}}
 	m.minEpoch = 0
 }
 
 // getDestination returns the machine that receives what senderID sends to m's ID.
-func (m *machine) getDestination(senderID uint64) *machine {
-	if m.clonePeerIDs[senderID] {
-		return m.clone
+func (m *Machine) getDestination(senderID uint64) *Machine {
+	if m.ClonePeerIDs[senderID] {
+		return m.Clone
 	}
 	return m
 }
 
 // admitMessage reports whether p may receive message from source.
-func (p *process) admitMessage(source *process, message *peerpb.PeerMessage) bool {
-	local, remote, sourceID := p.admission, source.admission, source.machine.id
-	if source.machine.cutPeerIDs[p.machine.id] || remote.table.IsFenced(p.machine.id, local.self) {
+func (p *Process) admitMessage(source *Process, message *peerpb.PeerMessage) bool {
+	local, remote, sourceID := p.admission, source.admission, source.machine.ID
+	if source.machine.CutPeerIDs[p.machine.ID] || remote.table.IsFenced(p.machine.ID, local.self) {
 		return false
 	}
 	if !local.admitted[source] || local.table.IsFenced(sourceID, remote.self) {
-		if source.hasExited {
+		if source.HasExited {
 			return false
 		}
 		err := local.table.Admit(sourceID, remote.self, func() string { return p.findRival(sourceID, remote.self) })
 		if conflict, isRefused := errors.AsType[*fence.Conflict](err); isRefused {
-			source.scheduleCallback(p.network.latency, func() { source.handleConflict(conflict) })
+			source.scheduleCallback(p.Network.Latency, func() { source.handleConflict(conflict) })
 			return false
 		}
 		local.admitted[source], remote.history.WasAdmitted = true, true
@@ -77,78 +77,78 @@ func (p *process) admitMessage(source *process, message *peerpb.PeerMessage) boo
 	return true
 }
 
-func (p *process) findRival(nodeID uint64, source fence.Process) (address string) {
-	m := p.getMachine(nodeID).getDestination(p.machine.id)
-	if m.process == nil || m.process.admission.self == source || m.process.isPaused || m.cutPeerIDs[p.machine.id] {
+func (p *Process) findRival(nodeID uint64, source fence.Process) (address string) {
+	m := p.GetMachine(nodeID).getDestination(p.machine.ID)
+	if m.Process == nil || m.Process.admission.self == source || m.Process.IsPaused || m.CutPeerIDs[p.machine.ID] {
 		return ""
 	}
-	return m.config.Node.Address
+	return m.Config.Node.Address
 }
 
-func (p *process) handleConflict(conflict *fence.Conflict) {
+func (p *Process) handleConflict(conflict *fence.Conflict) {
 	// supervisorDelay is the time after which a process that has exited is started again.
 	const supervisorDelay = time.Second
 	m, history := p.machine, p.admission.history
-	history.HasRecovered = p.node.GetMetrics().Get(metrics.Recoveries) > 0
+	history.HasRecovered = p.Node.GetMetrics().Get(metrics.Recoveries) > 0
 	switch conflict.SelectAction(history) {
 	case fence.ActionRestart:
-		p.recordFault("superseded_process", "n%d", m.id)
-		m.endProcess(crashKill)
+		p.RecordFault("superseded_process", "n%d", m.ID)
+		m.endProcess(CrashKill)
 		m.minEpoch = conflict.NewerEpoch + 1
-		m.startProcess()
+		m.StartProcess()
 	case fence.ActionExit:
-		p.recordFault("refused_process", "n%d", m.id)
-		m.endProcess(crashKill)
-		p.schedule(supervisorDelay, func() {
+		p.RecordFault("refused_process", "n%d", m.ID)
+		m.endProcess(CrashKill)
+		p.Schedule(supervisorDelay, func() {
 			if !m.isRetired {
-				m.startProcess()
+				m.StartProcess()
 			}
 		})
 	case fence.ActionContinue, fence.ActionWait:
 	}
 }
 
-// startClone starts a second machine with m's ID on image.
-func (m *machine) startClone(image *diskImage) {
-	m.recordFault("clone", "n%d", m.id)
-	m.clone = &machine{cluster: m.cluster, id: m.id, config: m.config, image: image, disk: diskState{latency: m.disk.latency}}
-	m.clone.clockOffset = m.drawDuration(-time.Hour, time.Hour)
-	m.clone.startProcess()
+// StartClone starts a second machine with m's ID on image.
+func (m *Machine) StartClone(image *DiskImage) {
+	m.RecordFault("clone", "n%d", m.ID)
+	m.Clone = &Machine{Cluster: m.Cluster, ID: m.ID, Config: m.Config, Image: image, Disk: DiskState{latency: m.Disk.latency}}
+	m.Clone.ClockOffset = m.DrawDuration(-time.Hour, time.Hour)
+	m.Clone.StartProcess()
 }
 
-func (m *machine) stopClone() {
-	m.clone.isRetired = true
-	m.clone.crashProcess(crashKill)
-	m.clone, m.clonePeerIDs, m.cutPeerIDs = nil, nil, nil
+func (m *Machine) StopClone() {
+	m.Clone.isRetired = true
+	m.Clone.CrashProcess(CrashKill)
+	m.Clone, m.ClonePeerIDs, m.CutPeerIDs = nil, nil, nil
 }
 
-// cloneNode runs a copy of target, or an empty node with its ID, and changes a few times
+// CloneNode runs a copy of target, or an empty node with its ID, and changes a few times
 // which of the two each peer reaches. One of the two has an old disk, so it counts as damage.
-func (i *injector) cloneNode(target *machine) {
-	if i.isDiskDamaged || i.hasSoleVoters {
+func (i *Injector) CloneNode(target *Machine) {
+	if i.IsDiskDamaged || i.hasSoleVoters {
 		return
 	}
-	i.isDiskDamaged = true
-	target.startClone(drawElement(i.scheduler, newDiskImage(), target.image.drawCrashImage(i.scheduler)))
+	i.IsDiskDamaged = true
+	target.StartClone(DrawElement(i.Scheduler, NewDiskImage(), target.Image.DrawCrashImage(i.Scheduler)))
 	var elapsed time.Duration
-	for range i.drawInt(1, 5) {
-		i.schedulePending(elapsed, func() { i.drawClonePeers(target) })
-		elapsed += i.drawFaultDuration() + time.Microsecond
+	for range i.DrawInt(1, 5) {
+		i.SchedulePending(elapsed, func() { i.drawClonePeers(target) })
+		elapsed += i.DrawFaultDuration() + time.Microsecond
 	}
-	i.schedulePending(elapsed, func() {
-		target.stopClone()
-		i.control.Go(i.watchDiskRepair)
+	i.SchedulePending(elapsed, func() {
+		target.StopClone()
+		i.Control.Go(i.watchDiskRepair)
 	})
 }
 
-func (i *injector) drawClonePeers(original *machine) {
-	original.clonePeerIDs, original.cutPeerIDs, original.clone.cutPeerIDs = map[uint64]bool{}, map[uint64]bool{}, map[uint64]bool{}
-	probability := drawElement(i.scheduler, 0, 0.5, 0.5, 1)
-	for _, id := range i.listOtherNodes(original.id) {
-		other := original.clone
-		if original.clonePeerIDs[id] = i.drawBool(probability); original.clonePeerIDs[id] {
+func (i *Injector) drawClonePeers(original *Machine) {
+	original.ClonePeerIDs, original.CutPeerIDs, original.Clone.CutPeerIDs = map[uint64]bool{}, map[uint64]bool{}, map[uint64]bool{}
+	probability := DrawElement(i.Scheduler, 0, 0.5, 0.5, 1)
+	for _, id := range i.ListOtherNodes(original.ID) {
+		other := original.Clone
+		if original.ClonePeerIDs[id] = i.DrawBool(probability); original.ClonePeerIDs[id] {
 			other = original
 		}
-		other.cutPeerIDs[id] = i.drawBool(0.8)
+		other.CutPeerIDs[id] = i.DrawBool(0.8)
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
 )
 
-// The CPU time of a loop's operations at a cpuSlowdown of 1. They are rounded from
+// The CPU time of a loop's operations at a CPUSlowdown of 1. They are rounded from
 // profiles of the server: a payment costs its leader's loop about 100 µs, and a loop
 // spills about 200 MB/s.
 const (
@@ -25,9 +25,9 @@ const (
 )
 
 // chargeCPU advances the time of the running turn. Work outside the loops is free.
-func (p *process) chargeCPU(cost time.Duration, byteCount int) {
+func (p *Process) chargeCPU(cost time.Duration, byteCount int) {
 	if p.isInTurn {
-		p.now += (cost + time.Duration(byteCount)*byteCost) * time.Duration(p.machine.cpuSlowdown)
+		p.Now += (cost + time.Duration(byteCount)*byteCost) * time.Duration(p.machine.CPUSlowdown)
 	}
 }
 
@@ -36,19 +36,19 @@ func (p *process) chargeCPU(cost time.Duration, byteCount int) {
 // It then returns to the start of the turn, where all other loops and hosts still are.
 func (d *loopDriver) runChargedTurn() (deadline time.Duration) {
 	p := d.process
-	startTime := p.now
+	startTime := p.Now
 	p.isInTurn = true
 	deadline = d.loop.RunTurn()
 	p.isInTurn = false
-	p.machine.busyTime += p.now - startTime
-	d.turnEndTime, p.now = p.now, startTime
+	p.machine.busyTime += p.Now - startTime
+	d.turnEndTime, p.Now = p.Now, startTime
 	return deadline
 }
 
 // chargedReader charges the reads of an engine or one of its snapshots.
 type chargedReader struct {
 	reader  engine.Reader
-	process *process
+	process *Process
 }
 
 func (r chargedReader) Get(key []byte) ([]byte, bool) {
@@ -65,7 +65,7 @@ func (r chargedReader) NewIterator(span engine.Span) engine.Iterator {
 
 type chargedIterator struct {
 	engine.Iterator
-	process *process
+	process *Process
 }
 
 func (i chargedIterator) Next() bool {
@@ -79,7 +79,7 @@ func (i chargedIterator) Next() bool {
 
 type chargedBatch struct {
 	engine.Batch
-	process *process
+	process *Process
 }
 
 func (b chargedBatch) Set(key, value []byte) {

@@ -10,9 +10,9 @@ import (
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
 )
 
-// diskImage is the content of a node's disk.
-type diskImage struct {
-	engine  *engine.Memory
+// DiskImage is the content of a node's disk.
+type DiskImage struct {
+	Engine  *engine.Memory
 	records []logRecord
 	// syncedPosition is the end of the durable records.
 	syncedPosition uint64
@@ -20,10 +20,10 @@ type diskImage struct {
 	endPosition uint64
 	// processes is the saved fence.Table.
 	processes []byte
-	// files holds the retained log, by file ID.
-	files map[uint64][]byte
-	// acknowledged is no content of the disk, but what a start from it must restore.
-	acknowledged acknowledgements
+	// Files holds the retained log, by file ID.
+	Files map[uint64][]byte
+	// Acknowledged is no content of the disk, but what a start from it must restore.
+	Acknowledged Acknowledgements
 }
 
 type logRecord struct {
@@ -31,12 +31,12 @@ type logRecord struct {
 	data     []byte
 }
 
-func newDiskImage() *diskImage {
-	return &diskImage{engine: engine.NewMemory(), files: map[uint64][]byte{}, acknowledged: acknowledgements{}}
+func NewDiskImage() *DiskImage {
+	return &DiskImage{Engine: engine.NewMemory(), Files: map[uint64][]byte{}, Acknowledged: Acknowledgements{}}
 }
 
 // countRecordsBefore returns the number of records that start before position.
-func (d *diskImage) countRecordsBefore(position uint64) int {
+func (d *DiskImage) countRecordsBefore(position uint64) int {
 	count := len(d.records)
 	for count > 0 && d.records[count-1].position >= position {
 		count--
@@ -44,62 +44,62 @@ func (d *diskImage) countRecordsBefore(position uint64) int {
 	return count
 }
 
-// drawCrashImage returns an image that a crash at this instant can leave. The
+// DrawCrashImage returns an image that a crash at this instant can leave. The
 // log and the engine each lose none, some or all of their volatile suffix.
-func (d *diskImage) drawCrashImage(s *scheduler) *diskImage {
+func (d *DiskImage) DrawCrashImage(s *Scheduler) *DiskImage {
 	syncedCount := d.countRecordsBefore(d.syncedPosition)
-	recordCount := drawElement(s, syncedCount, s.drawInt(syncedCount, len(d.records)), len(d.records))
-	image := &diskImage{
+	recordCount := DrawElement(s, syncedCount, s.DrawInt(syncedCount, len(d.records)), len(d.records))
+	image := &DiskImage{
 		records:        slices.Clone(d.records[:recordCount]),
 		syncedPosition: d.endPosition,
 		endPosition:    d.endPosition,
 		processes:      d.processes,
-		files:          maps.Clone(d.files),
-		acknowledged:   acknowledgements{},
+		Files:          maps.Clone(d.Files),
+		Acknowledged:   Acknowledgements{},
 	}
-	if s.drawBool(0.25) {
-		image.engine = d.engine.Clone()
-		image.engine.Flush()
+	if s.DrawBool(0.25) {
+		image.Engine = d.Engine.Clone()
+		image.Engine.Flush()
 	} else {
-		image.engine = d.engine.Crash(drawElement(s, 0, s.random.Uint64(), s.random.Uint64()))
+		image.Engine = d.Engine.Crash(DrawElement(s, 0, s.Random.Uint64(), s.Random.Uint64()))
 	}
 	return image
 }
 
-// diskState is the condition of a node's disk, which outlasts a restart.
-type diskState struct {
+// DiskState is the condition of a node's disk, which outlasts a restart.
+type DiskState struct {
 	// latency is the mean duration of a sync or a background job.
 	latency time.Duration
-	// slowdown is added to latency while the disk is slow.
-	slowdown time.Duration
-	// No operation completes before stallEnd.
-	stallEnd time.Duration
-	// A full disk is exhausted, unless it hasReserve.
-	isFull, hasReserve bool
-	// isBacklogged makes the engine report that its flushes are behind.
-	isBacklogged bool
+	// Slowdown is added to latency while the disk is slow.
+	Slowdown time.Duration
+	// No operation completes before StallEnd.
+	StallEnd time.Duration
+	// A full disk is exhausted, unless it HasReserve.
+	IsFull, HasReserve bool
+	// IsBacklogged makes the engine report that its flushes are behind.
+	IsBacklogged bool
 }
 
 // scheduleDiskOperation runs complete once an operation that starts now has ended.
-func (p *process) scheduleDiskOperation(complete func()) {
+func (p *Process) scheduleDiskOperation(complete func()) {
 	const stallPollInterval = 50 * time.Millisecond
-	disk := &p.machine.disk
-	latency := disk.latency + disk.slowdown
+	disk := &p.machine.Disk
+	latency := disk.latency + disk.Slowdown
 	var poll func()
 	poll = func() {
-		if p.now < disk.stallEnd {
-			p.scheduleCallback(min(disk.stallEnd-p.now, stallPollInterval), poll)
+		if p.Now < disk.StallEnd {
+			p.scheduleCallback(min(disk.StallEnd-p.Now, stallPollInterval), poll)
 			return
 		}
 		complete()
 	}
-	p.scheduleCallback(p.drawDuration(latency/2, latency*3/2), poll)
+	p.scheduleCallback(p.DrawDuration(latency/2, latency*3/2), poll)
 }
 
 // simulatedLog implements env.Log with group commit.
 type simulatedLog struct {
-	process *process
-	image   *diskImage
+	process *Process
+	image   *DiskImage
 	// waiting holds the callbacks of the records that the next sync covers.
 	waiting   []func()
 	isSyncing bool
@@ -119,7 +119,7 @@ func (l *simulatedLog) Replay(visit func(record []byte) error) error {
 
 func (l *simulatedLog) Append(record []byte, done func()) {
 	const headerBytes = 8
-	if l.process.hasExited {
+	if l.process.HasExited {
 		return
 	}
 	l.process.chargeCPU(messageCost, len(record))
@@ -138,9 +138,9 @@ func (l *simulatedLog) startSync() {
 	batches := l.image.records[len(l.image.records)-len(callbacks):]
 	l.waiting, l.isSyncing = nil, true
 	l.process.scheduleDiskOperation(func() {
-		l.process.writeTrace("n%d synced %d records", l.process.machine.id, len(callbacks))
+		l.process.writeTrace("n%d synced %d records", l.process.machine.ID, len(callbacks))
 		l.image.syncedPosition, l.isSyncing = position, false
-		l.image.acknowledged.observeSync(batches)
+		l.image.Acknowledged.observeSync(batches)
 		for _, done := range callbacks {
 			done()
 		}
@@ -159,46 +159,46 @@ func (l *simulatedLog) GetPosition() uint64 { return l.image.endPosition }
 
 func (l *simulatedLog) Truncate(position uint64) {
 	count := l.image.countRecordsBefore(min(position, l.image.syncedPosition))
-	count = drawElement(l.process.scheduler, count, l.process.drawInt(0, count))
+	count = DrawElement(l.process.Scheduler, count, l.process.DrawInt(0, count))
 	l.image.records = l.image.records[count:]
-	l.process.counters["log_records_truncated"] += uint64(count)
-	l.process.writeTrace("n%d truncated %d records", l.process.machine.id, count)
+	l.process.Counters["log_records_truncated"] += uint64(count)
+	l.process.writeTrace("n%d truncated %d records", l.process.machine.ID, count)
 }
 
 // simulatedEngine adds the disk's condition and crash points to an engine.
 type simulatedEngine struct {
 	*engine.Memory
-	process *process
+	process *Process
 }
 
 func (e simulatedEngine) IsBacklogged() bool {
-	disk := &e.process.machine.disk
-	return disk.isBacklogged || e.process.now < disk.stallEnd
+	disk := &e.process.machine.Disk
+	return disk.IsBacklogged || e.process.Now < disk.StallEnd
 }
 
 func (e simulatedEngine) EstimateSize(span engine.Span) uint64 {
-	e.process.estimateCount++
+	e.process.EstimateCount++
 	return e.Memory.EstimateSize(span)
 }
 
 func (e simulatedEngine) Flush() {
 	e.Memory.Flush()
-	e.process.writeTrace("n%d flushed its engine", e.process.machine.id)
+	e.process.writeTrace("n%d flushed its engine", e.process.machine.ID)
 	e.process.observeLocalStep(stepEngineFlush)
 }
 
 func (e simulatedEngine) NewSnapshot() engine.Snapshot {
-	e.process.viewCount++
+	e.process.ViewCount++
 	return simulatedSnapshot{e.Memory.NewSnapshot(), e.process}
 }
 
 type simulatedSnapshot struct {
 	engine.Snapshot
-	process *process
+	process *Process
 }
 
 func (s simulatedSnapshot) Close() {
-	s.process.viewCount--
+	s.process.ViewCount--
 	s.Snapshot.Close()
 }
 
@@ -208,21 +208,21 @@ func (e simulatedEngine) NewIngestion(spans []engine.Span) engine.Ingestion {
 
 type simulatedIngestion struct {
 	engine.Ingestion
-	process *process
+	process *Process
 }
 
 func (i simulatedIngestion) Commit() {
-	i.process.observeLocalStep(stepBeforeIngestion)
+	i.process.observeLocalStep(StepBeforeIngestion)
 	i.Ingestion.Commit()
-	i.process.writeTrace("n%d ingested a snapshot", i.process.machine.id)
-	i.process.observeLocalStep(stepAfterIngestion)
+	i.process.writeTrace("n%d ingested a snapshot", i.process.machine.ID)
+	i.process.observeLocalStep(StepAfterIngestion)
 }
 
-func (d *diskState) getState() api.DiskState {
+func (d *DiskState) getState() api.DiskState {
 	switch {
-	case !d.isFull:
+	case !d.IsFull:
 		return api.DiskState_DISK_STATE_NORMAL
-	case d.hasReserve:
+	case d.HasReserve:
 		return api.DiskState_DISK_STATE_FULL
 	}
 	return api.DiskState_DISK_STATE_EXHAUSTED

@@ -4,61 +4,61 @@ import (
 	"time"
 )
 
-// fault disturbs the cluster at or around the node target, and schedules its
+// Fault disturbs the cluster at or around the node target, and schedules its
 // own recovery. It may be called inside a turn, so it must not block.
-type fault func(i *injector, target *machine)
+type Fault func(i *Injector, target *Machine)
 
 // unplannedFaults are the faults from which a seed draws its subset.
-var unplannedFaults = []fault{
-	(*injector).killNode,
-	(*injector).cutPower,
-	(*injector).crashAllNodes,
-	(*injector).pauseNode,
-	(*injector).isolateNode,
-	(*injector).cutRandomLinks,
-	(*injector).cutClientLinks,
-	(*injector).resetConnection,
-	(*injector).stallDisk,
-	(*injector).addDiskLatency,
-	(*injector).fillDisk,
-	(*injector).wipeDisk,
-	(*injector).rollBackDisk,
-	(*injector).jumpNodeClock,
-	(*injector).jumpClientClock,
-	(*injector).removeClient,
+var unplannedFaults = []Fault{
+	(*Injector).KillNode,
+	(*Injector).CutPower,
+	(*Injector).CrashAllNodes,
+	(*Injector).PauseNode,
+	(*Injector).IsolateNode,
+	(*Injector).CutRandomLinks,
+	(*Injector).cutClientLinks,
+	(*Injector).resetConnection,
+	(*Injector).stallDisk,
+	(*Injector).AddDiskLatency,
+	(*Injector).fillDisk,
+	(*Injector).WipeDisk,
+	(*Injector).rollBackDisk,
+	(*Injector).JumpNodeClock,
+	(*Injector).jumpClientClock,
+	(*Injector).removeClient,
 }
 
-// injector injects the random faults of one seed.
-type injector struct {
-	*cluster
-	faults []fault
-	// endTime is when the last fault may start.
-	endTime time.Duration
-	// pendingCount is the number of faults and operations that have not ended.
-	pendingCount int
-	// workloadHosts holds the hosts of the clients that have not vanished.
-	workloadHosts []*host
-	// isDiskDamaged is set from the damage of a disk until its node has caught up.
-	isDiskDamaged bool
-	// hasLongClockJumps lets a wrong clock outlast the retention.
-	hasLongClockJumps bool
+// Injector injects the random faults of one seed.
+type Injector struct {
+	*Cluster
+	Faults []Fault
+	// EndTime is when the last fault may start.
+	EndTime time.Duration
+	// PendingCount is the number of faults and operations that have not ended.
+	PendingCount int
+	// WorkloadHosts holds the hosts of the clients that have not vanished.
+	WorkloadHosts []*Host
+	// IsDiskDamaged is set from the damage of a disk until its node has caught up.
+	IsDiskDamaged bool
+	// HasLongClockJumps lets a wrong clock outlast the retention.
+	HasLongClockJumps bool
 	// hasSoleVoters is set while a partition may have one voter, whose disk is the only copy.
 	hasSoleVoters bool
-	operator      operator
+	Operator      Operator
 }
 
-// startInjection starts a fault about every meanInterval until endTime. Each
+// startInjection starts a fault about every meanInterval until EndTime. Each
 // starts at once or, with triggerProbability, at one of steps.
-func (i *injector) startInjection(meanInterval time.Duration, triggerProbability float64, steps []step) {
-	i.schedule(i.drawDuration(0, 2*meanInterval), func() {
-		if i.now >= i.endTime {
+func (i *Injector) startInjection(meanInterval time.Duration, triggerProbability float64, steps []Step) {
+	i.Schedule(i.DrawDuration(0, 2*meanInterval), func() {
+		if i.Now >= i.EndTime {
 			return
 		}
-		inject := drawElement(i.scheduler, i.faults...)
-		if i.drawBool(triggerProbability) {
-			i.injectAtStep(inject, drawElement(i.scheduler, steps...))
+		inject := DrawElement(i.Scheduler, i.Faults...)
+		if i.DrawBool(triggerProbability) {
+			i.injectAtStep(inject, DrawElement(i.Scheduler, steps...))
 		} else {
-			inject(i, i.drawMachine())
+			inject(i, i.DrawMachine())
 		}
 		i.startInjection(meanInterval, triggerProbability, steps)
 	})
@@ -66,174 +66,174 @@ func (i *injector) startInjection(meanInterval time.Duration, triggerProbability
 
 // injectAtStep starts a fault on a node that takes part in a later occurrence
 // of observed: inside that turn, or within about one replication round.
-func (i *injector) injectAtStep(inject fault, observed step) {
-	i.addTrigger(observed, func(route link) bool {
-		if i.now >= i.endTime {
+func (i *Injector) injectAtStep(inject Fault, observed Step) {
+	i.AddTrigger(observed, func(route Link) bool {
+		if i.Now >= i.EndTime {
 			return true
 		}
-		if i.drawBool(0.5) {
+		if i.DrawBool(0.5) {
 			return false
 		}
-		targetID := drawElement(i.scheduler, route.from, route.to)
-		if targetID >= firstHostID {
-			targetID = min(route.from, route.to)
+		targetID := DrawElement(i.Scheduler, route.From, route.To)
+		if targetID >= FirstHostID {
+			targetID = min(route.From, route.To)
 		}
-		target := i.getMachine(targetID)
-		i.recordFault("at_"+string(observed), "n%d", targetID)
-		if i.drawBool(0.3) {
+		target := i.GetMachine(targetID)
+		i.RecordFault("at_"+string(observed), "n%d", targetID)
+		if i.DrawBool(0.3) {
 			inject(i, target)
 		} else {
-			roundDuration := 3*i.network.latency + 2*target.disk.latency
-			i.schedulePending(i.drawDuration(0, roundDuration>>i.drawInt(0, 3)), func() { inject(i, target) })
+			roundDuration := 3*i.Network.Latency + 2*target.Disk.latency
+			i.SchedulePending(i.DrawDuration(0, roundDuration>>i.DrawInt(0, 3)), func() { inject(i, target) })
 		}
 		return true
 	})
 }
 
-// schedulePending schedules a callback that precedes the check for liveness.
-func (i *injector) schedulePending(delay time.Duration, callback func()) {
-	i.pendingCount++
-	i.schedule(delay, func() {
+// SchedulePending schedules a callback that precedes the check for liveness.
+func (i *Injector) SchedulePending(delay time.Duration, callback func()) {
+	i.PendingCount++
+	i.Schedule(delay, func() {
 		callback()
-		i.pendingCount--
+		i.PendingCount--
 	})
 }
 
-func (i *injector) drawMachine() *machine { return drawElement(i.scheduler, i.machines...) }
+func (i *Injector) DrawMachine() *Machine { return DrawElement(i.Scheduler, i.Machines...) }
 
-// drawFaultDuration returns a duration that failure detection misses, that
+// DrawFaultDuration returns a duration that failure detection misses, that
 // causes a failover, or that also causes the demotion of a voter.
-func (i *injector) drawFaultDuration() time.Duration {
-	return i.drawDuration(0, drawElement(i.scheduler,
+func (i *Injector) DrawFaultDuration() time.Duration {
+	return i.DrawDuration(0, DrawElement(i.Scheduler,
 		20*time.Millisecond, 300*time.Millisecond, 1500*time.Millisecond, 1500*time.Millisecond, 8*time.Second))
 }
 
-func (i *injector) crashNode(target *machine, kind crashKind, duration time.Duration) {
-	target.crashProcess(kind)
-	i.schedulePending(duration, target.startProcess)
+func (i *Injector) CrashNode(target *Machine, kind CrashKind, duration time.Duration) {
+	target.CrashProcess(kind)
+	i.SchedulePending(duration, target.StartProcess)
 }
 
-func (i *injector) drawCrashKind() crashKind {
-	return drawElement(i.scheduler, crashKill, crashPowerLoss)
+func (i *Injector) DrawCrashKind() CrashKind {
+	return DrawElement(i.Scheduler, CrashKill, CrashPowerLoss)
 }
 
-func (i *injector) killNode(target *machine) { i.crashNode(target, crashKill, i.drawFaultDuration()) }
+func (i *Injector) KillNode(target *Machine) { i.CrashNode(target, CrashKill, i.DrawFaultDuration()) }
 
-func (i *injector) cutPower(target *machine) {
-	i.crashNode(target, crashPowerLoss, i.drawFaultDuration())
+func (i *Injector) CutPower(target *Machine) {
+	i.CrashNode(target, CrashPowerLoss, i.DrawFaultDuration())
 }
 
-func (i *injector) crashAllNodes(*machine) {
-	i.recordFault("loss_of_all_nodes", "")
-	kind, maxDuration := i.drawCrashKind(), i.drawFaultDuration()
-	for _, m := range i.machines {
-		i.crashNode(m, kind, i.drawDuration(0, maxDuration))
+func (i *Injector) CrashAllNodes(*Machine) {
+	i.RecordFault("loss_of_all_nodes", "")
+	kind, maxDuration := i.DrawCrashKind(), i.DrawFaultDuration()
+	for _, m := range i.Machines {
+		i.CrashNode(m, kind, i.DrawDuration(0, maxDuration))
 	}
 }
 
-func (i *injector) pauseNode(target *machine) {
-	if p := target.process; p != nil && !p.isPaused {
-		duration := i.drawFaultDuration()
-		i.recordFault("pause", "n%d for %v", target.id, duration)
-		p.isPaused = true
-		i.schedulePending(duration, p.resumeExecution)
+func (i *Injector) PauseNode(target *Machine) {
+	if p := target.Process; p != nil && !p.IsPaused {
+		duration := i.DrawFaultDuration()
+		i.RecordFault("pause", "n%d for %v", target.ID, duration)
+		p.IsPaused = true
+		i.SchedulePending(duration, p.ResumeExecution)
 	}
 }
 
-// cutLinks blocks the links from the endpoints in sources to those in targets
+// CutLinks blocks the links from the endpoints in sources to those in targets
 // and, in a two-way cut, the opposite ones.
-func (i *injector) cutLinks(sources, targets []uint64, duration time.Duration) {
-	isTwoWay, retransmits := i.drawBool(0.5), i.drawBool(0.5)
-	if i.drawBool(0.5) {
+func (i *Injector) CutLinks(sources, targets []uint64, duration time.Duration) {
+	isTwoWay, retransmits := i.DrawBool(0.5), i.DrawBool(0.5)
+	if i.DrawBool(0.5) {
 		sources, targets = targets, sources
 	}
 	name := "one_way_cut"
 	if isTwoWay {
 		name = "two_way_cut"
 	}
-	i.recordFault(name, "%v to %v for %v, retransmits %t", sources, targets, duration, retransmits)
-	cut := i.network.addFilter(retransmits, func(p *packet) bool {
-		return p.connects(sources, targets) || isTwoWay && p.connects(targets, sources)
+	i.RecordFault(name, "%v to %v for %v, retransmits %t", sources, targets, duration, retransmits)
+	cut := i.Network.AddFilter(retransmits, func(p *Packet) bool {
+		return p.Connects(sources, targets) || isTwoWay && p.Connects(targets, sources)
 	})
-	i.schedulePending(duration, func() {
+	i.SchedulePending(duration, func() {
 		i.writeTrace("the cut of %v to %v ends", sources, targets)
-		i.network.removeFilter(cut)
+		i.Network.RemoveFilter(cut)
 	})
 }
 
-func (c *cluster) listOtherNodes(nodeID uint64) []uint64 {
+func (c *Cluster) ListOtherNodes(nodeID uint64) []uint64 {
 	var ids []uint64
-	for _, m := range c.machines {
-		if m.id != nodeID && !m.isDecommissioned {
-			ids = append(ids, m.id)
+	for _, m := range c.Machines {
+		if m.ID != nodeID && !m.IsDecommissioned {
+			ids = append(ids, m.ID)
 		}
 	}
 	return ids
 }
 
-func (i *injector) isolateNode(target *machine) {
-	i.cutLinks([]uint64{target.id}, i.listOtherNodes(target.id), i.drawFaultDuration())
+func (i *Injector) IsolateNode(target *Machine) {
+	i.CutLinks([]uint64{target.ID}, i.ListOtherNodes(target.ID), i.DrawFaultDuration())
 }
 
-// cutRandomLinks separates two groups of nodes. The remaining nodes reach both.
-func (i *injector) cutRandomLinks(target *machine) {
-	others := i.listOtherNodes(target.id)
-	i.random.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
-	targetCount := i.drawInt(1, len(others))
-	sourceEnd := i.drawInt(targetCount, len(others))
-	i.cutLinks(append([]uint64{target.id}, others[targetCount:sourceEnd]...), others[:targetCount], i.drawFaultDuration())
+// CutRandomLinks separates two groups of nodes. The remaining nodes reach both.
+func (i *Injector) CutRandomLinks(target *Machine) {
+	others := i.ListOtherNodes(target.ID)
+	i.Random.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
+	targetCount := i.DrawInt(1, len(others))
+	sourceEnd := i.DrawInt(targetCount, len(others))
+	i.CutLinks(append([]uint64{target.ID}, others[targetCount:sourceEnd]...), others[:targetCount], i.DrawFaultDuration())
 }
 
 // cutClientLinks separates target from all clients, or one client from all nodes.
-func (i *injector) cutClientLinks(target *machine) {
-	i.counters["fault_client_cut"]++
+func (i *Injector) cutClientLinks(target *Machine) {
+	i.Counters["fault_client_cut"]++
 	var hostIDs []uint64
-	for _, h := range i.workloadHosts {
-		hostIDs = append(hostIDs, h.id)
+	for _, h := range i.WorkloadHosts {
+		hostIDs = append(hostIDs, h.ID)
 	}
-	if i.drawBool(0.5) {
-		i.cutLinks([]uint64{target.id}, hostIDs, i.drawFaultDuration())
+	if i.DrawBool(0.5) {
+		i.CutLinks([]uint64{target.ID}, hostIDs, i.DrawFaultDuration())
 	} else {
-		i.cutLinks([]uint64{drawElement(i.scheduler, hostIDs...)}, i.listOtherNodes(0), i.drawFaultDuration())
+		i.CutLinks([]uint64{DrawElement(i.Scheduler, hostIDs...)}, i.ListOtherNodes(0), i.DrawFaultDuration())
 	}
 }
 
 // resetConnection makes a peer and the clients see a disconnect of a live node.
-func (i *injector) resetConnection(target *machine) {
-	peer := i.getMachine(drawElement(i.scheduler, i.listOtherNodes(target.id)...))
-	i.recordFault("connection_reset", "n%d to n%d and the clients", target.id, peer.id)
-	if peer.process != nil {
-		target.resetPeerConnection(peer.process)
+func (i *Injector) resetConnection(target *Machine) {
+	peer := i.GetMachine(DrawElement(i.Scheduler, i.ListOtherNodes(target.ID)...))
+	i.RecordFault("connection_reset", "n%d to n%d and the clients", target.ID, peer.ID)
+	if peer.Process != nil {
+		target.resetPeerConnection(peer.Process)
 	}
 	target.resetClientConnections()
 }
 
-func (i *injector) stallDisk(target *machine) {
-	duration := i.drawFaultDuration()
-	i.recordFault("stalled_disk", "n%d for %v", target.id, duration)
-	target.disk.stallEnd = max(target.disk.stallEnd, i.now+duration)
-	i.schedulePending(duration, func() {})
+func (i *Injector) stallDisk(target *Machine) {
+	duration := i.DrawFaultDuration()
+	i.RecordFault("stalled_disk", "n%d for %v", target.ID, duration)
+	target.Disk.StallEnd = max(target.Disk.StallEnd, i.Now+duration)
+	i.SchedulePending(duration, func() {})
 }
 
-func (i *injector) addDiskLatency(target *machine) {
-	duration, slowdown := i.drawFaultDuration(), i.drawDuration(0, 400*time.Millisecond>>i.drawInt(0, 4))
-	i.recordFault("slow_disk", "n%d by %v for %v", target.id, slowdown, duration)
-	target.disk.slowdown += slowdown
-	i.schedulePending(duration, func() { target.disk.slowdown -= slowdown })
+func (i *Injector) AddDiskLatency(target *Machine) {
+	duration, slowdown := i.DrawFaultDuration(), i.DrawDuration(0, 400*time.Millisecond>>i.DrawInt(0, 4))
+	i.RecordFault("slow_disk", "n%d by %v for %v", target.ID, slowdown, duration)
+	target.Disk.Slowdown += slowdown
+	i.SchedulePending(duration, func() { target.Disk.Slowdown -= slowdown })
 }
 
-func (i *injector) fillDisk(target *machine) {
-	duration := i.drawFaultDuration()
-	i.recordFault("full_disk", "n%d for %v", target.id, duration)
-	target.disk.isFull, target.disk.hasReserve = true, duration%2 == 0
-	i.schedulePending(duration, func() { target.disk.isFull = false })
+func (i *Injector) fillDisk(target *Machine) {
+	duration := i.DrawFaultDuration()
+	i.RecordFault("full_disk", "n%d for %v", target.ID, duration)
+	target.Disk.IsFull, target.Disk.HasReserve = true, duration%2 == 0
+	i.SchedulePending(duration, func() { target.Disk.IsFull = false })
 }
 
-func (i *injector) wipeDisk(target *machine) { i.damageDisk("wiped_disk", target, newDiskImage()) }
+func (i *Injector) WipeDisk(target *Machine) { i.damageDisk("wiped_disk", target, NewDiskImage()) }
 
-func (i *injector) rollBackDisk(target *machine) {
-	i.writeTrace("the disk of n%d is copied", target.id)
-	i.damageDisk("rolled_back_disk", target, target.image.drawCrashImage(i.scheduler))
+func (i *Injector) rollBackDisk(target *Machine) {
+	i.writeTrace("the disk of n%d is copied", target.ID)
+	i.damageDisk("rolled_back_disk", target, target.Image.DrawCrashImage(i.Scheduler))
 }
 
 // damageDisk later restarts target from image, unless another disk is damaged
@@ -242,68 +242,68 @@ func (i *injector) rollBackDisk(target *machine) {
 // Damage endangers a write only if target was needed for its majority and the
 // other holder is away. So half of the time one node is isolated before the
 // damage, and another one after it.
-func (i *injector) damageDisk(name string, target *machine, image *diskImage) {
-	delay := i.drawDuration(0, drawElement(i.scheduler, 2*i.network.latency, 1500*time.Millisecond, 1500*time.Millisecond))
-	others := i.listOtherNodes(target.id)
-	i.random.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
-	splitsMajority := i.drawBool(0.5)
+func (i *Injector) damageDisk(name string, target *Machine, image *DiskImage) {
+	delay := i.DrawDuration(0, DrawElement(i.Scheduler, 2*i.Network.Latency, 1500*time.Millisecond, 1500*time.Millisecond))
+	others := i.ListOtherNodes(target.ID)
+	i.Random.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
+	splitsMajority := i.DrawBool(0.5)
 	if splitsMajority {
-		i.cutLinks(others[:1], i.listOtherNodes(others[0]), delay)
+		i.CutLinks(others[:1], i.ListOtherNodes(others[0]), delay)
 	}
-	i.schedulePending(delay, func() {
-		if i.isDiskDamaged || i.hasSoleVoters {
+	i.SchedulePending(delay, func() {
+		if i.IsDiskDamaged || i.hasSoleVoters {
 			return
 		}
-		i.isDiskDamaged = true
-		i.recordFault(name, "n%d", target.id)
-		i.crashNode(target, i.drawCrashKind(), i.drawFaultDuration()>>i.drawInt(0, 4))
-		target.image = image
+		i.IsDiskDamaged = true
+		i.RecordFault(name, "n%d", target.ID)
+		i.CrashNode(target, i.DrawCrashKind(), i.DrawFaultDuration()>>i.DrawInt(0, 4))
+		target.Image = image
 		if splitsMajority {
-			i.isolateNode(i.getMachine(others[1]))
+			i.IsolateNode(i.GetMachine(others[1]))
 		}
-		i.control.Go(i.watchDiskRepair)
+		i.Control.Go(i.watchDiskRepair)
 	})
 }
 
 // watchDiskRepair permits the next damage once all replicas have caught up.
-func (i *injector) watchDiskRepair() {
+func (i *Injector) watchDiskRepair() {
 	const repairPollInterval = 250 * time.Millisecond
-	for i.now < i.endTime && i.isDiskDamaged {
-		i.sleepFor(repairPollInterval)
-		i.isDiskDamaged = i.checkHealth() != nil
+	for i.Now < i.EndTime && i.IsDiskDamaged {
+		i.SleepFor(repairPollInterval)
+		i.IsDiskDamaged = i.CheckHealth() != nil
 	}
 }
 
-func (i *injector) jumpClock(name string, offset *time.Duration) {
-	limit := drawElement(i.scheduler, 100*time.Millisecond, 10*time.Second, time.Hour, 1000*time.Hour)
-	jump, duration := i.drawDuration(-limit, limit), i.drawFaultDuration()
-	if !i.hasLongClockJumps {
-		duration = min(duration, i.getMachine(1).config.Settings.Retention/4)
+func (i *Injector) jumpClock(name string, offset *time.Duration) {
+	limit := DrawElement(i.Scheduler, 100*time.Millisecond, 10*time.Second, time.Hour, 1000*time.Hour)
+	jump, duration := i.DrawDuration(-limit, limit), i.DrawFaultDuration()
+	if !i.HasLongClockJumps {
+		duration = min(duration, i.GetMachine(1).Config.Settings.Retention/4)
 	}
-	i.recordFault("clock_jump", "%s by %v for %v", name, jump, duration)
+	i.RecordFault("clock_jump", "%s by %v for %v", name, jump, duration)
 	*offset += jump
-	i.schedulePending(duration, func() { *offset -= jump })
+	i.SchedulePending(duration, func() { *offset -= jump })
 }
 
-func (i *injector) jumpNodeClock(target *machine) {
-	i.jumpClock(formatEndpoint(target.id), &target.clockOffset)
+func (i *Injector) JumpNodeClock(target *Machine) {
+	i.jumpClock(formatEndpoint(target.ID), &target.ClockOffset)
 }
 
-func (i *injector) jumpClientClock(*machine) {
-	h := drawElement(i.scheduler, i.workloadHosts...)
-	i.jumpClock(formatEndpoint(h.id), &h.clockOffset)
+func (i *Injector) jumpClientClock(*Machine) {
+	h := DrawElement(i.Scheduler, i.WorkloadHosts...)
+	i.jumpClock(formatEndpoint(h.ID), &h.ClockOffset)
 }
 
 // removeClient makes a client vanish, unless it is the last one. Its calls
 // still return, so that the history records them.
-func (i *injector) removeClient(*machine) {
-	if len(i.workloadHosts) == 1 {
+func (i *Injector) removeClient(*Machine) {
+	if len(i.WorkloadHosts) == 1 {
 		return
 	}
-	h := i.workloadHosts[0]
-	i.workloadHosts = i.workloadHosts[1:]
-	i.recordFault("vanished_client", "%s", formatEndpoint(h.id))
-	i.network.addFilter(false, func(p *packet) bool { return p.involvesEndpoint(h.id) })
-	h.cancel()
-	h.wakeCancelledTasks()
+	h := i.WorkloadHosts[0]
+	i.WorkloadHosts = i.WorkloadHosts[1:]
+	i.RecordFault("vanished_client", "%s", formatEndpoint(h.ID))
+	i.Network.AddFilter(false, func(p *Packet) bool { return p.InvolvesEndpoint(h.ID) })
+	h.Cancel()
+	h.WakeCancelledTasks()
 }

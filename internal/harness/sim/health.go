@@ -18,21 +18,21 @@ import (
 // controlTimeout is how long the control host waits for one response.
 const controlTimeout = time.Second
 
-// callNode sends request once from the control host, and returns the response.
-func (c *cluster) callNode(nodeID uint64, request *api.Request) (*api.Response, error) {
-	responses, err := c.callNodes([]uint64{nodeID}, request)
+// CallNode sends request once from the control host, and returns the response.
+func (c *Cluster) CallNode(nodeID uint64, request *api.Request) (*api.Response, error) {
+	responses, err := c.CallNodes([]uint64{nodeID}, request)
 	return responses[nodeID], err
 }
 
-func (c *cluster) callNodes(nodeIDs []uint64, request *api.Request) (map[uint64]*api.Response, error) {
-	mailbox := c.controlNetwork.NewMailbox()
+func (c *Cluster) CallNodes(nodeIDs []uint64, request *api.Request) (map[uint64]*api.Response, error) {
+	mailbox := c.ControlNetwork.NewMailbox()
 	defer mailbox.Close()
 	for _, id := range nodeIDs {
-		mailbox.Send(formatAddress(id), id, request)
+		mailbox.Send(FormatAddress(id), id, request)
 	}
 	responses := map[uint64]*api.Response{}
 	for range nodeIDs {
-		delivery, ok := mailbox.Receive(c.control.ctx, controlTimeout)
+		delivery, ok := mailbox.Receive(c.Control.Ctx, controlTimeout)
 		if !ok || delivery.Err != nil {
 			return nil, fmt.Errorf("of nodes %v, only %v answered", nodeIDs, slices.Sorted(maps.Keys(responses)))
 		}
@@ -41,11 +41,11 @@ func (c *cluster) callNodes(nodeIDs []uint64, request *api.Request) (map[uint64]
 	return responses, nil
 }
 
-// partitionStatus holds the replicas of one partition, by node ID.
-type partitionStatus map[uint64]*api.ReplicaStatus
+// PartitionStatus holds the replicas of one partition, by node ID.
+type PartitionStatus map[uint64]*api.ReplicaStatus
 
-// getLeader returns the replica that leads the highest term, or nil.
-func (s partitionStatus) getLeader() (leader *api.ReplicaStatus) {
+// GetLeader returns the replica that leads the highest term, or nil.
+func (s PartitionStatus) GetLeader() (leader *api.ReplicaStatus) {
 	for _, replica := range s {
 		if replica.State == api.ReplicaState_REPLICA_STATE_LEADER && replica.Route.Term > leader.GetRoute().GetTerm() {
 			leader = replica
@@ -54,22 +54,22 @@ func (s partitionStatus) getLeader() (leader *api.ReplicaStatus) {
 	return leader
 }
 
-func (s partitionStatus) String() (text string) {
+func (s PartitionStatus) String() (text string) {
 	for _, nodeID := range slices.Sorted(maps.Keys(s)) {
-		text += fmt.Sprintf("\n\tn%d %s", nodeID, formatMessage(s[nodeID].ProtoReflect()))
+		text += fmt.Sprintf("\n\tn%d %s", nodeID, FormatMessage(s[nodeID].ProtoReflect()))
 	}
 	return text
 }
 
-// getPartitionStatuses asks nodeIDs for their replicas, and groups them by partition ID.
-func (c *cluster) getPartitionStatuses(nodeIDs ...uint64) (map[uint64]partitionStatus, error) {
-	responses, err := c.callNodes(nodeIDs, &api.Request{Body: &api.Request_GetNodeStatus{GetNodeStatus: &api.GetNodeStatus{}}})
-	statuses := map[uint64]partitionStatus{}
+// GetPartitionStatuses asks nodeIDs for their replicas, and groups them by partition ID.
+func (c *Cluster) GetPartitionStatuses(nodeIDs ...uint64) (map[uint64]PartitionStatus, error) {
+	responses, err := c.CallNodes(nodeIDs, &api.Request{Body: &api.Request_GetNodeStatus{GetNodeStatus: &api.GetNodeStatus{}}})
+	statuses := map[uint64]PartitionStatus{}
 	for nodeID, response := range responses {
 		for _, replica := range response.GetNodeStatus().GetReplicas() {
 			partitionID := replica.Route.GetPartition().GetId()
 			if statuses[partitionID] == nil {
-				statuses[partitionID] = partitionStatus{}
+				statuses[partitionID] = PartitionStatus{}
 			}
 			statuses[partitionID][nodeID] = replica
 		}
@@ -79,39 +79,39 @@ func (c *cluster) getPartitionStatuses(nodeIDs ...uint64) (map[uint64]partitionS
 
 // listHealthyLeaders returns the leaders in the order of their partition IDs. It
 // fails unless every partition serves, and has only voters that have caught up.
-func (c *cluster) listHealthyLeaders() ([]*api.ReplicaStatus, error) {
-	before, err := c.getPartitionStatuses(c.listOtherNodes(0)...)
+func (c *Cluster) listHealthyLeaders() ([]*api.ReplicaStatus, error) {
+	before, err := c.GetPartitionStatuses(c.ListOtherNodes(0)...)
 	if err != nil {
 		return nil, err
 	}
 	var leaders []*api.ReplicaStatus
 	for _, id := range slices.Sorted(maps.Keys(before)) {
-		leader := before[id].getLeader()
-		if descriptor := leader.GetRoute().GetPartition(); len(descriptor.GetVoters()) != c.replicaCount || len(descriptor.Learners) > 0 {
-			return nil, fmt.Errorf("partition %d has no leader with exactly %d replicas, all voters:%s", id, c.replicaCount, before[id])
+		leader := before[id].GetLeader()
+		if descriptor := leader.GetRoute().GetPartition(); len(descriptor.GetVoters()) != c.ReplicaCount || len(descriptor.Learners) > 0 {
+			return nil, fmt.Errorf("partition %d has no leader with exactly %d replicas, all voters:%s", id, c.ReplicaCount, before[id])
 		}
 		if len(leader.LaggingVoters) > 0 {
 			return nil, fmt.Errorf("partition %d has the lagging voters %v:%s", id, leader.LaggingVoters, before[id])
 		}
 		// The leader's answer shows that it has applied all entries of earlier terms.
-		if response, err := c.callNode(leader.Route.LeaderId, router.NewLocateRequest(id)); err != nil || response.Error != nil {
+		if response, err := c.CallNode(leader.Route.LeaderId, router.NewLocateRequest(id)); err != nil || response.Error != nil {
 			return nil, fmt.Errorf("partition %d does not serve:%s", id, before[id])
 		}
 		leaders = append(leaders, leader)
 	}
 	// A follower learns the commit index late, so the leader may always be ahead.
 	const catchUpTimeout, catchUpPollInterval = time.Second, 200 * time.Millisecond
-	deadline := c.now + catchUpTimeout
-	for err = c.checkFollowers(leaders); err != nil && c.now < deadline; err = c.checkFollowers(leaders) {
-		c.sleepFor(catchUpPollInterval)
+	deadline := c.Now + catchUpTimeout
+	for err = c.checkFollowers(leaders); err != nil && c.Now < deadline; err = c.checkFollowers(leaders) {
+		c.SleepFor(catchUpPollInterval)
 	}
 	return leaders, cmp.Or(err, checkCoverage(leaders))
 }
 
 // checkFollowers verifies that only the voters have a replica, and that they have
 // reached the applied index that their leader reported.
-func (c *cluster) checkFollowers(leaders []*api.ReplicaStatus) error {
-	statuses, err := c.getPartitionStatuses(c.listOtherNodes(0)...)
+func (c *Cluster) checkFollowers(leaders []*api.ReplicaStatus) error {
+	statuses, err := c.GetPartitionStatuses(c.ListOtherNodes(0)...)
 	if err != nil {
 		return err
 	}
@@ -153,36 +153,36 @@ func checkCoverage(leaders []*api.ReplicaStatus) error {
 	return nil
 }
 
-func (c *cluster) checkHealth() error {
+func (c *Cluster) CheckHealth() error {
 	_, err := c.listHealthyLeaders()
 	return err
 }
 
-func (c *cluster) waitUntilHealthy() { c.waitUntil("all partitions are healthy", c.checkHealth) }
+func (c *Cluster) WaitUntilHealthy() { c.WaitUntil("all partitions are healthy", c.CheckHealth) }
 
-// waitUntilConverged waits until no transaction remains, and then until the
+// WaitUntilConverged waits until no transaction remains, and then until the
 // replicas of each partition have equal content.
 //
 // A node's engine lags by the content of its write buffer. In between, all nodes
 // therefore lose power and restart without a buffer. They also return to the
 // default retention, because a short one keeps appending entries.
-func (c *cluster) waitUntilConverged() {
-	c.waitForEachPartition("no transaction remains", c.checkNoTransactions)
-	c.waitUntil("no engine snapshot remains", c.checkNoEngineSnapshots)
-	for _, m := range c.machines {
-		if m.process != nil {
-			m.endProcess(crashPowerLoss)
+func (c *Cluster) WaitUntilConverged() {
+	c.waitForEachPartition("no transaction remains", c.CheckNoTransactions)
+	c.WaitUntil("no engine snapshot remains", c.checkNoEngineSnapshots)
+	for _, m := range c.Machines {
+		if m.Process != nil {
+			m.endProcess(CrashPowerLoss)
 		}
-		m.config.Settings.WriteBufferBytes, m.config.Settings.Retention = 0, partition.DefaultSettings().Retention
+		m.Config.Settings.WriteBufferBytes, m.Config.Settings.Retention = 0, partition.DefaultSettings().Retention
 	}
-	for _, m := range c.machines {
-		m.startProcess()
+	for _, m := range c.Machines {
+		m.StartProcess()
 	}
 	c.waitForEachPartition("the replicas converge", c.checkEqualContent)
 }
 
-func (c *cluster) waitForEachPartition(expectation string, check func(*api.Route) error) {
-	c.waitUntil(expectation, func() error {
+func (c *Cluster) waitForEachPartition(expectation string, check func(*api.Route) error) {
+	c.WaitUntil(expectation, func() error {
 		leaders, err := c.listHealthyLeaders()
 		for _, leader := range leaders {
 			err = cmp.Or(err, check(leader.Route))
@@ -191,30 +191,30 @@ func (c *cluster) waitForEachPartition(expectation string, check func(*api.Route
 	})
 }
 
-func (c *cluster) checkNoTransactions(route *api.Route) error {
-	response, err := c.callNode(route.LeaderId, &api.Request{
+func (c *Cluster) CheckNoTransactions(route *api.Route) error {
+	response, err := c.CallNode(route.LeaderId, &api.Request{
 		PartitionId: route.Partition.Id,
 		Body:        &api.Request_ListTransactions{ListTransactions: &api.ListTransactions{}},
 	})
 	if err == nil && (response.Error != nil || len(response.Transactions) > 0) {
-		return fmt.Errorf("partition %d answers %s", route.Partition.Id, formatMessage(response.ProtoReflect()))
+		return fmt.Errorf("partition %d answers %s", route.Partition.Id, FormatMessage(response.ProtoReflect()))
 	}
 	return err
 }
 
-func (c *cluster) checkNoEngineSnapshots() error {
-	for _, m := range c.machines {
-		if m.process != nil && m.process.viewCount != 0 {
-			return fmt.Errorf("node %d has %d", m.id, m.process.viewCount)
+func (c *Cluster) checkNoEngineSnapshots() error {
+	for _, m := range c.Machines {
+		if m.Process != nil && m.Process.ViewCount != 0 {
+			return fmt.Errorf("node %d has %d", m.ID, m.Process.ViewCount)
 		}
 	}
 	return nil
 }
 
-func (c *cluster) checkEqualContent(route *api.Route) error {
-	expected, leaderErr := listRows(c.getMachine(route.LeaderId).image.engine, route.Partition)
+func (c *Cluster) checkEqualContent(route *api.Route) error {
+	expected, leaderErr := ListRows(c.GetMachine(route.LeaderId).Image.Engine, route.Partition)
 	for _, nodeID := range route.Partition.Voters {
-		actual, err := listRows(c.getMachine(nodeID).image.engine, route.Partition)
+		actual, err := ListRows(c.GetMachine(nodeID).Image.Engine, route.Partition)
 		if err := errors.Join(leaderErr, err); err != nil {
 			return fmt.Errorf("partition %d on node %d or %d: %w", route.Partition.Id, route.LeaderId, nodeID, err)
 		}
@@ -230,9 +230,9 @@ func (c *cluster) checkEqualContent(route *api.Route) error {
 	return nil
 }
 
-// listRows returns the engine keys and values of a replica. It lists the outcomes one by
+// ListRows returns the engine keys and values of a replica. It lists the outcomes one by
 // one, since each replica cuts them into blocks at its own flushes.
-func listRows(source engine.Engine, descriptor *api.Descriptor) (rows [][2]string, err error) {
+func ListRows(source engine.Engine, descriptor *api.Descriptor) (rows [][2]string, err error) {
 	var stored []storedOutcome
 	for _, span := range storage.ListSpans(descriptor) {
 		iterator := source.NewIterator(span)

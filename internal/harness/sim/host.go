@@ -14,15 +14,15 @@ import (
 // errRunEnded unwinds a task when the run ends.
 var errRunEnded = errors.New("simulation ended")
 
-// host is a client machine. It implements platform.Platform, and runs each of
+// Host is a client machine. It implements platform.Platform, and runs each of
 // its tasks as a coroutine.
-type host struct {
-	*cluster
-	id uint64
-	// ctx makes the client use this platform. cancel ends it.
-	ctx         context.Context
-	cancel      context.CancelFunc
-	clockOffset time.Duration
+type Host struct {
+	*Cluster
+	ID uint64
+	// Ctx makes the client use this platform. cancel ends it.
+	Ctx         context.Context
+	Cancel      context.CancelFunc
+	ClockOffset time.Duration
 	tasks       []*task
 	// current is the running task.
 	current *task
@@ -43,25 +43,27 @@ type wait struct {
 	ctx  context.Context
 }
 
-func (c *cluster) addHost() *host {
-	h := &host{cluster: c, id: firstHostID + uint64(len(c.hosts))}
-	h.ctx, h.cancel = context.WithCancel(platform.NewContext(context.Background(), h))
+func (c *Cluster) AddHost() *Host {
+	h := &Host{Cluster: c, ID: FirstHostID + uint64(len(c.hosts))}
+	h.Ctx, h.Cancel = context.WithCancel(platform.NewContext(context.Background(), h))
 	c.hosts = append(c.hosts, h)
 	return h
 }
 
-func (h *host) GetMonotonicTime() time.Duration { return h.now }
-func (h *host) GetWallTime() int64              { return h.getWallTime(h.clockOffset) }
-func (h *host) GetRandom() uint64               { return h.random.Uint64() }
+func (h *Host) GetMonotonicTime() time.Duration { return h.Now }
 
-func (h *host) Sleep(ctx context.Context, duration time.Duration) error {
+func (h *Host) GetWallTime() int64 { return h.GetWallTimeAt(h.ClockOffset) }
+
+func (h *Host) GetRandom() uint64 { return h.Random.Uint64() }
+
+func (h *Host) Sleep(ctx context.Context, duration time.Duration) error {
 	if ctx.Err() == nil {
 		h.blockTask(&wait{h.current, ctx}, duration)
 	}
 	return ctx.Err()
 }
 
-func (h *host) Go(body func()) {
+func (h *Host) Go(body func()) {
 	t := &task{}
 	t.resume, t.stop = iter.Pull(func(yield func(struct{}) bool) {
 		defer h.reportPanic()
@@ -69,44 +71,44 @@ func (h *host) Go(body func()) {
 		body()
 	})
 	h.tasks = append(h.tasks, t)
-	h.schedule(0, func() { h.runTask(t) })
+	h.Schedule(0, func() { h.runTask(t) })
 }
 
-func (h *host) NewNetwork(*tls.Config) platform.Network {
-	created := &clientNetwork{host: h}
-	h.clientNetworks = append(h.clientNetworks, created)
+func (h *Host) NewNetwork(*tls.Config) platform.Network {
+	created := &ClientNetwork{Host: h}
+	h.ClientNetworks = append(h.ClientNetworks, created)
 	return created
 }
 
 // blockTask suspends the current task until endWait is called with w, w.ctx
 // ends or timeout passes.
-func (h *host) blockTask(w *wait, timeout time.Duration) {
+func (h *Host) blockTask(w *wait, timeout time.Duration) {
 	w.task.wait = w
-	h.schedule(min(timeout, maxRunDuration), func() { h.endWait(w) })
+	h.Schedule(min(timeout, MaxRunDuration), func() { h.endWait(w) })
 	if !w.task.yield(struct{}{}) {
 		panic(errRunEnded)
 	}
 }
 
 // endWait resumes the task of w, unless w is nil or has already ended.
-func (h *host) endWait(w *wait) {
+func (h *Host) endWait(w *wait) {
 	if w != nil && w.task.wait == w {
 		w.task.wait = nil
-		h.schedule(h.drawDuration(time.Microsecond, maxTurnDelay), func() { h.runTask(w.task) })
+		h.Schedule(h.DrawDuration(time.Microsecond, maxTurnDelay), func() { h.runTask(w.task) })
 	}
 }
 
-func (h *host) runTask(t *task) {
+func (h *Host) runTask(t *task) {
 	h.current = t
 	if _, isBlocked := t.resume(); !isBlocked {
 		h.tasks = slices.DeleteFunc(h.tasks, func(other *task) bool { return other == t })
 	}
 	h.current = nil
-	h.wakeCancelledTasks()
+	h.WakeCancelledTasks()
 }
 
-// wakeCancelledTasks resumes the tasks whose context has ended.
-func (h *host) wakeCancelledTasks() {
+// WakeCancelledTasks resumes the tasks whose context has ended.
+func (h *Host) WakeCancelledTasks() {
 	for _, t := range h.tasks {
 		if t.wait != nil && t.wait.ctx.Err() != nil {
 			h.endWait(t.wait)
@@ -114,39 +116,39 @@ func (h *host) wakeCancelledTasks() {
 	}
 }
 
-// deadlineContext has a deadline in simulated time, which it expresses as a Unix time.
-type deadlineContext struct {
+// DeadlineContext has a deadline in simulated time, which it expresses as a Unix time.
+type DeadlineContext struct {
 	context.Context
-	deadline time.Duration
+	ExpiryTime time.Duration
 }
 
-func (c deadlineContext) Deadline() (time.Time, bool) { return time.Unix(0, int64(c.deadline)), true }
+func (c DeadlineContext) Deadline() (time.Time, bool) { return time.Unix(0, int64(c.ExpiryTime)), true }
 
-func (h *host) WithTimeout(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+func (h *Host) WithTimeout(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	if remaining, hasDeadline := h.GetRemainingTime(parent); hasDeadline {
 		timeout = max(min(timeout, remaining), 0)
 	}
-	ctx, cancel := context.WithCancel(deadlineContext{parent, h.now + timeout})
-	h.schedule(timeout, func() {
+	ctx, cancel := context.WithCancel(DeadlineContext{parent, h.Now + timeout})
+	h.Schedule(timeout, func() {
 		cancel()
-		h.wakeCancelledTasks()
+		h.WakeCancelledTasks()
 	})
 	return ctx, cancel
 }
 
-func (h *host) GetRemainingTime(ctx context.Context) (remaining time.Duration, hasDeadline bool) {
+func (h *Host) GetRemainingTime(ctx context.Context) (remaining time.Duration, hasDeadline bool) {
 	deadline, hasDeadline := ctx.Deadline()
-	return time.Duration(deadline.UnixNano()) - h.now, hasDeadline
+	return time.Duration(deadline.UnixNano()) - h.Now, hasDeadline
 }
 
-// newTimeoutContext returns a context that ends after timeout of simulated time.
-func (h *host) newTimeoutContext(timeout time.Duration) context.Context {
-	ctx, _ := h.WithTimeout(h.ctx, timeout) // The timeout cancels it.
+// NewTimeoutContext returns a context that ends after timeout of simulated time.
+func (h *Host) NewTimeoutContext(timeout time.Duration) context.Context {
+	ctx, _ := h.WithTimeout(h.Ctx, timeout) // The timeout cancels it.
 	return ctx
 }
 
 // stopTasks releases the goroutines behind the host's coroutines.
-func (h *host) stopTasks() {
+func (h *Host) stopTasks() {
 	for len(h.tasks) > 0 {
 		h.current, h.tasks = h.tasks[0], h.tasks[1:]
 		h.current.stop()

@@ -11,144 +11,144 @@ import (
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
-// crashKind determines what the peers and clients of a crashed node observe.
-type crashKind string
+// CrashKind determines what the peers and clients of a crashed node observe.
+type CrashKind string
 
 const (
-	// crashKill closes the node's connections and refuses new ones.
-	crashKill crashKind = "kill"
-	// crashPowerLoss is silent.
-	crashPowerLoss crashKind = "power_loss"
+	// CrashKill closes the node's connections and refuses new ones.
+	CrashKill CrashKind = "kill"
+	// CrashPowerLoss is silent.
+	CrashPowerLoss CrashKind = "power_loss"
 )
 
-// machine is the part of a node that outlasts its process.
-type machine struct {
-	*cluster
-	id          uint64
-	config      node.Config
-	image       *diskImage
-	disk        diskState
-	clockOffset time.Duration
-	coldRows    coldRows
-	// cpuSlowdown multiplies the CPU costs, and busyTime is their sum on all loops.
-	cpuSlowdown int
+// Machine is the part of a node that outlasts its process.
+type Machine struct {
+	*Cluster
+	ID          uint64
+	Config      node.Config
+	Image       *DiskImage
+	Disk        DiskState
+	ClockOffset time.Duration
+	ColdRows    ColdRows
+	// CPUSlowdown multiplies the CPU costs, and busyTime is their sum on all loops.
+	CPUSlowdown int
 	busyTime    time.Duration
-	// isDecommissioned exempts the node from health checks. mayBeRemoved is set
+	// IsDecommissioned exempts the node from health checks. MayBeRemoved is set
 	// earlier, with the request, and lets the node refuse to start.
-	isDecommissioned, mayBeRemoved bool
+	IsDecommissioned, MayBeRemoved bool
 
-	// process is nil while the node is down or waiting.
-	process *process
-	waiting *waitingProcess
-	// startError is why the last waiting process was refused, if it was.
-	startError error
+	// Process is nil while the node is down or waiting.
+	Process *Process
+	Waiting *WaitingProcess
+	// StartError is why the last waiting process was refused, if it was.
+	StartError error
 	startCount int
-	lastCrash  crashKind
+	lastCrash  CrashKind
 	// peerIncarnations holds the newest process of each peer that was heard from.
 	peerIncarnations map[uint64]int
 	cloneState
 }
 
-// startProcess starts the node, unless it is running. With an empty disk, it has no
+// StartProcess starts the node, unless it is running. With an empty disk, it has no
 // process until it is founded or has joined.
-func (m *machine) startProcess() {
-	if m.process != nil || m.waiting != nil {
+func (m *Machine) StartProcess() {
+	if m.Process != nil || m.Waiting != nil {
 		return
 	}
-	if isInitialized, _ := storage.IsInitialized(m.image.engine); !isInitialized {
+	if isInitialized, _ := storage.IsInitialized(m.Image.Engine); !isInitialized {
 		m.startWaiting()
 		return
 	}
-	m.writeTrace("n%d starts", m.id)
+	m.writeTrace("n%d starts", m.ID)
 	m.startCount++
-	p := &process{
-		cluster:       m.cluster,
+	p := &Process{
+		Cluster:       m.Cluster,
 		machine:       m,
 		incarnation:   m.startCount,
-		startTime:     m.now,
-		peerSenders:   map[link]*sender{},
-		clientSenders: map[*clientNetwork]*sender{},
+		startTime:     m.Now,
+		peerSenders:   map[Link]*sender{},
+		clientSenders: map[*ClientNetwork]*sender{},
 	}
 	if m.hasClones {
 		p.startAdmission()
 	}
-	started, err := node.New(m.config, nodeenv.Environment{
+	started, err := node.New(m.Config, nodeenv.Environment{
 		Runtime: p,
 		Network: p,
-		Log:     &simulatedLog{process: p, image: m.image},
-		Files:   simulatedFiles{p, m.image},
-		Engine:  simulatedEngine{m.image.engine, p},
-		Logger:  m.newLogger(m.id),
+		Log:     &simulatedLog{process: p, image: m.Image},
+		Files:   simulatedFiles{p, m.Image},
+		Engine:  simulatedEngine{m.Image.Engine, p},
+		Logger:  m.newLogger(m.ID),
 	})
-	if err != nil && m.mayBeRemoved {
-		p.hasExited = true
+	if err != nil && m.MayBeRemoved {
+		p.HasExited = true
 		return
 	}
 	if err != nil {
-		m.reportFailure("start node %d: %w", m.id, err)
+		m.ReportFailure("start node %d: %w", m.ID, err)
 		return
 	}
-	p.node, m.process = started, p
+	p.Node, m.Process = started, p
 }
 
-// crashProcess ends the node's process, if it is running.
-func (m *machine) crashProcess(kind crashKind) {
+// CrashProcess ends the node's process, if it is running.
+func (m *Machine) CrashProcess(kind CrashKind) {
 	m.stopWaiting(kind)
-	if m.process != nil {
-		m.recordFault(string(kind), "n%d", m.id)
+	if m.Process != nil {
+		m.RecordFault(string(kind), "n%d", m.ID)
 		m.endProcess(kind)
 	}
 }
 
-func (m *machine) endProcess(kind crashKind) {
+func (m *Machine) endProcess(kind CrashKind) {
 	m.collectMetrics()
-	m.process.hasExited = true
-	m.process, m.lastCrash = nil, kind
-	image := m.image.drawCrashImage(m.scheduler)
-	m.counters["fault_unsynced_record_loss"] += uint64(len(m.image.records) - len(image.records))
+	m.Process.HasExited = true
+	m.Process, m.lastCrash = nil, kind
+	image := m.Image.DrawCrashImage(m.Scheduler)
+	m.Counters["fault_unsynced_record_loss"] += uint64(len(m.Image.records) - len(image.records))
 	m.checkAcknowledgements(image)
-	m.image = image
-	if kind != crashKill {
+	m.Image = image
+	if kind != CrashKill {
 		return
 	}
-	for _, peer := range m.machines {
-		if peer.process != nil {
-			m.resetPeerConnection(peer.process)
+	for _, peer := range m.Machines {
+		if peer.Process != nil {
+			m.resetPeerConnection(peer.Process)
 		}
 	}
 	m.resetClientConnections()
 }
 
-func (m *machine) resetClientConnections() {
-	for _, client := range m.clientNetworks {
-		client.resetConnection(m.id)
+func (m *Machine) resetClientConnections() {
+	for _, client := range m.ClientNetworks {
+		client.resetConnection(m.ID)
 	}
 }
 
-func (m *machine) collectMetrics() {
-	for name, count := range m.process.node.GetMetrics().Snapshot() {
-		m.counters[name] += count
+func (m *Machine) collectMetrics() {
+	for name, count := range m.Process.Node.GetMetrics().Snapshot() {
+		m.Counters[name] += count
 	}
 }
 
 // resetPeerConnection makes peer see the end of its control connection to m.
-func (m *machine) resetPeerConnection(peer *process) {
-	route := link{m.id, peer.machine.id, env.ClassControl}
-	m.network.transmitPacket(m.network.newPacket(route, nil, func() {
+func (m *Machine) resetPeerConnection(peer *Process) {
+	route := Link{m.ID, peer.machine.ID, env.ClassControl}
+	m.Network.transmitPacket(m.Network.newPacket(route, nil, func() {
 		peer.runCallback(func() {
-			m.writeTrace("n%d sees a disconnect of n%d", route.to, m.id)
-			peer.node.HandlePeerDisconnect(m.id)
+			m.writeTrace("n%d sees a disconnect of n%d", route.To, m.ID)
+			peer.Node.HandlePeerDisconnect(m.ID)
 		})
 	}))
 }
 
-func (m *machine) receivePeerMessage(source *process, class env.Class, message *peerpb.PeerMessage) {
-	receiver, sourceID := m.process, source.machine.id
+func (m *Machine) receivePeerMessage(source *Process, class env.Class, message *peerpb.PeerMessage) {
+	receiver, sourceID := m.Process, source.machine.ID
 	if receiver == nil {
-		if m.waiting != nil {
-			m.waiting.ObserveDial(sourceID, source.node.GetClusterRecord().GetAffiliation())
+		if m.Waiting != nil {
+			m.Waiting.ObserveDial(sourceID, source.Node.GetClusterRecord().GetAffiliation())
 		}
-		if (m.lastCrash == crashKill || m.waiting != nil) && class == env.ClassControl {
+		if (m.lastCrash == CrashKill || m.Waiting != nil) && class == env.ClassControl {
 			m.resetPeerConnection(source)
 		}
 		return
@@ -157,43 +157,43 @@ func (m *machine) receivePeerMessage(source *process, class env.Class, message *
 		if !receiver.admitPeer(source) || !m.acceptsMessage(source, message) {
 			return
 		}
-		m.traceMessage("receive", link{from: sourceID, to: m.id}, message)
+		m.traceMessage("receive", Link{From: sourceID, To: m.ID}, message)
 		if message.GetRecoveryRelay() != nil {
 			receiver.receiveRecoveryRelay(source, message)
 		} else {
-			receiver.node.HandlePeerMessage(sourceID, message)
+			receiver.Node.HandlePeerMessage(sourceID, message)
 		}
 	})
 }
 
-func (m *machine) acceptsMessage(source *process, message *peerpb.PeerMessage) bool {
+func (m *Machine) acceptsMessage(source *Process, message *peerpb.PeerMessage) bool {
 	if m.hasClones {
-		return m.process.admitMessage(source, message)
+		return m.Process.admitMessage(source, message)
 	}
-	return m.admitIncarnation(source.machine.id, source.incarnation)
+	return m.admitIncarnation(source.machine.ID, source.incarnation)
 }
 
-func (m *machine) admitIncarnation(nodeID uint64, incarnation int) bool {
+func (m *Machine) admitIncarnation(nodeID uint64, incarnation int) bool {
 	m.peerIncarnations[nodeID] = max(m.peerIncarnations[nodeID], incarnation)
 	return incarnation == m.peerIncarnations[nodeID]
 }
 
-func (m *machine) receiveRequest(client *clientNetwork, request *api.Request) {
-	receiver := m.process
+func (m *Machine) ReceiveRequest(client *ClientNetwork, request *api.Request) {
+	receiver := m.Process
 	if receiver == nil {
-		if m.waiting != nil {
+		if m.Waiting != nil {
 			m.answerWhileWaiting(client, request)
-		} else if m.lastCrash == crashKill {
-			client.resetConnection(m.id)
+		} else if m.lastCrash == CrashKill {
+			client.resetConnection(m.ID)
 		}
 		return
 	}
 	receiver.runCallback(func() {
 		if err := client.admitNode(receiver); err != nil {
-			client.refuseRequest(m.id, request, err)
+			client.refuseRequest(m.ID, request, err)
 			return
 		}
-		m.traceMessage("receive", link{from: client.host.id, to: m.id}, request)
-		receiver.node.HandleRequest(request, receiver.getClientSender(client))
+		m.traceMessage("receive", Link{From: client.Host.ID, To: m.ID}, request)
+		receiver.Node.HandleRequest(request, receiver.getClientSender(client))
 	})
 }

@@ -12,120 +12,120 @@ import (
 )
 
 const (
-	// firstHostID is the endpoint ID of the first client host. Lower IDs are nodes.
-	firstHostID   = 10_000
-	controlHostID = firstHostID
+	// FirstHostID is the endpoint ID of the first client host. Lower IDs are nodes.
+	FirstHostID   = 10_000
+	ControlHostID = FirstHostID
 )
 
 func formatEndpoint(id uint64) string {
-	if id >= firstHostID {
-		return fmt.Sprintf("c%d", id-firstHostID)
+	if id >= FirstHostID {
+		return fmt.Sprintf("c%d", id-FirstHostID)
 	}
 	return fmt.Sprintf("n%d", id)
 }
 
-// formatAddress returns a node's address, which is only a key of the simulated network.
-func formatAddress(nodeID uint64) string { return formatEndpoint(nodeID) + ".invalid:1" }
+// FormatAddress returns a node's address, which is only a key of the simulated network.
+func FormatAddress(nodeID uint64) string { return formatEndpoint(nodeID) + ".invalid:1" }
 
-// link is one direction of a connection between two endpoints.
-type link struct {
-	from, to uint64
-	class    env.Class
+// Link is one direction of a connection between two endpoints.
+type Link struct {
+	From, To uint64
+	Class    env.Class
 }
 
-func (l link) involvesEndpoint(id uint64) bool { return l.from == id || l.to == id }
+func (l Link) InvolvesEndpoint(id uint64) bool { return l.From == id || l.To == id }
 
-func (l link) connects(sources, targets []uint64) bool {
-	return slices.Contains(sources, l.from) && slices.Contains(targets, l.to)
+func (l Link) Connects(sources, targets []uint64) bool {
+	return slices.Contains(sources, l.From) && slices.Contains(targets, l.To)
 }
 
-// packet is a message in transit.
-type packet struct {
-	link
-	// message is what was sent, or nil for the reset of a connection. It is
+// Packet is a message in transit.
+type Packet struct {
+	Link
+	// Message is what was sent, or nil for the reset of a connection. It is
 	// valid only while the filters classify the packet.
-	message proto.Message
-	// deliver decodes the message and passes it to the receiver.
-	deliver func()
+	Message proto.Message
+	// Deliver decodes the message and passes it to the receiver.
+	Deliver func()
 	// blocker is the filter that matched the packet when it was sent, or nil.
-	blocker   *filter
+	blocker   *Filter
 	byteCount int
 }
 
-// filter blocks the packets that match it, until it is removed.
-type filter struct {
-	matches func(p *packet) bool
+// Filter blocks the packets that match it, until it is removed.
+type Filter struct {
+	matches func(p *Packet) bool
 	// If retransmits is set, blocked packets arrive after the removal, as they do
 	// on a TCP connection that outlasts a cut. Otherwise they are lost.
 	retransmits bool
 	isRemoved   bool
-	blocked     []*packet
+	Blocked     []*Packet
 }
 
-// networkFaults holds probabilities for each packet.
-type networkFaults struct {
-	loss, duplication, reordering float64
+// NetworkFaults holds probabilities for each packet.
+type NetworkFaults struct {
+	loss, Duplication, Reordering float64
 	// delay is the probability that a packet delays its whole link.
 	delay float64
-	// maxDelay bounds the extra time of a delayed, reordered or duplicate packet.
-	maxDelay time.Duration
+	// MaxDelay bounds the extra time of a delayed, reordered or duplicate packet.
+	MaxDelay time.Duration
 }
 
-// network transmits packets between nodes and client hosts.
-type network struct {
-	*scheduler
-	// latency is the mean one-way time of a packet.
-	latency time.Duration
+// Network transmits packets between nodes and client hosts.
+type Network struct {
+	*Scheduler
+	// Latency is the mean one-way time of a packet.
+	Latency time.Duration
 	// bulkBytesPerSecond, if not 0, is the bandwidth of each link of env.ClassBulk.
 	bulkBytesPerSecond int
-	// getDelay, if set, returns the time that a link adds to each packet.
-	getDelay func(link) time.Duration
-	faults   networkFaults
-	filters  []*filter
-	// arrivalTimes holds the arrival time of each link's last in-order packet.
-	arrivalTimes map[link]time.Duration
+	// GetDelay, if set, returns the time that a link adds to each packet.
+	GetDelay func(Link) time.Duration
+	Faults   NetworkFaults
+	filters  []*Filter
+	// ArrivalTimes holds the arrival time of each link's last in-order packet.
+	ArrivalTimes map[Link]time.Duration
 }
 
-func (n *network) addFilter(retransmits bool, matches func(p *packet) bool) *filter {
-	added := &filter{matches: matches, retransmits: retransmits}
+func (n *Network) AddFilter(retransmits bool, matches func(p *Packet) bool) *Filter {
+	added := &Filter{matches: matches, retransmits: retransmits}
 	n.filters = append(n.filters, added)
 	return added
 }
 
-func (n *network) removeFilter(removed *filter) {
-	n.filters = slices.DeleteFunc(n.filters, func(f *filter) bool { return f == removed })
+func (n *Network) RemoveFilter(removed *Filter) {
+	n.filters = slices.DeleteFunc(n.filters, func(f *Filter) bool { return f == removed })
 	removed.isRemoved = true
-	for _, p := range removed.blocked {
+	for _, p := range removed.Blocked {
 		n.transmitPacket(p)
 	}
-	removed.blocked = nil
+	removed.Blocked = nil
 }
 
 // newPacket returns a packet that the filters have classified.
-func (n *network) newPacket(route link, message proto.Message, deliver func()) *packet {
-	p := &packet{link: route, message: message, deliver: deliver}
+func (n *Network) newPacket(route Link, message proto.Message, deliver func()) *Packet {
+	p := &Packet{Link: route, Message: message, Deliver: deliver}
 	for _, f := range n.filters {
 		if f.matches(p) {
 			p.blocker = f
 			break
 		}
 	}
-	p.message = nil
+	p.Message = nil
 	return p
 }
 
 // encodePacket encodes message. Each delivery passes a new copy to receive.
-func (n *network) encodePacket(route link, message proto.Message, receive func(proto.Message)) *packet {
+func (n *Network) encodePacket(route Link, message proto.Message, receive func(proto.Message)) *Packet {
 	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
 	if err != nil {
-		n.reportFailure("encode %T: %w", message, err)
+		n.ReportFailure("encode %T: %w", message, err)
 	}
 	n.updateTraceHash(data)
 	messageType := message.ProtoReflect().Type()
 	p := n.newPacket(route, message, func() {
 		decoded := messageType.New().Interface()
 		if err := api.Unmarshal(data, decoded); err != nil {
-			n.reportFailure("decode %T: %w", decoded, err)
+			n.ReportFailure("decode %T: %w", decoded, err)
 		}
 		receive(decoded)
 	})
@@ -133,47 +133,47 @@ func (n *network) encodePacket(route link, message proto.Message, receive func(p
 	return p
 }
 
-func (n *network) transmitPacket(p *packet) {
+func (n *Network) transmitPacket(p *Packet) {
 	if p.blocker != nil && !p.blocker.isRemoved {
 		if p.blocker.retransmits {
-			p.blocker.blocked = append(p.blocker.blocked, p)
+			p.blocker.Blocked = append(p.blocker.Blocked, p)
 		}
 		return
 	}
-	faults := n.faults
-	if p.involvesEndpoint(controlHostID) {
-		faults = networkFaults{}
+	faults := n.Faults
+	if p.InvolvesEndpoint(ControlHostID) {
+		faults = NetworkFaults{}
 	}
-	if n.drawBool(faults.loss) {
-		n.counters["fault_message_loss"]++
+	if n.DrawBool(faults.loss) {
+		n.Counters["fault_message_loss"]++
 		return
 	}
-	latency := n.drawDuration(n.latency/2, n.latency*3/2)
-	if n.getDelay != nil {
-		latency += n.getDelay(p.link)
+	latency := n.DrawDuration(n.Latency/2, n.Latency*3/2)
+	if n.GetDelay != nil {
+		latency += n.GetDelay(p.Link)
 	}
-	if n.drawBool(faults.duplication) {
-		n.counters["fault_message_duplication"]++
-		n.schedule(latency+n.drawDelay(), p.deliver)
+	if n.DrawBool(faults.Duplication) {
+		n.Counters["fault_message_duplication"]++
+		n.Schedule(latency+n.drawDelay(), p.Deliver)
 	}
-	if n.drawBool(faults.reordering) {
-		n.counters["fault_message_reordering"]++
-		n.schedule(latency+n.drawDelay(), p.deliver)
+	if n.DrawBool(faults.Reordering) {
+		n.Counters["fault_message_reordering"]++
+		n.Schedule(latency+n.drawDelay(), p.Deliver)
 		return
 	}
-	if n.drawBool(faults.delay) {
-		n.counters["fault_message_delay"]++
+	if n.DrawBool(faults.delay) {
+		n.Counters["fault_message_delay"]++
 		latency += n.drawDelay()
 	}
-	arrivalTime := max(n.now+latency, n.arrivalTimes[p.link])
-	if p.class == env.ClassBulk && n.bulkBytesPerSecond > 0 {
+	arrivalTime := max(n.Now+latency, n.ArrivalTimes[p.Link])
+	if p.Class == env.ClassBulk && n.bulkBytesPerSecond > 0 {
 		arrivalTime += time.Duration(p.byteCount) * time.Second / time.Duration(n.bulkBytesPerSecond)
 	}
-	n.arrivalTimes[p.link] = arrivalTime
-	n.schedule(arrivalTime-n.now, p.deliver)
+	n.ArrivalTimes[p.Link] = arrivalTime
+	n.Schedule(arrivalTime-n.Now, p.Deliver)
 }
 
-// drawDelay returns a delay of up to maxDelay, of which short ones are likelier.
-func (n *network) drawDelay() time.Duration {
-	return n.drawDuration(0, n.faults.maxDelay>>n.drawInt(0, 8))
+// drawDelay returns a delay of up to MaxDelay, of which short ones are likelier.
+func (n *Network) drawDelay() time.Duration {
+	return n.DrawDuration(0, n.Faults.MaxDelay>>n.DrawInt(0, 8))
 }

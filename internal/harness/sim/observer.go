@@ -11,74 +11,74 @@ import (
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
-// step is a point in a protocol that the simulator can observe.
-type step string
+// Step is a point in a protocol that the simulator can observe.
+type Step string
 
 const (
 	// A message is sent.
-	stepCommitRequest     step = "commit_request"
-	stepPreparedResponse  step = "prepared_response"
-	stepCommittedResponse step = "committed_response"
-	stepAbortedResponse   step = "aborted_response"
-	stepStatementResponse step = "statement_response"
-	stepFinishRequest     step = "finish_request"
-	stepStatusRequest     step = "status_request"
-	stepTakeOver          step = "take_over"
-	stepVoteRequest       step = "vote_request"
-	stepVoteResponse      step = "vote_response"
-	stepRecoveryReply     step = "recovery_reply"
-	stepSnapshotOffer     step = "snapshot_offer"
-	stepSnapshotChunk     step = "snapshot_chunk"
+	StepCommitRequest     Step = "commit_request"
+	StepPreparedResponse  Step = "prepared_response"
+	StepCommittedResponse Step = "committed_response"
+	stepAbortedResponse   Step = "aborted_response"
+	stepStatementResponse Step = "statement_response"
+	stepFinishRequest     Step = "finish_request"
+	stepStatusRequest     Step = "status_request"
+	StepTakeOver          Step = "take_over"
+	StepVoteRequest       Step = "vote_request"
+	stepVoteResponse      Step = "vote_response"
+	StepRecoveryReply     Step = "recovery_reply"
+	StepSnapshotOffer     Step = "snapshot_offer"
+	StepSnapshotChunk     Step = "snapshot_chunk"
 
 	// A leader or a follower appends a record to its log.
-	stepCommitEntry        step = "commit_entry"
-	stepPrepareEntry       step = "prepare_entry"
-	stepFinishEntry        step = "finish_entry"
-	stepSpillEntry         step = "spill_entry"
-	stepPromoteEntry       step = "promote_entry"
-	stepHandoffChunkEntry  step = "handoff_chunk_entry"
-	stepSealEntry          step = "seal_entry"
-	stepFirstEntryOfTerm   step = "first_entry_of_term"
-	stepSplitEntry         step = "split_entry"
-	stepConfigurationEntry step = "configuration_entry"
-	stepLogReset           step = "log_reset"
+	stepCommitEntry        Step = "commit_entry"
+	stepPrepareEntry       Step = "prepare_entry"
+	stepFinishEntry        Step = "finish_entry"
+	stepSpillEntry         Step = "spill_entry"
+	stepPromoteEntry       Step = "promote_entry"
+	StepHandoffChunkEntry  Step = "handoff_chunk_entry"
+	StepSealEntry          Step = "seal_entry"
+	StepFirstEntryOfTerm   Step = "first_entry_of_term"
+	StepSplitEntry         Step = "split_entry"
+	StepConfigurationEntry Step = "configuration_entry"
+	StepLogReset           Step = "log_reset"
 
 	// A node uses its engine.
-	stepEngineFlush     step = "engine_flush"
-	stepBeforeIngestion step = "before_ingestion"
-	stepAfterIngestion  step = "after_ingestion"
+	stepEngineFlush     Step = "engine_flush"
+	StepBeforeIngestion Step = "before_ingestion"
+	StepAfterIngestion  Step = "after_ingestion"
 )
 
-var membershipSteps = []step{
-	stepVoteRequest, stepVoteResponse, stepFirstEntryOfTerm, stepRecoveryReply, stepSplitEntry, stepConfigurationEntry,
-	stepSnapshotOffer, stepSnapshotChunk, stepBeforeIngestion, stepAfterIngestion, stepLogReset,
+var membershipSteps = []Step{
+	StepVoteRequest, stepVoteResponse, StepFirstEntryOfTerm, StepRecoveryReply, StepSplitEntry, StepConfigurationEntry,
+	StepSnapshotOffer, StepSnapshotChunk, StepBeforeIngestion, StepAfterIngestion, StepLogReset,
 }
 
-var allSteps = append([]step{
-	stepCommitRequest, stepPreparedResponse, stepCommittedResponse, stepAbortedResponse, stepStatementResponse,
-	stepFinishRequest, stepStatusRequest, stepTakeOver, stepCommitEntry, stepPrepareEntry, stepFinishEntry,
-	stepSpillEntry, stepPromoteEntry, stepHandoffChunkEntry, stepSealEntry, stepEngineFlush,
+var AllSteps = append([]Step{
+	StepCommitRequest, StepPreparedResponse, StepCommittedResponse, stepAbortedResponse, stepStatementResponse,
+	stepFinishRequest, stepStatusRequest, StepTakeOver, stepCommitEntry, stepPrepareEntry, stepFinishEntry,
+	stepSpillEntry, stepPromoteEntry, StepHandoffChunkEntry, StepSealEntry, stepEngineFlush,
 }, membershipSteps...)
 
 // trigger acts on an occurrence of a step.
 type trigger struct {
-	step step
+	step Step
 	// fire runs inside the turn that takes the step. For a local step, both ends
 	// of route are the node. The trigger is removed once fire returns true.
-	fire func(route link) bool
+	fire func(route Link) bool
 }
 
-type partitionTerm struct{ partitionID, term uint64 }
+type PartitionTerm struct{ partitionID, term uint64 }
 
-func (c *cluster) addTrigger(observed step, fire func(route link) bool) {
+func (c *Cluster) AddTrigger(observed Step, fire func(route Link) bool) {
 	c.triggers = append(c.triggers, &trigger{observed, fire})
 }
 
-func (c *cluster) observeStep(observed step, route link) {
+func (c *Cluster) observeStep(observed Step, route Link) {
 	if observed == "" {
 		return
 	}
-	c.stepCounts[observed]++
+	c.StepCounts[observed]++
 	for _, t := range slices.Clone(c.triggers) {
 		if t.step == observed && t.fire(route) {
 			c.triggers = slices.DeleteFunc(c.triggers, func(other *trigger) bool { return other == t })
@@ -86,38 +86,38 @@ func (c *cluster) observeStep(observed step, route link) {
 	}
 }
 
-func (p *process) observeLocalStep(observed step) {
-	if !p.hasExited {
-		p.observeStep(observed, link{from: p.machine.id, to: p.machine.id})
+func (p *Process) observeLocalStep(observed Step) {
+	if !p.HasExited {
+		p.observeStep(observed, Link{From: p.machine.ID, To: p.machine.ID})
 	}
 }
 
 // observeMessage inspects a message that is being sent.
-func (c *cluster) observeMessage(route link, message proto.Message) {
+func (c *Cluster) observeMessage(route Link, message proto.Message) {
 	c.traceMessage("send", route, message)
-	c.observeStep(classifyMessage(message), route)
+	c.observeStep(ClassifyMessage(message), route)
 }
 
 // observeMessage also checks the messages of a leader, whose node ID a clone may share.
-func (p *process) observeMessage(route link, message proto.Message) {
+func (p *Process) observeMessage(route Link, message proto.Message) {
 	if peerMessage, ok := message.(*peerpb.PeerMessage); ok && peerMessage.GetRaft() != nil {
 		p.traceMessage("send", route, message)
 		if len(peerMessage.GetRaft().LaggingVoters) > 0 {
-			p.counters["messages_with_lagging_voter"]++
+			p.Counters["messages_with_lagging_voter"]++
 		}
-		p.observeRaftMessage(route, peerMessage.PartitionId, decodeRaftMessage(peerMessage))
+		p.observeRaftMessage(route, peerMessage.PartitionId, DecodeRaftMessage(peerMessage))
 		return
 	}
 	if peerMessage, _ := message.(*peerpb.PeerMessage); decodeSnapshotChunk(peerMessage).Last {
-		newest := partitionTerm{peerMessage.PartitionId, p.newestTerms[peerMessage.PartitionId]}
-		if p.leaders[newest] != p {
-			p.counters["snapshots_completed_by_former_leader"]++
+		newest := PartitionTerm{peerMessage.PartitionId, p.NewestTerms[peerMessage.PartitionId]}
+		if p.Leaders[newest] != p {
+			p.Counters["snapshots_completed_by_former_leader"]++
 		}
 	}
 	if peerMessage, _ := message.(*peerpb.PeerMessage); peerMessage.GetSnapshotPull() != nil {
-		p.machine.image.acknowledged.observeSnapshotPull(peerMessage.PartitionId)
+		p.machine.Image.Acknowledged.observeSnapshotPull(peerMessage.PartitionId)
 	}
-	p.cluster.observeMessage(route, message)
+	p.Cluster.observeMessage(route, message)
 }
 
 // decodeSnapshotChunk returns an empty chunk for any other message.
@@ -125,26 +125,26 @@ func decodeSnapshotChunk(message *peerpb.PeerMessage) *peerpb.SnapshotChunk {
 	return api.MustUnmarshal(message.GetSnapshotChunk(), &peerpb.SnapshotChunk{})
 }
 
-func (p *process) observeRaftMessage(route link, partitionID uint64, message *raftpb.Message) {
-	p.machine.image.acknowledged.observeRaftMessage(partitionID, message)
+func (p *Process) observeRaftMessage(route Link, partitionID uint64, message *raftpb.Message) {
+	p.machine.Image.Acknowledged.observeRaftMessage(partitionID, message)
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		// A restarted node that leads a term again counts as a second leader.
-		key := partitionTerm{partitionID, message.GetTerm()}
-		if previous := p.leaders[key]; previous != nil && previous != p {
-			p.reportFailure("partition %d has two leaders in term %d: run %d of node %d and run %d of node %d",
-				partitionID, key.term, previous.incarnation, previous.machine.id, p.incarnation, route.from)
+		key := PartitionTerm{partitionID, message.GetTerm()}
+		if previous := p.Leaders[key]; previous != nil && previous != p {
+			p.ReportFailure("partition %d has two leaders in term %d: run %d of node %d and run %d of node %d",
+				partitionID, key.term, previous.incarnation, previous.machine.ID, p.incarnation, route.From)
 		}
-		p.leaders[key], p.newestTerms[partitionID] = p, max(p.newestTerms[partitionID], key.term)
+		p.Leaders[key], p.NewestTerms[partitionID] = p, max(p.NewestTerms[partitionID], key.term)
 	case raftpb.MsgVote:
-		p.observeStep(stepVoteRequest, route)
+		p.observeStep(StepVoteRequest, route)
 	case raftpb.MsgVoteResp:
 		p.observeStep(stepVoteResponse, route)
 	}
 }
 
-// decodeRaftMessage returns the Raft message inside message, or nil.
-func decodeRaftMessage(message proto.Message) *raftpb.Message {
+// DecodeRaftMessage returns the Raft message inside message, or nil.
+func DecodeRaftMessage(message proto.Message) *raftpb.Message {
 	peerMessage, _ := message.(*peerpb.PeerMessage)
 	if peerMessage.GetRaft() == nil {
 		return nil
@@ -152,29 +152,29 @@ func decodeRaftMessage(message proto.Message) *raftpb.Message {
 	return api.MustUnmarshal(peerMessage.GetRaft().Message, &raftpb.Message{})
 }
 
-// classifyMessage returns the step that sends a message other than a Raft
+// ClassifyMessage returns the step that sends a message other than a Raft
 // message, or "".
-func classifyMessage(message proto.Message) step {
+func ClassifyMessage(message proto.Message) Step {
 	switch message := message.(type) {
 	case *peerpb.PeerMessage:
 		switch body := message.Body.(type) {
 		case *peerpb.PeerMessage_Call:
-			return classifyMessage(body.Call.Request)
+			return ClassifyMessage(body.Call.Request)
 		case *peerpb.PeerMessage_Response:
-			return classifyMessage(body.Response)
+			return ClassifyMessage(body.Response)
 		case *peerpb.PeerMessage_TakeOver:
-			return stepTakeOver
+			return StepTakeOver
 		case *peerpb.PeerMessage_RecoveryReply:
-			return stepRecoveryReply
+			return StepRecoveryReply
 		case *peerpb.PeerMessage_SnapshotOffer:
-			return stepSnapshotOffer
+			return StepSnapshotOffer
 		case *peerpb.PeerMessage_SnapshotChunk:
-			return stepSnapshotChunk
+			return StepSnapshotChunk
 		}
 	case *api.Request:
 		switch message.Body.(type) {
 		case *api.Request_Commit:
-			return stepCommitRequest
+			return StepCommitRequest
 		case *api.Request_Finish:
 			return stepFinishRequest
 		case *api.Request_Status:
@@ -183,9 +183,9 @@ func classifyMessage(message proto.Message) step {
 	case *api.Response:
 		switch message.Outcome.GetState() {
 		case api.TransactionState_TRANSACTION_STATE_PREPARED:
-			return stepPreparedResponse
+			return StepPreparedResponse
 		case api.TransactionState_TRANSACTION_STATE_COMMITTED:
-			return stepCommittedResponse
+			return StepCommittedResponse
 		case api.TransactionState_TRANSACTION_STATE_ABORTED:
 			return stepAbortedResponse
 		}
@@ -197,14 +197,14 @@ func classifyMessage(message proto.Message) step {
 }
 
 // observeLogRecord inspects a record that is being appended to the log.
-func (p *process) observeLogRecord(data []byte) {
+func (p *Process) observeLogRecord(data []byte) {
 	p.updateTraceHash(data)
 	for _, record := range api.MustUnmarshal(data, &logpb.LogBatch{}).Records {
 		if p.trace != nil {
-			p.writeTrace("n%d appends %s", p.machine.id, formatMessage(record.ProtoReflect()))
+			p.writeTrace("n%d appends %s", p.machine.ID, FormatMessage(record.ProtoReflect()))
 		}
 		if record.ResetLog {
-			p.observeLocalStep(stepLogReset)
+			p.observeLocalStep(StepLogReset)
 		}
 		for _, entry := range record.Entries {
 			p.observeLocalStep(classifyEntry(entry))
@@ -213,13 +213,13 @@ func (p *process) observeLogRecord(data []byte) {
 }
 
 // classifyEntry returns the step that appends entry, or "".
-func classifyEntry(entry *logpb.LogEntry) step {
+func classifyEntry(entry *logpb.LogEntry) Step {
 	if entry.Configuration {
-		return stepConfigurationEntry
+		return StepConfigurationEntry
 	}
 	switch body := api.MustUnmarshal(entry.Data, &logpb.Command{}).Body.(type) {
 	case nil:
-		return stepFirstEntryOfTerm
+		return StepFirstEntryOfTerm
 	case *logpb.Command_Commit:
 		return stepCommitEntry
 	case *logpb.Command_Prepare:
@@ -231,12 +231,12 @@ func classifyEntry(entry *logpb.LogEntry) step {
 	case *logpb.Command_ResolveIntentBytes:
 		return stepPromoteEntry
 	case *logpb.Command_Split:
-		return stepSplitEntry
+		return StepSplitEntry
 	case *logpb.Command_Handoff:
 		if body.Handoff.Seal {
-			return stepSealEntry
+			return StepSealEntry
 		}
-		return stepHandoffChunkEntry
+		return StepHandoffChunkEntry
 	}
 	return ""
 }

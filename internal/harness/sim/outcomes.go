@@ -15,11 +15,11 @@ import (
 // observedBatch records the commits that a replica applies.
 type observedBatch struct {
 	engine.Batch
-	cluster *cluster
+	cluster *Cluster
 }
 
 func (e simulatedEngine) NewBatch() engine.Batch {
-	return observedBatch{chargedBatch{e.Memory.NewBatch(), e.process}, e.process.cluster}
+	return observedBatch{chargedBatch{e.Memory.NewBatch(), e.process}, e.process.Cluster}
 }
 
 func (b observedBatch) Set(key, value []byte) {
@@ -63,7 +63,7 @@ func listOutcomeRows(source engine.Engine, partitionID uint64, stored []storedOu
 // resolveExpiredOutcomes adds a last status answer to each transaction whose
 // outcome expired before a client learned it. The answer comes from what the
 // replicas applied, so that the checker still knows every outcome.
-func (c *cluster) resolveExpiredOutcomes(recorded *history.History) {
+func (c *Cluster) resolveExpiredOutcomes(recorded *history.History) {
 	// An answer at this time follows all recorded events.
 	const lastTick = 1 << 60
 	for _, transaction := range recorded.Transactions {
@@ -74,9 +74,9 @@ func (c *cluster) resolveExpiredOutcomes(recorded *history.History) {
 		if !isExpired || transaction.Outcome != history.OutcomeUnknown {
 			continue
 		}
-		c.counters["expired_unknown_outcomes"]++
+		c.Counters["expired_unknown_outcomes"]++
 		id, err := api.ParseTransactionID(transaction.ID)
-		c.requireSuccess("parse a recorded ID", err)
+		c.RequireSuccess("parse a recorded ID", err)
 		answer := history.StatusAnswer{Outcome: history.OutcomeAborted, Returned: lastTick}
 		if c.appliedCommits[id] {
 			answer.Outcome = history.OutcomeCommitted

@@ -16,68 +16,68 @@ import (
 // Callbacks posted meanwhile share the turn.
 const maxTurnDelay = 100 * time.Microsecond
 
-// process is one run of a node. It implements env.Runtime and env.Network.
+// Process is one run of a node. It implements env.Runtime and env.Network.
 //
 // A crash can occur in the middle of a turn. The turn then runs to its end, but
 // its messages are dropped and its writes go to an image that is no longer used.
-type process struct {
-	// estimateCount counts the calls of Engine.EstimateSize.
-	estimateCount int
+type Process struct {
+	// EstimateCount counts the calls of Engine.EstimateSize.
+	EstimateCount int
 
-	*cluster
-	machine *machine
-	node    *node.Node
+	*Cluster
+	machine *Machine
+	Node    *node.Node
 	// incarnation counts the starts of the machine.
 	incarnation int
 	startTime   time.Duration
-	hasExited   bool
-	isPaused    bool
+	HasExited   bool
+	IsPaused    bool
 	// isInTurn is set while one of the process's loops runs.
 	isInTurn bool
 	// suspendJob is set while a job runs that can wait for a cold row.
 	suspendJob func(time.Duration) bool
-	// deferred holds the callbacks that became due during a pause.
-	deferred []func()
+	// Deferred holds the callbacks that became due during a pause.
+	Deferred []func()
 
-	peerSenders   map[link]*sender
-	clientSenders map[*clientNetwork]*sender
-	// viewCount is the number of open engine snapshots.
-	viewCount int
-	// admission is nil without hasClones.
+	peerSenders   map[Link]*sender
+	clientSenders map[*ClientNetwork]*sender
+	// ViewCount is the number of open engine snapshots.
+	ViewCount int
+	// admission is nil without HasClones.
 	admission *admission
 }
 
 // runCallback runs callback now, after the current pause or, once the process
 // has exited, never.
-func (p *process) runCallback(callback func()) {
+func (p *Process) runCallback(callback func()) {
 	switch {
-	case p.hasExited:
-	case p.isPaused:
-		p.deferred = append(p.deferred, callback)
+	case p.HasExited:
+	case p.IsPaused:
+		p.Deferred = append(p.Deferred, callback)
 	default:
 		callback()
 	}
 }
 
-func (p *process) scheduleCallback(delay time.Duration, callback func()) {
-	p.schedule(delay, func() { p.runCallback(callback) })
+func (p *Process) scheduleCallback(delay time.Duration, callback func()) {
+	p.Schedule(delay, func() { p.runCallback(callback) })
 }
 
-func (p *process) resumeExecution() {
-	deferred := p.deferred
-	p.isPaused, p.deferred = false, nil
+func (p *Process) ResumeExecution() {
+	deferred := p.Deferred
+	p.IsPaused, p.Deferred = false, nil
 	// The deferred input is spread over a few turns, so that expired timers run
 	// before some of it and after the rest.
 	var delay time.Duration
 	for _, callback := range deferred {
-		delay += p.drawDuration(0, 4*maxTurnDelay/time.Duration(len(deferred)))
+		delay += p.DrawDuration(0, 4*maxTurnDelay/time.Duration(len(deferred)))
 		p.scheduleCallback(delay, callback)
 	}
 }
 
-func (p *process) getMonotonicTime() time.Duration { return p.now - p.startTime }
+func (p *Process) getMonotonicTime() time.Duration { return p.Now - p.startTime }
 
-func (p *process) NewLoop() *eventloop.Loop {
+func (p *Process) NewLoop() *eventloop.Loop {
 	driver := &loopDriver{process: p, alarmTime: eventloop.NoDeadline}
 	driver.loop = eventloop.New(p.getMonotonicTime, driver.scheduleTurn)
 	driver.loop.SetCallbackObserver(func() { p.chargeCPU(callbackCost, 0) })
@@ -85,31 +85,34 @@ func (p *process) NewLoop() *eventloop.Loop {
 	return driver.loop
 }
 
-func (p *process) Go(job func())               { p.scheduleDiskOperation(func() { p.runJob(job) }) }
-func (p *process) GetWallTime() int64          { return p.getWallTime(p.machine.clockOffset) }
-func (p *process) GetRandom() uint64           { return p.random.Uint64() }
-func (p *process) GetDiskState() api.DiskState { return p.machine.disk.getState() }
+func (p *Process) Go(job func()) { p.scheduleDiskOperation(func() { p.runJob(job) }) }
 
-func (p *process) SetAddress(nodeID uint64, address string) {
-	if address != formatAddress(nodeID) {
-		p.reportFailure("node %d set the address of node %d to %q", p.machine.id, nodeID, address)
+func (p *Process) GetWallTime() int64 { return p.GetWallTimeAt(p.machine.ClockOffset) }
+
+func (p *Process) GetRandom() uint64 { return p.Random.Uint64() }
+
+func (p *Process) GetDiskState() api.DiskState { return p.machine.Disk.getState() }
+
+func (p *Process) SetAddress(nodeID uint64, address string) {
+	if address != FormatAddress(nodeID) {
+		p.ReportFailure("node %d set the address of node %d to %q", p.machine.ID, nodeID, address)
 	}
 }
 
-func (p *process) GetSender(nodeID uint64, class env.Class) env.Sender {
-	route := link{p.machine.id, nodeID, class}
+func (p *Process) GetSender(nodeID uint64, class env.Class) env.Sender {
+	route := Link{p.machine.ID, nodeID, class}
 	if p.peerSenders[route] == nil {
-		peer := p.getMachine(nodeID)
+		peer := p.GetMachine(nodeID)
 		p.peerSenders[route] = &sender{process: p, link: route, receive: func(message proto.Message) {
-			peer.getDestination(p.machine.id).receivePeerMessage(p, class, message.(*peerpb.PeerMessage))
+			peer.getDestination(p.machine.ID).receivePeerMessage(p, class, message.(*peerpb.PeerMessage))
 		}}
 	}
 	return p.peerSenders[route]
 }
 
-func (p *process) getClientSender(client *clientNetwork) *sender {
+func (p *Process) getClientSender(client *ClientNetwork) *sender {
 	if p.clientSenders[client] == nil {
-		route := link{from: p.machine.id, to: client.host.id}
+		route := Link{From: p.machine.ID, To: client.Host.ID}
 		p.clientSenders[client] = &sender{process: p, link: route, receive: func(message proto.Message) {
 			client.receiveResponse(message.(*api.Response))
 		}}
@@ -119,14 +122,14 @@ func (p *process) getClientSender(client *clientNetwork) *sender {
 
 // sender implements env.Sender.
 type sender struct {
-	process *process
-	link    link
+	process *Process
+	link    Link
 	receive func(proto.Message)
-	buffer  []*packet
+	buffer  []*Packet
 }
 
 func (s *sender) Send(message proto.Message) {
-	if s.process.hasExited {
+	if s.process.HasExited {
 		return
 	}
 	// The simulator reads metrics directly, and their map is slow to encode.
@@ -136,17 +139,17 @@ func (s *sender) Send(message proto.Message) {
 	if peerMessage, _ := message.(*peerpb.PeerMessage); s.process.hasClones && peerMessage.GetOwnRecoveryReply() != nil {
 		s.process.admission.table.ExportProcesses(peerMessage.GetOwnRecoveryReply())
 	}
-	encoded := s.process.network.encodePacket(s.link, message, s.receive)
+	encoded := s.process.Network.encodePacket(s.link, message, s.receive)
 	s.buffer = append(s.buffer, encoded)
 	s.process.chargeCPU(messageCost, encoded.byteCount)
 	s.process.observeMessage(s.link, message)
 }
 
 func (s *sender) Flush() {
-	if !s.process.hasExited {
+	if !s.process.HasExited {
 		s.process.chargeCPU(flushCost, 0)
 		for _, p := range s.buffer {
-			s.process.network.transmitPacket(p)
+			s.process.Network.transmitPacket(p)
 		}
 	}
 	s.buffer = s.buffer[:0]
@@ -154,7 +157,7 @@ func (s *sender) Flush() {
 
 // loopDriver runs the turns of one loop.
 type loopDriver struct {
-	process         *process
+	process         *Process
 	loop            *eventloop.Loop
 	isTurnScheduled bool
 	// alarmTime is the earliest pending wakeup for a timer, on the loop's clock.
@@ -166,12 +169,12 @@ type loopDriver struct {
 func (d *loopDriver) scheduleTurn() {
 	if !d.isTurnScheduled {
 		d.isTurnScheduled = true
-		d.process.scheduleCallback(d.process.drawDuration(time.Microsecond, maxTurnDelay), d.runTurn)
+		d.process.scheduleCallback(d.process.DrawDuration(time.Microsecond, maxTurnDelay), d.runTurn)
 	}
 }
 
 func (d *loopDriver) runTurn() {
-	if busyDuration := d.turnEndTime - d.process.now; busyDuration > 0 {
+	if busyDuration := d.turnEndTime - d.process.Now; busyDuration > 0 {
 		d.process.scheduleCallback(busyDuration, d.runTurn)
 		return
 	}

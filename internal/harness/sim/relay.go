@@ -7,25 +7,25 @@ import (
 )
 
 // receiveRecoveryRelay takes the place of the transport for an peerpb.RecoveryRelay from sender.
-func (p *process) receiveRecoveryRelay(sender *process, message *peerpb.PeerMessage) {
+func (p *Process) receiveRecoveryRelay(sender *Process, message *peerpb.PeerMessage) {
 	relay := message.GetRecoveryRelay()
-	if relay.DestinationId != p.machine.id {
+	if relay.DestinationId != p.machine.ID {
 		relay.Source = sender.describeProcess()
-		p.node.HandlePeerMessage(sender.machine.id, message)
+		p.Node.HandlePeerMessage(sender.machine.ID, message)
 	} else if direct := message.UnwrapRecoveryRelay(); p.admitRelayedMessage(relay.Source, direct) {
-		p.node.HandlePeerMessage(relay.Source.NodeId, direct)
+		p.Node.HandlePeerMessage(relay.Source.NodeId, direct)
 	}
 }
 
 // describeProcess uses the count of starts as the epoch if the run has no fence.
-func (p *process) describeProcess() *api.NodeProcess {
+func (p *Process) describeProcess() *api.NodeProcess {
 	if p.hasClones {
-		return &api.NodeProcess{NodeId: p.machine.id, Epoch: p.admission.self.Epoch, Incarnation: p.admission.self.Incarnation}
+		return &api.NodeProcess{NodeId: p.machine.ID, Epoch: p.admission.self.Epoch, Incarnation: p.admission.self.Incarnation}
 	}
-	return &api.NodeProcess{NodeId: p.machine.id, Epoch: uint64(p.incarnation)}
+	return &api.NodeProcess{NodeId: p.machine.ID, Epoch: uint64(p.incarnation)}
 }
 
-func (p *process) admitRelayedMessage(source *api.NodeProcess, message *peerpb.PeerMessage) bool {
+func (p *Process) admitRelayedMessage(source *api.NodeProcess, message *peerpb.PeerMessage) bool {
 	if !p.hasClones {
 		return p.machine.admitIncarnation(source.NodeId, int(source.Epoch))
 	}

@@ -26,18 +26,18 @@ var embeddedMessages = map[protoreflect.FullName]proto.Message{
 }
 
 // traceMessage traces any message but a ping.
-func (s *scheduler) traceMessage(verb string, route link, message proto.Message) {
+func (s *Scheduler) traceMessage(verb string, route Link, message proto.Message) {
 	if s.trace == nil {
 		return
 	}
 	if peerMessage, _ := message.(*peerpb.PeerMessage); peerMessage.GetPing() == nil {
-		s.writeTrace("%s %s->%s %s", verb, formatEndpoint(route.from), formatEndpoint(route.to), formatMessage(message.ProtoReflect()))
+		s.writeTrace("%s %s->%s %s", verb, formatEndpoint(route.From), formatEndpoint(route.To), FormatMessage(message.ProtoReflect()))
 	}
 }
 
-// formatMessage prints the non-zero fields of message on one line. It decodes
+// FormatMessage prints the non-zero fields of message on one line. It decodes
 // embedded messages and abbreviates the entries of a Raft message to a count.
-func formatMessage(message protoreflect.Message) string {
+func FormatMessage(message protoreflect.Message) string {
 	var parts []string
 	fields := message.Descriptor().Fields()
 	for index := range fields.Len() {
@@ -69,7 +69,7 @@ func formatMessage(message protoreflect.Message) string {
 func formatValue(field protoreflect.FieldDescriptor, value protoreflect.Value) string {
 	switch field.Kind() {
 	case protoreflect.MessageKind:
-		return formatMessage(value.Message())
+		return FormatMessage(value.Message())
 	case protoreflect.EnumKind:
 		return string(field.Enum().Values().ByNumber(value.Enum()).Name())
 	case protoreflect.BytesKind:
@@ -81,7 +81,7 @@ func formatValue(field protoreflect.FieldDescriptor, value protoreflect.Value) s
 func formatBytes(field protoreflect.FieldDescriptor, data []byte) string {
 	if prototype, found := embeddedMessages[field.FullName()]; found {
 		if embedded := prototype.ProtoReflect().New(); proto.Unmarshal(data, embedded.Interface()) == nil {
-			return formatMessage(embedded)
+			return FormatMessage(embedded)
 		}
 	}
 	if len(data) == api.TransactionIDBytes && strings.Contains(string(field.Name()), "id") {
@@ -90,7 +90,7 @@ func formatBytes(field protoreflect.FieldDescriptor, data []byte) string {
 	return fmt.Sprintf("%.60q", data)
 }
 
-func (s *scheduler) traceHistory(recorded *history.History) {
+func (s *Scheduler) traceHistory(recorded *history.History) {
 	if s.trace != nil {
 		for _, transaction := range recorded.Transactions {
 			encoded, _ := json.Marshal(transaction) // A Transaction always encodes.
@@ -100,7 +100,7 @@ func (s *scheduler) traceHistory(recorded *history.History) {
 }
 
 // newLogger returns a logger that writes to the trace.
-func (s *scheduler) newLogger(nodeID uint64) *slog.Logger {
+func (s *Scheduler) newLogger(nodeID uint64) *slog.Logger {
 	if s.trace == nil {
 		return slog.New(slog.DiscardHandler)
 	}
@@ -116,7 +116,7 @@ func (s *scheduler) newLogger(nodeID uint64) *slog.Logger {
 }
 
 type logWriter struct {
-	scheduler *scheduler
+	scheduler *Scheduler
 	nodeID    uint64
 }
 

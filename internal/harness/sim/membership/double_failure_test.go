@@ -1,0 +1,74 @@
+package membership
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/harness/sim"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
+)
+
+// demotionWaitDuration exceeds the absence after which a voter becomes a learner.
+const demotionWaitDuration = 15 * time.Second
+
+// Expected to fail: nodes 1 and 2 run, so the partition must serve.
+func TestKnownIssueVoterFailureBeforePromotionStopsPartition(t *testing.T) {
+	t.Parallel()
+	sim.RunScriptSeeds(t, sim.NewScriptConfig(), 1, func(s *sim.Script) {
+		s.GetMachine(2).CrashProcess(sim.CrashKill)
+		s.SleepFor(demotionWaitDuration)
+		s.GetMachine(2).StartProcess()
+		s.GetMachine(3).CrashProcess(sim.CrashKill)
+		err := s.Store.Put(s.NewContext(), sim.FirstKey, nil)
+		s.ExpectKnownIssue(err != nil && strings.Contains(err.Error(), "no majority without nodes [3]"), err)
+		s.GetMachine(3).StartProcess()
+	})
+}
+
+// Expected to fail: the command that the status of partition 1 suggests must be accepted.
+func TestKnownIssueSuggestedRecoveryIsRefusedDuringSecondOutage(t *testing.T) {
+	t.Parallel()
+	sim.RunDisjointScript(t, func(s *sim.Script) {
+		for _, m := range s.Machines {
+			m.CrashProcess(sim.CrashKill)
+		}
+		for _, nodeID := range []uint64{2, 3, 4, 5} {
+			s.GetMachine(nodeID).StartProcess()
+		}
+		s.SleepFor(demotionWaitDuration)
+		detail := s.GetReplicaStatus(1, 2).GetDetail()
+		s.Require(strings.Contains(detail, "--lost-nodes 1") && !strings.Contains(detail, "1,6"), "the status is %q, expected it to name only node 1", detail)
+		_, err := s.Admin.PlanRecovery(s.NewContext(), []uint64{1})
+		s.ExpectKnownIssue(err != nil && strings.Contains(err.Error(), "nodes [6] do not answer"), err)
+		s.GetMachine(1).StartProcess()
+		s.GetMachine(6).StartProcess()
+	})
+}
+
+// Expected to fail: the deletes must wait for node 3, since puts are refused until it has caught up.
+func TestKnownIssueDeletesOutpaceVoterThatPutsAwait(t *testing.T) {
+	t.Parallel()
+	config := sim.NewScriptConfig()
+	config.Settings.ReplicaLogBytes, config.Settings.RetainedLogBytes = 200, 1<<20
+	sim.RunScriptSeeds(t, config, 1, func(s *sim.Script) {
+		cut := s.DropPeerMessages(func(p *sim.Packet, message *peerpb.PeerMessage) bool {
+			return p.To == 3 && message.PartitionId == 1 && len(message.GetRaft().GetEntries()) > 0
+		})
+		for range 20 {
+			s.PutValue(sim.FirstKey, "fills the log")
+		}
+		s.SetDisksFull(true, false, 2)
+		for range 3 {
+			s.SleepFor(time.Second)
+			err := repeatDelete(s)
+			s.ExpectKnownIssue(err == nil, err)
+		}
+		err := s.Store.Put(s.NewContext(), sim.FirstKey, nil)
+		s.ExpectKnownIssue(errors.Is(err, client.ErrDiskFull), err)
+		s.Network.RemoveFilter(cut)
+		s.SetDisksFull(false, false, 2)
+	})
+}

@@ -1,0 +1,66 @@
+package recovery
+
+import (
+	"testing"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/harness/sim"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
+)
+
+func setNodeClockOffsets(s *sim.Script, offset time.Duration) {
+	for _, m := range s.Machines {
+		m.ClockOffset = offset
+	}
+}
+
+// Expected to fail: the status must be expired. The timestamp of the surviving prepare record follows the loss.
+func TestKnownIssueParticipantWithFastClockReportsLostCommitAsAborted(t *testing.T) {
+	t.Parallel()
+	sim.RunDisjointScript(t, func(s *sim.Script) {
+		finishes := s.DropFinishes()
+		calls := s.DropPeerMessages(func(_ *sim.Packet, message *peerpb.PeerMessage) bool { return message.GetCall() != nil })
+		s.GetMachine(1).CrashProcess(sim.CrashKill)
+		s.TransferLeader(1, 2)
+		setNodeClockOffsets(s, time.Hour)
+		id := commitWithFastClock(s, sim.SecondKey, sim.FirstKey)
+		setNodeClockOffsets(s, 0)
+		s.RecoverFromNode1()
+		s.Network.RemoveFilter(finishes)
+		s.Network.RemoveFilter(calls)
+		status, err := s.Store.GetStatus(s.NewContext(), id)
+		s.RequireSuccess("get the status", err)
+		s.ExpectKnownIssue(status == client.StatusAborted, status)
+	})
+}
+
+// Expected to fail: partition 2 must refuse a commit whose first copy precedes its loss. Only the home has a tag to check.
+func TestKnownIssueParticipantWithFastClockPreparesLostCommitAgain(t *testing.T) {
+	t.Parallel()
+	sim.RunDisjointScript(t, func(s *sim.Script) {
+		s.Control.ClockOffset = time.Hour
+		_, controlRequest := s.NewPutCommit("credit")
+		s.SleepFor(time.Second) // The IDs differ only in their start times.
+		_, request := s.NewPutCommit("credit")
+		s.Control.ClockOffset = 0
+		firstCopyTime := s.Now
+		s.WipeDisks(5, 6)
+		s.RequireLossReported(sim.SecondKey)
+		s.RecoverPartitions()
+		s.PutValue([]byte("zz"), "routed")
+		resendCommit := func(request *api.Request) api.TransactionState {
+			request.PartitionId, request.FirstCopyAgeMs = 2, uint32((s.Now - firstCopyTime).Milliseconds())
+			request.GetCommit().Participants, request.GetCommit().Mutations[0].Key = []uint64{1, 2}, sim.SecondKey
+			response, err := s.CallNode(s.LocatePartition(2).LeaderId, request)
+			s.RequireSuccess("resend the commit", err)
+			return response.GetOutcome().GetState()
+		}
+		state := resendCommit(controlRequest)
+		s.Require(state == api.TransactionState_TRANSACTION_STATE_EXPIRED, "the state is %v while the nodes' clocks are correct, expected expired", state)
+		setNodeClockOffsets(s, time.Hour)
+		state = resendCommit(request)
+		s.ExpectKnownIssue(state == api.TransactionState_TRANSACTION_STATE_PREPARED, state)
+	})
+}

@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/partition"
+)
+
+// ExpectKnownIssue requires a failure that the README lists under "Known issues".
+func (s *Script) ExpectKnownIssue(isShown bool, actual any) {
+	s.Require(isShown, "the result is %v, expected the known issue; once it is fixed, require the right result, and remove it from the README", actual)
+}
+
+// ScriptSeedCount is how often a script runs, each time with other latencies.
+const ScriptSeedCount = 5
+
+// Partition 1 holds FirstKey, and partition 2 holds SecondKey.
+var FirstKey, SecondKey = []byte("a"), []byte("x")
+
+// Script is a cluster with a client, in which node 1 leads partition 1 and node
+// 2 leads partition 2. Its methods block, and end the run on an error.
+type Script struct {
+	*Cluster
+	Store *client.Client
+	Admin *admin.Admin
+}
+
+func NewScriptConfig() ClusterConfig {
+	return ClusterConfig{
+		NodeCount: 3, LoopCount: 1, SplitKeys: []string{"m"}, Settings: partition.DefaultSettings(),
+		NetworkLatency: time.Millisecond, DiskLatency: time.Millisecond,
+	}
+}
+
+// RunScript runs body, and then requires the cluster to converge.
+func RunScript(t *testing.T, config ClusterConfig, body func(s *Script)) {
+	t.Helper()
+	RunScriptSeeds(t, config, ScriptSeedCount, body)
+}
+
+// RunScriptSeeds is RunScript with at most maxSeedCount seeds.
+func RunScriptSeeds(t *testing.T, config ClusterConfig, maxSeedCount uint64, body func(s *Script)) {
+	t.Helper()
+	for seed := *FirstSeed; seed < *FirstSeed+min(*SeedCount, maxSeedCount); seed++ {
+		actual := RunScenario(seed, GetTraceWriter(), func(c *Cluster) {
+			c.StartNodes(config)
+			s := &Script{c, c.Control.ConnectClient(c.GetClientConfig()), c.Control.ConnectAdmin()}
+			s.TransferLeader(1, 1)
+			s.TransferLeader(2, min(2, uint64(config.NodeCount)))
+			// The reads update the client's routes.
+			s.RequireValue(s.Store, FirstKey, "")
+			s.RequireValue(s.Store, SecondKey, "")
+			body(s)
+			for _, m := range c.Machines {
+				m.StartProcess()
+			}
+			c.WaitUntilConverged()
+		})
+		if actual.Failure != nil {
+			t.Fatalf("seed %d failed %v", seed, actual.Failure)
+		}
+	}
+}
+
+func (s *Script) NewContext() context.Context { return s.Control.NewTimeoutContext(LivenessTimeout) }
+
+// TransferLeader repeats the request while the leader refuses it.
+func (s *Script) TransferLeader(partitionID, nodeID uint64) {
+	s.WaitUntil(fmt.Sprintf("node %d leads partition %d", nodeID, partitionID), func() error {
+		_, err := s.Admin.TransferLeader(s.NewContext(), partitionID, nodeID)
+		return err
+	})
+}
+
+func (s *Script) LocatePartition(partitionID uint64) *api.Route {
+	route, err := s.Admin.LocatePartition(s.NewContext(), partitionID)
+	s.RequireSuccess("locate a partition", err)
+	return route
+}
+
+func (s *Script) PutValue(key []byte, value string) {
+	s.RequireSuccess("put "+string(key), s.Store.Put(s.NewContext(), key, []byte(value)))
+}
+
+type KeyReader interface {
+	Get(ctx context.Context, key []byte) (value []byte, found bool, err error)
+}
+
+// RequireValue reads key. An expected value of "" stands for an absent key.
+func (s *Script) RequireValue(reader KeyReader, key []byte, expected string) {
+	actual, _, err := reader.Get(s.NewContext(), key)
+	s.RequireSuccess("get "+string(key), err)
+	s.Require(string(actual) == expected, "key %q has value %q, expected %q", key, actual, expected)
+}
+
+func (s *Script) RequireStatus(id client.TransactionID, expected client.Status) {
+	actual, err := s.Store.GetStatus(s.NewContext(), id)
+	s.RequireSuccess("get a status", err)
+	s.Require(actual == expected, "transaction %s has status %s, expected %s", id, actual, expected)
+}
+
+func (s *Script) RequireMaxDuration(action string, limit time.Duration, run func()) {
+	start := s.Now
+	run()
+	s.Require(s.Now-start <= limit, "%s took %v, expected at most %v", action, s.Now-start, limit)
+}
+
+// CrashAtStep crashes a node inside the next turn that takes the step and whose
+// route includes the node. The result is done after the crash.
+func (s *Script) CrashAtStep(observed Step, nodeID uint64, kind CrashKind) *Future {
+	crash := &Future{}
+	s.AddTrigger(observed, func(route Link) bool {
+		if crash.IsDone = route.InvolvesEndpoint(nodeID); crash.IsDone {
+			s.GetMachine(nodeID).CrashProcess(kind)
+		}
+		return crash.IsDone
+	})
+	return crash
+}

@@ -1,0 +1,46 @@
+package snapshot
+
+import (
+	"testing"
+	"time"
+
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/harness/sim"
+)
+
+func TestRenewedSnapshotOutlastsOutageOfOnePartition(t *testing.T) {
+	t.Parallel()
+	const timeout = 10 * time.Second
+	sim.RunDisjointScript(t, func(s *sim.Script) {
+		s.PutValue(sim.FirstKey, "old")
+		snapshot, err := s.Store.OpenSnapshot(s.NewContext(), nil, nil, client.WithTimeout(timeout), client.WithRenewal())
+		s.RequireSuccess("open a snapshot", err)
+		s.PutValue(sim.FirstKey, "new")
+		s.GetMachine(5).CrashProcess(sim.CrashKill)
+		s.GetMachine(6).CrashProcess(sim.CrashKill)
+		s.SleepFor(3 * timeout)
+		s.GetMachine(5).StartProcess()
+		s.GetMachine(6).StartProcess()
+		s.SleepFor(timeout)
+		s.RequireValue(snapshot, sim.FirstKey, "old")
+		s.RequireValue(snapshot, sim.SecondKey, "")
+		snapshot.Close()
+	})
+}
+
+func TestRenewedScanOutlastsSlowReader(t *testing.T) {
+	t.Parallel()
+	sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
+		s.CommitPair(sim.FirstKey, sim.SecondKey, "old")
+		config := s.GetClientConfig()
+		config.TransactionTimeout, config.RenewSnapshots = 5*time.Second, true
+		rowCount := 0
+		for row, err := range s.Control.ConnectClient(config).Scan(s.Control.NewTimeoutContext(time.Minute), nil, nil) {
+			s.Require(err == nil && string(row.Value) == "old", "the scan returned %q, %v, expected the old value", row.Value, err)
+			s.PutValue(sim.SecondKey, "new")
+			s.SleepFor(3 * config.TransactionTimeout)
+			rowCount++
+		}
+		s.Require(rowCount == 2, "the scan returned %d rows, expected 2", rowCount)
+	})
+}
