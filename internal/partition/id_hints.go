@@ -20,6 +20,6 @@ func (c *call) addIDHints(response *api.Response) {
 	}
 	if response.Outcome.GetState() == api.TransactionState_TRANSACTION_STATE_EXPIRED {
 		watermark := r.state.State.ExpiryTimestamp
-		response.ExpiryBound = &api.ExpiryBound{Watermark: watermark, StartTime: max(watermark, r.state.GetPurgeLimit()+int64(c.worker.resources.Settings.Retention))}
+		response.ExpiryBound = &api.ExpiryBound{Watermark: watermark, StartTime: max(watermark, r.state.Outcomes.GetPurgeLimit()+int64(c.worker.resources.Settings.Retention))}
 	}
 }

@@ -116,7 +116,7 @@ func (r *replica) loadLargeEntries(entries []*pb.Entry, hasPin bool) {
 	}
 	if len(keys) > 0 {
 		r.prefetchCount++
-		loader := r.state.NewEntryLoader(keys, entries[0].GetIndex(), entries[len(entries)-1].GetIndex())
+		loader := r.state.Rows.NewEntryLoader(keys, entries[0].GetIndex(), entries[len(entries)-1].GetIndex())
 		loader.LoadInBackground(entryLoadJobCount, r.worker.addEntryPrefetch, r.finishPrefetch)
 	}
 }

@@ -13,7 +13,7 @@ func (s *ReplicaStore) CollectPurgeProgress(done func([]purge.Progress)) {
 		for _, r := range w.replicas.Members() {
 			if r.state != nil {
 				results[index] = append(results[index], purge.Progress{
-					PartitionID: r.id, ExpiryTimestamp: r.state.GetPurgeLimit(), Clock: r.state.State.Clock, ResolvedBefore: r.state.GetClosedTimestamp() + 1,
+					PartitionID: r.id, ExpiryTimestamp: r.state.Outcomes.GetPurgeLimit(), Clock: r.state.State.Clock, ResolvedBefore: r.state.Clock.GetClosedTimestamp() + 1,
 				})
 			}
 		}

@@ -261,7 +261,7 @@ func (r *replica) applyEntry(entry *pb.Entry) {
 	if isBulkCommand(decoded.Command) {
 		defer r.worker.chargeBulkSince(r.worker.loop.ReadClock())
 	}
-	handoff := r.state.GetSealedHandoff()
+	handoff := r.state.Handoff.GetSealedChunks()
 	effects := r.state.Apply(decoded, r.worker.loop.Now())
 	if effects.Timestamp != 0 {
 		r.commitCount++

@@ -39,7 +39,7 @@ func (w *worker) applyResumption(resumption *api.ResumePartition, state *storage
 		// A later leader may have replaced this abort with the transaction's commit.
 		if finish := decoded.Command.GetFinish(); resumption.LostBefore != 0 && decoded.Index > log.commit && finish != nil && !finish.Outcome.IsCommitted() {
 			finish.Outcome = api.NewLostOutcome(nil)
-			if prepared := state.GetPrepared(api.TransactionID(finish.TransactionId)); prepared != nil {
+			if prepared := state.Prepared.Get(api.TransactionID(finish.TransactionId)); prepared != nil {
 				finish.Outcome.Participants = prepared.Record.Participants
 			}
 		}

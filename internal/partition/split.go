@@ -100,7 +100,7 @@ func (l *leader) proposeSplit() {
 		l.switcher.proposeChunk(chunk)
 	}
 	var handoff [][]byte
-	l.proposals[len(l.proposals)-1].applied = func(storage.Effects) { handoff = l.replica.state.GetSealedHandoff() }
+	l.proposals[len(l.proposals)-1].applied = func(storage.Effects) { handoff = l.replica.state.Handoff.GetSealedChunks() }
 	l.Propose(&logpb.Command{Body: &logpb.Command_Split{Split: l.split.split}}, func(storage.Effects) {
 		l.split = nil
 		l.closeManager()
@@ -158,12 +158,12 @@ func (r *replica) applySplit(child *api.Descriptor, index uint64) {
 		releaseMark = r.retainMarkForChild()
 	}
 	childWorker, abandonedIDs := w.replicaStore.getWorker(child.Id), r.recovery.abandonedIDs
-	handoff, adoptStandby := r.state.TakeChildHandoff(), r.adoptSplitStandby()
+	handoff, adoptStandby := r.state.Handoff.TakeChildChunks(), r.adoptSplitStandby()
 	childWorker.loop.Post(func() {
 		empty := childWorker.replicasByID[child.Id]
 		hasRecovered := empty != nil && empty.raft != nil
 		added := childWorker.addStoredReplica(child, isMarked || (hasRecovered || !isNew) && childWorker.hasMarkedEmptyLog(child.Id))
-		added.state.InheritHandoff(handoff)
+		added.state.Handoff.InheritChunks(handoff)
 		adoptStandby(added)
 		if hasRecovered {
 			added.continueFrom(empty)

@@ -27,14 +27,14 @@ func (r *replica) updateStandby(chunk *logpb.HandoffChunk) {
 		r.updateThirdVoterStandby(chunk.TargetId)
 	} else if r.standby != nil {
 		// Earlier chunks may have named no target, and still await their step.
-		r.standby.ImportStep(r.state.GetHandoffChunks())
+		r.standby.ImportStep(r.state.Handoff.GetChunks())
 	}
 }
 
 // updateThirdVoterStandby builds a large handoff for targetID here too, since this voter may win
 // the election if the switch fails. That is bulk work, so it delays no later entry.
 func (r *replica) updateThirdVoterStandby(targetID uint64) {
-	chunkCount := len(r.state.GetHandoffChunks())
+	chunkCount := len(r.state.Handoff.GetChunks())
 	switch {
 	case r.standby != nil && r.standby.GetImportedCount() == chunkCount-1:
 	case r.standby == nil && chunkCount == maxImportChunkCount+1 && r.leader == nil && r.isVoter() && targetID != 0 && targetID != r.leaderID:
@@ -54,7 +54,7 @@ func (r *replica) scheduleStandbyStep(standby *txn.Manager) {
 		case r.standby != standby:
 		case !standby.HasMemoryForCopies(0):
 			r.closeStandby()
-		case !standby.ImportStep(r.state.GetHandoffChunks()):
+		case !standby.ImportStep(r.state.Handoff.GetChunks()):
 			r.scheduleStandbyStep(standby)
 		}
 	})

@@ -1,12 +1,14 @@
 package storage
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/disk/engine"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
@@ -30,14 +32,18 @@ type Effects struct {
 // Apply applies the entry after State.AppliedIndex. The result depends only on
 // the log; now is used for local deadlines.
 func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
-	p.childChunks = nil
+	p.Handoff.childChunks = nil
 	// A handoff is valid for one takeover. After that the successor may have
 	// given its locks away.
 	if entry.Term > p.State.AppliedTerm {
-		p.discardHandoff()
+		p.Handoff.discardChunks()
 	}
 	if entry.Partition != nil {
 		p.State.Partition = entry.Partition
+	}
+	// An entry that continues after a crash has already advanced the clock.
+	if p.entryPosition == 0 {
+		p.State.Clock = AdvanceClock(p.State.Clock, entry.Command)
 	}
 	switch body := entry.Command.GetBody().(type) {
 	case nil:
@@ -45,56 +51,54 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 			panic(fmt.Errorf("entry %d of partition %d holds a command of a later format version", entry.Index, p.id))
 		}
 	case *logpb.Command_Commit:
-		effects.Timestamp = p.assignTimestamp(body.Commit)
+		effects.Timestamp = p.Clock.assignTimestamp(body.Commit)
 		p.commitWrites(body.Commit, effects.Timestamp)
-		p.addOutcome(api.TransactionID(body.Commit.Id), &api.Outcome{
+		p.Outcomes.addOutcome(api.TransactionID(body.Commit.Id), &api.Outcome{
 			State: api.TransactionState_TRANSACTION_STATE_COMMITTED, Timestamp: effects.Timestamp, CommitDigest: body.Commit.CommitDigest,
 		})
 	case *logpb.Command_Prepare:
-		effects.Timestamp = p.assignTimestamp(body.Prepare)
-		p.addPrepared(&Prepared{Record: body.Prepare, Time: now})
+		effects.Timestamp = p.Clock.assignTimestamp(body.Prepare)
+		p.Prepared.addPrepared(&Prepared{Record: body.Prepare, Time: now})
 	case *logpb.Command_Finish:
 		p.applyFinish(body.Finish)
 	case *logpb.Command_Spill:
-		p.applySpill(body.Spill)
+		p.Intents.applySpill(body.Spill)
 	case *logpb.Command_RestoreState:
 		p.State.Restore = body.RestoreState
 	case *logpb.Command_RestoreRows:
-		p.commitWrites(body.RestoreRows, p.assignTimestamp(body.RestoreRows))
+		p.commitWrites(body.RestoreRows, p.Clock.assignTimestamp(body.RestoreRows))
 	case *logpb.Command_ResolveIntentBytes:
 		p.resolveIntentBatch(int(body.ResolveIntentBytes))
 	case *logpb.Command_Handoff:
-		p.applyHandoffChunk(body.Handoff)
+		p.Handoff.applyChunk(body.Handoff)
 	case *logpb.Command_Split:
 		effects.Child = p.applySplit(body.Split, now)
-		p.discardHandoff()
+		p.Handoff.discardChunks()
 	case *logpb.Command_Pin:
-		p.applyPin(body.Pin, false, now)
+		p.History.applyPin(body.Pin, false, now)
 	case *logpb.Command_UnopenedPin:
-		p.applyPin(body.UnopenedPin, true, now)
+		p.History.applyPin(body.UnopenedPin, true, now)
 	case *logpb.Command_PinOpening:
-		p.applyPinOpening(body.PinOpening)
+		p.History.applyPinOpening(body.PinOpening)
 	case *logpb.Command_Unpin:
-		p.applyUnpin(body.Unpin.SnapshotId)
+		p.History.applyUnpin(body.Unpin.SnapshotId)
 	case *logpb.Command_PinTimers:
-		p.applyPinTimers(body.PinTimers, now)
+		p.History.applyPinTimers(body.PinTimers, now)
 	case *logpb.Command_Cut:
-		p.applyCut(body.Cut)
+		p.History.applyCut(body.Cut)
 	case *logpb.Command_HistoryNonce:
 		p.State.AddHistoryPoint(&logpb.HistoryPoint{Index: entry.Index, Term: entry.Term, Nonce: body.HistoryNonce})
-	case *logpb.Command_AdvanceClock:
-		p.State.Clock = max(p.State.Clock, body.AdvanceClock)
 	case *logpb.Command_RetentionTick:
-		p.applyRetentionTick(body.RetentionTick, now)
+		p.Outcomes.applyRetentionTick(body.RetentionTick, now)
 	case *logpb.Command_PurgeOutcomes:
-		p.purgeOutcomes(body.PurgeOutcomes)
+		p.Outcomes.purgeOutcomes(body.PurgeOutcomes)
 	case *logpb.Command_KeptOutcomes:
-		p.applyKeptOutcomes(body.KeptOutcomes)
+		p.Outcomes.applyKeptOutcomes(body.KeptOutcomes)
 	case *logpb.Command_TrimUndoCount:
-		p.trimUndoRecords(int(body.TrimUndoCount))
+		p.History.trimUndoRecords(int(body.TrimUndoCount))
 	}
 	p.State.AppliedIndex, p.State.AppliedTerm, p.entryPosition = entry.Index, entry.Term, 0
-	p.releaseEntryLoaders(entry)
+	p.Rows.releaseEntryLoaders(entry, &p.Prepared)
 	p.markModified()
 	// A PurgePlanner reads kept outcomes from the engine.
 	if effects.Child != nil || entry.Command.GetKeptOutcomes() != nil {
@@ -104,21 +108,13 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 	return effects
 }
 
-// assignTimestamp orders record after everything applied so far, including the
-// reads of snapshots, whatever the clock of the leader that proposed it.
-func (p *Partition) assignTimestamp(record *logpb.TransactionRecord) int64 {
-	if p.entryPosition == 0 {
-		p.State.Clock = max(p.State.Clock+1, record.Timestamp)
-	}
-	record.Timestamp = p.State.Clock
-	return record.Timestamp
-}
-
 func (p *Partition) commitWrites(record *logpb.TransactionRecord, timestamp int64) {
-	p.commitIntents(record.Id, timestamp)
+	if p.Intents.commitIntents(record.Id, timestamp) {
+		p.Rows.journal.recordUnknownKeys()
+	}
 	for index := p.entryPosition; index < len(record.Writes); index++ {
-		p.resolveIntentAtKey(record.Writes[index].Key)
-		p.writeRow(record.Writes[index], timestamp)
+		p.Rows.resolveIntentAtKey(record.Writes[index].Key)
+		p.Rows.writeRow(record.Writes[index], timestamp)
 		if p.isBatchFull() {
 			p.savePartialEntry(index + 1)
 		}
@@ -127,25 +123,24 @@ func (p *Partition) commitWrites(record *logpb.TransactionRecord, timestamp int6
 
 func (p *Partition) applyFinish(finish *api.Finish) {
 	id, outcome := api.TransactionID(finish.TransactionId), finish.Outcome
-	prepared := p.prepared[id]
+	prepared := p.Prepared.Get(id)
 	if outcome.IsCommitted() {
-		p.State.Clock = max(p.State.Clock, outcome.Timestamp)
 		p.commitWrites(prepared.Record, outcome.Timestamp)
 	} else {
-		p.discardIntents(id[:])
+		p.Intents.discardIntents(id[:])
 	}
 	if prepared != nil {
-		p.removePrepared(prepared)
+		p.Prepared.removePrepared(prepared)
 	}
-	p.addOutcome(id, outcome)
+	p.Outcomes.addOutcome(id, outcome)
 }
 
 // applySplit creates the child. It inherits the clock, the pins, the restore state, the time of a
 // loss, which may include that state, and the handoff that precedes the split. Outcomes stay with the parent.
 func (p *Partition) applySplit(split *api.Split, now time.Duration) *api.Descriptor {
 	// This flushes the store, so it must precede all changes.
-	entries, inheritedFrom := p.listEntriesForChild()
-	p.State.InheritedFrom = p.getInheritedFrom()
+	entries, inheritedFrom := p.Outcomes.listEntriesForChild()
+	p.State.InheritedFrom = p.Outcomes.getInheritedFrom()
 	parent := proto.CloneOf(p.State.Partition)
 	parent.Generation++
 	parent.RangeGeneration++
@@ -158,16 +153,45 @@ func (p *Partition) applySplit(split *api.Split, now time.Duration) *api.Descrip
 	p.State.LastSplit = &logpb.SplitPoint{Clock: p.State.Clock, RangeGeneration: parent.RangeGeneration}
 	state.LastSplit = p.State.LastSplit
 	state.Clock, state.UndoSequence = p.State.Clock, p.State.UndoSequence
-	state.ExpiryTimestamp, state.PurgedBefore = p.State.ExpiryTimestamp, p.GetPurgeLimit()
+	state.ExpiryTimestamp, state.PurgedBefore = p.State.ExpiryTimestamp, p.Outcomes.GetPurgeLimit()
 	state.Restore, state.LostBefore = p.State.Restore, p.State.LostBefore
 	state.Pins, state.InheritedFrom = append(state.Pins, p.State.Pins...), inheritedFrom
 	childPartition := p.store.newPartition(state, now)
-	p.passHandoffToChild(childPartition)
-	childPartition.saveInheritedEntries(entries)
+	p.Handoff.passToChild(&childPartition.Handoff)
+	childPartition.Outcomes.saveInheritedEntries(entries)
 	if len(p.State.UndoCursor) > 0 {
-		p.restartUndoTrim()
-		childPartition.restartUndoTrim()
+		p.History.restartUndoTrim()
+		childPartition.History.restartUndoTrim()
 	}
 	childPartition.markModified()
 	return child
+}
+
+// resolveIntentBatch moves the first writes of the oldest committed owner. Advancing
+// FirstKey hides the copies. Each batch deletes all of them so far, so that the disk never holds
+// the transaction twice, and the engine keeps one range deletion instead of one per batch.
+func (p *Partition) resolveIntentBatch(maxBytes int) {
+	owner := p.Intents.getOldestCommittedOwner()
+	if owner == nil {
+		return
+	}
+	span, _ := p.Intents.makeIntentSpan(owner, nil, nil)
+	iterator := p.store.newIterator(span)
+	defer iterator.Close()
+	for movedBytes := p.entryPosition; iterator.Next(); {
+		key := bytes.Clone(iterator.Key()[intentPrefixLength:])
+		if movedBytes >= maxBytes {
+			owner.FirstKey = key
+			p.store.deleteSpan(engine.Span{Start: p.Intents.makeIntentKey(owner.Id, nil), End: p.Intents.makeIntentKey(owner.Id, key)})
+			return
+		}
+		if movedBytes > 0 && p.isBatchFull() {
+			owner.FirstKey = key
+			p.savePartialEntry(movedBytes)
+		}
+		write := decodeIntent(key, bytes.Clone(iterator.Value()))
+		p.Rows.writeRow(write, owner.CommitTimestamp)
+		movedBytes += getIntentResolutionBytes(write)
+	}
+	p.Intents.discardIntents(owner.Id)
 }

@@ -20,7 +20,7 @@ func TestHandoffIsValidOnlyIfSealedAndForOneTerm(t *testing.T) {
 		t.Helper()
 		store.Flush()
 		p = store.Load(1, 0)
-		if actual := p.GetSealedHandoff(); !slices.EqualFunc(actual, expected, func(a []byte, b string) bool { return string(a) == b }) {
+		if actual := p.Handoff.GetSealedChunks(); !slices.EqualFunc(actual, expected, func(a []byte, b string) bool { return string(a) == b }) {
 			t.Fatalf("sealed handoff is %q, expected %q", actual, expected)
 		}
 	}
@@ -57,7 +57,7 @@ func TestWatermarkNeedsBothClocksToAdvance(t *testing.T) {
 			applyCommand(p, &logpb.Command{Body: &logpb.Command_RetentionTick{RetentionTick: tick}})
 		}
 		applyCommand(p, &logpb.Command{Body: &logpb.Command_PurgeOutcomes{PurgeOutcomes: p.State.ExpiryTimestamp}})
-		if actual := p.GetOutcome(id) == nil; actual != testCase.expected {
+		if actual := p.Outcomes.Get(id) == nil; actual != testCase.expected {
 			t.Errorf("%s: the outcome is purged: %t, expected %t", testCase.name, actual, testCase.expected)
 		}
 	}
@@ -75,7 +75,7 @@ func TestSpillDoesNotRetainItsEntry(t *testing.T) {
 			t.Errorf("the entry that spilled key %q is still reachable", key)
 		}
 	}
-	if owner := p.GetOwner(id[:]); string(owner.FirstKey) != "a" || string(owner.LastKey) != "c" {
+	if owner := p.Intents.GetOwner(id[:]); string(owner.FirstKey) != "a" || string(owner.LastKey) != "c" {
 		t.Errorf("the owner has keys %q to %q, expected a to c", owner.FirstKey, owner.LastKey)
 	}
 }

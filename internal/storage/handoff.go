@@ -14,93 +14,105 @@ const HandoffFormatVersion = 1
 // so one turn of the loop. A few partitions with thousands of payments' contexts stay below it.
 const maxUnsavedHandoffBytes = 8 << 20
 
-// GetSealedHandoff returns the encoded chunks of the handoff that the next term's
+// Handoff holds the open transactions that a leader has logged for its successor.
+type Handoff struct {
+	keySpace
+	// Handoff changes HandoffChunkCount and HandoffSealed of state.
+	state *logpb.PartitionState
+	// The engine has state.HandoffChunkCount of chunks, and unsavedBytes is the size of the others.
+	chunks       [][]byte
+	unsavedBytes int
+	// childChunks is the result of TakeChildChunks, and inheritedChunks the argument of InheritChunks.
+	childChunks, inheritedChunks [][]byte
+}
+
+// GetSealedChunks returns the encoded chunks of the handoff that the next term's
 // first entry, or a split, would consume. It returns nil unless one is sealed.
-func (p *Partition) GetSealedHandoff() [][]byte {
-	if !p.State.HandoffSealed {
+func (h *Handoff) GetSealedChunks() [][]byte {
+	if !h.state.HandoffSealed {
 		return nil
 	}
-	if p.inheritedChunks != nil {
-		return p.inheritedChunks
+	if h.inheritedChunks != nil {
+		return h.inheritedChunks
 	}
-	return p.handoffChunks
+	return h.chunks
 }
 
-// GetHandoffChunks returns the applied chunks of the latest handoff, sealed or not.
-func (p *Partition) GetHandoffChunks() [][]byte { return p.handoffChunks }
+// GetChunks returns the applied chunks of the latest handoff, sealed or not.
+func (h *Handoff) GetChunks() [][]byte { return h.chunks }
 
-// passHandoffToChild stores the handoff with the child of a split only if one batch can take
+// passToChild stores the handoff with the child of a split only if one batch can take
 // it. A larger one stays in memory. A replica that restarts before the child's first election
 // then has none, which is safe: should it win, the contexts are lost as in any failover.
-func (p *Partition) passHandoffToChild(child *Partition) {
+func (h *Handoff) passToChild(child *Handoff) {
 	byteCount := 0
-	for _, chunk := range p.handoffChunks {
+	for _, chunk := range h.chunks {
 		byteCount += len(chunk)
 	}
-	if child.State.HandoffSealed = true; byteCount <= maxUnsavedHandoffBytes {
-		child.handoffChunks = p.handoffChunks
+	if child.state.HandoffSealed = true; byteCount <= maxUnsavedHandoffBytes {
+		child.chunks = h.chunks
 	} else {
-		p.childChunks = p.handoffChunks
+		h.childChunks = h.chunks
 	}
 }
 
-// TakeChildHandoff returns the handoff that the engine lacks for the child of the entry
+// TakeChildChunks returns the handoff that the engine lacks for the child of the entry
 // that was applied last, or nil.
-func (p *Partition) TakeChildHandoff() (chunks [][]byte) {
-	chunks, p.childChunks = p.childChunks, nil
+func (h *Handoff) TakeChildChunks() (chunks [][]byte) {
+	chunks, h.childChunks = h.childChunks, nil
 	return chunks
 }
 
-// InheritHandoff gives the result of TakeChildHandoff to the child, before it applies any entry.
-func (p *Partition) InheritHandoff(chunks [][]byte) { p.inheritedChunks = chunks }
+// InheritChunks gives the result of TakeChildChunks to the child, before it applies any entry.
+func (h *Handoff) InheritChunks(chunks [][]byte) { h.inheritedChunks = chunks }
 
-func (p *Partition) makeHandoffKey(chunkIndex uint32) []byte {
-	return p.makeKey(kindHandoff, binary.BigEndian.AppendUint32(nil, chunkIndex))
+func (h *Handoff) makeHandoffKey(chunkIndex uint32) []byte {
+	return h.makeKey(kindHandoff, binary.BigEndian.AppendUint32(nil, chunkIndex))
 }
 
-func (p *Partition) applyHandoffChunk(chunk *logpb.HandoffChunk) {
+func (h *Handoff) applyChunk(chunk *logpb.HandoffChunk) {
 	if chunk.FormatVersion != HandoffFormatVersion {
-		panic(fmt.Errorf("handoff of partition %d has format version %d, expected %d", p.id, chunk.FormatVersion, HandoffFormatVersion))
+		panic(fmt.Errorf("handoff of partition %d has format version %d, expected %d", h.id, chunk.FormatVersion, HandoffFormatVersion))
 	}
 	if chunk.First {
-		p.discardHandoff()
+		h.discardChunks()
 	}
-	p.handoffChunks = append(p.handoffChunks, chunk.Contexts)
-	p.State.HandoffSealed = chunk.Seal
-	if p.unsavedHandoffBytes += len(chunk.Contexts); p.getStoreUnsavedBytes() > maxUnsavedHandoffBytes {
+	h.chunks = append(h.chunks, chunk.Contexts)
+	h.state.HandoffSealed = chunk.Seal
+	if h.unsavedBytes += len(chunk.Contexts); h.getStoreUnsavedBytes() > maxUnsavedHandoffBytes {
 		// Deferring the chunks would only make one later flush write them all.
-		p.saveHandoff()
+		h.saveChunks()
 	}
 }
 
-// getStoreUnsavedBytes returns the unsaved chunks of p and of the other partitions of its Store.
-func (p *Partition) getStoreUnsavedBytes() int {
-	byteCount := p.unsavedHandoffBytes
-	for _, other := range p.store.modified {
-		if other != p {
-			byteCount += other.unsavedHandoffBytes
+// getStoreUnsavedBytes returns the unsaved chunks of h and of the other partitions of its Store.
+func (h *Handoff) getStoreUnsavedBytes() int {
+	byteCount := h.unsavedBytes
+	for _, other := range h.store.modified {
+		if &other.Handoff != h {
+			byteCount += other.Handoff.unsavedBytes
 		}
 	}
 	return byteCount
 }
 
-func (p *Partition) discardHandoff() {
-	for index := range p.State.HandoffChunkCount {
-		p.store.delete(p.makeHandoffKey(index))
+func (h *Handoff) discardChunks() {
+	for index := range h.state.HandoffChunkCount {
+		h.store.delete(h.makeHandoffKey(index))
 	}
-	p.handoffChunks, p.State.HandoffChunkCount, p.State.HandoffSealed, p.unsavedHandoffBytes = nil, 0, false, 0
-	p.inheritedChunks = nil
+	h.chunks, h.state.HandoffChunkCount, h.state.HandoffSealed, h.unsavedBytes = nil, 0, false, 0
+	h.inheritedChunks = nil
 }
 
-func (p *Partition) hasUnsavedHandoff() bool {
-	return int(p.State.HandoffChunkCount) < len(p.handoffChunks)
+func (h *Handoff) hasUnsavedChunks() bool {
+	return int(h.state.HandoffChunkCount) < len(h.chunks)
 }
 
-// saveHandoff writes the chunks that the engine lacks. Most handoffs are consumed
+// saveChunks writes the chunks that the engine lacks. Most handoffs are consumed
 // before the next flush and never get there.
-func (p *Partition) saveHandoff() {
-	p.unsavedHandoffBytes = 0
-	for ; p.hasUnsavedHandoff(); p.State.HandoffChunkCount++ {
-		p.store.set(p.makeHandoffKey(p.State.HandoffChunkCount), p.handoffChunks[p.State.HandoffChunkCount])
+func (h *Handoff) saveChunks() {
+	h.unsavedBytes = 0
+	for ; h.hasUnsavedChunks(); h.state.HandoffChunkCount++ {
+		h.store.set(h.makeHandoffKey(h.state.HandoffChunkCount), h.chunks[h.state.HandoffChunkCount])
 	}
 }

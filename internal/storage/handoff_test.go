@@ -29,7 +29,7 @@ func TestUnsavedHandoffsAreBoundedPerStore(t *testing.T) {
 	}
 	unsavedBytes := 0
 	for _, p := range partitions {
-		unsavedBytes += chunkBytes * (chunkCount - len(NewStore(memory, 0).Load(p.id, 0).handoffChunks))
+		unsavedBytes += chunkBytes * (chunkCount - len(NewStore(memory, 0).Load(p.id, 0).Handoff.chunks))
 	}
 	if unsavedBytes > maxUnsavedHandoffBytes {
 		t.Errorf("the next flush has to write %d bytes of chunks, expected at most %d", unsavedBytes, maxUnsavedHandoffBytes)

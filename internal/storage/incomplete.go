@@ -29,10 +29,10 @@ type incompleteFilter struct {
 func (p *Partition) ListIncomplete(request *api.ListIncomplete, hasLoss func(partitionID uint64) bool, unapplied iter.Seq[*logpb.Command]) *api.IncompleteTransactions {
 	filter := incompleteFilter{p.id, p.State.LastSplit, request, hasLoss, &api.IncompleteTransactions{PurgedBefore: p.State.PurgedBefore, InheritedFrom: p.State.InheritedFrom, Clock: p.State.Clock}}
 	if len(request.Cursor) == 0 {
-		for prepared := range p.ListPrepared() {
+		for prepared := range p.Prepared.All() {
 			filter.addUndecided(prepared.Record.Id, prepared.Record.Participants, api.PreparedState)
 		}
-		for _, commit := range p.listInheritedCommits() {
+		for _, commit := range p.Outcomes.listInheritedCommits() {
 			// A commit on one partition lists no participants.
 			if len(commit.Outcome.Participants) == 0 {
 				commit.Outcome.Participants = []uint64{api.TransactionID(commit.TransactionId).HomePartitionID()}

@@ -41,19 +41,19 @@ func splitEntries(encoded []byte) iter.Seq[[]byte] {
 }
 
 // getInheritedFrom is PartitionState.InheritedFrom, also before a founding partition's first split.
-func (p *Partition) getInheritedFrom() int64 {
-	if p.State.Partition.RangeGeneration == 1 {
+func (o *Outcomes) getInheritedFrom() int64 {
+	if o.state.Partition.RangeGeneration == 1 {
 		return CompleteInheritance
 	}
-	return p.State.InheritedFrom
+	return o.state.InheritedFrom
 }
 
 // listEntriesForChild returns, in ID order, the latest of the partition's own and inherited
 // outcomes, and the child's PartitionState.InheritedFrom.
-func (p *Partition) listEntriesForChild() (entries [][]byte, inheritedFrom int64) {
-	own, lastOmittedTime := p.encodeLatestOutcomes()
+func (o *Outcomes) listEntriesForChild() (entries [][]byte, inheritedFrom int64) {
+	own, lastOmittedTime := o.encodeLatestOutcomes()
 	entries, remainingBytes := slices.Collect(splitEntries(own)), maxInheritedBytes-len(own)
-	for _, entry := range slices.Backward(slices.Collect(splitEntries(p.getInheritedEntries()))) {
+	for _, entry := range slices.Backward(slices.Collect(splitEntries(o.getInheritedEntries()))) {
 		if remainingBytes -= len(entry); remainingBytes < 0 {
 			lastOmittedTime = max(lastOmittedTime, api.TransactionID(entry).StartTime())
 			break
@@ -61,32 +61,32 @@ func (p *Partition) listEntriesForChild() (entries [][]byte, inheritedFrom int64
 		entries = append(entries, entry)
 	}
 	slices.SortFunc(entries, bytes.Compare)
-	if inheritedFrom = p.getInheritedFrom(); inheritedFrom == 0 || lastOmittedTime == math.MaxInt64 {
+	if inheritedFrom = o.getInheritedFrom(); inheritedFrom == 0 || lastOmittedTime == math.MaxInt64 {
 		return entries, 0
 	}
 	return entries, max(inheritedFrom, lastOmittedTime+1)
 }
 
-func (p *Partition) saveInheritedEntries(entries [][]byte) {
+func (o *Outcomes) saveInheritedEntries(entries [][]byte) {
 	if len(entries) == 0 {
 		return
 	}
-	p.State.InheritedStartTime = api.TransactionID(entries[len(entries)-1]).StartTime()
-	p.store.set(p.makeKey(kindInheritedCommits, nil), bytes.Join(entries, nil))
+	o.state.InheritedStartTime = api.TransactionID(entries[len(entries)-1]).StartTime()
+	o.store.set(o.makeKey(kindInheritedCommits, nil), bytes.Join(entries, nil))
 }
 
 // encodeLatestOutcomes goes back in whole periods of start times, so that its set of entries does not
 // depend on a replica's blocks. The step doubles until a period exceeds maxInheritedBytes, and then halves.
 // lastOmittedTime is at or after the start of every retained outcome that it omits, or 0 without any.
-func (p *Partition) encodeLatestOutcomes() (encoded []byte, lastOmittedTime int64) {
-	p.store.Flush()
-	endTime, maxTime, isGrowing := min(p.State.Clock, p.State.LatestStartTime)|blockWindowMask, int64(math.MaxInt64), true
-	for step := int64(blockWindowMask + 1); maxTime >= p.State.PurgedBefore; {
+func (o *Outcomes) encodeLatestOutcomes() (encoded []byte, lastOmittedTime int64) {
+	o.store.Flush()
+	endTime, maxTime, isGrowing := min(o.state.Clock, o.state.LatestStartTime)|blockWindowMask, int64(math.MaxInt64), true
+	for step := int64(blockWindowMask + 1); maxTime >= o.state.PurgedBefore; {
 		if step < minInheritedStep {
-			return encoded, min(maxTime, p.State.LatestStartTime)
+			return encoded, min(maxTime, o.state.LatestStartTime)
 		}
-		minTime, acceptedBytes := max(endTime-step+1, p.State.PurgedBefore), len(encoded)
-		if encoded = p.appendOutcomes(encoded, minTime, maxTime); len(encoded) <= maxInheritedBytes {
+		minTime, acceptedBytes := max(endTime-step+1, o.state.PurgedBefore), len(encoded)
+		if encoded = o.appendOutcomes(encoded, minTime, maxTime); len(encoded) <= maxInheritedBytes {
 			endTime, maxTime = minTime-1, minTime-1
 		} else {
 			encoded, isGrowing = encoded[:acceptedBytes], false
@@ -102,9 +102,9 @@ func (p *Partition) encodeLatestOutcomes() (encoded []byte, lastOmittedTime int6
 
 // appendOutcomes appends the entries with start times in [minTime, maxTime]. It is incomplete if
 // the result exceeds maxInheritedBytes.
-func (p *Partition) appendOutcomes(encoded []byte, minTime, maxTime int64) []byte {
-	for _, span := range p.listOutcomeSpans(minTime, maxTime) {
-		iterator := p.store.engine.NewIterator(span)
+func (o *Outcomes) appendOutcomes(encoded []byte, minTime, maxTime int64) []byte {
+	for _, span := range o.listOutcomeSpans(minTime, maxTime) {
+		iterator := o.store.engine.NewIterator(span)
 		for len(encoded) <= maxInheritedBytes && iterator.Next() {
 			switch key := iterator.Key(); {
 			case getKind(key) != kindOutcomeBlock:
@@ -123,14 +123,14 @@ func (p *Partition) appendOutcomes(encoded []byte, minTime, maxTime int64) []byt
 	return encoded
 }
 
-func (p *Partition) getInheritedEntries() []byte {
-	encoded, _ := p.store.get(p.makeKey(kindInheritedCommits, nil))
+func (o *Outcomes) getInheritedEntries() []byte {
+	encoded, _ := o.store.get(o.makeKey(kindInheritedCommits, nil))
 	return encoded
 }
 
 // listInheritedCommits returns the commits of the copy, in ID order.
-func (p *Partition) listInheritedCommits() (commits []*api.Finish) {
-	for entry := range splitEntries(p.getInheritedEntries()) {
+func (o *Outcomes) listInheritedCommits() (commits []*api.Finish) {
+	for entry := range splitEntries(o.getInheritedEntries()) {
 		id := api.TransactionID(entry)
 		if outcome := decodeOutcomeBody(id, entry[api.TransactionIDBytes:]); outcome.IsCommitted() {
 			commits = append(commits, &api.Finish{TransactionId: id[:], Outcome: outcome})
@@ -140,9 +140,9 @@ func (p *Partition) listInheritedCommits() (commits []*api.Finish) {
 }
 
 // purgeInheritedCommits deletes the copy once all of it has expired.
-func (p *Partition) purgeInheritedCommits() {
-	if p.State.InheritedStartTime != 0 && p.State.InheritedStartTime < p.State.PurgedBefore {
-		p.store.delete(p.makeKey(kindInheritedCommits, nil))
-		p.State.InheritedStartTime = 0
+func (o *Outcomes) purgeInheritedCommits() {
+	if o.state.InheritedStartTime != 0 && o.state.InheritedStartTime < o.state.PurgedBefore {
+		o.store.delete(o.makeKey(kindInheritedCommits, nil))
+		o.state.InheritedStartTime = 0
 	}
 }

@@ -29,7 +29,7 @@ func TestChildOfBusyPartitionInheritsAllCommitsFromTheTimeThatItStates(t *testin
 		}
 		child := splitOffChild(p, "f", 2)
 		for _, descendant := range []*Partition{child, splitOffChild(child, "k", 3)} {
-			inherited := descendant.listInheritedCommits()
+			inherited := descendant.Outcomes.listInheritedCommits()
 			require.GreaterOrEqual(t, len(inherited), min(count, 15_000))
 			omittedCount, inheritedFrom := count-len(inherited), descendant.State.InheritedFrom
 			for index, commit := range inherited {

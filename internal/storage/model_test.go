@@ -188,12 +188,12 @@ func (m *model) checkView(view View, ownWrites map[string]*api.Mutation) {
 	expected, descriptor := m.getExpectedRows(view.Timestamp, ownWrites), m.partition.State.Partition
 	read, scanned := make(map[string]string), make(map[string]string)
 	for _, key := range modelKeys {
-		if value := m.partition.Get(view, []byte(key)); value.Found && descriptor.ContainsKey([]byte(key)) {
+		if value := m.partition.Rows.Get(view, []byte(key)); value.Found && descriptor.ContainsKey([]byte(key)) {
 			read[key] = string(value.Value)
 		}
 	}
 	for page := (&api.RangeRead{Start: descriptor.Start, End: descriptor.End, Limit: uint32(m.drawInt(0, 2))}); ; {
-		rows, resumeKey := m.partition.Scan(view, page, nil)
+		rows, resumeKey := m.partition.Rows.Scan(view, page, nil)
 		for _, row := range rows {
 			scanned[string(row.Key)] += string(row.Value)
 		}
@@ -240,13 +240,13 @@ func (m *model) checkReclamation() {
 	}
 	m.unpin(1)
 	m.unpin(2)
-	for m.partition.HasUnresolvedIntents() || len(m.partition.State.UndoCursor) > 0 {
+	for m.partition.Intents.HasUnresolved() || len(m.partition.State.UndoCursor) > 0 {
 		m.runCleanup()
 	}
 	m.checkViews()
 	descriptor := m.partition.State.Partition
 	for _, span := range []engine.Span{
-		m.partition.makeUndoSpan(descriptor.Start, descriptor.End),
+		m.partition.History.makeUndoSpan(descriptor.Start, descriptor.End),
 		makePrefixSpan(m.partition.makeKey(kindIntent, nil)), makePrefixSpan(m.partition.makeKey(kindPrepared, nil)),
 	} {
 		iterator := m.store.newIterator(span)
@@ -326,7 +326,7 @@ func TestSnapshotReadOfHotKeySkipsUnrelatedVersions(t *testing.T) {
 	}
 	for _, timestamp := range []int64{1, incrementCount / 2, incrementCount} {
 		counter.stepCount = 0
-		if actual := p.Get(View{Timestamp: timestamp}, []byte("hot")).Value; string(actual) != fmt.Sprint(timestamp) || counter.stepCount > maxStepCount {
+		if actual := p.Rows.Get(View{Timestamp: timestamp}, []byte("hot")).Value; string(actual) != fmt.Sprint(timestamp) || counter.stepCount > maxStepCount {
 			t.Errorf("Get returns %q after %d steps, expected %d after at most %d", actual, counter.stepCount, timestamp, maxStepCount)
 		}
 	}
@@ -338,7 +338,7 @@ func TestSnapshotPageSkipsUndoRecordsOfLaterPages(t *testing.T) {
 	for index := range uint32(rowCount) {
 		commitWrite(p, &api.Mutation{Key: binary.BigEndian.AppendUint32(nil, index)})
 	}
-	if rows, _ := p.Scan(View{Timestamp: rowCount}, &api.RangeRead{Limit: 5}, nil); len(rows) != 5 || counter.stepCount > maxStepCount {
+	if rows, _ := p.Rows.Scan(View{Timestamp: rowCount}, &api.RangeRead{Limit: 5}, nil); len(rows) != 5 || counter.stepCount > maxStepCount {
 		t.Errorf("Scan returns %d rows after %d steps, expected 5 after at most %d", len(rows), counter.stepCount, maxStepCount)
 	}
 }

@@ -58,22 +58,22 @@ func consumeUvarint(data *[]byte) uint64 {
 }
 
 // encodeBlock returns a block with the first count of outcomes, whose start times descend.
-func (p *Partition) encodeBlock(outcomes []unsavedOutcome) (key, value []byte, count int) {
+func (o *Outcomes) encodeBlock(outcomes []unsavedOutcome) (key, value []byte, count int) {
 	first := outcomes[0].id
 	startTime := first.StartTime()
 	const typicalOutcomeBytes = 24
-	value = append(make([]byte, 0, min(typicalOutcomeBytes*len(outcomes), maxBlockBytes+typicalOutcomeBytes)), p.outcomes.getBody(outcomes[0])...)
+	value = append(make([]byte, 0, min(typicalOutcomeBytes*len(outcomes), maxBlockBytes+typicalOutcomeBytes)), o.buffer.getBody(outcomes[0])...)
 	for count = 1; count < len(outcomes) && len(value) < maxBlockBytes; count++ {
 		id := outcomes[count].id
 		if id.StartTime()|blockWindowMask != startTime|blockWindowMask {
 			break
 		}
 		value = append(binary.AppendUvarint(value, uint64(startTime-id.StartTime())), id[8:16]...)
-		value = append(binary.AppendUvarint(value, id.HomePartitionID()^p.id), p.outcomes.getBody(outcomes[count])...)
+		value = append(binary.AppendUvarint(value, id.HomePartitionID()^o.id), o.buffer.getBody(outcomes[count])...)
 		startTime = id.StartTime()
 	}
 	suffix := binary.AppendUvarint(make([]byte, 0, 2*binary.MaxVarintLen64), uint64(first.StartTime()-startTime))
-	return makePartitionKey(p.id, kindOutcomeBlock, first[:], binary.AppendUvarint(suffix, p.State.AppliedIndex)), value, count
+	return makePartitionKey(o.id, kindOutcomeBlock, first[:], binary.AppendUvarint(suffix, o.state.AppliedIndex)), value, count
 }
 
 // getOutcomeKeyID returns the ID in the key of a block or of a single outcome.

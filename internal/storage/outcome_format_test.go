@@ -15,7 +15,7 @@ func TestOutcomeBlocksNeedFormatVersion3(t *testing.T) {
 		p, id := loadAtVersion(memory, 1<<20, version), api.NewTransactionID(testStartTime, 1, 1)
 		commitAt(p, id, testStartTime+1)
 		p.store.Flush()
-		require.Equal(t, hasOwnKey, p.getSingleOutcome(kindOutcome, id) != nil, "format version %d", version)
-		require.True(t, p.GetOutcome(id).IsCommitted(), "format version %d", version)
+		require.Equal(t, hasOwnKey, p.Outcomes.getSingleOutcome(kindOutcome, id) != nil, "format version %d", version)
+		require.True(t, p.Outcomes.Get(id).IsCommitted(), "format version %d", version)
 	}
 }

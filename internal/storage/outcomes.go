@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 const (
@@ -20,6 +22,21 @@ const (
 	// maxSpareOutcomeBytes bounds the bodies for which a partition keeps memory between flushes.
 	maxSpareOutcomeBytes = 8 << 10
 )
+
+// Outcomes holds how each of a partition's transactions ended, until the retention has passed.
+type Outcomes struct {
+	// RetentionTickTime is when the last retention tick was applied, on this process's
+	// monotonic clock. A restart only postpones an expiry.
+	RetentionTickTime time.Duration
+
+	keySpace
+	// Outcomes changes ExpiryTimestamp, Marks, PurgedBefore, LatestStartTime and
+	// InheritedStartTime of state.
+	state  *logpb.PartitionState
+	buffer outcomeBuffer
+	// maxUnfilteredTime bounds the start times of the outcomes that the store's filter lacks.
+	maxUnfilteredTime int64
+}
 
 // outcomeBuffer holds a partition's outcomes since its last flush.
 type outcomeBuffer struct {
@@ -40,39 +57,39 @@ func (b *outcomeBuffer) getBody(outcome unsavedOutcome) []byte {
 }
 
 // addOutcome is called at most once for each id.
-func (p *Partition) addOutcome(id api.TransactionID, outcome *api.Outcome) {
-	if id.StartTime() < p.State.PurgedBefore {
+func (o *Outcomes) addOutcome(id api.TransactionID, outcome *api.Outcome) {
+	if id.StartTime() < o.state.PurgedBefore {
 		return
 	}
-	p.State.LatestStartTime = max(p.State.LatestStartTime, id.StartTime())
-	buffer, start := &p.outcomes, len(p.outcomes.bodies)
+	o.state.LatestStartTime = max(o.state.LatestStartTime, id.StartTime())
+	buffer, start := &o.buffer, len(o.buffer.bodies)
 	buffer.bodies = appendOutcomeBody(buffer.bodies, id, outcome)
 	buffer.unsaved = append(buffer.unsaved, unsavedOutcome{id, uint32(start), uint32(len(buffer.bodies))})
-	p.store.bufferedBytes += len(id) + len(buffer.bodies) - start
+	o.store.bufferedBytes += len(id) + len(buffer.bodies) - start
 }
 
 // updateOutcomeFilter is deferred until a flush or a lookup, since the cache misses of
 // consecutive additions overlap.
-func (p *Partition) updateOutcomeFilter() {
-	for _, outcome := range p.outcomes.unsaved[p.outcomes.filteredCount:] {
-		p.store.outcomeFilter.addOutcome(p.id, outcome.id)
+func (o *Outcomes) updateOutcomeFilter() {
+	for _, outcome := range o.buffer.unsaved[o.buffer.filteredCount:] {
+		o.store.outcomeFilter.addOutcome(o.id, outcome.id)
 	}
-	p.outcomes.filteredCount = len(p.outcomes.unsaved)
+	o.buffer.filteredCount = len(o.buffer.unsaved)
 }
 
 // saveOutcomes is part of a flush.
-func (p *Partition) saveOutcomes() {
-	p.updateOutcomeFilter()
-	buffer := &p.outcomes
-	if p.store.GetFormatVersion() < OutcomeFormatVersion {
+func (o *Outcomes) saveOutcomes() {
+	o.updateOutcomeFilter()
+	buffer := &o.buffer
+	if o.store.GetFormatVersion() < OutcomeFormatVersion {
 		for _, outcome := range buffer.unsaved {
-			p.store.set(p.makeKey(kindOutcome, outcome.id[:]), api.MustMarshal(decodeOutcomeBody(outcome.id, buffer.getBody(outcome))))
+			o.store.set(o.makeKey(kindOutcome, outcome.id[:]), api.MustMarshal(decodeOutcomeBody(outcome.id, buffer.getBody(outcome))))
 		}
 	} else {
 		slices.SortFunc(buffer.unsaved, func(a, b unsavedOutcome) int { return cmp.Compare(b.id.StartTime(), a.id.StartTime()) })
 		for remaining := buffer.unsaved; len(remaining) > 0; {
-			key, value, count := p.encodeBlock(remaining)
-			p.store.set(key, value)
+			key, value, count := o.encodeBlock(remaining)
+			o.store.set(key, value)
 			remaining = remaining[count:]
 		}
 	}
@@ -83,70 +100,70 @@ func (p *Partition) saveOutcomes() {
 
 // preloadOutcomeFilter adds the stored outcomes whose start times are ahead of the partition's
 // clock. Otherwise one such ID would make each new transaction read the engine.
-func (p *Partition) preloadOutcomeFilter() {
-	clock := p.State.Clock
-	if p.maxUnfilteredTime <= clock {
+func (o *Outcomes) preloadOutcomeFilter() {
+	clock := o.state.Clock
+	if o.maxUnfilteredTime <= clock {
 		return
 	}
-	scan := outcomeScan{p.store.engine, p.listOutcomeSpans(clock+1, math.MaxInt64)}
+	scan := outcomeScan{o.store.engine, o.listOutcomeSpans(clock+1, math.MaxInt64)}
 	isDone := scan.visitPage(maxPreloadedCount, maxVisitedBytes, func(id api.TransactionID, _ *api.Outcome, _ bool) {
-		p.store.outcomeFilter.addOutcome(p.id, id)
+		o.store.outcomeFilter.addOutcome(o.id, id)
 	})
 	if isDone {
-		p.maxUnfilteredTime = clock
+		o.maxUnfilteredTime = clock
 	}
 }
 
 // BoundCommittedStartTimes returns a time that the start time of no commit exceeds. It ignores
 // the refusals of IDs that start after wallTime, unless there are too many such outcomes to read.
-func (p *Partition) BoundCommittedStartTimes(wallTime int64) int64 {
-	bound := max(wallTime, p.State.PurgedBefore)
-	if p.State.LatestStartTime <= bound {
-		return p.State.LatestStartTime
+func (o *Outcomes) BoundCommittedStartTimes(wallTime int64) int64 {
+	bound := max(wallTime, o.state.PurgedBefore)
+	if o.state.LatestStartTime <= bound {
+		return o.state.LatestStartTime
 	}
-	scan := outcomeScan{p.store.engine, p.listOutcomeSpans(bound+1, math.MaxInt64)}
+	scan := outcomeScan{o.store.engine, o.listOutcomeSpans(bound+1, math.MaxInt64)}
 	raiseBound := func(id api.TransactionID, outcome *api.Outcome, _ bool) {
 		if outcome.IsCommitted() {
 			bound = max(bound, id.StartTime())
 		}
 	}
 	if !scan.visitPage(maxPreloadedCount, maxVisitedBytes, raiseBound) {
-		return p.State.LatestStartTime
+		return o.state.LatestStartTime
 	}
-	for _, outcome := range p.outcomes.unsaved {
+	for _, outcome := range o.buffer.unsaved {
 		if outcome.id.StartTime() > bound {
-			raiseBound(outcome.id, decodeOutcomeBody(outcome.id, p.outcomes.getBody(outcome)), false)
+			raiseBound(outcome.id, decodeOutcomeBody(outcome.id, o.buffer.getBody(outcome)), false)
 		}
 	}
 	return bound
 }
 
-// GetOutcome returns the recorded outcome of id, or nil. For a recent transaction without
+// Get returns the recorded outcome of id, or nil. For a recent transaction without
 // one, it seldom reads the engine.
-func (p *Partition) GetOutcome(id api.TransactionID) *api.Outcome {
+func (o *Outcomes) Get(id api.TransactionID) *api.Outcome {
 	switch startTime := id.StartTime(); {
-	case startTime < p.State.PurgedBefore:
-		return p.getSingleOutcome(kindKeptOutcome, id)
-	case startTime > p.State.LatestStartTime:
+	case startTime < o.state.PurgedBefore:
+		return o.getSingleOutcome(kindKeptOutcome, id)
+	case startTime > o.state.LatestStartTime:
 		return nil
-	case startTime > p.maxUnfilteredTime:
-		if p.updateOutcomeFilter(); !p.store.outcomeFilter.mayContain(p.id, id) {
+	case startTime > o.maxUnfilteredTime:
+		if o.updateOutcomeFilter(); !o.store.outcomeFilter.mayContain(o.id, id) {
 			return nil
 		}
 	}
-	for _, outcome := range slices.Backward(p.outcomes.unsaved) {
+	for _, outcome := range slices.Backward(o.buffer.unsaved) {
 		if outcome.id == id {
-			return decodeOutcomeBody(id, p.outcomes.getBody(outcome))
+			return decodeOutcomeBody(id, o.buffer.getBody(outcome))
 		}
 	}
-	if outcome := p.findInBlocks(id); outcome != nil {
+	if outcome := o.findInBlocks(id); outcome != nil {
 		return outcome
 	}
-	return p.getSingleOutcome(kindOutcome, id)
+	return o.getSingleOutcome(kindOutcome, id)
 }
 
-func (p *Partition) getSingleOutcome(kind byte, id api.TransactionID) *api.Outcome {
-	encoded, found := p.store.get(p.makeKey(kind, id[:]))
+func (o *Outcomes) getSingleOutcome(kind byte, id api.TransactionID) *api.Outcome {
+	encoded, found := o.store.get(o.makeKey(kind, id[:]))
 	if !found {
 		return nil
 	}
@@ -154,8 +171,8 @@ func (p *Partition) getSingleOutcome(kind byte, id api.TransactionID) *api.Outco
 }
 
 // findInBlocks needs no flush, since a block is in the store's buffer only during one.
-func (p *Partition) findInBlocks(id api.TransactionID) *api.Outcome {
-	iterator := meteredIterator{p.store.engine.NewIterator(p.makeOutcomeSpan(kindOutcomeBlock, id.StartTime(), id.StartTime()|blockWindowMask)), p.store}
+func (o *Outcomes) findInBlocks(id api.TransactionID) *api.Outcome {
+	iterator := meteredIterator{o.store.engine.NewIterator(o.makeOutcomeSpan(kindOutcomeBlock, id.StartTime(), id.StartTime()|blockWindowMask)), o.store}
 	defer iterator.Close()
 	for iterator.Next() {
 		if getBlockMinStartTime(iterator.Key()) > id.StartTime() {
@@ -171,16 +188,16 @@ func (p *Partition) findInBlocks(id api.TransactionID) *api.Outcome {
 }
 
 // makeOutcomeSpan returns the keys of kind whose IDs have start times in [minTime, maxTime].
-func (p *Partition) makeOutcomeSpan(kind byte, minTime, maxTime int64) engine.Span {
+func (o *Outcomes) makeOutcomeSpan(kind byte, minTime, maxTime int64) engine.Span {
 	// The start times are not negative, and compare as unsigned numbers.
 	first, end := api.NewTransactionID(minTime, 0, 0), api.NewTransactionID(maxTime+1, 0, 0)
-	return engine.Span{Start: p.makeKey(kind, first[:]), End: p.makeKey(kind, end[:])}
+	return engine.Span{Start: o.makeKey(kind, first[:]), End: o.makeKey(kind, end[:])}
 }
 
 // listOutcomeSpans covers the outcomes with start times in [minTime, maxTime], and some
 // others in blocks. It omits the kept ones.
-func (p *Partition) listOutcomeSpans(minTime, maxTime int64) []engine.Span {
-	return []engine.Span{p.makeOutcomeSpan(kindOutcomeBlock, minTime, maxTime|blockWindowMask), p.makeOutcomeSpan(kindOutcome, minTime, maxTime)}
+func (o *Outcomes) listOutcomeSpans(minTime, maxTime int64) []engine.Span {
+	return []engine.Span{o.makeOutcomeSpan(kindOutcomeBlock, minTime, maxTime|blockWindowMask), o.makeOutcomeSpan(kindOutcome, minTime, maxTime)}
 }
 
 // outcomeScan reads flushed outcomes in pages, on any goroutine.

@@ -58,7 +58,7 @@ func commitAt(p *Partition, id api.TransactionID, wallTime int64) {
 }
 
 func applyPurge(p *Partition, endTime int64, isSilent bool) {
-	planner := p.NewPurgePlanner(endTime, true)
+	planner := p.Outcomes.NewPurgePlanner(endTime, true)
 	for isDone := false; !isDone; {
 		var changes *logpb.KeptOutcomes
 		changes, isDone = planner.PlanPage(3, math.MaxInt, func(partitionID uint64, _ int64) bool { return isSilent && partitionID == silentID })
@@ -121,7 +121,7 @@ func TestOutcomesSurviveFlushesRestartsUpgradesAndPurges(t *testing.T) {
 			},
 			"": func(t *rapid.T) {
 				for _, id := range ids {
-					if actual := p.GetOutcome(id); !proto.Equal(actual, expected[id]) {
+					if actual := p.Outcomes.Get(id); !proto.Equal(actual, expected[id]) {
 						t.Fatalf("transaction %s has outcome {%v}, expected {%v}", id, actual, expected[id])
 					}
 				}
@@ -174,10 +174,10 @@ func TestNewTransactionsSeldomReadTheEngine(t *testing.T) {
 	requireFewReads := func(startTime int64) {
 		counting.readCount = 0
 		for random := range uint64(count) {
-			require.Nil(t, p.GetOutcome(api.NewTransactionID(startTime, random, 1)))
+			require.Nil(t, p.Outcomes.Get(api.NewTransactionID(startTime, random, 1)))
 		}
 		require.Less(t, counting.readCount, count/100)
-		require.NotNil(t, p.GetOutcome(futureID))
+		require.NotNil(t, p.Outcomes.Get(futureID))
 	}
 	// About 1,000 outcomes have overtaken these transactions.
 	requireFewReads(wallTime - int64(100*time.Millisecond))

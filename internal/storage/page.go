@@ -70,22 +70,23 @@ func (e snapshotEngine) NewIterator(span engine.Span) engine.Iterator {
 
 // Detach returns a copy of the current rows, which supports Get, Scan and StartMeter on any
 // one goroutine. The caller must call release after the last read.
-func (p *Partition) Detach() (detached *Partition, release func()) {
-	p.store.Flush()
-	state := &logpb.PartitionState{Partition: p.State.Partition}
-	for _, owner := range p.State.Owners {
+func (r *Rows) Detach() (detached *Rows, release func()) {
+	r.store.Flush()
+	state := &logpb.PartitionState{}
+	for _, owner := range r.intents.state.Owners {
 		state.Owners = append(state.Owners, proto.CloneOf(owner))
 	}
-	snapshot := p.store.engine.NewSnapshot()
-	return &Partition{State: state, store: &Store{engine: snapshotEngine{snapshot: snapshot}}, id: p.id, table: p.table}, snapshot.Close
+	snapshot := r.store.engine.NewSnapshot()
+	keys := keySpace{&Store{engine: snapshotEngine{snapshot: snapshot}}, r.id, r.table}
+	return &Rows{keySpace: keys, intents: &Intents{keys, state}, history: &History{keySpace: keys}}, snapshot.Close
 }
 
 // Page is a scan of the latest rows that is read outside the event loop.
 type Page struct {
-	partition *Partition
-	view      View
-	bounds    *api.RangeRead
-	buffered  []*api.Mutation
+	source   *Rows
+	view     View
+	bounds   *api.RangeRead
+	buffered []*api.Mutation
 	// journalPosition is the journal's end at the time of rows.
 	journalPosition uint64
 	hasRows         bool
@@ -95,10 +96,10 @@ type Page struct {
 
 // OpenPage prepares a Scan with these arguments. read must be called once, on any
 // goroutine, before the page's methods. It returns the size of the rows.
-func (p *Partition) OpenPage(view View, bounds *api.RangeRead, buffered []*api.Mutation) (page *Page, read func() (byteCount int)) {
-	detached, release := p.Detach()
-	p.journal.stopPosition = p.journal.endPosition + maxJournalKeyCount
-	page = &Page{partition: p, view: view, bounds: bounds, buffered: buffered, journalPosition: p.journal.endPosition, hasRows: true}
+func (r *Rows) OpenPage(view View, bounds *api.RangeRead, buffered []*api.Mutation) (page *Page, read func() (byteCount int)) {
+	detached, release := r.Detach()
+	r.journal.stopPosition = r.journal.endPosition + maxJournalKeyCount
+	page = &Page{source: r, view: view, bounds: bounds, buffered: buffered, journalPosition: r.journal.endPosition, hasRows: true}
 	return page, func() int {
 		defer release()
 		page.rows, page.resumeKey = detached.Scan(view, bounds, buffered)
@@ -121,10 +122,10 @@ func (g *Page) GetRows() (rows []*api.Row, resumeKey []byte) {
 	if len(g.resumeKey) > 0 {
 		covered.End = g.resumeKey
 	}
-	writtenKeys, isKnown := g.partition.journal.listKeys(g.journalPosition, covered.Start, covered.End)
+	writtenKeys, isKnown := g.source.journal.listKeys(g.journalPosition, covered.Start, covered.End)
 	if !g.hasRows || !isKnown {
 		g.rows = nil
-		return g.partition.Scan(g.view, g.bounds, g.buffered)
+		return g.source.Scan(g.view, g.bounds, g.buffered)
 	}
 	rows, resumeKey = g.rows, g.resumeKey
 	if len(writtenKeys) > 0 {
@@ -140,10 +141,10 @@ func (g *Page) updateRows(covered *api.RangeRead, writtenKeys [][]byte) (rows []
 	isUncovered := func(write *api.Mutation) bool { return !api.IsBeforeEnd(write.Key, covered.End) }
 	written := newSliceSource(writtenKeys, func(s *source, key []byte) { s.key = key })
 	written.load = func() {
-		value := g.partition.Get(g.view, written.key)
+		value := g.source.Get(g.view, written.key)
 		written.value, written.isDeleted = value.Value, !value.Found
 	}
-	rows, resumeKey = g.partition.mergeSources(covered.Limit, []*source{
+	rows, resumeKey = g.source.mergeSources(covered.Limit, []*source{
 		newSliceSource(slices.DeleteFunc(slices.Clone(g.buffered), isUncovered), (*source).setWrite),
 		written,
 		newSliceSource(g.rows, func(s *source, row *api.Row) { s.key, s.value = row.Key, row.Value }),

@@ -35,7 +35,7 @@ func TestPageIncludesWritesDuringItsRead(t *testing.T) {
 		for range 30 {
 			advance()
 			write := &api.Mutation{Key: []byte(rapid.SampledFrom(modelKeys).Draw(t, "key")), Kind: api.MutationKind(m.drawInt(0, 1)), Value: []byte("own")}
-			page, read := m.partition.OpenPage(View{}, &api.RangeRead{Limit: uint32(m.drawInt(0, 3))}, []*api.Mutation{write})
+			page, read := m.partition.Rows.OpenPage(View{}, &api.RangeRead{Limit: uint32(m.drawInt(0, 3))}, []*api.Mutation{write})
 			advance()
 			m.runCleanup()
 			read()
@@ -54,7 +54,7 @@ func TestPageIsCurrentAfterAnyNumberOfWrites(t *testing.T) {
 	for index := range 4 * maxJournalKeyCount {
 		// The first half keeps the journal recording, and the second lets it stop.
 		if index%(maxJournalKeyCount/2) == 0 && index <= 2*maxJournalKeyCount {
-			page, read := p.OpenPage(View{}, &api.RangeRead{}, nil)
+			page, read := p.Rows.OpenPage(View{}, &api.RangeRead{}, nil)
 			read()
 			pages = append(pages, page)
 		}
@@ -69,7 +69,7 @@ func TestPageIsCurrentAfterAnyNumberOfWrites(t *testing.T) {
 			}
 		}
 	}
-	if len(p.journal.keys) > 0 {
-		t.Errorf("the journal holds %d keys long after the last page, expected 0", len(p.journal.keys))
+	if len(p.Rows.journal.keys) > 0 {
+		t.Errorf("the journal holds %d keys long after the last page, expected 0", len(p.Rows.journal.keys))
 	}
 }

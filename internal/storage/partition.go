@@ -3,8 +3,6 @@ package storage
 import (
 	"bytes"
 	"cmp"
-	"container/list"
-	"iter"
 	"slices"
 	"time"
 
@@ -12,51 +10,39 @@ import (
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
-// Partition is the applied state of one replica.
+// Partition is the applied state of one replica. Apply changes it, and its parts serve the reads.
 type Partition struct {
 	// State is read-only outside this package. Its descriptor is immutable and
 	// replaced on change.
 	State *logpb.PartitionState
-
-	// The remaining times are on this process's monotonic clock and start anew
-	// after a restart, which only postpones an expiry.
-
-	// LoadTime is when State was loaded, created or resumed. The loss of State.LostBefore precedes it.
+	// LoadTime is when State was loaded, created or resumed, on this process's monotonic clock.
+	// The loss of State.LostBefore precedes it.
 	LoadTime time.Duration
-	// RetentionTickTime is when the last retention tick was applied.
-	RetentionTickTime time.Duration
-	pinDeadlines      map[uint64]time.Duration
 
-	store    *Store
-	id       uint64
-	table    byte
-	prepared map[api.TransactionID]*Prepared
-	// prepareOrder holds the values of prepared by ascending timestamp.
-	prepareOrder list.List
-	outcomes     outcomeBuffer
-	// maxUnfilteredTime bounds the start times of the outcomes that the store's filter lacks.
-	maxUnfilteredTime int64
-	// handoffChunks is the handoff. The engine has State.HandoffChunkCount of them.
-	handoffChunks [][]byte
-	// unsavedHandoffBytes is the size of the others.
-	unsavedHandoffBytes int
-	// childChunks is the result of TakeChildHandoff, and inheritedChunks the argument of InheritHandoff.
-	childChunks, inheritedChunks [][]byte
+	Rows     Rows
+	Intents  Intents
+	Prepared PreparedSet
+	Outcomes Outcomes
+	History  History
+	Clock    Clock
+	Handoff  Handoff
+
+	keySpace
 	// entryPosition is how much of the entry after State.AppliedIndex is applied: a
-	// count of writes, or the bytes of a promotion. See savePartialEntry.
+	// count of writes, or the bytes of resolved intents. See savePartialEntry.
 	entryPosition int
 	isModified    bool
-	journal       writeJournal
-	retained      retainedRows
 }
 
-// Prepared is a transaction that has a prepare record and no outcome.
-type Prepared struct {
-	Record *logpb.TransactionRecord
-	// Time is when this process applied or loaded the record.
-	Time     time.Duration
-	isStored bool
-	element  *list.Element
+// keySpace locates the engine keys of one partition.
+type keySpace struct {
+	store *Store
+	id    uint64
+	table byte
+}
+
+func (k *keySpace) makeKey(kind byte, suffix []byte) []byte {
+	return makePartitionKey(k.id, kind, suffix, nil)
 }
 
 // newState returns the state of a new partition. It starts after entry 1, so a
@@ -66,13 +52,19 @@ func newState(partition *api.Descriptor) *logpb.PartitionState {
 }
 
 func (s *Store) newPartition(state *logpb.PartitionState, now time.Duration) *Partition {
+	keys := keySpace{s, state.Partition.Id, getTable(state.Partition.Id)}
 	p := &Partition{
-		State: state, LoadTime: now, RetentionTickTime: now, pinDeadlines: make(map[uint64]time.Duration),
-		store: s, id: state.Partition.Id, table: getTable(state.Partition.Id),
-		prepared: make(map[api.TransactionID]*Prepared), maxUnfilteredTime: state.LatestStartTime,
+		State: state, LoadTime: now, keySpace: keys,
+		Intents:  Intents{keys, state},
+		Prepared: PreparedSet{keySpace: keys, preparedByID: make(map[api.TransactionID]*Prepared)},
+		Outcomes: Outcomes{RetentionTickTime: now, keySpace: keys, state: state, maxUnfilteredTime: state.LatestStartTime},
+		Handoff:  Handoff{keySpace: keys, state: state},
 	}
+	p.Clock = Clock{state, &p.Prepared}
+	p.History = History{keys, state, &p.Clock, make(map[uint64]time.Duration)}
+	p.Rows = Rows{keySpace: keys, intents: &p.Intents, history: &p.History}
 	for _, pin := range state.Pins {
-		p.pinDeadlines[pin.Pin.SnapshotId] = now + getLoggedRemainder(pin)
+		p.History.pinDeadlines[pin.Pin.SnapshotId] = now + getLoggedRemainder(pin)
 	}
 	return p
 }
@@ -83,17 +75,17 @@ func (s *Store) Load(partitionID uint64, now time.Duration) *Partition {
 	state, entryPosition := decodeState(encoded)
 	p := s.newPartition(state, now)
 	p.entryPosition = entryPosition
-	p.preloadOutcomeFilter()
+	p.Outcomes.preloadOutcomeFilter()
 	var records []*logpb.TransactionRecord
 	visitValues(s.engine, p.makeKey(kindPrepared, nil), func(value []byte) {
 		records = append(records, api.MustUnmarshal(value, &logpb.TransactionRecord{}))
 	})
 	slices.SortFunc(records, func(a, b *logpb.TransactionRecord) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
 	for _, record := range records {
-		p.addPrepared(&Prepared{Record: record, Time: now, isStored: true})
+		p.Prepared.addPrepared(&Prepared{Record: record, Time: now, isStored: true})
 	}
 	visitValues(s.engine, p.makeKey(kindHandoff, nil), func(value []byte) {
-		p.handoffChunks = append(p.handoffChunks, bytes.Clone(value))
+		p.Handoff.chunks = append(p.Handoff.chunks, bytes.Clone(value))
 	})
 	return p
 }
@@ -112,10 +104,6 @@ func (s *Store) Remove(p *Partition, successor *api.Descriptor) {
 	batch.Commit()
 }
 
-func (p *Partition) makeKey(kind byte, suffix []byte) []byte {
-	return makePartitionKey(p.id, kind, suffix, nil)
-}
-
 func (p *Partition) markModified() {
 	if !p.isModified {
 		p.isModified = true
@@ -125,52 +113,8 @@ func (p *Partition) markModified() {
 
 func (p *Partition) saveState() {
 	p.isModified = false
-	p.saveHandoff()
-	p.saveOutcomes()
+	p.Handoff.saveChunks()
+	p.Outcomes.saveOutcomes()
 	p.store.set(makeIDKey(prefixState, p.id), encodeState(p.State, p.entryPosition))
-	// The records that are not stored yet are the newest.
-	for element := p.prepareOrder.Back(); element != nil && !element.Value.(*Prepared).isStored; element = element.Prev() {
-		prepared := element.Value.(*Prepared)
-		prepared.isStored = true
-		p.store.set(p.makeKey(kindPrepared, prepared.Record.Id), api.MustMarshal(prepared.Record))
-	}
-}
-
-func (p *Partition) addPrepared(prepared *Prepared) {
-	p.prepared[api.TransactionID(prepared.Record.Id)] = prepared
-	prepared.element = p.prepareOrder.PushBack(prepared)
-}
-
-func (p *Partition) removePrepared(prepared *Prepared) {
-	if prepared.isStored {
-		p.store.delete(p.makeKey(kindPrepared, prepared.Record.Id))
-	}
-	delete(p.prepared, api.TransactionID(prepared.Record.Id))
-	p.prepareOrder.Remove(prepared.element)
-}
-
-// GetPrepared returns the prepare record of id, or nil.
-func (p *Partition) GetPrepared(id api.TransactionID) *Prepared { return p.prepared[id] }
-
-// GetPreparedCount returns the number of prepared transactions.
-func (p *Partition) GetPreparedCount() int { return len(p.prepared) }
-
-// ListPrepared yields the prepared transactions, lowest timestamp first.
-func (p *Partition) ListPrepared() iter.Seq[*Prepared] {
-	return func(yield func(*Prepared) bool) {
-		for element := p.prepareOrder.Front(); element != nil; element = element.Next() {
-			if !yield(element.Value.(*Prepared)) {
-				return
-			}
-		}
-	}
-}
-
-// GetClosedTimestamp returns the timestamp at and below which no further
-// transaction can commit. It never decreases.
-func (p *Partition) GetClosedTimestamp() int64 {
-	if first := p.prepareOrder.Front(); first != nil {
-		return first.Value.(*Prepared).Record.Timestamp - 1
-	}
-	return p.State.Clock
+	p.Prepared.saveRecords()
 }

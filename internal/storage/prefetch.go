@@ -37,7 +37,7 @@ func (p *Prober) ProbeWrite(key []byte, readsRow bool) { p.probeLayers(key, read
 func (p *Prober) probeLayers(key []byte, readsRow, readsUncommitted bool) {
 	for _, owner := range p.partition.State.Owners {
 		if p.remainingBytes > 0 && (readsUncommitted || owner.CommitTimestamp != 0) && mayHaveIntentAtKey(owner, key) {
-			p.probeEngineKey(p.partition.makeIntentKey(owner.Id, key))
+			p.probeEngineKey(p.partition.Intents.makeIntentKey(owner.Id, key))
 		}
 	}
 	if readsRow && p.remainingBytes > 0 {
@@ -65,12 +65,12 @@ func (p *Prober) probeEngineKey(key []byte) {
 // IsExhausted reports whether the series has reached its limit, and so ignores further keys.
 func (p *Prober) IsExhausted() bool { return p.remainingBytes <= 0 }
 
-// ProbeOutcome covers GetOutcome. An iterator cannot be probed, so its span counts as cold.
+// ProbeOutcome covers Get. An iterator cannot be probed, so its span counts as cold.
 func (p *Prober) ProbeOutcome(id api.TransactionID) {
 	store := p.partition.store
 	recorder := &readRecorder{Engine: store.engine}
 	store.engine = recorder
-	p.partition.GetOutcome(id)
+	p.partition.Outcomes.Get(id)
 	store.engine = recorder.Engine
 	p.coldSpans = append(p.coldSpans, recorder.spans...)
 	for _, key := range recorder.keys {

@@ -8,21 +8,21 @@ import (
 )
 
 // purgeOutcomes reads nothing. A block that also has later outcomes stays until those expire.
-func (p *Partition) purgeOutcomes(endTime int64) {
-	if endTime > p.State.PurgedBefore {
-		p.store.deleteSpan(p.makeOutcomeSpan(kindOutcomeBlock, p.State.PurgedBefore, endTime-1))
-		p.store.deleteSpan(p.makeOutcomeSpan(kindOutcome, p.State.PurgedBefore, endTime-1))
-		p.State.PurgedBefore = endTime
-		p.purgeInheritedCommits()
+func (o *Outcomes) purgeOutcomes(endTime int64) {
+	if endTime > o.state.PurgedBefore {
+		o.store.deleteSpan(o.makeOutcomeSpan(kindOutcomeBlock, o.state.PurgedBefore, endTime-1))
+		o.store.deleteSpan(o.makeOutcomeSpan(kindOutcome, o.state.PurgedBefore, endTime-1))
+		o.state.PurgedBefore = endTime
+		o.purgeInheritedCommits()
 	}
 }
 
-func (p *Partition) applyKeptOutcomes(changes *logpb.KeptOutcomes) {
+func (o *Outcomes) applyKeptOutcomes(changes *logpb.KeptOutcomes) {
 	for _, id := range changes.DeletedIds {
-		p.store.delete(p.makeKey(kindKeptOutcome, id))
+		o.store.delete(o.makeKey(kindKeptOutcome, id))
 	}
 	for _, added := range changes.Added {
-		p.store.set(p.makeKey(kindKeptOutcome, added.TransactionId), api.MustMarshal(added.Outcome))
+		o.store.set(o.makeKey(kindKeptOutcome, added.TransactionId), api.MustMarshal(added.Outcome))
 	}
 }
 
@@ -37,14 +37,14 @@ type PurgePlanner struct {
 
 // NewPurgePlanner covers the outcomes before endTime, among which no commit may be
 // added later. With includesKept, it also covers those that earlier purges have kept.
-func (p *Partition) NewPurgePlanner(endTime int64, includesKept bool) *PurgePlanner {
-	planner := &PurgePlanner{outcomeScan{reader: p.store.engine}, p.id, p.State.PurgedBefore, endTime}
+func (o *Outcomes) NewPurgePlanner(endTime int64, includesKept bool) *PurgePlanner {
+	planner := &PurgePlanner{outcomeScan{reader: o.store.engine}, o.id, o.state.PurgedBefore, endTime}
 	if includesKept {
-		planner.scan.spans = append(planner.scan.spans, makePrefixSpan(p.makeKey(kindKeptOutcome, nil)))
+		planner.scan.spans = append(planner.scan.spans, makePrefixSpan(o.makeKey(kindKeptOutcome, nil)))
 	}
-	if endTime > p.State.PurgedBefore {
-		p.store.Flush()
-		planner.scan.spans = append(planner.scan.spans, p.listOutcomeSpans(p.State.PurgedBefore, endTime-1)...)
+	if endTime > o.state.PurgedBefore {
+		o.store.Flush()
+		planner.scan.spans = append(planner.scan.spans, o.listOutcomeSpans(o.state.PurgedBefore, endTime-1)...)
 	}
 	return planner
 }

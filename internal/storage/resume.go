@@ -33,7 +33,7 @@ func (s *Store) Resume(survivor *Partition, partitions []*api.Descriptor, lostBe
 		survivor.endTransactionsOutside(partitions[0])
 		survivor.deleteRowsOutside(partitions)
 	}
-	survivor.discardHandoff()
+	survivor.Handoff.discardChunks()
 	if lostBefore != 0 {
 		survivor.discardUnpreparedWrites()
 		// A restore recognizes a loss by this change, whatever the clocks.
@@ -57,7 +57,7 @@ func (s *Store) Resume(survivor *Partition, partitions []*api.Descriptor, lostBe
 			state.Pins = nil
 		}
 		p.LoadTime = now
-		p.restartUndoTrim()
+		p.History.restartUndoTrim()
 		p.markModified()
 	}
 	if isReplaced {
@@ -73,7 +73,7 @@ func (s *Store) Resume(survivor *Partition, partitions []*api.Descriptor, lostBe
 // would log their abort, although the lost entries may have prepared or committed them.
 func (p *Partition) discardUnpreparedWrites() {
 	for _, owner := range slices.Clone(p.State.Owners) {
-		if owner.CommitTimestamp == 0 && p.GetPrepared(api.TransactionID(owner.Id)) == nil {
+		if owner.CommitTimestamp == 0 && p.Prepared.Get(api.TransactionID(owner.Id)) == nil {
 			p.applyFinish(&api.Finish{TransactionId: owner.Id, Outcome: api.NewLostOutcome(nil)})
 		}
 	}
@@ -82,15 +82,15 @@ func (p *Partition) discardUnpreparedWrites() {
 // endTransactionsOutside prepares for a split that this replica has missed. The records
 // that remain write only inside partition.
 func (p *Partition) endTransactionsOutside(partition *api.Descriptor) {
-	for _, prepared := range slices.Collect(p.ListPrepared()) {
+	for _, prepared := range slices.Collect(p.Prepared.All()) {
 		record := prepared.Record
-		owner := p.GetOwner(record.Id)
+		owner := p.Intents.GetOwner(record.Id)
 		isOutside := slices.ContainsFunc(record.Writes, func(write *api.Mutation) bool { return !partition.ContainsKey(write.Key) })
 		if isOutside || owner != nil && !partition.ContainsKey(owner.LastKey) {
 			p.applyFinish(&api.Finish{TransactionId: record.Id, Outcome: api.NewLostOutcome(record.Participants)})
 		}
 	}
-	for p.HasUnresolvedIntents() {
+	for p.Intents.HasUnresolved() {
 		p.resolveIntentBatch(p.store.bufferLimit + 1)
 		p.markModified()
 		p.store.Flush()

@@ -59,24 +59,24 @@ func (r *retainedRows) recordWrite(key, value []byte, found bool) {
 }
 
 // getRow takes the result of makeRowKey. The caller must not modify the value.
-func (p *Partition) getRow(rowKey []byte) (value []byte, found bool) {
+func (r *Rows) getRow(rowKey []byte) (value []byte, found bool) {
 	const prefixLength = 2
-	if row := p.retained.rowsByKey[string(rowKey[prefixLength:])]; row != nil && row.isLoaded {
-		p.store.readBytes += len(row.value) + pointReadBytes
+	if row := r.retained.rowsByKey[string(rowKey[prefixLength:])]; row != nil && row.isLoaded {
+		r.store.readBytes += len(row.value) + pointReadBytes
 		return row.value, row.found
 	}
-	return p.store.get(rowKey)
+	return r.store.get(rowKey)
 }
 
-// GetRetainedBytes returns the size of the values that all RowLoaders of p retain.
-func (p *Partition) GetRetainedBytes() int { return p.retained.byteCount }
+// GetRetainedBytes returns the size of the values that all RowLoaders of r retain.
+func (r *Rows) GetRetainedBytes() int { return r.retained.byteCount }
 
 // FitsInStep reports whether any rowCount rows can be read within stepBytes, and so need no RowLoader.
 func FitsInStep(rowCount, stepBytes int) bool { return rowCount*api.MaxValueBytes <= stepBytes }
 
 // RowLoader retains rows from their load until Release.
 type RowLoader struct {
-	partition *Partition
+	source *Rows
 	// keys are those whose load has not started.
 	keys         [][]byte
 	rows         []*retainedRow
@@ -86,30 +86,30 @@ type RowLoader struct {
 }
 
 // NewRowLoader returns a loader for keys, which stops once their values exceed maxBytes.
-func (p *Partition) NewRowLoader(keys [][]byte, maxBytes int) *RowLoader {
-	return &RowLoader{partition: p, keys: keys, maxBytes: int64(maxBytes)}
+func (r *Rows) NewRowLoader(keys [][]byte, maxBytes int) *RowLoader {
+	return &RowLoader{source: r, keys: keys, maxBytes: int64(maxBytes)}
 }
 
 // NewEntryLoader is NewRowLoader for the unapplied entries from firstIndex to lastIndex.
 // The partition releases it.
-func (p *Partition) NewEntryLoader(keys [][]byte, firstIndex, lastIndex uint64) *RowLoader {
-	loader := p.NewRowLoader(keys, maxRetainedBytes)
-	p.retained.entries = append(p.retained.entries, retainedEntries{loader: loader, firstIndex: firstIndex, lastIndex: lastIndex})
+func (r *Rows) NewEntryLoader(keys [][]byte, firstIndex, lastIndex uint64) *RowLoader {
+	loader := r.NewRowLoader(keys, maxRetainedBytes)
+	r.retained.entries = append(r.retained.entries, retainedEntries{loader: loader, firstIndex: firstIndex, lastIndex: lastIndex})
 	return loader
 }
 
 // releaseEntryLoaders follows the application of entry.
-func (p *Partition) releaseEntryLoaders(entry Entry) {
-	for index := range p.retained.entries {
-		retained := &p.retained.entries[index]
+func (r *Rows) releaseEntryLoaders(entry Entry, prepared *PreparedSet) {
+	for index := range r.retained.entries {
+		retained := &r.retained.entries[index]
 		if record := entry.Command.GetPrepare(); record != nil && retained.firstIndex <= entry.Index && entry.Index <= retained.lastIndex {
 			retained.preparedIDs = append(retained.preparedIDs, api.TransactionID(record.Id))
 		}
-		for len(retained.preparedIDs) > 0 && p.prepared[retained.preparedIDs[0]] == nil {
+		for len(retained.preparedIDs) > 0 && prepared.Get(retained.preparedIDs[0]) == nil {
 			retained.preparedIDs = retained.preparedIDs[1:]
 		}
 	}
-	p.retained.entries = slices.DeleteFunc(p.retained.entries, func(retained retainedEntries) bool {
+	r.retained.entries = slices.DeleteFunc(r.retained.entries, func(retained retainedEntries) bool {
 		isFinished := retained.lastIndex <= entry.Index && len(retained.preparedIDs) == 0
 		if isFinished {
 			retained.loader.Release()
@@ -126,7 +126,7 @@ func (l *RowLoader) hasUnstartedKeys() bool { return len(l.keys) > 0 && !l.isOve
 func (l *RowLoader) IsComplete() bool { return l.runningCount == 0 && !l.hasUnstartedKeys() }
 
 func (l *RowLoader) retainNextRow() (row *retainedRow, rowKey []byte) {
-	retained, key := &l.partition.retained, l.keys[0]
+	retained, key := &l.source.retained, l.keys[0]
 	if row = retained.rowsByKey[string(key)]; row == nil {
 		if retained.rowsByKey == nil {
 			retained.rowsByKey = make(map[string]*retainedRow)
@@ -136,18 +136,18 @@ func (l *RowLoader) retainNextRow() (row *retainedRow, rowKey []byte) {
 	}
 	row.referenceCount++
 	l.keys, l.rows = l.keys[1:], append(l.rows, row)
-	return row, makeRowKey(l.partition.table, key)
+	return row, makeRowKey(l.source.table, key)
 }
 
 func (l *RowLoader) loadOnLoop(row *retainedRow, rowKey []byte) {
-	value, found := l.partition.getRow(rowKey)
-	l.partition.retained.setValue(row, value, found)
+	value, found := l.source.getRow(rowKey)
+	l.source.retained.setValue(row, value, found)
 	l.loadedBytes.Add(int64(len(value)))
 }
 
 // LoadStep loads rows on the loop, until a Meter reaches stepBytes.
 func (l *RowLoader) LoadStep(stepBytes int) {
-	for meter := l.partition.StartMeter(); l.hasUnstartedKeys() && meter.GetBytes() < stepBytes; {
+	for meter := l.source.StartMeter(); l.hasUnstartedKeys() && meter.GetBytes() < stepBytes; {
 		l.loadOnLoop(l.retainNextRow())
 	}
 }
@@ -178,7 +178,7 @@ func (l *RowLoader) newJob() (run, done func()) {
 		found         bool
 	}
 	var reads []rowRead
-	store := l.partition.store
+	store := l.source.store
 	for count := 0; count < jobKeyCount && l.hasUnstartedKeys(); count++ {
 		row, rowKey := l.retainNextRow()
 		if _, isBuffered := store.writes[string(rowKey)]; isBuffered || row.isLoaded {
@@ -197,7 +197,7 @@ func (l *RowLoader) newJob() (run, done func()) {
 		}, func() {
 			for _, read := range reads[:readCount] {
 				if read.row.referenceCount > 0 && read.row.writeCount == read.writeCount {
-					l.partition.retained.setValue(read.row, read.value, read.found)
+					l.source.retained.setValue(read.row, read.value, read.found)
 				}
 			}
 		}
@@ -208,7 +208,7 @@ func (l *RowLoader) Release() {
 	if l == nil {
 		return
 	}
-	retained := &l.partition.retained
+	retained := &l.source.retained
 	for _, row := range l.rows {
 		if row.referenceCount--; row.referenceCount == 0 {
 			retained.byteCount -= len(row.value)

@@ -42,13 +42,13 @@ func TestRetainedRowsMatchAppliedRows(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"write": write,
 			"load for a request": func(t *rapid.T) {
-				loader := p.NewRowLoader(keys, rapid.IntRange(0, 4).Draw(t, "maxBytes"))
+				loader := p.Rows.NewRowLoader(keys, rapid.IntRange(0, 4).Draw(t, "maxBytes"))
 				loader.LoadStep(rapid.IntRange(0, 1).Draw(t, "stepBytes"))
 				loader.LoadInBackground(1, addJob, func() {})
 				loaders = append(loaders, loader)
 			},
 			"load for an entry": func(*rapid.T) {
-				p.NewEntryLoader(keys, p.State.AppliedIndex+1, p.State.AppliedIndex+1).LoadInBackground(1, addJob, func() {})
+				p.Rows.NewEntryLoader(keys, p.State.AppliedIndex+1, p.State.AppliedIndex+1).LoadInBackground(1, addJob, func() {})
 			},
 			"continue a job": func(*rapid.T) {
 				if len(pending) > 0 {
@@ -65,7 +65,7 @@ func TestRetainedRowsMatchAppliedRows(t *testing.T) {
 			"": func(t *rapid.T) {
 				for _, key := range keys {
 					number, found := expected[string(key)]
-					if actual := p.Get(View{}, key); actual.Found != found || found && string(actual.Value) != fmt.Sprint(number) {
+					if actual := p.Rows.Get(View{}, key); actual.Found != found || found && string(actual.Value) != fmt.Sprint(number) {
 						t.Fatalf("key %q has {%v}, expected %d and found = %t", key, actual, number, found)
 					}
 				}
@@ -78,7 +78,7 @@ func TestRetainedRowsMatchAppliedRows(t *testing.T) {
 		for _, callback := range pending {
 			callback()
 		}
-		if retained := p.retained; len(retained.rowsByKey)+len(retained.entries) > 0 || retained.byteCount != 0 {
+		if retained := p.Rows.retained; len(retained.rowsByKey)+len(retained.entries) > 0 || retained.byteCount != 0 {
 			t.Fatalf("the partition retains %+v, expected nothing", retained)
 		}
 	})

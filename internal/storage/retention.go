@@ -10,9 +10,9 @@ import (
 // applyRetentionTick advances the watermark. An ID expires only after both the
 // monotonic and the wall clock have advanced by the retention, so a clock jump
 // cannot expire an outcome early.
-func (p *Partition) applyRetentionTick(tick *logpb.RetentionTick, now time.Duration) {
-	state := p.State
-	p.RetentionTickTime = now
+func (o *Outcomes) applyRetentionTick(tick *logpb.RetentionTick, now time.Duration) {
+	state := o.state
+	o.RetentionTickTime = now
 	state.Marks = slices.DeleteFunc(state.Marks, func(mark *logpb.RetentionMark) bool {
 		// Every tick bounds the mark. A watermark in the future, which refuses all new
 		// transactions, thus needs a clock that is ahead for the whole retention.
@@ -29,9 +29,9 @@ func (p *Partition) applyRetentionTick(tick *logpb.RetentionTick, now time.Durat
 
 // GetPurgeLimit returns the start time before which outcomes have expired. A loss advances
 // the watermark too, but the surviving outcomes are kept until the retention has passed it.
-func (p *Partition) GetPurgeLimit() int64 {
-	if p.State.ExpiryTimestamp <= p.State.LostBefore {
-		return p.State.PurgedBefore
+func (o *Outcomes) GetPurgeLimit() int64 {
+	if o.state.ExpiryTimestamp <= o.state.LostBefore {
+		return o.state.PurgedBefore
 	}
-	return p.State.ExpiryTimestamp
+	return o.state.ExpiryTimestamp
 }

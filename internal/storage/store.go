@@ -60,7 +60,9 @@ func NewStore(target engine.Engine, bufferLimit int) *Store {
 func (s *Store) Flush() { s.flushExcept(func(*Partition) bool { return false }) }
 
 // FlushWithoutHandoffs is Flush, except for the partitions that are receiving a handoff.
-func (s *Store) FlushWithoutHandoffs() { s.flushExcept((*Partition).hasUnsavedHandoff) }
+func (s *Store) FlushWithoutHandoffs() { s.flushExcept(isReceivingHandoff) }
+
+func isReceivingHandoff(p *Partition) bool { return p.Handoff.hasUnsavedChunks() }
 
 // flushExcept keeps the writes and the applied index of the deferred partitions
 // in the buffer.
@@ -108,7 +110,7 @@ func (s *Store) endEntry() {
 	if len(s.deletedSpans) > 0 || isFull && s.deferredBytes >= maxDeferredFactor*s.bufferLimit {
 		s.Flush()
 	} else if isFull {
-		s.flushExcept((*Partition).hasUnsavedHandoff)
+		s.flushExcept(isReceivingHandoff)
 	}
 }
 

@@ -47,7 +47,7 @@ func TestUndoTrimLeavesFewTombstones(t *testing.T) {
 		for len(p.State.UndoCursor) > 0 {
 			applyCommand(p, &logpb.Command{Body: &logpb.Command_TrimUndoCount{TrimUndoCount: 1024}})
 		}
-		iterator, recordCount := p.store.newIterator(p.makeUndoSpan(nil, nil)), 0
+		iterator, recordCount := p.store.newIterator(p.History.makeUndoSpan(nil, nil)), 0
 		defer iterator.Close()
 		for iterator.Next() {
 			recordCount++
@@ -61,7 +61,7 @@ func TestUndoTrimLeavesFewTombstones(t *testing.T) {
 	applyCommand(p, &logpb.Command{Body: &logpb.Command_Pin{Pin: &api.Pin{SnapshotId: 2}}})
 	putRows(rowCount/4, "new")
 	unpinAndTrim(1, 4)
-	if value := p.Get(View{Timestamp: p.GetPin(2).Timestamp}, []byte("02500")); string(value.Value) != "old" {
+	if value := p.Rows.Get(View{Timestamp: p.History.GetPin(2).Timestamp}, []byte("02500")); string(value.Value) != "old" {
 		t.Errorf("the second snapshot reads %q, expected \"old\"", value.Value)
 	}
 	unpinAndTrim(2, 0)

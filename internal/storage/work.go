@@ -50,7 +50,7 @@ type Meter struct {
 func (s *Store) StartMeter() Meter { return Meter{s, s.readBytes} }
 
 // StartMeter calls that of the partition's store.
-func (p *Partition) StartMeter() Meter { return p.store.StartMeter() }
+func (r *Rows) StartMeter() Meter { return r.store.StartMeter() }
 
 // GetBytes returns the size of the values read, plus an overhead per point read. A slow point
 // read counts by its duration.
@@ -70,21 +70,21 @@ func (i meteredIterator) Value() []byte {
 // ReplacesMoreThan reports whether committing the puts and deletes among the writes of
 // transaction id would read more than maxBytes: the unpromoted writes of their keys, its own
 // included, and their rows if hasPin. It reads about that much at most. id holds the locks.
-func (p *Partition) ReplacesMoreThan(maxBytes int, id []byte, writes []*api.Mutation, hasPin bool) bool {
-	layers := p.listLayers(View{TransactionID: id})
+func (r *Rows) ReplacesMoreThan(maxBytes int, id []byte, writes []*api.Mutation, hasPin bool) bool {
+	layers := r.intents.listLayers(View{TransactionID: id})
 	if len(layers) == 0 && !hasPin || len(writes)*(len(layers)+1)*api.MaxValueBytes <= maxBytes {
 		return false
 	}
-	meter := p.StartMeter()
+	meter := r.StartMeter()
 	for _, write := range writes {
 		if write.Kind == api.MutationKind_MUTATION_KIND_ADD {
 			continue
 		}
 		if hasPin {
-			p.store.get(makeRowKey(p.table, write.Key))
+			r.store.get(makeRowKey(r.table, write.Key))
 		}
 		for index := 0; index < len(layers) && meter.GetBytes() <= maxBytes; index++ {
-			p.getIntent(layers[index], write.Key)
+			r.intents.getIntent(layers[index], write.Key)
 		}
 		if meter.GetBytes() > maxBytes {
 			return true
@@ -97,14 +97,14 @@ func (p *Partition) ReplacesMoreThan(maxBytes int, id []byte, writes []*api.Muta
 // pin, also copies about maxBytes to undo records at most. mayBeWritten selects the keys
 // that an earlier, unapplied entry may promote. They do not count toward the result,
 // which would otherwise extend to rows that were not measured.
-func (p *Partition) PlanIntentResolution(maxBytes int, mayBeWritten func(key []byte) bool) (resolveBytes int) {
-	span, _ := p.makeIntentSpan(p.getOldestCommittedOwner(), nil, nil)
-	iterator := p.store.newIterator(span)
+func (r *Rows) PlanIntentResolution(maxBytes int, mayBeWritten func(key []byte) bool) (resolveBytes int) {
+	span, _ := r.intents.makeIntentSpan(r.intents.getOldestCommittedOwner(), nil, nil)
+	iterator := r.store.newIterator(span)
 	defer iterator.Close()
-	meter := p.StartMeter()
+	meter := r.StartMeter()
 	for movedBytes, replacedBytes := 0, 0; max(movedBytes, replacedBytes) < maxBytes && meter.GetBytes() < maxVisitedBytes && iterator.Next(); {
 		write := decodeIntent(iterator.Key()[intentPrefixLength:], iterator.Value())
-		row, _ := p.store.get(makeRowKey(p.table, write.Key))
+		row, _ := r.store.get(makeRowKey(r.table, write.Key))
 		movedBytes, replacedBytes = movedBytes+getIntentResolutionBytes(write), replacedBytes+len(row)
 		if !mayBeWritten(write.Key) {
 			resolveBytes += getIntentResolutionBytes(write)
@@ -115,10 +115,10 @@ func (p *Partition) PlanIntentResolution(maxBytes int, mayBeWritten func(key []b
 
 // PlanUndoTrim returns how many undo records, up to maxCount, a trim may visit under a
 // pin, so that it reads about maxBytes at most.
-func (p *Partition) PlanUndoTrim(maxCount, maxBytes int) int {
-	span := p.makeUndoSpan(nil, p.State.Partition.End)
-	span.Start = p.State.UndoCursor
-	iterator := p.store.newIterator(span)
+func (h *History) PlanUndoTrim(maxCount, maxBytes int) int {
+	span := h.makeUndoSpan(nil, h.state.Partition.End)
+	span.Start = h.state.UndoCursor
+	iterator := h.store.newIterator(span)
 	defer iterator.Close()
 	for count, byteCount := 1, 0; count < maxCount && iterator.Next(); count++ {
 		if byteCount += len(iterator.Value()); byteCount >= maxBytes {

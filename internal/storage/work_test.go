@@ -137,7 +137,7 @@ func TestScanPageOverDeletedLargeRowsReadsFewBytes(t *testing.T) {
 	requireEmpty := func(view View) {
 		for page := (&api.RangeRead{}); ; {
 			recorder.readBytes = 0
-			rows, resumeKey := p.Scan(view, page, nil)
+			rows, resumeKey := p.Rows.Scan(view, page, nil)
 			if len(rows) > 0 || recorder.readBytes > maxReadBytes {
 				t.Fatalf("view %+v: a page has %d rows and read %d bytes, expected 0 and at most %d", view, len(rows), recorder.readBytes, maxReadBytes)
 			}

@@ -19,7 +19,7 @@ func (m *Manager) loadAddedRows(c *transaction, adds writeSet) bool {
 	for index, add := range adds.writes {
 		keys[index] = add.Key
 	}
-	loader := m.partition.NewRowLoader(keys, api.MaxAddedBytes)
+	loader := m.partition.Rows.NewRowLoader(keys, api.MaxAddedBytes)
 	c.addedRows = loader
 	if loader.LoadStep(m.Settings.StepBytes); loader.IsComplete() {
 		return true
@@ -43,7 +43,7 @@ func (m *Manager) loadAddedRows(c *transaction, adds writeSet) bool {
 func (m *Manager) countRetainedRows() {
 	byteCount := 0
 	if !m.isFrozen && m.transactions.Len() > 0 {
-		byteCount = m.partition.GetRetainedBytes()
+		byteCount = m.partition.Rows.GetRetainedBytes()
 	}
 	m.contextBytes += byteCount - m.retainedBytes
 	m.retainedBytes = byteCount

@@ -77,7 +77,7 @@ func (m *Manager) addWaitingRead(call Call, open backgroundRead) {
 func (m *Manager) startScan(call Call, bounds *api.RangeRead) {
 	m.replica.ConfirmLeadership(m.skipIfFrozen(func() {
 		m.addWaitingRead(call, func() (func() int, func()) {
-			page, read := m.partition.OpenPage(storage.View{}, bounds, nil)
+			page, read := m.partition.Rows.OpenPage(storage.View{}, bounds, nil)
 			return read, func() { m.startConfirmedRead(call, &pendingPage{page: page}) }
 		})
 	}))
@@ -90,11 +90,11 @@ func (m *Manager) startSnapshotRead(call Call, request *api.Read, view storage.V
 		if !m.isPinned(request) {
 			return func() int { return 0 }, func() { m.readSnapshot(call, request, false) }
 		}
-		detached, release := m.partition.Detach()
+		detached, release := m.partition.Rows.Detach()
 		var result *api.ReadResult
 		return func() int {
 			defer release()
-			result = m.readView(detached, view, request)
+			result = detached.Read(view, request, m.Settings.StepBytes)
 			return result.SizeVT()
 		}, func() { m.respondToSnapshotRead(call, result) }
 	})
@@ -121,7 +121,7 @@ func (m *Manager) preparePage(c *transaction, bounds *api.RangeRead) bool {
 		if m.isFrozen || c.scan != scan {
 			return nil, nil
 		}
-		page, read := m.partition.OpenPage(storage.View{TransactionID: c.ID[:]}, bounds, c.writes.listRange(bounds.Start, bounds.End))
+		page, read := m.partition.Rows.OpenPage(storage.View{TransactionID: c.ID[:]}, bounds, c.writes.listRange(bounds.Start, bounds.End))
 		return read, m.skipIfFrozen(func() {
 			if scan.page = page; c.scan == scan && c.call.GetRequest().GetStatement() != nil && c.sequence == scan.sequence {
 				m.executeCall(c)

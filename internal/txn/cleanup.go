@@ -33,7 +33,7 @@ func (m *Manager) startCleanup() {
 		return
 	}
 	state, now := m.partition.State, m.Loop.Now()
-	expiredPin, sinceTick := m.partition.FindExpiredPin(now), now-m.partition.RetentionTickTime
+	expiredPin, sinceTick := m.partition.History.FindExpiredPin(now), now-m.partition.Outcomes.RetentionTickTime
 	switch {
 	case expiredPin != nil:
 		m.proposeCleanup(0, &logpb.Command{Body: &logpb.Command_Unpin{Unpin: &api.Unpin{SnapshotId: expiredPin.Pin.SnapshotId}}})
@@ -44,7 +44,7 @@ func (m *Manager) startCleanup() {
 		m.planCleanup(0, func() *logpb.Command {
 			return &logpb.Command{Body: &logpb.Command_PinTimers{PinTimers: &logpb.PinTimers{Pins: m.listDuePinTimers()}}}
 		})
-	case m.partition.HasUnresolvedIntents() && (!m.cleanup.isIntentResolution || len(state.UndoCursor) == 0):
+	case m.partition.Intents.HasUnresolved() && (!m.cleanup.isIntentResolution || len(state.UndoCursor) == 0):
 		m.Metrics.Increment(metrics.Promotions)
 		m.planCleanup(m.Settings.BulkBytes, m.planIntentResolution)
 		m.cleanup.isIntentResolution = true
@@ -61,7 +61,7 @@ func (m *Manager) schedulePinCheck() {
 		return
 	}
 	now, resources, partitionID := m.Loop.Now(), m.Resources, m.id
-	checkTime := max(m.partition.GetPinCheckTime(now, m.replica.GetFormatVersion() >= storage.PinTimersFormatVersion), now+retryInterval)
+	checkTime := max(m.partition.History.GetPinCheckTime(now, m.replica.GetFormatVersion() >= storage.PinTimersFormatVersion), now+retryInterval)
 	if m.cleanup.pinCheckTime > now && m.cleanup.pinCheckTime <= checkTime {
 		return
 	}
@@ -79,7 +79,7 @@ func (m *Manager) listDuePinTimers() []*api.Pin {
 	if len(m.partition.State.Pins) == 0 || m.pendingPinCount > 0 || m.replica.GetFormatVersion() < storage.PinTimersFormatVersion {
 		return nil
 	}
-	return m.partition.ListDuePinTimers(m.Loop.Now())
+	return m.partition.History.ListDuePinTimers(m.Loop.Now())
 }
 
 func (m *Manager) proposeCleanup(byteCount int, command *logpb.Command) {

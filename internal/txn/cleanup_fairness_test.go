@@ -19,7 +19,7 @@ func TestUndoTrimDoesNotWaitForAllPromotions(t *testing.T) {
 	for f.manager.Tick(); len(f.partition.State.UndoCursor) > 0; f.pending = f.pending[1:] {
 		f.pending[0]()
 	}
-	if !f.partition.HasUnresolvedIntents() {
+	if !f.partition.Intents.HasUnresolved() {
 		t.Errorf("the trim ended after all %d promotions, expected it to alternate with them", ownerCount)
 	}
 }

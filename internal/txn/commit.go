@@ -154,7 +154,7 @@ func (m *Manager) reportRecord(call Call, id api.TransactionID, c *transaction) 
 }
 
 func (m *Manager) getPreparedOutcome(c *transaction) *api.Outcome {
-	record := m.partition.GetPrepared(c.ID).Record
+	record := m.partition.Prepared.Get(c.ID).Record
 	return &api.Outcome{
 		State:     api.TransactionState_TRANSACTION_STATE_PREPARED,
 		Timestamp: record.Timestamp, Participants: c.participants, CommitDigest: record.CommitDigest,
@@ -246,7 +246,7 @@ func (m *Manager) handleFinish(call Call, finish *api.Finish) {
 // checkCommittedOutcome refuses a commit that cannot be that of prepared transaction c.
 // Resolution then finds the true one.
 func (m *Manager) checkCommittedOutcome(c *transaction, outcome *api.Outcome) error {
-	if low, high := m.partition.GetPrepared(c.ID).Record.Timestamp, m.getMaxTimestamp(); outcome.Timestamp < low || outcome.Timestamp > high {
+	if low, high := m.partition.Prepared.Get(c.ID).Record.Timestamp, m.getMaxTimestamp(); outcome.Timestamp < low || outcome.Timestamp > high {
 		return fmt.Errorf("commit timestamp is %d, expected %d to %d", outcome.Timestamp, low, high)
 	}
 	// Only the listed participants apply their writes, and the home keeps the outcome only for them.

@@ -33,7 +33,7 @@ func (m *Manager) getVote(c *transaction, call Call) *api.Outcome {
 
 // addCommitDigest returns the committed outcome of c with the digest of its prepare record.
 func (m *Manager) addCommitDigest(c *transaction, outcome *api.Outcome) *api.Outcome {
-	if digest := m.partition.GetPrepared(c.ID).Record.CommitDigest; digest != 0 {
+	if digest := m.partition.Prepared.Get(c.ID).Record.CommitDigest; digest != 0 {
 		outcome = proto.CloneOf(outcome)
 		outcome.CommitDigest = digest
 	}

@@ -17,7 +17,7 @@ func (m *Manager) checkConditions(c *transaction, commit *api.Commit) bool {
 	if !isSorted {
 		conditions = commit.Conditions
 	}
-	meter := m.partition.StartMeter()
+	meter := m.partition.Rows.StartMeter()
 	var value *api.Value
 	for index, condition := range conditions {
 		if index == 0 || !bytes.Equal(condition.Key, conditions[index-1].Key) {

@@ -1,11 +1,8 @@
 package txn
 
 import (
-	"cmp"
 	"slices"
 	"time"
-
-	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 // This file delays a partition's commits during a cut; see cut.go.
@@ -51,17 +48,6 @@ type barrierState struct {
 
 func (m *Manager) getProposedClock() int64 {
 	return max(m.barriers.proposedClock, m.partition.State.Clock)
-}
-
-// advanceProposedClock must follow every command with which storage.Partition.Apply advances the clock.
-func (m *Manager) advanceProposedClock(command *logpb.Command) {
-	clock := max(m.getProposedClock(), command.GetAdvanceClock(), command.GetCut().GetTimestamp())
-	if record := cmp.Or(command.GetCommit(), command.GetPrepare(), command.GetRestoreRows()); record != nil {
-		clock = max(clock+1, record.Timestamp)
-	} else if outcome := command.GetFinish().GetOutcome(); outcome.IsCommitted() {
-		clock = max(clock, outcome.Timestamp)
-	}
-	m.barriers.proposedClock = clock
 }
 
 // checkCommitBarriers reports whether the commit of c may get a timestamp. Otherwise it repeats

@@ -59,7 +59,7 @@ func (m *Manager) answerSurvey(survey *api.Cut) *api.CutReply {
 	if survey.RangeGeneration != m.partition.State.Partition.RangeGeneration || m.replica.GetFormatVersion() < cutFormatVersion {
 		return &api.CutReply{}
 	}
-	if m.partition.GetPin(survey.SnapshotId) == nil {
+	if m.partition.History.GetPin(survey.SnapshotId) == nil {
 		return &api.CutReply{IsUnpinned: true}
 	}
 	isFirst := m.cutGroupsByCutID[survey.CutId] == nil
@@ -69,7 +69,7 @@ func (m *Manager) answerSurvey(survey *api.Cut) *api.CutReply {
 		return reply
 	}
 	for _, other := range m.startedManagersByID {
-		if other != m && !other.isFrozen && other.partition.GetPin(survey.SnapshotId) != nil {
+		if other != m && !other.isFrozen && other.partition.History.GetPin(survey.SnapshotId) != nil {
 			reply.IncludedPartitions = append(reply.IncludedPartitions, &api.CutPartition{Id: other.id, RangeGeneration: other.partition.State.Partition.RangeGeneration})
 		}
 	}
@@ -175,7 +175,7 @@ func (m *Manager) describeWriters(ids [][]byte) *api.CutReply {
 		if len(id) != api.TransactionIDBytes {
 			return &api.CutReply{}
 		}
-		if prepared := m.partition.GetPrepared(api.TransactionID(id)); prepared != nil {
+		if prepared := m.partition.Prepared.Get(api.TransactionID(id)); prepared != nil {
 			reply.Writers = append(reply.Writers, &api.CutWriter{TransactionId: id, Participants: prepared.Record.Participants, PartitionId: m.id})
 		} else if m.getRecordedOutcome(api.TransactionID(id)) != nil {
 			reply.Writers = append(reply.Writers, &api.CutWriter{TransactionId: id, PartitionId: m.id})
@@ -202,7 +202,7 @@ func (m *Manager) listCutWriters(bounds *api.RangeRead) (writers []*api.CutWrite
 // client reads at the highest one that it receives.
 func (m *Manager) respondToPin(call Call) {
 	snapshotID := call.GetRequest().GetPin().SnapshotId
-	timestamp := cmp.Or(m.partition.GetPin(snapshotID).GetCutTimestamp(), m.partition.State.Clock)
+	timestamp := cmp.Or(m.partition.History.GetPin(snapshotID).GetCutTimestamp(), m.partition.State.Clock)
 	if member := m.findCutMember(snapshotID); member != nil {
 		if member.barrier != nil && member.barrier.attempt.timestamp != 0 {
 			timestamp = min(timestamp, member.barrier.attempt.timestamp)

@@ -76,7 +76,7 @@ func (k *cutCoordinator) completeCut(timestamp int64) {
 }
 
 func (k *cutCoordinator) dropIfAbandoned() (isAbandoned bool) {
-	if k.partition.GetPin(k.snapshotID) == nil {
+	if k.partition.History.GetPin(k.snapshotID) == nil {
 		k.answerPin(newExpiredResponse(k.id, k.snapshotID))
 	} else if k.Loop.Now()-k.pinTime >= pinCallTimeout {
 		k.answerPin(nil)
@@ -104,9 +104,9 @@ func (k *cutCoordinator) expireIfUnpinned(surveyed []*cutTarget) (hasExpired boo
 
 // sweepCuts forgets the cuts of closed snapshots.
 func (m *Manager) sweepCuts() {
-	m.dropCutMembers(func(member *cutMember) bool { return m.partition.GetPin(member.snapshotID) == nil })
+	m.dropCutMembers(func(member *cutMember) bool { return m.partition.History.GetPin(member.snapshotID) == nil })
 	maps.DeleteFunc(m.cutsBySnapshotID, func(snapshotID uint64, k *cutCoordinator) bool {
-		return k.call == nil && m.partition.GetPin(snapshotID) == nil
+		return k.call == nil && m.partition.History.GetPin(snapshotID) == nil
 	})
 }
 

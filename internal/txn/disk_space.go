@@ -50,7 +50,7 @@ func (m *Manager) refuseIfDiskFull(c *transaction, mutations []*api.Mutation) (i
 // a full disk. The log keeps all unflushed deletes, and spilled ones free nothing before their promotion.
 func (m *Manager) hasDeleteBacklog() bool {
 	shortage := m.getDiskShortage()
-	return shortage.IsBacklogged || shortage.State != api.DiskState_DISK_STATE_NORMAL && m.partition.CountUnresolvedOwners() >= minFullDiskBacklogOwnerCount
+	return shortage.IsBacklogged || shortage.State != api.DiskState_DISK_STATE_NORMAL && m.partition.Intents.CountUnresolvedOwners() >= minFullDiskBacklogOwnerCount
 }
 
 // delayDeletes repeats the call of c, or refuses it at its lock deadline.

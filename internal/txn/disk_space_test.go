@@ -45,7 +45,7 @@ func TestExhaustedDiskBoundsSpillsOfConcurrentTransactions(t *testing.T) {
 			if refusal := call.response.GetError(); refusal != nil {
 				require.True(t, refusal.DiskFull)
 				require.Contains(t, refusal.Message, "node 1 has too little disk space")
-				require.Nil(t, f.manager.partition.GetOwner(txn.header.Id))
+				require.Nil(t, f.manager.partition.Intents.GetOwner(txn.header.Id))
 				continue
 			}
 			txn.header.Epoch = call.response.Epoch

@@ -112,7 +112,7 @@ func (m *Manager) isReservable(add *api.Mutation) bool {
 // hasIntent reports whether an Add of c to key would follow a write that is not
 // in the rows. Applying it would promote all such writes at once, however many there are.
 func (m *Manager) hasIntent(c *transaction, key []byte) bool {
-	return m.partition.HasUnresolvedKey(key) || c.spilledBytes > 0 && m.partition.HasIntentAtKey(m.partition.GetOwner(c.ID[:]), key)
+	return m.partition.Intents.HasUnresolvedKey(key) || c.spilledBytes > 0 && m.partition.Intents.HasKey(m.partition.Intents.GetOwner(c.ID[:]), key)
 }
 
 // checkAdds reports whether each of adds has the same result however the pending Adds end.

@@ -233,7 +233,7 @@ func TestFormat1LogsOnlyAddsThatItsLeadersCanInherit(t *testing.T) {
 	f.requireError(f.begin().commit(newCappedIncrement(1)), api.ErrorCode_ERROR_CODE_REFUSED)
 	f.prepareAdds(newAdd("b", maxFormat1Delta+1), newAdd("c", 5), newAdd("c", -5))
 	f.prepareAdds(newDebit(4), newAdd("d", maxFormat1Delta))
-	for prepared := range f.partition.ListPrepared() {
+	for prepared := range f.partition.Prepared.All() {
 		for _, write := range prepared.Record.Writes {
 			if expected := write.Key[0] == 'a' || write.Key[0] == 'd'; isAdd(write) != expected || hasCeiling(write) {
 				t.Errorf("a prepare record has {%v}, expected an Add: %t, and no ceiling", write, expected)

@@ -36,8 +36,8 @@ type exportPacing struct {
 	// changed is in the order of the first change. It may hold contexts without changedBytes.
 	changed      []*transaction
 	bytesByClass [changeClassCount]int
-	// incrementBytes is the exported size of the unchanged contexts minus that of the changed ones.
-	incrementBytes int
+	// creditBytes is the exported size of the unchanged contexts minus that of the changed ones.
+	creditBytes int
 }
 
 func (p *exportPacing) classifyChange(byteCount int, creationTime time.Duration) changeClass {

@@ -188,7 +188,7 @@ func (f *fixture) startTerm() {
 	f.store.Flush()
 	f.partition, f.pending, f.peerCalls = f.store.Load(1, f.now), nil, nil
 	f.term++
-	handoff := f.partition.GetSealedHandoff()
+	handoff := f.partition.Handoff.GetSealedChunks()
 	f.applyCommand(nil)
 	f.manager = NewManager(&f.resources, f.partition)
 	f.manager.Start(f, handoff)

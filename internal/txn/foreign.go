@@ -53,7 +53,7 @@ func (m *Manager) isReplacedByRestore(outcome *api.Outcome) bool {
 // getRecordedOutcome returns the answer for a transaction without a context, or nil if
 // it can still commit. An abort from before the restore says nothing about the original.
 func (m *Manager) getRecordedOutcome(id api.TransactionID) *api.Outcome {
-	outcome := m.partition.GetOutcome(id)
+	outcome := m.partition.Outcomes.Get(id)
 	if outcome == nil && m.precedesLoss(id) {
 		return api.NewLostOutcome(nil)
 	}
@@ -105,6 +105,6 @@ func (m *Manager) discardForeignTransactions() {
 // getStartTimeBound exceeds the start time of every transaction whose effects are in the
 // rows. After a split, that holds for the highest bound of the two halves.
 func (m *Manager) getStartTimeBound() int64 {
-	latestTime := m.partition.BoundCommittedStartTimes(m.Runtime.GetWallTime())
+	latestTime := m.partition.Outcomes.BoundCommittedStartTimes(m.Runtime.GetWallTime())
 	return max(min(latestTime, math.MaxInt64-1)+1, m.partition.State.Restore.GetBoundary().GetStartTime())
 }

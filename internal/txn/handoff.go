@@ -82,7 +82,7 @@ func (m *Manager) IsTooLargeToSplit() bool {
 
 // CanSplit also requires that no prepare record or spill is applied or proposed.
 func (m *Manager) CanSplit() bool {
-	return !m.IsTooLargeToSplit() && m.partition.GetPreparedCount() == 0 && !slices.ContainsFunc(m.transactions.Members(), func(c *transaction) bool {
+	return !m.IsTooLargeToSplit() && m.partition.Prepared.Len() == 0 && !slices.ContainsFunc(m.transactions.Members(), func(c *transaction) bool {
 		return c.spilledBytes > 0 || c.hasRecord() && len(c.participants) > 1
 	})
 }
@@ -92,12 +92,12 @@ func (m *Manager) CanSplit() bool {
 // Manager keeps serving; a context that changes is exported again.
 func (m *Manager) ExportChunk(buffer []byte) (chunk *logpb.HandoffChunk, isComplete bool) {
 	export, writer := &m.export, newChunkWriter(m, buffer)
-	if m.HasManyChanges() && export.pacing.incrementBytes >= 0 {
+	if m.HasManyChanges() && export.pacing.creditBytes >= 0 {
 		writer.writeChanged()
 	}
 	changedBytes := writer.getBytes()
 	isComplete = writer.writeUnchanged()
-	export.pacing.incrementBytes += writer.getBytes() - 2*changedBytes
+	export.pacing.creditBytes += writer.getBytes() - 2*changedBytes
 	writer.writeChanged()
 	buffer = api.MustAppend(writer.buffer, &logpb.TransactionContexts{EndedIds: export.endedIDs})
 	export.endedIDs = nil
@@ -184,7 +184,7 @@ func (m *Manager) restoreLocks(c *transaction, writes []*api.Mutation, locks []*
 }
 
 func (m *Manager) restorePrepared() {
-	for prepared := range m.partition.ListPrepared() {
+	for prepared := range m.partition.Prepared.All() {
 		record := prepared.Record
 		c := m.addTransaction(api.TransactionID(record.Id), record.Priority)
 		c.state, c.IsCommitting, c.participants = statePrepared, true, record.Participants

@@ -97,7 +97,7 @@ func (m *Manager) acquireLock(c *transaction, requested lock.Lock) bool {
 		m.scheduleNextStep(c)
 		return false
 	}
-	meter := m.partition.StartMeter()
+	meter := m.partition.Rows.StartMeter()
 	isHeld := m.locks.Acquire(&c.Owner, requested)
 	c.lockReadBytes += meter.GetBytes()
 	return isHeld
@@ -118,7 +118,7 @@ func (m *Manager) planCommitWrites(c *transaction, isPrepare bool) (writes []*ap
 	writes = c.writes.list()
 	// A pin can be applied between a prepare and its outcome.
 	hasPin := isPrepare || m.mayHavePin()
-	if c.writes.byteCount+c.getTotalLockBytes() <= api.MaxEntryBytes/2 && !m.partition.ReplacesMoreThan(m.Settings.StepBytes, c.ID[:], writes, hasPin) {
+	if c.writes.byteCount+c.getTotalLockBytes() <= api.MaxEntryBytes/2 && !m.partition.Rows.ReplacesMoreThan(m.Settings.StepBytes, c.ID[:], writes, hasPin) {
 		return writes, true
 	}
 	isIncrement := func(write *api.Mutation) bool { return getWriteMode(write) == lock.Increment }
@@ -144,7 +144,7 @@ func (m *Manager) proposeSpill(c *transaction, writes []*api.Mutation, byteCount
 func (m *Manager) planIntentResolution() *logpb.Command {
 	byteCount := m.Settings.BulkBytes
 	if m.mayHavePin() {
-		byteCount = m.partition.PlanIntentResolution(byteCount, func(key []byte) bool {
+		byteCount = m.partition.Rows.PlanIntentResolution(byteCount, func(key []byte) bool {
 			return m.locks.HasWriter(key, func(holder *lock.Owner[*transaction]) bool { return holder.Value.hasRecord() })
 		})
 	}
@@ -155,7 +155,7 @@ func (m *Manager) planIntentResolution() *logpb.Command {
 func (m *Manager) planUndoTrim() *logpb.Command {
 	count := m.Settings.CleanupCount
 	if m.mayHavePin() {
-		count = m.partition.PlanUndoTrim(count, m.Settings.BulkBytes)
+		count = m.partition.History.PlanUndoTrim(count, m.Settings.BulkBytes)
 	}
 	return &logpb.Command{Body: &logpb.Command_TrimUndoCount{TrimUndoCount: uint32(count)}}
 }

@@ -92,7 +92,7 @@ func TestDeletesOfLargeRowsUnderSnapshotAreAppliedInSteps(t *testing.T) {
 			deleteRows(f)
 			for index := range rowCount {
 				f.requireValue(formatRowKey(index), "")
-				f.requireResult(f.send(newRead(formatRowKey(index), 1, f.partition.GetPin(1).Timestamp)), largeInteger)
+				f.requireResult(f.send(newRead(formatRowKey(index), 1, f.partition.History.GetPin(1).Timestamp)), largeInteger)
 			}
 			// The second pin makes the trim read the records.
 			f.send(newPin(2))
@@ -129,7 +129,7 @@ func TestCommitThatOverwritesUnpromotedRowsIsAppliedInSteps(t *testing.T) {
 	f.applyCommand(&logpb.Command{Body: &logpb.Command_Commit{Commit: &logpb.TransactionRecord{Id: id[:]}}})
 	mutations := append(listRowMutations(api.MutationKind_MUTATION_KIND_DELETE, rowCount), newAdd("sum", 5))
 	f.requireState(f.submitBounded(func() *testCall { return f.begin().submitCommit([]uint64{1}, mutations...) }), committed)
-	if rows, _ := f.partition.Scan(storage.View{}, &api.RangeRead{}, nil); len(rows) != 1 || string(rows[0].Value) != "5" {
+	if rows, _ := f.partition.Rows.Scan(storage.View{}, &api.RangeRead{}, nil); len(rows) != 1 || string(rows[0].Value) != "5" {
 		t.Errorf("the partition has %d rows, expected only the sum 5", len(rows))
 	}
 }

@@ -426,7 +426,7 @@ func (m *Manager) handleListTransactions(call Call, list *api.ListTransactions) 
 
 // propose logs command, and resumes the waiters that applying it releases.
 func (m *Manager) propose(command *logpb.Command, applied func(storage.Effects)) {
-	m.advanceProposedClock(command)
+	m.barriers.proposedClock = storage.AdvanceClock(m.getProposedClock(), command)
 	m.replica.Propose(command, func(effects storage.Effects) {
 		applied(effects)
 		m.runWoken()

@@ -110,7 +110,7 @@ func (m *Manager) sweepPrepared(prepared []*transaction) {
 				awaitedIDs[partitionID] = true
 			}
 		}
-		record := m.partition.GetPrepared(c.ID)
+		record := m.partition.Prepared.Get(c.ID)
 		if _, isBlocked := m.findUnavailableParticipant(c); !isBlocked {
 			if age := now - record.Time; age >= m.getFirstRoundDelay(c) {
 				m.resolveInSweep(c, m.isAbandoned(c, age))

@@ -38,7 +38,7 @@ func mayPrecedeLoss(read *api.Read, pin *logpb.SnapshotPin) bool {
 // repeats it, which to the client equals a delayed response.
 func (m *Manager) reportPinTimestamp(call Call, timestamp int64) {
 	snapshotID := call.GetRequest().GetPin().SnapshotId
-	switch pin := m.partition.GetPin(snapshotID); {
+	switch pin := m.partition.History.GetPin(snapshotID); {
 	// A marked renewal has not waited for the prepared writers, and its client ignores the timestamp.
 	case !pin.GetIsUnopened() || isMarkedRenewal(call.GetRequest()):
 		call.Respond(&api.Response{Timestamp: timestamp})

@@ -14,5 +14,5 @@ func TestRenewalRecreatesNoPinAfterLoss(t *testing.T) {
 	renewal := newPin(1)
 	renewal.PinRange = &api.RangeRead{Start: []byte{0}, End: []byte{0}}
 	f.requireError(f.send(renewal), api.ErrorCode_ERROR_CODE_SNAPSHOT_EXPIRED)
-	require.Nil(t, f.partition.GetPin(1))
+	require.Nil(t, f.partition.History.GetPin(1))
 }

@@ -24,8 +24,8 @@ const (
 // spillPacer holds the spill entries that wait for promotions, in order.
 type spillPacer struct {
 	waiting []pacedSpill
-	// incrementBytes is what promotions have granted to waiting.
-	incrementBytes int
+	// creditBytes is what promotions have granted to waiting.
+	creditBytes int
 	// waitEndTime is later than now while a commit waits in checkIntentBacklog.
 	waitEndTime time.Duration
 }
@@ -47,31 +47,31 @@ func (m *Manager) paceSpill(c *transaction, byteCount int, isFirst bool, schedul
 	m.releaseSpills(0)
 }
 
-// releaseSpills adds incrementBytes, and schedules the spills that the credit covers, or all
+// releaseSpills adds creditBytes, and schedules the spills that the credit covers, or all
 // without a backlog.
-func (m *Manager) releaseSpills(incrementBytes int) {
+func (m *Manager) releaseSpills(creditBytes int) {
 	pacer := &m.cleanup.spills
 	if len(pacer.waiting) == 0 {
 		return
 	}
-	ownerCount := m.partition.CountUnresolvedOwners()
+	ownerCount := m.partition.Intents.CountUnresolvedOwners()
 	hasBacklog := ownerCount >= minBacklogOwnerCount || ownerCount > 0 && m.Loop.Now() < pacer.waitEndTime
-	for pacer.incrementBytes += incrementBytes; len(pacer.waiting) > 0; {
+	for pacer.creditBytes += creditBytes; len(pacer.waiting) > 0; {
 		if spill := pacer.waiting[0]; spill.context.state == stateOpen {
-			if hasBacklog && pacer.incrementBytes < spill.costBytes {
+			if hasBacklog && pacer.creditBytes < spill.costBytes {
 				return
 			}
-			pacer.incrementBytes -= spill.costBytes
+			pacer.creditBytes -= spill.costBytes
 			spill.schedule()
 		}
 		pacer.waiting[0], pacer.waiting = pacedSpill{}, pacer.waiting[1:]
 	}
-	pacer.incrementBytes = 0
+	pacer.creditBytes = 0
 }
 
 // countAddLookups bounds the reads of unpromoted writes for the additions of commit.
 func (m *Manager) countAddLookups(commit *api.Commit) int {
-	if !m.partition.HasUnresolvedIntents() {
+	if !m.partition.Intents.HasUnresolved() {
 		return 0
 	}
 	var firstKey, lastKey []byte
@@ -108,7 +108,7 @@ func (m *Manager) checkIntentBacklog(c *transaction, commit *api.Commit) bool {
 	now, deadline := m.Loop.Now(), getLockDeadline(c.call)
 	if now >= deadline {
 		m.abortAtLimit(c, fmt.Sprintf("partition %d is still moving the rows of %d large transactions, for which the Adds exceed the limit of %d reads",
-			m.id, m.partition.CountUnresolvedOwners(), maxAddLookupCount))
+			m.id, m.partition.Intents.CountUnresolvedOwners(), maxAddLookupCount))
 		return false
 	}
 	m.cleanup.spills.waitEndTime = now + 2*retryInterval

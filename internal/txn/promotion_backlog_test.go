@@ -56,8 +56,8 @@ func TestPromotionsKeepUpWithConcurrentLargeTransactions(t *testing.T) {
 		}
 		callback := f.pending[0]
 		f.pending = f.pending[1:]
-		if callback(); f.partition.CountUnresolvedOwners() > maxUnresolvedCount {
-			t.Fatalf("%d transactions are unpromoted, expected at most %d", f.partition.CountUnresolvedOwners(), maxUnresolvedCount)
+		if callback(); f.partition.Intents.CountUnresolvedOwners() > maxUnresolvedCount {
+			t.Fatalf("%d transactions are unpromoted, expected at most %d", f.partition.Intents.CountUnresolvedOwners(), maxUnresolvedCount)
 		}
 	}
 	if commitCount < callbackCount/10 {

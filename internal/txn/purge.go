@@ -73,7 +73,7 @@ func (m *Manager) startPurge(summary *purge.Summary) {
 	}
 	m.purge.summary = summary
 	purgedBefore := m.partition.State.PurgedBefore
-	endTime := m.planAdvance(purgedBefore, m.partition.GetPurgeLimit(), summary.ResolvedBefore)
+	endTime := m.planAdvance(purgedBefore, m.partition.Outcomes.GetPurgeLimit(), summary.ResolvedBefore)
 	includesKept := m.purge.awaitedIDs == nil
 	for partitionID := range m.purge.awaitedIDs {
 		includesKept = includesKept || !summary.IsSilent(partitionID)
@@ -85,7 +85,7 @@ func (m *Manager) startPurge(summary *purge.Summary) {
 	if !includesKept {
 		awaitedIDs = m.purge.awaitedIDs
 	}
-	m.runPurgePlanner(m.partition.NewPurgePlanner(endTime, includesKept), func(partitionID uint64, timestamp int64) bool {
+	m.runPurgePlanner(m.partition.Outcomes.NewPurgePlanner(endTime, includesKept), func(partitionID uint64, timestamp int64) bool {
 		mayAsk := summary.MayAsk(partitionID, timestamp)
 		if mayAsk {
 			awaitedIDs[partitionID] = true
@@ -103,13 +103,13 @@ func (m *Manager) startQueryingPurge() {
 	if m.purge.isRunning {
 		return
 	}
-	purgedBefore, limit := m.partition.State.PurgedBefore, m.partition.GetPurgeLimit()
+	purgedBefore, limit := m.partition.State.PurgedBefore, m.partition.Outcomes.GetPurgeLimit()
 	endTime := m.planAdvance(purgedBefore, limit, limit)
 	if endTime == purgedBefore {
 		return
 	}
 	unconfirmedIDs := make(map[uint64]bool)
-	m.runPurgePlanner(m.partition.NewPurgePlanner(endTime, false), func(partitionID uint64, _ int64) bool {
+	m.runPurgePlanner(m.partition.Outcomes.NewPurgePlanner(endTime, false), func(partitionID uint64, _ int64) bool {
 		unconfirmedIDs[partitionID] = true
 		return false
 	}, func() {

@@ -87,9 +87,9 @@ func (m *Manager) executeRead(c *transaction, read *api.Read) {
 // readCurrentView returns the applied rows for the read of c.
 func (m *Manager) readCurrentView(c *transaction, read *api.Read) *api.ReadResult {
 	if c.scan == nil {
-		return m.readView(m.partition, storage.View{}, read)
+		return m.partition.Rows.Read(storage.View{}, read, m.Settings.StepBytes)
 	}
-	result := m.readView(m.partition, storage.View{}, &api.Read{Keys: read.Keys})
+	result := m.partition.Rows.Read(storage.View{}, &api.Read{Keys: read.Keys}, m.Settings.StepBytes)
 	result.Rows, result.ResumeKey = c.scan.page.GetRows()
 	return result
 }
@@ -132,21 +132,12 @@ func (m *Manager) respondToRead(c *transaction, result *api.ReadResult) {
 	}
 }
 
-// readView may run outside the loop if partition is detached.
-func (m *Manager) readView(partition *storage.Partition, view storage.View, read *api.Read) *api.ReadResult {
-	result := &api.ReadResult{Values: readValues(partition, m.Settings.StepBytes, read.Keys, func(key []byte) *api.Value { return partition.Get(view, key) })}
-	if read.Range != nil {
-		result.Rows, result.ResumeKey = partition.Scan(view, read.Range, nil)
-	}
-	return result
-}
-
 // readSnapshot needs no confirmation of leadership: once the clock has reached
 // the timestamp and no earlier prepare of these keys is pending, those versions never change.
 // isRepeated is set if the rows were just read, and memory for them is now reserved.
 func (m *Manager) readSnapshot(call Call, read *api.Read, isRepeated bool) {
 	retry := m.skipIfFrozen(func() { m.readSnapshot(call, read, false) })
-	pin, timestamp := m.partition.GetPin(read.SnapshotId), max(read.Timestamp, 1)
+	pin, timestamp := m.partition.History.GetPin(read.SnapshotId), max(read.Timestamp, 1)
 	switch {
 	case !m.isPinned(read):
 		m.replica.ConfirmLeadership(func() { call.Respond(newExpiredResponse(m.id, read.SnapshotId)) })
@@ -164,7 +155,7 @@ func (m *Manager) readSnapshot(call Call, read *api.Read, isRepeated bool) {
 		call.Respond(&api.Response{Result: &api.ReadResult{}})
 	case m.waitForWriters(call, newReadScope(read, timestamp), retry):
 	case isRepeated:
-		m.respondToSnapshotRead(call, m.readView(m.partition, storage.View{Timestamp: timestamp}, read))
+		m.respondToSnapshotRead(call, m.partition.Rows.Read(storage.View{Timestamp: timestamp}, read, m.Settings.StepBytes))
 	default:
 		m.startSnapshotRead(call, read, storage.View{Timestamp: timestamp})
 	}
@@ -177,7 +168,7 @@ func newExpiredResponse(partitionID, snapshotID uint64) *api.Response {
 // isPinned reports whether the versions of read are retained. A later pin is a renewal that
 // came after the expiry. A timestamp above the cut is the response of such a pin on another partition.
 func (m *Manager) isPinned(read *api.Read) bool {
-	pin := m.partition.GetPin(read.SnapshotId)
+	pin := m.partition.History.GetPin(read.SnapshotId)
 	return pin != nil && read.Timestamp >= pin.Timestamp && (pin.MaxCutTimestamp == 0 || read.Timestamp <= pin.MaxCutTimestamp) && !mayPrecedeLoss(read, pin)
 }
 
@@ -194,7 +185,7 @@ func (m *Manager) handlePin(call Call, pin *api.Pin) {
 	if m.rejectIfSplit(call) || m.rejectIfRestoreLocked(call) {
 		return
 	}
-	isNew := m.partition.GetPin(pin.SnapshotId) == nil
+	isNew := m.partition.History.GetPin(pin.SnapshotId) == nil
 	// With skewed clocks, a renewal's new pin could serve a snapshot that included lost commits.
 	if isNew && m.partition.State.LostBefore != 0 && isMarkedRenewal(call.GetRequest()) {
 		m.replica.ConfirmLeadership(func() { call.Respond(newExpiredResponse(m.id, pin.SnapshotId)) })
@@ -237,7 +228,7 @@ func (m *Manager) executeUnpin(call Call, unpin *api.Unpin, done func()) {
 		done()
 		return
 	}
-	if m.partition.GetPin(unpin.SnapshotId) == nil && m.pendingPinCount == 0 {
+	if m.partition.History.GetPin(unpin.SnapshotId) == nil && m.pendingPinCount == 0 {
 		m.replica.ConfirmLeadership(func() {
 			call.Respond(&api.Response{})
 			done()

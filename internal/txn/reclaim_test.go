@@ -20,7 +20,7 @@ func (f *fixture) declineSwitch(afterSeal func()) (importStepCount int) {
 	f.manager.Close()
 	f.manager, f.peerCalls = successor, nil
 	f.term++
-	handoff := f.partition.GetSealedHandoff()
+	handoff := f.partition.Handoff.GetSealedChunks()
 	f.applyCommand(nil)
 	for isComplete := false; !isComplete; importStepCount++ {
 		isComplete = successor.ImportStep(handoff)

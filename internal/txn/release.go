@@ -69,7 +69,7 @@ func (m *Manager) refuseLateStatements(id api.TransactionID, outcome *api.Outcom
 	if m.transactionsByID[id] != nil {
 		return
 	}
-	if id.StartTime() >= m.partition.State.ExpiryTimestamp && m.partition.GetOutcome(id) == nil {
+	if id.StartTime() >= m.partition.State.ExpiryTimestamp && m.partition.Outcomes.Get(id) == nil {
 		c := m.addTransaction(id, 0)
 		// The abort of an actual context is already counted.
 		c.state = stateAborted

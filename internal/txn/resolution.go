@@ -127,7 +127,7 @@ func (m *Manager) startRound(c *transaction, forcesOutcome, isConflict bool) {
 	m.Metrics.Increment(metrics.Resolutions)
 	isConflict = isConflict || forcesOutcome && c.mustAbortPendingCommit
 	round := &resolution{
-		startTime: m.Loop.Now(), isForcing: forcesOutcome, isConflict: isConflict, prepareTimestamp: m.partition.GetPrepared(c.ID).Record.Timestamp,
+		startTime: m.Loop.Now(), isForcing: forcesOutcome, isConflict: isConflict, prepareTimestamp: m.partition.Prepared.Get(c.ID).Record.Timestamp,
 		participants: []uint64{m.id}, isListed: map[uint64]bool{m.id: true}, observers: slices.Clone(c.observers),
 		queryQueue: m.newQueryQueue(c),
 	}
@@ -250,7 +250,7 @@ func (m *Manager) logResolvedOutcome(c *transaction, round *resolution, outcome 
 }
 
 func (m *Manager) handleCheckFinished(call Call, check *api.CheckFinished) {
-	for prepared := range m.partition.ListPrepared() {
+	for prepared := range m.partition.Prepared.All() {
 		if id := api.TransactionID(prepared.Record.Id); id.StartTime() < check.StartTime {
 			call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "transaction %s is prepared on partition %d", id, m.id))
 			return

@@ -141,7 +141,7 @@ func (m *Manager) abortOpenTransactions() {
 
 // shedIfUnresolved makes the restore wait for the transactions that precede its fence.
 func (m *Manager) shedIfUnresolved(call Call) (isShed bool) {
-	if m.partition.State.Restore.GetIsFenced() && m.partition.GetPreparedCount()+len(m.partition.State.Owners) == 0 {
+	if m.partition.State.Restore.GetIsFenced() && m.partition.Prepared.Len()+len(m.partition.State.Owners) == 0 {
 		return false
 	}
 	m.shedCall(call, "transactions from before the restore have not ended")
@@ -149,7 +149,7 @@ func (m *Manager) shedIfUnresolved(call Call) (isShed bool) {
 }
 
 func (m *Manager) readForRestore(call Call, read *api.RestoreRead) {
-	result := m.readView(m.partition, storage.View{}, &api.Read{Range: &api.RangeRead{Start: read.Start, End: read.End}})
+	result := m.partition.Rows.Read(storage.View{}, &api.Read{Range: &api.RangeRead{Start: read.Start, End: read.End}}, m.Settings.StepBytes)
 	m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{Result: result}) })
 }
 

@@ -38,15 +38,15 @@ func (m *Manager) isWriterIn(scope snapshotScope, record *logpb.TransactionRecor
 	if slices.ContainsFunc(record.Writes, scope.containsWrite) {
 		return true
 	}
-	owner := m.partition.GetOwner(record.Id)
-	return owner != nil && (scope.bounds != nil && m.partition.HasIntentInRange(owner, scope.bounds.Start, scope.bounds.End) ||
-		slices.ContainsFunc(scope.keys, func(key []byte) bool { return m.partition.HasIntentAtKey(owner, key) }))
+	owner := m.partition.Intents.GetOwner(record.Id)
+	return owner != nil && (scope.bounds != nil && m.partition.Intents.HasKeyInRange(owner, scope.bounds.Start, scope.bounds.End) ||
+		slices.ContainsFunc(scope.keys, func(key []byte) bool { return m.partition.Intents.HasKey(owner, key) }))
 }
 
 // listPreparedWriters returns the transactions that may yet commit a write that scope
 // includes, in the order of their prepare records.
 func (m *Manager) listPreparedWriters(scope snapshotScope) (writers []*transaction) {
-	for prepared := range m.partition.ListPrepared() {
+	for prepared := range m.partition.Prepared.All() {
 		if prepared.Record.Timestamp > scope.timestamp {
 			break
 		}

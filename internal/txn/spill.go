@@ -68,11 +68,11 @@ func (m *Manager) finishSpill(c *transaction, spilled *writeSet) {
 }
 
 func (m *Manager) registerIntentLocks(c *transaction) {
-	owner := m.partition.GetOwner(c.ID[:])
+	owner := m.partition.Intents.GetOwner(c.ID[:])
 	m.locks.SetExternal(&c.Owner, func(requested lock.Lock) bool {
 		if requested.IsRange {
-			return m.partition.HasIntentInRange(owner, requested.Key, requested.End)
+			return m.partition.Intents.HasKeyInRange(owner, requested.Key, requested.End)
 		}
-		return m.partition.HasIntentAtKey(owner, requested.Key)
+		return m.partition.Intents.HasKey(owner, requested.Key)
 	})
 }

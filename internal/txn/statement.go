@@ -176,7 +176,7 @@ func (m *Manager) executeStatement(c *transaction, statement *api.Statement) {
 			return
 		}
 	}
-	result.Values = readValues(m.partition, m.Settings.StepBytes, statement.Keys, func(read *api.KeyRead) *api.Value { return m.readKey(c, read.Key) })
+	result.Values = storage.ReadValues(&m.partition.Rows, m.Settings.StepBytes, statement.Keys, func(read *api.KeyRead) *api.Value { return m.readKey(c, read.Key) })
 	if m.reserveResult(c.call, result, (*Manager).retryStatement) {
 		m.takeCall(c).Respond(&api.Response{Result: result, Epoch: c.epoch})
 	}
@@ -192,17 +192,6 @@ func getPageLock(page *api.RangeRead, resumeKey []byte) (lock.Lock, bool) {
 	return covered, api.IsBeforeEnd(covered.Key, covered.End)
 }
 
-// readValues reads keys until the response is full or a step's bytes are read.
-func readValues[T any](partition *storage.Partition, stepBytes int, keys []T, read func(T) *api.Value) []*api.Value {
-	values, meter := make([]*api.Value, 0, len(keys)), partition.StartMeter()
-	for byteCount := 0; len(values) < len(keys) && byteCount < api.MaxPageBytes && meter.GetBytes() < stepBytes; {
-		value := read(keys[len(values)])
-		values = append(values, value)
-		byteCount += len(value.Value)
-	}
-	return values
-}
-
 // readKey returns the value of key as transaction c sees it.
 func (m *Manager) readKey(c *transaction, key []byte) *api.Value {
 	return m.readKeyWithWrites(c, &c.writes, key)
@@ -213,7 +202,7 @@ func (m *Manager) readKeyWithWrites(c *transaction, writes *writeSet, key []byte
 	if write := cmp.Or(writes.get(key), m.findReleasedWrite(key)); write != nil {
 		return storage.GetWrittenValue(write)
 	}
-	return m.partition.Get(storage.View{TransactionID: c.ID[:]}, key)
+	return m.partition.Rows.Get(storage.View{TransactionID: c.ID[:]}, key)
 }
 
 // acquireReadLock escalates first if c has too many locks of the mode, which bounds

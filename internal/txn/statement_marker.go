@@ -23,7 +23,7 @@ func getMarkerID(id api.TransactionID) api.TransactionID {
 
 // hasStatementMarker reports whether the marker of id is proposed or applied.
 func (m *Manager) hasStatementMarker(id api.TransactionID) bool {
-	return id.HomePartitionID() == m.id && (m.isMarkerPending[id] || m.partition.GetOutcome(getMarkerID(id)) != nil)
+	return id.HomePartitionID() == m.id && (m.isMarkerPending[id] || m.partition.Outcomes.Get(getMarkerID(id)) != nil)
 }
 
 // ensureStatementMarker reports whether the statement of c may run. If not, it is executed

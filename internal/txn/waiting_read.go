@@ -46,7 +46,7 @@ func (m *Manager) reviewRead(c *transaction, wait readWait) {
 	}
 	if wait.slowHolder == nil {
 		if wait.slowHolder = m.findSlowHolder(c, wait.maxHolderAge); wait.slowHolder != nil {
-			wait.prepareTime = m.partition.GetPrepared(wait.slowHolder.ID).Time
+			wait.prepareTime = m.partition.Prepared.Get(wait.slowHolder.ID).Time
 		}
 	}
 	delay := woundDelay
@@ -70,7 +70,7 @@ func (m *Manager) scheduleReview(c *transaction, wait readWait, delay time.Durat
 // findSlowHolder returns a blocker of c that has been prepared for at least maxAge, or nil.
 func (m *Manager) findSlowHolder(c *transaction, maxAge time.Duration) *transaction {
 	for holder := range m.locks.ListBlockers(&c.Owner) {
-		if holder.Value.state == statePrepared && m.Loop.Now()-m.partition.GetPrepared(holder.ID).Time >= maxAge {
+		if holder.Value.state == statePrepared && m.Loop.Now()-m.partition.Prepared.Get(holder.ID).Time >= maxAge {
 			return holder.Value
 		}
 	}

@@ -108,7 +108,7 @@ func runLoop(b *testing.B, target engine.Engine, turns <-chan []accountChange) {
 		for _, change := range turn {
 			replica := partitions[change.partitionIndex]
 			for index, write := range change.writes {
-				if change.partitionIndex%replicaCount == 0 && replica.Get(storage.View{}, write.Key).Found != (index == 0) {
+				if change.partitionIndex%replicaCount == 0 && replica.Rows.Get(storage.View{}, write.Key).Found != (index == 0) {
 					b.Errorf("key %q: found = %t, expected %t", write.Key, index != 0, index == 0)
 				}
 			}

@@ -48,7 +48,7 @@ func listOutcomeRows(source engine.Engine, partitionID uint64, stored []storedOu
 	slices.SortFunc(stored, func(a, b storedOutcome) int { return slices.Compare(a.id[:], b.id[:]) })
 	replica := storage.NewStore(source, 0).Load(partitionID, 0)
 	for _, expected := range stored {
-		actual := replica.GetOutcome(expected.id)
+		actual := replica.Outcomes.Get(expected.id)
 		if actual == nil && expected.id.StartTime() < replica.State.PurgedBefore {
 			continue
 		}

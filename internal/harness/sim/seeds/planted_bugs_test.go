@@ -70,7 +70,7 @@ var plantedBugs = []plantedBug{
 	// A participant ignores its record of a committed transaction.
 	{"a duplicate prepare", "txn/statement.go", []replacement{{
 		"if m.reportRecord(call, id, c) {",
-		`isDuplicate := len(call.GetRequest().GetCommit().GetParticipants()) > 1 && c == nil && m.partition.GetOutcome(id).IsCommitted()
+		`isDuplicate := len(call.GetRequest().GetCommit().GetParticipants()) > 1 && c == nil && m.partition.Outcomes.Get(id).IsCommitted()
 		if !isDuplicate && m.reportRecord(call, id, c) {`,
 	}}},
 	{"flushing rows without their applied index", "storage/store.go", []replacement{{
@@ -110,7 +110,7 @@ var plantedPurgeBugs = []plantedBug{
 		"timestamp >= s.ResolvedBefore",
 	}}},
 	{"resolved before a prepared transaction", "partition/purge.go", []replacement{{
-		"r.state.GetClosedTimestamp() + 1",
+		"r.state.Clock.GetClosedTimestamp() + 1",
 		"r.state.State.Clock + 1",
 	}}},
 }

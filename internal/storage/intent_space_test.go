@@ -17,8 +17,8 @@ func TestPromotionDoesNotStoreATransactionTwice(t *testing.T) {
 		record.Writes = append(record.Writes, &api.Mutation{Kind: api.MutationKind_MUTATION_KIND_PUT, Key: []byte{'k', index}, Value: make([]byte, valueBytes)})
 	}
 	commitSpilled(p, record)
-	require.True(t, p.HasUnresolvedIntents())
-	for p.HasUnresolvedIntents() {
+	require.True(t, p.Intents.HasUnresolved())
+	for p.Intents.HasUnresolved() {
 		applyCommand(p, &logpb.Command{Body: &logpb.Command_ResolveIntentBytes{ResolveIntentBytes: 2 * valueBytes}})
 		store.Flush()
 		storedBytes := 0

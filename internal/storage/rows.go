@@ -17,6 +17,16 @@ const (
 	maxScanBytes = api.MaxPageBytes / 4
 )
 
+// Rows reads and writes a partition's rows. A read merges them with the intents and undo
+// records in its View.
+type Rows struct {
+	keySpace
+	intents  *Intents
+	history  *History
+	journal  writeJournal
+	retained retainedRows
+}
+
 // View selects the data that a read sees. The zero value is the committed state.
 type View struct {
 	// TransactionID adds that transaction's provisional writes.
@@ -30,11 +40,11 @@ func (v View) includes(owner *logpb.IntentOwner) bool {
 }
 
 // listLayers returns the provisional owners in view, highest precedence first.
-func (p *Partition) listLayers(view View) (layers []*logpb.IntentOwner) {
-	if own := p.GetOwner(view.TransactionID); own != nil {
+func (i *Intents) listLayers(view View) (layers []*logpb.IntentOwner) {
+	if own := i.GetOwner(view.TransactionID); own != nil {
 		layers = append(layers, own)
 	}
-	for _, owner := range slices.Backward(p.State.Owners) {
+	for _, owner := range slices.Backward(i.state.Owners) {
 		if view.includes(owner) {
 			layers = append(layers, owner)
 		}
@@ -43,20 +53,20 @@ func (p *Partition) listLayers(view View) (layers []*logpb.IntentOwner) {
 }
 
 // Get returns the value of key. The caller must not modify its bytes.
-func (p *Partition) Get(view View, key []byte) *api.Value {
+func (r *Rows) Get(view View, key []byte) *api.Value {
 	if view.Timestamp != 0 {
-		undo := p.newUndoSource(key, api.GetKeySuccessor(key), view.Timestamp)
+		undo := r.history.newUndoSource(key, api.GetKeySuccessor(key), view.Timestamp)
 		defer undo.close()
 		if undo.advance() && !undo.isUnchanged {
 			return &api.Value{Found: !undo.isDeleted, Value: undo.value}
 		}
 	}
-	for _, owner := range p.listLayers(view) {
-		if write := p.getIntent(owner, key); write != nil {
+	for _, owner := range r.intents.listLayers(view) {
+		if write := r.intents.getIntent(owner, key); write != nil {
 			return GetWrittenValue(write)
 		}
 	}
-	value, found := p.getRow(makeRowKey(p.table, key))
+	value, found := r.getRow(makeRowKey(r.table, key))
 	return &api.Value{Found: found, Value: value}
 }
 
@@ -70,15 +80,15 @@ func GetWrittenValue(write *api.Mutation) *api.Value {
 
 // Scan returns one page of rows. buffered holds the reader's own puts and deletes
 // inside the range, in key order.
-func (p *Partition) Scan(view View, page *api.RangeRead, buffered []*api.Mutation) (rows []*api.Row, resumeKey []byte) {
+func (r *Rows) Scan(view View, page *api.RangeRead, buffered []*api.Mutation) (rows []*api.Row, resumeKey []byte) {
 	if !api.IsBeforeEnd(page.Start, page.End) {
 		return nil, nil
 	}
-	return p.mergeSources(page.Limit, p.openSources(view, page, buffered))
+	return r.mergeSources(page.Limit, r.openSources(view, page, buffered))
 }
 
 // mergeSources returns one page of sources, highest precedence first, and closes them.
-func (p *Partition) mergeSources(limit uint32, sources []*source) (rows []*api.Row, resumeKey []byte) {
+func (r *Rows) mergeSources(limit uint32, sources []*source) (rows []*api.Row, resumeKey []byte) {
 	for _, opened := range sources {
 		defer opened.close()
 	}
@@ -89,7 +99,7 @@ func (p *Partition) mergeSources(limit uint32, sources []*source) (rows []*api.R
 		rowLimit = min(rowLimit, int(limit))
 	}
 	var key []byte
-	meter := p.StartMeter()
+	meter := r.StartMeter()
 	for pageBytes, visitedCount := 0, 0; len(sources) > 0; visitedCount++ {
 		if len(rows) == rowLimit || pageBytes >= maxScanBytes || visitedCount == maxVisitedKeys || meter.GetBytes() >= maxVisitedBytes {
 			return rows, api.GetKeySuccessor(key)
@@ -130,20 +140,20 @@ func (s *source) setWrite(write *api.Mutation) {
 }
 
 // openSources returns the inputs of a scan, highest precedence first.
-func (p *Partition) openSources(view View, page *api.RangeRead, buffered []*api.Mutation) []*source {
+func (r *Rows) openSources(view View, page *api.RangeRead, buffered []*api.Mutation) []*source {
 	sources := []*source{newSliceSource(buffered, (*source).setWrite)}
 	if view.Timestamp != 0 {
-		sources = append(sources, p.newUndoSource(page.Start, page.End, view.Timestamp))
+		sources = append(sources, r.history.newUndoSource(page.Start, page.End, view.Timestamp))
 	}
-	for _, owner := range p.listLayers(view) {
-		if span, ok := p.makeIntentSpan(owner, page.Start, page.End); ok {
-			sources = append(sources, p.newEngineSource(span, intentPrefixLength, func(s *source, value []byte) {
+	for _, owner := range r.intents.listLayers(view) {
+		if span, ok := r.intents.makeIntentSpan(owner, page.Start, page.End); ok {
+			sources = append(sources, r.newEngineSource(span, intentPrefixLength, func(s *source, value []byte) {
 				s.setWrite(decodeIntent(s.key, value))
 			}))
 		}
 	}
-	rowSpan := makeTableSpan(makeRowKey, p.table, page.Start, page.End)
-	return append(sources, p.newEngineSource(rowSpan, len(makeRowKey(p.table, nil)), func(s *source, value []byte) { s.value = value }))
+	rowSpan := makeTableSpan(makeRowKey, r.table, page.Start, page.End)
+	return append(sources, r.newEngineSource(rowSpan, len(makeRowKey(r.table, nil)), func(s *source, value []byte) { s.value = value }))
 }
 
 func newSliceSource[T any](elements []T, decode func(*source, T)) *source {
@@ -159,8 +169,8 @@ func newSliceSource[T any](elements []T, decode func(*source, T)) *source {
 	return result
 }
 
-func (p *Partition) newEngineSource(span engine.Span, prefixLength int, decode func(s *source, value []byte)) *source {
-	iterator := p.store.newIterator(span)
+func (r *Rows) newEngineSource(span engine.Span, prefixLength int, decode func(s *source, value []byte)) *source {
+	iterator := r.store.newIterator(span)
 	result := &source{close: iterator.Close}
 	result.load = func() { decode(result, iterator.Value()) }
 	result.advance = func() bool {
@@ -171,4 +181,67 @@ func (p *Partition) newEngineSource(span engine.Span, prefixLength int, decode f
 		return true
 	}
 	return result
+}
+
+func (r *Rows) writeRow(write *api.Mutation, timestamp int64) {
+	rowKey := makeRowKey(r.table, write.Key)
+	// write.Key would retain the whole entry.
+	r.journal.recordKey(rowKey[len(rowKey)-len(write.Key):])
+	isIncrement, keepsHistory := write.Kind == api.MutationKind_MUTATION_KIND_ADD, r.history.hasPins()
+	var previous *api.Value
+	if isIncrement || keepsHistory {
+		value, found := r.getRow(rowKey)
+		previous = &api.Value{Found: found, Value: value}
+	}
+	if keepsHistory {
+		r.history.saveUndoRecord(write, timestamp, previous)
+	}
+	value, found := write.Value, write.Kind != api.MutationKind_MUTATION_KIND_DELETE
+	if isIncrement {
+		value = addIncrement(previous.Value, write.Delta)
+	}
+	if r.retained.recordWrite(write.Key, value, found); found {
+		r.store.set(rowKey, value)
+	} else {
+		r.store.delete(rowKey)
+	}
+}
+
+// addIncrement relies on the leader's check that value is absent or an integer with
+// room for delta.
+func addIncrement(value []byte, delta int64) []byte {
+	number, suffix, _ := api.ParseInteger(value)
+	return api.FormatInteger(number+delta, suffix)
+}
+
+func (r *Rows) resolveIntentAtKey(key []byte) {
+	for _, owner := range r.intents.state.Owners {
+		if owner.CommitTimestamp == 0 {
+			continue
+		}
+		if write := r.intents.getIntent(owner, key); write != nil {
+			r.writeRow(write, owner.CommitTimestamp)
+			r.store.delete(r.intents.makeIntentKey(owner.Id, key))
+		}
+	}
+}
+
+// Read returns the values of the keys of read, as ReadValues does, and one page of its range.
+func (r *Rows) Read(view View, read *api.Read, stepBytes int) *api.ReadResult {
+	result := &api.ReadResult{Values: ReadValues(r, stepBytes, read.Keys, func(key []byte) *api.Value { return r.Get(view, key) })}
+	if read.Range != nil {
+		result.Rows, result.ResumeKey = r.Scan(view, read.Range, nil)
+	}
+	return result
+}
+
+// ReadValues reads keys until the response is full or stepBytes of rows are read.
+func ReadValues[T any](rows *Rows, stepBytes int, keys []T, read func(T) *api.Value) []*api.Value {
+	values, meter := make([]*api.Value, 0, len(keys)), rows.StartMeter()
+	for byteCount := 0; len(values) < len(keys) && byteCount < api.MaxPageBytes && meter.GetBytes() < stepBytes; {
+		value := read(keys[len(values)])
+		values = append(values, value)
+		byteCount += len(value.Value)
+	}
+	return values
 }
