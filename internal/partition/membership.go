@@ -171,8 +171,7 @@ func (r *replica) applyMembershipChange(change *pb.ConfChangeV2) {
 
 // setDescriptor adopts the applied descriptor. children are those of a split.
 func (r *replica) setDescriptor(partition *api.Descriptor, children ...*api.Descriptor) {
-	// A snapshot may skip both the removal and the addition of a replica.
-	if partition.Generation > r.descriptor.Generation+1 || len(partition.ListReplicas()) > len(r.descriptor.ListReplicas()) {
+	if len(partition.ListReplicas()) > len(r.descriptor.ListReplicas()) {
 		r.mark.additionIndex = r.getAppliedIndex()
 	}
 	r.descriptor = partition

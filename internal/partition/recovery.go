@@ -60,7 +60,7 @@ func (r *replica) startRecovery() {
 		return
 	}
 	r.recovery.replies = make(map[uint64]*api.RecoveryReply)
-	r.recovery.newest, r.mark.additionIndex = r.descriptor, r.getAppliedIndex()
+	r.recovery.newest = r.descriptor
 	r.sendRecoveryProbes()
 	r.worker.activateReplica(r)
 }

@@ -161,7 +161,7 @@ func (r *replica) startRaft() {
 	if err != nil {
 		panic(fmt.Errorf("start Raft for partition %d: %w", r.id, err))
 	}
-	r.raft = node
+	r.raft, r.mark.additionIndex = node, r.getAppliedIndex()
 	r.scheduleElection()
 }
 

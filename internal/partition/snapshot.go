@@ -210,6 +210,8 @@ func (r *replica) finishSnapshot(request *pb.Message) {
 	r.log.commit = r.getAppliedIndex()
 	r.writeReset()
 	r.callAfterSync(func() { r.deliverResponses(request.Responses) })
+	// A snapshot may skip the addition of a replica, or an unsafe recovery.
+	r.mark.additionIndex = r.getAppliedIndex()
 	r.setDescriptor(r.state.State.Partition)
 	r.checkDirectory()
 }
