@@ -62,7 +62,7 @@ func newRecoverCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringSliceVar(&lostNodes, "lost-nodes", nil, "comma-separated `IDs` of nodes that will never return")
-	command.Flags().BoolVar(&isConfirmed, "confirm", false, "resume the partitions, if no acknowledged commit can be lost")
+	command.Flags().BoolVar(&isConfirmed, "confirm", false, "resume the partitions, unless the replicas show that acknowledged commits may be lost")
 	command.Flags().BoolVar(&acceptsLoss, "accept-loss", false, "resume the partitions, although acknowledged commits may be lost")
 	return command
 }
@@ -93,8 +93,11 @@ type recoveredPartition struct {
 	rangeFields
 	HasLoss    bool     `json:"may_lose_commits"`
 	LostVoters []uint64 `json:"lost_voters,omitempty"`
-	SourceID   uint64   `json:"source_node,omitempty"`
-	IsEmpty    bool     `json:"empty,omitempty"`
+	// CommittedAfter bounds the commits that are lost without being listed.
+	CommittedAfter    time.Time `json:"committed_after,omitzero"`
+	UnconfirmedVoters []uint64  `json:"unconfirmed_voters,omitempty"`
+	SourceID          uint64    `json:"source_node,omitempty"`
+	IsEmpty           bool      `json:"empty,omitempty"`
 }
 
 type incompleteTransaction struct {
@@ -117,7 +120,7 @@ func newRecoveryReport(plan *admin.RecoveryPlan, isRecovered bool) recoveryRepor
 			id = 0
 		}
 		report.Partitions = append(report.Partitions, recoveredPartition{
-			id, id == api.MetadataPartitionID, newRangeFields(p.Partition), p.HasLoss(), p.LostVoters, p.SourceID, p.IsEmpty,
+			id, id == api.MetadataPartitionID, newRangeFields(p.Partition), p.HasLoss(), p.LostVoters, p.GetLossStartTime(), p.UnconfirmedVoters, p.SourceID, p.IsEmpty,
 		})
 	}
 	for _, transaction := range slices.Concat(plan.ListTransactions(), plan.ListUnconfirmedCommits()) {
@@ -133,7 +136,7 @@ func (r recoveryReport) print(output io.Writer) {
 	}
 	fmt.Fprintln(output, "PARTITION\tSTART\tEND\tRESUMES FROM\tACKNOWLEDGED COMMITS")
 	for _, p := range r.plan.Partitions {
-		name, source, commits := fmt.Sprint(p.Partition.Id), fmt.Sprint("node ", p.SourceID), "all kept"
+		name, source := fmt.Sprint(p.Partition.Id), fmt.Sprint("node ", p.SourceID)
 		if p.Partition.Id == api.MetadataPartitionID {
 			name = "metadata"
 		} else if p.HasProvisionalID() {
@@ -144,10 +147,11 @@ func (r recoveryReport) print(output io.Writer) {
 		} else if p.IsEmpty {
 			source = "nothing (empty)"
 		}
-		if p.HasLoss() {
-			commits = "may be lost with nodes " + joinIDs(p.LostVoters)
-		}
-		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n", name, quoteIfNeeded(p.Partition.Start), quoteIfNeeded(p.Partition.End), source, commits)
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n", name, quoteIfNeeded(p.Partition.Start), quoteIfNeeded(p.Partition.End), source, describeCommits(p))
+	}
+	if slices.ContainsFunc(r.Partitions, func(p recoveredPartition) bool { return len(p.UnconfirmedVoters) > 0 }) {
+		fmt.Fprintln(output, "\nOnly the lost nodes could have confirmed that the disks of restarted nodes are current. If one of those was\n"+
+			"restored from a copy or a volume snapshot, the commits since then may be lost, and \"txn status\" can call them aborted.")
 	}
 	if len(r.Transactions) > 0 {
 		fmt.Fprintln(output, "\nPOSSIBLY INCOMPLETE TRANSACTION\tPARTITIONS\tSURVIVING RECORDS")
@@ -176,6 +180,19 @@ func (r recoveryReport) print(output io.Writer) {
 	default:
 		fmt.Fprintln(output, "\nTo resume these partitions, repeat the command with --confirm.")
 	}
+}
+
+// describeCommits says what is known of the acknowledged commits of a partition.
+func describeCommits(p *admin.PartitionRecovery) string {
+	switch startTime := p.GetLossStartTime(); {
+	case !startTime.IsZero():
+		return fmt.Sprintf("may be lost with nodes %s, after %s", joinIDs(p.LostVoters), formatTimeBound(startTime))
+	case p.HasLoss():
+		return "may be lost with nodes " + joinIDs(p.LostVoters)
+	case len(p.UnconfirmedVoters) > 0:
+		return fmt.Sprintf("kept, unless a disk of nodes %s is old", joinIDs(p.UnconfirmedVoters))
+	}
+	return "all kept"
 }
 
 func formatTimeBound(bound time.Time) string {

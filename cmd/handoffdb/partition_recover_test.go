@@ -19,3 +19,13 @@ func TestFailedRecoveryAsksForLostDisksOnlyBeforeResumption(t *testing.T) {
 		require.Equal(t, mayHaveResumed, strings.Contains(output.String(), "Never start the lost disks"), output.String())
 	}
 }
+
+func TestReportClaimsAllCommitsOnlyForConfirmedDisks(t *testing.T) {
+	for expected, recovery := range map[string]*admin.PartitionRecovery{
+		"all kept": {},
+		"kept, unless a disk of nodes 2,3 is old": {UnconfirmedVoters: []uint64{2, 3}},
+		"may be lost with nodes 1,2":              {LostVoters: []uint64{1, 2}},
+	} {
+		require.Equal(t, expected, describeCommits(recovery))
+	}
+}

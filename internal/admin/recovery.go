@@ -29,7 +29,7 @@ func (p *RecoveryPlan) MayHaveResumed() bool { return p.mayHaveResumed }
 // holds the partitions that remain.
 func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error {
 	runID := a.platform.GetRandom() | 1
-	if slices.ContainsFunc(plan.Partitions, func(recovery *PartitionRecovery) bool { return recovery.SourceID != 0 }) {
+	if len(plan.Partitions) > 0 {
 		offsets, err := a.lockNodes(ctx, plan.survey, runID)
 		if err == nil && slices.ContainsFunc(plan.Partitions, (*PartitionRecovery).expiresTransactions) {
 			plan.clockOffset, err = offsets.getLossTimeOffset(plan)
@@ -72,7 +72,7 @@ func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error
 			return err
 		}
 	}
-	if err := a.abandonLostNodes(ctx, plan); err != nil {
+	if err := a.abandonLostNodes(ctx, plan, runID); err != nil {
 		return err
 	}
 	// An interrupted run may have resumed the metadata partition without repairing it.
@@ -118,7 +118,7 @@ func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error
 }
 
 // lockNodes excludes all other runs. It fails if one has begun or resumed anything since the
-// survey. The order lets one of two simultaneous runs succeed.
+// survey, or if a node has restarted, perhaps from another disk. The order lets one of two simultaneous runs succeed.
 func (a *Admin) lockNodes(ctx context.Context, s *survey, runID uint64) (clockOffsets, error) {
 	offsets := clockOffsets{}
 	for _, nodeID := range slices.Sorted(maps.Keys(s.nodes)) {
@@ -163,7 +163,7 @@ func (p *PartitionRecovery) expiresTransactions() bool {
 func (a *Admin) resumePartition(ctx context.Context, plan *RecoveryPlan, recovery *PartitionRecovery, runID uint64) error {
 	resume := &api.ResumePartition{
 		Partition: recovery.Partition, Last: recovery.source.GetLog().GetLast(), Children: recovery.children, RunId: runID, LostNodeIds: plan.lostNodeIDs,
-		SourcePartitionId: recovery.sourcePartitionID,
+		SourcePartitionId: recovery.sourcePartitionID, ExpectsNoLoss: !recovery.HasLoss(),
 	}
 	if recovery.expiresTransactions() {
 		resume.LostBefore, resume.MinClock = a.platform.GetWallTime()+int64(plan.clockOffset), plan.maxClock+1
@@ -183,7 +183,7 @@ func (a *Admin) resumePartition(ctx context.Context, plan *RecoveryPlan, recover
 	return err
 }
 
-func (a *Admin) abandonLostNodes(ctx context.Context, plan *RecoveryPlan) error {
+func (a *Admin) abandonLostNodes(ctx context.Context, plan *RecoveryPlan, runID uint64) error {
 	if len(plan.lostNodeIDs) == 0 {
 		return nil
 	}
@@ -192,7 +192,7 @@ func (a *Admin) abandonLostNodes(ctx context.Context, plan *RecoveryPlan) error 
 		nodeIDs = slices.AppendSeq(nodeIDs, maps.Keys(plan.survey.replicas[recovery.Partition.Id]))
 	}
 	slices.Sort(nodeIDs)
-	request := &api.Request{Body: &api.Request_AbandonVoters{AbandonVoters: &api.AbandonVoters{NodeIds: plan.lostNodeIDs}}}
+	request := &api.Request{Body: &api.Request_AbandonVoters{AbandonVoters: &api.AbandonVoters{NodeIds: plan.lostNodeIDs, RunId: runID}}}
 	for _, nodeID := range slices.Compact(nodeIDs) {
 		plan.mayHaveResumed = true
 		if _, err := a.router.CallNode(ctx, nodeID, request, nodeTimeout); err != nil {

@@ -60,6 +60,9 @@ type PartitionRecovery struct {
 	Partition *api.Descriptor
 	// LostVoters is set if acknowledged commits may be lost. They were on these nodes only.
 	LostVoters []uint64
+	// UnconfirmedVoters is set if nothing shows a loss, but these voters have restarted without an answer
+	// from all others. If one has an old disk, the commits that it shared only with a lost node are gone.
+	UnconfirmedVoters []uint64
 	// SourceID is the node from whose replica the partition resumes. It is 0 if a majority
 	// remains, which only has to stop waiting for the lost node.
 	SourceID uint64
@@ -90,6 +93,15 @@ func (p *RecoveryPlan) newProvisionalID() uint64 {
 
 // HasLoss reports whether acknowledged commits may be lost.
 func (p *PartitionRecovery) HasLoss() bool { return len(p.LostVoters) > 0 }
+
+// GetLossStartTime returns the time, on the cluster's clock, after which commits may be lost without
+// being listed. It is zero if that holds for any time, or if the partition has no loss.
+func (p *PartitionRecovery) GetLossStartTime() time.Time {
+	if !p.HasLoss() {
+		return time.Time{}
+	}
+	return convertBound(p.source.GetClock())
+}
 
 // PlanRecovery changes nothing. lostNodeIDs are the nodes that will never return.
 func (a *Admin) PlanRecovery(ctx context.Context, lostNodeIDs []uint64) (*RecoveryPlan, error) {
@@ -286,6 +298,11 @@ func (p *RecoveryPlan) addPartition(partition *api.Descriptor) error {
 	recovery := &PartitionRecovery{Partition: partition, LostVoters: api.FindLostVoters(partition, logs)}
 	if !recovery.HasLoss() && api.LacksCommittedDescriptor(partition, logs) {
 		recovery.LostVoters = slices.Sorted(slices.Values(partition.Voters))
+	}
+	for _, id := range voterIDs {
+		if !recovery.HasLoss() && logs[id].GetIsRecovering() {
+			recovery.UnconfirmedVoters = append(recovery.UnconfirmedVoters, id)
+		}
 	}
 	if recovery.HasLoss() || hasLostMajority {
 		p.selectSource(recovery)

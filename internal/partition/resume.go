@@ -31,6 +31,10 @@ func (s *ReplicaStore) HandleRecoveryRequest(request *api.Request, respond func(
 		w := s.getWorker(body.ResumePartition.GetSourceID())
 		w.loop.Post(func() { w.handleResumePartition(body.ResumePartition, respond) })
 	case *api.Request_AbandonVoters:
+		if runID := body.AbandonVoters.RunId; runID != 0 && !s.recoveryLock.isOwner(runID) {
+			respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "%v", errLockChanged))
+			return
+		}
 		s.runOnWorkers(func(_ int, w *worker, finished func()) {
 			w.abandonVoters(body.AbandonVoters.NodeIds)
 			finished()

@@ -167,8 +167,11 @@ func (w *worker) checkPremise(request *api.ResumePartition, logs map[uint64]*api
 		}
 	}
 	newest := w.directory.GetRoute(request.Partition.Id).GetPartition()
-	if newest != nil && api.FindLostVoters(newest, logs) == nil && !api.LacksCommittedDescriptor(newest, logs) &&
-		!api.HasLostMajority(newest, logs, request.LostNodeIds) && !api.HasBlockedCandidate(newest, logs, request.LostNodeIds) {
+	hasLoss := newest == nil || api.FindLostVoters(newest, logs) != nil || api.LacksCommittedDescriptor(newest, logs)
+	if hasLoss && request.ExpectsNoLoss {
+		return errors.New("acknowledged commits may be lost, which the report did not show: repeat the command")
+	}
+	if !hasLoss && !api.HasLostMajority(newest, logs, request.LostNodeIds) && !api.HasBlockedCandidate(newest, logs, request.LostNodeIds) {
 		return errors.New("a majority of its voters is intact: repeat the command")
 	}
 	return nil
