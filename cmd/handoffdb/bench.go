@@ -27,7 +27,7 @@ var zeroAllowedFlags = []string{
 	"old-ledger-rows", "rate", "switch-interval", "cross-partition", "series-interval", "shard-index",
 	"no-backoff-fraction", "commit-spread", "cleanup-duration", "server-cores", "round-trip",
 	"load-fraction", "absence", "rounds", "fault-duration", "control-duration", "settle-duration",
-	"burst", "flood-concurrency", "idle-time", "statement-interval", "drain-interval",
+	"burst", "flood-concurrency", "idle-time", "statement-interval", "drain-interval", "client-in-flight",
 }
 
 // temporaryClusterFlags have no effect on a running cluster.
@@ -86,6 +86,9 @@ func newBenchmark[Options any, Report bench.Report](name, description string, pa
 	flags.IntVar(&b.serverCoreCount, "server-cores", 0, "GOMAXPROCS of each temporary node; 0 sets no limit")
 	flags.DurationVar(&b.options.RoundTrip, "round-trip", 0, "delay of every client and peer link of the temporary cluster, both directions together")
 	flags.BoolVar(&temporary.TLS, "tls", false, "use mutual TLS in the temporary cluster")
+	flags.IntVar(&b.options.ClientCount, "clients", 1, "clients that share the payments, each with its own connections and route cache")
+	flags.IntVar(&b.options.ClientInFlightLimit, "client-in-flight", 0,
+		fmt.Sprintf("payments in flight above which a client refuses arrivals; 0 divides %d among the clients", workload.DefaultInFlightCount))
 	return b
 }
 

@@ -52,12 +52,16 @@ func newBenchDoubleSwitchCommand() *cobra.Command {
 	b.addBackgroundFlags(&options.BackgroundOptions)
 	flags := b.Flags()
 	gaps := []time.Duration{0, 5 * time.Millisecond, 50 * time.Millisecond, 200 * time.Millisecond, 500 * time.Millisecond}
-	flags.IntVar(&options.ClientCount, "clients", 3000, "clients, each with its own connections and route cache")
+	b.options.ClientCount, flags.Lookup("clients").DefValue = 3000, "3000"
 	flags.Float64Var(&options.NoBackoffFraction, "no-backoff-fraction", 0.1, "`fraction` of clients that retry without delay")
 	flags.DurationSliceVar(&options.Gaps, "gaps", gaps, "comma-separated `durations` between the two switches, one per round")
 	flags.DurationVar(&options.CommitSpread, "commit-spread", 500*time.Millisecond, "how long commits keep arriving after the second switch starts")
 	flags.BoolVar(&options.KillsLeader, "kill", false, "kill the second leader instead of switching it")
-	b.prepareOptions = func() error { return options.Validate() }
+	b.prepareOptions = func() error {
+		// Background payments on the same clients would refresh their stale routes.
+		options.ClientCount, b.options.ClientCount = b.options.ClientCount, 1
+		return options.Validate()
+	}
 	return b.Command
 }
 
@@ -134,7 +138,6 @@ func newBenchOverloadCommand() *cobra.Command {
 	flags.Float64Var(&options.Factor, "factor", 4, "offered load as a multiple of the capacity")
 	flags.DurationVar(&options.PhaseDuration, "duration", 10*time.Second, "length of each phase")
 	flags.DurationVar(&options.Timeout, "timeout", workload.DefaultTimeout, "deadline of each payment")
-	flags.IntVar(&options.ClientCount, "clients", 1, "clients that share the payments, each with its own connections")
 	flags.DurationVar(&options.DrainInterval, "drain-interval", 0, "time between the drains of the nodes in turn during the overload; 0 makes none")
 	flags.IntVar(&options.BurstCount, "burst", 0, "payments that start at once after the recovery; 0 omits the phase")
 	addPaymentKindFlags(flags, &options.PaymentKind)

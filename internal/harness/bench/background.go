@@ -53,15 +53,15 @@ func (h *Harness) prepareBackground(ctx context.Context, partitions []partition,
 	if err != nil {
 		return nil, err
 	}
-	rate := options.BackgroundRate
-	if options.LoadFraction > 0 {
-		if rate, err = h.deriveRate(ctx, data, NewStore(h.maintenanceClient), options.newSpecification(), options.LoadFraction, options.CapacityDuration); err != nil {
-			return nil, err
-		}
-	}
 	payments, err := h.connectStore(ctx, rebuild)
 	if err != nil {
 		return nil, err
+	}
+	rate := options.BackgroundRate
+	if options.LoadFraction > 0 {
+		if rate, err = h.deriveRate(ctx, data, payments, options.newSpecification(), options.LoadFraction, options.CapacityDuration); err != nil {
+			return nil, err
+		}
 	}
 	return func() *paymentLoad {
 		h.startMeasurement()
@@ -70,11 +70,14 @@ func (h *Harness) prepareBackground(ctx context.Context, partitions []partition,
 }
 
 // deriveRate returns loadFraction of the payments per second that a closed loop reaches in
-// duration. payments should use the maintenance client, whose aborts are not reported.
+// duration. The clients' counters until then are not reported.
 func (h *Harness) deriveRate(ctx context.Context, data *dataSet, payments workload.Store, specification workload.Specification, loadFraction float64, duration time.Duration) (float64, error) {
 	h.logProgress("measuring the capacity for %v", duration)
 	load := h.startPayments(ctx, data, payments, specification, workload.RunOptions{Concurrency: saturationConcurrency})
-	defer load.stopPayments()
+	defer func() {
+		load.stopPayments()
+		h.capacityFigures = h.sumClientFigures()
+	}()
 	if err := wait.Sleep(ctx, duration); err != nil {
 		return 0, err
 	}

@@ -62,7 +62,7 @@ type doubleSwitch struct {
 	// data spans the two partitions that switch.
 	data   *dataSet
 	stream *workload.Stream
-	stores []store
+	store  store
 }
 
 // RunDoubleSwitch switches both partitions of open payments while their clients,
@@ -110,11 +110,11 @@ func (d *doubleSwitch) connectClients(ctx context.Context) error {
 		if int(float64(index+1)*d.options.NoBackoffFraction) > int(float64(index)*d.options.NoBackoffFraction) {
 			clientCtx = platform.NewContext(ctx, &noBackoffPlatform{Platform: platform.FromContext(ctx)})
 		}
-		clientStore, err := d.connectStore(clientCtx, rebuildDisabled)
+		database, err := d.connectMeasuredClient(clientCtx, rebuildDisabled)
 		if err != nil {
 			return fmt.Errorf("connect client %d: %w", index, err)
 		}
-		d.stores = append(d.stores, clientStore)
+		d.store.clients = append(d.store.clients, database)
 	}
 	return nil
 }
@@ -122,7 +122,7 @@ func (d *doubleSwitch) connectClients(ctx context.Context) error {
 // runRound opens one payment per client, which also caches both current
 // leaders. Each partition is the home of half of the payments.
 func (d *doubleSwitch) runRound(ctx context.Context, gap time.Duration) (DoubleSwitchRound, error) {
-	payments, err := openPayments(ctx, d.stream, d.stores, len(d.stores))
+	payments, err := openPayments(ctx, d.stream, d.store, len(d.store.clients))
 	if err != nil {
 		return DoubleSwitchRound{}, err
 	}

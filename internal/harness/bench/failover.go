@@ -173,7 +173,7 @@ func (r *faultRun) runFailoverRound(ctx context.Context, fault string, paymentSt
 		return round, err
 	}
 	stream := data.addStream(workload.NewSpecification(workload.PatternDisjoint, StandardCrossPartitionFraction))
-	payments, err := openPayments(ctx, stream, []store{paymentStore}, options.TransactionCount)
+	payments, err := openPayments(ctx, stream, paymentStore, options.TransactionCount)
 	if err != nil {
 		return round, err
 	}

@@ -22,7 +22,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/harness/linkproxy"
@@ -59,6 +58,8 @@ type Options struct {
 	RoundTrip time.Duration
 	// Cache applies to a temporary cluster.
 	Cache CacheOptions
+	// ClientCount and ClientInFlightLimit are those of workload.RunOptions.
+	ClientCount, ClientInFlightLimit int
 	// Progress receives one line per step.
 	Progress io.Writer
 
@@ -92,8 +93,14 @@ type Harness struct {
 	admin *admin.Admin
 	// maintenanceClient loads and verifies. The aborts of all other clients,
 	// probeClient included, are reported.
-	maintenanceClient, probeClient *client.Client
-	measuredClients                []*client.Client
+	maintenanceClient, probeClient   *client.Client
+	measuredClients                  []*client.Client
+	clientCount, clientInFlightLimit int
+	sharedStore                      store
+	// capacityFigures holds the counters at the end of deriveRate, which the report excludes.
+	capacityFigures ClientFigures
+	// startCPUTimes is read by startMeasurement.
+	startCPUTimes cpuTimes
 
 	load     LoadFigures
 	payments *recorder
@@ -109,7 +116,8 @@ func Open(ctx context.Context, options Options) (*Harness, error) {
 	h := &Harness{
 		progress: options.Progress, config: options.Client, processes: options.Processes,
 		isTemporary: len(options.Client.Endpoints) == 0,
-		name:        newName(), payments: newRecorder(), switches: newSwitchLog(),
+		clientCount: max(options.ClientCount, 1), clientInFlightLimit: options.ClientInFlightLimit, startCPUTimes: readCPUTimes(),
+		name: newName(), payments: newRecorder(), switches: newSwitchLog(),
 	}
 	var err error
 	if h.isTemporary {
@@ -181,11 +189,9 @@ func (h *Harness) connectCluster(ctx context.Context) (err error) {
 	if h.maintenanceClient, err = h.connectClient(ctx, h.config); err != nil {
 		return err
 	}
-	probeStore, err := h.connectStore(ctx, rebuildDisabled)
-	if err != nil {
+	if h.probeClient, err = h.connectMeasuredClient(ctx, rebuildDisabled); err != nil {
 		return err
 	}
-	h.probeClient = probeStore.client
 	return h.discoverTopology(ctx)
 }
 
@@ -210,38 +216,6 @@ func (h *Harness) requirePartitions(count int) error {
 		return fmt.Errorf("the cluster has %d partitions, and the benchmark requires %d", len(h.partitions), count)
 	}
 	return nil
-}
-
-func (h *Harness) connectClient(ctx context.Context, config client.Config) (*client.Client, error) {
-	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
-	defer cancel()
-	database, err := client.Connect(h.newClientContext(ctx), config)
-	if err == nil {
-		h.addCleanup(func(context.Context) error { return database.Close() })
-	}
-	return database, err
-}
-
-// rebuildPolicy states whether a client rebuilds lost transaction contexts,
-// which would hide a failed handoff.
-type rebuildPolicy bool
-
-const (
-	rebuildEnabled  rebuildPolicy = true
-	rebuildDisabled rebuildPolicy = false
-)
-
-// connectStore returns a measured client with its own connections and routes.
-func (h *Harness) connectStore(ctx context.Context, rebuild rebuildPolicy) (store, error) {
-	config := h.config
-	// Contexts bound the requests, and open transactions last as long as a run needs.
-	config.DisableRebuild, config.TransactionTimeout = rebuild == rebuildDisabled, api.MaxTimeout
-	database, err := h.connectClient(ctx, config)
-	if err != nil {
-		return store{}, err
-	}
-	h.measuredClients = append(h.measuredClients, database)
-	return store{client: database}, nil
 }
 
 // startTask runs task in the background. stop cancels its context and waits.

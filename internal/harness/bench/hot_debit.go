@@ -27,7 +27,8 @@ type debitStore struct {
 }
 
 func (s debitStore) ExecutePayment(ctx context.Context, request workload.Request) error {
-	return settleOutcome(ctx, s.client, s.client.Run(ctx, func(txn *client.Txn) error {
+	database := s.getClient(request)
+	return forceOutcome(ctx, database, database.Run(ctx, func(txn *client.Txn) error {
 		err := txn.Apply(ctx, client.Insert(request.Ledger.Key, request.Ledger.Value), client.AddWithFloor(request.PayerKey, -request.Amount, s.floor))
 		if err != nil {
 			return err
@@ -148,7 +149,7 @@ func (h *Harness) runDownHotAccount(ctx context.Context, data *dataSet, payments
 		}
 	}
 	waitForDebits := h.startTask(runCtx, func(ctx context.Context) {
-		workload.Run(ctx, debits, stream, workload.RunOptions{Rate: options.Rate, Concurrency: options.Concurrency, RecordSample: recordSample})
+		h.runWorkload(ctx, debits, stream, workload.RunOptions{Rate: options.Rate, Concurrency: options.Concurrency, RecordSample: recordSample})
 	})
 	for err == nil && runCtx.Err() == nil {
 		err = h.switchHotPartition(ctx, data, min(options.SwitchInterval, rundownSwitchInterval), 2*rundownSwitchInterval)

@@ -84,7 +84,7 @@ func RunHotKey(ctx context.Context, h *Harness, options HotKeyOptions) (_ *HotKe
 		return nil, err
 	}
 	background.stopPayments()
-	r.report.UnknownOutcomes = r.payments.client.GetStatistics().UnknownOutcomes
+	r.report.UnknownOutcomes = r.payments.countUnknownOutcomes()
 	r.report.Summary, _ = h.finishMeasurement()
 	h.verifyDataSets(ctx, &r.report.Summary)
 	return &r.report, nil

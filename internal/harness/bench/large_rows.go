@@ -73,7 +73,7 @@ func (t *largeTransaction) checkVisibility(ctx context.Context) error {
 }
 
 func (t *largeTransaction) commitRows(ctx context.Context) error {
-	err := settleOutcome(ctx, t.client, t.txn.Commit(ctx))
+	err := forceOutcome(ctx, t.client, t.txn.Commit(ctx))
 	t.isCommitted = err == nil
 	return err
 }

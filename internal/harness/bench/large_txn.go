@@ -61,11 +61,11 @@ type largeTxnRun struct {
 // RunLargeTxn streams large transactions into one partition, switches its leader
 // at three points, commits them, and then streams and rolls back as many again.
 func RunLargeTxn(ctx context.Context, h *Harness, options LargeTxnOptions) (*LargeTxnReport, error) {
-	largeStore, err := h.connectStore(ctx, rebuildDisabled)
+	largeClient, err := h.connectMeasuredClient(ctx, rebuildDisabled)
 	if err != nil {
 		return nil, err
 	}
-	r := &largeTxnRun{Harness: h, options: options, target: h.partitions[0], client: largeStore.client}
+	r := &largeTxnRun{Harness: h, options: options, target: h.partitions[0], client: largeClient}
 	if r.background, err = h.startBackground(ctx, h.partitions[:1], options.BackgroundOptions, rebuildDisabled); err != nil {
 		return nil, err
 	}

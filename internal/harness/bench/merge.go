@@ -60,6 +60,11 @@ func (s *Summary) addSummary(other Summary) {
 	s.Failed += other.Failed
 	s.Unknown += other.Unknown
 	s.Shed += other.Shed
+	s.Refused += other.Refused
+	s.LateArrivals += other.LateArrivals
+	s.ArrivalDelayMaxMilliseconds = max(s.ArrivalDelayMaxMilliseconds, other.ArrivalDelayMaxMilliseconds)
+	s.SubmittedPerSecond = roundFigure(s.SubmittedPerSecond + other.SubmittedPerSecond)
+	s.StealFigures = newStealFigures(max(s.StealPercent, other.StealPercent))
 	s.PaymentsPerSecond = roundFigure(s.PaymentsPerSecond + other.PaymentsPerSecond)
 	s.GoodputPerSecond = roundFigure(s.GoodputPerSecond + other.GoodputPerSecond)
 	s.addClientFigures(other.ClientFigures)

@@ -33,14 +33,15 @@ type openPayment struct {
 	hasSurvived    bool
 }
 
-// openPayments opens count payments of stream, using the stores in turn.
-func openPayments(ctx context.Context, stream *workload.Stream, stores []store, count int) ([]openPayment, error) {
+// openPayments opens count payments of stream, using the clients of paymentStore in turn.
+func openPayments(ctx context.Context, stream *workload.Stream, paymentStore store, count int) ([]openPayment, error) {
 	payments := make([]openPayment, count)
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(openConcurrency)
 	for index := range payments {
 		payment := &payments[index]
-		payment.store, payment.request = stores[index%len(stores)], stream.IssueRequest(0)
+		payment.store, payment.request = paymentStore, stream.IssueRequest(0)
+		payment.request.ClientIndex = index % len(paymentStore.clients)
 		group.Go(func() error {
 			return retryWhileRetryable(groupCtx, payment.openTransaction)
 		})
@@ -52,7 +53,7 @@ func openPayments(ctx context.Context, stream *workload.Stream, stores []store, 
 }
 
 func (p *openPayment) openTransaction(ctx context.Context) error {
-	p.txn = p.store.client.Begin()
+	p.txn = p.store.getClient(p.request).Begin()
 	if err := ExecuteStatements(ctx, p.txn, p.request); err != nil {
 		return err
 	}
@@ -95,10 +96,11 @@ func (h *Harness) commitPayments(ctx context.Context, data *dataSet, stream *wor
 		group.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, workload.DefaultTimeout)
 			defer cancel()
+			delay := time.Since(arrivalTime)
 			payment.isCommitting.Store(true)
 			payment.mutex.Lock()
 			defer payment.mutex.Unlock()
-			err := settleOutcome(ctx, payment.store.client, payment.txn.Commit(ctx))
+			err := forceOutcome(ctx, payment.store.getClient(payment.request), payment.txn.Commit(ctx))
 			if payment.hasSurvived = err == nil; payment.hasSurvived {
 				survivedCount.Add(1)
 			} else if client.IsRetryable(err) {
@@ -107,7 +109,7 @@ func (h *Harness) commitPayments(ctx context.Context, data *dataSet, stream *wor
 			if err != nil {
 				stream.RecordFailure(payment.request.Payment, err)
 			}
-			sample := workload.Sample{Payment: payment.request.Payment, ArrivalTime: arrivalTime, Latency: time.Since(arrivalTime), Err: err}
+			sample := workload.Sample{Payment: payment.request.Payment, ArrivalTime: arrivalTime, ArrivalDelay: delay, Latency: time.Since(arrivalTime), Err: err}
 			h.recordSample(data, sample)
 			commits.recordSample(sample)
 		})

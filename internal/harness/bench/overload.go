@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
@@ -25,8 +26,8 @@ const (
 	normalLoadFactor = 0.5
 	// maxWarmUpDuration bounds the closed loop whose rate selects the hot payees.
 	maxWarmUpDuration = time.Second
-	// maxPreloadCount bounds the clients that connect at once.
-	maxPreloadCount = 32
+	// goodputWindow is the period over which the lowest goodput of the overload is measured.
+	goodputWindow = 2 * time.Second
 	// The driver stands for many application processes. It collects garbage rarely, since each
 	// collection scans the stacks of all waiting payments and delays those in progress.
 	driverGCPercent   = 800
@@ -38,7 +39,7 @@ const (
 // OverloadOptions configures RunOverload.
 type OverloadOptions struct {
 	PaymentKind
-	AccountCount, ClientCount int
+	AccountCount int
 	// Concurrency is that of the closed loop that measures capacity.
 	Concurrency int
 	// Factor is the offered load as a multiple of capacity.
@@ -56,7 +57,7 @@ type OverloadOptions struct {
 
 // OverloadPhase describes the payments that ended during one phase.
 type OverloadPhase struct {
-	// OfferedPerSecond is the rate at which the driver started payments.
+	// OfferedPerSecond is the rate of arrivals, refused ones included.
 	OfferedPerSecond float64 `json:"offered_per_second"`
 	PaymentFigures
 	MemoryFigures
@@ -70,6 +71,8 @@ type OverloadReport struct {
 	DrainFigures
 	// GoodputRatio divides the overload's goodput by the capacity.
 	GoodputRatio float64 `json:"goodput_ratio"`
+	// MinGoodputRatio is the same for the worst goodputWindow.
+	MinGoodputRatio float64 `json:"min_goodput_ratio"`
 	// RecoveryMilliseconds is absent if the cluster did not recover in its phase.
 	RecoveryMilliseconds *float64 `json:"recovery_ms,omitempty"`
 	Recovered            bool     `json:"recovered"`
@@ -89,20 +92,10 @@ type overloadRun struct {
 	*Harness
 	options OverloadOptions
 	data    *dataSet
-	stores  storeGroup
+	store   store
 	memory  *memoryMonitor
 	// referenceRate selects the hot payees, so that all phases have the same workload.
 	referenceRate float64
-}
-
-// storeGroup executes payments on its members in turn, and everything else on the first.
-type storeGroup struct {
-	workload.Store
-	members []store
-}
-
-func (g storeGroup) ExecutePayment(ctx context.Context, request workload.Request) error {
-	return g.members[request.Sequence%uint64(len(g.members))].ExecutePayment(ctx, request)
 }
 
 // RunOverload measures capacity, offers a multiple of it and observes the recovery. It
@@ -129,10 +122,18 @@ func RunOverload(ctx context.Context, h *Harness, options OverloadOptions) (repo
 	if endTime := time.Now().Add(options.PhaseDuration); options.DrainInterval > 0 {
 		drains.Go(func() error { return h.drainPeriodically(ctx, options.DrainInterval, endTime, &report.DrainFigures) })
 	}
-	if report.Overload, err = r.runPhase(ctx, "overload", workload.RunOptions{Rate: options.Factor * capacity}, nil); err != nil {
+	minGoodput := math.Inf(1)
+	observeGoodput := func(ctx context.Context, load *paymentLoad) {
+		for endOffset := goodputWindow; endOffset <= options.PhaseDuration; endOffset += goodputWindow {
+			_ = wait.SleepUntil(ctx, load.total.startTime.Add(endOffset)) // The last window ends with ctx.
+			minGoodput = min(minGoodput, load.finishInterval().GoodputPerSecond)
+		}
+	}
+	if report.Overload, err = r.runPhase(ctx, "overload", workload.RunOptions{Rate: options.Factor * capacity}, observeGoodput); err != nil {
 		return nil, cmp.Or(err, drains.Wait())
 	}
 	report.GoodputRatio = roundFigure(report.Overload.GoodputPerSecond / capacity)
+	report.MinGoodputRatio = min(report.GoodputRatio, roundFigure(minGoodput/capacity))
 	arrivals := newArrivalSeries(time.Now(), options.PhaseDuration)
 	report.Recovery, err = r.runPhase(ctx, "recovery", workload.RunOptions{Rate: normalLoadFactor * capacity, RecordSample: arrivals.recordSample}, nil)
 	if err := cmp.Or(err, drains.Wait()); err != nil {
@@ -142,12 +143,12 @@ func RunOverload(ctx context.Context, h *Harness, options OverloadOptions) (repo
 		report.Burst = new(r.runBurst(ctx))
 	}
 	if options.FloodConcurrency > 0 {
-		floodStore, err := h.connectStore(ctx, rebuildEnabled)
+		floodClient, err := h.connectMeasuredClient(ctx, rebuildEnabled)
 		if err != nil {
 			return nil, err
 		}
-		report.Flood, err = r.runPhase(ctx, "status flood", workload.RunOptions{Rate: normalLoadFactor * capacity}, func(ctx context.Context) {
-			report.StatusQueriesPerSecond = r.floodStatusQueries(ctx, floodStore.client)
+		report.Flood, err = r.runPhase(ctx, "status flood", workload.RunOptions{Rate: normalLoadFactor * capacity}, func(ctx context.Context, _ *paymentLoad) {
+			report.StatusQueriesPerSecond = r.floodStatusQueries(ctx, floodClient)
 		})
 		if err != nil {
 			return nil, err
@@ -161,9 +162,7 @@ func RunOverload(ctx context.Context, h *Harness, options OverloadOptions) (repo
 	if recoveryTime, isRecovered := arrivals.findRecoveryTime(); isRecovered {
 		report.Recovered, report.RecoveryMilliseconds = true, new(convertToMilliseconds(recoveryTime))
 	}
-	for _, member := range r.stores.members {
-		report.UnknownOutcomes += member.client.GetStatistics().UnknownOutcomes
-	}
+	report.UnknownOutcomes = r.store.countUnknownOutcomes()
 	report.Summary, _ = h.finishMeasurement()
 	h.verifyDataSets(ctx, &report.Summary)
 	return report, nil
@@ -188,22 +187,14 @@ func (r *overloadRun) prepareRun(ctx context.Context) (err error) {
 	if r.data, err = r.loadDataSet(ctx, r.partitions, r.options.AccountCount); err != nil {
 		return err
 	}
-	var preloads errgroup.Group
-	preloads.SetLimit(maxPreloadCount)
-	for range r.options.ClientCount {
-		member, err := r.connectStore(ctx, rebuildEnabled)
-		if err != nil {
-			return cmp.Or(err, preloads.Wait())
-		}
-		preloads.Go(func() error { return member.client.Preload(ctx) })
-		member.isOneShot = r.options.IsOneShot
-		r.stores.members = append(r.stores.members, member)
-	}
-	if err := preloads.Wait(); err != nil {
+	if r.store, err = r.connectColdStore(ctx, rebuildEnabled); err != nil {
 		return err
 	}
-	r.stores.Store = r.stores.members[0]
-	load := r.startPayments(ctx, r.data, r.stores, r.options.newSpecification(), workload.RunOptions{Concurrency: r.options.Concurrency})
+	r.store.isOneShot = r.options.IsOneShot
+	if err := preloadClients(ctx, r.store.clients); err != nil {
+		return err
+	}
+	load := r.startPayments(ctx, r.data, r.store, r.options.newSpecification(), workload.RunOptions{Concurrency: r.options.Concurrency})
 	// The first interval is slow, since it includes the first use of each connection.
 	for range 2 {
 		if err := wait.Sleep(ctx, min(r.options.PhaseDuration, maxWarmUpDuration)); err != nil {
@@ -218,22 +209,23 @@ func (r *overloadRun) prepareRun(ctx context.Context) (err error) {
 
 func (r *overloadRun) startLoad(ctx context.Context, options workload.RunOptions) *paymentLoad {
 	options.ReferenceRate, options.Timeout = r.referenceRate, r.options.Timeout
-	return r.startPayments(ctx, r.data, r.stores, r.options.newSpecification(), options)
+	return r.startPayments(ctx, r.data, r.store, r.options.newSpecification(), options)
 }
 
 // runPhase applies a load for PhaseDuration, with observe running beside it. The
 // payments still in flight at the end continue into the next phase.
-func (r *overloadRun) runPhase(ctx context.Context, name string, options workload.RunOptions, observe func(context.Context)) (phase OverloadPhase, err error) {
+func (r *overloadRun) runPhase(ctx context.Context, name string, options workload.RunOptions, observe func(context.Context, *paymentLoad)) (phase OverloadPhase, err error) {
 	phaseCtx, cancel := context.WithTimeout(ctx, r.options.PhaseDuration)
 	defer cancel()
 	load := r.startLoad(phaseCtx, options)
 	if observe != nil {
-		observe(phaseCtx)
+		observe(phaseCtx, load)
 	}
 	<-phaseCtx.Done()
 	phase.PaymentFigures = load.total.getFigures()
-	phase.OfferedPerSecond = roundFigure(float64(load.stream.GetReceipt().IssuedCount) / r.options.PhaseDuration.Seconds())
-	r.logProgress("%s: offered %.0f/s, goodput %.0f/s, %d shed", name, phase.OfferedPerSecond, phase.GoodputPerSecond, phase.Shed)
+	submittedCount, seconds := float64(load.stream.GetReceipt().IssuedCount), r.options.PhaseDuration.Seconds()
+	phase.SubmittedPerSecond, phase.OfferedPerSecond = roundFigure(submittedCount/seconds), roundFigure((submittedCount+float64(phase.Refused))/seconds)
+	r.logProgress("%s: offered %.0f/s, goodput %.0f/s, %d shed, %d refused, %d late", name, phase.OfferedPerSecond, phase.GoodputPerSecond, phase.Shed, phase.Refused, phase.LateArrivals)
 	phase.MemoryFigures, err = r.memory.getPeak()
 	return phase, cmp.Or(ctx.Err(), err)
 }

@@ -176,20 +176,34 @@ func (h *Harness) preparePaymentsDataSet(ctx context.Context, name string, optio
 
 // runSharedStream is measurePayments with the records that a named data set needs.
 func (h *Harness) runSharedStream(ctx context.Context, data *dataSet, options PaymentsOptions, report *PaymentsReport) (err error) {
+	payments, err := h.connectColdStore(ctx, rebuildPolicy(options.SwitchInterval == 0 && options.DrainInterval == 0))
+	if err != nil {
+		return err
+	}
+	payments.isOneShot = options.IsOneShot
+	if !options.IsColdStart {
+		report.measurePreload(ctx, append(slices.Clip(payments.clients), h.probeClient))
+	}
 	if options.LoadFraction > 0 {
-		payments := store{client: h.maintenanceClient, isOneShot: options.IsOneShot}
-		if options.Rate, err = h.deriveRate(ctx, data, payments, options.newSpecification(), options.LoadFraction, options.CapacityDuration); err != nil {
+		capacityStore := payments
+		if options.IsColdStart {
+			if capacityStore, err = h.connectStore(ctx, rebuildEnabled); err != nil {
+				return err
+			}
+			capacityStore.isOneShot = options.IsOneShot
+		}
+		if options.Rate, err = h.deriveRate(ctx, data, capacityStore, options.newSpecification(), options.LoadFraction, options.CapacityDuration); err != nil {
 			return err
 		}
 	}
 	specification := options.newSpecification()
 	if options.DataSet == "" {
-		return h.measurePayments(ctx, data, specification, options, report)
+		return h.measurePayments(ctx, data, payments, specification, options, report)
 	}
 	if err := h.storeStreamRecord(ctx, options.DataSet, specification.StreamID, streamRecord{}); err != nil {
 		return err
 	}
-	runErr := h.measurePayments(ctx, data, specification, options, report)
+	runErr := h.measurePayments(ctx, data, payments, specification, options, report)
 
 	// An interrupted run stores its receipt too, so the data set stays verifiable.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), operationTimeout)
@@ -201,15 +215,8 @@ func (h *Harness) runSharedStream(ctx context.Context, data *dataSet, options Pa
 	return errors.Join(runErr, h.storeStreamRecord(ctx, options.DataSet, specification.StreamID, streamRecord{&receipt}))
 }
 
-func (h *Harness) measurePayments(ctx context.Context, data *dataSet, specification workload.Specification, options PaymentsOptions, report *PaymentsReport) error {
-	payments, err := h.connectStore(ctx, rebuildPolicy(options.SwitchInterval == 0 && options.DrainInterval == 0))
-	if err != nil {
-		return err
-	}
-	payments.isOneShot, payments.tracer = options.IsOneShot, &abortTracer{harness: h}
-	if !options.IsColdStart {
-		report.preloadClients(ctx, payments.client, h.probeClient)
-	}
+func (h *Harness) measurePayments(ctx context.Context, data *dataSet, payments store, specification workload.Specification, options PaymentsOptions, report *PaymentsReport) error {
+	payments.tracer = &abortTracer{harness: h}
 	before, err := h.waitForStart(ctx, options.StartTime)
 	if err != nil {
 		return err

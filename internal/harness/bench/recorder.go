@@ -15,16 +15,26 @@ import (
 // goodput. It is the product's limit for the slowest commit of a drain.
 const goodputDeadline = time.Second
 
+// lateArrivalDelay is the delay in the driver above which an arrival counts as late.
+const lateArrivalDelay = 10 * time.Millisecond
+
 // PaymentFigures describes the payments that ended in a period.
 type PaymentFigures struct {
 	Committed int64 `json:"committed"`
-	// Failed includes Unknown and Shed.
-	Failed            int64   `json:"failed"`
-	Unknown           int64   `json:"unknown"`
-	Shed              int64   `json:"shed"`
-	FirstError        string  `json:"first_error,omitempty"`
-	PaymentsPerSecond float64 `json:"payments_per_second"`
-	GoodputPerSecond  float64 `json:"goodput_per_second"`
+	// Failed includes Unknown, Shed and Refused.
+	Failed  int64 `json:"failed"`
+	Unknown int64 `json:"unknown"`
+	Shed    int64 `json:"shed"`
+	// Refused counts the arrivals that ended with workload.ErrRefused.
+	Refused      int64 `json:"refused"`
+	LateArrivals int64 `json:"late_arrivals"`
+	// ArrivalDelayMaxMilliseconds covers the late arrivals.
+	ArrivalDelayMaxMilliseconds float64 `json:"arrival_delay_max_ms"`
+	// SubmittedPerSecond counts the payments that reached the client library.
+	SubmittedPerSecond float64 `json:"submitted_per_second"`
+	FirstError         string  `json:"first_error,omitempty"`
+	PaymentsPerSecond  float64 `json:"payments_per_second"`
+	GoodputPerSecond   float64 `json:"goodput_per_second"`
 	// Latency covers the committed payments.
 	Latency workload.LatencySummary `json:"latency"`
 }
@@ -33,14 +43,10 @@ type PaymentFigures struct {
 type recorder struct {
 	startTime time.Time
 	latency   *workload.Histogram
-	// laterShedCount counts the shed payments after the first failure. They take no mutex, since
-	// an overload has ten times as many of them as of commits.
-	laterShedCount atomic.Int64
-	hasFailure     atomic.Bool
-
-	mutex        sync.Mutex
-	figures      PaymentFigures
-	goodputCount int64
+	// The counts take no mutex, since an overload has ten times as many failures as commits.
+	failedCount, unknownCount, shedCount, refusedCount, lateCount, goodputCount atomic.Int64
+	maxArrivalDelay                                                             atomic.Int64
+	firstError                                                                  atomic.Pointer[string]
 }
 
 func newRecorder() *recorder {
@@ -48,28 +54,29 @@ func newRecorder() *recorder {
 }
 
 func (r *recorder) recordSample(sample workload.Sample) {
-	if r.hasFailure.Load() && isOverloaded(sample.Err) && !errors.Is(sample.Err, workload.ErrOutcomeUnknown) {
-		r.laterShedCount.Add(1)
-		return
+	if delay := int64(sample.ArrivalDelay); sample.ArrivalDelay > lateArrivalDelay {
+		r.lateCount.Add(1)
+		for previous := r.maxArrivalDelay.Load(); delay > previous && !r.maxArrivalDelay.CompareAndSwap(previous, delay); {
+			previous = r.maxArrivalDelay.Load()
+		}
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	if sample.Err == nil {
-		r.figures.Committed++
 		r.latency.RecordDuration(sample.Latency)
 		if sample.Latency <= goodputDeadline {
-			r.goodputCount++
+			r.goodputCount.Add(1)
 		}
 		return
 	}
-	if r.figures.Failed++; r.figures.Failed == 1 {
-		r.figures.FirstError = sample.Err.Error()
-		r.hasFailure.Store(true)
+	if r.failedCount.Add(1) == 1 {
+		r.firstError.Store(new(sample.Err.Error()))
 	}
-	if errors.Is(sample.Err, workload.ErrOutcomeUnknown) {
-		r.figures.Unknown++
-	} else if isOverloaded(sample.Err) {
-		r.figures.Shed++
+	switch {
+	case errors.Is(sample.Err, workload.ErrRefused):
+		r.refusedCount.Add(1)
+	case errors.Is(sample.Err, workload.ErrOutcomeUnknown):
+		r.unknownCount.Add(1)
+	case isOverloaded(sample.Err):
+		r.shedCount.Add(1)
 	}
 }
 
@@ -82,14 +89,19 @@ func (r *recorder) getFigures() PaymentFigures { return r.getFiguresUntil(time.N
 
 // getFiguresUntil computes the rates over the period that ends at endTime.
 func (r *recorder) getFiguresUntil(endTime time.Time) PaymentFigures {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	figures, seconds := r.figures, endTime.Sub(r.startTime).Seconds()
-	shedCount := r.laterShedCount.Load()
-	figures.Failed, figures.Shed = figures.Failed+shedCount, figures.Shed+shedCount
-	figures.PaymentsPerSecond = roundFigure(float64(figures.Committed) / seconds)
-	figures.GoodputPerSecond = roundFigure(float64(r.goodputCount) / seconds)
-	figures.Latency = r.latency.GetSummary()
+	// Each count is read before the total that includes it.
+	getRate := func(count int64) float64 { return roundFigure(float64(count) / endTime.Sub(r.startTime).Seconds()) }
+	figures := PaymentFigures{
+		Unknown: r.unknownCount.Load(), Shed: r.shedCount.Load(), Refused: r.refusedCount.Load(), Failed: r.failedCount.Load(),
+		LateArrivals: r.lateCount.Load(), ArrivalDelayMaxMilliseconds: convertToMilliseconds(time.Duration(r.maxArrivalDelay.Load())),
+		GoodputPerSecond: getRate(r.goodputCount.Load()), Latency: r.latency.GetSummary(),
+	}
+	figures.Committed = figures.Latency.Count
+	figures.PaymentsPerSecond = getRate(figures.Committed)
+	figures.SubmittedPerSecond = getRate(figures.Committed + figures.Failed - figures.Refused)
+	if text := r.firstError.Load(); text != nil {
+		figures.FirstError = *text
+	}
 	return figures
 }
 
@@ -121,7 +133,7 @@ func (h *Harness) startPayments(ctx context.Context, data *dataSet, store worklo
 		defer load.mutex.RUnlock()
 		load.interval.recordSample(sample)
 	}
-	load.stopRunner = h.startTask(ctx, func(ctx context.Context) { workload.Run(ctx, store, load.stream, options) })
+	load.stopRunner = h.startTask(ctx, func(ctx context.Context) { h.runWorkload(ctx, store, load.stream, options) })
 	return load
 }
 

@@ -24,6 +24,7 @@ type Summary struct {
 	// RoundTrip is measured on a link with the delay of Options.RoundTrip.
 	RoundTrip *workload.LatencySummary `json:"round_trip,omitempty"`
 	LoadFigures
+	StealFigures
 
 	Verified          bool   `json:"verified"`
 	VerificationError string `json:"verification_error,omitempty"`
@@ -57,6 +58,18 @@ func (f *ClientFigures) addClientFigures(other ClientFigures) {
 	f.Overloads += other.Overloads
 }
 
+func (f *ClientFigures) subtractClientFigures(earlier ClientFigures) {
+	for cause, count := range earlier.Aborts {
+		if f.Aborts[cause] -= count; f.Aborts[cause] == 0 {
+			delete(f.Aborts, cause)
+		}
+	}
+	f.ConflictAborts -= earlier.ConflictAborts
+	f.Rebuilds -= earlier.Rebuilds
+	f.Redirects -= earlier.Redirects
+	f.Overloads -= earlier.Overloads
+}
+
 // GetSummary implements Report.
 func (s *Summary) GetSummary() *Summary { return s }
 
@@ -84,7 +97,7 @@ type SwitchFigures struct {
 
 // startMeasurement discards the time spent on setup. No payment may be running.
 func (h *Harness) startMeasurement() {
-	h.payments = newRecorder()
+	h.payments, h.startCPUTimes = newRecorder(), readCPUTimes()
 	if h.roundTrip > 0 {
 		h.roundTrips.Store(workload.NewHistogram())
 	}
@@ -97,10 +110,8 @@ func (h *Harness) finishMeasurement() (Summary, SwitchFigures) {
 	if h.roundTrip > 0 {
 		summary.RoundTrip = new(h.roundTrips.Load().GetSummary())
 	}
-	for _, database := range h.measuredClients {
-		counts := database.GetStatistics()
-		summary.addClientFigures(ClientFigures{Aborts: counts.Aborts, Rebuilds: counts.Rebuilds, Redirects: counts.Redirects, Overloads: counts.Overloads})
-	}
+	summary.StealFigures, summary.ClientFigures = readCPUTimes().getStealSince(h.startCPUTimes), h.sumClientFigures()
+	summary.subtractClientFigures(h.capacityFigures)
 	return summary, summarizeSwitches(h.switches.pauses, h.switches.paymentLatency, h.switches.successorLatency, summary.ClientFigures)
 }
 

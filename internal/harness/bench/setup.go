@@ -3,7 +3,6 @@ package bench
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -34,15 +33,12 @@ func (f *SetupFigures) addSetupFigures(other SetupFigures) {
 	f.StartDelayMilliseconds = max(f.StartDelayMilliseconds, other.StartDelayMilliseconds)
 }
 
-// preloadClients gives clients the connections and routes of long-running ones.
-func (f *SetupFigures) preloadClients(ctx context.Context, clients ...*client.Client) {
+// measurePreload gives clients the connections and routes of long-running ones.
+func (f *SetupFigures) measurePreload(ctx context.Context, clients []*client.Client) {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	startTime := time.Now()
-	var err error
-	for _, database := range clients {
-		err = errors.Join(err, database.Preload(ctx))
-	}
+	err := preloadClients(ctx, clients)
 	f.Preloaded, f.PreloadMilliseconds = err == nil, convertToMilliseconds(time.Since(startTime))
 	if err != nil {
 		f.PreloadError = err.Error()

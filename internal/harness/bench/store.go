@@ -12,19 +12,34 @@ import (
 	"github.com/handoffdb/handoffdb/internal/util/wait"
 )
 
-// settleTimeout bounds the status query after a commit has timed out.
-const settleTimeout = 5 * time.Second
+// statusTimeout bounds the status query after a commit has timed out.
+const statusTimeout = 5 * time.Second
 
 // store runs the workload on HandoffDB.
 type store struct {
-	client    *client.Client
+	// clients is indexed by Request.ClientIndex. The first also loads and scans.
+	clients   []*client.Client
 	isOneShot bool
 	// tracer, if not nil, receives the result of each attempt of a payment.
 	tracer *abortTracer
 }
 
 // NewStore returns a store that runs the standard interactive payment on database.
-func NewStore(database *client.Client) workload.Store { return store{client: database} }
+func NewStore(database *client.Client) workload.Store {
+	return store{clients: []*client.Client{database}}
+}
+
+func (s store) getClient(request workload.Request) *client.Client {
+	return s.clients[request.ClientIndex]
+}
+
+// countUnknownOutcomes includes those that a status query then decided.
+func (s store) countUnknownOutcomes() (count uint64) {
+	for _, database := range s.clients {
+		count += database.GetStatistics().UnknownOutcomes
+	}
+	return count
+}
 
 // InsertRows fails on an existing key, so that a benchmark never overwrites data.
 func (s store) InsertRows(ctx context.Context, rows []workload.Row) error {
@@ -32,7 +47,7 @@ func (s store) InsertRows(ctx context.Context, rows []workload.Row) error {
 	for index, row := range rows {
 		operations[index] = client.Insert(row.Key, row.Value)
 	}
-	err := retryWhileRetryable(ctx, func(ctx context.Context) error { return s.client.Apply(ctx, operations...) })
+	err := retryWhileRetryable(ctx, func(ctx context.Context) error { return s.clients[0].Apply(ctx, operations...) })
 	if _, exists := errors.AsType[*client.ConditionError](err); exists {
 		return fmt.Errorf("the accounts are already loaded: %w", err)
 	}
@@ -40,7 +55,8 @@ func (s store) InsertRows(ctx context.Context, rows []workload.Row) error {
 }
 
 func (s store) ExecutePayment(ctx context.Context, request workload.Request) error {
-	return settleOutcome(ctx, s.client, s.client.Run(ctx, func(txn *client.Txn) error {
+	database := s.getClient(request)
+	return forceOutcome(ctx, database, database.Run(ctx, func(txn *client.Txn) error {
 		startTime := time.Now()
 		err := s.executeAttempt(ctx, txn, request)
 		if err != nil && s.tracer != nil {
@@ -95,7 +111,7 @@ func ExecuteStatements(ctx context.Context, txn *client.Txn, request workload.Re
 
 func (s store) ScanRows(ctx context.Context, start, end []byte) iter.Seq2[workload.Row, error] {
 	return func(yield func(workload.Row, error) bool) {
-		for row, err := range s.client.Scan(ctx, start, end) {
+		for row, err := range s.clients[0].Scan(ctx, start, end) {
 			if !yield(workload.Row(row), err) {
 				return
 			}
@@ -103,14 +119,14 @@ func (s store) ScanRows(ctx context.Context, start, end []byte) iter.Seq2[worklo
 	}
 }
 
-// settleOutcome returns commitErr, unless it reports an unknown outcome. It then
+// forceOutcome returns commitErr, unless it reports an unknown outcome. It then
 // queries the status, and returns workload.ErrOutcomeUnknown if that fails too.
-func settleOutcome(ctx context.Context, database *client.Client, commitErr error) error {
+func forceOutcome(ctx context.Context, database *client.Client, commitErr error) error {
 	unknown, ok := errors.AsType[*client.OutcomeUnknownError](commitErr)
 	if !ok {
 		return commitErr
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), settleTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), statusTimeout)
 	defer cancel()
 	switch status, _ := database.GetStatus(ctx, unknown.TransactionID); status {
 	case client.StatusCommitted:

@@ -112,7 +112,7 @@ func RunStorm(ctx context.Context, h *Harness, options StormOptions) (*StormRepo
 	specification.LedgerBytes = options.WriteBytes - 2*workload.AccountBytes
 	stream := data.addStream(specification)
 	h.logProgress("opening %d transactions on the %d partitions of node %d", options.TransactionCount, len(s.moved), s.nodeID)
-	payments, err := openPayments(ctx, stream, []store{paymentStore}, options.TransactionCount)
+	payments, err := openPayments(ctx, stream, paymentStore, options.TransactionCount)
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,6 +61,47 @@ func TestRunIssuesAndRecordsPayments(t *testing.T) {
 			})
 		})
 	}
+}
+
+// blockedStore counts the payments of each client, none of which ends before its timeout.
+type blockedStore struct {
+	*memoryStore
+	countsByClient []atomic.Int64
+}
+
+func (s blockedStore) ExecutePayment(ctx context.Context, request Request) error {
+	s.countsByClient[request.ClientIndex].Add(1)
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestOpenLoopRefusesArrivalsBeyondClientLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clientCount, limit, timeoutCount = 5, 3, 4
+		layout := newTestLayout(2, 100)
+		store := blockedStore{loadMemoryStore(t, layout), make([]atomic.Int64, clientCount)}
+		stream := NewStream(layout, newTestSpecification(PatternZipf, 0.2))
+		ctx, cancel := context.WithTimeout(t.Context(), timeoutCount*time.Second-time.Millisecond)
+		defer cancel()
+		var refusedCount atomic.Int64
+		Run(ctx, store, stream, RunOptions{Rate: 1000, ClientCount: clientCount, ClientInFlightLimit: limit, Timeout: time.Second,
+			RecordSample: func(sample Sample) {
+				if errors.Is(sample.Err, ErrRefused) {
+					refusedCount.Add(1)
+				}
+			}})
+
+		for index := range store.countsByClient {
+			if actual := store.countsByClient[index].Load(); actual != limit*timeoutCount {
+				t.Errorf("client %d sent %d payments, expected %d", index, actual, limit*timeoutCount)
+			}
+		}
+		const expectedIssuedCount = clientCount * limit * timeoutCount
+		if actual := stream.GetReceipt().IssuedCount; actual != expectedIssuedCount {
+			t.Errorf("IssuedCount = %d, expected %d", actual, expectedIssuedCount)
+		}
+		checkRatio(t, "refused arrivals", float64(refusedCount.Load()), 1000*timeoutCount-expectedIssuedCount, 0.15)
+	})
 }
 
 func TestHistogramMergesEncodedSamples(t *testing.T) {

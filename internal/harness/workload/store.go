@@ -31,6 +31,8 @@ type Request struct {
 	Ledger             Row
 	// IsHotPayee selects a credit by atomic add, without reading the payee.
 	IsHotPayee bool
+	// ClientIndex is the simulated client that sends the payment, below RunOptions.ClientCount.
+	ClientIndex int
 }
 
 // Store is a database under test. It must be safe for concurrent use.
