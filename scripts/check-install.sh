@@ -19,9 +19,9 @@ echo "== Release archive"
 archive=$("$root/scripts/release.sh" dist)
 (cd dist && sha256sum --check ./*.sha256)
 tar -xzf "$archive"
-./handoffdb-*/handoffdb demo --duration 2s
+"./$(basename "$archive" .tar.gz)/handoffdb" demo --duration 2s
 for page in handoffdb-*/*.md handoffdb-*/*/*.md; do
-	for target in $(grep -oE '[^]]\]\([^#:)]*[./][^#:)]*[#)]' "$page" | sed 's/.*(//; s/.$//'); do
+	grep -oE '[^]]\]\([^#:)]*[./][^#:)]*[#)]' "$page" | sed 's/.*(//; s/.$//' | while read -r target; do
 		[ -e "$(dirname "$page")/$target" ] || { echo "$page links to $target, which the archive lacks" >&2; exit 1; }
 	done
 done

@@ -33,7 +33,7 @@ export function updateChildren(parent, contents) {
   const remainingKeys = new Set(keys);
   /** @type {Map<string, ChildNode>} */
   const existing = new Map();
-  for (const child of [...parent.childNodes]) {
+  for (const child of Array.from(parent.childNodes)) {
     const key = nodeKeys.get(child) ?? "";
     if (remainingKeys.has(key)) existing.set(key, child);
     else child.remove();
