@@ -35,7 +35,7 @@ func TestHandoffIsValidOnlyIfSealedAndForOneTerm(t *testing.T) {
 	checkAfterRestart()
 }
 
-func TestWatermarkNeedsBothClocksToAdvance(t *testing.T) {
+func TestExpiryTimestampNeedsBothClocksToAdvance(t *testing.T) {
 	const startTime, retention = 1000, 100
 	testCases := []struct {
 		name                 string

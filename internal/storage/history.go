@@ -110,7 +110,7 @@ func (c *undoCursor) readValue(prefix []byte, timestamp int64) (value *api.Value
 		if value == nil && record.Timestamp > timestamp {
 			value = record.Previous
 		} else if value != nil && record.Timestamp <= timestamp {
-			// Only credits are applied out of timestamp order.
+			// Only increments are applied out of timestamp order.
 			value = &api.Value{Found: true, Value: addIncrement(value.Value, record.Delta)}
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
-func TestPromotionDoesNotStoreATransactionTwice(t *testing.T) {
+func TestIntentResolutionDoesNotStoreATransactionTwice(t *testing.T) {
 	const rowCount, valueBytes = 20, 10_000
 	memory, store, p := newTestPartition(1 << 20)
 	record := &logpb.TransactionRecord{Id: make([]byte, api.TransactionIDBytes)}

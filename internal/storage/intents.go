@@ -29,7 +29,7 @@ func getIntentResolutionBytes(write *api.Mutation) int {
 	return len(write.Key) + len(write.Value) + resolvedRowOverhead
 }
 
-// GetOwner returns the provisional owner record of id, or nil.
+// GetOwner returns the intent owner record of id, or nil.
 func (i *Intents) GetOwner(id []byte) *logpb.IntentOwner {
 	for _, owner := range i.state.Owners {
 		if bytes.Equal(owner.Id, id) {
@@ -39,13 +39,13 @@ func (i *Intents) GetOwner(id []byte) *logpb.IntentOwner {
 	return nil
 }
 
-// HasUnresolved reports whether committed provisional writes exist.
+// HasUnresolved reports whether committed intents exist.
 func (i *Intents) HasUnresolved() bool { return i.getOldestCommittedOwner() != nil }
 
-// CountUnresolvedOwners returns the number of committed transactions with provisional writes.
+// CountUnresolvedOwners returns the number of committed transactions with intents.
 func (i *Intents) CountUnresolvedOwners() int { return len(i.listLayers(View{})) }
 
-// HasUnresolvedKey reports whether key has a committed provisional write.
+// HasUnresolvedKey reports whether key has a committed intent.
 func (i *Intents) HasUnresolvedKey(key []byte) bool {
 	return slices.ContainsFunc(i.state.Owners, func(owner *logpb.IntentOwner) bool {
 		return owner.CommitTimestamp != 0 && i.HasKey(owner, key)

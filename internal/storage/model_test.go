@@ -25,7 +25,7 @@ type modelWrite struct {
 	timestamp int64
 }
 
-// modelTransaction holds its keys exclusively, unless it only credits them.
+// modelTransaction holds its keys exclusively, unless it only increments them.
 type modelTransaction struct {
 	id     []byte
 	writes map[string]*api.Mutation
@@ -233,7 +233,7 @@ func (m *model) runCleanup() {
 	m.apply(&logpb.Command{Body: &logpb.Command_TrimUndoCount{TrimUndoCount: uint32(m.drawInt(1, 5))}})
 }
 
-// checkReclamation requires that cleanup leaves no undo record or provisional write.
+// checkReclamation requires that cleanup leaves no undo record or intent.
 func (m *model) checkReclamation() {
 	for len(m.open) > 0 {
 		m.advanceTransaction()

@@ -27,7 +27,7 @@ func (p *Prober) Start(partition *Partition, maxBytes int) {
 	*p = Prober{partition: partition, maxBytes: maxBytes, remainingBytes: maxBytes, rowKey: p.rowKey}
 }
 
-// ProbeKey covers a request's key: all its provisional writes, which the lock test reads, and
+// ProbeKey covers a request's key: all its intents, which the lock test reads, and
 // its row if readsRow.
 func (p *Prober) ProbeKey(key []byte, readsRow bool) { p.probeLayers(key, readsRow, true) }
 

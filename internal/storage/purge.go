@@ -58,7 +58,7 @@ func (p *PurgePlanner) PlanPage(maxCount, maxBytes int, mayAsk func(partitionID 
 		if !isKept && (!outcome.IsCommitted() || id.StartTime() < p.minTime || id.StartTime() >= p.endTime) {
 			return
 		}
-		// The home asks all participants, and they ask the home.
+		// The coordinator asks all participants, and they ask the coordinator.
 		askerIDs := outcome.Participants
 		if id.HomePartitionID() != p.partitionID {
 			askerIDs = []uint64{id.HomePartitionID()}

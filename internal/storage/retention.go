@@ -7,14 +7,14 @@ import (
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
-// applyRetentionTick advances the watermark. An ID expires only after both the
+// applyRetentionTick advances the expiry timestamp. An ID expires only after both the
 // monotonic and the wall clock have advanced by the retention, so a clock jump
 // cannot expire an outcome early.
 func (o *Outcomes) applyRetentionTick(tick *logpb.RetentionTick, now time.Duration) {
 	state := o.state
 	o.RetentionTickTime = now
 	state.Marks = slices.DeleteFunc(state.Marks, func(mark *logpb.RetentionMark) bool {
-		// Every tick bounds the mark. A watermark in the future, which refuses all new
+		// Every tick bounds the mark. An expiry timestamp in the future, which refuses all new
 		// transactions, thus needs a clock that is ahead for the whole retention.
 		mark.Age += tick.Elapsed
 		mark.StartTime = min(mark.StartTime, tick.WallTime-mark.Age)
@@ -28,7 +28,7 @@ func (o *Outcomes) applyRetentionTick(tick *logpb.RetentionTick, now time.Durati
 }
 
 // GetPurgeLimit returns the start time before which outcomes have expired. A loss advances
-// the watermark too, but the surviving outcomes are kept until the retention has passed it.
+// the expiry timestamp too, but the surviving outcomes are kept until the retention has passed it.
 func (o *Outcomes) GetPurgeLimit() int64 {
 	if o.state.ExpiryTimestamp <= o.state.LostBefore {
 		return o.state.PurgedBefore

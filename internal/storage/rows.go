@@ -29,7 +29,7 @@ type Rows struct {
 
 // View selects the data that a read sees. The zero value is the committed state.
 type View struct {
-	// TransactionID adds that transaction's provisional writes.
+	// TransactionID adds that transaction's intents.
 	TransactionID []byte
 	// Timestamp, if not 0, hides later commits. A pin must cover it.
 	Timestamp int64
@@ -39,7 +39,7 @@ func (v View) includes(owner *logpb.IntentOwner) bool {
 	return owner.CommitTimestamp != 0 && (v.Timestamp == 0 || owner.CommitTimestamp <= v.Timestamp)
 }
 
-// listLayers returns the provisional owners in view, highest precedence first.
+// listLayers returns the intent owners in view, highest precedence first.
 func (i *Intents) listLayers(view View) (layers []*logpb.IntentOwner) {
 	if own := i.GetOwner(view.TransactionID); own != nil {
 		layers = append(layers, own)

@@ -1,6 +1,3 @@
-// Package storage is the replicated state of partitions: rows, transaction
-// records and handoffs, and the deterministic function that applies log entries
-// to them. Nothing here is safe for concurrent use; each event loop has a Store.
 package storage
 
 import (

@@ -68,7 +68,7 @@ func (i meteredIterator) Value() []byte {
 }
 
 // ReplacesMoreThan reports whether committing the puts and deletes among the writes of
-// transaction id would read more than maxBytes: the unpromoted writes of their keys, its own
+// transaction id would read more than maxBytes: the unresolved intents of their keys, its own
 // included, and their rows if hasPin. It reads about that much at most. id holds the locks.
 func (r *Rows) ReplacesMoreThan(maxBytes int, id []byte, writes []*api.Mutation, hasPin bool) bool {
 	layers := r.intents.listLayers(View{TransactionID: id})
@@ -93,9 +93,9 @@ func (r *Rows) ReplacesMoreThan(maxBytes int, id []byte, writes []*api.Mutation,
 	return false
 }
 
-// PlanIntentResolution returns the size of a promotion that moves about maxBytes and, under a
+// PlanIntentResolution returns the size of an intent resolution that moves about maxBytes and, under a
 // pin, also copies about maxBytes to undo records at most. mayBeWritten selects the keys
-// that an earlier, unapplied entry may promote. They do not count toward the result,
+// that an earlier, unapplied entry may resolve. They do not count toward the result,
 // which would otherwise extend to rows that were not measured.
 func (r *Rows) PlanIntentResolution(maxBytes int, mayBeWritten func(key []byte) bool) (resolveBytes int) {
 	span, _ := r.intents.makeIntentSpan(r.intents.getOldestCommittedOwner(), nil, nil)

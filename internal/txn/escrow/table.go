@@ -8,6 +8,11 @@
 // floor, its ceiling and the 64-bit range. The end of a pending Add only removes orders, so
 // admission is the only check.
 //
+// A transaction that only adds to a key combines those Adds into one delta, with the range of
+// values on which they all succeed. For each key, a Table keeps the sums of the pending negative
+// and positive deltas, and their tightest floor and ceiling in two heaps. That gives the lowest
+// and highest possible value, and decides the next Add in constant time.
+//
 // The caller must prevent all other writes of a key that has a reservation. A Table is not
 // safe for concurrent use.
 package escrow

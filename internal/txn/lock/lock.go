@@ -4,6 +4,20 @@
 // younger waiter and every deadlock contains an older transaction that waits for
 // a younger holder. The caller breaks deadlocks by aborting such holders. A
 // Table never blocks and is not safe for concurrent use.
+//
+// Isolation is strict two-phase locking, with Shared and Exclusive locks on keys and
+// ranges. Increment lets Adds run concurrently, whose bounds package escrow checks. An
+// owner can also hold external locks, which a callback tests: the intents of a large
+// transaction are their own locks, and take no memory here.
+//
+// A request that queues behind an older transaction gives up the locks that it has just
+// taken, except those of buffered writes; see ReleaseTentative.
+//
+// A key lock that no other transaction has requested is thin: a record in its owner's
+// buffer, found through a hash table. An open transaction is thus a few objects for the
+// garbage collector, however many keys it has. The first other request makes the lock an
+// entry of the ordered table, and a request for a range does so for all thin locks, of
+// which there are at most 16,384.
 package lock
 
 import (
@@ -14,13 +28,13 @@ import (
 	"github.com/handoffdb/handoffdb/internal/util/indexset"
 )
 
-// Mode is a set of access rights. Holding Shared and Credit equals Exclusive.
+// Mode is a set of access rights. Holding Shared and Increment equals Exclusive.
 type Mode uint8
 
 const (
 	// Shared permits reading.
 	Shared Mode = 1
-	// Credit permits commutative additions, concurrently with other credits.
+	// Increment permits commutative additions, concurrently with other increments.
 	Increment Mode = 2
 	// Exclusive permits everything.
 	Exclusive = Shared | Increment

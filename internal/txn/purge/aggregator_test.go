@@ -40,7 +40,7 @@ func newTestCluster(nodeCount uint64) *testCluster {
 	return c
 }
 
-// runSteps advances the watermark by 1 in each step, and checks every summary.
+// runSteps advances the expiry timestamp by 1 in each step, and checks every summary.
 func (c *testCluster) runSteps(t *testing.T, count int) {
 	for range count {
 		c.expiryTimestamp++

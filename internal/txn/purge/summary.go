@@ -5,6 +5,15 @@
 // The nodes form a tree, which merges these statements on the way up and returns the result
 // on the way down. A statement stays true, so a lost, late or repeated message, a wrong
 // clock or a second root can only keep outcomes longer.
+//
+// Each node has up to four children. In each step of 1/128 of the retention, a node sends its
+// parent the lowest timestamp of its subtree, and the changes in the set of partitions that have
+// reached it. The reply holds the root's Summary. A node whose parent does not reply tries the
+// nodes with lower IDs, and then the next three.
+//
+// A partition whose timestamp stays behind the highest expiry timestamp, without progress for
+// eight steps, is left out of the set, and is silent. Package retention keeps the commits that
+// name it, and deletes the others.
 package purge
 
 import (
