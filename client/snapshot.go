@@ -138,11 +138,7 @@ func (s *Snapshot) Get(ctx context.Context, key []byte) (value []byte, found boo
 // in key order. An error is yielded last.
 func (s *Snapshot) Scan(ctx context.Context, start, end []byte) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
-		err := convertValidationError(api.ValidateRange(start, end))
-		if clampedStart, clampedEnd := s.bounds.ClampRange(start, end); !bytes.Equal(clampedStart, start) || !bytes.Equal(clampedEnd, end) {
-			err = newInvalidError("range [%q, %q) is outside the snapshot's range [%q, %q)", start, end, s.bounds.Start, s.bounds.End)
-		}
-		if err != nil {
+		if err := s.validateRange(start, end); err != nil {
 			yield(Row{}, err)
 			return
 		}
@@ -153,6 +149,13 @@ func (s *Snapshot) Scan(ctx context.Context, start, end []byte) iter.Seq2[Row, e
 			return s.client.readPage(ctx, s.view, start, end)
 		})
 	}
+}
+
+func (s *Snapshot) validateRange(start, end []byte) error {
+	if clampedStart, clampedEnd := s.bounds.ClampRange(start, end); !bytes.Equal(clampedStart, start) || !bytes.Equal(clampedEnd, end) {
+		return newInvalidError("range [%q, %q) is outside the snapshot's range [%q, %q)", start, end, s.bounds.Start, s.bounds.End)
+	}
+	return convertValidationError(api.ValidateRange(start, end))
 }
 
 // Close releases the snapshot. It does not block. The Client repeats the release in the

@@ -162,7 +162,7 @@ func (x Operation_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Operation_Kind.Descriptor instead.
 func (Operation_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{11, 0}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type BeginRequest struct {
@@ -234,6 +234,8 @@ type BeginResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransactionId string                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	Token         []byte                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	// The partition of BeginRequest.key.
+	Partition     *Partition `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,6 +284,92 @@ func (x *BeginResponse) GetToken() []byte {
 	return nil
 }
 
+func (x *BeginResponse) GetPartition() *Partition {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+// The gateway's cached route of the keys in [start, end). A stale one only costs time.
+type Partition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Start []byte                 `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	// Increases when the range changes.
+	RangeGeneration uint64 `protobuf:"varint,4,opt,name=range_generation,json=rangeGeneration,proto3" json:"range_generation,omitempty"`
+	// 0 if unknown.
+	LeaderNodeId  uint64 `protobuf:"varint,5,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Partition) Reset() {
+	*x = Partition{}
+	mi := &file_gateway_gateway_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Partition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Partition) ProtoMessage() {}
+
+func (x *Partition) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Partition.ProtoReflect.Descriptor instead.
+func (*Partition) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Partition) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Partition) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Partition) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *Partition) GetRangeGeneration() uint64 {
+	if x != nil {
+		return x.RangeGeneration
+	}
+	return 0
+}
+
+func (x *Partition) GetLeaderNodeId() uint64 {
+	if x != nil {
+		return x.LeaderNodeId
+	}
+	return 0
+}
+
 // Executes writes, then reads, then scan. All are optional.
 type ExecuteRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -296,7 +384,7 @@ type ExecuteRequest struct {
 
 func (x *ExecuteRequest) Reset() {
 	*x = ExecuteRequest{}
-	mi := &file_gateway_gateway_proto_msgTypes[2]
+	mi := &file_gateway_gateway_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +396,7 @@ func (x *ExecuteRequest) String() string {
 func (*ExecuteRequest) ProtoMessage() {}
 
 func (x *ExecuteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[2]
+	mi := &file_gateway_gateway_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +409,7 @@ func (x *ExecuteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteRequest.ProtoReflect.Descriptor instead.
 func (*ExecuteRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{2}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ExecuteRequest) GetToken() []byte {
@@ -367,7 +455,7 @@ type ExecuteResponse struct {
 
 func (x *ExecuteResponse) Reset() {
 	*x = ExecuteResponse{}
-	mi := &file_gateway_gateway_proto_msgTypes[3]
+	mi := &file_gateway_gateway_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +467,7 @@ func (x *ExecuteResponse) String() string {
 func (*ExecuteResponse) ProtoMessage() {}
 
 func (x *ExecuteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[3]
+	mi := &file_gateway_gateway_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +480,7 @@ func (x *ExecuteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteResponse.ProtoReflect.Descriptor instead.
 func (*ExecuteResponse) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{3}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ExecuteResponse) GetToken() []byte {
@@ -435,7 +523,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_gateway_gateway_proto_msgTypes[4]
+	mi := &file_gateway_gateway_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +535,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[4]
+	mi := &file_gateway_gateway_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +548,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{4}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Write) GetKey() []byte {
@@ -495,7 +583,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_gateway_gateway_proto_msgTypes[5]
+	mi := &file_gateway_gateway_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +595,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[5]
+	mi := &file_gateway_gateway_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +608,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{5}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Read) GetKey() []byte {
@@ -550,7 +638,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_gateway_gateway_proto_msgTypes[6]
+	mi := &file_gateway_gateway_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +650,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[6]
+	mi := &file_gateway_gateway_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +663,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{6}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Range) GetStart() []byte {
@@ -609,7 +697,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_gateway_gateway_proto_msgTypes[7]
+	mi := &file_gateway_gateway_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +709,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[7]
+	mi := &file_gateway_gateway_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +722,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{7}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Value) GetFound() bool {
@@ -661,7 +749,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_gateway_gateway_proto_msgTypes[8]
+	mi := &file_gateway_gateway_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +761,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[8]
+	mi := &file_gateway_gateway_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +774,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{8}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Row) GetKey() []byte {
@@ -715,7 +803,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_gateway_gateway_proto_msgTypes[9]
+	mi := &file_gateway_gateway_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +815,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[9]
+	mi := &file_gateway_gateway_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +828,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{9}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CommitRequest) GetToken() []byte {
@@ -765,7 +853,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_gateway_gateway_proto_msgTypes[10]
+	mi := &file_gateway_gateway_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +865,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[10]
+	mi := &file_gateway_gateway_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +878,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{10}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{11}
 }
 
 // A field that the kind does not use must be unset. The kind decides which of floor and
@@ -818,7 +906,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_gateway_gateway_proto_msgTypes[11]
+	mi := &file_gateway_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +918,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[11]
+	mi := &file_gateway_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +931,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{11}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Operation) GetKind() Operation_Kind {
@@ -935,7 +1023,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_gateway_gateway_proto_msgTypes[12]
+	mi := &file_gateway_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1035,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[12]
+	mi := &file_gateway_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1048,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{12}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RollbackRequest) GetToken() []byte {
@@ -979,7 +1067,7 @@ type RollbackResponse struct {
 
 func (x *RollbackResponse) Reset() {
 	*x = RollbackResponse{}
-	mi := &file_gateway_gateway_proto_msgTypes[13]
+	mi := &file_gateway_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1079,7 @@ func (x *RollbackResponse) String() string {
 func (*RollbackResponse) ProtoMessage() {}
 
 func (x *RollbackResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[13]
+	mi := &file_gateway_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1092,7 @@ func (x *RollbackResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackResponse.ProtoReflect.Descriptor instead.
 func (*RollbackResponse) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{13}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RollbackResponse) GetStatus() Status {
@@ -1025,7 +1113,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_gateway_gateway_proto_msgTypes[14]
+	mi := &file_gateway_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1125,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[14]
+	mi := &file_gateway_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1138,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{14}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetStatusRequest) GetTransactionId() string {
@@ -1076,7 +1164,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_gateway_gateway_proto_msgTypes[15]
+	mi := &file_gateway_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1176,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[15]
+	mi := &file_gateway_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1189,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{15}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetStatusResponse) GetStatus() Status {
@@ -1120,7 +1208,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_gateway_gateway_proto_msgTypes[16]
+	mi := &file_gateway_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1220,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[16]
+	mi := &file_gateway_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1233,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{16}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetRequest) GetKey() []byte {
@@ -1165,7 +1253,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_gateway_gateway_proto_msgTypes[17]
+	mi := &file_gateway_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1265,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[17]
+	mi := &file_gateway_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1278,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{17}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetResponse) GetFound() bool {
@@ -1216,7 +1304,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_gateway_gateway_proto_msgTypes[18]
+	mi := &file_gateway_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1316,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[18]
+	mi := &file_gateway_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1329,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{18}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ScanRequest) GetRange() *Range {
@@ -1260,7 +1348,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_gateway_gateway_proto_msgTypes[19]
+	mi := &file_gateway_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1360,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[19]
+	mi := &file_gateway_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1373,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{19}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -1293,6 +1381,688 @@ func (x *ScanResponse) GetRows() []*Row {
 		return x.Rows
 	}
 	return nil
+}
+
+type OpenSnapshotRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	// Empty for the end of the key space.
+	End []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	// The lifetime of the snapshot, at most 24 hours. 0 means 5 minutes.
+	TimeoutMs     uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenSnapshotRequest) Reset() {
+	*x = OpenSnapshotRequest{}
+	mi := &file_gateway_gateway_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenSnapshotRequest) ProtoMessage() {}
+
+func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*OpenSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *OpenSnapshotRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *OpenSnapshotRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *OpenSnapshotRequest) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+type OpenSnapshotResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SnapshotToken []byte                 `protobuf:"bytes,1,opt,name=snapshot_token,json=snapshotToken,proto3" json:"snapshot_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenSnapshotResponse) Reset() {
+	*x = OpenSnapshotResponse{}
+	mi := &file_gateway_gateway_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenSnapshotResponse) ProtoMessage() {}
+
+func (x *OpenSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*OpenSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *OpenSnapshotResponse) GetSnapshotToken() []byte {
+	if x != nil {
+		return x.SnapshotToken
+	}
+	return nil
+}
+
+type ReadSnapshotRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SnapshotToken []byte                 `protobuf:"bytes,1,opt,name=snapshot_token,json=snapshotToken,proto3" json:"snapshot_token,omitempty"`
+	// Must be inside the snapshot's range.
+	//
+	// Types that are valid to be assigned to Selection:
+	//
+	//	*ReadSnapshotRequest_Key
+	//	*ReadSnapshotRequest_Range
+	Selection     isReadSnapshotRequest_Selection `protobuf_oneof:"selection"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadSnapshotRequest) Reset() {
+	*x = ReadSnapshotRequest{}
+	mi := &file_gateway_gateway_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadSnapshotRequest) ProtoMessage() {}
+
+func (x *ReadSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*ReadSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ReadSnapshotRequest) GetSnapshotToken() []byte {
+	if x != nil {
+		return x.SnapshotToken
+	}
+	return nil
+}
+
+func (x *ReadSnapshotRequest) GetSelection() isReadSnapshotRequest_Selection {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
+}
+
+func (x *ReadSnapshotRequest) GetKey() []byte {
+	if x != nil {
+		if x, ok := x.Selection.(*ReadSnapshotRequest_Key); ok {
+			return x.Key
+		}
+	}
+	return nil
+}
+
+func (x *ReadSnapshotRequest) GetRange() *Range {
+	if x != nil {
+		if x, ok := x.Selection.(*ReadSnapshotRequest_Range); ok {
+			return x.Range
+		}
+	}
+	return nil
+}
+
+type isReadSnapshotRequest_Selection interface {
+	isReadSnapshotRequest_Selection()
+}
+
+type ReadSnapshotRequest_Key struct {
+	// Yields one row, or none if the key is absent.
+	Key []byte `protobuf:"bytes,2,opt,name=key,proto3,oneof"`
+}
+
+type ReadSnapshotRequest_Range struct {
+	Range *Range `protobuf:"bytes,3,opt,name=range,proto3,oneof"`
+}
+
+func (*ReadSnapshotRequest_Key) isReadSnapshotRequest_Selection() {}
+
+func (*ReadSnapshotRequest_Range) isReadSnapshotRequest_Selection() {}
+
+type ReadSnapshotResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rows  []*Row                 `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	// If not empty, the range continues at this key, even if rows is empty.
+	ResumeKey     []byte `protobuf:"bytes,2,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadSnapshotResponse) Reset() {
+	*x = ReadSnapshotResponse{}
+	mi := &file_gateway_gateway_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadSnapshotResponse) ProtoMessage() {}
+
+func (x *ReadSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*ReadSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ReadSnapshotResponse) GetRows() []*Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *ReadSnapshotResponse) GetResumeKey() []byte {
+	if x != nil {
+		return x.ResumeKey
+	}
+	return nil
+}
+
+type CloseSnapshotRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SnapshotToken []byte                 `protobuf:"bytes,1,opt,name=snapshot_token,json=snapshotToken,proto3" json:"snapshot_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloseSnapshotRequest) Reset() {
+	*x = CloseSnapshotRequest{}
+	mi := &file_gateway_gateway_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloseSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloseSnapshotRequest) ProtoMessage() {}
+
+func (x *CloseSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloseSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*CloseSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *CloseSnapshotRequest) GetSnapshotToken() []byte {
+	if x != nil {
+		return x.SnapshotToken
+	}
+	return nil
+}
+
+type CloseSnapshotResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloseSnapshotResponse) Reset() {
+	*x = CloseSnapshotResponse{}
+	mi := &file_gateway_gateway_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloseSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloseSnapshotResponse) ProtoMessage() {}
+
+func (x *CloseSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloseSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*CloseSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{26}
+}
+
+// At most 64 KiB and 1,024 calls. Send a larger request as a unary call.
+type BatchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Calls []*Call                `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	// Calls of this or an earlier message to cancel. Each still gets a Result.
+	CancelledIds  []uint64 `protobuf:"varint,2,rep,packed,name=cancelled_ids,json=cancelledIds,proto3" json:"cancelled_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchRequest) Reset() {
+	*x = BatchRequest{}
+	mi := &file_gateway_gateway_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchRequest) ProtoMessage() {}
+
+func (x *BatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
+func (*BatchRequest) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *BatchRequest) GetCalls() []*Call {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+func (x *BatchRequest) GetCancelledIds() []uint64 {
+	if x != nil {
+		return x.CancelledIds
+	}
+	return nil
+}
+
+type Call struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unique among the running calls of the stream, and repeated in the Result.
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The name of a unary method, such as "Commit".
+	Method string `protobuf:"bytes,2,opt,name=method,proto3" json:"method,omitempty"`
+	// The encoded request of method.
+	Request []byte `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	// The deadline of this call. 0 leaves only that of the stream.
+	TimeoutMs uint32 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// For an Execute, Commit or Rollback whose token is one that Begin returned.
+	Derivation *Derivation `protobuf:"bytes,5,opt,name=derivation,proto3" json:"derivation,omitempty"`
+	// A Partition.id, whose route the Result then reports.
+	PartitionId   uint64 `protobuf:"varint,6,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Call) Reset() {
+	*x = Call{}
+	mi := &file_gateway_gateway_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Call) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Call) ProtoMessage() {}
+
+func (x *Call) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Call.ProtoReflect.Descriptor instead.
+func (*Call) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Call) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Call) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *Call) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *Call) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *Call) GetDerivation() *Derivation {
+	if x != nil {
+		return x.Derivation
+	}
+	return nil
+}
+
+func (x *Call) GetPartitionId() uint64 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+// Names a further transaction by a token from Begin, so that it needs no Begin of its own.
+// It is part of the request: a resent call must repeat it.
+type Derivation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time since Begin returned, at most an hour. Each transaction of one token needs
+	// another value. Its ID is that of Begin, with this added to the first 16 hexadecimal digits.
+	StartOffsetNs uint64 `protobuf:"varint,1,opt,name=start_offset_ns,json=startOffsetNs,proto3" json:"start_offset_ns,omitempty"`
+	// For a rerun: the time since the first attempt began. It has the effect of previous_token.
+	AgeNs         uint64 `protobuf:"varint,2,opt,name=age_ns,json=ageNs,proto3" json:"age_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Derivation) Reset() {
+	*x = Derivation{}
+	mi := &file_gateway_gateway_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Derivation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Derivation) ProtoMessage() {}
+
+func (x *Derivation) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Derivation.ProtoReflect.Descriptor instead.
+func (*Derivation) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Derivation) GetStartOffsetNs() uint64 {
+	if x != nil {
+		return x.StartOffsetNs
+	}
+	return 0
+}
+
+func (x *Derivation) GetAgeNs() uint64 {
+	if x != nil {
+		return x.AgeNs
+	}
+	return 0
+}
+
+type BatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of their completion.
+	Results []*Result `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// The gateway's node. Only the first message has it, which is sent at once and has no results.
+	NodeId        uint64 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchResponse) Reset() {
+	*x = BatchResponse{}
+	mi := &file_gateway_gateway_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchResponse) ProtoMessage() {}
+
+func (x *BatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchResponse.ProtoReflect.Descriptor instead.
+func (*BatchResponse) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *BatchResponse) GetResults() []*Result {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *BatchResponse) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+type Result struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The encoded response, if code is 0.
+	Response []byte `protobuf:"bytes,2,opt,name=response,proto3" json:"response,omitempty"`
+	// The gRPC status and trailers that the unary call would have had.
+	Code     uint32            `protobuf:"varint,3,opt,name=code,proto3" json:"code,omitempty"`
+	Message  string            `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
+	Trailers map[string][]byte `protobuf:"bytes,5,rep,name=trailers,proto3" json:"trailers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The route of Call.partition_id after the call, or 0 if unknown.
+	RangeGeneration uint64 `protobuf:"varint,6,opt,name=range_generation,json=rangeGeneration,proto3" json:"range_generation,omitempty"`
+	LeaderNodeId    uint64 `protobuf:"varint,7,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Result) Reset() {
+	*x = Result{}
+	mi := &file_gateway_gateway_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Result) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Result) ProtoMessage() {}
+
+func (x *Result) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Result.ProtoReflect.Descriptor instead.
+func (*Result) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Result) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Result) GetResponse() []byte {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
+func (x *Result) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *Result) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *Result) GetTrailers() map[string][]byte {
+	if x != nil {
+		return x.Trailers
+	}
+	return nil
+}
+
+func (x *Result) GetRangeGeneration() uint64 {
+	if x != nil {
+		return x.RangeGeneration
+	}
+	return 0
+}
+
+func (x *Result) GetLeaderNodeId() uint64 {
+	if x != nil {
+		return x.LeaderNodeId
+	}
+	return 0
 }
 
 var File_gateway_gateway_proto protoreflect.FileDescriptor
@@ -1304,10 +2074,17 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12%\n" +
-	"\x0eprevious_token\x18\x03 \x01(\fR\rpreviousToken\"L\n" +
+	"\x0eprevious_token\x18\x03 \x01(\fR\rpreviousToken\"\x8b\x01\n" +
 	"\rBeginResponse\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\fR\x05token\"\xbe\x01\n" +
+	"\x05token\x18\x02 \x01(\fR\x05token\x12=\n" +
+	"\tpartition\x18\x03 \x01(\v2\x1f.handoffdb.gateway.v1.PartitionR\tpartition\"\x94\x01\n" +
+	"\tPartition\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\x12)\n" +
+	"\x10range_generation\x18\x04 \x01(\x04R\x0frangeGeneration\x12$\n" +
+	"\x0eleader_node_id\x18\x05 \x01(\x04R\fleaderNodeId\"\xbe\x01\n" +
 	"\x0eExecuteRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x123\n" +
 	"\x06writes\x18\x02 \x03(\v2\x1b.handoffdb.gateway.v1.WriteR\x06writes\x120\n" +
@@ -1385,13 +2162,63 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\vScanRequest\x121\n" +
 	"\x05range\x18\x01 \x01(\v2\x1b.handoffdb.gateway.v1.RangeR\x05range\"=\n" +
 	"\fScanResponse\x12-\n" +
-	"\x04rows\x18\x01 \x03(\v2\x19.handoffdb.gateway.v1.RowR\x04rows*t\n" +
+	"\x04rows\x18\x01 \x03(\v2\x19.handoffdb.gateway.v1.RowR\x04rows\"\\\n" +
+	"\x13OpenSnapshotRequest\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"=\n" +
+	"\x14OpenSnapshotResponse\x12%\n" +
+	"\x0esnapshot_token\x18\x01 \x01(\fR\rsnapshotToken\"\x92\x01\n" +
+	"\x13ReadSnapshotRequest\x12%\n" +
+	"\x0esnapshot_token\x18\x01 \x01(\fR\rsnapshotToken\x12\x12\n" +
+	"\x03key\x18\x02 \x01(\fH\x00R\x03key\x123\n" +
+	"\x05range\x18\x03 \x01(\v2\x1b.handoffdb.gateway.v1.RangeH\x00R\x05rangeB\v\n" +
+	"\tselection\"d\n" +
+	"\x14ReadSnapshotResponse\x12-\n" +
+	"\x04rows\x18\x01 \x03(\v2\x19.handoffdb.gateway.v1.RowR\x04rows\x12\x1d\n" +
+	"\n" +
+	"resume_key\x18\x02 \x01(\fR\tresumeKey\"=\n" +
+	"\x14CloseSnapshotRequest\x12%\n" +
+	"\x0esnapshot_token\x18\x01 \x01(\fR\rsnapshotToken\"\x17\n" +
+	"\x15CloseSnapshotResponse\"e\n" +
+	"\fBatchRequest\x120\n" +
+	"\x05calls\x18\x01 \x03(\v2\x1a.handoffdb.gateway.v1.CallR\x05calls\x12#\n" +
+	"\rcancelled_ids\x18\x02 \x03(\x04R\fcancelledIds\"\xcc\x01\n" +
+	"\x04Call\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
+	"\x06method\x18\x02 \x01(\tR\x06method\x12\x18\n" +
+	"\arequest\x18\x03 \x01(\fR\arequest\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12@\n" +
+	"\n" +
+	"derivation\x18\x05 \x01(\v2 .handoffdb.gateway.v1.DerivationR\n" +
+	"derivation\x12!\n" +
+	"\fpartition_id\x18\x06 \x01(\x04R\vpartitionId\"K\n" +
+	"\n" +
+	"Derivation\x12&\n" +
+	"\x0fstart_offset_ns\x18\x01 \x01(\x04R\rstartOffsetNs\x12\x15\n" +
+	"\x06age_ns\x18\x02 \x01(\x04R\x05ageNs\"`\n" +
+	"\rBatchResponse\x126\n" +
+	"\aresults\x18\x01 \x03(\v2\x1c.handoffdb.gateway.v1.ResultR\aresults\x12\x17\n" +
+	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\"\xb8\x02\n" +
+	"\x06Result\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
+	"\bresponse\x18\x02 \x01(\fR\bresponse\x12\x12\n" +
+	"\x04code\x18\x03 \x01(\rR\x04code\x12\x18\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\x12F\n" +
+	"\btrailers\x18\x05 \x03(\v2*.handoffdb.gateway.v1.Result.TrailersEntryR\btrailers\x12)\n" +
+	"\x10range_generation\x18\x06 \x01(\x04R\x0frangeGeneration\x12$\n" +
+	"\x0eleader_node_id\x18\a \x01(\x04R\fleaderNodeId\x1a;\n" +
+	"\rTrailersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01*t\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STATUS_COMMITTED\x10\x01\x12\x12\n" +
 	"\x0eSTATUS_ABORTED\x10\x02\x12\x12\n" +
 	"\x0eSTATUS_EXPIRED\x10\x03\x12\x14\n" +
-	"\x10STATUS_UNDECIDED\x10\x042\xde\x04\n" +
+	"\x10STATUS_UNDECIDED\x10\x042\xec\a\n" +
 	"\aGateway\x12P\n" +
 	"\x05Begin\x12\".handoffdb.gateway.v1.BeginRequest\x1a#.handoffdb.gateway.v1.BeginResponse\x12V\n" +
 	"\aExecute\x12$.handoffdb.gateway.v1.ExecuteRequest\x1a%.handoffdb.gateway.v1.ExecuteResponse\x12S\n" +
@@ -1399,7 +2226,11 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\bRollback\x12%.handoffdb.gateway.v1.RollbackRequest\x1a&.handoffdb.gateway.v1.RollbackResponse\x12\\\n" +
 	"\tGetStatus\x12&.handoffdb.gateway.v1.GetStatusRequest\x1a'.handoffdb.gateway.v1.GetStatusResponse\x12J\n" +
 	"\x03Get\x12 .handoffdb.gateway.v1.GetRequest\x1a!.handoffdb.gateway.v1.GetResponse\x12O\n" +
-	"\x04Scan\x12!.handoffdb.gateway.v1.ScanRequest\x1a\".handoffdb.gateway.v1.ScanResponse0\x01B,Z*github.com/handoffdb/handoffdb/api/gatewayb\x06proto3"
+	"\x04Scan\x12!.handoffdb.gateway.v1.ScanRequest\x1a\".handoffdb.gateway.v1.ScanResponse0\x01\x12e\n" +
+	"\fOpenSnapshot\x12).handoffdb.gateway.v1.OpenSnapshotRequest\x1a*.handoffdb.gateway.v1.OpenSnapshotResponse\x12e\n" +
+	"\fReadSnapshot\x12).handoffdb.gateway.v1.ReadSnapshotRequest\x1a*.handoffdb.gateway.v1.ReadSnapshotResponse\x12h\n" +
+	"\rCloseSnapshot\x12*.handoffdb.gateway.v1.CloseSnapshotRequest\x1a+.handoffdb.gateway.v1.CloseSnapshotResponse\x12T\n" +
+	"\x05Batch\x12\".handoffdb.gateway.v1.BatchRequest\x1a#.handoffdb.gateway.v1.BatchResponse(\x010\x01B,Z*github.com/handoffdb/handoffdb/api/gatewayb\x06proto3"
 
 var (
 	file_gateway_gateway_proto_rawDescOnce sync.Once
@@ -1414,62 +2245,90 @@ func file_gateway_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_gateway_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_gateway_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_gateway_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_gateway_gateway_proto_goTypes = []any{
-	(Status)(0),               // 0: handoffdb.gateway.v1.Status
-	(Operation_Kind)(0),       // 1: handoffdb.gateway.v1.Operation.Kind
-	(*BeginRequest)(nil),      // 2: handoffdb.gateway.v1.BeginRequest
-	(*BeginResponse)(nil),     // 3: handoffdb.gateway.v1.BeginResponse
-	(*ExecuteRequest)(nil),    // 4: handoffdb.gateway.v1.ExecuteRequest
-	(*ExecuteResponse)(nil),   // 5: handoffdb.gateway.v1.ExecuteResponse
-	(*Write)(nil),             // 6: handoffdb.gateway.v1.Write
-	(*Read)(nil),              // 7: handoffdb.gateway.v1.Read
-	(*Range)(nil),             // 8: handoffdb.gateway.v1.Range
-	(*Value)(nil),             // 9: handoffdb.gateway.v1.Value
-	(*Row)(nil),               // 10: handoffdb.gateway.v1.Row
-	(*CommitRequest)(nil),     // 11: handoffdb.gateway.v1.CommitRequest
-	(*CommitResponse)(nil),    // 12: handoffdb.gateway.v1.CommitResponse
-	(*Operation)(nil),         // 13: handoffdb.gateway.v1.Operation
-	(*RollbackRequest)(nil),   // 14: handoffdb.gateway.v1.RollbackRequest
-	(*RollbackResponse)(nil),  // 15: handoffdb.gateway.v1.RollbackResponse
-	(*GetStatusRequest)(nil),  // 16: handoffdb.gateway.v1.GetStatusRequest
-	(*GetStatusResponse)(nil), // 17: handoffdb.gateway.v1.GetStatusResponse
-	(*GetRequest)(nil),        // 18: handoffdb.gateway.v1.GetRequest
-	(*GetResponse)(nil),       // 19: handoffdb.gateway.v1.GetResponse
-	(*ScanRequest)(nil),       // 20: handoffdb.gateway.v1.ScanRequest
-	(*ScanResponse)(nil),      // 21: handoffdb.gateway.v1.ScanResponse
+	(Status)(0),                   // 0: handoffdb.gateway.v1.Status
+	(Operation_Kind)(0),           // 1: handoffdb.gateway.v1.Operation.Kind
+	(*BeginRequest)(nil),          // 2: handoffdb.gateway.v1.BeginRequest
+	(*BeginResponse)(nil),         // 3: handoffdb.gateway.v1.BeginResponse
+	(*Partition)(nil),             // 4: handoffdb.gateway.v1.Partition
+	(*ExecuteRequest)(nil),        // 5: handoffdb.gateway.v1.ExecuteRequest
+	(*ExecuteResponse)(nil),       // 6: handoffdb.gateway.v1.ExecuteResponse
+	(*Write)(nil),                 // 7: handoffdb.gateway.v1.Write
+	(*Read)(nil),                  // 8: handoffdb.gateway.v1.Read
+	(*Range)(nil),                 // 9: handoffdb.gateway.v1.Range
+	(*Value)(nil),                 // 10: handoffdb.gateway.v1.Value
+	(*Row)(nil),                   // 11: handoffdb.gateway.v1.Row
+	(*CommitRequest)(nil),         // 12: handoffdb.gateway.v1.CommitRequest
+	(*CommitResponse)(nil),        // 13: handoffdb.gateway.v1.CommitResponse
+	(*Operation)(nil),             // 14: handoffdb.gateway.v1.Operation
+	(*RollbackRequest)(nil),       // 15: handoffdb.gateway.v1.RollbackRequest
+	(*RollbackResponse)(nil),      // 16: handoffdb.gateway.v1.RollbackResponse
+	(*GetStatusRequest)(nil),      // 17: handoffdb.gateway.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 18: handoffdb.gateway.v1.GetStatusResponse
+	(*GetRequest)(nil),            // 19: handoffdb.gateway.v1.GetRequest
+	(*GetResponse)(nil),           // 20: handoffdb.gateway.v1.GetResponse
+	(*ScanRequest)(nil),           // 21: handoffdb.gateway.v1.ScanRequest
+	(*ScanResponse)(nil),          // 22: handoffdb.gateway.v1.ScanResponse
+	(*OpenSnapshotRequest)(nil),   // 23: handoffdb.gateway.v1.OpenSnapshotRequest
+	(*OpenSnapshotResponse)(nil),  // 24: handoffdb.gateway.v1.OpenSnapshotResponse
+	(*ReadSnapshotRequest)(nil),   // 25: handoffdb.gateway.v1.ReadSnapshotRequest
+	(*ReadSnapshotResponse)(nil),  // 26: handoffdb.gateway.v1.ReadSnapshotResponse
+	(*CloseSnapshotRequest)(nil),  // 27: handoffdb.gateway.v1.CloseSnapshotRequest
+	(*CloseSnapshotResponse)(nil), // 28: handoffdb.gateway.v1.CloseSnapshotResponse
+	(*BatchRequest)(nil),          // 29: handoffdb.gateway.v1.BatchRequest
+	(*Call)(nil),                  // 30: handoffdb.gateway.v1.Call
+	(*Derivation)(nil),            // 31: handoffdb.gateway.v1.Derivation
+	(*BatchResponse)(nil),         // 32: handoffdb.gateway.v1.BatchResponse
+	(*Result)(nil),                // 33: handoffdb.gateway.v1.Result
+	nil,                           // 34: handoffdb.gateway.v1.Result.TrailersEntry
 }
 var file_gateway_gateway_proto_depIdxs = []int32{
-	6,  // 0: handoffdb.gateway.v1.ExecuteRequest.writes:type_name -> handoffdb.gateway.v1.Write
-	7,  // 1: handoffdb.gateway.v1.ExecuteRequest.reads:type_name -> handoffdb.gateway.v1.Read
-	8,  // 2: handoffdb.gateway.v1.ExecuteRequest.scan:type_name -> handoffdb.gateway.v1.Range
-	9,  // 3: handoffdb.gateway.v1.ExecuteResponse.values:type_name -> handoffdb.gateway.v1.Value
-	10, // 4: handoffdb.gateway.v1.ExecuteResponse.rows:type_name -> handoffdb.gateway.v1.Row
-	13, // 5: handoffdb.gateway.v1.CommitRequest.operations:type_name -> handoffdb.gateway.v1.Operation
-	1,  // 6: handoffdb.gateway.v1.Operation.kind:type_name -> handoffdb.gateway.v1.Operation.Kind
-	0,  // 7: handoffdb.gateway.v1.RollbackResponse.status:type_name -> handoffdb.gateway.v1.Status
-	0,  // 8: handoffdb.gateway.v1.GetStatusResponse.status:type_name -> handoffdb.gateway.v1.Status
-	8,  // 9: handoffdb.gateway.v1.ScanRequest.range:type_name -> handoffdb.gateway.v1.Range
-	10, // 10: handoffdb.gateway.v1.ScanResponse.rows:type_name -> handoffdb.gateway.v1.Row
-	2,  // 11: handoffdb.gateway.v1.Gateway.Begin:input_type -> handoffdb.gateway.v1.BeginRequest
-	4,  // 12: handoffdb.gateway.v1.Gateway.Execute:input_type -> handoffdb.gateway.v1.ExecuteRequest
-	11, // 13: handoffdb.gateway.v1.Gateway.Commit:input_type -> handoffdb.gateway.v1.CommitRequest
-	14, // 14: handoffdb.gateway.v1.Gateway.Rollback:input_type -> handoffdb.gateway.v1.RollbackRequest
-	16, // 15: handoffdb.gateway.v1.Gateway.GetStatus:input_type -> handoffdb.gateway.v1.GetStatusRequest
-	18, // 16: handoffdb.gateway.v1.Gateway.Get:input_type -> handoffdb.gateway.v1.GetRequest
-	20, // 17: handoffdb.gateway.v1.Gateway.Scan:input_type -> handoffdb.gateway.v1.ScanRequest
-	3,  // 18: handoffdb.gateway.v1.Gateway.Begin:output_type -> handoffdb.gateway.v1.BeginResponse
-	5,  // 19: handoffdb.gateway.v1.Gateway.Execute:output_type -> handoffdb.gateway.v1.ExecuteResponse
-	12, // 20: handoffdb.gateway.v1.Gateway.Commit:output_type -> handoffdb.gateway.v1.CommitResponse
-	15, // 21: handoffdb.gateway.v1.Gateway.Rollback:output_type -> handoffdb.gateway.v1.RollbackResponse
-	17, // 22: handoffdb.gateway.v1.Gateway.GetStatus:output_type -> handoffdb.gateway.v1.GetStatusResponse
-	19, // 23: handoffdb.gateway.v1.Gateway.Get:output_type -> handoffdb.gateway.v1.GetResponse
-	21, // 24: handoffdb.gateway.v1.Gateway.Scan:output_type -> handoffdb.gateway.v1.ScanResponse
-	18, // [18:25] is the sub-list for method output_type
-	11, // [11:18] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	4,  // 0: handoffdb.gateway.v1.BeginResponse.partition:type_name -> handoffdb.gateway.v1.Partition
+	7,  // 1: handoffdb.gateway.v1.ExecuteRequest.writes:type_name -> handoffdb.gateway.v1.Write
+	8,  // 2: handoffdb.gateway.v1.ExecuteRequest.reads:type_name -> handoffdb.gateway.v1.Read
+	9,  // 3: handoffdb.gateway.v1.ExecuteRequest.scan:type_name -> handoffdb.gateway.v1.Range
+	10, // 4: handoffdb.gateway.v1.ExecuteResponse.values:type_name -> handoffdb.gateway.v1.Value
+	11, // 5: handoffdb.gateway.v1.ExecuteResponse.rows:type_name -> handoffdb.gateway.v1.Row
+	14, // 6: handoffdb.gateway.v1.CommitRequest.operations:type_name -> handoffdb.gateway.v1.Operation
+	1,  // 7: handoffdb.gateway.v1.Operation.kind:type_name -> handoffdb.gateway.v1.Operation.Kind
+	0,  // 8: handoffdb.gateway.v1.RollbackResponse.status:type_name -> handoffdb.gateway.v1.Status
+	0,  // 9: handoffdb.gateway.v1.GetStatusResponse.status:type_name -> handoffdb.gateway.v1.Status
+	9,  // 10: handoffdb.gateway.v1.ScanRequest.range:type_name -> handoffdb.gateway.v1.Range
+	11, // 11: handoffdb.gateway.v1.ScanResponse.rows:type_name -> handoffdb.gateway.v1.Row
+	9,  // 12: handoffdb.gateway.v1.ReadSnapshotRequest.range:type_name -> handoffdb.gateway.v1.Range
+	11, // 13: handoffdb.gateway.v1.ReadSnapshotResponse.rows:type_name -> handoffdb.gateway.v1.Row
+	30, // 14: handoffdb.gateway.v1.BatchRequest.calls:type_name -> handoffdb.gateway.v1.Call
+	31, // 15: handoffdb.gateway.v1.Call.derivation:type_name -> handoffdb.gateway.v1.Derivation
+	33, // 16: handoffdb.gateway.v1.BatchResponse.results:type_name -> handoffdb.gateway.v1.Result
+	34, // 17: handoffdb.gateway.v1.Result.trailers:type_name -> handoffdb.gateway.v1.Result.TrailersEntry
+	2,  // 18: handoffdb.gateway.v1.Gateway.Begin:input_type -> handoffdb.gateway.v1.BeginRequest
+	5,  // 19: handoffdb.gateway.v1.Gateway.Execute:input_type -> handoffdb.gateway.v1.ExecuteRequest
+	12, // 20: handoffdb.gateway.v1.Gateway.Commit:input_type -> handoffdb.gateway.v1.CommitRequest
+	15, // 21: handoffdb.gateway.v1.Gateway.Rollback:input_type -> handoffdb.gateway.v1.RollbackRequest
+	17, // 22: handoffdb.gateway.v1.Gateway.GetStatus:input_type -> handoffdb.gateway.v1.GetStatusRequest
+	19, // 23: handoffdb.gateway.v1.Gateway.Get:input_type -> handoffdb.gateway.v1.GetRequest
+	21, // 24: handoffdb.gateway.v1.Gateway.Scan:input_type -> handoffdb.gateway.v1.ScanRequest
+	23, // 25: handoffdb.gateway.v1.Gateway.OpenSnapshot:input_type -> handoffdb.gateway.v1.OpenSnapshotRequest
+	25, // 26: handoffdb.gateway.v1.Gateway.ReadSnapshot:input_type -> handoffdb.gateway.v1.ReadSnapshotRequest
+	27, // 27: handoffdb.gateway.v1.Gateway.CloseSnapshot:input_type -> handoffdb.gateway.v1.CloseSnapshotRequest
+	29, // 28: handoffdb.gateway.v1.Gateway.Batch:input_type -> handoffdb.gateway.v1.BatchRequest
+	3,  // 29: handoffdb.gateway.v1.Gateway.Begin:output_type -> handoffdb.gateway.v1.BeginResponse
+	6,  // 30: handoffdb.gateway.v1.Gateway.Execute:output_type -> handoffdb.gateway.v1.ExecuteResponse
+	13, // 31: handoffdb.gateway.v1.Gateway.Commit:output_type -> handoffdb.gateway.v1.CommitResponse
+	16, // 32: handoffdb.gateway.v1.Gateway.Rollback:output_type -> handoffdb.gateway.v1.RollbackResponse
+	18, // 33: handoffdb.gateway.v1.Gateway.GetStatus:output_type -> handoffdb.gateway.v1.GetStatusResponse
+	20, // 34: handoffdb.gateway.v1.Gateway.Get:output_type -> handoffdb.gateway.v1.GetResponse
+	22, // 35: handoffdb.gateway.v1.Gateway.Scan:output_type -> handoffdb.gateway.v1.ScanResponse
+	24, // 36: handoffdb.gateway.v1.Gateway.OpenSnapshot:output_type -> handoffdb.gateway.v1.OpenSnapshotResponse
+	26, // 37: handoffdb.gateway.v1.Gateway.ReadSnapshot:output_type -> handoffdb.gateway.v1.ReadSnapshotResponse
+	28, // 38: handoffdb.gateway.v1.Gateway.CloseSnapshot:output_type -> handoffdb.gateway.v1.CloseSnapshotResponse
+	32, // 39: handoffdb.gateway.v1.Gateway.Batch:output_type -> handoffdb.gateway.v1.BatchResponse
+	29, // [29:40] is the sub-list for method output_type
+	18, // [18:29] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_gateway_gateway_proto_init() }
@@ -1477,9 +2336,13 @@ func file_gateway_gateway_proto_init() {
 	if File_gateway_gateway_proto != nil {
 		return
 	}
-	file_gateway_gateway_proto_msgTypes[11].OneofWrappers = []any{
+	file_gateway_gateway_proto_msgTypes[12].OneofWrappers = []any{
 		(*Operation_Floor)(nil),
 		(*Operation_Ceiling)(nil),
+	}
+	file_gateway_gateway_proto_msgTypes[23].OneofWrappers = []any{
+		(*ReadSnapshotRequest_Key)(nil),
+		(*ReadSnapshotRequest_Range)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1487,7 +2350,7 @@ func file_gateway_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gateway_gateway_proto_rawDesc), len(file_gateway_gateway_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

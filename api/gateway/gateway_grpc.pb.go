@@ -22,13 +22,17 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Gateway_Begin_FullMethodName     = "/handoffdb.gateway.v1.Gateway/Begin"
-	Gateway_Execute_FullMethodName   = "/handoffdb.gateway.v1.Gateway/Execute"
-	Gateway_Commit_FullMethodName    = "/handoffdb.gateway.v1.Gateway/Commit"
-	Gateway_Rollback_FullMethodName  = "/handoffdb.gateway.v1.Gateway/Rollback"
-	Gateway_GetStatus_FullMethodName = "/handoffdb.gateway.v1.Gateway/GetStatus"
-	Gateway_Get_FullMethodName       = "/handoffdb.gateway.v1.Gateway/Get"
-	Gateway_Scan_FullMethodName      = "/handoffdb.gateway.v1.Gateway/Scan"
+	Gateway_Begin_FullMethodName         = "/handoffdb.gateway.v1.Gateway/Begin"
+	Gateway_Execute_FullMethodName       = "/handoffdb.gateway.v1.Gateway/Execute"
+	Gateway_Commit_FullMethodName        = "/handoffdb.gateway.v1.Gateway/Commit"
+	Gateway_Rollback_FullMethodName      = "/handoffdb.gateway.v1.Gateway/Rollback"
+	Gateway_GetStatus_FullMethodName     = "/handoffdb.gateway.v1.Gateway/GetStatus"
+	Gateway_Get_FullMethodName           = "/handoffdb.gateway.v1.Gateway/Get"
+	Gateway_Scan_FullMethodName          = "/handoffdb.gateway.v1.Gateway/Scan"
+	Gateway_OpenSnapshot_FullMethodName  = "/handoffdb.gateway.v1.Gateway/OpenSnapshot"
+	Gateway_ReadSnapshot_FullMethodName  = "/handoffdb.gateway.v1.Gateway/ReadSnapshot"
+	Gateway_CloseSnapshot_FullMethodName = "/handoffdb.gateway.v1.Gateway/CloseSnapshot"
+	Gateway_Batch_FullMethodName         = "/handoffdb.gateway.v1.Gateway/Batch"
 )
 
 // GatewayClient is the client API for Gateway service.
@@ -61,6 +65,16 @@ type GatewayClient interface {
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	// Streams a key range as of one instant, without locks.
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ScanResponse], error)
+	// Fixes one instant of a key range for ReadSnapshot. A resent call opens another
+	// snapshot, and the first then lasts until its timeout.
+	OpenSnapshot(ctx context.Context, in *OpenSnapshotRequest, opts ...grpc.CallOption) (*OpenSnapshotResponse, error)
+	// Reads one page as of a snapshot's instant, without locks.
+	ReadSnapshot(ctx context.Context, in *ReadSnapshotRequest, opts ...grpc.CallOption) (*ReadSnapshotResponse, error)
+	// Releases the overwritten rows that a snapshot retains.
+	CloseSnapshot(ctx context.Context, in *CloseSnapshotRequest, opts ...grpc.CallOption) (*CloseSnapshotResponse, error)
+	// Carries any of the unary calls above at a lower cost. They run concurrently and
+	// independently, with their usual rules, limits and authorization.
+	Batch(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[BatchRequest, BatchResponse], error)
 }
 
 type gatewayClient struct {
@@ -150,6 +164,49 @@ func (c *gatewayClient) Scan(ctx context.Context, in *ScanRequest, opts ...grpc.
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Gateway_ScanClient = grpc.ServerStreamingClient[ScanResponse]
 
+func (c *gatewayClient) OpenSnapshot(ctx context.Context, in *OpenSnapshotRequest, opts ...grpc.CallOption) (*OpenSnapshotResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OpenSnapshotResponse)
+	err := c.cc.Invoke(ctx, Gateway_OpenSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *gatewayClient) ReadSnapshot(ctx context.Context, in *ReadSnapshotRequest, opts ...grpc.CallOption) (*ReadSnapshotResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadSnapshotResponse)
+	err := c.cc.Invoke(ctx, Gateway_ReadSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *gatewayClient) CloseSnapshot(ctx context.Context, in *CloseSnapshotRequest, opts ...grpc.CallOption) (*CloseSnapshotResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CloseSnapshotResponse)
+	err := c.cc.Invoke(ctx, Gateway_CloseSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *gatewayClient) Batch(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[BatchRequest, BatchResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Gateway_ServiceDesc.Streams[1], Gateway_Batch_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[BatchRequest, BatchResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Gateway_BatchClient = grpc.BidiStreamingClient[BatchRequest, BatchResponse]
+
 // GatewayServer is the server API for Gateway service.
 // All implementations must embed UnimplementedGatewayServer
 // for forward compatibility.
@@ -180,6 +237,16 @@ type GatewayServer interface {
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	// Streams a key range as of one instant, without locks.
 	Scan(*ScanRequest, grpc.ServerStreamingServer[ScanResponse]) error
+	// Fixes one instant of a key range for ReadSnapshot. A resent call opens another
+	// snapshot, and the first then lasts until its timeout.
+	OpenSnapshot(context.Context, *OpenSnapshotRequest) (*OpenSnapshotResponse, error)
+	// Reads one page as of a snapshot's instant, without locks.
+	ReadSnapshot(context.Context, *ReadSnapshotRequest) (*ReadSnapshotResponse, error)
+	// Releases the overwritten rows that a snapshot retains.
+	CloseSnapshot(context.Context, *CloseSnapshotRequest) (*CloseSnapshotResponse, error)
+	// Carries any of the unary calls above at a lower cost. They run concurrently and
+	// independently, with their usual rules, limits and authorization.
+	Batch(grpc.BidiStreamingServer[BatchRequest, BatchResponse]) error
 	mustEmbedUnimplementedGatewayServer()
 }
 
@@ -210,6 +277,18 @@ func (UnimplementedGatewayServer) Get(context.Context, *GetRequest) (*GetRespons
 }
 func (UnimplementedGatewayServer) Scan(*ScanRequest, grpc.ServerStreamingServer[ScanResponse]) error {
 	return status.Error(codes.Unimplemented, "method Scan not implemented")
+}
+func (UnimplementedGatewayServer) OpenSnapshot(context.Context, *OpenSnapshotRequest) (*OpenSnapshotResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method OpenSnapshot not implemented")
+}
+func (UnimplementedGatewayServer) ReadSnapshot(context.Context, *ReadSnapshotRequest) (*ReadSnapshotResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadSnapshot not implemented")
+}
+func (UnimplementedGatewayServer) CloseSnapshot(context.Context, *CloseSnapshotRequest) (*CloseSnapshotResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CloseSnapshot not implemented")
+}
+func (UnimplementedGatewayServer) Batch(grpc.BidiStreamingServer[BatchRequest, BatchResponse]) error {
+	return status.Error(codes.Unimplemented, "method Batch not implemented")
 }
 func (UnimplementedGatewayServer) mustEmbedUnimplementedGatewayServer() {}
 func (UnimplementedGatewayServer) testEmbeddedByValue()                 {}
@@ -351,6 +430,67 @@ func _Gateway_Scan_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Gateway_ScanServer = grpc.ServerStreamingServer[ScanResponse]
 
+func _Gateway_OpenSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(OpenSnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GatewayServer).OpenSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Gateway_OpenSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GatewayServer).OpenSnapshot(ctx, req.(*OpenSnapshotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Gateway_ReadSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadSnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GatewayServer).ReadSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Gateway_ReadSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GatewayServer).ReadSnapshot(ctx, req.(*ReadSnapshotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Gateway_CloseSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CloseSnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GatewayServer).CloseSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Gateway_CloseSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GatewayServer).CloseSnapshot(ctx, req.(*CloseSnapshotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Gateway_Batch_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(GatewayServer).Batch(&grpc.GenericServerStream[BatchRequest, BatchResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Gateway_BatchServer = grpc.BidiStreamingServer[BatchRequest, BatchResponse]
+
 // Gateway_ServiceDesc is the grpc.ServiceDesc for Gateway service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -382,12 +522,30 @@ var Gateway_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "Get",
 			Handler:    _Gateway_Get_Handler,
 		},
+		{
+			MethodName: "OpenSnapshot",
+			Handler:    _Gateway_OpenSnapshot_Handler,
+		},
+		{
+			MethodName: "ReadSnapshot",
+			Handler:    _Gateway_ReadSnapshot_Handler,
+		},
+		{
+			MethodName: "CloseSnapshot",
+			Handler:    _Gateway_CloseSnapshot_Handler,
+		},
 	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "Scan",
 			Handler:       _Gateway_Scan_Handler,
 			ServerStreams: true,
+		},
+		{
+			StreamName:    "Batch",
+			Handler:       _Gateway_Batch_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
 		},
 	},
 	Metadata: "gateway/gateway.proto",

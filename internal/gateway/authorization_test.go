@@ -10,7 +10,10 @@ import (
 )
 
 func TestEveryMethodIsClassifiedForReaders(t *testing.T) {
-	isPermitted := map[string]bool{"Get": true, "Scan": true, "Begin": false, "Execute": false, "Commit": false, "Rollback": false, "GetStatus": false}
+	isPermitted := map[string]bool{
+		"Get": true, "Scan": true, "OpenSnapshot": true, "ReadSnapshot": true, "CloseSnapshot": true, "Batch": true,
+		"Begin": false, "Execute": false, "Commit": false, "Rollback": false, "GetStatus": false,
+	}
 	service := gatewayapi.File_gateway_gateway_proto.Services().Get(0)
 	for index := range service.Methods().Len() {
 		name := string(service.Methods().Get(index).Name())

@@ -4,9 +4,11 @@ import (
 	"context"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc/peer"
 
+	"github.com/handoffdb/handoffdb/internal/transport"
 	"github.com/handoffdb/handoffdb/internal/transport/connlimit"
 	"github.com/handoffdb/handoffdb/internal/util/quota"
 )
@@ -14,6 +16,9 @@ import (
 // minProgressBytes is the least transfer between two stall checks that counts as progress.
 // HTTP/2's pings and window updates stay below it.
 const minProgressBytes = 4 << 10
+
+// userTimeout frees the calls and reservations of a caller whose host has vanished. It is gRPC's default.
+const userTimeout = 20 * time.Second
 
 // meteredListener gives each connection its shares of limits.
 type meteredListener struct {
@@ -28,7 +33,7 @@ func (l meteredListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	c := &connection{
-		Conn: conn, limits: l.limits,
+		Conn: conn, socket: conn, limits: l.limits, batchSlots: make(chan struct{}, maxStreamsPerConnection),
 		decodedRequests: l.limits.decodedRequests.NewAccount(), partialResults: l.limits.partialResults.NewAccount(),
 	}
 	c.requests = newShare(l.limits.requests, &c.readBytes)
@@ -40,7 +45,19 @@ func (l meteredListener) Accept() (net.Conn, error) {
 		c.socket = limited.Conn
 		limited.SetStallCheck(c.isStalled)
 	}
+	if socket, isTCP := c.socket.(*net.TCPConn); isTCP && setUserTimeout(socket) != nil {
+		c.Close()
+	}
 	return c, nil
+}
+
+// setUserTimeout does what gRPC does only for an unwrapped *net.TCPConn.
+func setUserTimeout(socket *net.TCPConn) error {
+	rawSocket, err := socket.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return transport.SetUserTimeout(rawSocket, userTimeout)
 }
 
 // connection is a caller's connection.
@@ -52,7 +69,9 @@ type connection struct {
 	healthRequests, reflectionRequests *share
 	decodedRequests, partialResults    *quota.Account
 	readBytes                          atomic.Int64
-	// socket is the connection below the limiter. Only isStalled uses it.
+	// batchSlots has an element for each call of the connection's Batch streams.
+	batchSlots chan struct{}
+	// socket is the connection below the limiter.
 	socket         net.Conn
 	socketProgress socketProgress
 	// responseCount numbers the responses and pages in the order of their encoding.

@@ -21,6 +21,8 @@ const (
 	// FailedKeyTrailer holds the key whose condition failed, or that was busy.
 	FailedKeyTrailer  = "handoffdb-key-bin"
 	retryAfterTrailer = "handoffdb-retry-after-ms"
+	// abortCauseTrailer is "failover" if repeating the statements of the transaction is likely to succeed.
+	abortCauseTrailer = "handoffdb-abort-cause"
 )
 
 // maxMessageBytes keeps the metadata of an error within the 8 KiB that gRPC libraries
@@ -84,6 +86,8 @@ func ClassifyError(err error) (codes.Code, metadata.MD) {
 		return codes.Unavailable, nil
 	case errors.Is(err, client.ErrCommitted):
 		return codes.AlreadyExists, nil
+	case errors.As(err, new(*client.AbortedError)) && errors.Is(err, client.ErrContextLost):
+		return codes.Aborted, metadata.Pairs(abortCauseTrailer, "failover")
 	case errors.As(err, new(*client.AbortedError)), errors.Is(err, client.ErrSnapshotExpired):
 		return codes.Aborted, nil
 	case errors.As(err, &failed):

@@ -31,6 +31,7 @@ var errReleased = status.Error(codes.NotFound, "the call was released")
 type blockedGateway struct {
 	*testing.T
 	ctx           context.Context
+	server        *Server
 	address       string
 	admittedCount atomic.Int64
 	release       context.CancelFunc
@@ -44,11 +45,19 @@ func startBlockedGateway(t *testing.T) *blockedGateway {
 	require.NoError(t, err)
 	blocking, release := context.WithCancel(ctx)
 	g := &blockedGateway{T: t, ctx: ctx, address: listener.Addr().String(), release: release, results: make(chan error, maxCallCount)}
-	server := NewServer(Config{GetClient: func(context.Context) (*client.Client, error) {
+	server := NewServer(Config{GetClient: func(ctx context.Context) (*client.Client, error) {
+		if method, _ := grpc.Method(ctx); method == gatewayapi.Gateway_Batch_FullMethodName {
+			return &client.Client{}, nil
+		}
 		g.admittedCount.Add(1)
-		<-blocking.Done()
-		return nil, errReleased
+		select {
+		case <-blocking.Done():
+			return nil, errReleased
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}})
+	g.server = server
 	go func() { _ = server.Serve(listener) }() // Stop ends it.
 	t.Cleanup(func() { server.Stop(0) })
 	return g

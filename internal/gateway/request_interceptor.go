@@ -21,6 +21,7 @@ func interceptRequests(service grpc.ServiceDesc, intercept func(context.Context,
 	service.Methods, service.Streams = slices.Clone(service.Methods), slices.Clone(service.Streams)
 	for index, method := range service.Methods {
 		service.Methods[index].Handler = func(server any, ctx context.Context, receive func(any) error, interceptor grpc.UnaryServerInterceptor) (response any, err error) {
+			disableResponseCompression(ctx)
 			err = intercept(ctx, func(ctx context.Context, receiver requestReceiver) (err error) {
 				response, err = method.Handler(server, ctx, func(request any) error { return receiver(ctx, request.(proto.Message), receive) }, interceptor)
 				return err
@@ -30,6 +31,7 @@ func interceptRequests(service grpc.ServiceDesc, intercept func(context.Context,
 	}
 	for index, method := range service.Streams {
 		service.Streams[index].Handler = func(server any, stream grpc.ServerStream) error {
+			disableResponseCompression(stream.Context())
 			return intercept(stream.Context(), func(ctx context.Context, receiver requestReceiver) error {
 				return method.Handler(server, interceptedStream{stream, ctx, receiver})
 			})

@@ -43,7 +43,7 @@ func meterRequest(ctx context.Context, handle callHandler) error {
 	run := func() error {
 		return handle(context.WithValue(ctx, reservationKey{}, reservation), reservation.receiveRequest)
 	}
-	if method, _ := grpc.Method(ctx); method == gatewayapi.Gateway_Scan_FullMethodName {
+	if method, _ := grpc.Method(ctx); method == gatewayapi.Gateway_Scan_FullMethodName || method == gatewayapi.Gateway_Batch_FullMethodName {
 		return run()
 	}
 	return reservation.connection.limits.runCall(run)

@@ -36,6 +36,8 @@ const (
 
 // Config describes the node of a gateway.
 type Config struct {
+	// NodeID lets a caller match the gateway with the leader of a partition.
+	NodeID uint64
 	// GetClient returns the node's connection to the cluster.
 	GetClient func(context.Context) (*client.Client, error)
 	// GetRoute, if not nil, reads the node's directory. It is called only after GetClient has succeeded.
@@ -53,6 +55,23 @@ type Server struct {
 	// ctx is the parent of all connections, which close when it ends.
 	ctx              context.Context
 	closeConnections context.CancelFunc
+	// stopBatches ends each Batch stream once its running calls have been answered.
+	stopBatches context.CancelFunc
+}
+
+// newUnaryInterceptor returns what surrounds each unary call, including those of a Batch stream.
+func (c Config) newUnaryInterceptor() grpc.UnaryServerInterceptor {
+	interceptor := chainInterceptors(convertUnaryError, meterResponse)
+	if c.TLS != nil {
+		return chainInterceptors(interceptor, authorizeUnaryCall)
+	}
+	return interceptor
+}
+
+func chainInterceptors(outer, inner grpc.UnaryServerInterceptor) grpc.UnaryServerInterceptor {
+	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+		return outer(ctx, request, info, func(ctx context.Context, request any) (any, error) { return inner(ctx, request, info, handler) })
+	}
 }
 
 func (c Config) listServerOptions() []grpc.ServerOption {
@@ -64,12 +83,11 @@ func (c Config) listServerOptions() []grpc.ServerOption {
 		grpc.StaticConnWindowSize(api.MaxRequestBytes),
 		grpc.ForceServerCodecV2(meteringCodec{encoding.GetCodecV2(proto.Name)}),
 		grpc.StatsHandler(cancellationWatcher{}),
-		grpc.ChainUnaryInterceptor(convertUnaryError, meterResponse),
+		grpc.UnaryInterceptor(c.newUnaryInterceptor()),
 		grpc.ChainStreamInterceptor(convertStreamError, limitScans),
 	}
 	if c.TLS != nil {
-		options = append(options, grpc.Creds(credentials.NewTLS(c.TLS)),
-			grpc.ChainUnaryInterceptor(authorizeUnaryCall), grpc.ChainStreamInterceptor(authorizeStream))
+		options = append(options, grpc.Creds(credentials.NewTLS(c.TLS)), grpc.ChainStreamInterceptor(authorizeStream))
 	}
 	return options
 }
@@ -77,11 +95,13 @@ func (c Config) listServerOptions() []grpc.ServerOption {
 // NewServer returns a server that is not yet listening.
 func NewServer(config Config) *Server {
 	server := grpc.NewServer(config.listServerOptions()...)
-	server.RegisterService(interceptRequests(gatewayapi.Gateway_ServiceDesc, meterRequest), &service{getClient: config.getClientOfCall, getRoute: config.GetRoute})
+	accepting, stopBatches := context.WithCancel(context.Background())
+	description := interceptRequests(gatewayapi.Gateway_ServiceDesc, meterRequest)
+	server.RegisterService(description, newBatchService(accepting, config, description.Methods))
 	healthapi.RegisterHealthServer(auxiliaryRegistrar{server, func(c *connection) *share { return c.healthRequests }}, &healthService{isServing: config.IsServing})
 	reflection.Register(auxiliaryRegistrar{server, func(c *connection) *share { return c.reflectionRequests }})
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Server{server, newLimits(), ctx, cancel}
+	return &Server{server, newLimits(), ctx, cancel, stopBatches}
 }
 
 // Serve accepts connections until Stop.
@@ -97,5 +117,6 @@ func (s *Server) Stop(grace time.Duration) {
 		s.closeConnections()
 		s.grpc.Stop()
 	}).Stop()
+	s.stopBatches()
 	s.grpc.GracefulStop()
 }

@@ -51,6 +51,15 @@ func (s *service) acceptRequest(ctx context.Context, request proto.Message) (*cl
 	return s.getClient(ctx)
 }
 
+// acceptToken returns the client, and the token of the transaction that the call names.
+func (s *service) acceptToken(ctx context.Context, token client.Token) (*client.Client, client.Token, error) {
+	database, err := s.getClient(ctx)
+	if derivation := getDerivation(ctx); err == nil && derivation != nil {
+		token, err = token.Derive(time.Duration(derivation.StartOffsetNs), time.Duration(derivation.AgeNs))
+	}
+	return database, token, err
+}
+
 func (s *service) Begin(ctx context.Context, request *gatewayapi.BeginRequest) (*gatewayapi.BeginResponse, error) {
 	database, err := s.acceptRequest(ctx, request)
 	if err != nil {
@@ -58,53 +67,66 @@ func (s *service) Begin(ctx context.Context, request *gatewayapi.BeginRequest) (
 	}
 	timeout := cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, defaultTimeout)
 	id, token, err := database.BeginDetached(router.WithRouteSource(ctx, s.getRoute), request.Key, request.PreviousToken, client.WithTimeout(timeout))
-	return &gatewayapi.BeginResponse{TransactionId: id.String(), Token: token}, err
+	if err != nil {
+		return nil, err
+	}
+	home, err := token.GetHomeSpan()
+	if err != nil {
+		return nil, err
+	}
+	return &gatewayapi.BeginResponse{TransactionId: id.String(), Token: token, Partition: &gatewayapi.Partition{
+		Id: home.Id, Start: home.Start, End: home.End, RangeGeneration: home.RangeGeneration, LeaderNodeId: database.GetCachedRoute(home.Id).LeaderId,
+	}}, nil
 }
 
 func (s *service) Execute(ctx context.Context, request *gatewayapi.ExecuteRequest) (*gatewayapi.ExecuteResponse, error) {
-	database, err := s.getClient(ctx)
+	database, token, err := s.acceptToken(ctx, request.Token)
 	if err != nil {
 		return nil, err
 	}
 	statement, err := convertStatement(request)
 	if err = cmp.Or(checkRequest(ctx, request), err); err != nil {
-		return nil, database.RefuseDetached(ctx, request.Token, err)
+		return nil, database.RefuseDetached(ctx, token, err)
 	}
 	if caller, isKnown := peer.FromContext(ctx); isKnown {
 		ctx = platform.WithCaller(ctx, caller.Addr.String())
 	}
-	result, token, err := database.ExecuteDetached(ctx, request.Token, statement)
+	result, token, err := database.ExecuteDetached(ctx, token, statement)
 	if err != nil {
 		return nil, err
 	}
-	response := &gatewayapi.ExecuteResponse{Token: token, ResumeKey: result.ResumeKey}
+	response := &gatewayapi.ExecuteResponse{Token: token, Rows: convertRows(result.Rows), ResumeKey: result.ResumeKey}
 	for _, value := range result.Values {
 		response.Values = append(response.Values, &gatewayapi.Value{Found: value.Found, Value: value.Value})
-	}
-	for _, row := range result.Rows {
-		response.Rows = append(response.Rows, &gatewayapi.Row{Key: row.Key, Value: row.Value})
 	}
 	return response, nil
 }
 
+func convertRows(rows []*api.Row) (converted []*gatewayapi.Row) {
+	for _, row := range rows {
+		converted = append(converted, &gatewayapi.Row{Key: row.Key, Value: row.Value})
+	}
+	return converted
+}
+
 func (s *service) Commit(ctx context.Context, request *gatewayapi.CommitRequest) (*gatewayapi.CommitResponse, error) {
-	database, err := s.getClient(ctx)
+	database, token, err := s.acceptToken(ctx, request.Token)
 	if err != nil {
 		return nil, err
 	}
 	operations, err := ConvertOperations(request.Operations)
 	if err = cmp.Or(checkRequest(ctx, request), err); err != nil {
-		return nil, database.RefuseDetached(ctx, request.Token, err)
+		return nil, database.RefuseDetached(ctx, token, err)
 	}
-	return &gatewayapi.CommitResponse{}, database.CommitDetached(ctx, request.Token, operations...)
+	return &gatewayapi.CommitResponse{}, database.CommitDetached(ctx, token, operations...)
 }
 
 func (s *service) Rollback(ctx context.Context, request *gatewayapi.RollbackRequest) (*gatewayapi.RollbackResponse, error) {
-	database, err := s.acceptRequest(ctx, request)
-	if err != nil {
+	database, token, err := s.acceptToken(ctx, request.Token)
+	if err = cmp.Or(checkRequest(ctx, request), err); err != nil {
 		return nil, err
 	}
-	outcome, err := database.RollbackDetached(ctx, request.Token)
+	outcome, err := database.RollbackDetached(ctx, token)
 	return &gatewayapi.RollbackResponse{Status: statuses[outcome]}, err
 }
 

@@ -18,7 +18,7 @@ func (s *Server) listenGateway(address *net.TCPAddr) error {
 	if err != nil {
 		return err
 	}
-	config := gateway.Config{GetClient: s.gatewayClient.get, IsServing: s.isGatewayServing}
+	config := gateway.Config{NodeID: s.config.Node.Node.Id, GetClient: s.gatewayClient.get, IsServing: s.isGatewayServing}
 	config.GetRoute = func(partitionID uint64) *api.Route { return s.node.GetRoute(partitionID) }
 	if s.credentials != nil {
 		config.TLS = &tls.Config{GetConfigForClient: s.getGatewayTLSConfig}

@@ -66,11 +66,14 @@ func dialClient(ctx context.Context, address string, config *tls.Config, greetin
 }
 
 func newDialer(connectTimeout, userTimeout time.Duration) *net.Dialer {
-	return &net.Dialer{Timeout: connectTimeout, Control: func(_, _ string, raw syscall.RawConn) error {
-		var optionErr error
-		err := raw.Control(func(descriptor uintptr) { optionErr = setUserTimeout(descriptor, userTimeout) })
-		return errors.Join(err, optionErr)
-	}}
+	return &net.Dialer{Timeout: connectTimeout, Control: func(_, _ string, raw syscall.RawConn) error { return SetUserTimeout(raw, userTimeout) }}
+}
+
+// SetUserTimeout makes the kernel close socket once transmitted data has been unacknowledged for timeout.
+func SetUserTimeout(socket syscall.RawConn, timeout time.Duration) error {
+	var optionErr error
+	err := socket.Control(func(descriptor uintptr) { optionErr = setUserTimeout(descriptor, timeout) })
+	return errors.Join(err, optionErr)
 }
 
 func dialSession(ctx context.Context, connect connectFunction, address string, config *tls.Config, greeting hello) (*session, error) {
