@@ -3,6 +3,7 @@
 package splitkeys
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"slices"
@@ -54,27 +55,50 @@ func Sort(keys []string) ([]string, error) {
 
 // ReadFile reads one key from each non-empty line. A line that begins with a
 // double quote is a Go string literal, which can hold any bytes. Other lines must
-// have no control characters or outer white space, which an editor does not show.
+// have no control characters, byte order marks or outer white space, which an editor does
+// not show, and must not look like a comment.
 func ReadFile(path string) ([]string, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read split keys: %w", err)
 	}
+	if bytes.HasPrefix(content, []byte{0xff, 0xfe}) || bytes.HasPrefix(content, []byte{0xfe, 0xff}) {
+		return nil, fmt.Errorf("%s is encoded in UTF-16, expected UTF-8", path)
+	}
 	var keys []string
-	for index, line := range strings.Split(strings.TrimPrefix(string(content), "\uFEFF"), "\n") {
-		if line = strings.TrimSuffix(line, "\r"); line == "" {
+	for index, line := range strings.Split(string(content), "\n") {
+		// Each of several concatenated files may begin with a byte order mark.
+		if line = strings.TrimSuffix(strings.TrimPrefix(line, byteOrderMark), "\r"); line == "" {
 			continue
 		}
 		key, err := keytext.Parse(line)
 		if err != nil {
 			return nil, fmt.Errorf("%s:%d: split key %w", path, index+1, err)
 		}
-		if line[0] != '"' && (line != strings.TrimSpace(line) || strings.ContainsFunc(line, unicode.IsControl)) {
-			return nil, fmt.Errorf("%s:%d: split key %.80q has outer white space or a control character: remove it, or quote the key", path, index+1, line)
+		if problem := describeAmbiguity(line); problem != "" {
+			return nil, fmt.Errorf("%s:%d: split key %.80q %s: remove it, or quote the key", path, index+1, line, problem)
 		}
 		keys = append(keys, string(key))
 	}
 	return keys, nil
+}
+
+const byteOrderMark = "\uFEFF"
+
+// describeAmbiguity returns why line may not be the key that its author meant, or "".
+func describeAmbiguity(line string) string {
+	isInvisible := func(character rune) bool { return unicode.In(character, unicode.White_Space, unicode.Cf) }
+	switch {
+	case line[0] == '"':
+		return ""
+	case line[0] == '#':
+		return "begins with #, but the file has no comments"
+	case strings.Contains(line, byteOrderMark):
+		return "has a byte order mark"
+	case line != strings.TrimFunc(line, isInvisible) || strings.ContainsFunc(line, unicode.IsControl):
+		return "has outer white space or a control character"
+	}
+	return ""
 }
 
 // WriteFile is the inverse of ReadFile.

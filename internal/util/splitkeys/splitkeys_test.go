@@ -52,7 +52,7 @@ func TestFileHoldsAnyBytes(t *testing.T) {
 
 func TestReadFileAcceptsBOMAndCRLF(t *testing.T) {
 	path, expected := filepath.Join(t.TempDir(), "keys"), []string{"a b", "c"}
-	if err := os.WriteFile(path, []byte("\uFEFFa b\r\n\r\n\"c\"\r\n"), 0o600); err != nil {
+	if err := os.WriteFile(path, []byte("\uFEFFa b\r\n\r\n\uFEFF\"c\"\r\n"), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	if actual, err := ReadFile(path); err != nil || !slices.Equal(actual, expected) {
@@ -62,7 +62,7 @@ func TestReadFileAcceptsBOMAndCRLF(t *testing.T) {
 
 func TestReadFileRejectsInvisibleCharacters(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "keys")
-	for _, content := range []string{"a\nb \n", "a\n   \n", "a\n \"b\"\n", "a\nb\rc\r"} {
+	for _, content := range []string{"a\nb \n", "a\n   \n", "a\n \"b\"\n", "a\nb\rc\r", "a\n# comment\n", "a\nb\uFEFFc\n", "a\nb\u200B\n"} {
 		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
 			t.Fatal(err)
 		}
