@@ -3,13 +3,10 @@ package transport
 import (
 	"bytes"
 	"errors"
-	"io"
 	"net"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 )
 
@@ -18,9 +15,7 @@ import (
 // beneath tls.Conn, which cannot resume a partial write.
 type socket struct {
 	net.Conn
-	raw syscall.RawConn
-	// reading and writing are reused, so that a system call allocates nothing.
-	reading, writing systemCall
+	systemCalls
 
 	// backlogBytes is read without the mutex, which is held during writes. It is
 	// negative once the socket is closed.
@@ -38,29 +33,14 @@ type socket struct {
 	err error
 }
 
-// systemCall holds the argument and the results of one read or write.
-type systemCall struct {
-	data      []byte
-	byteCount int
-	err       error
-	callback  func(descriptor uintptr) (isDone bool)
-}
-
 func newSocket(conn *net.TCPConn) (*socket, error) {
 	raw, err := conn.SyscallConn()
 	if err != nil {
 		conn.Close()
 		return nil, err
 	}
-	s := &socket{Conn: conn, raw: raw}
-	s.reading.callback = func(descriptor uintptr) bool {
-		s.reading.byteCount, s.reading.err = readNonblocking(descriptor, s.reading.data)
-		return !errors.Is(s.reading.err, syscall.EAGAIN)
-	}
-	s.writing.callback = func(descriptor uintptr) bool {
-		s.writing.byteCount, s.writing.err = writeNonblocking(descriptor, s.writing.data)
-		return true
-	}
+	s := &socket{Conn: conn}
+	s.bindSocket(raw)
 	return s, nil
 }
 
@@ -69,19 +49,9 @@ func (s *socket) Read(data []byte) (int, error) {
 	if len(data) == 0 {
 		return 0, nil
 	}
-	s.reading.data = data
-	err := s.raw.Read(s.reading.callback)
-	s.reading.data = nil
-	switch {
-	case err != nil:
-		return 0, err
-	case s.reading.err != nil:
-		return 0, os.NewSyscallError("read", s.reading.err)
-	case s.reading.byteCount == 0:
-		return 0, io.EOF
-	}
-	s.readBytes.Add(int64(s.reading.byteCount))
-	return s.reading.byteCount, nil
+	byteCount, err := s.readDirectly(data)
+	s.readBytes.Add(int64(byteCount))
+	return byteCount, err
 }
 
 // Write accepts all of data, unless the socket has failed.
@@ -111,17 +81,6 @@ func (s *socket) Write(data []byte) (int, error) {
 		}
 	}
 	return len(data), nil
-}
-
-// writeDirectly returns how many bytes of data the kernel took.
-func (s *socket) writeDirectly(data []byte) (int, error) {
-	s.writing.data = data
-	err := s.raw.Write(s.writing.callback)
-	s.writing.data = nil
-	if err != nil || errors.Is(s.writing.err, syscall.EAGAIN) {
-		return 0, err
-	}
-	return s.writing.byteCount, os.NewSyscallError("write", s.writing.err)
 }
 
 func (s *socket) getBacklogBytes() int { return int(max(s.backlogBytes.Load(), 0)) }
