@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -37,6 +38,8 @@ type session struct {
 type DialOptions struct {
 	// TLS enables TLS. Its ServerName defaults to the host of the address.
 	TLS *tls.Config
+	// SocketAddress, if set, is dialed in place of the address, which then only names the node for TLS.
+	SocketAddress string
 	// ClusterID and NodeID, if set, make any other node refuse the connection.
 	ClusterID string
 	NodeID    uint64
@@ -49,7 +52,7 @@ type DialOptions struct {
 // Dial opens a client connection, which sends *api.Request and receives
 // *api.Response. ctx bounds the dial and the handshake only.
 func Dial(ctx context.Context, address string, options DialOptions) (*Conn, error) {
-	return dialClient(ctx, address, options.TLS, hello{
+	return dialClient(ctx, cmp.Or(options.SocketAddress, address), addServerName(options.TLS, address), hello{
 		Source: Identity{ClusterID: options.ClusterID}, DestinationID: options.NodeID, AcceptsWaiting: options.AcceptsWaiting,
 		UsesRequestIDBase: options.UsesRequestIDBase,
 	})
@@ -77,26 +80,47 @@ func SetUserTimeout(socket syscall.RawConn, timeout time.Duration) error {
 }
 
 func dialSession(ctx context.Context, connect connectFunction, address string, config *tls.Config, greeting hello) (*session, error) {
-	tcp, err := connect(ctx, "tcp", address)
+	host, port, err := net.SplitHostPort(address)
 	if err != nil {
-		return nil, err
+		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
+	}
+	hostAddresses, err := systemResolver.resolveHost(ctx, host)
+	if err != nil {
+		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
+	}
+	var addresses []string
+	for _, hostAddress := range hostAddresses {
+		addresses = append(addresses, net.JoinHostPort(hostAddress, port))
 	}
 	greeting.MinVersion, greeting.MaxVersion = minWireVersion, maxWireVersion
-	s, err := runHandshake(ctx, tcp.(*net.TCPConn), func(s *session) error {
-		if config != nil {
-			config = config.Clone()
-			if config.ServerName == "" {
-				config.ServerName, _, _ = net.SplitHostPort(address)
-			}
-			s.stream = tls.Client(s.socket, config)
-		}
-		s.hello = greeting
-		return classifyTLSError(s.sendHello())
-	})
-	if err != nil {
-		return nil, fmt.Errorf("connect to %s: %w", address, err)
+	race := addressRace{connect: connect, maxHandshakeCount: len(addresses)}
+	if greeting.Kind == kindPeer {
+		// The handshake that loses would replace the winner's connection on the peer.
+		race.maxHandshakeCount = 1
 	}
-	return s, nil
+	race.startSession = func(ctx context.Context, tcp *net.TCPConn) (*session, error) {
+		s, err := runHandshake(ctx, tcp, func(s *session) error {
+			if config != nil {
+				s.stream = tls.Client(s.socket, addServerName(config, address))
+			}
+			s.hello = greeting
+			return classifyTLSError(s.sendHello())
+		})
+		if err != nil {
+			return nil, fmt.Errorf("connect to %s: %w", address, err)
+		}
+		return s, nil
+	}
+	return race.dialAddresses(ctx, addresses)
+}
+
+// addServerName returns config, which may be nil, with the host of address as the default of ServerName.
+func addServerName(config *tls.Config, address string) *tls.Config {
+	if config != nil && config.ServerName == "" {
+		config = config.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(address)
+	}
+	return config
 }
 
 // runHandshake runs exchange on a new session, until ctx ends or for at most
