@@ -120,7 +120,11 @@ func printResult(command *cobra.Command, value any, printText func(io.Writer)) e
 
 // printJSON prints value as one line of JSON.
 func printJSON(command *cobra.Command, value any) error {
-	encoder := json.NewEncoder(command.OutOrStdout())
+	return writeJSON(command.OutOrStdout(), value)
+}
+
+func writeJSON(output io.Writer, value any) error {
+	encoder := json.NewEncoder(output)
 	encoder.SetEscapeHTML(false)
 	return encoder.Encode(value)
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
@@ -51,15 +50,19 @@ type rowFields struct {
 	valueFields
 }
 
+func newRowFields(row client.Row) rowFields {
+	fields := rowFields{keyFields: newKeyFields(row.Key)}
+	fields.Value, fields.ValueBase64 = encodeBytes(row.Value)
+	return fields
+}
+
 // jsonText is a JSON string without raw control characters. encoding/json leaves
 // DEL and the C1 controls unescaped, and terminals interpret some of those.
 type jsonText string
 
 func (text jsonText) MarshalJSON() ([]byte, error) {
 	var quoted bytes.Buffer
-	encoder := json.NewEncoder(&quoted)
-	encoder.SetEscapeHTML(false)
-	if err := encoder.Encode(string(text)); err != nil {
+	if err := writeJSON(&quoted, string(text)); err != nil {
 		return nil, err
 	}
 	escaped := make([]byte, 0, quoted.Len())
@@ -114,9 +117,7 @@ func newScanReply(rows iter.Seq2[client.Row, error]) (reply, error) {
 		if err != nil {
 			return reply{}, err
 		}
-		fields := rowFields{keyFields: newKeyFields(row.Key)}
-		fields.Value, fields.ValueBase64 = encodeBytes(row.Value)
-		result.Rows = append(result.Rows, fields)
+		result.Rows = append(result.Rows, newRowFields(row))
 	}
 	return result, nil
 }

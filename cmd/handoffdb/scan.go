@@ -2,7 +2,9 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 
@@ -29,33 +31,65 @@ locks. An empty END is the end of the key space.`,
 			if err != nil {
 				return err
 			}
-			return runWithClient(command, func(ctx context.Context, database *client.Client) error {
-				return printRows(command, database.ScanWithLimit(ctx, start, end, limit))
+			printer := rowPrinter{output: bufio.NewWriter(command.OutOrStdout())}
+			err = runConnected(command, client.Connect, func(ctx context.Context, database *client.Client) error {
+				return printer.printRows(database.ScanWithLimit(ctx, start, end, limit))
 			})
+			return errors.Join(err, printer.printEnd(err))
 		},
 	}
 	command.Flags().Uint64Var(&limit, "limit", 0, "maximum row count; 0 is unlimited")
 	addRequestCommand(addKeyFormatFlag(command))
 }
 
-// printRows streams rows in text format, and collects them for JSON.
-func printRows(command *cobra.Command, rows iter.Seq2[client.Row, error]) error {
-	if outputFormat == formatJSON {
-		result, err := newScanReply(rows)
-		if err != nil {
-			return err
-		}
-		return printJSON(command, result)
-	}
-	output := bufio.NewWriter(command.OutOrStdout())
-	defer output.Flush()
+// rowPrinter streams the result of a scan. As JSON that is a reply whose rows come first.
+type rowPrinter struct {
+	output      *bufio.Writer
+	hasOpenList bool
+}
+
+func (p *rowPrinter) printRows(rows iter.Seq2[client.Row, error]) error {
 	for row, err := range rows {
 		if err != nil {
 			return err
 		}
-		if _, err := fmt.Fprintf(output, "%s\t%s\n", quoteIfNeeded(row.Key), quoteIfNeeded(row.Value)); err != nil {
+		if err := p.printRow(row); err != nil {
 			return err
 		}
 	}
-	return output.Flush()
+	return nil
+}
+
+func (p *rowPrinter) printRow(row client.Row) error {
+	if outputFormat != formatJSON {
+		_, err := fmt.Fprintf(p.output, "%s\t%s\n", quoteIfNeeded(row.Key), quoteIfNeeded(row.Value))
+		return err
+	}
+	separator := ","
+	if !p.hasOpenList {
+		separator, p.hasOpenList = `{"rows":[`, true
+	}
+	_, err := fmt.Fprintf(p.output, "%s%s", separator, encodeReplyPart(newRowFields(row)))
+	return err
+}
+
+// printEnd completes the output of a scan that has ended with scanErr.
+func (p *rowPrinter) printEnd(scanErr error) error {
+	result := reply{OK: true, Rows: []rowFields{}}
+	if scanErr != nil {
+		result = newFailedReply(scanErr)
+	}
+	if p.hasOpenList {
+		result.Rows = nil
+		fmt.Fprintf(p.output, "],%s\n", encodeReplyPart(result)[len("{"):])
+	} else if outputFormat == formatJSON {
+		fmt.Fprintf(p.output, "%s\n", encodeReplyPart(result))
+	}
+	return p.output.Flush()
+}
+
+func encodeReplyPart[Part reply | rowFields](part Part) []byte {
+	var encoded bytes.Buffer
+	_ = writeJSON(&encoded, part) // These types always encode.
+	return bytes.TrimSpace(encoded.Bytes())
 }
