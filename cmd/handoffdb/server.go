@@ -46,7 +46,7 @@ once, and SIGHUP reloads --certs-dir.`,
 			log := logqueue.NewWriter(command.ErrOrStderr())
 			defer log.Flush()
 			config.FlushLog = log.Flush
-			handler := slog.NewTextHandler(log, &slog.HandlerOptions{Level: flags.logLevel})
+			handler := slog.NewTextHandler(log, &slog.HandlerOptions{Level: flags.logLevel, ReplaceAttr: omitStackTrace})
 			config.Logger = slog.New(handler).With("node", config.Node.Node.Id)
 			return runServer(command.Context(), config)
 		},
@@ -93,4 +93,13 @@ func restartProcess(minEpoch uint64) error {
 		err = syscall.Exec(executable, os.Args, os.Environ())
 	}
 	return fmt.Errorf("restart: %w", err)
+}
+
+// omitStackTrace logs only the message of an error. The handler's own format includes the stack
+// traces of Pebble's errors.
+func omitStackTrace(_ []string, attribute slog.Attr) slog.Attr {
+	if err, isError := attribute.Value.Any().(error); isError {
+		return slog.String(attribute.Key, fmt.Sprint(err))
+	}
+	return attribute
 }
