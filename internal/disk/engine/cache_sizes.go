@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"os"
 	"runtime"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -29,12 +30,13 @@ const (
 )
 
 // GetDefaultCacheBytes returns the default of PebbleOptions.CacheBytes. It follows the
-// memory of the machine, or the limit of the process's control group if that is lower.
+// memory of the machine, or memory.max or memory.high of the process's control group if that is lower.
 func GetDefaultCacheBytes() int64 {
 	memoryBytes, _ := memlimit.FromSystem() // 0 after an error
 	if limitBytes, err := memlimit.FromCgroup(); err == nil {
 		memoryBytes = min(memoryBytes, limitBytes)
 	}
+	memoryBytes = min(memoryBytes, readThrottlingLimit(os.DirFS("/")))
 	return max(minDefaultCacheBytes, int64(memoryBytes/defaultCacheDivisor))
 }
 
