@@ -1,8 +1,3 @@
-// Package eventloop runs callbacks and timers one at a time, and divides its time among
-// classes of work.
-//
-// A Loop has no goroutine or clock of its own. Run drives it in production and
-// the simulator calls RunTurn, so the code on a loop is the same in both.
 package eventloop
 
 import (

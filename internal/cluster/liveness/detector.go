@@ -1,8 +1,3 @@
-// Package liveness detects failures per pair of nodes, so that idle partitions
-// need no heartbeats of their own, and finds nodes that are much slower than their
-// peers. Its verdicts only time elections and switches; no promise depends on them.
-//
-// A Detector performs no I/O and is not safe for concurrent use.
 package liveness
 
 import (

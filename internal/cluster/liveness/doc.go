@@ -1,0 +1,28 @@
+// Package liveness detects failures per pair of nodes, so that idle partitions need no
+// heartbeats of their own, and finds nodes that are much slower than their peers. Its verdicts
+// only time elections and switches; no promise depends on them. Package consensus describes the
+// elections that follow.
+//
+// A Detector performs no I/O and is not safe for concurrent use.
+//
+// # Failed nodes
+//
+// Nodes that share a partition ping each other every 100 ms. A ping counts only if it echoes a
+// recent ping of the receiver, which detects one-way cuts. A peer is suspected 450 ms after its
+// last ping, or at once when its connection closes. Recent scheduling delays and round trips
+// extend that timeout to at most 700 ms. After a timeout of a peer's data or control connection,
+// the transport puts 9 KiB of padding before the next ping, so a link that loses only large
+// packets counts as cut.
+//
+// # Slow nodes
+//
+// Pings also carry each node's log latency and its median round trip. A node compares its own
+// values with the median of itself and its peers, and may announce one of two states:
+//
+//   - Degraded: four consecutive samples exceed 20 ms, four times the median and four times the
+//     node's scheduling delay. A round trip must also be four times the lowest measured so far.
+//     The node hands off its leaders without waiting for its disk, and campaigns last.
+//   - Stalled: its log or an event loop makes no progress for 500 ms, or for up to 3 s if the
+//     median log is slow too. The node hands off its leaders, and its followers campaign after
+//     150 ms. After 5 s it counts as dead.
+package liveness
