@@ -4,7 +4,6 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
-	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn/purge"
 )
 
@@ -26,15 +25,13 @@ func (n *Node) schedulePurgeStep() {
 		if n.isExcluded() {
 			return
 		}
-		if n.schedulePurgeStep(); n.directory.GetFormatVersion() >= storage.KeptOutcomeFormatVersion {
-			n.replicas.CollectPurgeProgress(func(replicas []purge.Progress) {
-				n.loop.Post(func() {
-					n.purgeAggregator.AllowsHigherSubstitutes = n.directory.GetFormatVersion() >= purge.HigherSubstituteFormatVersion
-					n.purgeAggregator.RunStep(n.directory.ListNodes(), replicas)
-					n.publishPurgeSummary()
-				})
+		n.schedulePurgeStep()
+		n.replicas.CollectPurgeProgress(func(replicas []purge.Progress) {
+			n.loop.Post(func() {
+				n.purgeAggregator.RunStep(n.directory.ListNodes(), replicas)
+				n.publishPurgeSummary()
 			})
-		}
+		})
 	})
 }
 

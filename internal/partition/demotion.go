@@ -16,15 +16,9 @@ import (
 // show that: its link may be cut, or the other voters be gone too. It therefore proposes a
 // demotion only when a remaining voter answers a heartbeat, and finds the node dead as well.
 
-const (
-	// linkCutTimeout is how long a voter must reach a replica that the leader finds dead before it
-	// becomes the leader. It exceeds the time in which all peers notice the return of a node.
-	linkCutTimeout = time.Second
-	// livenessReportFormatVersion is the first whose builds all report, so an empty report can be omitted.
-	livenessReportFormatVersion = 3
-)
-
-var emptyReport = &peerpb.LivenessReport{}
+// linkCutTimeout is how long a voter must reach a replica that the leader finds dead before it
+// becomes the leader. It exceeds the time in which all peers notice the return of a node.
+const linkCutTimeout = time.Second
 
 func (r *replica) hasMatchingReplica(predicate func(nodeID uint64) bool) bool {
 	return slices.ContainsFunc(r.descriptor.Voters, predicate) || slices.ContainsFunc(r.descriptor.Learners, predicate)
@@ -35,14 +29,11 @@ func (w *worker) isDead(nodeID uint64) bool    { return w.view[nodeID].IsDead }
 
 func (r *replica) describeLiveness() *peerpb.LivenessReport {
 	w := r.worker
-	switch {
-	case r.hasMatchingReplica(func(id uint64) bool { return !w.isHealthy(id) }):
+	if r.hasMatchingReplica(func(id uint64) bool { return !w.isHealthy(id) }) {
 		return &peerpb.LivenessReport{
 			UnhealthyIds: slices.DeleteFunc(r.descriptor.ListReplicas(), w.isHealthy),
 			DeadIds:      slices.DeleteFunc(r.descriptor.ListReplicas(), func(id uint64) bool { return !w.isDead(id) }),
 		}
-	case w.directory.GetFormatVersion() < livenessReportFormatVersion:
-		return emptyReport
 	}
 	return nil
 }
@@ -86,18 +77,14 @@ func (l *leader) requestLivenessReports() (isBusy bool) {
 	return isBusy
 }
 
-// handleLivenessReport acts on the answer of a voter. An earlier build sends no report, which
-// counts as agreement.
+// handleLivenessReport acts on the answer of a voter. report is nil if that finds all replicas healthy.
 func (l *leader) handleLivenessReport(sender *follower, report *peerpb.LivenessReport) {
-	if report == nil && l.GetFormatVersion() >= livenessReportFormatVersion {
-		report = emptyReport
-	}
 	l.switchIfLinkIsCut(sender, report)
 	for _, id := range l.replica.descriptor.Voters {
 		if id == sender.nodeID || !l.isDemotable(id) || !l.canChangeMembership() {
 			continue
 		}
-		if report == nil || slices.Contains(report.DeadIds, id) || l.mustSpareDisk(id) {
+		if slices.Contains(report.GetDeadIds(), id) || l.mustSpareDisk(id) {
 			l.demoteVoter(id)
 		}
 	}
@@ -117,7 +104,7 @@ func (l *leader) demoteVoter(voterID uint64) {
 // The unreachable one would otherwise get no entries, and as a learner no promotion.
 func (l *leader) switchIfLinkIsCut(sender *follower, report *peerpb.LivenessReport) {
 	switch now := l.worker.loop.Now(); {
-	case report == nil || len(report.UnhealthyIds) > 0 || !l.replica.hasMatchingReplica(l.worker.isDead):
+	case len(report.GetUnhealthyIds()) > 0 || !l.replica.hasMatchingReplica(l.worker.isDead):
 		sender.linkCutTime = 0
 	case sender.linkCutTime == 0:
 		sender.linkCutTime = now

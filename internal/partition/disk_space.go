@@ -12,9 +12,6 @@ import (
 // need. It exceeds the time for which the engine lets a flush wait for compactions without progress.
 const minorityBacklogTimeout = time.Minute
 
-// frozenReportFormatVersion is the first whose leaders keep sending to a voter that reports a frozen index.
-const frozenReportFormatVersion = 3
-
 // GetDiskShortage implements txn.Replica. A write needs space on the leader and on a
 // majority, since a full voter that the quorum depends on could not stop replicating.
 func (l *leader) GetDiskShortage() (shortage txn.DiskShortage) {
@@ -60,8 +57,7 @@ func (l *leader) delaysDiskDemotion(nodeID uint64) bool {
 // voter is backlogged on a full disk, so that the leader delays deletes, which the log would have to keep.
 // It is 0 only for a replica without state.
 func (r *replica) updateReportedIndex() uint64 {
-	isFrozen := r.reportedIndex != 0 && r.worker.isDiskFull() && r.worker.replicaStore.isBacklogged() && r.isVoter() &&
-		r.worker.directory.GetFormatVersion() >= frozenReportFormatVersion
+	isFrozen := r.reportedIndex != 0 && r.worker.isDiskFull() && r.worker.replicaStore.isBacklogged() && r.isVoter()
 	if index := r.getAppliedIndex(); !isFrozen || index < r.reportedIndex {
 		r.reportedIndex = index
 	}

@@ -16,9 +16,6 @@ import (
 // Invariant: a replica that knows of a divergence keeps its state and stays out of Raft, also
 // across restarts, until an operator resumes the partition. Its probes stop the other replicas.
 
-// historyPointFormatVersion is the first whose builds apply an logpb.HistoryPoint.
-const historyPointFormatVersion = 3
-
 // termLeader identifies a leader. Diverged logs can have two in one term.
 type termLeader struct{ term, nodeID uint64 }
 
@@ -85,7 +82,7 @@ func (r *replica) checkRaftHistory(peerID uint64, message *pb.Message, history *
 	if kind := message.GetType(); (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && message.GetTerm() >= r.log.term {
 		sender := termLeader{message.GetTerm(), peerID}
 		isCompared := r.descriptor.HasVoter(peerID) || sender == r.mark.comparedLeader
-		if history == nil && !isCompared && r.worker.directory.GetFormatVersion() >= historyPointFormatVersion {
+		if history == nil && !isCompared {
 			r.sendRecoveryProbe(peerID)
 			return false
 		}
@@ -98,8 +95,7 @@ func (r *replica) checkRaftHistory(peerID uint64, message *pb.Message, history *
 // answered by a member. The descriptor may be that of a diverged log, against which the state is the only evidence.
 // A leader that seems healthy replaces no probe, since it may have been lost while this process was paused.
 func (r *replica) needsComparison(successor *api.Descriptor) bool {
-	return r.state != nil && successor.Generation > r.descriptor.Generation && !r.isSupersededBy(successor) &&
-		r.worker.directory.GetFormatVersion() >= historyPointFormatVersion
+	return r.state != nil && successor.Generation > r.descriptor.Generation && !r.isSupersededBy(successor)
 }
 
 // hasJustBegunComparison reports whether the wait of needsComparison is in its first ticks. An
@@ -134,7 +130,7 @@ func (r *replica) stopForDivergence(generation uint64) (stopped *replica) {
 
 // proposeHistoryPoint must precede the other proposals of a term.
 func (l *leader) proposeHistoryPoint() {
-	if l.replica.recovery.needsHistoryPoint = l.replica.recovery.needsHistoryPoint && l.GetFormatVersion() >= historyPointFormatVersion; l.replica.recovery.needsHistoryPoint {
+	if l.replica.recovery.needsHistoryPoint {
 		command := &logpb.Command{Body: &logpb.Command_HistoryNonce{HistoryNonce: l.replica.recovery.nonce}}
 		l.Propose(command, func(storage.Effects) { l.replica.recovery.needsHistoryPoint = false })
 	}

@@ -14,15 +14,12 @@ import (
 //
 // Invariant: the only change of a joint descriptor's members is the demotion of the source.
 
-// jointQuorumFormatVersion is the first whose builds all read api.Descriptor.Incoming.
-const jointQuorumFormatVersion = 3
-
 // needsJointQuorum reports whether learnerID would become the fourth voter, in the zone of the leaving one.
 func (l *leader) needsJointQuorum(learnerID uint64) bool {
 	partition, directory := l.replica.descriptor, l.worker.directory
 	zone := directory.GetNode(learnerID).GetZone()
 	return len(partition.Voters) == api.ReplicaCount && partition.HasVoter(partition.Leaving) &&
-		zone != "" && zone == directory.GetNode(partition.Leaving).GetZone() && l.GetFormatVersion() >= jointQuorumFormatVersion
+		zone != "" && zone == directory.GetNode(partition.Leaving).GetZone()
 }
 
 // enterJointQuorum extends next and change, which promote incomingID.

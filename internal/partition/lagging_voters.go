@@ -12,13 +12,9 @@ import (
 // The leader keeps the list, and sends it with every append and heartbeat, so that its
 // successor has it too. No commit depends on it. See journal/early-promotion.md.
 
-const (
-	// earlyPromotionFormatVersion is the first whose builds know of lagging voters.
-	earlyPromotionFormatVersion = 2
-	// laggingLeaseTicks is how long a follower keeps the list without a message from a
-	// leader. It spans an election.
-	laggingLeaseTicks = int(2 * time.Second / tickInterval)
-)
+// laggingLeaseTicks is how long a follower keeps the list without a message from a
+// leader. It spans an election.
+const laggingLeaseTicks = int(2 * time.Second / tickInterval)
 
 // laggingVoters is a replica's copy of the list.
 type laggingVoters struct {
@@ -100,6 +96,5 @@ func (l *leader) hasCaughtUp(nodeID uint64) bool {
 // voters remain a majority. A second or a fourth voter would make the quorum larger.
 func (l *leader) canPromoteEarly(learnerID uint64) bool {
 	f := l.getFollower(learnerID)
-	return len(l.replica.descriptor.Voters) == 2 && f.responseCount > 0 && (f.appliedIndex > 0 || l.replica.descriptor.HasDemoted(learnerID)) &&
-		l.worker.directory.GetFormatVersion() >= earlyPromotionFormatVersion
+	return len(l.replica.descriptor.Voters) == 2 && f.responseCount > 0 && (f.appliedIndex > 0 || l.replica.descriptor.HasDemoted(learnerID))
 }

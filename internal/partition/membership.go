@@ -115,7 +115,7 @@ func (l *leader) proposeMembership(kind pb.ConfChangeType, nodeID, leaving uint6
 	case pb.ConfChangeAddLearnerNode:
 		next.Learners = append(next.Learners, nodeID)
 		slices.Sort(next.Learners)
-		if l.replica.descriptor.HasVoter(nodeID) && l.worker.directory.GetFormatVersion() >= earlyPromotionFormatVersion {
+		if l.replica.descriptor.HasVoter(nodeID) {
 			next.Demoted = append(next.Demoted, nodeID)
 		}
 	}

@@ -14,17 +14,13 @@ import (
 // replica's node then forwards the probe and its reply. It answers nothing in the voter's place,
 // and the transport at each end fences the other end's earlier processes, as after a handshake.
 
-const (
-	// relayTickCount is the age of a recovery from which it relays. No peer is reachable at a start.
-	relayTickCount = 3
-	// relayFormatVersion is the first whose processes all have an epoch, by which they are fenced.
-	relayFormatVersion = 2
-)
+// relayTickCount is the age of a recovery from which it relays. No peer is reachable at a start.
+const relayTickCount = 3
 
 // relayRecoveryProbe sends a copy of probe through one reachable replica if nodeID is unreachable.
 func (r *replica) relayRecoveryProbe(nodeID uint64, probe *peerpb.RecoveryProbe) {
 	w := r.worker
-	if r.raft != nil || r.recovery.tickCount < relayTickCount || w.view[nodeID].IsReachable || w.directory.GetFormatVersion() < relayFormatVersion {
+	if r.raft != nil || r.recovery.tickCount < relayTickCount || w.view[nodeID].IsReachable {
 		return
 	}
 	relayIDs := slices.DeleteFunc(r.recovery.newest.ListReplicas(), func(id uint64) bool { return id == w.nodeID || !w.view[id].IsHealthy() })

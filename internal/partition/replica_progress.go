@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
 // Each replica keeps the highest known api.ReplicaProgress of every member of its partition,
@@ -25,8 +24,6 @@ const (
 	// recoveriesPerGeneration exceeds a replica's recoveries under one descriptor. The counts of
 	// a replica that is added again thus exceed those of its predecessor, which a peer may still have.
 	recoveriesPerGeneration = 1 << 16
-	// recoveryCountFormatVersion is the first whose builds all log recovery counts.
-	recoveryCountFormatVersion = 3
 )
 
 // progressTable has at most one entry per node. Its entries change in place, so a message
@@ -106,16 +103,6 @@ func (r *replica) initializeRecoveryCount() {
 	}
 }
 
-// saveCountForDowngrade copies the synced recovery count to the engine, from which the log
-// records of an earlier build get theirs. The recovery does not wait for the flush: a crash
-// during it and then a downgrade leave a count that is too low, which only marks the replica.
-func (r *replica) saveCountForDowngrade() {
-	if s := r.worker.replicaStore; s.Directory.GetFormatVersion() < recoveryCountFormatVersion {
-		storage.SaveRecoveryCount(s.Engine, r.id, r.recovery.syncedCount)
-		s.Runtime.Go(s.Engine.Flush)
-	}
-}
-
 // lacksProgress reports whether a log with lastIndex and recoveryCount, which may be nil, has
 // less than its replica has once made durable.
 func lacksProgress(lastIndex uint64, recoveryCount *uint64, expected *api.ReplicaProgress) bool {
@@ -154,7 +141,6 @@ func (r *replica) writeRecoveryCount() {
 	r.callAfterSync(func() {
 		if !r.isRemoved {
 			r.recovery.syncedCount = count
-			r.saveCountForDowngrade()
 			r.raiseProgress(r.worker.nodeID, 0, count)
 			r.sendRecoveryProbes()
 		}

@@ -1,12 +1,10 @@
 package partition
 
-// restoreFormatVersion is the first format version with the log entries of a restore.
-const restoreFormatVersion = 2
+import "github.com/handoffdb/handoffdb/internal/protocol/format"
 
 func (l *leader) handleRestore(c *call) {
-	if active := l.worker.directory.GetFormatVersion(); active < restoreFormatVersion {
-		refuseCall(c, "a restore needs format version %d, but the cluster's active version is %d: finish the upgrade of all nodes first",
-			restoreFormatVersion, max(active, 1))
+	if !l.IsActive(format.ClusterIdentity) {
+		refuseCall(c, "a restore needs the cluster identity, which a cluster with data of format version 1 gets once all its members are up")
 		return
 	}
 	l.manager.Handle(c)

@@ -89,7 +89,6 @@ func (s *Server) serveClient(conn *transport.Conn, limited *connlimit.Conn) erro
 		switch response := received.refusal; {
 		case !replays.AdmitRequest(request):
 		case response == nil:
-			request.Replayable = conn.GetRequestIDBase() == 0
 			s.node.HandleRequest(request, sender)
 		case request.Id != 0:
 			response.Id = request.Id

@@ -15,8 +15,6 @@ const (
 	// OutcomeFormatVersion is the first whose builds all read blocks of outcomes. A build
 	// that does not would take their commits for aborted. Blocks are read at any version.
 	OutcomeFormatVersion = 3
-	// KeptOutcomeFormatVersion is the first with kept outcomes.
-	KeptOutcomeFormatVersion = 2
 	// maxPreloadedCount bounds the outcomes that Load adds to the filter.
 	maxPreloadedCount = 4096
 	// maxSpareOutcomeBytes bounds the bodies for which a partition keeps memory between flushes.

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// PinTimersFormatVersion is the first that has logpb.PinTimers.
-	PinTimersFormatVersion = 3
 	// A pin's remaining time is logged pinTimerCount times per timeout, at an interval within
 	// these bounds. A restart extends the pin by up to one interval.
 	pinTimerCount       = 8
@@ -32,14 +30,12 @@ func (h *History) getPinTimerTime(pin *logpb.SnapshotPin) time.Duration {
 	return h.pinDeadlines[pin.Pin.SnapshotId] - getLoggedRemainder(pin) + min(max(timeout/pinTimerCount, minPinTimerInterval), maxPinTimerInterval)
 }
 
-// GetPinCheckTime returns when the next pin expires or, if logsTimers is set, has a due timer. It
+// GetPinCheckTime returns when the next pin expires or has a due timer. It
 // is at most maxPinTimerInterval after now.
-func (h *History) GetPinCheckTime(now time.Duration, logsTimers bool) time.Duration {
+func (h *History) GetPinCheckTime(now time.Duration) time.Duration {
 	checkTime := now + maxPinTimerInterval
 	for _, pin := range h.state.Pins {
-		if checkTime = min(checkTime, h.pinDeadlines[pin.Pin.SnapshotId]); logsTimers {
-			checkTime = min(checkTime, h.getPinTimerTime(pin))
-		}
+		checkTime = min(checkTime, h.pinDeadlines[pin.Pin.SnapshotId], h.getPinTimerTime(pin))
 	}
 	return checkTime
 }

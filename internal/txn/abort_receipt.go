@@ -16,9 +16,6 @@ import (
 // that partition. Only leaders compute one, and only from an applied record, so no wrong conclusion
 // of a client yields it. It is no signature: a role that may send it may also write any row.
 
-// receiptFormatVersion is the first format version whose leaders all accept a Finish with a receipt.
-const receiptFormatVersion = 3
-
 // computeAbortReceipt never returns 0.
 func computeAbortReceipt(id api.TransactionID, partitionID uint64) uint64 {
 	digest := fnv.New64a()
@@ -31,7 +28,7 @@ func computeAbortReceipt(id api.TransactionID, partitionID uint64) uint64 {
 // participant gets no receipt, since it would log it.
 func (m *Manager) addAbortReceipt(call Call, id api.TransactionID, outcome *api.Outcome) *api.Outcome {
 	status := call.GetRequest().GetStatus()
-	if outcome.State != api.TransactionState_TRANSACTION_STATE_ABORTED || status.GetPrepared() || status.GetOwnRecord() || m.replica.GetFormatVersion() < receiptFormatVersion {
+	if outcome.State != api.TransactionState_TRANSACTION_STATE_ABORTED || status.GetPrepared() || status.GetOwnRecord() {
 		return outcome
 	}
 	outcome = proto.CloneOf(outcome)

@@ -61,7 +61,7 @@ func (m *Manager) schedulePinCheck() {
 		return
 	}
 	now, resources, partitionID := m.Loop.Now(), m.Resources, m.id
-	checkTime := max(m.partition.History.GetPinCheckTime(now, m.replica.GetFormatVersion() >= storage.PinTimersFormatVersion), now+retryInterval)
+	checkTime := max(m.partition.History.GetPinCheckTime(now), now+retryInterval)
 	if m.cleanup.pinCheckTime > now && m.cleanup.pinCheckTime <= checkTime {
 		return
 	}
@@ -76,7 +76,7 @@ func (m *Manager) schedulePinCheck() {
 
 // listDuePinTimers returns nil while a renewal may be unapplied, which the timers would undo.
 func (m *Manager) listDuePinTimers() []*api.Pin {
-	if len(m.partition.State.Pins) == 0 || m.pendingPinCount > 0 || m.replica.GetFormatVersion() < storage.PinTimersFormatVersion {
+	if len(m.partition.State.Pins) == 0 || m.pendingPinCount > 0 {
 		return nil
 	}
 	return m.partition.History.ListDuePinTimers(m.Loop.Now())

@@ -23,7 +23,7 @@ type clockSurvey struct {
 func (m *Manager) verifyTimestamp(timestamp int64) (isVerified bool) {
 	const partitionsPerInterval = 128
 	survey := &m.clockSurvey
-	if timestamp <= max(m.partition.State.Clock, m.Runtime.GetWallTime()+int64(maxUnverifiedLead), survey.maxClock) || m.replica.GetFormatVersion() < cutFormatVersion {
+	if timestamp <= max(m.partition.State.Clock, m.Runtime.GetWallTime()+int64(maxUnverifiedLead), survey.maxClock) {
 		return true
 	}
 	if m.Loop.Now() < survey.nextTime {

@@ -15,7 +15,7 @@ func (routedFixture) ListRoutes(_, _ []byte) []*api.Route {
 
 func TestReadAdvancesClockOnlyToThatOfAnotherPartition(t *testing.T) {
 	f := newFixture(t)
-	f.formatVersion, f.manager.replica = cutFormatVersion, routedFixture{f}
+	f.manager.replica = routedFixture{f}
 	skewedClock := f.GetWallTime() + int64(maxClockLead/2)
 	f.send(newPin(1))
 	f.requireError(f.send(newRead("a", 1, skewedClock)), api.ErrorCode_ERROR_CODE_OVERLOADED)

@@ -41,7 +41,7 @@ func (m *Manager) executeCommit(c *transaction, commit *api.Commit) {
 		m.abort(c, api.AbortCause_ABORT_CAUSE_TIMEOUT)
 		return
 	}
-	if m.refuseEarlyCeiling(c, commit) || m.refuseLateCancellation(c, commit) || m.refuseIfDiskFull(c, commit.Mutations) ||
+	if m.refuseIfDiskFull(c, commit.Mutations) ||
 		m.refuseIfVoteMayBeLost(c, commit.Participants) {
 		return
 	}

@@ -10,12 +10,9 @@ import (
 // digests. Otherwise it would apply parts of two different commits. Three parties can find it
 // committed, and each checks that: the home's resolution, a peer vote and the client.
 
-// digestFormatVersion is the first format version whose leaders all compare digests.
-const digestFormatVersion = 3
-
 // getLoggedDigest returns the digest for the record of commit.
 func (m *Manager) getLoggedDigest(commit *api.Commit) uint64 {
-	if commit.Digest == 0 || m.replica.GetFormatVersion() < digestFormatVersion {
+	if commit.Digest == 0 {
 		return 0
 	}
 	return commit.Digest

@@ -56,7 +56,7 @@ func (m *Manager) handleCut(request *api.Cut, respond func(*api.CutReply)) {
 }
 
 func (m *Manager) answerSurvey(survey *api.Cut) *api.CutReply {
-	if survey.RangeGeneration != m.partition.State.Partition.RangeGeneration || m.replica.GetFormatVersion() < cutFormatVersion {
+	if survey.RangeGeneration != m.partition.State.Partition.RangeGeneration {
 		return &api.CutReply{}
 	}
 	if m.partition.History.GetPin(survey.SnapshotId) == nil {
@@ -209,5 +209,5 @@ func (m *Manager) respondToPin(call Call) {
 		}
 		member.minTimestamp = max(member.minTimestamp, timestamp)
 	}
-	m.reportPinTimestamp(call, timestamp)
+	call.Respond(&api.Response{Timestamp: timestamp})
 }

@@ -12,8 +12,6 @@ import (
 // This file starts a coordinator of cut.go for a pin, and answers that pin.
 
 const (
-	// cutFormatVersion is the first whose leaders know api.Cut.
-	cutFormatVersion = 3
 	// pinCallTimeout ends the attempts for a client that has stopped resending its pin.
 	pinCallTimeout = 10 * time.Second
 	// missingPinTimeout is how long a client may take to pin a partition that has returned from an outage.
@@ -23,8 +21,7 @@ const (
 // completePin answers a pin that is applied, and whose prepared writers have ended.
 func (m *Manager) completePin(call Call) {
 	pin, bounds, state := call.GetRequest().GetPin(), call.GetRequest().PinRange, m.partition.State
-	// A client of format version 1 does not name its range.
-	if bounds == nil || m.replica.GetFormatVersion() < cutFormatVersion {
+	if bounds == nil {
 		m.respondToPin(call)
 		return
 	}

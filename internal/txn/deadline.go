@@ -25,7 +25,7 @@ func (m *Manager) dropIfLate(call Call) (isDropped bool) {
 	switch call.GetRequest().Body.(type) {
 	case *api.Request_Statement, *api.Request_Commit, *api.Request_Read, *api.Request_Pin:
 		m.Metrics.Increment(metrics.RequestsLate)
-		m.shedRequest(call, fmt.Sprintf("the request was queued for %v, which exceeds its timeout of %v", delay, timeout))
+		m.shedCall(call, fmt.Sprintf("the request was queued for %v, which exceeds its timeout of %v", delay, timeout))
 		return true
 	}
 	return false

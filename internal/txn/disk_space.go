@@ -41,7 +41,7 @@ func (m *Manager) refuseIfDiskFull(c *transaction, mutations []*api.Mutation) (i
 		return true
 	}
 	if refusal != nil && c.call != nil {
-		m.sendRefusal(m.takeCall(c), refusal)
+		m.takeCall(c).Respond(refusal)
 	}
 	return refusal != nil
 }
@@ -64,7 +64,7 @@ func (m *Manager) delayDeletes(c *transaction) {
 		// The call may be a resent commit, whose client accepts only a logged outcome as final.
 		m.abortAtLimit(c, reason)
 	default:
-		m.shedRequest(m.takeCall(c), reason)
+		m.shedCall(m.takeCall(c), reason)
 	}
 }
 
@@ -81,7 +81,7 @@ func (m *Manager) checkSpillSpace(c *transaction, byteCount int) bool {
 		return true
 	}
 	if c.call != nil {
-		m.sendRefusal(m.takeCall(c), refusal)
+		m.takeCall(c).Respond(refusal)
 	}
 	// The logged refusal of a commit has already aborted c.
 	if c.state == stateOpen {

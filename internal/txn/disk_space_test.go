@@ -157,3 +157,9 @@ func TestDeletesWaitForPromotionsOnFullDisk(t *testing.T) {
 	f.advanceTime(2 * retryInterval)
 	f.requireState(call, committed)
 }
+
+type exhaustedReplica struct{ *fixture }
+
+func (exhaustedReplica) GetDiskShortage() DiskShortage {
+	return DiskShortage{State: api.DiskState_DISK_STATE_EXHAUSTED, NodeID: 1}
+}

@@ -16,14 +16,6 @@ import (
 // locks, and before that only during the call of a largeCommit. A handoff or a split therefore
 // has none to export, and a new leader finds them all in the prepare records.
 
-const (
-	// ceilingFormatVersion is the first format version whose leaders know a ceiling.
-	ceilingFormatVersion = 2
-	// maxFormat1Delta bounds a pending Add until then. A leader of format version 1 admits
-	// credits beside it, and relies on this bound to exclude an overflow.
-	maxFormat1Delta = 1 << 38
-)
-
 // escrowState holds the pending Adds of a partition, and the commits that they leave undecided.
 type escrowState struct {
 	escrow.Table
@@ -50,16 +42,6 @@ func (c *transaction) awaitsUnboundedAdd() bool {
 	})
 }
 
-// refuseEarlyCeiling answers a commit with a ceiling while the next leader might not know one.
-func (m *Manager) refuseEarlyCeiling(c *transaction, commit *api.Commit) (isRefused bool) {
-	if !slices.ContainsFunc(commit.Mutations, hasCeiling) || m.replica.GetFormatVersion() >= ceilingFormatVersion {
-		return false
-	}
-	m.respond(c, api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED,
-		"a ceiling needs format version %d, which is not yet active: finish the upgrade of all nodes first", ceilingFormatVersion))
-	return true
-}
-
 // combineAdds returns, for each key that commit adds to, one Add with the effect of all.
 // It holds a put instead for a key that needs the exclusive lock.
 func (m *Manager) combineAdds(commit *api.Commit) (adds writeSet) {
@@ -81,7 +63,7 @@ func (m *Manager) combineAdd(adds *writeSet, mutation *api.Mutation) {
 	} else if earlier != nil {
 		return
 	}
-	if combined == nil || !m.isReservable(combined) {
+	if combined == nil || !isReservable(combined) {
 		combined = &api.Mutation{Key: mutation.Key}
 	}
 	adds.put(combined)
@@ -104,9 +86,10 @@ func excludeOtherOperations(adds *writeSet, commit *api.Commit) {
 	}
 }
 
-func (m *Manager) isReservable(add *api.Mutation) bool {
+// isReservable reports whether add may be pending beside other Adds.
+func isReservable(add *api.Mutation) bool {
 	_, canSucceed := escrow.NewAddition(add)
-	return canSucceed && (add.Delta <= maxFormat1Delta && !hasCeiling(add) || m.replica.GetFormatVersion() >= ceilingFormatVersion)
+	return canSucceed
 }
 
 // hasIntent reports whether an Add of c to key would follow a write that is not

@@ -227,22 +227,6 @@ func TestNoSnapshotSeesDebitWithoutItsCredit(t *testing.T) {
 	}
 }
 
-func TestFormat1LogsOnlyAddsThatItsLeadersCanInherit(t *testing.T) {
-	f := newAccountFixture(t, 10)
-	f.formatVersion = 1
-	f.requireError(f.begin().commit(newCappedIncrement(1)), api.ErrorCode_ERROR_CODE_REFUSED)
-	f.prepareAdds(newAdd("b", maxFormat1Delta+1), newAdd("c", 5), newAdd("c", -5))
-	f.prepareAdds(newDebit(4), newAdd("d", maxFormat1Delta))
-	for prepared := range f.partition.Prepared.All() {
-		for _, write := range prepared.Record.Writes {
-			if expected := write.Key[0] == 'a' || write.Key[0] == 'd'; isAdd(write) != expected || hasCeiling(write) {
-				t.Errorf("a prepare record has {%v}, expected an Add: %t, and no ceiling", write, expected)
-			}
-		}
-	}
-	f.requireState(f.begin().commit(newDebit(6)), committed)
-}
-
 func BenchmarkDebitBesidePendingDebits(b *testing.B) {
 	for _, pendingCount := range []int{0, 100, 100_000} {
 		b.Run(fmt.Sprint(pendingCount), func(b *testing.B) {

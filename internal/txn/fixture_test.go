@@ -90,7 +90,7 @@ func newFixture(t testing.TB) *fixture {
 	memory := &meteredEngine{Engine: engine.NewMemory()}
 	descriptor := &api.Descriptor{Id: 1, RangeGeneration: 1, Voters: []uint64{1}}
 	storage.Initialize(memory, 1, &peerpb.DirectoryUpdate{Partitions: []*api.Descriptor{descriptor}})
-	f := &fixture{TB: t, engine: memory, store: storage.NewStore(memory, 1<<10), now: time.Second, term: 1, formatVersion: 2, lastPartitionID: 3}
+	f := &fixture{TB: t, engine: memory, store: storage.NewStore(memory, 1<<10), now: time.Second, term: 1, formatVersion: format.LatestVersion, lastPartitionID: 3}
 	f.resources = Resources{
 		Settings: Settings{SpillBytes: 1 << 10, EscalationBytes: 1 << 10, BulkBytes: 1 << 10, StepBytes: 4 << 20, CleanupCount: 4, BufferBytes: 1 << 30, Retention: time.Minute},
 		Loop:     eventloop.New(func() time.Duration { return f.now }, func() {}), Runtime: f, Metrics: &metrics.Counters{},
@@ -114,8 +114,6 @@ func (f *fixture) GetBacklog() Backlog { return BacklogNone }
 func (f *fixture) IsActive(feature format.Feature) bool {
 	return format.IsActive(feature, f.formatVersion)
 }
-
-func (f *fixture) GetFormatVersion() uint32 { return f.formatVersion }
 
 func (f *fixture) ExpediteProposals() { f.expediteCount++ }
 

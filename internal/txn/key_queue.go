@@ -3,7 +3,6 @@ package txn
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"maps"
 	"math/bits"
 	"slices"
@@ -24,9 +23,6 @@ const (
 	// maxRerunQueueWait replaces it for a rerun that has waited for its assigned time. It
 	// absorbs the error of the estimate from which that time was computed.
 	maxRerunQueueWait = time.Second
-	// maxUnscheduledQueueWait replaces it for a client without api.Request.TimeoutMs, which
-	// cannot be assigned a time, so that its bursts have to fit in the queue.
-	maxUnscheduledQueueWait = 10 * time.Second
 	// minTurnCount is the number of turns that a queue always admits. They keep the key
 	// in use between two arrivals, however long a turn takes.
 	minTurnCount = 3
@@ -203,13 +199,6 @@ func (m *Manager) limitWait(c *transaction) {
 	rerunTimeout := time.Duration(header.RerunTimeoutMs) * time.Millisecond
 	if graceEndTime := queue.idleEndTime + getGracePeriod(rerunTimeout); now < graceEndTime || queue.turnTime == 0 {
 		queue.reviewTime = min(cmp.Or(queue.reviewTime, graceEndTime), graceEndTime)
-		return
-	}
-	if request.TimeoutMs == 0 {
-		if queueWait > maxUnscheduledQueueWait {
-			m.Metrics.Increment(metrics.BusyKeyRefusals)
-			m.abortAtLimit(c, fmt.Sprintf("the queue of key %.80q has reached its limit of %v", queue.key, maxUnscheduledQueueWait))
-		}
 		return
 	}
 	waitTimeout := getLockDeadline(c.call) - now

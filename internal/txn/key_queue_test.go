@@ -68,16 +68,6 @@ func TestKeyQueueIsBoundedByExpectedWait(t *testing.T) {
 	}
 }
 
-func TestClientWithoutTimeoutsJoinsLongerQueue(t *testing.T) {
-	f := newFixture(t)
-	f.measureTurns("busy")
-	waiterCount, refused := f.fillQueue("busy", 0)
-	f.requireLimitAbort(refused, `key "busy"`)
-	if expected := int(maxUnscheduledQueueWait/testTurnTime) + 1; waiterCount != expected {
-		t.Errorf("the queue admitted %d waiters, expected %d", waiterCount, expected)
-	}
-}
-
 // sendAttempt sends a commit of Client.Run that writes key.
 func (f *fixture) sendAttempt(key string, timeout time.Duration) *testCall {
 	txn := f.begin()

@@ -118,8 +118,6 @@ type Replica interface {
 	GetLossTime(partitionID uint64) int64
 	// GetDiskShortage reports whether the partition's replicas lack disk space.
 	GetDiskShortage() DiskShortage
-	// GetFormatVersion returns the cluster's active format version, or an earlier one.
-	GetFormatVersion() uint32
 	// IsActive reports whether the leader may write or send feature.
 	IsActive(feature format.Feature) bool
 	// GetBacklog reports whether clients have many more calls than the loop admits.
@@ -154,8 +152,8 @@ type Resources struct {
 	// of reads for each of pendingLoads.
 	pendingSteps ageQueue[func()]
 	pendingLoads ageQueue[backgroundRead]
-	// exhaustedRefusals and sweepRounds are nil before their first use.
-	exhaustedRefusals, sweepRounds *rate.Limiter
+	// sweepRounds is nil before its first use.
+	sweepRounds *rate.Limiter
 	// startedManagersByID holds the Managers between Start and Close.
 	startedManagersByID map[uint64]*Manager
 	cutGroupsByCutID    map[uint64]*cutGroup
@@ -301,8 +299,6 @@ func (m *Manager) Handle(call Call) {
 		m.handleUnpin(call, body.Unpin)
 	case *api.Request_Cut:
 		m.handleCut(body.Cut, newCutResponder(call))
-	case *api.Request_CheckFinished:
-		m.handleCheckFinished(call, body.CheckFinished)
 	case *api.Request_ListTransactions:
 		m.handleListTransactions(call, body.ListTransactions)
 	case *api.Request_ResolveAbsent:

@@ -147,18 +147,6 @@ func TestImpossibleFinishIsRefused(t *testing.T) {
 	}
 }
 
-func TestOutcomeIsKeptUntilParticipantsHaveFinished(t *testing.T) {
-	f := newFixture(t)
-	f.formatVersion = 1
-	txn := f.begin()
-	txn.finishCommitted(txn.prepare(newPut("a", "1")))
-	f.advanceTime(2 * f.resources.Settings.Retention)
-	f.requireState(txn.forceOutcome(), committed)
-	f.answerPeerCalls(&api.Response{})
-	f.requireState(txn.forceOutcome(), expired)
-	f.requireState(txn.commit(newPut("a", "2")), expired)
-}
-
 func TestSnapshotWaitsForEarlierPrepares(t *testing.T) {
 	f := newFixture(t)
 	earlier, later := f.begin(), f.begin()

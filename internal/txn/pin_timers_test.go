@@ -9,7 +9,6 @@ import (
 
 func TestOnlyRenewalsExtendPinAcrossRestarts(t *testing.T) {
 	f := newFixture(t)
-	f.formatVersion = 3
 	// The pin's timeout is 5 s, and each term loads the partition from the engine.
 	f.send(newPin(1))
 	f.advanceTime(4 * time.Second)
@@ -25,19 +24,16 @@ func TestOnlyRenewalsExtendPinAcrossRestarts(t *testing.T) {
 }
 
 func TestPinExpiresWithoutTicks(t *testing.T) {
-	for formatVersion := uint32(2); formatVersion <= 3; formatVersion++ {
-		f := newFixture(t)
-		f.formatVersion = formatVersion
-		f.send(newPin(1))
-		if f.manager.Tick() {
-			t.Fatal("Tick is true with only a pin, expected false")
-		}
-		for endTime := f.now + 5*time.Second; f.now < endTime; {
-			f.requireResult(f.send(newRead("a", 1, 1)), "")
-			f.now += retryInterval
-			f.resources.Loop.RunTurn()
-			f.runPending()
-		}
-		f.requireError(f.send(newRead("a", 1, 1)), api.ErrorCode_ERROR_CODE_SNAPSHOT_EXPIRED)
+	f := newFixture(t)
+	f.send(newPin(1))
+	if f.manager.Tick() {
+		t.Fatal("Tick is true with only a pin, expected false")
 	}
+	for endTime := f.now + 5*time.Second; f.now < endTime; {
+		f.requireResult(f.send(newRead("a", 1, 1)), "")
+		f.now += retryInterval
+		f.resources.Loop.RunTurn()
+		f.runPending()
+	}
+	f.requireError(f.send(newRead("a", 1, 1)), api.ErrorCode_ERROR_CODE_SNAPSHOT_EXPIRED)
 }

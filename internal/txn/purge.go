@@ -1,12 +1,6 @@
 package txn
 
 import (
-	"maps"
-	"slices"
-	"sync"
-	"time"
-
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
@@ -15,9 +9,6 @@ import (
 
 // A prepared participant takes a missing outcome for an abort. A commit's outcome is
 // therefore deleted only once no partition that it names can ask for it.
-
-// queryTimeout is the least time between two purges that query other partitions in vain.
-const queryTimeout = 5 * time.Second
 
 // purgeState is local to a Manager. Its successor repeats an unfinished purge.
 type purgeState struct {
@@ -34,8 +25,6 @@ func (m *Manager) tickPurge() {
 	if summary := m.PurgeSummary; summary != nil {
 		m.followClusterClock(max(summary.MaxClock, summary.MaxExpiryTimestamp))
 		m.startPurge(summary)
-	} else if m.replica.GetFormatVersion() < storage.KeptOutcomeFormatVersion {
-		m.startQueryingPurge()
 	}
 }
 
@@ -94,37 +83,6 @@ func (m *Manager) startPurge(summary *purge.Summary) {
 	}, func() {
 		m.purge.awaitedIDs = awaitedIDs
 		m.proposePurge(endTime, func() { m.purge.isRunning = false })
-	})
-}
-
-// startQueryingPurge is the purge of format version 1, which has no summaries. It
-// needs a confirmation from every partition that an expired commit names.
-func (m *Manager) startQueryingPurge() {
-	if m.purge.isRunning {
-		return
-	}
-	purgedBefore, limit := m.partition.State.PurgedBefore, m.partition.Outcomes.GetPurgeLimit()
-	endTime := m.planAdvance(purgedBefore, limit, limit)
-	if endTime == purgedBefore {
-		return
-	}
-	unconfirmedIDs := make(map[uint64]bool)
-	m.runPurgePlanner(m.partition.Outcomes.NewPurgePlanner(endTime, false), func(partitionID uint64, _ int64) bool {
-		unconfirmedIDs[partitionID] = true
-		return false
-	}, func() {
-		end := sync.OnceFunc(func() { m.purge.isRunning = false })
-		m.Loop.After(max(queryTimeout, purge.GetStepInterval(m.Settings.Retention)), end)
-		for _, peerID := range slices.Sorted(maps.Keys(unconfirmedIDs)) {
-			m.replica.CallPartition(peerID, &api.Request{Body: &api.Request_CheckFinished{CheckFinished: &api.CheckFinished{StartTime: endTime}}}, func(*api.Response) {
-				if delete(unconfirmedIDs, peerID); len(unconfirmedIDs) == 0 && !m.isFrozen {
-					m.proposePurge(endTime, end)
-				}
-			})
-		}
-		if len(unconfirmedIDs) == 0 {
-			m.proposePurge(endTime, end)
-		}
 	})
 }
 

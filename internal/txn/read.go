@@ -148,8 +148,6 @@ func (m *Manager) readSnapshot(call Call, read *api.Read, isRepeated bool) {
 		m.shedCall(call, fmt.Sprintf("timestamp %d is ahead of all clocks that partition %d knows", timestamp, m.id))
 	case m.partition.State.Clock < timestamp:
 		m.propose(&logpb.Command{Body: &logpb.Command_AdvanceClock{AdvanceClock: timestamp}}, func(storage.Effects) { retry() })
-	case isEmptyRead(read) && pin.IsUnopened:
-		m.proposePinOpening(read.SnapshotId, 0, retry)
 	case isEmptyRead(read):
 		// An empty read only advances the clock, so it waits for no prepared transaction.
 		call.Respond(&api.Response{Result: &api.ReadResult{}})
@@ -201,7 +199,7 @@ func (m *Manager) handlePin(call Call, pin *api.Pin) {
 		return
 	}
 	m.pendingPinCount++
-	m.propose(m.newPinCommand(pin), func(storage.Effects) {
+	m.propose(&logpb.Command{Body: &logpb.Command_Pin{Pin: pin}}, func(storage.Effects) {
 		m.pendingPinCount--
 		m.schedulePinCheck()
 		respond := func() { m.completePin(call) }

@@ -11,7 +11,7 @@ func (m *Manager) Refuse(call Call) {
 	}
 	request := call.GetRequest()
 	if len(request.GetCommit().GetParticipants()) < 2 || request.Permit != api.Permit_PERMIT_UNSPECIFIED {
-		m.shedRequest(call, overloadReason)
+		m.shedCall(call, overloadReason)
 		return
 	}
 	// A client without permits would repeat this commit, while the other participants hold its locks.

@@ -248,13 +248,3 @@ func (m *Manager) logResolvedOutcome(c *transaction, round *resolution, outcome 
 	}
 	m.logOutcome(c, outcome)
 }
-
-func (m *Manager) handleCheckFinished(call Call, check *api.CheckFinished) {
-	for prepared := range m.partition.Prepared.All() {
-		if id := api.TransactionID(prepared.Record.Id); id.StartTime() < check.StartTime {
-			call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "transaction %s is prepared on partition %d", id, m.id))
-			return
-		}
-	}
-	m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{}) })
-}

@@ -9,9 +9,6 @@ import (
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
-// sourceTagFormatVersion is the first with the SourceTags and ReplacedTimestamp of api.RestoreBoundary.
-const sourceTagFormatVersion = 3
-
 // getRestoreState returns the state after all proposals, or nil if no restore has
 // ever reached the partition.
 func (m *Manager) getRestoreState() *api.RestoreState {
@@ -119,7 +116,7 @@ func (m *Manager) proposeRestoreState(call Call, generation uint64, isRestoreLoc
 	if boundary.GetStartTime() > 0 || isRestoreLocked {
 		state.Boundary = &api.RestoreBoundary{TransactionTag: boundary.GetTransactionTag(), StartTime: boundary.GetStartTime()}
 	}
-	if boundary.GetStartTime() > 0 && m.replica.GetFormatVersion() >= sourceTagFormatVersion {
+	if boundary.GetStartTime() > 0 {
 		slices.Sort(sourceTags)
 		state.Boundary.SourceTags, state.Boundary.ReplacedTimestamp = slices.Compact(sourceTags), replacedTimestamp
 	}

@@ -125,7 +125,7 @@ func (m *Manager) reportLostContext(call Call, header *api.TransactionHeader) {
 // could wait for its own memory; checkMemoryLimits bounds it.
 func (m *Manager) admitTransaction(call Call, header *api.TransactionHeader) *transaction {
 	if m.IsMemoryFull() && m.getTransactionBytes(api.TransactionID(header.Id)) == 0 {
-		m.shedRequest(call, m.describeMemoryLimit())
+		m.shedCall(call, m.describeMemoryLimit())
 		return nil
 	}
 	m.lastEpoch++

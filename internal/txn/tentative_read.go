@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 // tentativeRead is the result of a waiting read without the writes of the prepared transactions
@@ -20,9 +19,8 @@ type tentativeRead struct {
 }
 
 // startTentativeRead returns nil if a holder has its outcome, or the loop lacks memory.
-// An earlier format version has homes that may report a committed transaction as undecided.
 func (m *Manager) startTentativeRead(c *transaction) *tentativeRead {
-	if m.replica.GetFormatVersion() < format.MinVersion || m.IsMemoryFull() || !c.IsWaiting() {
+	if m.IsMemoryFull() || !c.IsWaiting() {
 		return nil
 	}
 	read := c.call.GetRequest().GetRead()

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 var undecidedResponse = &api.Response{Outcome: &api.Outcome{}}
@@ -24,15 +23,9 @@ func (f *fixture) startStarvedRead(request *api.Request) (read *testCall, holder
 	return f.requireWaiting(read), holder, timestamp
 }
 
-func newLatestFixture(t *testing.T) *fixture {
-	f := newFixture(t)
-	f.formatVersion = format.LatestVersion
-	return f
-}
-
 func TestStarvedReadPassesUndecidedHolder(t *testing.T) {
 	for _, request := range []*api.Request{newRead("a", 0, 0), newLockFreeScan()} {
-		f := newLatestFixture(t)
+		f := newFixture(t)
 		read, holder, timestamp := f.startStarvedRead(request)
 		queued := f.requireWaiting(f.begin().commit(newAdd("a", 100)))
 		f.answerPeerCalls(undecidedResponse)
@@ -50,7 +43,7 @@ func TestStarvedReadPassesUndecidedHolder(t *testing.T) {
 }
 
 func TestStarvedReadIncludesCommittedHolder(t *testing.T) {
-	f := newLatestFixture(t)
+	f := newFixture(t)
 	read, _, timestamp := f.startStarvedRead(newRead("a", 0, 0))
 	f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{State: prepared, Timestamp: timestamp, Participants: []uint64{1, 2}}})
 	f.advanceTime(woundDelay)
@@ -61,7 +54,7 @@ func TestStarvedReadIncludesCommittedHolder(t *testing.T) {
 
 // The holder may have committed since that round, and before the read.
 func TestStarvedReadIgnoresEarlierRound(t *testing.T) {
-	f := newLatestFixture(t)
+	f := newFixture(t)
 	first, holder := f.begin(), f.begin()
 	timestamp := first.prepare(newAdd("a", 1))
 	read := f.send(newRead("a", 0, 0))
@@ -72,14 +65,6 @@ func TestStarvedReadIgnoresEarlierRound(t *testing.T) {
 	first.finishCommitted(timestamp)
 	f.advanceTime(2 * retryInterval)
 	f.peerCalls = earlierCalls
-	f.answerPeerCalls(undecidedResponse)
-	f.advanceTime(retryInterval)
-	f.requireWaiting(read)
-}
-
-func TestStarvedReadDistrustsUndecidedOfReleasedHome(t *testing.T) {
-	f := newFixture(t)
-	read, _, _ := f.startStarvedRead(newRead("a", 0, 0))
 	f.answerPeerCalls(undecidedResponse)
 	f.advanceTime(retryInterval)
 	f.requireWaiting(read)

@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// HigherSubstituteFormatVersion is the first whose builds refuse a report that could close a cycle.
-	HigherSubstituteFormatVersion = 3
 	// childCount gives 600 nodes a depth of 5, each level of which adds a step to the delay.
 	childCount = 4
 	// stepsPerRetention makes a step 11 minutes by default.
@@ -40,9 +38,6 @@ type Progress struct {
 // if none replies. A higher one replies only while its own parent does, and is lower than the
 // node. IDs thus descend within every two hops, which excludes a cycle.
 type Aggregator struct {
-	// AllowsHigherSubstitutes requires HigherSubstituteFormatVersion.
-	AllowsHigherSubstitutes bool
-
 	nodeID uint64
 	send   func(nodeID uint64, message *peerpb.PeerMessage)
 	// summary is the latest for the whole cluster, or nil.
@@ -111,10 +106,7 @@ func (a *Aggregator) RunStep(nodes []*api.NodeInfo, replicas []Progress) {
 
 // getSubstituteIndex descends cyclically from the parent, and then ascends from index.
 func (a *Aggregator) getSubstituteIndex(index, parentIndex, nodeCount int) int {
-	candidateCount := index
-	if a.AllowsHigherSubstitutes {
-		candidateCount = max(index, min(index+childCount, nodeCount)-1)
-	}
+	candidateCount := max(index, min(index+childCount, nodeCount)-1)
 	offset := a.skipCount % candidateCount
 	if offset >= index {
 		return offset + 1

@@ -22,7 +22,6 @@ func TestTreeStaysWholeAfterACutOfOneLink(t *testing.T) {
 			c, isCut := newTestCluster(30), false
 			for id, a := range c.aggregators {
 				send := a.send
-				a.AllowsHigherSubstitutes = true
 				a.send = func(toID uint64, message *peerpb.PeerMessage) {
 					if !isCut || testCase.link != [2]uint64{min(id, toID), max(id, toID)} {
 						send(toID, message)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 // runPurgeSeed is RunSeed with a short retention, and with a partition that learns no
@@ -18,7 +19,7 @@ func runPurgeSeed(seed uint64, trace io.Writer) sim.Result {
 		if len(config.SplitKeys) == 0 {
 			config.SplitKeys = []string{string(r.Operator.SplitKeys[len(r.Operator.SplitKeys)/2])}
 		}
-		config.FormatVersion = sim.DrawElement[uint32](r.Scheduler, 0, 0, 0, 1)
+		config.FormatVersion = sim.DrawElement[uint32](r.Scheduler, 0, 0, 0, format.MinVersion)
 		r.StartNodes(config)
 		r.ConnectClients()
 		r.SchedulePending(r.DrawDuration(0, time.Second), func() {
