@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
-	"github.com/handoffdb/handoffdb/internal/cluster/fence"
+	"github.com/handoffdb/handoffdb/internal/cluster/processepoch"
 )
 
 // refusalLifetime exceeds the time between two refusals by a peer that keeps refusing.
@@ -31,19 +31,19 @@ type refusal struct {
 // *SupersededError, or an error that names the process which runs as this node.
 func (s *Server) GetConflicts() <-chan error { return s.conflicts }
 
-func (s *Server) handleConflict(peerID uint64, conflict *fence.Conflict, wasAdmitted bool) {
+func (s *Server) handleConflict(peerID uint64, conflict *processepoch.Conflict, wasAdmitted bool) {
 	err := fmt.Errorf("node %d refuses this process as node %d: %w", peerID, s.config.Node.Node.Id, conflict)
-	switch conflict.SelectAction(fence.History{
+	switch conflict.SelectAction(processepoch.History{
 		WasSuperseded: s.config.MinEpoch != 0, WasAdmitted: wasAdmitted, HasRecovered: s.node.GetMetrics().Get(metrics.Recoveries) > 0,
 	}) {
-	case fence.ActionContinue:
+	case processepoch.ActionContinue:
 		return
-	case fence.ActionWait:
+	case processepoch.ActionWait:
 		s.refusal.Store(&refusal{fmt.Errorf("%w; waiting until that process stops", err), time.Now()})
 		return
-	case fence.ActionRestart:
+	case processepoch.ActionRestart:
 		err = &SupersededError{MinEpoch: conflict.NewerEpoch + 1, cause: err}
-	case fence.ActionExit:
+	case processepoch.ActionExit:
 		err = fmt.Errorf("%w; stop that process first, or join with a new --node-id and an empty --data-dir", err)
 	}
 	select {

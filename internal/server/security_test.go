@@ -20,7 +20,7 @@ import (
 	"github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/base/env"
-	"github.com/handoffdb/handoffdb/internal/cluster/fence"
+	"github.com/handoffdb/handoffdb/internal/cluster/processepoch"
 	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/security"
@@ -112,10 +112,10 @@ func (openGate) CheckNode(uint64, api.Affiliation) error { return nil }
 
 func isPeerAccepted(t *testing.T, clusterID string, gate openGate, node localcluster.Node, config *tls.Config) bool {
 	observer := make(handshakeObserver, 1)
-	table, err := fence.Load(nil, func([]byte) error { return nil })
+	table, err := processepoch.Load(nil, func([]byte) error { return nil })
 	require.NoError(t, err)
 	network := transport.NewNetwork(transport.NetworkOptions{
-		Fence:  table,
+		Epochs: table,
 		Gate:   gate,
 		Local:  transport.Identity{ClusterID: clusterID, NodeID: 99},
 		GetTLS: func() *tls.Config { return config },

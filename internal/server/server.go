@@ -24,8 +24,8 @@ import (
 	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/base/nodeenv"
-	"github.com/handoffdb/handoffdb/internal/cluster/fence"
 	"github.com/handoffdb/handoffdb/internal/cluster/placement"
+	"github.com/handoffdb/handoffdb/internal/cluster/processepoch"
 	"github.com/handoffdb/handoffdb/internal/disk/datadir"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
 	"github.com/handoffdb/handoffdb/internal/disk/wal"
@@ -207,7 +207,7 @@ func (s *Server) resolveAddress(address string) (*net.TCPAddr, error) {
 
 func (s *Server) startNode(ctx context.Context) (err error) {
 	disk := startDiskMonitor(s.config.DataDirectory, s.logger)
-	table, err := s.directory.LoadFence(disk.HandleNoSpace)
+	table, err := s.directory.LoadProcessEpochs(disk.HandleNoSpace)
 	if err != nil {
 		return err
 	}
@@ -247,7 +247,7 @@ func (s *Server) startNode(ctx context.Context) (err error) {
 
 // startNetwork gives the process its epoch. The wall time usually spares a node with an
 // empty or old disk the second start that a low epoch would cost.
-func (s *Server) startNetwork(table *fence.Table) error {
+func (s *Server) startNetwork(table *processepoch.Table) error {
 	local := &s.acceptor.Local
 	process, err := table.StartProcess(local.NodeID, max(s.config.MinEpoch, uint64(max(time.Now().UnixMicro(), 0))), local.Incarnation)
 	if err != nil {
@@ -255,7 +255,7 @@ func (s *Server) startNetwork(table *fence.Table) error {
 	}
 	local.Epoch = process.Epoch
 	s.network = transport.NewNetwork(transport.NetworkOptions{
-		Local: *local, Fence: table, Gate: s.gate, HandleConflict: s.handleConflict,
+		Local: *local, Epochs: table, Gate: s.gate, HandleConflict: s.handleConflict,
 		GetTLS: s.getTLSConfig, AddressOverrides: s.config.PeerAddresses, Logger: s.logger,
 	})
 	s.acceptor.Gate, s.acceptor.Admit = s.gate, s.network.AdmitPeer

@@ -6,16 +6,16 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
-	"github.com/handoffdb/handoffdb/internal/cluster/fence"
+	"github.com/handoffdb/handoffdb/internal/cluster/processepoch"
 )
 
-func (i Identity) getProcess() fence.Process {
-	return fence.Process{Epoch: i.Epoch, Incarnation: i.Incarnation}
+func (i Identity) getProcess() processepoch.Process {
+	return processepoch.Process{Epoch: i.Epoch, Incarnation: i.Incarnation}
 }
 
-// AdmitPeer is the Acceptor.Admit of a network with a Fence.
+// AdmitPeer is the Acceptor.Admit of a network with Options.Epochs.
 func (n *Network) AdmitPeer(remote Identity) error {
-	return n.options.Fence.Admit(remote.NodeID, remote.getProcess(), func() string { return n.findRival(remote) })
+	return n.options.Epochs.Admit(remote.NodeID, remote.getProcess(), func() string { return n.findRival(remote) })
 }
 
 // findRival returns the known address of remote's node if another process answers there.
@@ -55,26 +55,26 @@ func (n *Network) getTLSConfig() *tls.Config {
 	return n.options.GetTLS()
 }
 
-func (n *Network) isFenced(remote Identity) bool {
-	return n.options.Fence.IsFenced(remote.NodeID, remote.getProcess())
+func (n *Network) isSuperseded(remote Identity) bool {
+	return n.options.Epochs.IsSuperseded(remote.NodeID, remote.getProcess())
 }
 
 // importProcesses closes the connections of the processes that reply shows to be
 // superseded. The caller holds no peer's mutex.
 func (n *Network) importProcesses(reply *api.RecoveryReply) {
-	for _, nodeID := range n.options.Fence.ImportProcesses(reply) {
-		n.closeFencedConnections(n.getPeer(nodeID))
+	for _, nodeID := range n.options.Epochs.ImportProcesses(reply) {
+		n.closeSupersededConnections(n.getPeer(nodeID))
 	}
 }
 
-// closeFencedConnections returns once no superseded process of p can deliver another message.
-func (n *Network) closeFencedConnections(p *peer) {
+// closeSupersededConnections returns once no superseded process of p can deliver another message.
+func (n *Network) closeSupersededConnections(p *peer) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for class := range env.ClassCount {
-		if conn := p.inbound[class]; conn != nil && n.isFenced(conn.remote) {
+		if conn := p.inbound[class]; conn != nil && n.isSuperseded(conn.remote) {
 			p.replaceInbound(class, nil)
 		}
-		p.links[class].dropProcess(n.isFenced)
+		p.links[class].dropProcess(n.isSuperseded)
 	}
 }

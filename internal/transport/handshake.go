@@ -8,7 +8,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
-	"github.com/handoffdb/handoffdb/internal/cluster/fence"
+	"github.com/handoffdb/handoffdb/internal/cluster/processepoch"
 )
 
 // The dialer sends a hello and the node answers with a reply. Each is the magic,
@@ -36,7 +36,7 @@ type Identity struct {
 	FoundingDigest string `json:"founding_digest,omitempty"`
 	// Incarnation is random, and new after every restart.
 	Incarnation uint64 `json:"incarnation"`
-	// Epoch orders the processes of a node; see package fence.
+	// Epoch orders the processes of a node; see package processepoch.
 	Epoch uint64 `json:"epoch,omitempty"`
 }
 
@@ -86,7 +86,7 @@ type reply struct {
 	// IsWaiting is RefusedError.IsWaiting.
 	IsWaiting bool `json:"is_waiting,omitempty"`
 	// Conflict is set if the refusal is due to another process of the dialer's node.
-	Conflict *fence.Conflict `json:"conflict,omitempty"`
+	Conflict *processepoch.Conflict `json:"conflict,omitempty"`
 	// RequestIDBase is the result of Conn.GetRequestIDBase.
 	RequestIDBase uint64 `json:"request_id_base,omitempty"`
 }

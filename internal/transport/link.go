@@ -16,7 +16,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
-	"github.com/handoffdb/handoffdb/internal/cluster/fence"
+	"github.com/handoffdb/handoffdb/internal/cluster/processepoch"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
@@ -69,7 +69,7 @@ type link struct {
 // Send implements env.Sender.
 func (l *link) Send(message proto.Message) {
 	if reply := message.(*peerpb.PeerMessage).GetOwnRecoveryReply(); reply != nil {
-		l.network.options.Fence.ExportProcesses(reply)
+		l.network.options.Epochs.ExportProcesses(reply)
 	}
 	l.mutex.Lock()
 	if l.conn == nil {
@@ -190,7 +190,7 @@ func (l *link) connect(dialContext context.Context, conn *Conn, address string) 
 	options := &l.network.options
 	greeting := hello{Kind: kindPeer, Class: l.class, Source: options.Local, DestinationID: l.nodeID, gate: options.Gate}
 	session, err := dialSession(dialContext, connectToPeer, address, l.network.getTLSConfig(), greeting)
-	if conflict, isConflict := errors.AsType[*fence.Conflict](err); isConflict {
+	if conflict, isConflict := errors.AsType[*processepoch.Conflict](err); isConflict {
 		options.HandleConflict(l.nodeID, conflict, l.network.wasAdmitted.Load())
 		return &RefusedError{Reason: conflict.Error()}
 	} else if err != nil {
@@ -203,8 +203,8 @@ func (l *link) connect(dialContext context.Context, conn *Conn, address string) 
 	}
 	l.mutex.Unlock()
 	// A superseded process would take a commit index that is meant for its successor's log.
-	// The check follows the update of remote, by which a later fence drops conn.
-	if l.network.isFenced(session.remote) {
+	// The check follows the update of remote, by which a later process drops conn.
+	if l.network.isSuperseded(session.remote) {
 		conn.abort(newRefusedError("the process at %s has been superseded", address))
 	}
 	if err := conn.attach(session, 0); err != nil {

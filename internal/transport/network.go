@@ -12,7 +12,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
-	"github.com/handoffdb/handoffdb/internal/cluster/fence"
+	"github.com/handoffdb/handoffdb/internal/cluster/processepoch"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
@@ -30,13 +30,13 @@ type PeerHandler interface {
 
 // NetworkOptions are the parameters of NewNetwork.
 type NetworkOptions struct {
-	Local Identity
-	Fence *fence.Table
+	Local  Identity
+	Epochs *processepoch.Table
 	// Gate, if set, may refuse a dialed node.
 	Gate Gate
 	// HandleConflict receives a peer's refusal of this process in favour of another one.
 	// wasAdmitted tells whether any peer has accepted this process. It does not block.
-	HandleConflict func(peerID uint64, conflict *fence.Conflict, wasAdmitted bool)
+	HandleConflict func(peerID uint64, conflict *processepoch.Conflict, wasAdmitted bool)
 	// GetTLS, if set, returns the configuration for each new connection.
 	GetTLS func() *tls.Config
 	// AddressOverrides take precedence over SetAddress, by node ID.
@@ -176,7 +176,7 @@ func (n *Network) Serve(conn *Conn) error {
 func (n *Network) admitConnection(p *peer, conn *Conn) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if n.isFenced(conn.remote) {
+	if n.isSuperseded(conn.remote) {
 		return
 	}
 	isNewest := p.newest == nil || conn.handshakeIndex > p.newest.handshakeIndex

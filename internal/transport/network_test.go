@@ -13,7 +13,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
-	"github.com/handoffdb/handoffdb/internal/cluster/fence"
+	"github.com/handoffdb/handoffdb/internal/cluster/processepoch"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
@@ -38,7 +38,7 @@ func startNode(t *testing.T, nodeID, incarnation uint64, options NetworkOptions)
 	options.Local = Identity{ClusterID: "wallet", NodeID: nodeID, Incarnation: incarnation, Epoch: options.Local.Epoch}
 	options.Logger = slog.New(slog.DiscardHandler)
 	var err error
-	options.Fence, err = fence.Load(nil, func([]byte) error { return nil })
+	options.Epochs, err = processepoch.Load(nil, func([]byte) error { return nil })
 	require.NoError(t, err)
 	node := &testNode{
 		Network:  NewNetwork(options),

@@ -12,7 +12,7 @@ import (
 func (n *Network) deliverRelayedMessage(message *peerpb.PeerMessage) {
 	process, direct := message.GetRecoveryRelay().Source, message.UnwrapRecoveryRelay()
 	source := Identity{NodeID: process.GetNodeId(), Epoch: process.GetEpoch(), Incarnation: process.GetIncarnation()}
-	if source.Epoch == 0 || source.NodeID == n.options.Local.NodeID || n.isFenced(source) {
+	if source.Epoch == 0 || source.NodeID == n.options.Local.NodeID || n.isSuperseded(source) {
 		return
 	}
 	p := n.getPeer(source.NodeID)
@@ -30,7 +30,7 @@ func (n *Network) deliverRelayedMessage(message *peerpb.PeerMessage) {
 	}
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	if !n.isFenced(source) {
+	if !n.isSuperseded(source) {
 		n.handler.HandlePeerMessage(source.NodeID, direct)
 	}
 }
@@ -41,7 +41,7 @@ func (n *Network) admitRelayedProcess(p *peer, source Identity) {
 	if n.AdmitPeer(source) != nil {
 		return
 	}
-	n.closeFencedConnections(p)
+	n.closeSupersededConnections(p)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.relayedProcess = source

@@ -36,7 +36,7 @@ func forwardProbe(t *testing.T, relay, destination *testNode, epoch uint64) (isD
 	return isDelivered
 }
 
-func TestRelayedProbeFencesEarlierProcess(t *testing.T) {
+func TestRelayedProbeSupersedesEarlierProcess(t *testing.T) {
 	destination, relay := startNode(t, relayDestinationID, 1, NetworkOptions{}), startNode(t, relayNodeID, 1, NetworkOptions{})
 	previous := startSourceProcess(t, 1)
 	previous.SetAddress(relayDestinationID, destination.getAddress())
@@ -53,12 +53,12 @@ func TestRelayedProbeFencesEarlierProcess(t *testing.T) {
 	}
 }
 
-func TestRelayedProbeOfCloneDoesNotFenceRunningProcess(t *testing.T) {
+func TestRelayedProbeOfCloneDoesNotSupersedeRunningProcess(t *testing.T) {
 	destination, relay := startNode(t, relayDestinationID, 1, NetworkOptions{}), startNode(t, relayNodeID, 1, NetworkOptions{})
 	original := startSourceProcess(t, 1)
 	destination.SetAddress(relaySourceID, original.getAddress())
 	for range 2 {
 		require.False(t, forwardProbe(t, relay, destination, 2))
 	}
-	require.False(t, destination.isFenced(original.options.Local))
+	require.False(t, destination.isSuperseded(original.options.Local))
 }

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/cluster/fence"
+	"github.com/handoffdb/handoffdb/internal/cluster/processepoch"
 )
 
 const (
@@ -265,7 +265,7 @@ func (s *session) refuse(cause error) {
 	var refused *RefusedError
 	if errors.As(cause, &refused) {
 		_ = writeHandshake(s.stream, reply{Refusal: refused.Reason, IsWaiting: refused.IsWaiting})
-	} else if conflict, isConflict := errors.AsType[*fence.Conflict](cause); isConflict {
+	} else if conflict, isConflict := errors.AsType[*processepoch.Conflict](cause); isConflict {
 		_ = writeHandshake(s.stream, reply{Refusal: conflict.Error(), Conflict: conflict})
 	}
 	_ = s.socket.SetReadDeadline(time.Now().Add(closeTimeout))

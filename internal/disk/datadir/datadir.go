@@ -19,7 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/cluster/fence"
+	"github.com/handoffdb/handoffdb/internal/cluster/processepoch"
 	"github.com/handoffdb/handoffdb/internal/disk/syncmarker"
 	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/util/atomicfile"
@@ -120,15 +120,15 @@ func (d *Directory) LoadFoundingDigest() (string, error) {
 	return string(digest), err
 }
 
-// LoadFence returns the table of the newest process of each node. handleNoSpace is told
+// LoadProcessEpochs returns the table of the newest process of each node. handleNoSpace is told
 // when the table does not fit on the disk, so that the next attempt to save it may.
-func (d *Directory) LoadFence(handleNoSpace func(error)) (*fence.Table, error) {
+func (d *Directory) LoadProcessEpochs(handleNoSpace func(error)) (*processepoch.Table, error) {
 	path := filepath.Join(d.path, processesFile)
 	content, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	table, err := fence.Load(content, func(content []byte) error {
+	table, err := processepoch.Load(content, func(content []byte) error {
 		err := atomicfile.Write(path, content, 0o644)
 		if errors.Is(err, unix.ENOSPC) {
 			handleNoSpace(err)

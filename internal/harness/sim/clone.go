@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
-	"github.com/handoffdb/handoffdb/internal/cluster/fence"
+	"github.com/handoffdb/handoffdb/internal/cluster/processepoch"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
@@ -26,23 +26,23 @@ type cloneState struct {
 
 // admission takes the place of the transport's handshakes in one process.
 type admission struct {
-	table   *fence.Table
-	self    fence.Process
-	history fence.History
+	table   *processepoch.Table
+	self    processepoch.Process
+	history processepoch.History
 	// admitted holds the peers' processes that have completed a handshake.
 	admitted map[*Process]bool
 }
 
 func (p *Process) startAdmission() {
 	m, image := p.machine, p.machine.Image
-	table, err := fence.Load(image.processes, func(content []byte) error {
+	table, err := processepoch.Load(image.processes, func(content []byte) error {
 		image.processes = content
 		return nil
 	})
-	p.RequireSuccess("load the fence", err)
+	p.RequireSuccess("load the process epochs", err)
 	self, err := table.StartProcess(m.ID, max(m.minEpoch, uint64(p.GetWallTime())), p.GetRandom())
 	p.RequireSuccess("start a process", err)
-	p.admission = &admission{table, self, fence.History{WasSuperseded: m.minEpoch != 0}, map[*Process]bool{}}
+	p.admission = &admission{table, self, processepoch.History{WasSuperseded: m.minEpoch != 0}, map[*Process]bool{}}
 	m.minEpoch = 0
 }
 
@@ -57,15 +57,15 @@ func (m *Machine) getDestination(senderID uint64) *Machine {
 // admitMessage reports whether p may receive message from source.
 func (p *Process) admitMessage(source *Process, message *peerpb.PeerMessage) bool {
 	local, remote, sourceID := p.admission, source.admission, source.machine.ID
-	if source.machine.CutPeerIDs[p.machine.ID] || remote.table.IsFenced(p.machine.ID, local.self) {
+	if source.machine.CutPeerIDs[p.machine.ID] || remote.table.IsSuperseded(p.machine.ID, local.self) {
 		return false
 	}
-	if !local.admitted[source] || local.table.IsFenced(sourceID, remote.self) {
+	if !local.admitted[source] || local.table.IsSuperseded(sourceID, remote.self) {
 		if source.HasExited {
 			return false
 		}
 		err := local.table.Admit(sourceID, remote.self, func() string { return p.findRival(sourceID, remote.self) })
-		if conflict, isRefused := errors.AsType[*fence.Conflict](err); isRefused {
+		if conflict, isRefused := errors.AsType[*processepoch.Conflict](err); isRefused {
 			source.scheduleCallback(p.Network.Latency, func() { source.handleConflict(conflict) })
 			return false
 		}
@@ -77,7 +77,7 @@ func (p *Process) admitMessage(source *Process, message *peerpb.PeerMessage) boo
 	return true
 }
 
-func (p *Process) findRival(nodeID uint64, source fence.Process) (address string) {
+func (p *Process) findRival(nodeID uint64, source processepoch.Process) (address string) {
 	m := p.GetMachine(nodeID).getDestination(p.machine.ID)
 	if m.Process == nil || m.Process.admission.self == source || m.Process.IsPaused || m.CutPeerIDs[p.machine.ID] {
 		return ""
@@ -85,18 +85,18 @@ func (p *Process) findRival(nodeID uint64, source fence.Process) (address string
 	return m.Config.Node.Address
 }
 
-func (p *Process) handleConflict(conflict *fence.Conflict) {
+func (p *Process) handleConflict(conflict *processepoch.Conflict) {
 	// supervisorDelay is the time after which a process that has exited is started again.
 	const supervisorDelay = time.Second
 	m, history := p.machine, p.admission.history
 	history.HasRecovered = p.Node.GetMetrics().Get(metrics.Recoveries) > 0
 	switch conflict.SelectAction(history) {
-	case fence.ActionRestart:
+	case processepoch.ActionRestart:
 		p.RecordFault("superseded_process", "n%d", m.ID)
 		m.endProcess(CrashKill)
 		m.minEpoch = conflict.NewerEpoch + 1
 		m.StartProcess()
-	case fence.ActionExit:
+	case processepoch.ActionExit:
 		p.RecordFault("refused_process", "n%d", m.ID)
 		m.endProcess(CrashKill)
 		p.Schedule(supervisorDelay, func() {
@@ -104,7 +104,7 @@ func (p *Process) handleConflict(conflict *fence.Conflict) {
 				m.StartProcess()
 			}
 		})
-	case fence.ActionContinue, fence.ActionWait:
+	case processepoch.ActionContinue, processepoch.ActionWait:
 	}
 }
 

@@ -63,7 +63,7 @@ type Cluster struct {
 	ClientNetworks    []*ClientNetwork
 	// ReplicaCount is the number of voters of a healthy partition.
 	ReplicaCount int
-	// hasClones makes the processes order each other by a fence.Table, not by their true starts.
+	// hasClones makes the processes order each other by a processepoch.Table, not by their true starts.
 	hasClones bool
 	// Control runs the scenario. Random faults spare its links.
 	Control        *Host

@@ -18,7 +18,7 @@ type DiskImage struct {
 	syncedPosition uint64
 	// endPosition is the position of the next record.
 	endPosition uint64
-	// processes is the saved fence.Table.
+	// processes is the saved processepoch.Table.
 	processes []byte
 	// Files holds the retained log, by file ID.
 	Files map[uint64][]byte

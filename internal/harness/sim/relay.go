@@ -2,7 +2,7 @@ package sim
 
 import (
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/cluster/fence"
+	"github.com/handoffdb/handoffdb/internal/cluster/processepoch"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
@@ -17,7 +17,7 @@ func (p *Process) receiveRecoveryRelay(sender *Process, message *peerpb.PeerMess
 	}
 }
 
-// describeProcess uses the count of starts as the epoch if the run has no fence.
+// describeProcess uses the count of starts as the epoch if the run has no processepoch.Table.
 func (p *Process) describeProcess() *api.NodeProcess {
 	if p.hasClones {
 		return &api.NodeProcess{NodeId: p.machine.ID, Epoch: p.admission.self.Epoch, Incarnation: p.admission.self.Incarnation}
@@ -29,7 +29,7 @@ func (p *Process) admitRelayedMessage(source *api.NodeProcess, message *peerpb.P
 	if !p.hasClones {
 		return p.machine.admitIncarnation(source.NodeId, int(source.Epoch))
 	}
-	table, remote := p.admission.table, fence.Process{Epoch: source.Epoch, Incarnation: source.Incarnation}
+	table, remote := p.admission.table, processepoch.Process{Epoch: source.Epoch, Incarnation: source.Incarnation}
 	if table.Admit(source.NodeId, remote, func() string { return p.findRival(source.NodeId, remote) }) != nil {
 		return false
 	}

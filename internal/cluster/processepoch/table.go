@@ -1,14 +1,14 @@
-// Package fence keeps two processes with one node ID from both counting in quorums.
+// Package processepoch keeps two processes with one node ID from both counting in quorums.
 //
 // The processes of a node are totally ordered. Each node records the newest process of
 // every peer before it hears from that process, and exchanges no message with an older one
 // again, in either direction.
 // A process votes only after all other voters have answered its recovery probes, so by
-// then they have fenced its predecessors. The order only has to be the same everywhere:
+// then they have superseded its predecessors. The order only has to be the same everywhere:
 // a process that is refused for its epoch starts again with a higher one.
 //
 // A Table is safe for concurrent use.
-package fence
+package processepoch
 
 import (
 	"cmp"
@@ -22,7 +22,7 @@ import (
 
 // Process identifies one run of a node.
 type Process struct {
-	// Epoch is 0 for a build that predates epochs. Such a process is never fenced,
+	// Epoch is 0 for a build that predates epochs. Such a process is never superseded,
 	// which allows a downgrade.
 	Epoch uint64 `json:"epoch,omitempty"`
 	// Incarnation is random, and new after every restart.
@@ -87,8 +87,8 @@ func (t *Table) Admit(nodeID uint64, process Process, findRival func() string) e
 	return t.recordProcess(nodeID, process)
 }
 
-// IsFenced reports whether a newer process of nodeID than process is known.
-func (t *Table) IsFenced(nodeID uint64, process Process) bool {
+// IsSuperseded reports whether a newer process of nodeID than process is known.
+func (t *Table) IsSuperseded(nodeID uint64, process Process) bool {
 	return process.Epoch != 0 && process.isOlderThan(t.getNewest(nodeID))
 }
 

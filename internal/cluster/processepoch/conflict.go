@@ -1,4 +1,4 @@
-package fence
+package processepoch
 
 // Conflict is a peer's reason to refuse a process. At least one field is set.
 type Conflict struct {

@@ -1,4 +1,4 @@
-package fence
+package processepoch
 
 import (
 	"errors"
@@ -28,11 +28,11 @@ func (d *testDisk) loadTable(t *testing.T) *Table {
 
 func findNoRival() string { return "" }
 
-func TestRefusedProcessFencesNothing(t *testing.T) {
+func TestRefusedProcessSupersedesNothing(t *testing.T) {
 	table, original := (&testDisk{}).loadTable(t), Process{Epoch: 5}
 	require.NoError(t, table.Admit(3, original, findNoRival))
 	require.Equal(t, &Conflict{RunningAddress: "db3:1"}, table.Admit(3, Process{Epoch: 6}, func() string { return "db3:1" }))
-	require.False(t, table.IsFenced(3, original))
+	require.False(t, table.IsSuperseded(3, original))
 }
 
 func TestProcessIsAdmittedOnlyOnceItIsDurable(t *testing.T) {
@@ -47,13 +47,13 @@ func TestProcessIsAdmittedOnlyOnceItIsDurable(t *testing.T) {
 	require.NoError(t, table.Admit(3, Process{Incarnation: 1}, findNoRival), "a downgraded node has no epoch")
 }
 
-func TestRecoveryReplyFencesProcessAtWipedPeer(t *testing.T) {
+func TestRecoveryReplySupersedesProcessAtWipedPeer(t *testing.T) {
 	intact, wiped, superseded := (&testDisk{}).loadTable(t), (&testDisk{}).loadTable(t), Process{Epoch: 5}
 	require.NoError(t, errors.Join(intact.Admit(3, Process{Epoch: 6}, findNoRival), wiped.Admit(3, superseded, findNoRival)))
 	reply := &api.RecoveryReply{Partition: &api.Descriptor{Voters: []uint64{1, 2, 3}}}
 	intact.ExportProcesses(reply)
 	require.Equal(t, []uint64{3}, wiped.ImportProcesses(reply))
-	require.True(t, wiped.IsFenced(3, superseded))
+	require.True(t, wiped.IsSuperseded(3, superseded))
 }
 
 func TestEpochIncreasesWhileClockGoesBack(t *testing.T) {
