@@ -185,6 +185,8 @@ func (c *requestCheck) checkCommit(commit *Commit) {
 	}
 	home := TransactionID(commit.Header.Id).HomePartitionID()
 	switch {
+	case len(commit.LossCounts) != 0 && len(commit.LossCounts) != len(commit.Participants):
+		c.record(fmt.Errorf("commit has %d loss counts, expected 0 or %d", len(commit.LossCounts), len(commit.Participants)))
 	case commit.ReadOnly:
 		if count := len(commit.Mutations) + len(commit.Conditions); count > 0 {
 			c.record(fmt.Errorf("read-only commit has %d mutations and conditions", count))

@@ -30,6 +30,10 @@ type commitState struct {
 	firstCommitTime time.Duration
 	// hasResumptionTag is set if the ID's tag shows which resumptions of its home preceded it.
 	hasResumptionTag bool
+	// hasLossCounts is set unless a gateway of format version 3 has encoded the token.
+	hasLossCounts bool
+	// mayHaveUnansweredCommit is set once a completed Commit call had another copy that a leader may have executed.
+	mayHaveUnansweredCommit bool
 	// commitDigest identifies the operations of a detached commit, and is otherwise 0.
 	commitDigest uint64
 	// outcome is a final answer to Commit or Status.
@@ -58,6 +62,7 @@ func (t *Txn) Commit(ctx context.Context, operations ...Operation) error {
 	}
 	t.isCommitting = true
 	t.postponeRenewals()
+	isOneShot := t.sequence == 0
 	reason := t.exchangeWithParticipants(ctx)
 	switch {
 	case reason == nil:
@@ -66,7 +71,12 @@ func (t *Txn) Commit(ctx context.Context, operations ...Operation) error {
 	case t.isCommitSent && t.outcome == nil:
 		return t.settleOutcome(ctx, reason)
 	}
-	return t.abort(reason)
+	participants := t.participants
+	err := t.abort(reason)
+	if isOneShot && !t.isIDRequested && IsRetryable(err) && t.hasStaleRoute(ctx, participants) {
+		return t.commitAsNewAttempt(ctx, participants)
+	}
+	return err
 }
 
 func (t *Txn) postponeRenewals() {
@@ -118,6 +128,7 @@ func (t *Txn) sendCommit(batch *router.Batch, p *participant) {
 	commit := &api.Commit{
 		Header:       t.newHeader(p),
 		Participants: p.commitParticipants,
+		LossCounts:   t.listLossCounts(p),
 		Digest:       t.commitDigest,
 		Mutations:    p.buffer[:len(p.buffer):len(p.buffer)],
 		// A reader of several partitions logs its commit, which carries timestamps
@@ -143,8 +154,8 @@ func (t *Txn) sendCommit(batch *router.Batch, p *participant) {
 	t.startCall(batch, p)
 }
 
-// setCopyAge lets a partition that has lost data recognize the repetition of a lost commit,
-// even if the start time in its ID is ahead.
+// setCopyAge marks a request that may follow a commit. A leader of format version 3, which knows
+// no loss counts, recognizes the repetition of a lost commit by that age.
 func (t *Txn) setCopyAge(call *router.Call) {
 	if t.isDetached() {
 		if t.hasResumptionTag {
@@ -171,9 +182,13 @@ func (t *Txn) handleVote(batch *router.Batch, p *participant, vote *api.Outcome)
 	if !vote.IsCommitted() && vote.State != api.TransactionState_TRANSACTION_STATE_PREPARED {
 		return t.convertOutcome(vote)
 	}
-	if t.outcome == nil {
-		t.sendNextRequests(batch, p.children...)
+	if t.outcome != nil {
+		return nil
 	}
+	if slices.ContainsFunc(p.dependents, t.mayHaveOtherLossCount) && !p.hasMatchingVote() {
+		return &AbortedError{t.id, ErrSettled}
+	}
+	t.sendNextRequests(batch, p.dependents...)
 	return nil
 }
 

@@ -210,10 +210,9 @@ func (t *Txn) commitDetached(ctx context.Context, operations []Operation) error 
 		return err
 	}
 	// The votes decide only if they answer this copy's participant lists. Another
-	// copy may have seen other splits, and logged a participant that has not voted. The
-	// vote for a copy with other operations has no list.
+	// copy may have seen other splits, and logged a participant that has not voted.
 	for _, p := range t.participants {
-		if !slices.Equal(slices.Sorted(slices.Values(p.vote.Participants)), slices.Sorted(slices.Values(p.commitParticipants))) {
+		if !p.hasMatchingVote() {
 			return &AbortedError{t.id, ErrSettled}
 		}
 	}

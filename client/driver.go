@@ -71,13 +71,15 @@ func (t *Txn) exchangeRequests(ctx context.Context) error {
 	if err := t.acquirePermits(ctx); err != nil {
 		return err
 	}
+	recipients := t.participants
 	if t.isCommitting {
 		t.assignCommitParticipants(t.participants)
+		recipients = t.deferUnfixedParticipants()
 	}
 	batch := t.client.router.NewBatch()
 	defer batch.Close()
 	batch.SetCallerDeadline(ctx)
-	t.sendNextRequests(batch, t.participants...)
+	t.sendNextRequests(batch, recipients...)
 	for !batch.IsEmpty() && t.outcome == nil {
 		call, err := batch.Wait(ctx)
 		if err != nil {
@@ -181,10 +183,12 @@ func (t *Txn) newHeader(p *participant) *api.TransactionHeader {
 		TimeoutMs:       api.ConvertToMilliseconds(t.deadline - now),
 		ExpiresWhenIdle: t.expiresWhenIdle,
 		Started:         t.isStarted,
-		Rebuild:         p.epoch == 0 && p.lossCount > 0,
+		Rebuild:         p.epoch == 0 && p.rebuildCount > 0,
 		RerunTimeoutMs:  t.getRerunTimeoutMs(now),
 		ScheduledRerun:  t.isScheduledRerun,
 		Caller:          t.caller,
+		HasLossCounts:   t.hasLossCounts,
+		LossCount:       p.lossCount,
 
 		AnsweredStatementNumber: p.answeredStatementNumber,
 	}
@@ -211,6 +215,7 @@ func (t *Txn) handleCall(ctx context.Context, batch *router.Batch, p *participan
 	code := router.GetErrorCode(p.call.Err)
 	isDenied := code == api.ErrorCode_ERROR_CODE_PERMISSION_DENIED
 	t.isCommitRepeated = t.isCommitRepeated || statement == nil && p.call.Err != nil && code != api.ErrorCode_ERROR_CODE_OVERLOADED && !isDenied
+	t.mayHaveUnansweredCommit = t.mayHaveUnansweredCommit || statement == nil && p.call.MayHaveExecutedOtherCopy()
 	switch {
 	case code == api.ErrorCode_ERROR_CODE_RANGE_CHANGED:
 		return t.handleRangeChange(ctx, batch, p)
@@ -237,6 +242,10 @@ func (t *Txn) handleCall(ctx context.Context, batch *router.Batch, p *participan
 		return t.convertRouterError(p.call.Err)
 	case p.call.Response.BusyKey != nil:
 		return t.handleBusyKey(p, statement == nil)
+	case p.call.Response.HasStaleLossCount && !t.mayHaveUnansweredCommit && !t.isDetached():
+		// No leader has executed a copy of the commit for p, and none will.
+		t.isCommitSent = false
+		return &AbortedError{t.id, fmt.Errorf("%w: partition %d has been recovered with a loss of data", ErrContextLost, p.span.Id)}
 	case p.call.Response.RecordRequired:
 		t.isIDRequested = true
 	case statement == nil:
@@ -265,7 +274,7 @@ func (t *Txn) handleRangeChange(ctx context.Context, batch *router.Batch, p *par
 	} else {
 		// An earlier copy may have committed before the split. The children wait for
 		// the parent's vote, so that they cannot apply their writes a second time.
-		p.children = append(p.children, children...)
+		p.dependents = append(p.dependents, children...)
 		t.assignCommitParticipants(append(children, p))
 	}
 	t.sendNextRequests(batch, p)
@@ -281,6 +290,7 @@ func (t *Txn) handleStatementResponse(p *participant, statement *api.Statement, 
 		return errMalformedResponse
 	}
 	p.epoch, t.isStarted = response.Epoch, true
+	t.refreshLossCount(p, response)
 	if t.isDetached() {
 		p.answeredStatementNumber = uint32(t.sequence >> api.StatementNumberShift)
 		if t.resultBytes += proto.Size(result); t.resultBytes > maxDetachedResultBytes {
@@ -301,7 +311,7 @@ func (t *Txn) handleStatementResponse(p *participant, statement *api.Statement, 
 		p.page.result = newPage(statement.Range, result)
 	}
 	p.mustReceiveStatement = false
-	p.buffer, p.isFlushing, p.reads, p.page, p.lossCount = nil, false, p.reads[len(result.GetValues()):], nil, 0
+	p.buffer, p.isFlushing, p.reads, p.page, p.rebuildCount = nil, false, p.reads[len(result.GetValues()):], nil, 0
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/router"
@@ -22,6 +23,8 @@ type participant struct {
 	epoch uint64
 	// answeredStatementNumber is that of api.TransactionHeader.
 	answeredStatementNumber uint32
+	// lossCount is that of api.TransactionHeader. The child of a split inherits it.
+	lossCount uint64
 	// mayHaveContext is set once a request was sent for some of span.
 	mayHaveContext bool
 	// isFirstCall marks call as the request that set mayHaveContext.
@@ -54,13 +57,13 @@ type participant struct {
 	// Invariant: nothing else is sent until replay is empty. Otherwise a partial
 	// write set, or one based on changed reads, could commit.
 	replay []logEntry
-	// lossCount counts the lost contexts since the last ordinary statement.
-	lossCount int
+	// rebuildCount counts the lost contexts since the last ordinary statement.
+	rebuildCount int
 
 	// commitParticipants is the participant list of this participant's Commit.
 	commitParticipants []uint64
-	// children are the participants that split from this one during the commit.
-	children []*participant
+	// dependents receive their Commit after this participant's vote. Those that split from it during the commit do.
+	dependents []*participant
 	// vote is the partition's answer to Commit.
 	vote *api.Outcome
 }
@@ -85,6 +88,12 @@ func (p *participant) isOpeningContext() bool {
 // isAnswered reports whether a node has answered the latest request.
 func (p *participant) isAnswered() bool {
 	return p.call.Response != nil || router.GetErrorCode(p.call.Err) != api.ErrorCode_ERROR_CODE_UNSPECIFIED
+}
+
+// hasMatchingVote reports whether the vote lists the participants of this copy of the commit. The vote
+// for a copy with other operations or loss counts has no list.
+func (p *participant) hasMatchingVote() bool {
+	return slices.Equal(slices.Sorted(slices.Values(p.vote.GetParticipants())), slices.Sorted(slices.Values(p.commitParticipants)))
 }
 
 func (t *Txn) findParticipant(key []byte) *participant {
@@ -117,10 +126,10 @@ func (t *Txn) ensureParticipant(ctx context.Context, key []byte) (*participant, 
 	}
 	if len(t.participants) == 0 {
 		tag := t.client.getTransactionTag().DeriveForResumption(t.client.router.GetResumptionCount(ctx, span.Id))
-		t.hasResumptionTag = tag != 0
+		t.hasResumptionTag, t.hasLossCounts = tag != 0, true
 		t.id = tag.Mark(api.NewTransactionID(t.startTime, t.client.platform.GetRandom(), span.Id))
 	}
-	p := &participant{span: span}
+	p := &participant{span: span, lossCount: t.client.router.GetLossCount(ctx, span)}
 	t.participants = append(t.participants, p)
 	return p, nil
 }
@@ -165,7 +174,7 @@ func (t *Txn) splitParticipant(ctx context.Context, parent *participant) ([]*par
 	}
 	// A partition keeps its ID and start key, so the first span is the parent's.
 	remainder := parent.clonePart(spans[0])
-	remainder.registration, remainder.children = parent.registration, parent.children
+	remainder.registration, remainder.dependents = parent.registration, parent.dependents
 	remainder.mustReceiveStatement = remainder.mustReceiveStatement || parent.mustReceiveStatement
 	*parent = *remainder
 	t.participants = append(t.participants, children...)
@@ -177,8 +186,9 @@ func (p *participant) clonePart(span *api.Descriptor) *participant {
 	part := &participant{
 		span:           span,
 		epoch:          p.epoch,
-		mayHaveContext: p.mayHaveContext,
 		lossCount:      p.lossCount,
+		mayHaveContext: p.mayHaveContext,
+		rebuildCount:   p.rebuildCount,
 		buffer:         filterByKey(p.buffer, span, (*api.Mutation).GetKey),
 		reads:          filterByKey(p.reads, span, func(read pendingRead) []byte { return read.request.Key }),
 		operations:     filterByKey(p.operations, span, Operation.getKey),

@@ -96,11 +96,11 @@ func filterLog(log []logEntry, span *api.Descriptor) (kept []logEntry) {
 
 // startRebuild makes p replay its whole log into a new context.
 func (t *Txn) startRebuild(p *participant) error {
-	if !t.canRebuild || p.lossCount == maxConsecutiveLosses {
+	if !t.canRebuild || p.rebuildCount == maxConsecutiveLosses {
 		return &AbortedError{t.id, ErrContextLost}
 	}
 	t.client.counters.rebuilds.Add(1)
-	p.lossCount++
+	p.rebuildCount++
 	p.epoch, p.replay = 0, slices.Clone(p.log)
 	return nil
 }

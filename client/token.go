@@ -49,11 +49,11 @@ func (e *foreignTokenError) Unwrap() error { return ErrOutcomeExpired }
 
 func (t *Txn) encodeToken() (Token, error) {
 	state := &api.TransactionToken{Id: t.id[:], Priority: t.priority, TimeoutMs: api.ConvertToMilliseconds(t.detachedTimeout), Sequence: t.sequence}
-	state.ClusterIdentity, state.HasResumptionTag = string(t.client.GetClusterIdentity()), t.hasResumptionTag
+	state.ClusterIdentity, state.HasResumptionTag, state.HasLossCounts = string(t.client.GetClusterIdentity()), t.hasResumptionTag, t.hasLossCounts
 	for _, p := range t.participants {
 		state.Participants = append(state.Participants, &api.TokenParticipant{
 			PartitionId: p.span.Id, RangeGeneration: p.span.RangeGeneration, Start: p.span.Start, End: p.span.End, Epoch: p.epoch,
-			AnsweredStatementNumber: p.answeredStatementNumber,
+			AnsweredStatementNumber: p.answeredStatementNumber, LossCount: p.lossCount,
 		})
 	}
 	token := sealToken(state)
@@ -130,7 +130,7 @@ func (c *Client) resumeTransaction(ctx context.Context, token Token) (*Txn, erro
 		client: c, id: TransactionID(state.Id), isIDRequested: true, priority: state.Priority, sequence: state.Sequence,
 		detachedTimeout: timeout, deadline: c.platform.GetMonotonicTime() + timeout, isStarted: state.Sequence > 0,
 	}
-	t.hasResumptionTag = state.HasResumptionTag
+	t.hasResumptionTag, t.hasLossCounts = state.HasResumptionTag, state.HasLossCounts
 	for _, p := range state.Participants {
 		span := &api.Descriptor{Id: p.PartitionId, RangeGeneration: p.RangeGeneration, Start: p.Start, End: p.End}
 		if err := c.confirmSpan(ctx, span); err != nil {
@@ -141,7 +141,9 @@ func (c *Client) resumeTransaction(ctx context.Context, token Token) (*Txn, erro
 			}
 			return nil, &OutcomeUnknownError{t.id, err}
 		}
-		t.participants = append(t.participants, &participant{span: span, epoch: p.Epoch, answeredStatementNumber: p.AnsweredStatementNumber, mayHaveContext: true})
+		t.participants = append(t.participants, &participant{
+			span: span, epoch: p.Epoch, answeredStatementNumber: p.AnsweredStatementNumber, lossCount: p.LossCount, mayHaveContext: true,
+		})
 	}
 	return t, nil
 }

@@ -40,6 +40,8 @@ type call struct {
 	client                          env.Sender
 	callerNodeID, callerPartitionID uint64
 	isAnswered                      bool
+	// wasExecuted is set once a leader has received the call.
+	wasExecuted bool
 	// quota is set once the call has had a large result.
 	quota *resultQuota
 }
@@ -107,7 +109,7 @@ func (w *worker) redirect(c *call, route *api.Route) {
 		// The replica has moved, and only the others know the leader.
 		w.sendToVoters(c.request.PartitionId, &peerpb.Call{Request: &api.Request{Body: c.request.Body}})
 	}
-	failure := &api.Error{Code: api.ErrorCode_ERROR_CODE_NOT_LEADER, Route: route}
+	failure := &api.Error{Code: api.ErrorCode_ERROR_CODE_NOT_LEADER, Route: route, Unexecuted: !c.wasExecuted}
 	if c.replica != nil {
 		failure.Message = c.replica.describeLoss()
 		if failure.Message == "" && route.LeaderId == 0 {
@@ -187,7 +189,7 @@ func (r *replica) dispatchCall(c *call) {
 	canElect := r.raft != nil && !r.isRemoved && r.isVoter() && r.canReachQuorum()
 	switch {
 	case r.leader != nil && canElect && r.leader.canExecute(c.request):
-		c.parkTime = 0
+		c.parkTime, c.wasExecuted = 0, true
 		r.worker.permits.ReleaseParkedSlot(&c.parkedSlot)
 		r.leader.execute(c)
 	case !canElect || r.leader == nil && r.hasHealthyLeader():

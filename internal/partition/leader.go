@@ -370,11 +370,6 @@ func (l *leader) IsKnownPartition(partitionID uint64) bool {
 	return l.worker.directory.GetRoute(partitionID) != nil
 }
 
-// GetLossTime implements txn.Replica.
-func (l *leader) GetLossTime(partitionID uint64) int64 {
-	return l.worker.directory.GetRoute(partitionID).GetPartition().GetLostBefore()
-}
-
 func (l *leader) handleResponse(response *api.Response, fromNodeID uint64) {
 	if answered := l.callbacks[response.Id]; answered != nil {
 		delete(l.callbacks, response.Id)

@@ -76,6 +76,8 @@ type callState struct {
 	// firstTag and lastTag identify the first and the latest copy of the request.
 	firstTag, lastTag uint64
 	copyCount         int
+	// unexecutedCount counts the copies that are known to have reached no leader.
+	unexecutedCount int
 	// nodeID is the destination of the latest copy, and route what was cached then.
 	// After a response, nodeID is the node that sent it.
 	nodeID uint64
@@ -100,6 +102,10 @@ type callState struct {
 
 // IsResent reports whether more than one copy of the request was sent.
 func (c *Call) IsResent() bool { return c.copyCount > 1 }
+
+// MayHaveExecutedOtherCopy reports whether a leader may have received, or may yet receive, another
+// copy than the one whose response has completed the call.
+func (c *Call) MayHaveExecutedOtherCopy() bool { return c.copyCount-c.unexecutedCount > 1 }
 
 // hasNewLeader reports whether route names a leader that the call has not tried.
 func (c *Call) hasNewLeader(route *api.Route) bool {
@@ -402,6 +408,9 @@ func (b *Batch) handleDelivery(delivery platform.Delivery) {
 	call := record.call
 	if call == nil || call.partition == nil || delivery.Tag < call.firstTag {
 		return
+	}
+	if delivery.IsUnsent || delivery.Response.GetError().GetUnexecuted() {
+		call.unexecutedCount++
 	}
 	if delivery.Response != nil && call.Request.HasPermit() {
 		b.router.loops.getLoop(call.partition, call.Request.PartitionId, record.nodeID).observeCompletion(delivery.Response)

@@ -56,6 +56,9 @@ type indexItem struct {
 
 // cache holds routes and node addresses.
 type cache struct {
+	// hasLoss is set before the first descriptor with a loss count is cached.
+	hasLoss atomic.Bool
+
 	// fetchLease coalesces the lookups of keys in gaps.
 	fetchLease lease
 
@@ -269,6 +272,9 @@ func (c *cache) mergeRoute(route *api.Route) {
 	}
 	p := c.getPartitionLocked(route.Partition.Id)
 	if cached := p.route.Load(); p.isDescriptorNew(route.Partition) {
+		if route.Partition.GetLossCount() != 0 {
+			c.hasLoss.Store(true)
+		}
 		p.route.Store(&api.Route{Partition: route.Partition, LeaderId: cached.LeaderId, Term: cached.Term})
 		c.indexPartition(p, route.Partition, route.Partition.ResumptionClock != cached.Partition.GetResumptionClock())
 		if !route.Partition.HasReplica(cached.LeaderId) {

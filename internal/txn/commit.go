@@ -41,8 +41,7 @@ func (m *Manager) executeCommit(c *transaction, commit *api.Commit) {
 		m.abort(c, api.AbortCause_ABORT_CAUSE_TIMEOUT)
 		return
 	}
-	if m.refuseIfDiskFull(c, commit.Mutations) ||
-		m.refuseIfVoteMayBeLost(c, commit.Participants) {
+	if m.refuseIfDiskFull(c, commit.Mutations) || m.refuseIfVoteMayBeLost(c, commit) {
 		return
 	}
 	if !m.decideCommit(c, commit) {
@@ -58,6 +57,7 @@ func (m *Manager) executeCommit(c *transaction, commit *api.Commit) {
 	if len(commit.Participants) == 1 {
 		m.proposeCommit(c, record)
 	} else {
+		record.LossCounts = m.listLoggedLossCounts(commit)
 		m.proposePrepare(c, record)
 	}
 	if c.HasDependents() {
@@ -137,6 +137,10 @@ func (m *Manager) reportRecord(call Call, id api.TransactionID, c *transaction) 
 		outcome := m.getRecordedOutcome(id)
 		if outcome == nil {
 			return false
+		}
+		// A prepared participant would take an expired ID for an abort.
+		if outcome.State == api.TransactionState_TRANSACTION_STATE_EXPIRED && status.GetPrepared() && m.mayHaveLostRecord(status) {
+			outcome = api.NewLostOutcome(nil)
 		}
 		call.Respond(&api.Response{Outcome: m.addAbortReceipt(call, id, outcome)})
 	case !c.hasRecord():

@@ -22,7 +22,9 @@ func (m *Manager) getLoggedDigest(commit *api.Commit) uint64 {
 // on votes that list its participants, so omitting them also stops one that knows no digests.
 func (m *Manager) getVote(c *transaction, call Call) *api.Outcome {
 	vote := m.getPreparedOutcome(c)
-	if commit := call.GetRequest().GetCommit(); commit != nil && vote.CommitDigest != 0 && vote.CommitDigest != commit.Digest {
+	if commit := call.GetRequest().GetCommit(); commit == nil {
+		vote.LossCounts = m.partition.Prepared.Get(c.ID).Record.LossCounts
+	} else if vote.CommitDigest != 0 && vote.CommitDigest != commit.Digest || m.hasOtherLossCounts(c, commit) {
 		vote.Participants = nil
 	}
 	return vote

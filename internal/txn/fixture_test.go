@@ -95,7 +95,7 @@ func newFixture(t testing.TB) *fixture {
 		Settings: Settings{SpillBytes: 1 << 10, EscalationBytes: 1 << 10, BulkBytes: 1 << 10, StepBytes: 4 << 20, CleanupCount: 4, BufferBytes: 1 << 30, Retention: time.Minute},
 		Loop:     eventloop.New(func() time.Duration { return f.now }, func() {}), Runtime: f, Metrics: &metrics.Counters{},
 	}
-	f.resources.ClusterTag = clusterTag
+	f.resources.ClusterTag, f.resources.GetRoute = clusterTag, func(uint64) *api.Route { return nil }
 	f.partition = f.store.Load(1, f.now)
 	f.startTerm()
 	return f
@@ -106,8 +106,6 @@ func (f *fixture) GetDiskState() api.DiskState   { return api.DiskState_DISK_STA
 func (f *fixture) GetDiskShortage() DiskShortage { return DiskShortage{} }
 
 func (f *fixture) IsKnownPartition(partitionID uint64) bool { return partitionID <= f.lastPartitionID }
-
-func (f *fixture) GetLossTime(uint64) int64 { return 0 }
 
 func (f *fixture) GetBacklog() Backlog { return BacklogNone }
 

@@ -114,8 +114,6 @@ type Replica interface {
 	// IsKnownPartition reports whether CallPartition has a route to partitionID.
 	// The route of a recent split may still be missing.
 	IsKnownPartition(partitionID uint64) bool
-	// GetLossTime returns the api.Descriptor.LostBefore of partitionID's route, or 0.
-	GetLossTime(partitionID uint64) int64
 	// GetDiskShortage reports whether the partition's replicas lack disk space.
 	GetDiskShortage() DiskShortage
 	// IsActive reports whether the leader may write or send feature.

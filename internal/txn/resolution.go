@@ -7,6 +7,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 // resolution is one round of asking for the outcome of a prepared transaction.
@@ -20,8 +21,9 @@ type resolution struct {
 	prepareTimestamp int64
 	// participants is the union of the lists in the prepare records seen so far.
 	participants []uint64
-	isListed     map[uint64]bool
-	pendingCount int
+	// lossCountsByID holds the count of each of participants, from the first record that lists it.
+	lossCountsByID map[uint64]uint64
+	pendingCount   int
 	queryQueue
 	// unansweredCount is the number of the round's status queries without a response.
 	unansweredCount int
@@ -47,7 +49,7 @@ func (m *Manager) answerStatus(call Call, status *api.Status, mayDefer bool) {
 	switch {
 	case m.reportRecord(call, id, c):
 	case !status.Settle, isAbandonmentQuery(status) && m.mayHavePendingCommit(c):
-		undecided := &api.Outcome{MayLackRecord: c == nil && m.mayLackForeignRecord(status) || m.mayHaveLostRecord(status, c)}
+		undecided := &api.Outcome{MayLackRecord: c == nil && m.mayLackForeignRecord(status) || m.mayHaveLostRecord(status)}
 		m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{Outcome: undecided}) })
 	case c == nil && m.refuseIfForeign(call, id):
 	case m.refuseIfRecordMayBeLost(call, id, c):
@@ -128,11 +130,12 @@ func (m *Manager) startRound(c *transaction, forcesOutcome, isConflict bool) {
 	isConflict = isConflict || forcesOutcome && c.mustAbortPendingCommit
 	round := &resolution{
 		startTime: m.Loop.Now(), isForcing: forcesOutcome, isConflict: isConflict, prepareTimestamp: m.partition.Prepared.Get(c.ID).Record.Timestamp,
-		participants: []uint64{m.id}, isListed: map[uint64]bool{m.id: true}, observers: slices.Clone(c.observers),
+		participants: []uint64{m.id}, lossCountsByID: map[uint64]uint64{m.id: 0}, observers: slices.Clone(c.observers),
 		queryQueue: m.newQueryQueue(c),
 	}
 	c.resolution, c.hasForcedOutcome = round, c.hasForcedOutcome || forcesOutcome
 	if coordinator := c.ID.HomePartitionID(); coordinator != m.id {
+		round.lossCountsByID[coordinator] = api.FindLossCount(m.partition.Prepared.Get(c.ID).Record, coordinator)
 		m.queryStatus(c, round, coordinator)
 		m.queryAbortRecord(c, round)
 	} else {
@@ -161,6 +164,9 @@ func (m *Manager) queryStatus(c *transaction, round *resolution, partitionID uin
 	request := &api.Request{Body: &api.Request_Status{Status: &api.Status{
 		TransactionId: c.ID[:], Settle: round.isForcing, Conflict: round.isConflict, Prepared: true, PrepareTimestamp: round.prepareTimestamp,
 	}}}
+	if m.replica.IsActive(format.LossCounts) {
+		request.GetStatus().LossCount = new(round.lossCountsByID[partitionID])
+	}
 	round.unansweredCount++
 	round.recordQuery(partitionID, m.Loop.Now())
 	m.replica.CallPartition(partitionID, request, func(response *api.Response) {
@@ -179,7 +185,7 @@ func (m *Manager) queryStatus(c *transaction, round *resolution, partitionID uin
 func (m *Manager) receiveStatus(c *transaction, round *resolution, outcome *api.Outcome) {
 	isCoordinator := c.ID.HomePartitionID() == m.id
 	switch state := outcome.GetState(); {
-	case outcome.IsLost(), state == api.TransactionState_TRANSACTION_STATE_EXPIRED && m.precedesLoss(c.ID):
+	case outcome.IsLost(), state == api.TransactionState_TRANSACTION_STATE_EXPIRED && m.mayHaveLostOutcome(c):
 		m.countLostRecord(c, round)
 	case state == api.TransactionState_TRANSACTION_STATE_EXPIRED:
 		// A commit's outcome is purged only after all participants have finished.
@@ -215,9 +221,9 @@ func (m *Manager) countPrepared(c *transaction, round *resolution, outcome *api.
 		return
 	}
 	round.timestamp, round.commitDigest = max(round.timestamp, outcome.Timestamp), cmp.Or(round.commitDigest, outcome.CommitDigest)
-	for _, partitionID := range outcome.Participants {
-		if !round.isListed[partitionID] {
-			round.participants, round.isListed[partitionID] = append(round.participants, partitionID), true
+	for index, partitionID := range outcome.Participants {
+		if _, isListed := round.lossCountsByID[partitionID]; !isListed {
+			round.participants, round.lossCountsByID[partitionID] = append(round.participants, partitionID), api.GetLossCountAt(outcome, index)
 			round.pendingCount++
 			round.addParticipant(partitionID)
 		}

@@ -29,7 +29,7 @@ func (m *Manager) answerFromRecord(call Call) (isAnswered bool) {
 		}
 		return true
 	}
-	return c == nil && (m.rejectIfPrecedesRestore(call, id) || m.answerResentReadOnlyCommit(call))
+	return c == nil && (m.rejectIfPrecedesRestore(call, id) || m.answerResentReadOnlyCommit(call)) || m.rejectStaleLossCount(call, header)
 }
 
 // handleTransactional finds or creates the context of a statement or commit whose
@@ -157,7 +157,9 @@ func (m *Manager) executeStatement(c *transaction, statement *api.Statement) {
 		c.KeepLocks()
 	}
 	if m.shouldSpill(c) {
-		m.spillWrites(c)
+		if !m.abortStaleSpill(c, statement.Header) {
+			m.spillWrites(c)
+		}
 		return
 	}
 	if statement.Range != nil && !m.preparePage(c, statement.Range) {

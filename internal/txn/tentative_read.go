@@ -28,7 +28,7 @@ func (m *Manager) startTentativeRead(c *transaction) *tentativeRead {
 	isListed := map[*transaction]bool{}
 	for _, requested := range listReadLocks(read, tentative.result) {
 		for holder := range m.locks.ListReadBlockers(&c.Owner, requested) {
-			if holder.Value.state != statePrepared || m.precedesLoss(holder.ID) {
+			if holder.Value.state != statePrepared || m.mayHaveLostOutcome(holder.Value) {
 				return nil
 			}
 			if !isListed[holder.Value] {

@@ -45,7 +45,7 @@ func (m *mailbox) Send(address string, tag uint64, request *api.Request) {
 	}
 	m.unansweredCount++
 	if err := connection.send(request, recipient{m, tag}); err != nil {
-		m.deliver(Delivery{Tag: tag, Err: err})
+		m.deliver(Delivery{Tag: tag, Err: err, IsUnsent: true})
 		return
 	}
 	m.sent = append(m.sent, sentRequest{connection, request.Id, request})

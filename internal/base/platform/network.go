@@ -273,7 +273,7 @@ func (c *connection) fail(err error) {
 		return
 	}
 	for _, destination := range c.pending {
-		destination.mailbox.deliver(Delivery{Tag: destination.tag, Err: err})
+		destination.mailbox.deliver(Delivery{Tag: destination.tag, Err: err, IsUnsent: c.conn == nil})
 	}
 	c.err, c.pending, c.queue = err, nil, nil
 	time.AfterFunc(redialDelay, func() { c.isReplaceable.Store(true) })

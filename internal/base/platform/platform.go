@@ -77,8 +77,9 @@ type Delivery struct {
 	Tag uint64
 	// Response belongs to the receiver. It is nil if the connection failed.
 	Response *api.Response
-	// Err is the connection's failure. The node may have received the request.
-	Err error
+	// Err is the connection's failure. The node may have received the request, unless IsUnsent is set.
+	Err      error
+	IsUnsent bool
 }
 
 type contextKey struct{}

@@ -4,3 +4,6 @@ package format
 
 // ClusterIdentity is absent only while a cluster with data of version 1 awaits its activation.
 const ClusterIdentity Feature = 2
+
+// LossCounts puts the loss counts of the participants in prepare records and status queries.
+const LossCounts Feature = 4

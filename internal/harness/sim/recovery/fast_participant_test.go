@@ -16,8 +16,8 @@ func setNodeClockOffsets(s *sim.Script, offset time.Duration) {
 	}
 }
 
-// Expected to fail: the status must be expired. The timestamp of the surviving prepare record follows the loss.
-func TestKnownIssueParticipantWithFastClockReportsLostCommitAsAborted(t *testing.T) {
+// The timestamp of the surviving prepare record follows the loss.
+func TestParticipantWithFastClockReportsLostCommitAsExpired(t *testing.T) {
 	t.Parallel()
 	sim.RunDisjointScript(t, func(s *sim.Script) {
 		finishes := s.DropFinishes()
@@ -30,14 +30,12 @@ func TestKnownIssueParticipantWithFastClockReportsLostCommitAsAborted(t *testing
 		s.RecoverFromNode1()
 		s.Network.RemoveFilter(finishes)
 		s.Network.RemoveFilter(calls)
-		status, err := s.Store.GetStatus(s.NewContext(), id)
-		s.RequireSuccess("get the status", err)
-		s.ExpectKnownIssue(status == client.StatusAborted, status)
+		s.RequireStatus(id, client.StatusExpired)
 	})
 }
 
-// Expected to fail: partition 2 must refuse a commit whose first copy precedes its loss. Only the home has a tag to check.
-func TestKnownIssueParticipantWithFastClockPreparesLostCommitAgain(t *testing.T) {
+// Only the home has a tag to check. The control request, like one of format version 3, has no loss counts.
+func TestParticipantWithFastClockDoesNotPrepareLostCommitAgain(t *testing.T) {
 	t.Parallel()
 	sim.RunDisjointScript(t, func(s *sim.Script) {
 		s.Control.ClockOffset = time.Hour
@@ -60,7 +58,8 @@ func TestKnownIssueParticipantWithFastClockPreparesLostCommitAgain(t *testing.T)
 		state := resendCommit(controlRequest)
 		s.Require(state == api.TransactionState_TRANSACTION_STATE_EXPIRED, "the state is %v while the nodes' clocks are correct, expected expired", state)
 		setNodeClockOffsets(s, time.Hour)
+		request.GetCommit().Header.HasLossCounts = true
 		state = resendCommit(request)
-		s.ExpectKnownIssue(state == api.TransactionState_TRANSACTION_STATE_PREPARED, state)
+		s.Require(state == api.TransactionState_TRANSACTION_STATE_EXPIRED, "the state is %v while the nodes' clocks are ahead, expected expired", state)
 	})
 }

@@ -148,8 +148,7 @@ func TestRestoreOntoFullDisksFailsWithReason(t *testing.T) {
 	})
 }
 
-// Expected to fail: the status must be expired, as it is while the cluster has no rows.
-func TestKnownIssueRestoreTargetWithRowsReportsForeignTransactionAsAborted(t *testing.T) {
+func TestClusterWithRowsReportsForeignTransactionAsExpired(t *testing.T) {
 	t.Parallel()
 	sim.RunScriptSeeds(t, sim.NewScriptConfig(), 1, func(s *sim.Script) {
 		foreignTag := s.GetMachine(1).Process.Node.GetClusterRecord().GetFoundingTag() ^ 1
@@ -158,8 +157,6 @@ func TestKnownIssueRestoreTargetWithRowsReportsForeignTransactionAsAborted(t *te
 		}
 		s.RequireStatus(newForeignID(), client.StatusExpired)
 		s.PutValue(sim.FirstKey, "existing")
-		status, err := s.Store.GetStatus(s.NewContext(), newForeignID())
-		s.RequireSuccess("get the status", err)
-		s.ExpectKnownIssue(status == client.StatusAborted, status)
+		s.RequireStatus(newForeignID(), client.StatusExpired)
 	})
 }

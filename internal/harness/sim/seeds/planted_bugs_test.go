@@ -41,6 +41,7 @@ var plantedScenarios = []struct {
 	{"TestSeeds", sim.RunSeed, plantedBugs},
 	{"TestReelectionSeeds", runReelectionSeed, plantedReelectionBugs},
 	{"TestResentCommitSeeds", runResentCommitSeed, plantedResentCommitBugs},
+	{"TestLossCountSeeds", runLossCountSeed, plantedLossCountBugs},
 	{"TestMistakeSeeds", runMistakeSeed, plantedMarkBugs},
 	{"TestPurgeSeeds", runPurgeSeed, plantedPurgeBugs},
 	{"TestSnapshotOrderSeeds", runSnapshotOrderSeed, plantedCutBugs},
