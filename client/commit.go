@@ -298,11 +298,15 @@ func (t *Txn) releaseContexts(participants []*participant, outcome *api.Outcome,
 }
 
 // settleAndRelease asks for the final outcome, and releases the participants' locks
-// if it is an abort.
+// unless it is a commit.
 func (t *Txn) settleAndRelease(ctx context.Context, participants []*participant, deadline time.Duration) (*api.Outcome, error) {
 	outcome, err := t.client.queryOutcome(ctx, t.id, true, deadline)
-	if outcome.GetState() == api.TransactionState_TRANSACTION_STATE_ABORTED {
+	switch outcome.GetState() {
+	case api.TransactionState_TRANSACTION_STATE_ABORTED:
 		t.releaseContexts(participants, outcome, false)
+	case api.TransactionState_TRANSACTION_STATE_EXPIRED:
+		// The home refuses every further commit. Without a receipt, a prepared participant only resolves its record.
+		t.releaseContexts(participants, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_ROLLBACK), false)
 	}
 	return outcome, err
 }
