@@ -132,8 +132,9 @@ func (t *Txn) sendCommit(batch *router.Batch, p *participant) {
 		Digest:       t.commitDigest,
 		Mutations:    p.buffer[:len(p.buffer):len(p.buffer)],
 		// A reader of several partitions logs its commit, which carries timestamps
-		// between them and so orders it against snapshots.
-		ReadOnly: !t.hasWrites && !t.isIDRequested && len(t.participants) == 1,
+		// between them and so orders it against snapshots. So does one that has resent its first
+		// statement: the other copy may arrive late, or a failed leader may have listed its ID.
+		ReadOnly: !t.hasWrites && !t.isIDRequested && !p.needsFence && len(t.participants) == 1,
 	}
 	commit.AcceptsRecordRequest = commit.ReadOnly
 	for _, operation := range p.operations {
@@ -226,7 +227,6 @@ func (t *Txn) finishCommitted() {
 			t.commitTimestamp = max(t.commitTimestamp, p.vote.Timestamp)
 		}
 	}
-	t.fenceLateStatements()
 	participantIDs := t.outcome.GetParticipants()
 	var finish *api.Request
 	for _, p := range t.participants {
@@ -246,15 +246,6 @@ func (t *Txn) finishCommitted() {
 		t.client.router.SendOneWay(p.span.Id, finish)
 	}
 	_ = t.end(ErrCommitted) // end returns its argument.
-}
-
-// fenceLateStatements follows a read-only commit, which leaves no record that would refuse them.
-func (t *Txn) fenceLateStatements() {
-	for _, p := range t.participants {
-		if p.needsFence && p.call.Request.GetCommit().GetReadOnly() {
-			t.client.releaser.addRelease(p.span, t.newRelease(true))
-		}
-	}
 }
 
 // abort ends a transaction that is certain not to commit, and returns err.

@@ -210,7 +210,7 @@ func (t *Txn) startCall(batch *router.Batch, p *participant) {
 // handleCall processes the completed call of p, and sends what follows from it.
 func (t *Txn) handleCall(ctx context.Context, batch *router.Batch, p *participant) error {
 	statement := p.call.Request.GetStatement()
-	p.needsFence = p.needsFence || p.isOpeningContext() && p.call.IsResent()
+	p.needsFence = p.needsFence || p.isOpeningContext() && p.call.MayHaveExecutedOtherCopy()
 	var err error
 	code := router.GetErrorCode(p.call.Err)
 	isDenied := code == api.ErrorCode_ERROR_CODE_PERMISSION_DENIED

@@ -132,6 +132,8 @@ func (m *Manager) admitTransaction(call Call, header *api.TransactionHeader) *tr
 	c := m.openTransaction(header, m.lastEpoch)
 	if header.Rebuild {
 		m.Metrics.Increment(metrics.ContextsRebuilt)
+		// A listing may have shown the lost context.
+		c.isIDListed = true
 	} else if m.hasEnded(c.ID) {
 		c.state, c.abortCause, c.deadline = stateAborted, api.AbortCause_ABORT_CAUSE_ROLLBACK, m.Loop.Now()
 	} else if m.hasStatementMarker(c.ID) {

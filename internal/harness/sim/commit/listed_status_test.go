@@ -17,8 +17,7 @@ func beginListedReader(s *sim.Script) (*client.Txn, client.TransactionID) {
 	return reader, client.TransactionID(listing.Transactions[0].Id)
 }
 
-// Expected to fail: the status must be committed, as it is without the failover.
-func TestKnownIssueListedReadOnlyCommitIsReportedAsAbortedAfterFailover(t *testing.T) {
+func TestListedReadOnlyCommitIsReportedAsCommittedAfterFailover(t *testing.T) {
 	t.Parallel()
 	sim.RunScriptSeeds(t, sim.NewScriptConfig(), 1, func(s *sim.Script) {
 		reader, id := beginListedReader(s)
@@ -28,8 +27,6 @@ func TestKnownIssueListedReadOnlyCommitIsReportedAsAbortedAfterFailover(t *testi
 		reader, id = beginListedReader(s)
 		s.GetMachine(1).CrashProcess(sim.CrashKill)
 		s.RequireSuccess("commit after the failover", reader.Commit(s.NewContext()))
-		status, err := s.Store.GetStatus(s.NewContext(), id)
-		s.RequireSuccess("get the status", err)
-		s.ExpectKnownIssue(status == client.StatusAborted, status)
+		s.RequireStatus(id, client.StatusCommitted)
 	})
 }
