@@ -2,7 +2,11 @@
 // clients and nodes both enforce. Applications use package client instead.
 package api
 
-import "time"
+import (
+	"bytes"
+	fmt "fmt"
+	"time"
+)
 
 //go:generate go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate .. --template ../buf.gen.yaml --output ..
 
@@ -46,3 +50,34 @@ const (
 	// founded with at least that many nodes.
 	ReplicaCount = 3
 )
+
+// ValidateKey checks key against the key limits.
+func ValidateKey(key []byte) error {
+	if len(key) == 0 || len(key) > MaxKeyBytes {
+		return fmt.Errorf("key has %d bytes, expected 1 to %d", len(key), MaxKeyBytes)
+	}
+	return nil
+}
+
+// ValidateRow checks key and value against their limits.
+func ValidateRow(key, value []byte) error {
+	if len(value) > MaxValueBytes {
+		return fmt.Errorf("value has %d bytes, expected at most %d", len(value), MaxValueBytes)
+	}
+	return ValidateKey(key)
+}
+
+// ValidateRange checks [start, end). An empty end is unbounded. A bound may
+// exceed MaxKeyBytes by one byte, to name the successor of a key.
+func ValidateRange(start, end []byte) error {
+	if length := max(len(start), len(end)); length > MaxKeyBytes+1 {
+		return fmt.Errorf("range bound has %d bytes, expected at most %d", length, MaxKeyBytes+1)
+	}
+	if len(end) > 0 && bytes.Compare(start, end) > 0 {
+		return fmt.Errorf("range start %q is after end %q", start, end)
+	}
+	return nil
+}
+
+// MaxRestoreWrites bounds the writes of one Restore, which a loop applies in one turn.
+const MaxRestoreWrites = 1024

@@ -8,6 +8,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/protocol/requests"
 )
 
 // maxLeaderHints keeps an answer below 2.5 MB. It is far above a node's replica count.
@@ -26,6 +27,10 @@ func (n *Node) handleNodeRequest(request *api.Request, client env.Sender) {
 		respond(n.newExclusionResponse(request))
 		return
 	}
+	if requests.Describe(request).Handler == requests.HandlerRecovery {
+		n.replicas.HandleRecoveryRequest(request, respond)
+		return
+	}
 	switch body := request.Body.(type) {
 	case *api.Request_GetRoutes:
 		respond(&api.Response{Routes: n.getRoutes(body.GetRoutes), ExpiryBound: n.getExpiryBound()})
@@ -40,8 +45,6 @@ func (n *Node) handleNodeRequest(request *api.Request, client env.Sender) {
 		n.loop.Post(func() { n.handleAnnounce(body.Announce, respond) })
 	case *api.Request_Leave:
 		n.loop.Post(func() { n.handleLeave(body.Leave.NodeId, respond) })
-	case *api.Request_LockRecovery, *api.Request_ResumePartition, *api.Request_AbandonVoters, *api.Request_ListIncomplete:
-		n.replicas.HandleRecoveryRequest(request, respond)
 	case *api.Request_AcceptLoss:
 		n.loop.Post(func() { n.handleAcceptLoss(respond) })
 	case *api.Request_FindSplitKey:

@@ -10,6 +10,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/partition/admission"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
+	"github.com/handoffdb/handoffdb/internal/protocol/requests"
 	"github.com/handoffdb/handoffdb/internal/transport/wirescan"
 	"github.com/handoffdb/handoffdb/internal/util/indexset"
 )
@@ -105,7 +106,7 @@ func (w *worker) redirect(c *call, route *api.Route) {
 	w.metrics.Increment(metrics.Redirects)
 	if leaderID := route.GetLeaderId(); leaderID != 0 && leaderID != w.nodeID {
 		w.forwardCall(c, route)
-	} else if isOneWay(c.request) && c.client != nil && !route.GetPartition().HasReplica(w.nodeID) {
+	} else if requests.Describe(c.request).IsOneWay && c.client != nil && !route.GetPartition().HasReplica(w.nodeID) {
 		// The replica has moved, and only the others know the leader.
 		w.sendToVoters(c.request.PartitionId, &peerpb.Call{Request: &api.Request{Body: c.request.Body}})
 	}
@@ -126,11 +127,6 @@ func (w *worker) redirect(c *call, route *api.Route) {
 	c.Respond(response)
 }
 
-// isOneWay reports whether the sender of request would not see a redirect.
-func isOneWay(request *api.Request) bool {
-	return request.GetFinish() != nil || request.GetKeepAlive() != nil || request.GetUnpin() != nil
-}
-
 // sendToVoters skips those that have stopped answering pings. A paused node would
 // otherwise find all repetitions of each call, and forward them to the leaders.
 func (w *worker) sendToVoters(partitionID uint64, call *peerpb.Call) {
@@ -149,7 +145,7 @@ func (w *worker) sendToVoters(partitionID uint64, call *peerpb.Call) {
 func (w *worker) forwardCall(c *call, route *api.Route) {
 	partitionID := route.Partition.Id
 	isRelayed := c.client == nil && c.request.Id != 0 && c.callerPartitionID != partitionID && route.LeaderId != c.callerNodeID
-	if !isRelayed && !isOneWay(c.request) {
+	if !isRelayed && !requests.Describe(c.request).IsOneWay {
 		return
 	}
 	forwarded := &peerpb.Call{Request: &api.Request{Body: c.request.Body}}

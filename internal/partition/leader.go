@@ -12,6 +12,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
+	"github.com/handoffdb/handoffdb/internal/protocol/requests"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn"
 )
@@ -186,7 +187,7 @@ func (l *leader) canExecute(request *api.Request) bool {
 }
 
 func (l *leader) execute(c *call) {
-	if err := c.request.Validate(l.replica.descriptor); err != nil {
+	if err := requests.Validate(c.request, l.replica.descriptor); err != nil {
 		response := api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "%v", err)
 		if l.replica.descriptor.GetResumptionCount() > 0 {
 			// The client may have the range of a discarded split, with the same range generation.

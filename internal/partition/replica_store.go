@@ -20,6 +20,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/disk/logstore"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
+	"github.com/handoffdb/handoffdb/internal/protocol/requests"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -124,11 +125,11 @@ func (s *ReplicaStore) getWorker(partitionID uint64) *worker {
 func (s *ReplicaStore) HandleRequest(request *api.Request, client env.Sender) {
 	w := s.getWorker(request.PartitionId)
 	received := &call{worker: w, request: request, client: client}
-	if request.GetAcquirePermits() != nil {
+	if requests.Describe(request).Handler == requests.HandlerAdmission {
 		w.loop.Post(func() { w.permits.HandleAcquire(received, client) })
 		return
 	}
-	class := classifyRequest(request)
+	class := requests.Classify(request)
 	if isCountedInWindow(class) {
 		w.permits.RecordEnqueue()
 	}

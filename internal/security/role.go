@@ -6,9 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/requests"
 )
 
 // Role is what the holder of a certificate may do.
@@ -59,17 +58,17 @@ func AuthorizeConnection(state *tls.ConnectionState, isPeer bool) error {
 	return nil
 }
 
-// AuthorizeRequest decides whether role may send request. Applications and readers are
-// limited to lists of request types, so a new type is administrative by default.
+// AuthorizeRequest decides whether role may send request.
 func AuthorizeRequest(role Role, request *api.Request) error {
-	switch {
-	case role == RoleNode || role == RoleAdmin:
+	if role == RoleNode || role == RoleAdmin {
 		return nil
-	case role == RoleApplication && (isTransactional(request) || isRowRead(request)):
-	case role == RoleReader && (isRowRead(request) || isInspection(request)):
-	case isTransactional(request):
+	}
+	switch access := requests.Describe(request).Access; {
+	case role == RoleApplication && (access == requests.AccessWrite || access == requests.AccessRead):
+	case role == RoleReader && (access == requests.AccessRead || access == requests.AccessInspect):
+	case access == requests.AccessWrite:
 		return fmt.Errorf("certificate has role %q, but writes, locks and aborts require %q", role, RoleApplication)
-	case isInspection(request):
+	case access == requests.AccessInspect:
 		return fmt.Errorf("certificate has role %q, but this request requires %q or %q", role, RoleAdmin, RoleReader)
 	default:
 		return fmt.Errorf("certificate has role %q, but this request requires %q", role, RoleAdmin)
@@ -79,36 +78,4 @@ func AuthorizeRequest(role Role, request *api.Request) error {
 		return fmt.Errorf("certificate has role %q, but the metadata partition requires %q", role, RoleAdmin)
 	}
 	return nil
-}
-
-// isRowRead reports whether request is part of a read that takes no lock and ends no transaction.
-func isRowRead(request *api.Request) bool {
-	switch body := request.Body.(type) {
-	case *api.Request_Read, *api.Request_Pin, *api.Request_Unpin, *api.Request_Locate, *api.Request_GetRoutes, *api.Request_AcquirePermits:
-		return true
-	case *api.Request_Status:
-		// Every other field aborts the transaction or belongs to the protocol between participants.
-		return proto.Equal(body.Status, &api.Status{TransactionId: body.Status.GetTransactionId()})
-	}
-	return false
-}
-
-func isTransactional(request *api.Request) bool {
-	switch request.Body.(type) {
-	case *api.Request_Statement, *api.Request_Commit, *api.Request_Finish, *api.Request_Status, *api.Request_KeepAlive, *api.Request_Release:
-		return true
-	case *api.Request_Cut:
-		// A client that relays a cut can delay commits and advance clocks, as a transaction can.
-		return true
-	}
-	return false
-}
-
-// isInspection reports whether request only reports the state of a node or partition.
-func isInspection(request *api.Request) bool {
-	switch request.Body.(type) {
-	case *api.Request_GetNodeStatus, *api.Request_ListTransactions:
-		return true
-	}
-	return false
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/requests"
 	"github.com/handoffdb/handoffdb/internal/security"
 	"github.com/handoffdb/handoffdb/internal/transport/wirescan"
 	"github.com/handoffdb/handoffdb/internal/util/quota"
@@ -68,7 +69,7 @@ func (c *clientSession) decodeRequest(received *receivedRequest) error {
 	if err := api.Unmarshal(encoded, received.request); err != nil {
 		return fmt.Errorf("decode request of %d bytes: %w", len(encoded), err)
 	}
-	if isListing(received.request) {
+	if requests.Describe(received.request).IsListing {
 		return c.reserveMemory(received, c.Account, listingBytes)
 	}
 	return scanErr
@@ -87,16 +88,6 @@ func (c *clientSession) readFrame(received *receivedRequest) ([]byte, error) {
 		defer c.isReceiving.Store(false)
 	}
 	return c.ReceiveFrame()
-}
-
-func isListing(request *api.Request) bool {
-	switch body := request.Body.(type) {
-	case *api.Request_GetRoutes:
-		return body.GetRoutes.GetPartitionId() == 0
-	case *api.Request_GetNodeStatus, *api.Request_Drain, *api.Request_ListTransactions, *api.Request_FindSplitKey:
-		return true
-	}
-	return false
 }
 
 // reserveMemory waits for byteCount bytes of account, and adds them to received.release. All

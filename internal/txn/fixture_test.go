@@ -14,6 +14,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
+	"github.com/handoffdb/handoffdb/internal/protocol/requests"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -207,7 +208,7 @@ func (f *fixture) switchLeader() {
 func (f *fixture) submit(request *api.Request) *testCall {
 	call := &testCall{request: proto.CloneOf(request), arrivalTime: f.now}
 	call.request.RangeGeneration = 1
-	if err := call.request.Validate(f.partition.State.Partition); err != nil {
+	if err := requests.Validate(call.request, f.partition.State.Partition); err != nil {
 		call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "%v", err))
 	} else {
 		f.manager.Handle(call)

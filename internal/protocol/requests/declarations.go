@@ -1,0 +1,109 @@
+package requests
+
+import "github.com/handoffdb/handoffdb/api"
+
+var (
+	statementType        = Type{Handler: HandlerTransactions, Access: AccessWrite, classify: classifyStatement, validate: validateStatement, IsDroppedIfLate: true}
+	commitType           = Type{Handler: HandlerTransactions, Access: AccessWrite, classify: classifyCommit, validate: validateCommit, IsDroppedIfLate: true}
+	finishType           = Type{Handler: HandlerTransactions, Access: AccessWrite, classify: classifyAsUrgent, validate: validateFinish, IsOneWay: true}
+	releaseType          = Type{Handler: HandlerTransactions, Access: AccessWrite, classify: classifyAsUrgent, validate: validateRelease}
+	keepAliveType        = Type{Handler: HandlerTransactions, Access: AccessWrite, classify: classifyAsStarted, IsOneWay: true}
+	statusType           = Type{Handler: HandlerTransactions, Access: AccessWrite, classify: classifyStatus, validate: validateStatus}
+	plainStatusType      = Type{Handler: HandlerTransactions, Access: AccessRead, classify: classifyStatus, validate: validateStatus}
+	listTransactionsType = Type{Handler: HandlerTransactions, Access: AccessInspect, classify: classifyAsBulk, IsListing: true}
+	resolveAbsentType    = Type{Handler: HandlerResolver, Access: AccessAdminister, classify: classifyAsBulk}
+
+	readType         = Type{Handler: HandlerReads, Access: AccessRead, classify: classifyBySize, validate: validateRead, IsDroppedIfLate: true}
+	snapshotReadType = Type{Handler: HandlerSnapshots, Access: AccessRead, classify: classifyBySize, validate: validateRead, IsDroppedIfLate: true}
+	pinType          = Type{Handler: HandlerSnapshots, Access: AccessRead, classify: classifyBySize, validate: validatePin, IsDroppedIfLate: true}
+	// An Unpin must not overtake its Pin, so they have the same class.
+	unpinType = Type{Handler: HandlerSnapshots, Access: AccessRead, classify: classifyBySize, validate: validateUnpin, IsOneWay: true}
+	// A client that relays a cut can delay commits and advance clocks, as a transaction can.
+	cutType     = Type{Handler: HandlerCuts, Access: AccessWrite, classify: classifyAsUrgent}
+	restoreType = Type{Handler: HandlerRestore, Access: AccessAdminister, classify: classifyAsBulk, validate: validateRestore}
+
+	acquirePermitsType = Type{Handler: HandlerAdmission, Access: AccessRead, classify: classifyAsUrgent}
+	locateType         = Type{Handler: HandlerLeader, Access: AccessRead, classify: classifyAsUrgent}
+	placementType      = Type{Handler: HandlerLeader, Access: AccessAdminister, classify: classifyAsUrgent}
+	splitType          = Type{Handler: HandlerLeader, Access: AccessAdminister, classify: classifyAsUrgent, validate: validateSplit}
+
+	routeLookupType        = Type{Handler: HandlerNode, Access: AccessRead, classify: classifyAsUrgent}
+	routeListingType       = Type{Handler: HandlerNode, Access: AccessRead, classify: classifyAsUrgent, IsListing: true}
+	nodeStatusType         = Type{Handler: HandlerNode, Access: AccessInspect, classify: classifyAsUrgent, IsListing: true}
+	listingNodeCommandType = Type{Handler: HandlerNode, Access: AccessAdminister, classify: classifyAsUrgent, IsListing: true}
+	nodeCommandType        = Type{Handler: HandlerNode, Access: AccessAdminister, classify: classifyAsUrgent}
+	recoveryType           = Type{Handler: HandlerRecovery, Access: AccessAdminister, classify: classifyAsUrgent}
+
+	// Only nodes of format version 1 sent this request.
+	retiredType = Type{Handler: HandlerNone, Access: AccessAdminister, classify: classifyAsUrgent}
+
+	undeclaredType = Type{Access: AccessAdminister, classify: classifyAsUrgent, validate: refuseUndeclared}
+)
+
+// Describe returns the declaration of request, which need not be valid. The result is read-only.
+func Describe(request *api.Request) *Type {
+	switch body := request.Body.(type) {
+	case *api.Request_Statement:
+		return &statementType
+	case *api.Request_Commit:
+		return &commitType
+	case *api.Request_Finish:
+		return &finishType
+	case *api.Request_Release:
+		return &releaseType
+	case *api.Request_KeepAlive:
+		return &keepAliveType
+	case *api.Request_Status:
+		if hasOnlyID(body.Status) {
+			return &plainStatusType
+		}
+		return &statusType
+	case *api.Request_ListTransactions:
+		return &listTransactionsType
+	case *api.Request_ResolveAbsent:
+		return &resolveAbsentType
+	case *api.Request_Read:
+		if body.Read.GetSnapshotId() != 0 {
+			return &snapshotReadType
+		}
+		return &readType
+	case *api.Request_Pin:
+		return &pinType
+	case *api.Request_Unpin:
+		return &unpinType
+	case *api.Request_Cut:
+		return &cutType
+	case *api.Request_Restore:
+		return &restoreType
+	case *api.Request_AcquirePermits:
+		return &acquirePermitsType
+	case *api.Request_Locate:
+		return &locateType
+	case *api.Request_TransferLeader, *api.Request_MoveReplica:
+		return &placementType
+	case *api.Request_Split:
+		return &splitType
+	case *api.Request_GetRoutes:
+		if body.GetRoutes.GetPartitionId() == 0 {
+			return &routeListingType
+		}
+		return &routeLookupType
+	case *api.Request_GetNodeStatus:
+		return &nodeStatusType
+	case *api.Request_Drain, *api.Request_FindSplitKey:
+		return &listingNodeCommandType
+	case *api.Request_Announce, *api.Request_Leave, *api.Request_AcceptLoss, *api.Request_Bootstrap:
+		return &nodeCommandType
+	case *api.Request_LockRecovery, *api.Request_ResumePartition, *api.Request_AbandonVoters, *api.Request_ListIncomplete:
+		return &recoveryType
+	case *api.Request_CheckFinished:
+		return &retiredType
+	}
+	return &undeclaredType
+}
+
+// hasOnlyID reports whether status is a mere read. Every other field, known or not, aborts the
+// transaction or belongs to the protocol between participants.
+func hasOnlyID(status *api.Status) bool {
+	return status.SizeVT() == (&api.Status{TransactionId: status.GetTransactionId()}).SizeVT()
+}
