@@ -60,7 +60,7 @@ func (c *call) Respond(response *api.Response) {
 	c.worker.permits.ReleaseParkedSlot(&c.parkedSlot)
 	if c.replica != nil {
 		c.replica.calls.Remove(c)
-		c.worker.resources.AddRequestBytes(-c.byteCount)
+		c.worker.resources.AddMemoryBytes(-c.byteCount)
 	}
 	if response == nil || c.request.Id == 0 {
 		return
@@ -175,7 +175,7 @@ func (r *replica) handleCall(c *call) {
 		return
 	}
 	c.replica, c.byteCount = r, estimateRequestMemory(c.request)
-	r.worker.resources.AddRequestBytes(c.byteCount)
+	r.worker.resources.AddMemoryBytes(c.byteCount)
 	r.calls.Add(c)
 	r.dispatchCall(c)
 }

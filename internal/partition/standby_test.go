@@ -14,6 +14,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 type constantRandomRuntime struct{ env.Runtime }
@@ -28,8 +29,10 @@ func TestStandbyImportsEachChunkOnceIfTargetAlternates(t *testing.T) {
 	w := &worker{replicaStore: &ReplicaStore{}}
 	w.nodeID, w.drain.handoffsByPartitionID = nodeID, map[uint64]trackedHandoff{}
 	w.resources = txn.Resources{
-		Settings: txn.Settings{BulkBytes: 1, BufferBytes: 1 << 20},
-		Loop:     eventloop.New(func() time.Duration { return 0 }, func() {}), Runtime: constantRandomRuntime{},
+		Environment: service.Environment{
+			Settings: txn.Settings{BulkBytes: 1, BufferBytes: 1 << 20},
+			Loop:     eventloop.New(func() time.Duration { return 0 }, func() {}), Runtime: constantRandomRuntime{},
+		},
 	}
 	w.loop, w.runtime = w.resources.Loop, w.resources.Runtime
 	r := &replica{worker: w, id: 1, descriptor: descriptor, state: storage.NewStore(memory, 1<<10).Load(1, 0)}

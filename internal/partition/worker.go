@@ -18,6 +18,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 	"github.com/handoffdb/handoffdb/internal/util/indexset"
 	"github.com/handoffdb/handoffdb/internal/util/pacing"
 )
@@ -100,7 +101,9 @@ func newWorker(replicaStore *ReplicaStore) *worker {
 	w := &worker{
 		nodeID: replicaStore.NodeID, loop: loop, runtime: replicaStore.Runtime, metrics: replicaStore.Metrics, directory: replicaStore.Directory,
 		resources: txn.Resources{
-			Settings: replicaStore.Settings.Settings, Loop: loop, Runtime: replicaStore.Runtime, Metrics: replicaStore.Metrics,
+			Environment: service.Environment{
+				Settings: replicaStore.Settings.Settings, Loop: loop, Runtime: replicaStore.Runtime, Metrics: replicaStore.Metrics,
+			},
 			FoundingTag: replicaStore.FoundingTag, InputLag: replicaStore.InputLag,
 		},
 		replicaStore: replicaStore, store: storage.NewStore(replicaStore.Engine, replicaStore.Settings.WriteBufferBytes),

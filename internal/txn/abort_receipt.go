@@ -46,10 +46,10 @@ func (m *Manager) hasAbortReceipt(c *transaction, reported *api.Outcome) bool {
 // abortOnReceipt logs reported once the prepare record of c is applied.
 func (m *Manager) abortOnReceipt(c *transaction, reported *api.Outcome) {
 	switch {
-	case m.isFrozen:
+	case m.leader.IsFrozen():
 	case c.state == stateCommitting:
 		// An empty entry is applied after the record.
-		m.propose(&logpb.Command{}, func(storage.Effects) { m.abortOnReceipt(c, reported) })
+		m.leader.Propose(&logpb.Command{}, func(storage.Effects) { m.abortOnReceipt(c, reported) })
 	case c.state == statePrepared:
 		outcome := proto.CloneOf(reported)
 		outcome.AbortReceipt = 0

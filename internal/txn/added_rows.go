@@ -3,6 +3,7 @@ package txn
 import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/storage"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 // loadAddedRows reports whether the rows of adds can be evaluated and applied within a step.
@@ -29,7 +30,7 @@ func (m *Manager) loadAddedRows(c *transaction, adds writeSet) bool {
 	if c.largeCommit != nil {
 		addJob = func(run, done func()) { m.addJobByAge(c, run, done) }
 	}
-	loader.LoadInBackground(maxBackgroundReadCount, addJob, m.skipIfFrozen(func() {
+	loader.LoadInBackground(service.MaxBackgroundReadCount, addJob, m.leader.SkipIfFrozen(func() {
 		if c.addedRows == loader && c.call != nil {
 			if m.recordChange(c); m.checkMemoryLimits(c) {
 				m.executeCall(c)
@@ -42,23 +43,23 @@ func (m *Manager) loadAddedRows(c *transaction, adds writeSet) bool {
 // countRetainedRows counts each retained row once, however many contexts add to it.
 func (m *Manager) countRetainedRows() {
 	byteCount := 0
-	if !m.isFrozen && m.transactions.Len() > 0 {
+	if !m.leader.IsFrozen() && m.transactions.Len() > 0 {
 		byteCount = m.partition.Rows.GetRetainedBytes()
 	}
-	m.contextBytes += byteCount - m.retainedBytes
+	m.AddMemoryBytes(byteCount - m.retainedBytes)
 	m.retainedBytes = byteCount
 }
 
-// addBackgroundJob is addBackgroundRead for a job without a result for a client.
-func (r *Resources) addBackgroundJob(run, done func()) { r.addBackgroundRead(newJobRead(run, done)) }
+// addBackgroundJob is AddBackgroundRead for a job without a result for a client.
+func (r *Resources) addBackgroundJob(run, done func()) { r.AddBackgroundRead(newJobRead(run, done)) }
 
 // addJobByAge is addBackgroundJob for the large commit of c. As in scheduleStep, the oldest goes first.
 func (r *Resources) addJobByAge(c *transaction, run, done func()) {
 	r.pendingLoads.addWork(c, newJobRead(run, done))
-	r.addBackgroundRead(func() (func() int, func()) { return r.pendingLoads.takeOldest()() })
+	r.AddBackgroundRead(func() (func() int, func()) { return r.pendingLoads.takeOldest()() })
 }
 
-func newJobRead(run, done func()) backgroundRead {
+func newJobRead(run, done func()) service.BackgroundRead {
 	return func() (func() int, func()) {
 		return func() int {
 			run()

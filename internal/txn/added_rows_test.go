@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 func TestRowsOfWaitingAddsCountOnce(t *testing.T) {
@@ -20,11 +21,11 @@ func TestRowsOfWaitingAddsCountOnce(t *testing.T) {
 	}
 	holder := f.begin()
 	holder.putRow("locked", "1")
-	f.advanceTime(retryInterval)
+	f.advanceTime(service.RetryInterval)
 	for range waiterCount {
 		f.requireWaiting(f.begin().commit(append([]*api.Mutation{newPut("locked", "2")}, adds...)...))
 	}
-	require.InEpsilon(t, rowCount*valueBytes, f.resources.contextBytes, 0.5)
+	require.InEpsilon(t, rowCount*valueBytes, f.resources.GetMemoryBytes(), 0.5)
 	f.requireState(holder.commit(), committed)
-	require.Zero(t, f.resources.contextBytes)
+	require.Zero(t, f.resources.GetMemoryBytes())
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 const (
@@ -29,7 +30,7 @@ type cleanupState struct {
 }
 
 func (m *Manager) startCleanup() {
-	if m.isFrozen || m.cleanup.isProposing {
+	if m.leader.IsFrozen() || m.cleanup.isProposing {
 		return
 	}
 	state, now := m.partition.State, m.Loop.Now()
@@ -61,7 +62,7 @@ func (m *Manager) schedulePinCheck() {
 		return
 	}
 	now, resources, partitionID := m.Loop.Now(), m.Resources, m.id
-	checkTime := max(m.partition.History.GetPinCheckTime(now), now+retryInterval)
+	checkTime := max(m.partition.History.GetPinCheckTime(now), now+service.RetryInterval)
 	if m.cleanup.pinCheckTime > now && m.cleanup.pinCheckTime <= checkTime {
 		return
 	}
@@ -89,8 +90,8 @@ func (m *Manager) proposeCleanup(byteCount int, command *logpb.Command) {
 // planCleanup calls plan directly before the proposal, so that it knows all earlier entries.
 func (m *Manager) planCleanup(byteCount int, plan func() *logpb.Command) {
 	m.cleanup.isProposing, m.cleanup.isIntentResolution = true, false
-	m.scheduleBulk(byteCount, func() {
-		m.propose(plan(), func(storage.Effects) {
+	m.leader.ScheduleBulk(byteCount, func() {
+		m.leader.Propose(plan(), func(storage.Effects) {
 			m.sweepCuts()
 			if m.cleanup.isProposing = false; m.cleanup.isIntentResolution {
 				// At half the rate of the promotions, a backlog shrinks.

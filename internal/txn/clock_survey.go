@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 // maxUnverifiedLead is how far a snapshot read may move a partition's clock past the wall
@@ -29,12 +30,12 @@ func (m *Manager) verifyTimestamp(timestamp int64) (isVerified bool) {
 	if m.Loop.Now() < survey.nextTime {
 		return false
 	}
-	routes := m.replica.ListRoutes(nil, nil)
-	survey.nextTime = m.Loop.Now() + retryInterval*time.Duration(1+len(routes)/partitionsPerInterval)
+	routes := m.cluster.ListRoutes(nil, nil)
+	survey.nextTime = m.Loop.Now() + service.RetryInterval*time.Duration(1+len(routes)/partitionsPerInterval)
 	for _, route := range routes {
 		if route.Partition.Id != m.id {
 			request := &api.Request{Body: &api.Request_Cut{Cut: &api.Cut{Step: api.CutStep_CUT_STEP_READ_CLOCK}}}
-			m.replica.CallPartition(route.Partition.Id, request, func(response *api.Response) {
+			m.peers.CallPartition(route.Partition.Id, request, func(response *api.Response) {
 				survey.maxClock = max(survey.maxClock, response.CutReply.GetClock())
 			})
 		}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 // routedFixture knows partitions 1 and 2.
@@ -15,8 +16,8 @@ func (routedFixture) ListRoutes(_, _ []byte) []*api.Route {
 
 func TestReadAdvancesClockOnlyToThatOfAnotherPartition(t *testing.T) {
 	f := newFixture(t)
-	f.manager.replica = routedFixture{f}
-	skewedClock := f.GetWallTime() + int64(maxClockLead/2)
+	f.replica.Replica = routedFixture{f}
+	skewedClock := f.GetWallTime() + int64(service.MaxClockLead/2)
 	f.send(newPin(1))
 	f.requireError(f.send(newRead("a", 1, skewedClock)), api.ErrorCode_ERROR_CODE_OVERLOADED)
 	f.answerPeerCalls(&api.Response{CutReply: &api.CutReply{Accepted: true, Clock: skewedClock}})

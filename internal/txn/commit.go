@@ -61,7 +61,7 @@ func (m *Manager) executeCommit(c *transaction, commit *api.Commit) {
 		m.proposePrepare(c, record)
 	}
 	if c.HasDependents() {
-		m.replica.ExpediteProposals()
+		m.leader.ExpediteProposals()
 		m.requestPeerVote(c)
 	}
 }
@@ -93,7 +93,7 @@ func (m *Manager) decideCommit(c *transaction, commit *api.Commit) bool {
 }
 
 func (m *Manager) proposeCommit(c *transaction, record *logpb.TransactionRecord) {
-	m.propose(&logpb.Command{Body: &logpb.Command_Commit{Commit: record}}, func(effects storage.Effects) {
+	m.leader.Propose(&logpb.Command{Body: &logpb.Command_Commit{Commit: record}}, func(effects storage.Effects) {
 		m.Metrics.Increment(metrics.Commits)
 		m.removeFinishedTransaction(c, &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED, Timestamp: effects.Timestamp, CommitDigest: record.CommitDigest})
 	})
@@ -103,7 +103,7 @@ func (m *Manager) proposeCommit(c *transaction, record *logpb.TransactionRecord)
 // admit a conflicting write while another participant is still unprepared.
 func (m *Manager) proposePrepare(c *transaction, record *logpb.TransactionRecord) {
 	record.Locks, record.Participants, record.Priority = exportLocks(c), c.participants, c.Priority
-	m.propose(&logpb.Command{Body: &logpb.Command_Prepare{Prepare: record}}, func(storage.Effects) {
+	m.leader.Propose(&logpb.Command{Body: &logpb.Command_Prepare{Prepare: record}}, func(storage.Effects) {
 		m.Metrics.Increment(metrics.Prepares)
 		c.state, c.IsCommitting = statePrepared, true
 		m.recordEnd(c, api.TransactionState_TRANSACTION_STATE_PREPARED)
@@ -112,7 +112,7 @@ func (m *Manager) proposePrepare(c *transaction, record *logpb.TransactionRecord
 		for _, call := range observers {
 			m.reportRecord(call, c.ID, c)
 		}
-		if !m.isFrozen {
+		if !m.leader.IsFrozen() {
 			m.commitIfBothPrepared(c)
 			m.verifyAbortReport(c)
 			m.woundAfterPrepare(c)
@@ -212,7 +212,7 @@ func (m *Manager) logOutcome(c *transaction, outcome *api.Outcome) {
 		c.addObserver(call)
 	}
 	command := &logpb.Command{Body: &logpb.Command_Finish{Finish: &api.Finish{TransactionId: c.ID[:], Outcome: outcome}}}
-	m.propose(command, func(storage.Effects) { m.removeFinishedTransaction(c, outcome) })
+	m.leader.Propose(command, func(storage.Effects) { m.removeFinishedTransaction(c, outcome) })
 	if isAwaited {
 		m.expediteOutcome(c)
 	}
@@ -250,7 +250,7 @@ func (m *Manager) handleFinish(call Call, finish *api.Finish) {
 // checkCommittedOutcome refuses a commit that cannot be that of prepared transaction c.
 // Resolution then finds the true one.
 func (m *Manager) checkCommittedOutcome(c *transaction, outcome *api.Outcome) error {
-	if low, high := m.partition.Prepared.Get(c.ID).Record.Timestamp, m.getMaxTimestamp(); outcome.Timestamp < low || outcome.Timestamp > high {
+	if low, high := m.partition.Prepared.Get(c.ID).Record.Timestamp, m.leader.GetMaxTimestamp(); outcome.Timestamp < low || outcome.Timestamp > high {
 		return fmt.Errorf("commit timestamp is %d, expected %d to %d", outcome.Timestamp, low, high)
 	}
 	// Only the listed participants apply their writes, and the home keeps the outcome only for them.

@@ -205,7 +205,7 @@ func (m *Manager) recordChange(c *transaction) {
 
 func (m *Manager) addOwnBytes(delta int) {
 	m.ownBytes += delta
-	m.contextBytes += delta
+	m.AddMemoryBytes(delta)
 }
 
 // removeTransaction releases everything that c holds.
@@ -264,7 +264,7 @@ func (m *Manager) respond(c *transaction, response *api.Response) {
 // last: once pending, they could leave the next bounded one undecided, and stop the queue there.
 func (m *Manager) runWoken() {
 	var deferred []*transaction
-	for !m.isFrozen {
+	for !m.leader.IsFrozen() {
 		switch owner := m.locks.PopWoken(); {
 		case owner != nil && owner.Value.awaitsUnboundedAdd():
 			deferred = append(deferred, owner.Value)
@@ -291,7 +291,7 @@ func (m *Manager) scheduleNextStep(c *transaction) {
 
 func (m *Manager) newRepetition(c *transaction) func() {
 	call := c.call
-	return m.skipIfFrozen(func() {
+	return m.leader.SkipIfFrozen(func() {
 		if c.call == call {
 			m.executeCall(c)
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 // A cut is a timestamp that divides the commits of a snapshot's range at one real instant,
@@ -85,7 +86,7 @@ type cutCoordinator struct {
 }
 
 func (k *cutCoordinator) startAttempt() {
-	if k.isFrozen || k.dropIfAbandoned() {
+	if k.leader.IsFrozen() || k.dropIfAbandoned() {
 		return
 	}
 	k.attemptNumber++
@@ -109,7 +110,7 @@ func (k *cutCoordinator) startAttempt() {
 func (k *cutCoordinator) listRangePartitions() (partitions []*api.Descriptor) {
 	own, key := k.partition.State.Partition, k.bounds.Start
 	if !own.ContainsKey(key) {
-		for _, route := range k.replica.ListRoutes(key, own.Start) {
+		for _, route := range k.cluster.ListRoutes(key, own.Start) {
 			if route.Partition.ContainsKey(key) && len(route.Partition.End) > 0 {
 				partitions, key = append(partitions, route.Partition), route.Partition.End
 			}
@@ -198,7 +199,7 @@ func (k *cutCoordinator) probeGroups(groups []*cutTarget) {
 }
 
 func (k *cutCoordinator) blockGroups(groups []*cutTarget) (isStarted bool) {
-	if k.isFrozen {
+	if k.leader.IsFrozen() {
 		return false
 	}
 	k.blockedGroups, k.barrierStartTime = groups, k.Loop.Now()
@@ -275,7 +276,7 @@ func (k *cutCoordinator) retry() {
 	if k.barrierTimeoutCount > 0 {
 		maps.DeleteFunc(k.surveyed, func(_ uint64, target *cutTarget) bool { return target.route.isRelayed })
 	}
-	backoff := min(time.Millisecond<<min(k.retryCount, 7), retryInterval)
+	backoff := min(time.Millisecond<<min(k.retryCount, 7), service.RetryInterval)
 	if k.retryCount++; k.blockedGroups != nil && k.Loop.Now()-k.barrierStartTime >= k.getBarrierTimeout() {
 		k.barrierTimeoutCount++
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 // This file has an event loop's side of a cut; see cut.go.
@@ -148,7 +149,7 @@ func (a *cutAttempt) describeMembers() *api.CutReply {
 	reply := &api.CutReply{Accepted: true}
 	for _, barrier := range a.barriers {
 		m := barrier.member.manager
-		reply.Clock = max(reply.Clock, m.getProposedClock())
+		reply.Clock = max(reply.Clock, m.leader.GetProposedClock())
 		// No participant is outside a range of all keys.
 		if len(a.bounds.Start)+len(a.bounds.End) > 0 {
 			reply.Writers = append(reply.Writers, m.listCutWriters(a.bounds)...)
@@ -225,13 +226,13 @@ func (a *cutAttempt) releaseBarriers(timestamp int64) {
 	a.endBarriers()
 }
 
-// confirmRelease responds within retryInterval, so that a large group does not count as silent.
+// confirmRelease responds within service.RetryInterval, so that a large group does not count as silent.
 func (a *cutAttempt) confirmRelease(respond func(*api.CutReply)) {
 	a.answerStep(&api.CutReply{Accepted: true, IsPending: true})
 	if a.respond = respond; a.unconfirmed == nil {
 		a.unconfirmed = a.barriers
 	}
-	a.Loop.After(retryInterval, func() { a.answerStep(&api.CutReply{Accepted: true, IsPending: true}) })
+	a.Loop.After(service.RetryInterval, func() { a.answerStep(&api.CutReply{Accepted: true, IsPending: true}) })
 	a.scheduleConfirmation()
 }
 
@@ -262,7 +263,7 @@ func (h *commitBarrier) proposeRecord() {
 	}
 	h.isProposed = true
 	a.proposedCount++
-	m.propose(&logpb.Command{Body: &logpb.Command_Cut{Cut: &api.CutRecord{SnapshotId: h.member.snapshotID, Timestamp: a.timestamp}}}, func(storage.Effects) {
+	m.leader.Propose(&logpb.Command{Body: &logpb.Command_Cut{Cut: &api.CutRecord{SnapshotId: h.member.snapshotID, Timestamp: a.timestamp}}}, func(storage.Effects) {
 		if h.isLogged = true; h.member.barrier == h {
 			h.member.isAwaited = false
 		}

@@ -11,7 +11,7 @@ import (
 // nodes begins ahead of it. Overlapping holds would otherwise starve it.
 const maxJoinDelay = 5 * time.Millisecond
 
-// maxDistantJoinDelay leaves most of abandonedDelay to the holds that have joined.
+// maxDistantJoinDelay leaves most of service.AbandonedDelay to the holds that have joined.
 const maxDistantJoinDelay = 300 * time.Millisecond
 
 // getJoinDelay extends maxJoinDelay to about four round trips. A queued hold delays the commits
@@ -42,12 +42,6 @@ type barrierState struct {
 	admittedCount uint64
 	// minCommitTimestamp exceeds all released cuts, which may not be logged yet.
 	minCommitTimestamp int64
-	// proposedClock is the partition's clock after the latest proposal is applied.
-	proposedClock int64
-}
-
-func (m *Manager) getProposedClock() int64 {
-	return max(m.barriers.proposedClock, m.partition.State.Clock)
 }
 
 // checkCommitBarriers reports whether the commit of c may get a timestamp. Otherwise it repeats
@@ -85,7 +79,7 @@ func (h *commitBarrier) beginOrQueue() {
 // acceptsTimestamp requires that nothing was admitted since the hold began, which may have timed out.
 func (h *commitBarrier) acceptsTimestamp(timestamp int64) bool {
 	m := h.member.manager
-	return h.member.isServing() && h.admittedCount == m.barriers.admittedCount && timestamp >= h.member.minTimestamp && timestamp <= m.getMaxTimestamp()
+	return h.member.isServing() && h.admittedCount == m.barriers.admittedCount && timestamp >= h.member.minTimestamp && timestamp <= m.leader.GetMaxTimestamp()
 }
 
 // end does nothing unless the hold is active or queued.

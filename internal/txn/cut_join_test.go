@@ -4,10 +4,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
-// A transaction that is prepared elsewhere is settled once it has waited for abandonedDelay.
+// A transaction that is prepared elsewhere is settled once it has waited for service.AbandonedDelay.
 func TestJoinDelayStaysShortAfterHoldTimeoutsHaveDoubled(t *testing.T) {
 	require.Equal(t, maxJoinDelay, getJoinDelay(minBarrierTimeout))
-	require.Less(t, getJoinDelay(maxRoundTimeout), abandonedDelay/4)
+	require.Less(t, getJoinDelay(maxRoundTimeout), service.AbandonedDelay/4)
 }

@@ -44,9 +44,9 @@ func (m *Manager) handleCut(request *api.Cut, respond func(*api.CutReply)) {
 	switch group := m.findCutGroup(request); {
 	case group != nil:
 		group.handleStep(request, respond)
-	case request.Step == api.CutStep_CUT_STEP_SURVEY && !m.isFrozen:
+	case request.Step == api.CutStep_CUT_STEP_SURVEY && !m.leader.IsFrozen():
 		respond(m.answerSurvey(request))
-	case request.Step == api.CutStep_CUT_STEP_READ_CLOCK && !m.isFrozen:
+	case request.Step == api.CutStep_CUT_STEP_READ_CLOCK && !m.leader.IsFrozen():
 		m.answerClockRead(request, respond)
 	case request.Step == api.CutStep_CUT_STEP_RELAY:
 		m.handleRelayPoll(request, respond)
@@ -69,7 +69,7 @@ func (m *Manager) answerSurvey(survey *api.Cut) *api.CutReply {
 		return reply
 	}
 	for _, other := range m.startedManagersByID {
-		if other != m && !other.isFrozen && other.partition.History.GetPin(survey.SnapshotId) != nil {
+		if other != m && !other.leader.IsFrozen() && other.partition.History.GetPin(survey.SnapshotId) != nil {
 			reply.IncludedPartitions = append(reply.IncludedPartitions, &api.CutPartition{Id: other.id, RangeGeneration: other.partition.State.Partition.RangeGeneration})
 		}
 	}
@@ -113,7 +113,7 @@ func (m *Manager) dropCutMembers(isDropped func(*cutMember) bool) {
 }
 
 // isServing is false from the start of a handoff, which also precedes a split.
-func (c *cutMember) isServing() bool { return c != nil && !c.manager.isFrozen }
+func (c *cutMember) isServing() bool { return c != nil && !c.manager.leader.IsFrozen() }
 
 func (c *cutMember) recordStep() {
 	now := c.manager.Loop.Now()
@@ -159,12 +159,12 @@ func (m *Manager) answerClockRead(request *api.Cut, respond func(*api.CutReply))
 	describe := func() { respond(m.describeWriters(request.TransactionIds)) }
 	switch {
 	case request.Timestamp <= m.partition.State.Clock:
-		m.replica.ConfirmLeadership(describe)
-	case request.Timestamp > m.getMaxTimestamp():
+		m.leader.ConfirmLeadership(describe)
+	case request.Timestamp > m.leader.GetMaxTimestamp():
 		respond(&api.CutReply{})
 	default:
-		m.propose(&logpb.Command{Body: &logpb.Command_AdvanceClock{AdvanceClock: request.Timestamp}}, func(storage.Effects) { describe() })
-		m.replica.ExpediteProposals()
+		m.leader.Propose(&logpb.Command{Body: &logpb.Command_AdvanceClock{AdvanceClock: request.Timestamp}}, func(storage.Effects) { describe() })
+		m.leader.ExpediteProposals()
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 // This file starts a coordinator of cut.go for a pin, and answers that pin.
@@ -42,7 +43,7 @@ func (m *Manager) completePin(call Call) {
 	previous := k.call
 	if k.pinTime = call.GetArrivalTime(); previous != nil && k.silentPartitionID != 0 {
 		// The client repeats the pin, and can name the cause. The attempts continue for the previous copy.
-		call.Respond(newOutageResponse("partition %d does not answer partition %d, which coordinates the snapshot", k.silentPartitionID, k.id))
+		call.Respond(service.NewOutageResponse("partition %d does not answer partition %d, which coordinates the snapshot", k.silentPartitionID, k.id))
 		return
 	}
 	switch k.call = call; {
@@ -69,12 +70,12 @@ func (k *cutCoordinator) completeCut(timestamp int64) {
 	k.timestamp, k.surveyed = timestamp, nil
 	k.reportCut()
 	// This also resumes a switch that has waited for the cut.
-	k.replica.ExpediteProposals()
+	k.leader.ExpediteProposals()
 }
 
 func (k *cutCoordinator) dropIfAbandoned() (isAbandoned bool) {
 	if k.partition.History.GetPin(k.snapshotID) == nil {
-		k.answerPin(newExpiredResponse(k.id, k.snapshotID))
+		k.answerPin(service.NewSnapshotExpiredResponse(k.id, k.snapshotID))
 	} else if k.Loop.Now()-k.pinTime >= pinCallTimeout {
 		k.answerPin(nil)
 	}
@@ -94,7 +95,7 @@ func (k *cutCoordinator) expireIfUnpinned(surveyed []*cutTarget) (hasExpired boo
 	// The reply must not count again if its partition becomes silent.
 	k.lastMissTime, surveyed[index].reply = now, nil
 	if now >= max(k.expiryTime, k.firstMissTime+missingPinTimeout) {
-		k.answerPin(newExpiredResponse(surveyed[index].partitionID, k.snapshotID))
+		k.answerPin(service.NewSnapshotExpiredResponse(surveyed[index].partitionID, k.snapshotID))
 	}
 	return k.call == nil
 }

@@ -135,7 +135,7 @@ func (k *cutCoordinator) sendRequest(target *cutTarget, request *api.Cut, answer
 		k.relayRequest(target.partitionID, request, func(reply *api.CutReply) { record(reply, cutRoute{isRelayed: true}) })
 	}
 	if !target.route.isRelayed {
-		k.replica.CallPartitionVia(target.partitionID, target.route.nodeID, &api.Request{Body: &api.Request_Cut{Cut: request}},
+		k.peers.CallPartitionVia(target.partitionID, target.route.nodeID, &api.Request{Body: &api.Request_Cut{Cut: request}},
 			func(response *api.Response, nodeID uint64) { record(response.CutReply, cutRoute{nodeID: nodeID}) })
 	}
 }

@@ -25,7 +25,7 @@ func (m *Manager) dropIfLate(call Call) (isDropped bool) {
 	switch call.GetRequest().Body.(type) {
 	case *api.Request_Statement, *api.Request_Commit, *api.Request_Read, *api.Request_Pin:
 		m.Metrics.Increment(metrics.RequestsLate)
-		m.shedCall(call, fmt.Sprintf("the request was queued for %v, which exceeds its timeout of %v", delay, timeout))
+		m.leader.ShedCall(call, fmt.Sprintf("the request was queued for %v, which exceeds its timeout of %v", delay, timeout))
 		return true
 	}
 	return false
@@ -52,7 +52,7 @@ func (m *Manager) watchLockDeadline(c *transaction) {
 		return
 	}
 	c.deadlineTimerTime = min(deadline, now+maxDeadlineTimerDelay)
-	m.Loop.After(c.deadlineTimerTime-now, m.skipIfFrozen(func() {
+	m.Loop.After(c.deadlineTimerTime-now, m.leader.SkipIfFrozen(func() {
 		if c.IsWaiting() {
 			m.watchLockDeadline(c)
 		}

@@ -44,7 +44,7 @@ func (m *Manager) describeTransaction(c *transaction) *api.TransactionInfo {
 
 // listID returns the ID of c for a listing, and makes a read-only commit record its outcome.
 func (m *Manager) listID(c *transaction) []byte {
-	if !c.isIDListed && !m.isFrozen && c.writes.byteCount+c.spilledBytes == 0 {
+	if !c.isIDListed && !m.leader.IsFrozen() && c.writes.byteCount+c.spilledBytes == 0 {
 		c.isIDListed = true
 		m.recordChange(c)
 	}

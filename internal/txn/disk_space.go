@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 const (
@@ -59,12 +60,12 @@ func (m *Manager) delayDeletes(c *transaction) {
 	switch remainingTime := getLockDeadline(c.call) - m.Loop.Now(); {
 	case remainingTime > 0:
 		m.locks.CancelWait(&c.Owner)
-		m.repeatCall(c, min(retryInterval, remainingTime))
+		m.repeatCall(c, min(service.RetryInterval, remainingTime))
 	case c.call.GetArrivalTime() > c.creationTime:
 		// The call may be a resent commit, whose client accepts only a logged outcome as final.
 		m.abortAtLimit(c, reason)
 	default:
-		m.shedCall(m.takeCall(c), reason)
+		m.leader.ShedCall(m.takeCall(c), reason)
 	}
 }
 
@@ -117,7 +118,7 @@ func (m *Manager) getDiskShortage() DiskShortage {
 	if m.id == api.MetadataPartitionID {
 		return DiskShortage{}
 	}
-	return m.replica.GetDiskShortage()
+	return m.load.GetDiskShortage()
 }
 
 // checkDiskSpace returns the refusal of a request with these writes, or nil.
@@ -147,9 +148,9 @@ func hasOnlyDeletes(buffered, mutations []*api.Mutation) bool {
 
 func (m *Manager) newDiskFullResponse(shortage DiskShortage, remedy string) *api.Response {
 	if shortage.IsTemporary {
-		return m.newShedResponse("the leader's disk is full, and another node is taking over", minRetryDelay)
+		return m.leader.NewShedResponse("the leader's disk is full, and another node is taking over", service.MinRetryDelay)
 	}
-	response := m.newShedResponse(fmt.Sprintf("node %d has too little disk space, so partition %d %s", shortage.NodeID, m.id, remedy), diskFullRetryDelay)
+	response := m.leader.NewShedResponse(fmt.Sprintf("node %d has too little disk space, so partition %d %s", shortage.NodeID, m.id, remedy), diskFullRetryDelay)
 	response.Error.DiskFull = true
 	return response
 }

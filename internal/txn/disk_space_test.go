@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 const deletedKeyBytes = 4000
@@ -31,7 +32,7 @@ func (t *testTransaction) submitDeletes(prefix string, byteCount int) *testCall 
 
 func TestExhaustedDiskBoundsSpillsOfConcurrentTransactions(t *testing.T) {
 	f := newFixture(t)
-	f.manager.replica = exhaustedReplica{f}
+	f.replica.Replica = exhaustedReplica{f}
 	// The second round needs the bytes that the first one's commits and aborts release.
 	for range 2 {
 		calls := map[*testTransaction]*testCall{}
@@ -61,7 +62,7 @@ func TestExhaustedDiskAbortsLargeDeleteAtItsNextSpill(t *testing.T) {
 	f.runPending()
 	require.Len(t, f.manager.partition.State.Owners, 1)
 
-	f.manager.replica, txn.header.Epoch = exhaustedReplica{f}, call.response.Epoch
+	f.replica.Replica, txn.header.Epoch = exhaustedReplica{f}, call.response.Epoch
 	call = txn.submitDeletes("b", maxExhaustedSpillBytes/100)
 	require.True(t, call.response.GetError().GetDiskFull(), "the response is %v, expected a refusal before any entry is applied", call.response)
 	require.Contains(t, call.response.Error.Message, "smaller transactions")
@@ -80,7 +81,7 @@ func TestDeletesWaitWhileEngineOfFullDiskIsBacklogged(t *testing.T) {
 	f := newFixture(t)
 	f.requireState(f.begin().commit(newPut("a", "1")), committed)
 	deletion := &api.Mutation{Kind: api.MutationKind_MUTATION_KIND_DELETE, Key: []byte("a")}
-	f.manager.replica = backloggedReplica{f}
+	f.replica.Replica = backloggedReplica{f}
 	call := f.requireWaiting(f.begin().commit(deletion))
 	call.request.TimeoutMs = 1000
 	f.advanceTime(time.Second)
@@ -89,14 +90,14 @@ func TestDeletesWaitWhileEngineOfFullDiskIsBacklogged(t *testing.T) {
 	f.requireValue("a", "1")
 
 	call = f.requireWaiting(f.begin().commit(deletion))
-	f.manager.replica = f
-	f.advanceTime(retryInterval)
+	f.replica.Replica = f
+	f.advanceTime(service.RetryInterval)
 	f.requireState(call, committed)
 }
 
 func TestResentDelayedDeleteIsAbortedWithLoggedOutcome(t *testing.T) {
 	f := newFixture(t)
-	f.manager.replica = backloggedReplica{f}
+	f.replica.Replica = backloggedReplica{f}
 	txn := f.begin()
 	request := f.requireWaiting(txn.commit(newDeletes("a", deletedKeyBytes)...)).request
 	f.advanceTime(time.Second)
@@ -111,7 +112,7 @@ func TestResentDelayedDeleteIsAbortedWithLoggedOutcome(t *testing.T) {
 
 func TestExhaustedDiskBoundsLargeCommitRecords(t *testing.T) {
 	f := newFixture(t)
-	f.manager.replica = exhaustedReplica{f}
+	f.replica.Replica = exhaustedReplica{f}
 	requireDiskFull := func(call *testCall) {
 		t.Helper()
 		require.True(t, call.response.GetError().GetDiskFull(), "the response is %v, expected DiskFull", call.response)
@@ -147,14 +148,14 @@ func TestDeletesWaitForPromotionsOnFullDisk(t *testing.T) {
 		spilled = append(spilled, txn)
 	}
 	replica := &pausedBulkReplica{fixture: f}
-	f.manager.replica = replica
+	f.replica.Replica = replica
 	for _, txn := range spilled {
 		f.requireState(txn.commit(), committed)
 	}
 	call := f.requireWaiting(f.begin().commit(newDeletes("a", deletedKeyBytes)...))
 
 	f.pending = replica.jobs
-	f.advanceTime(2 * retryInterval)
+	f.advanceTime(2 * service.RetryInterval)
 	f.requireState(call, committed)
 }
 

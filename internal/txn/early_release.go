@@ -43,7 +43,7 @@ func (m *Manager) findReleasedWrite(key []byte) *api.Mutation {
 // an outcome that nothing waits for.
 func (m *Manager) expediteOutcome(c *transaction) {
 	if c.isCommitted {
-		m.replica.ExpediteProposals()
+		m.leader.ExpediteProposals()
 	}
 }
 

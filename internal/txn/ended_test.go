@@ -5,13 +5,14 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 func TestEndedTransactionsAreForgottenDuringLastingBacklog(t *testing.T) {
 	const sweepCount, maxEndedCount = 100, 8
 	f := newFixture(t)
 	// Each bulk turn runs one callback, so the oldest waits for two sweep intervals.
-	scheduleCallback := func() { f.resources.Loop.Schedule(eventloop.ClassBulk, func() { f.now += sweepInterval }) }
+	scheduleCallback := func() { f.resources.Loop.Schedule(eventloop.ClassBulk, func() { f.now += service.SweepInterval }) }
 	scheduleCallback()
 	scheduleCallback()
 	for range sweepCount {

@@ -11,7 +11,7 @@ const knownIssueTransactionCount = 10_000
 // requireUnboundedRecords requires that each call of runTransaction logs an entry on an exhausted disk.
 func requireUnboundedRecords(t *testing.T, runTransaction func(f *fixture)) {
 	f := newFixture(t)
-	f.manager.replica, f.resources.Settings.Retention = exhaustedReplica{f}, 24*time.Hour
+	f.replica.Replica, f.resources.Settings.Retention = exhaustedReplica{f}, 24*time.Hour
 	for index := range knownIssueTransactionCount {
 		previousIndex := f.partition.State.AppliedIndex
 		runTransaction(f)

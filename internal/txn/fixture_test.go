@@ -16,6 +16,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/requests"
 	"github.com/handoffdb/handoffdb/internal/storage"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 const (
@@ -40,6 +41,8 @@ type fixture struct {
 	store     *storage.Store
 	partition *storage.Partition
 	manager   *Manager
+	// replica is that of manager. A test may put a wrapper of the fixture in it.
+	replica struct{ Replica }
 
 	now         time.Duration
 	term        uint64
@@ -93,8 +96,10 @@ func newFixture(t testing.TB) *fixture {
 	storage.Initialize(memory, 1, &peerpb.DirectoryUpdate{Partitions: []*api.Descriptor{descriptor}})
 	f := &fixture{TB: t, engine: memory, store: storage.NewStore(memory, 1<<10), now: time.Second, term: 1, formatVersion: format.LatestVersion, lastPartitionID: 3}
 	f.resources = Resources{
-		Settings: Settings{SpillBytes: 1 << 10, EscalationBytes: 1 << 10, BulkBytes: 1 << 10, StepBytes: 4 << 20, CleanupCount: 4, BufferBytes: 1 << 30, Retention: time.Minute},
-		Loop:     eventloop.New(func() time.Duration { return f.now }, func() {}), Runtime: f, Metrics: &metrics.Counters{},
+		Environment: service.Environment{
+			Settings: Settings{SpillBytes: 1 << 10, EscalationBytes: 1 << 10, BulkBytes: 1 << 10, StepBytes: 4 << 20, CleanupCount: 4, BufferBytes: 1 << 30, Retention: time.Minute},
+			Loop:     eventloop.New(func() time.Duration { return f.now }, func() {}), Runtime: f, Metrics: &metrics.Counters{},
+		},
 	}
 	f.resources.ClusterTag, f.resources.GetRoute = clusterTag, func(uint64) *api.Route { return nil }
 	f.partition = f.store.Load(1, f.now)
@@ -154,7 +159,7 @@ func (f *fixture) applyCommand(command *logpb.Command) storage.Effects {
 }
 
 func (f *fixture) runPending() {
-	for len(f.pending) > 0 || f.resources.reads.runningCount > 0 && f.resources.Loop.GetBacklog() > 0 {
+	for len(f.pending) > 0 || f.resources.HasBackgroundReads() && f.resources.Loop.GetBacklog() > 0 {
 		if len(f.pending) == 0 {
 			f.resources.Loop.RunTurn()
 			continue
@@ -167,7 +172,7 @@ func (f *fixture) runPending() {
 
 func (f *fixture) advanceTime(duration time.Duration) {
 	for end := f.now + duration; f.now < end; {
-		f.now = min(end, f.now+retryInterval)
+		f.now = min(end, f.now+service.RetryInterval)
 		f.resources.Loop.RunTurn()
 		f.manager.Tick()
 		f.runPending()
@@ -179,8 +184,8 @@ func (f *fixture) startTerm() {
 	if f.manager != nil {
 		f.manager.Close()
 	}
-	if f.resources.contextBytes != 0 {
-		f.Fatalf("contextBytes is %d without a Manager, expected 0", f.resources.contextBytes)
+	if f.resources.GetMemoryBytes() != 0 {
+		f.Fatalf("the memory is %d bytes without a Manager, expected 0", f.resources.GetMemoryBytes())
 	}
 	f.store.Flush()
 	f.partition, f.pending, f.peerCalls = f.store.Load(1, f.now), nil, nil
@@ -188,7 +193,8 @@ func (f *fixture) startTerm() {
 	handoff := f.partition.Handoff.GetSealedChunks()
 	f.applyCommand(nil)
 	f.manager = NewManager(&f.resources, f.partition)
-	f.manager.Start(f, handoff)
+	f.replica.Replica = f
+	f.manager.Start(&f.replica, handoff)
 	f.runPending()
 }
 

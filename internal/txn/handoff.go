@@ -129,7 +129,7 @@ func (m *Manager) CancelExport() *logpb.HandoffChunk {
 // the age order of the lock queues restores their positions.
 func (m *Manager) Freeze() (chunks []*logpb.HandoffChunk) {
 	m.proposeReleasedCuts()
-	m.isFrozen = true
+	m.leader.Freeze()
 	for {
 		chunk, isComplete := m.ExportChunk(nil)
 		if chunks = append(chunks, chunk); isComplete && len(m.export.pacing.changed) == 0 {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 func TestHolderOfNextKeyIsQueriedAtOnce(t *testing.T) {
@@ -16,7 +17,7 @@ func TestHolderOfNextKeyIsQueriedAtOnce(t *testing.T) {
 		holder.putRow(fmt.Sprint("a", index), "1")
 		puts = append(puts, newPut(fmt.Sprint("a", index), "2"))
 	}
-	f.advanceTime(retryInterval)
+	f.advanceTime(service.RetryInterval)
 	waiter := f.requireWaiting(f.begin().commit(puts...))
 	f.advanceTime(2 * coordinatorQueryInterval)
 	for range puts {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 func TestIdleHolderEndsOnceItsHomeHasEnded(t *testing.T) {
@@ -13,7 +14,7 @@ func TestIdleHolderEndsOnceItsHomeHasEnded(t *testing.T) {
 			holder, id := f.begin(), api.NewTransactionID(f.GetWallTime(), f.GetRandom(), 2)
 			holder.header.Id, holder.header.ExpiresWhenIdle = id[:], expiresWhenIdle
 			holder.putRow("a", "1")
-			f.advanceTime(retryInterval)
+			f.advanceTime(service.RetryInterval)
 			waiter := f.requireWaiting(f.begin().commit(newPut("a", "2")))
 			f.advanceTime(2 * coordinatorQueryInterval)
 			if f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{State: state}}); !waiter.response.GetOutcome().IsCommitted() {

@@ -34,7 +34,7 @@ func TestAbortedContextOfVanishedClientIsDiscarded(t *testing.T) {
 	for name, discard := range map[string]func(*fixture){
 		"at its timeout": func(f *fixture) { f.advanceTime(time.Minute) },
 		"if memory is short": func(f *fixture) {
-			f.manager.AddRequestBytes(f.manager.Settings.BufferBytes / 2)
+			f.manager.AddMemoryBytes(f.manager.Settings.BufferBytes / 2)
 			f.advanceTime(time.Second)
 		},
 	} {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 const (
@@ -51,5 +52,5 @@ func (m *Manager) isIdle(c *transaction) bool { return m.getIdleDuration(c) >= a
 // that lags here may have yet to send the other commits. Outages are only found by settling, so
 // that waits for at most api.IdleTimeout.
 func (m *Manager) isAbandoned(c *transaction, age time.Duration) bool {
-	return age >= api.IdleTimeout || age >= abandonedDelay && !m.hasInputLag(c, 0)
+	return age >= api.IdleTimeout || age >= service.AbandonedDelay && !m.hasInputLag(c, 0)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/transport/inputlag"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 // laggingCall arrives on a connection with its own Meter.
@@ -54,14 +55,14 @@ func TestIdleTransactionExpiresOnceItsConnectionIsRead(t *testing.T) {
 	inputLag.BeginPause()
 	f.advanceTime(api.IdleTimeout)
 	inputLag.EndPause()
-	f.advanceTime(maxLaggingIdleDuration + 2*sweepInterval)
+	f.advanceTime(maxLaggingIdleDuration + 2*service.SweepInterval)
 	f.requireState(txn.commit(), aborted)
 }
 
 func TestPauseOfOtherConnectionsRetainsNoLocks(t *testing.T) {
 	f, txn := newPausedFixture(t)
 	f.renewOnNewConnection(txn)
-	f.advanceTime(api.IdleTimeout + 2*sweepInterval)
+	f.advanceTime(api.IdleTimeout + 2*service.SweepInterval)
 	f.requireState(txn.commit(), aborted)
 }
 
@@ -71,7 +72,7 @@ func TestTransactionOfUnknownConnectionSurvivesBoundedLag(t *testing.T) {
 	f.requireState(txn.commit(), committed)
 
 	f, txn = newPausedFixture(t)
-	f.advanceTime(maxNodeInputLag + 2*sweepInterval)
+	f.advanceTime(maxNodeInputLag + 2*service.SweepInterval)
 	f.requireState(txn.commit(), aborted)
 }
 
@@ -81,7 +82,7 @@ func TestUnreadCommitIsSettledOnlyForConflictOrClient(t *testing.T) {
 		expected               api.TransactionState
 	}{{true, false, prepared}, {true, true, aborted}, {false, false, aborted}} {
 		f, started := newPausedFixture(t)
-		f.advanceTime(abandonedDelay)
+		f.advanceTime(service.AbandonedDelay)
 		for _, txn := range []*testTransaction{started, f.begin()} {
 			status := &api.Status{TransactionId: txn.header.Id, Settle: true, Prepared: testCase.isPrepared, Conflict: testCase.isConflict}
 			f.send(&api.Request{Body: &api.Request_Status{Status: status}})
@@ -96,8 +97,8 @@ func TestCommitOfLaggingClientIsSettledAfterIdleTimeout(t *testing.T) {
 	hasForcingQuery := func() bool {
 		return slices.ContainsFunc(f.peerCalls, func(call peerCall) bool { return call.request.GetStatus().GetSettle() })
 	}
-	f.advanceTime(api.IdleTimeout - sweepInterval)
+	f.advanceTime(api.IdleTimeout - service.SweepInterval)
 	require.False(t, hasForcingQuery(), "a settling query before the idle timeout")
-	f.advanceTime(3 * sweepInterval)
+	f.advanceTime(3 * service.SweepInterval)
 	require.True(t, hasForcingQuery(), "a settling query after the idle timeout")
 }

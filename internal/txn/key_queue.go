@@ -211,7 +211,7 @@ func (m *Manager) limitWait(c *transaction) {
 	if queueWait <= min(maxWait, waitTimeout) {
 		return
 	}
-	if backlog := m.replica.GetBacklog(); backlog != BacklogNone && 2*maxRerunQueueWait <= api.GetLockWaitTimeout(rerunTimeout) {
+	if backlog := m.load.GetBacklog(); backlog != BacklogNone && 2*maxRerunQueueWait <= api.GetLockWaitTimeout(rerunTimeout) {
 		// A backlog lengthens the turns, so times that were assigned now would leave the key idle after it.
 		m.refuseWaiter(c, &api.BusyKey{Key: queue.key, RetryAfterMs: api.ConvertToMilliseconds(maxRerunQueueWait), RerunScheduled: backlog == BacklogFinite})
 		return

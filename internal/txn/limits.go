@@ -28,14 +28,6 @@ const (
 	smallContextBytes = 16 << 10
 )
 
-// AddRequestBytes counts the memory of unanswered requests, wherever they wait.
-func (r *Resources) AddRequestBytes(delta int) { r.requestBytes += delta }
-
-func (r *Resources) getMemoryBytes() int { return r.contextBytes + r.requestBytes }
-
-// IsMemoryFull reports whether the loop refuses new transactions and new waiters.
-func (r *Resources) IsMemoryFull() bool { return r.getMemoryBytes() >= r.Settings.BufferBytes }
-
 // getTransactionBytes returns the memory of the contexts of id on all partitions of the loop.
 func (r *Resources) getTransactionBytes(id api.TransactionID) (byteCount int) {
 	for _, m := range r.busyManagers.Members() {
@@ -44,10 +36,6 @@ func (r *Resources) getTransactionBytes(id api.TransactionID) (byteCount int) {
 		}
 	}
 	return byteCount
-}
-
-func (r *Resources) describeMemoryLimit() string {
-	return fmt.Sprintf("an event loop has reached its limit of %d bytes for locks, buffered writes and unanswered requests", r.Settings.BufferBytes)
 }
 
 // abortAtLimit aborts open transaction c, and tells its client the description of the limit.
@@ -63,8 +51,8 @@ func (m *Manager) checkMemoryLimits(c *transaction) bool {
 	switch {
 	case c.getTotalLockBytes() > maxLockBytes:
 		m.abortAtLimit(c, fmt.Sprintf("its locks on partition %d exceed the limit of %d MiB", m.id, maxLockBytes>>20))
-	case m.getMemoryBytes() > m.Settings.BufferBytes+m.Settings.BufferBytes/4 && m.getTransactionBytes(c.ID)+c.call.GetRequest().SizeVT() > smallContextBytes:
-		m.abortAtLimit(c, m.describeMemoryLimit())
+	case m.GetMemoryBytes() > m.Settings.BufferBytes+m.Settings.BufferBytes/4 && m.getTransactionBytes(c.ID)+c.call.GetRequest().SizeVT() > smallContextBytes:
+		m.abortAtLimit(c, m.DescribeMemoryLimit())
 	default:
 		return true
 	}
@@ -137,7 +125,7 @@ func (m *Manager) proposeSpill(c *transaction, writes []*api.Mutation, byteCount
 	c.spilledBytes += byteCount
 	m.Metrics.Increment(metrics.Spills)
 	record := &logpb.TransactionRecord{Id: c.ID[:], Writes: writes}
-	m.propose(&logpb.Command{Body: &logpb.Command_Spill{Spill: record}}, func(storage.Effects) { applied() })
+	m.leader.Propose(&logpb.Command{Body: &logpb.Command_Spill{Spill: record}}, func(storage.Effects) { applied() })
 }
 
 // planIntentResolution returns the next promotion. Under a pin, it also copies the rows that it replaces.

@@ -244,8 +244,8 @@ func TestAdmittedTransactionsCannotOutgrowMemoryLimit(t *testing.T) {
 		last = txn.execute(&api.Statement{Keys: listLongKeyReads(0, 200, false)})
 	}
 	f.requireLimitAbort(last, fmt.Sprint(bufferBytes, " bytes"))
-	if f.resources.contextBytes > 3*bufferBytes/2 {
-		t.Errorf("contexts have %d bytes, expected at most %d", f.resources.contextBytes, 3*bufferBytes/2)
+	if f.resources.GetMemoryBytes() > 3*bufferBytes/2 {
+		t.Errorf("contexts have %d bytes, expected at most %d", f.resources.GetMemoryBytes(), 3*bufferBytes/2)
 	}
 	f.requireState(transactions[0].commit(newPut("b", "1")), committed)
 }

@@ -103,7 +103,7 @@ func (m *Manager) mayHaveLostRecord(status *api.Status) bool {
 // hasOtherLossCounts enforces invariant 4 for prepared transaction c.
 func (m *Manager) hasOtherLossCounts(c *transaction, commit *api.Commit) bool {
 	record := m.partition.Prepared.Get(c.ID).Record
-	if len(record.LossCounts)+len(commit.LossCounts) == 0 || !commit.Header.HasLossCounts || !m.replica.IsActive(format.LossCounts) {
+	if len(record.LossCounts)+len(commit.LossCounts) == 0 || !commit.Header.HasLossCounts || !m.cluster.IsActive(format.LossCounts) {
 		return false
 	}
 	for index, partitionID := range record.Participants {
@@ -123,7 +123,7 @@ func (m *Manager) listLoggedLossCounts(commit *api.Commit) []uint64 {
 			return m.GetRoute(commit.Participants[index]).GetPartition().GetLossCount()
 		})
 	}
-	if len(counts) == 0 || !m.replica.IsActive(format.LossCounts) {
+	if len(counts) == 0 || !m.cluster.IsActive(format.LossCounts) {
 		return nil
 	}
 	return counts
@@ -132,5 +132,5 @@ func (m *Manager) listLoggedLossCounts(commit *api.Commit) []uint64 {
 // mayHaveLostOutcome reports whether the prepare record of c has survived a loss of this partition.
 func (m *Manager) mayHaveLostOutcome(c *transaction) bool {
 	return m.precedesLoss(c.ID) ||
-		m.replica.IsActive(format.LossCounts) && m.isLossCountStale(api.FindLossCount(m.partition.Prepared.Get(c.ID).Record, m.id))
+		m.cluster.IsActive(format.LossCounts) && m.isLossCountStale(api.FindLossCount(m.partition.Prepared.Get(c.ID).Record, m.id))
 }

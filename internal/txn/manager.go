@@ -15,15 +15,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
-	"github.com/handoffdb/handoffdb/internal/protocol/format"
-	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/transport/inputlag"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
 	"github.com/handoffdb/handoffdb/internal/txn/purge"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 	"github.com/handoffdb/handoffdb/internal/util/indexset"
 	"github.com/handoffdb/handoffdb/internal/util/pacing"
 )
@@ -32,102 +30,14 @@ const (
 	// woundDelay is how long an older transaction waits before it aborts a
 	// younger holder. A holder that is not deadlocked usually ends sooner.
 	woundDelay = 25 * time.Millisecond
-	// retryInterval spaces repeated wounds and repeated resolution rounds.
-	retryInterval = 100 * time.Millisecond
-	// abandonedDelay is how long a transaction stays prepared before it is
-	// settled without cause. It exceeds a failover with a client-side rebuild.
-	abandonedDelay = 2 * time.Second
-	// minRetryDelay is the least that a refused client waits: a few queue delays of
-	// an overloaded node.
-	minRetryDelay = 50 * time.Millisecond
-	// sweepInterval spaces the checks of all contexts' deadlines.
-	sweepInterval = 500 * time.Millisecond
 	// maxAbandonedAbortCount bounds a partition's aborted contexts of silent clients, which every
 	// handoff copies. It exceeds a partition's share of 60,000 open transactions on 50.
 	maxAbandonedAbortCount = 2048
-	// maxClockLead is how far a client's timestamp may move a partition's clock past
-	// the wall clock. It exceeds any skew, and keeps the clock from overflowing.
-	maxClockLead = 100 * 365 * 24 * time.Hour
 )
-
-// Settings are the thresholds of a Manager.
-type Settings struct {
-	// SpillBytes is the size at which a transaction's buffered writes on one
-	// partition move through the log into provisional storage.
-	SpillBytes int
-	// EscalationBytes is the size at which a transaction's read locks of one mode
-	// on one partition become one range lock.
-	EscalationBytes int
-	// BulkBytes is the size of one handoff chunk and of one promotion batch.
-	BulkBytes int
-	// StepBytes is how much a request or its entry may read in one turn, as measured by
-	// storage.Meter. Further work is done in later turns or entries.
-	StepBytes int
-	// CleanupCount is the number of records that one cleanup entry visits.
-	CleanupCount int
-	// BufferBytes bounds the memory of all contexts and unanswered requests on one event
-	// loop. Past half of it transactions spill earlier; past all of it new ones are refused.
-	BufferBytes int
-	// Retention is how long outcomes are kept.
-	Retention time.Duration
-}
-
-// Call is a client's request that awaits its response.
-type Call interface {
-	GetRequest() *api.Request
-	// GetArrivalTime returns when the request reached the node, on the clock of the loop.
-	GetArrivalTime() time.Duration
-	// GetClient describes the sender for an operator, or returns "".
-	GetClient() string
-	// GetInputLag returns the Meter of the sender's connection, or nil.
-	GetInputLag() *inputlag.Meter
-	// Respond sends response, or nothing if it is nil. Later calls are ignored.
-	Respond(response *api.Response)
-	// ReserveResult reports whether the client has room for a result of byteCount bytes,
-	// until Respond. If not, it calls retry in a later callback, once it has.
-	ReserveResult(byteCount int, retry func()) (isGranted bool)
-	// WaitForResultMemory calls read, now or in a later callback, once the client has room
-	// for a result of byteCount bytes. A ReserveResult within read is granted.
-	WaitForResultMemory(byteCount int, read func())
-}
-
-// Replica is the leader under a Manager. It never calls a callback before the
-// method returns, nor after the Manager is closed.
-type Replica interface {
-	// Propose logs command, and calls applied after the storage has applied it.
-	Propose(command *logpb.Command, applied func(storage.Effects))
-	// ExpediteProposals sends the proposals so far without waiting for a larger batch.
-	ExpediteProposals()
-	// ConfirmLeadership calls confirmed after a quorum has answered a message
-	// that was sent after this call.
-	ConfirmLeadership(confirmed func())
-	// ScheduleBulk calls ready when byteCount bytes of bulk writes may be proposed.
-	ScheduleBulk(byteCount int, ready func())
-	// CallPartition sends request to the leader of another partition. answered,
-	// if not nil, is called with a successful response, at most once.
-	CallPartition(partitionID uint64, request *api.Request, answered func(*api.Response))
-	// CallPartitionVia is CallPartition through nodeID only, unless that is 0. answered also
-	// gets the node that delivered the response.
-	CallPartitionVia(partitionID, nodeID uint64, request *api.Request, answered func(response *api.Response, nodeID uint64))
-	// ListRoutes returns the known user partitions that overlap [start, end), in key order.
-	ListRoutes(start, end []byte) []*api.Route
-	// IsKnownPartition reports whether CallPartition has a route to partitionID.
-	// The route of a recent split may still be missing.
-	IsKnownPartition(partitionID uint64) bool
-	// GetDiskShortage reports whether the partition's replicas lack disk space.
-	GetDiskShortage() DiskShortage
-	// IsActive reports whether the leader may write or send feature.
-	IsActive(feature format.Feature) bool
-	// GetBacklog reports whether clients have many more calls than the loop admits.
-	GetBacklog() Backlog
-}
 
 // Resources are shared by the Managers of one event loop.
 type Resources struct {
-	Settings Settings
-	Loop     *eventloop.Loop
-	Runtime  env.Runtime
-	Metrics  *metrics.Counters
+	service.Environment
 	// FoundingTag is the cluster's tag if it has had one since its founding, and otherwise 0.
 	FoundingTag api.TransactionTag
 	// ClusterTag is the cluster's current tag, or 0 if it is unknown.
@@ -139,17 +49,13 @@ type Resources struct {
 	// InputLag covers all clients of the node. It may be nil.
 	InputLag *inputlag.Meter
 
-	// contextBytes is the estimated memory of all contexts, and requestBytes that of all
-	// unanswered requests.
-	contextBytes, requestBytes int
-	reads                      readQueue
-	contendedKeys              contendedKeys
-	slowLog                    slowLog
-	unpins                     unpinQueue
+	contendedKeys contendedKeys
+	slowLog       slowLog
+	unpins        unpinQueue
 	// Large commits have a scheduled callback for each of pendingSteps, and an element
 	// of reads for each of pendingLoads.
 	pendingSteps ageQueue[func()]
-	pendingLoads ageQueue[backgroundRead]
+	pendingLoads ageQueue[service.BackgroundRead]
 	// sweepRounds is nil before its first use.
 	sweepRounds *rate.Limiter
 	// startedManagersByID holds the Managers between Start and Close.
@@ -165,7 +71,13 @@ type Resources struct {
 type Manager struct {
 	indexset.Link
 	*Resources
-	replica   Replica
+	// Start sets these.
+	leader       service.Leadership
+	peers        service.PartitionCaller
+	cluster      service.ClusterView
+	load         LoadView
+	waitingReads *service.WaitingReads
+
 	partition *storage.Partition
 	id        uint64
 	locks     *lock.Table[*transaction]
@@ -179,7 +91,7 @@ type Manager struct {
 	queuesByKey map[string]*keyQueue
 	wounds      woundHistory
 	outages     outageMonitor
-	// This Manager's share of contextBytes is ownBytes for its contexts, and retainedBytes for their addedRows.
+	// This Manager's share of the loop's memory is ownBytes for its contexts, and retainedBytes for their addedRows.
 	ownBytes, retainedBytes int
 	// lastEpoch starts at a random number, so no two contexts of a transaction
 	// have the same epoch, whichever leader or half of a split created them.
@@ -194,8 +106,6 @@ type Manager struct {
 	// isMarkerPending holds the transactions whose statement marker is proposed and not yet applied.
 	isMarkerPending map[api.TransactionID]bool
 
-	// waitingReadCount counts the reads and pins that wait for prepared transactions.
-	waitingReadCount int
 	// pendingPinCount counts the pins that are proposed and not yet applied.
 	pendingPinCount  int
 	cutsBySnapshotID map[uint64]*cutCoordinator
@@ -217,9 +127,6 @@ type Manager struct {
 	export    handoffExport
 	// importedCount is the number of handoff chunks that are imported.
 	importedCount int
-	// isFrozen is set once contexts are exported. Only proposals that are already
-	// in the log may still be answered.
-	isFrozen bool
 }
 
 // NewManager returns a Manager for partition that does not serve yet. It can
@@ -231,7 +138,7 @@ func NewManager(resources *Resources, partition *storage.Partition) *Manager {
 		cutsBySnapshotID: make(map[uint64]*cutCoordinator),
 		lastEpoch:        resources.Runtime.GetRandom() >> 1,
 		// The first Tick sweeps, or frequent switches would postpone every expiry.
-		sweepTime: resources.Loop.Now() - sweepInterval,
+		sweepTime: resources.Loop.Now() - service.SweepInterval,
 	}
 }
 
@@ -239,7 +146,9 @@ func NewManager(resources *Resources, partition *storage.Partition) *Manager {
 // term's first entry, or a split, consumed. Those passed to ImportChunk must be
 // a prefix of them.
 func (m *Manager) Start(replica Replica, handoff [][]byte) {
-	m.replica, m.startTime = replica, m.Loop.Now()
+	m.leader = service.NewLeadership(&m.Environment, m.partition, replica, m.runWoken)
+	m.peers, m.cluster, m.load = replica, replica, replica
+	m.waitingReads, m.startTime = service.NewWaitingReads(&m.leader), m.Loop.Now()
 	if m.startedManagersByID == nil {
 		m.startedManagersByID = make(map[uint64]*Manager)
 	}
@@ -258,8 +167,8 @@ func (m *Manager) Start(replica Replica, handoff [][]byte) {
 
 // Close ends the Manager. Its unanswered calls return to the replica.
 func (m *Manager) Close() {
-	m.isFrozen = true
-	m.contextBytes -= m.ownBytes
+	m.leader.Freeze()
+	m.AddMemoryBytes(-m.ownBytes)
 	m.countRetainedRows()
 	m.busyManagers.Remove(m)
 	for _, c := range m.transactions.Members() {
@@ -312,10 +221,10 @@ func (m *Manager) Handle(call Call) {
 // Tick expires contexts and starts background work. It reports whether it should
 // be called again soon.
 func (m *Manager) Tick() (isBusy bool) {
-	if m.isFrozen {
+	if m.leader.IsFrozen() {
 		return false
 	}
-	if now := m.Loop.Now(); now-m.sweepTime >= sweepInterval {
+	if now := m.Loop.Now(); now-m.sweepTime >= service.SweepInterval {
 		m.sweepTime = now
 		m.sweepTransactions()
 		m.tickPurge()
@@ -375,7 +284,7 @@ func (m *Manager) sweepTransactions() {
 // the partition has no room for. It keeps the latest.
 func (m *Manager) selectExcessAborts(abandoned []*transaction) []*transaction {
 	switch {
-	case m.getMemoryBytes() > m.Settings.BufferBytes/2:
+	case m.GetMemoryBytes() > m.Settings.BufferBytes/2:
 		return abandoned
 	case len(abandoned) <= maxAbandonedAbortCount:
 		return nil
@@ -416,59 +325,4 @@ func (m *Manager) handleListTransactions(call Call, list *api.ListTransactions) 
 		response.Transactions = append(response.Transactions, m.describeTransaction(c))
 	}
 	call.Respond(response)
-}
-
-// propose logs command, and resumes the waiters that applying it releases.
-func (m *Manager) propose(command *logpb.Command, applied func(storage.Effects)) {
-	m.barriers.proposedClock = storage.AdvanceClock(m.getProposedClock(), command)
-	m.replica.Propose(command, func(effects storage.Effects) {
-		applied(effects)
-		m.runWoken()
-	})
-}
-
-// scheduleBulk calls propose when an entry of byteCount bytes may be proposed.
-func (m *Manager) scheduleBulk(byteCount int, propose func()) {
-	m.replica.ScheduleBulk(byteCount, m.skipIfFrozen(propose))
-}
-
-// skipIfFrozen wraps a callback that may change contexts or propose.
-func (m *Manager) skipIfFrozen(callback func()) func() {
-	return func() {
-		if !m.isFrozen {
-			callback()
-			m.runWoken()
-		}
-	}
-}
-
-// getMaxTimestamp returns the highest timestamp that is accepted from a client.
-func (m *Manager) getMaxTimestamp() int64 {
-	return max(m.partition.State.Clock, m.Runtime.GetWallTime()+int64(maxClockLead))
-}
-
-func (m *Manager) shedCall(call Call, reason string) {
-	call.Respond(m.newShedResponse(reason, minRetryDelay))
-}
-
-// newShedResponse also counts the request as shed.
-func (m *Manager) newShedResponse(reason string, retryDelay time.Duration) *api.Response {
-	m.Metrics.Increment(metrics.RequestsShed)
-	return &api.Response{Error: &api.Error{Code: api.ErrorCode_ERROR_CODE_OVERLOADED, Message: reason, RetryAfterMs: uint32(retryDelay.Milliseconds())}}
-}
-
-// rejectIfSplit answers a call that was routed by an earlier range.
-func (m *Manager) rejectIfSplit(call Call) (isRejected bool) {
-	partition, generation := m.partition.State.Partition, call.GetRequest().RangeGeneration
-	switch {
-	case generation == partition.RangeGeneration:
-		return false
-	case generation < partition.RangeGeneration:
-		call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_RANGE_CHANGED,
-			"partition %d has range generation %d, not %d", m.id, partition.RangeGeneration, generation))
-	default:
-		// The client has seen a split that this leader has not, so it is deposed.
-		call.Respond(&api.Response{Error: &api.Error{Code: api.ErrorCode_ERROR_CODE_NOT_LEADER}})
-	}
-	return true
 }

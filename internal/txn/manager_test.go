@@ -9,6 +9,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 // largeValue exceeds the fixture's SpillBytes.
@@ -62,7 +63,7 @@ func TestExpiredTransactionReleasesLocks(t *testing.T) {
 	f.advanceTime(4 * time.Second)
 	f.switchLeader()
 	read := f.requireWaiting(waiter.readKey("a"))
-	f.advanceTime(time.Second + sweepInterval)
+	f.advanceTime(time.Second + service.SweepInterval)
 	f.requireResult(read, "")
 	f.requireAbort(orphan.commit(), api.AbortCause_ABORT_CAUSE_TIMEOUT)
 }
@@ -198,7 +199,7 @@ func TestReadsWaitingForPreparedTransactionAreBounded(t *testing.T) {
 		txn := f.begin()
 		timestamp := txn.prepare(newPut("a", "1"))
 		read := newRead("a", snapshotID, timestamp)
-		for range maxWaitingReadCount {
+		for range service.MaxWaitingReadCount {
 			f.requireWaiting(f.send(read))
 		}
 		f.requireError(f.send(read), api.ErrorCode_ERROR_CODE_OVERLOADED)
@@ -267,7 +268,7 @@ func TestCopiedContextDoesNotExpireDuringSlowSwitch(t *testing.T) {
 	f.manager.Close()
 	f.manager = successor
 	successor.Start(f, handoff)
-	f.advanceTime(sweepInterval)
+	f.advanceTime(service.SweepInterval)
 	f.requireState(txn.commit(), committed)
 }
 

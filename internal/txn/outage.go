@@ -8,15 +8,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 const (
 	// outageDelay is how long a partition answers no probe before it counts as
 	// unavailable. It exceeds a failover.
-	outageDelay = abandonedDelay
-	// outageRetryDelay is what a client waits before it repeats a read that an
-	// unavailable partition blocks.
-	outageRetryDelay = 250 * time.Millisecond
+	outageDelay = service.AbandonedDelay
 	// maxProbedParticipantCount bounds the participants of a transaction that all probe each
 	// other, since those probes are quadratic in their number.
 	maxProbedParticipantCount = 4
@@ -154,7 +152,7 @@ func (m *Manager) resolveInSweep(c *transaction, forcesOutcome bool) {
 // without a prepare record never does, since it does not know the participants.
 func (r *Resources) resolveOnLoop(id api.TransactionID) {
 	for _, m := range r.busyManagers.Members() {
-		if c := m.transactionsByID[id]; c != nil && c.state == statePrepared && !m.isFrozen {
+		if c := m.transactionsByID[id]; c != nil && c.state == statePrepared && !m.leader.IsFrozen() {
 			m.resolvePrepared(c, true)
 		}
 	}
@@ -164,9 +162,9 @@ func (r *Resources) resolveOnLoop(id api.TransactionID) {
 // what it resolves, so the many other participants of a wide transaction ask only to settle it.
 func (m *Manager) getFirstRoundDelay(c *transaction) time.Duration {
 	if len(c.participants) >= wideParticipantCount && c.ID.HomePartitionID() != m.id {
-		return abandonedDelay
+		return service.AbandonedDelay
 	}
-	return sweepInterval
+	return service.SweepInterval
 }
 
 // probePartitions asks each of partitionIDs for a leader, and forgets all others.
@@ -177,7 +175,7 @@ func (m *Manager) probePartitions(partitionIDs map[uint64]bool) {
 	}
 	m.outages.probes, m.outages.reportedIDs = map[uint64]probe{}, map[uint64][]uint64{}
 	for _, partitionID := range slices.Sorted(maps.Keys(partitionIDs)) {
-		if partitionID == m.id || !m.replica.IsKnownPartition(partitionID) {
+		if partitionID == m.id || !m.cluster.IsKnownPartition(partitionID) {
 			continue
 		}
 		sent, isSilent := previous.probes[partitionID]
@@ -195,13 +193,13 @@ func (m *Manager) probePartitions(partitionIDs map[uint64]bool) {
 }
 
 func (m *Manager) sendProbe(partitionID uint64) {
-	m.replica.CallPartition(partitionID, &api.Request{Body: &api.Request_Locate{Locate: &api.Locate{}}}, func(response *api.Response) {
+	m.peers.CallPartition(partitionID, &api.Request{Body: &api.Request_Locate{Locate: &api.Locate{}}}, func(response *api.Response) {
 		if _, isAwaited := m.outages.probes[partitionID]; !isAwaited {
 			return
 		}
 		if m.isUnavailable(partitionID) {
 			// The next Tick resumes its transactions.
-			m.sweepTime = m.Loop.Now() - sweepInterval
+			m.sweepTime = m.Loop.Now() - service.SweepInterval
 		}
 		delete(m.outages.probes, partitionID)
 		m.outages.reportedIDs[partitionID] = response.GetSilentPartitionIds()
@@ -213,16 +211,9 @@ func (m *Manager) sendProbe(partitionID uint64) {
 func (m *Manager) refuseIfBlocked(call Call, holder *transaction) (isRefused bool) {
 	partitionID, isBlocked := m.findUnavailableParticipant(holder)
 	if isBlocked {
-		call.Respond(newOutageResponse("partition %d is unavailable, so transaction %s stays prepared on partition %d", partitionID, holder.ID, m.id))
+		call.Respond(service.NewOutageResponse("partition %d is unavailable, so transaction %s stays prepared on partition %d", partitionID, holder.ID, m.id))
 	}
 	return isBlocked
-}
-
-// newOutageResponse makes the client repeat a request that depends on an unavailable partition.
-func newOutageResponse(format string, arguments ...any) *api.Response {
-	response := api.NewErrorResponse(api.ErrorCode_ERROR_CODE_OVERLOADED, format, arguments...)
-	response.Error.RetryAfterMs, response.Error.ParticipantUnavailable = uint32(outageRetryDelay.Milliseconds()), true
-	return response
 }
 
 // refuseIfReadBlocked is refuseIfBlocked for the waiting read of c.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 func TestRollbackEndsStatementThatItOvertakes(t *testing.T) {
@@ -17,7 +18,7 @@ func TestRollbackEndsStatementThatItOvertakes(t *testing.T) {
 	})
 	f.submit(&api.Request{Body: &api.Request_Finish{Finish: &api.Finish{TransactionId: txn.header.Id, Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_ROLLBACK)}}})
 	for range 3 {
-		f.now += sweepInterval
+		f.now += service.SweepInterval
 		f.manager.sweepTransactions()
 	}
 	f.resources.Loop.RunTurn()

@@ -4,12 +4,13 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 const (
 	// participantTimeout is how long a commit waits for the route of a participant.
-	// After abandonedDelay, the other participants settle it anyway.
-	participantTimeout = abandonedDelay
+	// After service.AbandonedDelay, the other participants settle it anyway.
+	participantTimeout = service.AbandonedDelay
 	// participantPollInterval is short against the 100 ms of one hop of gossip.
 	participantPollInterval = 10 * time.Millisecond
 )
@@ -23,7 +24,7 @@ const (
 func (m *Manager) checkParticipants(c *transaction, participants []uint64) bool {
 	unknownIDs, pollInterval := m.listUnknownPartitions(participants), participantPollInterval
 	if len(unknownIDs) == 0 {
-		unknownIDs, pollInterval = m.listUnavailablePartitions(participants), retryInterval
+		unknownIDs, pollInterval = m.listUnavailablePartitions(participants), service.RetryInterval
 	}
 	if len(unknownIDs) == 0 {
 		return true
@@ -44,7 +45,7 @@ func (m *Manager) checkParticipants(c *transaction, participants []uint64) bool 
 
 func (m *Manager) listUnknownPartitions(partitionIDs []uint64) (unknownIDs []uint64) {
 	for _, partitionID := range partitionIDs {
-		if partitionID != m.id && !m.replica.IsKnownPartition(partitionID) {
+		if partitionID != m.id && !m.cluster.IsKnownPartition(partitionID) {
 			unknownIDs = append(unknownIDs, partitionID)
 		}
 	}

@@ -16,11 +16,11 @@ func (m *Manager) requestPeerVote(c *transaction) {
 	}
 	peerID := c.participants[1-slices.Index(c.participants, m.id)]
 	request := &api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: c.ID[:], OwnRecord: true}}}
-	m.replica.CallPartition(peerID, request, func(response *api.Response) {
+	m.peers.CallPartition(peerID, request, func(response *api.Response) {
 		// After a split, the record lists further participants that may yet refuse.
 		vote := response.Outcome
 		isComplete := len(vote.GetParticipants()) == 2 && slices.Contains(vote.Participants, m.id)
-		if isComplete && vote.State == api.TransactionState_TRANSACTION_STATE_PREPARED && !m.isFrozen {
+		if isComplete && vote.State == api.TransactionState_TRANSACTION_STATE_PREPARED && !m.leader.IsFrozen() {
 			c.peerVote = vote
 			m.commitIfBothPrepared(c)
 			m.runWoken()

@@ -3,10 +3,11 @@ package txn
 import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 // A prepared participant cannot distinguish a crashed client from a commit that is slow elsewhere, and
-// settles either after abandonedDelay. The participant without a record can, and answers as undecided
+// settles either after service.AbandonedDelay. The participant without a record can, and answers as undecided
 // while the commit is pending there. A rerun would be equally slow, so a refusal could repeat for ever.
 
 // isAbandonmentQuery reports whether settling query status leaves a pending commit undecided. A
@@ -24,7 +25,7 @@ func (m *Manager) mayHavePendingCommit(c *transaction) bool {
 		return false
 	case c.IsWaiting():
 		// A large commit on keys that are in use advances between many short waits.
-		return c.largeCommit != nil && m.Loop.Now()-max(c.waitStartTime, c.largeCommit.advanceTime) < abandonedDelay
+		return c.largeCommit != nil && m.Loop.Now()-max(c.waitStartTime, c.largeCommit.advanceTime) < service.AbandonedDelay
 	}
 	return m.hasAwaitedCommit(c) || m.mayAwaitResentCommit(c) || m.hasInputLag(c, queueDelay) || queueDelay >= minInputLag
 }
@@ -35,13 +36,13 @@ func (m *Manager) hasAwaitedCommit(c *transaction) bool {
 		return false
 	}
 	timeout := getRequestTimeout(c.call)
-	return timeout == 0 || m.Loop.Now()-c.call.GetArrivalTime() < timeout+abandonedDelay
+	return timeout == 0 || m.Loop.Now()-c.call.GetArrivalTime() < timeout+service.AbandonedDelay
 }
 
 // mayAwaitResentCommit reports whether a handoff may just have interrupted the commit of c. Its idle
 // duration continues across handoffs, so frequent ones cannot retain the locks of a crashed client.
 func (m *Manager) mayAwaitResentCommit(c *transaction) bool {
-	return c.isInherited && m.Loop.Now()-m.startTime < abandonedDelay && !m.isIdle(c)
+	return c.isInherited && m.Loop.Now()-m.startTime < service.AbandonedDelay && !m.isIdle(c)
 }
 
 // deferBehindQueuedCommits reports whether status may have overtaken its commit in the loop's queue.
@@ -50,6 +51,6 @@ func (m *Manager) deferBehindQueuedCommits(call Call, status *api.Status) (isDef
 	if !isAbandonmentQuery(status) || m.Loop.GetClassDelay(eventloop.ClassStarted) == 0 {
 		return false
 	}
-	m.Loop.Schedule(eventloop.ClassStarted, m.skipIfFrozen(func() { m.answerStatus(call, status, false) }))
+	m.Loop.Schedule(eventloop.ClassStarted, m.leader.SkipIfFrozen(func() { m.answerStatus(call, status, false) }))
 	return true
 }

@@ -6,9 +6,10 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
-// submitAbandonmentQuery sends the query of a participant that has been prepared for abandonedDelay.
+// submitAbandonmentQuery sends the query of a participant that has been prepared for service.AbandonedDelay.
 func (t *testTransaction) submitAbandonmentQuery() *testCall {
 	return t.submit(&api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: t.header.Id, Settle: true, Prepared: true}}})
 }
@@ -29,7 +30,7 @@ func TestExecutingCommitIsSettledOnlyForConflictOrClient(t *testing.T) {
 				txn := f.begin()
 				commit := txn.submitCommit([]uint64{1, 2}, newIncrements()...)
 				f.runTurnsUntil(func() bool { return isInPhase(txn.getTransaction()) })
-				f.now += abandonedDelay / 10
+				f.now += service.AbandonedDelay / 10
 				status := &api.Status{TransactionId: txn.header.Id, Settle: true, Prepared: testCase.isPrepared, Conflict: testCase.isConflict}
 				f.submit(&api.Request{Body: &api.Request_Status{Status: status}})
 				f.requireState(f.waitForResponse(commit), testCase.expected)
@@ -39,7 +40,7 @@ func TestExecutingCommitIsSettledOnlyForConflictOrClient(t *testing.T) {
 }
 
 func TestExecutingCommitIsSettledAfterItsRequestTimeout(t *testing.T) {
-	for delay, expected := range map[time.Duration]api.TransactionState{abandonedDelay: prepared, time.Second + abandonedDelay: aborted} {
+	for delay, expected := range map[time.Duration]api.TransactionState{service.AbandonedDelay: prepared, time.Second + service.AbandonedDelay: aborted} {
 		f := newStepFixture(t)
 		txn := f.begin()
 		commit := txn.startPayroll(1, 2)
@@ -52,7 +53,7 @@ func TestExecutingCommitIsSettledAfterItsRequestTimeout(t *testing.T) {
 }
 
 func TestLargeCommitIsSettledOnlyAfterLongLockWait(t *testing.T) {
-	for delay, expected := range map[time.Duration]api.TransactionState{abandonedDelay / 2: prepared, abandonedDelay: aborted} {
+	for delay, expected := range map[time.Duration]api.TransactionState{service.AbandonedDelay / 2: prepared, service.AbandonedDelay: aborted} {
 		f := newStepFixture(t)
 		firstHolder, secondHolder := f.begin(), f.begin()
 		firstHolder.putRow("credit1", "")
@@ -75,7 +76,7 @@ func TestAbandonmentQueryDoesNotOvertakeQueuedCommit(t *testing.T) {
 	queued, orphaned := f.begin(), f.begin()
 	var commit *testCall
 	f.resources.Loop.Schedule(eventloop.ClassStarted, func() { commit = queued.submitCommit([]uint64{1, 2}, newPut("a", "1")) })
-	f.now += abandonedDelay
+	f.now += service.AbandonedDelay
 	queued.submitAbandonmentQuery()
 	f.requireState(f.waitForResponse(orphaned.submitAbandonmentQuery()), aborted)
 	f.runTurnsUntil(func() bool { return commit != nil })
@@ -83,7 +84,7 @@ func TestAbandonmentQueryDoesNotOvertakeQueuedCommit(t *testing.T) {
 }
 
 func TestCommitInterruptedBySwitchIsSettledOnlyIfNotResent(t *testing.T) {
-	for delay, expected := range map[time.Duration]api.TransactionState{abandonedDelay / 2: prepared, abandonedDelay: aborted} {
+	for delay, expected := range map[time.Duration]api.TransactionState{service.AbandonedDelay / 2: prepared, service.AbandonedDelay: aborted} {
 		f := newStepFixture(t)
 		txn := f.begin()
 		request := txn.startPayroll(1, 2).GetRequest()
@@ -108,7 +109,7 @@ func TestFrequentSwitchesDoNotRetainOrphanedTransaction(t *testing.T) {
 
 // answerAsPendingParticipant answers the next three rounds as a participant that is executing the commit.
 func (f *fixture) answerAsPendingParticipant() {
-	for range 3 * retryInterval / time.Millisecond {
+	for range 3 * service.RetryInterval / time.Millisecond {
 		for _, query := range f.takeStatusQueries() {
 			outcome := &api.Outcome{}
 			if status := query.request.GetStatus(); status.Settle && !isAbandonmentQuery(status) {
@@ -147,7 +148,7 @@ func TestKnownIssueSwitchesDelayAbortOfOrphanedCommit(t *testing.T) {
 	txn := f.begin()
 	txn.header.TimeoutMs = uint32(time.Hour.Milliseconds())
 	txn.putRow("a", "1")
-	for range 3 * abandonedDelay / time.Second {
+	for range 3 * service.AbandonedDelay / time.Second {
 		f.advanceTime(time.Second)
 		f.switchLeader()
 	}

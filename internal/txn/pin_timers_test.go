@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 func TestOnlyRenewalsExtendPinAcrossRestarts(t *testing.T) {
@@ -31,7 +32,7 @@ func TestPinExpiresWithoutTicks(t *testing.T) {
 	}
 	for endTime := f.now + 5*time.Second; f.now < endTime; {
 		f.requireResult(f.send(newRead("a", 1, 1)), "")
-		f.now += retryInterval
+		f.now += service.RetryInterval
 		f.resources.Loop.RunTurn()
 		f.runPending()
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 // A partition promotes one entry at a time, whereas any number of transactions spill at once.
@@ -111,8 +112,8 @@ func (m *Manager) checkIntentBacklog(c *transaction, commit *api.Commit) bool {
 			m.id, m.partition.Intents.CountUnresolvedOwners(), maxAddLookupCount))
 		return false
 	}
-	m.cleanup.spills.waitEndTime = now + 2*retryInterval
+	m.cleanup.spills.waitEndTime = now + 2*service.RetryInterval
 	m.locks.CancelWait(&c.Owner)
-	m.repeatCall(c, min(retryInterval, deadline-now))
+	m.repeatCall(c, min(service.RetryInterval, deadline-now))
 	return false
 }

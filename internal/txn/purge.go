@@ -50,7 +50,7 @@ func (m *Manager) planAdvance(current, target, limit int64) int64 {
 func (m *Manager) followClusterClock(clock int64) {
 	if clock > max(m.partition.State.Clock, m.purge.proposedClock) {
 		m.purge.proposedClock = clock
-		m.propose(&logpb.Command{Body: &logpb.Command_AdvanceClock{AdvanceClock: clock}}, func(storage.Effects) {})
+		m.leader.Propose(&logpb.Command{Body: &logpb.Command_AdvanceClock{AdvanceClock: clock}}, func(storage.Effects) {})
 	}
 }
 
@@ -96,14 +96,14 @@ func (m *Manager) runPurgePlanner(planner *storage.PurgePlanner, mayAsk func(par
 		if !isDone {
 			next = func() { m.runPurgePlanner(planner, mayAsk, done) }
 		}
-		m.Loop.Post(m.skipIfFrozen(func() {
+		m.Loop.Post(m.leader.SkipIfFrozen(func() {
 			if len(changes.Added)+len(changes.DeletedIds) == 0 {
 				next()
 				return
 			}
-			m.scheduleBulk(changes.SizeVT(), func() {
+			m.leader.ScheduleBulk(changes.SizeVT(), func() {
 				m.Metrics.Add(metrics.OutcomesKept, int64(len(changes.Added)))
-				m.propose(&logpb.Command{Body: &logpb.Command_KeptOutcomes{KeptOutcomes: changes}}, func(storage.Effects) { m.skipIfFrozen(next)() })
+				m.leader.Propose(&logpb.Command{Body: &logpb.Command_KeptOutcomes{KeptOutcomes: changes}}, func(storage.Effects) { m.leader.SkipIfFrozen(next)() })
 			})
 		}))
 	})
@@ -115,5 +115,5 @@ func (m *Manager) proposePurge(endTime int64, done func()) {
 		return
 	}
 	m.Metrics.Increment(metrics.OutcomePurges)
-	m.propose(&logpb.Command{Body: &logpb.Command_PurgeOutcomes{PurgeOutcomes: endTime}}, func(storage.Effects) { done() })
+	m.leader.Propose(&logpb.Command{Body: &logpb.Command_PurgeOutcomes{PurgeOutcomes: endTime}}, func(storage.Effects) { done() })
 }

@@ -6,12 +6,13 @@ import (
 
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/txn/purge"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 // publishSummary lists partitions 1 to lastID as resolved up to the present.
 func (f *fixture) publishSummary(lastID uint64) {
 	f.resources.PurgeSummary = purge.DecodeSummary(&peerpb.PurgeSummary{MaxExpiryTimestamp: f.GetWallTime(), ResolvedBefore: f.GetWallTime(), RunLengths: []uint64{1, lastID}})
-	f.advanceTime(2 * sweepInterval)
+	f.advanceTime(2 * service.SweepInterval)
 }
 
 func TestPurgeKeepsOnlyCommitsThatNameSilentPartition(t *testing.T) {
@@ -50,7 +51,7 @@ func TestPurgeKeepsCommitUntilItsTimestampIsResolved(t *testing.T) {
 	for _, resolvedBefore := range []int64{f.GetWallTime(), timestamp, timestamp + 1} {
 		f.requireState(txn.forceOutcome(), committed)
 		f.resources.PurgeSummary = purge.DecodeSummary(&peerpb.PurgeSummary{ResolvedBefore: resolvedBefore, RunLengths: []uint64{1, 2}})
-		f.advanceTime(2 * sweepInterval)
+		f.advanceTime(2 * service.SweepInterval)
 	}
 	f.requireState(txn.forceOutcome(), expired)
 }
@@ -59,7 +60,7 @@ func TestWatermarkInFutureRefusesNothingElsewhere(t *testing.T) {
 	f := newFixture(t)
 	expiryTimestamp := f.GetWallTime() + int64(time.Hour)
 	f.resources.PurgeSummary = purge.DecodeSummary(&peerpb.PurgeSummary{MaxExpiryTimestamp: expiryTimestamp})
-	f.advanceTime(2 * sweepInterval)
+	f.advanceTime(2 * service.SweepInterval)
 	if timestamp := f.begin().prepare(newPut("a", "1")); timestamp <= expiryTimestamp {
 		t.Errorf("the prepare record has timestamp %d, expected one after %d", timestamp, expiryTimestamp)
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 // prepareWide prepares the transaction on partitionCount partitions, and returns their common vote.
@@ -62,7 +63,7 @@ func TestRepeatedWideRoundQueriesVotersLast(t *testing.T) {
 	f.peerCalls = f.peerCalls[1:]
 	f.answerStatusQueries(vote)
 
-	f.advanceTime(2 * retryInterval)
+	f.advanceTime(2 * service.RetryInterval)
 	require.LessOrEqual(t, len(f.peerCalls), 2, "a query and a probe of the undecided participant")
 	queries := f.takeStatusQueries()
 	require.Len(t, queries, 1)
@@ -80,9 +81,9 @@ func TestWideRoundQueriesAllParticipantsDuringOutage(t *testing.T) {
 	txn := f.begin()
 	txn.prepareWide(partitionCount)
 	forcedOutcome := txn.forceOutcome()
-	f.advanceTime(outageDelay + sweepInterval)
+	f.advanceTime(outageDelay + service.SweepInterval)
 	f.peerCalls = nil
-	f.advanceTime(sweepInterval)
+	f.advanceTime(service.SweepInterval)
 	queries := f.takeStatusQueries()
 	require.Len(t, queries, partitionCount-1)
 	queries[len(queries)-1].answered(&api.Response{Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED)})
@@ -98,7 +99,7 @@ func TestSweepsLimitRoundsOfWideParticipants(t *testing.T) {
 	}
 	outcome, totalCount := &api.Response{Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED)}, 0
 	for range 8 {
-		f.advanceTime(sweepInterval)
+		f.advanceTime(service.SweepInterval)
 		queryCount, _ := f.answerStatusQueries(outcome)
 		require.LessOrEqual(t, queryCount, 64)
 		totalCount += queryCount

@@ -8,23 +8,21 @@ import (
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 const (
 	// maxPinCount bounds the pins of a partition, which are part of its state record.
 	maxPinCount = 1024
-	// maxWaitingReadCount bounds the reads and pins that wait on one partition. They
-	// are resent for as long as another participant is unavailable.
-	maxWaitingReadCount = 4096
 )
 
 func (m *Manager) handleRead(call Call, read *api.Read) {
 	switch {
-	case m.rejectIfSplit(call) || m.rejectIfRestoreLocked(call):
+	case m.leader.RejectIfSplit(call) || m.rejectIfRestoreLocked(call):
 	case read.SnapshotId != 0:
 		m.readSnapshot(call, read, false)
 	case isEmptyRead(read):
-		m.replica.ConfirmLeadership(func() {
+		m.leader.ConfirmLeadership(func() {
 			call.Respond(&api.Response{Result: &api.ReadResult{}, Timestamp: m.getStartTimeBound(), SourceTags: m.partition.State.Restore.GetBoundary().GetSourceTags()})
 		})
 	case read.Range != nil:
@@ -41,13 +39,13 @@ func isEmptyRead(read *api.Read) bool { return len(read.Keys) == 0 && read.Range
 func (m *Manager) startRead(call Call, isConfirmed bool, scan *pendingPage) {
 	c := newTransaction(api.TransactionID{}, m.Runtime.GetWallTime())
 	c.call, c.isReadConfirmed, c.scan = call, isConfirmed, scan
-	m.waitingReadCount++
+	m.waitingReads.AddRead()
 	if m.executeCall(c); c.call != nil && m.refuseIfReadBlocked(c) {
-		m.waitingReadCount--
+		m.waitingReads.RemoveRead()
 		m.takeCall(c)
-	} else if c.call != nil && (m.waitingReadCount > maxWaitingReadCount || m.IsMemoryFull()) {
-		m.waitingReadCount--
-		m.shedWaitingRead(m.takeCall(c))
+	} else if c.call != nil && (m.waitingReads.Len() > service.MaxWaitingReadCount || m.IsMemoryFull()) {
+		m.waitingReads.RemoveRead()
+		m.waitingReads.ShedCall(m.takeCall(c))
 	} else {
 		m.reviewRead(c, readWait{maxHolderAge: initialMaxHolderAge})
 	}
@@ -57,14 +55,6 @@ func (m *Manager) startConfirmedRead(call Call, scan *pendingPage) {
 	if !m.rejectIfRestoreLocked(call) {
 		m.startRead(call, true, scan)
 	}
-}
-
-func (m *Manager) shedWaitingRead(call Call) {
-	reason := fmt.Sprintf("partition %d has reached its limit of %d reads that wait for prepared transactions or the disk", m.id, maxWaitingReadCount)
-	if m.IsMemoryFull() {
-		reason = m.describeMemoryLimit()
-	}
-	m.shedCall(call, reason)
 }
 
 // executeRead serves a read outside a transaction. It takes no locks: it reads at
@@ -109,7 +99,7 @@ func listReadLocks(read *api.Read, result *api.ReadResult) (locks []lock.Lock) {
 
 // respondToRead ends the read of c, and sends result once the leadership is confirmed.
 func (m *Manager) respondToRead(c *transaction, result *api.ReadResult) {
-	m.waitingReadCount--
+	m.waitingReads.RemoveRead()
 	call := m.takeCall(c)
 	respond := func() {
 		m.Metrics.Increment(metrics.Reads)
@@ -117,18 +107,18 @@ func (m *Manager) respondToRead(c *transaction, result *api.ReadResult) {
 	}
 	switch {
 	case c.isReadConfirmed:
-		if m.reserveResult(call, result, (*Manager).retryConfirmedRead) {
+		if service.ReserveResult(&m.leader, call, result, m, (*Manager).retryConfirmedRead) {
 			respond()
 		}
-	case isLargeResult(result):
+	case service.IsLargeResult(result):
 		// A partition without a quorum must not hold the memory that all partitions share,
 		// so the result is read again after the confirmation.
 		byteCount := result.SizeVT()
-		m.replica.ConfirmLeadership(m.skipIfFrozen(func() {
-			call.WaitForResultMemory(byteCount, m.skipIfFrozen(func() { m.retryConfirmedRead(call) }))
+		m.leader.ConfirmLeadership(m.leader.SkipIfFrozen(func() {
+			call.WaitForResultMemory(byteCount, m.leader.SkipIfFrozen(func() { m.retryConfirmedRead(call) }))
 		}))
 	default:
-		m.replica.ConfirmLeadership(respond)
+		m.leader.ConfirmLeadership(respond)
 	}
 }
 
@@ -136,18 +126,18 @@ func (m *Manager) respondToRead(c *transaction, result *api.ReadResult) {
 // the timestamp and no earlier prepare of these keys is pending, those versions never change.
 // isRepeated is set if the rows were just read, and memory for them is now reserved.
 func (m *Manager) readSnapshot(call Call, read *api.Read, isRepeated bool) {
-	retry := m.skipIfFrozen(func() { m.readSnapshot(call, read, false) })
+	retry := m.leader.SkipIfFrozen(func() { m.readSnapshot(call, read, false) })
 	pin, timestamp := m.partition.History.GetPin(read.SnapshotId), max(read.Timestamp, 1)
 	switch {
 	case !m.isPinned(read):
-		m.replica.ConfirmLeadership(func() { call.Respond(newExpiredResponse(m.id, read.SnapshotId)) })
-	case read.Timestamp > m.getMaxTimestamp():
+		m.leader.RespondAsLeader(call, service.NewSnapshotExpiredResponse(m.id, read.SnapshotId))
+	case read.Timestamp > m.leader.GetMaxTimestamp():
 		call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID,
-			"timestamp is %d, expected %d to %d", read.Timestamp, pin.Timestamp, m.getMaxTimestamp()))
+			"timestamp is %d, expected %d to %d", read.Timestamp, pin.Timestamp, m.leader.GetMaxTimestamp()))
 	case !m.verifyTimestamp(timestamp):
-		m.shedCall(call, fmt.Sprintf("timestamp %d is ahead of all clocks that partition %d knows", timestamp, m.id))
+		m.leader.ShedCall(call, fmt.Sprintf("timestamp %d is ahead of all clocks that partition %d knows", timestamp, m.id))
 	case m.partition.State.Clock < timestamp:
-		m.propose(&logpb.Command{Body: &logpb.Command_AdvanceClock{AdvanceClock: timestamp}}, func(storage.Effects) { retry() })
+		m.leader.Propose(&logpb.Command{Body: &logpb.Command_AdvanceClock{AdvanceClock: timestamp}}, func(storage.Effects) { retry() })
 	case isEmptyRead(read):
 		// An empty read only advances the clock, so it waits for no prepared transaction.
 		call.Respond(&api.Response{Result: &api.ReadResult{}})
@@ -159,10 +149,6 @@ func (m *Manager) readSnapshot(call Call, read *api.Read, isRepeated bool) {
 	}
 }
 
-func newExpiredResponse(partitionID, snapshotID uint64) *api.Response {
-	return api.NewErrorResponse(api.ErrorCode_ERROR_CODE_SNAPSHOT_EXPIRED, "partition %d has no pin for snapshot %x", partitionID, snapshotID)
-}
-
 // isPinned reports whether the versions of read are retained. A later pin is a renewal that
 // came after the expiry. A timestamp above the cut is the response of such a pin on another partition.
 func (m *Manager) isPinned(read *api.Read) bool {
@@ -171,7 +157,7 @@ func (m *Manager) isPinned(read *api.Read) bool {
 }
 
 func (m *Manager) respondToSnapshotRead(call Call, result *api.ReadResult) {
-	if m.reserveResult(call, result, (*Manager).retrySnapshotRead) {
+	if service.ReserveResult(&m.leader, call, result, m, (*Manager).retrySnapshotRead) {
 		m.Metrics.Increment(metrics.SnapshotReads)
 		call.Respond(&api.Response{Result: result})
 	}
@@ -180,26 +166,26 @@ func (m *Manager) respondToSnapshotRead(call Call, result *api.ReadResult) {
 // handlePin waits for the prepared writers of the snapshot's range, because one of them may
 // be acknowledged already, with a timestamp from a participant whose clock is ahead.
 func (m *Manager) handlePin(call Call, pin *api.Pin) {
-	if m.rejectIfSplit(call) || m.rejectIfRestoreLocked(call) {
+	if m.leader.RejectIfSplit(call) || m.rejectIfRestoreLocked(call) {
 		return
 	}
 	isNew := m.partition.History.GetPin(pin.SnapshotId) == nil
 	// With skewed clocks, a renewal's new pin could serve a snapshot that included lost commits.
 	if isNew && m.partition.State.LostBefore != 0 && isMarkedRenewal(call.GetRequest()) {
-		m.replica.ConfirmLeadership(func() { call.Respond(newExpiredResponse(m.id, pin.SnapshotId)) })
+		m.leader.RespondAsLeader(call, service.NewSnapshotExpiredResponse(m.id, pin.SnapshotId))
 		return
 	}
 	if isNew && m.hasSilentPartition() && m.refuseIfAnyBlocked(call, m.listPreparedWriters(newPinScope(call.GetRequest(), m.partition.State.Clock))) {
 		return
 	}
 	if isNew && len(m.partition.State.Pins)+m.pendingPinCount >= maxPinCount {
-		response := m.newShedResponse(fmt.Sprintf("partition %d has reached its limit of %d open snapshots", m.id, maxPinCount), minRetryDelay)
+		response := m.leader.NewShedResponse(fmt.Sprintf("partition %d has reached its limit of %d open snapshots", m.id, maxPinCount), service.MinRetryDelay)
 		response.Error.LimitReached = true
 		call.Respond(response)
 		return
 	}
 	m.pendingPinCount++
-	m.propose(&logpb.Command{Body: &logpb.Command_Pin{Pin: pin}}, func(storage.Effects) {
+	m.leader.Propose(&logpb.Command{Body: &logpb.Command_Pin{Pin: pin}}, func(storage.Effects) {
 		m.pendingPinCount--
 		m.schedulePinCheck()
 		respond := func() { m.completePin(call) }
@@ -211,7 +197,7 @@ func (m *Manager) handlePin(call Call, pin *api.Pin) {
 
 func (m *Manager) handleUnpin(call Call, unpin *api.Unpin) {
 	m.unpins.addJob(m, func(done func()) {
-		if m.isFrozen {
+		if m.leader.IsFrozen() {
 			done()
 		} else {
 			m.executeUnpin(call, unpin, done)
@@ -222,18 +208,18 @@ func (m *Manager) handleUnpin(call Call, unpin *api.Unpin) {
 // executeUnpin acknowledges only if no later leader of the request's range has the pin. The
 // one-way copy of an Unpin has no range generation.
 func (m *Manager) executeUnpin(call Call, unpin *api.Unpin, done func()) {
-	if call.GetRequest().RangeGeneration != 0 && m.rejectIfSplit(call) {
+	if call.GetRequest().RangeGeneration != 0 && m.leader.RejectIfSplit(call) {
 		done()
 		return
 	}
 	if m.partition.History.GetPin(unpin.SnapshotId) == nil && m.pendingPinCount == 0 {
-		m.replica.ConfirmLeadership(func() {
+		m.leader.ConfirmLeadership(func() {
 			call.Respond(&api.Response{})
 			done()
 		})
 		return
 	}
-	m.propose(&logpb.Command{Body: &logpb.Command_Unpin{Unpin: unpin}}, func(storage.Effects) {
+	m.leader.Propose(&logpb.Command{Body: &logpb.Command_Unpin{Unpin: unpin}}, func(storage.Effects) {
 		call.Respond(&api.Response{})
 		m.sweepCuts()
 		m.startCleanup()

@@ -34,7 +34,7 @@ func (m *Manager) commitReadOnly(c *transaction) {
 		return
 	}
 	call := c.call
-	confirm := m.skipIfFrozen(func() {
+	confirm := m.leader.SkipIfFrozen(func() {
 		if c.call == call && c.state == stateOpen && !m.recordIfListed(c) {
 			m.Metrics.Increment(metrics.ReadOnlyCommits)
 			m.recordEnd(c, api.TransactionState_TRANSACTION_STATE_COMMITTED)
@@ -44,12 +44,12 @@ func (m *Manager) commitReadOnly(c *transaction) {
 		}
 	})
 	if len(m.released) == 0 {
-		m.replica.ConfirmLeadership(confirm)
+		m.leader.ConfirmLeadership(confirm)
 		return
 	}
 	// The transaction may have read an unapplied commit, whose timestamp must reach
 	// the clock before a later writer gets its locks. An empty entry waits for that.
-	m.propose(&logpb.Command{}, func(storage.Effects) { confirm() })
+	m.leader.Propose(&logpb.Command{}, func(storage.Effects) { confirm() })
 }
 
 // recordIfListed gives the read-only commit of c a record if a listing has shown its ID, since a

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 func TestWritersPreparedBeyondAbandonedDelayDoNotStarveRead(t *testing.T) {
@@ -14,8 +15,8 @@ func TestWritersPreparedBeyondAbandonedDelayDoNotStarveRead(t *testing.T) {
 	timestamp := previous.prepare(newPut("a", "1"))
 	read := f.send(newLockFreeScan())
 	for index := 0; !read.isAnswered && index < maxWriterCount; index++ {
-		for range abandonedDelay/retryInterval + 2 {
-			f.advanceTime(retryInterval)
+		for range service.AbandonedDelay/service.RetryInterval + 2 {
+			f.advanceTime(service.RetryInterval)
 			f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{}})
 		}
 		next := f.begin()

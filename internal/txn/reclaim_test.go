@@ -52,7 +52,7 @@ func TestDeclinedSwitchKeepsLocksWithoutImport(t *testing.T) {
 	f.requireResult(heldRead, "held")
 	preparer.finishCommitted(timestamp)
 	f.requireResult(preparedRead, "new")
-	f.startTerm() // It requires that contextBytes returns to 0.
+	f.startTerm() // It requires that the memory returns to 0.
 }
 
 func TestDeclinedSwitchImportsContextThatChangedAfterSeal(t *testing.T) {

@@ -11,7 +11,7 @@ func (m *Manager) Refuse(call Call) {
 	}
 	request := call.GetRequest()
 	if len(request.GetCommit().GetParticipants()) < 2 || request.Permit != api.Permit_PERMIT_UNSPECIFIED {
-		m.shedCall(call, overloadReason)
+		m.leader.ShedCall(call, overloadReason)
 		return
 	}
 	// A client without permits would repeat this commit, while the other participants hold its locks.
@@ -19,7 +19,7 @@ func (m *Manager) Refuse(call Call) {
 	c := m.transactionsByID[id]
 	if c != nil {
 		m.Handle(call)
-	} else if !m.rejectIfSplit(call) && !m.rejectIfRestoreLocked(call) {
+	} else if !m.leader.RejectIfSplit(call) && !m.rejectIfRestoreLocked(call) {
 		c = m.addTransaction(id, 0)
 		c.addObserver(call)
 		m.logOutcome(c, api.NewLimitOutcome(overloadReason))

@@ -15,8 +15,9 @@ var refusalPaths = map[string]func(*fixture, *testCall){
 		f.manager.Handle(call)
 	},
 	"memory full": func(f *fixture, call *testCall) {
-		f.resources.AddRequestBytes(f.resources.Settings.BufferBytes)
+		f.resources.AddMemoryBytes(f.resources.Settings.BufferBytes)
 		f.manager.Handle(call)
+		f.resources.AddMemoryBytes(-f.resources.Settings.BufferBytes)
 	},
 }
 

@@ -13,7 +13,7 @@ const (
 	// coordinatorQueryInterval is how long a holder is idle before its home is queried, and
 	// the time between such queries. A transaction that makes progress causes none.
 	coordinatorQueryInterval = time.Second
-	// maxCoordinatorQueryCount bounds the queries for live holders of one waiter per retryInterval.
+	// maxCoordinatorQueryCount bounds the queries for live holders of one waiter per service.RetryInterval.
 	maxCoordinatorQueryCount = 16
 )
 
@@ -38,7 +38,7 @@ func (m *Manager) releaseTransaction(id api.TransactionID, reported *api.Outcome
 // that this Manager seals could restore an open one, and that includes its removal. A
 // deposed leader lacks the contexts of its successor, so it must not answer.
 func (m *Manager) handleRelease(call Call, release *api.Release) {
-	if m.rejectIfSplit(call) {
+	if m.leader.RejectIfSplit(call) {
 		return
 	}
 	outcome, hasProposal := api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_ROLLBACK), false
@@ -57,9 +57,9 @@ func (m *Manager) handleRelease(call Call, release *api.Release) {
 	acknowledge := func() { call.Respond(&api.Response{}) }
 	if hasProposal {
 		// An empty entry is applied after the outcomes.
-		m.propose(&logpb.Command{}, func(storage.Effects) { acknowledge() })
+		m.leader.Propose(&logpb.Command{}, func(storage.Effects) { acknowledge() })
 	} else {
-		m.replica.ConfirmLeadership(acknowledge)
+		m.leader.ConfirmLeadership(acknowledge)
 	}
 }
 
@@ -98,13 +98,13 @@ func (m *Manager) queryNextCoordinator(waiter *transaction, holders *[]*transact
 		}
 		c.coordinatorQueryTime = now + coordinatorQueryInterval
 		request := &api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: c.ID[:]}}}
-		m.replica.CallPartition(c.ID.HomePartitionID(), request, func(response *api.Response) {
+		m.peers.CallPartition(c.ID.HomePartitionID(), request, func(response *api.Response) {
 			hasEnded := response.Outcome.IsFinal() || response.Outcome.GetState() == api.TransactionState_TRANSACTION_STATE_EXPIRED
-			if !m.isFrozen && c.state == stateOpen && hasEnded {
+			if !m.leader.IsFrozen() && c.state == stateOpen && hasEnded {
 				m.abort(c, api.AbortCause_ABORT_CAUSE_SETTLED)
 				m.queryNextCoordinator(waiter, holders)
 				m.runWoken()
-				if len(*holders) == 0 && !m.isFrozen && waiter.IsWaiting() && !waiter.GetAwaitedLock().IsRange {
+				if len(*holders) == 0 && !m.leader.IsFrozen() && waiter.IsWaiting() && !waiter.GetAwaitedLock().IsRange {
 					m.queryCoordinators(waiter, m.listWoundCandidates(waiter))
 				}
 			}

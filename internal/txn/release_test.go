@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 func (t *testTransaction) submitRelease(needsAbortRecord bool) *testCall {
@@ -86,7 +87,7 @@ func TestFencedReleaseRefusesStatementOnLaterLeader(t *testing.T) {
 func TestWaiterQueriesHomeOfIdleHolder(t *testing.T) {
 	f := newFixture(t)
 	f.beginWithRemoteCoordinator().putRow("a", "1")
-	f.advanceTime(retryInterval)
+	f.advanceTime(service.RetryInterval)
 	waiting := f.begin().readKey("a")
 	requireQueryCount := func(duration time.Duration, expected int) {
 		t.Helper()
@@ -102,7 +103,7 @@ func TestWaiterQueriesHomeOfIdleHolder(t *testing.T) {
 	f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{}})
 	f.requireWaiting(waiting)
 
-	requireQueryCount(coordinatorQueryInterval+retryInterval, 1)
+	requireQueryCount(coordinatorQueryInterval+service.RetryInterval, 1)
 	f.answerPeerCalls(&api.Response{Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED)})
 	f.requireResult(waiting, "")
 }

@@ -30,7 +30,7 @@ func (m *Manager) ForwardRenewal(keepAlive *api.KeepAlive) {
 	}
 	slices.SortFunc(inheritedIDs, bytes.Compare)
 	body := &api.Request_KeepAlive{KeepAlive: &api.KeepAlive{TransactionIds: slices.CompactFunc(inheritedIDs, bytes.Equal)}}
-	for _, route := range m.replica.ListRoutes(end, keepAlive.Span.End) {
-		m.replica.CallPartition(route.Partition.Id, &api.Request{Body: body}, nil)
+	for _, route := range m.cluster.ListRoutes(end, keepAlive.Span.End) {
+		m.peers.CallPartition(route.Partition.Id, &api.Request{Body: body}, nil)
 	}
 }

@@ -25,7 +25,7 @@ func TestParentForwardsRenewalToChildrenInSpan(t *testing.T) {
 	inherited := f.begin()
 	inherited.putRow("p", "1")
 	f.switchLeader()
-	f.manager.replica, f.partition.State.Partition.End = splitFixture{f}, []byte("m")
+	f.replica.Replica, f.partition.State.Partition.End = splitFixture{f}, []byte("m")
 	later := f.begin()
 	later.putRow("a", "1")
 	sendRenewal := func(span *api.RangeRead, ids ...[]byte) []peerCall {

@@ -44,8 +44,8 @@ func (m *Manager) queryAbortRecord(c *transaction, round *resolution) {
 	peerID := peerIDs[int(c.recordQueryCount)%len(peerIDs)]
 	c.recordQueryCount++
 	request := &api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: c.ID[:], OwnRecord: true}}}
-	m.replica.CallPartition(peerID, request, func(response *api.Response) {
-		if !m.isFrozen && c.state == statePrepared && response.Outcome.GetState() == api.TransactionState_TRANSACTION_STATE_ABORTED {
+	m.peers.CallPartition(peerID, request, func(response *api.Response) {
+		if !m.leader.IsFrozen() && c.state == statePrepared && response.Outcome.GetState() == api.TransactionState_TRANSACTION_STATE_ABORTED {
 			m.logResolvedOutcome(c, round, response.Outcome)
 			m.runWoken()
 		}

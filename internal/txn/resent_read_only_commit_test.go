@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 func TestResentReadOnlyCommitSucceedsAcrossSwitches(t *testing.T) {
@@ -15,7 +16,7 @@ func TestResentReadOnlyCommitSucceedsAcrossSwitches(t *testing.T) {
 	resent := &api.Request{Body: &api.Request_Commit{Commit: &api.Commit{Header: reader.header, ReadOnly: true}}}
 	for range 3 {
 		f.switchLeader()
-		f.advanceTime(sweepInterval)
+		f.advanceTime(service.SweepInterval)
 		f.requireState(f.send(resent), committed)
 	}
 	f.advanceTime(api.IdleTimeout)

@@ -8,6 +8,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/protocol/format"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 // resolution is one round of asking for the outcome of a prepared transaction.
@@ -44,13 +45,13 @@ func (m *Manager) answerStatus(call Call, status *api.Status, mayDefer bool) {
 	id := api.TransactionID(status.TransactionId)
 	c := m.transactionsByID[id]
 	if status.OwnRecord && c != nil && c.state == stateCommitting {
-		m.replica.ExpediteProposals()
+		m.leader.ExpediteProposals()
 	}
 	switch {
 	case m.reportRecord(call, id, c):
 	case !status.Settle, isAbandonmentQuery(status) && m.mayHavePendingCommit(c):
 		undecided := &api.Outcome{MayLackRecord: c == nil && m.mayLackForeignRecord(status) || m.mayHaveLostRecord(status)}
-		m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{Outcome: undecided}) })
+		m.leader.RespondAsLeader(call, &api.Response{Outcome: undecided})
 	case c == nil && m.refuseIfForeign(call, id):
 	case m.refuseIfRecordMayBeLost(call, id, c):
 	case mayDefer && m.deferBehindQueuedCommits(call, status):
@@ -78,13 +79,13 @@ func (m *Manager) writeAbortRecord(call Call, id api.TransactionID, c *transacti
 // resolveForObservers resolves c until its status queries are answered, or an outage
 // leaves that to the sweep.
 func (m *Manager) resolveForObservers(c *transaction) {
-	if _, isBlocked := m.findUnavailableParticipant(c); isBlocked || m.isFrozen || c.state != statePrepared || len(c.observers) == 0 {
+	if _, isBlocked := m.findUnavailableParticipant(c); isBlocked || m.leader.IsFrozen() || c.state != statePrepared || len(c.observers) == 0 {
 		return
 	}
 	m.startResolution(c, slices.ContainsFunc(c.observers, isForcingQuery), slices.ContainsFunc(c.observers, isConflictQuery))
 	if round := c.resolution; !round.hasTimer {
 		round.hasTimer = true
-		m.Loop.After(retryInterval, func() {
+		m.Loop.After(service.RetryInterval, func() {
 			round.hasTimer = false
 			m.resolveForObservers(c)
 		})
@@ -121,7 +122,7 @@ func (m *Manager) startResolution(c *transaction, forcesOutcome, isConflict bool
 // in proportion to the participants, and so does the interval after its last query.
 func (m *Manager) allowNextRound(c *transaction) bool {
 	now, last := m.Loop.Now(), c.resolution
-	interval := retryInterval * time.Duration(1+len(c.participants)/wideParticipantCount)
+	interval := service.RetryInterval * time.Duration(1+len(c.participants)/wideParticipantCount)
 	return now-last.queryTime >= interval && (last.unansweredCount == 0 || m.roundPacer.AllowRetry(now, last.queryTime))
 }
 
@@ -157,21 +158,21 @@ func (m *Manager) sendQueuedQueries(c *transaction, round *resolution) {
 
 func (m *Manager) queryStatus(c *transaction, round *resolution, partitionID uint64) {
 	// The loss may include the split that created the partition.
-	if (m.precedesLoss(c.ID) || slices.Contains(m.absentIDs, partitionID)) && !m.replica.IsKnownPartition(partitionID) {
+	if (m.precedesLoss(c.ID) || slices.Contains(m.absentIDs, partitionID)) && !m.cluster.IsKnownPartition(partitionID) {
 		m.countLostRecord(c, round)
 		return
 	}
 	request := &api.Request{Body: &api.Request_Status{Status: &api.Status{
 		TransactionId: c.ID[:], Settle: round.isForcing, Conflict: round.isConflict, Prepared: true, PrepareTimestamp: round.prepareTimestamp,
 	}}}
-	if m.replica.IsActive(format.LossCounts) {
+	if m.cluster.IsActive(format.LossCounts) {
 		request.GetStatus().LossCount = new(round.lossCountsByID[partitionID])
 	}
 	round.unansweredCount++
 	round.recordQuery(partitionID, m.Loop.Now())
-	m.replica.CallPartition(partitionID, request, func(response *api.Response) {
+	m.peers.CallPartition(partitionID, request, func(response *api.Response) {
 		round.recordAnswer(partitionID, response.Outcome)
-		if round.unansweredCount--; !m.isFrozen && c.state == statePrepared {
+		if round.unansweredCount--; !m.leader.IsFrozen() && c.state == statePrepared {
 			m.receiveStatus(c, round, response.Outcome)
 			if round.isBudgeted && c.state != statePrepared {
 				m.resolveOnLoop(c.ID)
@@ -250,7 +251,7 @@ func (m *Manager) logResolvedOutcome(c *transaction, round *resolution, outcome 
 	}
 	for _, partitionID := range round.participants[1:] {
 		finish := &api.Finish{TransactionId: c.ID[:], Outcome: outcome}
-		m.replica.CallPartition(partitionID, &api.Request{Body: &api.Request_Finish{Finish: finish}}, nil)
+		m.peers.CallPartition(partitionID, &api.Request{Body: &api.Request_Finish{Finish: finish}}, nil)
 	}
 	m.logOutcome(c, outcome)
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 func TestUnlistedParticipantDiscardsItsWrites(t *testing.T) {
@@ -23,7 +24,7 @@ func TestUnlistedParticipantDiscardsItsWrites(t *testing.T) {
 				if sendsFinish {
 					txn.sendFinish(outcome)
 				}
-				f.advanceTime(2 * sweepInterval)
+				f.advanceTime(2 * service.SweepInterval)
 				f.answerPeerCalls(&api.Response{Outcome: outcome})
 				f.startTerm()
 				f.requireValue("a", testCase.expected)
@@ -67,7 +68,7 @@ func TestInspectionIgnoresEarlierRound(t *testing.T) {
 	f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{}})
 	f.requireState(earlier, api.TransactionState_TRANSACTION_STATE_UNDECIDED)
 	f.requireWaiting(later)
-	f.advanceTime(retryInterval)
+	f.advanceTime(service.RetryInterval)
 	f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{State: prepared, Timestamp: timestamp, Participants: []uint64{1, 2}}})
 	f.requireState(later, committed)
 }

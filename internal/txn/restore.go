@@ -37,12 +37,12 @@ func (m *Manager) rejectIfRestoreLocked(call Call) (isRejected bool) {
 			m.abort(m.addTransaction(id, 0), api.AbortCause_ABORT_CAUSE_SETTLED)
 		}
 	}
-	m.replica.ConfirmLeadership(func() { call.Respond(newRestoreLockResponse()) })
+	m.leader.RespondAsLeader(call, newRestoreLockResponse())
 	return true
 }
 
 func (m *Manager) handleRestore(call Call, restore *api.Restore) {
-	if m.rejectIfSplit(call) {
+	if m.leader.RejectIfSplit(call) {
 		return
 	}
 	current := m.getRestoreState()
@@ -51,18 +51,14 @@ func (m *Manager) handleRestore(call Call, restore *api.Restore) {
 	switch {
 	case restore.GetFence().GetBoundary().GetStartTime() > 0 && isLater && !current.GetIsFenced():
 		// That run relies on an earlier fence to have kept all applications out.
-		m.replica.ConfirmLeadership(func() {
-			call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED,
-				"run %d cannot continue the restore: partition %d has no fence, and may hold rows of applications", restore.Generation, m.id))
-		})
+		m.leader.RespondAsLeader(call, api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED,
+			"run %d cannot continue the restore: partition %d has no fence, and may hold rows of applications", restore.Generation, m.id))
 	case restore.GetFence() != nil && (isLater || ownsRestoreLock):
 		m.proposeRestoreState(call, restore.Generation, true, restore.GetFence().Boundary)
 		m.abortOpenTransactions()
 	case (isLater || isCurrent) && m.hasUncheckedLoss(restore.GetLift()):
-		m.replica.ConfirmLeadership(func() {
-			call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED,
-				"partition %d has lost data since its rows were checked, which a command of format version 2 cannot repair", m.id))
-		})
+		m.leader.RespondAsLeader(call, api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED,
+			"partition %d has lost data since its rows were checked, which a command of format version 2 cannot repair", m.id))
 	case restore.GetLift() != nil && (isLater || isCurrent):
 		m.proposeRestoreState(call, restore.Generation, false, restore.GetLift().Boundary)
 	case restore.GetWrites() != nil && ownsRestoreLock:
@@ -76,10 +72,8 @@ func (m *Manager) handleRestore(call Call, restore *api.Restore) {
 			m.readForRestore(call, restore.GetRead())
 		}
 	default:
-		m.replica.ConfirmLeadership(func() {
-			call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED,
-				"run %d of the restore has ended, or another has taken over: partition %d is at run %d", restore.Generation, m.id, current.GetGeneration()))
-		})
+		m.leader.RespondAsLeader(call, api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED,
+			"run %d of the restore has ended, or another has taken over: partition %d is at run %d", restore.Generation, m.id, current.GetGeneration()))
 	}
 }
 
@@ -121,8 +115,8 @@ func (m *Manager) proposeRestoreState(call Call, generation uint64, isRestoreLoc
 		state.Boundary.SourceTags, state.Boundary.ReplacedTimestamp = slices.Compact(sourceTags), replacedTimestamp
 	}
 	m.proposedRestore = state
-	m.propose(&logpb.Command{Body: &logpb.Command_RestoreState{RestoreState: state}}, func(storage.Effects) {
-		m.skipIfFrozen(m.discardForeignTransactions)()
+	m.leader.Propose(&logpb.Command{Body: &logpb.Command_RestoreState{RestoreState: state}}, func(storage.Effects) {
+		m.leader.SkipIfFrozen(m.discardForeignTransactions)()
 		call.Respond(&api.Response{Timestamp: m.partition.State.LostBefore})
 	})
 }
@@ -141,13 +135,13 @@ func (m *Manager) shedIfUnresolved(call Call) (isShed bool) {
 	if m.partition.State.Restore.GetIsFenced() && m.partition.Prepared.Len()+len(m.partition.State.Owners) == 0 {
 		return false
 	}
-	m.shedCall(call, "transactions from before the restore have not ended")
+	m.leader.ShedCall(call, "transactions from before the restore have not ended")
 	return true
 }
 
 func (m *Manager) readForRestore(call Call, read *api.RestoreRead) {
 	result := m.partition.Rows.Read(storage.View{}, &api.Read{Range: &api.RangeRead{Start: read.Start, End: read.End}}, m.Settings.StepBytes)
-	m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{Result: result}) })
+	m.leader.ConfirmLeadership(func() { call.Respond(&api.Response{Result: result}) })
 }
 
 // proposeRestoreWrites takes no locks and records no outcome: the fence excludes all
@@ -168,7 +162,7 @@ func (m *Manager) proposeRestoreWrites(call Call, batch *api.RestoreWrites) {
 		call.Respond(refusal)
 		return
 	}
-	m.propose(&logpb.Command{Body: &logpb.Command_RestoreRows{RestoreRows: record}}, func(storage.Effects) { call.Respond(&api.Response{}) })
+	m.leader.Propose(&logpb.Command{Body: &logpb.Command_RestoreRows{RestoreRows: record}}, func(storage.Effects) { call.Respond(&api.Response{}) })
 }
 
 // IsRestoreLockedBy reports whether the run with generation owns the fence after all proposals so far.

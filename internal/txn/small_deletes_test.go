@@ -11,7 +11,7 @@ import (
 func TestKnownIssueSmallRecordsOfDeletesHaveNoBound(t *testing.T) {
 	const transactionCount = 128
 	f := newFixture(t)
-	f.manager.replica, f.resources.Settings.SpillBytes = exhaustedReplica{f}, 256<<10
+	f.replica.Replica, f.resources.Settings.SpillBytes = exhaustedReplica{f}, 256<<10
 	for index := range transactionCount {
 		call := f.begin().sendCommit([]uint64{1, 2}, newDeletes(fmt.Sprint(index, "/"), 128<<10))
 		require.Equal(t, prepared, call.response.GetOutcome().GetState(),

@@ -65,15 +65,15 @@ func (m *Manager) waitForWriters(call Call, scope snapshotScope, resume func()) 
 	case len(writers) == 0:
 		return false
 	case m.refuseIfAnyBlocked(call, writers):
-	case m.waitingReadCount >= maxWaitingReadCount || m.IsMemoryFull():
-		m.shedWaitingRead(call)
+	case m.waitingReads.IsFull():
+		m.waitingReads.ShedCall(call)
 	default:
-		m.waitingReadCount++
+		m.waitingReads.AddRead()
 		// The last one is likely to end last, so few searches are repeated.
 		last := writers[len(writers)-1]
 		m.expediteOutcome(last)
 		last.snapshotWaiters = append(last.snapshotWaiters, func() {
-			if m.waitingReadCount--; !m.waitForWriters(call, scope, resume) {
+			if m.waitingReads.RemoveRead(); !m.waitForWriters(call, scope, resume) {
 				resume()
 			}
 		})

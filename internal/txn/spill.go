@@ -12,7 +12,7 @@ const spillEntryDivisor = 4
 func (m *Manager) shouldSpill(c *transaction) bool {
 	const pressureDivisor = 16
 	threshold := m.Settings.SpillBytes
-	if m.getMemoryBytes() > m.Settings.BufferBytes/2 && m.canSpill(c) {
+	if m.GetMemoryBytes() > m.Settings.BufferBytes/2 && m.canSpill(c) {
 		threshold /= pressureDivisor
 	}
 	return c.writes.byteCount > threshold
@@ -42,7 +42,7 @@ func (m *Manager) spillWrites(c *transaction) {
 }
 
 func (m *Manager) scheduleSpill(c *transaction, writes []*api.Mutation, byteCount int, isLast bool) {
-	m.scheduleBulk(byteCount, func() {
+	m.leader.ScheduleBulk(byteCount, func() {
 		// The entries of other transactions may have taken the space while this one waited.
 		if c.state != stateOpen || !m.checkOwnerLimit(c) || !m.checkSpillSpace(c, byteCount) {
 			return
@@ -58,7 +58,7 @@ func (m *Manager) scheduleSpill(c *transaction, writes []*api.Mutation, byteCoun
 }
 
 func (m *Manager) finishSpill(c *transaction, spilled *writeSet) {
-	if c.state != stateOpen || m.isFrozen {
+	if c.state != stateOpen || m.leader.IsFrozen() {
 		return
 	}
 	m.registerIntentLocks(c)

@@ -21,5 +21,5 @@ func (m *Manager) GetImportedCount() int { return m.importedCount }
 // HasMemoryForCopies reports whether the loop can hold copyCount more copies of the
 // contexts without reaching the memory at which transactions spill earlier.
 func (m *Manager) HasMemoryForCopies(copyCount int) bool {
-	return m.getMemoryBytes()+copyCount*m.ownBytes <= m.Settings.BufferBytes/2
+	return m.GetMemoryBytes()+copyCount*m.ownBytes <= m.Settings.BufferBytes/2
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 // answerFromRecord answers a statement or commit whose transaction has a record here.
@@ -37,7 +38,7 @@ func (m *Manager) answerFromRecord(call Call) (isAnswered bool) {
 func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) {
 	id := api.TransactionID(header.Id)
 	c := m.transactionsByID[id]
-	if m.rejectIfSplit(call) || m.rejectIfRestoreLocked(call) {
+	if m.leader.RejectIfSplit(call) || m.rejectIfRestoreLocked(call) {
 		return
 	}
 	// No token describes both statements, so none may commit.
@@ -113,7 +114,7 @@ func (c *transaction) hasStatementUnknownTo(header *api.TransactionHeader) bool 
 // reportLostContext confirms leadership first, because a deposed leader also lacks
 // the contexts that its successor holds.
 func (m *Manager) reportLostContext(call Call, header *api.TransactionHeader) {
-	m.replica.ConfirmLeadership(func() {
+	m.leader.ConfirmLeadership(func() {
 		m.Metrics.Increment(metrics.ContextsLost)
 		call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_CONTEXT_LOST,
 			"partition %d has no context with epoch %d for transaction %s", m.id, header.Epoch, api.TransactionID(header.Id)))
@@ -125,7 +126,7 @@ func (m *Manager) reportLostContext(call Call, header *api.TransactionHeader) {
 // could wait for its own memory; checkMemoryLimits bounds it.
 func (m *Manager) admitTransaction(call Call, header *api.TransactionHeader) *transaction {
 	if m.IsMemoryFull() && m.getTransactionBytes(api.TransactionID(header.Id)) == 0 {
-		m.shedCall(call, m.describeMemoryLimit())
+		m.leader.ShedCall(call, m.DescribeMemoryLimit())
 		return nil
 	}
 	m.lastEpoch++
@@ -181,7 +182,7 @@ func (m *Manager) executeStatement(c *transaction, statement *api.Statement) {
 		}
 	}
 	result.Values = storage.ReadValues(&m.partition.Rows, m.Settings.StepBytes, statement.Keys, func(read *api.KeyRead) *api.Value { return m.readKey(c, read.Key) })
-	if m.reserveResult(c.call, result, (*Manager).retryStatement) {
+	if service.ReserveResult(&m.leader, c.call, result, m, (*Manager).retryStatement) {
 		m.takeCall(c).Respond(&api.Response{Result: result, Epoch: c.epoch})
 	}
 }

@@ -47,8 +47,8 @@ func (m *Manager) ensureStatementMarker(c *transaction, header *api.TransactionH
 	m.isMarkerPending[c.ID] = true
 	markerID := getMarkerID(c.ID)
 	marker := &api.Finish{TransactionId: markerID[:], Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_UNSPECIFIED)}
-	m.propose(&logpb.Command{Body: &logpb.Command_Finish{Finish: marker}}, func(storage.Effects) {
-		if delete(m.isMarkerPending, c.ID); !m.isFrozen {
+	m.leader.Propose(&logpb.Command{Body: &logpb.Command_Finish{Finish: marker}}, func(storage.Effects) {
+		if delete(m.isMarkerPending, c.ID); !m.leader.IsFrozen() {
 			m.executeCall(c)
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 var undecidedResponse = &api.Response{Outcome: &api.Outcome{}}
@@ -19,7 +20,7 @@ func (f *fixture) startStarvedRead(request *api.Request) (read *testCall, holder
 	timestamp = holder.prepare(newAdd("a", 10))
 	first.finishCommitted(firstTimestamp)
 	f.peerCalls = nil
-	f.advanceTime(2 * retryInterval)
+	f.advanceTime(2 * service.RetryInterval)
 	return f.requireWaiting(read), holder, timestamp
 }
 
@@ -36,8 +37,8 @@ func TestStarvedReadPassesUndecidedHolder(t *testing.T) {
 			t.Errorf("rows are %v, expected the value 1", rows)
 		}
 		f.requireState(queued, committed)
-		if holder.finishCommitted(timestamp); f.manager.waitingReadCount != 0 || f.manager.ownBytes != 0 {
-			t.Errorf("%d reads are waiting with %d bytes, expected none", f.manager.waitingReadCount, f.manager.ownBytes)
+		if holder.finishCommitted(timestamp); f.manager.waitingReads.Len() != 0 || f.manager.ownBytes != 0 {
+			t.Errorf("%d reads are waiting with %d bytes, expected none", f.manager.waitingReads.Len(), f.manager.ownBytes)
 		}
 	}
 }
@@ -63,9 +64,9 @@ func TestStarvedReadIgnoresEarlierRound(t *testing.T) {
 	f.send(&api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: holder.header.Id}}})
 	earlierCalls := f.peerCalls
 	first.finishCommitted(timestamp)
-	f.advanceTime(2 * retryInterval)
+	f.advanceTime(2 * service.RetryInterval)
 	f.peerCalls = earlierCalls
 	f.answerPeerCalls(undecidedResponse)
-	f.advanceTime(retryInterval)
+	f.advanceTime(service.RetryInterval)
 	f.requireWaiting(read)
 }

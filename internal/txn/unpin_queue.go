@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 const (
@@ -54,7 +55,7 @@ func startUncountedJobs(jobs []func(done func())) {
 	}
 }
 
-// startJobs lets a full batch drain for at most retryInterval, since a leader without a quorum completes
+// startJobs lets a full batch drain for at most service.RetryInterval, since a leader without a quorum completes
 // no job. Late jobs lengthen the pause that follows.
 func (q *unpinQueue) startJobs(loop *eventloop.Loop) {
 	batchNumber, startTime := q.batchNumber, loop.Now()
@@ -84,6 +85,6 @@ func (q *unpinQueue) startJobs(loop *eventloop.Loop) {
 		jobs[len(jobs)-1](done)
 	}
 	if q.isDraining = q.runningCount == unpinBatchCount; q.isDraining {
-		loop.After(retryInterval, startPause)
+		loop.After(service.RetryInterval, startPause)
 	}
 }

@@ -1,6 +1,10 @@
 package txn
 
-import "time"
+import (
+	"time"
+
+	"github.com/handoffdb/handoffdb/internal/txn/service"
+)
 
 // A read outside a transaction needs an instant at which no prepared transaction holds its keys.
 // Later writers queue behind it, or overlapping ones would starve it. While it waits for a slow
@@ -37,7 +41,7 @@ func (m *Manager) reviewRead(c *transaction, wait readWait) {
 	isAbandoned := timeout != 0 && m.Loop.Now()-c.call.GetArrivalTime() > timeout
 	if isAbandoned || wait.slowHolder != nil && m.refuseIfBlocked(c.call, wait.slowHolder) {
 		m.discardTentativeRead(wait.tentative)
-		m.waitingReadCount--
+		m.waitingReads.RemoveRead()
 		m.respond(c, nil)
 		return
 	}
@@ -51,7 +55,7 @@ func (m *Manager) reviewRead(c *transaction, wait readWait) {
 	}
 	delay := woundDelay
 	if wait.slowHolder != nil {
-		delay = retryInterval
+		delay = service.RetryInterval
 		m.resolvePrepared(wait.slowHolder, false)
 	} else if wait.tentative == nil && wait.maxHolderAge > initialMaxHolderAge {
 		wait.tentative = m.startTentativeRead(c)
@@ -64,7 +68,7 @@ func (m *Manager) reviewRead(c *transaction, wait readWait) {
 }
 
 func (m *Manager) scheduleReview(c *transaction, wait readWait, delay time.Duration) {
-	m.Loop.After(delay, m.skipIfFrozen(func() { m.reviewRead(c, wait) }))
+	m.Loop.After(delay, m.leader.SkipIfFrozen(func() { m.reviewRead(c, wait) }))
 }
 
 // findSlowHolder returns a blocker of c that has been prepared for at least maxAge, or nil.

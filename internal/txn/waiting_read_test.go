@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 func newLockFreeScan() *api.Request {
@@ -20,15 +21,15 @@ func TestWaitingReadStopsDelayingWriters(t *testing.T) {
 		read := f.requireWaiting(f.send(request))
 		f.now += time.Millisecond
 		queued := f.requireWaiting(f.begin().commit(newAdd(key, 1)))
-		f.advanceTime(retryInterval)
+		f.advanceTime(service.RetryInterval)
 		f.requireState(queued, committed)
 		// A read that finds the slow transaction on arrival delays nothing.
 		f.requireWaiting(f.send(request))
 		f.now += time.Millisecond
 		f.requireState(f.begin().commit(newAdd(key, 1)), committed)
 		f.requireWaiting(read)
-		if slow.finishCommitted(timestamp); read.response.GetResult() == nil || f.manager.waitingReadCount != 0 {
-			t.Errorf("response is {%v} with %d waiting reads, expected a result and none", read.response, f.manager.waitingReadCount)
+		if slow.finishCommitted(timestamp); read.response.GetResult() == nil || f.manager.waitingReads.Len() != 0 {
+			t.Errorf("response is {%v} with %d waiting reads, expected a result and none", read.response, f.manager.waitingReads.Len())
 		}
 	}
 }
@@ -40,7 +41,7 @@ func TestOverlappingSlowWritersDoNotStarveRead(t *testing.T) {
 	timestamp := previous.prepare(newPut("a", "1"))
 	read := f.send(newLockFreeScan())
 	for index := 0; !read.isAnswered && index < maxWriterCount; index++ {
-		f.advanceTime(2 * retryInterval)
+		f.advanceTime(2 * service.RetryInterval)
 		next := f.begin()
 		vote := next.sendCommit([]uint64{1, 2}, []*api.Mutation{newPut(fmt.Sprint("b", index), "1")})
 		previous.finishCommitted(timestamp)
@@ -57,7 +58,7 @@ func TestWaitingReadSettlesNoTransaction(t *testing.T) {
 	payment.header.Priority += int64(time.Second)
 	payment.prepare(newPut("a", "1"))
 	f.requireWaiting(f.send(newRead("a", 0, 0)))
-	f.advanceTime(abandonedDelay / 2)
+	f.advanceTime(service.AbandonedDelay / 2)
 	for _, call := range f.peerCalls {
 		if call.request.GetStatus().GetSettle() {
 			t.Fatalf("the leader sent {%v}, expected no settling query", call.request)
@@ -71,8 +72,8 @@ func TestWaitingReadEndsAtItsDeadline(t *testing.T) {
 	request := newLockFreeScan()
 	request.TimeoutMs = 500
 	f.requireWaiting(f.send(request))
-	if f.advanceTime(time.Second); f.manager.waitingReadCount != 0 {
-		t.Errorf("%d reads are waiting, expected 0", f.manager.waitingReadCount)
+	if f.advanceTime(time.Second); f.manager.waitingReads.Len() != 0 {
+		t.Errorf("%d reads are waiting, expected 0", f.manager.waitingReads.Len())
 	}
 }
 
@@ -81,8 +82,8 @@ func TestOutageRefusesReadsThatAlreadyWait(t *testing.T) {
 		f := newFixture(t)
 		f.begin().prepare(newPut("a", "1"))
 		read := f.requireWaiting(f.send(request))
-		if f.advanceTime(abandonedDelay + 2*outageDelay); !read.response.GetError().GetParticipantUnavailable() || f.manager.waitingReadCount != 0 {
-			t.Errorf("response is {%v} with %d waiting reads, expected a refusal and none", read.response, f.manager.waitingReadCount)
+		if f.advanceTime(service.AbandonedDelay + 2*outageDelay); !read.response.GetError().GetParticipantUnavailable() || f.manager.waitingReads.Len() != 0 {
+			t.Errorf("response is {%v} with %d waiting reads, expected a refusal and none", read.response, f.manager.waitingReads.Len())
 		}
 	}
 }

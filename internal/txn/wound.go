@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 // eagerWoundDuration is how long a partition with repeated deadlocks wounds without
@@ -32,7 +33,7 @@ func (h *woundHistory) isEager(now time.Duration) bool { return now < h.eagerDea
 
 func (m *Manager) scheduleWound(c *transaction, delay time.Duration) {
 	c.hasWoundTimer = true
-	m.Loop.After(delay, m.skipIfFrozen(func() {
+	m.Loop.After(delay, m.leader.SkipIfFrozen(func() {
 		c.hasWoundTimer = false
 		if !c.IsWaiting() {
 			return
@@ -48,18 +49,18 @@ func (m *Manager) scheduleWound(c *transaction, delay time.Duration) {
 	}))
 }
 
-// pauseWounds schedules the next wound after pause, and at least retryInterval. The pause
+// pauseWounds schedules the next wound after pause, and at least service.RetryInterval. The pause
 // ends with the wait of c for its range, since its next wait may be part of a deadlock.
 func (m *Manager) pauseWounds(c *transaction, pause time.Duration) {
-	if pause <= retryInterval {
-		m.scheduleWound(c, retryInterval)
+	if pause <= service.RetryInterval {
+		m.scheduleWound(c, service.RetryInterval)
 		return
 	}
 	c.hasWoundTimer = true
 	waitStartTime := c.waitStartTime
-	m.Loop.After(retryInterval, m.skipIfFrozen(func() {
+	m.Loop.After(service.RetryInterval, m.leader.SkipIfFrozen(func() {
 		if c.IsWaiting() && c.GetAwaitedLock().IsRange && c.waitStartTime == waitStartTime {
-			m.pauseWounds(c, pause-retryInterval)
+			m.pauseWounds(c, pause-service.RetryInterval)
 		} else {
 			m.scheduleWound(c, 0)
 		}

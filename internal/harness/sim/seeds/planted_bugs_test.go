@@ -65,7 +65,7 @@ var plantedBugs = []plantedBug{
 		"case c == nil && m.refuseIfForeign(call, id):",
 		`case c == nil:
 			aborted := api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED)
-			m.replica.ConfirmLeadership(func() { call.Respond(&api.Response{Outcome: aborted}) })
+			m.leader.ConfirmLeadership(func() { call.Respond(&api.Response{Outcome: aborted}) })
 		case false:`,
 	}}},
 	// A participant ignores its record of a committed transaction.

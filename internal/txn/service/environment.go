@@ -1,0 +1,58 @@
+package service
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/base/eventloop"
+	"github.com/handoffdb/handoffdb/internal/base/metrics"
+)
+
+// Settings are the thresholds of a Manager.
+type Settings struct {
+	// SpillBytes is the size at which a transaction's buffered writes on one
+	// partition move through the log into provisional storage.
+	SpillBytes int
+	// EscalationBytes is the size at which a transaction's read locks of one mode
+	// on one partition become one range lock.
+	EscalationBytes int
+	// BulkBytes is the size of one handoff chunk and of one promotion batch.
+	BulkBytes int
+	// StepBytes is how much a request or its entry may read in one turn, as measured by
+	// storage.Meter. Further work is done in later turns or entries.
+	StepBytes int
+	// CleanupCount is the number of records that one cleanup entry visits.
+	CleanupCount int
+	// BufferBytes bounds the memory of all contexts and unanswered requests on one event
+	// loop. Past half of it transactions spill earlier; past all of it new ones are refused.
+	BufferBytes int
+	// Retention is how long outcomes are kept.
+	Retention time.Duration
+}
+
+// Environment is what all leaders on one event loop share.
+type Environment struct {
+	Settings Settings
+	Loop     *eventloop.Loop
+	Runtime  env.Runtime
+	Metrics  *metrics.Counters
+
+	// memoryBytes is the estimated memory of all transactions and unanswered requests.
+	memoryBytes int
+	reads       readQueue
+}
+
+// AddMemoryBytes counts the memory of a transaction, or of an unanswered request wherever it waits.
+func (e *Environment) AddMemoryBytes(delta int) { e.memoryBytes += delta }
+
+// GetMemoryBytes returns the sum of all AddMemoryBytes.
+func (e *Environment) GetMemoryBytes() int { return e.memoryBytes }
+
+// IsMemoryFull reports whether the loop refuses new transactions and new waiters.
+func (e *Environment) IsMemoryFull() bool { return e.GetMemoryBytes() >= e.Settings.BufferBytes }
+
+// DescribeMemoryLimit returns the reason of a refusal while IsMemoryFull holds.
+func (e *Environment) DescribeMemoryLimit() string {
+	return fmt.Sprintf("an event loop has reached its limit of %d bytes for locks, buffered writes and unanswered requests", e.Settings.BufferBytes)
+}

@@ -1,0 +1,90 @@
+package service
+
+import (
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/storage"
+)
+
+const (
+	// RetryInterval spaces the repetitions of wounds, resolution rounds and other waits.
+	RetryInterval = 100 * time.Millisecond
+	// AbandonedDelay is how long a transaction stays prepared before its outcome is
+	// forced without cause. It exceeds a failover with a client-side rebuild.
+	AbandonedDelay = 2 * time.Second
+	// SweepInterval spaces the sweeps, which check the deadlines of all transactions.
+	SweepInterval = 500 * time.Millisecond
+	// MaxClockLead is how far a client's timestamp may move a partition's clock past
+	// the wall clock. It exceeds any skew, and keeps the clock from overflowing.
+	MaxClockLead = 100 * 365 * 24 * time.Hour
+)
+
+// Leadership is one uninterrupted period in which a replica leads its partition. It starts from the
+// applied state of all earlier terms, and all its proposals pass through Propose. A service can
+// therefore decide a request before logging it, and applying an entry checks nothing.
+type Leadership struct {
+	*Environment
+	// Proposer supplies the methods that Leadership does not override.
+	Proposer
+	// Partition is the applied state.
+	Partition   *storage.Partition
+	PartitionID uint64
+
+	runWoken func()
+	// proposedClock is the partition's clock after the latest proposal is applied.
+	proposedClock int64
+	isFrozen      bool
+}
+
+// NewLeadership returns a Leadership that is not frozen. It calls runWoken at the end of
+// each callback that it wraps, to resume the requests whose locks that callback has released.
+func NewLeadership(environment *Environment, partition *storage.Partition, proposer Proposer, runWoken func()) Leadership {
+	return Leadership{Environment: environment, Proposer: proposer, Partition: partition, PartitionID: partition.State.Partition.Id, runWoken: runWoken}
+}
+
+// Freeze precedes the seal of a handoff, and the end of the leadership.
+func (l *Leadership) Freeze() { l.isFrozen = true }
+
+// IsFrozen reports whether nothing may be proposed or changed any more. Only proposals that are
+// already in the log may still be answered.
+func (l *Leadership) IsFrozen() bool { return l.isFrozen }
+
+// SkipIfFrozen wraps a callback that may change transactions or propose.
+func (l *Leadership) SkipIfFrozen(callback func()) func() {
+	return func() {
+		if !l.isFrozen {
+			callback()
+			l.runWoken()
+		}
+	}
+}
+
+// Propose logs command, and calls applied after the storage has applied it.
+func (l *Leadership) Propose(command *logpb.Command, applied func(storage.Effects)) {
+	l.proposedClock = storage.AdvanceClock(l.GetProposedClock(), command)
+	l.Proposer.Propose(command, func(effects storage.Effects) {
+		applied(effects)
+		l.runWoken()
+	})
+}
+
+// ScheduleBulk calls propose when an entry of byteCount bytes may be proposed, unless l is frozen by then.
+func (l *Leadership) ScheduleBulk(byteCount int, propose func()) {
+	l.Proposer.ScheduleBulk(byteCount, l.SkipIfFrozen(propose))
+}
+
+// GetProposedClock returns the partition's clock after all proposals so far are applied.
+func (l *Leadership) GetProposedClock() int64 { return max(l.proposedClock, l.Partition.State.Clock) }
+
+// RespondAsLeader sends response once a quorum has confirmed the leadership. It is for an answer
+// that a deposed leader could get wrong.
+func (l *Leadership) RespondAsLeader(call Call, response *api.Response) {
+	l.ConfirmLeadership(func() { call.Respond(response) })
+}
+
+// GetMaxTimestamp returns the highest timestamp that is accepted from a client.
+func (l *Leadership) GetMaxTimestamp() int64 {
+	return max(l.Partition.State.Clock, l.Runtime.GetWallTime()+int64(MaxClockLead))
+}
