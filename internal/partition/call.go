@@ -171,7 +171,7 @@ func estimateRequestMemory(request *api.Request) (byteCount int) {
 }
 
 func (r *replica) handleCall(c *call) {
-	if r.worker.resources.HandleCutGroupCall(c) {
+	if r.worker.resources.CutGroups.HandleCall(c) {
 		return
 	}
 	c.replica, c.byteCount = r, estimateRequestMemory(c.request)

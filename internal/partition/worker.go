@@ -225,7 +225,7 @@ func (w *worker) setView(view liveness.View) {
 	w.view = view
 	for _, nodeID := range slices.Sorted(maps.Keys(view)) {
 		if previous[nodeID].IsHealthy() && !view[nodeID].IsHealthy() {
-			w.resources.InterruptCuts(nodeID)
+			w.resources.CutGroups.InterruptCuts(nodeID)
 		}
 	}
 	for _, r := range w.replicas.Members() {
@@ -272,5 +272,5 @@ func (w *worker) wakeLeaders() {
 			w.activateReplica(r)
 		}
 	}
-	w.loop.After(min(maxIdleInterval, max(tickInterval, w.resources.Settings.Retention/txn.RetentionTickCount)), w.wakeLeaders)
+	w.loop.After(min(maxIdleInterval, max(tickInterval, w.resources.Settings.GetRetentionTickInterval())), w.wakeLeaders)
 }

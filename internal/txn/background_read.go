@@ -18,23 +18,6 @@ func (m *Manager) startScan(call Call, bounds *api.RangeRead) {
 	}))
 }
 
-// startSnapshotRead reads versions that no longer change. The pin may end while the read waits
-// for its turn, and a trim may then have deleted them.
-func (m *Manager) startSnapshotRead(call Call, request *api.Read, view storage.View) {
-	m.waitingReads.ReadInBackground(call, func() (func() int, func()) {
-		if !m.isPinned(request) {
-			return func() int { return 0 }, func() { m.readSnapshot(call, request, false) }
-		}
-		detached, release := m.partition.Rows.Detach()
-		var result *api.ReadResult
-		return func() int {
-			defer release()
-			result = detached.Read(view, request, m.Settings.StepBytes)
-			return result.SizeVT()
-		}, func() { m.respondToSnapshotRead(call, result) }
-	})
-}
-
 // pendingPage is the scan of a context's request.
 type pendingPage struct {
 	sequence uint64

@@ -53,7 +53,7 @@ func (m *Manager) executeCommit(c *transaction, commit *api.Commit) {
 	}
 	c.state, c.participants = stateCommitting, commit.Participants
 	c.addObserver(m.takeCall(c))
-	record := &logpb.TransactionRecord{Id: c.ID[:], Timestamp: max(m.Runtime.GetWallTime(), m.barriers.minCommitTimestamp), Writes: writes, CommitDigest: m.getLoggedDigest(commit)}
+	record := &logpb.TransactionRecord{Id: c.ID[:], Timestamp: max(m.Runtime.GetWallTime(), m.cuts.GetMinCommitTimestamp()), Writes: writes, CommitDigest: m.getLoggedDigest(commit)}
 	if len(commit.Participants) == 1 {
 		m.proposeCommit(c, record)
 	} else {
@@ -90,6 +90,16 @@ func (m *Manager) decideCommit(c *transaction, commit *api.Commit) bool {
 	}
 	m.reserveAdds(c, adds, len(commit.Participants) > 1)
 	return true
+}
+
+// checkCommitBarriers reports whether the commit of c may get a timestamp. Otherwise it repeats
+// the call of c once that is so.
+func (m *Manager) checkCommitBarriers(c *transaction) bool {
+	isAdmitted := m.cuts.AdmitCommit()
+	if !isAdmitted {
+		m.cuts.DelayCommit(c.call, m.newRepetition(c))
+	}
+	return isAdmitted
 }
 
 func (m *Manager) proposeCommit(c *transaction, record *logpb.TransactionRecord) {
@@ -229,7 +239,7 @@ func (m *Manager) removeFinishedTransaction(c *transaction, outcome *api.Outcome
 	c.observers = nil
 	c.resumeSnapshotWaiters()
 	if c.spilledBytes > 0 {
-		m.startCleanup()
+		m.cleanup.StartCleanup()
 	}
 }
 

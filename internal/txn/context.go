@@ -144,6 +144,8 @@ func (c *transaction) getStateName() string {
 	return "open"
 }
 
+func (c *transaction) isOpen() bool { return c.state == stateOpen }
+
 // hasRecord reports whether the context's commit or outcome is in the log or proposed to it.
 func (c *transaction) hasRecord() bool { return c.state >= stateCommitting }
 
@@ -331,4 +333,14 @@ func (m *Manager) executeCall(c *transaction) {
 	}
 	m.woundEagerly(c)
 	m.expediteBlockers(c)
+}
+
+// resumeSnapshotWaiters follows the apply of the outcome of c, or the detection of an outage
+// that blocks c, for which the waiters are refused.
+func (c *transaction) resumeSnapshotWaiters() {
+	waiters := c.snapshotWaiters
+	c.snapshotWaiters = nil
+	for _, resume := range waiters {
+		resume()
+	}
 }

@@ -15,20 +15,15 @@ func getRequestTimeout(call Call) time.Duration {
 	return time.Duration(call.GetRequest().TimeoutMs) * time.Millisecond
 }
 
-// dropIfLate refuses a request whose caller has stopped waiting, unless executing it
-// would release something.
+// dropIfLate refuses a request whose caller has stopped waiting.
 func (m *Manager) dropIfLate(call Call) (isDropped bool) {
 	timeout, delay := getRequestTimeout(call), m.Loop.Now()-call.GetArrivalTime()
 	if timeout == 0 || delay < timeout {
 		return false
 	}
-	switch call.GetRequest().Body.(type) {
-	case *api.Request_Statement, *api.Request_Commit, *api.Request_Read, *api.Request_Pin:
-		m.Metrics.Increment(metrics.RequestsLate)
-		m.leader.ShedCall(call, fmt.Sprintf("the request was queued for %v, which exceeds its timeout of %v", delay, timeout))
-		return true
-	}
-	return false
+	m.Metrics.Increment(metrics.RequestsLate)
+	m.leader.ShedCall(call, fmt.Sprintf("the request was queued for %v, which exceeds its timeout of %v", delay, timeout))
+	return true
 }
 
 // getLockDeadline returns the time until which call may wait for a lock.

@@ -114,9 +114,9 @@ func FuzzManager(f *testing.F) {
 			}
 		}
 		m, state := leader.manager, leader.partition.State
-		if m.Tick() || m.GetMemoryBytes()+len(m.queuesByKey)+m.waitingReads.Len()+m.pendingPinCount+len(state.Owners)+len(state.UndoCursor) != 0 {
-			t.Errorf("state remains: %d contexts of %d bytes, %d key queues, %d waiting reads, %d pending pins, {%v}",
-				m.GetOpenCount(), m.GetMemoryBytes(), len(m.queuesByKey), m.waitingReads.Len(), m.pendingPinCount, state)
+		if m.Tick() || m.snapshots.HasPendingPin() || m.GetMemoryBytes()+len(m.queuesByKey)+m.waitingReads.Len()+len(state.Owners)+len(state.UndoCursor) != 0 {
+			t.Errorf("state remains: %d contexts of %d bytes, %d key queues, %d waiting reads, a pending pin: %t, {%v}",
+				m.GetOpenCount(), m.GetMemoryBytes(), len(m.queuesByKey), m.waitingReads.Len(), m.snapshots.HasPendingPin(), state)
 		}
 	})
 }

@@ -128,7 +128,9 @@ func (m *Manager) CancelExport() *logpb.HandoffChunk {
 // Waiting requests are not part of the handoff. Their clients resend them, and
 // the age order of the lock queues restores their positions.
 func (m *Manager) Freeze() (chunks []*logpb.HandoffChunk) {
-	m.proposeReleasedCuts()
+	for _, s := range m.services {
+		s.Freeze()
+	}
 	m.leader.Freeze()
 	for {
 		chunk, isComplete := m.ExportChunk(nil)

@@ -91,9 +91,6 @@ func (m *Manager) acquireLock(c *transaction, requested lock.Lock) bool {
 	return isHeld
 }
 
-// mayHavePin reports whether the next proposal may be applied under a pin.
-func (m *Manager) mayHavePin() bool { return len(m.partition.State.Pins)+m.pendingPinCount > 0 }
-
 // planCommitWrites returns the writes for the commit or prepare record of c. If that
 // record would be too large, or applying it would read more than a step, it proposes the
 // puts and deletes as a spill first, which promotions then move in steps. Both entries
@@ -105,7 +102,7 @@ func (m *Manager) planCommitWrites(c *transaction, isPrepare bool) (writes []*ap
 	}
 	writes = c.writes.list()
 	// A pin can be applied between a prepare and its outcome.
-	hasPin := isPrepare || m.mayHavePin()
+	hasPin := isPrepare || m.snapshots.MayHavePin()
 	if c.writes.byteCount+c.getTotalLockBytes() <= api.MaxEntryBytes/2 && !m.partition.Rows.ReplacesMoreThan(m.Settings.StepBytes, c.ID[:], writes, hasPin) {
 		return writes, true
 	}
@@ -126,24 +123,4 @@ func (m *Manager) proposeSpill(c *transaction, writes []*api.Mutation, byteCount
 	m.Metrics.Increment(metrics.Spills)
 	record := &logpb.TransactionRecord{Id: c.ID[:], Writes: writes}
 	m.leader.Propose(&logpb.Command{Body: &logpb.Command_Spill{Spill: record}}, func(storage.Effects) { applied() })
-}
-
-// planIntentResolution returns the next promotion. Under a pin, it also copies the rows that it replaces.
-func (m *Manager) planIntentResolution() *logpb.Command {
-	byteCount := m.Settings.BulkBytes
-	if m.mayHavePin() {
-		byteCount = m.partition.Rows.PlanIntentResolution(byteCount, func(key []byte) bool {
-			return m.locks.HasWriter(key, func(holder *lock.Owner[*transaction]) bool { return holder.Value.hasRecord() })
-		})
-	}
-	return &logpb.Command{Body: &logpb.Command_ResolveIntentBytes{ResolveIntentBytes: uint32(byteCount)}}
-}
-
-// planUndoTrim returns the next trim. Under a pin, it reads the records that it visits.
-func (m *Manager) planUndoTrim() *logpb.Command {
-	count := m.Settings.CleanupCount
-	if m.mayHavePin() {
-		count = m.partition.History.PlanUndoTrim(count, m.Settings.BulkBytes)
-	}
-	return &logpb.Command{Body: &logpb.Command_TrimUndoCount{TrimUndoCount: uint32(count)}}
 }

@@ -17,11 +17,16 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/protocol/requests"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/transport/inputlag"
+	"github.com/handoffdb/handoffdb/internal/txn/cleanup"
+	"github.com/handoffdb/handoffdb/internal/txn/cut"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
 	"github.com/handoffdb/handoffdb/internal/txn/purge"
+	"github.com/handoffdb/handoffdb/internal/txn/restore"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
+	"github.com/handoffdb/handoffdb/internal/txn/snapshot"
 	"github.com/handoffdb/handoffdb/internal/util/indexset"
 	"github.com/handoffdb/handoffdb/internal/util/pacing"
 )
@@ -48,19 +53,19 @@ type Resources struct {
 	PurgeSummary *purge.Summary
 	// InputLag covers all clients of the node. It may be nil.
 	InputLag *inputlag.Meter
+	// CutGroups executes the steps of cuts that address the loop.
+	CutGroups cut.Groups
 
 	contendedKeys contendedKeys
 	slowLog       slowLog
-	unpins        unpinQueue
+	unpins        snapshot.UnpinQueue
+	cleaners      cleanup.Registry
 	// Large commits have a scheduled callback for each of pendingSteps, and an element
 	// of reads for each of pendingLoads.
 	pendingSteps ageQueue[func()]
 	pendingLoads ageQueue[service.BackgroundRead]
 	// sweepRounds is nil before its first use.
 	sweepRounds *rate.Limiter
-	// startedManagersByID holds the Managers between Start and Close.
-	startedManagersByID map[uint64]*Manager
-	cutGroupsByCutID    map[uint64]*cutGroup
 	// busyManagers holds the open Managers that have contexts.
 	busyManagers indexset.Set[*Manager]
 	// roundPacer and probePacer space the repetitions of unanswered resolution rounds and probes.
@@ -77,6 +82,13 @@ type Manager struct {
 	cluster      service.ClusterView
 	load         LoadView
 	waitingReads *service.WaitingReads
+	cuts         *cut.Service
+	snapshots    *snapshot.Service
+	restore      *restore.Service
+	cleanup      *cleanup.Service
+	// services is in the order of their calls.
+	services []service.Service
+	handlers [requests.HandlerCount]func(Call)
 
 	partition *storage.Partition
 	id        uint64
@@ -106,24 +118,12 @@ type Manager struct {
 	// isMarkerPending holds the transactions whose statement marker is proposed and not yet applied.
 	isMarkerPending map[api.TransactionID]bool
 
-	// pendingPinCount counts the pins that are proposed and not yet applied.
-	pendingPinCount  int
-	cutsBySnapshotID map[uint64]*cutCoordinator
-	cutMembers       []*cutMember
-	barriers         barrierState
-	barrierBatcher   barrierBatcher
-	clockSurvey      clockSurvey
-
-	// proposedRestore is the latest that this Manager has proposed, or nil.
-	proposedRestore *api.RestoreState
 	// absentIDs holds the partitions of the latest ResolveAbsent.
 	absentIDs []uint64
 
 	// startTime is when Start was called.
 	startTime time.Duration
 	sweepTime time.Duration
-	cleanup   cleanupState
-	purge     purgeState
 	export    handoffExport
 	// importedCount is the number of handoff chunks that are imported.
 	importedCount int
@@ -135,8 +135,7 @@ func NewManager(resources *Resources, partition *storage.Partition) *Manager {
 	return &Manager{
 		Resources: resources, partition: partition, id: partition.State.Partition.Id,
 		locks: lock.NewTable[*transaction](), transactionsByID: make(map[api.TransactionID]*transaction),
-		cutsBySnapshotID: make(map[uint64]*cutCoordinator),
-		lastEpoch:        resources.Runtime.GetRandom() >> 1,
+		lastEpoch: resources.Runtime.GetRandom() >> 1,
 		// The first Tick sweeps, or frequent switches would postpone every expiry.
 		sweepTime: resources.Loop.Now() - service.SweepInterval,
 	}
@@ -149,10 +148,7 @@ func (m *Manager) Start(replica Replica, handoff [][]byte) {
 	m.leader = service.NewLeadership(&m.Environment, m.partition, replica, m.runWoken)
 	m.peers, m.cluster, m.load = replica, replica, replica
 	m.waitingReads, m.startTime = service.NewWaitingReads(&m.leader), m.Loop.Now()
-	if m.startedManagersByID == nil {
-		m.startedManagersByID = make(map[uint64]*Manager)
-	}
-	m.startedManagersByID[m.id] = m
+	m.startServices()
 	for _, chunk := range handoff[m.importedCount:] {
 		m.ImportChunk(chunk)
 	}
@@ -174,17 +170,26 @@ func (m *Manager) Close() {
 	for _, c := range m.transactions.Members() {
 		c.releaseAddedRows()
 	}
-	if m.startedManagersByID[m.id] == m {
-		delete(m.startedManagersByID, m.id)
+	for _, s := range m.services {
+		s.Close()
 	}
-	m.closeCuts()
 }
 
 // Handle executes a valid request. It must not be called after Freeze.
 func (m *Manager) Handle(call Call) {
-	if m.answerFromRecord(call) || m.dropIfLate(call) {
+	declared := requests.Describe(call.GetRequest())
+	if m.answerFromRecord(call) || declared.IsDroppedIfLate && m.dropIfLate(call) {
 		return
 	}
+	if handle := m.handlers[declared.Handler]; handle != nil {
+		handle(call)
+	} else {
+		service.RejectUnhandled(call)
+	}
+	m.runWoken()
+}
+
+func (m *Manager) handleTransactionCall(call Call) {
 	switch body := call.GetRequest().Body.(type) {
 	case *api.Request_Statement:
 		m.handleTransactional(call, body.Statement.Header)
@@ -196,26 +201,13 @@ func (m *Manager) Handle(call Call) {
 		m.handleRelease(call, body.Release)
 	case *api.Request_Status:
 		m.handleStatus(call, body.Status)
-	case *api.Request_Read:
-		m.handleRead(call, body.Read)
 	case *api.Request_KeepAlive:
 		m.handleKeepAlive(call, body.KeepAlive)
-	case *api.Request_Pin:
-		m.handlePin(call, body.Pin)
-	case *api.Request_Unpin:
-		m.handleUnpin(call, body.Unpin)
-	case *api.Request_Cut:
-		m.handleCut(body.Cut, newCutResponder(call))
 	case *api.Request_ListTransactions:
 		m.handleListTransactions(call, body.ListTransactions)
-	case *api.Request_ResolveAbsent:
-		m.handleResolveAbsent(call, body.ResolveAbsent)
-	case *api.Request_Restore:
-		m.handleRestore(call, body.Restore)
 	default:
-		call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "request %T is not for a partition", body))
+		service.RejectUnhandled(call)
 	}
-	m.runWoken()
 }
 
 // Tick expires contexts and starts background work. It reports whether it should
@@ -224,17 +216,18 @@ func (m *Manager) Tick() (isBusy bool) {
 	if m.leader.IsFrozen() {
 		return false
 	}
-	if now := m.Loop.Now(); now-m.sweepTime >= service.SweepInterval {
+	now := m.Loop.Now()
+	isSweepDue := now-m.sweepTime >= service.SweepInterval
+	if isSweepDue {
 		m.sweepTime = now
 		m.sweepTransactions()
-		m.tickPurge()
 		m.sweepQueues()
-		m.sweepCuts()
 		m.sweepReadOnlyCommits()
 	}
-	m.startCleanup()
-	m.schedulePinCheck()
-	return m.transactions.Len()+len(m.ended[0])+len(m.ended[1])+len(m.readOnlyCommits)+len(m.queuesByKey)+len(m.cutsBySnapshotID) > 0
+	for _, s := range m.services {
+		isBusy = s.Tick(isSweepDue) || isBusy
+	}
+	return isBusy || m.transactions.Len()+len(m.ended[0])+len(m.ended[1])+len(m.readOnlyCommits)+len(m.queuesByKey) > 0
 }
 
 // GetOpenCount returns the number of transactions with a context that is not aborted.

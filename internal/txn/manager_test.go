@@ -10,6 +10,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
+	"github.com/handoffdb/handoffdb/internal/txn/snapshot"
 )
 
 // largeValue exceeds the fixture's SpillBytes.
@@ -183,10 +184,10 @@ func TestSnapshotRenewedAfterExpiryStaysExpired(t *testing.T) {
 
 func TestBurstOfPinsIsBounded(t *testing.T) {
 	f := newFixture(t)
-	for id := range uint64(maxPinCount) {
+	for id := range uint64(snapshot.MaxPinCount) {
 		f.submit(newPin(id + 1))
 	}
-	f.requireError(f.send(newPin(maxPinCount+1)), api.ErrorCode_ERROR_CODE_OVERLOADED)
+	f.requireError(f.send(newPin(snapshot.MaxPinCount+1)), api.ErrorCode_ERROR_CODE_OVERLOADED)
 	if renewal := f.send(newPin(1)).response; renewal.GetError() != nil {
 		t.Errorf("response to a renewal is {%v}, expected a timestamp", renewal)
 	}

@@ -1,27 +1,18 @@
 package txn
 
 import (
-	"fmt"
-
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
-	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
-const (
-	// maxPinCount bounds the pins of a partition, which are part of its state record.
-	maxPinCount = 1024
-)
-
-func (m *Manager) handleRead(call Call, read *api.Read) {
+func (m *Manager) handleRead(call Call) {
+	read := call.GetRequest().GetRead()
 	switch {
 	case m.leader.RejectIfSplit(call) || m.rejectIfRestoreLocked(call):
-	case read.SnapshotId != 0:
-		m.readSnapshot(call, read, false)
-	case isEmptyRead(read):
+	case read.IsEmpty():
 		m.leader.ConfirmLeadership(func() {
 			call.Respond(&api.Response{Result: &api.ReadResult{}, Timestamp: m.getStartTimeBound(), SourceTags: m.partition.State.Restore.GetBoundary().GetSourceTags()})
 		})
@@ -31,8 +22,6 @@ func (m *Manager) handleRead(call Call, read *api.Read) {
 		m.startRead(call, false, nil)
 	}
 }
-
-func isEmptyRead(read *api.Read) bool { return len(read.Keys) == 0 && read.Range == nil }
 
 // startRead executes a linearizable read. isConfirmed is set if a quorum has confirmed
 // this leader since call arrived. Without scan, it reads any range on the loop.
@@ -120,109 +109,4 @@ func (m *Manager) respondToRead(c *transaction, result *api.ReadResult) {
 	default:
 		m.leader.ConfirmLeadership(respond)
 	}
-}
-
-// readSnapshot needs no confirmation of leadership: once the clock has reached
-// the timestamp and no earlier prepare of these keys is pending, those versions never change.
-// isRepeated is set if the rows were just read, and memory for them is now reserved.
-func (m *Manager) readSnapshot(call Call, read *api.Read, isRepeated bool) {
-	retry := m.leader.SkipIfFrozen(func() { m.readSnapshot(call, read, false) })
-	pin, timestamp := m.partition.History.GetPin(read.SnapshotId), max(read.Timestamp, 1)
-	switch {
-	case !m.isPinned(read):
-		m.leader.RespondAsLeader(call, service.NewSnapshotExpiredResponse(m.id, read.SnapshotId))
-	case read.Timestamp > m.leader.GetMaxTimestamp():
-		call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID,
-			"timestamp is %d, expected %d to %d", read.Timestamp, pin.Timestamp, m.leader.GetMaxTimestamp()))
-	case !m.verifyTimestamp(timestamp):
-		m.leader.ShedCall(call, fmt.Sprintf("timestamp %d is ahead of all clocks that partition %d knows", timestamp, m.id))
-	case m.partition.State.Clock < timestamp:
-		m.leader.Propose(&logpb.Command{Body: &logpb.Command_AdvanceClock{AdvanceClock: timestamp}}, func(storage.Effects) { retry() })
-	case isEmptyRead(read):
-		// An empty read only advances the clock, so it waits for no prepared transaction.
-		call.Respond(&api.Response{Result: &api.ReadResult{}})
-	case m.waitForWriters(call, newReadScope(read, timestamp), retry):
-	case isRepeated:
-		m.respondToSnapshotRead(call, m.partition.Rows.Read(storage.View{Timestamp: timestamp}, read, m.Settings.StepBytes))
-	default:
-		m.startSnapshotRead(call, read, storage.View{Timestamp: timestamp})
-	}
-}
-
-// isPinned reports whether the versions of read are retained. A later pin is a renewal that
-// came after the expiry. A timestamp above the cut is the response of such a pin on another partition.
-func (m *Manager) isPinned(read *api.Read) bool {
-	pin := m.partition.History.GetPin(read.SnapshotId)
-	return pin != nil && read.Timestamp >= pin.Timestamp && (pin.MaxCutTimestamp == 0 || read.Timestamp <= pin.MaxCutTimestamp) && !mayPrecedeLoss(read, pin)
-}
-
-func (m *Manager) respondToSnapshotRead(call Call, result *api.ReadResult) {
-	if service.ReserveResult(&m.leader, call, result, m, (*Manager).retrySnapshotRead) {
-		m.Metrics.Increment(metrics.SnapshotReads)
-		call.Respond(&api.Response{Result: result})
-	}
-}
-
-// handlePin waits for the prepared writers of the snapshot's range, because one of them may
-// be acknowledged already, with a timestamp from a participant whose clock is ahead.
-func (m *Manager) handlePin(call Call, pin *api.Pin) {
-	if m.leader.RejectIfSplit(call) || m.rejectIfRestoreLocked(call) {
-		return
-	}
-	isNew := m.partition.History.GetPin(pin.SnapshotId) == nil
-	// With skewed clocks, a renewal's new pin could serve a snapshot that included lost commits.
-	if isNew && m.partition.State.LostBefore != 0 && isMarkedRenewal(call.GetRequest()) {
-		m.leader.RespondAsLeader(call, service.NewSnapshotExpiredResponse(m.id, pin.SnapshotId))
-		return
-	}
-	if isNew && m.hasSilentPartition() && m.refuseIfAnyBlocked(call, m.listPreparedWriters(newPinScope(call.GetRequest(), m.partition.State.Clock))) {
-		return
-	}
-	if isNew && len(m.partition.State.Pins)+m.pendingPinCount >= maxPinCount {
-		response := m.leader.NewShedResponse(fmt.Sprintf("partition %d has reached its limit of %d open snapshots", m.id, maxPinCount), service.MinRetryDelay)
-		response.Error.LimitReached = true
-		call.Respond(response)
-		return
-	}
-	m.pendingPinCount++
-	m.leader.Propose(&logpb.Command{Body: &logpb.Command_Pin{Pin: pin}}, func(storage.Effects) {
-		m.pendingPinCount--
-		m.schedulePinCheck()
-		respond := func() { m.completePin(call) }
-		if !m.waitForWriters(call, newPinScope(call.GetRequest(), m.partition.State.Clock), respond) {
-			respond()
-		}
-	})
-}
-
-func (m *Manager) handleUnpin(call Call, unpin *api.Unpin) {
-	m.unpins.addJob(m, func(done func()) {
-		if m.leader.IsFrozen() {
-			done()
-		} else {
-			m.executeUnpin(call, unpin, done)
-		}
-	})
-}
-
-// executeUnpin acknowledges only if no later leader of the request's range has the pin. The
-// one-way copy of an Unpin has no range generation.
-func (m *Manager) executeUnpin(call Call, unpin *api.Unpin, done func()) {
-	if call.GetRequest().RangeGeneration != 0 && m.leader.RejectIfSplit(call) {
-		done()
-		return
-	}
-	if m.partition.History.GetPin(unpin.SnapshotId) == nil && m.pendingPinCount == 0 {
-		m.leader.ConfirmLeadership(func() {
-			call.Respond(&api.Response{})
-			done()
-		})
-		return
-	}
-	m.leader.Propose(&logpb.Command{Body: &logpb.Command_Unpin{Unpin: unpin}}, func(storage.Effects) {
-		call.Respond(&api.Response{})
-		m.sweepCuts()
-		m.startCleanup()
-		done()
-	})
 }

@@ -2,12 +2,6 @@ package txn
 
 import "github.com/handoffdb/handoffdb/api"
 
-func (m *Manager) retrySnapshotRead(call Call) {
-	if !m.rejectIfRestoreLocked(call) {
-		m.readSnapshot(call, call.GetRequest().GetRead(), true)
-	}
-}
-
 func (m *Manager) retryConfirmedRead(call Call) { m.startConfirmedRead(call, nil) }
 
 // retryStatement does nothing if a later request has replaced call.

@@ -36,7 +36,7 @@ func (m *Manager) spillWrites(c *transaction) {
 			byteCount += getWriteBytes(writes[count])
 		}
 		entryWrites, isLast := writes[:count], count == len(writes)
-		m.paceSpill(c, byteCount, isFirst, func() { m.scheduleSpill(c, entryWrites, byteCount, isLast) })
+		m.cleanup.PaceSpill(byteCount, isFirst, c.isOpen, func() { m.scheduleSpill(c, entryWrites, byteCount, isLast) })
 		writes = writes[count:]
 	}
 }

@@ -129,7 +129,7 @@ func (m *Manager) listWoundCandidates(c *transaction) (blockers []*transaction) 
 func (m *Manager) woundHolder(holder *transaction) bool {
 	switch holder.state {
 	case stateOpen:
-		if m.barriers.delayedCalls[holder.call] {
+		if m.cuts.IsDelayed(holder.call) {
 			return false
 		}
 		m.abort(holder, api.AbortCause_ABORT_CAUSE_CONFLICT)

@@ -12,24 +12,31 @@ import (
 // Settings are the thresholds of a Manager.
 type Settings struct {
 	// SpillBytes is the size at which a transaction's buffered writes on one
-	// partition move through the log into provisional storage.
+	// partition move through the log into intents.
 	SpillBytes int
 	// EscalationBytes is the size at which a transaction's read locks of one mode
 	// on one partition become one range lock.
 	EscalationBytes int
-	// BulkBytes is the size of one handoff chunk and of one promotion batch.
+	// BulkBytes is the size of one handoff chunk and of one intent resolution batch.
 	BulkBytes int
 	// StepBytes is how much a request or its entry may read in one turn, as measured by
 	// storage.Meter. Further work is done in later turns or entries.
 	StepBytes int
 	// CleanupCount is the number of records that one cleanup entry visits.
 	CleanupCount int
-	// BufferBytes bounds the memory of all contexts and unanswered requests on one event
+	// BufferBytes bounds the memory of all transactions and unanswered requests on one event
 	// loop. Past half of it transactions spill earlier; past all of it new ones are refused.
 	BufferBytes int
 	// Retention is how long outcomes are kept.
 	Retention time.Duration
 }
+
+// retentionTickCount is the number of retention ticks per retention period.
+// An outcome outlives the retention by at most a few of them.
+const retentionTickCount = 32
+
+// GetRetentionTickInterval returns the time between two logpb.RetentionTick entries of a partition.
+func (s Settings) GetRetentionTickInterval() time.Duration { return s.Retention / retentionTickCount }
 
 // Environment is what all leaders on one event loop share.
 type Environment struct {

@@ -7,8 +7,8 @@ var plantedReelectionBugs = []plantedBug{
 		"if false {",
 	}}},
 	{"dropping a logged commit as late", "txn/manager.go", []replacement{{
-		"m.answerFromRecord(call) || m.dropIfLate(call)",
-		"m.dropIfLate(call) || m.answerFromRecord(call)",
+		"m.answerFromRecord(call) || declared.IsDroppedIfLate && m.dropIfLate(call)",
+		"declared.IsDroppedIfLate && m.dropIfLate(call) || m.answerFromRecord(call)",
 	}}},
 	{"aborting a prepared transaction on a report", "txn/reported_abort.go", []replacement{{
 		"m.startRound(c, true, false)",

@@ -14,8 +14,8 @@ import (
 )
 
 var plantedCutBugs = []plantedBug{
-	{"a snapshot without a cut", "txn/cut_pin.go", []replacement{{"if bounds == nil ||", "if true ||"}}},
-	{"a cut that holds no commit", "txn/cut_hold.go", []replacement{{"if len(barriers.active) == 0 {\n\t\tbarriers.admittedCount++", "if true {"}}},
+	{"a snapshot without a cut", "txn/snapshot/pin.go", []replacement{{"if bounds == nil {", "if true {"}}},
+	{"a cut that holds no commit", "txn/cut/barrier.go", []replacement{{"if len(s.barriers.active) > 0 {\n\t\treturn false\n\t}\n\ts.barriers.admittedCount++", ""}}},
 }
 
 // commitChain holds the keys of commits that each began after the previous one was acknowledged.

@@ -1,0 +1,36 @@
+package servicetest
+
+import (
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/transport/inputlag"
+)
+
+// Call is a service.Call whose client has unlimited memory.
+type Call struct {
+	Request     *api.Request
+	Response    *api.Response
+	IsAnswered  bool
+	ArrivalTime time.Duration
+	// ReservedBytes is the size of the last result that the call has reserved.
+	ReservedBytes int
+}
+
+func (c *Call) GetRequest() *api.Request      { return c.Request }
+func (c *Call) GetArrivalTime() time.Duration { return c.ArrivalTime }
+func (c *Call) GetClient() string             { return "" }
+func (c *Call) GetInputLag() *inputlag.Meter  { return nil }
+
+func (c *Call) ReserveResult(byteCount int, _ func()) bool {
+	c.ReservedBytes = byteCount
+	return true
+}
+
+func (c *Call) WaitForResultMemory(_ int, read func()) { read() }
+
+func (c *Call) Respond(response *api.Response) {
+	if !c.IsAnswered {
+		c.Response, c.IsAnswered = response, true
+	}
+}

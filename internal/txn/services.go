@@ -1,0 +1,96 @@
+package txn
+
+import (
+	"math"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/protocol/requests"
+	"github.com/handoffdb/handoffdb/internal/txn/cleanup"
+	"github.com/handoffdb/handoffdb/internal/txn/cut"
+	"github.com/handoffdb/handoffdb/internal/txn/lock"
+	"github.com/handoffdb/handoffdb/internal/txn/purge"
+	"github.com/handoffdb/handoffdb/internal/txn/restore"
+	"github.com/handoffdb/handoffdb/internal/txn/retention"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
+	"github.com/handoffdb/handoffdb/internal/txn/snapshot"
+)
+
+// startServices creates the services of a leadership. A new one is added to m.services, and to
+// m.handlers if it executes requests.
+func (m *Manager) startServices() {
+	view := transactionView{m}
+	m.cuts = cut.NewService(&m.leader, m.peers, m.cluster, view, &m.CutGroups)
+	m.restore = restore.NewService(&m.leader, view, func(writes []*api.Mutation) *api.Response { return m.checkDiskSpace(nil, writes) })
+	m.cleanup = cleanup.NewService(&m.leader, view, m.cuts.ForgetUnpinned, &m.cleaners)
+	m.snapshots = snapshot.NewService(&m.leader, snapshot.Dependencies{
+		Peers: m.peers, Cluster: m.cluster, Prepared: view, Cuts: m.cuts, Cleaner: m.cleanup, RestoreLock: m.restore,
+		WaitingReads: m.waitingReads, Unpins: &m.unpins,
+	})
+
+	m.handlers = [requests.HandlerCount]func(Call){
+		requests.HandlerTransactions: m.handleTransactionCall,
+		requests.HandlerReads:        m.handleRead,
+		requests.HandlerSnapshots:    m.snapshots.HandleCall,
+		requests.HandlerCuts:         m.cuts.HandleCall,
+		requests.HandlerRestore:      m.restore.HandleCall,
+		requests.HandlerResolver:     func(call Call) { m.handleResolveAbsent(call, call.GetRequest().GetResolveAbsent()) },
+	}
+	m.services = []service.Service{
+		retention.NewService(&m.leader, view, func() *purge.Summary { return m.PurgeSummary }),
+		m.cuts, m.snapshots, m.restore, m.cleanup,
+	}
+}
+
+// DelaysSwitch reports whether a switch that began at startTime should wait for an earlier cut.
+func (m *Manager) DelaysSwitch(startTime time.Duration) bool { return m.cuts.DelaysSwitch(startTime) }
+
+// transactionView is all that the services can see of the transactions and their locks, or do to
+// them. Each service declares the methods that it needs as its own interface.
+type transactionView struct{ manager *Manager }
+
+func (v transactionView) ListProposedPrepares() (records []*logpb.TransactionRecord) {
+	for _, c := range v.manager.transactions.Members() {
+		if c.state == stateCommitting && len(c.participants) > 1 {
+			records = append(records, &logpb.TransactionRecord{Id: c.ID[:], Participants: c.participants})
+		}
+	}
+	return records
+}
+
+func (v transactionView) HasOutcome(id api.TransactionID) bool {
+	return v.manager.getRecordedOutcome(id) != nil
+}
+
+func (v transactionView) GetOldestUnfinishedTime() int64 {
+	startTime := int64(math.MaxInt64)
+	for _, c := range v.manager.transactions.Members() {
+		if c.hasRecord() {
+			startTime = min(startTime, c.ID.StartTime())
+		}
+	}
+	return startTime
+}
+
+func (v transactionView) AbortOpen()      { v.manager.abortOpenTransactions() }
+func (v transactionView) DiscardForeign() { v.manager.discardForeignTransactions() }
+
+func (v transactionView) HasPendingPin() bool { return v.manager.snapshots.HasPendingPin() }
+func (v transactionView) MayHavePin() bool    { return v.manager.snapshots.MayHavePin() }
+
+func (v transactionView) MayWriteKey(key []byte) bool {
+	return v.manager.locks.HasWriter(key, func(holder *lock.Owner[*transaction]) bool { return holder.Value.hasRecord() })
+}
+
+func (v transactionView) WaitForOutcome(id api.TransactionID, resume func()) {
+	c := v.manager.transactionsByID[id]
+	v.manager.expediteOutcome(c)
+	c.snapshotWaiters = append(c.snapshotWaiters, resume)
+}
+
+func (v transactionView) RefuseIfBlocked(call Call, id api.TransactionID) (isRefused bool) {
+	return v.manager.refuseIfBlocked(call, v.manager.transactionsByID[id])
+}
+
+func (v transactionView) MayBeBlocked() bool { return v.manager.hasSilentPartition() }

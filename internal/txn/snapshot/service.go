@@ -1,0 +1,87 @@
+package snapshot
+
+import (
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
+)
+
+// PreparedSet lets a read or pin wait for the partition's prepared transactions.
+type PreparedSet interface {
+	// WaitForOutcome calls resume once the outcome of id is applied, or an outage is found to block it.
+	WaitForOutcome(id api.TransactionID, resume func())
+	// RefuseIfBlocked answers call if an unavailable partition keeps id prepared.
+	RefuseIfBlocked(call service.Call, id api.TransactionID) (isRefused bool)
+	// MayBeBlocked is false if RefuseIfBlocked would refuse nothing.
+	MayBeBlocked() bool
+}
+
+// Cuts gives snapshots their timestamps. See cut.Service.
+type Cuts interface {
+	AnswerPin(call service.Call)
+	ReportPinTimestamp(snapshotID uint64) int64
+	ForgetUnpinned()
+}
+
+// Cleaner expires pins and deletes their undo records. See cleanup.Service.
+type Cleaner interface {
+	SchedulePinCheck()
+	StartCleanup()
+}
+
+// RestoreLock keeps applications out during a restore. See restore.Service.
+type RestoreLock interface {
+	RejectIfLocked(call service.Call) (isRejected bool)
+}
+
+// Dependencies are what a Service uses besides its Leadership.
+type Dependencies struct {
+	Peers        service.PartitionCaller
+	Cluster      service.ClusterView
+	Prepared     PreparedSet
+	Cuts         Cuts
+	Cleaner      Cleaner
+	RestoreLock  RestoreLock
+	WaitingReads *service.WaitingReads
+	// Unpins is shared by the Services of one event loop.
+	Unpins *UnpinQueue
+}
+
+// Service executes the pins, unpins and snapshot reads of one leader.
+type Service struct {
+	service.Passive
+	Dependencies
+	leader *service.Leadership
+
+	// pendingPinCount counts the pins that are proposed and not yet applied.
+	pendingPinCount int
+	clockSurvey     clockSurvey
+}
+
+// NewService returns the Service of leader.
+func NewService(leader *service.Leadership, dependencies Dependencies) *Service {
+	return &Service{Dependencies: dependencies, leader: leader}
+}
+
+// HandleCall executes an api.Pin, an api.Unpin, or an api.Read with a snapshot ID.
+func (s *Service) HandleCall(call service.Call) {
+	switch body := call.GetRequest().Body.(type) {
+	case *api.Request_Pin:
+		s.handlePin(call, body.Pin)
+	case *api.Request_Unpin:
+		s.handleUnpin(call, body.Unpin)
+	case *api.Request_Read:
+		if !s.leader.RejectIfSplit(call) && !s.RestoreLock.RejectIfLocked(call) {
+			s.readSnapshot(call, body.Read, false)
+		}
+	default:
+		service.RejectUnhandled(call)
+	}
+}
+
+// HasPendingPin reports whether a pin or a renewal is proposed and not yet applied.
+func (s *Service) HasPendingPin() bool { return s.pendingPinCount > 0 }
+
+// MayHavePin reports whether the next proposal may be applied under a pin.
+func (s *Service) MayHavePin() bool {
+	return len(s.leader.Partition.State.Pins) > 0 || s.HasPendingPin()
+}
