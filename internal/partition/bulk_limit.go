@@ -39,7 +39,7 @@ func (b *bulkLimiter) recordCatchUp(byteCount int) {
 func (l *leader) visitBulkLimiters(visit func(*bulkLimiter)) {
 	l.visitFollowers(func(f *follower) {
 		isReceivingLog := f.matchIndex >= l.replica.getRetainedBase() && l.isFarBehind(f.nodeID) && f.quietTickCount <= int(lagGracePeriod/tickInterval)
-		if peer := l.worker.view[f.nodeID]; (isReceivingLog || l.replica.isReceivingSnapshot(f.nodeID)) && peer.IsHealthy() && !peer.IsDiskExhausted() {
+		if peer := l.worker.view[f.nodeID]; (isReceivingLog || l.replica.outgoing.IsPeerReceiving(f.nodeID)) && peer.IsHealthy() && !peer.IsDiskExhausted() {
 			visit(&f.window.bulkLimiter)
 		}
 	})

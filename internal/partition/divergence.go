@@ -50,7 +50,7 @@ func (r *replica) checkHistory(peerID uint64, history *logpb.History) bool {
 	if !hasConflict || !r.isCurrentDivergence(history.Generation) {
 		return true
 	}
-	if !r.isInstalling() {
+	if !r.incoming.IsInstalling() {
 		// No descriptor on this node need list peerID.
 		r.stopForDivergence(history.Generation).sendRecoveryProbe(peerID)
 	}

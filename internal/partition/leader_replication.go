@@ -29,7 +29,7 @@ func (l *leader) visitFollowers(visit func(*follower)) {
 }
 
 func (l *leader) dropFollower(nodeID uint64) {
-	l.replica.closeOutgoingSnapshot(l.replica.findOutgoingSnapshot(nodeID))
+	l.replica.outgoing.CloseTransfer(nodeID)
 	l.replication.removeFollower(nodeID)
 }
 
@@ -113,8 +113,8 @@ func (l *leader) observeResponse(nodeID uint64, response *pb.Message, envelope *
 		f.releaseAcknowledged(f.matchIndex)
 	}
 	l.replica.markDirty()
-	if transfer := l.replica.findOutgoingSnapshot(nodeID); transfer != nil && f.matchIndex > previousMatchIndex && f.matchIndex >= transfer.index {
-		l.replica.endOutgoingSnapshot(transfer)
+	if f.matchIndex > previousMatchIndex && l.replica.outgoing.HandleAcknowledgement(nodeID, f.matchIndex) {
+		l.replica.resumeReplication(nodeID)
 	}
 	if isVoter := l.replica.descriptor.HasVoter(nodeID); isVoter && f.appliedIndex == 0 {
 		l.addLaggingVoter(nodeID)

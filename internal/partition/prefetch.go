@@ -31,7 +31,7 @@ func (w *worker) prefetchRequest(received *call, class eventloop.Class) (isDefer
 	if job == nil {
 		return false
 	}
-	w.prefetches.addJob(uint64(class), job, func() {
+	w.prefetches.AddJob(uint64(class), job, func() {
 		w.loop.Schedule(class, func() { w.dequeueCall(received, class) })
 	})
 	return true
@@ -122,7 +122,7 @@ func (r *replica) loadLargeEntries(entries []*pb.Entry, hasPin bool) {
 }
 
 func (w *worker) addEntryPrefetch(run, done func()) {
-	w.prefetches.addJob(uint64(eventloop.ClassUrgent), run, done)
+	w.prefetches.AddJob(uint64(eventloop.ClassUrgent), run, done)
 }
 
 func (r *replica) finishPrefetch() {

@@ -13,7 +13,7 @@ import (
 
 // isPaused reports whether the replica ignores Raft input and output.
 func (r *replica) isPaused() bool {
-	return r.raft == nil || r.isRemoved || r.isInstalling()
+	return r.raft == nil || r.isRemoved || r.incoming.IsInstalling()
 }
 
 func (r *replica) step(message *pb.Message) {

@@ -174,7 +174,7 @@ func (r *replica) describeMissingQuorum() string {
 
 // describeCatchUp names the command if the floor may be on dead nodes only.
 func (r *replica) describeCatchUp() string {
-	if r.lacksSnapshotSpace() {
+	if r.incoming.LacksSpace() {
 		return "its copy does not fit above the reserve of the disk: add space"
 	}
 	holderIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(r.recovery.replies)), func(id uint64) bool {
@@ -286,7 +286,7 @@ func (r *replica) tickRecovery() (isBusy bool) {
 }
 
 func (r *replica) handleRecoveryProbe(fromNodeID uint64, probe *peerpb.RecoveryProbe) {
-	if r.processReady(); r.isRemoved || r.isInstalling() || !r.checkHistory(fromNodeID, probe.History) {
+	if r.processReady(); r.isRemoved || r.incoming.IsInstalling() || !r.checkHistory(fromNodeID, probe.History) {
 		return
 	}
 	if r.raft == nil {

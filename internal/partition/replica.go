@@ -14,6 +14,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/disk/logstore"
+	"github.com/handoffdb/handoffdb/internal/partition/raftsnapshot"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
@@ -54,10 +55,8 @@ type replica struct {
 	// standby holds the contexts of an unconsumed handoff. On its target, it has imported all of
 	// the handoff's applied chunks, and on a third voter a prefix of them.
 	standby  *txn.Manager
-	incoming *incomingSnapshot
-	// outgoing holds at most one transfer per receiver.
-	outgoing []*outgoingSnapshot
-	notices  snapshotNotices
+	incoming raftsnapshot.Receiver
+	outgoing raftsnapshot.Sender
 	// recentChildIDs are the partitions that were split off within api.IdleTimeout.
 	recentChildIDs []uint64
 
@@ -83,6 +82,7 @@ type replica struct {
 
 func (w *worker) addReplica(descriptor *api.Descriptor, state *storage.Partition, log *raftLog) *replica {
 	r := &replica{worker: w, id: descriptor.Id, descriptor: descriptor, state: state, log: log}
+	r.incoming, r.outgoing = w.snapshots.NewReceiver(r.id, r), w.snapshots.NewSender(r.id)
 	r.inheritVote()
 	r.initializeRecoveryCount()
 	r.initializeRetainedLog()
@@ -281,14 +281,8 @@ func (r *replica) tick() (isBusy bool) {
 	if r.raft == nil {
 		return r.tickRecovery() || isBusy
 	}
-	if r.incoming != nil {
-		r.tickIncomingSnapshot()
-		isBusy = true
-	}
-	if len(r.outgoing) > 0 {
-		r.tickOutgoingSnapshots()
-		isBusy = true
-	}
+	isBusy = r.incoming.Tick(r.worker.view) || isBusy
+	isBusy = r.outgoing.Tick(r.worker.view, r.resumeReplication) || isBusy
 	if r.leader != nil && r.leader.tick() {
 		isBusy = true
 	}
@@ -337,7 +331,7 @@ func (r *replica) updateCounted() {
 func (r *replica) removeIfExcluded(successor *api.Descriptor) {
 	w := r.worker
 	// finishSnapshot checks the directory again.
-	if r.isRemoved || r.isInstalling() {
+	if r.isRemoved || r.incoming.IsInstalling() {
 		return
 	}
 	if successor.Id != r.id || !bytes.Equal(successor.Start, r.descriptor.Start) {
@@ -376,10 +370,8 @@ func (r *replica) close() {
 	w.replicaStore.intactRanges.setReplica(r.id, false)
 	w.directory.SetLeader(r.id, 0, r.log.term)
 	r.closeLeader()
-	r.cancelIncomingSnapshot()
-	for len(r.outgoing) > 0 {
-		r.closeOutgoingSnapshot(r.outgoing[0])
-	}
+	r.incoming.CancelTransfer()
+	r.outgoing.Close()
 	r.closeStandby()
 	r.setLaggingVoters(nil)
 	r.updateCounted()

@@ -82,7 +82,7 @@ func (r *replica) pruneProgress() {
 func (r *replica) tickProgress() (isBusy bool) {
 	if r.mark.saveTickCount > 1 {
 		r.mark.saveTickCount--
-	} else if r.mark.saveTickCount == 1 && !r.isInstalling() {
+	} else if r.mark.saveTickCount == 1 && !r.incoming.IsInstalling() {
 		r.writeRecord(r.log.makeRecord(r.id, nil))
 	}
 	return r.mark.saveTickCount > 0

@@ -18,6 +18,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/cluster/directory"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/disk/logstore"
+	"github.com/handoffdb/handoffdb/internal/partition/raftsnapshot"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/requests"
@@ -48,14 +49,12 @@ type ReplicaStore struct {
 	// checkpointPosition is the log position of the last checkpoint.
 	checkpointPosition atomic.Uint64
 	isCheckpointing    atomic.Bool
-	// incomingCount is the number of snapshots that are being received.
-	incomingCount   atomic.Int32
-	snapshotSlots   snapshotSlots
-	logStore        *logstore.Store
-	claims          *claimTable
-	intactRanges    intactRanges
-	recoveryLock    recoveryLock
-	resumptionCheck atomic.Pointer[resumptionCheck]
+	snapshotSlots      *raftsnapshot.Slots
+	logStore           *logstore.Store
+	claims             *claimTable
+	intactRanges       intactRanges
+	recoveryLock       recoveryLock
+	resumptionCheck    atomic.Pointer[resumptionCheck]
 	// laggingVoters holds the non-empty lists of node IDs, by partition ID.
 	laggingVoters sync.Map
 }
@@ -63,7 +62,7 @@ type ReplicaStore struct {
 // NewReplicaStore loads the replicas from the engine and the log.
 func NewReplicaStore(config Config) (*ReplicaStore, error) {
 	s := &ReplicaStore{Config: config, claims: newClaimTable()}
-	s.snapshotSlots.isQueued = make(map[slotRequest]bool)
+	s.snapshotSlots = raftsnapshot.NewSlots(s.grantSnapshotSlot)
 	s.recoveryLock.version = uint64(config.Runtime.GetWallTime())
 	s.Settings.BufferBytes /= config.LoopCount
 	s.Settings.NodeLogBytes /= config.LoopCount

@@ -63,7 +63,7 @@ func (w *worker) abandonVoters(nodeIDs []uint64) {
 
 func (w *worker) listIncomplete(request *api.ListIncomplete) *api.Response {
 	r := w.replicasByID[request.PartitionId]
-	if r == nil || r.state == nil || r.isInstalling() {
+	if r == nil || r.state == nil || r.incoming.IsInstalling() {
 		return api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "node %d has no data of partition %d", w.nodeID, request.PartitionId)
 	}
 	hasLoss := func(partitionID uint64) bool {
@@ -97,8 +97,6 @@ func (r *replica) listUnconfirmedCommits() (commits []*api.IncompleteTransaction
 	return commits
 }
 
-func (r *replica) isInstalling() bool { return r.incoming != nil && r.incoming.isInstalling }
-
 func (w *worker) handleResumePartition(request *api.ResumePartition, respond func(*api.Response)) {
 	refuse := func(err error) {
 		respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "cannot resume partition %d: %v", request.GetPartition().GetId(), err))
@@ -131,7 +129,7 @@ func (w *worker) resumePartition(request *api.ResumePartition, done func()) erro
 	r := w.replicasByID[request.GetSourceID()]
 	if r == nil || r.state == nil {
 		if r != nil {
-			r.cancelIncomingSnapshot()
+			r.incoming.CancelTransfer()
 		}
 		if !w.replicaStore.claims.claimRange(request.Partition) {
 			return fmt.Errorf("node %d has another replica in its range", w.nodeID)

@@ -98,7 +98,7 @@ func (w *worker) handleResumptionQuery(fromNodeID uint64, query *peerpb.Resumpti
 		reply.Refusal = errLockChanged.Error()
 	case w.replicaStore.isSuperseded(query.Partition):
 		reply.Refusal = fmt.Sprintf("the range of partition %d has a newer descriptor: repeat the command", id)
-	case r == nil && w.replicaStore.claims.hasReplica(id), r != nil && (r.isRemoved || r.isInstalling()):
+	case r == nil && w.replicaStore.claims.hasReplica(id), r != nil && (r.isRemoved || r.incoming.IsInstalling()):
 		reply.Refusal = fmt.Sprintf("its replica of partition %d is changing: repeat the command", id)
 	case r != nil:
 		reply.Log = r.describeLog()
@@ -208,7 +208,7 @@ func (w *worker) checkSource(request *api.ResumePartition) error {
 		last = r.log.getLastPosition()
 	}
 	// A leader without a quorum may have appended to its log since.
-	if last.IsOlderThan(request.Last) || !r.descriptor.ContainsRange(partition) || r.isRemoved || r.isInstalling() {
+	if last.IsOlderThan(request.Last) || !r.descriptor.ContainsRange(partition) || r.isRemoved || r.incoming.IsInstalling() {
 		return fmt.Errorf("its replica on node %d has changed", w.nodeID)
 	}
 	return nil

@@ -14,9 +14,20 @@ import (
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
+// fullEngine has no space for the rows of an ingestion.
+type fullEngine struct{ engine.Engine }
+
+type fullIngestion struct{ engine.Ingestion }
+
+func (e fullEngine) NewIngestion(spans []engine.Span) engine.Ingestion {
+	return fullIngestion{e.Engine.NewIngestion(spans)}
+}
+
+func (fullIngestion) Add(_, _ []byte) error { return syscall.ENOSPC }
+
 func TestSnapshotThatDoesNotFitIsRepeatedWithBackoff(t *testing.T) {
 	descriptor := &api.Descriptor{Id: 1, RangeGeneration: 1, Voters: []uint64{1, 2, 3}}
-	node := &testNode{engine: engine.NewMemory()}
+	node := &testNode{engine: fullEngine{engine.NewMemory()}}
 	storage.Initialize(node.engine, 1, &peerpb.DirectoryUpdate{Partitions: []*api.Descriptor{descriptor}})
 	replicaStore := node.start(t)
 	r := replicaStore.workers[0].replicasByID[1]
@@ -28,18 +39,20 @@ func TestSnapshotThatDoesNotFitIsRepeatedWithBackoff(t *testing.T) {
 		offer := &peerpb.SnapshotOffer{TransferId: 7, Message: api.MustMarshal(request), Partition: descriptor}
 		replicaStore.HandlePeerMessage(3, &peerpb.PeerMessage{PartitionId: 1, Body: &peerpb.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
 		node.runUntilIdle()
-		return r.incoming != nil
+		return r.incoming.IsActive()
 	}
+	chunk := api.MustMarshal(&peerpb.SnapshotChunk{TransferId: 7, Sequence: 1, Rows: []*api.Row{{Key: []byte("key")}}})
 	for _, expectedSeconds := range []time.Duration{5, 10, 20, 40, 80, 120, 120} {
 		require.True(t, offerSnapshot())
-		node.loop.Post(func() { r.handleStagedSnapshot(syscall.ENOSPC) })
-		node.runUntilIdle()
+		replicaStore.HandlePeerMessage(3, &peerpb.PeerMessage{PartitionId: 1, Body: &peerpb.PeerMessage_SnapshotChunk{SnapshotChunk: chunk}})
+		for node.runUntilIdle(); len(node.jobs) > 0; node.jobs = node.jobs[1:] {
+			node.jobs[0]()
+			node.runUntilIdle()
+		}
 		require.False(t, offerSnapshot())
 		require.Contains(t, r.describeCatchUp(), "does not fit")
-		backoff := r.worker.snapshotBackoffs[1]
-		require.Equal(t, expectedSeconds*time.Second, backoff.retryTime-node.loop.Now())
-		// The clock of a testNode is constant.
-		backoff.retryTime = node.loop.Now()
-		r.worker.snapshotBackoffs[1] = backoff
+		node.elapsed += expectedSeconds*time.Second - 1
+		require.False(t, offerSnapshot())
+		node.elapsed++
 	}
 }

@@ -24,14 +24,15 @@ import (
 // lost, and its background jobs run only when a test calls them.
 type testNode struct {
 	env.Files
-	engine  *engine.Memory
+	engine  engine.Engine
 	records [][]byte
 	loop    *eventloop.Loop
 	jobs    []func()
+	elapsed time.Duration
 }
 
 func (n *testNode) NewLoop() *eventloop.Loop {
-	n.loop = eventloop.New(func() time.Duration { return time.Second }, func() {})
+	n.loop = eventloop.New(func() time.Duration { return time.Second + n.elapsed }, func() {})
 	return n.loop
 }
 
@@ -120,7 +121,7 @@ func TestCrashWhileInstallingSnapshotAppliesNoUncommittedEntry(t *testing.T) {
 	deliver(3, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_SnapshotChunk{SnapshotChunk: api.MustMarshal(&peerpb.SnapshotChunk{TransferId: 7, Sequence: 1, Last: true})}})
 	node.jobs[len(node.jobs)-1]() // stages the chunk
 	node.runUntilIdle()
-	if transfer := replicaStore.workers[0].replicasByID[1].incoming; transfer == nil || !transfer.isInstalling {
+	if !replicaStore.workers[0].replicasByID[1].incoming.IsInstalling() {
 		t.Fatal("the replica is not installing the snapshot")
 	}
 	replicaStore.Settings.CheckpointBytes = 0

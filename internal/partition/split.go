@@ -142,7 +142,7 @@ func (r *replica) applySplit(child *api.Descriptor, index uint64) {
 	w.metrics.Increment(metrics.Splits)
 	// A snapshot in transit would replace the range from before the split, and so
 	// delete the child's rows.
-	r.cancelIncomingSnapshot()
+	r.incoming.CancelTransfer()
 	// After a crash, the child's records are usable only if replay reaches the
 	// split, so its commit index must precede them in the log.
 	r.writeRecord(r.log.makeRecord(r.id, nil))

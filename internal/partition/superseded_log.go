@@ -34,7 +34,7 @@ func (r *replica) hasServedAfter(successor *api.Descriptor) bool {
 // checkResumption replaces the replica if successor supersedes its log, and it has served since or leads.
 func (r *replica) checkResumption(successor *api.Descriptor) {
 	switch {
-	case r.isRemoved || r.isInstalling() || !r.isSupersededBy(successor) || r.hasDiverged():
+	case r.isRemoved || r.incoming.IsInstalling() || !r.isSupersededBy(successor) || r.hasDiverged():
 	case r.hasServedAfter(successor):
 		r.worker.directory.AddPartition(successor)
 		r.stopForDivergence(successor.Generation)

@@ -14,12 +14,14 @@ import (
 	"github.com/handoffdb/handoffdb/internal/cluster/directory"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/partition/admission"
+	"github.com/handoffdb/handoffdb/internal/partition/raftsnapshot"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 	"github.com/handoffdb/handoffdb/internal/util/indexset"
+	"github.com/handoffdb/handoffdb/internal/util/jobqueue"
 	"github.com/handoffdb/handoffdb/internal/util/pacing"
 )
 
@@ -76,13 +78,9 @@ type worker struct {
 	drain         drainTracker
 	spareBuffers  [][]byte
 	commitDecoder logpb.CommitDecoder
-	// snapshotReads and snapshotWrites are separate, since each may wait for the disk.
-	snapshotReads, snapshotWrites jobQueue
-	snapshotBackoffs              snapshotBackoffs
-	chunkTimeouts                 map[uint64]*chunkTimeout
-	acceptedOfferCount            uint64
-	prober                        storage.Prober
-	prefetches                    jobQueue
+	snapshots     *raftsnapshot.Service
+	prober        storage.Prober
+	prefetches    *jobqueue.Queue
 
 	// The pacers space the repetitions of polls of followers, recovery probes and campaigns.
 	pollPacer, recoveryPacer, campaignPacer pacing.Pacer
@@ -112,10 +110,11 @@ func newWorker(replicaStore *ReplicaStore) *worker {
 	}
 	w.switches = switchScheduler{nodeID: replicaStore.NodeID, loopCount: replicaStore.LoopCount, settings: &replicaStore.Settings, loop: w.loop, metrics: replicaStore.Metrics}
 	w.drain.handoffsByPartitionID = make(map[uint64]trackedHandoff)
-	w.snapshotBackoffs, w.chunkTimeouts = snapshotBackoffs{}, make(map[uint64]*chunkTimeout)
-	w.snapshotReads = jobQueue{runInBackground: w.runtime.Go, post: w.postBulk, maxRunningCount: snapshotReadCount}
-	w.snapshotWrites = jobQueue{runInBackground: w.runtime.Go, post: w.postBulk, maxRunningCount: snapshotWriteCount}
-	w.prefetches = jobQueue{runInBackground: w.runtime.Go, post: w.loop.Post, maxRunningCount: maxPrefetchCount}
+	w.snapshots = raftsnapshot.NewService(raftsnapshot.Config{
+		NodeID: w.nodeID, Loop: loop, Runtime: w.runtime, Engine: replicaStore.Engine, Metrics: w.metrics, Logger: replicaStore.Logger,
+		Slots: replicaStore.snapshotSlots, ChunkBytes: replicaStore.Settings.BulkBytes, Send: w.sendToPeer,
+	})
+	w.prefetches = jobqueue.New(w.runtime.Go, w.loop.Post, maxPrefetchCount)
 	w.permits = admission.NewWindow(w.loop, replicaStore.Metrics, replicaStore.Settings.MinPermitCount, replicaStore.LoopCount)
 	w.store.GetFormatVersion, w.resources.GetRoute = replicaStore.Directory.GetFormatVersion, replicaStore.Directory.GetRoute
 	w.store.SetClock(w.loop.ReadClock)
@@ -203,9 +202,11 @@ func (w *worker) handlePeerMessage(fromNodeID uint64, message *peerpb.PeerMessag
 	case *peerpb.PeerMessage_SnapshotOffer:
 		r.handleSnapshotOffer(fromNodeID, body.SnapshotOffer)
 	case *peerpb.PeerMessage_SnapshotPull:
-		r.handleSnapshotPull(fromNodeID, body.SnapshotPull)
+		if r.outgoing.HandlePull(fromNodeID, body.SnapshotPull) {
+			r.resumeReplication(fromNodeID)
+		}
 	case *peerpb.PeerMessage_SnapshotChunk:
-		r.handleSnapshotChunk(body.SnapshotChunk)
+		r.incoming.HandleChunk(body.SnapshotChunk)
 	case *peerpb.PeerMessage_Call:
 		if body.Call.Request != nil {
 			r.handleCall(&call{worker: w, request: body.Call.Request, callerNodeID: fromNodeID, callerPartitionID: body.Call.CallerPartitionId})

@@ -1,4 +1,4 @@
-package partition
+package raftsnapshot
 
 import "time"
 
@@ -17,11 +17,4 @@ type chunkTimeout struct{ duration time.Duration }
 // recordWait takes a wait that ended with a chunk or with the timeout.
 func (t *chunkTimeout) recordWait(wait time.Duration) {
 	t.duration = min(max(t.duration-t.duration/chunkTimeoutDecayDivisor, chunkTimeoutFactor*wait, minChunkTimeout), maxChunkTimeout)
-}
-
-func (w *worker) getChunkTimeout(senderID uint64) *chunkTimeout {
-	if w.chunkTimeouts[senderID] == nil {
-		w.chunkTimeouts[senderID] = &chunkTimeout{minChunkTimeout}
-	}
-	return w.chunkTimeouts[senderID]
 }

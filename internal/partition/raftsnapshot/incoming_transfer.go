@@ -1,13 +1,14 @@
-package partition
+package raftsnapshot
 
 import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
+	"github.com/handoffdb/handoffdb/internal/util/jobqueue"
 )
 
-// snapshotReceiver pulls the chunks of one transfer, and stages them in an ingestion.
+// incomingTransfer pulls the chunks of one transfer, and stages them in an ingestion.
 //
 // Each chunk that arrives in order widens the window, and a late one shrinks it to one
 // chunk, so a slow link queues little more than it carries in pullRetryDelay.
@@ -18,10 +19,11 @@ import (
 // also suits a sender of format version 1, which answers each pull with one chunk.
 //
 // It is not safe for concurrent use. Only its job uses ingestion while isStaging is set.
-type snapshotReceiver struct {
-	id        uint64
-	ingestion engine.Ingestion
-	jobs      *jobQueue
+type incomingTransfer struct {
+	offer                       *peerpb.SnapshotOffer
+	fromNodeID, fromIncarnation uint64
+	ingestion                   engine.Ingestion
+	jobs                        *jobqueue.Queue
 	// rank lets older transfers stage first. They then end one after another, and the
 	// installation of each overlaps the staging of the next.
 	rank     uint64
@@ -40,22 +42,24 @@ type snapshotReceiver struct {
 	windowChunkCount uint64
 	// progressTime is when the last chunk was staged.
 	progressTime, pullTime time.Duration
-	// Probe n has the transfer ID id+n. Those up to staleProbeCount precede the last pull.
+	// Probe n has the offer's transfer ID plus n. Those up to staleProbeCount precede the last pull.
 	probeCount, staleProbeCount uint64
 
 	isStaging, isComplete, isClosed bool
+	// isInstalling is set while the engine replaces the data of the replica.
+	isInstalling bool
 }
 
-func (r *snapshotReceiver) start() {
+func (r *incomingTransfer) start() {
 	r.windowChunkCount, r.progressTime = 1, r.getTime()
 	r.pullChunks()
 }
 
 // isWaiting reports whether the transfer needs its sender. Until a chunk is staged, it may
 // be the last.
-func (r *snapshotReceiver) isWaiting() bool { return !r.isComplete && !r.isStaging }
+func (r *incomingTransfer) isWaiting() bool { return !r.isComplete && !r.isStaging }
 
-func (r *snapshotReceiver) pullChunks() {
+func (r *incomingTransfer) pullChunks() {
 	maxSequence := min(r.receivedSequence+r.windowChunkCount, r.stagedSequence+maxWindowChunkCount)
 	if r.pulledSequence > r.receivedSequence || maxSequence == r.receivedSequence {
 		return
@@ -64,13 +68,13 @@ func (r *snapshotReceiver) pullChunks() {
 	r.requestChunks(maxSequence)
 }
 
-func (r *snapshotReceiver) requestChunks(maxSequence uint64) {
+func (r *incomingTransfer) requestChunks(maxSequence uint64) {
 	r.pullTime, r.staleProbeCount = r.getTime(), r.probeCount
-	r.sendPull(&peerpb.SnapshotPull{TransferId: r.id, Sequence: r.pulledSequence, MaxSequence: maxSequence})
+	r.sendPull(&peerpb.SnapshotPull{TransferId: r.offer.TransferId, Sequence: r.pulledSequence, MaxSequence: maxSequence})
 }
 
 // tick sends a probe after an unanswered pull. It reports false if the transfer should be given up.
-func (r *snapshotReceiver) tick(isSenderConnected bool) (isAlive bool) {
+func (r *incomingTransfer) tick(isSenderConnected bool) (isAlive bool) {
 	now := r.getTime()
 	if !r.isWaiting() || now-r.pullTime <= pullRetryDelay {
 		return true
@@ -84,19 +88,19 @@ func (r *snapshotReceiver) tick(isSenderConnected bool) (isAlive bool) {
 	}
 	r.pullTime, r.windowChunkCount = now, 1
 	r.probeCount++
-	r.sendPull(&peerpb.SnapshotPull{TransferId: r.id + r.probeCount, Sequence: r.pulledSequence})
+	r.sendPull(&peerpb.SnapshotPull{TransferId: r.offer.TransferId + r.probeCount, Sequence: r.pulledSequence})
 	return true
 }
 
 // handleProbeReply repeats the last pull if transferID is that of a later probe.
-func (r *snapshotReceiver) handleProbeReply(transferID uint64) {
-	if number := transferID - r.id; r.isWaiting() && number > r.staleProbeCount && number <= r.probeCount {
+func (r *incomingTransfer) handleProbeReply(transferID uint64) {
+	if number := transferID - r.offer.TransferId; r.isWaiting() && number > r.staleProbeCount && number <= r.probeCount {
 		r.requestChunks(0)
 	}
 }
 
 // handleChunk takes ownership of chunk.
-func (r *snapshotReceiver) handleChunk(sequence uint64, chunk []byte) {
+func (r *incomingTransfer) handleChunk(sequence uint64, chunk []byte) {
 	if r.isComplete || sequence <= r.receivedSequence || sequence > r.stagedSequence+maxWindowChunkCount {
 		return
 	}
@@ -112,14 +116,14 @@ func (r *snapshotReceiver) handleChunk(sequence uint64, chunk []byte) {
 	r.stageNextChunk()
 }
 
-func (r *snapshotReceiver) stageNextChunk() {
+func (r *incomingTransfer) stageNextChunk() {
 	if r.isStaging || r.stagedSequence == r.receivedSequence {
 		return
 	}
 	r.isStaging = true
 	index := (r.stagedSequence + 1) % maxWindowChunkCount
 	chunk, isLast, err := r.chunks[index], false, error(nil)
-	r.jobs.addJob(r.rank, func() { isLast, err = stageChunk(r.ingestion, chunk) }, func() {
+	r.jobs.AddJob(r.rank, func() { isLast, err = stageChunk(r.ingestion, chunk) }, func() {
 		r.isStaging, r.chunks[index], r.progressTime = false, nil, r.getTime()
 		r.stagedSequence++
 		switch {
@@ -136,8 +140,8 @@ func (r *snapshotReceiver) stageNextChunk() {
 }
 
 // discard deletes the staged data, after the job in progress. It must be the last call.
-func (r *snapshotReceiver) discard() {
+func (r *incomingTransfer) discard() {
 	if r.isClosed = true; !r.isStaging {
-		r.jobs.addJob(0, r.ingestion.Discard, func() {})
+		r.jobs.AddJob(0, r.ingestion.Discard, func() {})
 	}
 }

@@ -1,20 +1,23 @@
-package partition
+package raftsnapshot
 
 import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
+	"github.com/handoffdb/handoffdb/internal/util/jobqueue"
 )
 
-// snapshotSender answers the pulls of one transfer. It reads a chunk only once the receiver
+// outgoingTransfer answers the pulls of one transfer. It reads a chunk only once the receiver
 // has room for it, and keeps it until the receiver has it.
 //
 // It is not safe for concurrent use. Only its job uses reader while isReading is set.
-type snapshotSender struct {
-	id         uint64
+type outgoingTransfer struct {
+	id, toNodeID, toIncarnation uint64
+	// index is that of the last entry in the snapshot.
+	index      uint64
 	reader     chunkReader
 	chunkBytes int
-	jobs       *jobQueue
+	jobs       *jobqueue.Queue
 	// sendChunk does not retain chunk.
 	sendChunk func(chunk []byte)
 
@@ -30,7 +33,7 @@ type snapshotSender struct {
 }
 
 // handlePull ignores a pull that a later one has overtaken.
-func (s *snapshotSender) handlePull(pull *peerpb.SnapshotPull, now time.Duration) {
+func (s *outgoingTransfer) handlePull(pull *peerpb.SnapshotPull, now time.Duration) {
 	s.deadline = now + transferTimeout
 	if pull.Sequence == 0 || pull.Sequence < s.pulledSequence || pull.Sequence > s.sentSequence+1 {
 		return
@@ -43,7 +46,7 @@ func (s *snapshotSender) handlePull(pull *peerpb.SnapshotPull, now time.Duration
 	s.readNextChunk()
 }
 
-func (s *snapshotSender) readNextChunk() {
+func (s *outgoingTransfer) readNextChunk() {
 	if s.isReading || s.hasSentLast || s.sentSequence == s.maxSequence {
 		return
 	}
@@ -51,7 +54,7 @@ func (s *snapshotSender) readNextChunk() {
 	sequence, isLast := s.sentSequence+1, false
 	chunk := &s.chunks[sequence%maxWindowChunkCount]
 	// All reads have one rank, since a receiver that is kept waiting gives up.
-	s.jobs.addJob(0, func() {
+	s.jobs.AddJob(0, func() {
 		*chunk, isLast = s.reader.appendChunk((*chunk)[:0], s.id, sequence, s.chunkBytes)
 	}, func() {
 		if s.isReading = false; s.isClosed {
@@ -65,7 +68,7 @@ func (s *snapshotSender) readNextChunk() {
 }
 
 // close releases the engine snapshot, after the read in progress. It must be the last call.
-func (s *snapshotSender) close() {
+func (s *outgoingTransfer) close() {
 	if s.isClosed = true; !s.isReading {
 		s.reader.view.Close()
 	}

@@ -1,17 +1,23 @@
-package partition
+// Package jobqueue runs the blocking jobs of an event loop, with bounded concurrency.
+package jobqueue
 
 import (
 	"slices"
 	"sort"
 )
 
-// jobQueue runs the blocking jobs of one loop outside it. The loop starts each
+// Queue runs the blocking jobs of one loop outside it. The loop starts each
 // job, so they take at most maxRunningCount cores, and fewer while the loop is behind.
-type jobQueue struct {
+type Queue struct {
 	// runInBackground runs a function outside the loop, and post runs one on it.
 	runInBackground, post         func(func())
 	maxRunningCount, runningCount int
 	waiting                       []queuedJob
+}
+
+// New returns a queue that runs its jobs with runInBackground, and reports their ends with post.
+func New(runInBackground, post func(func()), maxRunningCount int) *Queue {
+	return &Queue{runInBackground: runInBackground, post: post, maxRunningCount: maxRunningCount}
 }
 
 type queuedJob struct {
@@ -19,15 +25,15 @@ type queuedJob struct {
 	run, done func()
 }
 
-// addJob calls run outside the loop, and then done on the loop. Jobs start in the order
+// AddJob calls run outside the loop, and then done on the loop. Jobs start in the order
 // of rank, and those of one rank in the order of addition.
-func (q *jobQueue) addJob(rank uint64, run, done func()) {
+func (q *Queue) AddJob(rank uint64, run, done func()) {
 	index := sort.Search(len(q.waiting), func(index int) bool { return q.waiting[index].rank > rank })
 	q.waiting = slices.Insert(q.waiting, index, queuedJob{rank, run, done})
 	q.startJob()
 }
 
-func (q *jobQueue) startJob() {
+func (q *Queue) startJob() {
 	if len(q.waiting) == 0 || q.runningCount == q.maxRunningCount {
 		return
 	}

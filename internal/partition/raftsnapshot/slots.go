@@ -1,21 +1,38 @@
-package partition
+package raftsnapshot
 
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
-// snapshotSlots limits a node's outgoing snapshots to maxOutgoingCount. A released slot goes to
+// maxOutgoingCount and maxIncomingCount bound a node's transfers. A node that is
+// rebuilt has at least two senders, and an offer that it ignores costs offerTimeout.
+const (
+	maxOutgoingCount = 4
+	maxIncomingCount = 2 * maxOutgoingCount
+)
+
+// Slots limits the transfers of all loops of a node. A released outgoing slot goes to
 // the waiting receiver that holds the fewest, so one that is slow or ignores its offers cannot
 // keep them all. Equal receivers take turns, and so do the partitions of each.
 //
 // It is safe for concurrent use. Invariant: no request waits while a slot is free.
-type snapshotSlots struct {
+type Slots struct {
+	incomingCount atomic.Int32
+	grantSlot     func(partitionID, nodeID uint64)
+
 	mutex sync.Mutex
 	// holderIDs holds the receiver of each used slot.
 	holderIDs []uint64
 	queues    []slotQueue
 	isQueued  map[slotRequest]bool
+}
+
+// NewSlots returns free slots. grantSlot is called, on any loop, when a partition that has waited
+// to send to nodeID gets a slot. It must cause a call of Sender.StartTransfer or ReleaseSlot.
+func NewSlots(grantSlot func(partitionID, nodeID uint64)) *Slots {
+	return &Slots{grantSlot: grantSlot, isQueued: make(map[slotRequest]bool)}
 }
 
 type slotRequest struct{ partitionID, nodeID uint64 }
@@ -27,7 +44,7 @@ type slotQueue struct {
 }
 
 // acquireSlot takes a free slot, or queues request unless it is waiting already.
-func (s *snapshotSlots) acquireSlot(request slotRequest) (isAcquired bool) {
+func (s *Slots) acquireSlot(request slotRequest) (isAcquired bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.holderIDs) < maxOutgoingCount {
@@ -44,8 +61,15 @@ func (s *snapshotSlots) acquireSlot(request slotRequest) (isAcquired bool) {
 	return false
 }
 
-// releaseSlot frees a slot of nodeID. If isGranted, next now holds it.
-func (s *snapshotSlots) releaseSlot(nodeID uint64) (next slotRequest, isGranted bool) {
+// ReleaseSlot passes a slot for sending to nodeID to the next waiting partition, if any.
+func (s *Slots) ReleaseSlot(nodeID uint64) {
+	if next, isGranted := s.reassignSlot(nodeID); isGranted {
+		s.grantSlot(next.partitionID, next.nodeID)
+	}
+}
+
+// reassignSlot frees a slot of nodeID. If isGranted, next now holds it.
+func (s *Slots) reassignSlot(nodeID uint64) (next slotRequest, isGranted bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	index := slices.Index(s.holderIDs, nodeID)
@@ -62,7 +86,7 @@ func (s *snapshotSlots) releaseSlot(nodeID uint64) (next slotRequest, isGranted 
 	return next, true
 }
 
-func (s *snapshotSlots) countSlots(nodeID uint64) (count int) {
+func (s *Slots) countSlots(nodeID uint64) (count int) {
 	for _, id := range s.holderIDs {
 		if id == nodeID {
 			count++

@@ -1,4 +1,4 @@
-package partition
+package raftsnapshot
 
 import (
 	"bytes"
@@ -88,7 +88,7 @@ func readChunks(source engine.Engine, visit func(chunk []byte)) {
 	defer reader.view.Close()
 	var chunk []byte
 	for isLast := false; !isLast; visit(chunk) {
-		chunk, isLast = reader.appendChunk(chunk[:0], 1, 1, DefaultSettings().BulkBytes)
+		chunk, isLast = reader.appendChunk(chunk[:0], 1, 1, 256<<10)
 	}
 }
 

@@ -1,0 +1,71 @@
+package partition
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/partition/raftsnapshot"
+)
+
+// canReceiveSnapshot excludes a follower that is receiving one, or would ignore the offer.
+func (l *leader) canReceiveSnapshot(nodeID uint64) bool {
+	return !l.replica.outgoing.IsPeerReceiving(nodeID) && !l.worker.view[nodeID].IsDiskFull()
+}
+
+// offerSnapshot starts a transfer, unless the follower cannot receive it or it must wait for a slot.
+func (l *leader) offerSnapshot(nodeID uint64) (isOffered bool) {
+	if !l.canReceiveSnapshot(nodeID) {
+		return false
+	}
+	if !l.replica.outgoing.AcquireSlot(nodeID) {
+		return false
+	}
+	l.startOutgoingSnapshot(nodeID)
+	return true
+}
+
+// grantSnapshotSlot passes a slot for sending to nodeID to a waiting partition, on its loop.
+func (s *ReplicaStore) grantSnapshotSlot(partitionID, nodeID uint64) {
+	w := s.getWorker(partitionID)
+	w.loop.Post(func() {
+		if r := w.replicasByID[partitionID]; r == nil || r.leader == nil || !r.leader.useSnapshotSlot(nodeID) {
+			s.snapshotSlots.ReleaseSlot(nodeID)
+		}
+	})
+}
+
+// useSnapshotSlot starts a transfer that has waited for its slot, if the follower still needs it.
+func (l *leader) useSnapshotSlot(nodeID uint64) (isUsed bool) {
+	if !l.replica.descriptor.HasReplica(nodeID) || l.getSendPolicy(nodeID) != policyOpen || !l.canReceiveSnapshot(nodeID) || l.replica.outgoing.HasTransfer(nodeID) {
+		return false
+	}
+	f := l.getFollower(nodeID)
+	if f.nextIndex > l.replica.getRetainedBase() {
+		return false
+	}
+	f.isAwaitingSnapshot = true
+	l.startOutgoingSnapshot(nodeID)
+	return true
+}
+
+// startOutgoingSnapshot requires a slot.
+func (l *leader) startOutgoingSnapshot(nodeID uint64) {
+	w, r, window := l.worker, l.replica, l.getSendWindow(nodeID)
+	w.store.Flush()
+	message := &pb.Message{Type: pb.MsgSnap.Enum(), From: new(w.nodeID), To: new(nodeID), Term: new(l.replica.log.term)}
+	message.Snapshot, _ = raftStorage{r}.Snapshot()
+	r.outgoing.StartTransfer(raftsnapshot.Offer{
+		ToNodeID: nodeID, ToIncarnation: w.view[nodeID].Incarnation, Index: r.getAppliedIndex(), Partition: r.descriptor,
+		Message: api.MustMarshal(message), RecordChunk: window.bulkLimiter.recordCatchUp,
+	})
+	w.activateReplica(r)
+}
+
+// resumeReplication lets a leader probe nodeID again, after the end of a snapshot transfer.
+func (r *replica) resumeReplication(nodeID uint64) {
+	if l := r.leader; l != nil {
+		l.getFollower(nodeID).restartProbing()
+		l.getFollower(nodeID).needsHeartbeat = true
+		l.sendHeartbeats()
+	}
+}
