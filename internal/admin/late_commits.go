@@ -20,7 +20,7 @@ type participantVote struct {
 	partitionID   uint64
 }
 
-// lateRecord is a committed record on the partition holderID.
+// lateRecord is a committed or prepared record on the partition holderID.
 type lateRecord struct {
 	holderID uint64
 	record   *api.IncompleteTransaction
@@ -31,12 +31,16 @@ type lateCommits struct {
 	// votes holds the keys of records in insertion order, which keeps the calls deterministic.
 	votes   []participantVote
 	records map[participantVote][]lateRecord
+	// partitions holds the descriptors from after the resumptions.
+	partitions map[uint64]*api.Descriptor
 }
 
 // addRecord stores record under the vote of each participant that is in lossTimes.
 func (c *lateCommits) addRecord(holderID uint64, record *api.IncompleteTransaction, lossTimes map[uint64]int64) {
-	for _, partitionID := range record.Participants {
-		if lossTimes[partitionID] == 0 {
+	for index, partitionID := range record.Participants {
+		// The vote on a commit that follows the loss may still be pending.
+		mayBePending := record.State != api.CommittedState && api.GetLossCountAt(record, index) >= c.partitions[partitionID].GetLossCount()
+		if lossTimes[partitionID] == 0 || mayBePending {
 			continue
 		}
 		vote := participantVote{api.TransactionID(record.Id), partitionID}

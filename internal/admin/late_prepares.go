@@ -35,6 +35,7 @@ func (a *Admin) readLatePrepares(ctx context.Context, plan *RecoveryPlan) error 
 		if err != nil {
 			return err
 		}
+		commits.partitions = current.partitions
 		var lastErr error
 		for _, partition := range current.listPartitions() {
 			if isRead[partition.Id] {
@@ -63,7 +64,7 @@ func (a *Admin) readLatePrepares(ctx context.Context, plan *RecoveryPlan) error 
 }
 
 // readLateRecords reads the replicas of partitionID on nodeIDs. Of the transactions that listed lacks, it
-// adds those that started before a loss to the report, and the other commits to commits.
+// adds those that started before a loss to the report, and the other records to commits.
 func (a *Admin) readLateRecords(ctx context.Context, plan *RecoveryPlan, listed map[api.TransactionID]*IncompleteTransaction, commits *lateCommits, partitionID uint64, nodeIDs []uint64) error {
 	if len(nodeIDs) == 0 {
 		return fmt.Errorf("list the transactions of partition %d: no replica answers", partitionID)
@@ -77,7 +78,7 @@ func (a *Admin) readLateRecords(ctx context.Context, plan *RecoveryPlan, listed 
 				case listed[id] != nil:
 				case slices.ContainsFunc(record.Participants, precedesLoss):
 					plan.ensureTransaction(record).States[partitionID] = record.State
-				case record.State == api.CommittedState:
+				case record.State != api.DiscardedState:
 					commits.addRecord(partitionID, record, plan.pendingLossTimes)
 				}
 			}

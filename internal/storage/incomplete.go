@@ -30,7 +30,7 @@ func (p *Partition) ListIncomplete(request *api.ListIncomplete, hasLoss func(par
 	filter := incompleteFilter{p.id, p.State.LastSplit, request, hasLoss, &api.IncompleteTransactions{PurgedBefore: p.State.PurgedBefore, InheritedFrom: p.State.InheritedFrom, Clock: p.State.Clock}}
 	if len(request.Cursor) == 0 {
 		for prepared := range p.Prepared.All() {
-			filter.addUndecided(prepared.Record.Id, prepared.Record.Participants, api.PreparedState)
+			filter.addUndecided(prepared.Record.Id, prepared.Record, api.PreparedState)
 		}
 		for _, commit := range p.Outcomes.listInheritedCommits() {
 			// A commit on one partition lists no participants.
@@ -41,7 +41,7 @@ func (p *Partition) ListIncomplete(request *api.ListIncomplete, hasLoss func(par
 		}
 		for command := range unapplied {
 			if record := cmp.Or(command.GetPrepare(), command.GetCommit()); record != nil {
-				filter.addUndecided(record.Id, record.Participants, api.PreparedState)
+				filter.addUndecided(record.Id, record, api.PreparedState)
 			}
 		}
 	}
@@ -57,7 +57,7 @@ func (p *Partition) ListIncomplete(request *api.ListIncomplete, hasLoss func(par
 		case outcome.IsCommitted():
 			filter.addCommitted(id[:], outcome)
 		case outcome.IsLost():
-			filter.addUndecided(id[:], outcome.Participants, api.DiscardedState)
+			filter.addUndecided(id[:], outcome, api.DiscardedState)
 		}
 	})
 	if !isDone {
@@ -67,9 +67,9 @@ func (p *Partition) ListIncomplete(request *api.ListIncomplete, hasLoss func(par
 }
 
 // addUndecided takes a transaction that has no commit timestamp here.
-func (f *incompleteFilter) addUndecided(id []byte, participants []uint64, state string) {
-	if f.request.DescendantClock != nil || slices.ContainsFunc(participants, f.hasLoss) {
-		f.addRecord(id, participants, state)
+func (f *incompleteFilter) addUndecided(id []byte, list api.ParticipantList, state string) {
+	if f.request.DescendantClock != nil || slices.ContainsFunc(list.GetParticipants(), f.hasLoss) {
+		f.addRecord(id, list.GetParticipants(), state).LossCounts = list.GetLossCounts()
 	}
 }
 

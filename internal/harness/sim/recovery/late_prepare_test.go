@@ -33,3 +33,18 @@ func TestSecondReadFollowsMoveAndListsOnlyHalfPaymentOfFastClient(t *testing.T) 
 		s.RequireReportedStates(plan, laterID, nil)
 	})
 }
+
+func TestSecondReadListsPreparedPaymentOfFastClient(t *testing.T) {
+	t.Parallel()
+	sim.RunDisjointScript(t, func(s *sim.Script) {
+		id, commit, holder := loseVote(s, time.Hour)
+		plan := planRecovery(s)
+		s.RequireSuccess("read the records", s.Admin.ListIncompleteTransactions(s.NewContext(), plan))
+		outcomes := s.WithholdOutcomes(1)
+		holder.Rollback()
+		s.RequireSuccess("commit", s.WaitForTask("commit", commit))
+		s.RequireSuccess("recover", s.Admin.RecoverPartitions(s.NewContext(), plan))
+		s.Network.RemoveFilter(outcomes)
+		s.RequireReportedStates(plan, id, map[uint64]string{1: "prepared"})
+	})
+}
