@@ -60,6 +60,8 @@ type Client struct {
 	// background bounds the client's background tasks, and ends in Close.
 	background     context.Context
 	stopBackground context.CancelFunc
+
+	unanswered unansweredStatements
 }
 
 // Connect contacts the cluster. It fails once every endpoint has failed, or when

@@ -11,7 +11,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/platform"
 )
 
-// A detached transaction has no state in a Client. Each call resumes it from a
+// A detached transaction needs no state in a Client. Each call resumes it from a
 // Token, and an earlier or later call may be running in another process. So:
 //
 //   - No call knows that the commit has not been sent. Only the home partition
@@ -77,9 +77,15 @@ func (c *Client) ExecuteDetached(ctx context.Context, token Token, statement *ap
 	// The digest keeps a different statement from passing as a resent one, whose
 	// writes a partition would skip. The lowest bit is left to the commit.
 	digest := crc32.Checksum(api.MustMarshal(statement), tokenChecksumTable)
-	t.sequence = (t.sequence>>api.StatementNumberShift+1)<<api.StatementNumberShift | uint64(digest&^1)
+	sequence := (t.sequence>>api.StatementNumberShift+1)<<api.StatementNumberShift | uint64(digest&^1)
+	if c.unanswered.isOmitted(t.id, t.sequence, sequence) {
+		return nil, nil, c.RefuseDetached(ctx, token, errStatementChanged)
+	}
+	t.sequence = sequence
+	c.unanswered.addStatement(t.id, sequence)
 	result, err := t.executeDetached(ctx, statement)
 	if err == nil {
+		c.unanswered.removeStatement(t.id, sequence)
 		if token, err = t.encodeToken(); err == nil {
 			if t.isResultDiscarded {
 				return nil, nil, &platform.DiscardedResultError{ByteCount: t.resultBytes + len(token)}
@@ -90,6 +96,9 @@ func (c *Client) ExecuteDetached(ctx context.Context, token Token, statement *ap
 	if _, isOverloaded := errors.AsType[*OverloadedError](err); !isOverloaded {
 		if err = t.settleOutcome(ctx, err); err == nil {
 			err = ErrCommitted
+		}
+		if t.outcome != nil {
+			c.unanswered.removeStatement(t.id, sequence)
 		}
 	}
 	return nil, nil, err
@@ -180,6 +189,9 @@ func (c *Client) CommitDetached(ctx context.Context, token Token, operations ...
 	}
 	if _, err := t.validateOperations(operations); err != nil {
 		return c.RefuseDetached(ctx, token, err)
+	}
+	if c.unanswered.isOmitted(t.id, t.sequence, t.sequence+1) {
+		return c.RefuseDetached(ctx, token, errStatementChanged)
 	}
 	t.sequence++
 	t.commitDigest = computeCommitDigest(t.sequence, operations)

@@ -14,11 +14,13 @@ import (
 func splitAfterUnansweredStatement(s *sim.Script, statement *api.Statement) client.Token {
 	_, token, err := s.Store.ExecuteDetached(s.NewContext(), s.BeginAtFirstKey(), sim.NewPutsStatement("earlier", sim.FirstKey, sim.SecondKey))
 	s.RequireSuccess("execute", err)
+	// The gateway that sends the later calls must not know of the statement.
+	otherGateway := s.Control.ConnectClient(s.GetClientConfig())
 	lost := s.Network.AddFilter(false, func(p *sim.Packet) bool {
 		request, _ := p.Message.(*api.Request)
 		return request.GetPartitionId() == 1
 	})
-	_, _, err = s.Store.ExecuteDetached(s.Control.NewTimeoutContext(50*time.Millisecond), token, statement)
+	_, _, err = otherGateway.ExecuteDetached(s.Control.NewTimeoutContext(50*time.Millisecond), token, statement)
 	s.Require(err != nil, "the statement succeeded, expected a timeout")
 	s.Network.RemoveFilter(lost)
 	s.SplitAtKey([]byte("p"))

@@ -12,11 +12,13 @@ import (
 
 // commitAfterAbandonedStatement lets a statement reach partition 2 but not the home, and continues from token without it.
 func commitAfterAbandonedStatement(s *sim.Script, token client.Token) error {
+	// The gateway that sends the later calls must not know of the statement.
+	otherGateway := s.Control.ConnectClient(s.GetClientConfig())
 	lost := s.Network.AddFilter(false, func(p *sim.Packet) bool {
 		request, _ := p.Message.(*api.Request)
 		return request.GetPartitionId() == 1
 	})
-	_, _, err := s.Store.ExecuteDetached(s.Control.NewTimeoutContext(50*time.Millisecond), token, sim.NewPutsStatement("abandoned", sim.FirstKey, sim.SecondKey))
+	_, _, err := otherGateway.ExecuteDetached(s.Control.NewTimeoutContext(50*time.Millisecond), token, sim.NewPutsStatement("abandoned", sim.FirstKey, sim.SecondKey))
 	s.Require(err != nil, "the statement succeeded, expected a timeout")
 	s.Network.RemoveFilter(lost)
 	for _, key := range []string{"b", "y"} {

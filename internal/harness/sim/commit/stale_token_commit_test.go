@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -31,8 +32,8 @@ func TestCommitsWithDifferentTokensDoNotMix(t *testing.T) {
 	})
 }
 
-// Expected to fail: the transaction must abort, as it does if one partition receives both statements.
-func TestKnownIssueChangedUnansweredStatementIsNotDetected(t *testing.T) {
+// No partition receives both statements.
+func TestGatewayRefusesChangedUnansweredStatement(t *testing.T) {
 	t.Parallel()
 	sim.RunScriptSeeds(t, sim.NewScriptConfig(), 1, func(s *sim.Script) {
 		firstToken := s.BeginAtFirstKey()
@@ -45,12 +46,11 @@ func TestKnownIssueChangedUnansweredStatementIsNotDetected(t *testing.T) {
 		s.Require(err != nil, "the first statement succeeded, expected a timeout")
 		s.Network.RemoveFilter(homeRequests)
 		s.Require(s.CheckNoTransactions(s.LocatePartition(2)) != nil, "partition 2 has no transaction, expected that of the first statement")
-		_, token, err := s.Store.ExecuteDetached(s.NewContext(), firstToken, sim.NewPutsStatement("credit", sim.FirstKey))
-		if err == nil {
-			err = s.Store.CommitDetached(s.NewContext(), token)
-		}
-		s.ExpectKnownIssue(err == nil, err)
-		s.RequireValue(s.Store, sim.FirstKey, "credit")
+		_, _, err = s.Store.ExecuteDetached(s.NewContext(), firstToken, sim.NewPutsStatement("credit", sim.FirstKey))
+		s.Require(errors.As(err, new(*client.InvalidError)), "the changed statement returned %v, expected a refusal", err)
+		err = s.Store.CommitDetached(s.NewContext(), firstToken, client.Put(sim.FirstKey, []byte("credit")))
+		s.Require(err != nil, "the commit succeeded, expected an error")
+		s.RequireValue(s.Store, sim.FirstKey, "")
 		s.RequireValue(s.Store, sim.SecondKey, "")
 	})
 }

@@ -40,8 +40,7 @@ func runLossCountSeed(seed uint64, trace io.Writer) sim.Result {
 	return sim.RunScenario(seed, trace, func(c *sim.Cluster) {
 		config := sim.NewScriptConfig()
 		config.NodeCount = 6
-		c.StartNodes(config)
-		s := &sim.Script{Cluster: c, Store: c.Control.ConnectClient(c.GetClientConfig()), Admin: c.Control.ConnectAdmin()}
+		s := startScript(c, config)
 		for range c.DrawInt(1, 2) {
 			(&lossRun{s, uint64(c.DrawInt(1, 2))}).runPaymentsAcrossLoss()
 		}

@@ -42,6 +42,8 @@ var plantedScenarios = []struct {
 	{"TestReelectionSeeds", runReelectionSeed, plantedReelectionBugs},
 	{"TestResentCommitSeeds", runResentCommitSeed, plantedResentCommitBugs},
 	{"TestLossCountSeeds", runLossCountSeed, plantedLossCountBugs},
+	{"TestListedReaderSeeds", runListedReaderSeed, plantedListingBugs},
+	{"TestChangedStatementSeeds", runChangedStatementSeed, plantedStatementBugs},
 	{"TestMistakeSeeds", runMistakeSeed, plantedMarkBugs},
 	{"TestPurgeSeeds", runPurgeSeed, plantedPurgeBugs},
 	{"TestSnapshotOrderSeeds", runSnapshotOrderSeed, plantedCutBugs},

@@ -8,7 +8,7 @@ var plantedLossCountBugs = []plantedBug{
 	}}},
 	{"preparing beside a lost vote", "txn/loss_counts.go", []replacement{{
 		"api.GetLossCountAt(commit, index) < route.Partition.GetLossCount()",
-		"false",
+		"index < 0",
 	}}},
 	{"an abort for a query with a stale loss count", "txn/loss_counts.go", []replacement{{
 		"m.isLossCountStale(*status.LossCount)",
@@ -25,5 +25,29 @@ var plantedLossCountBugs = []plantedBug{
 	{"an abort for another cluster's ID", "txn/foreign.go", []replacement{{
 		" || m.lacksClusterTag(id)",
 		"",
+	}}},
+}
+
+// plantedListingBugs need a failover between a listing and a read-only commit.
+var plantedListingBugs = []plantedBug{
+	{"an unrecorded commit of a rebuilt reader", "txn/statement.go", []replacement{{
+		"c.isIDListed = true",
+		"",
+	}}},
+	{"an unrecorded commit after a resent first statement", "../client/commit.go", []replacement{{
+		"!p.needsFence && ",
+		"",
+	}}},
+}
+
+// plantedStatementBugs need a gateway caller that abandons an unanswered statement.
+var plantedStatementBugs = []plantedBug{
+	{"ignoring another statement with the same number", "txn/statement.go", []replacement{{
+		"api.AreStatementsInConflict(header.Sequence, c.sequence)",
+		"false",
+	}}},
+	{"ignoring a statement that the token omits", "txn/statement.go", []replacement{{
+		"c.hasStatementUnknownTo(header))",
+		"false)",
 	}}},
 }
