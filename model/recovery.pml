@@ -11,6 +11,12 @@
  * disk once it has completed a recovery. A recovery count is one bit: whether it is above
  * that of the copy. With RESTARTS_ONLY, no disk is lost, and no replica may be marked.
  *
+ * With COPIES, the disks of nodes 0 and 1 may be replaced by file-level copies, current or without the entry.
+ * The operator confirms only a current copy, whose original may itself have lost data.
+ *
+ * With DROPPED_TAILS, any restart may drop a torn write, and one of node 0 the acknowledged entry.
+ * With RESTARTS_ONLY too, all dropped writes are torn, and no recovery may be blocked.
+ *
  * Macros named BUG_* plant one bug each.
  */
 
@@ -21,12 +27,17 @@ typedef Replica {
 	bit has_state;
 	bit has_entry;
 	bit is_marked;     /* durable */
+	bit is_unconfirmed_copy; /* durable; the only cause of is_marked */
+	bit is_outdated_copy;    /* known only to the operator */
+	bit has_dropped_tail;    /* durable */
 	bit is_recovering;
 	bit is_in_second_round;
 	bit is_confirmed[2]; /* the reply is of the second round */
 	bit known_count;     /* of node 0; durable */
 	bit has_reply[2];
 	bit reply_marked[2];
+	bit reply_dropped_tail[2];
+	bit reply_unrecovered[2]; /* marked and recovering */
 	bit reply_entry[2] /* the floor */
 }
 
@@ -41,6 +52,7 @@ mtype copy_phase = COPIED;
 #else
 mtype copy_phase = NO_COPY;
 #endif
+bit is_entry_last_write; /* of node 0 */
 bit own_count; /* of node 0; durable */
 
 #define self replica[n]
@@ -48,10 +60,19 @@ bit own_count; /* of node 0; durable */
 #define is_running(n) (!replica[n].is_recovering)
 #define can_vote(n, candidate) (is_running(n) && (replica[candidate].has_entry || !replica[n].has_entry && !get_floor(n)))
 
+#define dropped_tail_count ((self.has_dropped_tail && !self.is_marked) + self.reply_dropped_tail[0] + self.reply_dropped_tail[1])
+#ifdef BUG_DROPPED_TAIL_IGNORED
+#define may_lack_tail false
+#elif defined(BUG_DROPPED_TAIL_IS_LOSS)
+#define may_lack_tail (dropped_tail_count > 1)
+#else
+#define may_lack_tail (dropped_tail_count > 0 && (self.is_marked || self.reply_unrecovered[0] || self.reply_unrecovered[1]))
+#endif
+
 #ifdef BUG_MARKS_IGNORED
 #define has_lost_voters false
 #else
-#define has_lost_voters (self.is_marked + self.reply_marked[0] + self.reply_marked[1] > 1)
+#define has_lost_voters (self.is_marked + self.reply_marked[0] + self.reply_marked[1] > 1 || may_lack_tail)
 #endif
 
 #ifdef BUG_SNAPSHOT_CLEARS_MARK
@@ -63,7 +84,8 @@ bit own_count; /* of node 0; durable */
 #ifdef BUG_MARKED_FLOOR_LOWERED
 #define keeps_floor(peer, k) false
 #else
-#define keeps_floor(peer, k) ((self.is_marked || n == 0 && replica[peer].known_count > own_count) && replica[peer].is_marked && !replica[peer].reply_marked[k])
+#define keeps_floor(peer, k) ((self.is_marked || n == 0 && replica[peer].known_count > own_count) && \
+	(replica[peer].is_marked || replica[peer].has_dropped_tail) && !replica[peer].reply_marked[k])
 #endif
 
 #ifdef BUG_COUNT_NOT_CONFIRMED
@@ -95,6 +117,10 @@ inline restart() {
 #endif
 	self.has_reply[0] = 0; self.reply_marked[0] = 0; self.reply_entry[0] = 0;
 	self.has_reply[1] = 0; self.reply_marked[1] = 0; self.reply_entry[1] = 0;
+	self.reply_dropped_tail[0] = 0; self.reply_unrecovered[0] = 0;
+	self.reply_dropped_tail[1] = 0; self.reply_unrecovered[1] = 0;
+	/* A start seals the log. */
+	is_entry_last_write = is_entry_last_write && n != 0;
 #ifdef BUG_MARK_NOT_DURABLE
 	self.is_marked = !self.has_state;
 #endif
@@ -125,19 +151,56 @@ inline exchange(k) {
 	self.has_reply[k] = 1;
 	self.is_confirmed[k] = self.is_in_second_round;
 	self.reply_marked[k] = replica[other(n, k)].is_marked;
+#ifdef DROPPED_TAILS
+	self.reply_dropped_tail[k] = replica[other(n, k)].has_dropped_tail && !replica[other(n, k)].is_marked;
+	self.reply_unrecovered[k] = replica[other(n, k)].is_marked && replica[other(n, k)].is_recovering;
+	/* The peer syncs the count of the second round. */
+	is_entry_last_write = is_entry_last_write && !(other(n, k) == 0 && self.is_in_second_round);
+#endif
 	self.reply_entry[k] = replica[other(n, k)].has_entry
+}
+
+inline write_entry(value) {
+#ifdef DROPPED_TAILS
+	is_entry_last_write = is_entry_last_write || n == 0 && value > self.has_entry;
+#endif
+	self.has_entry = value
+}
+
+inline start_on_copy() {
+#ifdef BUG_CONFIRMATION_CLEARS_ANY_MARK
+	self.is_unconfirmed_copy = 1;
+#else
+	self.is_unconfirmed_copy = self.is_unconfirmed_copy || !self.is_marked;
+#endif
+#ifndef BUG_FILE_IDENTITY_IGNORED
+	self.is_marked = 1;
+#endif
+	restart()
 }
 
 proctype node(byte n) {
 end:
 	do
 	:: d_step { restart() }
+#ifdef DROPPED_TAILS
+	:: d_step { self.has_dropped_tail = 1; restart() }
+#endif
 #ifdef RESTARTS_ONLY
-	:: assert(!self.is_marked)
+	:: assert(!self.is_marked && !has_lost_voters)
 #else
+#ifdef DROPPED_TAILS
+	:: d_step { n == 0 && is_entry_last_write -> self.has_entry = 0; self.has_dropped_tail = 1; restart() }
+#endif
+#ifdef COPIES
+	:: d_step { n != 2 -> start_on_copy() }
+	:: d_step { n != 2 -> self.has_entry = 0; self.is_outdated_copy = 1; start_on_copy() }
+	:: d_step { self.is_unconfirmed_copy && !self.is_outdated_copy -> self.is_unconfirmed_copy = 0; self.is_marked = 0; restart() }
+#endif
 	:: d_step {
 		n != 0 || copy_phase == NO_COPY ->
 		self.has_state = 0; self.has_entry = 0; self.is_marked = 1; self.known_count = 0;
+		self.is_unconfirmed_copy = 0; self.is_outdated_copy = 0; self.has_dropped_tail = 0;
 		restart()
 	}
 	:: d_step {
@@ -156,6 +219,7 @@ end:
 	:: d_step {
 		can_advance && self.is_in_second_round && has_confirmations ->
 		self.is_recovering = 0; self.is_in_second_round = 0; self.is_confirmed[0] = 0; self.is_confirmed[1] = 0;
+		self.reply_dropped_tail[0] = 0; self.reply_dropped_tail[1] = 0; self.reply_unrecovered[0] = 0; self.reply_unrecovered[1] = 0;
 		if :: n == 0 && copy_phase == COPIED && own_count -> copy_phase = OUTDATED :: else fi
 	}
 	:: d_step {
@@ -164,7 +228,7 @@ end:
 		set_leader(n)
 	}
 	/* Only the first leader proposes the entry, since a later one would propose another. */
-	:: d_step { leader == n && !is_acknowledged && !self.has_entry && counted[n] -> self.has_entry = 1 }
+	:: d_step { leader == n && !is_acknowledged && !self.has_entry && counted[n] -> write_entry(1) }
 	/* A snapshot may precede the entry. */
 	:: d_step {
 		leader != NOBODY && is_running(n) && !self.has_state ->
@@ -173,10 +237,13 @@ end:
 	}
 	:: d_step {
 		leader != NOBODY && leader != n && is_running(n) && self.has_state ->
-		self.has_entry = replica[leader].has_entry;
+		write_entry(replica[leader].has_entry);
 		counted[n] = self.has_entry
 	}
-	:: d_step { is_running(n) && self.is_marked && has_caught_up -> self.is_marked = 0 }
+	:: d_step {
+		is_running(n) && (self.is_marked || self.has_dropped_tail) && has_caught_up ->
+		self.is_marked = 0; self.is_unconfirmed_copy = 0; self.is_outdated_copy = 0; self.has_dropped_tail = 0
+	}
 	:: d_step { leader == n && self.has_entry && (counted[other(n, 0)] || counted[other(n, 1)]) -> is_acknowledged = 1 }
 	od
 }
