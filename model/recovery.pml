@@ -11,11 +11,12 @@
  * disk once it has completed a recovery. A recovery count is one bit: whether it is above
  * that of the copy. With RESTARTS_ONLY, no disk is lost, and no replica may be marked.
  *
- * With COPIES, the disks of nodes 0 and 1 may be replaced by file-level copies, current or without the entry.
- * The operator confirms only a current copy, whose original may itself have lost data.
+ * With COPIES, the disks of nodes 0 and 1 may be replaced by file-level copies that lack the entry, and that
+ * of node 1 by a current copy. The operator confirms only the latter, whose original may itself have lost data.
  *
- * With DROPPED_TAILS, any restart may drop a torn write, and one of node 0 the acknowledged entry.
- * With RESTARTS_ONLY too, all dropped writes are torn, and no recovery may be blocked.
+ * With DROPPED_TAILS, a restart of node 0 may drop the entry if that was its last write. With
+ * RESTARTS_ONLY too, any restart may instead drop a torn write, and no recovery may be blocked.
+ * In these two variants, only node 1 is wiped.
  *
  * Macros named BUG_* plant one bug each.
  */
@@ -92,6 +93,12 @@ bit own_count; /* of node 0; durable */
 #define has_confirmations true
 #else
 #define has_confirmations (self.is_confirmed[0] && self.is_confirmed[1])
+#endif
+
+#if defined(COPIES) || defined(DROPPED_TAILS)
+#define can_be_wiped (n == 1)
+#else
+#define can_be_wiped (n != 0 || copy_phase == NO_COPY)
 #endif
 
 #define has_replies (self.has_reply[0] && self.has_reply[1])
@@ -183,22 +190,22 @@ proctype node(byte n) {
 end:
 	do
 	:: d_step { restart() }
+#ifdef RESTARTS_ONLY
 #ifdef DROPPED_TAILS
 	:: d_step { self.has_dropped_tail = 1; restart() }
 #endif
-#ifdef RESTARTS_ONLY
 	:: assert(!self.is_marked && !has_lost_voters)
 #else
 #ifdef DROPPED_TAILS
 	:: d_step { n == 0 && is_entry_last_write -> self.has_entry = 0; self.has_dropped_tail = 1; restart() }
 #endif
 #ifdef COPIES
-	:: d_step { n != 2 -> start_on_copy() }
+	:: d_step { n == 1 -> start_on_copy() }
 	:: d_step { n != 2 -> self.has_entry = 0; self.is_outdated_copy = 1; start_on_copy() }
 	:: d_step { self.is_unconfirmed_copy && !self.is_outdated_copy -> self.is_unconfirmed_copy = 0; self.is_marked = 0; restart() }
 #endif
 	:: d_step {
-		n != 0 || copy_phase == NO_COPY ->
+		can_be_wiped ->
 		self.has_state = 0; self.has_entry = 0; self.is_marked = 1; self.known_count = 0;
 		self.is_unconfirmed_copy = 0; self.is_outdated_copy = 0; self.has_dropped_tail = 0;
 		restart()

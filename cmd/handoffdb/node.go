@@ -12,7 +12,7 @@ import (
 
 func init() {
 	command := &cobra.Command{Use: "node", Short: "Inspect, drain and remove nodes"}
-	command.AddCommand(newNodeListCommand(), newDecommissionCommand(),
+	command.AddCommand(newNodeListCommand(), newDecommissionCommand(), newConfirmCopyCommand(),
 		newNodeChangeCommand("drain", "Hand all of a node's leaderships to other nodes, and take none until undrain", (*admin.Admin).DrainForStop),
 		newNodeChangeCommand("undrain", "Let a drained node lead partitions again", (*admin.Admin).Undrain))
 	addRequestCommand(command)

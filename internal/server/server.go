@@ -68,13 +68,14 @@ type Server struct {
 	// directory must stay reachable, or the collector would release its lock.
 	directory *datadir.Directory
 	// credentials is nil without TLS.
-	credentials *security.NodeCredentials
-	acceptor    transport.Acceptor
-	store       *engine.Pebble
-	log         *wal.Log
-	network     *transport.Network
-	successors  successorSet
-	gate        *clusterGate
+	credentials  *security.NodeCredentials
+	acceptor     transport.Acceptor
+	store        *engine.Pebble
+	log          *wal.Log
+	diskEvidence nodeenv.DiskEvidence
+	network      *transport.Network
+	successors   successorSet
+	gate         *clusterGate
 	// waiting is set while the node has no data.
 	waiting atomic.Pointer[waitingNode]
 	// gateway is nil without a GatewayAddress.
@@ -230,8 +231,10 @@ func (s *Server) startNode(ctx context.Context) (err error) {
 	}
 	files.fatal = s.exitOnError
 	runtime := newRuntime(disk)
-	s.node, err = node.New(s.config.Node,
-		nodeenv.Environment{Runtime: runtime, Network: s.network, Log: s.log, Files: files, Engine: store, Logger: s.logger, InputLag: s.inputLag})
+	s.node, err = node.New(s.config.Node, nodeenv.Environment{
+		Runtime: runtime, Network: s.network, Log: s.log, Files: files, Engine: store, Logger: s.logger, InputLag: s.inputLag,
+		DiskEvidence: s.diskEvidence, ClearDiskEvidence: s.clearDiskEvidence,
+	})
 	if err != nil {
 		return err
 	}
@@ -239,6 +242,7 @@ func (s *Server) startNode(ctx context.Context) (err error) {
 	runtime.start()
 	s.isReady.Store(true)
 	go disk.reclaimSpace(s.node, store)
+	go s.touchOriginPeriodically()
 	go s.runController()
 	go s.runDiscovery()
 	go s.recordActivity()

@@ -60,6 +60,7 @@ func (s *Server) openLog(store engine.Getter, disk *diskMonitor) error {
 		Fatal: s.exitOnError, HandleNoSpace: disk.HandleNoSpace, TruncationBytes: int(s.config.Node.Settings.CheckpointBytes),
 		MustExist: hasState, MustBeWhole: hasState && storage.LoadClusterRecord(store).GetClusterIdentity() != "",
 		MustBeEmpty: !hasState, SyncMarker: marker,
+		HandleTail: func(tail wal.Tail) error { return s.recordDiskEvidence(tail, hasState, disk) },
 	})
 	if errors.Is(err, wal.ErrNotEmpty) {
 		return fmt.Errorf("%s holds a log, but %s is empty: restore it, or empty the whole data directory", s.directory.GetLogPath(), s.directory.GetStatePath())

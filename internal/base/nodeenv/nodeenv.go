@@ -20,4 +20,19 @@ type Environment struct {
 	Logger  *slog.Logger
 	// InputLag covers the readers of all clients. It is nil if they never pause.
 	InputLag *inputlag.Meter
+	// DiskEvidence is what the replicas have yet to log.
+	DiskEvidence DiskEvidence
+	// ClearDiskEvidence is called once they have, unless DiskEvidence is zero. It may block on the disk.
+	ClearDiskEvidence func()
+}
+
+// DiskEvidence is what a data directory shows, outside the log's records, about writes that it may
+// lack. Each start gets it again until Environment.ClearDiskEvidence is called.
+type DiskEvidence struct {
+	// IsCopy is set if the files are copies, and so may be outdated.
+	IsCopy bool `json:"is_copy,omitempty"`
+	// IsConfirmed is set in place of IsCopy once an operator has declared the files current.
+	IsConfirmed bool `json:"is_confirmed,omitempty"`
+	// HasDroppedTail is set if the log's last write was invalid: torn, or damaged after its sync.
+	HasDroppedTail bool `json:"has_dropped_tail,omitempty"`
 }

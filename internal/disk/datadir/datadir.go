@@ -157,16 +157,23 @@ func (d *Directory) acquireLock() error {
 	}
 }
 
+func readIdentity(path string) (stored identity, err error) {
+	content, err := os.ReadFile(filepath.Join(path, identityFile))
+	if err != nil {
+		return stored, err
+	}
+	if err := json.Unmarshal(content, &stored); err != nil {
+		return stored, fmt.Errorf("%s is damaged: %w", identityFile, err)
+	}
+	return stored, nil
+}
+
 func (d *Directory) checkIdentity(expected identity) error {
-	content, err := os.ReadFile(filepath.Join(d.path, identityFile))
+	stored, err := readIdentity(d.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return d.createIdentity(expected)
 	} else if err != nil {
 		return err
-	}
-	var stored identity
-	if err := json.Unmarshal(content, &stored); err != nil {
-		return fmt.Errorf("%s is damaged: %w", identityFile, err)
 	}
 	if stored.FormatVersion < minFormatVersion || stored.FormatVersion > maxFormatVersion {
 		return fmt.Errorf("%s: format version is %d, but this build supports %d to %d", identityFile, stored.FormatVersion, minFormatVersion, maxFormatVersion)

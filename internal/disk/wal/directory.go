@@ -148,9 +148,9 @@ func (d logDirectory) renameFile(oldPath, newPath string) error {
 // into an empty segment of at least capacity bytes. It returns errClosed if
 // stop is closed meanwhile.
 func (d logDirectory) prepareSegment(spareSequence, sequence uint64, capacity int, stop <-chan struct{}) (*openSegment, error) {
-	var saltBytes [8]byte
-	_, _ = rand.Read(saltBytes[:]) // never fails
-	salt := binary.LittleEndian.Uint64(saltBytes[:])
+	var randomBytes [saltBytes]byte
+	_, _ = rand.Read(randomBytes[:]) // never fails
+	salt := binary.LittleEndian.Uint64(randomBytes[:])
 	file, err := d.openForWriting(spareSequence, spareSuffix)
 	if err != nil {
 		return nil, err

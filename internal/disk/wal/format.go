@@ -22,6 +22,9 @@ import (
 // in a recycled file nor the bytes of a record can pass as a group header. A
 // group's position is the padded size of all groups before it, in any segment.
 //
+// The last group of a full segment is empty, and has continuationFlag as the first byte of its
+// padding. Builds before the cluster's format version 4 neither write nor read that byte.
+//
 // Builds of the cluster's format versions 1 and 2 ignore the capacity and its
 // CRC, and write zeros there.
 const (
@@ -32,6 +35,8 @@ const (
 	capacityFieldBytes = 12
 	groupHeaderBytes   = 32
 	checksumBytes      = 4
+	saltBytes          = 8
+	continuationFlag   = 1
 )
 
 var (
@@ -126,6 +131,16 @@ func decodeGroupHeader(data []byte, salt uint64) (groupHeader, bool) {
 		payloadBytes:    binary.LittleEndian.Uint64(data[16:]),
 		payloadChecksum: binary.LittleEndian.Uint32(data[24:]),
 	}, true
+}
+
+// hasGroupRemnant reports whether data starts with what was written as a group header for salt:
+// either the salt or all the rest of the header is intact.
+func hasGroupRemnant(data []byte, salt uint64) bool {
+	if len(data) < groupHeaderBytes {
+		return false
+	}
+	repaired := append(binary.LittleEndian.AppendUint64(nil, salt), data[saltBytes:groupHeaderBytes]...)
+	return binary.LittleEndian.Uint64(data) == salt || hasValidChecksum(repaired)
 }
 
 // decodePayload returns the payload of the group at the start of data, and

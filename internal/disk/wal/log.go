@@ -1,14 +1,3 @@
-// Package wal is a node's write-ahead log: opaque records in segment files,
-// made durable by group commit.
-//
-// One goroutine writes and syncs everything appended since its last sync.
-// Another prepares the next segment, so that the writer only overwrites
-// allocated blocks and never waits for a directory. Open drops a torn final
-// group and refuses any other damage.
-//
-// A Log is safe for concurrent use. Append does not block, so the caller must
-// bound the bytes that it has in flight. Callbacks run on the writer goroutine
-// and must not block.
 package wal
 
 import (
@@ -17,8 +6,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -39,6 +30,9 @@ type Options struct {
 	// HandleNoSpace, if set, is told when a new segment does not fit on the disk.
 	// The log then extends the current one, and tries again.
 	HandleNoSpace func(error)
+	// HandleTail, if set, is told how the log ends, after all checks and before Open changes a file.
+	// It must save what has to outlast a crash, since Open then overwrites the tail. Its error fails Open.
+	HandleTail func(Tail) error
 	// MustExist makes Open return ErrIncomplete instead of starting a new log, and refuse a
 	// segment that is shorter than it was created.
 	MustExist bool
@@ -55,8 +49,9 @@ type Options struct {
 	TruncationBytes int
 
 	// Tests replace these.
-	fileSystem   vfs.FS
-	segmentBytes int
+	fileSystem       vfs.FS
+	segmentBytes     int
+	trailerSyncDelay time.Duration
 }
 
 func (o Options) applyDefaults() Options {
@@ -66,6 +61,10 @@ func (o Options) applyDefaults() Options {
 	if o.HandleNoSpace == nil {
 		o.HandleNoSpace = func(error) {}
 	}
+	if o.HandleTail == nil {
+		o.HandleTail = func(Tail) error { return nil }
+	}
+	o.trailerSyncDelay = cmp.Or(o.trailerSyncDelay, defaultTrailerSyncDelay)
 	o.fileSystem = cmp.Or(o.fileSystem, vfs.Default)
 	o.segmentBytes = cmp.Or(o.segmentBytes, getSegmentBytes(o.TruncationBytes))
 	return o
@@ -87,6 +86,8 @@ type Log struct {
 	writeError error
 	trailer    []byte
 	hasTrailer bool
+	// idleTimer runs from the last sync of records, and calls requestTrailerSync.
+	idleTimer *time.Timer
 	// position is the end of the last durable group.
 	position atomic.Uint64
 
@@ -94,6 +95,8 @@ type Log struct {
 	// hasWork wakes the writer.
 	hasWork sync.Cond
 	pending pendingGroup
+	// isTrailerSyncDue is set by idleTimer.
+	isTrailerSyncDue bool
 	// isClosed is set by Close and by a failed group.
 	isClosed bool
 	// fullSegments are the segments before the one with the latest durable
@@ -202,13 +205,21 @@ func (l *Log) markClosed() {
 
 // runWriter commits groups until the log is closed or a write fails.
 func (l *Log) runWriter() {
+	l.idleTimer = time.AfterFunc(math.MaxInt64, l.requestTrailerSync)
+	defer l.idleTimer.Stop()
 	var group pendingGroup
 	for {
-		if group = l.exchangeGroup(group); len(group.callbacks) == 0 {
+		var isClosed bool
+		switch group, isClosed = l.exchangeGroup(group); {
+		case len(group.callbacks) > 0:
+			if group.data, l.writeError = l.writeGroup(group.data); l.writeError == nil {
+				l.writeError = l.recordSync()
+			}
+		case isClosed:
 			return
-		}
-		if group.data, l.writeError = l.writeGroup(group.data); l.writeError == nil {
-			l.writeError = l.recordSync()
+		default:
+			// Only this goroutine syncs the file, since the kernel reports a failed write to one caller.
+			l.writeError = l.active.file.SyncData()
 		}
 		if l.writeError != nil {
 			l.markClosed()
@@ -224,8 +235,8 @@ func (l *Log) runWriter() {
 }
 
 // exchangeGroup waits for records and returns them, leaving the buffers of
-// previous for the next ones. The result is empty once the log is closed.
-func (l *Log) exchangeGroup(previous pendingGroup) pendingGroup {
+// previous for the next ones. The group is empty once the log is closed, or if the trailer's sync is due.
+func (l *Log) exchangeGroup(previous pendingGroup) (group pendingGroup, isClosed bool) {
 	if cap(previous.data) > maxRetainedBufferBytes {
 		previous.data = nil
 	}
@@ -234,12 +245,13 @@ func (l *Log) exchangeGroup(previous pendingGroup) pendingGroup {
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for len(l.pending.callbacks) == 0 && !l.isClosed {
+	for len(l.pending.callbacks) == 0 && !l.isClosed && !l.isTrailerSyncDue {
 		l.hasWork.Wait()
 	}
-	group := l.pending
-	l.pending = empty
-	return group
+	group, l.pending, l.isTrailerSyncDue = l.pending, empty, false
+	// A slow sync must not count as idle time.
+	l.idleTimer.Stop()
+	return group, l.isClosed
 }
 
 // writeGroup makes group durable at the end of the log, and returns its buffer.
@@ -251,6 +263,7 @@ func (l *Log) writeGroup(group []byte) ([]byte, error) {
 		case next := <-l.nextSegment:
 			// The trailer may have reached the disk, so the next segment cannot reuse its position.
 			if l.hasTrailer {
+				l.trailer[groupHeaderBytes] = continuationFlag
 				if err := previous.appendGroup(l.trailer); err != nil {
 					return nil, errors.Join(err, next.file.Close())
 				}

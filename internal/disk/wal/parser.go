@@ -45,6 +45,8 @@ type parser struct {
 	endOffset   int
 	// lastGroup is a copy of the chain's last group.
 	lastGroup []byte
+	// tail describes what follows that group.
+	tail Tail
 }
 
 // parseSegment visits the records in data, the content of the next segment.
@@ -90,6 +92,10 @@ func (p *parser) parseSegment(sequence uint64, path string, data []byte) error {
 	}
 	if chainOffset > blockBytes {
 		p.lastGroup = append(p.lastGroup[:0], data[lastGroupOffset:min(chainOffset, len(data))]...)
+		p.tail = Tail{State: getStateAfter(p.lastGroup, salt), Path: path, Offset: chainOffset}
+	}
+	if hasGroupRemnant(data[min(chainOffset, len(data)):], salt) {
+		p.tail = Tail{State: TailInvalid, Path: path, Offset: chainOffset}
 	}
 	p.segments = append(p.segments, segment{
 		sequence: sequence, salt: salt, capacity: len(data), preparedCapacity: decodeCapacity(data, sequence),

@@ -36,6 +36,9 @@ func (l *Log) recoverSegments() error {
 	} else if l.options.MustExist {
 		return fmt.Errorf("%w: no %s file holds data", ErrIncomplete, segmentSuffix)
 	}
+	if err := l.options.HandleTail(parsed.tail); err != nil {
+		return err
+	}
 	if err := errors.Join(l.extent.removeDuplicates(duplicates), l.extent.updateExtent(func(e *extent) { *e = used })); err != nil {
 		return err
 	}

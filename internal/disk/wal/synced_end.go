@@ -7,21 +7,18 @@ import (
 	"github.com/handoffdb/handoffdb/internal/disk/syncmarker"
 )
 
-// Open drops an invalid last group as a torn write. Two records tell it that a group was
-// synced, so that damage to it is refused instead. Neither adds a sync to an append that fits
-// in its segment.
-//
-//   - The trailer is an empty group that follows each sync, before the acknowledgements. It is
-//     not synced, and the next group overwrites it. It outlasts a crash of the process.
-//   - Options.SyncMarker follows the end of the log. It also outlasts a power loss, and damage
-//     to the whole end of a segment.
-
-// markerInterval is how far Options.SyncMarker may lag.
-const markerInterval = time.Second
+const (
+	// defaultTrailerSyncDelay is how long the log is idle before its trailer is synced. A log with
+	// shorter gaps between its writes needs no such sync. See journal/log-tail.md.
+	defaultTrailerSyncDelay = 10 * time.Millisecond
+	// markerInterval is how far Options.SyncMarker may lag.
+	markerInterval = time.Second
+)
 
 // recordSync precedes the acknowledgements of the last group. Beyond the segment's prepared capacity,
 // a truncation removes the trailer and leaves a valid file size, so only the marker can show it.
 func (l *Log) recordSync() error {
+	l.idleTimer.Reset(l.options.trailerSyncDelay)
 	if err := l.writeTrailer(); err != nil || l.active.endOffset <= l.active.preparedCapacity {
 		return err
 	}
@@ -38,6 +35,13 @@ func (l *Log) writeTrailer() error {
 	l.trailer, l.hasTrailer = finishGroup(startGroup(l.trailer), l.active.salt, l.active.endPosition), true
 	_, err := l.active.file.WriteAt(l.trailer, int64(l.active.endOffset))
 	return err
+}
+
+func (l *Log) requestTrailerSync() {
+	l.mutex.Lock()
+	l.isTrailerSyncDue = true
+	l.mutex.Unlock()
+	l.hasWork.Signal()
 }
 
 func (l *Log) getSyncedEnd() syncmarker.Position {

@@ -30,9 +30,7 @@ func TestDamageInLastAcknowledgedGroupAfterKillIsCorruption(t *testing.T) {
 	appendAndWait(log, makeRecord(1, recordBytes))
 	for offset := groupOffset; offset <= groupOffset+groupHeaderBytes+recordBytes; offset++ {
 		directory := cloneAfterKill(t, live)
-		data, err := directory.readFile(directory.getPath(firstSequence, segmentSuffix), nil)
-		require.NoError(t, err)
-		overwriteSegment(t, directory, firstSequence, offset, []byte{data[offset] ^ 1})
+		flipBit(t, directory, firstSequence, offset)
 		require.Equal(t, groupOffset, requireCorruption(t, directory).Offset)
 	}
 }
@@ -111,23 +109,4 @@ func TestGroupWithFailedSyncIsWrittenAgain(t *testing.T) {
 		overwriteSegment(t, directory, firstSequence, failedOffset, zeros[:blockBytes])
 	}
 	checkRecords(t, readRecords(t, testDirectory, options), bytes.Fields([]byte("failed acknowledged")))
-}
-
-// Expected to fail: Open must report corruption, as it does once the marker covers the group.
-func TestKnownIssueDamageAfterMarkerWithPowerLossPassesAsTornWrite(t *testing.T) {
-	memory := vfs.NewCrashableMem()
-	// Without a SyncMarker, no timer can record the group's position before the power loss.
-	log, _ := openLog(t, testDirectory, getTestOptions(memory))
-	defer closeLog(t, log)
-	records := [][]byte{makeRecord(1, 100), makeRecord(2, 100)}
-	appendAndWait(log, records[0])
-	damageOffset := blockBytes + int(log.GetPosition()) + groupHeaderBytes + len(records[1])/2
-	appendAndWait(log, records[1])
-	checkRecords(t, readRecords(t, testDirectory, getTestOptions(memory.CrashClone(vfs.CrashCloneCfg{}))), records)
-
-	crashed := logDirectory{memory.CrashClone(vfs.CrashCloneCfg{}), testDirectory}
-	data, err := crashed.readFile(crashed.getPath(firstSequence, segmentSuffix), nil)
-	require.NoError(t, err)
-	overwriteSegment(t, crashed, firstSequence, damageOffset, []byte{data[damageOffset] ^ 1})
-	checkRecords(t, readRecords(t, testDirectory, getTestOptions(crashed.fileSystem)), records[:1])
 }

@@ -9,6 +9,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+
+	"github.com/handoffdb/handoffdb/internal/disk/datadir"
 )
 
 // SaveTemplate stops the cluster for good, and stores it at the new path template
@@ -49,6 +51,9 @@ func (c *Cluster) configureCopy(options Options) error {
 	c.ServerArguments = append(c.ServerArguments, options.ServerArguments...)
 	for index := range c.Nodes {
 		node := &c.Nodes[index]
+		if _, err := datadir.ConfirmCopy(node.DataDirectory); err != nil {
+			return err
+		}
 		for _, address := range []string{node.Address, node.HTTPAddress, node.GatewayAddress} {
 			_, port, _ := net.SplitHostPort(address)
 			reservation, err := reservePort(port)

@@ -10,14 +10,21 @@ import (
 
 // Write replaces the file at path durably.
 func Write(path string, content []byte, mode os.FileMode) error {
+	return WriteWith(path, mode, func(file *os.File) error {
+		_, err := file.Write(content)
+		return err
+	})
+}
+
+// WriteWith is Write for the content that writeContent writes to the new file.
+func WriteWith(path string, mode os.FileMode, writeContent func(*os.File) error) error {
 	directory := filepath.Dir(path)
 	temporary, err := os.CreateTemp(directory, "."+filepath.Base(path)+".*")
 	if err != nil {
 		return err
 	}
 	defer os.Remove(temporary.Name())
-	_, err = temporary.Write(content)
-	if err := errors.Join(err, temporary.Chmod(mode), temporary.Sync(), temporary.Close()); err != nil {
+	if err := errors.Join(writeContent(temporary), temporary.Chmod(mode), temporary.Sync(), temporary.Close()); err != nil {
 		return err
 	}
 	if err := os.Rename(temporary.Name(), path); err != nil {
