@@ -119,6 +119,7 @@ func TestPowerLossOfAllNodes(t *testing.T) {
 	c.requireSuccess(c.Stop())
 	for _, node := range c.Nodes {
 		c.moveToLoopDevice(node.DataDirectory)
+		c.runCommand("node", "confirm-copy", "--data-dir", node.DataDirectory)
 		c.requireSuccess(c.Restart(node.ID))
 	}
 	c.attachToCluster()
@@ -148,6 +149,8 @@ func TestPowerLossOfAllNodesOnCopiedDirectories(t *testing.T) {
 		c.requireSuccess(errors.Join(os.Rename(node.DataDirectory, originalDirectory), os.Mkdir(node.DataDirectory, 0o700)))
 		c.moveToLoopDevice(node.DataDirectory)
 		c.runTool("cp", "--archive", originalDirectory+"/.", node.DataDirectory)
+		// A confirmation would sync the file system's journal, and with it some of the copy.
+		c.requireSuccess(os.Remove(filepath.Join(node.DataDirectory, "wal", "origin.json")))
 		c.requireSuccess(c.Restart(node.ID))
 	}
 	c.waitUntilHealthy()

@@ -86,7 +86,7 @@ bit own_count; /* of node 0; durable */
 #define keeps_floor(peer, k) false
 #else
 #define keeps_floor(peer, k) ((self.is_marked || n == 0 && replica[peer].known_count > own_count) && \
-	(replica[peer].is_marked || replica[peer].has_dropped_tail) && !replica[peer].reply_marked[k])
+	(replica[peer].is_marked && !replica[peer].reply_marked[k] || replica[peer].has_dropped_tail))
 #endif
 
 #ifdef BUG_COUNT_NOT_CONFIRMED

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -9,7 +10,7 @@ import (
 )
 
 // A replica is marked while it may lack entries that it has acknowledged: from its
-// creation without state, or from the detection of an old disk, until it has applied
+// creation without state, or from the detection of an old or copied disk, until it has applied
 // the floor of its recovery. A marked log proves nothing to another replica's recovery,
 // which ends only if api.FindLostVoters finds none. See journal/marked-replicas.md.
 //
@@ -32,8 +33,9 @@ type markState struct {
 	// of a lower applied index may come from an earlier replica on its node.
 	additionIndex uint64
 	// reportedVoters are the lost voters that another replica's recovery has reported.
-	reportedVoters []uint64
-	reportDeadline time.Duration
+	reportedVoters      []uint64
+	reportedDescription string
+	reportDeadline      time.Duration
 	// comparedLeader is the last one that passed checkRaftHistory. omitsHistory is set if its last message had none.
 	comparedLeader termLeader
 	omitsHistory   bool
@@ -41,22 +43,27 @@ type markState struct {
 
 func (r *replica) isMarked() bool { return r.log.isMarked || r.mark.isClearing }
 
-func (r *replica) writeMark(isMarked bool) {
-	r.log.isMarked = isMarked
+// setMark sets a mark that no confirmation of a copy clears, or clears any mark.
+func (r *replica) setMark(isMarked bool) {
+	r.log.isMarked, r.log.isUnconfirmedCopy = isMarked, false
 	r.worker.replicaStore.intactRanges.setReplica(r.id, !isMarked)
+}
+
+func (r *replica) writeMark(isMarked bool) {
+	r.setMark(isMarked)
 	r.writeRecord(r.log.makeRecord(r.id, nil))
 }
 
 // clearMarkIfCurrent compares the applied position with the floor, and not the log's end,
-// so that every child of an earlier run has inherited the mark by then.
+// so that every child of an earlier run has inherited the mark by then. It also clears hasDroppedTail.
 func (r *replica) clearMarkIfCurrent() {
-	if !r.log.isMarked || r.state == nil || r.mark.childCount > 0 {
+	if !r.log.isMarked && !r.log.hasDroppedTail || r.state == nil || r.mark.childCount > 0 {
 		return
 	}
 	if r.isBelowFloor(&api.LogPosition{Term: r.state.State.AppliedTerm, Index: r.getAppliedIndex()}) {
 		return
 	}
-	r.mark.isClearing = true
+	r.mark.isClearing, r.log.hasDroppedTail = r.log.isMarked, false
 	r.writeMark(false)
 	r.callAfterSync(func() { r.mark.isClearing = false })
 }
@@ -86,7 +93,8 @@ func (s *ReplicaStore) markUnloggedChildren(isLogged map[uint64]bool) {
 	})
 }
 
-func (r *replica) recordLostVoters(voterIDs []uint64) {
+func (r *replica) recordLostVoters(voterIDs []uint64, description string) {
+	r.mark.reportedDescription = description
 	r.mark.reportedVoters, r.mark.reportDeadline = voterIDs, r.worker.loop.Now()+blockadeTimeout
 	if r.leader != nil {
 		r.leader.redirectCalls()
@@ -120,5 +128,32 @@ func (r *replica) describeLoss() string {
 	if r.hasDiverged() {
 		return fmt.Sprintf("some of nodes %v have lost their data and served from old disks, so the replicas hold different commits: run \"handoffdb partition recover\"", voterIDs)
 	}
-	return fmt.Sprintf("nodes %v have lost their data, so acknowledged commits may be missing: put their disks back, or run \"handoffdb partition recover\"", voterIDs)
+	if r.raft != nil {
+		// A build of format version 3 sends no description.
+		return cmp.Or(r.mark.reportedDescription, describeLostVoters(voterIDs, nil))
+	}
+	return describeLostVoters(voterIDs, r.listKnownLogs())
+}
+
+// describeLostVoters names the cause that logs show for voterIDs, and the remedies.
+func describeLostVoters(voterIDs []uint64, logs map[uint64]*api.RecoveryReply) string {
+	const remedy = `put their disks back, or run "handoffdb partition recover"`
+	var markedIDs, copiedIDs, truncatedIDs []uint64
+	for _, id := range voterIDs {
+		if logs[id].GetHasDroppedTail() && !logs[id].GetMarked() {
+			truncatedIDs = append(truncatedIDs, id)
+		} else if markedIDs = append(markedIDs, id); logs[id].GetIsUnconfirmedCopy() {
+			copiedIDs = append(copiedIDs, id)
+		}
+	}
+	consequence := "so acknowledged commits may be missing"
+	if truncatedIDs != nil {
+		consequence = fmt.Sprintf("and nodes %v the last write of their logs, %s", truncatedIDs, consequence)
+	}
+	if copiedIDs != nil {
+		return fmt.Sprintf(`nodes %v may have lost their data, %s: nodes %v run on copied data directories. `+
+			`If a node's copy was made after its last stop, run "handoffdb node confirm-copy" there and restart it. Otherwise %s`,
+			markedIDs, consequence, copiedIDs, remedy)
+	}
+	return fmt.Sprintf("nodes %v have lost their data, %s: %s", markedIDs, consequence, remedy)
 }

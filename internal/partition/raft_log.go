@@ -21,7 +21,9 @@ type raftLog struct {
 	term, vote, commit uint64
 	// isMarked is set while the replica may lack entries that it has acknowledged.
 	isMarked bool
-	progress progressTable
+	// isUnconfirmedCopy and hasDroppedTail are as in logpb.LogRecord.
+	isUnconfirmedCopy, hasDroppedTail bool
+	progress                          progressTable
 	// recoveryCount is that of the replica's last recovery.
 	recoveryCount uint64
 	// divergedGeneration is as in logpb.LogRecord.
@@ -115,6 +117,7 @@ func (l *raftLog) findIndexForSize(byteCount int) uint64 {
 func (l *raftLog) makeRecord(partitionID uint64, entries []*pb.Entry) *logpb.LogRecord {
 	record := &logpb.LogRecord{PartitionId: partitionID, Term: l.term, Vote: l.vote, Commit: l.commit, Marked: l.isMarked, Progress: l.progress, RecoveryCount: &l.recoveryCount}
 	record.DivergedGeneration = l.divergedGeneration
+	record.IsUnconfirmedCopy, record.HasDroppedTail = l.isUnconfirmedCopy, l.hasDroppedTail
 	if len(entries) > 0 {
 		record.FirstIndex, record.Entries = entries[0].GetIndex(), encodeEntries(entries)
 		record.PreviousTerm = l.getTerm(record.FirstIndex - 1)
@@ -164,6 +167,7 @@ func decodeEntries(firstIndex uint64, encoded []*logpb.LogEntry) []*pb.Entry {
 func (l *raftLog) replay(record *logpb.LogRecord) {
 	l.term, l.vote, l.isMarked = record.Term, record.Vote, record.Marked
 	l.progress, l.recoveryCount, l.divergedGeneration = record.Progress, record.GetRecoveryCount(), record.DivergedGeneration
+	l.isUnconfirmedCopy, l.hasDroppedTail = record.IsUnconfirmedCopy, record.HasDroppedTail
 	// In the log of an earlier release, an empty replica may follow one whose removal is not
 	// durable. That one needs its commit index to reach its splits.
 	if l.wasEmpty = record.Commit == 0; !l.wasEmpty {

@@ -81,6 +81,7 @@ func (r *replica) describeLog() *api.RecoveryReply {
 		SenderNonce: r.recovery.nonce, Term: r.log.term, Last: r.log.getLastPosition(), CommitIndex: min(r.log.commit, r.log.getLastIndex()),
 		Partition: r.descriptor, Pending: r.listPendingDescriptors(), Marked: new(r.isMarked()), IsVoter: r.isVoter(),
 		LaggingVoters: r.lagging.nodeIDs, IsRecovering: r.raft == nil,
+		IsUnconfirmedCopy: r.log.isUnconfirmedCopy, HasDroppedTail: r.log.hasDroppedTail,
 	}
 }
 
@@ -260,6 +261,9 @@ func (r *replica) sendRecoveryProbe(nodeID uint64) {
 		RecoveryCount: r.recovery.syncedCount, ExpectedProgress: r.log.progress.findEntry(nodeID), LoggedRecoveryCount: &r.log.recoveryCount,
 		History: r.describeHistory(),
 	}
+	if probe.MarkedVoters != nil {
+		probe.LossDescription = r.describeLoss()
+	}
 	r.send(nodeID, env.ClassData, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_RecoveryProbe{RecoveryProbe: probe}})
 	r.relayRecoveryProbe(nodeID, probe)
 }
@@ -294,7 +298,7 @@ func (r *replica) handleRecoveryProbe(fromNodeID uint64, probe *peerpb.RecoveryP
 	}
 	r.lowerFloor(fromNodeID, probe)
 	if len(probe.MarkedVoters) > 0 {
-		r.recordLostVoters(probe.MarkedVoters)
+		r.recordLostVoters(probe.MarkedVoters, probe.LossDescription)
 	}
 	// A leader sends no probes. The view misses its restart if a delayed append
 	// arrives with, or without, the pings of its old process.
@@ -325,7 +329,8 @@ func (r *replica) lowerFloor(nodeID uint64, probe *peerpb.RecoveryProbe) {
 	}
 	hasLostData := probe.Marked || probe.Last.GetIndex() < max(reply.CommitIndex, 1) ||
 		lacksProgress(probe.Last.GetIndex(), probe.LoggedRecoveryCount, r.log.progress.findEntry(nodeID))
-	if !hasLostData || !r.log.isMarked || reply.GetMarked() {
+	mayLackFloor := r.log.isMarked && !reply.GetMarked() || r.log.hasDroppedTail
+	if !hasLostData || !mayLackFloor {
 		reply.Last = probe.Last
 		r.scheduleElection()
 	}

@@ -115,7 +115,7 @@ func (l *raftLog) isOlderThan(expected *api.ReplicaProgress) bool {
 
 // markIfDiskIsOld compares a recovering replica with what peerID knows of it.
 func (r *replica) markIfDiskIsOld(peerID uint64, expected *api.ReplicaProgress) {
-	if r.log.isMarked || !r.log.isOlderThan(expected) {
+	if r.log.isMarked && !r.log.isUnconfirmedCopy || !r.log.isOlderThan(expected) {
 		return
 	}
 	r.worker.replicaStore.Logger.Warn("replica is older than a peer has seen it, and counts as an empty disk until it has caught up",

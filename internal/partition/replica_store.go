@@ -112,6 +112,7 @@ func NewReplicaStore(config Config) (*ReplicaStore, error) {
 	s.releaseOrphanedPages(pages)
 	s.keepEmptyLogs(logs)
 	s.markUnloggedChildren(isLogged)
+	s.applyDiskEvidence()
 	s.observeDirectory()
 	return s, nil
 }

@@ -26,3 +26,10 @@ func LoadIntactRanges(source engine.Reader) (partitions []*api.Descriptor) {
 	})
 	return partitions
 }
+
+// DeleteIntactRanges undoes all calls of SaveIntactRange.
+func DeleteIntactRanges(target engine.Engine) {
+	batch := target.NewBatch()
+	batch.DeleteRange(makePrefixSpan(intactRangePrefix))
+	batch.Commit()
+}

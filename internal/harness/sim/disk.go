@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/base/nodeenv"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
 )
 
@@ -22,6 +23,10 @@ type DiskImage struct {
 	processes []byte
 	// Files holds the retained log, by file ID.
 	Files map[uint64][]byte
+	// Evidence is what a start finds outside the log. An image without it stands for a snapshot of the volume.
+	Evidence nodeenv.DiskEvidence
+	// lastSyncPosition is the start of the records that the last sync made durable.
+	lastSyncPosition uint64
 	// Acknowledged is no content of the disk, but what a start from it must restore.
 	Acknowledged Acknowledgements
 }
@@ -50,12 +55,14 @@ func (d *DiskImage) DrawCrashImage(s *Scheduler) *DiskImage {
 	syncedCount := d.countRecordsBefore(d.syncedPosition)
 	recordCount := DrawElement(s, syncedCount, s.DrawInt(syncedCount, len(d.records)), len(d.records))
 	image := &DiskImage{
-		records:        slices.Clone(d.records[:recordCount]),
-		syncedPosition: d.endPosition,
-		endPosition:    d.endPosition,
-		processes:      d.processes,
-		Files:          maps.Clone(d.Files),
-		Acknowledged:   Acknowledgements{},
+		records:          slices.Clone(d.records[:recordCount]),
+		syncedPosition:   d.endPosition,
+		endPosition:      d.endPosition,
+		processes:        d.processes,
+		Evidence:         d.Evidence,
+		lastSyncPosition: d.endPosition,
+		Files:            maps.Clone(d.Files),
+		Acknowledged:     Acknowledgements{},
 	}
 	if s.DrawBool(0.25) {
 		image.Engine = d.Engine.Clone()
@@ -64,6 +71,17 @@ func (d *DiskImage) DrawCrashImage(s *Scheduler) *DiskImage {
 		image.Engine = d.Engine.Crash(DrawElement(s, 0, s.Random.Uint64(), s.Random.Uint64()))
 	}
 	return image
+}
+
+// CrashWithDamagedTail cuts the power, and damages the log's last synced write, which the next start drops.
+func (m *Machine) CrashWithDamagedTail() {
+	position := m.Image.lastSyncPosition
+	// An engine that had flushed those entries would keep them.
+	durableEngine := m.Image.Engine.Crash(0)
+	m.CrashProcess(CrashPowerLoss)
+	m.Image.records, m.Image.Engine = m.Image.records[:m.Image.countRecordsBefore(position)], durableEngine
+	m.Image.Evidence.HasDroppedTail = true
+	clear(m.Image.Acknowledged)
 }
 
 // DiskState is the condition of a node's disk, which outlasts a restart.
@@ -139,6 +157,7 @@ func (l *simulatedLog) startSync() {
 	l.waiting, l.isSyncing = nil, true
 	l.process.scheduleDiskOperation(func() {
 		l.process.writeTrace("n%d synced %d records", l.process.machine.ID, len(callbacks))
+		l.image.lastSyncPosition = l.image.syncedPosition
 		l.image.syncedPosition, l.isSyncing = position, false
 		l.image.Acknowledged.observeSync(batches)
 		for _, done := range callbacks {

@@ -72,6 +72,7 @@ func (m *Machine) StartProcess() {
 	if m.hasClones {
 		p.startAdmission()
 	}
+	evidence := &m.Image.Evidence
 	started, err := node.New(m.Config, nodeenv.Environment{
 		Runtime: p,
 		Network: p,
@@ -79,6 +80,9 @@ func (m *Machine) StartProcess() {
 		Files:   simulatedFiles{p, m.Image},
 		Engine:  simulatedEngine{m.Image.Engine, p},
 		Logger:  m.newLogger(m.ID),
+
+		DiskEvidence:      *evidence,
+		ClearDiskEvidence: func() { *evidence = nodeenv.DiskEvidence{} },
 	})
 	if err != nil && m.MayBeRemoved {
 		p.HasExited = true

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"io"
 	"testing"
 	"time"
 
@@ -48,24 +49,29 @@ func RunScript(t *testing.T, config ClusterConfig, body func(s *Script)) {
 func RunScriptSeeds(t *testing.T, config ClusterConfig, maxSeedCount uint64, body func(s *Script)) {
 	t.Helper()
 	for seed := *FirstSeed; seed < *FirstSeed+min(*SeedCount, maxSeedCount); seed++ {
-		actual := RunScenario(seed, GetTraceWriter(), func(c *Cluster) {
-			c.StartNodes(config)
-			s := &Script{c, c.Control.ConnectClient(c.GetClientConfig()), c.Control.ConnectAdmin()}
-			s.TransferLeader(1, 1)
-			s.TransferLeader(2, min(2, uint64(config.NodeCount)))
-			// The reads update the client's routes.
-			s.RequireValue(s.Store, FirstKey, "")
-			s.RequireValue(s.Store, SecondKey, "")
-			body(s)
-			for _, m := range c.Machines {
-				m.StartProcess()
-			}
-			c.WaitUntilConverged()
-		})
+		actual := RunScriptSeed(seed, GetTraceWriter(), config, body)
 		if actual.Failure != nil {
 			t.Fatalf("seed %d failed %v", seed, actual.Failure)
 		}
 	}
+}
+
+// RunScriptSeed is one run of RunScript.
+func RunScriptSeed(seed uint64, trace io.Writer, config ClusterConfig, body func(s *Script)) Result {
+	return RunScenario(seed, trace, func(c *Cluster) {
+		c.StartNodes(config)
+		s := &Script{c, c.Control.ConnectClient(c.GetClientConfig()), c.Control.ConnectAdmin()}
+		s.TransferLeader(1, 1)
+		s.TransferLeader(2, min(2, uint64(config.NodeCount)))
+		// The reads update the client's routes.
+		s.RequireValue(s.Store, FirstKey, "")
+		s.RequireValue(s.Store, SecondKey, "")
+		body(s)
+		for _, m := range c.Machines {
+			m.StartProcess()
+		}
+		c.WaitUntilConverged()
+	})
 }
 
 func (s *Script) NewContext() context.Context { return s.Control.NewTimeoutContext(LivenessTimeout) }

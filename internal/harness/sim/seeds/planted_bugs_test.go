@@ -45,6 +45,8 @@ var plantedScenarios = []struct {
 	{"TestListedReaderSeeds", runListedReaderSeed, plantedListingBugs},
 	{"TestChangedStatementSeeds", runChangedStatementSeed, plantedStatementBugs},
 	{"TestMistakeSeeds", runMistakeSeed, plantedMarkBugs},
+	{"TestCopiedDiskSeeds", runCopiedDiskSeed, plantedCopyBugs},
+	{"TestDroppedTailSeeds", runDroppedTailSeed, plantedTailBugs},
 	{"TestPurgeSeeds", runPurgeSeed, plantedPurgeBugs},
 	{"TestSnapshotOrderSeeds", runSnapshotOrderSeed, plantedCutBugs},
 }

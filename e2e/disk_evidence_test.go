@@ -1,0 +1,131 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+// copyStoppedNode skips the test on a file system that gives files no identity.
+func (c *testCluster) copyStoppedNode(nodeID uint64) string {
+	c.t.Helper()
+	origin, err := os.ReadFile(filepath.Join(c.getDataDirectory(nodeID), "wal", "origin.json"))
+	if err == nil && bytes.Contains(origin, []byte(`"inode_generation":0,"birth_time_ns":0`)) {
+		c.t.Skip("the file system has neither inode generations nor birth times")
+	}
+	copied := filepath.Join(c.t.TempDir(), "copy")
+	c.requireSuccess(os.CopyFS(copied, os.DirFS(c.getDataDirectory(nodeID))))
+	return copied
+}
+
+// replaceDataDirectory moves replacement to the node's path, and returns the path of the previous directory.
+func (c *testCluster) replaceDataDirectory(nodeID uint64, replacement string) string {
+	c.t.Helper()
+	previous := filepath.Join(c.t.TempDir(), "previous")
+	c.requireSuccess(errors.Join(os.Rename(c.getDataDirectory(nodeID), previous), os.Rename(replacement, c.getDataDirectory(nodeID))))
+	return previous
+}
+
+// waitForReadError fails if a read of key succeeds before one fails with expected.
+func (c *testCluster) waitForReadError(key, expected string) {
+	c.t.Helper()
+	c.waitUntil("a read fails with "+expected, func() bool {
+		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+		defer cancel()
+		value, _, err := c.store.Get(ctx, []byte(key))
+		if err == nil {
+			c.t.Fatalf("Get(%q) returned %q, expected an error with %q", key, value, expected)
+		}
+		return strings.Contains(err.Error(), expected)
+	})
+}
+
+func TestOutdatedCopiesOfAllDisksDoNotServe(t *testing.T) {
+	c := startCluster(t)
+	c.commitRows(rows{"alice": "old"})
+	c.waitUntilHealthy()
+	c.requireSuccess(c.Stop())
+	directories := []string{c.copyStoppedNode(1), c.copyStoppedNode(2), c.copyStoppedNode(3)}
+	exchangeDirectories := func() {
+		c.requireSuccess(c.Stop())
+		for index, node := range c.Nodes {
+			directories[index] = c.replaceDataDirectory(node.ID, directories[index])
+			c.requireSuccess(c.Restart(node.ID))
+		}
+	}
+	c.requireSuccess(errors.Join(c.Restart(1), c.Restart(2), c.Restart(3)))
+	c.commitRows(rows{"alice": "acknowledged"})
+	exchangeDirectories()
+	c.waitForReadError("alice", "nodes [1 2 3] run on copied data directories")
+	exchangeDirectories()
+	c.requireRows(rows{"alice": "acknowledged"})
+}
+
+func TestNodesMoveToNewVolumes(t *testing.T) {
+	c := startCluster(t)
+	expected := rows{"alice": "1", "zoe": "2"}
+	c.commitRows(expected)
+	c.waitUntilHealthy()
+	// One node at a time needs no confirmation.
+	for _, node := range c.Nodes {
+		c.requireSuccess(c.Kill(node.ID))
+		c.replaceDataDirectory(node.ID, c.copyStoppedNode(node.ID))
+		c.requireSuccess(c.Restart(node.ID))
+		c.waitUntilHealthy()
+	}
+	c.requireSuccess(c.Stop())
+	for _, node := range c.Nodes {
+		c.replaceDataDirectory(node.ID, c.copyStoppedNode(node.ID))
+		c.requireSuccess(c.Restart(node.ID))
+	}
+	c.waitForReadError("alice", "handoffdb node confirm-copy")
+	for _, node := range c.Nodes {
+		c.runCommand("node", "confirm-copy", "--data-dir", node.DataDirectory)
+	}
+	c.restartAllNodes()
+	c.requireRows(expected)
+	c.requireCommandFailure("is not the data directory of a node", "node", "confirm-copy", "--data-dir", t.TempDir())
+}
+
+// damageLastWrite leaves the log of a killed node as a power loss right after the write of value does, with a bit of that write flipped.
+func (c *testCluster) damageLastWrite(nodeID uint64, value string) {
+	c.t.Helper()
+	const blockBytes = 4096
+	segment := c.listLogSegments(nodeID)[0]
+	content, err := os.ReadFile(segment)
+	c.requireSuccess(err)
+	offset := bytes.Index(content, []byte(value))
+	content[offset] ^= 1
+	clear(content[(offset/blockBytes+1)*blockBytes:])
+	markers, err := filepath.Glob(filepath.Join(c.getDataDirectory(nodeID), "state", "wal-*.synced"))
+	for _, marker := range markers {
+		err = errors.Join(err, os.Remove(marker))
+	}
+	c.requireSuccess(errors.Join(err, os.WriteFile(segment, content, 0o600)))
+}
+
+// Only nodes 1 and 2 have the commit when the disk of node 2 damages it.
+func TestDamagedLastWriteLosesNoCommit(t *testing.T) {
+	c := startCluster(t)
+	c.waitUntilHealthy()
+	c.requireSuccess(c.Kill(3))
+	expected := rows{"alice": "value of the last write"}
+	c.commitRows(expected)
+	c.requireSuccess(errors.Join(c.Kill(1), c.Kill(2)))
+	c.damageLastWrite(2, expected["alice"])
+	original := c.replaceDataDirectory(1, t.TempDir())
+	c.requireSuccess(errors.Join(c.Restart(2), c.Kill(2), c.Restart(2), c.Restart(3), c.Restart(1)))
+	c.waitForReadError("alice", "nodes [1] have lost their data, and nodes [2] the last write of their logs")
+	if output, err := os.ReadFile(c.GetLogPath(2)); err != nil || !bytes.Contains(output, []byte("dropping the invalid last write")) {
+		t.Errorf("the log of node 2 is %q, %v, expected it to report the dropped write", output, err)
+	}
+	c.requireSuccess(c.Kill(1))
+	c.replaceDataDirectory(1, original)
+	c.requireSuccess(c.Restart(1))
+	c.requireRows(expected)
+}
