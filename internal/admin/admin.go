@@ -6,7 +6,6 @@ package admin
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -200,24 +199,6 @@ func (a *Admin) callForRoute(ctx context.Context, request *api.Request) (*api.Ro
 	}
 	response, err := a.router.Call(ctx, request, 0)
 	return response.GetRoute(), err
-}
-
-// ListTransactions returns up to limit of the oldest transactions of each partition
-// that has a leader, ordered by age. A transaction appears once per participant.
-func (a *Admin) ListTransactions(ctx context.Context, limit uint32) ([]*api.TransactionInfo, error) {
-	var transactions []*api.TransactionInfo
-	request := &api.Request{Body: &api.Request_ListTransactions{ListTransactions: &api.ListTransactions{Limit: limit}}}
-	err := a.visitLeaders(ctx, request, func(call *router.Call) error {
-		transactions = append(transactions, call.Response.GetTransactions()...)
-		return call.Err
-	})
-	if err != nil {
-		return nil, err
-	}
-	slices.SortFunc(transactions, func(a, b *api.TransactionInfo) int {
-		return cmp.Or(bytes.Compare(a.Id, b.Id), cmp.Compare(a.PartitionId, b.PartitionId))
-	})
-	return transactions, nil
 }
 
 // visitLeaders sends request to every user partition that has a leader. It skips the others,

@@ -65,3 +65,18 @@ func TestTransactionsAreListedDuringWideOutage(t *testing.T) {
 		txn.Rollback()
 	})
 }
+
+func TestShortTransactionIsListedBesideSilentNode(t *testing.T) {
+	t.Parallel()
+	sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
+		txn := s.LockKeys(sim.FirstKey)
+		s.GetMachine(3).Process.IsPaused = true
+		s.Control.Go(func() {
+			s.SleepFor(time.Second)
+			txn.Rollback()
+		})
+		transactions, err := s.Admin.ListTransactions(s.NewContext(), 0)
+		s.Require(err == nil && len(transactions) == 1, "the listing returned %v, %v, expected one transaction", transactions, err)
+		s.GetMachine(3).Process.ResumeExecution()
+	})
+}
