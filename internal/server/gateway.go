@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"crypto/tls"
 	"net"
 	"time"
@@ -35,7 +36,11 @@ func (s *Server) listenGateway(address *net.TCPAddr) error {
 // isGatewayServing ignores the node's replicas, which the gateway does not need.
 func (s *Server) isGatewayServing() bool {
 	status, err := s.getStatus()
-	return err == nil && !status.Draining
+	if err != nil || status.Draining {
+		return false
+	}
+	_, err = s.gatewayClient.get(context.Background())
+	return err == nil
 }
 
 // getGatewayTLSConfig admits the roles that the node's own port admits as clients.
