@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/disk/volume"
 )
 
 // backlogFileName holds the space of the memtables that the reserve file does not cover, while
@@ -34,12 +35,12 @@ func (m *diskMonitor) resizeBacklogFile(backlogBytes int64) error {
 		m.releaseBacklogFile()
 		return nil
 	}
-	usage, err := vfs.Default.GetDiskUsage(m.directory)
+	usage, err := volume.FileSystem.GetDiskUsage(m.directory)
 	if err != nil {
 		return err
 	}
 	path := filepath.Join(m.directory, backlogFileName)
-	file, err := vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	file, err := volume.FileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

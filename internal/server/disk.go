@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/disk/volume"
 	"github.com/handoffdb/handoffdb/internal/node"
 )
 
@@ -25,6 +27,9 @@ const (
 	// The checks of the free space keep up with writes of maxDiskBytesPerSecond.
 	minDiskCheckInterval, maxDiskCheckInterval = 5 * time.Millisecond, time.Second
 	maxDiskBytesPerSecond                      = 4 << 30
+	// failedWritePeriod is how long a disk counts as full after a write has failed for lack of space.
+	// A quota does not show in the free space. It exceeds the delay after which a job is repeated.
+	failedWritePeriod = 2 * time.Second
 	// reclaimInterval spaces the searches for deleted rows.
 	reclaimInterval = 2 * time.Second
 )
@@ -41,6 +46,8 @@ type diskMonitor struct {
 	// spareBytes is the free space beyond two and a half reserves, and may be negative.
 	// The retained log uses only that, so it is gone before space is low.
 	totalBytes, spareBytes atomic.Int64
+	// failedWriteTime is nil until a write has failed for lack of space.
+	failedWriteTime atomic.Pointer[time.Time]
 	// unflushedBytes follows engine.Pebble.GetMaxUnflushedBytes.
 	unflushedBytes atomic.Int64
 
@@ -54,7 +61,7 @@ type diskMonitor struct {
 func startDiskMonitor(directory string, logger *slog.Logger) *diskMonitor {
 	m := &diskMonitor{directory: directory, logger: logger}
 	if m.checkDisk(); m.getState() == api.DiskState_DISK_STATE_EXHAUSTED {
-		m.HandleNoSpace(errors.New("the disk is full at the start"))
+		m.HandleNoSpace(fmt.Errorf("the disk is full at the start: %w", volume.ErrLowSpace))
 	}
 	go func() {
 		for ; ; m.checkDisk() {
@@ -82,6 +89,9 @@ func (m *diskMonitor) IsSpaceLow() bool { return m.isLow.Load() }
 // HandleNoSpace implements engine.SpaceMonitor. The file is kept until it is needed,
 // since a program that is still filling the disk would take its space too.
 func (m *diskMonitor) HandleNoSpace(cause error) {
+	if !errors.Is(cause, volume.ErrLowSpace) {
+		m.failedWriteTime.Store(new(time.Now()))
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.reserveFileBytes = 0
@@ -93,8 +103,12 @@ func (m *diskMonitor) HandleNoSpace(cause error) {
 
 // checkDisk updates the state. A file system that cannot be examined counts as exhausted.
 func (m *diskMonitor) checkDisk() {
-	usage, err := vfs.Default.GetDiskUsage(m.directory)
+	usage, err := volume.FileSystem.GetDiskUsage(m.directory)
 	freeBytes, reserveBytes := usage.AvailBytes, engine.GetReserveBytes(usage.TotalBytes)
+	if failureTime := m.failedWriteTime.Load(); failureTime != nil && time.Since(*failureTime) < failedWritePeriod {
+		reserveBytes = max(reserveBytes, 1)
+		freeBytes = min(freeBytes, reserveBytes-1)
+	}
 	state := api.DiskState_DISK_STATE_NORMAL
 	switch fileBytes := min(initialReserveFileBytes, reserveBytes/2); {
 	case err != nil || freeBytes < reserveBytes/2:
@@ -127,7 +141,7 @@ func (m *diskMonitor) allocateReserveFile(byteCount int64) {
 		return
 	}
 	m.reserveFileBytes = byteCount
-	file, err := vfs.Default.OpenReadWrite(filepath.Join(m.directory, reserveFileName), vfs.WriteCategoryUnspecified)
+	file, err := volume.FileSystem.OpenReadWrite(filepath.Join(m.directory, reserveFileName), vfs.WriteCategoryUnspecified)
 	if err == nil {
 		err = errors.Join(file.Preallocate(0, byteCount), file.Close())
 	}

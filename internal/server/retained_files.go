@@ -6,11 +6,11 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/disk/volume"
 )
 
 const (
@@ -34,7 +34,7 @@ type retainedFiles struct {
 }
 
 func openRetainedFiles(logDirectory string, disk *diskMonitor) (retainedFiles, error) {
-	files := retainedFiles{directory: filepath.Join(logDirectory, retainedDirectoryName), disk: disk, fileSystem: vfs.Default}
+	files := retainedFiles{directory: filepath.Join(logDirectory, retainedDirectoryName), disk: disk, fileSystem: volume.FileSystem}
 	return files, os.MkdirAll(files.directory, 0o755)
 }
 
@@ -63,7 +63,7 @@ func (f retainedFiles) ListFiles() (infos []env.FileInfo, err error) {
 // which costs an absent replica a snapshot.
 func (f retainedFiles) WriteFile(id uint64, data []byte) error {
 	err := f.writeDurably(id, data)
-	if err != nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EMFILE) && !errors.Is(err, os.ErrNotExist) {
+	if err != nil && !volume.IsOutOfSpace(err) && !volume.IsOutOfDescriptors(err) && !errors.Is(err, os.ErrNotExist) {
 		f.fatal(fmt.Errorf("write the retained log: %w", err))
 	}
 	return err

@@ -6,12 +6,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
-	"github.com/handoffdb/handoffdb/internal/util/atomicfile"
+	"github.com/handoffdb/handoffdb/internal/disk/volume"
 	"github.com/handoffdb/handoffdb/internal/util/splitkeys"
 )
 
@@ -75,8 +76,9 @@ func createEmptyDirectory(directory string) error {
 		return err
 	}
 	entries, err := os.ReadDir(directory)
+	entries = slices.DeleteFunc(entries, func(entry os.DirEntry) bool { return entry.Name() == volume.RecoveryDirectoryName })
 	if len(entries) > 0 {
 		return fmt.Errorf("%s holds %s, expected an empty or absent directory", directory, entries[0].Name())
 	}
-	return errors.Join(err, atomicfile.SyncDirectory(filepath.Dir(filepath.Clean(directory))))
+	return errors.Join(err, volume.SyncParent(volume.FileSystem, directory))
 }

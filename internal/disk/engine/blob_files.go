@@ -2,12 +2,12 @@ package engine
 
 import (
 	"bytes"
-	"errors"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/handoffdb/handoffdb/internal/disk/volume"
 )
 
 // Invariant: Pebble gets no error from the last write, the sync or the close of a blob file.
@@ -47,7 +47,7 @@ type blobFile struct {
 func (f *blobFile) Write(data []byte) (int, error) {
 	for rest := data; ; time.Sleep(noSpaceDelay) {
 		byteCount, err := f.File.Write(rest)
-		if !errors.Is(err, syscall.ENOSPC) {
+		if !volume.IsOutOfSpace(err) {
 			return len(data), f.checkError(err)
 		}
 		rest = rest[byteCount:]

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"errors"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/handoffdb/handoffdb/internal/disk/volume"
 )
 
 // compactionSplitter halves each compaction that has failed for lack of space.
@@ -24,7 +24,7 @@ type compactionSplitter struct {
 func newCompactionSplitter() compactionSplitter { return compactionSplitter{make(chan []byte, 1)} }
 
 func (s compactionSplitter) handleCompactionEnd(info pebble.CompactionInfo) {
-	if !errors.Is(info.Err, syscall.ENOSPC) {
+	if !volume.IsOutOfSpace(info.Err) {
 		return
 	}
 	var tables []pebble.TableInfo

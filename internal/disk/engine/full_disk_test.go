@@ -21,7 +21,7 @@ type scriptedDisk struct {
 }
 
 func (d scriptedDisk) GetDiskUsage(directory string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: d.getFreeBytes(directory)}, nil
+	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: d.getFreeBytes(directory)}, nil
 }
 
 // interceptBlobFiles calls intercept before each operation of kind on a blob file.

@@ -15,7 +15,7 @@ import (
 type smallFileSystem struct{ vfs.FS }
 
 func (smallFileSystem) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: 128 << 20}, nil
+	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 128 << 20}, nil
 }
 
 // A disk of 768 MiB has a reserve of 192 MiB, which flushes and the log need too.

@@ -5,11 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/handoffdb/handoffdb/internal/disk/volume"
 )
 
 // stagingSyncBytes is the interval at which staged data is written back, so
@@ -69,7 +70,7 @@ func (i *pebbleIngestion) Add(key, value []byte) error {
 		}
 	}
 	err := i.writeRow(key, value)
-	if !errors.Is(err, syscall.ENOSPC) {
+	if !volume.IsOutOfSpace(err) {
 		options.checkError("stage ingestion", err)
 	}
 	return err
@@ -80,7 +81,7 @@ func (i *pebbleIngestion) Add(key, value []byte) error {
 func (i *pebbleIngestion) checkSpace() error {
 	reserveBytes := GetReserveBytes(uint64(i.engine.options.DiskBytes))
 	checkDisk := func() error {
-		return checkFreeBytes(i.engine.options.fileSystem, i.engine.stagingDirectory, reserveBytes-min(i.replacedBytes, reserveBytes/2)+ingestionMarginBytes)
+		return volume.CheckFreeBytes(i.engine.options.fileSystem, i.engine.stagingDirectory, reserveBytes-min(i.replacedBytes, reserveBytes/2)+ingestionMarginBytes)
 	}
 	if err := checkDisk(); err == nil || i.replacedBytes > 0 {
 		return err

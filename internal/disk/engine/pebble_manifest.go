@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/handoffdb/handoffdb/internal/disk/syncmarker"
+	"github.com/handoffdb/handoffdb/internal/disk/volume"
 )
 
 // The manifest is Pebble's log of the files that it adds and deletes. Pebble takes any invalid
@@ -117,7 +118,7 @@ func (s *manifestFileSystem) Create(name string, category vfs.DiskWriteCategory)
 	s.newest = &manifestFile{File: file}
 	s.newest.end.FileNumber, err = parseManifestName(s.PathBase(name))
 	// Pebble syncs the directory only after its marker names this file.
-	if err := errors.Join(err, syncmarker.SyncDirectory(s.FS, s.PathDir(name))); err != nil {
+	if err := errors.Join(err, volume.SyncDirectory(s.FS, s.PathDir(name))); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return s.newest, nil
@@ -127,7 +128,7 @@ func (s *manifestFileSystem) Create(name string, category vfs.DiskWriteCategory)
 // leaves at least one of them on any file system.
 func (s *manifestFileSystem) Remove(name string) error {
 	if strings.HasPrefix(s.PathBase(name), "marker.") {
-		s.options.checkError("sync the directory", syncmarker.SyncDirectory(s.FS, s.PathDir(name)))
+		s.options.checkError("sync the directory", volume.SyncDirectory(s.FS, s.PathDir(name)))
 	}
 	return s.FS.Remove(name)
 }

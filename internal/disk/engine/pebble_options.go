@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"math"
 	"runtime"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/handoffdb/handoffdb/internal/disk/syncmarker"
+	"github.com/handoffdb/handoffdb/internal/disk/volume"
 )
 
 // The measurements behind these values are in journal/engine.md and journal/storage-cost.md.
@@ -93,7 +93,7 @@ func (o PebbleOptions) applyDefaults() PebbleOptions {
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.Space = cmp.Or[SpaceMonitor](o.Space, unmonitoredSpace{})
 	o.OpenFileCount = cmp.Or(o.OpenFileCount, 2*maxPebbleFileCount)
-	o.fileSystem = cmp.Or(o.fileSystem, vfs.Default)
+	o.fileSystem = cmp.Or(o.fileSystem, volume.FileSystem)
 	o.ingestionFileBytes = cmp.Or(o.ingestionFileBytes, maxTableBytes)
 	if o.CheckContent == nil {
 		o.CheckContent = func(Getter) error { return nil }
@@ -150,7 +150,7 @@ func (o *PebbleOptions) checkError(operation string, err error) {
 
 // checkJobError returns only if err is nil, or if its job may be repeated.
 func (o *PebbleOptions) checkJobError(operation string, err error) {
-	if errors.Is(err, syscall.ENOSPC) {
+	if volume.IsOutOfSpace(err) {
 		o.Space.HandleNoSpace(err)
 	} else if !errors.Is(err, pebble.ErrCancelledCompaction) {
 		o.checkError(operation, err)

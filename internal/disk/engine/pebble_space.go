@@ -5,15 +5,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/handoffdb/handoffdb/internal/disk/volume"
 )
 
 const (
@@ -118,7 +118,7 @@ func (p *Pebble) sumTombstoneBytes() (byteCount uint64) {
 func (p *Pebble) reclaimBeforeFlush(ctx context.Context, flushBytes int) {
 	isNeeded := func() bool {
 		return ctx.Err() == nil && p.options.Space.IsSpaceLow() &&
-			checkFreeBytes(p.fileSystem, p.stagingDirectory, GetReserveBytes(uint64(p.options.DiskBytes))/2+uint64(flushBytes)) != nil
+			volume.CheckFreeBytes(p.fileSystem, p.stagingDirectory, GetReserveBytes(uint64(p.options.DiskBytes))/2+uint64(flushBytes)) != nil
 	}
 	for minBytes, deadline := uint64(math.MaxUint64), (time.Time{}); isNeeded(); time.Sleep(reclaimRetryDelay) {
 		tombstoneBytes := p.sumTombstoneBytes()
@@ -147,7 +147,7 @@ func (p *Pebble) compactSpan(ctx context.Context, span Span, isNeeded func() boo
 		}
 		// Compact includes its end, which must lie after its start.
 		err := p.database.Compact(ctx, start, boundary, false)
-		if errors.Is(err, syscall.ENOSPC) || ctx.Err() != nil {
+		if volume.IsOutOfSpace(err) || ctx.Err() != nil {
 			return
 		} else if !errors.Is(err, pebble.ErrCancelledCompaction) {
 			p.options.checkError("compact deleted rows", err)
@@ -186,26 +186,21 @@ func (s *reservingFileSystem) Create(name string, category vfs.DiskWriteCategory
 	}
 	file, err := s.FS.Create(name, category)
 	if err != nil {
-		return nil, err
+		return nil, s.delayRetry(err)
 	}
 	return &reservingFile{File: file, fileSystem: s, name: name, isRewrite: category == blobRewriteCategory}, nil
 }
 
 func (s *reservingFileSystem) checkSpace(name string) error {
-	err := checkFreeBytes(s, s.PathDir(name), minFreeBytes)
-	if err != nil {
+	return s.delayRetry(volume.CheckFreeBytes(s, s.PathDir(name), minFreeBytes))
+}
+
+// delayRetry returns err, and delays the next job if err is a lack of space.
+func (s *reservingFileSystem) delayRetry(err error) error {
+	if volume.IsOutOfSpace(err) {
 		s.retryTime.Store(new(time.Now().Add(noSpaceDelay)))
 	}
 	return err
-}
-
-// checkFreeBytes returns ENOSPC if the disk of directory has fewer than expectedBytes free.
-func checkFreeBytes(fileSystem vfs.FS, directory string, expectedBytes uint64) error {
-	usage, err := fileSystem.GetDiskUsage(directory)
-	if err != nil || usage.AvailBytes >= expectedBytes {
-		return nil // The write itself reports a file system that has failed.
-	}
-	return fmt.Errorf("%d bytes are free, expected at least %d: %w", usage.AvailBytes, expectedBytes, syscall.ENOSPC)
 }
 
 type reservingFile struct {
@@ -224,7 +219,8 @@ func (f *reservingFile) Write(data []byte) (int, error) {
 			return 0, err
 		}
 	}
-	return f.File.Write(data)
+	byteCount, err := f.File.Write(data)
+	return byteCount, f.fileSystem.delayRetry(err)
 }
 
 // Close deletes the output of a refused rewrite, which Pebble would keep until a restart.
