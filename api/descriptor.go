@@ -20,6 +20,22 @@ func (d *Descriptor) ContainsRange(other *Descriptor) bool {
 	return d.ContainsKey(other.Start) && (len(d.End) == 0 || len(other.End) > 0 && bytes.Compare(other.End, d.End) <= 0)
 }
 
+// ExpectsVoteOf reports whether nodeID is a voter, or becomes one again as soon as it returns.
+func (d *Descriptor) ExpectsVoteOf(nodeID uint64) bool { return d.HasVoter(nodeID) || d.HasDemoted(nodeID) }
+
+// IsCoveredBy reports whether each key of the partition's range is in one of ranges.
+func (d *Descriptor) IsCoveredBy(ranges []*Descriptor) bool {
+	nextKey := d.Start
+	for _, other := range slices.SortedFunc(slices.Values(ranges), func(a, b *Descriptor) int { return bytes.Compare(a.Start, b.Start) }) {
+		if other.ContainsKey(nextKey) {
+			if nextKey = other.End; len(nextKey) == 0 || !d.ContainsKey(nextKey) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // Overlaps reports whether [start, end) intersects the partition's range.
 func (d *Descriptor) Overlaps(start, end []byte) bool {
 	return IsBeforeEnd(d.Start, end) && IsBeforeEnd(start, d.End)

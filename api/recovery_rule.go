@@ -104,6 +104,18 @@ func (d *Descriptor) Replaces(other *Descriptor) bool {
 	return slices.Contains(d.GetReplacedIds(), other.GetId()) && bytes.Equal(d.Start, other.Start)
 }
 
+// HasRowsOf reports whether a state with the descriptor d holds an earlier version of the rows of
+// descendant. After an unsafe recovery, that state may have commits whose loss was accepted.
+func (d *Descriptor) HasRowsOf(descendant *Descriptor) bool {
+	return descendant.Id != MetadataPartitionID && bytes.Compare(d.Start, descendant.Start) < 0 && d.ContainsRange(descendant) &&
+		d.GetResumptionCount() >= descendant.GetResumptionCount()
+}
+
+// HasAncestorSource reports whether the source is an old replica of a partition that continues elsewhere.
+func (r *ResumePartition) HasAncestorSource() bool {
+	return r.GetSourceID() != r.GetPartition().GetId() && !slices.Contains(r.GetPartition().GetReplacedIds(), r.GetSourceID())
+}
+
 // GetSourceID returns the partition ID of the replica whose rows are resumed.
 func (r *ResumePartition) GetSourceID() uint64 {
 	return cmp.Or(r.GetSourcePartitionId(), r.GetPartition().GetId())

@@ -85,6 +85,15 @@ require_violation RELAY_DOES_NOT_FENCE relay DURABILITY
 require_violation RELAY_NODE_ANSWERS relay DURABILITY
 require_violation RELAYED_PROCESS_NOT_CHECKED relay DURABILITY STALE_PROBE
 
+verify_model REMOVAL removal
+require_violation ONLY_OWN_RANGE_ASKED removal LAST_COPY
+require_violation SNAPSHOT_NOT_DELAYED removal LAST_COPY
+require_violation EMPTY_MEMBER_REPLIES removal LAST_COPY
+require_violation NONCE_IGNORED removal LAST_COPY
+require_violation REPLIES_NEVER_EXPIRE removal LAST_COPY
+require_violation ONE_RANGE_PER_REQUEST removal LAST_COPY
+require_violation PREMISE_NOT_CHECKED removal NO_ROLLBACK
+
 verify_model MEMBERSHIP membership
 require_violation PENDING_VOTER_NOT_ASKED membership DURABILITY
 require_violation DEPARTING_VOTER_COUNTED membership REDUNDANCY

@@ -104,9 +104,8 @@ func (p *RecoveryPlan) resolveStates(transaction *IncompleteTransaction, descend
 				states[id] = unknownState
 			}
 		}
-		slices.SortFunc(keptRanges, func(a, b *api.Descriptor) int { return bytes.Compare(a.Start, b.Start) })
 		for _, keyRange := range ranges {
-			if state == api.CommittedState && !isRangeCovered(keyRange, keptRanges) || state == api.DiscardedState && overlapsAnyRange(keyRange, keptRanges) {
+			if state == api.CommittedState && !keyRange.IsCoveredBy(keptRanges) || state == api.DiscardedState && overlapsAnyRange(keyRange, keptRanges) {
 				states[id] = unknownState
 			}
 		}
@@ -132,19 +131,6 @@ func (p *RecoveryPlan) findInheritedParticipant(transaction *IncompleteTransacti
 		}
 	}
 	return nearest.GetId()
-}
-
-// isRangeCovered reports whether each key of keyRange is in one of ranges, which are sorted by start.
-func isRangeCovered(keyRange *api.Descriptor, ranges []*api.Descriptor) bool {
-	nextKey := keyRange.Start
-	for _, other := range ranges {
-		if other.ContainsKey(nextKey) {
-			if nextKey = other.End; len(nextKey) == 0 || !keyRange.ContainsKey(nextKey) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 func overlapsAnyRange(keyRange *api.Descriptor, ranges []*api.Descriptor) bool {

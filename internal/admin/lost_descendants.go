@@ -16,6 +16,10 @@ func (p *RecoveryPlan) listLostDescendants(ancestor *api.Descriptor) (descendant
 	for _, recovery := range p.Partitions {
 		// The source of a child has the rows of its own surviving commits, and of its ancestors'.
 		isInSource := recovery.isChild && bytes.Compare(ancestor.Start, recovery.source.Log.Partition.Start) <= 0
+		if recovery.deletesSource && ancestor.Id == recovery.source.Log.Partition.Id {
+			// The commits of that partition survive in a later replica.
+			isInSource = false
+		}
 		if recovery.mayLoseRows() && slices.Contains(recovery.ancestorIDs, ancestor.Id) && !isInSource {
 			descendants = append(descendants, recovery.Partition)
 		}

@@ -46,12 +46,13 @@ func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error
 			}
 		}
 	}
-	// The metadata partition, which may be in the plan, allocates the new IDs.
+	// The metadata partition, which may be in the plan, allocates the new IDs. A source that is
+	// deleted may have a vote until its own partition has resumed.
 	var deferred, lossless []*PartitionRecovery
 	for _, recovery := range plan.Partitions {
 		switch {
-		case recovery.SourceID == 0 || recovery.isChild:
-		case slices.ContainsFunc(recovery.listDescriptors(), hasProvisionalID):
+		case !recovery.hasOwnRequest():
+		case recovery.deletesSource && recovery.source.Route.Partition.ExpectsVoteOf(recovery.SourceID), slices.ContainsFunc(recovery.listDescriptors(), hasProvisionalID):
 			deferred = append(deferred, recovery)
 		case !recovery.expiresTransactions():
 			lossless = append(lossless, recovery)

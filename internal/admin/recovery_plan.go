@@ -70,8 +70,11 @@ type PartitionRecovery struct {
 	IsEmpty bool
 
 	source *api.ReplicaStatus
-	// sourcePartitionID is set if source belongs to a partition that this one replaces.
+	// sourcePartitionID is set if source belongs to a partition that this one replaces, or if this
+	// is the first entry with deletesSource and that source.
 	sourcePartitionID uint64
+	// deletesSource is set if source is an old replica of an ancestor, which continues without it.
+	deletesSource bool
 	// children were split off after the end of the source's log, and resume with it.
 	children []*api.Descriptor
 	isChild  bool
@@ -349,7 +352,10 @@ func (p *RecoveryPlan) findResumption(partitionID uint64) *PartitionRecovery {
 // partition's log. A resumption ends that log.
 func (p *RecoveryPlan) awaitsSplit(key []byte) bool {
 	for id, replicas := range p.survey.replicas {
-		for _, replica := range replicas {
+		for nodeID, replica := range replicas {
+			if replica.SplitOffRowsTimestamp != nil && !replica.Route.Partition.ExpectsVoteOf(nodeID) {
+				continue
+			}
 			applied := replica.GetLog().GetPartition()
 			holdsKey := id != api.MetadataPartitionID && applied != nil && replica.AppliedIndex > 0 && applied.ContainsKey(key)
 			if holdsKey && applied.GetResumptionCount() == p.survey.partitions[id].GetResumptionCount() && p.findResumption(id) == nil {
@@ -374,9 +380,8 @@ func (p *RecoveryPlan) selectSource(recovery *PartitionRecovery) {
 		p.selectRemovedSource(recovery)
 	}
 	if recovery.IsEmpty = recovery.source.GetAppliedIndex() == 0; recovery.IsEmpty {
-		if ancestor := p.findAncestor(partition); ancestor != nil {
-			recovery.SourceID, recovery.source, recovery.IsEmpty, recovery.isChild = ancestor.SourceID, ancestor.source, false, true
-			defer func() { ancestor.children = append(ancestor.children, recovery.Partition) }()
+		if carrier := p.selectAncestorSource(recovery); carrier != nil {
+			defer func() { carrier.children = append(carrier.children, recovery.Partition) }()
 		}
 	}
 	if recovery.SourceID == 0 {
@@ -399,16 +404,6 @@ func (p *RecoveryPlan) selectRemovedSource(recovery *PartitionRecovery) {
 			recovery.SourceID, recovery.source = nodeID, replica
 		}
 	}
-}
-
-// findAncestor returns the planned partition whose source has the rows of partition, or nil.
-func (p *RecoveryPlan) findAncestor(partition *api.Descriptor) *PartitionRecovery {
-	for _, other := range slices.Backward(p.Partitions) {
-		if partition.Id != api.MetadataPartitionID && !other.isChild && other.source.GetAppliedIndex() > 0 && other.source.Log.Partition.ContainsRange(partition) {
-			return other
-		}
-	}
-	return nil
 }
 
 // findSpareNode returns the reachable node with the fewest replicas that has none of partition, or 0.

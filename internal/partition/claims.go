@@ -124,6 +124,18 @@ func (t *claimTable) storeClaim(partition *api.Descriptor) {
 	}
 }
 
+// transferClaim atomically replaces the replica of ancestorID by those of descendants, which are in its range.
+func (t *claimTable) transferClaim(ancestorID uint64, descendants []*api.Descriptor) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.byStart.Delete(t.descriptors[ancestorID])
+	delete(t.descriptors, ancestorID)
+	delete(t.claimedIDs, ancestorID)
+	for _, partition := range descendants {
+		t.storeClaim(partition)
+	}
+}
+
 // releaseClaim requires that the partition has a claim.
 func (t *claimTable) releaseClaim(partitionID uint64) {
 	t.mutex.Lock()

@@ -61,7 +61,7 @@ func (w *worker) hasMarkedEmptyLog(partitionID uint64) bool {
 }
 
 func (s *ReplicaStore) isExpectedToVote(partition *api.Descriptor) bool {
-	return partition.HasVoter(s.NodeID) || partition.HasDemoted(s.NodeID)
+	return partition.ExpectsVoteOf(s.NodeID)
 }
 
 // ObserveDescriptor shows a committed descriptor to the local replica, which may

@@ -1,6 +1,10 @@
 package partition
 
-import "maps"
+import (
+	"maps"
+
+	"github.com/handoffdb/handoffdb/api"
+)
 
 // A removal is a write to the engine. Until that is durable, a crash brings the replica back,
 // and its log must then reach the splits whose children have acknowledged entries.
@@ -45,4 +49,32 @@ func (w *worker) ensureDurableRemoval(partitionID uint64) (isDurable bool) {
 		})
 	})
 	return false
+}
+
+// needsComparison reports whether a replica that successor excludes must first have a probe
+// answered by a member. The descriptor may be that of a diverged log, against which the state is the only evidence.
+// A leader that seems healthy replaces no probe, since it may have been lost while this process was paused.
+func (r *replica) needsComparison(successor *api.Descriptor) bool {
+	// A replica that moves back applies its own earlier removal, so successor may precede the split.
+	return r.hasSplitOffRows(r.getNewestDescriptor()) || r.state != nil && successor.Generation > r.descriptor.Generation && !r.isSupersededBy(successor)
+}
+
+// hasJustBegunComparison reports whether the wait of needsComparison is in its first ticks. An
+// ordinary move causes such a wait, which must not make its source unready.
+func (r *replica) hasJustBegunComparison() bool {
+	const graceTickCount = 3
+	return r.raft == nil && r.recovery.tickCount < graceTickCount && !r.getNewestDescriptor().HasReplica(r.worker.nodeID)
+}
+
+// deleteIfCompared ends the wait of needsComparison. A member with state replies only if it finds no conflict.
+// One that lacks applied entries does not count, since this replica may then be the best source of a resumption.
+func (r *replica) deleteIfCompared(peerID uint64, reply *api.RecoveryReply) {
+	newest := r.getNewestDescriptor()
+	if reply.Partition.GetGeneration() > newest.Generation {
+		return
+	}
+	if !newest.HasReplica(r.worker.nodeID) && newest.HasReplica(peerID) && reply.Last.GetIndex() >= max(r.getAppliedIndex(), 1) && !r.hasDiverged() &&
+		r.confirmSplitOffRanges(newest) {
+		r.deleteReplica(newest)
+	}
 }

@@ -57,6 +57,8 @@ type replica struct {
 	standby  *txn.Manager
 	incoming raftsnapshot.Receiver
 	outgoing raftsnapshot.Sender
+	// rangeCheck is used only while the state has split-off rows.
+	rangeCheck rangeCheck
 	// recentChildIDs are the partitions that were split off within api.IdleTimeout.
 	recentChildIDs []uint64
 
@@ -208,7 +210,8 @@ func (r *replica) getStatus() *api.ReplicaStatus {
 	status.CommitsPerSecond = new(r.commitRate.GetRate(float64(r.commitCount), r.worker.loop.Now()))
 	isUnreachable := func(nodeID uint64) bool { return !r.worker.view[nodeID].IsReachable }
 	status.MarkedVoters, status.LaggingVoters, status.AwaitsSplit = r.listLostVoters(), r.lagging.nodeIDs, r.findBlockingAncestor() != nil
-	if status.Route.LeaderId == 0 || status.MarkedVoters != nil || !r.isVoter() || slices.ContainsFunc(status.Route.Partition.ListReplicas(), isUnreachable) {
+	hasSplitOffRows := r.hasSplitOffRows(status.Route.Partition)
+	if hasSplitOffRows || status.Route.LeaderId == 0 || status.MarkedVoters != nil || !r.isVoter() || slices.ContainsFunc(status.Route.Partition.ListReplicas(), isUnreachable) {
 		status.Log, status.Detail = r.describeLog(), r.describeMissingQuorum()
 		// A diverged replica may lack commits of any time.
 		if r.state != nil && !r.hasDiverged() {
@@ -234,6 +237,9 @@ func (r *replica) getStatus() *api.ReplicaStatus {
 		status.State = api.ReplicaState_REPLICA_STATE_SWITCHING
 	case r.role != raft.StateFollower:
 		status.State = api.ReplicaState_REPLICA_STATE_CANDIDATE
+	}
+	if hasSplitOffRows {
+		r.reportSplitOffRows(status)
 	}
 	return status
 }

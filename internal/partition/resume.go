@@ -138,7 +138,10 @@ func (w *worker) resumePartition(request *api.ResumePartition, done func()) erro
 	var splits []*api.Split
 	// A lost child had at least its parent's generation, and a divergence may be that of a resumed ancestor.
 	previousCount := request.Partition.GetResumptionCount()
-	if r != nil {
+	if request.HasAncestorSource() {
+		r.saveIntactRange(r.getNewestDescriptor())
+		r.close()
+	} else if r != nil {
 		r.close()
 		splits, previousCount = r.listUnappliedSplits(), max(previousCount, r.log.divergedGeneration/api.GenerationsPerResumption)
 	}
@@ -156,6 +159,9 @@ func (w *worker) resumePartition(request *api.ResumePartition, done func()) erro
 	w.replicaStore.Logger.Warn("partition resumed from this replica", "partition_id", request.Partition.Id, "may_have_lost_commits", lostBefore != 0)
 	w.runtime.Go(func() {
 		w.replicaStore.Engine.Flush()
+		if request.HasAncestorSource() {
+			w.replicaStore.claims.transferClaim(r.id, partitions)
+		}
 		w.replicaStore.startResumed(partitions, done)
 	})
 	return nil

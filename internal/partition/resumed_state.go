@@ -28,9 +28,17 @@ func (w *worker) writeResumedState(r *replica, partitions []*api.Descriptor, los
 	w.applyResumption(resumption, r.state, r.log)
 }
 
-// applyResumption also applies the entries that are not known to be committed, since a follower
-// learns that late. The resumed descriptors replace their membership changes and splits.
+// applyResumption omits the log of an ancestor, whose partition may have replaced its unapplied entries.
 func (w *worker) applyResumption(resumption *api.ResumePartition, state *storage.Partition, log *raftLog) {
+	if !resumption.HasAncestorSource() {
+		w.applyRemainingEntries(resumption, state, log)
+	}
+	w.store.Resume(state, append([]*api.Descriptor{resumption.Partition}, resumption.Children...), resumption.LostBefore, resumption.MinClock, w.loop.Now())
+}
+
+// applyRemainingEntries also applies the entries that are not known to be committed, since a follower
+// learns that late. The resumed descriptors replace their membership changes and splits.
+func (w *worker) applyRemainingEntries(resumption *api.ResumePartition, state *storage.Partition, log *raftLog) {
 	for _, entry := range log.listAfter(state.State.AppliedIndex) {
 		decoded, _ := decodeEntry(entry)
 		if decoded.Partition = nil; decoded.Command.GetSplit() != nil {
@@ -45,7 +53,6 @@ func (w *worker) applyResumption(resumption *api.ResumePartition, state *storage
 		}
 		state.Apply(decoded, w.loop.Now())
 	}
-	w.store.Resume(state, append([]*api.Descriptor{resumption.Partition}, resumption.Children...), resumption.LostBefore, resumption.MinClock, w.loop.Now())
 }
 
 // completeResumptions writes the remaining batches of the resumptions that a crash has interrupted.

@@ -181,8 +181,8 @@ func (w *worker) checkPremise(request *api.ResumePartition, logs map[uint64]*api
 func (w *worker) checkSource(request *api.ResumePartition) error {
 	r := w.replicasByID[request.GetSourceID()]
 	partition, last := request.Partition, &api.LogPosition{}
-	if request.SourcePartitionId != 0 && (r == nil || r.state == nil || !partition.Replaces(r.descriptor)) {
-		return fmt.Errorf("node %d has no rows of partition %d to replace", w.nodeID, request.SourcePartitionId)
+	if request.SourcePartitionId != 0 && (r == nil || r.state == nil || !partition.Replaces(r.descriptor) && !r.canProvideRows(request)) {
+		return fmt.Errorf("node %d has no rows of partition %d to take over: repeat the command", w.nodeID, request.SourcePartitionId)
 	}
 	for _, resumed := range request.ListDescriptors() {
 		known := w.directory.GetRoute(resumed.GetId()).GetPartition()

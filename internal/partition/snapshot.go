@@ -20,7 +20,7 @@ func (r *replica) handleSnapshotOffer(fromNodeID uint64, offer *peerpb.SnapshotO
 		r.step(message) // Raft answers with its commit index.
 		return
 	}
-	if r.incoming.HandleOffer(fromNodeID, w.view[fromNodeID].Incarnation, offer) {
+	if r.canReplaceSplitOffRows(offer.Partition) && r.incoming.HandleOffer(fromNodeID, w.view[fromNodeID].Incarnation, offer) {
 		w.activateReplica(r)
 	}
 }

@@ -16,10 +16,16 @@ func (r *replica) isSupersededBy(partition *api.Descriptor) bool {
 	return r.state != nil && partition.GetResumptionCount() > r.descriptor.GetResumptionCount()
 }
 
+// hasDivergedState reports whether the state is that of a diverged log, even if a recovery has ended the divergence.
+func (r *replica) hasDivergedState() bool {
+	generation := r.log.divergedGeneration
+	return generation != 0 && generation/api.GenerationsPerResumption >= r.descriptor.GetResumptionCount()
+}
+
 // hasServedAfter reports whether the superseded log may have been continued after the resumption of successor.
 func (r *replica) hasServedAfter(successor *api.Descriptor) bool {
 	// The operator has accepted the loss of a diverged log, whose clock may be ahead.
-	if generation := r.log.divergedGeneration; generation != 0 && generation/api.GenerationsPerResumption >= r.descriptor.GetResumptionCount() {
+	if r.hasDivergedState() {
 		return false
 	}
 	hasLaterCommit := successor.ResumptionClock != 0 && r.state.State.Clock > successor.ResumptionClock

@@ -193,6 +193,10 @@ func (w *worker) handlePeerMessage(fromNodeID uint64, message *peerpb.PeerMessag
 		r.handleRecoveryProbe(fromNodeID, body.RecoveryProbe)
 	case *peerpb.PeerMessage_RecoveryReply:
 		r.handleRecoveryReply(fromNodeID, body.RecoveryReply)
+	case *peerpb.PeerMessage_RangeQuery:
+		r.handleRangeQuery(fromNodeID, body.RangeQuery)
+	case *peerpb.PeerMessage_RangeReply:
+		r.rangeCheck.addReply(body.RangeReply)
 	case *peerpb.PeerMessage_Divergence:
 		r.checkHistory(fromNodeID, body.Divergence)
 	case *peerpb.PeerMessage_Partition:

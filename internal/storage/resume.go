@@ -13,7 +13,7 @@ import (
 const entriesPerGeneration = 1 << 8
 
 // Resume replaces survivor, which may be nil, with one state for each of partitions, in
-// one batch. The first continues or replaces survivor, and the others take over rows beyond its end.
+// one batch. They take over its rows in their ranges, and it is deleted unless the first has its ID.
 // Each starts at a term and an index that follow from its generation, and its ResumptionClock
 // is raised to its clock. Its clock is then raised to minClock.
 //
@@ -24,12 +24,12 @@ func (s *Store) Resume(survivor *Partition, partitions []*api.Descriptor, lostBe
 		survivor = s.newPartition(newState(partitions[0]), now)
 	}
 	former := survivor.State.Partition
-	isReplaced := partitions[0].Replaces(former)
+	isReplaced := partitions[0].Id != former.Id
 	if isReplaced {
 		emptyRange := &api.Descriptor{Start: former.Start, End: former.Start}
 		survivor.endTransactionsOutside(emptyRange)
-	}
-	if !bytes.Equal(former.End, partitions[0].End) {
+		survivor.deleteRowsOutside(append([]*api.Descriptor{emptyRange}, partitions...))
+	} else if !bytes.Equal(former.End, partitions[0].End) {
 		survivor.endTransactionsOutside(partitions[0])
 		survivor.deleteRowsOutside(partitions)
 	}

@@ -100,7 +100,7 @@ func (c *Cluster) RecoverPartitions(lostNodeIDs ...uint64) *admin.RecoveryPlan {
 	c.RequireSuccess("plan the recovery", err)
 	c.RequireSuccess("list the incomplete transactions", operator.ListIncompleteTransactions(ctx, plan))
 	for _, p := range plan.Partitions {
-		c.writeTrace("the recovery plan has %+v", *p)
+		c.writeTrace("the recovery plan has %s, source %d and lost voters %v", FormatMessage(p.Partition.ProtoReflect()), p.SourceID, p.LostVoters)
 		switch {
 		case p.IsEmpty:
 			c.Counters["partitions_resumed_empty"]++

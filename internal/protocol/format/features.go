@@ -7,3 +7,7 @@ const ClusterIdentity Feature = 2
 
 // LossCounts puts the loss counts of the participants in prepare records and status queries.
 const LossCounts Feature = 4
+
+// SplitOffRows keeps a replica that has missed a split until the new partitions have answered a
+// peerpb.RangeQuery, and lets an unsafe recovery give them its rows.
+const SplitOffRows Feature = 4

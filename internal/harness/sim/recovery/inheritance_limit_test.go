@@ -28,8 +28,8 @@ func commitPuts(s *sim.Script, count int) {
 	}
 }
 
-// Expected to fail: the report must list the payment. The child inherits only the latest outcomes.
-func TestKnownIssueReportOmitsPaymentLongBeforeSplit(t *testing.T) {
+// The child inherits only the latest outcomes, so every record of the payment is on the lost disks.
+func TestReportNamesRangeAndPeriodOfPaymentLongBeforeSplit(t *testing.T) {
 	t.Parallel()
 	config := sim.NewScriptConfig()
 	config.NodeCount = 6
@@ -48,8 +48,6 @@ func TestKnownIssueReportOmitsPaymentLongBeforeSplit(t *testing.T) {
 		plan := s.RecoverFromNode1()
 		s.RequireValue(s.Store, sim.FirstKey, "")
 		s.RequireValue(s.Store, childKey, "acknowledged")
-		states := sim.GetReportedStates(plan, id)
-		s.ExpectKnownIssue(states == nil, states)
 
 		spans := plan.ListUnlistedSpans()
 		s.Require(len(spans) == 1 && spans[0].Partition.Id == childID && spans[0].Reason == admin.ReasonSplit, "the spans are %v, expected that of the split-off partition %d", spans, childID)

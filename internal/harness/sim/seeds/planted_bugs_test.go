@@ -47,6 +47,8 @@ var plantedScenarios = []struct {
 	{"TestMistakeSeeds", runMistakeSeed, plantedMarkBugs},
 	{"TestCopiedDiskSeeds", runCopiedDiskSeed, plantedCopyBugs},
 	{"TestDroppedTailSeeds", runDroppedTailSeed, plantedTailBugs},
+	{"TestSplitOffRowsSeeds", runSplitOffRowsSeed, plantedSplitOffRowsBugs},
+	{"TestSupersededLearnerSeeds", runSupersededLearnerSeed, plantedPromotionBugs},
 	{"TestPurgeSeeds", runPurgeSeed, plantedPurgeBugs},
 	{"TestSnapshotOrderSeeds", runSnapshotOrderSeed, plantedCutBugs},
 }
