@@ -64,16 +64,18 @@ func (t *Txn) Commit(ctx context.Context, operations ...Operation) error {
 	t.postponeRenewals()
 	isOneShot := t.sequence == 0
 	reason := t.exchangeWithParticipants(ctx)
+	participants := t.participants
+	var err error
 	switch {
 	case reason == nil:
 		t.finishCommitted()
 		return nil
 	case t.isCommitSent && t.outcome == nil:
-		return t.settleOutcome(ctx, reason)
+		err = t.settleOutcome(ctx, reason)
+	default:
+		err = t.abort(reason)
 	}
-	participants := t.participants
-	err := t.abort(reason)
-	if isOneShot && !t.isIDRequested && IsRetryable(err) && t.hasStaleRoute(ctx, participants) {
+	if isOneShot && !t.isIDRequested && IsRetryable(err) && t.hasStaleRoute(participants) {
 		return t.commitAsNewAttempt(ctx, participants)
 	}
 	return err

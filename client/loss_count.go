@@ -27,9 +27,9 @@ func (t *Txn) refreshLossCount(p *participant, response *api.Response) {
 }
 
 // hasStaleRoute reports whether one of participants has not voted, and has a loss count below the router's.
-func (t *Txn) hasStaleRoute(ctx context.Context, participants []*participant) bool {
+func (t *Txn) hasStaleRoute(participants []*participant) bool {
 	return slices.ContainsFunc(participants, func(p *participant) bool {
-		return p.vote == nil && t.client.router.GetLossCount(ctx, p.span) > p.lossCount
+		return (p.vote == nil || p.vote.IsLost()) && t.client.router.GetRoute(p.span.Id).Partition.GetLossCount() > p.lossCount
 	})
 }
 

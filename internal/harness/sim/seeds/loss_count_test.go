@@ -16,6 +16,7 @@ import (
 
 // lossRun loses the log of one partition during payments, while the clocks of clients and nodes
 // may be an hour ahead. Partition 1 is on the nodes 1 to 3, and partition 2 on the nodes 4 to 6.
+// These IDs also stand for the partitions that are split from them.
 type lossRun struct {
 	*sim.Script
 	lostPartitionID uint64
@@ -24,6 +25,7 @@ type lossRun struct {
 // lossPayment increments one new key on each partition, from a host of its own.
 type lossPayment struct {
 	id                client.TransactionID
+	homeID uint64
 	keysByPartitionID map[uint64][]byte
 	operations        []client.Operation
 	// token is nil unless the transaction is detached.
@@ -75,6 +77,7 @@ func (r *lossRun) runPaymentsAcrossLoss() {
 		payments = append(payments, r.startPayment())
 	}
 	r.SleepFor(time.Second)
+	r.drawSplit(payments)
 
 	// The command refuses clocks that differ from its own.
 	r.setNodeClockOffsets(0)
@@ -83,6 +86,7 @@ func (r *lossRun) runPaymentsAcrossLoss() {
 	r.RequireLossReported(keys[r.lostPartitionID-1])
 	plan := r.RecoverPartitions()
 	r.setNodeClockOffsets(r.drawClockOffset())
+	r.drawSplit(payments)
 
 	gateways := []*client.Client{r.Store, r.Control.ConnectClient(r.GetClientConfig())}
 	for _, p := range payments {
@@ -102,12 +106,24 @@ func (r *lossRun) runPaymentsAcrossLoss() {
 	r.RequireSuccess("commit with routes from before the loss", idleClient.Begin().Commit(r.NewContext(), sim.NewIncrements(keys)...))
 }
 
+// drawSplit may move the key of one of payments to a new partition.
+func (r *lossRun) drawSplit(payments []*lossPayment) {
+	if !r.DrawBool(0.3) {
+		return
+	}
+	key := sim.DrawElement(r.Scheduler, payments...).keysByPartitionID[uint64(r.DrawInt(1, 2))]
+	// Prepared transactions may prevent the split.
+	if _, err := r.Admin.SplitPartition(r.Control.NewTimeoutContext(time.Second), key); err == nil {
+		r.Counters["loss_splits"]++
+	}
+}
+
 func (r *lossRun) startPayment() *lossPayment {
 	host := r.AddHost()
 	host.ClockOffset = r.drawClockOffset()
 	p := &lossPayment{keysByPartitionID: map[uint64][]byte{1: fmt.Appendf(nil, "b%d", host.ID), 2: fmt.Appendf(nil, "y%d", host.ID)}}
-	homeID := uint64(r.DrawInt(1, 2))
-	keys := [][]byte{p.keysByPartitionID[homeID], p.keysByPartitionID[3-homeID]}
+	p.homeID = uint64(r.DrawInt(1, 2))
+	keys := [][]byte{p.keysByPartitionID[p.homeID], p.keysByPartitionID[3-p.homeID]}
 	p.operations = sim.NewIncrements(keys)
 	unreachedID, unansweringID, dropsFinish := uint64(r.DrawInt(0, 3)), uint64(r.DrawInt(0, 3)), r.DrawBool(0.7)
 	p.filter = r.Network.AddFilter(false, func(packet *sim.Packet) bool {
@@ -173,7 +189,7 @@ func (r *lossRun) checkPayment(p *lossPayment, isReported bool) {
 	hasResumedRow, hasIntactRow := hasRow(r.lostPartitionID), hasRow(3-r.lostPartitionID)
 	r.Require(!isAborted || !hasResumedRow && !hasIntactRow, "aborted transaction %s has effects", p.id)
 	// Before the home has a record, another copy of a detached commit may take effect as a whole.
-	hasLostRecord := p.hasVoted[r.lostPartitionID] && (p.token == nil || p.hasVoted[p.id.HomePartitionID()])
+	hasLostRecord := p.hasVoted[r.lostPartitionID] && (p.token == nil || p.hasVoted[p.homeID])
 	r.Require(!hasLostRecord || !hasResumedRow, "the lost commit of transaction %s was executed again", p.id)
 	if hasResumedRow != hasIntactRow {
 		r.Require(isReported, "transaction %s is applied by half, and is missing from the loss report", p.id)
