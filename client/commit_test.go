@@ -271,3 +271,7 @@ func TestPendingCommitIsRenewedAfterDelay(t *testing.T) {
 		}
 	})
 }
+
+func TestEmptyTransactionCommitsWithoutRequests(t *testing.T) {
+	runScenario(t, func(s *scenario) { s.requireSuccess(s.client.Begin().Commit(s.ctx)) })
+}

@@ -59,12 +59,12 @@ func (t *Txn) mayHaveOtherLossCount(p *participant) bool {
 // deferUnfixedParticipants returns the participants that receive the commit at once. The others
 // follow the vote of the home, whose prepare record fixes their counts for all copies.
 func (t *Txn) deferUnfixedParticipants() []*participant {
-	home, others := t.participants[0], t.participants[1:]
-	if !slices.ContainsFunc(others, t.mayHaveOtherLossCount) {
+	if len(t.participants) < 2 || !slices.ContainsFunc(t.participants[1:], t.mayHaveOtherLossCount) {
 		return t.participants
 	}
+	home := t.participants[0]
 	recipients := []*participant{home}
-	for _, p := range others {
+	for _, p := range t.participants[1:] {
 		if t.mayHaveOtherLossCount(p) {
 			home.dependents = append(home.dependents, p)
 		} else {
