@@ -4,20 +4,21 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
+	"github.com/handoffdb/handoffdb/internal/txn/writeset"
 )
 
 // loadAddedRows reports whether the rows of adds can be evaluated and applied within a step.
 // Otherwise the call of c is executed again once they are in memory. It needs no locks, and
 // a resent commit continues the same load.
-func (m *Manager) loadAddedRows(c *transaction, adds writeSet) bool {
+func (m *Manager) loadAddedRows(c *transaction, adds writeset.Set) bool {
 	if c.addedRows != nil {
 		return c.addedRows.IsComplete()
 	}
-	if storage.FitsInStep(len(adds.writes), m.Settings.StepBytes) {
+	if storage.FitsInStep(len(adds.List()), m.Settings.StepBytes) {
 		return true
 	}
-	keys := make([][]byte, len(adds.writes))
-	for index, add := range adds.writes {
+	keys := make([][]byte, len(adds.List()))
+	for index, add := range adds.List() {
 		keys[index] = add.Key
 	}
 	loader := m.partition.Rows.NewRowLoader(keys, api.MaxAddedBytes)

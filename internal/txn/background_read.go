@@ -39,7 +39,7 @@ func (m *Manager) preparePage(c *transaction, bounds *api.RangeRead) bool {
 		if m.leader.IsFrozen() || c.scan != scan {
 			return nil, nil
 		}
-		page, read := m.partition.Rows.OpenPage(storage.View{TransactionID: c.ID[:]}, bounds, c.writes.listRange(bounds.Start, bounds.End))
+		page, read := m.partition.Rows.OpenPage(storage.View{TransactionID: c.ID[:]}, bounds, c.writes.ListRange(bounds.Start, bounds.End))
 		return read, m.leader.SkipIfFrozen(func() {
 			if scan.page = page; c.scan == scan && c.call.GetRequest().GetStatement() != nil && c.sequence == scan.sequence {
 				m.executeCall(c)

@@ -7,7 +7,11 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/txn/writeset"
 )
+
+// contextsField is the number of logpb.TransactionContexts.Contexts.
+const contextsField = 1
 
 // chunkWriter encodes the contexts of one handoff chunk. Concatenated encodings decode as one
 // message, so it builds one context at a time.
@@ -46,11 +50,11 @@ func (w *chunkWriter) writeContext(c *transaction) (isCopied bool) {
 	if c.copyState == copyAged {
 		w.buffer = api.MustAppend(w.buffer, w.singleTimers)
 	} else {
-		exportContext(c, timers, w.exported)
+		packed := exportContext(c, timers, w.exported)
 		w.buffer = protowire.AppendTag(w.buffer, contextsField, protowire.BytesType)
-		w.buffer = protowire.AppendVarint(w.buffer, uint64(w.exported.SizeVT()+len(c.writes.packed)))
-		w.buffer = append(api.MustAppend(w.buffer, w.exported), c.writes.packed...)
-		w.overheadBytes += transactionOverheadBytes + keyOverheadBytes*c.GetLockCount()
+		w.buffer = protowire.AppendVarint(w.buffer, uint64(w.exported.SizeVT()+len(packed)))
+		w.buffer = append(api.MustAppend(w.buffer, w.exported), packed...)
+		w.overheadBytes += transactionOverheadBytes + writeset.KeyOverheadBytes*c.GetLockCount()
 	}
 	c.copyState = copyCurrent
 	return true

@@ -8,6 +8,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
+	"github.com/handoffdb/handoffdb/internal/txn/writeset"
 )
 
 // maxObserverCount bounds the resent requests that wait for one transaction.
@@ -184,7 +185,7 @@ func (m *Manager) abort(c *transaction, cause api.AbortCause) {
 	m.countAbort(cause)
 	m.recordEnd(c, api.TransactionState_TRANSACTION_STATE_ABORTED)
 	m.releaseLocks(c)
-	c.state, c.abortCause, c.writes = stateAborted, cause, writeSet{}
+	c.state, c.abortCause, c.writes = stateAborted, cause, writeset.Set{}
 	// A client that finds no context takes that for a failover, and rebuilds the transaction.
 	c.deadline, c.expiresWhenIdle = max(c.deadline, m.Loop.Now()+api.IdleTimeout), false
 	m.recordChange(c)

@@ -10,6 +10,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/transport/inputlag"
 	"github.com/handoffdb/handoffdb/internal/txn/escrow"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
+	"github.com/handoffdb/handoffdb/internal/txn/writeset"
 	"github.com/handoffdb/handoffdb/internal/util/indexset"
 )
 
@@ -28,11 +29,8 @@ const (
 	stateFinishing
 )
 
-// The estimated memory of a context and of one lock or write, without keys and values.
-const (
-	transactionOverheadBytes = 512
-	keyOverheadBytes         = 64
-)
+// transactionOverheadBytes is the estimated memory of a transaction without its locks and writes.
+const transactionOverheadBytes = 512
 
 // context is a transaction's state on this leader. A read outside a transaction
 // uses one to wait for locks, without being registered.
@@ -66,7 +64,7 @@ type transaction struct {
 	// inputLag is that of the connection of the latest request or renewal, or nil.
 	inputLag *inputlag.Meter
 
-	writes writeSet
+	writes writeset.Set
 	// spilledBytes is not 0 once a spill has been proposed. From then on only a
 	// log entry ends the transaction.
 	spilledBytes int
@@ -194,9 +192,9 @@ func (m *Manager) recordChange(c *transaction) {
 	}
 	byteCount := 0
 	if c.IsLinked() {
-		byteCount = transactionOverheadBytes + c.writes.byteCount + c.getTotalLockBytes()
+		byteCount = transactionOverheadBytes + c.writes.GetBytes() + c.getTotalLockBytes()
 		if c.largeCommit != nil {
-			byteCount += c.largeCommit.writes.byteCount
+			byteCount += c.largeCommit.writes.GetBytes()
 		}
 	}
 	m.addOwnBytes(byteCount - c.accountedBytes)

@@ -25,7 +25,7 @@ func (m *Manager) describeTransaction(c *transaction) *api.TransactionInfo {
 	t, now := &c.timeline, m.Loop.Now()
 	info := &api.TransactionInfo{
 		Id: m.listID(c), PartitionId: m.id, State: c.getStateName(), Client: t.describeClient(),
-		LockCount: uint32(c.GetLockCount()), WriteBytes: uint64(c.writes.byteCount + c.spilledBytes),
+		LockCount: uint32(c.GetLockCount()), WriteBytes: uint64(c.writes.GetBytes() + c.spilledBytes),
 	}
 	switch duration := (now - t.phaseStartTime).Microseconds(); t.phase {
 	case phaseLockWait:
@@ -44,7 +44,7 @@ func (m *Manager) describeTransaction(c *transaction) *api.TransactionInfo {
 
 // listID returns the ID of c for a listing, and makes a read-only commit record its outcome.
 func (m *Manager) listID(c *transaction) []byte {
-	if !c.isIDListed && !m.leader.IsFrozen() && c.writes.byteCount+c.spilledBytes == 0 {
+	if !c.isIDListed && !m.leader.IsFrozen() && c.writes.GetBytes()+c.spilledBytes == 0 {
 		c.isIDListed = true
 		m.recordChange(c)
 	}

@@ -36,8 +36,8 @@ type DiskShortage struct {
 // writes and mutations needs space that the partition lacks. It also reports true if it
 // has delayed them.
 func (m *Manager) refuseIfDiskFull(c *transaction, mutations []*api.Mutation) (isRefused bool) {
-	refusal := m.checkDiskSpace(c.writes.list(), mutations)
-	if refusal == nil && c.call != nil && c.writes.byteCount+len(mutations) > 0 && m.hasDeleteBacklog() && hasOnlyDeletes(c.writes.list(), mutations) {
+	refusal := m.checkDiskSpace(c.writes.List(), mutations)
+	if refusal == nil && c.call != nil && c.writes.GetBytes()+len(mutations) > 0 && m.hasDeleteBacklog() && hasOnlyDeletes(c.writes.List(), mutations) {
 		m.delayDeletes(c)
 		return true
 	}
@@ -74,7 +74,7 @@ func (m *Manager) delayDeletes(c *transaction) {
 // Invariant: spills leave half of the reserve to the flushes and compactions that end their
 // transactions. A spilled delete takes space, and frees none before its promotion.
 func (m *Manager) checkSpillSpace(c *transaction, byteCount int) bool {
-	refusal := m.checkDiskSpace(c.writes.list(), nil)
+	refusal := m.checkDiskSpace(c.writes.List(), nil)
 	if shortage := m.getDiskShortage(); refusal == nil && shortage.State == api.DiskState_DISK_STATE_EXHAUSTED && m.sumSpilledBytes()+byteCount > maxExhaustedSpillBytes {
 		refusal = m.newDiskFullResponse(shortage, "accepts deletes only in smaller transactions until space is freed")
 	}
@@ -94,7 +94,7 @@ func (m *Manager) checkSpillSpace(c *transaction, byteCount int) bool {
 // hasLargeWriteSet reports whether the commit or prepare record of c counts as a spill. Its deletes
 // take as much space, and many such records can be proposed before the engine reports a backlog.
 func (r *Resources) hasLargeWriteSet(c *transaction) bool {
-	return c.writes.byteCount > r.Settings.SpillBytes
+	return c.writes.GetBytes() > r.Settings.SpillBytes
 }
 
 // sumSpilledBytes returns what the unfinished transactions on all partitions of the loop have
@@ -104,7 +104,7 @@ func (r *Resources) sumSpilledBytes() (byteCount int) {
 		for _, c := range m.transactionsByID {
 			if c.participants != nil && r.hasLargeWriteSet(c) {
 				// spilledBytes includes the writes if the commit has spilled them.
-				byteCount += max(c.spilledBytes, c.writes.byteCount)
+				byteCount += max(c.spilledBytes, c.writes.GetBytes())
 			} else {
 				byteCount += c.spilledBytes
 			}

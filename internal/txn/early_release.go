@@ -17,7 +17,7 @@ const maxEarlyReleaseCount = 16
 // That commit is durable already, and the writer's own entry follows it in the
 // log. Shared and range requests still wait for the apply.
 func (m *Manager) releaseEarly(c *transaction) {
-	writes := c.writes.list()
+	writes := c.writes.List()
 	if !c.HasDependents() || c.spilledBytes > 0 || max(len(writes), len(m.released)) >= maxEarlyReleaseCount || slices.ContainsFunc(writes, isAdd) {
 		return
 	}
@@ -32,7 +32,7 @@ func (m *Manager) releaseEarly(c *transaction) {
 // findReleasedWrite returns the committed, unapplied write of key, or nil.
 func (m *Manager) findReleasedWrite(key []byte) *api.Mutation {
 	for _, c := range m.released {
-		if write := c.writes.get(key); write != nil {
+		if write := c.writes.Get(key); write != nil {
 			return write
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/txn/escrow"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
+	"github.com/handoffdb/handoffdb/internal/txn/writeset"
 )
 
 // A transaction that only adds to a key takes its credit lock, and reserves the total in
@@ -44,7 +45,7 @@ func (c *transaction) awaitsUnboundedAdd() bool {
 
 // combineAdds returns, for each key that commit adds to, one Add with the effect of all.
 // It holds a put instead for a key that needs the exclusive lock.
-func (m *Manager) combineAdds(commit *api.Commit) (adds writeSet) {
+func (m *Manager) combineAdds(commit *api.Commit) (adds writeset.Set) {
 	for _, mutation := range commit.Mutations {
 		m.combineAdd(&adds, mutation)
 	}
@@ -53,12 +54,12 @@ func (m *Manager) combineAdds(commit *api.Commit) (adds writeSet) {
 }
 
 // combineAdd adds mutation to adds, if it is an Add.
-func (m *Manager) combineAdd(adds *writeSet, mutation *api.Mutation) {
+func (m *Manager) combineAdd(adds *writeset.Set, mutation *api.Mutation) {
 	if !isAdd(mutation) {
 		return
 	}
 	combined := mutation
-	if earlier := adds.get(mutation.Key); isAdd(earlier) {
+	if earlier := adds.Get(mutation.Key); isAdd(earlier) {
 		combined = escrow.Combine(earlier, mutation)
 	} else if earlier != nil {
 		return
@@ -66,14 +67,14 @@ func (m *Manager) combineAdd(adds *writeSet, mutation *api.Mutation) {
 	if combined == nil || !isReservable(combined) {
 		combined = &api.Mutation{Key: mutation.Key}
 	}
-	adds.put(combined)
+	adds.Put(combined)
 }
 
 // excludeOtherOperations replaces by a put each of adds whose key commit also writes or tests.
-func excludeOtherOperations(adds *writeSet, commit *api.Commit) {
+func excludeOtherOperations(adds *writeset.Set, commit *api.Commit) {
 	exclude := func(key []byte) {
-		if isAdd(adds.get(key)) {
-			adds.put(&api.Mutation{Key: key})
+		if isAdd(adds.Get(key)) {
+			adds.Put(&api.Mutation{Key: key})
 		}
 	}
 	for _, mutation := range commit.Mutations {
@@ -101,9 +102,9 @@ func (m *Manager) hasIntent(c *transaction, key []byte) bool {
 // checkAdds reports whether each of adds has the same result however the pending Adds end.
 // That is then its result on the applied value. Otherwise c, which holds the keys' locks, waits.
 // areAdmitted is set if all succeed beside pending Adds, and so need no evaluation.
-func (m *Manager) checkAdds(c *transaction, adds writeSet) (areDecided, areAdmitted bool) {
+func (m *Manager) checkAdds(c *transaction, adds writeset.Set) (areDecided, areAdmitted bool) {
 	readBytes, admittedCount := 0, 0
-	for _, add := range adds.writes {
+	for _, add := range adds.List() {
 		// Beyond MaxAddedBytes, evaluateCommit fails before it reaches the remaining keys.
 		if !m.escrow.HasReservations(add.Key) || readBytes > api.MaxAddedBytes {
 			continue
@@ -118,7 +119,7 @@ func (m *Manager) checkAdds(c *transaction, adds writeSet) (areDecided, areAdmit
 			admittedCount++
 		}
 	}
-	return true, admittedCount == len(adds.writes) && readBytes <= api.MaxAddedBytes
+	return true, admittedCount == len(adds.List()) && readBytes <= api.MaxAddedBytes
 }
 
 func (m *Manager) checkAdd(add *api.Mutation, value *api.Value) escrow.Verdict {
@@ -165,13 +166,13 @@ func (m *Manager) wakeDecidedWaiters(key string) {
 // reserveAdds makes the adds pending for which c has only the credit lock. If no other Add
 // can commit earlier, the result that evaluateCommit has put into c.writes is final, and the
 // replicas need not read the row. Otherwise the Add itself is logged.
-func (m *Manager) reserveAdds(c *transaction, adds writeSet, isPrepare bool) {
-	for _, add := range adds.writes {
+func (m *Manager) reserveAdds(c *transaction, adds writeset.Set, isPrepare bool) {
+	for _, add := range adds.List() {
 		if m.locks.GetMode(&c.Owner, add.Key) != lock.Increment || !isAdd(add) {
 			continue
 		}
 		if isPrepare || m.escrow.HasReservations(add.Key) {
-			c.writes.put(add)
+			c.writes.Put(add)
 		}
 		m.reserveAdd(c, add)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/writeset"
 )
 
 const (
@@ -93,6 +94,6 @@ func (m *Manager) CanStartStatement(statement *api.Statement) bool {
 	} else if c != nil {
 		byteCount, creationTime = c.accountedBytes, c.creationTime
 	}
-	byteCount += statement.SizeVT() + 2*keyOverheadBytes*(len(statement.Mutations)+len(statement.Keys))
+	byteCount += statement.SizeVT() + 2*writeset.KeyOverheadBytes*(len(statement.Mutations)+len(statement.Keys))
 	return pacing.bytesByClass[pacing.classifyChange(byteCount, creationTime)] <= m.getChangeLimit()
 }

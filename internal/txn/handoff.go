@@ -4,12 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
+	"github.com/handoffdb/handoffdb/internal/txn/writeset"
+	"github.com/handoffdb/handoffdb/internal/util/protofield"
 )
 
 // copyState relates a context to the handoff chunks exported so far.
@@ -141,22 +141,24 @@ func (m *Manager) Freeze() (chunks []*logpb.HandoffChunk) {
 	}
 }
 
-// exportContext omits the packed writes.
-func exportContext(c *transaction, timers *logpb.ContextTimers, exported *logpb.TransactionContext) {
+// exportContext sets exported, except for the packed writes, which it returns.
+func exportContext(c *transaction, timers *logpb.ContextTimers, exported *logpb.TransactionContext) (packed []byte) {
+	writes, packed := c.writes.Export()
 	*exported.Header = api.TransactionHeader{
 		Id: c.ID[:], Priority: c.Priority, Epoch: c.epoch, Sequence: c.sequence,
 		TimeoutMs: timers.TimeoutMs, ExpiresWhenIdle: c.expiresWhenIdle,
 	}
 	*exported = logpb.TransactionContext{
-		Header: exported.Header, Writes: c.writes.writes, Locks: exportLocks(c),
+		Header: exported.Header, Writes: writes, Locks: exportLocks(c),
 		IdleMs: timers.IdleMs, AbortCause: c.abortCause, IdListed: c.isIDListed,
 	}
+	return packed
 }
 
 // exportLocks returns the locks of c that its writes do not imply.
 func exportLocks(c *transaction) (locks []*logpb.Lock) {
 	for held := range c.ListLocks() {
-		if !c.writes.implies(held) {
+		if !c.writes.Implies(held) {
 			locks = append(locks, &logpb.Lock{Key: held.Key, End: held.End, IsRange: held.IsRange, Mode: uint32(held.Mode)})
 		}
 	}
@@ -169,8 +171,8 @@ func (m *Manager) restoreLocks(c *transaction, writes []*api.Mutation, locks []*
 	partition := m.partition.State.Partition
 	for _, write := range writes {
 		if partition.ContainsKey(write.Key) {
-			c.writes.put(write)
-			m.locks.Restore(&c.Owner, lock.Lock{Key: write.Key, Mode: getWriteMode(write)})
+			c.writes.Put(write)
+			m.locks.Restore(&c.Owner, lock.Lock{Key: write.Key, Mode: writeset.GetWriteMode(write)})
 		}
 	}
 	for _, exported := range locks {
@@ -200,16 +202,16 @@ func (m *Manager) restorePrepared() {
 func (m *Manager) ImportChunk(chunk []byte) {
 	m.importedCount++
 	batch := &logpb.TransactionContexts{}
-	transactions := decodeExcept(chunk, contextsField, batch)
+	transactions := protofield.DecodeExcept(chunk, contextsField, batch)
 	for _, id := range batch.EndedIds {
 		m.removeCopy(id)
 	}
 	exported := &logpb.TransactionContext{Header: &api.TransactionHeader{}}
-	for field := range listFields(transactions) {
-		if field.number == contextsField {
+	for field := range protofield.List(transactions) {
+		if field.Number == contextsField {
 			*exported.Header = api.TransactionHeader{}
 			*exported = logpb.TransactionContext{Header: exported.Header}
-			m.importContext(exported, decodeExcept(field.content, writesField, exported))
+			m.importContext(exported, protofield.DecodeExcept(field.Content, writeset.PackedField, exported))
 		}
 	}
 	for _, commit := range batch.ReadOnlyCommits {
@@ -231,20 +233,6 @@ func (m *Manager) ImportStep(handoff [][]byte) (isComplete bool) {
 		m.ImportChunk(handoff[m.importedCount])
 	}
 	return m.importedCount == len(handoff)
-}
-
-// decodeExcept merges all fields of encoded but one into message, which shares their bytes. It
-// returns the part of encoded from the first to the last occurrence of the skipped field.
-func decodeExcept(encoded []byte, skipped protowire.Number, message interface{ UnmarshalVTUnsafe([]byte) error }) []byte {
-	start, end := len(encoded), 0
-	for field := range listFields(encoded) {
-		if field.number == skipped {
-			start, end = min(start, field.start), field.end
-		} else {
-			api.MustUnmarshalShared(encoded[field.start:field.end], message)
-		}
-	}
-	return encoded[min(start, end):end:end]
 }
 
 func (m *Manager) removeCopy(id []byte) {
@@ -280,18 +268,12 @@ func (m *Manager) ClaimInheritedContext(id api.TransactionID) (isInherited bool)
 
 // restorePackedWrites gives c the writes as they are, with their locks. It reports false, without
 // a change, if they are too large for that or a split has moved one.
-func (m *Manager) restorePackedWrites(c *transaction, writes packedWrites) (isRestored bool) {
-	byteCount := 0
-	for field := range listFields(writes) {
-		if byteCount += getEncodedWriteBytes(field.content); byteCount > maxPackedBytes || !m.partition.State.Partition.ContainsKey(findField(field.content, keyField)) {
-			return false
-		}
+func (m *Manager) restorePackedWrites(c *transaction, packed []byte) (isRestored bool) {
+	c.writes, isRestored = writeset.ImportPacked(packed, m.partition.State.Partition)
+	for key := range c.writes.ListPackedKeys {
+		m.locks.Restore(&c.Owner, lock.Lock{Key: key, Mode: lock.Exclusive})
 	}
-	c.writes = writeSet{packed: writes, byteCount: byteCount}
-	for field := range listFields(writes) {
-		m.locks.Restore(&c.Owner, lock.Lock{Key: findField(field.content, keyField), Mode: lock.Exclusive})
-	}
-	return true
+	return isRestored
 }
 
 func (m *Manager) importTimers(c *transaction, timeoutMs, idleMs uint32) {

@@ -7,6 +7,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/txn/escrow"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
+	"github.com/handoffdb/handoffdb/internal/txn/writeset"
 )
 
 // A commit with more operations than a step is combined, locked and evaluated over several turns.
@@ -23,7 +24,7 @@ const operationBytes = 1 << 10
 // them, and the successor executes the commit from its beginning.
 type largeCommit struct {
 	// adds is the result of combineAdds for the first combinedCount mutations.
-	adds          writeSet
+	adds          writeset.Set
 	combinedCount int
 	// budget is the number of operations that remain in the current step.
 	budget int
@@ -37,7 +38,7 @@ type commitEvaluation struct {
 	lockedCount, evaluatedCount, addedBytes int
 	areConditionsChecked                    bool
 	// writes holds those of the context, and the results of the first evaluatedCount mutations.
-	writes writeSet
+	writes writeset.Set
 	// reservedAdds holds the Add of each reservation of the context.
 	reservedAdds []*api.Mutation
 }
@@ -61,7 +62,7 @@ func (m *Manager) decideLargeCommit(c *transaction, commit *api.Commit) bool {
 	// As in reserveAdds, a result is final only if no other Add can have changed the row, or can still.
 	for index, add := range progress.reservedAdds {
 		if len(commit.Participants) > 1 || c.reservations[index].HasOverlapped() {
-			progress.writes.put(add)
+			progress.writes.Put(add)
 		}
 	}
 	c.writes, c.largeCommit = progress.writes, nil
@@ -115,8 +116,8 @@ func (m *Manager) checkConditionsOnce(c *transaction, commit *api.Commit) bool {
 	progress := c.largeCommit
 	if !progress.areConditionsChecked && m.checkConditions(c, commit) {
 		progress.areConditionsChecked = true
-		for _, write := range c.writes.list() {
-			progress.writes.put(write)
+		for _, write := range c.writes.List() {
+			progress.writes.Put(write)
 		}
 	}
 	return progress.areConditionsChecked
@@ -142,8 +143,8 @@ func (m *Manager) evaluateInSteps(c *transaction, commit *api.Commit) bool {
 // An Add that is refused also fails on the applied value, so its evaluation ends the commit.
 func (m *Manager) reserveIfAdmitted(c *transaction, key []byte) (isDecided bool) {
 	progress := c.largeCommit
-	add := progress.adds.get(key)
-	if !isAdd(add) || progress.writes.get(key) != nil || m.locks.GetMode(&c.Owner, key) != lock.Increment {
+	add := progress.adds.Get(key)
+	if !isAdd(add) || progress.writes.Get(key) != nil || m.locks.GetMode(&c.Owner, key) != lock.Increment {
 		return true
 	}
 	switch m.checkAdd(add, m.readKey(c, key)) {

@@ -9,6 +9,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
+	"github.com/handoffdb/handoffdb/internal/txn/writeset"
 )
 
 // The leader bounds what a request reads, writes and holds before it proposes an
@@ -97,16 +98,16 @@ func (m *Manager) acquireLock(c *transaction, requested lock.Lock) bool {
 // are proposed in one callback, so no handoff separates them. It reports false if it
 // has aborted c.
 func (m *Manager) planCommitWrites(c *transaction, isPrepare bool) (writes []*api.Mutation, ok bool) {
-	if m.hasLargeWriteSet(c) && !m.checkSpillSpace(c, c.writes.byteCount) {
+	if m.hasLargeWriteSet(c) && !m.checkSpillSpace(c, c.writes.GetBytes()) {
 		return nil, false
 	}
-	writes = c.writes.list()
+	writes = c.writes.List()
 	// A pin can be applied between a prepare and its outcome.
 	hasPin := isPrepare || m.snapshots.MayHavePin()
-	if c.writes.byteCount+c.getTotalLockBytes() <= api.MaxEntryBytes/2 && !m.partition.Rows.ReplacesMoreThan(m.Settings.StepBytes, c.ID[:], writes, hasPin) {
+	if c.writes.GetBytes()+c.getTotalLockBytes() <= api.MaxEntryBytes/2 && !m.partition.Rows.ReplacesMoreThan(m.Settings.StepBytes, c.ID[:], writes, hasPin) {
 		return writes, true
 	}
-	isIncrement := func(write *api.Mutation) bool { return getWriteMode(write) == lock.Increment }
+	isIncrement := func(write *api.Mutation) bool { return writeset.GetWriteMode(write) == lock.Increment }
 	spilled := slices.DeleteFunc(slices.Clone(writes), isIncrement)
 	if len(spilled) == 0 {
 		return writes, true
@@ -114,7 +115,7 @@ func (m *Manager) planCommitWrites(c *transaction, isPrepare bool) (writes []*ap
 	if !m.checkOwnerLimit(c) {
 		return nil, false
 	}
-	m.proposeSpill(c, spilled, c.writes.byteCount, func() {})
+	m.proposeSpill(c, spilled, c.writes.GetBytes(), func() {})
 	return slices.DeleteFunc(slices.Clone(writes), func(write *api.Mutation) bool { return !isIncrement(write) }), true
 }
 

@@ -3,11 +3,12 @@ package txn
 import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
+	"github.com/handoffdb/handoffdb/internal/txn/writeset"
 )
 
 // lockCommit acquires the locks of commit's conditions and mutations. adds is the result
 // of combineAdds.
-func (m *Manager) lockCommit(c *transaction, commit *api.Commit, adds writeSet) bool {
+func (m *Manager) lockCommit(c *transaction, commit *api.Commit, adds writeset.Set) bool {
 	for index := range countOperations(commit) {
 		if !m.lockOperation(c, commit, adds, index) {
 			return false
@@ -17,12 +18,12 @@ func (m *Manager) lockCommit(c *transaction, commit *api.Commit, adds writeSet) 
 }
 
 // lockOperation is lockCommit for one operation. index counts the mutations, and then the conditions.
-func (m *Manager) lockOperation(c *transaction, commit *api.Commit, adds writeSet, index int) bool {
+func (m *Manager) lockOperation(c *transaction, commit *api.Commit, adds writeset.Set, index int) bool {
 	if index >= len(commit.Mutations) {
 		return m.acquireLock(c, lock.Lock{Key: commit.Conditions[index-len(commit.Mutations)].Key, Mode: lock.Shared})
 	}
 	mutation, mode := commit.Mutations[index], lock.Exclusive
-	if isAdd(mutation) && isAdd(adds.get(mutation.Key)) && !m.hasIntent(c, mutation.Key) {
+	if isAdd(mutation) && isAdd(adds.Get(mutation.Key)) && !m.hasIntent(c, mutation.Key) {
 		mode = lock.Increment
 	}
 	return m.acquireLock(c, lock.Lock{Key: mutation.Key, Mode: mode})
@@ -52,11 +53,11 @@ func (m *Manager) evaluateCommit(c *transaction, commit *api.Commit, skipsAdds b
 
 // evaluateMutation is evaluateCommit for one mutation, with writes in place of those of c. addedBytes
 // sums the values that the mutations have read.
-func (m *Manager) evaluateMutation(c *transaction, writes *writeSet, mutation *api.Mutation, addedBytes *int) *api.Outcome {
+func (m *Manager) evaluateMutation(c *transaction, writes *writeset.Set, mutation *api.Mutation, addedBytes *int) *api.Outcome {
 	if condition := mutation.GetCondition(); condition != nil {
 		// Validation does not ensure that a write precedes the condition.
 		value := m.readKeyWithWrites(c, writes, condition.Key)
-		if writes.get(condition.Key) == nil {
+		if writes.Get(condition.Key) == nil {
 			*addedBytes += len(value.Value)
 		}
 		if *addedBytes > api.MaxAddedBytes {
@@ -68,7 +69,7 @@ func (m *Manager) evaluateMutation(c *transaction, writes *writeSet, mutation *a
 		return nil
 	}
 	if !isAdd(mutation) {
-		writes.put(mutation)
+		writes.Put(mutation)
 		return nil
 	}
 	value := m.readKeyWithWrites(c, writes, mutation.Key)
@@ -80,7 +81,7 @@ func (m *Manager) evaluateMutation(c *transaction, writes *writeSet, mutation *a
 	if mutation.Floor != nil && sum < *mutation.Floor || mutation.Ceiling != nil && sum > *mutation.Ceiling {
 		return newKeyAbort(api.AbortCause_ABORT_CAUSE_CONDITION_FAILED, mutation.Key)
 	}
-	writes.put(&api.Mutation{Key: mutation.Key, Value: api.FormatInteger(sum, suffix)})
+	writes.Put(&api.Mutation{Key: mutation.Key, Value: api.FormatInteger(sum, suffix)})
 	return nil
 }
 

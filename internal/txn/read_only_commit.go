@@ -26,7 +26,7 @@ type readOnlyCommit struct {
 // commitReadOnly keeps the context until the confirmation, so that a switch in
 // between hands it off.
 func (m *Manager) commitReadOnly(c *transaction) {
-	if c.writes.byteCount+c.spilledBytes > 0 {
+	if c.writes.GetBytes()+c.spilledBytes > 0 {
 		m.respond(c, api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "read-only commit of transaction %s, which has writes", c.ID))
 		return
 	}

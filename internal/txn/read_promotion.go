@@ -30,7 +30,7 @@ func (m *Manager) recordExclusiveGrant(c *transaction, queue *keyQueue) {
 	promotion := &queue.promotion
 	previous := promotion.lastHolder
 	promotion.lastHolder = c
-	if !promotion.isActive || previous == nil || previous == c || previous.writes.get(queue.key) != nil || previous.abortCause == api.AbortCause_ABORT_CAUSE_CONFLICT {
+	if !promotion.isActive || previous == nil || previous == c || previous.writes.Get(queue.key) != nil || previous.abortCause == api.AbortCause_ABORT_CAUSE_CONFLICT {
 		return
 	}
 	promotion.isActive = false

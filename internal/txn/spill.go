@@ -3,6 +3,7 @@ package txn
 import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
+	"github.com/handoffdb/handoffdb/internal/txn/writeset"
 )
 
 // spillEntryDivisor divides Settings.SpillBytes into entries. Each stage of replication
@@ -15,7 +16,7 @@ func (m *Manager) shouldSpill(c *transaction) bool {
 	if m.GetMemoryBytes() > m.Settings.BufferBytes/2 && m.canSpill(c) {
 		threshold /= pressureDivisor
 	}
-	return c.writes.byteCount > threshold
+	return c.writes.GetBytes() > threshold
 }
 
 // spillWrites moves the buffered writes of c into provisional storage, which also takes
@@ -25,15 +26,15 @@ func (m *Manager) shouldSpill(c *transaction) bool {
 // The writes stay buffered until the last entry is proposed, so a handoff between two
 // entries has them all, and its successor spills them again.
 func (m *Manager) spillWrites(c *transaction) {
-	if !m.checkSpillSpace(c, c.writes.byteCount) {
+	if !m.checkSpillSpace(c, c.writes.GetBytes()) {
 		return
 	}
 	c.isSpilling = true
 	m.locks.CancelWait(&c.Owner)
-	for writes, isFirst := c.writes.list(), c.spilledBytes == 0; len(writes) > 0; isFirst = false {
-		count, byteCount := 1, getWriteBytes(writes[0])
-		for ; count < len(writes) && byteCount+getWriteBytes(writes[count]) <= m.Settings.SpillBytes/spillEntryDivisor; count++ {
-			byteCount += getWriteBytes(writes[count])
+	for writes, isFirst := c.writes.List(), c.spilledBytes == 0; len(writes) > 0; isFirst = false {
+		count, byteCount := 1, writeset.GetWriteBytes(writes[0])
+		for ; count < len(writes) && byteCount+writeset.GetWriteBytes(writes[count]) <= m.Settings.SpillBytes/spillEntryDivisor; count++ {
+			byteCount += writeset.GetWriteBytes(writes[count])
 		}
 		entryWrites, isLast := writes[:count], count == len(writes)
 		m.cleanup.PaceSpill(byteCount, isFirst, c.isOpen, func() { m.scheduleSpill(c, entryWrites, byteCount, isLast) })
@@ -50,19 +51,19 @@ func (m *Manager) scheduleSpill(c *transaction, writes []*api.Mutation, byteCoun
 		applied := func() {}
 		if isLast {
 			spilled := c.writes
-			c.writes, applied = writeSet{}, func() { m.finishSpill(c, &spilled) }
+			c.writes, applied = writeset.Set{}, func() { m.finishSpill(c, &spilled) }
 		}
 		m.recordChange(c)
 		m.proposeSpill(c, writes, byteCount, applied)
 	})
 }
 
-func (m *Manager) finishSpill(c *transaction, spilled *writeSet) {
+func (m *Manager) finishSpill(c *transaction, spilled *writeset.Set) {
 	if c.state != stateOpen || m.leader.IsFrozen() {
 		return
 	}
 	m.registerIntentLocks(c)
-	m.locks.ReleaseRedundant(&c.Owner, spilled.implies)
+	m.locks.ReleaseRedundant(&c.Owner, spilled.Implies)
 	c.isSpilling = false
 	m.executeCall(c)
 }

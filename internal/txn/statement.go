@@ -10,6 +10,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
+	"github.com/handoffdb/handoffdb/internal/txn/writeset"
 )
 
 // answerFromRecord answers a statement or commit whose transaction has a record here.
@@ -108,7 +109,7 @@ func (c *transaction) hasStatementUnknownTo(header *api.TransactionHeader) bool 
 		return header.Sequence > c.sequence && receivedNumber > uint64(header.AnsweredStatementNumber)
 	}
 	isLater := header.Sequence>>api.StatementNumberShift > receivedNumber
-	return isLater && header.Epoch == 0 && c.writes.byteCount+c.spilledBytes > 0
+	return isLater && header.Epoch == 0 && c.writes.GetBytes()+c.spilledBytes > 0
 }
 
 // reportLostContext confirms leadership first, because a deposed leader also lacks
@@ -155,7 +156,7 @@ func (m *Manager) executeStatement(c *transaction, statement *api.Statement) {
 				return
 			}
 		}
-		c.writes.putPacked(statement.Mutations)
+		c.writes.PutPacked(statement.Mutations)
 		c.bufferedSequence = c.sequence
 		c.KeepLocks()
 	}
@@ -203,8 +204,8 @@ func (m *Manager) readKey(c *transaction, key []byte) *api.Value {
 }
 
 // readKeyWithWrites is readKey with writes in place of those of c.
-func (m *Manager) readKeyWithWrites(c *transaction, writes *writeSet, key []byte) *api.Value {
-	if write := cmp.Or(writes.get(key), m.findReleasedWrite(key)); write != nil {
+func (m *Manager) readKeyWithWrites(c *transaction, writes *writeset.Set, key []byte) *api.Value {
+	if write := cmp.Or(writes.Get(key), m.findReleasedWrite(key)); write != nil {
 		return storage.GetWrittenValue(write)
 	}
 	return m.partition.Rows.Get(storage.View{TransactionID: c.ID[:]}, key)

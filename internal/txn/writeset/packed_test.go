@@ -1,4 +1,4 @@
-package txn
+package writeset
 
 import (
 	"bytes"
@@ -21,36 +21,36 @@ func TestPackedWritesMatchMap(t *testing.T) {
 		return &api.Mutation{Key: keys.Draw(t, "key"), Value: value}
 	})
 	rapid.Check(t, func(t *rapid.T) {
-		var set writeSet
+		var set Set
 		expected := map[string]*api.Mutation{}
 		// A response may still hold a value that a later statement has replaced.
 		returned := map[*api.Mutation]*api.Mutation{}
 		for _, statement := range rapid.SliceOf(rapid.SliceOfN(writes, 1, 3)).Draw(t, "statements") {
-			set.putPacked(statement)
+			set.PutPacked(statement)
 			for _, write := range statement {
 				expected[string(write.Key)] = write
 			}
 			key := keys.Draw(t, "readKey")
-			returned[set.get(key)] = expected[string(key)]
-			if actual := set.implies(lock.Lock{Key: key, Mode: lock.Exclusive}); actual != (expected[string(key)] != nil) {
+			returned[set.Get(key)] = expected[string(key)]
+			if actual := set.Implies(lock.Lock{Key: key, Mode: lock.Exclusive}); actual != (expected[string(key)] != nil) {
 				t.Fatalf("implies(%q) = %t with the write %v", key, actual, expected[string(key)])
 			}
-			if actual := set.get(key); !proto.Equal(actual, expected[string(key)]) {
+			if actual := set.Get(key); !proto.Equal(actual, expected[string(key)]) {
 				t.Fatalf("get(%q) = %v, expected %v", key, actual, expected[string(key)])
 			}
 		}
 		expectedBytes := 0
-		for _, write := range set.list() {
+		for _, write := range set.List() {
 			returned[write] = expected[string(write.Key)]
-			expectedBytes += getWriteBytes(write)
+			expectedBytes += GetWriteBytes(write)
 		}
 		for actual, expected := range returned {
 			if !proto.Equal(actual, expected) {
 				t.Fatalf("the write is %v, expected %v", actual, expected)
 			}
 		}
-		if len(set.list()) != len(expected) || set.byteCount != expectedBytes {
-			t.Fatalf("the set has %d writes of %d bytes, expected %d of %d", len(set.list()), set.byteCount, len(expected), expectedBytes)
+		if len(set.List()) != len(expected) || set.byteCount != expectedBytes {
+			t.Fatalf("the set has %d writes of %d bytes, expected %d of %d", len(set.List()), set.byteCount, len(expected), expectedBytes)
 		}
 	})
 }
