@@ -15,11 +15,11 @@ func TestUndoTrimDoesNotWaitForAllPromotions(t *testing.T) {
 	for index := range ownerCount {
 		f.addUnresolvedOwner(newPut(formatRowKey(index), "1"))
 	}
-	f.applyCommand(&logpb.Command{Body: &logpb.Command_Unpin{Unpin: &api.Unpin{SnapshotId: 1}}})
-	for f.manager.Tick(); len(f.partition.State.UndoCursor) > 0; f.pending = f.pending[1:] {
-		f.pending[0]()
+	f.ApplyCommand(&logpb.Command{Body: &logpb.Command_Unpin{Unpin: &api.Unpin{SnapshotId: 1}}})
+	for f.manager.Tick(); len(f.Partition.State.UndoCursor) > 0; f.Pending = f.Pending[1:] {
+		f.Pending[0]()
 	}
-	if !f.partition.Intents.HasUnresolved() {
+	if !f.Partition.Intents.HasUnresolved() {
 		t.Errorf("the trim ended after all %d promotions, expected it to alternate with them", ownerCount)
 	}
 }

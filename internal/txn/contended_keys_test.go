@@ -8,8 +8,6 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 )
 
-func (c *testCall) GetClient() string { return "" }
-
 func TestDiagnosticsStayBoundedAndKeepLongestWait(t *testing.T) {
 	const keyCount, limit = 3 * maxContendedKeyCount, 5
 	f := newFixture(t)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
+	"github.com/handoffdb/handoffdb/internal/txn/service/servicetest"
 )
 
 const deletedKeyBytes = 4000
@@ -24,7 +25,7 @@ func newDeletes(prefix string, byteCount int) (deletes []*api.Mutation) {
 }
 
 // submitDeletes submits a statement with the result of newDeletes.
-func (t *testTransaction) submitDeletes(prefix string, byteCount int) *testCall {
+func (t *testTransaction) submitDeletes(prefix string, byteCount int) *servicetest.Call {
 	t.header.Sequence++
 	statement := &api.Statement{Header: t.header, Mutations: newDeletes(prefix, byteCount)}
 	return t.submit(&api.Request{Body: &api.Request_Statement{Statement: statement}})
@@ -35,21 +36,21 @@ func TestExhaustedDiskBoundsSpillsOfConcurrentTransactions(t *testing.T) {
 	f.replica.Replica = exhaustedReplica{f}
 	// The second round needs the bytes that the first one's commits and aborts release.
 	for range 2 {
-		calls := map[*testTransaction]*testCall{}
+		calls := map[*testTransaction]*servicetest.Call{}
 		for index := range 8 {
 			txn := f.begin()
 			calls[txn] = f.requireWaiting(txn.submitDeletes(fmt.Sprint(index, "/"), maxExhaustedSpillBytes*2/5))
 		}
-		f.runPending()
+		f.RunPending()
 		require.Len(t, f.manager.partition.State.Owners, 2)
 		for txn, call := range calls {
-			if refusal := call.response.GetError(); refusal != nil {
+			if refusal := call.Response.GetError(); refusal != nil {
 				require.True(t, refusal.DiskFull)
 				require.Contains(t, refusal.Message, "node 1 has too little disk space")
 				require.Nil(t, f.manager.partition.Intents.GetOwner(txn.header.Id))
 				continue
 			}
-			txn.header.Epoch = call.response.Epoch
+			txn.header.Epoch = call.Response.Epoch
 			f.requireState(txn.commit(), committed)
 		}
 	}
@@ -59,14 +60,14 @@ func TestExhaustedDiskAbortsLargeDeleteAtItsNextSpill(t *testing.T) {
 	f := newFixture(t)
 	txn := f.begin()
 	call := txn.submitDeletes("a", 2*maxExhaustedSpillBytes)
-	f.runPending()
+	f.RunPending()
 	require.Len(t, f.manager.partition.State.Owners, 1)
 
-	f.replica.Replica, txn.header.Epoch = exhaustedReplica{f}, call.response.Epoch
+	f.replica.Replica, txn.header.Epoch = exhaustedReplica{f}, call.Response.Epoch
 	call = txn.submitDeletes("b", maxExhaustedSpillBytes/100)
-	require.True(t, call.response.GetError().GetDiskFull(), "the response is %v, expected a refusal before any entry is applied", call.response)
-	require.Contains(t, call.response.Error.Message, "smaller transactions")
-	f.runPending()
+	require.True(t, call.Response.GetError().GetDiskFull(), "the response is %v, expected a refusal before any entry is applied", call.Response)
+	require.Contains(t, call.Response.Error.Message, "smaller transactions")
+	f.RunPending()
 	require.Empty(t, f.manager.partition.State.Owners)
 	f.requireAbort(txn.commit(), api.AbortCause_ABORT_CAUSE_OVERLOADED)
 }
@@ -83,10 +84,10 @@ func TestDeletesWaitWhileEngineOfFullDiskIsBacklogged(t *testing.T) {
 	deletion := &api.Mutation{Kind: api.MutationKind_MUTATION_KIND_DELETE, Key: []byte("a")}
 	f.replica.Replica = backloggedReplica{f}
 	call := f.requireWaiting(f.begin().commit(deletion))
-	call.request.TimeoutMs = 1000
+	call.Request.TimeoutMs = 1000
 	f.advanceTime(time.Second)
 	f.requireError(call, api.ErrorCode_ERROR_CODE_OVERLOADED)
-	require.False(t, call.response.Error.DiskFull, "Run would not retry the delete")
+	require.False(t, call.Response.Error.DiskFull, "Run would not retry the delete")
 	f.requireValue("a", "1")
 
 	call = f.requireWaiting(f.begin().commit(deletion))
@@ -99,7 +100,7 @@ func TestResentDelayedDeleteIsAbortedWithLoggedOutcome(t *testing.T) {
 	f := newFixture(t)
 	f.replica.Replica = backloggedReplica{f}
 	txn := f.begin()
-	request := f.requireWaiting(txn.commit(newDeletes("a", deletedKeyBytes)...)).request
+	request := f.requireWaiting(txn.commit(newDeletes("a", deletedKeyBytes)...)).Request
 	f.advanceTime(time.Second)
 	request.TimeoutMs = 1000
 	resent := f.requireWaiting(f.send(request))
@@ -113,9 +114,9 @@ func TestResentDelayedDeleteIsAbortedWithLoggedOutcome(t *testing.T) {
 func TestExhaustedDiskBoundsLargeCommitRecords(t *testing.T) {
 	f := newFixture(t)
 	f.replica.Replica = exhaustedReplica{f}
-	requireDiskFull := func(call *testCall) {
+	requireDiskFull := func(call *servicetest.Call) {
 		t.Helper()
-		require.True(t, call.response.GetError().GetDiskFull(), "the response is %v, expected DiskFull", call.response)
+		require.True(t, call.Response.GetError().GetDiskFull(), "the response is %v, expected DiskFull", call.Response)
 	}
 	requireDiskFull(f.begin().commit(newDeletes("a", 2*maxExhaustedSpillBytes)...))
 
@@ -154,7 +155,7 @@ func TestDeletesWaitForPromotionsOnFullDisk(t *testing.T) {
 	}
 	call := f.requireWaiting(f.begin().commit(newDeletes("a", deletedKeyBytes)...))
 
-	f.pending = replica.jobs
+	f.Pending = replica.jobs
 	f.advanceTime(2 * service.RetryInterval)
 	f.requireState(call, committed)
 }

@@ -16,7 +16,7 @@ func TestNextWriterRunsBeforeCommitIsApplied(t *testing.T) {
 	f.submit(&api.Request{Body: &api.Request_Finish{Finish: &api.Finish{TransactionId: holder.header.Id, Outcome: outcome}}})
 	f.requireResult(writer, "1")
 	read := f.requireWaiting(f.submit(newRead("a", 0, 0)))
-	f.runPending()
+	f.RunPending()
 	f.requireResult(read, "1")
 }
 
@@ -25,12 +25,12 @@ func TestWaiterThatArrivesAfterOutcomeExpeditesIt(t *testing.T) {
 	holder := f.begin()
 	outcome := &api.Outcome{State: committed, Timestamp: holder.prepare(newPut("a", "1")), Participants: []uint64{1, 2}}
 	f.submit(&api.Request{Body: &api.Request_Finish{Finish: &api.Finish{TransactionId: holder.header.Id, Outcome: outcome}}})
-	if f.expediteCount != 0 {
-		t.Errorf("an outcome without waiters was expedited %d times, expected 0", f.expediteCount)
+	if f.ExpediteCount != 0 {
+		t.Errorf("an outcome without waiters was expedited %d times, expected 0", f.ExpediteCount)
 	}
 
 	f.requireResult(f.begin().execute(&api.Statement{Keys: []*api.KeyRead{{Key: []byte("a"), ForUpdate: true}}}), "1")
-	if f.expediteCount == 0 {
+	if f.ExpediteCount == 0 {
 		t.Error("the outcome was not expedited for the next writer")
 	}
 }

@@ -12,7 +12,7 @@ func TestEndedTransactionsAreForgottenDuringLastingBacklog(t *testing.T) {
 	const sweepCount, maxEndedCount = 100, 8
 	f := newFixture(t)
 	// Each bulk turn runs one callback, so the oldest waits for two sweep intervals.
-	scheduleCallback := func() { f.resources.Loop.Schedule(eventloop.ClassBulk, func() { f.now += service.SweepInterval }) }
+	scheduleCallback := func() { f.resources.Loop.Schedule(eventloop.ClassBulk, func() { f.Now += service.SweepInterval }) }
 	scheduleCallback()
 	scheduleCallback()
 	for range sweepCount {

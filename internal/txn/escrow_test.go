@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service/servicetest"
 )
 
 const conditionFailed = api.AbortCause_ABORT_CAUSE_CONDITION_FAILED
@@ -98,14 +99,14 @@ func TestAddIsDecidedByAllEndsOfPendingAdds(t *testing.T) {
 
 func TestUnappliedCommitsArePending(t *testing.T) {
 	f := newAccountFixture(t, 10)
-	var calls []*testCall
+	var calls []*servicetest.Call
 	for range 4 {
 		calls = append(calls, f.begin().submitCommit([]uint64{1}, newDebit(3)))
 	}
-	if len(f.pending) != 3 {
-		t.Fatalf("%d entries are proposed, expected those of the 3 debits that fit", len(f.pending))
+	if len(f.Pending) != 3 {
+		t.Fatalf("%d entries are proposed, expected those of the 3 debits that fit", len(f.Pending))
 	}
-	f.runPending()
+	f.RunPending()
 	f.requireState(calls[2], committed)
 	f.requireAbort(calls[3], conditionFailed)
 	f.requireValue("a", "1")
@@ -117,7 +118,7 @@ func TestUndecidedAddWaitsOnlyUntilItIsDecided(t *testing.T) {
 	finish := f.prepareAdds(newDebit(6))
 	// Each waits before an older one arrives, so all three have been evaluated.
 	oldest, older := f.begin(), f.begin()
-	calls := []*testCall{f.begin().commit(newDebit(10)), older.commit(newDebit(4)), oldest.commit(newDebit(5))}
+	calls := []*servicetest.Call{f.begin().commit(newDebit(10)), older.commit(newDebit(4)), oldest.commit(newDebit(5))}
 	for _, call := range calls {
 		f.requireWaiting(call)
 	}
@@ -140,7 +141,7 @@ func TestSmallDebitsDoNotStarveUndecidedOne(t *testing.T) {
 func TestQueuedCreditsDoNotLeaveQueuedDebitsUndecided(t *testing.T) {
 	f := newAccountFixture(t, 0)
 	finish := f.prepareAdds(newAdd("a", 1))
-	var debits, increments []*testCall
+	var debits, increments []*servicetest.Call
 	for range 10 {
 		debits = append(debits, f.requireWaiting(f.begin().sendCommit([]uint64{1, 2}, []*api.Mutation{newDebit(1)})))
 		increments = append(increments, f.requireWaiting(f.begin().sendCommit([]uint64{1, 2}, []*api.Mutation{newAdd("a", 1)})))
@@ -158,7 +159,7 @@ func TestUndecidedAddSettlesYoungerPendingTransaction(t *testing.T) {
 	f.prepareAdds(newDebit(6))
 	call := f.requireWaiting(older.commit(newDebit(6)))
 	f.advanceTime(woundDelay)
-	f.answerPeerCalls(&api.Response{Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_CONFLICT)})
+	f.AnswerPeerCalls(&api.Response{Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_CONFLICT)})
 	f.requireState(call, committed)
 }
 
@@ -198,10 +199,10 @@ func TestDebitSeesEarlyReleasedWrite(t *testing.T) {
 	first, second := f.requireWaiting(f.begin().commit(newDebit(6))), f.requireWaiting(f.begin().commit(newDebit(6)))
 	outcome := &api.Outcome{State: committed, Timestamp: timestamp, Participants: []uint64{1, 2}}
 	f.submit(&api.Request{Body: &api.Request_Finish{Finish: &api.Finish{TransactionId: holder.header.Id, Outcome: outcome}}})
-	if len(f.pending) != 2 {
-		t.Fatalf("%d entries are proposed, expected the outcome and one debit", len(f.pending))
+	if len(f.Pending) != 2 {
+		t.Fatalf("%d entries are proposed, expected the outcome and one debit", len(f.Pending))
 	}
-	f.runPending()
+	f.RunPending()
 	f.requireState(first, committed)
 	f.requireAbort(second, conditionFailed)
 	f.requireValue("a", "4")
@@ -210,7 +211,7 @@ func TestDebitSeesEarlyReleasedWrite(t *testing.T) {
 // The credit's timestamp comes from a participant whose clock is ahead.
 func TestNoSnapshotSeesDebitWithoutItsCredit(t *testing.T) {
 	f := newAccountFixture(t, 5)
-	pinTimestamp := f.send(newPin(1)).response.Timestamp
+	pinTimestamp := f.send(newPin(1)).Response.Timestamp
 	increment := f.begin()
 	incrementTimestamp := increment.prepare(newAdd("a", 10)) + 10
 	f.requireState(f.begin().commit(newDebit(5)), committed)
@@ -218,7 +219,7 @@ func TestNoSnapshotSeesDebitWithoutItsCredit(t *testing.T) {
 	increment.finishCommitted(incrementTimestamp)
 	var values []string
 	for timestamp := pinTimestamp; timestamp <= f.requireState(call, committed).Timestamp; timestamp++ {
-		if value := string(f.send(newRead("a", 1, timestamp)).response.Result.Values[0].Value); len(values) == 0 || values[len(values)-1] != value {
+		if value := string(f.send(newRead("a", 1, timestamp)).Response.Result.Values[0].Value); len(values) == 0 || values[len(values)-1] != value {
 			values = append(values, value)
 		}
 	}

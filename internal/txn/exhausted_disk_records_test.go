@@ -13,9 +13,9 @@ func requireUnboundedRecords(t *testing.T, runTransaction func(f *fixture)) {
 	f := newFixture(t)
 	f.replica.Replica, f.resources.Settings.Retention = exhaustedReplica{f}, 24*time.Hour
 	for index := range knownIssueTransactionCount {
-		previousIndex := f.partition.State.AppliedIndex
+		previousIndex := f.Partition.State.AppliedIndex
 		runTransaction(f)
-		if f.partition.State.AppliedIndex == previousIndex {
+		if f.Partition.State.AppliedIndex == previousIndex {
 			t.Fatalf("transaction %d logged nothing, expected the known issue; once it is fixed, require the bound, and remove it from the README", index)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service/servicetest"
 )
 
 // requestGenerator fills any field of a request, from domains that are small
@@ -39,7 +40,7 @@ func (g requestGenerator) fillMessage(message protoreflect.Message) {
 func (g requestGenerator) drawValue(field protoreflect.FieldDescriptor, zero protoreflect.Value) protoreflect.Value {
 	switch field.Name() {
 	case "id", "transaction_id", "transaction_ids", "fenced_ids":
-		id := api.NewTransactionID(drawElement(g, 0, startTime, math.MaxInt64), g.Uint64N(2), drawElement[uint64](g, 1, 1, 2))
+		id := api.NewTransactionID(drawElement(g, 0, servicetest.StartTime, math.MaxInt64), g.Uint64N(2), drawElement[uint64](g, 1, 1, 2))
 		return protoreflect.ValueOf(id[:])
 	case "value":
 		return protoreflect.ValueOf([]byte(drawElement(g, "", "7", "9223372036854775807", largeValue)))
@@ -61,7 +62,7 @@ func (g requestGenerator) drawValue(field protoreflect.FieldDescriptor, zero pro
 	case protoreflect.EnumKind:
 		return protoreflect.ValueOf(protoreflect.EnumNumber(g.IntN(field.Enum().Values().Len())))
 	case protoreflect.Int64Kind, protoreflect.Sint64Kind:
-		return protoreflect.ValueOf(drawElement(g, math.MinInt64, -1, 0, 1, 2*startTime, 3*startTime, math.MaxInt64))
+		return protoreflect.ValueOf(drawElement(g, math.MinInt64, -1, 0, 1, 2*servicetest.StartTime, 3*servicetest.StartTime, math.MaxInt64))
 	case protoreflect.Uint32Kind:
 		return protoreflect.ValueOf(g.Uint32N(3))
 	}
@@ -84,7 +85,7 @@ func FuzzManager(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		leader, g := newFixture(t), requestGenerator{rand.New(rand.NewPCG(seed, 0))}
-		var calls []*testCall
+		var calls []*servicetest.Call
 		for range 150 {
 			switch g.IntN(50) {
 			case 0:
@@ -99,21 +100,21 @@ func FuzzManager(f *testing.F) {
 			case 3, 4:
 				leader.advanceTime(woundDelay)
 			case 5, 6, 7, 8, 9, 10, 11, 12:
-				leader.runPending()
+				leader.RunPending()
 			default:
 				calls = append(calls, leader.submit(g.drawRequest()))
 			}
 		}
 		for range 2 * api.IdleTimeout / time.Second {
 			leader.advanceTime(time.Second)
-			leader.answerPeerCalls(&api.Response{Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED)})
+			leader.AnswerPeerCalls(&api.Response{Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED)})
 		}
 		for _, call := range calls {
-			if !call.isAnswered {
-				t.Errorf("request {%v} has no response", call.request)
+			if !call.IsAnswered {
+				t.Errorf("request {%v} has no response", call.Request)
 			}
 		}
-		m, state := leader.manager, leader.partition.State
+		m, state := leader.manager, leader.Partition.State
 		if m.Tick() || m.snapshots.HasPendingPin() || m.GetMemoryBytes()+len(m.queuesByKey)+m.waitingReads.Len()+len(state.Owners)+len(state.UndoCursor) != 0 {
 			t.Errorf("state remains: %d contexts of %d bytes, %d key queues, %d waiting reads, a pending pin: %t, {%v}",
 				m.GetOpenCount(), m.GetMemoryBytes(), len(m.queuesByKey), m.waitingReads.Len(), m.snapshots.HasPendingPin(), state)

@@ -27,15 +27,15 @@ func BenchmarkHandoffOfStorm(b *testing.B) {
 		leader := leaders[index%partitionCount]
 		header := leader.begin().header
 		header.Sequence = 1
-		if call := leader.send(&api.Request{Body: &api.Request_Statement{Statement: &api.Statement{Header: header, Mutations: writes}}}); call.response.GetEpoch() == 0 {
-			b.Fatalf("the statement returned %v", call.response)
+		if call := leader.send(&api.Request{Body: &api.Request_Statement{Statement: &api.Statement{Header: header, Mutations: writes}}}); call.Response.GetEpoch() == 0 {
+			b.Fatalf("the statement returned %v", call.Response)
 		}
 	}
 	var exportTime, importTime, collectionTime time.Duration
 	var buffer []byte
 	for b.Loop() {
 		for _, leader := range leaders {
-			standby := NewManager(&leader.resources, leader.partition)
+			standby := NewManager(&leader.resources, leader.Partition)
 			for isComplete := false; !isComplete; {
 				var chunk *logpb.HandoffChunk
 				startTime := time.Now()

@@ -21,7 +21,7 @@ func TestHolderOfNextKeyIsQueriedAtOnce(t *testing.T) {
 	waiter := f.requireWaiting(f.begin().commit(puts...))
 	f.advanceTime(2 * coordinatorQueryInterval)
 	for range puts {
-		f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{State: aborted}})
+		f.AnswerPeerCalls(&api.Response{Outcome: &api.Outcome{State: aborted}})
 	}
 	f.requireState(waiter, committed)
 }

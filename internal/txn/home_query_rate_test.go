@@ -21,14 +21,14 @@ func TestOnlyLiveHoldersCountTowardHomeQueryLimit(t *testing.T) {
 	f.advanceTime(coordinatorQueryInterval)
 
 	f.manager.queryCoordinators(&transaction{}, holders)
-	require.Len(t, f.peerCalls, maxCoordinatorQueryCount)
-	f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{}})
-	require.Empty(t, f.peerCalls, "queries after answers for live holders")
+	require.Len(t, f.PeerCalls, maxCoordinatorQueryCount)
+	f.AnswerPeerCalls(&api.Response{Outcome: &api.Outcome{}})
+	require.Empty(t, f.PeerCalls, "queries after answers for live holders")
 
 	f.manager.queryCoordinators(&transaction{}, holders)
-	for len(f.peerCalls) > 0 {
-		require.Len(t, f.peerCalls, maxCoordinatorQueryCount)
-		f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{State: aborted}})
+	for len(f.PeerCalls) > 0 {
+		require.Len(t, f.PeerCalls, maxCoordinatorQueryCount)
+		f.AnswerPeerCalls(&api.Response{Outcome: &api.Outcome{State: aborted}})
 	}
 	for index, holder := range holders {
 		require.Equal(t, index < maxCoordinatorQueryCount, holder.state == stateOpen, "holder %d is open", index)

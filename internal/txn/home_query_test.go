@@ -17,8 +17,8 @@ func TestIdleHolderEndsOnceItsHomeHasEnded(t *testing.T) {
 			f.advanceTime(service.RetryInterval)
 			waiter := f.requireWaiting(f.begin().commit(newPut("a", "2")))
 			f.advanceTime(2 * coordinatorQueryInterval)
-			if f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{State: state}}); !waiter.response.GetOutcome().IsCommitted() {
-				t.Errorf("home state %s, expiresWhenIdle %t: response is {%v}, expected a commit", state, expiresWhenIdle, waiter.response)
+			if f.AnswerPeerCalls(&api.Response{Outcome: &api.Outcome{State: state}}); !waiter.Response.GetOutcome().IsCommitted() {
+				t.Errorf("home state %s, expiresWhenIdle %t: response is {%v}, expected a commit", state, expiresWhenIdle, waiter.Response)
 			}
 		}
 	}

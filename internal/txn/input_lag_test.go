@@ -10,15 +10,14 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/transport/inputlag"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
+	"github.com/handoffdb/handoffdb/internal/txn/service/servicetest"
 )
 
 // laggingCall arrives on a connection with its own Meter.
 type laggingCall struct {
-	*testCall
+	*servicetest.Call
 	inputLag *inputlag.Meter
 }
-
-func (c *testCall) GetInputLag() *inputlag.Meter { return nil }
 
 func (c laggingCall) GetInputLag() *inputlag.Meter { return c.inputLag }
 
@@ -37,7 +36,7 @@ func newPausedFixture(t *testing.T) (*fixture, *testTransaction) {
 
 // renewOnNewConnection returns the Meter of that connection.
 func (f *fixture) renewOnNewConnection(txn *testTransaction) *inputlag.Meter {
-	call := laggingCall{&testCall{}, inputlag.NewMeter(f.resources.Loop.ReadClock)}
+	call := laggingCall{&servicetest.Call{}, inputlag.NewMeter(f.resources.Loop.ReadClock)}
 	f.manager.handleKeepAlive(call, &api.KeepAlive{TransactionIds: [][]byte{txn.header.Id}})
 	return call.inputLag
 }
@@ -95,7 +94,7 @@ func TestCommitOfLaggingClientIsSettledAfterIdleTimeout(t *testing.T) {
 	f, txn := newPausedFixture(t)
 	txn.prepare()
 	hasForcingQuery := func() bool {
-		return slices.ContainsFunc(f.peerCalls, func(call peerCall) bool { return call.request.GetStatus().GetSettle() })
+		return slices.ContainsFunc(f.PeerCalls, func(call servicetest.PeerCall) bool { return call.Request.GetStatus().GetSettle() })
 	}
 	f.advanceTime(api.IdleTimeout - service.SweepInterval)
 	require.False(t, hasForcingQuery(), "a settling query before the idle timeout")

@@ -7,12 +7,13 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/txn/service/servicetest"
 )
 
 func (f *fixture) addUnresolvedOwner(writes ...*api.Mutation) {
 	id := api.NewTransactionID(f.GetWallTime(), f.GetRandom(), 1)
-	f.applyCommand(&logpb.Command{Body: &logpb.Command_Spill{Spill: &logpb.TransactionRecord{Id: id[:], Writes: writes}}})
-	f.applyCommand(&logpb.Command{Body: &logpb.Command_Commit{Commit: &logpb.TransactionRecord{Id: id[:]}}})
+	f.ApplyCommand(&logpb.Command{Body: &logpb.Command_Spill{Spill: &logpb.TransactionRecord{Id: id[:], Writes: writes}}})
+	f.ApplyCommand(&logpb.Command{Body: &logpb.Command_Commit{Commit: &logpb.TransactionRecord{Id: id[:]}}})
 }
 
 func TestAddsIgnorePromotionBacklogOfOtherKeys(t *testing.T) {
@@ -46,23 +47,23 @@ func TestWaitForPromotionBacklogEndsAtLockDeadline(t *testing.T) {
 func TestPromotionsKeepUpWithConcurrentLargeTransactions(t *testing.T) {
 	const workerCount, callbackCount, maxUnresolvedCount = 16, 20_000, 64
 	f := newFixture(t)
-	transactions, calls, commitCount := make([]*testTransaction, workerCount), make([]*testCall, workerCount), 0
+	transactions, calls, commitCount := make([]*testTransaction, workerCount), make([]*servicetest.Call, workerCount), 0
 	for range callbackCount {
 		for index, call := range calls {
-			if call != nil && call.response.GetResult() != nil {
+			if call != nil && call.Response.GetResult() != nil {
 				calls[index] = transactions[index].submitCommit([]uint64{1})
 				commitCount++
-			} else if call == nil || call.isAnswered {
+			} else if call == nil || call.IsAnswered {
 				transactions[index] = f.begin()
 				transactions[index].header.Sequence++
 				statement := &api.Statement{Header: transactions[index].header, Mutations: []*api.Mutation{newPut(formatRowKey(index), largeValue)}}
 				calls[index] = f.submit(&api.Request{Body: &api.Request_Statement{Statement: statement}})
 			}
 		}
-		callback := f.pending[0]
-		f.pending = f.pending[1:]
-		if callback(); f.partition.Intents.CountUnresolvedOwners() > maxUnresolvedCount {
-			t.Fatalf("%d transactions are unpromoted, expected at most %d", f.partition.Intents.CountUnresolvedOwners(), maxUnresolvedCount)
+		callback := f.Pending[0]
+		f.Pending = f.Pending[1:]
+		if callback(); f.Partition.Intents.CountUnresolvedOwners() > maxUnresolvedCount {
+			t.Fatalf("%d transactions are unpromoted, expected at most %d", f.Partition.Intents.CountUnresolvedOwners(), maxUnresolvedCount)
 		}
 	}
 	if commitCount < callbackCount/10 {

@@ -6,12 +6,13 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service/servicetest"
 )
 
 const testTurnTime = 10 * time.Millisecond
 
 // submitWithTimeout sends a commit that writes key. A timeout of 0 stands for a client of format version 1.
-func (t *testTransaction) submitWithTimeout(key string, timeout time.Duration) *testCall {
+func (t *testTransaction) submitWithTimeout(key string, timeout time.Duration) *servicetest.Call {
 	t.header.Sequence++
 	commit := &api.Commit{Header: t.header, Participants: []uint64{1}, Mutations: []*api.Mutation{newPut(key, "1")}}
 	return t.submit(&api.Request{TimeoutMs: uint32(timeout.Milliseconds()), Body: &api.Request_Commit{Commit: commit}})
@@ -31,10 +32,10 @@ func (f *fixture) measureTurns(key string) {
 }
 
 // fillQueue adds waiters for key until one is answered, and returns their number and that answer.
-func (f *fixture) fillQueue(key string, timeout time.Duration) (waiterCount int, refused *testCall) {
+func (f *fixture) fillQueue(key string, timeout time.Duration) (waiterCount int, refused *servicetest.Call) {
 	for ; waiterCount < 2000; waiterCount++ {
 		call := f.begin().submitWithTimeout(key, timeout)
-		if f.runPending(); call.isAnswered {
+		if f.RunPending(); call.IsAnswered {
 			return waiterCount, call
 		}
 	}
@@ -59,7 +60,7 @@ func TestKeyQueueIsBoundedByExpectedWait(t *testing.T) {
 			f.measureTurns("busy")
 			waiterCount, refused := f.fillQueue("busy", testCase.timeout)
 			f.requireAbort(refused, api.AbortCause_ABORT_CAUSE_CONFLICT)
-			if busy := refused.response.BusyKey; waiterCount != testCase.expectedCount || string(busy.GetKey()) != "busy" || busy.RerunScheduled {
+			if busy := refused.Response.BusyKey; waiterCount != testCase.expectedCount || string(busy.GetKey()) != "busy" || busy.RerunScheduled {
 				t.Errorf("the refusal after %d waiters is {%v}, expected one after %d that names the key", waiterCount, busy, testCase.expectedCount)
 			}
 			f.requireState(f.begin().commit(newPut("idle", "1")), committed)
@@ -69,11 +70,11 @@ func TestKeyQueueIsBoundedByExpectedWait(t *testing.T) {
 }
 
 // sendAttempt sends a commit of Client.Run that writes key.
-func (f *fixture) sendAttempt(key string, timeout time.Duration) *testCall {
+func (f *fixture) sendAttempt(key string, timeout time.Duration) *servicetest.Call {
 	txn := f.begin()
 	txn.header.RerunTimeoutMs = uint32(timeout.Milliseconds())
 	call := txn.submitWithTimeout(key, timeout)
-	f.runPending()
+	f.RunPending()
 	return call
 }
 
@@ -82,13 +83,13 @@ func TestLastingOverloadGetsNoFurtherRerunTimes(t *testing.T) {
 	f.measureTurns("busy")
 	f.fillQueue("busy", time.Minute)
 	f.advanceTime(getGracePeriod(time.Second))
-	for f.sendAttempt("busy", time.Second).response.BusyKey.RerunScheduled {
+	for f.sendAttempt("busy", time.Second).Response.BusyKey.RerunScheduled {
 	}
 	f.advanceTime(time.Second)
-	if busy := f.sendAttempt("busy", time.Second).response.BusyKey; busy.RerunScheduled {
+	if busy := f.sendAttempt("busy", time.Second).Response.BusyKey; busy.RerunScheduled {
 		t.Errorf("the refusal is {%v} although the queue has stayed full, expected no rerun", busy)
 	}
-	if busy := f.sendAttempt("busy", 10*time.Second).response.BusyKey; !busy.RerunScheduled {
+	if busy := f.sendAttempt("busy", 10*time.Second).Response.BusyKey; !busy.RerunScheduled {
 		t.Errorf("the refusal is {%v} for a much longer timeout, expected a rerun", busy)
 	}
 }
@@ -102,7 +103,7 @@ func TestRerunsAreSpacedByTurnTimeWithinTheirTimeout(t *testing.T) {
 	f.advanceTime(getGracePeriod(time.Second))
 	var previousMs uint32
 	for {
-		busy := f.sendAttempt(key, time.Second).response.GetBusyKey()
+		busy := f.sendAttempt(key, time.Second).Response.GetBusyKey()
 		if string(busy.GetKey()) != key || time.Duration(busy.RetryAfterMs-previousMs)*time.Millisecond < testTurnTime {
 			t.Fatalf("the delay after %d ms is %d ms, expected a refusal at least %v later", previousMs, busy.GetRetryAfterMs(), testTurnTime)
 		}
@@ -132,7 +133,7 @@ func TestLateRequestTakesNoLock(t *testing.T) {
 	late := f.begin()
 	late.header.Sequence++
 	statement := &api.Statement{Header: late.header, Mutations: []*api.Mutation{newPut("a", "1")}}
-	call := &testCall{request: &api.Request{RangeGeneration: 1, TimeoutMs: 100, Body: &api.Request_Statement{Statement: statement}}, arrivalTime: f.now}
+	call := &servicetest.Call{Request: &api.Request{RangeGeneration: 1, TimeoutMs: 100, Body: &api.Request_Statement{Statement: statement}}, ArrivalTime: f.Now}
 	f.advanceTime(100 * time.Millisecond)
 	f.manager.Handle(call)
 	f.requireError(call, api.ErrorCode_ERROR_CODE_OVERLOADED)
@@ -175,7 +176,7 @@ func TestReadersQueueAfterUpgradeDeadlockUntilOneDoesNotWrite(t *testing.T) {
 	f.requireWaiting(younger.putRow("a", "2"))
 	f.advanceTime(woundDelay)
 
-	readers, reads := []*testTransaction{f.begin(), f.begin(), f.begin(), f.begin()}, []*testCall{}
+	readers, reads := []*testTransaction{f.begin(), f.begin(), f.begin(), f.begin()}, []*servicetest.Call{}
 	for _, reader := range readers {
 		reads = append(reads, f.requireWaiting(reader.readKey("a")))
 	}

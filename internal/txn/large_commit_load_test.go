@@ -23,13 +23,13 @@ func TestRowLoadOfOldestLargeCommitIsNotDelayedByYoungerOnes(t *testing.T) {
 			txn.submitCommit([]uint64{1}, increments...)
 			transactions = append(transactions, txn.getTransaction())
 		}
-		// The jobs stay in f.pending until every commit has started its load.
+		// The jobs stay in f.Pending until every commit has started its load.
 		for transactions[commitCount-1].addedRows == nil {
 			f.resources.Loop.RunTurn()
 		}
 		for ; !transactions[0].addedRows.IsComplete(); f.resources.Loop.RunTurn() {
-			for ; len(f.pending) > 0; f.pending = f.pending[1:] {
-				f.pending[0]()
+			for ; len(f.Pending) > 0; f.Pending = f.Pending[1:] {
+				f.Pending[0]()
 				callbackCount++
 			}
 		}

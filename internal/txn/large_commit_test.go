@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service/servicetest"
 )
 
 const (
@@ -34,9 +35,9 @@ func (f *fixture) runTurnsUntil(isDone func() bool) {
 	for turnCount := 0; !isDone(); turnCount++ {
 		require.Less(f, turnCount, 100, "turns until the condition holds")
 		// runPending would run several turns while rows are loaded.
-		if len(f.pending) > 0 {
-			callback := f.pending[0]
-			f.pending = f.pending[1:]
+		if len(f.Pending) > 0 {
+			callback := f.Pending[0]
+			f.Pending = f.Pending[1:]
 			callback()
 		} else {
 			f.resources.Loop.RunTurn()
@@ -44,14 +45,14 @@ func (f *fixture) runTurnsUntil(isDone func() bool) {
 	}
 }
 
-func (f *fixture) waitForResponse(call *testCall) *testCall {
+func (f *fixture) waitForResponse(call *servicetest.Call) *servicetest.Call {
 	f.Helper()
-	f.runTurnsUntil(func() bool { return call.response != nil })
+	f.runTurnsUntil(func() bool { return call.Response != nil })
 	return call
 }
 
 // startPayroll runs a large commit until it has evaluated its first operation, a debit of 6.
-func (t *testTransaction) startPayroll(participants ...uint64) *testCall {
+func (t *testTransaction) startPayroll(participants ...uint64) *servicetest.Call {
 	t.Helper()
 	call := t.submitCommit(participants, append([]*api.Mutation{newDebit(6)}, newIncrements()...)...)
 	t.runTurnsUntil(func() bool { return t.manager.escrow.HasReservations([]byte("a")) })
@@ -64,7 +65,7 @@ func (t *testTransaction) getTransaction() *transaction {
 }
 
 // commitSmall commits add without running a step of a large commit.
-func (f *fixture) commitSmall(add *api.Mutation) *testCall {
+func (f *fixture) commitSmall(add *api.Mutation) *servicetest.Call {
 	stepBytes := f.resources.Settings.StepBytes
 	f.resources.Settings.StepBytes = api.MaxValueBytes
 	defer func() { f.resources.Settings.StepBytes = stepBytes }()
@@ -80,7 +81,7 @@ func TestLargeCommitLocksAndReservesOneStepPerTurn(t *testing.T) {
 		count := c.GetLockCount() + len(c.reservations)
 		require.LessOrEqual(t, count-previousCount, testStepOperationCount, "new locks and reservations")
 		previousCount = count
-		return call.response != nil
+		return call.Response != nil
 	})
 	f.requireState(call, committed)
 	for _, increment := range newIncrements() {
@@ -132,7 +133,7 @@ func TestSwitchBetweenStepsOfLargeCommitAppliesItOnce(t *testing.T) {
 	txn.putRow("buffered", "value")
 	payroll := txn.startPayroll(1)
 	f.switchLeader()
-	f.requireState(f.waitForResponse(f.submit(payroll.request)), committed)
+	f.requireState(f.waitForResponse(f.submit(payroll.Request)), committed)
 	f.requireValue("a", "4")
 	f.requireValue("buffered", "value")
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
+	"github.com/handoffdb/handoffdb/internal/txn/service/servicetest"
 )
 
 // largeInteger is a value of almost api.MaxValueBytes that Add can change.
@@ -50,14 +51,14 @@ func (f *fixture) requireBoundedReads(run func()) {
 // runBoundedCallbacks is runPending with a limit on each callback.
 func (f *fixture) runBoundedCallbacks() {
 	f.Helper()
-	for len(f.pending) > 0 {
-		callback := f.pending[0]
-		f.pending = f.pending[1:]
+	for len(f.Pending) > 0 {
+		callback := f.Pending[0]
+		f.Pending = f.Pending[1:]
 		f.requireBoundedReads(callback)
 	}
 }
 
-func (f *fixture) submitBounded(submit func() *testCall) (call *testCall) {
+func (f *fixture) submitBounded(submit func() *servicetest.Call) (call *servicetest.Call) {
 	f.Helper()
 	f.requireBoundedReads(func() { call = submit() })
 	f.runBoundedCallbacks()
@@ -70,11 +71,11 @@ func TestDeletesOfLargeRowsUnderSnapshotAreAppliedInSteps(t *testing.T) {
 	testCases := map[string]func(f *fixture){
 		"pin before the commit": func(f *fixture) {
 			f.send(newPin(1))
-			f.requireState(f.submitBounded(func() *testCall { return f.begin().submitCommit([]uint64{1}, deletes...) }), committed)
+			f.requireState(f.submitBounded(func() *servicetest.Call { return f.begin().submitCommit([]uint64{1}, deletes...) }), committed)
 		},
 		"unapplied pin": func(f *fixture) {
 			f.submit(newPin(1))
-			f.requireState(f.submitBounded(func() *testCall { return f.begin().submitCommit([]uint64{1}, deletes...) }), committed)
+			f.requireState(f.submitBounded(func() *servicetest.Call { return f.begin().submitCommit([]uint64{1}, deletes...) }), committed)
 		},
 		"pin and failover between prepare and outcome": func(f *fixture) {
 			txn := f.begin()
@@ -92,13 +93,13 @@ func TestDeletesOfLargeRowsUnderSnapshotAreAppliedInSteps(t *testing.T) {
 			deleteRows(f)
 			for index := range rowCount {
 				f.requireValue(formatRowKey(index), "")
-				f.requireResult(f.send(newRead(formatRowKey(index), 1, f.partition.History.GetPin(1).Timestamp)), largeInteger)
+				f.requireResult(f.send(newRead(formatRowKey(index), 1, f.Partition.History.GetPin(1).Timestamp)), largeInteger)
 			}
 			// The second pin makes the trim read the records.
 			f.send(newPin(2))
 			f.submit(&api.Request{Body: &api.Request_Unpin{Unpin: &api.Unpin{SnapshotId: 1}}})
-			if f.runBoundedCallbacks(); len(f.partition.State.Owners)+len(f.partition.State.UndoCursor) > 0 {
-				t.Errorf("state is {%v}, expected the cleanup to be complete", f.partition.State)
+			if f.runBoundedCallbacks(); len(f.Partition.State.Owners)+len(f.Partition.State.UndoCursor) > 0 {
+				t.Errorf("state is {%v}, expected the cleanup to be complete", f.Partition.State)
 			}
 		})
 	}
@@ -110,8 +111,8 @@ func TestPromotionStaysBoundedBehindUnappliedCommitOfItsKeys(t *testing.T) {
 	f.send(newPin(1))
 	id := api.NewTransactionID(f.GetWallTime(), f.GetRandom(), 1)
 	writes := append(listRowMutations(api.MutationKind_MUTATION_KIND_DELETE, rowCount), newPut("a", largeInteger))
-	f.applyCommand(&logpb.Command{Body: &logpb.Command_Spill{Spill: &logpb.TransactionRecord{Id: id[:], Writes: writes}}})
-	f.applyCommand(&logpb.Command{Body: &logpb.Command_Commit{Commit: &logpb.TransactionRecord{Id: id[:]}}})
+	f.ApplyCommand(&logpb.Command{Body: &logpb.Command_Spill{Spill: &logpb.TransactionRecord{Id: id[:], Writes: writes}}})
+	f.ApplyCommand(&logpb.Command{Body: &logpb.Command_Commit{Commit: &logpb.TransactionRecord{Id: id[:]}}})
 	f.manager.Tick()
 	call := f.begin().submitCommit([]uint64{1}, newPut("a", "2"))
 	f.runBoundedCallbacks()
@@ -124,12 +125,12 @@ func TestCommitThatOverwritesUnpromotedRowsIsAppliedInSteps(t *testing.T) {
 	f := newLargeRowFixture(t, 0)
 	id := api.NewTransactionID(f.GetWallTime(), f.GetRandom(), 1)
 	for index := range rowCount {
-		f.applyCommand(&logpb.Command{Body: &logpb.Command_Spill{Spill: &logpb.TransactionRecord{Id: id[:], Writes: []*api.Mutation{newPut(formatRowKey(index), largeInteger)}}}})
+		f.ApplyCommand(&logpb.Command{Body: &logpb.Command_Spill{Spill: &logpb.TransactionRecord{Id: id[:], Writes: []*api.Mutation{newPut(formatRowKey(index), largeInteger)}}}})
 	}
-	f.applyCommand(&logpb.Command{Body: &logpb.Command_Commit{Commit: &logpb.TransactionRecord{Id: id[:]}}})
+	f.ApplyCommand(&logpb.Command{Body: &logpb.Command_Commit{Commit: &logpb.TransactionRecord{Id: id[:]}}})
 	mutations := append(listRowMutations(api.MutationKind_MUTATION_KIND_DELETE, rowCount), newAdd("sum", 5))
-	f.requireState(f.submitBounded(func() *testCall { return f.begin().submitCommit([]uint64{1}, mutations...) }), committed)
-	if rows, _ := f.partition.Rows.Scan(storage.View{}, &api.RangeRead{}, nil); len(rows) != 1 || string(rows[0].Value) != "5" {
+	f.requireState(f.submitBounded(func() *servicetest.Call { return f.begin().submitCommit([]uint64{1}, mutations...) }), committed)
+	if rows, _ := f.Partition.Rows.Scan(storage.View{}, &api.RangeRead{}, nil); len(rows) != 1 || string(rows[0].Value) != "5" {
 		t.Errorf("the partition has %d rows, expected only the sum 5", len(rows))
 	}
 }
@@ -142,7 +143,7 @@ func TestCommitThatOverwritesItsOwnSpilledRowsIsAppliedInSteps(t *testing.T) {
 		txn.putRow(formatRowKey(index), largeInteger)
 	}
 	deletes := listRowMutations(api.MutationKind_MUTATION_KIND_DELETE, rowCount)
-	f.requireState(f.submitBounded(func() *testCall { return txn.submitCommit([]uint64{1}, deletes...) }), committed)
+	f.requireState(f.submitBounded(func() *servicetest.Call { return txn.submitCommit([]uint64{1}, deletes...) }), committed)
 	f.requireValue(formatRowKey(0), "")
 }
 
@@ -166,10 +167,10 @@ func TestConditionsAreCheckedInStepsAndReadEachKeyOnce(t *testing.T) {
 		commit.Conditions[conditionCount-1].Key = []byte(lastKey)
 		startBytes := f.engine.readBytes
 		// Each turn follows a resend, which must not discard the progress.
-		var call *testCall
-		for !call.isComplete() {
-			call = f.submitBounded(func() *testCall { return f.submit(&api.Request{Body: &api.Request_Commit{Commit: commit}}) })
-			f.now++
+		var call *servicetest.Call
+		for !isCallComplete(call) {
+			call = f.submitBounded(func() *servicetest.Call { return f.submit(&api.Request{Body: &api.Request_Commit{Commit: commit}}) })
+			f.Now++
 			f.requireBoundedReads(func() { f.resources.Loop.RunTurn() })
 			if f.runBoundedCallbacks(); f.engine.readBytes-startBytes > maxReadBytes {
 				t.Fatalf("the commit has read %d bytes, expected at most %d", f.engine.readBytes-startBytes, maxReadBytes)
@@ -179,7 +180,7 @@ func TestConditionsAreCheckedInStepsAndReadEachKeyOnce(t *testing.T) {
 	}
 }
 
-func (c *testCall) isComplete() bool { return c != nil && c.response != nil }
+func isCallComplete(c *servicetest.Call) bool { return c != nil && c.Response != nil }
 
 func listLongKeyReads(firstIndex, count int, forUpdate bool) (reads []*api.KeyRead) {
 	for index := range count {
@@ -203,10 +204,10 @@ func TestUpgradedLocksAreEscalated(t *testing.T) {
 }
 
 // requireLimitAbort checks that call has aborted for lack of capacity, with the limit named.
-func (f *fixture) requireLimitAbort(call *testCall, limit string) {
+func (f *fixture) requireLimitAbort(call *servicetest.Call, limit string) {
 	f.Helper()
 	f.requireAbort(call, api.AbortCause_ABORT_CAUSE_OVERLOADED)
-	if actual := call.response.Outcome.GetLimitDescription(); !strings.Contains(actual, limit) {
+	if actual := call.Response.Outcome.GetLimitDescription(); !strings.Contains(actual, limit) {
 		f.Fatalf("the limit's description is %q, expected it to contain %q", actual, limit)
 	}
 }
@@ -217,7 +218,7 @@ func TestLocksOfAbandonedRequestsAreLimited(t *testing.T) {
 	// Only a transaction that is older than the holder keeps the locks of a waiting request.
 	txn := f.begin()
 	f.begin().putRow("held", "1")
-	var call *testCall
+	var call *servicetest.Call
 	for index := range requestCount {
 		statement := &api.Statement{}
 		for _, read := range listLongKeyReads(index*keyCount, keyCount, true) {
@@ -239,7 +240,7 @@ func TestAdmittedTransactionsCannotOutgrowMemoryLimit(t *testing.T) {
 		transactions = append(transactions, f.begin())
 		transactions[len(transactions)-1].readKey("a")
 	}
-	var last *testCall
+	var last *servicetest.Call
 	for _, txn := range transactions[1:] {
 		last = txn.execute(&api.Statement{Keys: listLongKeyReads(0, 200, false)})
 	}
@@ -285,8 +286,8 @@ func TestManyAddsWaitForPromotionBacklog(t *testing.T) {
 	f := newFixture(t)
 	for index := range ownerCount {
 		id := api.NewTransactionID(f.GetWallTime(), f.GetRandom(), 1)
-		f.applyCommand(&logpb.Command{Body: &logpb.Command_Spill{Spill: &logpb.TransactionRecord{Id: id[:], Writes: listInterleavedWrites(index)}}})
-		f.applyCommand(&logpb.Command{Body: &logpb.Command_Commit{Commit: &logpb.TransactionRecord{Id: id[:]}}})
+		f.ApplyCommand(&logpb.Command{Body: &logpb.Command_Spill{Spill: &logpb.TransactionRecord{Id: id[:], Writes: listInterleavedWrites(index)}}})
+		f.ApplyCommand(&logpb.Command{Body: &logpb.Command_Commit{Commit: &logpb.TransactionRecord{Id: id[:]}}})
 	}
 	call := f.begin().commit(listRowMutations(api.MutationKind_MUTATION_KIND_ADD, addCount)...)
 	if f.advanceTime(time.Second); f.engine.getCount > maxGetCount {

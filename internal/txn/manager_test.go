@@ -10,6 +10,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
+	"github.com/handoffdb/handoffdb/internal/txn/service/servicetest"
 	"github.com/handoffdb/handoffdb/internal/txn/snapshot"
 )
 
@@ -52,8 +53,8 @@ func TestDeadlockAbortsYoungerTransaction(t *testing.T) {
 	youngerPut, olderPut := f.requireWaiting(younger.putRow("a", "2")), f.requireWaiting(older.putRow("a", "1"))
 	f.advanceTime(woundDelay)
 	f.requireAbort(youngerPut, api.AbortCause_ABORT_CAUSE_CONFLICT)
-	if olderPut.response.GetResult() == nil {
-		t.Fatalf("the older transaction got {%v}, expected a result", olderPut.response)
+	if olderPut.Response.GetResult() == nil {
+		t.Fatalf("the older transaction got {%v}, expected a result", olderPut.Response)
 	}
 }
 
@@ -122,7 +123,7 @@ func TestHomeResolvesPreparedTransaction(t *testing.T) {
 		txn := f.begin()
 		timestamp := txn.prepare(newPut("a", "1"))
 		status := f.requireWaiting(txn.forceOutcome())
-		f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{State: peerState, Timestamp: timestamp + 7, Participants: []uint64{1, 2}}})
+		f.AnswerPeerCalls(&api.Response{Outcome: &api.Outcome{State: peerState, Timestamp: timestamp + 7, Participants: []uint64{1, 2}}})
 		if outcome := f.requireState(status, expected); expected == committed && outcome.Timestamp != timestamp+7 {
 			t.Errorf("commit timestamp is %d, expected %d", outcome.Timestamp, timestamp+7)
 		}
@@ -134,7 +135,7 @@ func TestImpossibleFinishIsRefused(t *testing.T) {
 		"no timestamp":             {State: committed, Participants: []uint64{1, 2}},
 		"timestamp before prepare": {State: committed, Timestamp: 1, Participants: []uint64{1, 2}},
 		"timestamp overflow":       {State: committed, Timestamp: math.MaxInt64, Participants: []uint64{1, 2}},
-		"missing participant":      {State: committed, Timestamp: 2 * startTime, Participants: []uint64{1}},
+		"missing participant":      {State: committed, Timestamp: 2 * servicetest.StartTime, Participants: []uint64{1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -156,26 +157,26 @@ func TestSnapshotWaitsForEarlierPrepares(t *testing.T) {
 	pin := f.requireWaiting(f.send(newPin(1)))
 	laterTimestamp := later.prepare(newAdd("a", 2))
 	earlier.finishCommitted(timestamp)
-	read := f.requireWaiting(f.send(newRead("a", 1, pin.response.GetTimestamp())))
+	read := f.requireWaiting(f.send(newRead("a", 1, pin.Response.GetTimestamp())))
 	later.finishCommitted(laterTimestamp + 1)
 	f.requireResult(read, "1")
 	f.advanceTime(6 * time.Second)
-	f.requireError(f.send(read.request), api.ErrorCode_ERROR_CODE_SNAPSHOT_EXPIRED)
+	f.requireError(f.send(read.Request), api.ErrorCode_ERROR_CODE_SNAPSHOT_EXPIRED)
 }
 
 func TestFutureSnapshotReadLeavesSnapshotsUsable(t *testing.T) {
 	f := newFixture(t)
 	f.send(newPin(1))
-	for _, timestamp := range []int64{2 * startTime, 3 << 61, math.MaxInt64} {
+	for _, timestamp := range []int64{2 * servicetest.StartTime, 3 << 61, math.MaxInt64} {
 		f.send(newRead("a", 1, timestamp))
 	}
 	f.begin().commit(newPut("a", "1"))
-	f.requireResult(f.send(newRead("a", 2, f.send(newPin(2)).response.Timestamp)), "1")
+	f.requireResult(f.send(newRead("a", 2, f.send(newPin(2)).Response.Timestamp)), "1")
 }
 
 func TestSnapshotRenewedAfterExpiryStaysExpired(t *testing.T) {
 	f := newFixture(t)
-	read := newRead("a", 1, f.send(newPin(1)).response.Timestamp)
+	read := newRead("a", 1, f.send(newPin(1)).Response.Timestamp)
 	f.advanceTime(6 * time.Second)
 	f.begin().commit(newPut("a", "1"))
 	f.send(newPin(1))
@@ -188,7 +189,7 @@ func TestBurstOfPinsIsBounded(t *testing.T) {
 		f.submit(newPin(id + 1))
 	}
 	f.requireError(f.send(newPin(snapshot.MaxPinCount+1)), api.ErrorCode_ERROR_CODE_OVERLOADED)
-	if renewal := f.send(newPin(1)).response; renewal.GetError() != nil {
+	if renewal := f.send(newPin(1)).Response; renewal.GetError() != nil {
 		t.Errorf("response to a renewal is {%v}, expected a timestamp", renewal)
 	}
 }
@@ -259,7 +260,7 @@ func TestCopiedContextDoesNotExpireDuringSlowSwitch(t *testing.T) {
 	txn.header.TimeoutMs, txn.header.ExpiresWhenIdle = uint32(time.Hour.Milliseconds()), true
 	txn.putRow("a", "1")
 	chunk, _ := f.manager.ExportChunk(nil)
-	successor := NewManager(&f.resources, f.partition)
+	successor := NewManager(&f.resources, f.Partition)
 	successor.ImportChunk(chunk.Contexts)
 	for range 4 {
 		f.advanceTime(api.IdleTimeout / 2)

@@ -24,12 +24,12 @@ func TestCommitWithUnknownParticipantAbortsDurably(t *testing.T) {
 	resent := f.requireWaiting(txn.sendCommit(participants, nil))
 	f.advanceTime(participantTimeout / 2)
 	f.requireAbort(resent, unknownParticipant)
-	if actual := resent.response.Outcome.Participants; !slices.Equal(actual, []uint64{unknownID}) {
+	if actual := resent.Response.Outcome.Participants; !slices.Equal(actual, []uint64{unknownID}) {
 		t.Errorf("the outcome names partitions %v, expected only %d", actual, unknownID)
 	}
 	f.requireResult(read, "")
 
-	f.lastPartitionID = unknownID
+	f.LastPartitionID = unknownID
 	f.startTerm()
 	f.requireAbort(txn.sendCommit(participants, nil), unknownParticipant)
 }
@@ -49,7 +49,7 @@ func TestCommitPreparesOnceRouteArrives(t *testing.T) {
 	commit := f.begin().submitCommit([]uint64{1, unknownID}, newPut("a", "1"))
 	f.advanceTime(participantTimeout / 2)
 	f.requireWaiting(commit)
-	f.lastPartitionID = unknownID
+	f.LastPartitionID = unknownID
 	f.advanceTime(participantPollInterval)
 	f.requireState(commit, prepared)
 }

@@ -4,13 +4,14 @@ import (
 	"testing"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service/servicetest"
 )
 
 // peerTimestamp is later than any timestamp of the fixture's own.
-const peerTimestamp = 2 * startTime
+const peerTimestamp = 2 * servicetest.StartTime
 
 // submitContendedCommit proposes a prepare record of key "a" while waiter is queued for it.
-func (f *fixture) submitContendedCommit() (holder *testTransaction, waiter *testCall) {
+func (f *fixture) submitContendedCommit() (holder *testTransaction, waiter *servicetest.Call) {
 	holder = f.begin()
 	holder.putRow("a", "1")
 	waiter = f.begin().execute(&api.Statement{Keys: []*api.KeyRead{{Key: []byte("a"), ForUpdate: true}}})
@@ -27,17 +28,17 @@ func TestPeerVoteCommitsWithoutFinish(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			holder, waiter := f.submitContendedCommit()
-			if len(f.peerCalls) != 1 || f.expediteCount != 1 {
-				t.Fatalf("the commit made %d calls and expedited %d batches, expected 1 and 1", len(f.peerCalls), f.expediteCount)
+			if len(f.PeerCalls) != 1 || f.ExpediteCount != 1 {
+				t.Fatalf("the commit made %d calls and expedited %d batches, expected 1 and 1", len(f.PeerCalls), f.ExpediteCount)
 			}
 			if isPeerFirst {
-				f.peerCalls[0].answered(newVote(prepared, 2, 1))
+				f.PeerCalls[0].Answered(newVote(prepared, 2, 1))
 				f.requireWaiting(waiter)
-				f.runPending()
+				f.RunPending()
 			} else {
-				f.runPending()
+				f.RunPending()
 				f.requireWaiting(waiter)
-				f.answerPeerCalls(newVote(prepared, 2, 1))
+				f.AnswerPeerCalls(newVote(prepared, 2, 1))
 			}
 			f.requireResult(waiter, "1")
 			if actual := f.requireState(holder.forceOutcome(), committed).Timestamp; actual != peerTimestamp {
@@ -57,7 +58,7 @@ func TestInconclusivePeerVoteKeepsLocks(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			_, waiter := f.submitContendedCommit()
-			f.answerPeerCalls(vote)
+			f.AnswerPeerCalls(vote)
 			f.requireWaiting(waiter)
 		})
 	}
@@ -66,8 +67,8 @@ func TestInconclusivePeerVoteKeepsLocks(t *testing.T) {
 func TestUncontendedCommitCallsNoPartition(t *testing.T) {
 	f := newFixture(t)
 	f.begin().prepare(newPut("a", "1"))
-	if len(f.peerCalls)+f.expediteCount != 0 {
-		t.Errorf("the commit made %d calls and expedited %d batches, expected none", len(f.peerCalls), f.expediteCount)
+	if len(f.PeerCalls)+f.ExpediteCount != 0 {
+		t.Errorf("the commit made %d calls and expedited %d batches, expected none", len(f.PeerCalls), f.ExpediteCount)
 	}
 }
 
@@ -76,9 +77,9 @@ func TestHomeReportsOwnRecordOnceApplied(t *testing.T) {
 	txn := f.begin()
 	txn.submitCommit([]uint64{1, 2}, newPut("a", "1"))
 	query := f.requireWaiting(f.submit(&api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: txn.header.Id, OwnRecord: true}}}))
-	f.runPending()
+	f.RunPending()
 	f.requireState(query, prepared)
-	if len(f.peerCalls) != 0 || f.expediteCount != 1 {
-		t.Errorf("the query made %d calls and expedited %d batches, expected 0 and 1", len(f.peerCalls), f.expediteCount)
+	if len(f.PeerCalls) != 0 || f.ExpediteCount != 1 {
+		t.Errorf("the query made %d calls and expedited %d batches, expected 0 and 1", len(f.PeerCalls), f.ExpediteCount)
 	}
 }

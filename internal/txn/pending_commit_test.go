@@ -7,10 +7,11 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
+	"github.com/handoffdb/handoffdb/internal/txn/service/servicetest"
 )
 
 // submitAbandonmentQuery sends the query of a participant that has been prepared for service.AbandonedDelay.
-func (t *testTransaction) submitAbandonmentQuery() *testCall {
+func (t *testTransaction) submitAbandonmentQuery() *servicetest.Call {
 	return t.submit(&api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: t.header.Id, Settle: true, Prepared: true}}})
 }
 
@@ -30,7 +31,7 @@ func TestExecutingCommitIsSettledOnlyForConflictOrClient(t *testing.T) {
 				txn := f.begin()
 				commit := txn.submitCommit([]uint64{1, 2}, newIncrements()...)
 				f.runTurnsUntil(func() bool { return isInPhase(txn.getTransaction()) })
-				f.now += service.AbandonedDelay / 10
+				f.Now += service.AbandonedDelay / 10
 				status := &api.Status{TransactionId: txn.header.Id, Settle: true, Prepared: testCase.isPrepared, Conflict: testCase.isConflict}
 				f.submit(&api.Request{Body: &api.Request_Status{Status: status}})
 				f.requireState(f.waitForResponse(commit), testCase.expected)
@@ -44,8 +45,8 @@ func TestExecutingCommitIsSettledAfterItsRequestTimeout(t *testing.T) {
 		f := newStepFixture(t)
 		txn := f.begin()
 		commit := txn.startPayroll(1, 2)
-		commit.request.TimeoutMs = 1000
-		f.now += delay
+		commit.Request.TimeoutMs = 1000
+		f.Now += delay
 		f.resources.Loop.RunTurn()
 		txn.submitAbandonmentQuery()
 		f.requireState(f.waitForResponse(commit), expected)
@@ -61,8 +62,8 @@ func TestLargeCommitIsSettledOnlyAfterLongLockWait(t *testing.T) {
 		txn := f.begin()
 		commit := txn.submitCommit([]uint64{1, 2}, newIncrements()...)
 		for _, holder := range []*testTransaction{firstHolder, secondHolder} {
-			f.runTurnsUntil(func() bool { return commit.isAnswered || txn.getTransaction().IsWaiting() })
-			f.now += delay
+			f.runTurnsUntil(func() bool { return commit.IsAnswered || txn.getTransaction().IsWaiting() })
+			f.Now += delay
 			f.resources.Loop.RunTurn()
 			f.waitForResponse(txn.submitAbandonmentQuery())
 			holder.forceOutcome()
@@ -74,9 +75,9 @@ func TestLargeCommitIsSettledOnlyAfterLongLockWait(t *testing.T) {
 func TestAbandonmentQueryDoesNotOvertakeQueuedCommit(t *testing.T) {
 	f := newFixture(t)
 	queued, orphaned := f.begin(), f.begin()
-	var commit *testCall
+	var commit *servicetest.Call
 	f.resources.Loop.Schedule(eventloop.ClassStarted, func() { commit = queued.submitCommit([]uint64{1, 2}, newPut("a", "1")) })
-	f.now += service.AbandonedDelay
+	f.Now += service.AbandonedDelay
 	queued.submitAbandonmentQuery()
 	f.requireState(f.waitForResponse(orphaned.submitAbandonmentQuery()), aborted)
 	f.runTurnsUntil(func() bool { return commit != nil })
@@ -112,10 +113,10 @@ func (f *fixture) answerAsPendingParticipant() {
 	for range 3 * service.RetryInterval / time.Millisecond {
 		for _, query := range f.takeStatusQueries() {
 			outcome := &api.Outcome{}
-			if status := query.request.GetStatus(); status.Settle && !isAbandonmentQuery(status) {
+			if status := query.Request.GetStatus(); status.Settle && !isAbandonmentQuery(status) {
 				outcome = api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_CONFLICT)
 			}
-			query.answered(&api.Response{Outcome: outcome})
+			query.Answered(&api.Response{Outcome: outcome})
 		}
 		f.advanceTime(time.Millisecond)
 	}

@@ -30,11 +30,11 @@ func TestPinExpiresWithoutTicks(t *testing.T) {
 	if f.manager.Tick() {
 		t.Fatal("Tick is true with only a pin, expected false")
 	}
-	for endTime := f.now + 5*time.Second; f.now < endTime; {
+	for endTime := f.Now + 5*time.Second; f.Now < endTime; {
 		f.requireResult(f.send(newRead("a", 1, 1)), "")
-		f.now += service.RetryInterval
+		f.Now += service.RetryInterval
 		f.resources.Loop.RunTurn()
-		f.runPending()
+		f.RunPending()
 	}
 	f.requireError(f.send(newRead("a", 1, 1)), api.ErrorCode_ERROR_CODE_SNAPSHOT_EXPIRED)
 }

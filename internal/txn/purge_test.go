@@ -33,8 +33,8 @@ func TestPurgeKeepsOnlyCommitsThatNameSilentPartition(t *testing.T) {
 			f.requireState(shared.forceOutcome(), committed)
 			f.publishSummary(2)
 			f.requireState(shared.forceOutcome(), expired)
-			if len(f.peerCalls) > 0 {
-				t.Errorf("the purge sent %v, expected no request", f.peerCalls[0].request)
+			if len(f.PeerCalls) > 0 {
+				t.Errorf("the purge sent %v, expected no request", f.PeerCalls[0].Request)
 			}
 		})
 	}

@@ -7,11 +7,12 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
+	"github.com/handoffdb/handoffdb/internal/txn/service/servicetest"
 )
 
 // prepareWide prepares the transaction on partitionCount partitions, and returns their common vote.
 func (t *testTransaction) prepareWide(partitionCount uint64) *api.Response {
-	t.lastPartitionID = partitionCount
+	t.LastPartitionID = partitionCount
 	var participants []uint64
 	for index := range partitionCount {
 		participants = append(participants, index+1)
@@ -20,13 +21,13 @@ func (t *testTransaction) prepareWide(partitionCount uint64) *api.Response {
 }
 
 // takeStatusQueries removes all peer calls, and returns the status queries among them.
-func (f *fixture) takeStatusQueries() (queries []peerCall) {
-	for _, call := range f.peerCalls {
-		if call.request.GetStatus() != nil {
+func (f *fixture) takeStatusQueries() (queries []servicetest.PeerCall) {
+	for _, call := range f.PeerCalls {
+		if call.Request.GetStatus() != nil {
 			queries = append(queries, call)
 		}
 	}
-	f.peerCalls = nil
+	f.PeerCalls = nil
 	return queries
 }
 
@@ -35,10 +36,10 @@ func (f *fixture) answerStatusQueries(response *api.Response) (queryCount, maxBa
 	for queries := f.takeStatusQueries(); len(queries) > 0; queries = f.takeStatusQueries() {
 		queryCount, maxBatchCount = queryCount+len(queries), max(maxBatchCount, len(queries))
 		for _, query := range queries {
-			query.answered(response)
+			query.Answered(response)
 		}
 	}
-	f.runPending()
+	f.RunPending()
 	return queryCount, maxBatchCount
 }
 
@@ -59,16 +60,16 @@ func TestRepeatedWideRoundQueriesVotersLast(t *testing.T) {
 	txn := f.begin()
 	vote := txn.prepareWide(partitionCount)
 	forcedOutcome := txn.forceOutcome()
-	f.peerCalls[0].answered(&api.Response{Outcome: &api.Outcome{}})
-	f.peerCalls = f.peerCalls[1:]
+	f.PeerCalls[0].Answered(&api.Response{Outcome: &api.Outcome{}})
+	f.PeerCalls = f.PeerCalls[1:]
 	f.answerStatusQueries(vote)
 
 	f.advanceTime(2 * service.RetryInterval)
-	require.LessOrEqual(t, len(f.peerCalls), 2, "a query and a probe of the undecided participant")
+	require.LessOrEqual(t, len(f.PeerCalls), 2, "a query and a probe of the undecided participant")
 	queries := f.takeStatusQueries()
 	require.Len(t, queries, 1)
-	queries[0].answered(vote)
-	f.runPending()
+	queries[0].Answered(vote)
+	f.RunPending()
 	f.requireWaiting(forcedOutcome)
 	queryCount, _ := f.answerStatusQueries(vote)
 	require.Equal(t, partitionCount-2, queryCount)
@@ -82,12 +83,12 @@ func TestWideRoundQueriesAllParticipantsDuringOutage(t *testing.T) {
 	txn.prepareWide(partitionCount)
 	forcedOutcome := txn.forceOutcome()
 	f.advanceTime(outageDelay + service.SweepInterval)
-	f.peerCalls = nil
+	f.PeerCalls = nil
 	f.advanceTime(service.SweepInterval)
 	queries := f.takeStatusQueries()
 	require.Len(t, queries, partitionCount-1)
-	queries[len(queries)-1].answered(&api.Response{Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED)})
-	f.runPending()
+	queries[len(queries)-1].Answered(&api.Response{Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED)})
+	f.RunPending()
 	f.requireState(forcedOutcome, aborted)
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service/servicetest"
 )
 
 func TestWaitingScansDoNotRevisitAllLocks(t *testing.T) {
@@ -22,7 +23,7 @@ func TestWaitingScansDoNotRevisitAllLocks(t *testing.T) {
 				holders = append(holders, f.begin())
 				f.requireResult(holders[holderIndex].execute(statement), "")
 			}
-			var scans []*testCall
+			var scans []*servicetest.Call
 			for range scanCount {
 				scans = append(scans, f.requireWaiting(f.begin().execute(&api.Statement{Range: &api.RangeRead{Start: []byte("row")}})))
 			}
@@ -35,8 +36,8 @@ func TestWaitingScansDoNotRevisitAllLocks(t *testing.T) {
 				f.requireState(holder.commit(newPut("a", "1")), committed)
 			}
 			for index, scan := range scans {
-				if scan.response.GetResult() == nil {
-					t.Fatalf("response to scan %d is {%v}, expected a result", index, scan.response)
+				if scan.Response.GetResult() == nil {
+					t.Fatalf("response to scan %d is {%v}, expected a result", index, scan.Response)
 				}
 			}
 		})

@@ -35,11 +35,11 @@ func TestUnlistedReadOnlyTransactionLeavesNeitherEntryNorID(t *testing.T) {
 	reader := f.begin()
 	reader.readKey("a")
 	f.advanceTime(slowDuration)
-	expectedIndex := f.partition.State.AppliedIndex
-	if reader.commitReadOnly(); f.partition.State.AppliedIndex != expectedIndex {
-		t.Errorf("applied index is %d, expected %d", f.partition.State.AppliedIndex, expectedIndex)
+	expectedIndex := f.Partition.State.AppliedIndex
+	if reader.commitReadOnly(); f.Partition.State.AppliedIndex != expectedIndex {
+		t.Errorf("applied index is %d, expected %d", f.Partition.State.AppliedIndex, expectedIndex)
 	}
-	if slow := f.resources.slowLog.listLatest(1, f.now); len(slow) != 1 || api.TransactionID(slow[0].Id) != (api.TransactionID{}) {
+	if slow := f.resources.slowLog.listLatest(1, f.Now); len(slow) != 1 || api.TransactionID(slow[0].Id) != (api.TransactionID{}) {
 		t.Errorf("slow transactions are %v, expected one with the zero ID", slow)
 	}
 }

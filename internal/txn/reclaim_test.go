@@ -15,18 +15,18 @@ func (f *fixture) declineSwitch(afterSeal func()) (importStepCount int) {
 		f.logChunk(chunk)
 	}
 	successor := f.manager.NewSuccessor()
-	f.runPending()
+	f.RunPending()
 	afterSeal()
 	f.manager.Close()
-	f.manager, f.peerCalls = successor, nil
-	f.term++
-	handoff := f.partition.Handoff.GetSealedChunks()
-	f.applyCommand(nil)
+	f.manager, f.PeerCalls = successor, nil
+	f.Term++
+	handoff := f.Partition.Handoff.GetSealedChunks()
+	f.ApplyCommand(nil)
 	for isComplete := false; !isComplete; importStepCount++ {
 		isComplete = successor.ImportStep(handoff)
 	}
 	successor.Start(f, handoff)
-	f.runPending()
+	f.RunPending()
 	return importStepCount
 }
 

@@ -17,8 +17,8 @@ func TestListedReaderIsAskedForALoggedCommit(t *testing.T) {
 		}
 		reader.header.Sequence++
 		commit := f.submit(&api.Request{Body: &api.Request_Commit{Commit: &api.Commit{Header: reader.header, ReadOnly: true, AcceptsRecordRequest: true}}})
-		if f.send(listing); !commit.response.GetRecordRequired() {
-			t.Fatalf("response is {%v}, expected record_required", commit.response)
+		if f.send(listing); !commit.Response.GetRecordRequired() {
+			t.Fatalf("response is {%v}, expected record_required", commit.Response)
 		}
 		f.requireState(reader.commit(), committed)
 		f.requireState(reader.forceOutcome(), committed)

@@ -7,9 +7,10 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
+	"github.com/handoffdb/handoffdb/internal/txn/service/servicetest"
 )
 
-func (t *testTransaction) submitRelease(needsAbortRecord bool) *testCall {
+func (t *testTransaction) submitRelease(needsAbortRecord bool) *servicetest.Call {
 	release := &api.Release{TransactionIds: [][]byte{t.header.Id}}
 	if needsAbortRecord {
 		release = &api.Release{FencedIds: release.TransactionIds}
@@ -18,13 +19,13 @@ func (t *testTransaction) submitRelease(needsAbortRecord bool) *testCall {
 }
 
 // requireLoggedCount runs the pending work, which must log expected entries and answer call.
-func (f *fixture) requireLoggedCount(call *testCall, expected uint64) {
+func (f *fixture) requireLoggedCount(call *servicetest.Call, expected uint64) {
 	f.Helper()
 	f.requireWaiting(call)
-	previousIndex := f.partition.State.AppliedIndex
-	f.runPending()
-	if actual := f.partition.State.AppliedIndex - previousIndex; actual != expected || call.response == nil || call.response.Error != nil {
-		f.Fatalf("response is {%v} after %d entries, expected success after %d", call.response, actual, expected)
+	previousIndex := f.Partition.State.AppliedIndex
+	f.RunPending()
+	if actual := f.Partition.State.AppliedIndex - previousIndex; actual != expected || call.Response == nil || call.Response.Error != nil {
+		f.Fatalf("response is {%v} after %d entries, expected success after %d", call.Response, actual, expected)
 	}
 }
 
@@ -47,12 +48,12 @@ func TestReleaseOfOpenTransactionLogsNothing(t *testing.T) {
 
 // confirmAbort answers the settling queries for t with a logged refusal.
 func (t *testTransaction) confirmAbort() {
-	for _, call := range t.peerCalls {
-		if status := call.request.GetStatus(); status.GetSettle() && bytes.Equal(status.TransactionId, t.header.Id) {
-			call.answered(&api.Response{Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED)})
+	for _, call := range t.PeerCalls {
+		if status := call.Request.GetStatus(); status.GetSettle() && bytes.Equal(status.TransactionId, t.header.Id) {
+			call.Answered(&api.Response{Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED)})
 		}
 	}
-	t.runPending()
+	t.RunPending()
 }
 
 func TestReleaseSettlesPreparedTransaction(t *testing.T) {
@@ -91,19 +92,19 @@ func TestWaiterQueriesHomeOfIdleHolder(t *testing.T) {
 	waiting := f.begin().readKey("a")
 	requireQueryCount := func(duration time.Duration, expected int) {
 		t.Helper()
-		if f.advanceTime(duration); len(f.peerCalls) != expected {
-			t.Fatalf("%d queries were sent at %v, expected %d", len(f.peerCalls), f.now, expected)
+		if f.advanceTime(duration); len(f.PeerCalls) != expected {
+			t.Fatalf("%d queries were sent at %v, expected %d", len(f.PeerCalls), f.Now, expected)
 		}
 	}
 	requireQueryCount(coordinatorQueryInterval/2, 0)
 	requireQueryCount(coordinatorQueryInterval, 1)
-	if f.peerCalls[0].request.GetStatus().Settle {
+	if f.PeerCalls[0].Request.GetStatus().Settle {
 		t.Fatal("the query settles the transaction, expected an inspection")
 	}
-	f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{}})
+	f.AnswerPeerCalls(&api.Response{Outcome: &api.Outcome{}})
 	f.requireWaiting(waiting)
 
 	requireQueryCount(coordinatorQueryInterval+service.RetryInterval, 1)
-	f.answerPeerCalls(&api.Response{Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED)})
+	f.AnswerPeerCalls(&api.Response{Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED)})
 	f.requireResult(waiting, "")
 }

@@ -25,16 +25,16 @@ func TestFalseAbortReportLeavesPreparedWrites(t *testing.T) {
 					txn := begin(f)
 					vote := txn.submitCommit([]uint64{1, 2}, newAdd("a", 100))
 					if isApplied {
-						f.runPending()
+						f.RunPending()
 					}
 					reportAbort(txn)
 					reportAbort(txn)
-					f.runPending()
+					f.RunPending()
 					timestamp := f.requireState(vote, prepared).Timestamp
-					if len(f.peerCalls) != 1 || !f.peerCalls[0].request.GetStatus().GetSettle() {
-						t.Fatalf("calls to other partitions are %v, expected one settling query", f.peerCalls)
+					if len(f.PeerCalls) != 1 || !f.PeerCalls[0].Request.GetStatus().GetSettle() {
+						t.Fatalf("calls to other partitions are %v, expected one settling query", f.PeerCalls)
 					}
-					f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{State: committed, Timestamp: timestamp, Participants: []uint64{1, 2}}})
+					f.AnswerPeerCalls(&api.Response{Outcome: &api.Outcome{State: committed, Timestamp: timestamp, Participants: []uint64{1, 2}}})
 					f.requireValue("a", "100")
 				})
 			}
@@ -49,9 +49,9 @@ func TestThirdParticipantConfirmsAbortWithoutHome(t *testing.T) {
 			txn := f.beginWithRemoteCoordinator()
 			f.requireState(txn.sendCommit([]uint64{2, 1, 3}, []*api.Mutation{newPut("a", "1")}), prepared)
 			abortReports["finish"](txn)
-			for _, call := range f.peerCalls {
-				if call.request.GetStatus().GetOwnRecord() {
-					call.answered(&api.Response{Outcome: &api.Outcome{State: state}})
+			for _, call := range f.PeerCalls {
+				if call.Request.GetStatus().GetOwnRecord() {
+					call.Answered(&api.Response{Outcome: &api.Outcome{State: state}})
 				}
 			}
 			if read := f.send(newRead("a", 0, 0)); state == aborted {

@@ -25,7 +25,7 @@ func TestUnlistedParticipantDiscardsItsWrites(t *testing.T) {
 					txn.sendFinish(outcome)
 				}
 				f.advanceTime(2 * service.SweepInterval)
-				f.answerPeerCalls(&api.Response{Outcome: outcome})
+				f.AnswerPeerCalls(&api.Response{Outcome: outcome})
 				f.startTerm()
 				f.requireValue("a", testCase.expected)
 			})
@@ -49,9 +49,9 @@ func TestHomeListsChildrenOfItsParticipants(t *testing.T) {
 	query := txn.forceOutcome()
 	// Only the records of partition 2 and of its child 3 name that child.
 	vote := &api.Response{Outcome: &api.Outcome{State: prepared, Timestamp: timestamp, Participants: []uint64{1, 2, 3}}}
-	f.answerPeerCalls(vote)
+	f.AnswerPeerCalls(vote)
 	f.requireWaiting(query)
-	f.answerPeerCalls(vote)
+	f.AnswerPeerCalls(vote)
 	if actual := f.requireState(query, committed).Participants; len(actual) != 3 {
 		t.Fatalf("participants are %v, expected 1, 2 and 3", actual)
 	}
@@ -65,10 +65,10 @@ func TestInspectionIgnoresEarlierRound(t *testing.T) {
 	earlier := f.send(inspection)
 	// Partition 2 has sent its answer, and has then prepared.
 	later := f.send(inspection)
-	f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{}})
+	f.AnswerPeerCalls(&api.Response{Outcome: &api.Outcome{}})
 	f.requireState(earlier, api.TransactionState_TRANSACTION_STATE_UNDECIDED)
 	f.requireWaiting(later)
 	f.advanceTime(service.RetryInterval)
-	f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{State: prepared, Timestamp: timestamp, Participants: []uint64{1, 2}}})
+	f.AnswerPeerCalls(&api.Response{Outcome: &api.Outcome{State: prepared, Timestamp: timestamp, Participants: []uint64{1, 2}}})
 	f.requireState(later, committed)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service/servicetest"
 )
 
 // maxSlowReadCount is how many reads of a millisecond one turn may make.
@@ -16,8 +17,8 @@ func newSlowRowFixture(t *testing.T, rowCount int) *fixture {
 	for index := range rowCount {
 		f.requireState(f.begin().commit(newPut(formatRowKey(index), "1")), committed)
 	}
-	f.store.Flush()
-	f.store.SetClock(func() time.Duration { return time.Duration(f.engine.getCount) * time.Millisecond })
+	f.Store.Flush()
+	f.Store.SetClock(func() time.Duration { return time.Duration(f.engine.getCount) * time.Millisecond })
 	return f
 }
 
@@ -45,12 +46,12 @@ func TestSlowReadsEndStepOfConditions(t *testing.T) {
 	for index := range rowCount {
 		commit.Conditions = append(commit.Conditions, &api.Condition{Kind: api.ConditionKind_CONDITION_KIND_PRESENT, Key: []byte(formatRowKey(index))})
 	}
-	var call *testCall
+	var call *servicetest.Call
 	f.requireBoundedReadCount(func() { call = f.submit(&api.Request{Body: &api.Request_Commit{Commit: commit}}) })
 	for range rowCount {
-		f.now++
+		f.Now++
 		f.requireBoundedReadCount(func() { f.resources.Loop.RunTurn() })
-		f.runPending()
+		f.RunPending()
 	}
 	f.requireState(call, committed)
 }

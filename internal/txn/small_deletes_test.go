@@ -14,7 +14,7 @@ func TestKnownIssueSmallRecordsOfDeletesHaveNoBound(t *testing.T) {
 	f.replica.Replica, f.resources.Settings.SpillBytes = exhaustedReplica{f}, 256<<10
 	for index := range transactionCount {
 		call := f.begin().sendCommit([]uint64{1, 2}, newDeletes(fmt.Sprint(index, "/"), 128<<10))
-		require.Equal(t, prepared, call.response.GetOutcome().GetState(),
+		require.Equal(t, prepared, call.Response.GetOutcome().GetState(),
 			"transaction %d: expected the known issue; once it is fixed, require the bound, and remove it from the README", index)
 	}
 }

@@ -21,11 +21,11 @@ func TestHandoffBetweenSpillEntriesKeepsAllWrites(t *testing.T) {
 		}
 		request := &api.Request{Body: &api.Request_Statement{Statement: statement}}
 		f.requireWaiting(f.submit(request))
-		if len(f.pending) != rowCount {
-			t.Fatalf("%d entries are scheduled, expected %d", len(f.pending), rowCount)
+		if len(f.Pending) != rowCount {
+			t.Fatalf("%d entries are scheduled, expected %d", len(f.Pending), rowCount)
 		}
-		proposals := f.pending[:proposedCount]
-		f.pending = f.pending[proposedCount:]
+		proposals := f.Pending[:proposedCount]
+		f.Pending = f.Pending[proposedCount:]
 		for _, propose := range proposals {
 			propose()
 		}

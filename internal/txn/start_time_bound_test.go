@@ -16,7 +16,7 @@ func TestStartTimeBoundCoversOnlyCommitsFromTheFuture(t *testing.T) {
 	f.requireState(skewed.commit(newPut("a", "1")), committed)
 	f.requireState(mistyped.forceOutcome(), aborted)
 	for range 2 {
-		if actual, expected := f.send(&api.Request{Body: &api.Request_Read{Read: &api.Read{}}}).response.Timestamp, skewedID.StartTime()+1; actual != expected {
+		if actual, expected := f.send(&api.Request{Body: &api.Request_Read{Read: &api.Read{}}}).Response.Timestamp, skewedID.StartTime()+1; actual != expected {
 			t.Errorf("the bound is %d, expected %d", actual, expected)
 		}
 		// This flushes the outcomes.

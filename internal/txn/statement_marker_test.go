@@ -13,13 +13,13 @@ func (t *testTransaction) newFirstDetachedStatement() *api.Request {
 
 func TestFirstDetachedStatementWaitsForOneMarker(t *testing.T) {
 	f := newFixture(t)
-	request, expectedIndex := f.begin().newFirstDetachedStatement(), f.partition.State.AppliedIndex+1
+	request, expectedIndex := f.begin().newFirstDetachedStatement(), f.Partition.State.AppliedIndex+1
 	f.requireWaiting(f.submit(request))
 	resent := f.requireWaiting(f.submit(request))
-	f.runPending()
+	f.RunPending()
 	f.requireResult(resent, "")
-	if f.requireResult(f.send(request), ""); f.partition.State.AppliedIndex != expectedIndex {
-		t.Errorf("applied index is %d, expected %d", f.partition.State.AppliedIndex, expectedIndex)
+	if f.requireResult(f.send(request), ""); f.Partition.State.AppliedIndex != expectedIndex {
+		t.Errorf("applied index is %d, expected %d", f.Partition.State.AppliedIndex, expectedIndex)
 	}
 }
 

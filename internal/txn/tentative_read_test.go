@@ -6,12 +6,13 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
+	"github.com/handoffdb/handoffdb/internal/txn/service/servicetest"
 )
 
 var undecidedResponse = &api.Response{Outcome: &api.Outcome{}}
 
 // startStarvedRead sends request, which then stops yielding because holder succeeds a slow transaction.
-func (f *fixture) startStarvedRead(request *api.Request) (read *testCall, holder *testTransaction, timestamp int64) {
+func (f *fixture) startStarvedRead(request *api.Request) (read *servicetest.Call, holder *testTransaction, timestamp int64) {
 	first := f.begin()
 	firstTimestamp := first.prepare(newAdd("a", 1))
 	read = f.send(request)
@@ -19,7 +20,7 @@ func (f *fixture) startStarvedRead(request *api.Request) (read *testCall, holder
 	holder = f.begin()
 	timestamp = holder.prepare(newAdd("a", 10))
 	first.finishCommitted(firstTimestamp)
-	f.peerCalls = nil
+	f.PeerCalls = nil
 	f.advanceTime(2 * service.RetryInterval)
 	return f.requireWaiting(read), holder, timestamp
 }
@@ -29,9 +30,9 @@ func TestStarvedReadPassesUndecidedHolder(t *testing.T) {
 		f := newFixture(t)
 		read, holder, timestamp := f.startStarvedRead(request)
 		queued := f.requireWaiting(f.begin().commit(newAdd("a", 100)))
-		f.answerPeerCalls(undecidedResponse)
+		f.AnswerPeerCalls(undecidedResponse)
 		f.advanceTime(woundDelay)
-		if rows := read.response.GetResult().GetRows(); len(rows) == 0 {
+		if rows := read.Response.GetResult().GetRows(); len(rows) == 0 {
 			f.requireResult(read, "1")
 		} else if string(rows[0].Value) != "1" {
 			t.Errorf("rows are %v, expected the value 1", rows)
@@ -46,7 +47,7 @@ func TestStarvedReadPassesUndecidedHolder(t *testing.T) {
 func TestStarvedReadIncludesCommittedHolder(t *testing.T) {
 	f := newFixture(t)
 	read, _, timestamp := f.startStarvedRead(newRead("a", 0, 0))
-	f.answerPeerCalls(&api.Response{Outcome: &api.Outcome{State: prepared, Timestamp: timestamp, Participants: []uint64{1, 2}}})
+	f.AnswerPeerCalls(&api.Response{Outcome: &api.Outcome{State: prepared, Timestamp: timestamp, Participants: []uint64{1, 2}}})
 	f.advanceTime(woundDelay)
 	if f.requireResult(read, "11"); f.manager.ownBytes != 0 {
 		t.Errorf("ownBytes is %d, expected 0", f.manager.ownBytes)
@@ -62,11 +63,11 @@ func TestStarvedReadIgnoresEarlierRound(t *testing.T) {
 	f.advanceTime(time.Second)
 	holder.prepare(newAdd("a", 10))
 	f.send(&api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: holder.header.Id}}})
-	earlierCalls := f.peerCalls
+	earlierCalls := f.PeerCalls
 	first.finishCommitted(timestamp)
 	f.advanceTime(2 * service.RetryInterval)
-	f.peerCalls = earlierCalls
-	f.answerPeerCalls(undecidedResponse)
+	f.PeerCalls = earlierCalls
+	f.AnswerPeerCalls(undecidedResponse)
 	f.advanceTime(service.RetryInterval)
 	f.requireWaiting(read)
 }

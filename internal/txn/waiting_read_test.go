@@ -19,17 +19,17 @@ func TestWaitingReadStopsDelayingWriters(t *testing.T) {
 		slow := f.begin()
 		timestamp := slow.prepare(newAdd("a", 1))
 		read := f.requireWaiting(f.send(request))
-		f.now += time.Millisecond
+		f.Now += time.Millisecond
 		queued := f.requireWaiting(f.begin().commit(newAdd(key, 1)))
 		f.advanceTime(service.RetryInterval)
 		f.requireState(queued, committed)
 		// A read that finds the slow transaction on arrival delays nothing.
 		f.requireWaiting(f.send(request))
-		f.now += time.Millisecond
+		f.Now += time.Millisecond
 		f.requireState(f.begin().commit(newAdd(key, 1)), committed)
 		f.requireWaiting(read)
-		if slow.finishCommitted(timestamp); read.response.GetResult() == nil || f.manager.waitingReads.Len() != 0 {
-			t.Errorf("response is {%v} with %d waiting reads, expected a result and none", read.response, f.manager.waitingReads.Len())
+		if slow.finishCommitted(timestamp); read.Response.GetResult() == nil || f.manager.waitingReads.Len() != 0 {
+			t.Errorf("response is {%v} with %d waiting reads, expected a result and none", read.Response, f.manager.waitingReads.Len())
 		}
 	}
 }
@@ -40,15 +40,15 @@ func TestOverlappingSlowWritersDoNotStarveRead(t *testing.T) {
 	previous := f.begin()
 	timestamp := previous.prepare(newPut("a", "1"))
 	read := f.send(newLockFreeScan())
-	for index := 0; !read.isAnswered && index < maxWriterCount; index++ {
+	for index := 0; !read.IsAnswered && index < maxWriterCount; index++ {
 		f.advanceTime(2 * service.RetryInterval)
 		next := f.begin()
 		vote := next.sendCommit([]uint64{1, 2}, []*api.Mutation{newPut(fmt.Sprint("b", index), "1")})
 		previous.finishCommitted(timestamp)
 		previous, timestamp = next, f.requireState(vote, prepared).Timestamp
 	}
-	if read.response.GetResult() == nil {
-		t.Errorf("response is {%v} after %d writers, expected a result", read.response, maxWriterCount)
+	if read.Response.GetResult() == nil {
+		t.Errorf("response is {%v} after %d writers, expected a result", read.Response, maxWriterCount)
 	}
 }
 
@@ -59,9 +59,9 @@ func TestWaitingReadSettlesNoTransaction(t *testing.T) {
 	payment.prepare(newPut("a", "1"))
 	f.requireWaiting(f.send(newRead("a", 0, 0)))
 	f.advanceTime(service.AbandonedDelay / 2)
-	for _, call := range f.peerCalls {
-		if call.request.GetStatus().GetSettle() {
-			t.Fatalf("the leader sent {%v}, expected no settling query", call.request)
+	for _, call := range f.PeerCalls {
+		if call.Request.GetStatus().GetSettle() {
+			t.Fatalf("the leader sent {%v}, expected no settling query", call.Request)
 		}
 	}
 }
@@ -82,8 +82,8 @@ func TestOutageRefusesReadsThatAlreadyWait(t *testing.T) {
 		f := newFixture(t)
 		f.begin().prepare(newPut("a", "1"))
 		read := f.requireWaiting(f.send(request))
-		if f.advanceTime(service.AbandonedDelay + 2*outageDelay); !read.response.GetError().GetParticipantUnavailable() || f.manager.waitingReads.Len() != 0 {
-			t.Errorf("response is {%v} with %d waiting reads, expected a refusal and none", read.response, f.manager.waitingReads.Len())
+		if f.advanceTime(service.AbandonedDelay + 2*outageDelay); !read.Response.GetError().GetParticipantUnavailable() || f.manager.waitingReads.Len() != 0 {
+			t.Errorf("response is {%v} with %d waiting reads, expected a refusal and none", read.Response, f.manager.waitingReads.Len())
 		}
 	}
 }

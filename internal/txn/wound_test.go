@@ -69,10 +69,10 @@ func TestEagerWoundSettlesHolderOncePrepared(t *testing.T) {
 	older, younger := f.begin(), f.begin()
 	younger.submitCommit([]uint64{1, 2}, newPut("a", "1"))
 	read := f.requireWaiting(older.readKey("a"))
-	if len(f.peerCalls) != 1 || !f.peerCalls[0].request.GetStatus().GetSettle() || !f.peerCalls[0].request.GetStatus().GetConflict() {
-		t.Fatalf("calls to other partitions are %v, expected one status query with settle and conflict", f.peerCalls)
+	if len(f.PeerCalls) != 1 || !f.PeerCalls[0].Request.GetStatus().GetSettle() || !f.PeerCalls[0].Request.GetStatus().GetConflict() {
+		t.Fatalf("calls to other partitions are %v, expected one status query with settle and conflict", f.PeerCalls)
 	}
-	f.answerPeerCalls(&api.Response{Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_CONFLICT)})
+	f.AnswerPeerCalls(&api.Response{Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_CONFLICT)})
 	f.requireResult(read, "")
 }
 
@@ -87,8 +87,8 @@ func TestWoundFromAnotherPartitionIsConflict(t *testing.T) {
 
 	preparedAtCoordinator.prepare(newPut("a", "1"))
 	f.send(newWound(preparedAtCoordinator))
-	if len(f.peerCalls) != 1 || !f.peerCalls[0].request.GetStatus().GetConflict() {
-		t.Errorf("calls to other partitions are %v, expected one status query with conflict", f.peerCalls)
+	if len(f.PeerCalls) != 1 || !f.PeerCalls[0].Request.GetStatus().GetConflict() {
+		t.Errorf("calls to other partitions are %v, expected one status query with conflict", f.PeerCalls)
 	}
 }
 
