@@ -52,18 +52,18 @@ func (m *Manager) executeCommit(c *transaction, commit *api.Commit) {
 	if !ok {
 		return
 	}
-	c.state, c.participants = stateCommitting, commit.Participants
+	c.state, c.record.Participants = stateCommitting, commit.Participants
 	c.addObserver(m.takeCall(c))
-	record := &logpb.TransactionRecord{Id: c.ID[:], Timestamp: max(m.Runtime.GetWallTime(), m.cuts.GetMinCommitTimestamp()), Writes: writes, CommitDigest: m.getLoggedDigest(commit)}
+	record := &logpb.TransactionRecord{Id: c.ID[:], Timestamp: max(m.Runtime.GetWallTime(), m.cuts.GetMinCommitTimestamp()), Writes: writes, CommitDigest: commit.Digest}
 	if len(commit.Participants) == 1 {
 		m.proposeCommit(c, record)
 	} else {
-		record.LossCounts = m.listLoggedLossCounts(commit)
+		record.LossCounts = m.records.ListLoggedLossCounts(commit)
 		m.proposePrepare(c, record)
 	}
 	if c.HasDependents() {
 		m.leader.ExpediteProposals()
-		m.requestPeerVote(c)
+		m.resolver.RequestPeerVote(&c.record)
 	}
 }
 
@@ -113,19 +113,18 @@ func (m *Manager) proposeCommit(c *transaction, record *logpb.TransactionRecord)
 // proposePrepare logs the read locks too. Without them, a later leader could
 // admit a conflicting write while another participant is still unprepared.
 func (m *Manager) proposePrepare(c *transaction, record *logpb.TransactionRecord) {
-	record.Locks, record.Participants, record.Priority = exportLocks(c), c.participants, c.Priority
+	record.Locks, record.Participants, record.Priority = exportLocks(c), c.record.Participants, c.Priority
 	m.leader.Propose(&logpb.Command{Body: &logpb.Command_Prepare{Prepare: record}}, func(storage.Effects) {
 		m.Metrics.Increment(metrics.Prepares)
 		c.state, c.IsCommitting = statePrepared, true
 		m.recordEnd(c, api.TransactionState_TRANSACTION_STATE_PREPARED)
-		observers := c.observers
-		c.observers = nil
+		observers := c.record.Observers
+		c.record.Observers = nil
 		for _, call := range observers {
 			m.reportRecord(call, c.ID, c)
 		}
 		if !m.leader.IsFrozen() {
-			m.commitIfBothPrepared(c)
-			m.verifyAbortReport(c)
+			m.resolver.ContinueAfterPrepare(&c.record)
 			m.woundAfterPrepare(c)
 		}
 	})
@@ -133,11 +132,11 @@ func (m *Manager) proposePrepare(c *transaction, record *logpb.TransactionRecord
 
 // addObserver makes call wait for the next record of c.
 func (c *transaction) addObserver(call Call) {
-	if len(c.observers) == maxObserverCount {
-		c.observers[0].Respond(nil)
-		c.observers = slices.Delete(c.observers, 0, 1)
+	if len(c.record.Observers) == maxObserverCount {
+		c.record.Observers[0].Respond(nil)
+		c.record.Observers = slices.Delete(c.record.Observers, 0, 1)
 	}
-	c.observers = append(c.observers, call)
+	c.record.Observers = append(c.record.Observers, call)
 }
 
 // reportRecord answers call, now or after a proposal is applied, if the log
@@ -145,15 +144,15 @@ func (c *transaction) addObserver(call Call) {
 func (m *Manager) reportRecord(call Call, id api.TransactionID, c *transaction) (isAnswered bool) {
 	switch status := call.GetRequest().GetStatus(); {
 	case c == nil:
-		outcome := m.getRecordedOutcome(id)
+		outcome := m.records.GetRecordedOutcome(id)
 		if outcome == nil {
 			return false
 		}
 		// A prepared participant would take an expired ID for an abort.
-		if outcome.State == api.TransactionState_TRANSACTION_STATE_EXPIRED && status.GetPrepared() && m.mayHaveLostRecord(status) {
+		if outcome.State == api.TransactionState_TRANSACTION_STATE_EXPIRED && status.GetPrepared() && m.records.MayHaveLostRecord(status) {
 			outcome = api.NewLostOutcome(nil)
 		}
-		call.Respond(&api.Response{Outcome: m.addAbortReceipt(call, id, outcome)})
+		call.Respond(&api.Response{Outcome: m.resolver.AddAbortReceipt(call, id, outcome)})
 	case !c.hasRecord():
 		return false
 	case c.state != statePrepared:
@@ -161,19 +160,11 @@ func (m *Manager) reportRecord(call Call, id api.TransactionID, c *transaction) 
 		m.expediteOutcome(c)
 	case status != nil && !status.OwnRecord && id.HomePartitionID() == m.id:
 		c.addObserver(call)
-		m.resolveForObservers(c)
+		m.resolver.ResolveForObservers(&c.record)
 	default:
-		call.Respond(&api.Response{Outcome: m.getVote(c, call)})
+		call.Respond(&api.Response{Outcome: m.records.GetVote(c.ID, call)})
 	}
 	return true
-}
-
-func (m *Manager) getPreparedOutcome(c *transaction) *api.Outcome {
-	record := m.partition.Prepared.Get(c.ID).Record
-	return &api.Outcome{
-		State:     api.TransactionState_TRANSACTION_STATE_PREPARED,
-		Timestamp: record.Timestamp, Participants: c.participants, CommitDigest: record.CommitDigest,
-	}
 }
 
 // abort ends an open transaction and releases its locks.
@@ -208,14 +199,14 @@ func (m *Manager) reportAbort(c *transaction) {
 
 // logOutcome logs the outcome of c.
 func (m *Manager) logOutcome(c *transaction, outcome *api.Outcome) {
-	isAwaited := c.HasDependents() || len(c.observers)+len(c.snapshotWaiters)+c.spilledBytes > 0
+	isAwaited := c.HasDependents() || len(c.record.Observers)+len(c.snapshotWaiters)+c.spilledBytes > 0
 	if c.isCommitted = outcome.IsCommitted(); !c.isCommitted {
 		if c.state != stateAborted {
 			m.countAbort(outcome.Cause)
 		}
 		m.releaseLocks(c)
 	} else {
-		outcome = m.addCommitDigest(c, outcome)
+		outcome = m.records.AddCommitDigest(c.ID, outcome)
 		m.releaseEarly(c)
 	}
 	c.state = stateFinishing
@@ -234,11 +225,11 @@ func (m *Manager) removeFinishedTransaction(c *transaction, outcome *api.Outcome
 	m.released = slices.DeleteFunc(m.released, func(released *transaction) bool { return released == c })
 	m.recordEnd(c, outcome.State)
 	m.removeTransaction(c)
-	for _, call := range c.observers {
-		call.Respond(&api.Response{Outcome: m.addAbortReceipt(call, c.ID, outcome)})
+	for _, call := range c.record.Observers {
+		call.Respond(&api.Response{Outcome: m.resolver.AddAbortReceipt(call, c.ID, outcome)})
 	}
-	c.observers = nil
-	c.resumeSnapshotWaiters()
+	c.record.Observers = nil
+	c.ResumeSnapshotWaiters()
 	if c.spilledBytes > 0 {
 		m.cleanup.StartCleanup()
 	}
@@ -271,14 +262,14 @@ func (m *Manager) checkCommittedOutcome(c *transaction, outcome *api.Outcome) er
 		_, isListed := slices.BinarySearch(listedIDs, partitionID)
 		return !isListed
 	}
-	if slices.ContainsFunc(c.participants, isOmitted) {
-		return fmt.Errorf("participants are %v, expected all of %v", outcome.Participants, c.participants)
+	if slices.ContainsFunc(c.record.Participants, isOmitted) {
+		return fmt.Errorf("participants are %v, expected all of %v", outcome.Participants, c.record.Participants)
 	}
 	if c.ID.HomePartitionID() != m.id {
 		return nil
 	}
 	// The home would keep the outcome for ever for a participant that does not exist.
-	if unknownIDs := m.listUnknownPartitions(outcome.Participants); len(unknownIDs) > 0 {
+	if unknownIDs := m.resolver.ListUnknownPartitions(outcome.Participants); len(unknownIDs) > 0 {
 		return fmt.Errorf("participants %v are unknown", unknownIDs)
 	}
 	return nil

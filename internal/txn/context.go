@@ -10,6 +10,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/transport/inputlag"
 	"github.com/handoffdb/handoffdb/internal/txn/escrow"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
+	"github.com/handoffdb/handoffdb/internal/txn/resolver"
 	"github.com/handoffdb/handoffdb/internal/txn/writeset"
 	"github.com/handoffdb/handoffdb/internal/util/indexset"
 )
@@ -104,30 +105,13 @@ type transaction struct {
 	// It is 0 before the first such wait.
 	participantDeadline time.Duration
 
-	// participants is the logged list, from stateCommitting on.
-	participants []uint64
+	record resolver.Record
 	// reservations are the pending Adds of the record, or of largeCommit.
 	reservations []*escrow.Reservation
-	// observers await the next record of the transaction.
-	observers  []Call
-	resolution *resolution
-	// undecidedTime is the start of the latest round that found a participant without a prepare record.
-	undecidedTime time.Duration
 	// snapshotWaiters continue the snapshot reads and pins that await the outcome.
 	snapshotWaiters []func()
-	// hasForcedOutcome is set once this leader has started a settling round.
-	hasForcedOutcome bool
-	// mustAbortPendingCommit makes all further settling rounds report a conflict. It is set by a wound,
-	// whose own round may be skipped, and once a client's settling query waits for a pending commit.
-	mustAbortPendingCommit bool
-	// hasAbortReport is set once a Finish or Release has reported an abort after the record was proposed.
-	hasAbortReport bool
-	// recordQueryCount counts the calls of queryAbortRecord.
-	recordQueryCount uint16
 	// isCommitted is set once a committed outcome is proposed for the prepare record.
 	isCommitted bool
-	// peerVote is the other participant's prepare record, if requestPeerVote got it.
-	peerVote *api.Outcome
 }
 
 func (c *transaction) getStateName() string {
@@ -144,6 +128,12 @@ func (c *transaction) getStateName() string {
 
 func (c *transaction) isOpen() bool { return c.state == stateOpen }
 
+// IsRecordProposed, IsPrepared and IsAwaited implement resolver.Owner.
+
+func (c *transaction) IsRecordProposed() bool { return c.state == stateCommitting }
+func (c *transaction) IsPrepared() bool       { return c.state == statePrepared }
+func (c *transaction) IsAwaited() bool        { return c.HasDependents() || len(c.snapshotWaiters) > 0 }
+
 // hasRecord reports whether the context's commit or outcome is in the log or proposed to it.
 func (c *transaction) hasRecord() bool { return c.state >= stateCommitting }
 
@@ -158,6 +148,7 @@ func (c *transaction) newAbortedOutcome(cause api.AbortCause) *api.Outcome {
 func newTransaction(id api.TransactionID, priority int64) *transaction {
 	c := &transaction{}
 	c.Value, c.ID, c.Priority = c, id, priority
+	c.record.ID, c.record.Owner = id, c
 	return c
 }
 
@@ -333,9 +324,9 @@ func (m *Manager) executeCall(c *transaction) {
 	m.expediteBlockers(c)
 }
 
-// resumeSnapshotWaiters follows the apply of the outcome of c, or the detection of an outage
+// ResumeSnapshotWaiters follows the apply of the outcome of c, or the detection of an outage
 // that blocks c, for which the waiters are refused.
-func (c *transaction) resumeSnapshotWaiters() {
+func (c *transaction) ResumeSnapshotWaiters() {
 	waiters := c.snapshotWaiters
 	c.snapshotWaiters = nil
 	for _, resume := range waiters {

@@ -102,7 +102,7 @@ func (r *Resources) hasLargeWriteSet(c *transaction) bool {
 func (r *Resources) sumSpilledBytes() (byteCount int) {
 	for _, m := range r.busyManagers.Members() {
 		for _, c := range m.transactionsByID {
-			if c.participants != nil && r.hasLargeWriteSet(c) {
+			if c.record.Participants != nil && r.hasLargeWriteSet(c) {
 				// spilledBytes includes the writes if the commit has spilled them.
 				byteCount += max(c.spilledBytes, c.writes.GetBytes())
 			} else {

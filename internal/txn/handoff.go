@@ -83,7 +83,7 @@ func (m *Manager) IsTooLargeToSplit() bool {
 // CanSplit also requires that no prepare record or spill is applied or proposed.
 func (m *Manager) CanSplit() bool {
 	return !m.IsTooLargeToSplit() && m.partition.Prepared.Len() == 0 && !slices.ContainsFunc(m.transactions.Members(), func(c *transaction) bool {
-		return c.spilledBytes > 0 || c.hasRecord() && len(c.participants) > 1
+		return c.spilledBytes > 0 || c.hasRecord() && len(c.record.Participants) > 1
 	})
 }
 
@@ -191,7 +191,7 @@ func (m *Manager) restorePrepared() {
 	for prepared := range m.partition.Prepared.All() {
 		record := prepared.Record
 		c := m.addTransaction(api.TransactionID(record.Id), record.Priority)
-		c.state, c.IsCommitting, c.participants = statePrepared, true, record.Participants
+		c.state, c.IsCommitting, c.record.Participants = statePrepared, true, record.Participants
 		m.restoreLocks(c, record.Writes, record.Locks)
 		m.restoreReservations(c, record.Writes)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 // A waiter may hold locks on other partitions, so the queue of a key is kept short, and the
@@ -195,7 +196,7 @@ func (m *Manager) limitWait(c *transaction) {
 		return
 	}
 	request, queueWait := c.call.GetRequest(), time.Duration(turnCount)*queue.turnTime
-	header := getHeader(request)
+	header := service.GetHeader(request)
 	rerunTimeout := time.Duration(header.RerunTimeoutMs) * time.Millisecond
 	if graceEndTime := queue.idleEndTime + getGracePeriod(rerunTimeout); now < graceEndTime || queue.turnTime == 0 {
 		queue.reviewTime = min(cmp.Or(queue.reviewTime, graceEndTime), graceEndTime)
@@ -230,13 +231,6 @@ func (m *Manager) limitWait(c *transaction) {
 		queue.lastRerunTime = now + delay
 	}
 	m.refuseWaiter(c, &api.BusyKey{Key: queue.key, RetryAfterMs: api.ConvertToMilliseconds(delay), RerunScheduled: isScheduled})
-}
-
-func getHeader(request *api.Request) *api.TransactionHeader {
-	if statement := request.GetStatement(); statement != nil {
-		return statement.Header
-	}
-	return request.GetCommit().GetHeader()
 }
 
 // refuseWaiter aborts waiting transaction c, and tells its client the reason.

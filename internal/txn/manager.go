@@ -12,8 +12,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
@@ -24,11 +22,12 @@ import (
 	"github.com/handoffdb/handoffdb/internal/txn/cut"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
 	"github.com/handoffdb/handoffdb/internal/txn/purge"
+	"github.com/handoffdb/handoffdb/internal/txn/records"
+	"github.com/handoffdb/handoffdb/internal/txn/resolver"
 	"github.com/handoffdb/handoffdb/internal/txn/restore"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 	"github.com/handoffdb/handoffdb/internal/txn/snapshot"
 	"github.com/handoffdb/handoffdb/internal/util/indexset"
-	"github.com/handoffdb/handoffdb/internal/util/pacing"
 )
 
 const (
@@ -45,10 +44,6 @@ type Resources struct {
 	service.Environment
 	// FoundingTag is the cluster's tag if it has had one since its founding, and otherwise 0.
 	FoundingTag api.TransactionTag
-	// ClusterTag is the cluster's current tag, or 0 if it is unknown.
-	ClusterTag api.TransactionTag
-	// GetRoute returns the route of a partition in the node's directory, or nil.
-	GetRoute func(partitionID uint64) *api.Route
 	// PurgeSummary is the node's latest, or nil.
 	PurgeSummary *purge.Summary
 	// InputLag covers all clients of the node. It may be nil.
@@ -56,20 +51,17 @@ type Resources struct {
 	// CutGroups executes the steps of cuts that address the loop.
 	CutGroups cut.Groups
 
-	contendedKeys contendedKeys
-	slowLog       slowLog
-	unpins        snapshot.UnpinQueue
-	cleaners      cleanup.Registry
+	contendedKeys  contendedKeys
+	slowLog        slowLog
+	unpins         snapshot.UnpinQueue
+	cleaners       cleanup.Registry
+	resolverLimits resolver.Limits
 	// Large commits have a scheduled callback for each of pendingSteps, and an element
 	// of reads for each of pendingLoads.
 	pendingSteps ageQueue[func()]
 	pendingLoads ageQueue[service.BackgroundRead]
-	// sweepRounds is nil before its first use.
-	sweepRounds *rate.Limiter
 	// busyManagers holds the open Managers that have contexts.
 	busyManagers indexset.Set[*Manager]
-	// roundPacer and probePacer space the repetitions of unanswered resolution rounds and probes.
-	roundPacer, probePacer pacing.Pacer
 }
 
 // Manager holds the transactions of one partition's leader.
@@ -82,6 +74,8 @@ type Manager struct {
 	cluster      service.ClusterView
 	load         LoadView
 	waitingReads *service.WaitingReads
+	records      *records.View
+	resolver     *resolver.Service
 	cuts         *cut.Service
 	snapshots    *snapshot.Service
 	restore      *restore.Service
@@ -102,7 +96,6 @@ type Manager struct {
 	// queuesByKey holds the keys for which transactions have recently waited.
 	queuesByKey map[string]*keyQueue
 	wounds      woundHistory
-	outages     outageMonitor
 	// This Manager's share of the loop's memory is ownBytes for its contexts, and retainedBytes for their addedRows.
 	ownBytes, retainedBytes int
 	// lastEpoch starts at a random number, so no two contexts of a transaction
@@ -118,12 +111,8 @@ type Manager struct {
 	// isMarkerPending holds the transactions whose statement marker is proposed and not yet applied.
 	isMarkerPending map[api.TransactionID]bool
 
-	// absentIDs holds the partitions of the latest ResolveAbsent.
-	absentIDs []uint64
-
 	// startTime is when Start was called.
 	startTime time.Duration
-	sweepTime time.Duration
 	export    handoffExport
 	// importedCount is the number of handoff chunks that are imported.
 	importedCount int
@@ -136,8 +125,6 @@ func NewManager(resources *Resources, partition *storage.Partition) *Manager {
 		Resources: resources, partition: partition, id: partition.State.Partition.Id,
 		locks: lock.NewTable[*transaction](), transactionsByID: make(map[api.TransactionID]*transaction),
 		lastEpoch: resources.Runtime.GetRandom() >> 1,
-		// The first Tick sweeps, or frequent switches would postpone every expiry.
-		sweepTime: resources.Loop.Now() - service.SweepInterval,
 	}
 }
 
@@ -216,10 +203,8 @@ func (m *Manager) Tick() (isBusy bool) {
 	if m.leader.IsFrozen() {
 		return false
 	}
-	now := m.Loop.Now()
-	isSweepDue := now-m.sweepTime >= service.SweepInterval
+	isSweepDue := m.leader.StartSweepIfDue()
 	if isSweepDue {
-		m.sweepTime = now
 		m.sweepTransactions()
 		m.sweepQueues()
 		m.sweepReadOnlyCommits()
@@ -248,7 +233,8 @@ func (m *Manager) sweepTransactions() {
 	if queueDelay < now-m.endedRotationTime {
 		m.ended[0], m.ended[1], m.endedRotationTime = nil, m.ended[0], now
 	}
-	var expired, abandoned, unresolved []*transaction
+	var expired, abandoned []*transaction
+	var unresolved []*resolver.Record
 	for _, c := range m.transactions.Members() {
 		switch c.state {
 		case stateOpen, stateAborted:
@@ -258,11 +244,11 @@ func (m *Manager) sweepTransactions() {
 				abandoned = append(abandoned, c)
 			}
 		case statePrepared:
-			unresolved = append(unresolved, c)
+			unresolved = append(unresolved, &c.record)
 		}
 	}
 	expired = append(expired, m.selectExcessAborts(abandoned)...)
-	m.sweepPrepared(unresolved)
+	m.resolver.SweepPrepared(unresolved)
 	for _, c := range expired {
 		if c.state == stateAborted {
 			m.discardTransaction(c)

@@ -22,9 +22,9 @@ const (
 // missing route does not prove that a participant is unprepared. The check therefore
 // precedes the prepare record, while this partition can still abort by itself.
 func (m *Manager) checkParticipants(c *transaction, participants []uint64) bool {
-	unknownIDs, pollInterval := m.listUnknownPartitions(participants), participantPollInterval
+	unknownIDs, pollInterval := m.resolver.ListUnknownPartitions(participants), participantPollInterval
 	if len(unknownIDs) == 0 {
-		unknownIDs, pollInterval = m.listUnavailablePartitions(participants), service.RetryInterval
+		unknownIDs, pollInterval = m.resolver.ListUnavailablePartitions(participants), service.RetryInterval
 	}
 	if len(unknownIDs) == 0 {
 		return true
@@ -41,13 +41,4 @@ func (m *Manager) checkParticipants(c *transaction, participants []uint64) bool 
 	}
 	m.repeatCall(c, pollInterval)
 	return false
-}
-
-func (m *Manager) listUnknownPartitions(partitionIDs []uint64) (unknownIDs []uint64) {
-	for _, partitionID := range partitionIDs {
-		if partitionID != m.id && !m.cluster.IsKnownPartition(partitionID) {
-			unknownIDs = append(unknownIDs, partitionID)
-		}
-	}
-	return unknownIDs
 }

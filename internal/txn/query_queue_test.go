@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/resolver"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 	"github.com/handoffdb/handoffdb/internal/txn/service/servicetest"
 )
@@ -82,7 +83,7 @@ func TestWideRoundQueriesAllParticipantsDuringOutage(t *testing.T) {
 	txn := f.begin()
 	txn.prepareWide(partitionCount)
 	forcedOutcome := txn.forceOutcome()
-	f.advanceTime(outageDelay + service.SweepInterval)
+	f.advanceTime(resolver.OutageDelay + service.SweepInterval)
 	f.PeerCalls = nil
 	f.advanceTime(service.SweepInterval)
 	queries := f.takeStatusQueries()

@@ -14,7 +14,7 @@ func (m *Manager) handleRead(call Call) {
 	case m.leader.RejectIfSplit(call) || m.rejectIfRestoreLocked(call):
 	case read.IsEmpty():
 		m.leader.ConfirmLeadership(func() {
-			call.Respond(&api.Response{Result: &api.ReadResult{}, Timestamp: m.getStartTimeBound(), SourceTags: m.partition.State.Restore.GetBoundary().GetSourceTags()})
+			call.Respond(&api.Response{Result: &api.ReadResult{}, Timestamp: m.records.GetStartTimeBound(), SourceTags: m.partition.State.Restore.GetBoundary().GetSourceTags()})
 		})
 	case read.Range != nil:
 		m.startScan(call, read.Range)
@@ -109,4 +109,17 @@ func (m *Manager) respondToRead(c *transaction, result *api.ReadResult) {
 	default:
 		m.leader.ConfirmLeadership(respond)
 	}
+}
+
+// refuseIfReadBlocked is resolver.Service.RefuseIfBlocked for the waiting read of c.
+func (m *Manager) refuseIfReadBlocked(c *transaction) (isRefused bool) {
+	if !m.resolver.HasSilentPartition() {
+		return false
+	}
+	for holder := range m.locks.ListBlockers(&c.Owner) {
+		if m.resolver.RefuseIfBlocked(c.call, &holder.Value.record) {
+			return true
+		}
+	}
+	return false
 }

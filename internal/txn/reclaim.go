@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
+	"github.com/handoffdb/handoffdb/internal/txn/resolver"
 )
 
 // sealedManager is a frozen Manager, with its state at the seal.
@@ -57,7 +58,8 @@ func (m *Manager) reclaimTransactions(chunkCount int) {
 		}
 		// These are the fields that importContext sets.
 		*c = transaction{
-			Owner: c.Owner, writes: c.writes, state: c.state, abortCause: c.abortCause, isIDListed: c.isIDListed, isInherited: true,
+			Owner: c.Owner, record: resolver.Record{ID: c.ID, Owner: c},
+			writes: c.writes, state: c.state, abortCause: c.abortCause, isIDListed: c.isIDListed, isInherited: true,
 			epoch: c.epoch, sequence: c.sequence, deadline: c.deadline, expiresWhenIdle: c.expiresWhenIdle, activityTime: c.activityTime - previous.sealTime,
 		}
 		m.registerTransaction(c)

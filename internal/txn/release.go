@@ -23,7 +23,7 @@ func (m *Manager) releaseTransaction(id api.TransactionID, reported *api.Outcome
 	case c == nil:
 		m.markEnded(id)
 	case c.state == statePrepared, c.state == stateCommitting:
-		m.recordAbortReport(c, reported)
+		m.resolver.RecordAbortReport(&c.record, reported)
 	case c.state == stateOpen || c.state == stateAborted:
 		if c.state == stateOpen {
 			m.abort(c, api.AbortCause_ABORT_CAUSE_ROLLBACK)

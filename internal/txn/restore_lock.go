@@ -14,7 +14,7 @@ func (m *Manager) rejectIfRestoreLocked(call Call) (isRejected bool) {
 	}
 	// The client's status query follows, and needs a context to report a definite abort.
 	if header := call.GetRequest().GetCommit().GetHeader(); header != nil && !m.IsMemoryFull() {
-		if id := api.TransactionID(header.Id); m.transactionsByID[id] == nil && m.mayBeForeign(id) {
+		if id := api.TransactionID(header.Id); m.transactionsByID[id] == nil && m.records.MayBeForeign(id) {
 			m.abort(m.addTransaction(id, 0), api.AbortCause_ABORT_CAUSE_SETTLED)
 		}
 	}
@@ -32,3 +32,12 @@ func (m *Manager) abortOpenTransactions() {
 
 // IsRestoreLockedBy reports whether the run with generation owns the restore lock after all proposals so far.
 func (m *Manager) IsRestoreLockedBy(generation uint64) bool { return m.restore.IsLockedBy(generation) }
+
+// discardForeignTransactions leaves the answers for aborted contexts to records.View.
+func (m *Manager) discardForeignTransactions() {
+	for _, c := range slices.Clone(m.transactions.Members()) {
+		if c.state == stateAborted && m.records.PrecedesRestore(c.ID) {
+			m.discardTransaction(c)
+		}
+	}
+}

@@ -11,6 +11,8 @@ import (
 	"github.com/handoffdb/handoffdb/internal/txn/cut"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
 	"github.com/handoffdb/handoffdb/internal/txn/purge"
+	"github.com/handoffdb/handoffdb/internal/txn/records"
+	"github.com/handoffdb/handoffdb/internal/txn/resolver"
 	"github.com/handoffdb/handoffdb/internal/txn/restore"
 	"github.com/handoffdb/handoffdb/internal/txn/retention"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
@@ -21,6 +23,8 @@ import (
 // m.handlers if it executes requests.
 func (m *Manager) startServices() {
 	view := transactionView{m}
+	m.records = records.NewView(&m.leader, m.cluster)
+	m.resolver = resolver.NewService(&m.leader, m.peers, m.cluster, view, &m.resolverLimits)
 	m.cuts = cut.NewService(&m.leader, m.peers, m.cluster, view, &m.CutGroups)
 	m.restore = restore.NewService(&m.leader, view, func(writes []*api.Mutation) *api.Response { return m.checkDiskSpace(nil, writes) })
 	m.cleanup = cleanup.NewService(&m.leader, view, m.cuts.ForgetUnpinned, &m.cleaners)
@@ -35,7 +39,7 @@ func (m *Manager) startServices() {
 		requests.HandlerSnapshots:    m.snapshots.HandleCall,
 		requests.HandlerCuts:         m.cuts.HandleCall,
 		requests.HandlerRestore:      m.restore.HandleCall,
-		requests.HandlerResolver:     func(call Call) { m.handleResolveAbsent(call, call.GetRequest().GetResolveAbsent()) },
+		requests.HandlerResolver:     m.resolver.HandleCall,
 	}
 	m.services = []service.Service{
 		retention.NewService(&m.leader, view, func() *purge.Summary { return m.PurgeSummary }),
@@ -46,21 +50,24 @@ func (m *Manager) startServices() {
 // DelaysSwitch reports whether a switch that began at startTime should wait for an earlier cut.
 func (m *Manager) DelaysSwitch(startTime time.Duration) bool { return m.cuts.DelaysSwitch(startTime) }
 
+// ListSilentPartitions calls that of resolver.Service.
+func (m *Manager) ListSilentPartitions() []uint64 { return m.resolver.ListSilentPartitions() }
+
 // transactionView is all that the services can see of the transactions and their locks, or do to
 // them. Each service declares the methods that it needs as its own interface.
 type transactionView struct{ manager *Manager }
 
 func (v transactionView) ListProposedPrepares() (records []*logpb.TransactionRecord) {
 	for _, c := range v.manager.transactions.Members() {
-		if c.state == stateCommitting && len(c.participants) > 1 {
-			records = append(records, &logpb.TransactionRecord{Id: c.ID[:], Participants: c.participants})
+		if c.state == stateCommitting && len(c.record.Participants) > 1 {
+			records = append(records, &logpb.TransactionRecord{Id: c.ID[:], Participants: c.record.Participants})
 		}
 	}
 	return records
 }
 
 func (v transactionView) HasOutcome(id api.TransactionID) bool {
-	return v.manager.getRecordedOutcome(id) != nil
+	return v.manager.records.GetRecordedOutcome(id) != nil
 }
 
 func (v transactionView) GetOldestUnfinishedTime() int64 {
@@ -90,7 +97,32 @@ func (v transactionView) WaitForOutcome(id api.TransactionID, resume func()) {
 }
 
 func (v transactionView) RefuseIfBlocked(call Call, id api.TransactionID) (isRefused bool) {
-	return v.manager.refuseIfBlocked(call, v.manager.transactionsByID[id])
+	return v.manager.resolver.RefuseIfBlocked(call, &v.manager.transactionsByID[id].record)
 }
 
-func (v transactionView) MayBeBlocked() bool { return v.manager.hasSilentPartition() }
+func (v transactionView) MayBeBlocked() bool { return v.manager.resolver.HasSilentPartition() }
+
+func (v transactionView) ListPrepared() (prepared []*resolver.Record) {
+	for _, c := range v.manager.transactions.Members() {
+		if c.IsPrepared() {
+			prepared = append(prepared, &c.record)
+		}
+	}
+	return prepared
+}
+
+func (v transactionView) LogOutcome(record *resolver.Record, outcome *api.Outcome) {
+	v.manager.logOutcome(record.Owner.(*transaction), outcome)
+}
+
+func (v transactionView) ForceOutcomeOnLoop(id api.TransactionID) {
+	for _, m := range v.manager.busyManagers.Members() {
+		if c := m.transactionsByID[id]; c != nil && c.IsPrepared() && !m.leader.IsFrozen() {
+			m.resolver.ResolvePrepared(&c.record, true)
+		}
+	}
+}
+
+func (v transactionView) IsAbandoned(record *resolver.Record, age time.Duration) bool {
+	return v.manager.isAbandoned(record.Owner.(*transaction), age)
+}

@@ -19,7 +19,7 @@ import (
 // was not logged. Even the only copy of a commit may have a record: a leader that is
 // elected again dispatches the unanswered calls of its previous term.
 func (m *Manager) answerFromRecord(call Call) (isAnswered bool) {
-	header := getHeader(call.GetRequest())
+	header := service.GetHeader(call.GetRequest())
 	if header == nil {
 		return false
 	}
@@ -31,7 +31,7 @@ func (m *Manager) answerFromRecord(call Call) (isAnswered bool) {
 		}
 		return true
 	}
-	return c == nil && (m.rejectIfPrecedesRestore(call, id) || m.answerResentReadOnlyCommit(call)) || m.rejectStaleLossCount(call, header)
+	return c == nil && (m.records.RejectIfPrecedesRestore(call, id) || m.answerResentReadOnlyCommit(call)) || m.records.RejectStaleLossCount(call, header)
 }
 
 // handleTransactional finds or creates the context of a statement or commit whose

@@ -28,7 +28,7 @@ func (m *Manager) startTentativeRead(c *transaction) *tentativeRead {
 	isListed := map[*transaction]bool{}
 	for _, requested := range listReadLocks(read, tentative.result) {
 		for holder := range m.locks.ListReadBlockers(&c.Owner, requested) {
-			if holder.Value.state != statePrepared || m.mayHaveLostOutcome(holder.Value) {
+			if holder.Value.state != statePrepared || m.records.MayHaveLostOutcome(holder.ID) {
 				return nil
 			}
 			if !isListed[holder.Value] {
@@ -44,7 +44,7 @@ func (m *Manager) startTentativeRead(c *transaction) *tentativeRead {
 // verifyTentativeRead answers the read of c once tentative is proven. It returns tentative
 // while that can still happen, and otherwise nil.
 func (m *Manager) verifyTentativeRead(c *transaction, tentative *tentativeRead) *tentativeRead {
-	tentative.holders = slices.DeleteFunc(tentative.holders, func(holder *transaction) bool { return holder.undecidedTime > tentative.readTime })
+	tentative.holders = slices.DeleteFunc(tentative.holders, func(holder *transaction) bool { return holder.record.WasUndecidedAfter(tentative.readTime) })
 	if len(tentative.holders) == 0 {
 		m.respondToRead(c, tentative.result)
 	}
@@ -55,7 +55,7 @@ func (m *Manager) verifyTentativeRead(c *transaction, tentative *tentativeRead) 
 	for _, holder := range tentative.holders {
 		// An earlier holder's resolution may have ended this one.
 		if holder.state == statePrepared {
-			m.resolvePrepared(holder, false)
+			m.resolver.ResolvePrepared(&holder.record, false)
 		}
 	}
 	return tentative

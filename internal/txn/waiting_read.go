@@ -39,7 +39,7 @@ func (m *Manager) reviewRead(c *transaction, wait readWait) {
 	}
 	timeout := getRequestTimeout(c.call)
 	isAbandoned := timeout != 0 && m.Loop.Now()-c.call.GetArrivalTime() > timeout
-	if isAbandoned || wait.slowHolder != nil && m.refuseIfBlocked(c.call, wait.slowHolder) {
+	if isAbandoned || wait.slowHolder != nil && m.resolver.RefuseIfBlocked(c.call, &wait.slowHolder.record) {
 		m.discardTentativeRead(wait.tentative)
 		m.waitingReads.RemoveRead()
 		m.respond(c, nil)
@@ -56,7 +56,7 @@ func (m *Manager) reviewRead(c *transaction, wait readWait) {
 	delay := woundDelay
 	if wait.slowHolder != nil {
 		delay = service.RetryInterval
-		m.resolvePrepared(wait.slowHolder, false)
+		m.resolver.ResolvePrepared(&wait.slowHolder.record, false)
 	} else if wait.tentative == nil && wait.maxHolderAge > initialMaxHolderAge {
 		wait.tentative = m.startTentativeRead(c)
 	}

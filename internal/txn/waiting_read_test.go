@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/resolver"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
@@ -82,7 +83,7 @@ func TestOutageRefusesReadsThatAlreadyWait(t *testing.T) {
 		f := newFixture(t)
 		f.begin().prepare(newPut("a", "1"))
 		read := f.requireWaiting(f.send(request))
-		if f.advanceTime(service.AbandonedDelay + 2*outageDelay); !read.Response.GetError().GetParticipantUnavailable() || f.manager.waitingReads.Len() != 0 {
+		if f.advanceTime(service.AbandonedDelay + 2*resolver.OutageDelay); !read.Response.GetError().GetParticipantUnavailable() || f.manager.waitingReads.Len() != 0 {
 			t.Errorf("response is {%v} with %d waiting reads, expected a refusal and none", read.Response, f.manager.waitingReads.Len())
 		}
 	}

@@ -79,7 +79,7 @@ func (m *Manager) woundBlockers(c *transaction) {
 		case c.IsLinked() && c.IsOlderThan(&blocker.Owner):
 			hasWounded = m.woundHolder(blocker) || hasWounded
 		case blocker.state == statePrepared:
-			m.resolvePrepared(blocker, false)
+			m.resolver.ResolvePrepared(&blocker.record, false)
 		}
 	}
 	if hasWounded {
@@ -134,7 +134,7 @@ func (m *Manager) woundHolder(holder *transaction) bool {
 		}
 		m.abort(holder, api.AbortCause_ABORT_CAUSE_CONFLICT)
 	case statePrepared:
-		m.startResolution(holder, true, true)
+		m.resolver.WoundPrepared(&holder.record)
 	default:
 		return false
 	}

@@ -37,3 +37,11 @@ func ReserveResult[T any](leader *Leadership, call Call, result *api.ReadResult,
 
 // IsLargeResult reports whether result counts against the memory of its client.
 func IsLargeResult(result *api.ReadResult) bool { return result.SizeVT() >= api.LargeMessageBytes }
+
+// GetHeader returns the header of a statement or commit, or nil.
+func GetHeader(request *api.Request) *api.TransactionHeader {
+	if statement := request.GetStatement(); statement != nil {
+		return statement.Header
+	}
+	return request.GetCommit().GetHeader()
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
@@ -44,6 +45,10 @@ type Environment struct {
 	Loop     *eventloop.Loop
 	Runtime  env.Runtime
 	Metrics  *metrics.Counters
+	// ClusterTag is the cluster's current tag, or 0 if it is unknown.
+	ClusterTag api.TransactionTag
+	// GetRoute returns the route of a partition in the node's directory, or nil.
+	GetRoute func(partitionID uint64) *api.Route
 
 	// memoryBytes is the estimated memory of all transactions and unanswered requests.
 	memoryBytes int

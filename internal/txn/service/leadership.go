@@ -32,7 +32,8 @@ type Leadership struct {
 	Partition   *storage.Partition
 	PartitionID uint64
 
-	runWoken func()
+	runWoken  func()
+	sweepTime time.Duration
 	// proposedClock is the partition's clock after the latest proposal is applied.
 	proposedClock int64
 	isFrozen      bool
@@ -41,7 +42,11 @@ type Leadership struct {
 // NewLeadership returns a Leadership that is not frozen. It calls runWoken at the end of
 // each callback that it wraps, to resume the requests whose locks that callback has released.
 func NewLeadership(environment *Environment, partition *storage.Partition, proposer Proposer, runWoken func()) Leadership {
-	return Leadership{Environment: environment, Proposer: proposer, Partition: partition, PartitionID: partition.State.Partition.Id, runWoken: runWoken}
+	return Leadership{
+		Environment: environment, Proposer: proposer, Partition: partition, PartitionID: partition.State.Partition.Id, runWoken: runWoken,
+		// The first Tick sweeps, or frequent switches would postpone every expiry.
+		sweepTime: environment.Loop.Now() - SweepInterval,
+	}
 }
 
 // Freeze precedes the seal of a handoff, and the end of the leadership.
@@ -50,6 +55,21 @@ func (l *Leadership) Freeze() { l.isFrozen = true }
 // IsFrozen reports whether nothing may be proposed or changed any more. Only proposals that are
 // already in the log may still be answered.
 func (l *Leadership) IsFrozen() bool { return l.isFrozen }
+
+// StartSweepIfDue reports whether SweepInterval has passed since it last reported true.
+func (l *Leadership) StartSweepIfDue() (isDue bool) {
+	now := l.Loop.Now()
+	if isDue = now-l.sweepTime >= SweepInterval; isDue {
+		l.sweepTime = now
+	}
+	return isDue
+}
+
+// RequestSweep makes the next sweep due now.
+func (l *Leadership) RequestSweep() { l.sweepTime = l.Loop.Now() - SweepInterval }
+
+// RunWoken must end each callback that may have released locks, unless l has wrapped it.
+func (l *Leadership) RunWoken() { l.runWoken() }
 
 // SkipIfFrozen wraps a callback that may change transactions or propose.
 func (l *Leadership) SkipIfFrozen(callback func()) func() {

@@ -67,7 +67,7 @@ var plantedBugs = []plantedBug{
 		"if entry.Term > p.State.AppliedTerm {",
 		"if false {",
 	}}},
-	{"a status answer without a fence", "txn/resolution.go", []replacement{{
+	{"a status answer without an abort record", "txn/status.go", []replacement{{
 		"case c == nil && m.refuseIfForeign(call, id):",
 		`case c == nil:
 			aborted := api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED)

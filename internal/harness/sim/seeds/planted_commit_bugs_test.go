@@ -10,9 +10,9 @@ var plantedReelectionBugs = []plantedBug{
 		"m.answerFromRecord(call) || declared.IsDroppedIfLate && m.dropIfLate(call)",
 		"declared.IsDroppedIfLate && m.dropIfLate(call) || m.answerFromRecord(call)",
 	}}},
-	{"aborting a prepared transaction on a report", "txn/reported_abort.go", []replacement{{
-		"m.startRound(c, true, false)",
-		"m.logOutcome(c, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_ROLLBACK))",
+	{"aborting a prepared transaction on a report", "txn/resolver/reported_abort.go", []replacement{{
+		"s.startRound(r, true, false)",
+		"s.transactions.LogOutcome(r, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_ROLLBACK))",
 	}}},
 	{"executing a replayed commit", "transport/replay.go", []replacement{{
 		"request.GetCommit() == nil",
@@ -22,11 +22,11 @@ var plantedReelectionBugs = []plantedBug{
 
 // plantedResentCommitBugs need several copies of a commit, around splits of its keys.
 var plantedResentCommitBugs = []plantedBug{
-	{"committing an unlisted participant", "txn/resolution.go", []replacement{{
-		"!slices.Contains(outcome.Participants, m.id)",
+	{"committing an unlisted participant", "txn/resolver/round.go", []replacement{{
+		"!slices.Contains(outcome.Participants, s.leader.PartitionID)",
 		"false",
 	}}},
-	{"undecided from an earlier round", "txn/resolution.go", []replacement{{
+	{"undecided from an earlier round", "txn/resolver/round.go", []replacement{{
 		"!slices.Contains(round.observers, call)",
 		"false",
 	}}},

@@ -2,28 +2,28 @@ package seeds
 
 // plantedLossCountBugs need an accepted loss during commits, with clocks that are ahead.
 var plantedLossCountBugs = []plantedBug{
-	{"executing a commit with a stale loss count", "txn/loss_counts.go", []replacement{{
-		"m.hasStaleLossCount(header) && (",
+	{"executing a commit with a stale loss count", "txn/records/loss_counts.go", []replacement{{
+		"v.HasStaleLossCount(header) && (",
 		"false && (",
 	}}},
-	{"preparing beside a lost vote", "txn/loss_counts.go", []replacement{{
+	{"preparing beside a lost vote", "txn/records/loss_counts.go", []replacement{{
 		"api.GetLossCountAt(commit, index) < route.Partition.GetLossCount()",
 		"index < 0",
 	}}},
-	{"an abort for a query with a stale loss count", "txn/loss_counts.go", []replacement{{
-		"m.isLossCountStale(*status.LossCount)",
-		"m.isPreparedBeforeLoss(status)",
+	{"an abort for a query with a stale loss count", "txn/records/loss_counts.go", []replacement{{
+		"v.isLossCountStale(*status.LossCount)",
+		"v.isPreparedBeforeLoss(status)",
 	}}},
-	{"a vote for other loss counts", "txn/commit_digest.go", []replacement{{
-		"m.hasOtherLossCounts(c, commit)",
+	{"a vote for other loss counts", "txn/records/view.go", []replacement{{
+		"v.hasOtherLossCounts(id, commit)",
 		"false",
 	}}},
 	{"a commit before the home has fixed the loss counts", "../client/driver.go", []replacement{{
 		"t.deferUnfixedParticipants()",
 		"t.participants",
 	}}},
-	{"an abort for another cluster's ID", "txn/foreign.go", []replacement{{
-		" || m.lacksClusterTag(id)",
+	{"an abort for another cluster's ID", "txn/records/foreign.go", []replacement{{
+		" || v.lacksClusterTag(id)",
 		"",
 	}}},
 }

@@ -1,4 +1,4 @@
-package txn
+package resolver
 
 import (
 	"slices"
@@ -26,18 +26,18 @@ type queryQueue struct {
 	queryTime time.Duration
 }
 
-// newQueryQueue returns the queue for the next round of c. During an outage that round queries all
+// newQueryQueue returns the queue for the next round of r. During an outage that round queries all
 // participants, since any one may be the only reachable one that knows of an abort.
-func (m *Manager) newQueryQueue(c *transaction) queryQueue {
-	queue := queryQueue{queryTime: m.Loop.Now()}
-	if len(c.participants) <= maxProbedParticipantCount || c.ID.HomePartitionID() != m.id {
+func (s *Service) newQueryQueue(r *Record) queryQueue {
+	queue := queryQueue{queryTime: s.leader.Loop.Now()}
+	if len(r.Participants) <= maxProbedParticipantCount || r.ID.HomePartitionID() != s.leader.PartitionID {
 		return queue
 	}
-	if _, isBlocked := m.findUnavailableParticipant(c); isBlocked {
+	if _, isBlocked := s.findUnavailableParticipant(r); isBlocked {
 		return queue
 	}
-	if c.resolution != nil && c.resolution.isPrepared != nil {
-		queue.isPrepared = c.resolution.isPrepared
+	if r.lastRound != nil && r.lastRound.isPrepared != nil {
+		queue.isPrepared = r.lastRound.isPrepared
 	} else {
 		queue.isPrepared = map[uint64]bool{}
 	}

@@ -1,0 +1,67 @@
+package txn
+
+import (
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/resolver"
+)
+
+func (m *Manager) handleStatus(call Call, status *api.Status) { m.answerStatus(call, status, true) }
+
+func (m *Manager) answerStatus(call Call, status *api.Status, mayDefer bool) {
+	id := api.TransactionID(status.TransactionId)
+	c := m.transactionsByID[id]
+	if status.OwnRecord && c != nil && c.state == stateCommitting {
+		m.leader.ExpediteProposals()
+	}
+	switch {
+	case m.reportRecord(call, id, c):
+	case !status.Settle, isAbandonmentQuery(status) && m.mayHavePendingCommit(c):
+		undecided := &api.Outcome{MayLackRecord: c == nil && m.records.MayLackForeignRecord(status) || m.records.MayHaveLostRecord(status)}
+		m.leader.RespondAsLeader(call, &api.Response{Outcome: undecided})
+	case c == nil && m.refuseIfForeign(call, id):
+	case m.refuseIfRecordMayBeLost(call, id, c):
+	case mayDefer && m.deferBehindQueuedCommits(call, status):
+	default:
+		m.writeAbortRecord(call, id, c)
+	}
+}
+
+// writeAbortRecord durably refuses a transaction that has no record, and then answers call.
+// A commit that is still in the network finds the refusal.
+func (m *Manager) writeAbortRecord(call Call, id api.TransactionID, c *transaction) {
+	if c == nil {
+		c = m.addTransaction(id, 0)
+	}
+	cause := api.AbortCause_ABORT_CAUSE_SETTLED
+	if c.state == stateAborted {
+		cause = c.abortCause
+	} else if c.IsWaiting() || resolver.IsConflictQuery(call) {
+		cause = api.AbortCause_ABORT_CAUSE_CONFLICT
+	}
+	c.addObserver(call)
+	m.logOutcome(c, c.newAbortedOutcome(cause))
+}
+
+// refuseIfForeign handles a settling query for a transaction without a context or record.
+// If that may be foreign, its home logs a refusal as usual, but with the state expired.
+func (m *Manager) refuseIfForeign(call Call, id api.TransactionID) (isRefused bool) {
+	if !m.records.MayLackForeignRecord(call.GetRequest().GetStatus()) {
+		return false
+	}
+	c := m.addTransaction(id, 0)
+	c.addObserver(call)
+	m.logOutcome(c, &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_EXPIRED})
+	return true
+}
+
+// refuseIfRecordMayBeLost handles a settling query if mayHaveLostRecord holds. Its refusal claims no abort.
+func (m *Manager) refuseIfRecordMayBeLost(call Call, id api.TransactionID, c *transaction) (isRefused bool) {
+	if isRefused = m.records.MayHaveLostRecord(call.GetRequest().GetStatus()); isRefused {
+		if c == nil {
+			c = m.addTransaction(id, 0)
+		}
+		c.addObserver(call)
+		m.logOutcome(c, api.NewLostOutcome(nil))
+	}
+	return isRefused
+}
