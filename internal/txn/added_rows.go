@@ -11,8 +11,8 @@ import (
 // Otherwise the call of c is executed again once they are in memory. It needs no locks, and
 // a resent commit continues the same load.
 func (m *Manager) loadAddedRows(c *transaction, adds writeset.Set) bool {
-	if c.addedRows != nil {
-		return c.addedRows.IsComplete()
+	if c.commit.addedRows != nil {
+		return c.commit.addedRows.IsComplete()
 	}
 	if storage.FitsInStep(len(adds.List()), m.Settings.StepBytes) {
 		return true
@@ -22,17 +22,17 @@ func (m *Manager) loadAddedRows(c *transaction, adds writeset.Set) bool {
 		keys[index] = add.Key
 	}
 	loader := m.partition.Rows.NewRowLoader(keys, api.MaxAddedBytes)
-	c.addedRows = loader
+	c.commit.addedRows = loader
 	if loader.LoadStep(m.Settings.StepBytes); loader.IsComplete() {
 		return true
 	}
 	m.locks.CancelWait(&c.Owner)
 	addJob := m.addBackgroundJob
-	if c.largeCommit != nil {
+	if c.commit.large != nil {
 		addJob = func(run, done func()) { m.addJobByAge(c, run, done) }
 	}
 	loader.LoadInBackground(service.MaxBackgroundReadCount, addJob, m.leader.SkipIfFrozen(func() {
-		if c.addedRows == loader && c.call != nil {
+		if c.commit.addedRows == loader && c.call != nil {
 			if m.recordChange(c); m.checkMemoryLimits(c) {
 				m.executeCall(c)
 			}
@@ -70,6 +70,6 @@ func newJobRead(run, done func()) service.BackgroundRead {
 }
 
 func (c *transaction) releaseAddedRows() {
-	c.addedRows.Release()
-	c.addedRows = nil
+	c.commit.addedRows.Release()
+	c.commit.addedRows = nil
 }

@@ -9,12 +9,12 @@ import (
 type ageQueue[T any] []agedWork[T]
 
 type agedWork[T any] struct {
-	context *transaction
-	work    T
+	transaction *transaction
+	work        T
 }
 
 func (q *ageQueue[T]) addWork(c *transaction, work T) {
-	index := sort.Search(len(*q), func(index int) bool { return c.IsOlderThan(&(*q)[index].context.Owner) })
+	index := sort.Search(len(*q), func(index int) bool { return c.IsOlderThan(&(*q)[index].transaction.Owner) })
 	*q = slices.Insert(*q, index, agedWork[T]{c, work})
 }
 

@@ -47,7 +47,7 @@ func (w *chunkWriter) writeContext(c *transaction) (isCopied bool) {
 	}
 	timers.Id, timers.TimeoutMs = c.ID[:], uint32(max(c.deadline-m.Loop.Now(), 0).Milliseconds())
 	timers.IdleMs = uint32(m.getIdleDuration(c).Milliseconds())
-	if c.copyState == copyAged {
+	if c.export.copyState == copyAged {
 		w.buffer = api.MustAppend(w.buffer, w.singleTimers)
 	} else {
 		packed := exportContext(c, timers, w.exported)
@@ -56,7 +56,7 @@ func (w *chunkWriter) writeContext(c *transaction) (isCopied bool) {
 		w.buffer = append(api.MustAppend(w.buffer, w.exported), packed...)
 		w.overheadBytes += transactionOverheadBytes + writeset.KeyOverheadBytes*c.GetLockCount()
 	}
-	c.copyState = copyCurrent
+	c.export.copyState = copyCurrent
 	return true
 }
 
@@ -65,7 +65,7 @@ func (w *chunkWriter) writeUnchanged() (isComplete bool) {
 	export, transactions := &w.manager.export, w.manager.transactions.Members()
 	for range transactions {
 		export.nextIndex %= len(transactions)
-		if c := transactions[export.nextIndex]; c.changedBytes == 0 && !w.writeContext(c) {
+		if c := transactions[export.nextIndex]; c.export.changedBytes == 0 && !w.writeContext(c) {
 			return false
 		}
 		export.nextIndex++
@@ -77,10 +77,10 @@ func (w *chunkWriter) writeUnchanged() (isComplete bool) {
 func (w *chunkWriter) writeChanged() {
 	pacing := &w.manager.export.pacing
 	for _, c := range pacing.changed {
-		if c.changedBytes > 0 && !w.writeContext(c) {
+		if c.export.changedBytes > 0 && !w.writeContext(c) {
 			break
 		}
 		pacing.setChangedBytes(c, 0)
 	}
-	pacing.changed = slices.DeleteFunc(pacing.changed, func(c *transaction) bool { return c.changedBytes == 0 })
+	pacing.changed = slices.DeleteFunc(pacing.changed, func(c *transaction) bool { return c.export.changedBytes == 0 })
 }

@@ -52,7 +52,8 @@ func (m *Manager) executeCommit(c *transaction, commit *api.Commit) {
 	if !ok {
 		return
 	}
-	c.state, c.record.Participants = stateCommitting, commit.Participants
+	c.setState(stateCommitting)
+	c.record.Participants = commit.Participants
 	c.addObserver(m.takeCall(c))
 	record := &logpb.TransactionRecord{Id: c.ID[:], Timestamp: max(m.Runtime.GetWallTime(), m.cuts.GetMinCommitTimestamp()), Writes: writes, CommitDigest: commit.Digest}
 	if len(commit.Participants) == 1 {
@@ -77,7 +78,7 @@ func (m *Manager) decideCommit(c *transaction, commit *api.Commit) bool {
 	if !m.loadAddedRows(c, adds) {
 		return false
 	}
-	hasLocks := c.uncheckedConditions != nil || m.checkParticipants(c, commit.Participants) && m.checkIntentBacklog(c, commit) && m.lockCommit(c, commit, adds)
+	hasLocks := c.commit.uncheckedConditions != nil || m.checkParticipants(c, commit.Participants) && m.checkIntentBacklog(c, commit) && m.lockCommit(c, commit, adds)
 	if !hasLocks || !m.checkCommitBarriers(c) || !m.checkConditions(c, commit) {
 		return false
 	}
@@ -116,7 +117,7 @@ func (m *Manager) proposePrepare(c *transaction, record *logpb.TransactionRecord
 	record.Locks, record.Participants, record.Priority = exportLocks(c), c.record.Participants, c.Priority
 	m.leader.Propose(&logpb.Command{Body: &logpb.Command_Prepare{Prepare: record}}, func(storage.Effects) {
 		m.Metrics.Increment(metrics.Prepares)
-		c.state, c.IsCommitting = statePrepared, true
+		c.setState(statePrepared)
 		m.recordEnd(c, api.TransactionState_TRANSACTION_STATE_PREPARED)
 		observers := c.record.Observers
 		c.record.Observers = nil
@@ -176,7 +177,8 @@ func (m *Manager) abort(c *transaction, cause api.AbortCause) {
 	m.countAbort(cause)
 	m.recordEnd(c, api.TransactionState_TRANSACTION_STATE_ABORTED)
 	m.releaseLocks(c)
-	c.state, c.abortCause, c.writes = stateAborted, cause, writeset.Set{}
+	c.setState(stateAborted)
+	c.abortCause, c.writes = cause, writeset.Set{}
 	// A client that finds no context takes that for a failover, and rebuilds the transaction.
 	c.deadline, c.expiresWhenIdle = max(c.deadline, m.Loop.Now()+api.IdleTimeout), false
 	m.recordChange(c)
@@ -209,7 +211,7 @@ func (m *Manager) logOutcome(c *transaction, outcome *api.Outcome) {
 		outcome = m.records.AddCommitDigest(c.ID, outcome)
 		m.releaseEarly(c)
 	}
-	c.state = stateFinishing
+	c.setState(stateFinishing)
 	if call := m.takeCall(c); call != nil {
 		c.addObserver(call)
 	}

@@ -13,7 +13,7 @@ import (
 // c, or has read a step's bytes and continues in the next turn. c holds the locks of the
 // conditions, so their values do not change in between.
 func (m *Manager) checkConditions(c *transaction, commit *api.Commit) bool {
-	conditions, isSorted := c.uncheckedConditions, c.uncheckedConditions != nil
+	conditions, isSorted := c.commit.uncheckedConditions, c.commit.uncheckedConditions != nil
 	if !isSorted {
 		conditions = commit.Conditions
 	}
@@ -22,9 +22,9 @@ func (m *Manager) checkConditions(c *transaction, commit *api.Commit) bool {
 	for index, condition := range conditions {
 		if index == 0 || !bytes.Equal(condition.Key, conditions[index-1].Key) {
 			if meter.GetBytes() >= m.Settings.StepBytes {
-				if c.uncheckedConditions = conditions[index:]; !isSorted {
+				if c.commit.uncheckedConditions = conditions[index:]; !isSorted {
 					// Each remaining key is then read once.
-					c.uncheckedConditions = slices.SortedFunc(slices.Values(conditions[index:]), compareConditionKeys)
+					c.commit.uncheckedConditions = slices.SortedFunc(slices.Values(conditions[index:]), compareConditionKeys)
 				}
 				m.prefetchConditions(c)
 				return false
@@ -43,8 +43,8 @@ func (m *Manager) checkConditions(c *transaction, commit *api.Commit) bool {
 func (m *Manager) prefetchConditions(c *transaction) {
 	var prober storage.Prober
 	prober.Start(m.partition, m.Settings.StepBytes)
-	for index := 0; index < len(c.uncheckedConditions) && !prober.IsExhausted(); index++ {
-		prober.ProbeKey(c.uncheckedConditions[index].Key, true)
+	for index := 0; index < len(c.commit.uncheckedConditions) && !prober.IsExhausted(); index++ {
+		prober.ProbeKey(c.commit.uncheckedConditions[index].Key, true)
 	}
 	job := prober.Finish()
 	if job == nil {

@@ -43,11 +43,11 @@ func (m *Manager) watchLockDeadline(c *transaction) {
 		m.refuseWaiter(c, &api.BusyKey{Key: c.GetAwaitedLock().Key, TimedOut: true})
 		return
 	}
-	if c.deadlineTimerTime > now && c.deadlineTimerTime <= deadline {
+	if c.wait.deadlineTimerTime > now && c.wait.deadlineTimerTime <= deadline {
 		return
 	}
-	c.deadlineTimerTime = min(deadline, now+maxDeadlineTimerDelay)
-	m.Loop.After(c.deadlineTimerTime-now, m.leader.SkipIfFrozen(func() {
+	c.wait.deadlineTimerTime = min(deadline, now+maxDeadlineTimerDelay)
+	m.Loop.After(c.wait.deadlineTimerTime-now, m.leader.SkipIfFrozen(func() {
 		if c.IsWaiting() {
 			m.watchLockDeadline(c)
 		}

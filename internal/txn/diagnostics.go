@@ -108,3 +108,17 @@ func (r *Resources) CollectDiagnostics(managers []*Manager, limit int) *api.Diag
 	}
 	return diagnostics
 }
+
+func (m *Manager) handleListTransactions(call Call, list *api.ListTransactions) {
+	transactions := slices.DeleteFunc(slices.Clone(m.transactions.Members()), func(c *transaction) bool { return c.state == stateAborted })
+	slices.SortFunc(transactions, func(a, b *transaction) int { return slices.Compare(a.ID[:], b.ID[:]) })
+	limit := api.MaxPageRows
+	if list.Limit > 0 {
+		limit = min(limit, int(list.Limit))
+	}
+	response := &api.Response{}
+	for _, c := range transactions[:min(limit, len(transactions))] {
+		response.Transactions = append(response.Transactions, m.describeTransaction(c))
+	}
+	call.Respond(response)
+}

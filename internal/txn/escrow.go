@@ -25,8 +25,8 @@ type escrowState struct {
 }
 
 type escrowWaiter struct {
-	context *transaction
-	add     *api.Mutation
+	transaction *transaction
+	add         *api.Mutation
 }
 
 func isAdd(mutation *api.Mutation) bool {
@@ -132,13 +132,13 @@ func (m *Manager) checkAdd(add *api.Mutation, value *api.Value) escrow.Verdict {
 // Adds then cannot starve it, and wounds break its deadlocks. It gives up its credit lock,
 // or two such waiters would block each other. Once woken, it asks for that lock again.
 func (m *Manager) waitForPendingAdds(c *transaction, add *api.Mutation) {
-	c.uncheckedConditions = nil
+	c.commit.uncheckedConditions = nil
 	m.locks.ReleaseKey(&c.Owner, add.Key)
 	m.locks.Acquire(&c.Owner, lock.Lock{Key: add.Key, Mode: lock.Exclusive})
 	if m.escrow.waiters == nil {
 		m.escrow.waiters = map[string][]escrowWaiter{}
 	}
-	isObsolete := func(waiter escrowWaiter) bool { return waiter.context == c || !waiter.context.IsWaiting() }
+	isObsolete := func(waiter escrowWaiter) bool { return waiter.transaction == c || !waiter.transaction.IsWaiting() }
 	key := string(add.Key)
 	m.escrow.waiters[key] = append(slices.DeleteFunc(m.escrow.waiters[key], isObsolete), escrowWaiter{c, add})
 }
@@ -154,7 +154,7 @@ func (m *Manager) wakeDecidedWaiters(key string) {
 	m.escrow.waiters[key] = slices.DeleteFunc(waiters, func(waiter escrowWaiter) bool {
 		isDecided := m.checkAdd(waiter.add, value) != escrow.Undecided
 		if isDecided {
-			m.locks.Wake(&waiter.context.Owner)
+			m.locks.Wake(&waiter.transaction.Owner)
 		}
 		return isDecided
 	})
@@ -182,7 +182,7 @@ func (m *Manager) reserveAdd(c *transaction, add *api.Mutation) {
 	reservation := &escrow.Reservation{}
 	addition, _ := escrow.NewAddition(add)
 	m.escrow.Reserve(reservation, add.Key, addition)
-	c.reservations = append(c.reservations, reservation)
+	c.commit.reservations = append(c.commit.reservations, reservation)
 }
 
 // restoreReservations reserves the Adds among the writes of a prepare record.
@@ -202,9 +202,9 @@ func (m *Manager) releaseLocks(c *transaction) {
 }
 
 func (m *Manager) releaseReservations(c *transaction) {
-	for _, reservation := range c.reservations {
+	for _, reservation := range c.commit.reservations {
 		m.escrow.Release(reservation)
 		m.wakeDecidedWaiters(reservation.GetKey())
 	}
-	c.reservations = nil
+	c.commit.reservations = nil
 }

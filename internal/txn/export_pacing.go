@@ -59,12 +59,12 @@ func (p *exportPacing) setChangedBytes(c *transaction, byteCount int) {
 	if c.hasRecord() {
 		byteCount = 0
 	}
-	if c.changedBytes == 0 && byteCount > 0 {
+	if c.export.changedBytes == 0 && byteCount > 0 {
 		p.changed = append(p.changed, c)
 	}
-	p.bytesByClass[c.changeClass] -= c.changedBytes
-	c.changeClass, c.changedBytes = p.classifyChange(byteCount, c.creationTime), byteCount
-	p.bytesByClass[c.changeClass] += byteCount
+	p.bytesByClass[c.export.changeClass] -= c.export.changedBytes
+	c.export.changeClass, c.export.changedBytes = p.classifyChange(byteCount, c.creationTime), byteCount
+	p.bytesByClass[c.export.changeClass] += byteCount
 }
 
 // StartPacing makes CanStartStatement limit the changes of contexts, until CancelExport.

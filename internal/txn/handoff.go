@@ -41,8 +41,8 @@ type handoffExport struct {
 
 // revokeCopy removes the copy of c, which has ended or has a record in the log.
 func (e *handoffExport) revokeCopy(c *transaction) {
-	if c.copyState != copyAbsent {
-		c.copyState = copyAbsent
+	if c.export.copyState != copyAbsent {
+		c.export.copyState = copyAbsent
 		e.endedIDs = append(e.endedIDs, c.ID[:])
 	}
 }
@@ -50,9 +50,9 @@ func (e *handoffExport) revokeCopy(c *transaction) {
 // getUncopiedBytes estimates what a switch has yet to export of c.
 func (c *transaction) getUncopiedBytes() int {
 	switch {
-	case c.hasRecord() || c.copyState == copyCurrent:
+	case c.hasRecord() || c.export.copyState == copyCurrent:
 		return 0
-	case c.copyState == copyAged:
+	case c.export.copyState == copyAged:
 		return timerBytes
 	}
 	return c.accountedBytes
@@ -109,14 +109,14 @@ func (m *Manager) ExportChunk(buffer []byte) (chunk *logpb.HandoffChunk, isCompl
 // ones, or nil if there are none.
 func (m *Manager) CancelExport() *logpb.HandoffChunk {
 	for _, c := range m.export.pacing.changed {
-		c.changedBytes = 0
+		c.export.changedBytes = 0
 	}
 	chunkCount := m.export.chunkCount
 	if m.export = (handoffExport{}); chunkCount == 0 {
 		return nil
 	}
 	for _, c := range m.transactions.Members() {
-		c.copyState = copyAbsent
+		c.export.copyState = copyAbsent
 	}
 	return &logpb.HandoffChunk{FormatVersion: storage.HandoffFormatVersion, First: true}
 }
@@ -191,7 +191,8 @@ func (m *Manager) restorePrepared() {
 	for prepared := range m.partition.Prepared.All() {
 		record := prepared.Record
 		c := m.addTransaction(api.TransactionID(record.Id), record.Priority)
-		c.state, c.IsCommitting, c.record.Participants = statePrepared, true, record.Participants
+		c.setState(statePrepared)
+		c.record.Participants = record.Participants
 		m.restoreLocks(c, record.Writes, record.Locks)
 		m.restoreReservations(c, record.Writes)
 	}
@@ -248,7 +249,7 @@ func (m *Manager) importContext(exported *logpb.TransactionContext, writes []byt
 	c.sequence, c.isInherited = exported.Header.Sequence, true
 	c.isIDListed = exported.IdListed
 	if c.abortCause = exported.AbortCause; c.abortCause != api.AbortCause_ABORT_CAUSE_UNSPECIFIED {
-		c.state = stateAborted
+		c.setState(stateAborted)
 	}
 	if !m.restorePackedWrites(c, writes) {
 		exported.Writes = api.MustUnmarshalShared(writes, &logpb.TransactionContext{}).Writes

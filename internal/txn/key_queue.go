@@ -113,7 +113,7 @@ func (q *keyQueue) admitRerun(delay, timeout time.Duration) bool {
 // is not nil. It may abort c and other waiters.
 func (m *Manager) updateQueues(c *transaction, previous *keyQueue) {
 	m.recordExecution(c)
-	if c.queue = nil; c.IsWaiting() && c.IsLinked() {
+	if c.wait.queue = nil; c.IsWaiting() && c.IsLinked() {
 		lockCount := c.GetLockCount()
 		if m.locks.ReleaseTentative(&c.Owner); c.GetLockCount() < lockCount {
 			m.discardEvaluation(c)
@@ -121,10 +121,10 @@ func (m *Manager) updateQueues(c *transaction, previous *keyQueue) {
 		switch awaited := c.GetAwaitedLock(); {
 		case awaited.IsRange:
 		case previous != nil && bytes.Equal(previous.key, awaited.Key):
-			c.queue, previous = previous, nil
+			c.wait.queue, previous = previous, nil
 		default:
-			if c.queue = m.joinQueue(awaited.Key); m.locks.GetMode(&c.Owner, awaited.Key) == lock.Shared {
-				c.queue.promotion.recordUpgrade(c)
+			if c.wait.queue = m.joinQueue(awaited.Key); m.locks.GetMode(&c.Owner, awaited.Key) == lock.Shared {
+				c.wait.queue.promotion.recordUpgrade(c)
 			}
 			m.limitWait(c)
 		}
@@ -173,7 +173,7 @@ func (m *Manager) recordGrant(c *transaction, queue *keyQueue) {
 	if queue.turnTime != 0 && queue.reviewTime != 0 && now >= queue.reviewTime {
 		queue.reviewTime = 0
 		for _, waiter := range m.locks.ListWaiters(queue.key) {
-			if waiter.queue == queue {
+			if waiter.wait.queue == queue {
 				m.limitWait(waiter)
 			}
 		}
@@ -189,9 +189,9 @@ func getGracePeriod(rerunTimeout time.Duration) time.Duration {
 	return min(time.Duration(1)<<bits.Len64(uint64(rerunTimeout/divisor))>>1, maxGracePeriod)
 }
 
-// limitWait aborts c if it is expected to wait too long in c.queue.
+// limitWait aborts c if it is expected to wait too long in c.wait.queue.
 func (m *Manager) limitWait(c *transaction) {
-	queue, now, turnCount := c.queue, m.Loop.Now(), c.CountTurnsAhead()
+	queue, now, turnCount := c.wait.queue, m.Loop.Now(), c.CountTurnsAhead()
 	if turnCount < minTurnCount {
 		return
 	}
@@ -236,8 +236,8 @@ func (m *Manager) limitWait(c *transaction) {
 // refuseWaiter aborts waiting transaction c, and tells its client the reason.
 func (m *Manager) refuseWaiter(c *transaction, reason *api.BusyKey) {
 	m.Metrics.Increment(metrics.BusyKeyRefusals)
-	if c.queue != nil {
-		c.queue.contention.recordEvent(m.Loop.Now()).refusalCount++
+	if c.wait.queue != nil {
+		c.wait.queue.contention.recordEvent(m.Loop.Now()).refusalCount++
 	}
 	c.call = refusedCall{c.call, reason}
 	m.abort(c, api.AbortCause_ABORT_CAUSE_CONFLICT)

@@ -49,10 +49,10 @@ func countOperations(commit *api.Commit) int { return len(commit.Mutations) + le
 
 // decideLargeCommit is decideCommit for a commit with more than getStepOperationCount operations.
 func (m *Manager) decideLargeCommit(c *transaction, commit *api.Commit) bool {
-	if c.largeCommit == nil {
-		c.largeCommit = &largeCommit{}
+	if c.commit.large == nil {
+		c.commit.large = &largeCommit{}
 	}
-	progress := c.largeCommit
+	progress := c.commit.large
 	progress.budget = m.getStepOperationCount()
 	isEvaluated := m.combineInSteps(c, commit) && m.loadAddedRows(c, progress.adds) && m.lockInSteps(c, commit) &&
 		m.checkConditionsOnce(c, commit) && m.evaluateInSteps(c, commit)
@@ -61,18 +61,18 @@ func (m *Manager) decideLargeCommit(c *transaction, commit *api.Commit) bool {
 	}
 	// As in reserveAdds, a result is final only if no other Add can have changed the row, or can still.
 	for index, add := range progress.reservedAdds {
-		if len(commit.Participants) > 1 || c.reservations[index].HasOverlapped() {
+		if len(commit.Participants) > 1 || c.commit.reservations[index].HasOverlapped() {
 			progress.writes.Put(add)
 		}
 	}
-	c.writes, c.largeCommit = progress.writes, nil
+	c.writes, c.commit.large = progress.writes, nil
 	return true
 }
 
 // runStep calls visit with *index until that reaches count, and reports whether it has. If visit
 // reports false, it has arranged how the call of c continues. Otherwise that is in the next turn.
 func (m *Manager) runStep(c *transaction, index *int, count int, visit func(index int) bool) bool {
-	for progress := c.largeCommit; *index < count; *index++ {
+	for progress := c.commit.large; *index < count; *index++ {
 		if progress.budget--; progress.budget < 0 {
 			m.scheduleStep(c)
 			return false
@@ -93,7 +93,7 @@ func (m *Manager) scheduleStep(c *transaction) {
 }
 
 func (m *Manager) combineInSteps(c *transaction, commit *api.Commit) bool {
-	progress := c.largeCommit
+	progress := c.commit.large
 	return m.runStep(c, &progress.combinedCount, len(commit.Mutations), func(index int) bool {
 		if m.combineAdd(&progress.adds, commit.Mutations[index]); index == len(commit.Mutations)-1 {
 			excludeOtherOperations(&progress.adds, commit)
@@ -103,7 +103,7 @@ func (m *Manager) combineInSteps(c *transaction, commit *api.Commit) bool {
 }
 
 func (m *Manager) lockInSteps(c *transaction, commit *api.Commit) bool {
-	progress, count := c.largeCommit, countOperations(commit)
+	progress, count := c.commit.large, countOperations(commit)
 	if progress.lockedCount == count {
 		// This regains the lock that waitForPendingAdds has given up.
 		return progress.evaluatedCount == len(commit.Mutations) || m.lockOperation(c, commit, progress.adds, progress.evaluatedCount)
@@ -113,7 +113,7 @@ func (m *Manager) lockInSteps(c *transaction, commit *api.Commit) bool {
 }
 
 func (m *Manager) checkConditionsOnce(c *transaction, commit *api.Commit) bool {
-	progress := c.largeCommit
+	progress := c.commit.large
 	if !progress.areConditionsChecked && m.checkConditions(c, commit) {
 		progress.areConditionsChecked = true
 		for _, write := range c.writes.List() {
@@ -124,7 +124,7 @@ func (m *Manager) checkConditionsOnce(c *transaction, commit *api.Commit) bool {
 }
 
 func (m *Manager) evaluateInSteps(c *transaction, commit *api.Commit) bool {
-	progress := c.largeCommit
+	progress := c.commit.large
 	return m.runStep(c, &progress.evaluatedCount, len(commit.Mutations), func(index int) bool {
 		mutation := commit.Mutations[index]
 		if !m.reserveIfAdmitted(c, mutation.Key) {
@@ -142,7 +142,7 @@ func (m *Manager) evaluateInSteps(c *transaction, commit *api.Commit) bool {
 // combined Add if c has only the credit lock. It reports false if c has to wait for pending Adds.
 // An Add that is refused also fails on the applied value, so its evaluation ends the commit.
 func (m *Manager) reserveIfAdmitted(c *transaction, key []byte) (isDecided bool) {
-	progress := c.largeCommit
+	progress := c.commit.large
 	add := progress.adds.Get(key)
 	if !isAdd(add) || progress.writes.Get(key) != nil || m.locks.GetMode(&c.Owner, key) != lock.Increment {
 		return true
@@ -161,8 +161,8 @@ func (m *Manager) reserveIfAdmitted(c *transaction, key []byte) (isDecided bool)
 // discardEvaluation makes a large commit start again at its first lock. It must follow each
 // release of its locks, and precede the end of its call.
 func (m *Manager) discardEvaluation(c *transaction) {
-	if c.largeCommit != nil {
-		c.largeCommit.commitEvaluation, c.uncheckedConditions = commitEvaluation{}, nil
+	if c.commit.large != nil {
+		c.commit.large.commitEvaluation, c.commit.uncheckedConditions = commitEvaluation{}, nil
 		m.releaseReservations(c)
 	}
 }
@@ -170,5 +170,5 @@ func (m *Manager) discardEvaluation(c *transaction) {
 // discardCommitProgress forgets the steps of the call of c.
 func (m *Manager) discardCommitProgress(c *transaction) {
 	m.discardEvaluation(c)
-	c.largeCommit, c.uncheckedConditions = nil, nil
+	c.commit.large, c.commit.uncheckedConditions = nil, nil
 }

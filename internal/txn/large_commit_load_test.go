@@ -24,10 +24,10 @@ func TestRowLoadOfOldestLargeCommitIsNotDelayedByYoungerOnes(t *testing.T) {
 			transactions = append(transactions, txn.getTransaction())
 		}
 		// The jobs stay in f.Pending until every commit has started its load.
-		for transactions[commitCount-1].addedRows == nil {
+		for transactions[commitCount-1].commit.addedRows == nil {
 			f.resources.Loop.RunTurn()
 		}
-		for ; !transactions[0].addedRows.IsComplete(); f.resources.Loop.RunTurn() {
+		for ; !transactions[0].commit.addedRows.IsComplete(); f.resources.Loop.RunTurn() {
 			for ; len(f.Pending) > 0; f.Pending = f.Pending[1:] {
 				f.Pending[0]()
 				callbackCount++

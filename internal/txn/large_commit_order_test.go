@@ -25,7 +25,7 @@ func TestOldestLargeCommitGetsAllStepsOfItsLoop(t *testing.T) {
 	oldest := transactions[0].getTransaction()
 	f.runTurnsUntil(func() bool { return oldest.state != stateOpen })
 	require.Equal(t, stateOpen, transactions[2].getTransaction().state)
-	require.Zero(t, transactions[2].getTransaction().largeCommit.evaluatedCount)
+	require.Zero(t, transactions[2].getTransaction().commit.large.evaluatedCount)
 	f.runTurnsUntil(func() bool {
 		return f.manager.transactionsByID[api.TransactionID(transactions[2].header.Id)].state != stateOpen
 	})
@@ -35,9 +35,9 @@ func TestResentLargeCommitWithOtherTimeoutKeepsItsProgress(t *testing.T) {
 	f := newStepFixture(t)
 	txn := f.begin()
 	request := proto.CloneOf(txn.startPayroll(1).GetRequest())
-	expected := txn.getTransaction().largeCommit
+	expected := txn.getTransaction().commit.large
 	request.GetCommit().Header.RerunTimeoutMs++
 	resent := f.submit(request)
 	f.runTurnsUntil(func() bool { return txn.getTransaction().call == Call(resent) })
-	require.Same(t, expected, txn.getTransaction().largeCommit)
+	require.Same(t, expected, txn.getTransaction().commit.large)
 }

@@ -78,7 +78,7 @@ func TestLargeCommitLocksAndReservesOneStepPerTurn(t *testing.T) {
 	call := txn.submitCommit([]uint64{1}, newIncrements()...)
 	c, previousCount := txn.getTransaction(), 0
 	f.runTurnsUntil(func() bool {
-		count := c.GetLockCount() + len(c.reservations)
+		count := c.GetLockCount() + len(c.commit.reservations)
 		require.LessOrEqual(t, count-previousCount, testStepOperationCount, "new locks and reservations")
 		previousCount = count
 		return call.Response != nil

@@ -81,14 +81,14 @@ func (m *Manager) checkOwnerLimit(c *transaction) bool {
 // once the lock may be free or in the next turn: every large transaction of the partition
 // can cost a read, and the locks that c already holds cost none.
 func (m *Manager) acquireLock(c *transaction, requested lock.Lock) bool {
-	if c.lockReadBytes >= m.Settings.StepBytes {
-		c.lockReadBytes = 0
+	if c.wait.readBytes >= m.Settings.StepBytes {
+		c.wait.readBytes = 0
 		m.scheduleNextStep(c)
 		return false
 	}
 	meter := m.partition.Rows.StartMeter()
 	isHeld := m.locks.Acquire(&c.Owner, requested)
-	c.lockReadBytes += meter.GetBytes()
+	c.wait.readBytes += meter.GetBytes()
 	return isHeld
 }
 

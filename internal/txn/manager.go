@@ -8,12 +8,9 @@
 package txn
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/protocol/requests"
 	"github.com/handoffdb/handoffdb/internal/storage"
@@ -28,15 +25,6 @@ import (
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 	"github.com/handoffdb/handoffdb/internal/txn/snapshot"
 	"github.com/handoffdb/handoffdb/internal/util/indexset"
-)
-
-const (
-	// woundDelay is how long an older transaction waits before it aborts a
-	// younger holder. A holder that is not deadlocked usually ends sooner.
-	woundDelay = 25 * time.Millisecond
-	// maxAbandonedAbortCount bounds a partition's aborted contexts of silent clients, which every
-	// handoff copies. It exceeds a partition's share of 60,000 open transactions on 50.
-	maxAbandonedAbortCount = 2048
 )
 
 // Resources are shared by the Managers of one event loop.
@@ -223,85 +211,4 @@ func (m *Manager) GetOpenCount() (openCount int) {
 		}
 	}
 	return openCount
-}
-
-func (m *Manager) sweepTransactions() {
-	// A rollback overtakes a first statement for as long as that is queued, so the older
-	// generation stays until all requests that arrived during it have run.
-	now := m.Loop.Now()
-	queueDelay := max(m.Loop.GetClassDelay(eventloop.ClassStarted), m.Loop.GetClassDelay(eventloop.ClassNew), m.Loop.GetClassDelay(eventloop.ClassBulk))
-	if queueDelay < now-m.endedRotationTime {
-		m.ended[0], m.ended[1], m.endedRotationTime = nil, m.ended[0], now
-	}
-	var expired, abandoned []*transaction
-	var unresolved []*resolver.Record
-	for _, c := range m.transactions.Members() {
-		switch c.state {
-		case stateOpen, stateAborted:
-			if m.isExpired(c) {
-				expired = append(expired, c)
-			} else if c.state == stateAborted && m.isIdle(c) {
-				abandoned = append(abandoned, c)
-			}
-		case statePrepared:
-			unresolved = append(unresolved, &c.record)
-		}
-	}
-	expired = append(expired, m.selectExcessAborts(abandoned)...)
-	m.resolver.SweepPrepared(unresolved)
-	for _, c := range expired {
-		if c.state == stateAborted {
-			m.discardTransaction(c)
-		} else {
-			m.abort(c, api.AbortCause_ABORT_CAUSE_TIMEOUT)
-		}
-	}
-	m.runWoken()
-}
-
-// selectExcessAborts returns those of abandoned, the aborted contexts of silent clients, that
-// the partition has no room for. It keeps the latest.
-func (m *Manager) selectExcessAborts(abandoned []*transaction) []*transaction {
-	switch {
-	case m.GetMemoryBytes() > m.Settings.BufferBytes/2:
-		return abandoned
-	case len(abandoned) <= maxAbandonedAbortCount:
-		return nil
-	}
-	slices.SortStableFunc(abandoned, func(a, b *transaction) int { return cmp.Compare(b.activityTime, a.activityTime) })
-	return abandoned[maxAbandonedAbortCount:]
-}
-
-func (m *Manager) handleKeepAlive(call Call, keepAlive *api.KeepAlive) {
-	for _, id := range keepAlive.TransactionIds {
-		if len(id) != api.TransactionIDBytes {
-			continue
-		}
-		if c := m.transactionsByID[api.TransactionID(id)]; c != nil {
-			c.activityTime, c.timeline.client = m.Loop.Now(), cmp.Or(c.timeline.client, call.GetClient())
-			c.inputLag = cmp.Or(call.GetInputLag(), c.inputLag)
-			if c.state == stateAborted {
-				// The client may still be waiting elsewhere, and has yet to learn the cause.
-				c.deadline = max(c.deadline, m.Loop.Now()+api.IdleTimeout)
-			}
-			if c.copyState == copyCurrent {
-				c.copyState = copyAged
-			}
-		}
-	}
-	call.Respond(&api.Response{})
-}
-
-func (m *Manager) handleListTransactions(call Call, list *api.ListTransactions) {
-	transactions := slices.DeleteFunc(slices.Clone(m.transactions.Members()), func(c *transaction) bool { return c.state == stateAborted })
-	slices.SortFunc(transactions, func(a, b *transaction) int { return slices.Compare(a.ID[:], b.ID[:]) })
-	limit := api.MaxPageRows
-	if list.Limit > 0 {
-		limit = min(limit, int(list.Limit))
-	}
-	response := &api.Response{}
-	for _, c := range transactions[:min(limit, len(transactions))] {
-		response.Transactions = append(response.Transactions, m.describeTransaction(c))
-	}
-	call.Respond(response)
 }

@@ -30,10 +30,10 @@ func (m *Manager) checkParticipants(c *transaction, participants []uint64) bool 
 		return true
 	}
 	m.locks.CancelWait(&c.Owner)
-	if c.participantDeadline == 0 {
-		c.participantDeadline = m.Loop.Now() + participantTimeout
+	if c.commit.participantDeadline == 0 {
+		c.commit.participantDeadline = m.Loop.Now() + participantTimeout
 	}
-	if m.Loop.Now() >= c.participantDeadline {
+	if m.Loop.Now() >= c.commit.participantDeadline {
 		outcome := api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_UNKNOWN_PARTICIPANT)
 		outcome.Participants = unknownIDs
 		m.logOutcome(c, outcome)

@@ -25,7 +25,7 @@ func (m *Manager) mayHavePendingCommit(c *transaction) bool {
 		return false
 	case c.IsWaiting():
 		// A large commit on keys that are in use advances between many short waits.
-		return c.largeCommit != nil && m.Loop.Now()-max(c.waitStartTime, c.largeCommit.advanceTime) < service.AbandonedDelay
+		return c.commit.large != nil && m.Loop.Now()-max(c.wait.startTime, c.commit.large.advanceTime) < service.AbandonedDelay
 	}
 	return m.hasAwaitedCommit(c) || m.mayAwaitResentCommit(c) || m.hasInputLag(c, queueDelay) || queueDelay >= minInputLag
 }

@@ -17,9 +17,9 @@ func (t *testTransaction) submitAbandonmentQuery() *servicetest.Call {
 
 func TestExecutingCommitIsSettledOnlyForConflictOrClient(t *testing.T) {
 	phases := map[string]func(*transaction) bool{
-		"combining":  func(c *transaction) bool { return c.largeCommit != nil },
-		"loading":    func(c *transaction) bool { return c.addedRows != nil && !c.addedRows.IsComplete() },
-		"evaluating": func(c *transaction) bool { return c.largeCommit.evaluatedCount > 0 },
+		"combining":  func(c *transaction) bool { return c.commit.large != nil },
+		"loading":    func(c *transaction) bool { return c.commit.addedRows != nil && !c.commit.addedRows.IsComplete() },
+		"evaluating": func(c *transaction) bool { return c.commit.large.evaluatedCount > 0 },
 	}
 	for name, isInPhase := range phases {
 		t.Run(name, func(t *testing.T) {

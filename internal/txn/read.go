@@ -27,7 +27,7 @@ func (m *Manager) handleRead(call Call) {
 // this leader since call arrived. Without scan, it reads any range on the loop.
 func (m *Manager) startRead(call Call, isConfirmed bool, scan *pendingPage) {
 	c := newTransaction(api.TransactionID{}, m.Runtime.GetWallTime())
-	c.call, c.isReadConfirmed, c.scan = call, isConfirmed, scan
+	c.call, c.read.isConfirmed, c.read.scan = call, isConfirmed, scan
 	m.waitingReads.AddRead()
 	if m.executeCall(c); c.call != nil && m.refuseIfReadBlocked(c) {
 		m.waitingReads.RemoveRead()
@@ -65,11 +65,11 @@ func (m *Manager) executeRead(c *transaction, read *api.Read) {
 
 // readCurrentView returns the applied rows for the read of c.
 func (m *Manager) readCurrentView(c *transaction, read *api.Read) *api.ReadResult {
-	if c.scan == nil {
+	if c.read.scan == nil {
 		return m.partition.Rows.Read(storage.View{}, read, m.Settings.StepBytes)
 	}
 	result := m.partition.Rows.Read(storage.View{}, &api.Read{Keys: read.Keys}, m.Settings.StepBytes)
-	result.Rows, result.ResumeKey = c.scan.page.GetRows()
+	result.Rows, result.ResumeKey = c.read.scan.page.GetRows()
 	return result
 }
 
@@ -95,7 +95,7 @@ func (m *Manager) respondToRead(c *transaction, result *api.ReadResult) {
 		call.Respond(&api.Response{Result: result})
 	}
 	switch {
-	case c.isReadConfirmed:
+	case c.read.isConfirmed:
 		if service.ReserveResult(&m.leader, call, result, m, (*Manager).retryConfirmedRead) {
 			respond()
 		}

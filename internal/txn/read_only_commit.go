@@ -62,7 +62,7 @@ func (m *Manager) recordIfListed(c *transaction) (isListed bool) {
 	case c.call.GetRequest().GetCommit().AcceptsRecordRequest:
 		m.respond(c, &api.Response{RecordRequired: true})
 	default:
-		c.state = stateCommitting
+		c.setState(stateCommitting)
 		c.addObserver(m.takeCall(c))
 		m.proposeCommit(c, &logpb.TransactionRecord{Id: c.ID[:], Timestamp: m.Runtime.GetWallTime()})
 	}

@@ -17,9 +17,9 @@ type readPromotion struct {
 	lastUpgrader, lastHolder *transaction
 }
 
-// recordUpgrade follows the entry of c, which has read the key, into c.queue.
+// recordUpgrade follows the entry of c, which has read the key, into c.wait.queue.
 func (p *readPromotion) recordUpgrade(c *transaction) {
-	if previous := p.lastUpgrader; previous != nil && previous != c && previous.queue == c.queue {
+	if previous := p.lastUpgrader; previous != nil && previous != c && previous.wait.queue == c.wait.queue {
 		p.isActive = true
 	}
 	p.lastUpgrader = c

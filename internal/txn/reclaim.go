@@ -26,7 +26,7 @@ func (m *Manager) NewSuccessor() *Manager {
 func (m *Manager) HasPredecessor() bool { return m.export.predecessor != nil }
 
 // isCopied reports whether the exported chunks hold exactly the state of c.
-func (c *transaction) isCopied() bool { return !c.hasRecord() && c.copyState == copyCurrent }
+func (c *transaction) isCopied() bool { return !c.hasRecord() && c.export.copyState == copyCurrent }
 
 func (m *Manager) countCopiedContexts() (count int) {
 	for _, c := range m.transactions.Members() {
@@ -58,10 +58,9 @@ func (m *Manager) reclaimTransactions(chunkCount int) {
 		}
 		// These are the fields that importContext sets.
 		*c = transaction{
-			Owner: c.Owner, record: resolver.Record{ID: c.ID, Owner: c},
-			writes: c.writes, state: c.state, abortCause: c.abortCause, isIDListed: c.isIDListed, isInherited: true,
-			epoch: c.epoch, sequence: c.sequence, deadline: c.deadline, expiresWhenIdle: c.expiresWhenIdle, activityTime: c.activityTime - previous.sealTime,
+			Owner: c.Owner, state: c.state, handedOffState: c.handedOffState, isInherited: true, record: resolver.Record{ID: c.ID, Owner: c},
 		}
+		c.activityTime -= previous.sealTime
 		m.registerTransaction(c)
 	}
 }

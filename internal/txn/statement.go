@@ -71,7 +71,7 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 			return
 		}
 	}
-	hasProgress := c.uncheckedConditions != nil || c.addedRows != nil || c.largeCommit != nil
+	hasProgress := c.commit.uncheckedConditions != nil || c.commit.addedRows != nil || c.commit.large != nil
 	if hasProgress && (c.call == nil || !isSameCommit(c.call.GetRequest().GetCommit(), call.GetRequest().GetCommit())) {
 		m.discardCommitProgress(c)
 		c.releaseAddedRows()
@@ -137,7 +137,8 @@ func (m *Manager) admitTransaction(call Call, header *api.TransactionHeader) *tr
 		// A listing may have shown the lost context.
 		c.isIDListed = true
 	} else if m.hasEnded(c.ID) {
-		c.state, c.abortCause, c.deadline = stateAborted, api.AbortCause_ABORT_CAUSE_ROLLBACK, m.Loop.Now()
+		c.setState(stateAborted)
+		c.abortCause, c.deadline = api.AbortCause_ABORT_CAUSE_ROLLBACK, m.Loop.Now()
 	} else if m.hasStatementMarker(c.ID) {
 		m.abort(c, api.AbortCause_ABORT_CAUSE_CONTEXT_LOST)
 	}
@@ -177,7 +178,7 @@ func (m *Manager) executeStatement(c *transaction, statement *api.Statement) {
 	result := &api.ReadResult{}
 	if page := statement.Range; page != nil {
 		// The page's extent is known only after reading it.
-		result.Rows, result.ResumeKey = c.scan.page.GetRows()
+		result.Rows, result.ResumeKey = c.read.scan.page.GetRows()
 		if covered, ok := getPageLock(page, result.ResumeKey); ok && !m.acquireReadLock(c, covered) {
 			return
 		}

@@ -7,6 +7,10 @@ import (
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
+// woundDelay is how long an older transaction waits before it aborts a
+// younger holder. A holder that is not deadlocked usually ends sooner.
+const woundDelay = 25 * time.Millisecond
+
 // eagerWoundDuration is how long a partition with repeated deadlocks wounds without
 // woundDelay. Each period ends with one delayed wound, which costs 3% of it.
 const eagerWoundDuration = time.Second
@@ -32,13 +36,13 @@ func (h *woundHistory) recordDelayedWound(now time.Duration) {
 func (h *woundHistory) isEager(now time.Duration) bool { return now < h.eagerDeadline }
 
 func (m *Manager) scheduleWound(c *transaction, delay time.Duration) {
-	c.hasWoundTimer = true
+	c.wait.hasWoundTimer = true
 	m.Loop.After(delay, m.leader.SkipIfFrozen(func() {
-		c.hasWoundTimer = false
+		c.wait.hasWoundTimer = false
 		if !c.IsWaiting() {
 			return
 		}
-		if waitTime := m.Loop.Now() - c.waitStartTime; waitTime < woundDelay {
+		if waitTime := m.Loop.Now() - c.wait.startTime; waitTime < woundDelay {
 			m.scheduleWound(c, woundDelay-waitTime)
 			return
 		}
@@ -56,10 +60,10 @@ func (m *Manager) pauseWounds(c *transaction, pause time.Duration) {
 		m.scheduleWound(c, service.RetryInterval)
 		return
 	}
-	c.hasWoundTimer = true
-	waitStartTime := c.waitStartTime
+	c.wait.hasWoundTimer = true
+	waitStartTime := c.wait.startTime
 	m.Loop.After(service.RetryInterval, m.leader.SkipIfFrozen(func() {
-		if c.IsWaiting() && c.GetAwaitedLock().IsRange && c.waitStartTime == waitStartTime {
+		if c.IsWaiting() && c.GetAwaitedLock().IsRange && c.wait.startTime == waitStartTime {
 			m.pauseWounds(c, pause-service.RetryInterval)
 		} else {
 			m.scheduleWound(c, 0)

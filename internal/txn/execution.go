@@ -1,0 +1,102 @@
+package txn
+
+import (
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/base/eventloop"
+	"github.com/handoffdb/handoffdb/internal/base/metrics"
+)
+
+// takeCall removes and returns the executing request of c, if any.
+func (m *Manager) takeCall(c *transaction) Call {
+	call := c.call
+	c.call, c.read.scan, c.wait.queue = nil, nil, nil
+	m.discardCommitProgress(c)
+	m.locks.CancelWait(&c.Owner)
+	m.recordCallEnd(c)
+	if c.wait.hasStarted {
+		m.Metrics.Add(metrics.LockWaitMicroseconds, (m.Loop.Now() - c.wait.startTime).Microseconds())
+		c.wait.hasStarted = false
+	}
+	return call
+}
+
+func (m *Manager) respond(c *transaction, response *api.Response) {
+	if call := m.takeCall(c); call != nil {
+		call.Respond(response)
+	}
+}
+
+// runWoken retries the requests whose locks may have become free. Adds without a bound come
+// last: once pending, they could leave the next bounded one undecided, and stop the queue there.
+func (m *Manager) runWoken() {
+	var deferred []*transaction
+	for !m.leader.IsFrozen() {
+		switch owner := m.locks.PopWoken(); {
+		case owner != nil && owner.Value.awaitsUnboundedAdd():
+			deferred = append(deferred, owner.Value)
+		case owner != nil:
+			m.executeCall(owner.Value)
+		case len(deferred) > 0:
+			m.executeCall(deferred[0])
+			deferred = deferred[1:]
+		default:
+			return
+		}
+	}
+}
+
+// repeatCall executes the call of c again after delay, unless it has ended by then.
+func (m *Manager) repeatCall(c *transaction, delay time.Duration) {
+	m.Loop.After(delay, m.newRepetition(c))
+}
+
+// scheduleNextStep continues the call of c, which has read a step's bytes, as bulk work.
+func (m *Manager) scheduleNextStep(c *transaction) {
+	m.Loop.Schedule(eventloop.ClassBulk, m.newRepetition(c))
+}
+
+func (m *Manager) newRepetition(c *transaction) func() {
+	call := c.call
+	return m.leader.SkipIfFrozen(func() {
+		if c.call == call {
+			m.executeCall(c)
+		}
+	})
+}
+
+// executeCall runs c.call from its beginning, or continues a largeCommit. All steps before the first proposal
+// are idempotent, so a request that had to wait is simply run again.
+func (m *Manager) executeCall(c *transaction) {
+	defer m.recordChange(c)
+	if c.call == nil || c.isSpilling {
+		return
+	}
+	queue := c.wait.queue
+	// A request that has to queue has returned nothing under its own locks, so it gives them up.
+	// The steps of a large commit count as one execution.
+	if c.commit.large == nil {
+		c.KeepLocks()
+	}
+	switch body := c.call.GetRequest().Body.(type) {
+	case *api.Request_Statement:
+		m.executeStatement(c, body.Statement)
+	case *api.Request_Commit:
+		m.executeCommit(c, body.Commit)
+	case *api.Request_Read:
+		m.executeRead(c, body.Read)
+	}
+	if m.updateQueues(c, queue); !c.IsWaiting() {
+		return
+	}
+	if !c.wait.hasStarted {
+		c.wait.hasStarted, c.wait.startTime = true, m.Loop.Now()
+		m.Metrics.Increment(metrics.LockWaits)
+	}
+	if !c.wait.hasWoundTimer {
+		m.scheduleWound(c, woundDelay)
+	}
+	m.woundEagerly(c)
+	m.expediteBlockers(c)
+}

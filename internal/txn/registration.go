@@ -1,0 +1,148 @@
+package txn
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/base/eventloop"
+	"github.com/handoffdb/handoffdb/internal/txn/resolver"
+)
+
+// maxAbandonedAbortCount bounds a partition's aborted contexts of silent clients, which every
+// handoff copies. It exceeds a partition's share of 60,000 open transactions on 50.
+const maxAbandonedAbortCount = 2048
+
+func (m *Manager) addTransaction(id api.TransactionID, priority int64) *transaction {
+	c := newTransaction(id, priority)
+	m.registerTransaction(c)
+	return c
+}
+
+func (m *Manager) registerTransaction(c *transaction) {
+	c.timeline.phaseStartTime = m.Loop.Now()
+	m.transactionsByID[c.ID] = c
+	m.transactions.Add(c)
+	m.busyManagers.Add(m)
+	m.recordChange(c)
+}
+
+// openTransaction registers a context with the deadlines of header.
+func (m *Manager) openTransaction(header *api.TransactionHeader, epoch uint64) *transaction {
+	c := m.addTransaction(api.TransactionID(header.Id), header.Priority)
+	now := m.Loop.Now()
+	c.epoch, c.creationTime, c.activityTime = epoch, now, now
+	c.deadline, c.expiresWhenIdle = now+time.Duration(header.TimeoutMs)*time.Millisecond, header.ExpiresWhenIdle
+	return c
+}
+
+// recordChange must follow every change to what a handoff would hold for c. It
+// also updates the memory accounting.
+func (m *Manager) recordChange(c *transaction) {
+	if c.export.copyState != copyAbsent {
+		c.export.copyState = copyStale
+	}
+	byteCount := 0
+	if c.IsLinked() {
+		byteCount = transactionOverheadBytes + c.writes.GetBytes() + c.getTotalLockBytes()
+		if c.commit.large != nil {
+			byteCount += c.commit.large.writes.GetBytes()
+		}
+	}
+	m.addOwnBytes(byteCount - c.accountedBytes)
+	c.accountedBytes = byteCount
+	m.export.pacing.setChangedBytes(c, byteCount)
+	m.countRetainedRows()
+}
+
+func (m *Manager) addOwnBytes(delta int) {
+	m.ownBytes += delta
+	m.AddMemoryBytes(delta)
+}
+
+// removeTransaction releases everything that c holds.
+func (m *Manager) removeTransaction(c *transaction) {
+	m.releaseLocks(c)
+	delete(m.transactionsByID, c.ID)
+	if m.transactions.Remove(c); m.transactions.Len() == 0 {
+		m.busyManagers.Remove(m)
+	}
+	m.export.revokeCopy(c)
+	m.recordChange(c)
+	c.setState(stateRemoved)
+	m.respond(c, nil)
+}
+
+// discardTransaction removes a context that ends without a log entry.
+func (m *Manager) discardTransaction(c *transaction) {
+	m.removeTransaction(c)
+	m.markEnded(c.ID)
+}
+
+func (m *Manager) sweepTransactions() {
+	// A rollback overtakes a first statement for as long as that is queued, so the older
+	// generation stays until all requests that arrived during it have run.
+	now := m.Loop.Now()
+	queueDelay := max(m.Loop.GetClassDelay(eventloop.ClassStarted), m.Loop.GetClassDelay(eventloop.ClassNew), m.Loop.GetClassDelay(eventloop.ClassBulk))
+	if queueDelay < now-m.endedRotationTime {
+		m.ended[0], m.ended[1], m.endedRotationTime = nil, m.ended[0], now
+	}
+	var expired, abandoned []*transaction
+	var unresolved []*resolver.Record
+	for _, c := range m.transactions.Members() {
+		switch c.state {
+		case stateOpen, stateAborted:
+			if m.isExpired(c) {
+				expired = append(expired, c)
+			} else if c.state == stateAborted && m.isIdle(c) {
+				abandoned = append(abandoned, c)
+			}
+		case statePrepared:
+			unresolved = append(unresolved, &c.record)
+		}
+	}
+	expired = append(expired, m.selectExcessAborts(abandoned)...)
+	m.resolver.SweepPrepared(unresolved)
+	for _, c := range expired {
+		if c.state == stateAborted {
+			m.discardTransaction(c)
+		} else {
+			m.abort(c, api.AbortCause_ABORT_CAUSE_TIMEOUT)
+		}
+	}
+	m.runWoken()
+}
+
+// selectExcessAborts returns those of abandoned, the aborted contexts of silent clients, that
+// the partition has no room for. It keeps the latest.
+func (m *Manager) selectExcessAborts(abandoned []*transaction) []*transaction {
+	switch {
+	case m.GetMemoryBytes() > m.Settings.BufferBytes/2:
+		return abandoned
+	case len(abandoned) <= maxAbandonedAbortCount:
+		return nil
+	}
+	slices.SortStableFunc(abandoned, func(a, b *transaction) int { return cmp.Compare(b.activityTime, a.activityTime) })
+	return abandoned[maxAbandonedAbortCount:]
+}
+
+func (m *Manager) handleKeepAlive(call Call, keepAlive *api.KeepAlive) {
+	for _, id := range keepAlive.TransactionIds {
+		if len(id) != api.TransactionIDBytes {
+			continue
+		}
+		if c := m.transactionsByID[api.TransactionID(id)]; c != nil {
+			c.activityTime, c.timeline.client = m.Loop.Now(), cmp.Or(c.timeline.client, call.GetClient())
+			c.inputLag = cmp.Or(call.GetInputLag(), c.inputLag)
+			if c.state == stateAborted {
+				// The client may still be waiting elsewhere, and has yet to learn the cause.
+				c.deadline = max(c.deadline, m.Loop.Now()+api.IdleTimeout)
+			}
+			if c.export.copyState == copyCurrent {
+				c.export.copyState = copyAged
+			}
+		}
+	}
+	call.Respond(&api.Response{})
+}
