@@ -16,41 +16,41 @@ const contextsField = 1
 // chunkWriter encodes the contexts of one handoff chunk. Concatenated encodings decode as one
 // message, so it builds one context at a time.
 type chunkWriter struct {
-	manager *Manager
-	buffer  []byte
+	exporter *exporter
+	buffer   []byte
 	// overheadBytes is the memory that the contexts need beyond their encoding.
 	overheadBytes int
 	exported      *logpb.TransactionContext
 	singleTimers  *logpb.TransactionContexts
 }
 
-func newChunkWriter(manager *Manager, buffer []byte) *chunkWriter {
+func newChunkWriter(exporter *exporter, buffer []byte) *chunkWriter {
 	return &chunkWriter{
-		manager: manager, buffer: buffer, exported: &logpb.TransactionContext{Header: &api.TransactionHeader{}},
+		exporter: exporter, buffer: buffer, exported: &logpb.TransactionContext{Header: &api.TransactionHeader{}},
 		singleTimers: &logpb.TransactionContexts{Timers: []*logpb.ContextTimers{{}}},
 	}
 }
 
 func (w *chunkWriter) getBytes() int { return len(w.buffer) + w.overheadBytes }
 
-// writeContext exports what is uncopied of c. It reports false if the chunk has no room.
-func (w *chunkWriter) writeContext(c *transaction) (isCopied bool) {
-	m, timers := w.manager, w.singleTimers.Timers[0]
+// writeTransaction exports what is uncopied of c. It reports false if the chunk has no room.
+func (w *chunkWriter) writeTransaction(c *transaction) (isCopied bool) {
+	e, timers := w.exporter, w.singleTimers.Timers[0]
 	switch {
 	case c.hasRecord():
-		m.export.revokeCopy(c)
+		e.revokeCopy(c)
 		return true
 	case c.getUncopiedBytes() == 0:
 		return true
-	case w.getBytes() >= m.Settings.BulkBytes:
+	case w.getBytes() >= e.leader.Settings.BulkBytes:
 		return false
 	}
-	timers.Id, timers.TimeoutMs = c.ID[:], uint32(max(c.deadline-m.Loop.Now(), 0).Milliseconds())
-	timers.IdleMs = uint32(m.getIdleDuration(c).Milliseconds())
+	timers.Id, timers.TimeoutMs = c.ID[:], uint32(max(c.deadline-e.leader.Loop.Now(), 0).Milliseconds())
+	timers.IdleMs = uint32(e.clients.getIdleDuration(c).Milliseconds())
 	if c.export.copyState == copyAged {
 		w.buffer = api.MustAppend(w.buffer, w.singleTimers)
 	} else {
-		packed := exportContext(c, timers, w.exported)
+		packed := exportTransaction(c, timers, w.exported)
 		w.buffer = protowire.AppendTag(w.buffer, contextsField, protowire.BytesType)
 		w.buffer = protowire.AppendVarint(w.buffer, uint64(w.exported.SizeVT()+len(packed)))
 		w.buffer = append(api.MustAppend(w.buffer, w.exported), packed...)
@@ -62,10 +62,10 @@ func (w *chunkWriter) writeContext(c *transaction) (isCopied bool) {
 
 // writeUnchanged continues the pass over the contexts that exportPacing does not hold.
 func (w *chunkWriter) writeUnchanged() (isComplete bool) {
-	export, transactions := &w.manager.export, w.manager.transactions.Members()
+	export, transactions := w.exporter, w.exporter.transactions.Members()
 	for range transactions {
 		export.nextIndex %= len(transactions)
-		if c := transactions[export.nextIndex]; c.export.changedBytes == 0 && !w.writeContext(c) {
+		if c := transactions[export.nextIndex]; c.export.changedBytes == 0 && !w.writeTransaction(c) {
 			return false
 		}
 		export.nextIndex++
@@ -75,9 +75,9 @@ func (w *chunkWriter) writeUnchanged() (isComplete bool) {
 
 // writeChanged exports the contexts that exportPacing holds, while the chunk has room.
 func (w *chunkWriter) writeChanged() {
-	pacing := &w.manager.export.pacing
+	pacing := &w.exporter.pacing
 	for _, c := range pacing.changed {
-		if c.export.changedBytes > 0 && !w.writeContext(c) {
+		if c.export.changedBytes > 0 && !w.writeTransaction(c) {
 			break
 		}
 		pacing.setChangedBytes(c, 0)

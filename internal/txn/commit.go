@@ -8,6 +8,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
+	"github.com/handoffdb/handoffdb/internal/txn/lock"
 	"github.com/handoffdb/handoffdb/internal/txn/writeset"
 )
 
@@ -74,7 +75,7 @@ func (m *Manager) decideCommit(c *transaction, commit *api.Commit) bool {
 	if countOperations(commit) > m.getStepOperationCount() {
 		return m.decideLargeCommit(c, commit)
 	}
-	adds := m.combineAdds(commit)
+	adds := combineAdds(commit)
 	if !m.loadAddedRows(c, adds) {
 		return false
 	}
@@ -82,15 +83,15 @@ func (m *Manager) decideCommit(c *transaction, commit *api.Commit) bool {
 	if !hasLocks || !m.checkCommitBarriers(c) || !m.checkConditions(c, commit) {
 		return false
 	}
-	areDecided, areAdmitted := m.checkAdds(c, adds)
+	areDecided, areAdmitted := m.escrow.checkAdds(c, adds)
 	if !areDecided {
 		return false
 	}
-	if failure := m.evaluateCommit(c, commit, areAdmitted); failure != nil {
+	if failure := m.rows.evaluateCommit(c, commit, areAdmitted); failure != nil {
 		m.logOutcome(c, failure)
 		return false
 	}
-	m.reserveAdds(c, adds, len(commit.Participants) > 1)
+	m.escrow.reserveAdds(c, adds, len(commit.Participants) > 1)
 	return true
 }
 
@@ -118,7 +119,7 @@ func (m *Manager) proposePrepare(c *transaction, record *logpb.TransactionRecord
 	m.leader.Propose(&logpb.Command{Body: &logpb.Command_Prepare{Prepare: record}}, func(storage.Effects) {
 		m.Metrics.Increment(metrics.Prepares)
 		c.setState(statePrepared)
-		m.recordEnd(c, api.TransactionState_TRANSACTION_STATE_PREPARED)
+		m.phases.recordEnd(c, api.TransactionState_TRANSACTION_STATE_PREPARED)
 		observers := c.record.Observers
 		c.record.Observers = nil
 		for _, call := range observers {
@@ -126,7 +127,7 @@ func (m *Manager) proposePrepare(c *transaction, record *logpb.TransactionRecord
 		}
 		if !m.leader.IsFrozen() {
 			m.resolver.ContinueAfterPrepare(&c.record)
-			m.woundAfterPrepare(c)
+			m.wounder.woundAfterPrepare(c)
 		}
 	})
 }
@@ -175,7 +176,7 @@ func (m *Manager) abort(c *transaction, cause api.AbortCause) {
 		return
 	}
 	m.countAbort(cause)
-	m.recordEnd(c, api.TransactionState_TRANSACTION_STATE_ABORTED)
+	m.phases.recordEnd(c, api.TransactionState_TRANSACTION_STATE_ABORTED)
 	m.releaseLocks(c)
 	c.setState(stateAborted)
 	c.abortCause, c.writes = cause, writeset.Set{}
@@ -224,8 +225,8 @@ func (m *Manager) logOutcome(c *transaction, outcome *api.Outcome) {
 
 // removeFinishedTransaction removes c after its outcome is applied.
 func (m *Manager) removeFinishedTransaction(c *transaction, outcome *api.Outcome) {
-	m.released = slices.DeleteFunc(m.released, func(released *transaction) bool { return released == c })
-	m.recordEnd(c, outcome.State)
+	m.rows.released = slices.DeleteFunc(m.rows.released, func(released *transaction) bool { return released == c })
+	m.phases.recordEnd(c, outcome.State)
 	m.removeTransaction(c)
 	for _, call := range c.record.Observers {
 		call.Respond(&api.Response{Outcome: m.resolver.AddAbortReceipt(call, c.ID, outcome)})
@@ -275,4 +276,27 @@ func (m *Manager) checkCommittedOutcome(c *transaction, outcome *api.Outcome) er
 		return fmt.Errorf("participants %v are unknown", unknownIDs)
 	}
 	return nil
+}
+
+// lockCommit acquires the locks of commit's conditions and mutations. adds is the result
+// of combineAdds.
+func (m *Manager) lockCommit(c *transaction, commit *api.Commit, adds writeset.Set) bool {
+	for index := range countOperations(commit) {
+		if !m.lockOperation(c, commit, adds, index) {
+			return false
+		}
+	}
+	return true
+}
+
+// lockOperation is lockCommit for one operation. index counts the mutations, and then the conditions.
+func (m *Manager) lockOperation(c *transaction, commit *api.Commit, adds writeset.Set, index int) bool {
+	if index >= len(commit.Mutations) {
+		return m.acquireLock(c, lock.Lock{Key: commit.Conditions[index-len(commit.Mutations)].Key, Mode: lock.Shared})
+	}
+	mutation, mode := commit.Mutations[index], lock.Exclusive
+	if isAdd(mutation) && isAdd(adds.Get(mutation.Key)) && !m.rows.hasIntent(c, mutation.Key) {
+		mode = lock.Increment
+	}
+	return m.acquireLock(c, lock.Lock{Key: mutation.Key, Mode: mode})
 }

@@ -29,7 +29,7 @@ func (m *Manager) checkConditions(c *transaction, commit *api.Commit) bool {
 				m.prefetchConditions(c)
 				return false
 			}
-			value = m.readKey(c, condition.Key)
+			value = m.rows.readKey(c, condition.Key)
 		}
 		if !isSatisfied(condition, value) {
 			m.logOutcome(c, newKeyAbort(api.AbortCause_ABORT_CAUSE_CONDITION_FAILED, condition.Key))

@@ -54,13 +54,13 @@ func (k *contendedKeys) rotateIfDue(now time.Duration) {
 }
 
 // flushContention moves the counts of all queues to the loop's contendedKeys.
-func (m *Manager) flushContention() {
-	if len(m.queuesByKey) == 0 {
+func (k *keyQueues) flushContention() {
+	if len(k.queuesByKey) == 0 {
 		return
 	}
-	m.contendedKeys.rotateIfDue(m.Loop.Now())
-	current := m.contendedKeys.generations[0]
-	for key, queue := range m.queuesByKey {
+	k.contendedKeys.rotateIfDue(k.leader.Loop.Now())
+	current := k.contendedKeys.generations[0]
+	for key, queue := range k.queuesByKey {
 		counts := queue.contention
 		if queue.contention = (keyContention{}); !counts.hasEvent {
 			continue
@@ -68,7 +68,7 @@ func (m *Manager) flushContention() {
 		if current[key] == nil {
 			current[key] = &api.ContendedKey{Key: queue.key}
 		}
-		current[key].PartitionId = m.id
+		current[key].PartitionId = k.leader.PartitionID
 		current[key].AddCounts(&api.ContendedKey{
 			WaitCount: counts.waitCount, WaitUs: counts.waitTime.Microseconds(), RefusalCount: counts.refusalCount,
 			TurnCount: counts.turnCount, TurnUs: counts.turnTime.Microseconds(), PeriodUs: (counts.lastTime - counts.firstTime).Microseconds(),
@@ -79,7 +79,7 @@ func (m *Manager) flushContention() {
 		for _, key := range api.MergeContendedKeys(slices.Collect(maps.Values(current)), api.MaxDiagnosticsLimit) {
 			kept[string(key.Key)] = key
 		}
-		m.contendedKeys.generations[0] = kept
+		k.contendedKeys.generations[0] = kept
 	}
 }
 

@@ -22,7 +22,7 @@ func TestDiagnosticsStayBoundedAndKeepLongestWait(t *testing.T) {
 	contend("longest", slowDuration)
 	for index := range keyCount {
 		contend(fmt.Sprint("key", index), time.Millisecond)
-		f.manager.flushContention()
+		f.manager.queues.flushContention()
 		if count := len(f.resources.contendedKeys.generations[0]); count >= maxContendedKeyCount {
 			t.Fatalf("the loop remembers %d keys, expected fewer than %d", count, maxContendedKeyCount)
 		}

@@ -11,16 +11,6 @@ import (
 // minListedIdleTime is the idle time from which a lock holder is listed without a waiter.
 const minListedIdleTime = time.Second
 
-// listBlockers returns up to maxBlockerCount holders that c waits for.
-func (m *Manager) listBlockers(c *transaction) (blockers []*transaction) {
-	for holder := range m.locks.ListBlockers(&c.Owner) {
-		if blockers = append(blockers, holder.Value); len(blockers) == maxBlockerCount {
-			break
-		}
-	}
-	return slices.Compact(blockers)
-}
-
 func (m *Manager) describeTransaction(c *transaction) *api.TransactionInfo {
 	t, now := &c.timeline, m.Loop.Now()
 	info := &api.TransactionInfo{
@@ -36,7 +26,7 @@ func (m *Manager) describeTransaction(c *transaction) *api.TransactionInfo {
 	if t.hasBlocked() {
 		info.BlockedCount, info.BlockedKey, info.BlockingUs = t.details.blockedCount, t.details.blockedKey, (now - t.details.firstBlockTime).Microseconds()
 	}
-	for _, blocker := range m.listBlockers(c) {
+	for _, blocker := range m.phases.listBlockers(c) {
 		info.BlockerIds = append(info.BlockerIds, m.listID(blocker))
 	}
 	return info
@@ -77,7 +67,7 @@ func (r *Resources) CollectDiagnostics(managers []*Manager, limit int) *api.Diag
 	// Many idle transactions must not displace the few that others have waited for.
 	var waiters, blockingHolders, otherHolders rankedTransactions
 	for _, m := range managers {
-		m.flushContention()
+		m.queues.flushContention()
 		for _, c := range m.transactions.Members() {
 			switch t := &c.timeline; {
 			case t.phase == phaseLockWait:
@@ -97,7 +87,7 @@ func (r *Resources) CollectDiagnostics(managers []*Manager, limit int) *api.Diag
 	holders = holders[:min(limit, len(holders))]
 	for _, waiter := range waiters {
 		diagnostics.Waiters = append(diagnostics.Waiters, waiter.manager.describeTransaction(waiter.transaction))
-		if blockers := waiter.manager.listBlockers(waiter.transaction); len(blockers) > 0 {
+		if blockers := waiter.manager.phases.listBlockers(waiter.transaction); len(blockers) > 0 {
 			if holder := (managedTransaction{blockers[0], waiter.manager}); !slices.Contains(holders, holder) {
 				holders = append(holders, holder)
 			}

@@ -36,8 +36,8 @@ type DiskShortage struct {
 // writes and mutations needs space that the partition lacks. It also reports true if it
 // has delayed them.
 func (m *Manager) refuseIfDiskFull(c *transaction, mutations []*api.Mutation) (isRefused bool) {
-	refusal := m.checkDiskSpace(c.writes.List(), mutations)
-	if refusal == nil && c.call != nil && c.writes.GetBytes()+len(mutations) > 0 && m.hasDeleteBacklog() && hasOnlyDeletes(c.writes.List(), mutations) {
+	refusal := m.disk.checkDiskSpace(c.writes.List(), mutations)
+	if refusal == nil && c.call != nil && c.writes.GetBytes()+len(mutations) > 0 && m.disk.hasDeleteBacklog() && hasOnlyDeletes(c.writes.List(), mutations) {
 		m.delayDeletes(c)
 		return true
 	}
@@ -45,13 +45,6 @@ func (m *Manager) refuseIfDiskFull(c *transaction, mutations []*api.Mutation) (i
 		m.takeCall(c).Respond(refusal)
 	}
 	return refusal != nil
-}
-
-// hasDeleteBacklog reports whether further deletes would take the space that earlier ones need on
-// a full disk. The log keeps all unflushed deletes, and spilled ones free nothing before their promotion.
-func (m *Manager) hasDeleteBacklog() bool {
-	shortage := m.getDiskShortage()
-	return shortage.IsBacklogged || shortage.State != api.DiskState_DISK_STATE_NORMAL && m.partition.Intents.CountUnresolvedOwners() >= minFullDiskBacklogOwnerCount
 }
 
 // delayDeletes repeats the call of c, or refuses it at its lock deadline.
@@ -74,9 +67,9 @@ func (m *Manager) delayDeletes(c *transaction) {
 // Invariant: spills leave half of the reserve to the flushes and compactions that end their
 // transactions. A spilled delete takes space, and frees none before its promotion.
 func (m *Manager) checkSpillSpace(c *transaction, byteCount int) bool {
-	refusal := m.checkDiskSpace(c.writes.List(), nil)
-	if shortage := m.getDiskShortage(); refusal == nil && shortage.State == api.DiskState_DISK_STATE_EXHAUSTED && m.sumSpilledBytes()+byteCount > maxExhaustedSpillBytes {
-		refusal = m.newDiskFullResponse(shortage, "accepts deletes only in smaller transactions until space is freed")
+	refusal := m.disk.checkDiskSpace(c.writes.List(), nil)
+	if shortage := m.disk.getDiskShortage(); refusal == nil && shortage.State == api.DiskState_DISK_STATE_EXHAUSTED && m.sumSpilledBytes()+byteCount > maxExhaustedSpillBytes {
+		refusal = m.disk.newDiskFullResponse(shortage, "accepts deletes only in smaller transactions until space is freed")
 	}
 	if refusal == nil {
 		return true
@@ -113,32 +106,45 @@ func (r *Resources) sumSpilledBytes() (byteCount int) {
 	return byteCount
 }
 
+// diskGate decides which writes a partition with too little disk space admits.
+type diskGate struct {
+	leader *service.Leadership
+	load   LoadView
+}
+
+// hasDeleteBacklog reports whether further deletes would take the space that earlier ones need on
+// a full disk. The log keeps all unflushed deletes, and spilled ones free nothing before their promotion.
+func (g *diskGate) hasDeleteBacklog() bool {
+	shortage := g.getDiskShortage()
+	return shortage.IsBacklogged || shortage.State != api.DiskState_DISK_STATE_NORMAL && g.leader.Partition.Intents.CountUnresolvedOwners() >= minFullDiskBacklogOwnerCount
+}
+
 // getDiskShortage exempts the small writes of the metadata partition, so that nodes can be added.
-func (m *Manager) getDiskShortage() DiskShortage {
-	if m.id == api.MetadataPartitionID {
+func (g *diskGate) getDiskShortage() DiskShortage {
+	if g.leader.PartitionID == api.MetadataPartitionID {
 		return DiskShortage{}
 	}
-	return m.load.GetDiskShortage()
+	return g.load.GetDiskShortage()
 }
 
 // checkDiskSpace returns the refusal of a request with these writes, or nil.
 //
 // Deletes are admitted, since they free space. While a snapshot is open they first copy
 // their rows, for which they may use only half of the reserve.
-func (m *Manager) checkDiskSpace(buffered, mutations []*api.Mutation) *api.Response {
-	shortage := m.getDiskShortage()
+func (g *diskGate) checkDiskSpace(buffered, mutations []*api.Mutation) *api.Response {
+	shortage := g.getDiskShortage()
 	if shortage.State == api.DiskState_DISK_STATE_NORMAL {
 		return nil
 	}
 	remedy := "accepts only reads and deletes until space is freed"
 	if hasOnlyDeletes(buffered, mutations) {
 		hasDeletes := len(buffered)+len(mutations) > 0
-		if !hasDeletes || len(m.partition.State.Pins) == 0 || shortage.State != api.DiskState_DISK_STATE_EXHAUSTED {
+		if !hasDeletes || len(g.leader.Partition.State.Pins) == 0 || shortage.State != api.DiskState_DISK_STATE_EXHAUSTED {
 			return nil
 		}
 		remedy = "accepts deletes only while no snapshot or scan is open"
 	}
-	return m.newDiskFullResponse(shortage, remedy)
+	return g.newDiskFullResponse(shortage, remedy)
 }
 
 func hasOnlyDeletes(buffered, mutations []*api.Mutation) bool {
@@ -146,11 +152,11 @@ func hasOnlyDeletes(buffered, mutations []*api.Mutation) bool {
 	return !slices.ContainsFunc(buffered, needsSpace) && !slices.ContainsFunc(mutations, needsSpace)
 }
 
-func (m *Manager) newDiskFullResponse(shortage DiskShortage, remedy string) *api.Response {
+func (g *diskGate) newDiskFullResponse(shortage DiskShortage, remedy string) *api.Response {
 	if shortage.IsTemporary {
-		return m.leader.NewShedResponse("the leader's disk is full, and another node is taking over", service.MinRetryDelay)
+		return g.leader.NewShedResponse("the leader's disk is full, and another node is taking over", service.MinRetryDelay)
 	}
-	response := m.leader.NewShedResponse(fmt.Sprintf("node %d has too little disk space, so partition %d %s", shortage.NodeID, m.id, remedy), diskFullRetryDelay)
+	response := g.leader.NewShedResponse(fmt.Sprintf("node %d has too little disk space, so partition %d %s", shortage.NodeID, g.leader.PartitionID, remedy), diskFullRetryDelay)
 	response.Error.DiskFull = true
 	return response
 }

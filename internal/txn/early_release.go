@@ -18,25 +18,15 @@ const maxEarlyReleaseCount = 16
 // log. Shared and range requests still wait for the apply.
 func (m *Manager) releaseEarly(c *transaction) {
 	writes := c.writes.List()
-	if !c.HasDependents() || c.spilledBytes > 0 || max(len(writes), len(m.released)) >= maxEarlyReleaseCount || slices.ContainsFunc(writes, isAdd) {
+	if !c.HasDependents() || c.spilledBytes > 0 || max(len(writes), len(m.rows.released)) >= maxEarlyReleaseCount || slices.ContainsFunc(writes, isAdd) {
 		return
 	}
 	m.Metrics.Increment(metrics.EarlyReleases)
-	m.released = append(m.released, c)
+	m.rows.released = append(m.rows.released, c)
 	m.locks.ReplaceByExternal(&c.Owner, func(requested lock.Lock) bool {
 		isWriter := !requested.IsRange && requested.Mode != lock.Shared
 		return !isWriter && slices.ContainsFunc(writes, func(write *api.Mutation) bool { return requested.ContainsKey(write.Key) })
 	})
-}
-
-// findReleasedWrite returns the committed, unapplied write of key, or nil.
-func (m *Manager) findReleasedWrite(key []byte) *api.Mutation {
-	for _, c := range m.released {
-		if write := c.writes.Get(key); write != nil {
-			return write
-		}
-	}
-	return nil
 }
 
 // expediteOutcome is called when a request begins to wait for c, since the replica defers
@@ -50,9 +40,9 @@ func (m *Manager) expediteOutcome(c *transaction) {
 // expediteBlockers ends the wait of c for holders that have committed, as if it had begun
 // before their outcomes were proposed.
 func (m *Manager) expediteBlockers(c *transaction) {
-	for _, blocker := range m.listWoundCandidates(c) {
+	for _, blocker := range m.wounder.listWoundCandidates(c) {
 		m.expediteOutcome(blocker)
-		if blocker.isCommitted && !slices.Contains(m.released, blocker) {
+		if blocker.isCommitted && !slices.Contains(m.rows.released, blocker) {
 			m.releaseEarly(blocker)
 		}
 	}

@@ -18,10 +18,10 @@ func TestEndedTransactionsAreForgottenDuringLastingBacklog(t *testing.T) {
 	for range sweepCount {
 		scheduleCallback()
 		f.resources.Loop.RunTurn()
-		f.manager.markEnded(api.TransactionID(f.begin().header.Id))
+		f.manager.ended.addID(api.TransactionID(f.begin().header.Id))
 		f.manager.sweepTransactions()
 	}
-	if actual := len(f.manager.ended[0]) + len(f.manager.ended[1]); actual > maxEndedCount {
+	if actual := f.manager.ended.countIDs(); actual > maxEndedCount {
 		t.Errorf("the manager remembers %d ended transactions, expected at most %d", actual, maxEndedCount)
 	}
 }

@@ -17,9 +17,11 @@ import (
 // locks, and before that only during the call of a largeCommit. A handoff or a split therefore
 // has none to export, and a new leader finds them all in the prepare records.
 
-// escrowState holds the pending Adds of a partition, and the commits that they leave undecided.
-type escrowState struct {
+// pendingAdds holds the pending Adds of a partition, and the commits that they leave undecided.
+type pendingAdds struct {
 	escrow.Table
+	locks *lock.Table[*transaction]
+	rows  *rowView
 	// waiters holds those commits by key. It may also hold some that no longer wait.
 	waiters map[string][]escrowWaiter
 }
@@ -45,16 +47,16 @@ func (c *transaction) awaitsUnboundedAdd() bool {
 
 // combineAdds returns, for each key that commit adds to, one Add with the effect of all.
 // It holds a put instead for a key that needs the exclusive lock.
-func (m *Manager) combineAdds(commit *api.Commit) (adds writeset.Set) {
+func combineAdds(commit *api.Commit) (adds writeset.Set) {
 	for _, mutation := range commit.Mutations {
-		m.combineAdd(&adds, mutation)
+		combineAdd(&adds, mutation)
 	}
 	excludeOtherOperations(&adds, commit)
 	return adds
 }
 
 // combineAdd adds mutation to adds, if it is an Add.
-func (m *Manager) combineAdd(adds *writeset.Set, mutation *api.Mutation) {
+func combineAdd(adds *writeset.Set, mutation *api.Mutation) {
 	if !isAdd(mutation) {
 		return
 	}
@@ -93,27 +95,21 @@ func isReservable(add *api.Mutation) bool {
 	return canSucceed
 }
 
-// hasIntent reports whether an Add of c to key would follow a write that is not
-// in the rows. Applying it would promote all such writes at once, however many there are.
-func (m *Manager) hasIntent(c *transaction, key []byte) bool {
-	return m.partition.Intents.HasUnresolvedKey(key) || c.spilledBytes > 0 && m.partition.Intents.HasKey(m.partition.Intents.GetOwner(c.ID[:]), key)
-}
-
 // checkAdds reports whether each of adds has the same result however the pending Adds end.
 // That is then its result on the applied value. Otherwise c, which holds the keys' locks, waits.
 // areAdmitted is set if all succeed beside pending Adds, and so need no evaluation.
-func (m *Manager) checkAdds(c *transaction, adds writeset.Set) (areDecided, areAdmitted bool) {
+func (p *pendingAdds) checkAdds(c *transaction, adds writeset.Set) (areDecided, areAdmitted bool) {
 	readBytes, admittedCount := 0, 0
 	for _, add := range adds.List() {
 		// Beyond MaxAddedBytes, evaluateCommit fails before it reaches the remaining keys.
-		if !m.escrow.HasReservations(add.Key) || readBytes > api.MaxAddedBytes {
+		if !p.HasReservations(add.Key) || readBytes > api.MaxAddedBytes {
 			continue
 		}
-		value := m.readKey(c, add.Key)
+		value := p.rows.readKey(c, add.Key)
 		readBytes += len(value.Value)
-		switch m.checkAdd(add, value) {
+		switch p.checkAdd(add, value) {
 		case escrow.Undecided:
-			m.waitForPendingAdds(c, add)
+			p.waitForPendingAdds(c, add)
 			return false, false
 		case escrow.Admitted:
 			admittedCount++
@@ -122,89 +118,82 @@ func (m *Manager) checkAdds(c *transaction, adds writeset.Set) (areDecided, areA
 	return true, admittedCount == len(adds.List()) && readBytes <= api.MaxAddedBytes
 }
 
-func (m *Manager) checkAdd(add *api.Mutation, value *api.Value) escrow.Verdict {
+func (p *pendingAdds) checkAdd(add *api.Mutation, value *api.Value) escrow.Verdict {
 	balance, _, _ := parseBalance(value)
 	addition, _ := escrow.NewAddition(add)
-	return m.escrow.Check(add.Key, balance, addition)
+	return p.Check(add.Key, balance, addition)
 }
 
 // waitForPendingAdds queues c for the exclusive lock, which the pending Adds deny it. Younger
 // Adds then cannot starve it, and wounds break its deadlocks. It gives up its credit lock,
 // or two such waiters would block each other. Once woken, it asks for that lock again.
-func (m *Manager) waitForPendingAdds(c *transaction, add *api.Mutation) {
+func (p *pendingAdds) waitForPendingAdds(c *transaction, add *api.Mutation) {
 	c.commit.uncheckedConditions = nil
-	m.locks.ReleaseKey(&c.Owner, add.Key)
-	m.locks.Acquire(&c.Owner, lock.Lock{Key: add.Key, Mode: lock.Exclusive})
-	if m.escrow.waiters == nil {
-		m.escrow.waiters = map[string][]escrowWaiter{}
+	p.locks.ReleaseKey(&c.Owner, add.Key)
+	p.locks.Acquire(&c.Owner, lock.Lock{Key: add.Key, Mode: lock.Exclusive})
+	if p.waiters == nil {
+		p.waiters = map[string][]escrowWaiter{}
 	}
 	isObsolete := func(waiter escrowWaiter) bool { return waiter.transaction == c || !waiter.transaction.IsWaiting() }
 	key := string(add.Key)
-	m.escrow.waiters[key] = append(slices.DeleteFunc(m.escrow.waiters[key], isObsolete), escrowWaiter{c, add})
+	p.waiters[key] = append(slices.DeleteFunc(p.waiters[key], isObsolete), escrowWaiter{c, add})
 }
 
 // wakeDecidedWaiters wakes the commits whose Add to key no longer depends on a pending one.
 // The lock table would keep them waiting until all have ended.
-func (m *Manager) wakeDecidedWaiters(key string) {
-	waiters := m.escrow.waiters[key]
+func (p *pendingAdds) wakeDecidedWaiters(key string) {
+	waiters := p.waiters[key]
 	if len(waiters) == 0 {
 		return
 	}
-	value := m.readKey(&transaction{}, waiters[0].add.Key)
-	m.escrow.waiters[key] = slices.DeleteFunc(waiters, func(waiter escrowWaiter) bool {
-		isDecided := m.checkAdd(waiter.add, value) != escrow.Undecided
+	value := p.rows.readKey(&transaction{}, waiters[0].add.Key)
+	p.waiters[key] = slices.DeleteFunc(waiters, func(waiter escrowWaiter) bool {
+		isDecided := p.checkAdd(waiter.add, value) != escrow.Undecided
 		if isDecided {
-			m.locks.Wake(&waiter.transaction.Owner)
+			p.locks.Wake(&waiter.transaction.Owner)
 		}
 		return isDecided
 	})
-	if len(m.escrow.waiters[key]) == 0 {
-		delete(m.escrow.waiters, key)
+	if len(p.waiters[key]) == 0 {
+		delete(p.waiters, key)
 	}
 }
 
 // reserveAdds makes the adds pending for which c has only the credit lock. If no other Add
 // can commit earlier, the result that evaluateCommit has put into c.writes is final, and the
 // replicas need not read the row. Otherwise the Add itself is logged.
-func (m *Manager) reserveAdds(c *transaction, adds writeset.Set, isPrepare bool) {
+func (p *pendingAdds) reserveAdds(c *transaction, adds writeset.Set, isPrepare bool) {
 	for _, add := range adds.List() {
-		if m.locks.GetMode(&c.Owner, add.Key) != lock.Increment || !isAdd(add) {
+		if p.locks.GetMode(&c.Owner, add.Key) != lock.Increment || !isAdd(add) {
 			continue
 		}
-		if isPrepare || m.escrow.HasReservations(add.Key) {
+		if isPrepare || p.HasReservations(add.Key) {
 			c.writes.Put(add)
 		}
-		m.reserveAdd(c, add)
+		p.reserveAdd(c, add)
 	}
 }
 
-func (m *Manager) reserveAdd(c *transaction, add *api.Mutation) {
+func (p *pendingAdds) reserveAdd(c *transaction, add *api.Mutation) {
 	reservation := &escrow.Reservation{}
 	addition, _ := escrow.NewAddition(add)
-	m.escrow.Reserve(reservation, add.Key, addition)
+	p.Reserve(reservation, add.Key, addition)
 	c.commit.reservations = append(c.commit.reservations, reservation)
 }
 
 // restoreReservations reserves the Adds among the writes of a prepare record.
-func (m *Manager) restoreReservations(c *transaction, writes []*api.Mutation) {
+func (p *pendingAdds) restoreReservations(c *transaction, writes []*api.Mutation) {
 	for _, write := range writes {
 		if isAdd(write) {
-			m.reserveAdd(c, write)
+			p.reserveAdd(c, write)
 		}
 	}
 }
 
-// releaseLocks drops the locks and reservations of c, which has aborted or been applied.
-func (m *Manager) releaseLocks(c *transaction) {
-	m.locks.ReleaseAll(&c.Owner)
-	m.releaseReservations(c)
-	c.releaseAddedRows()
-}
-
-func (m *Manager) releaseReservations(c *transaction) {
+func (p *pendingAdds) releaseReservations(c *transaction) {
 	for _, reservation := range c.commit.reservations {
-		m.escrow.Release(reservation)
-		m.wakeDecidedWaiters(reservation.GetKey())
+		p.Release(reservation)
+		p.wakeDecidedWaiters(reservation.GetKey())
 	}
 	c.commit.reservations = nil
 }

@@ -1,11 +1,13 @@
 package txn
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/txn/lock"
 )
 
 // takeCall removes and returns the executing request of c, if any.
@@ -14,7 +16,7 @@ func (m *Manager) takeCall(c *transaction) Call {
 	c.call, c.read.scan, c.wait.queue = nil, nil, nil
 	m.discardCommitProgress(c)
 	m.locks.CancelWait(&c.Owner)
-	m.recordCallEnd(c)
+	m.phases.recordCallEnd(c)
 	if c.wait.hasStarted {
 		m.Metrics.Add(metrics.LockWaitMicroseconds, (m.Loop.Now() - c.wait.startTime).Microseconds())
 		c.wait.hasStarted = false
@@ -85,7 +87,7 @@ func (m *Manager) executeCall(c *transaction) {
 	case *api.Request_Commit:
 		m.executeCommit(c, body.Commit)
 	case *api.Request_Read:
-		m.executeRead(c, body.Read)
+		m.reader.executeRead(c, body.Read)
 	}
 	if m.updateQueues(c, queue); !c.IsWaiting() {
 		return
@@ -95,8 +97,36 @@ func (m *Manager) executeCall(c *transaction) {
 		m.Metrics.Increment(metrics.LockWaits)
 	}
 	if !c.wait.hasWoundTimer {
-		m.scheduleWound(c, woundDelay)
+		m.wounder.scheduleWound(c, woundDelay)
 	}
-	m.woundEagerly(c)
+	m.wounder.woundEagerly(c)
 	m.expediteBlockers(c)
+}
+
+// updateQueues follows each execution of the call of c, which had waited in previous if that
+// is not nil. It may abort c and other waiters.
+func (m *Manager) updateQueues(c *transaction, previous *keyQueue) {
+	m.phases.recordExecution(c)
+	if c.wait.queue = nil; c.IsWaiting() && c.IsLinked() {
+		lockCount := c.GetLockCount()
+		if m.locks.ReleaseTentative(&c.Owner); c.GetLockCount() < lockCount {
+			m.discardEvaluation(c)
+		}
+		switch awaited := c.GetAwaitedLock(); {
+		case awaited.IsRange:
+		case previous != nil && bytes.Equal(previous.key, awaited.Key):
+			c.wait.queue, previous = previous, nil
+		default:
+			if c.wait.queue = m.queues.joinQueue(awaited.Key); m.locks.GetMode(&c.Owner, awaited.Key) == lock.Shared {
+				c.wait.queue.promotion.recordUpgrade(c)
+			}
+			m.queues.limitWait(c)
+		}
+		if c.IsWaiting() {
+			m.watchLockDeadline(c)
+		}
+	}
+	if previous != nil {
+		m.queues.recordGrant(c, previous)
+	}
 }

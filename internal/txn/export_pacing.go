@@ -11,8 +11,8 @@ import (
 const (
 	// changeLimitDivisor divides Settings.StepBytes into the limit of one changeClass.
 	changeLimitDivisor = 8
-	// maxSmallContextBytes exceeds the context of a payment.
-	maxSmallContextBytes = 4 << 10
+	// maxSmallTransactionBytes exceeds the context of a payment.
+	maxSmallTransactionBytes = 4 << 10
 )
 
 // changeClass separates the limits of changed contexts, so that large transactions do not
@@ -20,9 +20,9 @@ const (
 type changeClass uint8
 
 const (
-	changeOfNewContext changeClass = iota
-	changeOfSmallContext
-	changeOfLargeContext
+	changeOfNewTransaction changeClass = iota
+	changeOfSmallTransaction
+	changeOfLargeTransaction
 	changeClassCount
 )
 
@@ -43,12 +43,12 @@ type exportPacing struct {
 
 func (p *exportPacing) classifyChange(byteCount int, creationTime time.Duration) changeClass {
 	switch {
-	case byteCount > maxSmallContextBytes:
-		return changeOfLargeContext
+	case byteCount > maxSmallTransactionBytes:
+		return changeOfLargeTransaction
 	case creationTime < p.startTime:
-		return changeOfSmallContext
+		return changeOfSmallTransaction
 	}
-	return changeOfNewContext
+	return changeOfNewTransaction
 }
 
 // setChangedBytes records that byteCount bytes of c await their export.
@@ -68,32 +68,32 @@ func (p *exportPacing) setChangedBytes(c *transaction, byteCount int) {
 }
 
 // StartPacing makes CanStartStatement limit the changes of contexts, until CancelExport.
-func (m *Manager) StartPacing() {
-	if pacing := &m.export.pacing; !pacing.isEnabled {
-		pacing.isEnabled, pacing.startTime = true, m.Loop.Now()
+func (e *exporter) StartPacing() {
+	if pacing := &e.pacing; !pacing.isEnabled {
+		pacing.isEnabled, pacing.startTime = true, e.leader.Loop.Now()
 	}
 }
 
-func (m *Manager) getChangeLimit() int { return m.Settings.StepBytes / changeLimitDivisor }
+func (e *exporter) getChangeLimit() int { return e.leader.Settings.StepBytes / changeLimitDivisor }
 
 // HasManyChanges reports whether statements will soon wait for a call of ExportChunk.
-func (m *Manager) HasManyChanges() bool {
-	return slices.Max(m.export.pacing.bytesByClass[:]) > m.getChangeLimit()/2
+func (e *exporter) HasManyChanges() bool {
+	return slices.Max(e.pacing.bytesByClass[:]) > e.getChangeLimit()/2
 }
 
 // CanStartStatement reports whether statement, which need not be valid, may change its
 // context. Otherwise it must wait for a later chunk, or for the next leader.
-func (m *Manager) CanStartStatement(statement *api.Statement) bool {
-	pacing, id := &m.export.pacing, statement.GetHeader().GetId()
+func (e *exporter) CanStartStatement(statement *api.Statement) bool {
+	pacing, id := &e.pacing, statement.GetHeader().GetId()
 	if !pacing.isEnabled || len(id) != api.TransactionIDBytes {
 		return true
 	}
-	byteCount, creationTime := transactionOverheadBytes, m.Loop.Now()
-	if c := m.transactionsByID[api.TransactionID(id)]; c != nil && c.hasRecord() {
+	byteCount, creationTime := transactionOverheadBytes, e.leader.Loop.Now()
+	if c := e.transactionsByID[api.TransactionID(id)]; c != nil && c.hasRecord() {
 		return true
 	} else if c != nil {
 		byteCount, creationTime = c.accountedBytes, c.creationTime
 	}
 	byteCount += statement.SizeVT() + 2*writeset.KeyOverheadBytes*(len(statement.Mutations)+len(statement.Keys))
-	return pacing.bytesByClass[pacing.classifyChange(byteCount, creationTime)] <= m.getChangeLimit()
+	return pacing.bytesByClass[pacing.classifyChange(byteCount, creationTime)] <= e.getChangeLimit()
 }

@@ -20,12 +20,12 @@ func TestOnlyLiveHoldersCountTowardHomeQueryLimit(t *testing.T) {
 	}
 	f.advanceTime(coordinatorQueryInterval)
 
-	f.manager.queryCoordinators(&transaction{}, holders)
+	f.manager.wounder.queryCoordinators(&transaction{}, holders)
 	require.Len(t, f.PeerCalls, maxCoordinatorQueryCount)
 	f.AnswerPeerCalls(&api.Response{Outcome: &api.Outcome{}})
 	require.Empty(t, f.PeerCalls, "queries after answers for live holders")
 
-	f.manager.queryCoordinators(&transaction{}, holders)
+	f.manager.wounder.queryCoordinators(&transaction{}, holders)
 	for len(f.PeerCalls) > 0 {
 		require.Len(t, f.PeerCalls, maxCoordinatorQueryCount)
 		f.AnswerPeerCalls(&api.Response{Outcome: &api.Outcome{State: aborted}})

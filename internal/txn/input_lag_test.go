@@ -26,8 +26,8 @@ func (c laggingCall) GetInputLag() *inputlag.Meter { return c.inputLag }
 func newPausedFixture(t *testing.T) (*fixture, *testTransaction) {
 	f := newFixture(t)
 	f.resources.Settings.Retention = time.Hour
-	f.resources.InputLag = inputlag.NewMeter(f.resources.Loop.ReadClock)
-	f.resources.InputLag.BeginPause()
+	f.manager.clients.nodeInputLag = inputlag.NewMeter(f.resources.Loop.ReadClock)
+	f.manager.clients.nodeInputLag.BeginPause()
 	txn := f.begin()
 	txn.header.TimeoutMs, txn.header.ExpiresWhenIdle = uint32(time.Hour.Milliseconds()), true
 	txn.putRow("a", "1")

@@ -109,46 +109,32 @@ func (q *keyQueue) admitRerun(delay, timeout time.Duration) bool {
 	return timeout > 2*q.overflowTimeout
 }
 
-// updateQueues follows each execution of the call of c, which had waited in previous if that
-// is not nil. It may abort c and other waiters.
-func (m *Manager) updateQueues(c *transaction, previous *keyQueue) {
-	m.recordExecution(c)
-	if c.wait.queue = nil; c.IsWaiting() && c.IsLinked() {
-		lockCount := c.GetLockCount()
-		if m.locks.ReleaseTentative(&c.Owner); c.GetLockCount() < lockCount {
-			m.discardEvaluation(c)
-		}
-		switch awaited := c.GetAwaitedLock(); {
-		case awaited.IsRange:
-		case previous != nil && bytes.Equal(previous.key, awaited.Key):
-			c.wait.queue, previous = previous, nil
-		default:
-			if c.wait.queue = m.joinQueue(awaited.Key); m.locks.GetMode(&c.Owner, awaited.Key) == lock.Shared {
-				c.wait.queue.promotion.recordUpgrade(c)
-			}
-			m.limitWait(c)
-		}
-		if c.IsWaiting() {
-			m.watchLockDeadline(c)
-		}
-	}
-	if previous != nil {
-		m.recordGrant(c, previous)
-	}
+// keyQueues measures and limits the waits for the keys of one partition.
+type keyQueues struct {
+	leader *service.Leadership
+	locks  *lock.Table[*transaction]
+	load   LoadView
+	// contendedKeys is that of the loop.
+	contendedKeys *contendedKeys
+	// refuseWaiter aborts a waiting transaction.
+	refuseWaiter func(*transaction, *api.BusyKey)
+
+	// queuesByKey holds the keys for which transactions have recently waited.
+	queuesByKey map[string]*keyQueue
 }
 
-func (m *Manager) joinQueue(key []byte) *keyQueue {
-	queue := m.queuesByKey[string(key)]
+func (k *keyQueues) joinQueue(key []byte) *keyQueue {
+	queue := k.queuesByKey[string(key)]
 	if queue == nil {
-		if m.queuesByKey == nil {
-			m.queuesByKey = map[string]*keyQueue{}
+		if k.queuesByKey == nil {
+			k.queuesByKey = map[string]*keyQueue{}
 		}
 		queue = &keyQueue{key: bytes.Clone(key)}
-		m.queuesByKey[string(key)] = queue
+		k.queuesByKey[string(key)] = queue
 	}
 	queue.isUsed = true
-	queue.contention.recordEvent(m.Loop.Now()).waitCount++
-	if now := m.Loop.Now(); m.locks.GetWaiterCount(key) == 1 {
+	queue.contention.recordEvent(k.leader.Loop.Now()).waitCount++
+	if now := k.leader.Loop.Now(); k.locks.GetWaiterCount(key) == 1 {
 		if queue.turnStartTime = 0; queue.lastRerunTime < now {
 			queue.idleEndTime, queue.reviewTime, queue.overflowTimeout = now, 0, 0
 		}
@@ -157,13 +143,13 @@ func (m *Manager) joinQueue(key []byte) *keyQueue {
 }
 
 // recordGrant starts a turn of queue if its waiter c now holds the key.
-func (m *Manager) recordGrant(c *transaction, queue *keyQueue) {
-	mode, now := m.locks.GetMode(&c.Owner, queue.key), m.Loop.Now()
+func (k *keyQueues) recordGrant(c *transaction, queue *keyQueue) {
+	mode, now := k.locks.GetMode(&c.Owner, queue.key), k.leader.Loop.Now()
 	if mode == 0 || mode != lock.Exclusive && mode == queue.turnMode && queue.turnStartTime != 0 {
 		return
 	}
 	if mode == lock.Exclusive {
-		m.recordExclusiveGrant(c, queue)
+		k.recordExclusiveGrant(c, queue)
 	}
 	if queue.turnStartTime != 0 && now > queue.turnStartTime {
 		queue.endTurn(now)
@@ -172,9 +158,9 @@ func (m *Manager) recordGrant(c *transaction, queue *keyQueue) {
 	queue.turnStartTime, queue.turnMode, queue.isUsed = now, mode, true
 	if queue.turnTime != 0 && queue.reviewTime != 0 && now >= queue.reviewTime {
 		queue.reviewTime = 0
-		for _, waiter := range m.locks.ListWaiters(queue.key) {
+		for _, waiter := range k.locks.ListWaiters(queue.key) {
 			if waiter.wait.queue == queue {
-				m.limitWait(waiter)
+				k.limitWait(waiter)
 			}
 		}
 	}
@@ -190,8 +176,8 @@ func getGracePeriod(rerunTimeout time.Duration) time.Duration {
 }
 
 // limitWait aborts c if it is expected to wait too long in c.wait.queue.
-func (m *Manager) limitWait(c *transaction) {
-	queue, now, turnCount := c.wait.queue, m.Loop.Now(), c.CountTurnsAhead()
+func (k *keyQueues) limitWait(c *transaction) {
+	queue, now, turnCount := c.wait.queue, k.leader.Loop.Now(), c.CountTurnsAhead()
 	if turnCount < minTurnCount {
 		return
 	}
@@ -212,9 +198,9 @@ func (m *Manager) limitWait(c *transaction) {
 	if queueWait <= min(maxWait, waitTimeout) {
 		return
 	}
-	if backlog := m.load.GetBacklog(); backlog != BacklogNone && 2*maxRerunQueueWait <= api.GetLockWaitTimeout(rerunTimeout) {
+	if backlog := k.load.GetBacklog(); backlog != BacklogNone && 2*maxRerunQueueWait <= api.GetLockWaitTimeout(rerunTimeout) {
 		// A backlog lengthens the turns, so times that were assigned now would leave the key idle after it.
-		m.refuseWaiter(c, &api.BusyKey{Key: queue.key, RetryAfterMs: api.ConvertToMilliseconds(maxRerunQueueWait), RerunScheduled: backlog == BacklogFinite})
+		k.refuseWaiter(c, &api.BusyKey{Key: queue.key, RetryAfterMs: api.ConvertToMilliseconds(maxRerunQueueWait), RerunScheduled: backlog == BacklogFinite})
 		return
 	}
 	var isScheduled bool
@@ -230,7 +216,7 @@ func (m *Manager) limitWait(c *transaction) {
 	if isScheduled {
 		queue.lastRerunTime = now + delay
 	}
-	m.refuseWaiter(c, &api.BusyKey{Key: queue.key, RetryAfterMs: api.ConvertToMilliseconds(delay), RerunScheduled: isScheduled})
+	k.refuseWaiter(c, &api.BusyKey{Key: queue.key, RetryAfterMs: api.ConvertToMilliseconds(delay), RerunScheduled: isScheduled})
 }
 
 // refuseWaiter aborts waiting transaction c, and tells its client the reason.
@@ -257,11 +243,11 @@ func (c refusedCall) Respond(response *api.Response) {
 }
 
 // sweepQueues forgets the keys that have been without waiters and assigned reruns since the last sweep.
-func (m *Manager) sweepQueues() {
-	m.flushContention()
-	maps.DeleteFunc(m.queuesByKey, func(_ string, queue *keyQueue) bool {
+func (k *keyQueues) sweepQueues() {
+	k.flushContention()
+	maps.DeleteFunc(k.queuesByKey, func(_ string, queue *keyQueue) bool {
 		wasUsed := queue.isUsed
 		queue.isUsed = false
-		return !wasUsed && queue.lastRerunTime < m.Loop.Now() && m.locks.GetWaiterCount(queue.key) == 0
+		return !wasUsed && queue.lastRerunTime < k.leader.Loop.Now() && k.locks.GetWaiterCount(queue.key) == 0
 	})
 }

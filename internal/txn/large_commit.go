@@ -95,7 +95,7 @@ func (m *Manager) scheduleStep(c *transaction) {
 func (m *Manager) combineInSteps(c *transaction, commit *api.Commit) bool {
 	progress := c.commit.large
 	return m.runStep(c, &progress.combinedCount, len(commit.Mutations), func(index int) bool {
-		if m.combineAdd(&progress.adds, commit.Mutations[index]); index == len(commit.Mutations)-1 {
+		if combineAdd(&progress.adds, commit.Mutations[index]); index == len(commit.Mutations)-1 {
 			excludeOtherOperations(&progress.adds, commit)
 		}
 		return true
@@ -130,7 +130,7 @@ func (m *Manager) evaluateInSteps(c *transaction, commit *api.Commit) bool {
 		if !m.reserveIfAdmitted(c, mutation.Key) {
 			return false
 		}
-		failure := m.evaluateMutation(c, &progress.writes, mutation, &progress.addedBytes)
+		failure := m.rows.evaluateMutation(c, &progress.writes, mutation, &progress.addedBytes)
 		if failure != nil {
 			m.logOutcome(c, failure)
 		}
@@ -147,12 +147,12 @@ func (m *Manager) reserveIfAdmitted(c *transaction, key []byte) (isDecided bool)
 	if !isAdd(add) || progress.writes.Get(key) != nil || m.locks.GetMode(&c.Owner, key) != lock.Increment {
 		return true
 	}
-	switch m.checkAdd(add, m.readKey(c, key)) {
+	switch m.escrow.checkAdd(add, m.rows.readKey(c, key)) {
 	case escrow.Undecided:
-		m.waitForPendingAdds(c, add)
+		m.escrow.waitForPendingAdds(c, add)
 		return false
 	case escrow.Admitted:
-		m.reserveAdd(c, add)
+		m.escrow.reserveAdd(c, add)
 		progress.reservedAdds = append(progress.reservedAdds, add)
 	}
 	return true
@@ -163,7 +163,7 @@ func (m *Manager) reserveIfAdmitted(c *transaction, key []byte) (isDecided bool)
 func (m *Manager) discardEvaluation(c *transaction) {
 	if c.commit.large != nil {
 		c.commit.large.commitEvaluation, c.commit.uncheckedConditions = commitEvaluation{}, nil
-		m.releaseReservations(c)
+		m.escrow.releaseReservations(c)
 	}
 }
 

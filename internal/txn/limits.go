@@ -23,10 +23,10 @@ const (
 	// maxOwnerCount bounds a partition's transactions with provisional writes. Each
 	// is part of its state record, and of every read.
 	maxOwnerCount = 1024
-	// maxSplitContextBytes bounds the contexts that both halves of a split import before they serve.
-	maxSplitContextBytes = 256 << 20
-	// smallContextBytes is the memory up to which a transaction continues on a full loop.
-	smallContextBytes = 16 << 10
+	// maxSplitTransactionBytes bounds the contexts that both halves of a split import before they serve.
+	maxSplitTransactionBytes = 256 << 20
+	// smallTransactionBytes is the memory up to which a transaction continues on a full loop.
+	smallTransactionBytes = 16 << 10
 )
 
 // getTransactionBytes returns the memory of the contexts of id on all partitions of the loop.
@@ -52,7 +52,7 @@ func (m *Manager) checkMemoryLimits(c *transaction) bool {
 	switch {
 	case c.getTotalLockBytes() > maxLockBytes:
 		m.abortAtLimit(c, fmt.Sprintf("its locks on partition %d exceed the limit of %d MiB", m.id, maxLockBytes>>20))
-	case m.GetMemoryBytes() > m.Settings.BufferBytes+m.Settings.BufferBytes/4 && m.getTransactionBytes(c.ID)+c.call.GetRequest().SizeVT() > smallContextBytes:
+	case m.GetMemoryBytes() > m.Settings.BufferBytes+m.Settings.BufferBytes/4 && m.getTransactionBytes(c.ID)+c.call.GetRequest().SizeVT() > smallTransactionBytes:
 		m.abortAtLimit(c, m.DescribeMemoryLimit())
 	default:
 		return true

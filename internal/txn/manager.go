@@ -8,8 +8,6 @@
 package txn
 
 import (
-	"time"
-
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/protocol/requests"
@@ -56,74 +54,83 @@ type Resources struct {
 type Manager struct {
 	indexset.Link
 	*Resources
-	// Start sets these.
-	leader       service.Leadership
-	peers        service.PartitionCaller
-	cluster      service.ClusterView
-	load         LoadView
-	waitingReads *service.WaitingReads
-	records      *records.View
-	resolver     *resolver.Service
-	cuts         *cut.Service
-	snapshots    *snapshot.Service
-	restore      *restore.Service
-	cleanup      *cleanup.Service
-	// services is in the order of their calls.
-	services []service.Service
-	handlers [requests.HandlerCount]func(Call)
-
+	// leader has no Proposer before Start.
+	leader    service.Leadership
 	partition *storage.Partition
 	id        uint64
 	locks     *lock.Table[*transaction]
-	escrow    escrowState
 
 	transactionsByID map[api.TransactionID]*transaction
 	transactions     indexset.Set[*transaction]
-	// released holds the committed transactions that gave up their locks early.
-	released []*transaction
-	// queuesByKey holds the keys for which transactions have recently waited.
-	queuesByKey map[string]*keyQueue
-	wounds      woundHistory
 	// This Manager's share of the loop's memory is ownBytes for its contexts, and retainedBytes for their addedRows.
 	ownBytes, retainedBytes int
 	// lastEpoch starts at a random number, so no two contexts of a transaction
 	// have the same epoch, whichever leader or half of a split created them.
 	lastEpoch uint64
-	// ended holds two generations of transactions that ended without a log entry,
-	// so that a late first statement does not open them again.
-	ended [2]map[api.TransactionID]struct{}
-	// endedRotationTime is when the newer generation began.
-	endedRotationTime time.Duration
-	// readOnlyCommits holds the recent ones, oldest first.
-	readOnlyCommits []readOnlyCommit
 	// isMarkerPending holds the transactions whose statement marker is proposed and not yet applied.
 	isMarkerPending map[api.TransactionID]bool
+	ended           endedSet
+	// predecessor holds the sealed export of this node's previous term, from NewSuccessor
+	// until the first ImportStep.
+	predecessor *sealedManager
 
-	// startTime is when Start was called.
-	startTime time.Duration
-	export    handoffExport
-	// importedCount is the number of handoff chunks that are imported.
-	importedCount int
+	// The parts that work on the transactions and their locks. They reach the Manager only through
+	// the callbacks and interfaces that they declare.
+	rows     rowView
+	escrow   pendingAdds
+	queues   keyQueues
+	wounder  wounder
+	reader   reader
+	clients  clientMonitor
+	disk     diskGate
+	phases   phaseRecorder
+	readOnly readOnlyCommitLog
+	// These two supply the Manager's methods for a handoff.
+	exporter
+	importer
+
+	// The services, which see the transactions only through a transactionView.
+	records   *records.View
+	resolver  *resolver.Service
+	cuts      *cut.Service
+	snapshots *snapshot.Service
+	restore   *restore.Service
+	cleanup   *cleanup.Service
+	// services is in the order of their calls.
+	services []service.Service
+	handlers [requests.HandlerCount]func(Call)
+	peers    service.PartitionCaller
+	cluster  service.ClusterView
 }
 
 // NewManager returns a Manager for partition that does not serve yet. It can
 // import a handoff chunk by chunk, before its replica has become the leader.
 func NewManager(resources *Resources, partition *storage.Partition) *Manager {
-	return &Manager{
-		Resources: resources, partition: partition, id: partition.State.Partition.Id,
-		locks: lock.NewTable[*transaction](), transactionsByID: make(map[api.TransactionID]*transaction),
-		lastEpoch: resources.Runtime.GetRandom() >> 1,
-	}
+	m := &Manager{Resources: resources}
+	m.initialize(partition, lock.NewTable[*transaction]())
+	return m
+}
+
+// initialize creates the parts that an import needs. Start completes them, and adds the others.
+func (m *Manager) initialize(partition *storage.Partition, locks *lock.Table[*transaction]) {
+	m.leader = service.NewLeadership(&m.Environment, partition, nil, nil)
+	m.partition, m.id, m.locks = partition, partition.State.Partition.Id, locks
+	m.transactionsByID, m.lastEpoch = make(map[api.TransactionID]*transaction), m.Runtime.GetRandom()>>1
+
+	leader := &m.leader
+	m.rows = rowView{leader: leader}
+	m.escrow = pendingAdds{locks: locks, rows: &m.rows}
+	m.queues = keyQueues{leader: leader, locks: locks, contendedKeys: &m.contendedKeys, refuseWaiter: m.refuseWaiter}
+	m.phases = phaseRecorder{leader: leader, locks: locks, queues: &m.queues, slowLog: &m.slowLog}
+	m.readOnly = readOnlyCommitLog{leader: leader}
+	m.importer = importer{leader: leader, locks: locks, registry: m, readOnly: &m.readOnly}
 }
 
 // Start begins serving. handoff holds all chunks of the sealed handoff that the
 // term's first entry, or a split, consumed. Those passed to ImportChunk must be
 // a prefix of them.
 func (m *Manager) Start(replica Replica, handoff [][]byte) {
-	m.leader = service.NewLeadership(&m.Environment, m.partition, replica, m.runWoken)
-	m.peers, m.cluster, m.load = replica, replica, replica
-	m.waitingReads, m.startTime = service.NewWaitingReads(&m.leader), m.Loop.Now()
-	m.startServices()
+	m.startServices(replica)
 	for _, chunk := range handoff[m.importedCount:] {
 		m.ImportChunk(chunk)
 	}
@@ -194,13 +201,13 @@ func (m *Manager) Tick() (isBusy bool) {
 	isSweepDue := m.leader.StartSweepIfDue()
 	if isSweepDue {
 		m.sweepTransactions()
-		m.sweepQueues()
-		m.sweepReadOnlyCommits()
+		m.queues.sweepQueues()
+		m.readOnly.sweepCommits()
 	}
 	for _, s := range m.services {
 		isBusy = s.Tick(isSweepDue) || isBusy
 	}
-	return isBusy || m.transactions.Len()+len(m.ended[0])+len(m.ended[1])+len(m.readOnlyCommits)+len(m.queuesByKey) > 0
+	return isBusy || m.transactions.Len()+m.ended.countIDs()+len(m.readOnly.commits)+len(m.queues.queuesByKey) > 0
 }
 
 // GetOpenCount returns the number of transactions with a context that is not aborted.

@@ -16,8 +16,8 @@ func isAbandonmentQuery(status *api.Status) bool { return status.Prepared && !st
 
 // mayHavePendingCommit reports whether the commit of a transaction without a record is executing
 // here, or may be waiting for this node. c is its context, or nil.
-func (m *Manager) mayHavePendingCommit(c *transaction) bool {
-	queueDelay := m.Loop.GetClassDelay(eventloop.ClassStarted)
+func (m *clientMonitor) mayHavePendingCommit(c *transaction) bool {
+	queueDelay := m.leader.Loop.GetClassDelay(eventloop.ClassStarted)
 	switch {
 	case c == nil:
 		return m.hasInputLag(nil, queueDelay)
@@ -25,24 +25,24 @@ func (m *Manager) mayHavePendingCommit(c *transaction) bool {
 		return false
 	case c.IsWaiting():
 		// A large commit on keys that are in use advances between many short waits.
-		return c.commit.large != nil && m.Loop.Now()-max(c.wait.startTime, c.commit.large.advanceTime) < service.AbandonedDelay
+		return c.commit.large != nil && m.leader.Loop.Now()-max(c.wait.startTime, c.commit.large.advanceTime) < service.AbandonedDelay
 	}
 	return m.hasAwaitedCommit(c) || m.mayAwaitResentCommit(c) || m.hasInputLag(c, queueDelay) || queueDelay >= minInputLag
 }
 
 // hasAwaitedCommit reports whether the call of c is a commit whose caller is waiting, or may still resend it.
-func (m *Manager) hasAwaitedCommit(c *transaction) bool {
+func (m *clientMonitor) hasAwaitedCommit(c *transaction) bool {
 	if c.call == nil || c.call.GetRequest().GetCommit() == nil {
 		return false
 	}
 	timeout := getRequestTimeout(c.call)
-	return timeout == 0 || m.Loop.Now()-c.call.GetArrivalTime() < timeout+service.AbandonedDelay
+	return timeout == 0 || m.leader.Loop.Now()-c.call.GetArrivalTime() < timeout+service.AbandonedDelay
 }
 
 // mayAwaitResentCommit reports whether a handoff may just have interrupted the commit of c. Its idle
 // duration continues across handoffs, so frequent ones cannot retain the locks of a crashed client.
-func (m *Manager) mayAwaitResentCommit(c *transaction) bool {
-	return c.isInherited && m.Loop.Now()-m.startTime < service.AbandonedDelay && !m.isIdle(c)
+func (m *clientMonitor) mayAwaitResentCommit(c *transaction) bool {
+	return c.isInherited && m.leader.Loop.Now()-m.startTime < service.AbandonedDelay && !m.isIdle(c)
 }
 
 // deferBehindQueuedCommits reports whether status may have overtaken its commit in the loop's queue.

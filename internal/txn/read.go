@@ -5,70 +5,91 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
+	"github.com/handoffdb/handoffdb/internal/txn/records"
+	"github.com/handoffdb/handoffdb/internal/txn/resolver"
+	"github.com/handoffdb/handoffdb/internal/txn/restore"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
-func (m *Manager) handleRead(call Call) {
+// callRunner lets a read wait in the lock table, as the request of a transaction does.
+type callRunner interface {
+	executeCall(c *transaction)
+	takeCall(c *transaction) Call
+	addOwnBytes(delta int)
+}
+
+// reader serves the linearizable reads outside transactions and snapshots.
+type reader struct {
+	leader       *service.Leadership
+	locks        *lock.Table[*transaction]
+	calls        callRunner
+	waitingReads *service.WaitingReads
+	records      *records.View
+	resolver     *resolver.Service
+	restore      *restore.Service
+}
+
+func (r *reader) handleRead(call Call) {
 	read := call.GetRequest().GetRead()
 	switch {
-	case m.leader.RejectIfSplit(call) || m.rejectIfRestoreLocked(call):
+	case r.leader.RejectIfSplit(call) || r.restore.RejectIfLocked(call):
 	case read.IsEmpty():
-		m.leader.ConfirmLeadership(func() {
-			call.Respond(&api.Response{Result: &api.ReadResult{}, Timestamp: m.records.GetStartTimeBound(), SourceTags: m.partition.State.Restore.GetBoundary().GetSourceTags()})
+		r.leader.ConfirmLeadership(func() {
+			call.Respond(&api.Response{Result: &api.ReadResult{}, Timestamp: r.records.GetStartTimeBound(), SourceTags: r.leader.Partition.State.Restore.GetBoundary().GetSourceTags()})
 		})
 	case read.Range != nil:
-		m.startScan(call, read.Range)
+		r.startScan(call, read.Range)
 	default:
-		m.startRead(call, false, nil)
+		r.startRead(call, false, nil)
 	}
 }
 
 // startRead executes a linearizable read. isConfirmed is set if a quorum has confirmed
 // this leader since call arrived. Without scan, it reads any range on the loop.
-func (m *Manager) startRead(call Call, isConfirmed bool, scan *pendingPage) {
-	c := newTransaction(api.TransactionID{}, m.Runtime.GetWallTime())
+func (r *reader) startRead(call Call, isConfirmed bool, scan *pendingPage) {
+	c := newTransaction(api.TransactionID{}, r.leader.Runtime.GetWallTime())
 	c.call, c.read.isConfirmed, c.read.scan = call, isConfirmed, scan
-	m.waitingReads.AddRead()
-	if m.executeCall(c); c.call != nil && m.refuseIfReadBlocked(c) {
-		m.waitingReads.RemoveRead()
-		m.takeCall(c)
-	} else if c.call != nil && (m.waitingReads.Len() > service.MaxWaitingReadCount || m.IsMemoryFull()) {
-		m.waitingReads.RemoveRead()
-		m.waitingReads.ShedCall(m.takeCall(c))
+	r.waitingReads.AddRead()
+	if r.calls.executeCall(c); c.call != nil && r.refuseIfReadBlocked(c) {
+		r.waitingReads.RemoveRead()
+		r.calls.takeCall(c)
+	} else if c.call != nil && (r.waitingReads.Len() > service.MaxWaitingReadCount || r.leader.IsMemoryFull()) {
+		r.waitingReads.RemoveRead()
+		r.waitingReads.ShedCall(r.calls.takeCall(c))
 	} else {
-		m.reviewRead(c, readWait{maxHolderAge: initialMaxHolderAge})
+		r.reviewRead(c, readWait{maxHolderAge: initialMaxHolderAge})
 	}
 }
 
-func (m *Manager) startConfirmedRead(call Call, scan *pendingPage) {
-	if !m.rejectIfRestoreLocked(call) {
-		m.startRead(call, true, scan)
+func (r *reader) startConfirmedRead(call Call, scan *pendingPage) {
+	if !r.restore.RejectIfLocked(call) {
+		r.startRead(call, true, scan)
 	}
 }
 
 // executeRead serves a read outside a transaction. It takes no locks: it reads at
 // an instant when no prepared transaction holds its keys.
-func (m *Manager) executeRead(c *transaction, read *api.Read) {
+func (r *reader) executeRead(c *transaction, read *api.Read) {
 	for _, key := range read.Keys {
-		if !m.locks.CheckRead(&c.Owner, lock.Lock{Key: key, Mode: lock.Shared}) {
+		if !r.locks.CheckRead(&c.Owner, lock.Lock{Key: key, Mode: lock.Shared}) {
 			return
 		}
 	}
-	result := m.readCurrentView(c, read)
+	result := r.readCurrentView(c, read)
 	if read.Range != nil {
-		if covered, ok := getPageLock(read.Range, result.ResumeKey); ok && !m.locks.CheckRead(&c.Owner, covered) {
+		if covered, ok := getPageLock(read.Range, result.ResumeKey); ok && !r.locks.CheckRead(&c.Owner, covered) {
 			return
 		}
 	}
-	m.respondToRead(c, result)
+	r.respondToRead(c, result)
 }
 
 // readCurrentView returns the applied rows for the read of c.
-func (m *Manager) readCurrentView(c *transaction, read *api.Read) *api.ReadResult {
+func (r *reader) readCurrentView(c *transaction, read *api.Read) *api.ReadResult {
 	if c.read.scan == nil {
-		return m.partition.Rows.Read(storage.View{}, read, m.Settings.StepBytes)
+		return r.leader.Partition.Rows.Read(storage.View{}, read, r.leader.Settings.StepBytes)
 	}
-	result := m.partition.Rows.Read(storage.View{}, &api.Read{Keys: read.Keys}, m.Settings.StepBytes)
+	result := r.leader.Partition.Rows.Read(storage.View{}, &api.Read{Keys: read.Keys}, r.leader.Settings.StepBytes)
 	result.Rows, result.ResumeKey = c.read.scan.page.GetRows()
 	return result
 }
@@ -87,39 +108,52 @@ func listReadLocks(read *api.Read, result *api.ReadResult) (locks []lock.Lock) {
 }
 
 // respondToRead ends the read of c, and sends result once the leadership is confirmed.
-func (m *Manager) respondToRead(c *transaction, result *api.ReadResult) {
-	m.waitingReads.RemoveRead()
-	call := m.takeCall(c)
+func (r *reader) respondToRead(c *transaction, result *api.ReadResult) {
+	r.waitingReads.RemoveRead()
+	call := r.calls.takeCall(c)
 	respond := func() {
-		m.Metrics.Increment(metrics.Reads)
+		r.leader.Metrics.Increment(metrics.Reads)
 		call.Respond(&api.Response{Result: result})
 	}
 	switch {
 	case c.read.isConfirmed:
-		if service.ReserveResult(&m.leader, call, result, m, (*Manager).retryConfirmedRead) {
+		if service.ReserveResult(r.leader, call, result, r, (*reader).retryConfirmedRead) {
 			respond()
 		}
 	case service.IsLargeResult(result):
 		// A partition without a quorum must not hold the memory that all partitions share,
 		// so the result is read again after the confirmation.
 		byteCount := result.SizeVT()
-		m.leader.ConfirmLeadership(m.leader.SkipIfFrozen(func() {
-			call.WaitForResultMemory(byteCount, m.leader.SkipIfFrozen(func() { m.retryConfirmedRead(call) }))
+		r.leader.ConfirmLeadership(r.leader.SkipIfFrozen(func() {
+			call.WaitForResultMemory(byteCount, r.leader.SkipIfFrozen(func() { r.retryConfirmedRead(call) }))
 		}))
 	default:
-		m.leader.ConfirmLeadership(respond)
+		r.leader.ConfirmLeadership(respond)
 	}
 }
 
 // refuseIfReadBlocked is resolver.Service.RefuseIfBlocked for the waiting read of c.
-func (m *Manager) refuseIfReadBlocked(c *transaction) (isRefused bool) {
-	if !m.resolver.HasSilentPartition() {
+func (r *reader) refuseIfReadBlocked(c *transaction) (isRefused bool) {
+	if !r.resolver.HasSilentPartition() {
 		return false
 	}
-	for holder := range m.locks.ListBlockers(&c.Owner) {
-		if m.resolver.RefuseIfBlocked(c.call, &holder.Value.record) {
+	for holder := range r.locks.ListBlockers(&c.Owner) {
+		if r.resolver.RefuseIfBlocked(c.call, &holder.Value.record) {
 			return true
 		}
 	}
 	return false
 }
+
+// startScan executes a linearizable read with a range. It confirms the leadership first, so
+// that a partition without a quorum holds no pages.
+func (r *reader) startScan(call Call, bounds *api.RangeRead) {
+	r.leader.ConfirmLeadership(r.leader.SkipIfFrozen(func() {
+		r.waitingReads.ReadInBackground(call, func() (func() int, func()) {
+			page, read := r.leader.Partition.Rows.OpenPage(storage.View{}, bounds, nil)
+			return read, func() { r.startConfirmedRead(call, &pendingPage{page: page}) }
+		})
+	}))
+}
+
+func (r *reader) retryConfirmedRead(call Call) { r.startConfirmedRead(call, nil) }

@@ -8,6 +8,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 const (
@@ -37,13 +38,13 @@ func (m *Manager) commitReadOnly(c *transaction) {
 	confirm := m.leader.SkipIfFrozen(func() {
 		if c.call == call && c.state == stateOpen && !m.recordIfListed(c) {
 			m.Metrics.Increment(metrics.ReadOnlyCommits)
-			m.recordEnd(c, api.TransactionState_TRANSACTION_STATE_COMMITTED)
+			m.phases.recordEnd(c, api.TransactionState_TRANSACTION_STATE_COMMITTED)
 			m.respond(c, &api.Response{Outcome: &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED}})
 			m.discardTransaction(c)
-			m.addReadOnlyCommit(c.epoch, readOnlyCommitLifetime)
+			m.readOnly.addCommit(c.epoch, readOnlyCommitLifetime)
 		}
 	})
-	if len(m.released) == 0 {
+	if len(m.rows.released) == 0 {
 		m.leader.ConfirmLeadership(confirm)
 		return
 	}
@@ -69,35 +70,42 @@ func (m *Manager) recordIfListed(c *transaction) (isListed bool) {
 	return true
 }
 
-func (m *Manager) addReadOnlyCommit(epoch uint64, lifetime time.Duration) {
-	if len(m.readOnlyCommits) == maxReadOnlyCommitCount {
-		m.readOnlyCommits = m.readOnlyCommits[1:]
-	}
-	m.readOnlyCommits = append(m.readOnlyCommits, readOnlyCommit{epoch, m.Loop.Now() + lifetime})
+// readOnlyCommitLog answers resent read-only commits, which have no record.
+type readOnlyCommitLog struct {
+	leader *service.Leadership
+	// commits holds the recent ones, oldest first.
+	commits []readOnlyCommit
 }
 
-// answerResentReadOnlyCommit is for a call whose transaction has no context.
-func (m *Manager) answerResentReadOnlyCommit(call Call) (isAnswered bool) {
+func (l *readOnlyCommitLog) addCommit(epoch uint64, lifetime time.Duration) {
+	if len(l.commits) == maxReadOnlyCommitCount {
+		l.commits = l.commits[1:]
+	}
+	l.commits = append(l.commits, readOnlyCommit{epoch, l.leader.Loop.Now() + lifetime})
+}
+
+// answerResentCommit is for a call whose transaction has no context.
+func (l *readOnlyCommitLog) answerResentCommit(call Call) (isAnswered bool) {
 	commit := call.GetRequest().GetCommit()
-	isAnswered = commit.GetReadOnly() && slices.ContainsFunc(m.readOnlyCommits, func(known readOnlyCommit) bool { return known.epoch == commit.Header.Epoch })
+	isAnswered = commit.GetReadOnly() && slices.ContainsFunc(l.commits, func(known readOnlyCommit) bool { return known.epoch == commit.Header.Epoch })
 	if isAnswered {
 		call.Respond(&api.Response{Outcome: &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED}})
 	}
 	return isAnswered
 }
 
-func (m *Manager) sweepReadOnlyCommits() {
-	now := m.Loop.Now()
-	if m.readOnlyCommits = slices.DeleteFunc(m.readOnlyCommits, func(known readOnlyCommit) bool { return now >= known.deadline }); len(m.readOnlyCommits) == 0 {
-		m.readOnlyCommits = nil
+func (l *readOnlyCommitLog) sweepCommits() {
+	now := l.leader.Loop.Now()
+	if l.commits = slices.DeleteFunc(l.commits, func(known readOnlyCommit) bool { return now >= known.deadline }); len(l.commits) == 0 {
+		l.commits = nil
 	}
 }
 
-// exportReadOnlyCommits appends them to buffer, which is an encoded logpb.TransactionContexts.
-func (m *Manager) exportReadOnlyCommits(buffer []byte) []byte {
-	exported, now := &logpb.ReadOnlyCommit{}, m.Loop.Now()
+// exportCommits appends them to buffer, which is an encoded logpb.TransactionContexts.
+func (l *readOnlyCommitLog) exportCommits(buffer []byte) []byte {
+	exported, now := &logpb.ReadOnlyCommit{}, l.leader.Loop.Now()
 	single := &logpb.TransactionContexts{ReadOnlyCommits: []*logpb.ReadOnlyCommit{exported}}
-	for _, known := range m.readOnlyCommits {
+	for _, known := range l.commits {
 		exported.Epoch, exported.TimeoutMs = known.epoch, uint32(max(known.deadline-now, 0).Milliseconds())
 		buffer = api.MustAppend(buffer, single)
 	}

@@ -26,7 +26,7 @@ func (p *readPromotion) recordUpgrade(c *transaction) {
 }
 
 // recordExclusiveGrant follows the grant of the key of queue to waiter c.
-func (m *Manager) recordExclusiveGrant(c *transaction, queue *keyQueue) {
+func (k *keyQueues) recordExclusiveGrant(c *transaction, queue *keyQueue) {
 	promotion := &queue.promotion
 	previous := promotion.lastHolder
 	promotion.lastHolder = c
@@ -35,17 +35,17 @@ func (m *Manager) recordExclusiveGrant(c *transaction, queue *keyQueue) {
 	}
 	promotion.isActive = false
 	// The readers among them queue again, for shared locks.
-	for _, waiter := range m.locks.ListWaiters(queue.key) {
-		m.locks.Wake(&waiter.Owner)
+	for _, waiter := range k.locks.ListWaiters(queue.key) {
+		k.locks.Wake(&waiter.Owner)
 	}
 }
 
 // getReadMode returns the mode in which c locks the key of read.
-func (m *Manager) getReadMode(c *transaction, read *api.KeyRead) lock.Mode {
+func (k *keyQueues) getReadMode(c *transaction, read *api.KeyRead) lock.Mode {
 	if read.ForUpdate {
 		return lock.Exclusive
 	}
-	if queue := m.queuesByKey[string(read.Key)]; queue != nil && queue.promotion.isActive && m.locks.GetMode(&c.Owner, read.Key) == 0 {
+	if queue := k.queuesByKey[string(read.Key)]; queue != nil && queue.promotion.isActive && k.locks.GetMode(&c.Owner, read.Key) == 0 {
 		return lock.Exclusive
 	}
 	return lock.Shared

@@ -19,16 +19,16 @@ type sealedManager struct {
 // which must be closed by then, instead of building them again. Few switches need it, so only
 // that call initializes it.
 func (m *Manager) NewSuccessor() *Manager {
-	return &Manager{Resources: m.Resources, export: handoffExport{predecessor: &sealedManager{m, m.Loop.Now(), m.countCopiedContexts()}}}
+	return &Manager{Resources: m.Resources, predecessor: &sealedManager{m, m.Loop.Now(), m.countCopiedTransactions()}}
 }
 
 // HasPredecessor reports whether m is a result of NewSuccessor, which takes no ImportChunk.
-func (m *Manager) HasPredecessor() bool { return m.export.predecessor != nil }
+func (m *Manager) HasPredecessor() bool { return m.predecessor != nil }
 
 // isCopied reports whether the exported chunks hold exactly the state of c.
 func (c *transaction) isCopied() bool { return !c.hasRecord() && c.export.copyState == copyCurrent }
 
-func (m *Manager) countCopiedContexts() (count int) {
+func (m *Manager) countCopiedTransactions() (count int) {
 	for _, c := range m.transactions.Members() {
 		if c.isCopied() {
 			count++
@@ -40,23 +40,25 @@ func (m *Manager) countCopiedContexts() (count int) {
 // reclaimTransactions has the effect of importing all chunkCount chunks of the predecessor's handoff.
 // It does nothing if one of their contexts has changed since the seal.
 func (m *Manager) reclaimTransactions(chunkCount int) {
-	previous := m.export.predecessor
-	*m = *NewManager(m.Resources, previous.partition)
-	if previous.export.chunkCount != chunkCount || previous.countCopiedContexts() != previous.copiedCount {
+	previous := m.predecessor
+	m.predecessor = nil
+	if previous.chunkCount != chunkCount || previous.countCopiedTransactions() != previous.copiedCount {
+		m.initialize(previous.partition, lock.NewTable[*transaction]())
 		return
 	}
 	owners := make([]*lock.Owner[*transaction], previous.transactions.Len())
 	for index, c := range previous.transactions.Members() {
 		owners[index] = &c.Owner
 	}
-	m.locks, m.readOnlyCommits, m.importedCount = previous.locks.TakeLocks(owners), previous.readOnlyCommits, chunkCount
+	m.initialize(previous.partition, previous.locks.TakeLocks(owners))
+	m.readOnly.commits, m.importedCount = previous.readOnly.commits, chunkCount
 	for _, c := range previous.transactions.Members() {
 		if !c.isCopied() {
 			// Start restores a prepared transaction from its record.
 			m.locks.ReleaseAll(&c.Owner)
 			continue
 		}
-		// These are the fields that importContext sets.
+		// These are the fields that importTransaction sets.
 		*c = transaction{
 			Owner: c.Owner, state: c.state, handedOffState: c.handedOffState, isInherited: true, record: resolver.Record{ID: c.ID, Owner: c},
 		}

@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/txn/resolver"
 )
 
 // maxAbandonedAbortCount bounds a partition's aborted contexts of silent clients, which every
 // handoff copies. It exceeds a partition's share of 60,000 open transactions on 50.
 const maxAbandonedAbortCount = 2048
+
+func (m *Manager) findTransaction(id api.TransactionID) *transaction { return m.transactionsByID[id] }
 
 func (m *Manager) addTransaction(id api.TransactionID, priority int64) *transaction {
 	c := newTransaction(id, priority)
@@ -52,7 +53,7 @@ func (m *Manager) recordChange(c *transaction) {
 	}
 	m.addOwnBytes(byteCount - c.accountedBytes)
 	c.accountedBytes = byteCount
-	m.export.pacing.setChangedBytes(c, byteCount)
+	m.pacing.setChangedBytes(c, byteCount)
 	m.countRetainedRows()
 }
 
@@ -68,7 +69,7 @@ func (m *Manager) removeTransaction(c *transaction) {
 	if m.transactions.Remove(c); m.transactions.Len() == 0 {
 		m.busyManagers.Remove(m)
 	}
-	m.export.revokeCopy(c)
+	m.revokeCopy(c)
 	m.recordChange(c)
 	c.setState(stateRemoved)
 	m.respond(c, nil)
@@ -77,25 +78,19 @@ func (m *Manager) removeTransaction(c *transaction) {
 // discardTransaction removes a context that ends without a log entry.
 func (m *Manager) discardTransaction(c *transaction) {
 	m.removeTransaction(c)
-	m.markEnded(c.ID)
+	m.ended.addID(c.ID)
 }
 
 func (m *Manager) sweepTransactions() {
-	// A rollback overtakes a first statement for as long as that is queued, so the older
-	// generation stays until all requests that arrived during it have run.
-	now := m.Loop.Now()
-	queueDelay := max(m.Loop.GetClassDelay(eventloop.ClassStarted), m.Loop.GetClassDelay(eventloop.ClassNew), m.Loop.GetClassDelay(eventloop.ClassBulk))
-	if queueDelay < now-m.endedRotationTime {
-		m.ended[0], m.ended[1], m.endedRotationTime = nil, m.ended[0], now
-	}
+	m.ended.rotateIfDue(m.Loop)
 	var expired, abandoned []*transaction
 	var unresolved []*resolver.Record
 	for _, c := range m.transactions.Members() {
 		switch c.state {
 		case stateOpen, stateAborted:
-			if m.isExpired(c) {
+			if m.clients.isExpired(c) {
 				expired = append(expired, c)
-			} else if c.state == stateAborted && m.isIdle(c) {
+			} else if c.state == stateAborted && m.clients.isIdle(c) {
 				abandoned = append(abandoned, c)
 			}
 		case statePrepared:
@@ -145,4 +140,11 @@ func (m *Manager) handleKeepAlive(call Call, keepAlive *api.KeepAlive) {
 		}
 	}
 	call.Respond(&api.Response{})
+}
+
+// releaseLocks drops the locks and reservations of c, which has aborted or been applied.
+func (m *Manager) releaseLocks(c *transaction) {
+	m.locks.ReleaseAll(&c.Owner)
+	m.escrow.releaseReservations(c)
+	c.releaseAddedRows()
 }

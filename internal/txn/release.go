@@ -2,26 +2,17 @@ package txn
 
 import (
 	"slices"
-	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
-const (
-	// coordinatorQueryInterval is how long a holder is idle before its home is queried, and
-	// the time between such queries. A transaction that makes progress causes none.
-	coordinatorQueryInterval = time.Second
-	// maxCoordinatorQueryCount bounds the queries for live holders of one waiter per service.RetryInterval.
-	maxCoordinatorQueryCount = 16
-)
-
 // releaseTransaction ends the context, if any, of a transaction that is reported as aborted.
 func (m *Manager) releaseTransaction(id api.TransactionID, reported *api.Outcome) {
 	switch c := m.transactionsByID[id]; {
 	case c == nil:
-		m.markEnded(id)
+		m.ended.addID(id)
 	case c.state == statePrepared, c.state == stateCommitting:
 		m.resolver.RecordAbortReport(&c.record, reported)
 	case c.state == stateOpen || c.state == stateAborted:
@@ -74,41 +65,5 @@ func (m *Manager) refuseLateStatements(id api.TransactionID, outcome *api.Outcom
 		// The abort of an actual context is already counted.
 		c.setState(stateAborted)
 		m.logOutcome(c, outcome)
-	}
-}
-
-// queryCoordinators aborts those of holders whose home partition has ended them. A status query or a
-// gateway's rollback aborts without knowing all participants. An open context is no part
-// of a commit either, so that of a committed transaction is from a late statement.
-func (m *Manager) queryCoordinators(waiter *transaction, holders []*transaction) {
-	for range min(len(holders), maxCoordinatorQueryCount) {
-		m.queryNextCoordinator(waiter, &holders)
-	}
-}
-
-// queryNextCoordinator removes holders up to the first whose query is due. An answer that
-// ends that one starts the next query, which may be for the next key of waiter.
-func (m *Manager) queryNextCoordinator(waiter *transaction, holders *[]*transaction) {
-	for now := m.Loop.Now(); len(*holders) > 0; {
-		c := (*holders)[0]
-		*holders = (*holders)[1:]
-		isIdle := c.state == stateOpen && now-c.activityTime >= coordinatorQueryInterval
-		if !isIdle || now < c.coordinatorQueryTime || c.ID.HomePartitionID() == m.id {
-			continue
-		}
-		c.coordinatorQueryTime = now + coordinatorQueryInterval
-		request := &api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: c.ID[:]}}}
-		m.peers.CallPartition(c.ID.HomePartitionID(), request, func(response *api.Response) {
-			hasEnded := response.Outcome.IsFinal() || response.Outcome.GetState() == api.TransactionState_TRANSACTION_STATE_EXPIRED
-			if !m.leader.IsFrozen() && c.state == stateOpen && hasEnded {
-				m.abort(c, api.AbortCause_ABORT_CAUSE_SETTLED)
-				m.queryNextCoordinator(waiter, holders)
-				m.runWoken()
-				if len(*holders) == 0 && !m.leader.IsFrozen() && waiter.IsWaiting() && !waiter.GetAwaitedLock().IsRange {
-					m.queryCoordinators(waiter, m.listWoundCandidates(waiter))
-				}
-			}
-		})
-		return
 	}
 }

@@ -21,28 +21,38 @@ import (
 
 // startServices creates the services of a leadership. A new one is added to m.services, and to
 // m.handlers if it executes requests.
-func (m *Manager) startServices() {
-	view := transactionView{m}
-	m.records = records.NewView(&m.leader, m.cluster)
-	m.resolver = resolver.NewService(&m.leader, m.peers, m.cluster, view, &m.resolverLimits)
-	m.cuts = cut.NewService(&m.leader, m.peers, m.cluster, view, &m.CutGroups)
-	m.restore = restore.NewService(&m.leader, view, func(writes []*api.Mutation) *api.Response { return m.checkDiskSpace(nil, writes) })
-	m.cleanup = cleanup.NewService(&m.leader, view, m.cuts.ForgetUnpinned, &m.cleaners)
-	m.snapshots = snapshot.NewService(&m.leader, snapshot.Dependencies{
-		Peers: m.peers, Cluster: m.cluster, Prepared: view, Cuts: m.cuts, Cleaner: m.cleanup, RestoreLock: m.restore,
-		WaitingReads: m.waitingReads, Unpins: &m.unpins,
+func (m *Manager) startServices(replica Replica) {
+	m.leader = service.NewLeadership(&m.Environment, m.partition, replica, m.runWoken)
+	m.peers, m.cluster, m.queues.load = replica, replica, replica
+	leader, view := &m.leader, transactionView{m}
+	waitingReads := service.NewWaitingReads(leader)
+
+	m.records = records.NewView(leader, replica)
+	m.resolver = resolver.NewService(leader, replica, replica, view, &m.resolverLimits)
+	m.cuts = cut.NewService(leader, replica, replica, view, &m.CutGroups)
+	m.restore = restore.NewService(leader, view, func(writes []*api.Mutation) *api.Response { return m.disk.checkDiskSpace(nil, writes) })
+	m.cleanup = cleanup.NewService(leader, view, m.cuts.ForgetUnpinned, &m.cleaners)
+	m.snapshots = snapshot.NewService(leader, snapshot.Dependencies{
+		Peers: replica, Cluster: replica, Prepared: view, Cuts: m.cuts, Cleaner: m.cleanup, RestoreLock: m.restore,
+		WaitingReads: waitingReads, Unpins: &m.unpins,
 	})
+
+	m.clients = clientMonitor{leader: leader, nodeInputLag: m.InputLag, startTime: m.Loop.Now()}
+	m.disk = diskGate{leader: leader, load: replica}
+	m.exporter = exporter{leader: leader, transactions: &m.transactions, transactionsByID: m.transactionsByID, clients: &m.clients}
+	m.wounder = wounder{leader: leader, locks: m.locks, peers: replica, clients: &m.clients, resolver: m.resolver, cuts: m.cuts, abort: m.abort}
+	m.reader = reader{leader: leader, locks: m.locks, calls: m, waitingReads: waitingReads, records: m.records, resolver: m.resolver, restore: m.restore}
 
 	m.handlers = [requests.HandlerCount]func(Call){
 		requests.HandlerTransactions: m.handleTransactionCall,
-		requests.HandlerReads:        m.handleRead,
+		requests.HandlerReads:        m.reader.handleRead,
 		requests.HandlerSnapshots:    m.snapshots.HandleCall,
 		requests.HandlerCuts:         m.cuts.HandleCall,
 		requests.HandlerRestore:      m.restore.HandleCall,
 		requests.HandlerResolver:     m.resolver.HandleCall,
 	}
 	m.services = []service.Service{
-		retention.NewService(&m.leader, view, func() *purge.Summary { return m.PurgeSummary }),
+		retention.NewService(leader, view, func() *purge.Summary { return m.PurgeSummary }),
 		m.cuts, m.snapshots, m.restore, m.cleanup,
 	}
 }
@@ -124,5 +134,5 @@ func (v transactionView) ForceOutcomeOnLoop(id api.TransactionID) {
 }
 
 func (v transactionView) IsAbandoned(record *resolver.Record, age time.Duration) bool {
-	return v.manager.isAbandoned(record.Owner.(*transaction), age)
+	return v.manager.clients.isAbandoned(record.Owner.(*transaction), age)
 }

@@ -23,14 +23,14 @@ type slowEntry struct {
 	timeline       timeline
 }
 
-func (m *Manager) logSlowTransaction(c *transaction, state api.TransactionState, total time.Duration) {
-	m.Metrics.Increment(metrics.SlowTransactions)
-	log, id := &m.slowLog, c.ID
+func (r *phaseRecorder) logSlowTransaction(c *transaction, state api.TransactionState, total time.Duration) {
+	r.leader.Metrics.Increment(metrics.SlowTransactions)
+	log, id := r.slowLog, c.ID
 	if state == api.TransactionState_TRANSACTION_STATE_COMMITTED && !c.hasRecord() {
 		// The status of this ID would be aborted.
 		id = api.TransactionID{}
 	}
-	log.entries[log.addedCount%len(log.entries)] = slowEntry{id, m.id, state, m.Loop.Now(), total, c.timeline}
+	log.entries[log.addedCount%len(log.entries)] = slowEntry{id, r.leader.PartitionID, state, r.leader.Loop.Now(), total, c.timeline}
 	log.addedCount++
 }
 

@@ -13,10 +13,9 @@ func NewManagerForRange(resources *Resources, half *api.Descriptor) *Manager {
 }
 
 // SetPartition gives the result of NewManagerForRange the state of its half.
-func (m *Manager) SetPartition(partition *storage.Partition) { m.partition = partition }
-
-// GetImportedCount returns the number of handoff chunks that m has imported.
-func (m *Manager) GetImportedCount() int { return m.importedCount }
+func (m *Manager) SetPartition(partition *storage.Partition) {
+	m.partition, m.leader.Partition = partition, partition
+}
 
 // HasMemoryForCopies reports whether the loop can hold copyCount more copies of the
 // contexts without reaching the memory at which transactions spill earlier.

@@ -1,8 +1,6 @@
 package txn
 
 import (
-	"cmp"
-
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -10,7 +8,6 @@ import (
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
-	"github.com/handoffdb/handoffdb/internal/txn/writeset"
 )
 
 // answerFromRecord answers a statement or commit whose transaction has a record here.
@@ -31,7 +28,7 @@ func (m *Manager) answerFromRecord(call Call) (isAnswered bool) {
 		}
 		return true
 	}
-	return c == nil && (m.records.RejectIfPrecedesRestore(call, id) || m.answerResentReadOnlyCommit(call)) || m.records.RejectStaleLossCount(call, header)
+	return c == nil && (m.records.RejectIfPrecedesRestore(call, id) || m.readOnly.answerResentCommit(call)) || m.records.RejectStaleLossCount(call, header)
 }
 
 // handleTransactional finds or creates the context of a statement or commit whose
@@ -76,7 +73,7 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 		m.discardCommitProgress(c)
 		c.releaseAddedRows()
 	}
-	if m.recordRequest(c, call, header); c.call != nil {
+	if m.phases.recordRequest(c, call, header); c.call != nil {
 		c.call.Respond(nil)
 	}
 	c.call, c.sequence, c.activityTime, c.inputLag = call, header.Sequence, m.Loop.Now(), call.GetInputLag()
@@ -136,7 +133,7 @@ func (m *Manager) admitTransaction(call Call, header *api.TransactionHeader) *tr
 		m.Metrics.Increment(metrics.ContextsRebuilt)
 		// A listing may have shown the lost context.
 		c.isIDListed = true
-	} else if m.hasEnded(c.ID) {
+	} else if m.ended.hasID(c.ID) {
 		c.setState(stateAborted)
 		c.abortCause, c.deadline = api.AbortCause_ABORT_CAUSE_ROLLBACK, m.Loop.Now()
 	} else if m.hasStatementMarker(c.ID) {
@@ -171,7 +168,7 @@ func (m *Manager) executeStatement(c *transaction, statement *api.Statement) {
 		return
 	}
 	for _, read := range statement.Keys {
-		if !m.acquireReadLock(c, lock.Lock{Key: read.Key, Mode: m.getReadMode(c, read)}) {
+		if !m.acquireReadLock(c, lock.Lock{Key: read.Key, Mode: m.queues.getReadMode(c, read)}) {
 			return
 		}
 	}
@@ -183,7 +180,7 @@ func (m *Manager) executeStatement(c *transaction, statement *api.Statement) {
 			return
 		}
 	}
-	result.Values = storage.ReadValues(&m.partition.Rows, m.Settings.StepBytes, statement.Keys, func(read *api.KeyRead) *api.Value { return m.readKey(c, read.Key) })
+	result.Values = storage.ReadValues(&m.partition.Rows, m.Settings.StepBytes, statement.Keys, func(read *api.KeyRead) *api.Value { return m.rows.readKey(c, read.Key) })
 	if service.ReserveResult(&m.leader, c.call, result, m, (*Manager).retryStatement) {
 		m.takeCall(c).Respond(&api.Response{Result: result, Epoch: c.epoch})
 	}
@@ -199,19 +196,6 @@ func getPageLock(page *api.RangeRead, resumeKey []byte) (lock.Lock, bool) {
 	return covered, api.IsBeforeEnd(covered.Key, covered.End)
 }
 
-// readKey returns the value of key as transaction c sees it.
-func (m *Manager) readKey(c *transaction, key []byte) *api.Value {
-	return m.readKeyWithWrites(c, &c.writes, key)
-}
-
-// readKeyWithWrites is readKey with writes in place of those of c.
-func (m *Manager) readKeyWithWrites(c *transaction, writes *writeset.Set, key []byte) *api.Value {
-	if write := cmp.Or(writes.Get(key), m.findReleasedWrite(key)); write != nil {
-		return storage.GetWrittenValue(write)
-	}
-	return m.partition.Rows.Get(storage.View{TransactionID: c.ID[:]}, key)
-}
-
 // acquireReadLock escalates first if c has too many locks of the mode, which bounds
 // its prepare record and its part of a handoff.
 func (m *Manager) acquireReadLock(c *transaction, requested lock.Lock) bool {
@@ -222,4 +206,11 @@ func (m *Manager) acquireReadLock(c *transaction, requested lock.Lock) bool {
 		m.Metrics.Increment(metrics.LockEscalations)
 	}
 	return m.acquireLock(c, requested)
+}
+
+// retryStatement does nothing if a later request has replaced call.
+func (m *Manager) retryStatement(call Call) {
+	if c := m.transactionsByID[api.TransactionID(call.GetRequest().GetStatement().Header.Id)]; c != nil && c.call == call {
+		m.executeCall(c)
+	}
 }

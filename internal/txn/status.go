@@ -15,7 +15,7 @@ func (m *Manager) answerStatus(call Call, status *api.Status, mayDefer bool) {
 	}
 	switch {
 	case m.reportRecord(call, id, c):
-	case !status.Settle, isAbandonmentQuery(status) && m.mayHavePendingCommit(c):
+	case !status.Settle, isAbandonmentQuery(status) && m.clients.mayHavePendingCommit(c):
 		undecided := &api.Outcome{MayLackRecord: c == nil && m.records.MayLackForeignRecord(status) || m.records.MayHaveLostRecord(status)}
 		m.leader.RespondAsLeader(call, &api.Response{Outcome: undecided})
 	case c == nil && m.refuseIfForeign(call, id):

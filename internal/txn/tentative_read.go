@@ -19,16 +19,16 @@ type tentativeRead struct {
 }
 
 // startTentativeRead returns nil if a holder has its outcome, or the loop lacks memory.
-func (m *Manager) startTentativeRead(c *transaction) *tentativeRead {
-	if m.IsMemoryFull() || !c.IsWaiting() {
+func (r *reader) startTentativeRead(c *transaction) *tentativeRead {
+	if r.leader.IsMemoryFull() || !c.IsWaiting() {
 		return nil
 	}
 	read := c.call.GetRequest().GetRead()
-	tentative := &tentativeRead{result: m.readCurrentView(c, read), readTime: m.Loop.Now()}
+	tentative := &tentativeRead{result: r.readCurrentView(c, read), readTime: r.leader.Loop.Now()}
 	isListed := map[*transaction]bool{}
 	for _, requested := range listReadLocks(read, tentative.result) {
-		for holder := range m.locks.ListReadBlockers(&c.Owner, requested) {
-			if holder.Value.state != statePrepared || m.records.MayHaveLostOutcome(holder.ID) {
+		for holder := range r.locks.ListReadBlockers(&c.Owner, requested) {
+			if holder.Value.state != statePrepared || r.records.MayHaveLostOutcome(holder.ID) {
 				return nil
 			}
 			if !isListed[holder.Value] {
@@ -37,33 +37,33 @@ func (m *Manager) startTentativeRead(c *transaction) *tentativeRead {
 		}
 	}
 	tentative.byteCount = tentative.result.SizeVT()
-	m.addOwnBytes(tentative.byteCount)
+	r.calls.addOwnBytes(tentative.byteCount)
 	return tentative
 }
 
 // verifyTentativeRead answers the read of c once tentative is proven. It returns tentative
 // while that can still happen, and otherwise nil.
-func (m *Manager) verifyTentativeRead(c *transaction, tentative *tentativeRead) *tentativeRead {
+func (r *reader) verifyTentativeRead(c *transaction, tentative *tentativeRead) *tentativeRead {
 	tentative.holders = slices.DeleteFunc(tentative.holders, func(holder *transaction) bool { return holder.record.WasUndecidedAfter(tentative.readTime) })
 	if len(tentative.holders) == 0 {
-		m.respondToRead(c, tentative.result)
+		r.respondToRead(c, tentative.result)
 	}
 	if len(tentative.holders) == 0 || slices.ContainsFunc(tentative.holders, func(holder *transaction) bool { return holder.state != statePrepared }) {
-		m.discardTentativeRead(tentative)
+		r.discardTentativeRead(tentative)
 		return nil
 	}
 	for _, holder := range tentative.holders {
 		// An earlier holder's resolution may have ended this one.
 		if holder.state == statePrepared {
-			m.resolver.ResolvePrepared(&holder.record, false)
+			r.resolver.ResolvePrepared(&holder.record, false)
 		}
 	}
 	return tentative
 }
 
 // discardTentativeRead accepts nil.
-func (m *Manager) discardTentativeRead(tentative *tentativeRead) {
+func (r *reader) discardTentativeRead(tentative *tentativeRead) {
 	if tentative != nil {
-		m.addOwnBytes(-tentative.byteCount)
+		r.calls.addOwnBytes(-tentative.byteCount)
 	}
 }

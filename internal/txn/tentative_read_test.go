@@ -38,8 +38,8 @@ func TestStarvedReadPassesUndecidedHolder(t *testing.T) {
 			t.Errorf("rows are %v, expected the value 1", rows)
 		}
 		f.requireState(queued, committed)
-		if holder.finishCommitted(timestamp); f.manager.waitingReads.Len() != 0 || f.manager.ownBytes != 0 {
-			t.Errorf("%d reads are waiting with %d bytes, expected none", f.manager.waitingReads.Len(), f.manager.ownBytes)
+		if holder.finishCommitted(timestamp); f.manager.reader.waitingReads.Len() != 0 || f.manager.ownBytes != 0 {
+			t.Errorf("%d reads are waiting with %d bytes, expected none", f.manager.reader.waitingReads.Len(), f.manager.ownBytes)
 		}
 	}
 }

@@ -2,9 +2,12 @@ package txn
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/lock"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 const (
@@ -67,8 +70,27 @@ func (t *timeline) describeClient() string {
 	return t.details.caller + " through " + t.client
 }
 
-func (m *Manager) enterPhase(c *transaction, next phase) {
-	t, now := &c.timeline, m.Loop.Now()
+// phaseRecorder keeps the timelines of one partition's transactions.
+type phaseRecorder struct {
+	leader *service.Leadership
+	locks  *lock.Table[*transaction]
+	queues *keyQueues
+	// slowLog is that of the loop.
+	slowLog *slowLog
+}
+
+// listBlockers returns up to maxBlockerCount holders that c waits for.
+func (r *phaseRecorder) listBlockers(c *transaction) (blockers []*transaction) {
+	for holder := range r.locks.ListBlockers(&c.Owner) {
+		if blockers = append(blockers, holder.Value); len(blockers) == maxBlockerCount {
+			break
+		}
+	}
+	return slices.Compact(blockers)
+}
+
+func (r *phaseRecorder) enterPhase(c *transaction, next phase) {
+	t, now := &c.timeline, r.leader.Loop.Now()
 	duration := now - t.phaseStartTime
 	if t.isStarted {
 		t.durations[t.phase] += duration
@@ -77,7 +99,7 @@ func (m *Manager) enterPhase(c *transaction, next phase) {
 		if duration >= t.details.longestWait {
 			t.details.longestWait, t.details.longestWaitKey = duration, t.details.awaitedKey
 		}
-		if queue := m.queuesByKey[string(t.details.awaitedKey)]; queue != nil {
+		if queue := r.queues.queuesByKey[string(t.details.awaitedKey)]; queue != nil {
 			queue.contention.recordEvent(now).waitTime += duration
 		}
 	}
@@ -85,7 +107,7 @@ func (m *Manager) enterPhase(c *transaction, next phase) {
 }
 
 // recordRequest must precede the assignment of call to c.
-func (m *Manager) recordRequest(c *transaction, call Call, header *api.TransactionHeader) {
+func (r *phaseRecorder) recordRequest(c *transaction, call Call, header *api.TransactionHeader) {
 	t := &c.timeline
 	if t.client = call.GetClient(); header.Caller != "" && len(header.Caller) <= api.MaxClientNameBytes {
 		t.ensureDetails().caller = header.Caller
@@ -93,7 +115,7 @@ func (m *Manager) recordRequest(c *transaction, call Call, header *api.Transacti
 	if c.call != nil || c.state != stateOpen {
 		return
 	}
-	now := m.Loop.Now()
+	now := r.leader.Loop.Now()
 	arrivalTime := min(call.GetArrivalTime(), now)
 	if !t.isStarted {
 		t.isStarted = true
@@ -105,11 +127,11 @@ func (m *Manager) recordRequest(c *transaction, call Call, header *api.Transacti
 }
 
 // recordExecution follows each execution of the call of c.
-func (m *Manager) recordExecution(c *transaction) {
+func (r *phaseRecorder) recordExecution(c *transaction) {
 	t := &c.timeline
 	if !c.IsWaiting() {
 		if t.phase == phaseLockWait {
-			m.enterPhase(c, phaseExecution)
+			r.enterPhase(c, phaseExecution)
 		}
 		return
 	}
@@ -117,30 +139,30 @@ func (m *Manager) recordExecution(c *transaction) {
 	if t.phase == phaseLockWait && bytes.Equal(t.details.awaitedKey, key) {
 		return
 	}
-	m.enterPhase(c, phaseLockWait)
+	r.enterPhase(c, phaseLockWait)
 	t.ensureDetails().awaitedKey = key
-	for _, blocker := range m.listBlockers(c) {
+	for _, blocker := range r.listBlockers(c) {
 		details := blocker.timeline.ensureDetails()
 		if details.blockedCount++; details.blockedCount == 1 {
-			details.firstBlockTime = m.Loop.Now()
+			details.firstBlockTime = r.leader.Loop.Now()
 		}
 		details.blockedKey = key
 	}
 }
 
 // recordCallEnd follows the removal of the call of c, for its response or for its record.
-func (m *Manager) recordCallEnd(c *transaction) {
+func (r *phaseRecorder) recordCallEnd(c *transaction) {
 	if c.hasRecord() {
-		m.enterPhase(c, phaseReplication)
+		r.enterPhase(c, phaseReplication)
 	} else {
-		m.enterPhase(c, phaseIdle)
+		r.enterPhase(c, phaseIdle)
 	}
 }
 
 // recordEnd logs c if it was slow. Its client waits for nothing here after the first such call.
-func (m *Manager) recordEnd(c *transaction, state api.TransactionState) {
+func (r *phaseRecorder) recordEnd(c *transaction, state api.TransactionState) {
 	t := &c.timeline
-	if m.enterPhase(c, phaseIdle); !t.isStarted {
+	if r.enterPhase(c, phaseIdle); !t.isStarted {
 		return
 	}
 	t.isStarted = false
@@ -149,6 +171,6 @@ func (m *Manager) recordEnd(c *transaction, state api.TransactionState) {
 		total += duration
 	}
 	if total >= slowDuration {
-		m.logSlowTransaction(c, state, total)
+		r.logSlowTransaction(c, state, total)
 	}
 }

@@ -206,19 +206,6 @@ func newTransaction(id api.TransactionID, priority int64) *transaction {
 	return c
 }
 
-func (m *Manager) markEnded(id api.TransactionID) {
-	if m.ended[0] == nil {
-		m.ended[0] = make(map[api.TransactionID]struct{})
-	}
-	m.ended[0][id] = struct{}{}
-}
-
-func (m *Manager) hasEnded(id api.TransactionID) bool {
-	_, isRecent := m.ended[0][id]
-	_, isOlder := m.ended[1][id]
-	return isRecent || isOlder
-}
-
 // ResumeSnapshotWaiters follows the apply of the outcome of c, or the detection of an outage
 // that blocks c, for which the waiters are refused.
 func (c *transaction) ResumeSnapshotWaiters() {

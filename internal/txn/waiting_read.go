@@ -29,52 +29,52 @@ type readWait struct {
 }
 
 // reviewRead repeats itself for as long as the read of c waits.
-func (m *Manager) reviewRead(c *transaction, wait readWait) {
+func (r *reader) reviewRead(c *transaction, wait readWait) {
 	if c.call != nil && wait.tentative != nil {
-		wait.tentative = m.verifyTentativeRead(c, wait.tentative)
+		wait.tentative = r.verifyTentativeRead(c, wait.tentative)
 	}
 	if c.call == nil {
-		m.discardTentativeRead(wait.tentative)
+		r.discardTentativeRead(wait.tentative)
 		return
 	}
 	timeout := getRequestTimeout(c.call)
-	isAbandoned := timeout != 0 && m.Loop.Now()-c.call.GetArrivalTime() > timeout
-	if isAbandoned || wait.slowHolder != nil && m.resolver.RefuseIfBlocked(c.call, &wait.slowHolder.record) {
-		m.discardTentativeRead(wait.tentative)
-		m.waitingReads.RemoveRead()
-		m.respond(c, nil)
+	isAbandoned := timeout != 0 && r.leader.Loop.Now()-c.call.GetArrivalTime() > timeout
+	if isAbandoned || wait.slowHolder != nil && r.resolver.RefuseIfBlocked(c.call, &wait.slowHolder.record) {
+		r.discardTentativeRead(wait.tentative)
+		r.waitingReads.RemoveRead()
+		r.calls.takeCall(c).Respond(nil)
 		return
 	}
 	if wait.slowHolder != nil && wait.slowHolder.state != statePrepared {
-		wait.maxHolderAge, wait.slowHolder = 2*(m.Loop.Now()-wait.prepareTime), nil
+		wait.maxHolderAge, wait.slowHolder = 2*(r.leader.Loop.Now()-wait.prepareTime), nil
 	}
 	if wait.slowHolder == nil {
-		if wait.slowHolder = m.findSlowHolder(c, wait.maxHolderAge); wait.slowHolder != nil {
-			wait.prepareTime = m.partition.Prepared.Get(wait.slowHolder.ID).Time
+		if wait.slowHolder = r.findSlowHolder(c, wait.maxHolderAge); wait.slowHolder != nil {
+			wait.prepareTime = r.leader.Partition.Prepared.Get(wait.slowHolder.ID).Time
 		}
 	}
 	delay := woundDelay
 	if wait.slowHolder != nil {
 		delay = service.RetryInterval
-		m.resolver.ResolvePrepared(&wait.slowHolder.record, false)
+		r.resolver.ResolvePrepared(&wait.slowHolder.record, false)
 	} else if wait.tentative == nil && wait.maxHolderAge > initialMaxHolderAge {
-		wait.tentative = m.startTentativeRead(c)
+		wait.tentative = r.startTentativeRead(c)
 	}
-	m.scheduleReview(c, wait, delay)
+	r.scheduleReview(c, wait, delay)
 	if isYielding := wait.slowHolder != nil; isYielding != c.IsYielding {
 		c.IsYielding = isYielding
-		m.executeCall(c)
+		r.calls.executeCall(c)
 	}
 }
 
-func (m *Manager) scheduleReview(c *transaction, wait readWait, delay time.Duration) {
-	m.Loop.After(delay, m.leader.SkipIfFrozen(func() { m.reviewRead(c, wait) }))
+func (r *reader) scheduleReview(c *transaction, wait readWait, delay time.Duration) {
+	r.leader.Loop.After(delay, r.leader.SkipIfFrozen(func() { r.reviewRead(c, wait) }))
 }
 
 // findSlowHolder returns a blocker of c that has been prepared for at least maxAge, or nil.
-func (m *Manager) findSlowHolder(c *transaction, maxAge time.Duration) *transaction {
-	for holder := range m.locks.ListBlockers(&c.Owner) {
-		if holder.Value.state == statePrepared && m.Loop.Now()-m.partition.Prepared.Get(holder.ID).Time >= maxAge {
+func (r *reader) findSlowHolder(c *transaction, maxAge time.Duration) *transaction {
+	for holder := range r.locks.ListBlockers(&c.Owner) {
+		if holder.Value.state == statePrepared && r.leader.Loop.Now()-r.leader.Partition.Prepared.Get(holder.ID).Time >= maxAge {
 			return holder.Value
 		}
 	}

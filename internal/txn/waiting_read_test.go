@@ -29,8 +29,8 @@ func TestWaitingReadStopsDelayingWriters(t *testing.T) {
 		f.Now += time.Millisecond
 		f.requireState(f.begin().commit(newAdd(key, 1)), committed)
 		f.requireWaiting(read)
-		if slow.finishCommitted(timestamp); read.Response.GetResult() == nil || f.manager.waitingReads.Len() != 0 {
-			t.Errorf("response is {%v} with %d waiting reads, expected a result and none", read.Response, f.manager.waitingReads.Len())
+		if slow.finishCommitted(timestamp); read.Response.GetResult() == nil || f.manager.reader.waitingReads.Len() != 0 {
+			t.Errorf("response is {%v} with %d waiting reads, expected a result and none", read.Response, f.manager.reader.waitingReads.Len())
 		}
 	}
 }
@@ -73,8 +73,8 @@ func TestWaitingReadEndsAtItsDeadline(t *testing.T) {
 	request := newLockFreeScan()
 	request.TimeoutMs = 500
 	f.requireWaiting(f.send(request))
-	if f.advanceTime(time.Second); f.manager.waitingReads.Len() != 0 {
-		t.Errorf("%d reads are waiting, expected 0", f.manager.waitingReads.Len())
+	if f.advanceTime(time.Second); f.manager.reader.waitingReads.Len() != 0 {
+		t.Errorf("%d reads are waiting, expected 0", f.manager.reader.waitingReads.Len())
 	}
 }
 
@@ -83,8 +83,8 @@ func TestOutageRefusesReadsThatAlreadyWait(t *testing.T) {
 		f := newFixture(t)
 		f.begin().prepare(newPut("a", "1"))
 		read := f.requireWaiting(f.send(request))
-		if f.advanceTime(service.AbandonedDelay + 2*resolver.OutageDelay); !read.Response.GetError().GetParticipantUnavailable() || f.manager.waitingReads.Len() != 0 {
-			t.Errorf("response is {%v} with %d waiting reads, expected a refusal and none", read.Response, f.manager.waitingReads.Len())
+		if f.advanceTime(service.AbandonedDelay + 2*resolver.OutageDelay); !read.Response.GetError().GetParticipantUnavailable() || f.manager.reader.waitingReads.Len() != 0 {
+			t.Errorf("response is {%v} with %d waiting reads, expected a refusal and none", read.Response, f.manager.reader.waitingReads.Len())
 		}
 	}
 }

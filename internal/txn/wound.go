@@ -4,6 +4,9 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/cut"
+	"github.com/handoffdb/handoffdb/internal/txn/lock"
+	"github.com/handoffdb/handoffdb/internal/txn/resolver"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
@@ -35,38 +38,52 @@ func (h *woundHistory) recordDelayedWound(now time.Duration) {
 
 func (h *woundHistory) isEager(now time.Duration) bool { return now < h.eagerDeadline }
 
-func (m *Manager) scheduleWound(c *transaction, delay time.Duration) {
+// wounder ends the waits for holders that are deadlocked, expired or already ended elsewhere.
+type wounder struct {
+	leader   *service.Leadership
+	locks    *lock.Table[*transaction]
+	peers    service.PartitionCaller
+	clients  *clientMonitor
+	resolver *resolver.Service
+	cuts     *cut.Service
+	// abort ends an open transaction.
+	abort func(*transaction, api.AbortCause)
+
+	history woundHistory
+}
+
+func (w *wounder) scheduleWound(c *transaction, delay time.Duration) {
 	c.wait.hasWoundTimer = true
-	m.Loop.After(delay, m.leader.SkipIfFrozen(func() {
+	w.leader.Loop.After(delay, w.leader.SkipIfFrozen(func() {
 		c.wait.hasWoundTimer = false
 		if !c.IsWaiting() {
 			return
 		}
-		if waitTime := m.Loop.Now() - c.wait.startTime; waitTime < woundDelay {
-			m.scheduleWound(c, woundDelay-waitTime)
+		if waitTime := w.leader.Loop.Now() - c.wait.startTime; waitTime < woundDelay {
+			w.scheduleWound(c, woundDelay-waitTime)
 			return
 		}
-		startCount := m.locks.GetVisitedKeyCount()
-		m.woundBlockers(c)
-		visitCount := (m.locks.GetVisitedKeyCount() - startCount) * m.locks.GetRangeWaiterCount()
-		m.pauseWounds(c, time.Duration(visitCount)*keyVisitInterval)
+		startCount := w.locks.GetVisitedKeyCount()
+		w.woundBlockers(c)
+		visitCount := (w.locks.GetVisitedKeyCount() - startCount) * w.locks.GetRangeWaiterCount()
+		w.pauseWounds(c, time.Duration(visitCount)*keyVisitInterval)
 	}))
 }
 
 // pauseWounds schedules the next wound after pause, and at least service.RetryInterval. The pause
 // ends with the wait of c for its range, since its next wait may be part of a deadlock.
-func (m *Manager) pauseWounds(c *transaction, pause time.Duration) {
+func (w *wounder) pauseWounds(c *transaction, pause time.Duration) {
 	if pause <= service.RetryInterval {
-		m.scheduleWound(c, service.RetryInterval)
+		w.scheduleWound(c, service.RetryInterval)
 		return
 	}
 	c.wait.hasWoundTimer = true
 	waitStartTime := c.wait.startTime
-	m.Loop.After(service.RetryInterval, m.leader.SkipIfFrozen(func() {
+	w.leader.Loop.After(service.RetryInterval, w.leader.SkipIfFrozen(func() {
 		if c.IsWaiting() && c.GetAwaitedLock().IsRange && c.wait.startTime == waitStartTime {
-			m.pauseWounds(c, pause-service.RetryInterval)
+			w.pauseWounds(c, pause-service.RetryInterval)
 		} else {
-			m.scheduleWound(c, 0)
+			w.scheduleWound(c, 0)
 		}
 	}))
 }
@@ -74,43 +91,43 @@ func (m *Manager) pauseWounds(c *transaction, pause time.Duration) {
 // woundBlockers ends a wait of c that has lasted for woundDelay, if it can. An older
 // prepared holder is resolved, which frees its locks at once if only its Finish was lost.
 // A read outside a transaction wounds nothing.
-func (m *Manager) woundBlockers(c *transaction) {
-	hasWounded, blockers := false, m.listWoundCandidates(c)
+func (w *wounder) woundBlockers(c *transaction) {
+	hasWounded, blockers := false, w.listWoundCandidates(c)
 	for _, blocker := range blockers {
 		switch {
-		case blocker.state == stateOpen && m.isExpired(blocker):
-			m.abort(blocker, api.AbortCause_ABORT_CAUSE_TIMEOUT)
+		case blocker.state == stateOpen && w.clients.isExpired(blocker):
+			w.abort(blocker, api.AbortCause_ABORT_CAUSE_TIMEOUT)
 		case c.IsLinked() && c.IsOlderThan(&blocker.Owner):
-			hasWounded = m.woundHolder(blocker) || hasWounded
+			hasWounded = w.woundHolder(blocker) || hasWounded
 		case blocker.state == statePrepared:
-			m.resolver.ResolvePrepared(&blocker.record, false)
+			w.resolver.ResolvePrepared(&blocker.record, false)
 		}
 	}
 	if hasWounded {
-		m.wounds.recordDelayedWound(m.Loop.Now())
+		w.history.recordDelayedWound(w.leader.Loop.Now())
 	}
-	m.queryCoordinators(c, blockers)
+	w.queryCoordinators(c, blockers)
 }
 
 // woundEagerly wounds the younger holders that c waits for, if deadlocks are frequent.
 // A read outside a transaction, which is not linked, cannot be part of one.
-func (m *Manager) woundEagerly(c *transaction) {
-	if !m.wounds.isEager(m.Loop.Now()) || !c.IsWaiting() || !c.IsLinked() {
+func (w *wounder) woundEagerly(c *transaction) {
+	if !w.history.isEager(w.leader.Loop.Now()) || !c.IsWaiting() || !c.IsLinked() {
 		return
 	}
-	for _, blocker := range m.listWoundCandidates(c) {
+	for _, blocker := range w.listWoundCandidates(c) {
 		if c.IsOlderThan(&blocker.Owner) {
-			m.woundHolder(blocker)
+			w.woundHolder(blocker)
 		}
 	}
 }
 
 // woundAfterPrepare repeats the eager wounds that c was immune to while its prepare
 // record was unapplied.
-func (m *Manager) woundAfterPrepare(c *transaction) {
-	if m.wounds.isEager(m.Loop.Now()) {
+func (w *wounder) woundAfterPrepare(c *transaction) {
+	if w.history.isEager(w.leader.Loop.Now()) {
 		for _, dependent := range c.ListDependents() {
-			m.woundEagerly(dependent)
+			w.woundEagerly(dependent)
 		}
 	}
 }
@@ -118,11 +135,11 @@ func (m *Manager) woundAfterPrepare(c *transaction) {
 // listWoundCandidates returns the holders that c waits for, if c is the head of its
 // queue. Wounds by the heads break every deadlock, and their work does not grow with
 // the product of waiters and holders.
-func (m *Manager) listWoundCandidates(c *transaction) (blockers []*transaction) {
-	if m.locks.IsBehindWaiter(&c.Owner) {
+func (w *wounder) listWoundCandidates(c *transaction) (blockers []*transaction) {
+	if w.locks.IsBehindWaiter(&c.Owner) {
 		return nil
 	}
-	for holder := range m.locks.ListBlockers(&c.Owner) {
+	for holder := range w.locks.ListBlockers(&c.Owner) {
 		blockers = append(blockers, holder.Value)
 	}
 	return blockers
@@ -130,15 +147,15 @@ func (m *Manager) listWoundCandidates(c *transaction) (blockers []*transaction) 
 
 // woundHolder aborts an open holder, or settles a prepared one. It reports false for
 // a holder whose next record is already proposed, or waits only for a cut.
-func (m *Manager) woundHolder(holder *transaction) bool {
+func (w *wounder) woundHolder(holder *transaction) bool {
 	switch holder.state {
 	case stateOpen:
-		if m.cuts.IsDelayed(holder.call) {
+		if w.cuts.IsDelayed(holder.call) {
 			return false
 		}
-		m.abort(holder, api.AbortCause_ABORT_CAUSE_CONFLICT)
+		w.abort(holder, api.AbortCause_ABORT_CAUSE_CONFLICT)
 	case statePrepared:
-		m.resolver.WoundPrepared(&holder.record)
+		w.resolver.WoundPrepared(&holder.record)
 	default:
 		return false
 	}

@@ -58,7 +58,7 @@ var plantedBugs = []plantedBug{
 		"r.callAfterSync(func() { r.deliverResponses(message.Responses) })",
 		"r.deliverResponses(message.Responses)",
 	}}},
-	{"dropping read locks from a handoff", "txn/handoff.go", []replacement{{
+	{"dropping read locks from a handoff", "txn/exporter.go", []replacement{{
 		"Locks: exportLocks(c),",
 		"Locks: slices.DeleteFunc(exportLocks(c), func(l *logpb.Lock) bool { return lock.Mode(l.Mode) == lock.Shared }),",
 	}}},
@@ -88,9 +88,9 @@ var plantedBugs = []plantedBug{
 		"if isAdd(write) {",
 		"if false {",
 	}}},
-	{"refusing an undecided Add", "txn/escrow.go", []replacement{{
-		"m.waitForPendingAdds(c, add)",
-		"m.logOutcome(c, newKeyAbort(api.AbortCause_ABORT_CAUSE_CONDITION_FAILED, add.Key))",
+	{"refusing an undecided Add", "txn/commit.go", []replacement{{
+		"if !areDecided {",
+		"if !areDecided { m.logOutcome(c, newKeyAbort(api.AbortCause_ABORT_CAUSE_CONDITION_FAILED, c.GetAwaitedLock().Key))",
 	}}},
 	{"voting from an old disk", "partition/election.go", []replacement{{
 		"if r.isBelowFloor(position) {",

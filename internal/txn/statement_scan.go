@@ -7,17 +7,6 @@ import (
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
-// startScan executes a linearizable read with a range. It confirms the leadership first, so
-// that a partition without a quorum holds no pages.
-func (m *Manager) startScan(call Call, bounds *api.RangeRead) {
-	m.leader.ConfirmLeadership(m.leader.SkipIfFrozen(func() {
-		m.waitingReads.ReadInBackground(call, func() (func() int, func()) {
-			page, read := m.partition.Rows.OpenPage(storage.View{}, bounds, nil)
-			return read, func() { m.startConfirmedRead(call, &pendingPage{page: page}) }
-		})
-	}))
-}
-
 // pendingPage is the scan of a context's request.
 type pendingPage struct {
 	sequence uint64

@@ -5,6 +5,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
+	"github.com/handoffdb/handoffdb/internal/transport/inputlag"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
@@ -19,38 +20,47 @@ const (
 	maxLaggingIdleDuration = api.IdleTimeout / 2
 )
 
+// clientMonitor decides whether the client of a transaction is silent, or only slow.
+type clientMonitor struct {
+	leader *service.Leadership
+	// nodeInputLag covers all clients of the node. It may be nil.
+	nodeInputLag *inputlag.Meter
+	// startTime is when the leader began to serve.
+	startTime time.Duration
+}
+
 // hasInputLag reports whether the node is behind with the connection of c. If c is nil, or has had
 // no request on this leader, any connection may be its client's.
-func (m *Manager) hasInputLag(c *transaction, queueDelay time.Duration) bool {
+func (m *clientMonitor) hasInputLag(c *transaction, queueDelay time.Duration) bool {
 	if c != nil && c.inputLag != nil {
 		return c.inputLag.GetDuration(queueDelay) >= minInputLag
 	}
-	duration := m.InputLag.GetDuration(queueDelay)
+	duration := m.nodeInputLag.GetDuration(queueDelay)
 	return duration >= minInputLag && duration < maxNodeInputLag
 }
 
 // getIdleDuration returns for how long the client of c is known to have sent nothing for it.
-func (m *Manager) getIdleDuration(c *transaction) time.Duration {
-	duration := m.Loop.Now() - c.activityTime
+func (m *clientMonitor) getIdleDuration(c *transaction) time.Duration {
+	duration := m.leader.Loop.Now() - c.activityTime
 	if duration <= maxLaggingIdleDuration {
 		return duration
 	}
-	queueDelay := m.Loop.GetClassDelay(eventloop.ClassStarted)
+	queueDelay := m.leader.Loop.GetClassDelay(eventloop.ClassStarted)
 	if m.hasInputLag(c, queueDelay) {
 		return maxLaggingIdleDuration
 	}
 	return max(duration-queueDelay, maxLaggingIdleDuration)
 }
 
-func (m *Manager) isExpired(c *transaction) bool {
-	return m.Loop.Now() >= c.deadline || c.expiresWhenIdle && m.isIdle(c)
+func (m *clientMonitor) isExpired(c *transaction) bool {
+	return m.leader.Loop.Now() >= c.deadline || c.expiresWhenIdle && m.isIdle(c)
 }
 
-func (m *Manager) isIdle(c *transaction) bool { return m.getIdleDuration(c) >= api.IdleTimeout }
+func (m *clientMonitor) isIdle(c *transaction) bool { return m.getIdleDuration(c) >= api.IdleTimeout }
 
 // isAbandoned reports whether c, which has been prepared for age, is settled without cause. A client
 // that lags here may have yet to send the other commits. Outages are only found by settling, so
 // that waits for at most api.IdleTimeout.
-func (m *Manager) isAbandoned(c *transaction, age time.Duration) bool {
+func (m *clientMonitor) isAbandoned(c *transaction, age time.Duration) bool {
 	return age >= api.IdleTimeout || age >= service.AbandonedDelay && !m.hasInputLag(c, 0)
 }
