@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin/unsaferecovery"
 )
 
 // recoverFromNode1 wipes the other two nodes, starts the stopped node 1, and resumes all partitions.
@@ -15,7 +16,7 @@ func (c *testCluster) recoverFromNode1() {
 	c.t.Helper()
 	c.requireSuccess(errors.Join(c.Kill(2), c.Kill(3), os.RemoveAll(c.getDataDirectory(2)), os.RemoveAll(c.getDataDirectory(3)), c.Restart(1), c.Restart(2), c.Restart(3)))
 	c.waitUntil("both partitions and the metadata report their loss", func() bool {
-		plan, err := c.admin.PlanRecovery(c.ctx, nil)
+		plan, err := unsaferecovery.NewRunner(c.admin).PlanRecovery(c.ctx, nil)
 		return err == nil && len(plan.Partitions) == 3
 	})
 	c.runCommand("partition", "recover", "--accept-loss")

@@ -14,6 +14,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/unsaferecovery"
 )
 
 func newRecoverCommand() *cobra.Command {
@@ -38,9 +39,10 @@ func newRecoverCommand() *cobra.Command {
 			}
 			return runWithAdmin(command, func(ctx context.Context, cluster *admin.Admin) error {
 				ctx = getCopyContext(ctx, command)
-				plan, err := cluster.PlanRecovery(ctx, lostNodeIDs)
+				runner := unsaferecovery.NewRunner(cluster)
+				plan, err := runner.PlanRecovery(ctx, lostNodeIDs)
 				if err == nil {
-					err = cluster.ListIncompleteTransactions(ctx, plan)
+					err = runner.ListIncompleteTransactions(ctx, plan)
 				}
 				if err != nil {
 					return err
@@ -48,7 +50,7 @@ func newRecoverCommand() *cobra.Command {
 				if isConfirmed && plan.HasLoss() && !acceptsLoss {
 					err = errors.New("nothing was changed: acknowledged commits may be lost, which needs --accept-loss")
 				} else if isConfirmed || acceptsLoss {
-					err = cluster.RecoverPartitions(ctx, plan)
+					err = runner.RecoverPartitions(ctx, plan)
 				} else {
 					err = plan.CheckComplete()
 				}
@@ -74,7 +76,7 @@ type recoveryReport struct {
 	// UnlistedSpans bound the incomplete transactions that are not listed.
 	UnlistedSpans []unlistedSpan `json:"unlisted_spans"`
 
-	plan           *admin.RecoveryPlan
+	plan           *unsaferecovery.Plan
 	mayHaveResumed bool
 }
 
@@ -106,7 +108,7 @@ type incompleteTransaction struct {
 	States       map[uint64]string `json:"states"`
 }
 
-func newRecoveryReport(plan *admin.RecoveryPlan, isRecovered bool) recoveryReport {
+func newRecoveryReport(plan *unsaferecovery.Plan, isRecovered bool) recoveryReport {
 	report := recoveryReport{
 		IsRecovered: isRecovered, Partitions: []recoveredPartition{}, Transactions: []incompleteTransaction{}, UnlistedSpans: []unlistedSpan{},
 		plan: plan, mayHaveResumed: plan.MayHaveResumed(),
@@ -183,7 +185,7 @@ func (r recoveryReport) print(output io.Writer) {
 }
 
 // describeCommits says what is known of the acknowledged commits of a partition.
-func describeCommits(p *admin.PartitionRecovery) string {
+func describeCommits(p *unsaferecovery.PartitionRecovery) string {
 	switch startTime := p.GetLossStartTime(); {
 	case !startTime.IsZero():
 		return fmt.Sprintf("may be lost with nodes %s, after %s", joinIDs(p.LostVoters), formatTimeBound(startTime))

@@ -7,11 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/unsaferecovery"
 )
 
 func TestFailedRecoveryAsksForLostDisksOnlyBeforeResumption(t *testing.T) {
-	plan := &admin.RecoveryPlan{Partitions: []*admin.PartitionRecovery{{Partition: &api.Descriptor{Id: 1}, LostVoters: []uint64{2, 3}, SourceID: 1}}}
+	plan := &unsaferecovery.Plan{Partitions: []*unsaferecovery.PartitionRecovery{{Partition: &api.Descriptor{Id: 1}, LostVoters: []uint64{2, 3}, SourceID: 1}}}
 	for _, mayHaveResumed := range []bool{false, true} {
 		var output strings.Builder
 		recoveryReport{Partitions: []recoveredPartition{{ID: 1}}, plan: plan, mayHaveResumed: mayHaveResumed}.print(&output)
@@ -21,7 +21,7 @@ func TestFailedRecoveryAsksForLostDisksOnlyBeforeResumption(t *testing.T) {
 }
 
 func TestReportClaimsAllCommitsOnlyForConfirmedDisks(t *testing.T) {
-	for expected, recovery := range map[string]*admin.PartitionRecovery{
+	for expected, recovery := range map[string]*unsaferecovery.PartitionRecovery{
 		"all kept": {},
 		"kept, unless a disk of nodes 2,3 is old": {UnconfirmedVoters: []uint64{2, 3}},
 		"may be lost with nodes 1,2":              {LostVoters: []uint64{1, 2}},

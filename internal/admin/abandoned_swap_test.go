@@ -33,7 +33,7 @@ func TestUnansweredMetadataCommitIsReleased(t *testing.T) {
 		defer cluster.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		require.ErrorIs(t, cluster.reservePartitionIDs(ctx, 5), context.DeadlineExceeded)
+		require.ErrorIs(t, cluster.ReservePartitionIDs(ctx, 5), context.DeadlineExceeded)
 		time.Sleep(metadataTimeout)
 		require.True(t, isReleased.Load(), "no Release followed the unanswered commit")
 	})

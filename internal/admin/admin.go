@@ -22,8 +22,8 @@ const (
 	// leaderTimeout is how long a listing waits for one partition's leader. It
 	// exceeds a failover.
 	leaderTimeout = 2 * time.Second
-	// nodeTimeout is how long a node may take to answer a request to itself.
-	nodeTimeout = 5 * time.Second
+	// NodeTimeout is how long a node may take to answer a request to itself.
+	NodeTimeout = 5 * time.Second
 	// drainPollInterval is short against the duration of a drain.
 	drainPollInterval = 10 * time.Millisecond
 	movePollInterval  = 50 * time.Millisecond
@@ -54,6 +54,12 @@ func (a *Admin) WithMetadataTimeout(timeout time.Duration) *Admin {
 
 // GetClusterIdentity returns the identity of the cluster, or "" at format version 1.
 func (a *Admin) GetClusterIdentity() api.ClusterIdentity { return a.router.GetClusterIdentity() }
+
+// GetRouter returns the connections, for requests that Admin has no method for.
+func (a *Admin) GetRouter() *router.Router { return a.router }
+
+// GetPlatform returns the source of time and randomness.
+func (a *Admin) GetPlatform() platform.Platform { return a.platform }
 
 // Close closes the connections.
 func (a *Admin) Close() error {
@@ -119,7 +125,7 @@ func (a *Admin) SplitUnderFence(ctx context.Context, generation uint64, key []by
 	if err != nil || bytes.Equal(route.Partition.Start, key) {
 		return route, err
 	}
-	childID, err := a.allocatePartitionID(ctx)
+	childID, err := a.AllocatePartitionID(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +143,7 @@ func (a *Admin) SplitUnderFence(ctx context.Context, generation uint64, key []by
 // FindSplitKey asks the replica on nodeID for a key that about halves the partition.
 func (a *Admin) FindSplitKey(ctx context.Context, partitionID, nodeID uint64) ([]byte, error) {
 	request := &api.Request{Body: &api.Request_FindSplitKey{FindSplitKey: &api.FindSplitKey{PartitionId: partitionID}}}
-	response, err := a.router.CallNode(ctx, nodeID, request, nodeTimeout)
+	response, err := a.router.CallNode(ctx, nodeID, request, NodeTimeout)
 	return response.GetSplitKey(), err
 }
 
@@ -201,9 +207,9 @@ func (a *Admin) callForRoute(ctx context.Context, request *api.Request) (*api.Ro
 	return response.GetRoute(), err
 }
 
-// visitLeaders sends request to every user partition that has a leader. It skips the others,
+// VisitLeaders sends request to every user partition that has a leader. It skips the others,
 // each of which would occupy one of the parallel calls for leaderTimeout.
-func (a *Admin) visitLeaders(ctx context.Context, request *api.Request, visit func(*router.Call) error) error {
+func (a *Admin) VisitLeaders(ctx context.Context, request *api.Request, visit func(*router.Call) error) error {
 	nodes, err := a.ListNodes(ctx)
 	if err != nil {
 		return err
@@ -216,7 +222,7 @@ func (a *Admin) visitLeaders(ctx context.Context, request *api.Request, visit fu
 	if _, err := a.router.LookupRange(ctx, nil, nil, 0); err != nil {
 		return err
 	}
-	spans := slices.DeleteFunc(s.listPartitions(), func(span *api.Descriptor) bool { return span.Id == api.MetadataPartitionID || leaders[span.Id] == nil })
+	spans := slices.DeleteFunc(s.ListPartitions(), func(span *api.Descriptor) bool { return span.Id == api.MetadataPartitionID || leaders[span.Id] == nil })
 	return a.router.VisitSpans(ctx, spans, nil, nil, request, leaderTimeout, func(call *router.Call) error {
 		if errors.Is(call.Err, router.ErrDeadline) {
 			return nil
@@ -279,7 +285,7 @@ func (a *Admin) setDraining(ctx context.Context, nodeID uint64, isEnabled bool) 
 
 // callMember sends a request that is answered with a status, and checks who has answered.
 func (a *Admin) callMember(ctx context.Context, nodeID uint64, request *api.Request) (*api.Response, error) {
-	response, err := a.router.CallNode(ctx, nodeID, request, nodeTimeout)
+	response, err := a.router.CallNode(ctx, nodeID, request, NodeTimeout)
 	if actualID := response.GetNodeStatus().GetNode().GetId(); err == nil && actualID != nodeID {
 		return nil, fmt.Errorf("node %d is unreachable: node %d has taken over its address", nodeID, actualID)
 	}

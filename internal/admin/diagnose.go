@@ -29,13 +29,13 @@ func (a *Admin) Diagnose(ctx context.Context, limit int) (*diagnosis.Report, err
 	if err != nil {
 		return nil, err
 	}
-	cluster.Statuses, cluster.Diagnostics = s.nodes, s.diagnostics
-	for nodeID, err := range s.failures {
+	cluster.Statuses, cluster.Diagnostics = s.Nodes, s.diagnostics
+	for nodeID, err := range s.Failures {
 		cluster.Failures[nodeID] = err.Error()
 	}
 	for _, summary := range append(overview.Partitions, overview.Metadata) {
 		partition := summary.Route.Partition
-		silentIDs := slices.DeleteFunc(slices.Clone(partition.Voters), func(nodeID uint64) bool { return s.nodes[nodeID] != nil })
+		silentIDs := slices.DeleteFunc(slices.Clone(partition.Voters), func(nodeID uint64) bool { return s.Nodes[nodeID] != nil })
 		if 2*len(silentIDs) >= len(partition.Voters) {
 			// Its leader may not have noticed their failure at that time.
 			summary = s.summarizePartition(partition, s.findLeader(partition.Id))

@@ -25,7 +25,7 @@ func (a *Admin) waitForHandoffBacklog(ctx context.Context, nodeID uint64) error 
 	lowestCount, progressTime := uint64(math.MaxUint64), a.platform.GetMonotonicTime()
 	for a.platform.GetMonotonicTime()-progressTime <= api.DrainTimeout {
 		request := &api.Request{Body: &api.Request_GetNodeStatus{GetNodeStatus: &api.GetNodeStatus{LeadersOnly: true, DiagnosticsLimit: 1, MinPartitionId: 1}}}
-		response, err := a.router.CallNode(ctx, nodeID, request, nodeTimeout)
+		response, err := a.router.CallNode(ctx, nodeID, request, NodeTimeout)
 		entryCount := response.GetDiagnostics().GetHandoffBacklogEntryCount()
 		if err != nil || entryCount == 0 {
 			return err

@@ -21,7 +21,7 @@ func (a *Admin) GetLeaderStatuses(ctx context.Context, routes []*api.Route) (map
 		return nil, err
 	}
 	statuses := map[uint64]*api.ReplicaStatus{}
-	for id, replicas := range s.replicas {
+	for id, replicas := range s.Replicas {
 		for _, replica := range replicas {
 			statuses[id] = replica
 		}

@@ -48,13 +48,13 @@ func newIDInUseError(nodeID uint64, address string) error {
 
 // Announce tells a node decisions of the metadata group.
 func (a *Admin) Announce(ctx context.Context, nodeID uint64, announce *api.Announce) error {
-	_, err := a.router.CallNode(ctx, nodeID, &api.Request{Body: &api.Request_Announce{Announce: announce}}, nodeTimeout)
+	_, err := a.router.CallNode(ctx, nodeID, &api.Request{Body: &api.Request_Announce{Announce: announce}}, NodeTimeout)
 	return err
 }
 
 // RequestLeave makes a node without replicas leave the cluster permanently.
 func (a *Admin) RequestLeave(ctx context.Context, nodeID uint64) error {
-	_, err := a.router.CallNode(ctx, nodeID, &api.Request{Body: &api.Request_Leave{Leave: &api.Leave{NodeId: nodeID}}}, nodeTimeout)
+	_, err := a.router.CallNode(ctx, nodeID, &api.Request{Body: &api.Request_Leave{Leave: &api.Leave{NodeId: nodeID}}}, NodeTimeout)
 	return err
 }
 

@@ -54,13 +54,13 @@ func (a *Admin) decodeMembership(ctx context.Context, stored *api.Value) (*api.M
 	return membership, err
 }
 
-// partitionIDsPerResumption exceeds the IDs that are allocated between two resumptions of the
+// PartitionIDsPerResumption exceeds the IDs that are allocated between two resumptions of the
 // metadata partition.
-const partitionIDsPerResumption = 10_000_000
+const PartitionIDsPerResumption = 10_000_000
 
-// allocatePartitionID returns an ID that no other call returns. A resumed metadata partition
+// AllocatePartitionID returns an ID that no other call returns. A resumed metadata partition
 // may have lost allocations of which no node knows, so it continues in a new block of IDs.
-func (a *Admin) allocatePartitionID(ctx context.Context) (id uint64, err error) {
+func (a *Admin) AllocatePartitionID(ctx context.Context) (id uint64, err error) {
 	err = a.updateMetadata(ctx, partitionIDKey, func(stored *api.Value) ([]byte, error) {
 		if id, _ = binary.Uvarint(stored.Value); !stored.Found {
 			spans, err := a.router.LookupRange(ctx, nil, nil, 0)
@@ -75,7 +75,7 @@ func (a *Admin) allocatePartitionID(ctx context.Context) (id uint64, err error) 
 		if err != nil {
 			return nil, err
 		}
-		id = max(id, resumptionCount*partitionIDsPerResumption) + 1
+		id = max(id, resumptionCount*PartitionIDsPerResumption) + 1
 		return binary.AppendUvarint(nil, id), nil
 	})
 	return id, err
@@ -87,8 +87,8 @@ func (a *Admin) CountMetadataResumptions(ctx context.Context) (uint64, error) {
 	return response.GetRoute().GetPartition().GetResumptionCount(), err
 }
 
-// reservePartitionIDs keeps allocatePartitionID from returning the IDs up to lastID.
-func (a *Admin) reservePartitionIDs(ctx context.Context, lastID uint64) error {
+// ReservePartitionIDs keeps AllocatePartitionID from returning the IDs up to lastID.
+func (a *Admin) ReservePartitionIDs(ctx context.Context, lastID uint64) error {
 	return a.updateMetadata(ctx, partitionIDKey, func(stored *api.Value) ([]byte, error) {
 		allocatedID, _ := binary.Uvarint(stored.Value)
 		return binary.AppendUvarint(nil, max(allocatedID, lastID)), nil

@@ -50,7 +50,7 @@ func (a *Admin) GetOverview(ctx context.Context, query *api.GetNodeStatus) (*Ove
 }
 
 // surveyLeaders also returns the report of each partition's leader, by partition ID.
-func (a *Admin) surveyLeaders(ctx context.Context, nodes []*api.NodeInfo, query *api.GetNodeStatus) (*survey, map[uint64]*api.ReplicaStatus, error) {
+func (a *Admin) surveyLeaders(ctx context.Context, nodes []*api.NodeInfo, query *api.GetNodeStatus) (*Survey, map[uint64]*api.ReplicaStatus, error) {
 	deadline := a.platform.GetMonotonicTime() + leaderTimeout
 	s, err := a.queryNodes(ctx, listNodeIDs(nodes), query)
 	if err != nil {
@@ -78,19 +78,19 @@ func (a *Admin) surveyLeaders(ctx context.Context, nodes []*api.NodeInfo, query 
 
 // addUnreportedPartitions adds the partitions of which no replica has answered. What a
 // failed request omits remains a gap, which the overview lists.
-func (a *Admin) addUnreportedPartitions(ctx context.Context, s *survey) {
+func (a *Admin) addUnreportedPartitions(ctx context.Context, s *Survey) {
 	if metadata := a.router.GetRoute(api.MetadataPartitionID).Partition; metadata != nil {
-		s.addPartition(metadata)
+		s.AddPartition(metadata)
 	}
-	if len(s.nodes) == 0 {
+	if len(s.Nodes) == 0 {
 		// A node whose event loops are too slow for its status still returns routes.
 		spans, _ := a.router.LookupRange(ctx, nil, nil, a.platform.GetMonotonicTime()+leaderTimeout)
 		for _, span := range spans {
-			s.addPartition(a.router.GetRoute(span.Id).Partition)
+			s.AddPartition(a.router.GetRoute(span.Id).Partition)
 		}
 	}
-	for _, nodeID := range slices.Sorted(maps.Keys(s.nodes))[:min(len(s.nodes), maxDirectoryCount)] {
-		if len(listGaps(s.listPartitions())) == 0 {
+	for _, nodeID := range slices.Sorted(maps.Keys(s.Nodes))[:min(len(s.Nodes), maxDirectoryCount)] {
+		if len(listGaps(s.ListPartitions())) == 0 {
 			return
 		}
 		_ = a.addDirectory(ctx, s, nodeID)
@@ -98,37 +98,37 @@ func (a *Admin) addUnreportedPartitions(ctx context.Context, s *survey) {
 }
 
 // merge replaces what s holds about the nodes of newer.
-func (s *survey) merge(newer *survey) {
+func (s *Survey) merge(newer *Survey) {
 	isReplaced := func(nodeID uint64, _ *api.ReplicaStatus) bool {
-		return newer.nodes[nodeID] != nil || newer.failures[nodeID] != nil
+		return newer.Nodes[nodeID] != nil || newer.Failures[nodeID] != nil
 	}
-	for _, replicas := range s.replicas {
+	for _, replicas := range s.Replicas {
 		maps.DeleteFunc(replicas, isReplaced)
 	}
-	for nodeID, err := range newer.failures {
-		delete(s.nodes, nodeID)
-		s.failures[nodeID] = err
+	for nodeID, err := range newer.Failures {
+		delete(s.Nodes, nodeID)
+		s.Failures[nodeID] = err
 	}
-	maps.Copy(s.nodes, newer.nodes)
-	for id, replicas := range newer.replicas {
-		if s.addPartition(newer.partitions[id]); s.replicas[id] == nil {
-			s.replicas[id] = replicas
+	maps.Copy(s.Nodes, newer.Nodes)
+	for id, replicas := range newer.Replicas {
+		if s.AddPartition(newer.Partitions[id]); s.Replicas[id] == nil {
+			s.Replicas[id] = replicas
 		} else {
-			maps.Copy(s.replicas[id], replicas)
+			maps.Copy(s.Replicas[id], replicas)
 		}
 	}
 }
 
 // collectLeaders adds to leaders, by partition ID, and returns the nodes that may yet
 // report a leader for the other partitions.
-func (s *survey) collectLeaders(leaders map[uint64]*api.ReplicaStatus) (pendingNodeIDs []uint64) {
+func (s *Survey) collectLeaders(leaders map[uint64]*api.ReplicaStatus) (pendingNodeIDs []uint64) {
 	pending := map[uint64]bool{}
-	for id, partition := range s.partitions {
+	for id, partition := range s.Partitions {
 		if leaders[id] = cmp.Or(leaders[id], s.findLeader(id)); leaders[id] != nil {
 			continue
 		}
-		voters := slices.DeleteFunc(slices.Clone(partition.Voters), func(nodeID uint64) bool { return s.nodes[nodeID] == nil })
-		if partition.HasQuorum(func(nodeID uint64) bool { return s.nodes[nodeID] != nil }) {
+		voters := slices.DeleteFunc(slices.Clone(partition.Voters), func(nodeID uint64) bool { return s.Nodes[nodeID] == nil })
+		if partition.HasQuorum(func(nodeID uint64) bool { return s.Nodes[nodeID] != nil }) {
 			for _, nodeID := range voters {
 				pending[nodeID] = true
 			}
@@ -138,9 +138,9 @@ func (s *survey) collectLeaders(leaders map[uint64]*api.ReplicaStatus) (pendingN
 }
 
 // findLeader trusts only a leader's own report, and only if no replica has a later term.
-func (s *survey) findLeader(partitionID uint64) (leader *api.ReplicaStatus) {
+func (s *Survey) findLeader(partitionID uint64) (leader *api.ReplicaStatus) {
 	term := s.getTerm(partitionID)
-	for _, replica := range s.replicas[partitionID] {
+	for _, replica := range s.Replicas[partitionID] {
 		if replica.State == api.ReplicaState_REPLICA_STATE_LEADER && replica.Route.Term == term {
 			leader = replica
 		}
@@ -148,14 +148,14 @@ func (s *survey) findLeader(partitionID uint64) (leader *api.ReplicaStatus) {
 	return leader
 }
 
-func (s *survey) getTerm(partitionID uint64) (term uint64) {
-	for _, replica := range s.replicas[partitionID] {
+func (s *Survey) getTerm(partitionID uint64) (term uint64) {
+	for _, replica := range s.Replicas[partitionID] {
 		term = max(term, replica.Route.Term)
 	}
 	return term
 }
 
-// listGaps returns the ranges that partitions, which are in the order of listPartitions,
+// listGaps returns the ranges that partitions, which are in the order of ListPartitions,
 // do not cover. Their ID is 0.
 func listGaps(partitions []*api.Descriptor) (gaps []*api.Descriptor) {
 	var coveredEnd []byte
@@ -174,9 +174,9 @@ func listGaps(partitions []*api.Descriptor) (gaps []*api.Descriptor) {
 	return append(gaps, &api.Descriptor{Start: coveredEnd})
 }
 
-func (s *survey) buildOverview(nodes []*api.NodeInfo, leaders map[uint64]*api.ReplicaStatus) *Overview {
+func (s *Survey) buildOverview(nodes []*api.NodeInfo, leaders map[uint64]*api.ReplicaStatus) *Overview {
 	overview := &Overview{Metadata: s.summarizePartition(&api.Descriptor{Id: api.MetadataPartitionID}, nil)}
-	partitions, leaderCounts := s.listPartitions(), map[uint64]int{}
+	partitions, leaderCounts := s.ListPartitions(), map[uint64]int{}
 	for _, partition := range append(partitions, listGaps(partitions)...) {
 		if summary := s.summarizePartition(partition, leaders[partition.Id]); partition.Id == api.MetadataPartitionID {
 			overview.Metadata = summary
@@ -189,7 +189,7 @@ func (s *survey) buildOverview(nodes []*api.NodeInfo, leaders map[uint64]*api.Re
 		return bytes.Compare(a.Route.Partition.Start, b.Route.Partition.Start)
 	})
 	for _, node := range nodes {
-		summary := summarizeNode(node, s.nodes[node.Id], s.failures[node.Id])
+		summary := summarizeNode(node, s.Nodes[node.Id], s.Failures[node.Id])
 		summary.LeaderCount = leaderCounts[node.Id]
 		overview.Nodes = append(overview.Nodes, summary)
 	}

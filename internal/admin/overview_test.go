@@ -34,9 +34,9 @@ func TestOverviewTrustsOnlyCurrentLeaderThatCanCommit(t *testing.T) {
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
-			s := &survey{
-				nodes: map[uint64]*api.NodeStatus{1: {LeaderCount: 2}, 2: {}}, partitions: map[uint64]*api.Descriptor{1: partition},
-				replicas: map[uint64]map[uint64]*api.ReplicaStatus{1: {1: testCase.first, 2: testCase.second}},
+			s := &Survey{
+				Nodes: map[uint64]*api.NodeStatus{1: {LeaderCount: 2}, 2: {}}, Partitions: map[uint64]*api.Descriptor{1: partition},
+				Replicas: map[uint64]map[uint64]*api.ReplicaStatus{1: {1: testCase.first, 2: testCase.second}},
 			}
 			leaders := map[uint64]*api.ReplicaStatus{}
 			s.collectLeaders(leaders)
@@ -48,7 +48,7 @@ func TestOverviewTrustsOnlyCurrentLeaderThatCanCommit(t *testing.T) {
 }
 
 func TestOverviewListsUnknownRangesAsUnavailable(t *testing.T) {
-	s := &survey{partitions: map[uint64]*api.Descriptor{7: {Id: 7, Start: []byte("f"), End: []byte("m")}}}
+	s := &Survey{Partitions: map[uint64]*api.Descriptor{7: {Id: 7, Start: []byte("f"), End: []byte("m")}}}
 	overview := s.buildOverview(nil, nil)
 	for key, expected := range map[string][]any{"a": {uint64(0), "", "f"}, "f": {uint64(7), "f", "m"}, "z": {uint64(0), "m", ""}} {
 		summary := overview.Partitions[overview.FindPartition([]byte(key))]

@@ -32,7 +32,7 @@ type PartitionSummary struct {
 	Leader *api.ReplicaStatus
 }
 
-func (s *survey) summarizePartition(partition *api.Descriptor, leader *api.ReplicaStatus) PartitionSummary {
+func (s *Survey) summarizePartition(partition *api.Descriptor, leader *api.ReplicaStatus) PartitionSummary {
 	if leader == nil || leader.CommitBlocker != "" {
 		return PartitionSummary{
 			Route: &api.Route{Partition: partition, Term: s.getTerm(partition.Id)}, State: PartitionUnavailable,
@@ -49,10 +49,10 @@ func (s *survey) summarizePartition(partition *api.Descriptor, leader *api.Repli
 }
 
 // describeVoters explains an outage for which the replicas give no reason.
-func (s *survey) describeVoters(partition *api.Descriptor) string {
+func (s *Survey) describeVoters(partition *api.Descriptor) string {
 	var silentIDs, stalledIDs []uint64
 	for _, nodeID := range slices.Sorted(slices.Values(partition.Voters)) {
-		if status := s.nodes[nodeID]; status == nil {
+		if status := s.Nodes[nodeID]; status == nil {
 			silentIDs = append(silentIDs, nodeID)
 		} else if status.Stalled {
 			stalledIDs = append(stalledIDs, nodeID)

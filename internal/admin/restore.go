@@ -38,9 +38,9 @@ func (a *Admin) UpdateRestoreRecord(ctx context.Context, change func(*api.Restor
 	})
 }
 
-// confirmRestoreRecord records that the resumption of the metadata partition after previousCount
+// ConfirmRestoreRecord records that the resumption of the metadata partition after previousCount
 // earlier ones has lost no commit.
-func (a *Admin) confirmRestoreRecord(ctx context.Context, previousCount uint64) error {
+func (a *Admin) ConfirmRestoreRecord(ctx context.Context, previousCount uint64) error {
 	_, err := a.UpdateRestoreRecord(ctx, func(record *api.RestoreRecord) error {
 		if record.IsCurrentAfter(previousCount) {
 			record.ConfirmedResumptionCount = max(record.ConfirmedResumptionCount, previousCount+1)

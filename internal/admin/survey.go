@@ -14,21 +14,21 @@ import (
 	"github.com/handoffdb/handoffdb/internal/router"
 )
 
-// survey is what the nodes report about their replicas, without any leader's help.
-type survey struct {
-	// nodes holds the status of each node that has answered, and failures the others.
-	nodes    map[uint64]*api.NodeStatus
-	failures map[uint64]error
-	// partitions holds the newest descriptors, and replicas the statuses by partition and node ID.
-	partitions map[uint64]*api.Descriptor
-	replicas   map[uint64]map[uint64]*api.ReplicaStatus
+// Survey is what the nodes report about their replicas, without any leader's help.
+type Survey struct {
+	// Nodes holds the status of each node that has answered, and Failures the others.
+	Nodes    map[uint64]*api.NodeStatus
+	Failures map[uint64]error
+	// Partitions holds the newest descriptors, and Replicas the statuses by partition and node ID.
+	Partitions map[uint64]*api.Descriptor
+	Replicas   map[uint64]map[uint64]*api.ReplicaStatus
 	// diagnostics holds nil for a node that has sent none.
 	diagnostics map[uint64]*api.Diagnostics
 }
 
 // queryNodes fails only if ctx ends or a node refuses the request.
-func (a *Admin) queryNodes(ctx context.Context, nodeIDs []uint64, query *api.GetNodeStatus) (*survey, error) {
-	s := &survey{map[uint64]*api.NodeStatus{}, map[uint64]error{}, map[uint64]*api.Descriptor{}, map[uint64]map[uint64]*api.ReplicaStatus{}, map[uint64]*api.Diagnostics{}}
+func (a *Admin) queryNodes(ctx context.Context, nodeIDs []uint64, query *api.GetNodeStatus) (*Survey, error) {
+	s := &Survey{map[uint64]*api.NodeStatus{}, map[uint64]error{}, map[uint64]*api.Descriptor{}, map[uint64]map[uint64]*api.ReplicaStatus{}, map[uint64]*api.Diagnostics{}}
 	responses := make([]*api.Response, len(nodeIDs))
 	errs := platform.RunTasks(ctx, leaderTimeout, nodeIDs, func(ctx context.Context, index int) (err error) {
 		responses[index], err = a.fetchStatusPages(ctx, nodeIDs[index], query)
@@ -42,29 +42,31 @@ func (a *Admin) queryNodes(ctx context.Context, nodeIDs []uint64, query *api.Get
 			if errors.Is(err, context.Canceled) {
 				err = fmt.Errorf("node %d has not answered within %v", nodeID, leaderTimeout)
 			}
-			s.failures[nodeID] = err
+			s.Failures[nodeID] = err
 			continue
 		}
-		s.nodes[nodeID], s.diagnostics[nodeID] = responses[index].NodeStatus, responses[index].Diagnostics
-		for _, replica := range s.nodes[nodeID].Replicas {
+		s.Nodes[nodeID], s.diagnostics[nodeID] = responses[index].NodeStatus, responses[index].Diagnostics
+		for _, replica := range s.Nodes[nodeID].Replicas {
 			partition := replica.Route.Partition
-			if s.addPartition(partition); s.replicas[partition.Id] == nil {
-				s.replicas[partition.Id] = map[uint64]*api.ReplicaStatus{}
+			if s.AddPartition(partition); s.Replicas[partition.Id] == nil {
+				s.Replicas[partition.Id] = map[uint64]*api.ReplicaStatus{}
 			}
-			s.replicas[partition.Id][nodeID] = replica
+			s.Replicas[partition.Id][nodeID] = replica
 		}
 	}
 	return s, nil
 }
 
-func (s *survey) addPartition(partition *api.Descriptor) {
-	if known := s.partitions[partition.Id]; known == nil || known.Generation < partition.Generation {
-		s.partitions[partition.Id] = partition
+// AddPartition stores partition, unless a newer descriptor is known.
+func (s *Survey) AddPartition(partition *api.Descriptor) {
+	if known := s.Partitions[partition.Id]; known == nil || known.Generation < partition.Generation {
+		s.Partitions[partition.Id] = partition
 	}
 }
 
-func (s *survey) getLastPartitionID() (lastID uint64) {
-	for id := range s.partitions {
+// GetLastPartitionID returns the highest ID of a user partition.
+func (s *Survey) GetLastPartitionID() (lastID uint64) {
+	for id := range s.Partitions {
 		if id < api.MetadataPartitionID {
 			lastID = max(lastID, id)
 		}
@@ -72,12 +74,12 @@ func (s *survey) getLastPartitionID() (lastID uint64) {
 	return lastID
 }
 
-// surveyCluster also finds the partitions that have no replica on a reachable node.
-func (a *Admin) surveyCluster(ctx context.Context) (*survey, error) {
+// SurveyCluster also finds the partitions that have no replica on a reachable node.
+func (a *Admin) SurveyCluster(ctx context.Context) (*Survey, error) {
 	return a.queryCluster(ctx, &api.GetNodeStatus{})
 }
 
-func (a *Admin) queryCluster(ctx context.Context, statusQuery *api.GetNodeStatus) (*survey, error) {
+func (a *Admin) queryCluster(ctx context.Context, statusQuery *api.GetNodeStatus) (*Survey, error) {
 	nodes, err := a.ListNodes(ctx)
 	if err != nil {
 		return nil, err
@@ -86,10 +88,10 @@ func (a *Admin) queryCluster(ctx context.Context, statusQuery *api.GetNodeStatus
 	if err != nil {
 		return nil, err
 	}
-	if len(s.nodes) == 0 {
-		return nil, errors.Join(slices.Collect(maps.Values(s.failures))...)
+	if len(s.Nodes) == 0 {
+		return nil, errors.Join(slices.Collect(maps.Values(s.Failures))...)
 	}
-	return s, a.addDirectory(ctx, s, slices.Min(slices.Collect(maps.Keys(s.nodes))))
+	return s, a.addDirectory(ctx, s, slices.Min(slices.Collect(maps.Keys(s.Nodes))))
 }
 
 func listNodeIDs(nodes []*api.NodeInfo) (nodeIDs []uint64) {
@@ -100,16 +102,16 @@ func listNodeIDs(nodes []*api.NodeInfo) (nodeIDs []uint64) {
 }
 
 // addDirectory adds the partitions that nodeID knows of.
-func (a *Admin) addDirectory(ctx context.Context, s *survey, nodeID uint64) error {
+func (a *Admin) addDirectory(ctx context.Context, s *Survey, nodeID uint64) error {
 	for query := (&api.GetRoutes{PartitionId: api.MetadataPartitionID}); query != nil; {
-		response, err := a.router.CallNode(ctx, nodeID, &api.Request{Body: &api.Request_GetRoutes{GetRoutes: query}}, nodeTimeout)
+		response, err := a.router.CallNode(ctx, nodeID, &api.Request{Body: &api.Request_GetRoutes{GetRoutes: query}}, NodeTimeout)
 		if err != nil {
 			return err
 		}
 		var last *api.Descriptor
 		for _, route := range response.GetRoutes().GetRoutes() {
 			last = route.Partition
-			s.addPartition(last)
+			s.AddPartition(last)
 		}
 		switch {
 		case query.PartitionId != 0:
@@ -123,9 +125,9 @@ func (a *Admin) addDirectory(ctx context.Context, s *survey, nodeID uint64) erro
 	return nil
 }
 
-// listPartitions returns the user partitions in key order, and then the metadata partition.
-func (s *survey) listPartitions() []*api.Descriptor {
-	return slices.SortedFunc(maps.Values(s.partitions), func(a, b *api.Descriptor) int {
+// ListPartitions returns the user partitions in key order, and then the metadata partition.
+func (s *Survey) ListPartitions() []*api.Descriptor {
+	return slices.SortedFunc(maps.Values(s.Partitions), func(a, b *api.Descriptor) int {
 		if a.Id == api.MetadataPartitionID || b.Id == api.MetadataPartitionID {
 			return cmp.Compare(a.Id, b.Id)
 		}
@@ -134,9 +136,9 @@ func (s *survey) listPartitions() []*api.Descriptor {
 }
 
 // describeOutage returns the reason that the replicas give, or "".
-func (s *survey) describeOutage(partition *api.Descriptor) (reason string) {
+func (s *Survey) describeOutage(partition *api.Descriptor) (reason string) {
 	for _, nodeID := range partition.ListReplicas() {
-		if replica := s.replicas[partition.Id][nodeID]; reason == "" || len(replica.GetMarkedVoters()) > 0 {
+		if replica := s.Replicas[partition.Id][nodeID]; reason == "" || len(replica.GetMarkedVoters()) > 0 {
 			reason = replica.GetDetail()
 		}
 	}

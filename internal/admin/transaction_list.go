@@ -34,7 +34,7 @@ func (a *Admin) ListTransactions(ctx context.Context, limit uint32) ([]*api.Tran
 	directCtx, cancel := a.platform.WithTimeout(ctx, directListTimeout)
 	defer cancel()
 	if a.router.VisitSpans(directCtx, spans, nil, nil, request, 0, addTransactions) != nil {
-		if err := a.visitLeaders(ctx, request, addTransactions); err != nil {
+		if err := a.VisitLeaders(ctx, request, addTransactions); err != nil {
 			return nil, err
 		}
 	}

@@ -9,13 +9,13 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
-	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/unsaferecovery"
 )
 
 // GetReportedStates returns nil if plan does not list id.
-func GetReportedStates(plan *admin.RecoveryPlan, id client.TransactionID) map[uint64]string {
+func GetReportedStates(plan *unsaferecovery.Plan, id client.TransactionID) map[uint64]string {
 	transactions := plan.ListTransactions()
-	if index := slices.IndexFunc(transactions, func(t *admin.IncompleteTransaction) bool { return t.ID == id }); index >= 0 {
+	if index := slices.IndexFunc(transactions, func(t *unsaferecovery.IncompleteTransaction) bool { return t.ID == id }); index >= 0 {
 		return transactions[index].States
 	}
 	return nil
@@ -30,9 +30,9 @@ func (s *Script) AcceptReportedLoss() {
 func (c *Cluster) StartRecovery(timeout time.Duration, lostNodeIDs ...uint64) *Future {
 	operator, ctx := c.Control.ConnectAdmin(), c.Control.NewTimeoutContext(timeout)
 	return c.Control.StartTask(func() error {
-		plan, err := operator.PlanRecovery(ctx, lostNodeIDs)
+		plan, err := unsaferecovery.NewRunner(operator).PlanRecovery(ctx, lostNodeIDs)
 		if err == nil {
-			err = operator.RecoverPartitions(ctx, plan)
+			err = unsaferecovery.NewRunner(operator).RecoverPartitions(ctx, plan)
 		}
 		c.writeTrace("a recovery returns %v", err)
 		return err
@@ -48,14 +48,14 @@ func (s *Script) BlockResumptions(isDelayed bool, isSelected func(*api.Descripto
 	})
 }
 
-func (s *Script) RecoverFromNode1() *admin.RecoveryPlan {
+func (s *Script) RecoverFromNode1() *unsaferecovery.Plan {
 	s.WipeDisks(2, 3)
 	s.GetMachine(1).StartProcess()
 	s.RequireLossReported(FirstKey)
 	return s.RecoverPartitions()
 }
 
-func (s *Script) RequireReportedStates(plan *admin.RecoveryPlan, id client.TransactionID, expected map[uint64]string) {
+func (s *Script) RequireReportedStates(plan *unsaferecovery.Plan, id client.TransactionID, expected map[uint64]string) {
 	actual := GetReportedStates(plan, id)
 	s.Require(maps.Equal(actual, expected), "the report has the states %v for %s, expected %v", actual, id, expected)
 }
@@ -94,11 +94,11 @@ const LossReason = "have lost their data"
 const SettleDuration = 7 * time.Second
 
 // RecoverPartitions does what "partition recover --accept-loss" does.
-func (c *Cluster) RecoverPartitions(lostNodeIDs ...uint64) *admin.RecoveryPlan {
+func (c *Cluster) RecoverPartitions(lostNodeIDs ...uint64) *unsaferecovery.Plan {
 	operator, ctx := c.Control.ConnectAdmin(), c.Control.NewTimeoutContext(LivenessTimeout)
-	plan, err := operator.PlanRecovery(ctx, lostNodeIDs)
+	plan, err := unsaferecovery.NewRunner(operator).PlanRecovery(ctx, lostNodeIDs)
 	c.RequireSuccess("plan the recovery", err)
-	c.RequireSuccess("list the incomplete transactions", operator.ListIncompleteTransactions(ctx, plan))
+	c.RequireSuccess("list the incomplete transactions", unsaferecovery.NewRunner(operator).ListIncompleteTransactions(ctx, plan))
 	for _, p := range plan.Partitions {
 		c.writeTrace("the recovery plan has %s, source %d and lost voters %v", FormatMessage(p.Partition.ProtoReflect()), p.SourceID, p.LostVoters)
 		switch {
@@ -112,6 +112,6 @@ func (c *Cluster) RecoverPartitions(lostNodeIDs ...uint64) *admin.RecoveryPlan {
 			c.Counters["partitions_with_abandoned_voter"]++
 		}
 	}
-	c.RequireSuccess("recover the partitions", operator.RecoverPartitions(ctx, plan))
+	c.RequireSuccess("recover the partitions", unsaferecovery.NewRunner(operator).RecoverPartitions(ctx, plan))
 	return plan
 }

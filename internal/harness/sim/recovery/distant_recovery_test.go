@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/admin/unsaferecovery"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 )
 
@@ -16,12 +17,14 @@ func TestSecondReadTakesNoRoundTripPerLaterPayment(t *testing.T) {
 	sim.RunDisjointScript(t, func(s *sim.Script) {
 		id, commit, holder := loseVote(s, time.Hour)
 		plan := planRecovery(s)
-		s.RequireSuccess("read the records", s.Admin.ListIncompleteTransactions(s.NewContext(), plan))
+		s.RequireSuccess("read the records", unsaferecovery.NewRunner(s.Admin).ListIncompleteTransactions(s.NewContext(), plan))
 		holder.Rollback()
 		s.RequireSuccess("commit", s.WaitForTask("commit", commit))
 		reads := s.Network.AddFilter(true, isIncompleteQueryOfPartition1)
 		operator := s.Control.ConnectAdmin()
-		recovery := s.Control.StartTask(func() error { return operator.RecoverPartitions(s.Control.NewTimeoutContext(time.Hour), plan) })
+		recovery := s.Control.StartTask(func() error {
+			return unsaferecovery.NewRunner(operator).RecoverPartitions(s.Control.NewTimeoutContext(time.Hour), plan)
+		})
 		s.SleepFor(2 * time.Second)
 		var payments []*sim.Future
 		for index := range paymentCount {

@@ -3,7 +3,7 @@ package recovery
 import (
 	"testing"
 
-	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/unsaferecovery"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 )
 
@@ -24,7 +24,7 @@ func TestReportNamesSpanWhoseRecordsAnEarlierLossRemoved(t *testing.T) {
 				s.CompleteMove(partitionID, firstSourceID+offset, firstDestinationID+offset)
 			}
 		}
-		loseFirstNodes := func(key []byte) *admin.RecoveryPlan {
+		loseFirstNodes := func(key []byte) *unsaferecovery.Plan {
 			s.SleepFor(sim.SettleDuration)
 			s.WipeDisks(1, 2, 3)
 			s.RequireLossReported(key)
@@ -40,7 +40,7 @@ func TestReportNamesSpanWhoseRecordsAnEarlierLossRemoved(t *testing.T) {
 		spans := loseFirstNodes(lostKey).ListUnlistedSpans()
 		s.RequireValue(s.Store, keptKey, "paid")
 		s.RequireValue(s.Store, lostKey, "")
-		s.Require(len(spans) == 1 && spans[0].Partition.Id == keptID && spans[0].Reason == admin.ReasonSplit, "the spans are %v, expected that of the split-off partition %d", spans, keptID)
+		s.Require(len(spans) == 1 && spans[0].Partition.Id == keptID && spans[0].Reason == unsaferecovery.ReasonSplit, "the spans are %v, expected that of the split-off partition %d", spans, keptID)
 		s.Require(spans[0].CommittedAfter.IsZero() && id.StartTime() < spans[0].StartedBefore.UnixNano(), "the span is %v, expected it to include %s", spans[0], id)
 	})
 	if outcome.Failure != nil {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/handoffdb/handoffdb/internal/admin/unsaferecovery"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
@@ -16,7 +17,7 @@ func TestRecoveryCoversPartitionThatReportsItsLossLate(t *testing.T) {
 		})
 		s.WipeDisks(2, 3)
 		s.RequireLossReported(sim.FirstKey)
-		err := s.Admin.RecoverPartitions(s.Control.NewTimeoutContext(2*time.Minute), planRecovery(s))
+		err := unsaferecovery.NewRunner(s.Admin).RecoverPartitions(s.Control.NewTimeoutContext(2*time.Minute), planRecovery(s))
 		s.Require(err != nil, "the recovery succeeded, expected an error for partition 2")
 		s.PutValue(sim.FirstKey, "resumed")
 

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/unsaferecovery"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
@@ -19,9 +19,9 @@ func TestMoveDuringSurveyIsNoLoss(t *testing.T) {
 		s.GetMachine(1).Process.IsPaused = true
 		votes := s.DropPeerMessages(func(_ *sim.Packet, message *peerpb.PeerMessage) bool { return message.PartitionId == 1 })
 		s.SleepFor(2 * time.Second)
-		var plan *admin.RecoveryPlan
+		var plan *unsaferecovery.Plan
 		planning := s.Control.StartTask(func() (err error) {
-			plan, err = s.Admin.PlanRecovery(s.NewContext(), []uint64{1})
+			plan, err = unsaferecovery.NewRunner(s.Admin).PlanRecovery(s.NewContext(), []uint64{1})
 			return err
 		})
 		s.SleepFor(100 * time.Millisecond)

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/handoffdb/handoffdb/client"
-	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/unsaferecovery"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 )
 
@@ -50,7 +50,7 @@ func TestReportNamesRangeAndPeriodOfPaymentLongBeforeSplit(t *testing.T) {
 		s.RequireValue(s.Store, childKey, "acknowledged")
 
 		spans := plan.ListUnlistedSpans()
-		s.Require(len(spans) == 1 && spans[0].Partition.Id == childID && spans[0].Reason == admin.ReasonSplit, "the spans are %v, expected that of the split-off partition %d", spans, childID)
+		s.Require(len(spans) == 1 && spans[0].Partition.Id == childID && spans[0].Reason == unsaferecovery.ReasonSplit, "the spans are %v, expected that of the split-off partition %d", spans, childID)
 		s.Require(spans[0].CommittedAfter.UnixNano() < id.StartTime() && id.StartTime() < spans[0].StartedBefore.UnixNano(), "the span is %v, expected it to include %s", spans[0], id)
 	})
 	if outcome.Failure != nil {

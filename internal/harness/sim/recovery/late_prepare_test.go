@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin/unsaferecovery"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 )
 
@@ -13,7 +14,7 @@ func TestSecondReadFollowsMoveAndListsOnlyHalfPaymentOfFastClient(t *testing.T) 
 	sim.RunDisjointScript(t, func(s *sim.Script) {
 		id, commit, holder := loseVote(s, time.Hour)
 		plan := planRecovery(s)
-		s.RequireSuccess("read the records", s.Admin.ListIncompleteTransactions(s.NewContext(), plan))
+		s.RequireSuccess("read the records", unsaferecovery.NewRunner(s.Admin).ListIncompleteTransactions(s.NewContext(), plan))
 		holder.Rollback()
 		s.RequireSuccess("commit", s.WaitForTask("commit", commit))
 		leaderID := s.LocatePartition(1).LeaderId
@@ -22,7 +23,7 @@ func TestSecondReadFollowsMoveAndListsOnlyHalfPaymentOfFastClient(t *testing.T) 
 			return request.GetListIncomplete().GetPartitionId() == 1
 		})
 		operator := s.Control.ConnectAdmin()
-		recovery := s.Control.StartTask(func() error { return operator.RecoverPartitions(s.NewContext(), plan) })
+		recovery := s.Control.StartTask(func() error { return unsaferecovery.NewRunner(operator).RecoverPartitions(s.NewContext(), plan) })
 		s.SleepFor(2 * time.Second)
 		laterID := s.CommitPair([]byte("b"), []byte("y"), "whole")
 		s.CompleteMove(1, leaderID, 4)
@@ -39,11 +40,11 @@ func TestSecondReadListsPreparedPaymentOfFastClient(t *testing.T) {
 	sim.RunDisjointScript(t, func(s *sim.Script) {
 		id, commit, holder := loseVote(s, time.Hour)
 		plan := planRecovery(s)
-		s.RequireSuccess("read the records", s.Admin.ListIncompleteTransactions(s.NewContext(), plan))
+		s.RequireSuccess("read the records", unsaferecovery.NewRunner(s.Admin).ListIncompleteTransactions(s.NewContext(), plan))
 		outcomes := s.WithholdOutcomes(1)
 		holder.Rollback()
 		s.RequireSuccess("commit", s.WaitForTask("commit", commit))
-		s.RequireSuccess("recover", s.Admin.RecoverPartitions(s.NewContext(), plan))
+		s.RequireSuccess("recover", unsaferecovery.NewRunner(s.Admin).RecoverPartitions(s.NewContext(), plan))
 		s.Network.RemoveFilter(outcomes)
 		s.RequireReportedStates(plan, id, map[uint64]string{1: "prepared"})
 	})

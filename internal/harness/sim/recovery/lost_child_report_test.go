@@ -3,12 +3,12 @@ package recovery
 import (
 	"testing"
 
-	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/unsaferecovery"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 )
 
 // loseAllReplicas moves a child of partition 1 to the nodes of partition 2, and destroys both.
-func loseAllReplicas(s *sim.Script, childID uint64) *admin.RecoveryPlan {
+func loseAllReplicas(s *sim.Script, childID uint64) *unsaferecovery.Plan {
 	for nodeID := uint64(1); nodeID <= 3; nodeID++ {
 		s.CompleteMove(childID, nodeID, nodeID+3)
 	}

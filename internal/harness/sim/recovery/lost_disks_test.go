@@ -9,7 +9,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
-	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/unsaferecovery"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
@@ -241,7 +241,7 @@ func TestDelayedAcknowledgementOfRemovedReplicaPromotesNoEmptyOne(t *testing.T) 
 	})
 }
 
-func requireReported(s *sim.Script, plan *admin.RecoveryPlan, id client.TransactionID, expectedState string) {
+func requireReported(s *sim.Script, plan *unsaferecovery.Plan, id client.TransactionID, expectedState string) {
 	transactions := plan.ListTransactions()
 	s.Require(len(transactions) == 1, "%d transactions are reported, expected 1", len(transactions))
 	actual := transactions[0]
@@ -293,7 +293,7 @@ func TestLossIsRefusedWhileUndeclaredNodeIsDown(t *testing.T) {
 		s.GetMachine(1).StartProcess()
 		s.GetMachine(4).StartProcess()
 		s.RequireLossReported(sim.FirstKey)
-		_, err := s.Admin.PlanRecovery(s.NewContext(), nil)
+		_, err := unsaferecovery.NewRunner(s.Admin).PlanRecovery(s.NewContext(), nil)
 		s.Require(err != nil && strings.Contains(err.Error(), "nodes [5 6] do not answer"), "the plan returned %v, expected a refusal", err)
 		s.GetMachine(5).StartProcess()
 		s.GetMachine(6).StartProcess()
@@ -463,7 +463,7 @@ func TestOperatorEndsWaitForLostVoterWithoutLoss(t *testing.T) {
 				s.SleepFor(sim.SettleDuration)
 				detail := s.GetReplicaStatus(1, 2).GetDetail()
 				s.Require(strings.Contains(detail, "partition recover --lost-nodes 1"), "the detail is %q, expected it to name the command", detail)
-				_, err := s.Admin.PlanRecovery(s.NewContext(), []uint64{2})
+				_, err := unsaferecovery.NewRunner(s.Admin).PlanRecovery(s.NewContext(), []uint64{2})
 				s.Require(err != nil && strings.Contains(err.Error(), "not lost"), "a plan without running node 2 returned %v, expected a refusal", err)
 				s.Require(!s.RecoverPartitions(1).HasLoss(), "the plan has a loss, expected none")
 				s.RequireValue(s.Store, sim.FirstKey, "acknowledged")

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/admin/unsaferecovery"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 )
 
@@ -55,10 +56,10 @@ func TestReportListsPaymentThatPreparedAfterItsFirstRead(t *testing.T) {
 	sim.RunDisjointScript(t, func(s *sim.Script) {
 		id, commit, holder := loseVote(s, 0)
 		plan := planRecovery(s)
-		s.RequireSuccess("read the records", s.Admin.ListIncompleteTransactions(s.NewContext(), plan))
+		s.RequireSuccess("read the records", unsaferecovery.NewRunner(s.Admin).ListIncompleteTransactions(s.NewContext(), plan))
 		holder.Rollback()
 		s.RequireSuccess("commit", s.WaitForTask("commit", commit))
-		s.RequireSuccess("recover", s.Admin.RecoverPartitions(s.NewContext(), plan))
+		s.RequireSuccess("recover", unsaferecovery.NewRunner(s.Admin).RecoverPartitions(s.NewContext(), plan))
 		s.RequireValue(s.Store, sim.FirstKey, "debit")
 		s.RequireValue(s.Store, sim.SecondKey, "")
 		s.RequireReportedStates(plan, id, map[uint64]string{1: "committed"})

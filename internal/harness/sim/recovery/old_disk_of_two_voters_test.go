@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/handoffdb/handoffdb/internal/admin/unsaferecovery"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 )
 
@@ -60,10 +61,10 @@ func TestEmptyDiskOfTwoVotersRecoversWithoutLearner(t *testing.T) {
 					s.GetMachine(2).CrashProcess(sim.CrashKill)
 					s.GetMachine(2).StartProcess()
 					requireWaitForFirstNode(s)
-					plan, err := s.Admin.PlanRecovery(s.NewContext(), []uint64{1})
+					plan, err := unsaferecovery.NewRunner(s.Admin).PlanRecovery(s.NewContext(), []uint64{1})
 					s.RequireSuccess("plan", err)
 					s.Require(!plan.HasLoss(), "the plan has a loss, expected none")
-					s.RequireSuccess("recover", s.Admin.RecoverPartitions(s.NewContext(), plan))
+					s.RequireSuccess("recover", unsaferecovery.NewRunner(s.Admin).RecoverPartitions(s.NewContext(), plan))
 				}
 				s.RequireValue(s.Store, sim.FirstKey, "acknowledged")
 			})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin/unsaferecovery"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 )
 
@@ -22,7 +23,7 @@ func TestInterruptedRecoveryReportsThatItMayHaveResumed(t *testing.T) {
 		plan := planRecovery(s)
 		s.Require(!plan.MayHaveResumed(), "MayHaveResumed() = true before the recovery, expected false")
 		reads := s.Network.AddFilter(false, isIncompleteQueryOfPartition1)
-		err := s.Admin.RecoverPartitions(s.Control.NewTimeoutContext(3*time.Second), plan)
+		err := unsaferecovery.NewRunner(s.Admin).RecoverPartitions(s.Control.NewTimeoutContext(3*time.Second), plan)
 		s.Network.RemoveFilter(reads)
 		s.Require(err != nil && plan.MayHaveResumed(), "the recovery returned %v with MayHaveResumed() = %t, expected an error and true", err, plan.MayHaveResumed())
 	})

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/handoffdb/handoffdb/internal/admin/unsaferecovery"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 )
 
@@ -19,7 +20,7 @@ func TestLossIsNotDatedByOneFastClock(t *testing.T) {
 				s.WipeDisks(2, 3)
 				s.RequireLossReported(sim.FirstKey)
 				*getOffset(s) = time.Hour
-				err := s.Admin.RecoverPartitions(s.NewContext(), planRecovery(s))
+				err := unsaferecovery.NewRunner(s.Admin).RecoverPartitions(s.NewContext(), planRecovery(s))
 				s.Require(err != nil && strings.Contains(err.Error(), "the clock of "+owner+" is 1h0m0s ahead"), "the recovery returned %v, expected a refusal", err)
 				*getOffset(s) = 0
 				// This node dates no loss.

@@ -5,13 +5,13 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/unsaferecovery"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
-func planRecovery(s *sim.Script, lostNodeIDs ...uint64) *admin.RecoveryPlan {
-	plan, err := s.Admin.PlanRecovery(s.NewContext(), lostNodeIDs)
+func planRecovery(s *sim.Script, lostNodeIDs ...uint64) *unsaferecovery.Plan {
+	plan, err := unsaferecovery.NewRunner(s.Admin).PlanRecovery(s.NewContext(), lostNodeIDs)
 	s.RequireSuccess("plan the recovery", err)
 	return plan
 }
@@ -95,7 +95,7 @@ func TestRecoveryPlanIsRefusedAfterAnotherRecoveryHasBegun(t *testing.T) {
 		delay := s.BlockResumptions(true, func(*api.Descriptor) bool { return true })
 		other := s.StartRecovery(30 * time.Second)
 		s.SleepFor(time.Second)
-		requireRefusal(s, "the earlier plan", s.Admin.RecoverPartitions(s.Control.NewTimeoutContext(time.Second), plan))
+		requireRefusal(s, "the earlier plan", unsaferecovery.NewRunner(s.Admin).RecoverPartitions(s.Control.NewTimeoutContext(time.Second), plan))
 		s.Network.RemoveFilter(delay)
 		s.RequireSuccess("recover", s.WaitForTask("the other recovery", other))
 	})

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/handoffdb/handoffdb/internal/admin/unsaferecovery"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 )
 
@@ -14,7 +15,7 @@ func TestLossIsNotDatedBySlowSurvivor(t *testing.T) {
 		s.WipeDisks(2, 3)
 		s.RequireLossReported(sim.FirstKey)
 		s.GetMachine(1).ClockOffset, s.Control.ClockOffset = -time.Hour, -time.Hour
-		err := s.Admin.RecoverPartitions(s.NewContext(), planRecovery(s))
+		err := unsaferecovery.NewRunner(s.Admin).RecoverPartitions(s.NewContext(), planRecovery(s))
 		s.Require(err != nil && strings.Contains(err.Error(), "is 1h0m0s ahead of this machine's"), "the recovery returned %v, expected a refusal", err)
 		s.GetMachine(1).ClockOffset, s.Control.ClockOffset = -5*time.Second, -5*time.Second
 		startTime := s.GetWallTimeAt(0)

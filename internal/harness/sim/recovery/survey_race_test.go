@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/unsaferecovery"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
@@ -21,9 +21,9 @@ func TestSplitBetweenStatusesIsNoLoss(t *testing.T) {
 			return isSurveying && p.To == 3 && request.GetGetNodeStatus() != nil
 		})
 		operator := s.Control.ConnectAdmin()
-		var plan *admin.RecoveryPlan
+		var plan *unsaferecovery.Plan
 		planning := s.Control.StartTask(func() (err error) {
-			plan, err = operator.PlanRecovery(s.NewContext(), nil)
+			plan, err = unsaferecovery.NewRunner(operator).PlanRecovery(s.NewContext(), nil)
 			return err
 		})
 		s.SleepFor(50 * time.Millisecond)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
-	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/unsaferecovery"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
@@ -41,7 +41,7 @@ func TestAcceptedLossListsUncommittedCommit(t *testing.T) {
 		id, commit := s.NewPutCommit("aborted")
 		deposeNode1(s, commit)
 		s.RequireStatus(id, client.StatusAborted)
-		isListed := slices.ContainsFunc(s.RecoverFromNode1().ListUnconfirmedCommits(), func(listed *admin.IncompleteTransaction) bool {
+		isListed := slices.ContainsFunc(s.RecoverFromNode1().ListUnconfirmedCommits(), func(listed *unsaferecovery.IncompleteTransaction) bool {
 			return listed.ID == id && listed.States[1] == "unconfirmed"
 		})
 		s.RequireValue(s.Store, sim.FirstKey, "aborted")

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/handoffdb/handoffdb/internal/admin/unsaferecovery"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
@@ -54,11 +55,11 @@ func TestLostVoterIsNotAbandonedAfterRestartSincePlan(t *testing.T) {
 	t.Parallel()
 	sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
 		oldDisk := commitOnLostNode(s)
-		plan, err := s.Admin.PlanRecovery(s.NewContext(), []uint64{1})
+		plan, err := unsaferecovery.NewRunner(s.Admin).PlanRecovery(s.NewContext(), []uint64{1})
 		s.RequireSuccess("plan the recovery", err)
 		s.GetMachine(2).RestartFrom(oldDisk)
 		s.SleepFor(2 * time.Second)
-		err = s.Admin.RecoverPartitions(s.NewContext(), plan)
+		err = unsaferecovery.NewRunner(s.Admin).RecoverPartitions(s.NewContext(), plan)
 		s.Require(err != nil && strings.Contains(err.Error(), "has restarted"), "the recovery returned %v, expected a refusal", err)
 		s.GetMachine(1).StartProcess()
 		s.RequireValue(s.Store, sim.FirstKey, "acknowledged")
@@ -83,11 +84,11 @@ func TestLosslessPlanIsRefusedOnceReplicasShowLoss(t *testing.T) {
 		s.SleepFor(time.Second)
 		s.GetMachine(2).Process.IsPaused = true
 		s.SleepFor(sim.SettleDuration)
-		plan, err := s.Admin.PlanRecovery(s.NewContext(), []uint64{2, 3})
+		plan, err := unsaferecovery.NewRunner(s.Admin).PlanRecovery(s.NewContext(), []uint64{2, 3})
 		s.Require(err == nil && !plan.HasLoss(), "the plan is %+v, %v, expected one without a loss", plan, err)
 		s.Network.RemoveFilter(replies)
 		s.SleepFor(sim.SettleDuration)
-		err = s.Admin.RecoverPartitions(s.NewContext(), plan)
+		err = unsaferecovery.NewRunner(s.Admin).RecoverPartitions(s.NewContext(), plan)
 		s.Require(err != nil && strings.Contains(err.Error(), "may be lost"), "the recovery returned %v, expected a refusal", err)
 		s.GetMachine(2).Process.ResumeExecution()
 		s.GetMachine(3).StartProcess()

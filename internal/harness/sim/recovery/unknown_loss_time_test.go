@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/admin/unsaferecovery"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
@@ -54,7 +55,7 @@ func TestRecoveryLetsNoPartitionVoteBeforeItKnowsLossTime(t *testing.T) {
 							"the plan begins with %+v, expected partition 1 without a loss, and source %d", first, testCase.expectedSourceID)
 					}
 					// The timeout interrupts the run.
-					_ = s.Admin.RecoverPartitions(s.Control.NewTimeoutContext(3*time.Second), plan)
+					_ = unsaferecovery.NewRunner(s.Admin).RecoverPartitions(s.Control.NewTimeoutContext(3*time.Second), plan)
 				}
 				s.SleepFor(sim.SettleDuration)
 				s.Network.RemoveFilter(cut)
@@ -82,7 +83,7 @@ func TestRecoveryIsRefusedWhileAllReplicasOfAnotherPartitionAreSilent(t *testing
 			m.StartProcess()
 		}
 		s.SleepFor(sim.SettleDuration)
-		_, err := s.Admin.PlanRecovery(s.NewContext(), []uint64{1})
+		_, err := unsaferecovery.NewRunner(s.Admin).PlanRecovery(s.NewContext(), []uint64{1})
 		s.Require(err != nil, "PlanRecovery succeeded, expected a refusal")
 		for _, m := range s.Machines[3:] {
 			m.StartProcess()
@@ -104,7 +105,7 @@ func TestRecoveryIsRefusedWhileLeaderlessPartitionHasSilentReplica(t *testing.T)
 			m.StartProcess()
 		}
 		s.SleepFor(sim.SettleDuration)
-		_, err := s.Admin.PlanRecovery(s.NewContext(), []uint64{1})
+		_, err := unsaferecovery.NewRunner(s.Admin).PlanRecovery(s.NewContext(), []uint64{1})
 		s.Require(err != nil, "PlanRecovery succeeded, expected a refusal")
 		for _, m := range s.Machines[4:] {
 			m.StartProcess()

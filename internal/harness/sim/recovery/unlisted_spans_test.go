@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/unsaferecovery"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 )
 
@@ -20,7 +20,7 @@ func TestAcceptedLossNamesRangeAndPeriodOfExpiredRecords(t *testing.T) {
 		lostID := s.CommitPair(sim.FirstKey, sim.SecondKey, "lost")
 		s.SleepFor(4 * config.Settings.Retention)
 		spans := s.RecoverFromNode1().ListUnlistedSpans()
-		s.Require(len(spans) == 1 && spans[0].Partition.Id == 1 && spans[0].Reason == admin.ReasonExpired, "the spans are %v, expected the expired one of partition 1", spans)
+		s.Require(len(spans) == 1 && spans[0].Partition.Id == 1 && spans[0].Reason == unsaferecovery.ReasonExpired, "the spans are %v, expected the expired one of partition 1", spans)
 		after, before := spans[0].CommittedAfter.UnixNano(), spans[0].StartedBefore.UnixNano()
 		s.Require(keptID.StartTime() <= after && after < lostID.StartTime() && lostID.StartTime() < before,
 			"the span is %v, expected it to exclude %s and include %s", spans[0], keptID, lostID)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
-	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/unsaferecovery"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 )
 
@@ -56,7 +56,7 @@ func (l *ledger) commitEntry(h *sim.Host, store *client.Client) {
 }
 
 // checkEntries verifies that every deviation from the commits' results is in the report.
-func (l *ledger) checkEntries(plan *admin.RecoveryPlan) {
+func (l *ledger) checkEntries(plan *unsaferecovery.Plan) {
 	store, rows := l.Control.ConnectClient(l.GetClientConfig()), map[string]bool{}
 	for row, err := range store.Scan(l.Control.NewTimeoutContext(sim.LivenessTimeout), nil, nil) {
 		l.RequireSuccess("scan", err)
@@ -65,7 +65,7 @@ func (l *ledger) checkEntries(plan *admin.RecoveryPlan) {
 	statuses, err := l.GetPartitionStatuses(l.ListOtherNodes(0)...)
 	l.RequireSuccess("list the partitions", err)
 	isInLostRange := func(key []byte) bool {
-		return slices.ContainsFunc(plan.Partitions, func(p *admin.PartitionRecovery) bool {
+		return slices.ContainsFunc(plan.Partitions, func(p *unsaferecovery.PartitionRecovery) bool {
 			return p.HasLoss() && p.Partition.Id != api.MetadataPartitionID && p.Partition.ContainsKey(key)
 		})
 	}
@@ -73,7 +73,7 @@ func (l *ledger) checkEntries(plan *admin.RecoveryPlan) {
 	for _, entry := range l.entries {
 		missing := slices.DeleteFunc(slices.Clone(entry.keys), func(key []byte) bool { return rows[string(key)] })
 		isAcknowledged, hasEffects := entry.result == nil, len(missing) < len(entry.keys)
-		isReported := slices.ContainsFunc(transactions, func(t *admin.IncompleteTransaction) bool { return t.ID == entry.id })
+		isReported := slices.ContainsFunc(transactions, func(t *unsaferecovery.IncompleteTransaction) bool { return t.ID == entry.id })
 		subject := fmt.Sprintf("transaction %s, with result %v and keys %q, of which %q are missing,", entry.id, entry.result, entry.keys, missing)
 		isAffected := slices.ContainsFunc(entry.keys, isInLostRange)
 		if len(missing) > 0 && (isAcknowledged || hasEffects) {
@@ -81,7 +81,7 @@ func (l *ledger) checkEntries(plan *admin.RecoveryPlan) {
 			l.Require(isAffected, "%s is in no reported range", subject)
 			isOutsideMissing := slices.ContainsFunc(missing, func(key []byte) bool { return !isInLostRange(key) })
 			l.Require(isReported || !hasEffects && !isOutsideMissing, "%s is not reported", subject)
-			l.Require(!slices.ContainsFunc(transactions, func(t *admin.IncompleteTransaction) bool {
+			l.Require(!slices.ContainsFunc(transactions, func(t *unsaferecovery.IncompleteTransaction) bool {
 				return t.ID == entry.id && !slices.ContainsFunc(t.Participants, func(id uint64) bool { return t.States[id] != api.CommittedState })
 			}), "%s is reported as committed on all its partitions", subject)
 		}

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/unsaferecovery"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 	"github.com/handoffdb/handoffdb/internal/node"
 	"github.com/handoffdb/handoffdb/internal/storage"
@@ -95,7 +95,7 @@ func (r *mistakeRun) runWithAcceptedLoss() {
 	lost := waitForLostPartitions(r.RandomRun.Injector.Cluster)
 	plan := r.RecoverPartitions()
 	for _, partition := range lost {
-		isReported := slices.ContainsFunc(plan.Partitions, func(p *admin.PartitionRecovery) bool { return p.Partition.Id == partition.Id && p.HasLoss() })
+		isReported := slices.ContainsFunc(plan.Partitions, func(p *unsaferecovery.PartitionRecovery) bool { return p.Partition.Id == partition.Id && p.HasLoss() })
 		r.Require(isReported, "the loss of partition %d is not reported", partition.Id)
 	}
 	r.WaitUntilConverged()

@@ -10,7 +10,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
-	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/unsaferecovery"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
@@ -126,7 +126,9 @@ func (r *splitOffRun) splitAndMove() {
 		}
 		child := r.LocatePartition(childID).Partition
 		for position, nodeID := range slices.Sorted(slices.Values(child.ListReplicas())) {
-			r.WaitUntil("a move completes", func() error { return sim.CompleteMove(r.NewContext(), r.Admin, childID, nodeID, failingNodeIDs[position]) })
+			r.WaitUntil("a move completes", func() error {
+				return sim.CompleteMove(r.NewContext(), r.Admin, childID, nodeID, failingNodeIDs[position])
+			})
 		}
 		r.lostRanges = append(r.lostRanges, child)
 	}
@@ -135,13 +137,13 @@ func (r *splitOffRun) splitAndMove() {
 }
 
 // runRecovery may crash node 1 during a first run. It returns that run's report.
-func (r *splitOffRun) runRecovery(lostNodeIDs []uint64) *admin.RecoveryPlan {
+func (r *splitOffRun) runRecovery(lostNodeIDs []uint64) *unsaferecovery.Plan {
 	if r.DrawBool(0.6) {
 		return r.RecoverPartitions(lostNodeIDs...)
 	}
-	plan, err := r.Admin.PlanRecovery(r.Control.NewTimeoutContext(sim.LivenessTimeout), lostNodeIDs)
+	plan, err := unsaferecovery.NewRunner(r.Admin).PlanRecovery(r.Control.NewTimeoutContext(sim.LivenessTimeout), lostNodeIDs)
 	r.RequireSuccess("plan the recovery", err)
-	r.RequireSuccess("list the incomplete transactions", r.Admin.ListIncompleteTransactions(r.NewContext(), plan))
+	r.RequireSuccess("list the incomplete transactions", unsaferecovery.NewRunner(r.Admin).ListIncompleteTransactions(r.NewContext(), plan))
 	requests, m := r.BlockResumptions(true, func(*api.Descriptor) bool { return true }), r.GetMachine(1)
 	recovery := r.StartRecovery(30*time.Second, lostNodeIDs...)
 	for len(requests.Blocked) == 0 && !recovery.IsDone {
@@ -159,7 +161,7 @@ func (r *splitOffRun) runRecovery(lostNodeIDs []uint64) *admin.RecoveryPlan {
 	return plan
 }
 
-func (r *splitOffRun) checkPayments(plan *admin.RecoveryPlan) {
+func (r *splitOffRun) checkPayments(plan *unsaferecovery.Plan) {
 	r.RequireValue(r.Store, r.abortedKey, "")
 	for _, payment := range r.payments {
 		var missingKeys [][]byte
@@ -173,7 +175,7 @@ func (r *splitOffRun) checkPayments(plan *admin.RecoveryPlan) {
 			}
 		}
 		for _, key := range missingKeys {
-			r.Require(slices.ContainsFunc(plan.Partitions, func(p *admin.PartitionRecovery) bool {
+			r.Require(slices.ContainsFunc(plan.Partitions, func(p *unsaferecovery.PartitionRecovery) bool {
 				return p.Partition.Id != api.MetadataPartitionID && p.HasLoss() && p.Partition.ContainsKey(key) && payment.mayCommitAfter(p.GetLossStartTime())
 			}), "row %q of %s is missing, expected a reported loss with its range and time", key, payment.id)
 		}
@@ -189,8 +191,8 @@ func (p trackedPayment) mayCommitAfter(bound time.Time) bool {
 }
 
 // checkHalfPayment requires that the report lists payment as incomplete, or names its range and period.
-func (r *splitOffRun) checkHalfPayment(plan *admin.RecoveryPlan, payment trackedPayment, missingKey []byte) {
-	isListed := slices.ContainsFunc(plan.ListTransactions(), func(listed *admin.IncompleteTransaction) bool {
+func (r *splitOffRun) checkHalfPayment(plan *unsaferecovery.Plan, payment trackedPayment, missingKey []byte) {
+	isListed := slices.ContainsFunc(plan.ListTransactions(), func(listed *unsaferecovery.IncompleteTransaction) bool {
 		return listed.ID == payment.id && slices.ContainsFunc(listed.Participants, func(id uint64) bool { return listed.States[id] != api.CommittedState })
 	})
 	if isListed {
@@ -198,7 +200,7 @@ func (r *splitOffRun) checkHalfPayment(plan *admin.RecoveryPlan, payment tracked
 		return
 	}
 	r.Counters["half_payments_in_unlisted_span"]++
-	r.Require(slices.ContainsFunc(plan.ListUnlistedSpans(), func(span admin.UnlistedSpan) bool {
+	r.Require(slices.ContainsFunc(plan.ListUnlistedSpans(), func(span unsaferecovery.UnlistedSpan) bool {
 		return span.Partition.ContainsKey(missingKey) && payment.mayCommitAfter(span.CommittedAfter) &&
 			(span.StartedBefore.IsZero() || payment.id.StartTime() < span.StartedBefore.UnixNano())
 	}), "%s lacks row %q, but has the states %v, and is outside the spans %v", payment.id, missingKey, sim.GetReportedStates(plan, payment.id), plan.ListUnlistedSpans())

@@ -1,4 +1,4 @@
-package admin
+package unsaferecovery
 
 import (
 	"bytes"
@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin"
 )
 
 // unknownState is the state of a commit whose only record is in a discarded replica, and has
@@ -31,22 +32,22 @@ type IncompleteTransaction struct {
 
 // ListIncompleteTransactions prepares plan.ListTransactions. If the plan has a loss, it reads the
 // retained outcomes of every partition.
-func (a *Admin) ListIncompleteTransactions(ctx context.Context, plan *RecoveryPlan) error {
-	for _, partition := range plan.survey.listPartitions() {
+func (r *Runner) ListIncompleteTransactions(ctx context.Context, plan *Plan) error {
+	for _, partition := range plan.survey.ListPartitions() {
 		var discarded []*recordHolder
-		for _, nodeID := range plan.survey.listRecordHolders(partition.Id) {
+		for _, nodeID := range listRecordHolders(plan.survey, partition.Id) {
 			holder := plan.newRecordHolder(partition.Id, nodeID)
 			if holder.keptRanges == nil {
 				discarded = append(discarded, holder)
 				continue
 			}
 			plan.survivingHolders = append(plan.survivingHolders, holder)
-			if err := a.readIncompleteTransactions(ctx, plan, holder); err != nil {
+			if err := r.readIncompleteTransactions(ctx, plan, holder); err != nil {
 				return err
 			}
 		}
 		for _, holder := range discarded {
-			if err := a.readDiscardedCommits(ctx, plan, holder); err != nil {
+			if err := r.readDiscardedCommits(ctx, plan, holder); err != nil {
 				return err
 			}
 		}
@@ -57,8 +58,8 @@ func (a *Admin) ListIncompleteTransactions(ctx context.Context, plan *RecoveryPl
 // listRecordHolders returns nodes whose logs together hold every surviving commit of a
 // partition, provided that all surviving nodes have answered. That is the serving leader
 // of the highest term, or else every replica with data, the most advanced one last.
-func (s *survey) listRecordHolders(partitionID uint64) []uint64 {
-	replicas := s.replicas[partitionID]
+func listRecordHolders(s *admin.Survey, partitionID uint64) []uint64 {
+	replicas := s.Replicas[partitionID]
 	nodeIDs := slices.Sorted(maps.Keys(replicas))
 	for _, id := range nodeIDs {
 		hasLaterTerm := func(otherID uint64) bool { return replicas[otherID].Route.Term > replicas[id].Route.Term }
@@ -71,14 +72,14 @@ func (s *survey) listRecordHolders(partitionID uint64) []uint64 {
 }
 
 // findRecoveryOfReplica returns the entry that resumes or replaces the replica on nodeID, or nil.
-func (p *RecoveryPlan) findRecoveryOfReplica(partitionID, nodeID uint64) *PartitionRecovery {
-	return cmp.Or(p.findReplacement(p.survey.replicas[partitionID][nodeID].GetLog().GetPartition()), p.findResumption(partitionID))
+func (p *Plan) findRecoveryOfReplica(partitionID, nodeID uint64) *PartitionRecovery {
+	return cmp.Or(p.findReplacement(p.survey.Replicas[partitionID][nodeID].GetLog().GetPartition()), p.findResumption(partitionID))
 }
 
 // discardsCommitsOf reports whether the replica on nodeID may have applied entries that the
 // resumed log lacks. A replica that has diverged reports no clock.
-func (p *RecoveryPlan) discardsCommitsOf(partitionID, nodeID uint64) bool {
-	recovery, replica := p.findRecoveryOfReplica(partitionID, nodeID), p.survey.replicas[partitionID][nodeID]
+func (p *Plan) discardsCommitsOf(partitionID, nodeID uint64) bool {
+	recovery, replica := p.findRecoveryOfReplica(partitionID, nodeID), p.survey.Replicas[partitionID][nodeID]
 	if recovery == nil || !recovery.HasLoss() || recovery.source == replica {
 		return false
 	}
@@ -88,7 +89,7 @@ func (p *RecoveryPlan) discardsCommitsOf(partitionID, nodeID uint64) bool {
 }
 
 // newIncompleteQuery returns the request for the first page of a partition.
-func (p *RecoveryPlan) newIncompleteQuery(partitionID uint64) *api.ListIncomplete {
+func (p *Plan) newIncompleteQuery(partitionID uint64) *api.ListIncomplete {
 	query := &api.ListIncomplete{PartitionId: partitionID, Clocks: map[uint64]int64{}}
 	lowerClock := func(id uint64, clock int64) {
 		if current, isSet := query.Clocks[id]; !isSet || clock < current {
@@ -106,7 +107,7 @@ func (p *RecoveryPlan) newIncompleteQuery(partitionID uint64) *api.ListIncomplet
 		}
 		// An earlier loss may have left the records of an ancestor's commits only on their other participants.
 		for _, id := range recovery.ancestorIDs {
-			if p.survey.partitions[id].GetResumptionCount() > 0 {
+			if p.survey.Partitions[id].GetResumptionCount() > 0 {
 				lowerClock(id, clock)
 			}
 		}
@@ -120,10 +121,10 @@ func (p *RecoveryPlan) newIncompleteQuery(partitionID uint64) *api.ListIncomplet
 	return query
 }
 
-func (a *Admin) visitIncompletePages(ctx context.Context, plan *RecoveryPlan, partitionID, nodeID uint64, visit func(*api.IncompleteTransactions)) error {
+func (r *Runner) visitIncompletePages(ctx context.Context, plan *Plan, partitionID, nodeID uint64, visit func(*api.IncompleteTransactions)) error {
 	query := plan.newIncompleteQuery(partitionID)
 	for hasMore := len(query.Clocks) > 0; hasMore; hasMore = len(query.Cursor) > 0 {
-		response, err := a.router.CallNode(ctx, nodeID, &api.Request{Body: &api.Request_ListIncomplete{ListIncomplete: query}}, nodeTimeout)
+		response, err := r.router.CallNode(ctx, nodeID, &api.Request{Body: &api.Request_ListIncomplete{ListIncomplete: query}}, admin.NodeTimeout)
 		if err != nil {
 			return fmt.Errorf("list the transactions of partition %d: %w", partitionID, err)
 		}
@@ -134,10 +135,10 @@ func (a *Admin) visitIncompletePages(ctx context.Context, plan *RecoveryPlan, pa
 }
 
 // readIncompleteTransactions reads a replica whose applied entries all survive.
-func (a *Admin) readIncompleteTransactions(ctx context.Context, plan *RecoveryPlan, holder *recordHolder) error {
+func (r *Runner) readIncompleteTransactions(ctx context.Context, plan *Plan, holder *recordHolder) error {
 	partitionID, nodeID := holder.partition.Id, holder.nodeID
 	lostDescendants := plan.listLostDescendants(holder.partition)
-	return a.visitIncompletePages(ctx, plan, partitionID, nodeID, func(page *api.IncompleteTransactions) {
+	return r.visitIncompletePages(ctx, plan, partitionID, nodeID, func(page *api.IncompleteTransactions) {
 		for _, record := range page.GetTransactions() {
 			if record.State != api.UnconfirmedState {
 				transaction := plan.ensureTransaction(record)
@@ -157,9 +158,9 @@ func (a *Admin) readIncompleteTransactions(ctx context.Context, plan *RecoveryPl
 
 // readDiscardedCommits adds the commits of a discarded replica that the surviving ones have not
 // listed. If those may have purged the record, nothing shows whether they have the rows.
-func (a *Admin) readDiscardedCommits(ctx context.Context, plan *RecoveryPlan, holder *recordHolder) error {
+func (r *Runner) readDiscardedCommits(ctx context.Context, plan *Plan, holder *recordHolder) error {
 	partitionID := holder.partition.Id
-	return a.visitIncompletePages(ctx, plan, partitionID, holder.nodeID, func(page *api.IncompleteTransactions) {
+	return r.visitIncompletePages(ctx, plan, partitionID, holder.nodeID, func(page *api.IncompleteTransactions) {
 		for _, record := range page.GetTransactions() {
 			if record.State != api.CommittedState {
 				continue
@@ -175,7 +176,7 @@ func (a *Admin) readDiscardedCommits(ctx context.Context, plan *RecoveryPlan, ho
 }
 
 // ensureTransaction returns the entry of the transaction of record, with its participants added.
-func (p *RecoveryPlan) ensureTransaction(record *api.IncompleteTransaction) *IncompleteTransaction {
+func (p *Plan) ensureTransaction(record *api.IncompleteTransaction) *IncompleteTransaction {
 	id := api.TransactionID(record.Id)
 	transaction := p.transactions[id]
 	if transaction == nil {
@@ -188,7 +189,7 @@ func (p *RecoveryPlan) ensureTransaction(record *api.IncompleteTransaction) *Inc
 
 // ListTransactions returns, in ID order, what ListIncompleteTransactions and
 // RecoverPartitions have found.
-func (p *RecoveryPlan) ListTransactions() []*IncompleteTransaction {
+func (p *Plan) ListTransactions() []*IncompleteTransaction {
 	transactions := slices.SortedFunc(maps.Values(p.transactions), func(a, b *IncompleteTransaction) int { return bytes.Compare(a.ID[:], b.ID[:]) })
 	descendants := p.indexPartialDescendants()
 	for index, transaction := range transactions {
@@ -205,7 +206,7 @@ func (p *RecoveryPlan) ListTransactions() []*IncompleteTransaction {
 
 // ListUnconfirmedCommits returns the commits on one partition that the recovery applies whole,
 // although they may have been reported as aborted.
-func (p *RecoveryPlan) ListUnconfirmedCommits() []*IncompleteTransaction { return p.unconfirmed }
+func (p *Plan) ListUnconfirmedCommits() []*IncompleteTransaction { return p.unconfirmed }
 
 func (p *PartitionRecovery) mayLoseRows() bool {
 	return p.HasLoss() && p.Partition.Id != api.MetadataPartitionID

@@ -1,4 +1,4 @@
-package admin
+package unsaferecovery
 
 import (
 	"bytes"
@@ -35,13 +35,13 @@ type UnlistedSpan struct {
 
 // ListUnlistedSpans returns the spans of ReasonExpired, and then those of ReasonSplit and
 // ReasonInterrupted, each in key order.
-func (p *RecoveryPlan) ListUnlistedSpans() (spans []UnlistedSpan) {
+func (p *Plan) ListUnlistedSpans() (spans []UnlistedSpan) {
 	for _, recovery := range p.Partitions {
 		if p.mayLackExpiredCommit(recovery) {
 			spans = append(spans, UnlistedSpan{recovery.Partition, convertBound(recovery.source.GetClock()), convertBound(p.purgedBefore), ReasonExpired})
 		}
 	}
-	partitions, lostSplits := p.survey.listPartitions(), maps.Collect(p.listLostSplits())
+	partitions, lostSplits := p.survey.ListPartitions(), maps.Collect(p.listLostSplits())
 	hasEarlierLoss := slices.ContainsFunc(partitions, func(partition *api.Descriptor) bool { return partition.LostBefore != 0 })
 	for _, partition := range partitions {
 		inheritedFrom, losses := p.inheritedFrom[partition.Id], lostSplits[partition]
@@ -66,14 +66,14 @@ func (p *RecoveryPlan) ListUnlistedSpans() (spans []UnlistedSpan) {
 
 // listLossesOfUnrecordedCommits returns the recoveries that may lose the other part of a commit whose rows
 // child keeps, and whose record an ancestor of child has lost before this plan. partitions is in key order.
-func (p *RecoveryPlan) listLossesOfUnrecordedCommits(partitions []*api.Descriptor, child *api.Descriptor) (losses []*PartitionRecovery) {
+func (p *Plan) listLossesOfUnrecordedCommits(partitions []*api.Descriptor, child *api.Descriptor) (losses []*PartitionRecovery) {
 	if own := p.findResumption(child.Id); child.RangeGeneration == 1 || own != nil && own.IsEmpty {
 		return nil
 	}
 	var lossTime int64
 	for _, id := range listAncestors(partitions, child) {
 		// With an equal loss time, child has its rows from the resumed ancestor.
-		if lostBefore := p.survey.partitions[id].GetLostBefore(); lostBefore != child.LostBefore {
+		if lostBefore := p.survey.Partitions[id].GetLostBefore(); lostBefore != child.LostBefore {
 			lossTime = max(lossTime, lostBefore)
 		}
 	}
@@ -93,13 +93,13 @@ func convertBound(unixNanoseconds int64) time.Time {
 	return time.Unix(0, unixNanoseconds).UTC()
 }
 
-func (p *RecoveryPlan) mayLackExpiredCommit(recovery *PartitionRecovery) bool {
+func (p *Plan) mayLackExpiredCommit(recovery *PartitionRecovery) bool {
 	return p.purgedBefore != 0 && recovery.mayLoseRows() && recovery.source.GetClock()-int64(api.MaxTimeout) < p.purgedBefore
 }
 
 // GetExpiryTime returns the start time before which ListTransactions may lack incomplete
 // transactions because their records have expired. It is zero if no loss goes back that far.
-func (p *RecoveryPlan) GetExpiryTime() time.Time {
+func (p *Plan) GetExpiryTime() time.Time {
 	if !slices.ContainsFunc(p.Partitions, p.mayLackExpiredCommit) {
 		return time.Time{}
 	}
@@ -108,7 +108,7 @@ func (p *RecoveryPlan) GetExpiryTime() time.Time {
 
 // ListSplitOffRanges returns, in key order, the partitions that may have been split off after
 // a lost commit. They keep its rows, but have its record only if they have inherited it.
-func (p *RecoveryPlan) ListSplitOffRanges() (ranges []*api.Descriptor) {
+func (p *Plan) ListSplitOffRanges() (ranges []*api.Descriptor) {
 	for partition := range p.listLostSplits() {
 		ranges = append(ranges, partition)
 	}
@@ -116,9 +116,9 @@ func (p *RecoveryPlan) ListSplitOffRanges() (ranges []*api.Descriptor) {
 }
 
 // listLostSplits yields each of ListSplitOffRanges, with the recoveries that may have lost its split.
-func (p *RecoveryPlan) listLostSplits() iter.Seq2[*api.Descriptor, []*PartitionRecovery] {
+func (p *Plan) listLostSplits() iter.Seq2[*api.Descriptor, []*PartitionRecovery] {
 	return func(yield func(*api.Descriptor, []*PartitionRecovery) bool) {
-		partitions := p.survey.listPartitions()
+		partitions := p.survey.ListPartitions()
 		losses := slices.DeleteFunc(slices.Clone(p.Partitions), func(recovery *PartitionRecovery) bool { return !recovery.mayLoseRows() })
 		for _, partition := range partitions {
 			if own := p.findResumption(partition.Id); partition.RangeGeneration == 1 || own != nil && (own.IsEmpty || own.isChild) {
@@ -138,8 +138,8 @@ func (p *RecoveryPlan) listLostSplits() iter.Seq2[*api.Descriptor, []*PartitionR
 	}
 }
 
-func (p *RecoveryPlan) hasLostSplit(loss *PartitionRecovery, child *api.Descriptor, getAncestorIDs func() []uint64) bool {
-	switch known := cmp.Or(p.survey.partitions[loss.Partition.Id], loss.Partition); {
+func (p *Plan) hasLostSplit(loss *PartitionRecovery, child *api.Descriptor, getAncestorIDs func() []uint64) bool {
+	switch known := cmp.Or(p.survey.Partitions[loss.Partition.Id], loss.Partition); {
 	case bytes.Compare(known.Start, child.Start) >= 0:
 		return false
 	case loss.IsEmpty:

@@ -1,4 +1,4 @@
-package admin
+package unsaferecovery
 
 import (
 	"bytes"
@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin"
 )
 
 // Diverged logs can split off partitions that share an ID or a start. A plan replaces the
@@ -45,7 +46,7 @@ func (g *startGroup) addReplica(nodeID uint64, replica *api.ReplicaStatus) {
 	}
 }
 
-func (s *survey) groupByStart() map[string]*startGroup {
+func groupByStart(s *admin.Survey) map[string]*startGroup {
 	groups := map[string]*startGroup{}
 	addPartition := func(partition *api.Descriptor) *startGroup {
 		start := string(partition.Start)
@@ -55,13 +56,13 @@ func (s *survey) groupByStart() map[string]*startGroup {
 		groups[start].addPartition(partition)
 		return groups[start]
 	}
-	for id, partition := range s.partitions {
+	for id, partition := range s.Partitions {
 		if id == api.MetadataPartitionID {
 			continue
 		}
 		addPartition(partition)
-		for _, nodeID := range slices.Sorted(maps.Keys(s.replicas[id])) {
-			replica := s.replicas[id][nodeID]
+		for _, nodeID := range slices.Sorted(maps.Keys(s.Replicas[id])) {
+			replica := s.Replicas[id][nodeID]
 			addPartition(cmp.Or(replica.GetLog().GetPartition(), replica.Route.Partition)).addReplica(nodeID, replica)
 		}
 	}
@@ -69,8 +70,8 @@ func (s *survey) groupByStart() map[string]*startGroup {
 }
 
 // findConflictingSplits returns, by start, the groups that need a replacement.
-func (s *survey) findConflictingSplits() (map[string]*startGroup, error) {
-	groups, useCounts := s.groupByStart(), map[uint64]int{}
+func findConflictingSplits(s *admin.Survey) (map[string]*startGroup, error) {
+	groups, useCounts := groupByStart(s), map[uint64]int{}
 	for _, group := range groups {
 		for id, partition := range group.partitions {
 			useCounts[id]++
@@ -89,9 +90,9 @@ func (s *survey) findConflictingSplits() (map[string]*startGroup, error) {
 	return groups, nil
 }
 
-// listPlannedPartitions is listPartitions, with one descriptor for each start of conflicts.
-func (s *survey) listPlannedPartitions(conflicts map[string]*startGroup) []*api.Descriptor {
-	partitions := slices.DeleteFunc(s.listPartitions(), func(partition *api.Descriptor) bool {
+// listPlannedPartitions is ListPartitions, with one descriptor for each start of conflicts.
+func listPlannedPartitions(s *admin.Survey, conflicts map[string]*startGroup) []*api.Descriptor {
+	partitions := slices.DeleteFunc(s.ListPartitions(), func(partition *api.Descriptor) bool {
 		return partition.Id != api.MetadataPartitionID && conflicts[string(partition.Start)] != nil
 	})
 	for _, group := range conflicts {
@@ -103,7 +104,7 @@ func (s *survey) listPlannedPartitions(conflicts map[string]*startGroup) []*api.
 }
 
 // addReplacement plans a new partition with the range and the replicas of partition, in place of group.
-func (p *RecoveryPlan) addReplacement(partition *api.Descriptor, group *startGroup) error {
+func (p *Plan) addReplacement(partition *api.Descriptor, group *startGroup) error {
 	if group.hasLeader {
 		return fmt.Errorf("another partition has its ID, but it still serves: %w", errUnsettled)
 	}
@@ -123,7 +124,7 @@ func (p *RecoveryPlan) addReplacement(partition *api.Descriptor, group *startGro
 }
 
 // findReplacement returns the entry that replaces partition, which may be nil, or nil.
-func (p *RecoveryPlan) findReplacement(partition *api.Descriptor) *PartitionRecovery {
+func (p *Plan) findReplacement(partition *api.Descriptor) *PartitionRecovery {
 	for _, recovery := range p.Partitions {
 		if recovery.Partition.Replaces(partition) {
 			return recovery
@@ -133,7 +134,7 @@ func (p *RecoveryPlan) findReplacement(partition *api.Descriptor) *PartitionReco
 }
 
 // listReplacedIDs returns the partitions that do not exist once the plan is carried out.
-func (p *RecoveryPlan) listReplacedIDs() (ids []uint64) {
+func (p *Plan) listReplacedIDs() (ids []uint64) {
 	for _, recovery := range p.Partitions {
 		ids = append(ids, recovery.Partition.ReplacedIds...)
 	}

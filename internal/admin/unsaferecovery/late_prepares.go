@@ -1,4 +1,4 @@
-package admin
+package unsaferecovery
 
 import (
 	"context"
@@ -7,17 +7,18 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin"
 )
 
 // A client that holds a lost participant's vote commits once the others have voted, which may
 // be after the report has read them. A node refuses such a vote once it has the resumed route.
 
 // readLatePrepares adds the transactions that were prepared before that to the report.
-func (a *Admin) readLatePrepares(ctx context.Context, plan *RecoveryPlan) error {
+func (r *Runner) readLatePrepares(ctx context.Context, plan *Plan) error {
 	if len(plan.pendingLossTimes) == 0 {
 		return nil
 	}
-	if err := a.waitForLossTimes(ctx, plan.survey, plan.pendingLossTimes); err != nil {
+	if err := r.waitForLossTimes(ctx, plan.survey, plan.pendingLossTimes); err != nil {
 		return err
 	}
 	listed, isRead := maps.Clone(plan.transactions), map[uint64]bool{api.MetadataPartitionID: true}
@@ -30,33 +31,33 @@ func (a *Admin) readLatePrepares(ctx context.Context, plan *RecoveryPlan) error 
 		isRead[partitionID] = true
 	}
 	commits := &lateCommits{records: map[participantVote][]lateRecord{}}
-	for deadline := a.platform.GetMonotonicTime() + resumeTimeout; ; {
-		current, err := a.surveyCluster(ctx)
+	for deadline := r.platform.GetMonotonicTime() + resumeTimeout; ; {
+		current, err := r.admin.SurveyCluster(ctx)
 		if err != nil {
 			return err
 		}
-		commits.partitions = current.partitions
+		commits.partitions = current.Partitions
 		var lastErr error
-		for _, partition := range current.listPartitions() {
+		for _, partition := range current.ListPartitions() {
 			if isRead[partition.Id] {
 				continue
 			}
 			// The replica may have moved since the survey.
-			if err := a.readLateRecords(ctx, plan, listed, commits, partition.Id, current.listRecordHolders(partition.Id)); err != nil {
+			if err := r.readLateRecords(ctx, plan, listed, commits, partition.Id, listRecordHolders(current, partition.Id)); err != nil {
 				lastErr = err
 			} else {
-				isRead[partition.Id], deadline = true, a.platform.GetMonotonicTime()+resumeTimeout
+				isRead[partition.Id], deadline = true, r.platform.GetMonotonicTime()+resumeTimeout
 			}
 		}
 		if lastErr == nil {
 			break
 		}
-		if a.platform.GetMonotonicTime() >= deadline || a.platform.Sleep(ctx, planRetryInterval) != nil {
+		if r.platform.GetMonotonicTime() >= deadline || r.platform.Sleep(ctx, planRetryInterval) != nil {
 			return lastErr
 		}
 	}
 	// The partitions serve, so a query before the last read would let the number of commits grow.
-	if err := a.reportLostVotes(ctx, plan, commits); err != nil {
+	if err := r.reportLostVotes(ctx, plan, commits); err != nil {
 		return err
 	}
 	clear(plan.pendingLossTimes)
@@ -65,12 +66,12 @@ func (a *Admin) readLatePrepares(ctx context.Context, plan *RecoveryPlan) error 
 
 // readLateRecords reads the replicas of partitionID on nodeIDs. Of the transactions that listed lacks, it
 // adds those that started before a loss to the report, and the other records to commits.
-func (a *Admin) readLateRecords(ctx context.Context, plan *RecoveryPlan, listed map[api.TransactionID]*IncompleteTransaction, commits *lateCommits, partitionID uint64, nodeIDs []uint64) error {
+func (r *Runner) readLateRecords(ctx context.Context, plan *Plan, listed map[api.TransactionID]*IncompleteTransaction, commits *lateCommits, partitionID uint64, nodeIDs []uint64) error {
 	if len(nodeIDs) == 0 {
 		return fmt.Errorf("list the transactions of partition %d: no replica answers", partitionID)
 	}
 	for _, nodeID := range nodeIDs {
-		err := a.visitIncompletePages(ctx, plan, partitionID, nodeID, func(page *api.IncompleteTransactions) {
+		err := r.visitIncompletePages(ctx, plan, partitionID, nodeID, func(page *api.IncompleteTransactions) {
 			for _, record := range page.GetTransactions() {
 				id := api.TransactionID(record.Id)
 				precedesLoss := func(participantID uint64) bool { return id.StartTime() < plan.pendingLossTimes[participantID] }
@@ -92,9 +93,9 @@ func (a *Admin) readLateRecords(ctx context.Context, plan *RecoveryPlan, listed 
 
 // collectLossTimes returns pendingLossTimes and the loss times of earlier runs, which may have
 // ended before all nodes had them. It omits those of the descriptors that the plan supersedes.
-func (p *RecoveryPlan) collectLossTimes() map[uint64]int64 {
+func (p *Plan) collectLossTimes() map[uint64]int64 {
 	lossTimes, replacedIDs := maps.Clone(p.pendingLossTimes), p.listReplacedIDs()
-	for id, partition := range p.survey.partitions {
+	for id, partition := range p.survey.Partitions {
 		if partition.LostBefore == 0 || slices.Contains(replacedIDs, id) {
 			continue
 		}
@@ -106,28 +107,28 @@ func (p *RecoveryPlan) collectLossTimes() map[uint64]int64 {
 }
 
 // waitForLossTimes returns once the routes of all nodes of s have lossTimes, by partition ID.
-func (a *Admin) waitForLossTimes(ctx context.Context, s *survey, lossTimes map[uint64]int64) error {
-	for _, nodeID := range slices.Sorted(maps.Keys(s.nodes)) {
-		if err := a.waitForNodeLossTimes(ctx, nodeID, lossTimes); err != nil {
+func (r *Runner) waitForLossTimes(ctx context.Context, s *admin.Survey, lossTimes map[uint64]int64) error {
+	for _, nodeID := range slices.Sorted(maps.Keys(s.Nodes)) {
+		if err := r.waitForNodeLossTimes(ctx, nodeID, lossTimes); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (a *Admin) waitForNodeLossTimes(ctx context.Context, nodeID uint64, lossTimes map[uint64]int64) error {
-	deadline := a.platform.GetMonotonicTime() + resumeTimeout
+func (r *Runner) waitForNodeLossTimes(ctx context.Context, nodeID uint64, lossTimes map[uint64]int64) error {
+	deadline := r.platform.GetMonotonicTime() + resumeTimeout
 	for pendingIDs := slices.Sorted(maps.Keys(lossTimes)); len(pendingIDs) > 0; {
 		request := &api.Request{Body: &api.Request_GetRoutes{GetRoutes: &api.GetRoutes{PartitionId: pendingIDs[0]}}}
-		response, err := a.router.CallNode(ctx, nodeID, request, nodeTimeout)
+		response, err := r.router.CallNode(ctx, nodeID, request, admin.NodeTimeout)
 		if err != nil {
 			return err
 		}
 		if routes := response.GetRoutes().GetRoutes(); len(routes) > 0 && routes[0].Partition.LostBefore >= lossTimes[pendingIDs[0]] {
 			pendingIDs = pendingIDs[1:]
-		} else if a.platform.GetMonotonicTime() >= deadline {
+		} else if r.platform.GetMonotonicTime() >= deadline {
 			return fmt.Errorf("node %d has not learned that partition %d has resumed", nodeID, pendingIDs[0])
-		} else if err := a.platform.Sleep(ctx, planRetryInterval); err != nil {
+		} else if err := r.platform.Sleep(ctx, planRetryInterval); err != nil {
 			return err
 		}
 	}

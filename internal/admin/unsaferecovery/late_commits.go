@@ -1,4 +1,4 @@
-package admin
+package unsaferecovery
 
 import (
 	"context"
@@ -52,8 +52,8 @@ func (c *lateCommits) addRecord(holderID uint64, record *api.IncompleteTransacti
 }
 
 // reportLostVotes adds those of commits to the report of which a resumed participant has no record.
-func (a *Admin) reportLostVotes(ctx context.Context, plan *RecoveryPlan, commits *lateCommits) error {
-	batch := a.router.NewBatch()
+func (r *Runner) reportLostVotes(ctx context.Context, plan *Plan, commits *lateCommits) error {
+	batch := r.router.NewBatch()
 	defer batch.Close()
 	batch.SetCallerDeadline(ctx)
 	startedCount := 0
@@ -61,7 +61,7 @@ func (a *Admin) reportLostVotes(ctx context.Context, plan *RecoveryPlan, commits
 		for ; startedCount < min(len(commits.votes), completedCount+maxParallelVoteQueries); startedCount++ {
 			vote := commits.votes[startedCount]
 			request := &api.Request{PartitionId: vote.partitionID, Body: &api.Request_Status{Status: &api.Status{TransactionId: vote.transactionID[:], OwnRecord: true}}}
-			batch.Start(&router.Call{Request: request, Deadline: a.platform.GetMonotonicTime() + resumeTimeout, Owner: vote})
+			batch.Start(&router.Call{Request: request, Deadline: r.platform.GetMonotonicTime() + resumeTimeout, Owner: vote})
 		}
 		call, err := batch.Wait(ctx)
 		if err != nil {

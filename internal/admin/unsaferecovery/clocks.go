@@ -1,4 +1,4 @@
-package admin
+package unsaferecovery
 
 import (
 	"cmp"
@@ -9,7 +9,7 @@ import (
 )
 
 // maxClockError bounds how long one wrong clock can make a resumed partition refuse new
-// transactions. It exceeds nodeTimeout, which bounds the error of a measured offset.
+// transactions. It exceeds admin.NodeTimeout, which bounds the error of a measured offset.
 const maxClockError = 10 * time.Second
 
 // clockOffsets holds how far the wall clock of each node, at least one, is ahead of this process's.
@@ -18,7 +18,7 @@ type clockOffsets map[uint64]time.Duration
 // getLossTimeOffset selects the highest clock to date the losses of plan, since an earlier time could
 // make a lost commit count as aborted. A time in the future expires all transactions until then, and is
 // never lowered, so this process's clock and the highest of the nodes must confirm each other.
-func (offsets clockOffsets) getLossTimeOffset(plan *RecoveryPlan) (time.Duration, error) {
+func (offsets clockOffsets) getLossTimeOffset(plan *Plan) (time.Duration, error) {
 	nodeIDs := slices.Sorted(maps.Keys(offsets))
 	slices.SortStableFunc(nodeIDs, func(a, b uint64) int { return cmp.Compare(offsets[b], offsets[a]) })
 	// Two other nodes outvote one that is ahead. A source cannot be ignored, since it also uses its own clock.

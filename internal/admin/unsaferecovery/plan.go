@@ -1,4 +1,4 @@
-package admin
+package unsaferecovery
 
 import (
 	"bytes"
@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/transport"
 )
 
@@ -28,15 +29,15 @@ const (
 // errUnsettled ends a plan whose survey has overlapped a change.
 var errUnsettled = errors.New("repeat the command in a few seconds")
 
-// RecoveryPlan says how the partitions that have lost their majority can serve again.
-type RecoveryPlan struct {
+// Plan says how the partitions that have lost their majority can serve again.
+type Plan struct {
 	// Partitions are in key order, with the metadata partition last.
 	Partitions []*PartitionRecovery
 
 	transactions map[api.TransactionID]*IncompleteTransaction
 	// unconfirmed holds the commits on one partition that may have been reported as aborted.
 	unconfirmed []*IncompleteTransaction
-	survey      *survey
+	survey      *admin.Survey
 	lostNodeIDs []uint64
 	// undecidedIDs are the partitions whose voters have yet to find out whether they have lost data.
 	undecidedIDs []uint64
@@ -90,7 +91,7 @@ func (p *PartitionRecovery) HasProvisionalID() bool { return hasProvisionalID(p.
 func hasProvisionalID(partition *api.Descriptor) bool { return partition.Id > api.MetadataPartitionID }
 
 // newProvisionalID returns the ID for the next entry of Partitions.
-func (p *RecoveryPlan) newProvisionalID() uint64 {
+func (p *Plan) newProvisionalID() uint64 {
 	return api.MetadataPartitionID + uint64(len(p.Partitions)) + 1
 }
 
@@ -107,27 +108,27 @@ func (p *PartitionRecovery) GetLossStartTime() time.Time {
 }
 
 // PlanRecovery changes nothing. lostNodeIDs are the nodes that will never return.
-func (a *Admin) PlanRecovery(ctx context.Context, lostNodeIDs []uint64) (*RecoveryPlan, error) {
+func (r *Runner) PlanRecovery(ctx context.Context, lostNodeIDs []uint64) (*Plan, error) {
 	var previousLosses []*PartitionRecovery
-	for deadline := a.platform.GetMonotonicTime() + planTimeout; ; {
-		plan, err := a.buildRecoveryPlan(ctx, lostNodeIDs)
+	for deadline := r.platform.GetMonotonicTime() + planTimeout; ; {
+		plan, err := r.buildRecoveryPlan(ctx, lostNodeIDs)
 		// A survey is not atomic, so a concurrent split or move can appear as a loss in one of them.
 		if err == nil && plan.HasLoss() && !slices.EqualFunc(plan.listLosses(), previousLosses, isSameLoss) {
 			if previousLosses == nil {
 				// The first plan may have taken longer than planTimeout.
-				deadline = max(deadline, a.platform.GetMonotonicTime()+planRetryInterval)
+				deadline = max(deadline, r.platform.GetMonotonicTime()+planRetryInterval)
 			}
 			previousLosses = plan.listLosses()
 			plan, err = nil, fmt.Errorf("two surveys show different losses: %w", errUnsettled)
 		}
 		isUnsettled := errors.Is(err, errUnsettled) || err == nil && len(plan.undecidedIDs) > 0
-		if !isUnsettled || a.platform.GetMonotonicTime() >= deadline || a.platform.Sleep(ctx, planRetryInterval) != nil {
+		if !isUnsettled || r.platform.GetMonotonicTime() >= deadline || r.platform.Sleep(ctx, planRetryInterval) != nil {
 			return plan, err
 		}
 	}
 }
 
-func (p *RecoveryPlan) listLosses() []*PartitionRecovery {
+func (p *Plan) listLosses() []*PartitionRecovery {
 	return slices.DeleteFunc(slices.Clone(p.Partitions), func(recovery *PartitionRecovery) bool { return !recovery.HasLoss() })
 }
 
@@ -136,33 +137,33 @@ func isSameLoss(a, b *PartitionRecovery) bool {
 	return a.Partition.Id == b.Partition.Id && a.Partition.Generation == b.Partition.Generation && bytes.Equal(a.Partition.Start, b.Partition.Start)
 }
 
-func (a *Admin) buildRecoveryPlan(ctx context.Context, lostNodeIDs []uint64) (*RecoveryPlan, error) {
-	s, err := a.surveyCluster(ctx)
+func (r *Runner) buildRecoveryPlan(ctx context.Context, lostNodeIDs []uint64) (*Plan, error) {
+	s, err := r.admin.SurveyCluster(ctx)
 	if err != nil {
 		return nil, err
 	}
-	for _, id := range slices.Sorted(maps.Keys(s.nodes)) {
-		if version := s.nodes[id].Formats.GetMax(); version < recoveryFormatVersion {
+	for _, id := range slices.Sorted(maps.Keys(s.Nodes)) {
+		if version := s.Nodes[id].Formats.GetMax(); version < recoveryFormatVersion {
 			return nil, fmt.Errorf("node %d supports only format version %d: restart it with a build that supports version %d", id, version, recoveryFormatVersion)
 		}
-		if s.nodes[id].RecoveryLock.GetIsResuming() {
+		if s.Nodes[id].RecoveryLock.GetIsResuming() {
 			return nil, fmt.Errorf("node %d is resuming a partition: %w", id, errUnsettled)
 		}
 	}
-	conflicts, err := s.findConflictingSplits()
+	conflicts, err := findConflictingSplits(s)
 	if err != nil {
 		return nil, err
 	}
-	partitions := s.listPlannedPartitions(conflicts)
+	partitions := listPlannedPartitions(s, conflicts)
 	for _, id := range lostNodeIDs {
 		hasReplica := slices.ContainsFunc(partitions, func(partition *api.Descriptor) bool { return partition.HasReplica(id) })
-		if s.nodes[id] != nil {
+		if s.Nodes[id] != nil {
 			return nil, fmt.Errorf("node %d is not lost: it has just answered", id)
-		} else if s.failures[id] == nil && !hasReplica {
+		} else if s.Failures[id] == nil && !hasReplica {
 			return nil, fmt.Errorf("node %d is not a member of the cluster", id)
 		}
 	}
-	plan := &RecoveryPlan{
+	plan := &Plan{
 		survey: s, lostNodeIDs: lostNodeIDs, transactions: map[api.TransactionID]*IncompleteTransaction{},
 		inheritedFrom: map[uint64]int64{}, pendingLossTimes: map[uint64]int64{},
 	}
@@ -186,7 +187,7 @@ func (a *Admin) buildRecoveryPlan(ctx context.Context, lostNodeIDs []uint64) (*R
 		if err != nil {
 			return nil, fmt.Errorf("partition %d: %w", partition.Id, err)
 		}
-		if len(plan.Partitions) == plannedCount && s.isUndecided(partition) {
+		if len(plan.Partitions) == plannedCount && isUndecided(s, partition) {
 			plan.undecidedIDs = append(plan.undecidedIDs, partition.Id)
 		}
 		if !bytes.Equal(partition.End, nextStart) {
@@ -201,7 +202,7 @@ func (a *Admin) buildRecoveryPlan(ctx context.Context, lostNodeIDs []uint64) (*R
 	}
 	for _, recovery := range plan.Partitions {
 		if recovery.IsEmpty || recovery.isChild {
-			recovery.ancestorIDs = listAncestors(s.listPartitions(), recovery.Partition)
+			recovery.ancestorIDs = listAncestors(s.ListPartitions(), recovery.Partition)
 		}
 	}
 	return plan, nil
@@ -209,11 +210,11 @@ func (a *Admin) buildRecoveryPlan(ctx context.Context, lostNodeIDs []uint64) (*R
 
 // isUndecided reports whether the voters of partition all run, lack a recovered majority, and
 // are still comparing their logs. They report a loss only after that.
-func (s *survey) isUndecided(partition *api.Descriptor) bool {
+func isUndecided(s *admin.Survey, partition *api.Descriptor) bool {
 	var recoveredCount, pendingCount int
 	for _, nodeID := range partition.Voters {
-		switch replica := s.replicas[partition.Id][nodeID]; {
-		case s.nodes[nodeID] == nil && !transport.IsWaiting(s.failures[nodeID]):
+		switch replica := s.Replicas[partition.Id][nodeID]; {
+		case s.Nodes[nodeID] == nil && !transport.IsWaiting(s.Failures[nodeID]):
 			return false
 		case replica != nil && replica.State != api.ReplicaState_REPLICA_STATE_RECOVERING:
 			recoveredCount++
@@ -225,7 +226,7 @@ func (s *survey) isUndecided(partition *api.Descriptor) bool {
 }
 
 // CheckComplete returns an error if partitions outside the plan may need a recovery too.
-func (p *RecoveryPlan) CheckComplete() error {
+func (p *Plan) CheckComplete() error {
 	if len(p.undecidedIDs) == 0 {
 		return nil
 	}
@@ -234,12 +235,12 @@ func (p *RecoveryPlan) CheckComplete() error {
 }
 
 // checkAllNodesAnswer refuses a loss whose report could miss the records on a silent node.
-func (p *RecoveryPlan) checkAllNodesAnswer() error {
-	nodeIDs := slices.Collect(maps.Keys(p.survey.failures))
-	for _, partition := range p.survey.partitions {
+func (p *Plan) checkAllNodesAnswer() error {
+	nodeIDs := slices.Collect(maps.Keys(p.survey.Failures))
+	for _, partition := range p.survey.Partitions {
 		nodeIDs = append(nodeIDs, partition.ListReplicas()...)
 	}
-	nodeIDs = slices.DeleteFunc(nodeIDs, func(id uint64) bool { return p.survey.nodes[id] != nil || p.isLost(id) })
+	nodeIDs = slices.DeleteFunc(nodeIDs, func(id uint64) bool { return p.survey.Nodes[id] != nil || p.isLost(id) })
 	if !p.HasLoss() || len(nodeIDs) == 0 {
 		return nil
 	}
@@ -249,12 +250,12 @@ func (p *RecoveryPlan) checkAllNodesAnswer() error {
 
 // checkAllPartitionsAnswer refuses a plan if an earlier run may have resumed one of partitions, and
 // only silent nodes have its loss time. The planned partitions would accept its lost votes.
-func (p *RecoveryPlan) checkAllPartitionsAnswer(partitions []*api.Descriptor) error {
-	isAccountedFor := func(nodeID uint64) bool { return p.survey.nodes[nodeID] != nil || p.isLost(nodeID) }
+func (p *Plan) checkAllPartitionsAnswer(partitions []*api.Descriptor) error {
+	isAccountedFor := func(nodeID uint64) bool { return p.survey.Nodes[nodeID] != nil || p.isLost(nodeID) }
 	for _, partition := range partitions {
 		// Only a leader proves that the surveyed replicas have not missed a resumption.
 		hasLeader := slices.ContainsFunc(partition.Voters, func(nodeID uint64) bool {
-			return p.survey.replicas[partition.Id][nodeID].GetState() == api.ReplicaState_REPLICA_STATE_LEADER
+			return p.survey.Replicas[partition.Id][nodeID].GetState() == api.ReplicaState_REPLICA_STATE_LEADER
 		})
 		nodeIDs := slices.DeleteFunc(partition.ListReplicas(), isAccountedFor)
 		if len(p.Partitions) > 0 && partition.Id != api.MetadataPartitionID && !hasLeader && len(nodeIDs) > 0 {
@@ -264,11 +265,11 @@ func (p *RecoveryPlan) checkAllPartitionsAnswer(partitions []*api.Descriptor) er
 	return nil
 }
 
-func (p *RecoveryPlan) isLost(nodeID uint64) bool { return slices.Contains(p.lostNodeIDs, nodeID) }
+func (p *Plan) isLost(nodeID uint64) bool { return slices.Contains(p.lostNodeIDs, nodeID) }
 
 // addPartition plans the recovery of partition, if it needs one.
-func (p *RecoveryPlan) addPartition(partition *api.Descriptor) error {
-	replicas, logs := p.survey.replicas[partition.Id], map[uint64]*api.RecoveryReply{}
+func (p *Plan) addPartition(partition *api.Descriptor) error {
+	replicas, logs := p.survey.Replicas[partition.Id], map[uint64]*api.RecoveryReply{}
 	var hasLeader, isBlocked, isRecovering bool
 	for nodeID, replica := range replicas {
 		hasLeader = hasLeader || replica.State == api.ReplicaState_REPLICA_STATE_LEADER
@@ -289,7 +290,7 @@ func (p *RecoveryPlan) addPartition(partition *api.Descriptor) error {
 	}
 	for _, id := range nodeIDs {
 		switch {
-		case p.survey.nodes[id] == nil && !p.isLost(id):
+		case p.survey.Nodes[id] == nil && !p.isLost(id):
 			return fmt.Errorf("node %d does not answer, and may have the best replica: start it, or name it in --lost-nodes", id)
 		case replicas[id] != nil && logs[id] == nil:
 			return fmt.Errorf("its replica on node %d still follows a leader: %w", id, errUnsettled)
@@ -316,7 +317,7 @@ func (p *RecoveryPlan) addPartition(partition *api.Descriptor) error {
 
 // addUnknownChild gives the keys from the end of previous to end a new partition, unless a
 // replica is about to create theirs. Its descriptor was then lost with all its replicas.
-func (p *RecoveryPlan) addUnknownChild(previous *api.Descriptor, end []byte) {
+func (p *Plan) addUnknownChild(previous *api.Descriptor, end []byte) {
 	if p.awaitsSplit(previous.End) {
 		return
 	}
@@ -326,20 +327,20 @@ func (p *RecoveryPlan) addUnknownChild(previous *api.Descriptor, end []byte) {
 		if planned.HasLoss() {
 			recovery.LostVoters = planned.LostVoters
 		}
-	} else if index := slices.IndexFunc(previous.Voters, func(id uint64) bool { return p.survey.nodes[id] != nil }); index >= 0 {
+	} else if index := slices.IndexFunc(previous.Voters, func(id uint64) bool { return p.survey.Nodes[id] != nil }); index >= 0 {
 		recovery.SourceID = previous.Voters[index]
 	}
 	child := proto.CloneOf(previous)
 	child.Id, child.Start, child.End, child.Generation = p.newProvisionalID(), previous.End, end, 0
 	child.ReplacedIds = nil
-	p.survey.addPartition(child)
+	p.survey.AddPartition(child)
 	recovery.Partition = child
 	p.selectSource(recovery)
 	p.Partitions = append(p.Partitions, recovery)
 }
 
 // findResumption returns the plan's entry that resumes partitionID from one replica, or nil.
-func (p *RecoveryPlan) findResumption(partitionID uint64) *PartitionRecovery {
+func (p *Plan) findResumption(partitionID uint64) *PartitionRecovery {
 	for _, recovery := range p.Partitions {
 		if recovery.Partition.Id == partitionID && recovery.SourceID != 0 {
 			return recovery
@@ -350,15 +351,15 @@ func (p *RecoveryPlan) findResumption(partitionID uint64) *PartitionRecovery {
 
 // awaitsSplit reports whether a replica still holds key, and can get the split from its
 // partition's log. A resumption ends that log.
-func (p *RecoveryPlan) awaitsSplit(key []byte) bool {
-	for id, replicas := range p.survey.replicas {
+func (p *Plan) awaitsSplit(key []byte) bool {
+	for id, replicas := range p.survey.Replicas {
 		for nodeID, replica := range replicas {
 			if replica.SplitOffRowsTimestamp != nil && !replica.Route.Partition.ExpectsVoteOf(nodeID) {
 				continue
 			}
 			applied := replica.GetLog().GetPartition()
 			holdsKey := id != api.MetadataPartitionID && applied != nil && replica.AppliedIndex > 0 && applied.ContainsKey(key)
-			if holdsKey && applied.GetResumptionCount() == p.survey.partitions[id].GetResumptionCount() && p.findResumption(id) == nil {
+			if holdsKey && applied.GetResumptionCount() == p.survey.Partitions[id].GetResumptionCount() && p.findResumption(id) == nil {
 				return true
 			}
 		}
@@ -368,10 +369,10 @@ func (p *RecoveryPlan) awaitsSplit(key []byte) bool {
 
 // selectSource takes the newest log, as an election would. Without any, it takes the rows
 // of an ancestor that has missed the split, and without one the partition starts empty.
-func (p *RecoveryPlan) selectSource(recovery *PartitionRecovery) {
+func (p *Plan) selectSource(recovery *PartitionRecovery) {
 	partition := recovery.Partition
 	for _, nodeID := range partition.ListReplicas() {
-		replica := p.survey.replicas[partition.Id][nodeID]
+		replica := p.survey.Replicas[partition.Id][nodeID]
 		if replica != nil && (recovery.source == nil || recovery.source.Log.Last.IsOlderThan(replica.Log.Last)) {
 			recovery.SourceID, recovery.source = nodeID, replica
 		}
@@ -391,10 +392,10 @@ func (p *RecoveryPlan) selectSource(recovery *PartitionRecovery) {
 }
 
 // selectRemovedSource replaces the source by a newer replica that was moved away while its node was down.
-func (p *RecoveryPlan) selectRemovedSource(recovery *PartitionRecovery) {
+func (p *Plan) selectRemovedSource(recovery *PartitionRecovery) {
 	partition := recovery.Partition
-	for _, nodeID := range slices.Sorted(maps.Keys(p.survey.replicas[partition.Id])) {
-		replica, best := p.survey.replicas[partition.Id][nodeID], recovery.source
+	for _, nodeID := range slices.Sorted(maps.Keys(p.survey.Replicas[partition.Id])) {
+		replica, best := p.survey.Replicas[partition.Id][nodeID], recovery.source
 		if partition.HasReplica(nodeID) || replica.Log == nil || replica.AppliedIndex == 0 || !replica.Log.Partition.ContainsRange(partition) {
 			continue
 		}
@@ -408,8 +409,8 @@ func (p *RecoveryPlan) selectRemovedSource(recovery *PartitionRecovery) {
 
 // findSpareNode returns the reachable node with the fewest replicas that has none of partition, or 0.
 // It skips a removed replica with a newer log than that of sourceID, for which the source would refuse to resume.
-func (p *RecoveryPlan) findSpareNode(partition *api.Descriptor, sourceID uint64) (spareID uint64) {
-	nodes, replicas := p.survey.nodes, p.survey.replicas[partition.Id]
+func (p *Plan) findSpareNode(partition *api.Descriptor, sourceID uint64) (spareID uint64) {
+	nodes, replicas := p.survey.Nodes, p.survey.Replicas[partition.Id]
 	sourceLog := replicas[sourceID].GetLog()
 	for _, id := range slices.Sorted(maps.Keys(nodes)) {
 		if log := replicas[id].GetLog(); log != nil && sourceLog != nil && sourceLog.Last.IsOlderThan(log.Last) {
@@ -424,7 +425,7 @@ func (p *RecoveryPlan) findSpareNode(partition *api.Descriptor, sourceID uint64)
 
 // assignReplicas makes sourceID a replica, and gives it a reachable learner if possible,
 // since a sole voter adds none by itself. Each takes the place of another replica.
-func (p *RecoveryPlan) assignReplicas(partition *api.Descriptor, sourceID uint64) *api.Descriptor {
+func (p *Plan) assignReplicas(partition *api.Descriptor, sourceID uint64) *api.Descriptor {
 	assigned := proto.CloneOf(partition)
 	assigned.Voters, assigned.Learners = partition.ListReplicas(), nil
 	replaceReplica := func(nodeID uint64) {

@@ -1,4 +1,4 @@
-package admin
+package unsaferecovery
 
 import (
 	"context"
@@ -14,11 +14,11 @@ import (
 // resolveAbsentPartitions returns once no prepared transaction awaits a partition whose
 // descriptor was lost. It does not depend on a plan, so it also completes an interrupted run.
 // absentIDs are known to be absent, although the router may have their descriptors.
-func (a *Admin) resolveAbsentPartitions(ctx context.Context, absentIDs []uint64) error {
-	for deadline := a.platform.GetMonotonicTime() + resumeTimeout; ; {
+func (r *Runner) resolveAbsentPartitions(ctx context.Context, absentIDs []uint64) error {
+	for deadline := r.platform.GetMonotonicTime() + resumeTimeout; ; {
 		var unknownIDs []uint64
 		request := &api.Request{Body: &api.Request_ResolveAbsent{ResolveAbsent: &api.ResolveAbsent{PartitionIds: absentIDs}}}
-		err := a.visitLeaders(ctx, request, func(call *router.Call) error {
+		err := r.admin.VisitLeaders(ctx, request, func(call *router.Call) error {
 			unknownIDs = append(unknownIDs, call.Response.GetUnknownPartitionIds()...)
 			if router.GetErrorCode(call.Err) == api.ErrorCode_ERROR_CODE_INVALID {
 				// A build of format version 2 lacks the request, and cannot take part in a resumption.
@@ -30,12 +30,12 @@ func (a *Admin) resolveAbsentPartitions(ctx context.Context, absentIDs []uint64)
 			return err
 		}
 		slices.Sort(unknownIDs)
-		if unknownIDs = slices.Compact(unknownIDs); a.platform.GetMonotonicTime() >= deadline {
+		if unknownIDs = slices.Compact(unknownIDs); r.platform.GetMonotonicTime() >= deadline {
 			return fmt.Errorf("prepared transactions still await the unknown partitions %v: repeat the command once all partitions serve", unknownIDs)
 		}
 		unknownIDs = slices.DeleteFunc(unknownIDs, func(id uint64) bool { return slices.Contains(absentIDs, id) })
 		errs := platform.RunTasks(ctx, resumeTimeout, unknownIDs, func(ctx context.Context, index int) error {
-			_, err := a.router.CallUnlessAbsent(ctx, router.NewLocateRequest(unknownIDs[index]), deadline)
+			_, err := r.router.CallUnlessAbsent(ctx, router.NewLocateRequest(unknownIDs[index]), deadline)
 			return err
 		})
 		for index, err := range errs {
@@ -43,7 +43,7 @@ func (a *Admin) resolveAbsentPartitions(ctx context.Context, absentIDs []uint64)
 				absentIDs = append(absentIDs, unknownIDs[index])
 			}
 		}
-		if err := a.platform.Sleep(ctx, planRetryInterval); err != nil {
+		if err := r.platform.Sleep(ctx, planRetryInterval); err != nil {
 			return err
 		}
 	}

@@ -1,4 +1,4 @@
-package admin
+package unsaferecovery
 
 import (
 	"cmp"
@@ -9,28 +9,42 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/base/platform"
 	"github.com/handoffdb/handoffdb/internal/router"
 )
 
 // resumeTimeout covers a flush of the node's engine.
 const resumeTimeout = time.Minute
 
+// Runner plans and executes unsafe recoveries. It is safe for concurrent use, and a Plan is not.
+type Runner struct {
+	admin    *admin.Admin
+	router   *router.Router
+	platform platform.Platform
+}
+
+// NewRunner returns a Runner that uses the connections of cluster.
+func NewRunner(cluster *admin.Admin) *Runner {
+	return &Runner{cluster, cluster.GetRouter(), cluster.GetPlatform()}
+}
+
 // HasLoss reports whether a partition may have lost acknowledged commits.
-func (p *RecoveryPlan) HasLoss() bool {
+func (p *Plan) HasLoss() bool {
 	return slices.ContainsFunc(p.Partitions, (*PartitionRecovery).HasLoss)
 }
 
 // MayHaveResumed reports whether RecoverPartitions, even if it has failed, may have made a partition
 // serve without the lost disks or nodes.
-func (p *RecoveryPlan) MayHaveResumed() bool { return p.mayHaveResumed }
+func (p *Plan) MayHaveResumed() bool { return p.mayHaveResumed }
 
 // RecoverPartitions carries out plan, and returns once its partitions serve. It adds what has
 // become of their prepared transactions to the report. After a failure, a new plan
 // holds the partitions that remain.
-func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error {
-	runID := a.platform.GetRandom() | 1
+func (r *Runner) RecoverPartitions(ctx context.Context, plan *Plan) error {
+	runID := r.platform.GetRandom() | 1
 	if len(plan.Partitions) > 0 {
-		offsets, err := a.lockNodes(ctx, plan.survey, runID)
+		offsets, err := r.lockNodes(ctx, plan.survey, runID)
 		if err == nil && slices.ContainsFunc(plan.Partitions, (*PartitionRecovery).expiresTransactions) {
 			plan.clockOffset, err = offsets.getLossTimeOffset(plan)
 		}
@@ -40,8 +54,8 @@ func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error
 	}
 	// Any node may log a lost outcome, which a build of format version 1 would misread.
 	if slices.ContainsFunc(plan.Partitions, (*PartitionRecovery).expiresTransactions) {
-		for _, nodeID := range slices.Sorted(maps.Keys(plan.survey.nodes)) {
-			if _, err := a.router.CallNode(ctx, nodeID, &api.Request{Body: &api.Request_AcceptLoss{AcceptLoss: &api.AcceptLoss{}}}, resumeTimeout); err != nil {
+		for _, nodeID := range slices.Sorted(maps.Keys(plan.survey.Nodes)) {
+			if _, err := r.router.CallNode(ctx, nodeID, &api.Request{Body: &api.Request_AcceptLoss{AcceptLoss: &api.AcceptLoss{}}}, resumeTimeout); err != nil {
 				return err
 			}
 		}
@@ -57,82 +71,82 @@ func (a *Admin) RecoverPartitions(ctx context.Context, plan *RecoveryPlan) error
 		case !recovery.expiresTransactions():
 			lossless = append(lossless, recovery)
 		default:
-			if err := a.resumePartition(ctx, plan, recovery, runID); err != nil {
+			if err := r.resumePartition(ctx, plan, recovery, runID); err != nil {
 				return err
 			}
 		}
 	}
 	// A partition that gets no loss time of its own must not vote before it knows those of the others.
 	if len(plan.Partitions) > 0 {
-		if err := a.waitForLossTimes(ctx, plan.survey, plan.collectLossTimes()); err != nil {
+		if err := r.waitForLossTimes(ctx, plan.survey, plan.collectLossTimes()); err != nil {
 			return err
 		}
 	}
 	for _, recovery := range lossless {
-		if err := a.resumePartition(ctx, plan, recovery, runID); err != nil {
+		if err := r.resumePartition(ctx, plan, recovery, runID); err != nil {
 			return err
 		}
 	}
-	if err := a.abandonLostNodes(ctx, plan, runID); err != nil {
+	if err := r.abandonLostNodes(ctx, plan, runID); err != nil {
 		return err
 	}
 	// An interrupted run may have resumed the metadata partition without repairing it.
-	if plan.findResumption(api.MetadataPartitionID) != nil || plan.survey.partitions[api.MetadataPartitionID].GetResumptionCount() > 0 {
-		if err := a.repairMetadata(ctx, plan.survey); err != nil {
+	if plan.findResumption(api.MetadataPartitionID) != nil || plan.survey.Partitions[api.MetadataPartitionID].GetResumptionCount() > 0 {
+		if err := r.repairMetadata(ctx, plan.survey); err != nil {
 			return err
 		}
 	}
 	if metadata := plan.findResumption(api.MetadataPartitionID); metadata != nil && !metadata.HasLoss() {
-		if err := a.confirmRestoreRecord(ctx, metadata.Partition.GetResumptionCount()); err != nil {
+		if err := r.admin.ConfirmRestoreRecord(ctx, metadata.Partition.GetResumptionCount()); err != nil {
 			return err
 		}
 	}
 	for _, recovery := range deferred {
-		if err := a.replaceProvisionalIDs(ctx, recovery); err != nil {
+		if err := r.replaceProvisionalIDs(ctx, recovery); err != nil {
 			return err
 		}
-		if err := a.resumePartition(ctx, plan, recovery, runID); err != nil {
+		if err := r.resumePartition(ctx, plan, recovery, runID); err != nil {
 			return err
 		}
 	}
 	for _, recovery := range plan.Partitions {
 		id := recovery.Partition.Id
-		route, err := a.LocatePartition(ctx, id)
+		route, err := r.admin.LocatePartition(ctx, id)
 		if err == nil && recovery.mayLoseRows() {
-			err = a.readIncompleteTransactions(ctx, plan, &recordHolder{nodeID: route.LeaderId, partition: recovery.Partition})
+			err = r.readIncompleteTransactions(ctx, plan, &recordHolder{nodeID: route.LeaderId, partition: recovery.Partition})
 		}
 		if err != nil {
 			return err
 		}
 	}
-	if err := a.readLatePrepares(ctx, plan); err != nil {
+	if err := r.readLatePrepares(ctx, plan); err != nil {
 		return err
 	}
 	if len(plan.undecidedIDs) > 0 {
 		return plan.CheckComplete()
 	}
 	isResumed := func(partition *api.Descriptor) bool { return partition.GetResumptionCount() > 0 }
-	if plan.HasLoss() || slices.ContainsFunc(plan.survey.listPartitions(), isResumed) {
-		return a.resolveAbsentPartitions(ctx, plan.listReplacedIDs())
+	if plan.HasLoss() || slices.ContainsFunc(plan.survey.ListPartitions(), isResumed) {
+		return r.resolveAbsentPartitions(ctx, plan.listReplacedIDs())
 	}
 	return nil
 }
 
 // lockNodes excludes all other runs. It fails if one has begun or resumed anything since the
 // survey, or if a node has restarted, perhaps from another disk. The order lets one of two simultaneous runs succeed.
-func (a *Admin) lockNodes(ctx context.Context, s *survey, runID uint64) (clockOffsets, error) {
+func (r *Runner) lockNodes(ctx context.Context, s *admin.Survey, runID uint64) (clockOffsets, error) {
 	offsets := clockOffsets{}
-	for _, nodeID := range slices.Sorted(maps.Keys(s.nodes)) {
-		lock := s.nodes[nodeID].RecoveryLock
+	for _, nodeID := range slices.Sorted(maps.Keys(s.Nodes)) {
+		lock := s.Nodes[nodeID].RecoveryLock
 		if lock == nil {
 			return nil, fmt.Errorf("node %d runs a build that cannot check a resumption: restart it with the build of this command", nodeID)
 		}
 		request := &api.Request{Body: &api.Request_LockRecovery{LockRecovery: &api.LockRecovery{RunId: runID, Version: lock.Version}}}
-		response, err := a.router.CallNode(ctx, nodeID, request, nodeTimeout)
+		response, err := r.router.CallNode(ctx, nodeID, request, admin.NodeTimeout)
 		if err != nil {
 			return nil, err
 		}
-		offsets[nodeID] = time.Duration(response.Timestamp - a.platform.GetWallTime())
+		offsets[nodeID] = time.Duration(response.Timestamp - r.platform.GetWallTime())
 	}
 	return offsets, nil
 }
@@ -142,10 +156,10 @@ func (p *PartitionRecovery) listDescriptors() []*api.Descriptor {
 	return append([]*api.Descriptor{p.Partition}, p.children...)
 }
 
-func (a *Admin) replaceProvisionalIDs(ctx context.Context, recovery *PartitionRecovery) error {
+func (r *Runner) replaceProvisionalIDs(ctx context.Context, recovery *PartitionRecovery) error {
 	for _, partition := range recovery.listDescriptors() {
 		if hasProvisionalID(partition) {
-			id, err := a.allocatePartitionID(ctx)
+			id, err := r.admin.AllocatePartitionID(ctx)
 			if err != nil {
 				return err
 			}
@@ -161,42 +175,42 @@ func (p *PartitionRecovery) expiresTransactions() bool {
 	return p.Partition.Id != api.MetadataPartitionID && (p.HasLoss() || len(p.children) > 0)
 }
 
-func (a *Admin) resumePartition(ctx context.Context, plan *RecoveryPlan, recovery *PartitionRecovery, runID uint64) error {
+func (r *Runner) resumePartition(ctx context.Context, plan *Plan, recovery *PartitionRecovery, runID uint64) error {
 	resume := &api.ResumePartition{
 		Partition: recovery.Partition, Last: recovery.source.GetLog().GetLast(), Children: recovery.children, RunId: runID, LostNodeIds: plan.lostNodeIDs,
 		SourcePartitionId: recovery.sourcePartitionID, ExpectsNoLoss: !recovery.HasLoss(),
 	}
 	if recovery.expiresTransactions() {
-		resume.LostBefore, resume.MinClock = a.platform.GetWallTime()+int64(plan.clockOffset), plan.maxClock+1
+		resume.LostBefore, resume.MinClock = r.platform.GetWallTime()+int64(plan.clockOffset), plan.maxClock+1
 	}
 	for _, partition := range recovery.listDescriptors() {
-		for _, nodeID := range slices.Sorted(maps.Keys(plan.survey.replicas[partition.Id])) {
-			resume.HistoryNonces = append(resume.HistoryNonces, plan.survey.replicas[partition.Id][nodeID].HistoryNonces...)
+		for _, nodeID := range slices.Sorted(maps.Keys(plan.survey.Replicas[partition.Id])) {
+			resume.HistoryNonces = append(resume.HistoryNonces, plan.survey.Replicas[partition.Id][nodeID].HistoryNonces...)
 		}
 		if resume.LostBefore != 0 {
 			plan.pendingLossTimes[partition.Id] = resume.LostBefore
 		}
 	}
-	_, err := a.router.CallNode(ctx, recovery.SourceID, &api.Request{Body: &api.Request_ResumePartition{ResumePartition: resume}}, resumeTimeout)
+	_, err := r.router.CallNode(ctx, recovery.SourceID, &api.Request{Body: &api.Request_ResumePartition{ResumePartition: resume}}, resumeTimeout)
 	if router.GetErrorCode(err) != api.ErrorCode_ERROR_CODE_REFUSED {
 		plan.mayHaveResumed = true
 	}
 	return err
 }
 
-func (a *Admin) abandonLostNodes(ctx context.Context, plan *RecoveryPlan, runID uint64) error {
+func (r *Runner) abandonLostNodes(ctx context.Context, plan *Plan, runID uint64) error {
 	if len(plan.lostNodeIDs) == 0 {
 		return nil
 	}
 	var nodeIDs []uint64
 	for _, recovery := range plan.Partitions {
-		nodeIDs = slices.AppendSeq(nodeIDs, maps.Keys(plan.survey.replicas[recovery.Partition.Id]))
+		nodeIDs = slices.AppendSeq(nodeIDs, maps.Keys(plan.survey.Replicas[recovery.Partition.Id]))
 	}
 	slices.Sort(nodeIDs)
 	request := &api.Request{Body: &api.Request_AbandonVoters{AbandonVoters: &api.AbandonVoters{NodeIds: plan.lostNodeIDs, RunId: runID}}}
 	for _, nodeID := range slices.Compact(nodeIDs) {
 		plan.mayHaveResumed = true
-		if _, err := a.router.CallNode(ctx, nodeID, request, nodeTimeout); err != nil {
+		if _, err := r.router.CallNode(ctx, nodeID, request, admin.NodeTimeout); err != nil {
 			return err
 		}
 	}
@@ -205,14 +219,14 @@ func (a *Admin) abandonLostNodes(ctx context.Context, plan *RecoveryPlan, runID 
 
 // repairMetadata restores from the nodes' directory what an old replica of the metadata
 // partition lacks: later members, their removals, and the partition IDs in use. It is idempotent.
-func (a *Admin) repairMetadata(ctx context.Context, s *survey) error {
-	nodeID := slices.Min(slices.Collect(maps.Keys(s.nodes)))
+func (r *Runner) repairMetadata(ctx context.Context, s *admin.Survey) error {
+	nodeID := slices.Min(slices.Collect(maps.Keys(s.Nodes)))
 	query := &api.GetRoutes{PartitionId: api.MetadataPartitionID}
-	response, err := a.router.CallNode(ctx, nodeID, &api.Request{Body: &api.Request_GetRoutes{GetRoutes: query}}, nodeTimeout)
+	response, err := r.router.CallNode(ctx, nodeID, &api.Request{Body: &api.Request_GetRoutes{GetRoutes: query}}, admin.NodeTimeout)
 	if err != nil {
 		return err
 	}
-	err = a.UpdateMembership(ctx, func(membership *api.Membership) error {
+	err = r.admin.UpdateMembership(ctx, func(membership *api.Membership) error {
 		for _, node := range response.GetRoutes().GetNodes() {
 			index, found := slices.BinarySearchFunc(membership.Members, node.Id, func(member *api.Member, id uint64) int { return cmp.Compare(member.Id, id) })
 			if !found {
@@ -228,10 +242,10 @@ func (a *Admin) repairMetadata(ctx context.Context, s *survey) error {
 	if err != nil {
 		return err
 	}
-	resumptionCount, err := a.CountMetadataResumptions(ctx)
+	resumptionCount, err := r.admin.CountMetadataResumptions(ctx)
 	if err != nil {
 		return err
 	}
 	// A build of format version 2 does not derive the current block, and continues from the stored ID.
-	return a.reservePartitionIDs(ctx, max(s.getLastPartitionID(), resumptionCount*partitionIDsPerResumption))
+	return r.admin.ReservePartitionIDs(ctx, max(s.GetLastPartitionID(), resumptionCount*admin.PartitionIDsPerResumption))
 }

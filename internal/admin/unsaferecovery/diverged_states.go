@@ -1,4 +1,4 @@
-package admin
+package unsaferecovery
 
 import (
 	"bytes"
@@ -30,9 +30,9 @@ func (p *PartitionRecovery) hasDivergedSource() bool {
 }
 
 // newRecordHolder describes the replica of partitionID on nodeID at the time of the survey.
-func (p *RecoveryPlan) newRecordHolder(partitionID, nodeID uint64) *recordHolder {
-	holder := &recordHolder{nodeID: nodeID, partition: p.survey.partitions[partitionID]}
-	recovery, replica := p.findRecoveryOfReplica(partitionID, nodeID), p.survey.replicas[partitionID][nodeID]
+func (p *Plan) newRecordHolder(partitionID, nodeID uint64) *recordHolder {
+	holder := &recordHolder{nodeID: nodeID, partition: p.survey.Partitions[partitionID]}
+	recovery, replica := p.findRecoveryOfReplica(partitionID, nodeID), p.survey.Replicas[partitionID][nodeID]
 	switch {
 	case p.discardsCommitsOf(partitionID, nodeID):
 		holder.partition = cmp.Or(replica.GetLog().GetPartition(), replica.Route.Partition)
@@ -51,8 +51,8 @@ func (h *recordHolder) mayOmitCommit(id api.TransactionID) bool {
 
 // indexPartialDescendants returns, by ID of each diverged partition, the surviving replicas
 // that may have been split off from it without all of its records.
-func (p *RecoveryPlan) indexPartialDescendants() map[uint64][]*recordHolder {
-	descendants, partitions := map[uint64][]*recordHolder{}, p.survey.listPartitions()
+func (p *Plan) indexPartialDescendants() map[uint64][]*recordHolder {
+	descendants, partitions := map[uint64][]*recordHolder{}, p.survey.ListPartitions()
 	for _, recovery := range p.Partitions {
 		if recovery.hasDivergedSource() && !recovery.isChild {
 			descendants[recovery.source.Log.Partition.Id] = nil
@@ -76,7 +76,7 @@ func (p *RecoveryPlan) indexPartialDescendants() map[uint64][]*recordHolder {
 
 // resolveStates returns the States of transaction, with unknownState for each partition whose
 // part may survive only in some of its keys. descendants is the result of indexPartialDescendants.
-func (p *RecoveryPlan) resolveStates(transaction *IncompleteTransaction, descendants map[uint64][]*recordHolder) map[uint64]string {
+func (p *Plan) resolveStates(transaction *IncompleteTransaction, descendants map[uint64][]*recordHolder) map[uint64]string {
 	states := maps.Clone(transaction.States)
 	for id, state := range states {
 		if _, hasDiverged := descendants[id]; !hasDiverged || state != api.CommittedState && state != api.DiscardedState {
@@ -100,7 +100,7 @@ func (p *RecoveryPlan) resolveStates(transaction *IncompleteTransaction, descend
 			ranges = append(ranges, descendant.keptRanges...)
 			if slices.ContainsFunc(transaction.holders, func(h *recordHolder) bool { return h.partition.Id == id && h.nodeID == descendant.nodeID }) {
 				keptRanges = append(keptRanges, descendant.keptRanges...)
-			} else if p.survey.replicas[id][descendant.nodeID] == nil {
+			} else if p.survey.Replicas[id][descendant.nodeID] == nil {
 				states[id] = unknownState
 			}
 		}
@@ -115,13 +115,13 @@ func (p *RecoveryPlan) resolveStates(transaction *IncompleteTransaction, descend
 
 // findInheritedParticipant returns the participant from which partition has inherited the
 // record of transaction, or 0 if it is a participant itself.
-func (p *RecoveryPlan) findInheritedParticipant(transaction *IncompleteTransaction, partition *api.Descriptor) uint64 {
+func (p *Plan) findInheritedParticipant(transaction *IncompleteTransaction, partition *api.Descriptor) uint64 {
 	if slices.Contains(transaction.Participants, partition.Id) {
 		return 0
 	}
 	var nearest *api.Descriptor
 	for _, id := range transaction.Participants {
-		participant := p.survey.partitions[id]
+		participant := p.survey.Partitions[id]
 		// Diverged logs may have given id two starts.
 		if index := slices.IndexFunc(transaction.holders, func(h *recordHolder) bool { return h.partition.Id == id }); index >= 0 {
 			participant = transaction.holders[index].partition

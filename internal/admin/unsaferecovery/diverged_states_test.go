@@ -1,9 +1,10 @@
-package admin
+package unsaferecovery
 
 import (
 	"testing"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin"
 )
 
 // Both logs split partition 1 at "f". It resumes from node 1, and its child has inherited no record.
@@ -27,9 +28,9 @@ func TestStateDependsOnLogOfChildWithoutInheritedRecord(t *testing.T) {
 		for _, nodeID := range test.recordNodeIDs {
 			transaction.holders = append(transaction.holders, parentHolders[nodeID])
 		}
-		plan := &RecoveryPlan{
+		plan := &Plan{
 			Partitions:       []*PartitionRecovery{{Partition: parent, LostVoters: []uint64{2}, source: replica}},
-			survey:           &survey{partitions: map[uint64]*api.Descriptor{1: parent, 3: child}, replicas: map[uint64]map[uint64]*api.ReplicaStatus{1: {1: replica, 2: replica}}},
+			survey:           &admin.Survey{Partitions: map[uint64]*api.Descriptor{1: parent, 3: child}, Replicas: map[uint64]map[uint64]*api.ReplicaStatus{1: {1: replica, 2: replica}}},
 			transactions:     map[api.TransactionID]*IncompleteTransaction{transaction.ID: transaction},
 			survivingHolders: []*recordHolder{{nodeID: test.childNodeID, partition: child, keptRanges: []*api.Descriptor{child}}},
 		}

@@ -1,4 +1,4 @@
-package admin
+package unsaferecovery
 
 import (
 	"bytes"
@@ -12,7 +12,7 @@ import (
 
 // listLostDescendants returns the partitions that may have been split off ancestor, and that
 // resume without the rows of its commits.
-func (p *RecoveryPlan) listLostDescendants(ancestor *api.Descriptor) (descendants []*api.Descriptor) {
+func (p *Plan) listLostDescendants(ancestor *api.Descriptor) (descendants []*api.Descriptor) {
 	for _, recovery := range p.Partitions {
 		// The source of a child has the rows of its own surviving commits, and of its ancestors'.
 		isInSource := recovery.isChild && bytes.Compare(ancestor.Start, recovery.source.Log.Partition.Start) <= 0
@@ -29,7 +29,7 @@ func (p *RecoveryPlan) listLostDescendants(ancestor *api.Descriptor) (descendant
 
 // mayLackSplitOffRows reports whether record is a commit at which partition was a participant, and
 // may have held the range of one of lostDescendants.
-func (p *RecoveryPlan) mayLackSplitOffRows(record *api.IncompleteTransaction, partition *api.Descriptor, lostDescendants []*api.Descriptor) bool {
+func (p *Plan) mayLackSplitOffRows(record *api.IncompleteTransaction, partition *api.Descriptor, lostDescendants []*api.Descriptor) bool {
 	if record.State != api.CommittedState || !slices.Contains(record.Participants, partition.Id) {
 		return false
 	}
@@ -37,7 +37,7 @@ func (p *RecoveryPlan) mayLackSplitOffRows(record *api.IncompleteTransaction, pa
 		followsSplit := record.MinRangeGeneration >= partition.RangeGeneration && !partition.ContainsKey(descendant.Start)
 		// The ranges of a commit's participants are disjoint.
 		hasParticipantInBetween := slices.ContainsFunc(record.Participants, func(id uint64) bool {
-			start := p.survey.partitions[id].GetStart()
+			start := p.survey.Partitions[id].GetStart()
 			return bytes.Compare(partition.Start, start) < 0 && bytes.Compare(start, descendant.Start) <= 0
 		})
 		return !followsSplit && !hasParticipantInBetween

@@ -1,4 +1,4 @@
-package admin
+package unsaferecovery
 
 import (
 	"cmp"
@@ -15,7 +15,7 @@ import (
 
 // selectAncestorSource gives the empty recovery the newest such rows, if there are any. It returns
 // the entry whose request must include recovery, or nil.
-func (p *RecoveryPlan) selectAncestorSource(recovery *PartitionRecovery) (carrier *PartitionRecovery) {
+func (p *Plan) selectAncestorSource(recovery *PartitionRecovery) (carrier *PartitionRecovery) {
 	carrier = p.findAncestor(recovery.Partition)
 	switch nodeID, unused := p.findUnusedAncestor(recovery.Partition); {
 	case unused != nil && (carrier == nil || carrier.source.Log.Partition.RangeGeneration < unused.Log.Partition.RangeGeneration):
@@ -38,7 +38,7 @@ func (p *PartitionRecovery) hasOwnRequest() bool {
 }
 
 // findAncestor returns the planned partition whose source has the rows of partition, or nil.
-func (p *RecoveryPlan) findAncestor(partition *api.Descriptor) *PartitionRecovery {
+func (p *Plan) findAncestor(partition *api.Descriptor) *PartitionRecovery {
 	for _, other := range slices.Backward(p.Partitions) {
 		if partition.Id != api.MetadataPartitionID && other.hasOwnRequest() && other.source.GetAppliedIndex() > 0 && other.source.Log.Partition.ContainsRange(partition) {
 			return other
@@ -49,9 +49,9 @@ func (p *RecoveryPlan) findAncestor(partition *api.Descriptor) *PartitionRecover
 
 // findUnusedAncestor returns the newest replica that has rows of partition, and no vote once the
 // plan's other entries have resumed, or nil.
-func (p *RecoveryPlan) findUnusedAncestor(partition *api.Descriptor) (bestNodeID uint64, best *api.ReplicaStatus) {
-	for _, nodeID := range slices.Sorted(maps.Keys(p.survey.nodes)) {
-		for _, replica := range p.survey.nodes[nodeID].Replicas {
+func (p *Plan) findUnusedAncestor(partition *api.Descriptor) (bestNodeID uint64, best *api.ReplicaStatus) {
+	for _, nodeID := range slices.Sorted(maps.Keys(p.survey.Nodes)) {
+		for _, replica := range p.survey.Nodes[nodeID].Replicas {
 			if replica.SplitOffRowsTimestamp == nil || !replica.Log.Partition.HasRowsOf(partition) {
 				continue
 			}
